@@ -1,0 +1,29 @@
+package media
+
+// MaxRungCount is the largest number of rungs in a ladder.
+const MaxRungCount = 8
+
+// Rung describes one rendition of a channel.
+type Rung struct {
+	// Name is the rung's URL path element, such as "480p". It is unique within a ladder.
+	Name   string `json:"name"`
+	Width  int    `json:"width"`
+	Height int    `json:"height"`
+	// Bitrate is the nominal mean rate in bit/s.
+	Bitrate int `json:"bitrate"`
+	// Codecs is the RFC 6381 list for the CODECS attribute, such as "avc1.42c01f,mp4a.40.2".
+	Codecs string `json:"codecs"`
+}
+
+// Ladder lists a channel's rungs in ascending order of bitrate.
+type Ladder []Rung
+
+// FindRung returns the index of the rung with the given name, or -1.
+func (l Ladder) FindRung(name string) int {
+	for index := range l {
+		if l[index].Name == name {
+			return index
+		}
+	}
+	return -1
+}

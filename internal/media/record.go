@@ -1,0 +1,166 @@
+package media
+
+import (
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"time"
+)
+
+// PartTarget is the longest duration of a part.
+const PartTarget = 200 * time.Millisecond
+
+// Retention is the duration of the newest media that every node keeps retrievable. HLS requires a segment to
+// outlive its last listing by one playlist duration, so it is more than twice the longest playlist.
+const Retention = 16 * time.Second
+
+// TimelineID identifies one unbroken numbering of a channel's log. It is random, and unique for all time.
+type TimelineID uint64
+
+// String returns the 16 hexadecimal digits that appear in URLs.
+func (id TimelineID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// Position is a media sequence number and a part number. Positions increase through a channel's log, across
+// timelines too, so a position identifies one record of a channel name.
+type Position struct {
+	Sequence uint64
+	Part     int
+}
+
+// Compare returns -1, 0 or 1 as p is before, equal to or after other.
+func (p Position) Compare(other Position) int {
+	return cmp.Or(cmp.Compare(p.Sequence, other.Sequence), cmp.Compare(p.Part, other.Part))
+}
+
+// IsBefore reports whether p precedes other.
+func (p Position) IsBefore(other Position) bool { return p.Compare(other) < 0 }
+
+// String returns "sequence.part".
+func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Sequence, p.Part) }
+
+// Kind distinguishes the three types of record.
+type Kind uint8
+
+const (
+	// KindPart is one part of every rung.
+	KindPart Kind = iota
+	// KindGap is a whole segment of lost media. It is part 0 of its sequence number and has no payload.
+	KindGap
+	// KindEnd is the last record of a timeline. It is part 0 of a sequence number that is never listed, and has
+	// no duration and no payload.
+	KindEnd
+)
+
+// Cue is an application event, such as a deal announcement, that playlists list as EXT-X-DATERANGE.
+type Cue struct {
+	ID        string
+	StartDate time.Time
+	// Attributes are listed in this order, each as X-<Name>.
+	Attributes []CueAttribute
+}
+
+// CueAttribute is one text attribute of a Cue. Name consists of A-Z, 0-9 and "-".
+type CueAttribute struct {
+	Name  string
+	Value string
+}
+
+// RungPart describes one rung's share of a record's payload.
+type RungPart struct {
+	// Size is the number of payload bytes. It is 0 if the rung is absent, which playlists list as a gap.
+	Size int
+	// Checksum is the CRC-32C of the payload bytes.
+	Checksum uint32
+	// IsIndependent reports that the part starts with a keyframe.
+	IsIndependent bool
+}
+
+// Header is everything in a record that a playlist or a replacement packager needs. It is immutable once the
+// record has been appended to the log.
+type Header struct {
+	Timeline TimelineID
+	// Index counts the records of the timeline from 0, without holes.
+	Index uint64
+	Position
+	Kind Kind
+	// EndsSegment reports that no further part of this sequence number will exist. A segment that is cut short by
+	// a loss has no such part; the next record's higher sequence number ends it.
+	EndsSegment bool
+	// TargetDuration is the playlist's EXT-X-TARGETDURATION in seconds, constant within a timeline.
+	TargetDuration int
+	// MediaTime is the first sample's decode time and Duration is the record's length, in Timescale ticks.
+	MediaTime int64
+	Duration  int64
+	// CaptureDate is the wall-clock capture time of the first sample, with microsecond precision.
+	CaptureDate time.Time
+	// DiscontinuityCount is the number of discontinuities in the timeline before this record. It changes only
+	// at part 0.
+	DiscontinuityCount uint64
+	Ladder             Ladder
+	// InitID names the init sections of this segment; equal IDs mean equal bytes. It changes only at part 0.
+	InitID uint64
+	// InitSections holds one fMP4 init section per rung. Only part 0 of a KindPart segment carries them.
+	InitSections [][]byte
+	Cues         []Cue
+	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.
+	ResumeState []byte
+	// Parts has one entry per rung in a KindPart record, and is empty otherwise.
+	Parts []RungPart
+}
+
+// NextPosition returns the position that the following record has unless a loss ends the segment early.
+func (h *Header) NextPosition() Position {
+	if h.Kind != KindPart || h.EndsSegment {
+		return Position{Sequence: h.Sequence + 1}
+	}
+	return Position{Sequence: h.Sequence, Part: h.Part + 1}
+}
+
+// PayloadSize returns the total size of the rungs' parts.
+func (h *Header) PayloadSize() int {
+	size := 0
+	for _, part := range h.Parts {
+		size += part.Size
+	}
+	return size
+}
+
+// Record is one entry of a channel log: one part of all rungs, so that rungs cannot diverge.
+type Record struct {
+	Header
+	// Payload is the concatenation of the rungs' fMP4 fragments, in ladder order. It is nil while a subscriber
+	// holds only the header.
+	Payload []byte
+}
+
+// HasPayload reports whether the payload that the header describes is present.
+func (r *Record) HasPayload() bool { return len(r.Payload) == r.PayloadSize() }
+
+// GetPart returns one rung's fMP4 fragment. The record must have its payload.
+func (r *Record) GetPart(rungIndex int) []byte {
+	start := 0
+	for _, part := range r.Parts[:rungIndex] {
+		start += part.Size
+	}
+	end := start + r.Parts[rungIndex].Size
+	return r.Payload[start:end:end]
+}
+
+// VerifyPayload checks the payload's size and each rung's checksum against the header.
+func (r *Record) VerifyPayload() error {
+	if !r.HasPayload() {
+		return fmt.Errorf("record %v has %d payload bytes, expected %d", r.Position, len(r.Payload), r.PayloadSize())
+	}
+	for rungIndex, part := range r.Parts {
+		if checksum := Checksum(r.GetPart(rungIndex)); checksum != part.Checksum {
+			return fmt.Errorf("record %v rung %d has checksum %08x, expected %08x",
+				r.Position, rungIndex, checksum, part.Checksum)
+		}
+	}
+	return nil
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of data.
+func Checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }

@@ -1,0 +1,43 @@
+// Package topology describes the nodes of a cluster and orders them by rendezvous hashing.
+package topology
+
+// Role is the function of a node.
+type Role string
+
+// The five node roles.
+const (
+	RoleControl Role = "control"
+	RoleOrigin  Role = "origin"
+	RoleRelay   Role = "relay"
+	RoleEdge    Role = "edge"
+	RoleRouter  Role = "router"
+)
+
+// Node is the registration of one running process.
+type Node struct {
+	Name string `json:"name"`
+	Role Role   `json:"role"`
+	// BootID is random for each start of the process.
+	BootID uint64 `json:"boot_id,string"`
+	// Zone and Machine are failure domains. Two nodes with equal Machine never count as two copies.
+	Zone    string `json:"zone"`
+	Machine string `json:"machine"`
+	// Location groups the edges that are near a set of viewers. It may be empty.
+	Location string `json:"location,omitempty"`
+	// PeerAddress is the host:port of the mutual TLS listener for node-to-node services.
+	PeerAddress string `json:"peer_address"`
+	// URL and TLSURL are the base URLs of the cleartext and TLS HTTP listeners. Either may be empty.
+	URL    string `json:"url,omitempty"`
+	TLSURL string `json:"tls_url,omitempty"`
+	// IngestAddress is the host:port at which an origin accepts encoders.
+	IngestAddress string `json:"ingest_address,omitempty"`
+	// IsDraining reports that the node is handing over its work and must receive no more.
+	IsDraining bool `json:"draining,omitempty"`
+}
+
+// Directory lists the registered nodes. It keeps answering from its last known state while etcd is unavailable.
+type Directory interface {
+	// ListNodes returns the nodes of one role, sorted by name. It does not block or allocate; the caller must not
+	// modify the result, and the same slice is returned until the membership changes.
+	ListNodes(role Role) []Node
+}

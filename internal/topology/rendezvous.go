@@ -1,0 +1,42 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+)
+
+// RankNodes returns a copy of nodes in the rendezvous order of key. Every caller computes the same order, and
+// adding or removing a node leaves the relative order of the others unchanged.
+func RankNodes(key string, nodes []Node) []Node {
+	type scoredIndex struct {
+		score uint64
+		index int
+	}
+	keyHash := hashText(key)
+	scores := make([]scoredIndex, len(nodes))
+	for index := range nodes {
+		scores[index] = scoredIndex{mixBits(keyHash ^ mixBits(hashText(nodes[index].Name))), index}
+	}
+	slices.SortFunc(scores, func(a, b scoredIndex) int { return cmp.Compare(b.score, a.score) })
+	ranked := make([]Node, len(nodes))
+	for rank, scored := range scores {
+		ranked[rank] = nodes[scored.index]
+	}
+	return ranked
+}
+
+// hashText is 64-bit FNV-1a. The hash must be equal in every process, which rules out hash/maphash.
+func hashText(text string) uint64 {
+	hash := uint64(14695981039346656037)
+	for index := range len(text) {
+		hash = (hash ^ uint64(text[index])) * 1099511628211
+	}
+	return hash
+}
+
+// mixBits is the SplitMix64 finalizer. FNV alone gives correlated scores to names that differ in one digit.
+func mixBits(value uint64) uint64 {
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}
