@@ -1,0 +1,219 @@
+// Package wire carries typed, length-prefixed messages between nodes.
+//
+// A node has one mutual TLS port, and the ALPN name selects a service on it. A message is a 4-byte big-endian body
+// length, a type byte and the body.
+package wire
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// MessageType identifies a message within a service. Services number their types from 1.
+type MessageType uint8
+
+const (
+	typeHeartbeat  MessageType = 0
+	prefixSize                 = 5
+	readBufferSize             = 16 << 10
+)
+
+var (
+	// ErrQueueOverflow closes a connection whose peer reads more slowly than messages are sent.
+	ErrQueueOverflow = errors.New("send queue overflow")
+	// ErrMessageTooLarge closes a connection whose peer announces a body above Options.MaxMessageSize.
+	ErrMessageTooLarge = errors.New("message too large")
+)
+
+// Message is one received message. The receiver owns Body.
+type Message struct {
+	Type MessageType
+	Body []byte
+}
+
+// Options configures one end of a connection.
+type Options struct {
+	// MaxMessageSize bounds a received body. The default is 64 MiB.
+	MaxMessageSize int
+	// MaxQueuedBytes bounds the bytes that are sent but not yet written. The default is 128 MiB.
+	MaxQueuedBytes int
+	// HeartbeatInterval is the longest time without a write. Zero disables heartbeats.
+	HeartbeatInterval time.Duration
+	// SilenceTimeout fails a Receive that reads no byte for this long. Zero disables it.
+	SilenceTimeout time.Duration
+}
+
+// Conn is one connection. Send and Close are safe for concurrent use; one goroutine calls Receive.
+type Conn struct {
+	options Options
+	// established is closed once transport and reader are set.
+	established chan struct{}
+	transport   *transport
+	reader      *bufio.Reader
+	wakeWriter  chan struct{}
+	done        chan struct{}
+
+	mutex       sync.Mutex
+	queue       sendQueue
+	queuedBytes int
+	isFinishing bool
+	err         error
+}
+
+// NewConn runs the message protocol on an established connection, which it then owns.
+func NewConn(socket net.Conn, options Options) *Conn {
+	conn := newPendingConn(options)
+	conn.establish(&transport{stream: socket, socket: socket})
+	return conn
+}
+
+func newPendingConn(options Options) *Conn {
+	options.MaxMessageSize = cmp.Or(options.MaxMessageSize, 64<<20)
+	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, 128<<20)
+	return &Conn{
+		options:     options,
+		established: make(chan struct{}),
+		wakeWriter:  make(chan struct{}, 1),
+		done:        make(chan struct{}),
+	}
+}
+
+func (c *Conn) establish(transport *transport) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		_ = transport.socket.Close()
+		return
+	}
+	transport.silenceTimeout = c.options.SilenceTimeout
+	c.transport = transport
+	c.reader = bufio.NewReaderSize(transport, readBufferSize)
+	close(c.established)
+	go c.runWriter()
+}
+
+// Send queues a message whose body is the concatenation of slices, and never blocks. The slices are not copied, so
+// the caller must not modify them afterwards. Send returns the connection's error if it is closed.
+func (c *Conn) Send(messageType MessageType, slices ...[]byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.err != nil {
+		return c.err
+	}
+	c.queuedBytes += c.queue.add(messageType, slices)
+	if c.queuedBytes > c.options.MaxQueuedBytes {
+		c.closeLocked(fmt.Errorf("%w: %d bytes queued, limit %d", ErrQueueOverflow, c.queuedBytes, c.options.MaxQueuedBytes))
+		return c.err
+	}
+	c.signalWriter()
+	return nil
+}
+
+// Receive returns the next message other than a heartbeat. Any error closes the connection.
+func (c *Conn) Receive() (Message, error) {
+	select {
+	case <-c.established:
+	case <-c.done:
+		return Message{}, c.Err()
+	}
+	for {
+		message, err := c.readMessage()
+		if err != nil {
+			c.closeWithError(err)
+			return Message{}, c.Err()
+		}
+		if message.Type != typeHeartbeat {
+			return message, nil
+		}
+	}
+}
+
+// ReceiveAll passes each message to handle until the connection fails or handle returns an error, which closes it.
+// It returns the reason for which the connection closed.
+func (c *Conn) ReceiveAll(handle func(Message) error) error {
+	for {
+		message, err := c.Receive()
+		if err == nil {
+			err = handle(message)
+		}
+		if err != nil {
+			c.closeWithError(err)
+			return c.Err()
+		}
+	}
+}
+
+func (c *Conn) readMessage() (Message, error) {
+	prefix, err := c.reader.Peek(prefixSize)
+	if err != nil {
+		return Message{}, err
+	}
+	size, messageType := binary.BigEndian.Uint32(prefix), MessageType(prefix[4])
+	if int64(size) > int64(c.options.MaxMessageSize) {
+		return Message{}, fmt.Errorf("%w: type %d has %d bytes, limit %d",
+			ErrMessageTooLarge, messageType, size, c.options.MaxMessageSize)
+	}
+	_, _ = c.reader.Discard(prefixSize) // Peek has buffered these bytes.
+	body := make([]byte, size)
+	_, err = io.ReadFull(c.reader, body)
+	return Message{Type: messageType, Body: body}, err
+}
+
+// QueuedBytes returns the number of bytes that are sent but not yet written to the socket.
+func (c *Conn) QueuedBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.queuedBytes
+}
+
+// Done is closed when the connection closes.
+func (c *Conn) Done() <-chan struct{} { return c.done }
+
+// Err returns the reason for which the connection closed, or nil while it is open.
+func (c *Conn) Err() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.err
+}
+
+// Close closes the connection at once and discards queued messages.
+func (c *Conn) Close() { c.closeWithError(net.ErrClosed) }
+
+// FlushAndClose writes the queued messages, waiting at most timeout, and closes the connection.
+func (c *Conn) FlushAndClose(timeout time.Duration) {
+	c.mutex.Lock()
+	c.isFinishing = true
+	c.signalWriter()
+	c.mutex.Unlock()
+	select {
+	case <-c.done:
+	case <-time.After(timeout):
+		c.Close()
+	}
+}
+
+func (c *Conn) closeWithError(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.closeLocked(err)
+}
+
+func (c *Conn) closeLocked(err error) {
+	if c.err != nil {
+		return
+	}
+	c.err = err
+	c.queue = sendQueue{}
+	close(c.done)
+	if c.transport != nil {
+		// Closing a socket waits for its pending reads and writes to return, and Send must not wait.
+		go c.transport.socket.Close() //nolint:errcheck // The connection already has its error.
+	}
+}

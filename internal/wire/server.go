@@ -1,0 +1,86 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	handshakeTimeout = 5 * time.Second
+	// flushTimeout bounds the write of the messages that a handler sent before it returned.
+	flushTimeout     = time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+type service struct {
+	options Options
+	handler func(*Conn)
+}
+
+// Server accepts TLS connections and passes each to the service that its ALPN name selects.
+type Server struct {
+	config   *tls.Config
+	logger   *slog.Logger
+	services map[string]service
+}
+
+// NewServer returns a server with no services. config decides whether clients need a certificate.
+func NewServer(config *tls.Config, logger *slog.Logger) *Server {
+	config = config.Clone()
+	config.NextProtos = nil
+	config.DynamicRecordSizingDisabled = true
+	return &Server{config: config, logger: logger, services: map[string]service{}}
+}
+
+// Handle registers a service, before Serve. The handler runs in its own goroutine and must return once Receive
+// fails. The connection is flushed and closed when it returns.
+func (s *Server) Handle(name string, options Options, handler func(*Conn)) {
+	s.services[name] = service{options: options, handler: handler}
+	s.config.NextProtos = append(s.config.NextProtos, name)
+}
+
+// Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
+// connection, and returns when all handlers have returned.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			s.logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		default:
+			handlers.Go(func() { s.serveSocket(ctx, socket) })
+		}
+	}
+}
+
+func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
+	transport, stream := newTLSTransport(socket, s.config, tls.Server)
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	err := stream.HandshakeContext(handshakeContext)
+	cancel()
+	name := stream.ConnectionState().NegotiatedProtocol
+	service, isKnown := s.services[name]
+	if err != nil || !isKnown {
+		s.logger.Debug("connection refused", "remote_address", socket.RemoteAddr(), "service", name, "error", err)
+		_ = socket.Close()
+		return
+	}
+	conn := newPendingConn(service.options)
+	conn.establish(transport)
+	defer context.AfterFunc(ctx, conn.Close)()
+	service.handler(conn)
+	conn.FlushAndClose(flushTimeout)
+}
