@@ -1,0 +1,61 @@
+package player
+
+import "strconv"
+
+// RequestKind is the type of resource that a request names.
+type RequestKind uint8
+
+const (
+	// RequestMultivariant completes with Player.HandleMultivariant.
+	RequestMultivariant RequestKind = iota
+	// RequestPlaylist completes with Player.HandlePlaylist.
+	RequestPlaylist
+	// RequestInit completes with Player.HandleComplete.
+	RequestInit
+	// RequestPart completes with Player.HandleComplete. The part may not exist yet, and then the edge holds the request.
+	RequestPart
+	// RequestSegment is a whole segment, which may be in progress or not yet begun. The driver calls
+	// Player.HandleChunk after each of its parts, and Player.HandleComplete at the end of the body.
+	RequestSegment
+)
+
+// Request is one HTTP GET. A virtual driver reads its fields, and a real one calls AppendPath.
+type Request struct {
+	ID         RequestID
+	Connection ConnectionID
+	Kind       RequestKind
+	// IsBlocking reports that a playlist request carries Position as _HLS_msn and _HLS_part. A position in the past,
+	// such as the zero value, asks for the current playlist at once.
+	IsBlocking bool
+	// Rung indexes Multivariant.Rungs.
+	Rung     int
+	Position Position
+	Timeline TimelineID
+	InitID   uint64
+	// Source locates the playlist that is requested, or that the requested media belongs to.
+	Source *Source
+}
+
+// AppendPath appends the request's path and query to buffer.
+func (r *Request) AppendPath(buffer []byte) []byte {
+	buffer = append(buffer, r.Source.Directory...)
+	if r.Kind == RequestMultivariant || r.Kind == RequestPlaylist {
+		buffer = append(append(buffer, r.Source.Name...), ".m3u8"...)
+	} else {
+		buffer = r.appendMediaPath(buffer)
+	}
+	separator := byte('?')
+	if r.Source.Query != "" {
+		buffer = append(append(buffer, separator), r.Source.Query...)
+		separator = '&'
+	}
+	if r.IsBlocking {
+		buffer = strconv.AppendUint(append(append(buffer, separator), "_HLS_msn="...), r.Position.Sequence, 10)
+		buffer = strconv.AppendInt(append(buffer, "&_HLS_part="...), int64(r.Position.Part), 10)
+	}
+	return buffer
+}
+
+func (r *Request) appendMediaPath(buffer []byte) []byte {
+	return buffer
+}
