@@ -99,7 +99,8 @@ type Header struct {
 	Ladder             Ladder
 	// InitID names the init sections of this segment; equal IDs mean equal bytes. It changes only at part 0.
 	InitID uint64
-	// InitSections holds one fMP4 init section per rung. Only part 0 of a KindPart segment carries them.
+	// InitSections holds one fMP4 init section per rung. Part 0 of every segment carries them, a gap segment too,
+	// so that each listed EXT-X-MAP is retrievable from the window.
 	InitSections [][]byte
 	Cues         []Cue
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.

@@ -1,0 +1,206 @@
+package hls
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// minListedDuration is the least duration of the complete segments in a playlist. It is three target durations,
+	// as HLS requires, for segments of up to 2 s.
+	minListedDuration = 6 * media.Timescale
+	// partListingSpan is the number of target durations from the end of a playlist within which parts are listed.
+	partListingSpan = 3
+	// partHoldBack is the distance from the live edge at which stock players start.
+	partHoldBack = 1500 * time.Millisecond
+)
+
+var partTargetTicks = media.DurationToTicks(media.PartTarget)
+
+// SelectListedRecords returns the suffix of records, which are sorted by position, that a playlist lists. The
+// second result is false if records lacks a part of that suffix, in which case a playlist built from it would differ
+// from that of other replicas.
+func SelectListedRecords(records []*media.Record) (listed []*media.Record, isComplete bool) {
+	start := len(records)
+	var completeDuration int64
+	for index := len(records) - 1; index >= 0; index-- {
+		record, last := records[index], records[len(records)-1]
+		if record.Timeline != last.Timeline || last.Index-record.Index != uint64(len(records)-1-index) {
+			break
+		}
+		if record.Sequence < last.NextPosition().Sequence {
+			completeDuration += record.Duration
+		}
+		if record.Part == 0 {
+			start = index
+			if completeDuration >= minListedDuration || record.Index == 0 {
+				return records[start:], true
+			}
+		}
+	}
+	return records[start:], false
+}
+
+// GetLastListedPart returns the newest part of a playlist that ends with the given record. It differs from the
+// record's own position for a gap segment, which is one record but is listed as several parts.
+func GetLastListedPart(last *media.Header) media.Position {
+	if last.Kind == media.KindGap {
+		return media.Position{Sequence: last.Sequence, Part: int((last.Duration - 1) / partTargetTicks)}
+	}
+	return last.Position
+}
+
+// BuildMediaPlaylist returns the playlist of a rung, given the committed records sorted by position. It returns nil
+// if the newest record's ladder has no such rung. It reads only headers, and is a pure function of them.
+func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
+	listed, _ := SelectListedRecords(records)
+	if len(listed) == 0 || listed[len(listed)-1].Ladder.FindRung(rung) < 0 {
+		return nil
+	}
+	last := listed[len(listed)-1]
+	playlist := &MediaPlaylist{
+		TargetDuration: last.TargetDuration,
+		PartTarget:     media.PartTarget,
+		PartHoldBack:   partHoldBack,
+		Cues:           collectCues(listed),
+		IsEnded:        last.Kind == media.KindEnd,
+	}
+	if playlist.IsEnded {
+		listed = listed[:len(listed)-1]
+	} else {
+		playlist.PreloadHint = formatPartName(last.Timeline, rung, last.NextPosition())
+		playlist.RenditionReports = buildRenditionReports(&last.Header, rung)
+	}
+	remainingDuration := sumDurations(listed)
+	for len(listed) > 0 {
+		segmentRecords := takeFirstSegment(listed)
+		listed = listed[len(segmentRecords):]
+		remainingDuration -= sumDurations(segmentRecords)
+		segment := buildSegment(segmentRecords, rung, segmentRecords[0].Sequence < last.NextPosition().Sequence)
+		if remainingDuration < int64(partListingSpan*last.TargetDuration*media.Timescale) {
+			segment.Parts = buildParts(segmentRecords, rung)
+		}
+		playlist.Segments = append(playlist.Segments, segment)
+	}
+	return playlist
+}
+
+func takeFirstSegment(records []*media.Record) []*media.Record {
+	count := 1
+	for count < len(records) && records[count].Sequence == records[0].Sequence {
+		count++
+	}
+	return records[:count]
+}
+
+func sumDurations(records []*media.Record) int64 {
+	var total int64
+	for _, record := range records {
+		total += record.Duration
+	}
+	return total
+}
+
+func buildSegment(records []*media.Record, rung string, isComplete bool) Segment {
+	first := records[0]
+	segment := Segment{
+		Sequence:           first.Sequence,
+		DiscontinuityCount: first.DiscontinuityCount,
+		MapURI:             Resource{Kind: ResourceInit, Timeline: first.Timeline, Rung: rung, InitID: first.InitID}.String(),
+		Date:               first.CaptureDate.Truncate(time.Millisecond),
+		Duration:           convertTicks(sumDurations(records)),
+	}
+	if isComplete {
+		segment.URI = Resource{Kind: ResourceSegment, Timeline: first.Timeline, Rung: rung, Position: first.Position}.String()
+		segment.IsGap = !slices.ContainsFunc(records, func(record *media.Record) bool {
+			return findRungPart(record, rung).Size > 0
+		})
+	}
+	return segment
+}
+
+func buildParts(records []*media.Record, rung string) []Part {
+	if records[0].Kind == media.KindGap {
+		return buildGapParts(records[0], rung)
+	}
+	parts := make([]Part, len(records))
+	for index, record := range records {
+		rungPart := findRungPart(record, rung)
+		parts[index] = Part{
+			URI:           formatPartName(record.Timeline, rung, record.Position),
+			Duration:      convertTicks(record.Duration),
+			IsIndependent: rungPart.IsIndependent && rungPart.Size > 0,
+			IsGap:         rungPart.Size == 0,
+		}
+	}
+	return parts
+}
+
+// buildGapParts lists a gap segment as gap parts. Clients derive their next blocking request from the newest listed
+// part, so without these they would name a part in the past and reload without blocking.
+func buildGapParts(gap *media.Record, rung string) []Part {
+	parts := make([]Part, GetLastListedPart(&gap.Header).Part+1)
+	for index := range parts {
+		parts[index] = Part{
+			URI:      formatPartName(gap.Timeline, rung, media.Position{Sequence: gap.Sequence, Part: index}),
+			Duration: convertTicks(min(partTargetTicks, gap.Duration-int64(index)*partTargetTicks)),
+			IsGap:    true,
+		}
+	}
+	return parts
+}
+
+// findRungPart returns a zero RungPart, which means absent, if the record has no media for the rung.
+func findRungPart(record *media.Record, rung string) media.RungPart {
+	if rungIndex := record.Ladder.FindRung(rung); rungIndex >= 0 && record.Kind == media.KindPart {
+		return record.Parts[rungIndex]
+	}
+	return media.RungPart{}
+}
+
+func buildRenditionReports(last *media.Header, rung string) []RenditionReport {
+	var reports []RenditionReport
+	for _, other := range last.Ladder {
+		if other.Name != rung {
+			reports = append(reports, RenditionReport{URI: other.Name + playlistSuffix, LastPart: GetLastListedPart(last)})
+		}
+	}
+	return reports
+}
+
+// collectCues lists each cue ID once, because a later EXT-X-DATERANGE must not change an earlier one's attributes.
+func collectCues(records []*media.Record) []media.Cue {
+	var cues []media.Cue
+	for _, record := range records {
+		for _, cue := range record.Cues {
+			if !slices.ContainsFunc(cues, func(listed media.Cue) bool { return listed.ID == cue.ID }) {
+				cue.StartDate = cue.StartDate.Truncate(time.Millisecond)
+				cues = append(cues, cue)
+			}
+		}
+	}
+	return cues
+}
+
+func formatPartName(timeline media.TimelineID, rung string, position media.Position) string {
+	return Resource{Kind: ResourcePart, Timeline: timeline, Rung: rung, Position: position}.String()
+}
+
+// convertTicks rounds to the microsecond precision with which durations are rendered.
+func convertTicks(ticks int64) time.Duration {
+	return media.TicksToDuration(ticks).Round(time.Microsecond)
+}
+
+// BuildMultivariantPlaylist lists every rung under each base URL in turn. Players treat the later lists as backups.
+// A base URL ends with "/live/{channel}/", or is empty for URIs relative to the multivariant playlist.
+func BuildMultivariantPlaylist(ladder media.Ladder, baseURLs ...string) *MultivariantPlaylist {
+	playlist := &MultivariantPlaylist{Variants: make([]Variant, 0, len(ladder)*len(baseURLs))}
+	for _, baseURL := range baseURLs {
+		for _, rung := range ladder {
+			playlist.Variants = append(playlist.Variants, Variant{Rung: rung, URI: baseURL + rung.Name + playlistSuffix})
+		}
+	}
+	return playlist
+}

@@ -1,0 +1,92 @@
+// Package hls models Low-Latency HLS playlists and URLs. It builds a media playlist from the records of a channel
+// log, renders it, and parses it back. It has no HTTP dependency.
+package hls
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// ContentType is the media type of a playlist.
+const ContentType = "application/vnd.apple.mpegurl"
+
+// MediaPlaylist is the playlist of one rung. Its URIs are relative to the playlist's URL.
+type MediaPlaylist struct {
+	// TargetDuration is in seconds.
+	TargetDuration int
+	PartTarget     time.Duration
+	PartHoldBack   time.Duration
+	// Segments have consecutive sequence numbers. The last one may be in progress.
+	Segments []Segment
+	Cues     []media.Cue
+	// PreloadHint is the URI of the next part. It is empty once the playlist has ended.
+	PreloadHint      string
+	RenditionReports []RenditionReport
+	IsEnded          bool
+}
+
+// Segment is one media segment.
+type Segment struct {
+	Sequence uint64
+	// DiscontinuityCount is the segment's discontinuity sequence number.
+	DiscontinuityCount uint64
+	MapURI             string
+	// Date is the capture time of the first sample, with millisecond precision.
+	Date time.Time
+	// URI is empty while the segment is in progress, and Duration is then the sum of the parts so far.
+	URI      string
+	Duration time.Duration
+	IsGap    bool
+	// Parts is empty for a segment that is more than three target durations from the end of the playlist.
+	Parts []Part
+}
+
+// IsComplete reports whether the segment has all of its parts.
+func (s *Segment) IsComplete() bool { return s.URI != "" }
+
+// Part is one partial segment.
+type Part struct {
+	URI           string
+	Duration      time.Duration
+	IsIndependent bool
+	IsGap         bool
+}
+
+// RenditionReport gives the newest part of another rung.
+type RenditionReport struct {
+	URI      string
+	LastPart media.Position
+}
+
+// FindLastPart returns the position of the newest listed part, and false if the playlist lists none.
+func (p *MediaPlaylist) FindLastPart() (media.Position, bool) {
+	for index := len(p.Segments) - 1; index >= 0; index-- {
+		if segment := &p.Segments[index]; len(segment.Parts) > 0 {
+			return media.Position{Sequence: segment.Sequence, Part: len(segment.Parts) - 1}, true
+		}
+	}
+	return media.Position{}, false
+}
+
+// FindSegment returns the listed segment with the given sequence number, or nil.
+func (p *MediaPlaylist) FindSegment(sequence uint64) *Segment {
+	if len(p.Segments) == 0 || sequence < p.Segments[0].Sequence {
+		return nil
+	}
+	if offset := sequence - p.Segments[0].Sequence; offset < uint64(len(p.Segments)) {
+		return &p.Segments[offset]
+	}
+	return nil
+}
+
+// MultivariantPlaylist lists a channel's rungs, once for each edge that serves them.
+type MultivariantPlaylist struct {
+	Variants []Variant
+}
+
+// Variant is one EXT-X-STREAM-INF entry.
+type Variant struct {
+	Rung media.Rung
+	URI  string
+}

@@ -1,0 +1,124 @@
+package hls
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// playlistPreamble declares version 6, which EXT-X-MAP requires. Parts add no requirement.
+	playlistPreamble = "#EXTM3U\n#EXT-X-VERSION:6\n"
+	dateLayout       = "2006-01-02T15:04:05.000Z07:00"
+	// peakBitratePercent relates BANDWIDTH, which bounds any one segment, to the nominal mean bitrate.
+	peakBitratePercent = 125
+)
+
+// Render returns the playlist's text.
+func (p *MediaPlaylist) Render() []byte {
+	var previous Segment
+	if len(p.Segments) > 0 {
+		previous = Segment{Sequence: p.Segments[0].Sequence, DiscontinuityCount: p.Segments[0].DiscontinuityCount}
+	}
+	text := append(make([]byte, 0, 4096), playlistPreamble...)
+	text = fmt.Appendf(text, "#EXT-X-TARGETDURATION:%d\n"+
+		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s\n"+
+		"#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		p.TargetDuration, appendSeconds(nil, p.PartHoldBack), appendSeconds(nil, p.PartTarget),
+		previous.Sequence, previous.DiscontinuityCount)
+	for _, segment := range p.Segments {
+		text = appendSegment(text, &segment, &previous)
+		previous = segment
+	}
+	for _, cue := range p.Cues {
+		text = appendCue(text, cue)
+	}
+	if p.PreloadHint != "" {
+		text = appendStrings(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`, p.PreloadHint, "\"\n")
+	}
+	for _, report := range p.RenditionReports {
+		text = fmt.Appendf(text, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d,LAST-PART=%d\n",
+			report.URI, report.LastPart.Sequence, report.LastPart.Part)
+	}
+	if p.IsEnded {
+		text = append(text, "#EXT-X-ENDLIST\n"...)
+	}
+	return text
+}
+
+func appendSegment(text []byte, segment, previous *Segment) []byte {
+	for count := previous.DiscontinuityCount; count < segment.DiscontinuityCount; count++ {
+		text = append(text, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	if segment.MapURI != previous.MapURI {
+		text = appendStrings(text, `#EXT-X-MAP:URI="`, segment.MapURI, "\"\n")
+	}
+	text = append(segment.Date.UTC().AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), dateLayout), '\n')
+	for _, part := range segment.Parts {
+		text = appendPart(text, part)
+	}
+	if !segment.IsComplete() {
+		return text
+	}
+	if segment.IsGap {
+		text = append(text, "#EXT-X-GAP\n"...)
+	}
+	return appendStrings(appendSeconds(append(text, "#EXTINF:"...), segment.Duration), ",\n", segment.URI, "\n")
+}
+
+func appendPart(text []byte, part Part) []byte {
+	text = appendStrings(appendSeconds(append(text, "#EXT-X-PART:DURATION="...), part.Duration), `,URI="`, part.URI, `"`)
+	if part.IsIndependent {
+		text = append(text, ",INDEPENDENT=YES"...)
+	}
+	if part.IsGap {
+		text = append(text, ",GAP=YES"...)
+	}
+	return append(text, '\n')
+}
+
+func appendCue(text []byte, cue media.Cue) []byte {
+	text = appendEscaped(append(text, `#EXT-X-DATERANGE:ID="`...), cue.ID)
+	text = append(cue.StartDate.UTC().AppendFormat(append(text, `",START-DATE="`...), dateLayout), '"')
+	for _, attribute := range cue.Attributes {
+		text = append(appendEscaped(appendStrings(text, ",X-", attribute.Name, `="`), attribute.Value), '"')
+	}
+	return append(text, '\n')
+}
+
+// appendEscaped percent-encodes the bytes that a quoted string cannot hold or that a client would interpret: quotes,
+// controls, the "{" of a variable reference, and non-ASCII bytes, some sequences of which are line breaks.
+func appendEscaped(text []byte, value string) []byte {
+	for _, character := range []byte(value) {
+		if character < ' ' || character > '~' || character == '"' || character == '%' || character == '{' {
+			text = fmt.Appendf(text, "%%%02X", character)
+		} else {
+			text = append(text, character)
+		}
+	}
+	return text
+}
+
+func appendSeconds(text []byte, duration time.Duration) []byte {
+	return strconv.AppendFloat(text, float64(duration.Microseconds())/1e6, 'f', -1, 64)
+}
+
+func appendStrings(text []byte, values ...string) []byte {
+	for _, value := range values {
+		text = append(text, value...)
+	}
+	return text
+}
+
+// Render returns the playlist's text.
+func (p *MultivariantPlaylist) Render() []byte {
+	text := append(make([]byte, 0, 2048), playlistPreamble...)
+	for _, variant := range p.Variants {
+		rung := variant.Rung
+		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,RESOLUTION=%dx%d,CODECS=\"%s\"\n%s\n",
+			rung.Bitrate*peakBitratePercent/100, rung.Bitrate, rung.Width, rung.Height, rung.Codecs, variant.URI)
+	}
+	return text
+}
