@@ -1,0 +1,84 @@
+package scenario
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func parseScenario(t *testing.T, text string) *Scenario {
+	scenario, err := Parse([]byte(text))
+	require.NoError(t, err)
+	return scenario
+}
+
+func TestShardsPartitionSlotsAndHistorySample(t *testing.T) {
+	scenario := parseScenario(t, "{duration: 9s, history: {viewers: 50}, audiences: [{viewers: 1003}, {viewers: 17}]}")
+	audienceBySlot, recordedCount := map[int]int{}, 0
+	for index := range 7 {
+		for session := range scenario.NewSchedule(Shard{index, 7}).Sessions() {
+			require.NotContains(t, audienceBySlot, session.Slot)
+			audienceBySlot[session.Slot] = session.Audience
+			if session.IsRecorded {
+				recordedCount++
+			}
+		}
+	}
+	require.Len(t, audienceBySlot, 1020)
+	require.Equal(t, 0, audienceBySlot[1002])
+	require.Equal(t, 1, audienceBySlot[1003])
+	require.InDelta(t, 50, recordedCount, 2)
+}
+
+func TestSessionsFollowTheAudience(t *testing.T) {
+	scenario := parseScenario(t, `
+duration: 300s
+channels: {count: 50}
+audiences:
+  - {viewers: 2000, start: 90s, ramp: 20s, mean_stay: 100s, mean_swipe_interval: 20s, abr: {a: 3, b: 1, c: 0}}`)
+	sessions := slices.Collect(scenario.NewSchedule(OnlyShard).Sessions())
+	require.Equal(t, sessions, slices.Collect(scenario.NewSchedule(OnlyShard).Sessions()))
+
+	swipeCount, viewerCountByABR := 0, map[string]int{}
+	for index, session := range sessions {
+		require.Less(t, session.Join, session.Leave)
+		if session.Ordinal == 0 {
+			require.InDelta(t, 100*time.Second, session.Join, float64(10*time.Second))
+		} else {
+			require.Equal(t, sessions[index-1].Leave, session.Join)
+			require.Equal(t, session.IsSwipe, sessions[index-1].Viewer == session.Viewer)
+		}
+		if session.IsSwipe {
+			swipeCount++
+		} else {
+			viewerCountByABR[session.Viewer.ABR]++
+		}
+	}
+	// The mean slot lasts 200 s, which gives 10 swipes and 3 viewers.
+	require.InEpsilon(t, 2000*10, swipeCount, 0.05)
+	require.InEpsilon(t, 2000*3*0.75, viewerCountByABR["a"], 0.05)
+	require.InEpsilon(t, 2000*3*0.25, viewerCountByABR["b"], 0.1)
+	require.Len(t, viewerCountByABR, 2)
+}
+
+func TestShardsWatchFewChannelsAndSumToZipf(t *testing.T) {
+	const shardCount = 250
+	scenario := parseScenario(t, "{duration: 9s, channels: {count: 2000}, audiences: [{viewers: 3000000}]}")
+	viewerCountByChannel := make([]float64, 2001)
+	for index := range shardCount {
+		channels := map[int]bool{}
+		for session := range scenario.NewSchedule(Shard{index, shardCount}).Sessions() {
+			channels[session.Channel] = true
+			viewerCountByChannel[session.Channel]++
+		}
+		require.LessOrEqual(t, len(channels), 20)
+	}
+	require.InEpsilon(t, 150_000, viewerCountByChannel[1], 0.02)
+	for channel := 2; channel <= 2000; channel++ {
+		expected := viewerCountByChannel[1] * math.Pow(float64(channel), -0.78)
+		require.InDelta(t, expected, viewerCountByChannel[channel], 6*math.Sqrt(expected), "channel %d", channel)
+	}
+}
