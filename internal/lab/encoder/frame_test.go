@@ -1,0 +1,125 @@
+package encoder
+
+import (
+	"bytes"
+	"compress/flate"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
+	"github.com/stretchr/testify/require"
+)
+
+func newTestSession() Session {
+	session := NewSession("demo-1", 7, time.Date(2026, 5, 1, 12, 34, 56, 0, time.UTC))
+	session.AnnouncementInterval = 100
+	return session
+}
+
+// buildPart packages frames with a third-party fMP4 writer.
+func buildPart(t testing.TB, session Session, rungIndex, firstIndex, frameCount int) []byte {
+	track := &fmp4.PartTrack{ID: 1, BaseTime: uint64(firstIndex * session.FrameDuration)}
+	for index := firstIndex; index < firstIndex+frameCount; index++ {
+		frame := session.BuildFrame(rungIndex, index)
+		track.Samples = append(track.Samples,
+			&fmp4.Sample{Duration: frame.Duration, IsNonSyncSample: !frame.IsKeyframe, Payload: frame.Data})
+	}
+	var buffer seekablebuffer.Buffer
+	require.NoError(t, (&fmp4.Part{Tracks: []*fmp4.PartTrack{track}}).Marshal(&buffer))
+	return buffer.Bytes()
+}
+
+func TestFramesHaveNominalBitrate(t *testing.T) {
+	for _, frameRate := range []float64{15, 29.97, 30, 60} {
+		session := newTestSession()
+		session.SetFrameRate(frameRate)
+		frameCount := 60 * session.KeyframeInterval
+		for rungIndex, rung := range GetLadder() {
+			var data []byte
+			byteCount := 0
+			for index := range frameCount {
+				data = session.AppendFrameData(data[:0], rungIndex, index)
+				require.GreaterOrEqual(t, len(data), session.GetFrameSize(rungIndex, index)-1)
+				byteCount += len(data)
+			}
+			bitrate := float64(8*byteCount) / session.getMediaTime(frameCount).Seconds()
+			require.InEpsilon(t, rung.Bitrate, bitrate, 0.04, "%s at %g frames/s", rung.Name, frameRate)
+		}
+	}
+}
+
+func TestPartsAreIncompressible(t *testing.T) {
+	part := buildPart(t, newTestSession(), 2, 6, 6)
+	var compressed bytes.Buffer
+	writer, err := flate.NewWriter(&compressed, flate.BestCompression)
+	require.NoError(t, err)
+	_, err = writer.Write(part)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	require.Greater(t, compressed.Len(), len(part)*9/10)
+}
+
+func TestSPSDescribesRung(t *testing.T) {
+	session := newTestSession()
+	for _, track := range session.GetFormat().Video {
+		var sps h264.SPS
+		require.NoError(t, sps.Unmarshal(track.SPS))
+		require.Equal(t, [2]int{track.Rung.Width, track.Rung.Height}, [2]int{sps.Width(), sps.Height()})
+	}
+}
+
+func TestVerifyMediaReturnsIdentities(t *testing.T) {
+	session := newTestSession()
+	session.DriftPPM, session.OmittedKeyframe = -500, 120
+	segment := append(buildPart(t, session, 3, 90, 20), buildPart(t, session, 3, 110, 20)...)
+
+	frames, err := VerifyMedia(segment, nil)
+	require.NoError(t, err)
+	require.Len(t, frames, 40)
+	for offset, frame := range frames {
+		index := 90 + offset
+		require.Equal(t, FrameInfo{
+			Channel: HashChannel("demo-1"), SessionID: 7, Rung: 3, Index: index,
+			CaptureTime: session.GetCaptureTime(index), IsKeyframe: index == 90, IsAnnouncement: index == 100,
+			DecodeTime: int64(index * 3000), Duration: 3000,
+		}, frame)
+	}
+}
+
+func TestVerifyMediaDetectsEveryChangedSampleByte(t *testing.T) {
+	part := buildPart(t, newTestSession(), 0, 29, 2)
+	for offset := bytes.Index(part, []byte("mdat")) - 4; offset < len(part); offset++ {
+		part[offset] ^= 1
+		_, err := VerifyMedia(part, nil)
+		require.Error(t, err, "offset %d", offset)
+		part[offset] ^= 1
+	}
+	for size := range len(part) {
+		_, err := VerifyMedia(part[:size], nil)
+		require.Error(t, err, "size %d", size)
+	}
+}
+
+func FuzzVerifyMedia(f *testing.F) {
+	f.Add(buildPart(f, newTestSession(), 0, 1, 1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if frames, err := VerifyMedia(data, nil); err == nil {
+			require.NotEmpty(t, frames)
+		}
+	})
+}
+
+func BenchmarkAppendFrameData(b *testing.B) {
+	session := newTestSession()
+	var data []byte
+	byteCount := 0
+	for index := 0; b.Loop(); index++ {
+		for rungIndex := range RungCount {
+			data = session.AppendFrameData(data[:0], rungIndex, index)
+			byteCount += len(data)
+		}
+	}
+	b.SetBytes(int64(byteCount / b.N))
+}
