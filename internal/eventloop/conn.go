@@ -1,0 +1,288 @@
+package eventloop
+
+import (
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// Handler receives the events of one connection. The loop never calls it from inside a Conn method.
+type Handler interface {
+	// HandleOpen is called once the connection is established and its TLS handshake, if any, is complete.
+	HandleOpen(conn *Conn)
+	// HandleData returns the number of bytes that it consumed. The remainder is passed again, followed by newer
+	// bytes, when more arrive; the handler must bound it. data is valid only during the call.
+	HandleData(data []byte) (consumedSize int)
+	// HandleWritable is called when a blocked connection has sent its backlog, and after ScheduleWrite.
+	HandleWritable()
+	// HandleClose is the last call, and is made even if the connection never opened. err is nil after Close, and
+	// io.EOF if the peer closed the connection.
+	HandleClose(err error)
+}
+
+type connState uint8
+
+const (
+	stateConnecting connState = iota
+	stateHandshaking
+	stateOpen
+	stateClosed
+)
+
+// Conn is a non-blocking connection that belongs to one loop.
+type Conn struct {
+	loop       *Loop
+	handler    Handler
+	descriptor int
+	// tls is nil on a cleartext connection.
+	tls *tlsSession
+	// unconsumedInput is plaintext that HandleData left. backlog is output that the kernel has not accepted.
+	unconsumedInput []byte
+	backlog         []byte
+	closeError      error
+
+	state            connState
+	interest         interest
+	isReadingPaused  bool
+	isWriteScheduled bool
+	isWriteUrgent    bool
+	isWriteClosed    bool
+}
+
+// GetDescriptor returns the socket, for setting options. It is valid until HandleClose.
+func (c *Conn) GetDescriptor() int { return c.descriptor }
+
+// IsBlocked reports that the kernel has not accepted all earlier output. HandleWritable follows when it has.
+func (c *Conn) IsBlocked() bool { return len(c.backlog) > 0 }
+
+// IsClosed reports that the connection has failed or that Close was called.
+func (c *Conn) IsClosed() bool { return c.state == stateClosed }
+
+// Write sends the concatenation of buffers with one system call, and keeps no reference to them. What the kernel
+// does not accept is copied to a backlog, which the caller bounds by not writing while IsBlocked. It may be called
+// from HandleOpen on; a failure is reported by HandleClose.
+func (c *Conn) Write(buffers ...[]byte) {
+	switch {
+	case c.state != stateOpen || c.isWriteClosed:
+	case c.tls != nil:
+		c.writeEncrypted(buffers)
+	default:
+		c.writeSocket(buffers)
+	}
+}
+
+// ScheduleWrite requests a call of HandleWritable, after those of the connections scheduled earlier. Output that
+// is produced in the meantime can then leave in one write.
+func (c *Conn) ScheduleWrite() {
+	if !c.isWriteScheduled {
+		c.isWriteScheduled = true
+		c.loop.scheduledWrites.push(c)
+	}
+}
+
+// ScheduleUrgentWrite requests a call of HandleWritable ahead of all ScheduleWrite requests.
+func (c *Conn) ScheduleUrgentWrite() {
+	if !c.isWriteUrgent {
+		c.isWriteUrgent = true
+		c.loop.urgentWrites.push(c)
+	}
+}
+
+// SetReadingPaused stops or resumes reading from the socket, which applies TCP backpressure to the peer. A reset
+// still closes a paused connection.
+func (c *Conn) SetReadingPaused(isPaused bool) {
+	c.isReadingPaused = isPaused
+	c.updateInterest()
+}
+
+// CloseWrite ends the output after the backlog, and keeps reading. Closing a socket with unread input resets it,
+// which can destroy a last response before the peer has read it.
+func (c *Conn) CloseWrite() {
+	if c.state != stateOpen || c.isWriteClosed {
+		return
+	}
+	if c.tls != nil {
+		c.sendCloseNotify()
+	}
+	c.isWriteClosed = true
+	c.shutDownIfSent()
+}
+
+// Close discards the backlog and closes the connection. HandleClose follows in the same loop iteration.
+func (c *Conn) Close() { c.fail(nil) }
+
+// Reset is like Close, but also discards the kernel's unsent bytes and leaves no TIME-WAIT state.
+func (c *Conn) Reset() {
+	if c.state != stateClosed {
+		// The connection is closed either way.
+		_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
+		c.Close()
+	}
+}
+
+func (c *Conn) fail(err error) {
+	if c.state != stateClosed {
+		c.state, c.closeError = stateClosed, err
+		c.loop.closedConns.push(c)
+	}
+}
+
+func (c *Conn) release() {
+	if c.tls != nil {
+		c.tls.stopHandshake()
+	}
+	c.loop.poller.remove(c.descriptor)
+	c.loop.connections[c.descriptor] = nil
+	_ = unix.Close(c.descriptor)
+	c.unconsumedInput, c.backlog = nil, nil
+	c.handler.HandleClose(c.closeError)
+}
+
+func (c *Conn) handleEvent(event event) {
+	switch {
+	case c.state == stateClosed:
+	case c.state == stateConnecting:
+		c.finishConnect()
+	case event.isFailed && c.interest&interestRead == 0:
+		c.fail(c.getSocketError(io.EOF))
+	default:
+		// Reading comes first, so that a cancellation takes effect before more is written.
+		if event.isReadable || event.isFailed {
+			c.read()
+		}
+		if event.isWritable && c.state != stateClosed && c.IsBlocked() {
+			c.sendBacklog()
+		}
+	}
+}
+
+func (c *Conn) open() {
+	c.state = stateOpen
+	c.updateInterest()
+	c.handler.HandleOpen(c)
+}
+
+func (c *Conn) notifyWritable() {
+	if c.state == stateOpen && !c.IsBlocked() {
+		c.handler.HandleWritable()
+	}
+}
+
+func (c *Conn) read() {
+	switch {
+	case c.interest&interestRead == 0:
+	case c.state == stateHandshaking:
+		c.scheduleHandshake()
+	case c.tls != nil:
+		c.readEncrypted()
+	default:
+		input := c.prepareInput()
+		if size := c.readSocket(input[len(input) : len(input)+readSize]); size > 0 {
+			c.deliver(input[:len(input)+size])
+		}
+	}
+}
+
+// prepareInput returns the loop's input buffer, holding the unconsumed input and with room for one read.
+func (c *Conn) prepareInput() []byte {
+	c.loop.input = slices.Grow(append(c.loop.input[:0], c.unconsumedInput...), readSize)
+	return c.loop.input
+}
+
+func (c *Conn) deliver(input []byte) {
+	if remainder := input[c.handler.HandleData(input):]; len(remainder) > 0 {
+		c.unconsumedInput = append(c.unconsumedInput[:0], remainder...)
+	} else {
+		c.unconsumedInput = nil
+	}
+}
+
+// readSocket returns 0 if no data is available or the connection has failed.
+func (c *Conn) readSocket(buffer []byte) int {
+	size, err := receive(c.descriptor, buffer)
+	switch {
+	case err == nil && size > 0:
+		return size
+	case err == nil:
+		c.fail(io.EOF)
+	case !isTransient(err):
+		c.fail(os.NewSyscallError("read", err))
+	}
+	return 0
+}
+
+func (c *Conn) writeSocket(buffers [][]byte) {
+	sentSize := 0
+	if !c.IsBlocked() {
+		sentSize = c.send(buffers)
+	}
+	for _, buffer := range buffers {
+		skippedSize := min(sentSize, len(buffer))
+		sentSize -= skippedSize
+		c.backlog = append(c.backlog, buffer[skippedSize:]...)
+	}
+	c.updateInterest()
+}
+
+func (c *Conn) sendBacklog() {
+	c.backlog = c.backlog[c.send([][]byte{c.backlog}):]
+	if !c.IsBlocked() {
+		c.backlog = nil
+		c.updateInterest()
+		c.shutDownIfSent()
+		c.notifyWritable()
+	}
+}
+
+func (c *Conn) send(buffers [][]byte) int {
+	size, err := c.loop.writer.send(c.descriptor, buffers)
+	if err == nil {
+		return size
+	}
+	if !isTransient(err) {
+		c.fail(os.NewSyscallError("write", err))
+	}
+	return 0
+}
+
+func (c *Conn) shutDownIfSent() {
+	if c.isWriteClosed && !c.IsBlocked() && c.state != stateClosed {
+		if err := unix.Shutdown(c.descriptor, unix.SHUT_WR); err != nil {
+			c.fail(os.NewSyscallError("shutdown", err))
+		}
+	}
+}
+
+func (c *Conn) updateInterest() {
+	var required interest
+	if c.state != stateConnecting && !c.isReadingPaused && (c.tls == nil || !c.tls.isScheduled) {
+		required |= interestRead
+	}
+	if c.state == stateConnecting || c.IsBlocked() {
+		required |= interestWrite
+	}
+	if required == c.interest || c.state == stateClosed {
+		return
+	}
+	c.interest = required
+	if err := c.loop.poller.modify(c.descriptor, required); err != nil {
+		c.fail(err)
+	}
+}
+
+// getSocketError returns the socket's pending error, or fallback if it has none.
+func (c *Conn) getSocketError(fallback error) error {
+	code, err := unix.GetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_ERROR)
+	switch {
+	case err != nil:
+		return os.NewSyscallError("getsockopt", err)
+	case code != 0:
+		return unix.Errno(code)
+	}
+	return fallback
+}
+
+func isTransient(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }

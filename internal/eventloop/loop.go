@@ -1,0 +1,211 @@
+// Package eventloop runs many non-blocking TCP and TLS connections on one goroutine.
+//
+// A Loop owns its connections, timers and buffers, so handlers need no locks and an idle connection holds no
+// buffer. Only Post and Stop may be called from other goroutines, and no callback may block. A busy loop never
+// yields its processor, so GOMAXPROCS should exceed the number of loops.
+package eventloop
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+const (
+	// readSize is the most that one connection reads before the next one has its turn.
+	readSize = 256 << 10
+	// writeSlice bounds the time spent on scheduled writes before the loop polls and runs timers again.
+	writeSlice = time.Millisecond
+	// handshakeInterval is the longest time for which scheduled writes keep all TLS handshakes waiting.
+	handshakeInterval = 10 * time.Millisecond
+	// maxPollTimeout bounds the error of GetEarliestArrival on a loop without timers.
+	maxPollTimeout = 100 * time.Millisecond
+)
+
+// ErrStopped is passed to HandleClose for the connections that are open when their loop stops.
+var ErrStopped = errors.New("event loop stopped")
+
+// Loop is one event loop.
+type Loop struct {
+	poller *poller
+	// connections is indexed by file descriptor.
+	connections []*Conn
+	timers      timerHeap
+
+	urgentWrites    queue[*Conn]
+	scheduledWrites queue[*Conn]
+	handshakes      queue[*Conn]
+	closedConns     queue[*Conn]
+
+	now             time.Time
+	lastFullPoll    time.Time
+	earliestArrival time.Time
+	lastHandshake   time.Time
+	idleDuration    time.Duration
+
+	// These buffers are shared by all connections, which keeps them in the processor's cache.
+	input, encryptedInput, output, encryptedOutput []byte
+	writer                                         vectorWriter
+
+	mutex       sync.Mutex
+	postedTasks []func()
+	isStopping  bool
+	spareTasks  []func()
+}
+
+// New returns a loop that does nothing until Run is called.
+func New() (*Loop, error) {
+	poller, err := newPoller()
+	if err != nil {
+		return nil, fmt.Errorf("create poller: %w", err)
+	}
+	now := time.Now()
+	return &Loop{poller: poller, now: now, lastFullPoll: now, earliestArrival: now}, nil
+}
+
+// Now returns the time at which the current iteration's poll returned.
+func (l *Loop) Now() time.Time { return l.now }
+
+// GetEarliestArrival returns a lower bound of the time at which the data being handled reached the kernel. A
+// deadline that counts from it includes the time for which the loop was busy or the process was paused.
+func (l *Loop) GetEarliestArrival() time.Time { return l.earliestArrival }
+
+// GetIdleDuration returns the total time that the loop has spent waiting for events.
+func (l *Loop) GetIdleDuration() time.Duration { return l.idleDuration }
+
+// Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.
+// Callers bound the number of tasks that they have outstanding.
+func (l *Loop) Post(task func()) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isStopping {
+		return false
+	}
+	l.postedTasks = append(l.postedTasks, task)
+	if len(l.postedTasks) == 1 {
+		l.poller.wake()
+	}
+	return true
+}
+
+// Stop makes Run finish the posted tasks, close every connection and return.
+func (l *Loop) Stop() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.isStopping {
+		l.isStopping = true
+		l.poller.wake()
+	}
+}
+
+// Run handles events until Stop is called. It must be called exactly once.
+func (l *Loop) Run() error {
+	defer l.release()
+	for {
+		isWoken, err := l.handleEvents()
+		if err != nil {
+			return fmt.Errorf("poll: %w", err)
+		}
+		if isWoken && !l.runPostedTasks() {
+			return nil
+		}
+		l.runTimers()
+		l.runWrites()
+		l.runHandshake()
+		l.reportClosedConns()
+	}
+}
+
+func (l *Loop) handleEvents() (isWoken bool, err error) {
+	start := time.Now()
+	timeout := l.getPollTimeout(start)
+	result, err := l.poller.wait(timeout)
+	if err != nil {
+		return false, err
+	}
+	l.now = time.Now()
+	if timeout > 0 {
+		l.idleDuration += l.now.Sub(start)
+	}
+	// Data that had arrived when an earlier poll began was reported by that poll, unless its result was truncated.
+	l.earliestArrival = l.lastFullPoll
+	if !result.isTruncated {
+		l.lastFullPoll = start
+	}
+	for _, event := range result.events {
+		// A connection that an earlier handler closed keeps its descriptor until reportClosedConns.
+		l.connections[event.descriptor].handleEvent(event)
+	}
+	return result.isWoken, nil
+}
+
+func (l *Loop) getPollTimeout(now time.Time) time.Duration {
+	if l.urgentWrites.getLength()+l.scheduledWrites.getLength()+l.handshakes.getLength() > 0 {
+		return 0
+	}
+	if len(l.timers) == 0 {
+		return maxPollTimeout
+	}
+	return min(max(l.timers[0].deadline.Sub(now), 0), maxPollTimeout)
+}
+
+// runPostedTasks returns false if the loop must stop.
+func (l *Loop) runPostedTasks() bool {
+	l.mutex.Lock()
+	tasks, isStopping := l.postedTasks, l.isStopping
+	l.postedTasks = l.spareTasks
+	l.mutex.Unlock()
+	for _, task := range tasks {
+		task()
+	}
+	clear(tasks)
+	l.spareTasks = tasks[:0]
+	return !isStopping
+}
+
+func (l *Loop) runWrites() {
+	for range l.urgentWrites.getLength() {
+		conn := l.urgentWrites.pop()
+		conn.isWriteUrgent = false
+		conn.notifyWritable()
+	}
+	if l.scheduledWrites.getLength() == 0 {
+		return
+	}
+	for start := time.Now(); l.scheduledWrites.getLength() > 0 && time.Since(start) < writeSlice; {
+		conn := l.scheduledWrites.pop()
+		conn.isWriteScheduled = false
+		conn.notifyWritable()
+	}
+}
+
+// runHandshake advances at most one TLS handshake. Its public-key operations cost as much as writing to ten
+// connections, so it yields to scheduled writes.
+func (l *Loop) runHandshake() {
+	if l.handshakes.getLength() == 0 {
+		return
+	}
+	if l.scheduledWrites.getLength() > 0 && l.now.Sub(l.lastHandshake) < handshakeInterval {
+		return
+	}
+	l.lastHandshake = l.now
+	l.handshakes.pop().advanceHandshake()
+}
+
+func (l *Loop) reportClosedConns() {
+	for l.closedConns.getLength() > 0 {
+		l.closedConns.pop().release()
+	}
+}
+
+func (l *Loop) release() {
+	l.Stop()
+	for _, conn := range l.connections {
+		if conn != nil {
+			conn.fail(ErrStopped)
+		}
+	}
+	l.reportClosedConns()
+	l.poller.close()
+}

@@ -1,0 +1,32 @@
+package eventloop
+
+import "time"
+
+// interest is the set of conditions for which a socket is polled. Polling is level-triggered, so one read per
+// event suffices and no system call is spent on learning that a socket is empty.
+type interest uint8
+
+const (
+	interestRead interest = 1 << iota
+	interestWrite
+)
+
+type event struct {
+	descriptor int
+	isReadable bool
+	isWritable bool
+	// isFailed is reported whatever the interest.
+	isFailed bool
+}
+
+type pollResult struct {
+	// events is valid until the next poll.
+	events  []event
+	isWoken bool
+	// isTruncated reports that more sockets may be ready than events lists.
+	isTruncated bool
+}
+
+func roundUpToMilliseconds(timeout time.Duration) int {
+	return int((timeout + time.Millisecond - 1) / time.Millisecond)
+}

@@ -1,0 +1,102 @@
+//go:build linux && !portable
+
+package eventloop
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxEventCount bounds the work between two runs of the timers.
+const maxEventCount = 256
+
+type poller struct {
+	epollDescriptor int
+	wakeDescriptor  int
+	kernelEvents    [maxEventCount]unix.EpollEvent
+	events          [maxEventCount]event
+}
+
+func newPoller() (*poller, error) {
+	epollDescriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	wakeDescriptor, err := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
+		_ = unix.Close(epollDescriptor)
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	p := &poller{epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor}
+	// Edge triggering reports every write to the eventfd, so it never has to be read.
+	if err := p.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) add(descriptor int, conditions interest) error {
+	return p.control(unix.EPOLL_CTL_ADD, descriptor, getEventMask(conditions))
+}
+
+func (p *poller) modify(descriptor int, conditions interest) error {
+	return p.control(unix.EPOLL_CTL_MOD, descriptor, getEventMask(conditions))
+}
+
+// remove must precede closing the socket: a child process between fork and exec would keep it registered.
+func (p *poller) remove(descriptor int) { _ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0) }
+
+func (p *poller) control(operation, descriptor int, mask uint32) error {
+	kernelEvent := unix.EpollEvent{Events: mask, Fd: int32(descriptor)}
+	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &kernelEvent))
+}
+
+func getEventMask(conditions interest) (mask uint32) {
+	if conditions&interestRead != 0 {
+		mask |= unix.EPOLLIN
+	}
+	if conditions&interestWrite != 0 {
+		mask |= unix.EPOLLOUT
+	}
+	return mask
+}
+
+func (p *poller) wait(timeout time.Duration) (pollResult, error) {
+	count, err := unix.EpollWait(p.epollDescriptor, p.kernelEvents[:], roundUpToMilliseconds(timeout))
+	if errors.Is(err, unix.EINTR) {
+		return pollResult{isTruncated: true}, nil
+	}
+	if err != nil {
+		return pollResult{}, os.NewSyscallError("epoll_wait", err)
+	}
+	result := pollResult{events: p.events[:0], isTruncated: count == maxEventCount}
+	for _, kernelEvent := range p.kernelEvents[:count] {
+		if int(kernelEvent.Fd) == p.wakeDescriptor {
+			result.isWoken = true
+			continue
+		}
+		result.events = append(result.events, event{
+			descriptor: int(kernelEvent.Fd),
+			isReadable: kernelEvent.Events&unix.EPOLLIN != 0,
+			isWritable: kernelEvent.Events&unix.EPOLLOUT != 0,
+			isFailed:   kernelEvent.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
+		})
+	}
+	return result, nil
+}
+
+func (p *poller) wake() {
+	var increment [8]byte
+	binary.NativeEndian.PutUint64(increment[:], 1)
+	_, _ = unix.Write(p.wakeDescriptor, increment[:])
+}
+
+func (p *poller) close() {
+	_ = unix.Close(p.wakeDescriptor)
+	_ = unix.Close(p.epollDescriptor)
+}

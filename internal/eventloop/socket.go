@@ -1,0 +1,106 @@
+package eventloop
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// DetachSocket returns a duplicate of conn's socket for Loop.Adopt. The caller still closes conn.
+func DetachSocket(conn syscall.Conn) (descriptor int, err error) {
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlError := rawConn.Control(func(original uintptr) {
+		descriptor, err = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
+	})
+	return descriptor, errors.Join(controlError, os.NewSyscallError("fcntl", err))
+}
+
+// Adopt takes ownership of an accepted, non-blocking socket, even if it fails. With a tlsConfig, the connection is
+// the server side of a TLS session. The caller enforces a handshake timeout.
+func (l *Loop) Adopt(descriptor int, tlsConfig *tls.Config, handler Handler) (*Conn, error) {
+	conn, err := l.register(descriptor, handler)
+	if err == nil && tlsConfig != nil {
+		conn.tls = newTLSSession(conn, tlsConfig, tls.Server)
+	}
+	return conn, err
+}
+
+// DialOptions are the optional settings of an outbound connection.
+type DialOptions struct {
+	// TLSConfig makes the connection the client side of a TLS session.
+	TLSConfig *tls.Config
+	// Control is called before connecting, to set socket options or bind a source address.
+	Control func(descriptor int) error
+}
+
+// Dial starts a connection. Unless it returns an error, HandleOpen or HandleClose reports the result. The caller
+// enforces a timeout.
+func (l *Loop) Dial(address netip.AddrPort, options DialOptions, handler Handler) (*Conn, error) {
+	descriptor, err := startConnect(address, options.Control)
+	if err != nil {
+		return nil, fmt.Errorf("dial %v: %w", address, err)
+	}
+	conn, err := l.register(descriptor, handler)
+	if err == nil && options.TLSConfig != nil {
+		conn.tls = newTLSSession(conn, options.TLSConfig, tls.Client)
+	}
+	return conn, err
+}
+
+func startConnect(address netip.AddrPort, control func(descriptor int) error) (int, error) {
+	host, port := address.Addr().Unmap(), int(address.Port())
+	family, socketAddress := unix.AF_INET6, unix.Sockaddr(&unix.SockaddrInet6{Addr: host.As16(), Port: port})
+	if host.Is4() {
+		family, socketAddress = unix.AF_INET, &unix.SockaddrInet4{Addr: host.As4(), Port: port}
+	}
+	descriptor, err := createSocket(family)
+	if err != nil {
+		return 0, os.NewSyscallError("socket", err)
+	}
+	err = os.NewSyscallError("setsockopt", unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
+	if err == nil && control != nil {
+		err = control(descriptor)
+	}
+	if err == nil {
+		err = os.NewSyscallError("connect", unix.Connect(descriptor, socketAddress))
+	}
+	if err != nil && !errors.Is(err, unix.EINPROGRESS) {
+		_ = unix.Close(descriptor)
+		return 0, err
+	}
+	return descriptor, nil
+}
+
+// register adds a socket that opens when it first becomes writable, which an accepted socket already is.
+func (l *Loop) register(descriptor int, handler Handler) (*Conn, error) {
+	if err := l.poller.add(descriptor, interestWrite); err != nil {
+		_ = unix.Close(descriptor)
+		return nil, err
+	}
+	if missingCount := descriptor + 1 - len(l.connections); missingCount > 0 {
+		l.connections = append(l.connections, make([]*Conn, missingCount)...)
+	}
+	conn := &Conn{loop: l, handler: handler, descriptor: descriptor, interest: interestWrite}
+	l.connections[descriptor] = conn
+	return conn, nil
+}
+
+func (c *Conn) finishConnect() {
+	switch err := c.getSocketError(nil); {
+	case err != nil:
+		c.fail(os.NewSyscallError("connect", err))
+	case c.tls != nil:
+		c.state = stateHandshaking
+		c.scheduleHandshake()
+	default:
+		c.open()
+	}
+}

@@ -1,0 +1,49 @@
+//go:build !portable
+
+package eventloop
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxVectorCount is IOV_MAX. Buffers beyond it go to the backlog.
+const maxVectorCount = 1024
+
+func createSocket(family int) (int, error) {
+	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+}
+
+// receive and send never block, so they bypass the Go scheduler. The socket calls also skip the file layer's
+// permission checks, which read and writev pay for.
+func receive(descriptor int, buffer []byte) (int, error) {
+	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM,
+		uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}
+
+type vectorWriter struct {
+	vectors []unix.Iovec
+}
+
+func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
+	vectors := w.vectors[:0]
+	for _, buffer := range buffers[:min(len(buffers), maxVectorCount)] {
+		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
+		vector.SetLen(len(buffer))
+		vectors = append(vectors, vector)
+	}
+	w.vectors = vectors
+	message := unix.Msghdr{Iov: unsafe.SliceData(vectors)}
+	message.SetIovlen(len(vectors))
+	size, _, errno := unix.RawSyscall(unix.SYS_SENDMSG,
+		uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(size), nil
+}

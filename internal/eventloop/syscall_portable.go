@@ -1,0 +1,32 @@
+//go:build !linux || portable
+
+package eventloop
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+func createSocket(family int) (int, error) {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	if err != nil {
+		return 0, err
+	}
+	unix.CloseOnExec(descriptor)
+	if err := unix.SetNonblock(descriptor, true); err != nil {
+		_ = unix.Close(descriptor)
+		return 0, err
+	}
+	return descriptor, nil
+}
+
+func receive(descriptor int, buffer []byte) (int, error) { return unix.Read(descriptor, buffer) }
+
+type vectorWriter struct{}
+
+func (vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
+	return unix.SendmsgBuffers(descriptor, buffers, nil, nil, 0)
+}

@@ -1,0 +1,175 @@
+package eventloop
+
+import (
+	"crypto/tls"
+	"errors"
+	"iter"
+	"net"
+	"os"
+	"slices"
+	"time"
+)
+
+// tlsSession adapts crypto/tls, which expects a blocking net.Conn, to the loop. It is that net.Conn.
+//
+// A handshake cannot be resumed after an error, so it runs as a coroutine that yields when it lacks input. After
+// the handshake, crypto/tls treats a timeout as resumable, and a read without input returns one.
+type tlsSession struct {
+	// Conn is nil: crypto/tls calls only the methods that are defined below.
+	net.Conn
+	owner   *Conn
+	records *tls.Conn
+	// input is ciphertext in the loop's buffer that records has not read yet.
+	input []byte
+
+	isScheduled    bool
+	resume         func() (struct{}, bool)
+	stop           func()
+	yield          func(struct{}) bool
+	handshakeError error
+}
+
+func newTLSSession(owner *Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
+	session := &tlsSession{owner: owner}
+	session.records = wrap(session, config)
+	return session
+}
+
+// GetNegotiatedProtocol returns the ALPN protocol of an open connection, or "" if there is none.
+func (c *Conn) GetNegotiatedProtocol() string {
+	if c.tls == nil {
+		return ""
+	}
+	return c.tls.records.ConnectionState().NegotiatedProtocol
+}
+
+func (s *tlsSession) Read(buffer []byte) (int, error) {
+	for s.yield != nil {
+		if size := s.owner.readSocket(buffer); size > 0 {
+			return size, nil
+		}
+		if !s.yield(struct{}{}) {
+			return 0, net.ErrClosed
+		}
+	}
+	if len(s.input) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	size := copy(buffer, s.input)
+	s.input = s.input[size:]
+	return size, nil
+}
+
+// Write collects records, so that flushRecords sends them with one system call.
+func (s *tlsSession) Write(record []byte) (int, error) {
+	loop := s.owner.loop
+	loop.encryptedOutput = append(loop.encryptedOutput, record...)
+	return len(record), nil
+}
+
+// SetWriteDeadline is called around the close_notify alert. Write never blocks, so there is nothing to limit.
+func (s *tlsSession) SetWriteDeadline(time.Time) error { return nil }
+
+// RemoteAddr is the session cache key of a client that has no server name.
+func (s *tlsSession) RemoteAddr() net.Addr { return &net.TCPAddr{} }
+
+func (s *tlsSession) stopHandshake() {
+	if s.stop != nil {
+		s.stop()
+		s.resume, s.stop, s.yield = nil, nil, nil
+		s.owner.flushRecords()
+	}
+}
+
+func (c *Conn) scheduleHandshake() {
+	c.tls.isScheduled = true
+	c.updateInterest()
+	c.loop.handshakes.push(c)
+}
+
+func (c *Conn) advanceHandshake() {
+	session := c.tls
+	if c.state == stateClosed {
+		return
+	}
+	if session.resume == nil {
+		session.resume, session.stop = iter.Pull(func(yield func(struct{}) bool) {
+			session.yield = yield
+			session.handshakeError = session.records.Handshake()
+		})
+	}
+	_, isWaiting := session.resume()
+	session.isScheduled = false
+	c.flushRecords()
+	if isWaiting {
+		c.updateInterest()
+		return
+	}
+	session.stopHandshake()
+	if session.handshakeError != nil {
+		c.fail(session.handshakeError)
+	}
+	if c.state != stateClosed {
+		c.open()
+		// The handshake may have read application records along with its last message.
+		c.decryptInput()
+	}
+}
+
+func (c *Conn) readEncrypted() {
+	buffer := slices.Grow(c.loop.encryptedInput, readSize)
+	c.loop.encryptedInput = buffer
+	if size := c.readSocket(buffer[:readSize]); size > 0 {
+		c.tls.input = buffer[:size]
+		c.decryptInput()
+	}
+}
+
+func (c *Conn) decryptInput() {
+	const maxPlaintextSize = 16 << 10
+	input := c.prepareInput()
+	var err error
+	for err == nil {
+		var size int
+		input = slices.Grow(input, maxPlaintextSize)
+		size, err = c.tls.records.Read(input[len(input):cap(input)])
+		input = input[:len(input)+size]
+	}
+	c.loop.input, c.tls.input = input, nil
+	// Reading can produce an alert or the answer to a key update.
+	c.flushRecords()
+	if len(input) > len(c.unconsumedInput) && c.state == stateOpen {
+		c.deliver(input)
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.fail(err)
+	}
+}
+
+func (c *Conn) writeEncrypted(buffers [][]byte) {
+	// Each call of records.Write starts a new record, so the buffers are joined first.
+	output := c.loop.output[:0]
+	for _, buffer := range buffers {
+		output = append(output, buffer...)
+	}
+	c.loop.output = output
+	if _, err := c.tls.records.Write(output); err != nil {
+		c.fail(err)
+	}
+	c.flushRecords()
+}
+
+func (c *Conn) sendCloseNotify() {
+	if err := c.tls.records.CloseWrite(); err != nil {
+		c.fail(err)
+	}
+	c.flushRecords()
+}
+
+func (c *Conn) flushRecords() {
+	records := c.loop.encryptedOutput
+	c.loop.encryptedOutput = records[:0]
+	if len(records) > 0 && c.state != stateClosed && !c.isWriteClosed {
+		c.writeSocket([][]byte{records})
+	}
+}
