@@ -1,0 +1,124 @@
+package metadata
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// stalenessLimit is the age of its last confirmation at which a cache stops being current.
+const stalenessLimit = 3 * time.Second
+
+// Change is a write or a deletion of one key. Previous does not exist for a creation, nor Current for a deletion.
+type Change[T any] struct {
+	Previous Entry[T]
+	Current  Entry[T]
+}
+
+// cache is the local copy of a Table.
+type cache[T any] struct {
+	loaded chan struct{}
+	// notifyMutex serializes changes with their callbacks. It is taken before mutex, which callbacks may take.
+	notifyMutex sync.Mutex
+	subscribers []func(Change[T])
+
+	mutex        sync.RWMutex
+	entries      map[string]Entry[T]
+	confirmedAt  time.Time
+	currentSince time.Time
+}
+
+// GetCached returns the cached entry of a key.
+func (c *cache[T]) GetCached(key string) Entry[T] {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	entry := c.entries[key]
+	entry.Key = key
+	return entry
+}
+
+// ListCached returns the cached entries in key order.
+func (c *cache[T]) ListCached() []Entry[T] {
+	c.mutex.RLock()
+	entries := slices.Collect(maps.Values(c.entries))
+	c.mutex.RUnlock()
+	slices.SortFunc(entries, func(a, b Entry[T]) int { return cmp.Compare(a.Key, b.Key) })
+	return entries
+}
+
+// Subscribe calls onChange for each cached entry, and then for each change after it has been applied to the cache.
+// Changes that happen while the watch is broken are coalesced. onChange must not block.
+func (c *cache[T]) Subscribe(onChange func(Change[T])) {
+	c.notifyMutex.Lock()
+	defer c.notifyMutex.Unlock()
+	c.subscribers = append(c.subscribers, onChange)
+	for _, entry := range c.ListCached() {
+		onChange(Change[T]{Previous: Entry[T]{Key: entry.Key}, Current: entry})
+	}
+}
+
+// WaitUntilLoaded returns once the cache has been filled for the first time.
+func (c *cache[T]) WaitUntilLoaded(ctx context.Context) error {
+	select {
+	case <-c.loaded:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// GetConfirmationTime returns a time, on the monotonic clock, such that the cache reflects every write that
+// completed before it. It advances about once a second while etcd has a quorum and is reachable.
+func (c *cache[T]) GetConfirmationTime() time.Time {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.confirmedAt
+}
+
+// IsCurrent reports whether the cache reflects every write that completed more than 3 s ago.
+func (c *cache[T]) IsCurrent() bool { return time.Since(c.GetConfirmationTime()) < stalenessLimit }
+
+// getCurrentDuration returns how long IsCurrent has been true without interruption.
+func (c *cache[T]) getCurrentDuration() time.Duration {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	if time.Since(c.confirmedAt) >= stalenessLimit {
+		return 0
+	}
+	return time.Since(c.currentSince)
+}
+
+func (c *cache[T]) confirm(readStart time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.confirmedAt.IsZero() {
+		close(c.loaded)
+	}
+	if time.Since(c.confirmedAt) >= stalenessLimit {
+		c.currentSince = time.Now()
+	}
+	c.confirmedAt = readStart
+}
+
+// applyEntry stores entry, or removes its key if it does not exist.
+func (c *cache[T]) applyEntry(entry Entry[T]) {
+	c.notifyMutex.Lock()
+	defer c.notifyMutex.Unlock()
+	previous := c.GetCached(entry.Key)
+	if previous.Revision == entry.Revision {
+		return
+	}
+	c.mutex.Lock()
+	if entry.Exists() {
+		c.entries[entry.Key] = entry
+	} else {
+		delete(c.entries, entry.Key)
+	}
+	c.mutex.Unlock()
+	for _, onChange := range c.subscribers {
+		onChange(Change[T]{Previous: previous, Current: entry})
+	}
+}

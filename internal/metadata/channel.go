@@ -1,0 +1,106 @@
+package metadata
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Errors of Channels.Authenticate.
+var (
+	ErrUnknownChannel = errors.New("unknown channel")
+	ErrWrongStreamKey = errors.New("wrong stream key")
+)
+
+var channelNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+
+// ValidateChannelName checks that name is safe in a URL path, a file name and an etcd key.
+func ValidateChannelName(name string) error {
+	if !channelNamePattern.MatchString(name) {
+		return fmt.Errorf(`channel name %.80q must have 1 to 64 of a-z, 0-9, "-" and "_", and start with a letter or digit`, name)
+	}
+	return nil
+}
+
+// Channel is the configuration of a channel. Its key in the table is its name.
+type Channel struct {
+	// ID is random and not 0. It distinguishes a channel from a deleted one of the same name.
+	ID         uint64      `json:"id,string"`
+	CreatedAt  time.Time   `json:"created_at"`
+	StreamKeys []StreamKey `json:"stream_keys"`
+}
+
+// StreamKey is the stored form of a secret that authorizes an encoder.
+type StreamKey struct {
+	// SHA256 is the secret's hash in hexadecimal. Secrets have 130 random bits, so a slow hash would add nothing.
+	SHA256    string    `json:"sha256"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// GenerateStreamKey returns a new secret and its stored form.
+func GenerateStreamKey() (secret string, key StreamKey) {
+	secret = rand.Text()
+	return secret, StreamKey{SHA256: hashSecret(secret), CreatedAt: time.Now().UTC().Truncate(time.Second)}
+}
+
+// GetID returns the name by which operators refer to the key.
+func (k StreamKey) GetID() string { return k.SHA256[:12] }
+
+// AcceptsStreamKey reports whether secret is one of the channel's stream keys.
+func (c Channel) AcceptsStreamKey(secret string) bool {
+	hash := []byte(hashSecret(secret))
+	return slices.ContainsFunc(c.StreamKeys, func(key StreamKey) bool {
+		return subtle.ConstantTimeCompare(hash, []byte(key.SHA256)) == 1
+	})
+}
+
+func hashSecret(secret string) string {
+	hash := sha256.Sum256([]byte(secret))
+	return hex.EncodeToString(hash[:])
+}
+
+// Channels is the table of channels, keyed by name.
+type Channels struct {
+	*Table[Channel]
+	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
+	readLimiter *rate.Limiter
+}
+
+// NewChannels returns the table of channels.
+func NewChannels(client *Client) *Channels {
+	return &Channels{Table: NewTable[Channel](client, "channels"), readLimiter: rate.NewLimiter(50, 500)}
+}
+
+// Authenticate returns the named channel if secret is one of its stream keys. It accepts from the cache, so encoders
+// can connect while etcd is down, and reads etcd before it refuses, so a key works as soon as it has been issued.
+// An error that wraps neither ErrUnknownChannel nor ErrWrongStreamKey is temporary.
+func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Channel, error) {
+	if err := ValidateChannelName(name); err != nil {
+		return Channel{}, fmt.Errorf("%w: %w", ErrUnknownChannel, err)
+	}
+	if entry := c.GetCached(name); entry.Value.AcceptsStreamKey(secret) {
+		return entry.Value, nil
+	}
+	if !c.readLimiter.Allow() {
+		return Channel{}, fmt.Errorf("stream key for channel %q is not cached, and the rate limit of etcd reads is reached", name)
+	}
+	entry, err := c.Get(ctx, name)
+	switch {
+	case err != nil:
+		return Channel{}, err
+	case !entry.Exists():
+		return Channel{}, fmt.Errorf("%w %q", ErrUnknownChannel, name)
+	case !entry.Value.AcceptsStreamKey(secret):
+		return Channel{}, fmt.Errorf("%w for channel %q", ErrWrongStreamKey, name)
+	}
+	return entry.Value, nil
+}

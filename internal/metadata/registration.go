@@ -1,0 +1,122 @@
+package metadata
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"vaselka/internal/topology"
+)
+
+const (
+	// leaseDuration is how long a dead node stays registered. No failover waits for it: peers detect a failure by
+	// their own heartbeats.
+	leaseDuration   = 6 * time.Second
+	renewalInterval = time.Second
+)
+
+// Registration keeps one node listed in the Directory, by a lease that it replaces whenever it has expired.
+type Registration struct {
+	client *Client
+
+	// mutex is held across requests, so that writes of the node's key are ordered.
+	mutex     sync.Mutex
+	node      topology.Node
+	leaseID   int64
+	isWritten bool
+}
+
+// NewRegistration returns the registration of node. It takes effect in Run, and replaces any of the same name.
+func NewRegistration(client *Client, node topology.Node) *Registration {
+	return &Registration{client: client, node: node}
+}
+
+// Run keeps the node registered until ctx ends, and then removes it.
+func (r *Registration) Run(ctx context.Context) {
+	for {
+		delay := renewalInterval
+		if r.refresh(ctx) != nil {
+			delay = retryDelay // The directory's watch logs the outage.
+		}
+		if !sleepWithJitter(ctx, delay) {
+			break
+		}
+	}
+	// If this fails, the lease expires by itself.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*hedgeDelay)
+	defer cancel()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request := &etcdserverpb.LeaseRevokeRequest{ID: r.leaseID}
+	_, _, _ = callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseRevokeResponse, error) {
+		return member.LeaseRevoke(ctx, request)
+	})
+}
+
+// MarkDraining publishes that the node must receive no more work. After an error, Run keeps trying.
+func (r *Registration) MarkDraining(ctx context.Context) error {
+	r.mutex.Lock()
+	r.node.IsDraining, r.isWritten = true, false
+	r.mutex.Unlock()
+	return r.refresh(ctx)
+}
+
+func (r *Registration) refresh(ctx context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leaseID != 0 {
+		isAlive, err := r.client.renewLease(ctx, r.leaseID)
+		if err != nil {
+			return err
+		}
+		if !isAlive {
+			r.client.logger.Warn("the node's lease expired; registering again")
+			r.leaseID = 0
+		}
+	}
+	if r.leaseID == 0 {
+		response, _, err := callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseGrantResponse, error) {
+			return member.LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64(leaseDuration.Seconds())})
+		})
+		if err != nil {
+			return err
+		}
+		r.leaseID, r.isWritten = response.ID, false
+	}
+	if r.isWritten {
+		return nil
+	}
+	return r.writeNode(ctx)
+}
+
+func (r *Registration) writeNode(ctx context.Context) error {
+	data, err := encodeValue(r.node)
+	if err != nil {
+		return err
+	}
+	request := &etcdserverpb.PutRequest{Key: []byte(keyPrefix + nodeTableName + "/" + r.node.Name), Value: data, Lease: r.leaseID}
+	_, _, err = callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.PutResponse, error) {
+		return member.Put(ctx, request)
+	})
+	r.isWritten = err == nil
+	return err
+}
+
+func (c *Client) renewLease(ctx context.Context, leaseID int64) (isAlive bool, err error) {
+	response, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.LeaseKeepAliveResponse, error) {
+		stream, err := member.LeaseKeepAlive(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := stream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: leaseID}); err != nil {
+			return nil, err
+		}
+		if err := stream.CloseSend(); err != nil {
+			return nil, err
+		}
+		return stream.Recv()
+	})
+	return response.GetTTL() > 0, err
+}

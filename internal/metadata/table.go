@@ -1,0 +1,175 @@
+package metadata
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+const (
+	// keyPrefix versions the layout of keys, and formatVersion the encoding of values.
+	keyPrefix     = "/vaselka/v1/"
+	formatVersion = 1
+)
+
+// Entry is one key of a Table. Values are shared between readers, which must not modify them.
+type Entry[T any] struct {
+	Key   string
+	Value T
+	// Revision is the etcd revision of the key's last write, or 0 if the key does not exist.
+	Revision int64
+}
+
+// Exists reports whether the key exists.
+func (e Entry[T]) Exists() bool { return e.Revision != 0 }
+
+// Table is a set of JSON values under one key prefix. Its methods with a context are linearizable requests to etcd.
+// The others read a cache, which Run maintains.
+type Table[T any] struct {
+	client *Client
+	prefix string
+	cache[T]
+}
+
+// envelope is the stored form of a value.
+type envelope[T any] struct {
+	Version int `json:"version"`
+	// WriteID makes the bytes of each write unique, so that a hedged request can recognize its own duplicate.
+	WriteID uint64 `json:"write_id,string"`
+	Value   T      `json:"value"`
+}
+
+// NewTable returns the table with the given name, such as "channels".
+func NewTable[T any](client *Client, name string) *Table[T] {
+	return &Table[T]{
+		client: client,
+		prefix: keyPrefix + name + "/",
+		cache:  cache[T]{entries: make(map[string]Entry[T]), loaded: make(chan struct{})},
+	}
+}
+
+// Get reads one key. A key that does not exist is not an error.
+func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
+	response, _, err := t.client.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(t.prefix + key)})
+	if err != nil {
+		return Entry[T]{}, err
+	}
+	return t.decodeResponse(key, response)
+}
+
+// List reads every key at one revision, in key order.
+func (t *Table[T]) List(ctx context.Context) ([]Entry[T], error) {
+	response, _, err := t.client.readRange(ctx, t.buildListRequest())
+	if err != nil {
+		return nil, err
+	}
+	entries := make([]Entry[T], len(response.Kvs))
+	for index, pair := range response.Kvs {
+		if entries[index], err = t.decodeEntry(pair); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// CompareAndSwap writes value if the key's revision is expectedRevision, where 0 means that it does not exist. It
+// returns the key's entry afterwards: the new one if isSwapped, and otherwise the one that prevented the write.
+//
+// After an error the write may or may not have been applied. A hedged write that was applied and then replaced by
+// another client's is reported as not swapped.
+func (t *Table[T]) CompareAndSwap(ctx context.Context, key string, expectedRevision int64, value T) (current Entry[T], isSwapped bool, err error) {
+	data, err := encodeValue(value)
+	if err != nil {
+		return Entry[T]{}, false, err
+	}
+	response, err := t.runTransaction(ctx, key, expectedRevision, &etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(t.prefix + key), Value: data}},
+	})
+	if err != nil {
+		return Entry[T]{}, false, err
+	}
+	if response.Succeeded {
+		return Entry[T]{Key: key, Value: value, Revision: response.Header.Revision}, true, nil
+	}
+	existing := response.Responses[0].GetResponseRange()
+	current, err = t.decodeResponse(key, existing)
+	return current, current.Exists() && bytes.Equal(existing.Kvs[0].Value, data), err
+}
+
+// CompareAndDelete deletes the key if its revision is expectedRevision, and reports whether it is now absent.
+func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRevision int64) (isAbsent bool, err error) {
+	response, err := t.runTransaction(ctx, key, expectedRevision, &etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(t.prefix + key)}},
+	})
+	if err != nil {
+		return false, err
+	}
+	return response.Succeeded || len(response.Responses[0].GetResponseRange().Kvs) == 0, nil
+}
+
+// Update replaces the key's value with the result of modify, which it calls again after each conflicting write.
+// An error from modify ends the update and is returned unchanged.
+func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T]) (T, error)) (Entry[T], error) {
+	entry, err := t.Get(ctx, key)
+	for isSwapped := false; err == nil && !isSwapped; {
+		var value T
+		if value, err = modify(entry); err == nil {
+			entry, isSwapped, err = t.CompareAndSwap(ctx, key, entry.Revision, value)
+		}
+	}
+	return entry, err
+}
+
+// runTransaction executes operation if the key has expectedRevision, and reads the key otherwise.
+func (t *Table[T]) runTransaction(ctx context.Context, key string, expectedRevision int64, operation *etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
+	fullKey := []byte(t.prefix + key)
+	request := &etcdserverpb.TxnRequest{
+		Compare: []*etcdserverpb.Compare{{
+			Key:         fullKey,
+			Target:      etcdserverpb.Compare_MOD,
+			Result:      etcdserverpb.Compare_EQUAL,
+			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: expectedRevision},
+		}},
+		Success: []*etcdserverpb.RequestOp{operation},
+		Failure: []*etcdserverpb.RequestOp{{
+			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: fullKey}},
+		}},
+	}
+	response, _, err := callMembers(ctx, t.client, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
+		return member.Txn(ctx, request)
+	})
+	return response, err
+}
+
+func (t *Table[T]) buildListRequest() *etcdserverpb.RangeRequest {
+	end := []byte(t.prefix)
+	end[len(end)-1]++
+	return &etcdserverpb.RangeRequest{Key: []byte(t.prefix), RangeEnd: end}
+}
+
+func (t *Table[T]) decodeResponse(key string, response *etcdserverpb.RangeResponse) (Entry[T], error) {
+	if len(response.Kvs) == 0 {
+		return Entry[T]{Key: key}, nil
+	}
+	return t.decodeEntry(response.Kvs[0])
+}
+
+func (t *Table[T]) decodeEntry(pair *mvccpb.KeyValue) (Entry[T], error) {
+	var stored envelope[T]
+	if err := json.Unmarshal(pair.Value, &stored); err != nil {
+		return Entry[T]{}, fmt.Errorf("decode etcd key %s: %w", pair.Key, err)
+	}
+	if stored.Version != formatVersion {
+		return Entry[T]{}, fmt.Errorf("etcd key %s has format version %d, expected %d", pair.Key, stored.Version, formatVersion)
+	}
+	return Entry[T]{Key: string(pair.Key[len(t.prefix):]), Value: stored.Value, Revision: pair.ModRevision}, nil
+}
+
+func encodeValue[T any](value T) ([]byte, error) {
+	return json.Marshal(envelope[T]{Version: formatVersion, WriteID: rand.Uint64(), Value: value})
+}

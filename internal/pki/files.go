@@ -1,0 +1,137 @@
+package pki
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Files holds the paths of a PEM certificate, its private key, and the authority that it is verified against.
+type Files struct {
+	Authority   string
+	Certificate string
+	Key         string
+}
+
+// GetNodeFiles returns the paths of the node certificate in a certificate directory.
+func GetNodeFiles(directory string) Files { return getFiles(directory, "node") }
+
+// GetServerFiles returns the paths of the HTTPS certificate in a certificate directory.
+func GetServerFiles(directory string) Files { return getFiles(directory, "server") }
+
+func getFiles(directory, name string) Files {
+	return Files{
+		Authority:   filepath.Join(directory, "ca.crt"),
+		Certificate: filepath.Join(directory, name+".crt"),
+		Key:         filepath.Join(directory, name+".key"),
+	}
+}
+
+// WriteDirectory issues a node certificate into directory, and an HTTPS certificate if hosts is not empty. It reuses
+// the directory's authority if there is one, so that certificates issued earlier stay valid.
+func WriteDirectory(directory string, hosts []string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	authority, err := loadOrCreateAuthority(getFiles(directory, "ca"))
+	if err != nil {
+		return err
+	}
+	node, err := authority.IssueNode()
+	if err != nil {
+		return err
+	}
+	if err := writeKeyPair(GetNodeFiles(directory), node); err != nil || len(hosts) == 0 {
+		return err
+	}
+	server, err := authority.IssueServer(hosts)
+	if err != nil {
+		return err
+	}
+	return writeKeyPair(GetServerFiles(directory), server)
+}
+
+func loadOrCreateAuthority(files Files) (*Authority, error) {
+	certificate, err := os.ReadFile(files.Certificate)
+	if errors.Is(err, fs.ErrNotExist) {
+		authority, err := NewAuthority()
+		if err != nil {
+			return nil, err
+		}
+		return authority, writeKeyPair(files, authority.KeyPair)
+	}
+	if err != nil {
+		return nil, err
+	}
+	key, err := os.ReadFile(files.Key)
+	if err != nil {
+		return nil, fmt.Errorf("read the private key of %s: %w", files.Certificate, err)
+	}
+	return parseAuthority(KeyPair{Certificate: certificate, Key: key})
+}
+
+func writeKeyPair(files Files, pair KeyPair) error {
+	if err := os.WriteFile(files.Key, pair.Key, 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(files.Certificate, pair.Certificate, 0o644)
+}
+
+// LoadRoots reads a PEM file of certificate authorities.
+func LoadRoots(path string) (*x509.CertPool, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(data) {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	return roots, nil
+}
+
+// LoadMutualConfig returns a mutual TLS configuration that verifies a server's certificate against its host name.
+func LoadMutualConfig(files Files) (*tls.Config, error) {
+	roots, err := LoadRoots(files.Authority)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	if err != nil {
+		return nil, fmt.Errorf("load certificate %s with key %s: %w", files.Certificate, files.Key, err)
+	}
+	return buildMutualConfig(certificate, roots, ""), nil
+}
+
+// LoadNodeConfig returns the configuration for both sides of node-to-node connections. It fails if other nodes would
+// reject the certificate, which is easier to diagnose at start than as handshake errors.
+func LoadNodeConfig(files Files) (*tls.Config, error) {
+	config, err := LoadMutualConfig(files)
+	if err != nil {
+		return nil, err
+	}
+	config.ServerName = NodeName
+	chain := config.Certificates[0]
+	intermediates := x509.NewCertPool()
+	for _, encoded := range chain.Certificate[1:] {
+		certificate, err := x509.ParseCertificate(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("parse the chain in %s: %w", files.Certificate, err)
+		}
+		intermediates.AddCert(certificate)
+	}
+	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
+		_, err := chain.Leaf.Verify(x509.VerifyOptions{
+			DNSName: NodeName, Roots: config.RootCAs, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{usage},
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s must be a server and client certificate for %q, issued by %s: %w",
+				files.Certificate, NodeName, files.Authority, err)
+		}
+	}
+	return config, nil
+}

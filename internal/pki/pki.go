@@ -1,0 +1,144 @@
+// Package pki issues and loads the certificates of a cluster.
+//
+// All nodes share one certificate authority. A node certificate proves membership of the cluster, not an address:
+// it has the DNS name NodeName, so a node can change its address without a new certificate.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"fmt"
+	"net"
+	"time"
+)
+
+// NodeName is the DNS name in every node certificate.
+const NodeName = "vaselka-node"
+
+const (
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	// leafLifetime is below the 825 days that Apple's clients accept.
+	leafLifetime = 2 * 365 * 24 * time.Hour
+	// clockSkewAllowance backdates certificates for machines whose clocks run behind the issuer's.
+	clockSkewAllowance = 24 * time.Hour
+)
+
+// KeyPair is a PEM-encoded certificate and its private key.
+type KeyPair struct {
+	Certificate []byte
+	Key         []byte
+}
+
+// Authority is a certificate authority that can issue certificates.
+type Authority struct {
+	KeyPair
+	parsed tls.Certificate
+}
+
+// NewAuthority generates a self-signed certificate authority.
+func NewAuthority() (*Authority, error) {
+	pair, err := issueCertificate(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "Vaselka cluster CA"},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		MaxPathLenZero:        true,
+		KeyUsage:              x509.KeyUsageCertSign,
+	}, authorityLifetime, nil)
+	if err != nil {
+		return nil, err
+	}
+	return parseAuthority(pair)
+}
+
+func parseAuthority(pair KeyPair) (*Authority, error) {
+	parsed, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate authority: %w", err)
+	}
+	return &Authority{KeyPair: pair, parsed: parsed}, nil
+}
+
+// IssueNode issues a certificate for both sides of node-to-node connections.
+func (a *Authority) IssueNode() (KeyPair, error) {
+	return issueCertificate(&x509.Certificate{
+		Subject:     pkix.Name{CommonName: NodeName},
+		DNSNames:    []string{NodeName},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, leafLifetime, a)
+}
+
+// IssueServer issues an HTTPS certificate for the given DNS names and IP addresses. It cannot authenticate a client,
+// so it gives no access to the peer ports.
+func (a *Authority) IssueServer(hosts []string) (KeyPair, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "Vaselka server"},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return issueCertificate(template, leafLifetime, a)
+}
+
+// NewNodeConfig issues a node certificate and returns its mutual TLS configuration, without using files.
+func (a *Authority) NewNodeConfig() (*tls.Config, error) {
+	pair, err := a.IssueNode()
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := tls.X509KeyPair(pair.Certificate, pair.Key)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	roots.AddCert(a.parsed.Leaf)
+	return buildMutualConfig(certificate, roots, NodeName), nil
+}
+
+// issueCertificate generates a key and signs template with issuer, or with the new key if issuer is nil.
+func issueCertificate(template *x509.Certificate, lifetime time.Duration, issuer *Authority) (KeyPair, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("generate key: %w", err)
+	}
+	template.NotBefore = time.Now().Add(-clockSkewAllowance)
+	template.NotAfter = time.Now().Add(lifetime)
+	parent, signer := template, any(key)
+	if issuer != nil {
+		parent, signer = issuer.parsed.Leaf, issuer.parsed.PrivateKey
+	}
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, parent, &key.PublicKey, signer)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("sign certificate %q: %w", template.Subject.CommonName, err)
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return KeyPair{}, fmt.Errorf("encode key: %w", err)
+	}
+	return KeyPair{
+		Certificate: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificateDER}),
+		Key:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+	}, nil
+}
+
+func buildMutualConfig(certificate tls.Certificate, roots *x509.CertPool, serverName string) *tls.Config {
+	return &tls.Config{
+		Certificates: []tls.Certificate{certificate},
+		RootCAs:      roots,
+		ClientCAs:    roots,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+		ServerName:   serverName,
+		MinVersion:   tls.VersionTLS13,
+	}
+}

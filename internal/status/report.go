@@ -1,0 +1,58 @@
+// Package status carries each node's load and health to the nodes that need them: routers, to size a channel's set
+// of edges, and control nodes, for the admin API. Reports change with every viewer, so they never pass through etcd.
+package status
+
+// Report is a snapshot of one node. Ages are measured on the reporting node's monotonic clock.
+type Report struct {
+	// CPUCores is the process's CPU time per second since its previous report.
+	CPUCores float64 `json:"cpu_cores"`
+	// ViewerCount and ViewerCapacity are an edge's current viewers and the most that it admits.
+	ViewerCount    int `json:"viewer_count,omitempty"`
+	ViewerCapacity int `json:"viewer_capacity,omitempty"`
+	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
+	Channels map[string]Channel `json:"channels,omitempty"`
+}
+
+// Channel describes one channel on one node. Each component sets the fields that it knows.
+type Channel struct {
+	ViewerCount int `json:"viewer_count,omitempty"`
+	// Parent is the name of the node that this one receives the channel from. It is empty on the writer.
+	Parent     string `json:"parent,omitempty"`
+	ChildCount int    `json:"child_count,omitempty"`
+	// IsStale reports that the node cannot confirm that its window is current.
+	IsStale bool `json:"stale,omitempty"`
+	// PlayerReportCount and PlayerStallCount count an edge's recent CMCD reports, and those that reported a stall.
+	PlayerReportCount int `json:"player_report_count,omitempty"`
+	PlayerStallCount  int `json:"player_stall_count,omitempty"`
+	// Writer is set only by the channel's writer.
+	Writer *Writer `json:"writer,omitempty"`
+}
+
+// Writer describes the input and the commits of a channel's writer.
+type Writer struct {
+	HasEncoder bool `json:"has_encoder"`
+	// FrameAgeSeconds is the time since the last frame arrived from the encoder.
+	FrameAgeSeconds float64 `json:"frame_age_seconds"`
+	// IngestBitrate is the recent rate of all rungs together, in bit/s.
+	IngestBitrate int `json:"ingest_bitrate"`
+	// CommitDelaySeconds is the age of the oldest uncommitted record, or the duration of the last commit if greater.
+	CommitDelaySeconds float64 `json:"commit_delay_seconds"`
+	// GapCount is the number of gap segments that this writer has committed.
+	GapCount int `json:"gap_count"`
+}
+
+// UpdateChannel applies update to the named channel's entry, which it creates if necessary.
+func (r *Report) UpdateChannel(name string, update func(*Channel)) {
+	if r.Channels == nil {
+		r.Channels = make(map[string]Channel)
+	}
+	channel := r.Channels[name]
+	update(&channel)
+	r.Channels[name] = channel
+}
+
+// Source is a component that contributes to its node's report.
+type Source interface {
+	// FillReport sets the fields that the component knows. It is called twice a second, and must not block.
+	FillReport(report *Report)
+}
