@@ -21,7 +21,8 @@ type Confirmation struct {
 	Status Status
 	// Position is that of the last committed record, if Status is StatusConfirmed.
 	Position media.Position
-	// Writer is a node name, if Status is StatusMoved.
+	// Writer is a node name, if Status is StatusMoved. The tree also sets it with StatusConfirmed, to tell an edge
+	// that the writer has room for a direct subscription.
 	Writer string
 }
 

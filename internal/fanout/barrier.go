@@ -1,0 +1,191 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// barrierInterval separates the periodic barriers of a node. Their rate does not depend on its viewers.
+	barrierInterval = 200 * time.Millisecond
+	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
+	// the load on an origin whatever the number of edges.
+	forwardingInterval = 50 * time.Millisecond
+	// barrierTimeout is how long a relay holds a child's barrier. The child has sent newer ones by then.
+	barrierTimeout = time.Second
+	// maxCheckpointCount bounds the passed barriers that wait for the window. The oldest is dropped.
+	maxCheckpointCount = 32
+)
+
+// barrierSchedule aligns the barriers of all channels, so that each parent receives one batch.
+type barrierSchedule struct {
+	nextPeriodicAt   time.Duration
+	nextForwardingAt time.Duration
+}
+
+// checkpoint is a passed barrier. It confirms the channel once the window has reached position.
+type checkpoint struct {
+	start    time.Duration
+	position media.Position
+}
+
+// barrierWaiter is a child's barrier at a relay. Only a barrier that the relay starts after arrivedAt can answer it.
+type barrierWaiter struct {
+	child      link
+	childStart time.Duration
+	arrivedAt  time.Duration
+}
+
+// barrierBatches collects one request per parent, in order of first use.
+type barrierBatches struct {
+	parents  []*parent
+	channels map[*parent][]string
+}
+
+func (b *barrierBatches) add(target *parent, channel string) {
+	channels := b.channels[target]
+	if len(channels) == 0 {
+		b.parents = append(b.parents, target)
+	}
+	if len(channels) == 0 || channels[len(channels)-1] != channel {
+		b.channels[target] = append(channels, channel)
+	}
+}
+
+func (t *tree) addBarrierWaiters(now time.Duration, child link, request message) {
+	for _, name := range request.channels {
+		state := t.useChannel(now, name)
+		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{child, request.barrierStart, now})
+	}
+	t.wakeAt(t.schedule.nextForwardingAt)
+}
+
+// sendBarriers sends the periodic barriers, the children's barriers and the probes that are due.
+func (t *tree) sendBarriers(now time.Duration, channels []*channel) {
+	isPeriodicDue, isForwardingDue := now >= t.schedule.nextPeriodicAt, now >= t.schedule.nextForwardingAt
+	if isPeriodicDue {
+		t.schedule.nextPeriodicAt = now + barrierInterval
+	}
+	t.wakeAt(t.schedule.nextPeriodicAt)
+	batches := barrierBatches{channels: map[*parent][]string{}}
+	for _, state := range channels {
+		t.promoteChallenger(now, state)
+		probeTargets := t.selectProbeTargets(now, state)
+		for _, node := range probeTargets {
+			state.route.lastProbed = t.useParent(now, node)
+			batches.add(state.route.lastProbed, state.name)
+		}
+		hasNewWaiters := state.updateBarrierWaiters(now)
+		isDue := isPeriodicDue || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
+		if isDue && state.route.parent != nil {
+			batches.add(state.route.parent, state.name)
+		}
+		if isDue {
+			state.lastBarrierAt = now
+		}
+		if hasNewWaiters {
+			if isForwardingDue {
+				t.schedule.nextForwardingAt = now + forwardingInterval
+			}
+			t.wakeAt(t.schedule.nextForwardingAt)
+		}
+	}
+	for _, target := range batches.parents {
+		target.lastUsedAt = now
+		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, channels: batches.channels[target]})
+	}
+}
+
+// updateBarrierWaiters drops the waiters that timed out, and reports whether one arrived after the last barrier.
+func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
+	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
+		return now-waiter.arrivedAt > barrierTimeout
+	})
+	return len(c.barrierWaiters) > 0 && c.barrierWaiters[len(c.barrierWaiters)-1].arrivedAt >= c.lastBarrierAt
+}
+
+func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, result message) {
+	confirmation := result.confirmation
+	switch confirmation.Status {
+	case StatusUnavailable:
+		return
+	case StatusMoved:
+		t.handleMoved(now, state, sender, result)
+		return
+	}
+	state.answerBarrierWaiters(result.barrierStart, confirmation)
+	if result.barrierStart > state.route.resultStart {
+		state.route.resultStart = result.barrierStart
+		t.applyResult(state, result.barrierStart, confirmation)
+	}
+	t.considerParent(now, state, sender, result.barrierStart, confirmation.Writer)
+}
+
+// applyResult updates a channel with the newest barrier that passed, from whichever parent.
+func (t *tree) applyResult(state *channel, start time.Duration, confirmation Confirmation) {
+	state.route.isBroadcasting = confirmation.Status == StatusConfirmed
+	switch {
+	case confirmation.Status == StatusAbsent:
+		// The next subscription delivers the whole window again, so clearing it here cannot leave a hole.
+		t.unsubscribeUpstream(state)
+		state.window, state.checkpoints, state.isAbsent, state.confirmedAt = nil, nil, true, start
+		state.notifyWatchers()
+	case !state.needsMedia():
+		state.relayedAt = start
+	default:
+		checkpoints := append(state.checkpoints, checkpoint{start: start, position: confirmation.Position})
+		state.checkpoints = checkpoints[max(0, len(checkpoints)-maxCheckpointCount):]
+		t.subscribeUpstream(state)
+		if state.applyCheckpoints() {
+			state.notifyWatchers()
+		}
+	}
+}
+
+func (c *channel) answerBarrierWaiters(start time.Duration, confirmation Confirmation) {
+	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
+		if waiter.arrivedAt >= start {
+			return false
+		}
+		waiter.child.send(newBarrierResult(c.name, waiter.childStart, confirmation))
+		return true
+	})
+}
+
+func newBarrierResult(channel string, start time.Duration, confirmation Confirmation) message {
+	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation}
+}
+
+// applyCheckpoints advances confirmedAt to the newest checkpoint that the window has reached, if there is one.
+func (c *channel) applyCheckpoints() (isAdvanced bool) {
+	for index, checkpoint := range slices.Backward(c.checkpoints) {
+		if c.window.hasReached(checkpoint.position) {
+			c.confirmedAt, c.isAbsent = checkpoint.start, false
+			c.checkpoints = slices.Delete(c.checkpoints, 0, index+1)
+			return true
+		}
+	}
+	return false
+}
+
+// startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The
+// function may be called from any goroutine.
+func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation Confirmation) {
+	hasRoom := make(map[string]bool, len(request.channels))
+	for _, name := range request.channels {
+		if state := t.channels[name]; state != nil && t.hasRoomForEdge(state) {
+			hasRoom[name] = true
+		}
+	}
+	return func(channel string, confirmation Confirmation) {
+		if confirmation.Status != StatusMoved {
+			confirmation.Writer = ""
+			if hasRoom[channel] {
+				confirmation.Writer = t.self.Name
+			}
+		}
+		child.send(newBarrierResult(channel, request.barrierStart, confirmation))
+	}
+}

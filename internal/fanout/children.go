@@ -1,0 +1,113 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/topology"
+)
+
+const (
+	// minRelayDegree is the number of edges that a relay serves with one channel before it refuses more. At the full
+	// ladder's 10.2 Mbit/s that is 330 Mbit/s.
+	minRelayDegree = 32
+	// maxDeferredFetchCount bounds the fetches that a parent remembers per subscription. It exceeds a window's length.
+	maxDeferredFetchCount = 512
+)
+
+// subscription is one child's interest in one channel.
+type subscription struct {
+	child  link
+	isEdge bool
+	// deferredFetches are the positions that the child asked for before this node had their payloads.
+	deferredFetches []media.Position
+}
+
+func (t *tree) handleChildMessage(now time.Duration, child link, received message) {
+	switch received.messageType {
+	case typeSubscribe:
+		t.subscribeChild(t.useChannel(now, received.channel), child, received.request)
+	case typeUnsubscribe:
+		if state := t.channels[received.channel]; state != nil {
+			state.removeSubscription(child)
+		}
+	case typeFetch:
+		t.answerFetch(child, received.channel, received.position)
+	case typeBarrierRequest:
+		t.addBarrierWaiters(now, child, received)
+	}
+}
+
+func (t *tree) handleChildFailure(child link) {
+	for _, state := range t.channels {
+		state.removeSubscription(child)
+	}
+}
+
+func (c *channel) removeSubscription(child link) {
+	c.subscriptions = slices.DeleteFunc(c.subscriptions, func(other *subscription) bool { return other.child == child })
+}
+
+func (t *tree) subscribeChild(state *channel, child link, request subscriptionRequest) {
+	state.removeSubscription(child)
+	if request.isBounded && !t.hasRoomForEdge(state) {
+		child.send(message{messageType: typeRefused, channel: state.name})
+		return
+	}
+	added := &subscription{child: child, isEdge: request.isEdge}
+	state.subscriptions = append(state.subscriptions, added)
+	startIndex, _ := state.window.Search(request.knownStart)
+	endIndex, _ := state.window.Search(request.knownEnd)
+	added.forward(state, slices.Concat(state.window[:startIndex], state.window[endIndex:]), false)
+	t.subscribeUpstream(state)
+}
+
+// hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay, but
+// none once a relay carries the channel. A relay's bound grows with the cluster, so that some relay always has room.
+func (t *tree) hasRoomForEdge(state *channel) bool {
+	if t.isRoot() {
+		hasRelay := slices.ContainsFunc(state.subscriptions, func(other *subscription) bool { return !other.isEdge })
+		return !hasRelay && len(state.subscriptions) < t.directEdgeLimit
+	}
+	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
+	return len(state.subscriptions) < max(minRelayDegree, 2*edgeCount/max(relayCount, 1))
+}
+
+// forward sends newly added records to the child, and the payloads of its deferred fetches that have arrived.
+func (s *subscription) forward(state *channel, added []*media.Record, isLive bool) {
+	switch {
+	case isLive:
+		for _, record := range added {
+			s.sendRecord(state, record)
+		}
+	case len(added) > 0:
+		s.child.send(message{messageType: typeHeaders, channel: state.name, records: added})
+	}
+	s.deferredFetches = slices.DeleteFunc(s.deferredFetches, func(position media.Position) bool {
+		if record := state.window.FindRecord(position); record != nil && record.HasPayload() {
+			if !isLive || !slices.Contains(added, record) {
+				s.sendRecord(state, record)
+			}
+			return true
+		}
+		return false
+	})
+}
+
+func (s *subscription) sendRecord(state *channel, record *media.Record) {
+	s.child.send(message{messageType: typeRecord, channel: state.name, records: []*media.Record{record}})
+}
+
+func (t *tree) answerFetch(child link, name string, position media.Position) {
+	if state := t.channels[name]; state != nil {
+		for _, subscription := range state.subscriptions {
+			if subscription.child == child {
+				fetches := append(subscription.deferredFetches, position)
+				subscription.deferredFetches = fetches[max(0, len(fetches)-maxDeferredFetchCount):]
+				subscription.forward(state, nil, false)
+			}
+		}
+	}
+	child.send(message{messageType: typeFetchDone, channel: name})
+}

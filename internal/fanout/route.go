@@ -1,0 +1,220 @@
+package fanout
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/topology"
+)
+
+const (
+	// staleAfter is the age of the last confirmation at which a node starts to probe other parents. It is two barrier
+	// intervals, which leaves 200 ms to change parent before an edge must stop serving playlists.
+	staleAfter = 2 * barrierInterval
+	// Probes start at the minimum interval, and slow down as an outage lasts. An edge probes less often than a relay,
+	// because a relay holds a barrier until it has found the writer.
+	minOriginProbeInterval = 25 * time.Millisecond
+	minRelayProbeInterval  = 100 * time.Millisecond
+	// relayGracePeriod is how long an edge waits for its own relay after another parent passed. After a change of
+	// writer all relays recover within milliseconds of each other, and no edge should move.
+	relayGracePeriod = 50 * time.Millisecond
+	// originFallbackDelay is how long an edge probes only relays before it also probes origins.
+	originFallbackDelay = 300 * time.Millisecond
+	// relocationInterval separates the probes of an edge that works, but should leave its parent.
+	relocationInterval = time.Second
+	// avoidanceDuration is how long a channel avoids a parent that refused it or failed it.
+	avoidanceDuration = 10 * time.Second
+	// maxStaleBackoff limits the doubling of staleAfter for an edge that changes parent repeatedly. The fault is then
+	// its own load or link, and each change costs more traffic.
+	maxStaleBackoff = 3
+)
+
+// route is a channel's choice of parent.
+type route struct {
+	// parent receives the periodic barriers. It is nil until a probe passes.
+	parent       *parent
+	isSubscribed bool
+	// isBroadcasting reports that the newest barrier result was StatusConfirmed rather than StatusAbsent.
+	isBroadcasting bool
+	// isFallback reports that an edge uses an origin only because no relay passed.
+	isFallback bool
+	// changedAt is when parent was last set or cleared, and resultStart is the start of the newest passed barrier.
+	changedAt, resultStart time.Duration
+	staleBackoff           int
+	// fetched lists the positions that have been requested from parent.
+	fetched []media.Position
+
+	// The remaining fields hold the search for another parent.
+	nextProbeAt  time.Duration
+	relayCursor  int
+	originCursor int
+	lastProbed   *parent
+	writerHint   string
+	challenger   *challenger
+	avoidUntil   map[string]time.Duration
+}
+
+// challenger is a parent that passed a barrier while the channel's own did not.
+type challenger struct {
+	parent   *parent
+	writer   string
+	passedAt time.Duration
+}
+
+// getTroubleStart returns the time from which the channel needs another parent, unless a barrier succeeds first.
+func (c *channel) getTroubleStart() time.Duration {
+	if c.route.parent == nil {
+		return c.route.changedAt
+	}
+	return max(max(c.confirmedAt, c.relayedAt)+staleAfter, c.route.changedAt+staleAfter<<c.route.staleBackoff)
+}
+
+// shouldRelocate reports that the parent works, but that a relay would be better.
+func (t *tree) shouldRelocate(state *channel) bool {
+	route := &state.route
+	return route.parent != nil && t.self.Role == topology.RoleEdge &&
+		(route.isFallback || route.parent.node.IsDraining && route.parent.node.Role == topology.RoleRelay)
+}
+
+// selectProbeTargets returns the nodes that should receive a barrier for the channel now, besides its parent.
+func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.Node {
+	route := &state.route
+	troubleDuration := now - state.getTroubleStart()
+	isRelocating := troubleDuration < 0 && t.shouldRelocate(state)
+	if troubleDuration < 0 && !isRelocating {
+		route.challenger, route.nextProbeAt, route.relayCursor = nil, 0, 0
+		t.wakeAt(now - troubleDuration)
+		return nil
+	}
+	defer func() { t.wakeAt(route.nextProbeAt) }()
+	if now < route.nextProbeAt {
+		return nil
+	}
+	var targets []topology.Node
+	interval := minOriginProbeInterval
+	if t.self.Role == topology.RoleEdge {
+		if targets = t.selectCandidate(now, state, topology.RoleRelay, &route.relayCursor); len(targets) > 0 {
+			interval = minRelayProbeInterval
+		}
+	}
+	if isRelocating {
+		interval = relocationInterval
+	} else if len(targets) == 0 || troubleDuration >= originFallbackDelay {
+		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &route.originCursor)...)
+		if writer, isFound := t.findNode(route.writerHint); isFound && t.isReachable(now, writer.Name) {
+			targets = append(targets, writer)
+		}
+	}
+	interval = max(interval, min(troubleDuration/10, barrierInterval))
+	route.nextProbeAt = now + interval - time.Duration(t.random.Int64N(int64(interval/4)))
+	return targets
+}
+
+// selectCandidate returns the next usable node of a role in the channel's rendezvous order, or none.
+func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
+	ranked := topology.RankNodes(state.name, t.directory.ListNodes(role))
+	for range ranked {
+		node := ranked[*cursor%len(ranked)]
+		*cursor = *cursor%len(ranked) + 1
+		isParent := state.route.parent != nil && state.route.parent.node.Name == node.Name
+		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.route.avoidUntil[node.Name])
+		if !isParent && !isUnsuitableRelay && t.isReachable(now, node.Name) {
+			return []topology.Node{node}
+		}
+	}
+	return nil
+}
+
+func (t *tree) probeSoon(now time.Duration, state *channel) {
+	state.route.nextProbeAt = now
+	t.wakeAt(now)
+}
+
+// handleMoved follows an origin's referral to the channel's writer.
+func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, result message) {
+	route := &state.route
+	if sender == route.parent && result.barrierStart >= route.changedAt {
+		t.dropParent(now, state)
+	}
+	if writer := result.confirmation.Writer; writer != route.writerHint {
+		route.writerHint = writer
+		t.probeSoon(now, state)
+	}
+}
+
+// considerParent decides whether a node that passed a barrier replaces the channel's parent. writer is the origin
+// that would accept a direct subscription, if any.
+func (t *tree) considerParent(now time.Duration, state *channel, sender *parent, barrierStart time.Duration, writer string) {
+	route := &state.route
+	if sender == route.parent || barrierStart < route.changedAt {
+		return
+	}
+	isTroubled := now >= state.getTroubleStart()
+	isSenderRelay := sender.node.Role == topology.RoleRelay
+	switch {
+	case isTroubled && route.parent != nil && route.parent.node.Role == topology.RoleRelay:
+		if route.challenger == nil || isSenderRelay && route.challenger.parent.node.Role != topology.RoleRelay {
+			route.challenger = &challenger{parent: sender, writer: writer, passedAt: now}
+			t.wakeAt(now + relayGracePeriod)
+		}
+	case isTroubled || isSenderRelay && t.shouldRelocate(state):
+		t.adoptParent(now, state, sender, writer)
+	}
+}
+
+// promoteChallenger adopts the challenger if the channel's relay has not recovered within its grace period.
+func (t *tree) promoteChallenger(now time.Duration, state *channel) {
+	route := &state.route
+	switch challenger := route.challenger; {
+	case challenger == nil:
+	case challenger.parent.link == nil || now < state.getTroubleStart():
+		route.challenger = nil
+	case now < challenger.passedAt+relayGracePeriod:
+		t.wakeAt(challenger.passedAt + relayGracePeriod)
+	default:
+		staleBackoff := 0
+		if now-route.changedAt < avoidanceDuration {
+			staleBackoff = min(route.staleBackoff+1, maxStaleBackoff)
+		}
+		t.adoptParent(now, state, challenger.parent, challenger.writer)
+		route.staleBackoff = staleBackoff
+	}
+}
+
+func (t *tree) adoptParent(now time.Duration, state *channel, adopted *parent, writer string) {
+	route := &state.route
+	if route.parent != nil && route.parent.node.Role == topology.RoleOrigin && !route.isFallback {
+		route.avoid(now, route.parent)
+	}
+	t.dropParent(now, state)
+	if t.self.Role == topology.RoleEdge {
+		if node, isFound := t.findNode(writer); isFound && now >= route.avoidUntil[writer] && t.isReachable(now, writer) {
+			adopted = t.useParent(now, node)
+		} else {
+			route.isFallback = adopted.node.Role == topology.RoleOrigin
+		}
+	}
+	route.parent = adopted
+	t.metrics.parentChangeCount.Inc()
+	t.subscribeUpstream(state)
+}
+
+// abandonParent drops a parent that failed or refused the channel, and avoids it for a while.
+func (t *tree) abandonParent(now time.Duration, state *channel) {
+	state.route.avoid(now, state.route.parent)
+	t.dropParent(now, state)
+}
+
+func (t *tree) dropParent(now time.Duration, state *channel) {
+	t.unsubscribeUpstream(state)
+	route := &state.route
+	route.parent, route.challenger, route.isFallback, route.staleBackoff, route.changedAt = nil, nil, false, 0, now
+	t.probeSoon(now, state)
+}
+
+func (r *route) avoid(now time.Duration, avoided *parent) {
+	if r.avoidUntil == nil {
+		r.avoidUntil = map[string]time.Duration{}
+	}
+	r.avoidUntil[avoided.node.Name] = now + avoidanceDuration
+}
