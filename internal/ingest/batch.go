@@ -1,0 +1,107 @@
+package ingest
+
+import (
+	"math"
+	"time"
+
+	"vaselka/internal/codec"
+	"vaselka/internal/media"
+)
+
+// Batch holds consecutive entries: its frames, and then its cue marks.
+type Batch struct {
+	FirstEntry uint64
+	// Age is the time for which the encoder held the batch before it sent it.
+	Age    time.Duration
+	Frames []media.Frame
+	Marks  []Mark
+}
+
+// Mark is a cue that starts at the frame with the given decode time.
+type Mark struct {
+	Cue        media.Cue
+	DecodeTime int64
+}
+
+// getEndEntry returns the number that follows the batch's last entry.
+func (b *Batch) getEndEntry() uint64 { return b.FirstEntry + uint64(len(b.Frames)+len(b.Marks)) }
+
+// marshal returns the message body as slices that alias the frames' data.
+func (b *Batch) marshal() [][]byte {
+	const frameHeaderSize = 28
+	encoder := codec.Encoder{Buffer: make([]byte, 0, frameHeaderSize*(len(b.Frames)+1))}
+	encoder.Uint(b.FirstEntry)
+	encoder.Int(b.Age.Microseconds())
+	codec.EncodeList(&encoder, b.Marks, func(encoder *codec.Encoder, mark Mark) {
+		media.EncodeCue(encoder, mark.Cue)
+		encoder.Int(mark.DecodeTime)
+	})
+	encoder.Count(len(b.Frames))
+	slices := append(make([][]byte, 0, 1+2*len(b.Frames)), encoder.Buffer)
+	for index := range b.Frames {
+		start := len(encoder.Buffer)
+		encodeFrameHeader(&encoder, &b.Frames[index])
+		slices = append(slices, encoder.Buffer[start:], b.Frames[index].Data)
+	}
+	return slices
+}
+
+func encodeFrameHeader(encoder *codec.Encoder, frame *media.Frame) {
+	encoder.Count(frame.Track - media.AudioTrack)
+	encoder.Int(frame.DecodeTime)
+	encoder.Int(int64(frame.CompositionOffset))
+	encoder.Uint(uint64(frame.Duration))
+	encoder.Bool(frame.IsKeyframe)
+	if frame.CaptureTime.IsZero() {
+		encoder.Int(0)
+	} else {
+		encoder.Int(frame.CaptureTime.UnixMicro())
+	}
+	encoder.Count(len(frame.Data))
+}
+
+func decodeFrame(decoder *codec.Decoder) media.Frame {
+	frame := media.Frame{
+		Track:             decoder.Count(media.MaxRungCount) + media.AudioTrack,
+		DecodeTime:        decoder.Int(),
+		CompositionOffset: int32(decoder.Int()),
+		Duration:          uint32(decoder.Count(math.MaxInt32)),
+		IsKeyframe:        decoder.Bool(),
+	}
+	if microseconds := decoder.Int(); microseconds != 0 {
+		frame.CaptureTime = time.UnixMicro(microseconds)
+	}
+	frame.Data = decoder.Bytes()
+	return frame
+}
+
+// unmarshalBatch decodes a batch and validates it against format. The frames' data aliases body.
+func unmarshalBatch(body []byte, format *media.Format) (Batch, error) {
+	decoder := codec.NewDecoder(body)
+	batch := Batch{
+		FirstEntry: decoder.Uint(),
+		Age:        time.Duration(min(max(decoder.Int(), 0), time.Minute.Microseconds())) * time.Microsecond,
+		Marks: codec.DecodeList(decoder, func(decoder *codec.Decoder) Mark {
+			return Mark{Cue: media.DecodeCue(decoder), DecodeTime: decoder.Int()}
+		}),
+		Frames: codec.DecodeList(decoder, decodeFrame),
+	}
+	if err := decoder.Err(); err != nil {
+		return Batch{}, err
+	}
+	return batch, batch.validate(format)
+}
+
+func (b *Batch) validate(format *media.Format) error {
+	for index := range b.Frames {
+		if err := format.ValidateFrame(&b.Frames[index]); err != nil {
+			return err
+		}
+	}
+	for index := range b.Marks {
+		if err := b.Marks[index].Cue.Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,149 @@
+// Package ingest carries frames from an encoder to the origin that writes its channel.
+//
+// The native protocol is a preface followed by wire messages. A session is a sequence of entries (frames and cue
+// marks), numbered from 0, that outlives connections: a Publisher keeps each entry until the writer acknowledges it,
+// and sends it again to a replacement writer. The RTMP and fragmented MP4 adapters are Publishers that run inside
+// an origin.
+package ingest
+
+import (
+	"time"
+
+	"vaselka/internal/codec"
+	"vaselka/internal/media"
+	"vaselka/internal/wire"
+)
+
+// preface starts a connection to the ingest port. Its last byte is the protocol version.
+const preface = "VASELKA\x01"
+
+// adapterService is the peer service on which an origin accepts sessions from the adapters of any origin.
+const adapterService = "ingest/1"
+
+const (
+	// From the encoder.
+	typeHello wire.MessageType = iota + 1
+	typeBatch
+	typeFinish
+	// From the writer.
+	typeAcceptance
+	typeAcknowledgement
+	typeRefusal
+	typeFinished
+)
+
+const (
+	// writerHeartbeatInterval lets an encoder detect a paused or partitioned writer within minSilenceTimeout.
+	writerHeartbeatInterval = 50 * time.Millisecond
+	minSilenceTimeout       = 300 * time.Millisecond
+	// An origin closes a silent encoder's connection only to release it, so these values need not be short.
+	encoderHeartbeatInterval = 500 * time.Millisecond
+	encoderSilenceTimeout    = 3 * time.Second
+
+	// maxBatchSize is the payload size above which a Publisher starts a new batch.
+	maxBatchSize   = 1 << 20
+	maxMessageSize = media.MaxFrameSize + 2*maxBatchSize
+	maxReplySize   = 64 << 10
+)
+
+// Hello is the first message of a connection.
+type Hello struct {
+	Channel   string
+	StreamKey string
+	// SessionID is random for each run of an encoder, and Attempt counts the session's connections from 1.
+	SessionID uint64
+	Attempt   uint64
+	Format    media.Format
+}
+
+// Acceptance is the writer's answer to a Hello.
+type Acceptance struct {
+	// IsResumed reports that the log knows the session. Otherwise the encoder must not repeat an entry that it sent
+	// to an earlier writer, which may have committed it.
+	IsResumed bool
+	// NextEntry is the number of the first entry that the writer still needs.
+	NextEntry uint64
+	// IsLossMarked reports that the channel is listing gaps, so that a backlog is of no use.
+	IsLossMarked bool
+	// WriterAddress is the writer's own ingest address.
+	WriterAddress string
+}
+
+// Acknowledgement reports one committed record.
+type Acknowledgement struct {
+	// NextEntry is the number of the first entry that is neither committed nor dropped.
+	NextEntry uint64
+	Timeline  media.TimelineID
+	Position  media.Position
+	// The record holds the video frames with StartTime <= DecodeTime < EndTime, on the rungs that it does not mark
+	// absent. The two are equal for a gap. Frames that no record covers were dropped.
+	StartTime int64
+	EndTime   int64
+}
+
+func (h *Hello) marshal() []byte {
+	var encoder codec.Encoder
+	encoder.Text(h.Channel)
+	encoder.Text(h.StreamKey)
+	encoder.Uint(h.SessionID)
+	encoder.Uint(h.Attempt)
+	h.Format.Encode(&encoder)
+	return encoder.Buffer
+}
+
+func unmarshalHello(body []byte) (Hello, error) {
+	decoder := codec.NewDecoder(body)
+	hello := Hello{
+		Channel:   decoder.Text(),
+		StreamKey: decoder.Text(),
+		SessionID: decoder.Uint(),
+		Attempt:   decoder.Uint(),
+		Format:    media.DecodeFormat(decoder),
+	}
+	if err := decoder.Err(); err != nil {
+		return Hello{}, err
+	}
+	return hello, hello.Format.Validate()
+}
+
+func (a *Acceptance) marshal() []byte {
+	var encoder codec.Encoder
+	encoder.Bool(a.IsResumed)
+	encoder.Uint(a.NextEntry)
+	encoder.Bool(a.IsLossMarked)
+	encoder.Text(a.WriterAddress)
+	return encoder.Buffer
+}
+
+func unmarshalAcceptance(body []byte) (Acceptance, error) {
+	decoder := codec.NewDecoder(body)
+	acceptance := Acceptance{
+		IsResumed:     decoder.Bool(),
+		NextEntry:     decoder.Uint(),
+		IsLossMarked:  decoder.Bool(),
+		WriterAddress: decoder.Text(),
+	}
+	return acceptance, decoder.Err()
+}
+
+func (a *Acknowledgement) marshal() []byte {
+	encoder := codec.Encoder{Buffer: make([]byte, 0, 48)}
+	encoder.Uint(a.NextEntry)
+	encoder.Uint(uint64(a.Timeline))
+	a.Position.Encode(&encoder)
+	encoder.Int(a.StartTime)
+	encoder.Int(a.EndTime)
+	return encoder.Buffer
+}
+
+func unmarshalAcknowledgement(body []byte) (Acknowledgement, error) {
+	decoder := codec.NewDecoder(body)
+	acknowledgement := Acknowledgement{
+		NextEntry: decoder.Uint(),
+		Timeline:  media.TimelineID(decoder.Uint()),
+		Position:  media.DecodePosition(decoder),
+		StartTime: decoder.Int(),
+		EndTime:   decoder.Int(),
+	}
+	return acknowledgement, decoder.Err()
+}

@@ -1,0 +1,248 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/wire"
+)
+
+// ErrClosed is the error of a Publisher that was closed, ended or aborted.
+var ErrClosed = errors.New("publisher is closed")
+
+// PublisherConfig configures one encoder session.
+type PublisherConfig struct {
+	Channel   string
+	StreamKey string
+	Format    media.Format
+	// Addresses lists the ingest addresses of origins. They are tried in turn, starting with the first.
+	Addresses []string
+	// TLSConfig enables TLS. An empty ServerName means the host of each address.
+	TLSConfig *tls.Config
+	// SessionID must differ from that of every earlier session of the channel. The default is random.
+	SessionID uint64
+	// Dial replaces the TCP dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// OnAcknowledgement is called in order from one goroutine. An acknowledgement that is in flight when a
+	// connection fails is lost, although its record is committed.
+	OnAcknowledgement func(Acknowledgement)
+	Logger            *slog.Logger
+
+	// listPeerAddresses is set by the adapters, which reach origins through the peer service instead of Addresses.
+	listPeerAddresses func() []string
+}
+
+// PublisherStatistics is a snapshot of a Publisher's counters.
+type PublisherStatistics struct {
+	// Address is the origin at the other end of the accepted connection, or empty if there is none.
+	Address string
+	// ConnectionCount counts the connections that a writer accepted.
+	ConnectionCount int
+	// UnacknowledgedBytes is the size of the backlog.
+	UnacknowledgedBytes int
+	// DiscardedEntryCount counts the entries that left the backlog without an acknowledgement.
+	DiscardedEntryCount int
+}
+
+// Publisher is the client of the native protocol. It connects in the background, keeps entries until they are
+// acknowledged, and moves to another origin when its connection fails. Its methods are safe for concurrent use.
+type Publisher struct {
+	config PublisherConfig
+	cancel context.CancelCauseFunc
+	// firstAcceptance is closed when a writer first accepts the session.
+	firstAcceptance chan struct{}
+	done            chan struct{}
+
+	mutex   sync.Mutex
+	backlog backlog
+	// conn is nil unless a writer has accepted it.
+	conn *wire.Conn
+	// finishBody is the body of the finish message, once Close or End has been called.
+	finishBody []byte
+	statistics PublisherStatistics
+	err        error
+}
+
+// NewPublisher starts a session. It does not wait for a connection; see WaitUntilAccepted.
+func NewPublisher(config PublisherConfig) (*Publisher, error) {
+	if len(config.Addresses) == 0 && config.listPeerAddresses == nil {
+		return nil, fmt.Errorf("publisher of channel %q has no origin address", config.Channel)
+	}
+	if err := config.Format.Validate(); err != nil {
+		return nil, err
+	}
+	config.SessionID = cmp.Or(config.SessionID, rand.Uint64()|1)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("channel", config.Channel)
+	ctx, cancel := context.WithCancelCause(context.Background())
+	publisher := &Publisher{config: config, cancel: cancel, firstAcceptance: make(chan struct{}), done: make(chan struct{})}
+	go func() {
+		err := (&connector{publisher: publisher, config: &publisher.config}).run(ctx)
+		publisher.mutex.Lock()
+		publisher.err, publisher.backlog.batches = err, nil
+		publisher.mutex.Unlock()
+		cancel(err)
+		close(publisher.done)
+	}()
+	return publisher, nil
+}
+
+// WaitUntilAccepted returns nil once a writer has accepted the session, or the error that ended it.
+func (p *Publisher) WaitUntilAccepted(ctx context.Context) error {
+	select {
+	case <-p.firstAcceptance:
+		return nil
+	case <-p.done:
+		return p.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// WriteFrames queues frames and never blocks. Their Data is not copied, and must not be modified afterwards. Each
+// frame of a track starts where the previous one ended; any other timestamp is marked as a loss. Tracks are
+// interleaved by decode time, audio first. It returns an error for an invalid frame, or once the session is over.
+func (p *Publisher) WriteFrames(frames ...media.Frame) error {
+	for len(frames) > 0 {
+		count := 0
+		for size := 0; count < len(frames) && size < maxBatchSize; count++ {
+			size += len(frames[count].Data)
+		}
+		if err := p.writeBatch(Batch{Frames: slices.Clone(frames[:count])}); err != nil {
+			return err
+		}
+		frames = frames[count:]
+	}
+	return nil
+}
+
+// WriteCue queues a cue that starts at the frame with the given decode time. Write it before that frame, so that
+// both are in one record. The writer sets its StartDate.
+func (p *Publisher) WriteCue(cue media.Cue, decodeTime int64) error {
+	return p.writeBatch(Batch{Marks: []Mark{{Cue: cue, DecodeTime: decodeTime}}})
+}
+
+func (p *Publisher) writeBatch(batch Batch) error {
+	if err := batch.validate(&p.config.Format); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.err != nil || p.finishBody != nil {
+		return cmp.Or(p.err, ErrClosed)
+	}
+	now := time.Now()
+	p.backlog.add(batch, now)
+	if p.backlog.isOverLimit(now) {
+		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.
+		p.backlog.discardOlderThan(now.Add(-maxReplayAge))
+		p.backlog.discardExcessBytes()
+		if p.conn != nil {
+			p.conn.Close()
+		}
+	} else if p.conn != nil {
+		p.backlog.send(p.conn, len(p.backlog.batches)-1, now)
+	}
+	return nil
+}
+
+// Close waits until every entry is committed or dropped, and disconnects. The channel lists gaps until another
+// session starts or its idle timeout expires. If ctx ends first, the session is aborted.
+func (p *Publisher) Close(ctx context.Context) error { return p.finish(ctx, finishSession) }
+
+// End is Close, except that it also ends the broadcast.
+func (p *Publisher) End(ctx context.Context) error { return p.finish(ctx, finishBroadcast) }
+
+// The bodies of a finish message.
+const (
+	finishSession   = "session"
+	finishBroadcast = "broadcast"
+)
+
+func (p *Publisher) finish(ctx context.Context, scope string) error {
+	p.mutex.Lock()
+	if p.finishBody == nil {
+		p.finishBody = []byte(scope)
+		p.sendFinish()
+	}
+	p.mutex.Unlock()
+	select {
+	case <-p.done:
+	case <-ctx.Done():
+		p.Abort()
+		return ctx.Err()
+	}
+	if err := p.Err(); !errors.Is(err, ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+func (p *Publisher) sendFinish() {
+	if p.conn != nil && p.finishBody != nil {
+		_ = p.conn.Send(typeFinish, p.finishBody) // The next connection sends it again.
+	}
+}
+
+// Abort disconnects at once, as a crashed encoder would.
+func (p *Publisher) Abort() {
+	p.cancel(ErrClosed)
+	<-p.done
+}
+
+// Done is closed when the session is over.
+func (p *Publisher) Done() <-chan struct{} { return p.done }
+
+// Err returns nil while the session lasts, and then ErrClosed or a *Refusal.
+func (p *Publisher) Err() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.err
+}
+
+// GetStatistics returns the current counters.
+func (p *Publisher) GetStatistics() PublisherStatistics {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	statistics := p.statistics
+	statistics.UnacknowledgedBytes, statistics.DiscardedEntryCount = p.backlog.size, p.backlog.discardedEntryCount
+	return statistics
+}
+
+// attachConnection sends the backlog on a connection that a writer has accepted.
+func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance Acceptance) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := time.Now()
+	p.backlog.prepareReplay(acceptance, now)
+	p.conn, p.statistics.Address = conn, address
+	p.backlog.send(conn, 0, now)
+	p.sendFinish()
+	if p.statistics.ConnectionCount++; p.statistics.ConnectionCount == 1 {
+		close(p.firstAcceptance)
+	}
+}
+
+func (p *Publisher) detachConnection() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.conn, p.statistics.Address = nil, ""
+}
+
+func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
+	p.mutex.Lock()
+	p.backlog.release(acknowledgement.NextEntry)
+	p.mutex.Unlock()
+	if p.config.OnAcknowledgement != nil {
+		p.config.OnAcknowledgement(acknowledgement)
+	}
+}

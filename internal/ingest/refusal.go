@@ -1,0 +1,60 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+
+	"vaselka/internal/codec"
+)
+
+// Reason classifies a Refusal. Its values are part of the protocol, and are metric labels.
+type Reason string
+
+// The reasons for which an origin refuses or stops a session. A Publisher tries again after ReasonUnavailable, and
+// for a short time after ReasonBusy. The others are final.
+const (
+	ReasonUnavailable    Reason = "unavailable"
+	ReasonBusy           Reason = "busy"
+	ReasonUnknownChannel Reason = "unknown_channel"
+	ReasonUnauthorized   Reason = "unauthorized"
+	ReasonInvalidInput   Reason = "invalid_input"
+	ReasonEnded          Reason = "ended"
+)
+
+// Refusal is the error with which an origin refuses or stops a session.
+type Refusal struct {
+	Reason  Reason
+	Message string
+}
+
+// NewRefusal returns a Refusal with a formatted message.
+func NewRefusal(reason Reason, format string, arguments ...any) *Refusal {
+	return &Refusal{Reason: reason, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func (r *Refusal) Error() string { return fmt.Sprintf("%s: %s", r.Reason, r.Message) }
+
+// GetRefusal returns the Refusal that err wraps. Any other error becomes one with ReasonUnavailable.
+func GetRefusal(err error) *Refusal {
+	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+		return refusal
+	}
+	return &Refusal{Reason: ReasonUnavailable, Message: err.Error()}
+}
+
+func (r *Refusal) marshal() []byte {
+	var encoder codec.Encoder
+	encoder.Text(string(r.Reason))
+	encoder.Text(r.Message)
+	return encoder.Buffer
+}
+
+// unmarshalRefusal returns a *Refusal, or the error that decoding it caused.
+func unmarshalRefusal(body []byte) error {
+	decoder := codec.NewDecoder(body)
+	refusal := &Refusal{Reason: Reason(decoder.Text()), Message: decoder.Text()}
+	if err := decoder.Err(); err != nil {
+		return err
+	}
+	return refusal
+}
