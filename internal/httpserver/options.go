@@ -1,0 +1,66 @@
+package httpserver
+
+import (
+	"cmp"
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// maxHeadSize bounds a request's line and header fields, after HPACK decoding.
+	maxHeadSize = 16 << 10
+	// maxStreamCount bounds the concurrent requests of an HTTP/2 connection. RFC 9113 advises at least 100.
+	maxStreamCount = 100
+
+	defaultIdleTimeout = 30 * time.Second
+	defaultReadTimeout = 10 * time.Second
+	// defaultWriteTimeout outlasts most outages of a mobile link, after which its media is useless anyway.
+	defaultWriteTimeout = 30 * time.Second
+)
+
+// Options configures a server.
+type Options struct {
+	// NewHandler is called once for each worker.
+	NewHandler  func(worker Worker) Handler
+	WorkerCount int
+	Socket      SocketOptions
+	// IdleTimeout closes a connection that has no request. ReadTimeout bounds the TLS handshake and the reception
+	// of a request's head. WriteTimeout closes a connection that accepts no output. Zero selects the default.
+	IdleTimeout  time.Duration
+	ReadTimeout  time.Duration
+	WriteTimeout time.Duration
+	Logger       *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// SocketOptions tunes the TCP sockets of clients. A zero member keeps the system's setting.
+type SocketOptions struct {
+	// UnsentLimit is TCP_NOTSENT_LOWAT in bytes. Bytes in the kernel can no longer be overtaken or canceled.
+	UnsentLimit int
+	// SendBufferSize is SO_SNDBUF in bytes. Setting it turns the kernel's automatic sizing off.
+	SendBufferSize int
+	// CongestionControl names a Linux algorithm, such as "bbr" or "cubic".
+	CongestionControl string
+}
+
+func (o Options) applyDefaults() Options {
+	o.WorkerCount = max(o.WorkerCount, 1)
+	o.IdleTimeout = cmp.Or(o.IdleTimeout, defaultIdleTimeout)
+	o.ReadTimeout = cmp.Or(o.ReadTimeout, defaultReadTimeout)
+	o.WriteTimeout = cmp.Or(o.WriteTimeout, defaultWriteTimeout)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	return o
+}
+
+// prepareTLSConfig returns a copy of config that negotiates HTTP/2 and HTTP/1.1.
+func prepareTLSConfig(config *tls.Config) *tls.Config {
+	config = config.Clone()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	// Small first records help a browser parse a page early. A part is useless until it is complete.
+	config.DynamicRecordSizingDisabled = true
+	return config
+}

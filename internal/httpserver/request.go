@@ -1,0 +1,59 @@
+package httpserver
+
+import (
+	"strings"
+	"time"
+)
+
+// Request holds what a handler needs of a request. Request bodies are discarded.
+type Request struct {
+	Method string
+	// Path and Query are as the client sent them, without percent-decoding.
+	Path  string
+	Query string
+	// These are header field values. Repeated fields are joined with commas, as are the four CMCD fields.
+	AcceptEncoding string
+	Range          string
+	CMCD           string
+	// The request reached this machine between EarliestArrival and LatestArrival.
+	EarliestArrival time.Time
+	LatestArrival   time.Time
+}
+
+// setTarget returns false unless target is in origin form, absolute form or asterisk form.
+func (r *Request) setTarget(target string) bool {
+	for index := range len(target) {
+		if target[index] <= ' ' || target[index] == 0x7f {
+			return false
+		}
+	}
+	r.Path, r.Query, _ = strings.Cut(target, "?")
+	if strings.HasPrefix(r.Path, "/") || target == "*" {
+		return true
+	}
+	scheme, remainder, isAbsolute := strings.Cut(r.Path, "://")
+	r.Path = "/"
+	if start := strings.IndexByte(remainder, '/'); start >= 0 {
+		r.Path = remainder[start:]
+	}
+	return isAbsolute && (strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https"))
+}
+
+// addField keeps the header field if Request has a member for it. name is in lower case.
+func (r *Request) addField(name, value string) {
+	switch name {
+	case "accept-encoding":
+		r.AcceptEncoding = joinValues(r.AcceptEncoding, value)
+	case "range":
+		r.Range = joinValues(r.Range, value)
+	case "cmcd-object", "cmcd-request", "cmcd-session", "cmcd-status":
+		r.CMCD = joinValues(r.CMCD, value)
+	}
+}
+
+func joinValues(list, value string) string {
+	if list == "" {
+		return value
+	}
+	return list + "," + value
+}

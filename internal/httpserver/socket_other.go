@@ -1,0 +1,7 @@
+//go:build !linux
+
+package httpserver
+
+import "errors"
+
+func setCongestionControl(int, string) error { return errors.ErrUnsupported }

@@ -1,0 +1,139 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// StandardServer is a Server on net/http. A worker is a mutex that request goroutines take in turn.
+type StandardServer struct {
+	options    Options
+	server     *http.Server
+	workers    []*standardWorker
+	nextWorker atomic.Uint64
+	// connections maps a net.Conn to its *standardConnection.
+	connections sync.Map
+	stopWorkers context.CancelFunc
+}
+
+type standardWorker struct {
+	ctx     context.Context
+	mutex   sync.Mutex
+	handler Handler
+}
+
+type standardConnection struct {
+	worker *standardWorker
+	// session is nil once the connection has closed.
+	session Session
+}
+
+type connectionKey struct{}
+
+// NewStandardServer starts the workers.
+func NewStandardServer(options Options) *StandardServer {
+	options = options.applyDefaults()
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &StandardServer{options: options, stopWorkers: cancel}
+	s.server = &http.Server{
+		Handler:           http.HandlerFunc(s.serveHTTP),
+		ConnContext:       s.openConnection,
+		ConnState:         s.trackConnection,
+		MaxHeaderBytes:    maxHeadSize,
+		ReadHeaderTimeout: options.ReadTimeout,
+		IdleTimeout:       options.IdleTimeout,
+		WriteTimeout:      options.WriteTimeout,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: options.WriteTimeout},
+		Protocols:         new(http.Protocols),
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+
+		DisableGeneralOptionsHandler: true,
+	}
+	s.server.Protocols.SetHTTP1(true)
+	s.server.Protocols.SetHTTP2(true)
+	s.server.Protocols.SetUnencryptedHTTP2(true)
+	for range options.WorkerCount {
+		worker := &standardWorker{ctx: ctx}
+		worker.handler = options.NewHandler(worker)
+		s.workers = append(s.workers, worker)
+		go worker.runTicker()
+	}
+	return s
+}
+
+// Serve implements Server.
+func (s *StandardServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
+	if err := s.options.Socket.apply(listener); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, prepareTLSConfig(tlsConfig))
+	}
+	if err := s.server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// Drain implements Server.
+func (s *StandardServer) Drain(ctx context.Context) error { return s.server.Shutdown(ctx) }
+
+// Close implements Server.
+func (s *StandardServer) Close() {
+	// The only error is from closing a listener, which is of no use to the caller.
+	_ = s.server.Close()
+	s.stopWorkers()
+}
+
+func (s *StandardServer) openConnection(ctx context.Context, conn net.Conn) context.Context {
+	worker := s.workers[s.nextWorker.Add(1)%uint64(len(s.workers))]
+	connection := &standardConnection{worker: worker}
+	worker.run(func() { connection.session = worker.handler.OpenSession() })
+	s.connections.Store(conn, connection)
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+func (s *StandardServer) trackConnection(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed {
+		return
+	}
+	if value, isFound := s.connections.LoadAndDelete(conn); isFound {
+		connection := value.(*standardConnection)
+		connection.worker.run(func() {
+			connection.session.Close()
+			connection.session = nil
+		})
+	}
+}
+
+func (w *standardWorker) run(task func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	task()
+}
+
+func (w *standardWorker) Post(task func()) bool {
+	if w.ctx.Err() != nil {
+		return false
+	}
+	go w.run(task)
+	return true
+}
+
+func (w *standardWorker) GetIdleDuration() (time.Duration, bool) { return 0, false }
+
+func (w *standardWorker) runTicker() {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for w.ctx.Err() == nil {
+		<-ticker.C
+		w.run(func() { w.handler.Tick(time.Now()) })
+	}
+}

@@ -1,0 +1,137 @@
+package httpserver
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// standardStream passes a handler's output to the request's goroutine.
+type standardStream struct {
+	ctx context.Context
+	// changed signals that output has changed. The worker's mutex guards output.
+	changed chan struct{}
+	output  standardOutput
+}
+
+type standardOutput struct {
+	source    ResponseSource
+	chunks    [][]byte
+	isEnded   bool
+	isAborted bool
+}
+
+func (s *StandardServer) serveHTTP(writer http.ResponseWriter, httpRequest *http.Request) {
+	ctx := httpRequest.Context()
+	now := time.Now()
+	request := Request{Method: httpRequest.Method, EarliestArrival: now, LatestArrival: now}
+	if !request.setTarget(httpRequest.RequestURI) {
+		http.Error(writer, "malformed request target", http.StatusBadRequest)
+		return
+	}
+	for name, values := range httpRequest.Header {
+		request.addField(strings.ToLower(name), strings.Join(values, ","))
+	}
+	connection := ctx.Value(connectionKey{}).(*standardConnection)
+	stream := &standardStream{ctx: ctx, changed: make(chan struct{}, 1)}
+	connection.worker.run(func() {
+		if connection.session == nil {
+			stream.Abort()
+		} else {
+			connection.session.ServeRequest(stream, &request)
+		}
+	})
+	stream.forward(writer, connection.worker, httpRequest.Method == http.MethodHead)
+}
+
+// forward writes the stream's output until it ends or the client leaves.
+func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWorker, isHead bool) {
+	for {
+		select {
+		case <-s.changed:
+		case <-s.ctx.Done():
+			panic(http.ErrAbortHandler)
+		}
+		var output standardOutput
+		var response *Response
+		worker.run(func() {
+			output, s.output = s.output, standardOutput{}
+			if output.source != nil {
+				response = output.source.GetResponse()
+			}
+		})
+		if output.isAborted {
+			panic(http.ErrAbortHandler)
+		}
+		// A failed write cancels ctx, or is reported by net/http when this function returns.
+		if response != nil {
+			writeStandardHead(writer, response)
+			writeChunks(writer, response.body)
+		}
+		writeChunks(writer, output.chunks)
+		if output.isEnded || isHead {
+			return
+		}
+		_ = http.NewResponseController(writer).Flush()
+	}
+}
+
+func writeStandardHead(writer http.ResponseWriter, response *Response) {
+	header := writer.Header()
+	for _, field := range response.fields {
+		header.Add(field.Name, field.Value)
+	}
+	if response.hasContentLength() {
+		header.Set("Content-Length", strconv.Itoa(response.bodySize))
+	}
+	if response.closesConnection {
+		header.Set("Connection", "close")
+	}
+	writer.WriteHeader(response.status)
+	if response.bodySize == streamedSize {
+		// Without this, net/http would compute a Content-Length for a short body.
+		_ = http.NewResponseController(writer).Flush()
+	}
+}
+
+func writeChunks(writer http.ResponseWriter, chunks [][]byte) {
+	for _, chunk := range chunks {
+		_, _ = writer.Write(chunk)
+	}
+}
+
+func (s *standardStream) Respond(source ResponseSource, _ Priority) {
+	s.output.source = source
+	s.End()
+}
+
+func (s *standardStream) Begin(response *Response) {
+	s.output.source = response
+	s.signal()
+}
+
+func (s *standardStream) Append(chunk []byte) {
+	s.output.chunks = append(s.output.chunks, chunk)
+	s.signal()
+}
+
+func (s *standardStream) End() {
+	s.output.isEnded = true
+	s.signal()
+}
+
+func (s *standardStream) Abort() {
+	s.output.isAborted = true
+	s.signal()
+}
+
+func (s *standardStream) IsCanceled() bool { return s.ctx.Err() != nil }
+
+func (s *standardStream) signal() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}

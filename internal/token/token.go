@@ -1,0 +1,87 @@
+// Package token signs and verifies playback tokens.
+//
+// A token is a JSON Web Token, signed with HS256, whose "sub" is a channel name and whose "exp" is required. It
+// travels as the path prefix /t/{token}. Relative URIs inherit a path prefix, so every player passes it on, while
+// playlists stay identical for all viewers.
+package token
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	pathPrefix = "/t/"
+	// MinKeySize is the least number of bytes in a key, which RFC 7518 sets for HS256.
+	MinKeySize = 32
+)
+
+// ErrMissing is returned for an empty token.
+var ErrMissing = errors.New("playback token is missing: expected a path that starts with /t/{token}")
+
+// Keys is a set of signing keys. The first one signs and all verify, which allows rotation.
+type Keys struct {
+	set jwt.VerificationKeySet
+}
+
+// ParseKeys reads keys that are separated by white space, such as a file with one key per line.
+func ParseKeys(text string) (*Keys, error) {
+	keys := &Keys{}
+	for index, key := range strings.Fields(strings.TrimPrefix(text, "\ufeff")) {
+		if len(key) < MinKeySize {
+			return nil, fmt.Errorf("playback key %d has %d bytes, expected at least %d", index+1, len(key), MinKeySize)
+		}
+		keys.set.Keys = append(keys.set.Keys, []byte(key))
+	}
+	if len(keys.set.Keys) == 0 {
+		return nil, errors.New("playback key list is empty")
+	}
+	return keys, nil
+}
+
+// Sign returns a token that plays channel until expiry.
+func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
+	claims := jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
+}
+
+// Verify returns the expiry of a token that allows playing channel at now.
+func (k *Keys) Verify(token, channel string, now time.Time) (expiry time.Time, err error) {
+	if token == "" {
+		return time.Time{}, ErrMissing
+	}
+	var claims jwt.RegisteredClaims
+	_, err = jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return k.set, nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+		jwt.WithExpirationRequired(),
+		jwt.WithTimeFunc(func() time.Time { return now }))
+	if err != nil {
+		return time.Time{}, fmt.Errorf("playback token is invalid: %w", err)
+	}
+	if claims.Subject != channel {
+		return time.Time{}, fmt.Errorf("playback token is for channel %q, not %q", claims.Subject, channel)
+	}
+	return claims.ExpiresAt.Time, nil
+}
+
+// FormatPathPrefix returns what precedes "/live/" in a path that carries token. It is empty for an empty token.
+func FormatPathPrefix(token string) string {
+	if token == "" {
+		return ""
+	}
+	return pathPrefix + token
+}
+
+// CutPathPrefix splits "/t/{token}/live/..." into the token and "/live/...". Other paths have an empty token.
+func CutPathPrefix(path string) (token, remainder string) {
+	if afterPrefix, hasPrefix := strings.CutPrefix(path, pathPrefix); hasPrefix {
+		if end := strings.IndexByte(afterPrefix, '/'); end >= 0 {
+			return afterPrefix[:end], afterPrefix[end:]
+		}
+	}
+	return "", path
+}
