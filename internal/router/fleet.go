@@ -1,0 +1,92 @@
+package router
+
+import (
+	"slices"
+
+	"vaselka/internal/status"
+	"vaselka/internal/topology"
+)
+
+// edgeLoad is one edge with its newest report.
+type edgeLoad struct {
+	node   topology.Node
+	report status.Report
+	// isReporting is false for an edge that is dead, paused or cut off from this router.
+	isReporting bool
+}
+
+func (e *edgeLoad) isUsable() bool { return e.isReporting && !e.node.IsDraining }
+
+func (e *edgeLoad) getSpareCapacity() int {
+	return max(0, e.report.ViewerCapacity-e.report.ViewerCount)
+}
+
+// fleet is the router's view of the edges. Its slices are replaced when the membership changes, and the loads in
+// them are updated in place.
+type fleet struct {
+	nodes       []topology.Node
+	byName      map[string]*edgeLoad
+	locations   map[string]bool
+	routerCount int
+	// version counts membership changes, which invalidate each channel's order of edges.
+	version int
+}
+
+// update reads the membership and each edge's report.
+func (f *fleet) update(config *Config) {
+	if nodes := config.Directory.ListNodes(topology.RoleEdge); !slices.Equal(nodes, f.nodes) {
+		f.nodes, f.byName, f.locations = nodes, make(map[string]*edgeLoad, len(nodes)), map[string]bool{}
+		for _, node := range nodes {
+			f.byName[node.Name] = &edgeLoad{node: node}
+			f.locations[node.Location] = true
+		}
+		f.version++
+	}
+	isAnyReporting := false
+	for name, edge := range f.byName {
+		edge.report, edge.isReporting = config.GetReport(name)
+		isAnyReporting = isAnyReporting || edge.isReporting
+	}
+	// A router that hears no edge is the one at fault, and registered edges are still the best answer.
+	if !isAnyReporting {
+		for _, edge := range f.byName {
+			edge.isReporting = true
+		}
+	}
+	// Routers of one location are assumed to share its viewers equally.
+	f.routerCount = 0
+	for _, node := range config.Directory.ListNodes(topology.RoleRouter) {
+		if node.Location == config.Location {
+			f.routerCount++
+		}
+	}
+	f.routerCount = max(f.routerCount, 1)
+}
+
+// rankEdges returns the channel's order of edges, split into those in the location and the others. An empty location
+// contains every edge.
+func (f *fleet) rankEdges(channel, location string) (local, remote []*edgeLoad) {
+	for _, node := range topology.RankNodes(channel, f.nodes) {
+		if location == "" || node.Location == location {
+			local = append(local, f.byName[node.Name])
+		} else {
+			remote = append(remote, f.byName[node.Name])
+		}
+	}
+	return interleaveZones(local), interleaveZones(remote)
+}
+
+// interleaveZones reorders edges so that every prefix is spread evenly over zones, and keeps each zone's order.
+func interleaveZones(edges []*edgeLoad) []*edgeLoad {
+	var rounds [][]*edgeLoad
+	countByZone := map[string]int{}
+	for _, edge := range edges {
+		round := countByZone[edge.node.Zone]
+		countByZone[edge.node.Zone]++
+		if round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], edge)
+	}
+	return slices.Concat(rounds...)
+}
