@@ -1,0 +1,116 @@
+// Package httpclient is an HTTP/1.1 and HTTP/2 client for GET requests on an event loop. It passes response bodies on
+// from the loop's read buffer, and does not allocate for a request that succeeds on an open connection.
+//
+// Every method must be called on the loop. No method calls a ConnHandler or a Receiver before it returns.
+package httpclient
+
+import (
+	"crypto/tls"
+	"net/netip"
+	"strings"
+
+	"vaselka/internal/eventloop"
+)
+
+const (
+	userAgent = "vaselka-bench"
+	// maxHeaderSize bounds the header section of one response.
+	maxHeaderSize = 64 << 10
+)
+
+// Target describes how to reach a server.
+type Target struct {
+	Address netip.AddrPort
+	// Authority is the value of the Host header.
+	Authority string
+	// TLSConfig is nil for cleartext. Its NextProtos must select the protocol that UsesHTTP2 names.
+	TLSConfig *tls.Config
+	UsesHTTP2 bool
+	// AcceptsGzip adds an Accept-Encoding header. Bodies are passed on as they arrive, still compressed.
+	AcceptsGzip bool
+}
+
+// Conn is one HTTP/2 connection, or the HTTP/1.1 connections that carry the same concurrent requests.
+type Conn interface {
+	// Send issues a GET after HandleConnected, and keeps no reference to path. The requests of one loop iteration
+	// share a write. receiver identifies the request until it ends.
+	Send(path []byte, receiver Receiver)
+	// Cancel abandons a request, whose receiver gets no further call.
+	Cancel(receiver Receiver)
+	// PauseReading stops reading responses for good, as a frozen application does.
+	PauseReading()
+	// Close resets the connection. Its handler and receivers get no further call.
+	Close()
+}
+
+// ConnHandler receives the events of a Conn.
+type ConnHandler interface {
+	HandleConnected()
+	// HandleDisconnected is the last call. The receivers of outstanding requests get none.
+	HandleDisconnected(err error)
+}
+
+// Receiver receives one response.
+type Receiver interface {
+	HandleHeader(header Header)
+	// HandleBody passes the next bytes of the body, which are valid only during the call.
+	HandleBody(data []byte)
+	// HandleEnd is the last call. err is nil if the response is complete.
+	HandleEnd(err error)
+}
+
+// Header is the part of a response's header section that benchmarks use. The text fields are set only if Status is
+// not 200, which keeps the decoding of other responses free of allocations.
+type Header struct {
+	Status       int
+	RetryAfter   string
+	CacheControl string
+	// Reason is the Vaselka-Reason field of a retry-later response.
+	Reason string
+}
+
+func (h *Header) setField(name, value string) {
+	switch strings.ToLower(name) {
+	case "retry-after":
+		h.RetryAfter = value
+	case "cache-control":
+		h.CacheControl = value
+	case "vaselka-reason":
+		h.Reason = value
+	}
+}
+
+// Dial starts a connection. The caller enforces timeouts.
+func Dial(loop *eventloop.Loop, target *Target, handler ConnHandler) Conn {
+	if target.UsesHTTP2 {
+		return dialHTTP2(loop, target, handler)
+	}
+	return dialHTTP1(loop, target, handler)
+}
+
+// socket is an event loop connection whose every failure, even to create it, is reported by HandleClose.
+type socket struct {
+	// conn is nil if it could not be created.
+	conn *eventloop.Conn
+}
+
+func (s *socket) dial(loop *eventloop.Loop, target *Target, handler eventloop.Handler) {
+	conn, err := loop.Dial(target.Address, eventloop.DialOptions{TLSConfig: target.TLSConfig}, handler)
+	if err != nil {
+		loop.NewTimer(func() { handler.HandleClose(err) }).Reset(loop.Now())
+	}
+	s.conn = conn
+}
+
+// reset leaves no TIME-WAIT state, which would exhaust the source ports under churn.
+func (s *socket) reset() {
+	if s.conn != nil {
+		s.conn.Reset()
+	}
+}
+
+func (s *socket) pauseReading() {
+	if s.conn != nil {
+		s.conn.SetReadingPaused(true)
+	}
+}
