@@ -1,0 +1,186 @@
+package encoder
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/lab/history"
+	"vaselka/internal/media"
+)
+
+// HostConfig configures the synthetic encoder of one channel.
+type HostConfig struct {
+	Channel   string
+	StreamKey string
+	// Addresses lists the ingest addresses of origins, and TLSConfig enables TLS to them.
+	Addresses []string
+	TLSConfig *tls.Config
+	// FrameRate is in frames/s. The default is DefaultFrameRate.
+	FrameRate float64
+	// AnnouncementInterval is the time between deal announcements, or 0 for none.
+	AnnouncementInterval time.Duration
+	// ClockOffset and DriftPPM make the host's clock wrong by a constant and by a rate.
+	ClockOffset time.Duration
+	DriftPPM    int
+	// StartDelay postpones the first session, which sets the phase of its parts relative to other channels.
+	StartDelay time.Duration
+	// HasUplinkFaults enables Host.SetUplinkStalled and Host.ResetConnection, at the cost of vectored writes.
+	HasUplinkFaults bool
+	// OnAcknowledgement, Recorder and Logger may be nil.
+	OnAcknowledgement func(ingest.Acknowledgement)
+	Recorder          *history.Recorder
+	Logger            *slog.Logger
+}
+
+// Host publishes one channel's frames in real time, each IngestDelay after its capture. Its methods are safe for
+// concurrent use.
+type Host struct {
+	// restart is signalled when config must take effect in a new session.
+	restart chan struct{}
+
+	mutex             sync.Mutex
+	config            HostConfig
+	session           Session
+	nextIndex         int
+	uplink            *uplink
+	isRungStopped     [RungCount]bool
+	isRefusalExpected bool
+}
+
+// errRestarted ends a session that RestartSession has replaced.
+var errRestarted = errors.New("session was restarted")
+
+// NewHost returns a Host that is not yet publishing.
+func NewHost(config HostConfig) *Host {
+	return &Host{config: config, restart: make(chan struct{}, 1), uplink: newUplink()}
+}
+
+// Run publishes until ctx ends, and then returns nil. It returns an error if the cluster refuses the channel or ends
+// its broadcast. It leaves the broadcast open, as a host who loses power would.
+func (h *Host) Run(ctx context.Context) error {
+	config := h.GetConfig()
+	select {
+	case <-time.After(config.StartDelay):
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		err := h.runSession(ctx)
+		if errors.Is(err, errRestarted) || ctx.Err() != nil {
+			continue
+		}
+		h.mutex.Lock()
+		isRefusalExpected := h.isRefusalExpected
+		h.mutex.Unlock()
+		if !isRefusalExpected {
+			return fmt.Errorf("publish channel %s: %w", config.Channel, err)
+		}
+		select {
+		case <-h.restart:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (h *Host) runSession(ctx context.Context) error {
+	config, session, uplink := h.startSession()
+	if err := session.validate(); err != nil {
+		return err
+	}
+	publisherConfig := ingest.PublisherConfig{
+		Channel: config.Channel, StreamKey: config.StreamKey, Addresses: config.Addresses, TLSConfig: config.TLSConfig,
+		Format: session.GetFormat(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
+	}
+	if config.HasUplinkFaults {
+		publisherConfig.Dial = uplink.dial
+	}
+	publisher, err := ingest.NewPublisher(publisherConfig)
+	if err != nil {
+		return err
+	}
+	defer publisher.Abort()
+
+	// Pacing uses the monotonic clock, which StartTime does not carry.
+	startTime := time.Now()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for index := 0; ; index++ {
+		select {
+		case <-timer.C:
+		case <-h.restart:
+			return errRestarted
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if index%session.KeyframeInterval == 0 {
+			sent := history.Sent{Channel: config.Channel, Session: session.ID, FrameCount: index + session.KeyframeInterval}
+			config.Recorder.Record(history.Event{Sent: &sent})
+		}
+		if err := h.publishFrames(publisher, index, config.ClockOffset); err != nil {
+			return err
+		}
+		timer.Reset(session.GetCaptureTime(index+1).Sub(session.StartTime) - time.Since(startTime))
+	}
+}
+
+func (h *Host) startSession() (HostConfig, Session, *uplink) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	frameRate := cmp.Or(h.config.FrameRate, DefaultFrameRate)
+	h.session = NewSession(h.config.Channel, rand.Uint64()|1, time.UnixMicro(int64(history.Now().Add(-IngestDelay))))
+	h.session.SetFrameRate(frameRate)
+	h.session.AnnouncementInterval = int(h.config.AnnouncementInterval.Seconds() * frameRate)
+	h.session.DriftPPM = h.config.DriftPPM
+	h.nextIndex, h.isRefusalExpected = 0, false
+	return h.config, h.session, h.uplink
+}
+
+// publishFrames sends the frame with the given index on every rung, after its cue if it announces a deal.
+func (h *Host) publishFrames(publisher *ingest.Publisher, index int, clockOffset time.Duration) error {
+	h.mutex.Lock()
+	session, isRungStopped := h.session, h.isRungStopped
+	h.nextIndex = index + 1
+	h.mutex.Unlock()
+
+	if session.IsAnnouncement(index) {
+		dealNumber := index / session.AnnouncementInterval
+		cue := media.Cue{
+			ID:         fmt.Sprintf("deal-%x-%d", uint32(session.ID), dealNumber),
+			Attributes: []media.CueAttribute{{Name: "TITLE", Value: fmt.Sprintf("Flash deal %d", dealNumber)}},
+		}
+		if err := publisher.WriteCue(cue, int64(index)*int64(session.FrameDuration)); err != nil {
+			return err
+		}
+	}
+	frames := make([]media.Frame, 0, RungCount)
+	for rungIndex, isStopped := range isRungStopped {
+		if !isStopped {
+			frame := session.BuildFrame(rungIndex, index)
+			frame.CaptureTime = session.StartTime.Add(session.getMediaTime(index) + clockOffset)
+			frames = append(frames, frame)
+		}
+	}
+	return publisher.WriteFrames(frames...)
+}
+
+// GetConfig returns the configuration of the newest session.
+func (h *Host) GetConfig() HostConfig {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.config
+}
+
+// GetSession returns the current session, which is the zero value before Run has started one.
+func (h *Host) GetSession() Session {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.session
+}

@@ -1,0 +1,156 @@
+package encoder
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+// abandonedUplinkLifetime is how long the connection of a replaced session stays open and silent.
+const abandonedUplinkLifetime = 10 * time.Second
+
+// RestartSession starts a new session with timestamps from 0, as a restarted app does. With HasUplinkFaults, the
+// old connection stays open and silent.
+func (h *Host) RestartSession(config HostConfig) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	abandoned := h.uplink
+	abandoned.setStalled(true)
+	time.AfterFunc(abandonedUplinkLifetime, func() { abandoned.setStalled(false) })
+	h.config, h.uplink = config, newUplink()
+	select {
+	case h.restart <- struct{}{}:
+	default:
+	}
+}
+
+// ExpectRefusal makes Run wait for RestartSession if the current session is refused, instead of returning.
+func (h *Host) ExpectRefusal() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isRefusalExpected = true
+}
+
+// SetRungStopped stops or resumes the frames of one rung.
+func (h *Host) SetRungStopped(rungIndex int, isStopped bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isRungStopped[rungIndex] = isStopped
+}
+
+// OmitKeyframe encodes the next keyframe as a delta frame. Calls must be at least two keyframe intervals apart.
+func (h *Host) OmitKeyframe() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if interval := h.session.KeyframeInterval; interval > 0 {
+		h.session.OmittedKeyframe = (h.nextIndex/interval + 1) * interval
+	}
+}
+
+// SetUplinkStalled holds back or releases everything that the host sends, including connection attempts and closes.
+func (h *Host) SetUplinkStalled(isStalled bool) { h.getUplink().setStalled(isStalled) }
+
+// ResetConnection ends the current connection with a TCP reset.
+func (h *Host) ResetConnection() { h.getUplink().reset() }
+
+func (h *Host) getUplink() *uplink {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.uplink
+}
+
+// uplink is the sending direction of one session's network path.
+type uplink struct {
+	mutex sync.Mutex
+	// running is closed unless the uplink is stalled.
+	running      chan struct{}
+	isStalled    bool
+	latestSocket *net.TCPConn
+}
+
+func newUplink() *uplink {
+	link := &uplink{running: make(chan struct{})}
+	close(link.running)
+	return link
+}
+
+func (u *uplink) setStalled(isStalled bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if isStalled && !u.isStalled {
+		u.running = make(chan struct{})
+	} else if !isStalled && u.isStalled {
+		close(u.running)
+	}
+	u.isStalled = isStalled
+}
+
+func (u *uplink) waitUntilRunning(ctx context.Context) error {
+	u.mutex.Lock()
+	running := u.running
+	u.mutex.Unlock()
+	select {
+	case <-running:
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (u *uplink) dial(ctx context.Context, address string) (net.Conn, error) {
+	if err := u.waitUntilRunning(ctx); err != nil {
+		return nil, err
+	}
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.latestSocket = socket.(*net.TCPConn)
+	conn := &uplinkConn{Conn: socket, uplink: u}
+	conn.ctx, conn.cancel = context.WithCancel(context.Background())
+	return conn, nil
+}
+
+func (u *uplink) reset() {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.latestSocket != nil {
+		// Both calls fail only if the socket is already closed.
+		_ = u.latestSocket.SetLinger(0)
+		_ = u.latestSocket.Close()
+	}
+}
+
+type uplinkConn struct {
+	net.Conn
+	uplink *uplink
+	// ctx ends when Close is called.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (c *uplinkConn) Write(data []byte) (int, error) {
+	if c.uplink.waitUntilRunning(c.ctx) != nil {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Write(data)
+}
+
+// Close ends local reads and writes at once, but the origin learns of it only when the uplink runs.
+func (c *uplinkConn) Close() error {
+	c.cancel()
+	go func() {
+		_ = c.uplink.waitUntilRunning(context.Background())
+		_ = c.Conn.Close()
+	}()
+	return c.SetDeadline(time.Now())
+}
+
+func (c *uplinkConn) Read(buffer []byte) (int, error) {
+	if c.ctx.Err() != nil {
+		return 0, net.ErrClosed
+	}
+	return c.Conn.Read(buffer)
+}
