@@ -1,0 +1,150 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Client calls the admin API. A refusal is returned as an *Error.
+type Client struct {
+	// URLs are the base URLs of control nodes. The next one is tried when a connection cannot be made.
+	URLs       []string
+	Token      string
+	HTTPClient *http.Client
+}
+
+// NewClient returns a client of the control nodes at urls.
+func NewClient(token string, urls ...string) *Client {
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     30 * time.Second,
+	}
+	return &Client{URLs: urls, Token: token, HTTPClient: &http.Client{Transport: transport, Timeout: time.Minute}}
+}
+
+// CreateChannel creates a channel with one stream key.
+func (c *Client) CreateChannel(ctx context.Context, request CreateChannelRequest) (IssuedKey, error) {
+	return callAPI[IssuedKey](ctx, c, http.MethodPost, "/v1/channels", request)
+}
+
+// ProvisionChannel creates a channel, or replaces the stream keys of one that exists, and returns its only key.
+// The key is generated if streamKey is empty.
+func (c *Client) ProvisionChannel(ctx context.Context, name, streamKey string) (IssuedKey, error) {
+	key, err := c.CreateChannel(ctx, CreateChannelRequest{Name: name, StreamKey: streamKey})
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal && refusal.StatusCode == http.StatusConflict {
+		return c.CreateKey(ctx, name, CreateKeyRequest{StreamKey: streamKey, RevokesOthers: true})
+	}
+	return key, err
+}
+
+// ListChannels returns all channels in name order.
+func (c *Client) ListChannels(ctx context.Context) ([]Channel, error) {
+	list, err := callAPI[ChannelList](ctx, c, http.MethodGet, "/v1/channels", nil)
+	return list.Channels, err
+}
+
+// GetChannel returns one channel, with its tree.
+func (c *Client) GetChannel(ctx context.Context, name string) (Channel, error) {
+	return callAPI[Channel](ctx, c, http.MethodGet, buildChannelPath(name), nil)
+}
+
+// DeleteChannel ends the channel's broadcast and removes the channel.
+func (c *Client) DeleteChannel(ctx context.Context, name string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, buildChannelPath(name), nil)
+	return err
+}
+
+// EndBroadcast ends the channel's broadcast, if it has one.
+func (c *Client) EndBroadcast(ctx context.Context, name string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodPost, buildChannelPath(name)+"/end", nil)
+	return err
+}
+
+// CreateKey adds a stream key to a channel.
+func (c *Client) CreateKey(ctx context.Context, name string, request CreateKeyRequest) (IssuedKey, error) {
+	return callAPI[IssuedKey](ctx, c, http.MethodPost, buildChannelPath(name)+"/keys", request)
+}
+
+// RevokeKey removes a stream key from a channel.
+func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, buildChannelPath(name)+"/keys/"+url.PathEscape(keyID), nil)
+	return err
+}
+
+// CreateCue commits a cue to a live channel.
+func (c *Client) CreateCue(ctx context.Context, name string, cue Cue) error {
+	_, err := callAPI[Cue](ctx, c, http.MethodPost, buildChannelPath(name)+"/cues", cue)
+	return err
+}
+
+// CreateToken issues a playback token for a channel.
+func (c *Client) CreateToken(ctx context.Context, name string, request TokenRequest) (Token, error) {
+	return callAPI[Token](ctx, c, http.MethodPost, buildChannelPath(name)+"/tokens", request)
+}
+
+// ListNodes returns the registered nodes.
+func (c *Client) ListNodes(ctx context.Context) (NodeList, error) {
+	return callAPI[NodeList](ctx, c, http.MethodGet, "/v1/nodes", nil)
+}
+
+// GetBackup returns all channels with their hashed keys.
+func (c *Client) GetBackup(ctx context.Context) (Backup, error) {
+	return callAPI[Backup](ctx, c, http.MethodGet, "/v1/backup", nil)
+}
+
+// RestoreBackup creates the channels of backup that do not exist.
+func (c *Client) RestoreBackup(ctx context.Context, backup Backup) (RestoreResult, error) {
+	return callAPI[RestoreResult](ctx, c, http.MethodPost, "/v1/restore", backup)
+}
+
+func buildChannelPath(name string) string { return "/v1/channels/" + url.PathEscape(name) }
+
+func callAPI[R any](ctx context.Context, client *Client, method, path string, body any) (result R, err error) {
+	var data []byte
+	if body != nil {
+		if data, err = json.Marshal(body); err != nil {
+			return result, err
+		}
+	}
+	err = errors.New("the list of admin URLs is empty")
+	for _, baseURL := range client.URLs {
+		err = client.sendRequest(ctx, method, strings.TrimSuffix(baseURL, "/")+path, data, &result)
+		// Any other failure may follow a write that was applied, which must not be repeated.
+		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
+			break
+		}
+	}
+	return result, err
+}
+
+func (c *Client) sendRequest(ctx context.Context, method, target string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+c.Token)
+	request.Header.Set("Content-Type", "application/json")
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	switch {
+	case response.StatusCode >= http.StatusBadRequest:
+		refusal := &Error{StatusCode: response.StatusCode, Message: fmt.Sprintf("%s %s: %s", method, target, response.Status)}
+		_ = json.NewDecoder(response.Body).Decode(refusal) // A proxy's error page keeps the message above.
+		return refusal
+	case response.StatusCode == http.StatusNoContent:
+		return nil
+	}
+	return json.NewDecoder(response.Body).Decode(result)
+}

@@ -1,0 +1,109 @@
+// Package config fills a command's flags from VASELKA_* variables and a YAML file, so that every setting is declared
+// once, as a flag. The command line has the highest precedence and the file the lowest.
+package config
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+)
+
+// VariablePrefix starts the name of every environment variable that sets a flag.
+const VariablePrefix = "VASELKA_"
+
+// ApplyEnvironment sets each flag that is still unset from its variable in environment, which has the form of
+// os.Environ. A variable for which isKnownFlag is false is an error: a misspelled one would silently have no effect.
+func ApplyEnvironment(flags *pflag.FlagSet, environment []string, isKnownFlag func(name string) bool) error {
+	for _, assignment := range environment {
+		variable, value, _ := strings.Cut(assignment, "=")
+		suffix, hasPrefix := strings.CutPrefix(variable, VariablePrefix)
+		if !hasPrefix {
+			continue
+		}
+		name := normalizeName(suffix)
+		if !isKnownFlag(name) {
+			return fmt.Errorf("unknown environment variable %s: no command has a flag --%s", variable, name)
+		}
+		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
+			if err := flags.Set(name, value); err != nil {
+				return fmt.Errorf("environment variable %s: %w", variable, err)
+			}
+		}
+	}
+	return nil
+}
+
+// ApplyFile sets each flag that is still unset from a YAML mapping whose keys are flag names.
+func ApplyFile(flags *pflag.FlagSet, path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var document yaml.Node
+	if err := yaml.Unmarshal(data, &document); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if len(document.Content) == 0 {
+		return nil
+	}
+	mapping := document.Content[0]
+	if mapping.Kind != yaml.MappingNode {
+		return fmt.Errorf("%s:%d: expected lines of the form \"key: value\"", path, mapping.Line)
+	}
+	lineByName := make(map[string]int)
+	for index := 0; index < len(mapping.Content); index += 2 {
+		key, value := mapping.Content[index], mapping.Content[index+1]
+		name := normalizeName(key.Value)
+		if line, isDuplicate := lineByName[name]; isDuplicate {
+			return fmt.Errorf("%s:%d: key %q is already set on line %d", path, key.Line, key.Value, line)
+		}
+		lineByName[name] = key.Line
+		if err := applyValue(flags, name, value); err != nil {
+			return fmt.Errorf("%s:%d: key %q: %w", path, key.Line, key.Value, err)
+		}
+	}
+	return nil
+}
+
+func applyValue(flags *pflag.FlagSet, name string, value *yaml.Node) error {
+	flag := flags.Lookup(name)
+	if flag == nil {
+		return fmt.Errorf("unknown key; %q lists the keys", flags.Name()+" --help")
+	}
+	if flag.Changed {
+		return nil
+	}
+	items := []*yaml.Node{value}
+	if _, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
+		items = value.Content
+	}
+	for _, item := range items {
+		var text *string
+		if err := item.Decode(&text); err != nil || text == nil {
+			return fmt.Errorf("expected a value of type %s", flag.Value.Type())
+		}
+		if err := flags.Set(name, *text); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func normalizeName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "-")) }
+
+// ReadSecret returns the content of a file without surrounding white space, and checks its length.
+func ReadSecret(path string) (string, error) {
+	const minLength = 16
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	secret := strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF"))
+	if len(secret) < minLength {
+		return "", fmt.Errorf("the secret in %s has %d characters, expected at least %d", path, len(secret), minLength)
+	}
+	return secret, nil
+}
