@@ -27,8 +27,9 @@ type barrierSchedule struct {
 
 // checkpoint is a passed barrier. It confirms the channel once the window has reached position.
 type checkpoint struct {
-	start    time.Duration
-	position media.Position
+	start        time.Duration
+	position     media.Position
+	isFromParent bool
 }
 
 // barrierWaiter is a child's barrier at a relay. Only a barrier that the relay starts after arrivedAt can answer it.
@@ -116,31 +117,38 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		return
 	}
 	state.answerBarrierWaiters(result.barrierStart, confirmation)
-	if result.barrierStart > state.route.resultStart {
+	if result.barrierStart >= state.route.resultStart {
 		state.route.resultStart = result.barrierStart
-		t.applyResult(state, result.barrierStart, confirmation)
+		state.route.isBroadcasting = confirmation.Status == StatusConfirmed
+		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent})
 	}
 	t.considerParent(now, state, sender, result.barrierStart, confirmation.Writer)
 }
 
 // applyResult updates a channel with the newest barrier that passed, from whichever parent.
-func (t *tree) applyResult(state *channel, start time.Duration, confirmation Confirmation) {
-	state.route.isBroadcasting = confirmation.Status == StatusConfirmed
+func (t *tree) applyResult(state *channel, passed checkpoint) {
 	switch {
-	case confirmation.Status == StatusAbsent:
+	case !state.route.isBroadcasting:
 		// The next subscription delivers the whole window again, so clearing it here cannot leave a hole.
 		t.unsubscribeUpstream(state)
-		state.window, state.checkpoints, state.isAbsent, state.confirmedAt = nil, nil, true, start
+		state.window, state.checkpoints, state.isAbsent, state.confirmedAt = nil, nil, true, passed.start
+		state.route.noteHealth(passed)
 		state.notifyWatchers()
 	case !state.needsMedia():
-		state.relayedAt = start
+		state.route.noteHealth(passed)
 	default:
-		checkpoints := append(state.checkpoints, checkpoint{start: start, position: confirmation.Position})
-		state.checkpoints = checkpoints[max(0, len(checkpoints)-maxCheckpointCount):]
+		state.checkpoints = append(state.checkpoints, passed)
+		state.checkpoints = state.checkpoints[max(0, len(state.checkpoints)-maxCheckpointCount):]
 		t.subscribeUpstream(state)
 		if state.applyCheckpoints() {
 			state.notifyWatchers()
 		}
+	}
+}
+
+func (r *route) noteHealth(satisfied checkpoint) {
+	if satisfied.isFromParent {
+		r.healthyAt = max(r.healthyAt, satisfied.start)
 	}
 }
 
@@ -158,16 +166,19 @@ func newBarrierResult(channel string, start time.Duration, confirmation Confirma
 	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation}
 }
 
-// applyCheckpoints advances confirmedAt to the newest checkpoint that the window has reached, if there is one.
+// applyCheckpoints removes the checkpoints that the window has reached, and reports whether confirmedAt advanced.
 func (c *channel) applyCheckpoints() (isAdvanced bool) {
-	for index, checkpoint := range slices.Backward(c.checkpoints) {
-		if c.window.hasReached(checkpoint.position) {
-			c.confirmedAt, c.isAbsent = checkpoint.start, false
-			c.checkpoints = slices.Delete(c.checkpoints, 0, index+1)
-			return true
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(passed checkpoint) bool {
+		if !c.window.hasReached(passed.position) {
+			return false
 		}
-	}
-	return false
+		c.route.noteHealth(passed)
+		if passed.start > c.confirmedAt {
+			c.confirmedAt, c.isAbsent, isAdvanced = passed.start, false, true
+		}
+		return true
+	})
+	return isAdvanced
 }
 
 // startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The

@@ -40,7 +40,10 @@ type route struct {
 	isFallback bool
 	// changedAt is when parent was last set or cleared, and resultStart is the start of the newest passed barrier.
 	changedAt, resultStart time.Duration
-	staleBackoff           int
+	// healthyAt is the start of the newest barrier that parent itself passed, and delivered the records for. A probe
+	// that passes elsewhere can confirm the window, but says nothing about parent.
+	healthyAt    time.Duration
+	staleBackoff int
 	// fetched lists the positions that have been requested from parent.
 	fetched []media.Position
 
@@ -66,7 +69,7 @@ func (c *channel) getTroubleStart() time.Duration {
 	if c.route.parent == nil {
 		return c.route.changedAt
 	}
-	return max(max(c.confirmedAt, c.relayedAt)+staleAfter, c.route.changedAt+staleAfter<<c.route.staleBackoff)
+	return max(c.route.healthyAt+staleAfter, c.route.changedAt+staleAfter<<c.route.staleBackoff)
 }
 
 // shouldRelocate reports that the parent works, but that a relay would be better.

@@ -52,9 +52,7 @@ type channel struct {
 	// confirmedAt is the start of the newest barrier that the window satisfies.
 	confirmedAt time.Duration
 	// checkpoints are the barriers that passed, with positions that the window has not reached.
-	checkpoints []checkpoint
-	// relayedAt replaces confirmedAt at a relay that only forwards barriers, and so has no window.
-	relayedAt     time.Duration
+	checkpoints   []checkpoint
 	lastBarrierAt time.Duration
 	lastUsedAt    time.Duration
 
