@@ -1,0 +1,98 @@
+package edge
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minViewersPerWorker is what a worker sustains in the worst case: the top rung over TLS on a shared core.
+	minViewersPerWorker = 1000
+	// maxViewersPerWorker is the most that a worker was measured to sustain, with a margin.
+	maxViewersPerWorker = 6000
+	// standardViewersPerWorker applies to net/http, whose load cannot be attributed to a worker.
+	standardViewersPerWorker = 500
+	// targetUtilization leaves room for viewers who step up a rung, and for the burst that follows a takeover.
+	targetUtilization = 0.8
+	// minUtilization is the load below which the cost of a viewer cannot be told from the cost of an idle worker.
+	minUtilization = 0.05
+	// loadSmoothing is the weight of one report interval in the averages.
+	loadSmoothing = 0.3
+)
+
+// admission limits the number of connections that play. A viewer's cost varies fivefold with protocol and rung, and
+// with the machine, so no fixed default is right: the limit is the number of viewers like the present ones that
+// would bring the workers to targetUtilization.
+type admission struct {
+	// fixedLimit replaces the estimate unless it is 0.
+	fixedLimit  int
+	viewerCount atomic.Int64
+	shards      []shardLoad
+	shardCount  int
+}
+
+// shardLoad estimates the capacity of one worker. Only capacity is read by other goroutines.
+type shardLoad struct {
+	capacity    atomic.Int64
+	viewerCount int
+
+	lastSample       time.Time
+	lastIdleDuration time.Duration
+	lastViewerCount  int
+	meanUtilization  float64
+	meanViewerCount  float64
+}
+
+func newAdmission(fixedLimit, workerCount int) *admission {
+	a := &admission{fixedLimit: fixedLimit, shards: make([]shardLoad, workerCount)}
+	for index := range a.shards {
+		a.shards[index].capacity.Store(standardViewersPerWorker)
+	}
+	return a
+}
+
+// addShard is called once per worker, while the server is being created.
+func (a *admission) addShard() *shardLoad {
+	a.shardCount++
+	return &a.shards[a.shardCount-1]
+}
+
+func (a *admission) getViewerCount() int { return int(a.viewerCount.Load()) }
+
+func (a *admission) getCapacity() int {
+	if a.fixedLimit > 0 {
+		return a.fixedLimit
+	}
+	var capacity int64
+	for index := range a.shards {
+		capacity += a.shards[index].capacity.Load()
+	}
+	return int(capacity)
+}
+
+func (a *admission) admit(load *shardLoad) bool {
+	if a.viewerCount.Add(1) > int64(a.getCapacity()) {
+		a.viewerCount.Add(-1)
+		return false
+	}
+	load.viewerCount++
+	return true
+}
+
+func (a *admission) release(load *shardLoad) {
+	a.viewerCount.Add(-1)
+	load.viewerCount--
+}
+
+// record updates the estimate from the worker's total idle time.
+func (l *shardLoad) record(now time.Time, idleDuration time.Duration) {
+	if !l.lastSample.IsZero() {
+		utilization := 1 - (idleDuration-l.lastIdleDuration).Seconds()/now.Sub(l.lastSample).Seconds()
+		l.meanUtilization += loadSmoothing * (utilization - l.meanUtilization)
+		// Viewers who joined during the interval have not caused their share of the load yet.
+		l.meanViewerCount += loadSmoothing * (float64(min(l.lastViewerCount, l.viewerCount)) - l.meanViewerCount)
+	}
+	l.lastSample, l.lastIdleDuration, l.lastViewerCount = now, idleDuration, l.viewerCount
+	estimate := l.meanViewerCount * targetUtilization / max(l.meanUtilization, minUtilization)
+	l.capacity.Store(int64(min(max(estimate, minViewersPerWorker), maxViewersPerWorker)))
+}

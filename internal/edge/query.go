@@ -1,0 +1,68 @@
+package edge
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"vaselka/internal/media"
+)
+
+// wholeSegment is the part number of a blocking request without _HLS_part.
+const wholeSegment = -1
+
+// query holds the parameters that the edge reads. It ignores all others, as HLS requires.
+type query struct {
+	isBlocking bool
+	target     media.Position
+	// escapedCMCD is still percent-encoded.
+	escapedCMCD string
+}
+
+// parseQuery does not allocate unless it fails.
+func parseQuery(text string) (query, error) {
+	parsed := query{target: media.Position{Part: wholeSegment}}
+	for parameter := range strings.SplitSeq(text, "&") {
+		var err error
+		switch name, value, _ := strings.Cut(parameter, "="); name {
+		case "_HLS_msn":
+			parsed.target.Sequence, err = parseDirective(name, value, 64, parsed.isBlocking)
+			parsed.isBlocking = true
+		case "_HLS_part":
+			var part uint64
+			part, err = parseDirective(name, value, 15, parsed.target.Part != wholeSegment)
+			parsed.target.Part = int(part)
+		case "CMCD":
+			parsed.escapedCMCD = value
+		}
+		if err != nil {
+			return query{}, err
+		}
+	}
+	if parsed.target.Part != wholeSegment && !parsed.isBlocking {
+		return query{}, fmt.Errorf("_HLS_part is %d, but _HLS_msn is missing", parsed.target.Part)
+	}
+	return parsed, nil
+}
+
+func parseDirective(name, value string, bitCount int, isRepeated bool) (uint64, error) {
+	if isRepeated {
+		return 0, fmt.Errorf("%s is repeated, with value %.40q", name, value)
+	}
+	number, err := strconv.ParseUint(value, 10, bitCount)
+	if err != nil {
+		return 0, fmt.Errorf("%s is %.40q, expected a decimal integer from 0 to 2^%d - 1", name, value, bitCount)
+	}
+	return number, nil
+}
+
+// acceptsGzip interprets an Accept-Encoding value.
+func acceptsGzip(acceptEncoding string) bool {
+	for element := range strings.SplitSeq(acceptEncoding, ",") {
+		coding, weight, hasWeight := strings.Cut(element, ";")
+		if strings.EqualFold(strings.TrimSpace(coding), "gzip") {
+			return !hasWeight || strings.ContainsAny(weight, "123456789")
+		}
+	}
+	return false
+}

@@ -1,0 +1,77 @@
+package edge
+
+import (
+	"time"
+
+	"vaselka/internal/httpserver"
+)
+
+const (
+	// idleChannelTimeout keeps a subscription for viewers who swipe back, and absentChannelTimeout for those who
+	// poll a channel that has not started.
+	idleChannelTimeout   = 10 * time.Second
+	absentChannelTimeout = time.Second
+	// maxEmptyChannelCount bounds a shard's channels that have no media, and so the memory and the barriers that
+	// requests for unknown names can cause. From half of it, absent channels are dropped as soon as possible.
+	maxEmptyChannelCount = 1024
+	// reportInterval is the period at which a shard publishes its counters and its load.
+	reportInterval = 200 * time.Millisecond
+)
+
+// shard is the edge's state on one worker.
+type shard struct {
+	edge      *Edge
+	worker    httpserver.Worker
+	waitLists map[string]*waitList
+	// emptyChannelCount is recounted by each tick.
+	emptyChannelCount int
+	load              *shardLoad
+	requestCounts     requestCounts
+	lastReport        time.Time
+}
+
+func newShard(edge *Edge, worker httpserver.Worker) *shard {
+	return &shard{edge: edge, worker: worker, waitLists: map[string]*waitList{}, load: edge.admission.addShard()}
+}
+
+// OpenSession implements httpserver.Handler.
+func (s *shard) OpenSession() httpserver.Session { return &session{shard: s} }
+
+// Tick implements httpserver.Handler.
+func (s *shard) Tick(now time.Time) {
+	isCrowded := s.emptyChannelCount >= maxEmptyChannelCount/2
+	s.emptyChannelCount = 0
+	for name, list := range s.waitLists {
+		if len(list.waiters) > 0 && !now.Before(list.earliestDeadline) {
+			list.evaluateAll(now)
+		}
+		isEmpty := len(list.channel.snapshot.Load().Window) == 0
+		idleTime := now.Sub(list.lastRequest)
+		isExpired := idleTime > idleChannelTimeout || isEmpty && (isCrowded || idleTime > absentChannelTimeout)
+		if isExpired && len(list.waiters) == 0 {
+			s.edge.channels.detach(list)
+			delete(s.waitLists, name)
+		} else if isEmpty {
+			s.emptyChannelCount++
+		}
+	}
+	if now.Sub(s.lastReport) >= reportInterval {
+		s.lastReport = now
+		s.edge.metrics.addRequestCounts(&s.requestCounts)
+		if idleDuration, isKnown := s.worker.GetIdleDuration(); isKnown {
+			s.load.record(now, idleDuration)
+		}
+	}
+}
+
+// openWaitList subscribes to a channel that has no list yet. It returns nil if too many channels have no media.
+func (s *shard) openWaitList(name string) *waitList {
+	if s.emptyChannelCount >= maxEmptyChannelCount {
+		return nil
+	}
+	s.emptyChannelCount++
+	list := newWaitList(s)
+	s.edge.channels.attach(name, list)
+	s.waitLists[list.channel.name] = list
+	return list
+}

@@ -1,0 +1,98 @@
+package edge
+
+import (
+	"time"
+
+	"vaselka/internal/hls"
+	"vaselka/internal/httpserver"
+	"vaselka/internal/media"
+)
+
+const (
+	// blockingHold leaves 100 ms of the promised 600 ms for the tick and the write.
+	blockingHold = 500 * time.Millisecond
+	// plainHold outlasts a takeover, during which a 503 would end ffmpeg's input, and stays below the 2 s in which
+	// hls.js expects a first byte.
+	plainHold = 1800 * time.Millisecond
+	// mediaHold lets a request that runs ahead of the preload hint outlast a takeover or the marking of a loss.
+	// ExoPlayer abandons a rung for 60 s after a 503 for a hinted part.
+	mediaHold = 4 * time.Second
+	// urgentMargin is the time before its deadline from which a playlist overtakes the writes of other connections.
+	urgentMargin = 150 * time.Millisecond
+)
+
+// waiter is a parsed request that has not been answered.
+type waiter struct {
+	stream   httpserver.Stream
+	resource hls.Resource
+	// arrival is an upper bound, so that a barrier after it is a barrier after the request. deadline counts from a
+	// lower bound.
+	arrival  time.Time
+	deadline time.Time
+
+	// target is the part that a blocking playlist request names.
+	target  media.Position
+	variant playlistVariant
+
+	rangeValue string
+	// nextPart is the first part of an in-progress segment that has not been streamed.
+	nextPart    int
+	isStreaming bool
+}
+
+func (w *waiter) isPlaylist() bool {
+	return w.resource.Kind == hls.ResourcePlaylist || w.resource.Kind == hls.ResourceMultivariant
+}
+
+func (w *waiter) getHold() time.Duration {
+	switch {
+	case !w.isPlaylist():
+		return mediaHold
+	case w.variant&variantBlocking != 0:
+		return blockingHold
+	}
+	return plainHold
+}
+
+// evaluate answers the request if current or the deadline allows it, and returns outcomeHeld otherwise.
+func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
+	var result outcome
+	switch {
+	case current.IsAbsent && current.isConfirmedAfter(w.arrival):
+		result = w.fail(absentChannelResponse)
+	case w.isPlaylist():
+		result = w.evaluatePlaylist(current, now)
+	case w.resource.Kind == hls.ResourcePart:
+		result = w.evaluatePart(current, now)
+	case w.resource.Kind == hls.ResourceSegment:
+		result = w.evaluateSegment(current, now)
+	default:
+		result = w.evaluateInitSection(current, now)
+	}
+	switch {
+	case result != outcomeHeld:
+		return result
+	case w.stream.IsCanceled():
+		w.stream.Abort()
+		return outcomeCanceled
+	case !w.isExpired(now):
+		return outcomeHeld
+	case current.isFresh(now):
+		return w.fail(notReadyResponse)
+	}
+	return w.fail(unconfirmedResponse)
+}
+
+func (w *waiter) isExpired(now time.Time) bool { return !now.Before(w.deadline) }
+
+func (w *waiter) fail(response *httpserver.Response) outcome {
+	switch {
+	case w.isStreaming:
+		w.stream.Abort()
+	case w.isPlaylist():
+		w.stream.Respond(response, httpserver.PriorityUrgent)
+	default:
+		w.stream.Respond(response, httpserver.PriorityHigh)
+	}
+	return classifyResponse(response)
+}
