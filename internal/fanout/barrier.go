@@ -137,8 +137,7 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 	case !state.needsMedia():
 		state.route.noteHealth(passed)
 	default:
-		state.checkpoints = append(state.checkpoints, passed)
-		state.checkpoints = state.checkpoints[max(0, len(state.checkpoints)-maxCheckpointCount):]
+		state.checkpoints = appendBounded(state.checkpoints, passed, maxCheckpointCount)
 		t.subscribeUpstream(state)
 		if state.applyCheckpoints() {
 			state.notifyWatchers()

@@ -103,8 +103,7 @@ func (t *tree) answerFetch(child link, name string, position media.Position) {
 	if state := t.channels[name]; state != nil {
 		for _, subscription := range state.subscriptions {
 			if subscription.child == child {
-				fetches := append(subscription.deferredFetches, position)
-				subscription.deferredFetches = fetches[max(0, len(fetches)-maxDeferredFetchCount):]
+				subscription.deferredFetches = appendBounded(subscription.deferredFetches, position, maxDeferredFetchCount)
 				subscription.forward(state, nil, false)
 			}
 		}

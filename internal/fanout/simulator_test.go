@@ -50,11 +50,11 @@ type simulator struct {
 type simulatedNode struct {
 	simulator *simulator
 	tree      tree
-	// pausedUntil delays the node's timers and input, and mediaDelay is added to the media that it sends.
-	pausedUntil, mediaDelay time.Duration
-	isDead                  bool
-	connections             []*simulatedConnection
-	timerAt                 time.Duration
+	// pausedUntil delays the node's timers and input. The delays are added to the messages that it sends.
+	pausedUntil, mediaDelay, barrierDelay time.Duration
+	isDead                                bool
+	connections                           []*simulatedConnection
+	timerAt                               time.Duration
 
 	receivedRecordCount  map[media.Position]int
 	receivedBarrierCount int
@@ -286,10 +286,11 @@ func (c *simulatedConnection) transmit(direction int, sender, receiver *simulate
 	s := sender.simulator
 	received, err := decodeMessage(wire.Message{Type: sent.messageType, Body: bytes.Join(sent.encode(), nil)})
 	require.NoError(s.t, err)
-	stream, delay := 0, time.Millisecond+s.drawDuration(2*time.Millisecond)
+	stream, delay := 0, sender.barrierDelay
 	if sent.messageType != typeBarrierRequest && sent.messageType != typeBarrierResult {
-		stream, delay = 1, delay+sender.mediaDelay
+		stream, delay = 1, sender.mediaDelay
 	}
+	delay += time.Millisecond + s.drawDuration(2*time.Millisecond)
 	arrivalAt := &c.lastArrivalAt[direction][stream]
 	*arrivalAt = max(*arrivalAt, s.now+delay, receiver.pausedUntil+time.Microsecond)
 	receiver.schedule(*arrivalAt, func() {

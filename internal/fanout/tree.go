@@ -158,3 +158,8 @@ func (t *tree) removeIfIdle(now time.Duration, state *channel) bool {
 	t.metrics.channelCount.Dec()
 	return true
 }
+
+// appendBounded appends item, and drops the oldest item if there would be more than limit.
+func appendBounded[T any](items []T, item T, limit int) []T {
+	return append(items[max(0, len(items)+1-limit):], item)
+}

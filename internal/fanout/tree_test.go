@@ -170,7 +170,7 @@ func TestRandomFaults(t *testing.T) {
 			s.runFor(s.drawDuration(time.Second))
 		}
 		for _, node := range s.nodes {
-			node.mediaDelay = 0
+			node.mediaDelay, node.barrierDelay = 0, 0
 		}
 		s.runFor(8 * time.Second)
 		s.requireEdgesCurrent()
@@ -183,7 +183,7 @@ func injectRandomFault(s *simulator) {
 		return nodes[s.random.IntN(len(nodes))]
 	}
 	node := drawNode([]topology.Role{topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge}[s.random.IntN(3)])
-	switch s.random.IntN(5) {
+	switch s.random.IntN(6) {
 	case 0:
 		node.pausedUntil = max(node.pausedUntil, s.now+s.drawDuration(3*time.Second))
 	case 1:
@@ -199,6 +199,8 @@ func injectRandomFault(s *simulator) {
 			s.electWriter(drawNode(topology.RoleOrigin))
 		}
 	case 4:
+		node.barrierDelay = s.drawDuration(time.Second)
+	case 5:
 		s.electWriter(drawNode(topology.RoleOrigin))
 	}
 }

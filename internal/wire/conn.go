@@ -214,6 +214,6 @@ func (c *Conn) closeLocked(err error) {
 	close(c.done)
 	if c.transport != nil {
 		// Closing a socket waits for its pending reads and writes to return, and Send must not wait.
-		go c.transport.socket.Close() //nolint:errcheck // The connection already has its error.
+		go c.transport.socket.Close()
 	}
 }

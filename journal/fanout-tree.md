@@ -1,0 +1,67 @@
+# The fan-out tree: one mechanism for freshness, failure detection and finding the writer
+
+## Problem
+
+An edge must receive each committed record once, must know at every moment whether it is current (P2 and P3), and must
+find another parent when its own fails. Relays and edges do not watch the channels' etcd keys, because 1,000 watchers
+of 2,000 changing keys would make etcd traffic grow with the product of the two. After a writer is killed the whole
+pipeline has 200 ms to resume, so finding the next writer may take only a few tens of milliseconds.
+
+## Decisions
+
+### Barriers double as probes
+
+The starting design had three mechanisms: a 100 ms heartbeat for liveness, a read barrier for freshness, and some way
+to locate the writer.
+
+| Option | Why not |
+|---|---|
+| Heartbeats decide liveness | A backlogged relay sends heartbeats on time, so a second rule is needed anyway. At 600 edges with 20 links of 2 connections, 100 ms heartbeats are 240,000 messages/s in each direction (calculated). |
+| Subscribe to a second parent when the first is late, and keep the winner | It doubles an edge's inbound traffic exactly when the cause may be that the edge is overloaded. |
+| Origins notify waiting children when etcd shows a new writer | It needs a third kind of state at origins, and still needs a retry when that origin fails too. |
+| **Send the same barrier to other nodes** (chosen) | A barrier is about 40 bytes. An origin that is not the writer answers with the writer's name, and a relay holds the barrier until it has found the writer. The node that passes becomes the parent. |
+
+A channel is in trouble when its parent's last satisfied barrier started more than 400 ms ago, or when the connection
+fails. Heartbeats remain only to remove dead connections, at 500 ms.
+
+**A wrong first version.** Trouble was first measured on the window's confirmation, from whichever parent. The
+simulation showed that after a pause of the writer, 18 of 20 seeds had no subscriber at the new writer 100 ms after
+its election. The probe passed at the new writer with a position that the window had already reached, the window
+counted as confirmed, and so the relay no longer considered itself in trouble and kept its dead parent. A parent is
+now judged only by the barriers that it passed itself (`route.healthyAt`); all 20 seeds pass.
+
+### The barrier's ID is its start time
+
+A child sends the reading of its monotonic clock, and the parent echoes it. The child then needs no table of
+outstanding barriers and no timeouts for them, and a late answer is harmless: it proves freshness as of that reading.
+A relay answers a child only from a barrier that it started strictly after the child's arrived. Removing that rule was
+at first not detected by the simulation, because all simulated barriers took 2 to 6 ms and so almost never straddled a
+commit. With a fault that delays barriers by up to 1 s, the same mutation fails 67 tests.
+
+### No barriers on demand
+
+A plain playlist request must wait for a barrier that started after it. Starting one for each such request would save
+100 ms on average, but would tie the origin's load to the join rate. Edges therefore send one every 200 ms, and relays
+forward at most one per 50 ms, whatever the number of edges and viewers. Our player avoids the wait by naming a
+position in the past on its first request.
+
+### Headers are pushed, old payloads are pulled
+
+A playlist needs the headers of 6 s of records, about 30 kB. The payloads of the 16 s window are 20 MB at the full
+ladder. Pushing the window in order would delay a cold channel's first playlist by 110 ms on a 1.5 Gbit/s link, and
+when an edge inherits 100 channels at once, by up to 11 s (calculated). So a subscription delivers all headers in one
+message, and the child fetches payloads newest first, with channels taking turns and four fetches outstanding per
+parent. That bounds what is queued ahead of a live record to about 1 MB, without a rate setting.
+
+### Windows merge by union
+
+Every record in the tree is committed, and positions increase across timelines. A window is therefore a sorted set,
+and records from any parent can be merged in any order. A change of parent needs no agreement about where the last one
+stopped. Expiry counts media time, not clock time, so all replicas hold the same records, and the names of an old
+timeline stay retrievable for exactly one retention period of the new one.
+
+### Who skips the relay
+
+An edge cannot know whether a channel is small. The writer does: it reports in each barrier result whether it has room
+for a direct subscription (fewer than `--direct-edge-limit` edges and no relay). An edge that is choosing a parent
+takes that offer. Asking origins first would cost each cold subscription two more connections, and most would be refused.
