@@ -3,6 +3,8 @@ package edge
 import (
 	"sync/atomic"
 	"time"
+
+	"vaselka/internal/httpserver"
 )
 
 const (
@@ -25,10 +27,12 @@ const (
 // would bring the workers to targetUtilization.
 type admission struct {
 	// fixedLimit replaces the estimate unless it is 0.
-	fixedLimit  int
-	viewerCount atomic.Int64
-	shards      []shardLoad
-	shardCount  int
+	fixedLimit int
+	// descriptorLimit keeps file descriptors for the connections that are being refused.
+	descriptorLimit int
+	viewerCount     atomic.Int64
+	shards          []shardLoad
+	shardCount      int
 }
 
 // shardLoad estimates the capacity of one worker. Only capacity is read by other goroutines.
@@ -44,7 +48,11 @@ type shardLoad struct {
 }
 
 func newAdmission(fixedLimit, workerCount int) *admission {
-	a := &admission{fixedLimit: fixedLimit, shards: make([]shardLoad, workerCount)}
+	a := &admission{
+		fixedLimit:      fixedLimit,
+		descriptorLimit: httpserver.GetConnectionLimit() / 20 * 19,
+		shards:          make([]shardLoad, workerCount),
+	}
 	for index := range a.shards {
 		a.shards[index].capacity.Store(standardViewersPerWorker)
 	}
@@ -61,13 +69,13 @@ func (a *admission) getViewerCount() int { return int(a.viewerCount.Load()) }
 
 func (a *admission) getCapacity() int {
 	if a.fixedLimit > 0 {
-		return a.fixedLimit
+		return min(a.fixedLimit, a.descriptorLimit)
 	}
 	var capacity int64
 	for index := range a.shards {
 		capacity += a.shards[index].capacity.Load()
 	}
-	return int(capacity)
+	return min(int(capacity), a.descriptorLimit)
 }
 
 func (a *admission) admit(load *shardLoad) bool {

@@ -28,7 +28,10 @@ type Watcher interface {
 
 // The values of Config.Server.
 const (
+	// ServerStandard is net/http.
 	ServerStandard = "standard"
+	// ServerEventLoop is an event loop per worker.
+	ServerEventLoop = "event-loop"
 )
 
 // Config configures an Edge. Only Watcher is required.
@@ -81,8 +84,14 @@ func New(config Config) (*Edge, error) {
 	switch config.Server {
 	case ServerStandard, "":
 		edge.Server = httpserver.NewStandardServer(options)
+	case ServerEventLoop:
+		server, err := httpserver.NewLoopServer(options)
+		if err != nil {
+			return nil, err
+		}
+		edge.Server = server
 	default:
-		return nil, fmt.Errorf("HTTP server is %q, expected %q", config.Server, ServerStandard)
+		return nil, fmt.Errorf("HTTP server is %q, expected %q or %q", config.Server, ServerEventLoop, ServerStandard)
 	}
 	return edge, nil
 }

@@ -106,6 +106,10 @@ func (w *waiter) evaluateMissingRecord(current *snapshot, index int, now time.Ti
 	case isExcluded(window, index, timeline, w.resource.Position):
 		return w.fail(missingMediaResponse)
 	case index < len(window):
+		// Nothing shows where an interrupted timeline ended, so even a full window may lack its last records.
+		if index > 0 && window[index-1].Timeline == timeline && !w.isExpired(now) {
+			return outcomeHeld
+		}
 		return w.evaluateMissingHistory(current, now)
 	case index > 0 && window[index-1].Timeline != timeline && current.isConfirmedAfter(w.arrival):
 		// A client can only know a timeline that had begun, and this one is not current, so it will never grow.

@@ -1,0 +1,207 @@
+package httpserver
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"vaselka/internal/eventloop"
+)
+
+const (
+	// A batch that the kernel does not accept is copied to a backlog, where it can be neither overtaken nor
+	// canceled. So batches shrink to one TLS record when a socket fills, and double while it keeps up.
+	minBatchLimit     = 16 << 10
+	initialBatchLimit = 64 << 10
+	maxBatchLimit     = 256 << 10
+	// lingerTimeout is the time for which a client may keep its side open after the last response.
+	lingerTimeout = 5 * time.Second
+)
+
+// protocol is HTTP/1.1 or HTTP/2.
+type protocol interface {
+	// parse consumes whole messages from data. It returns their size, and whether a request head is incomplete.
+	parse(data []byte) (consumedSize int, isIncomplete bool)
+	// fillBatch adds the output that is ready, until the batch is full.
+	fillBatch(output *batch)
+	// announceClose is called once, when the connection stops taking requests.
+	announceClose()
+}
+
+// connection is the part of a client connection that is common to both protocols.
+type connection struct {
+	worker  *loopWorker
+	conn    *eventloop.Conn
+	session Session
+	// protocol is nil until the first bytes arrive.
+	protocol protocol
+	// streams holds the requests that have not been answered in full, in request order.
+	streams []*stream
+	// abandonedCount is the number of streams that were removed from streams but that the handler still holds.
+	abandonedCount int
+	batchLimit     int
+
+	isTLS     bool
+	isParsing bool
+	// isClosing means that no further request is taken, and isLingering that the output has ended too.
+	isClosing   bool
+	isLingering bool
+
+	// readStart is when the handshake or an incomplete request head began, and is zero otherwise.
+	readStart time.Time
+	// idleStart is when the last stream was removed.
+	idleStart time.Time
+	// index is the position in worker.connections.
+	index int
+}
+
+// HandleOpen implements eventloop.Handler.
+func (c *connection) HandleOpen(*eventloop.Conn) { c.idleStart = c.worker.loop.Now() }
+
+// HandleData implements eventloop.Handler.
+func (c *connection) HandleData(data []byte) int {
+	if c.isLingering {
+		return len(data)
+	}
+	if c.protocol == nil && !c.selectProtocol(data) {
+		return 0
+	}
+	c.isParsing = true
+	consumedSize, isIncomplete := c.protocol.parse(data)
+	c.isParsing = false
+	switch {
+	case !isIncomplete:
+		c.readStart = time.Time{}
+	case c.readStart.IsZero():
+		c.readStart = c.worker.loop.Now()
+	}
+	c.HandleWritable()
+	return consumedSize
+}
+
+// selectProtocol returns false if data is too short to tell.
+func (c *connection) selectProtocol(data []byte) bool {
+	size := min(len(data), len(http2.ClientPreface))
+	isHTTP2 := string(data[:size]) == http2.ClientPreface[:size]
+	if c.isTLS {
+		isHTTP2 = c.conn.GetNegotiatedProtocol() == http2.NextProtoTLS
+	}
+	switch {
+	case !isHTTP2:
+		c.protocol = &http1Protocol{connection: c}
+	case size == len(http2.ClientPreface):
+		c.protocol = newHTTP2Protocol(c)
+	}
+	return c.protocol != nil
+}
+
+// HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
+func (c *connection) HandleWritable() {
+	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
+		return
+	}
+	output := &c.worker.batch
+	output.reset(c.batchLimit)
+	c.protocol.fillBatch(output)
+	if output.size > 0 {
+		c.conn.Write(output.finish()...)
+		c.worker.sentSize += output.size
+	}
+	switch {
+	case c.conn.IsBlocked():
+		c.batchLimit = minBatchLimit
+	case output.isFull():
+		c.batchLimit = min(2*c.batchLimit, maxBatchLimit)
+		c.conn.ScheduleWrite()
+	}
+	if c.isClosing && len(c.streams) == 0 {
+		c.isLingering, c.idleStart = true, c.worker.loop.Now()
+		c.conn.CloseWrite()
+	}
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *connection) HandleClose(error) {
+	c.removeAllStreams()
+	c.worker.removeConnection(c)
+	c.session.Close()
+}
+
+func (c *connection) openStream(request *Request) *stream {
+	s := c.worker.allocateStream()
+	s.connection, s.start, s.isHead = c, c.worker.loop.Now(), request.Method == http.MethodHead
+	c.streams = append(c.streams, s)
+	c.readStart = time.Time{}
+	return s
+}
+
+func (c *connection) serveRequest(s *stream, request *Request) {
+	// The loop's own time precedes the read, so the request may be younger than that.
+	request.LatestArrival = time.Now()
+	c.session.ServeRequest(s, request)
+}
+
+// removeStream takes a stream out of service, whether it was sent in full or canceled.
+func (c *connection) removeStream(index int) {
+	s := c.streams[index]
+	c.streams = slices.Delete(c.streams, index, index+1)
+	c.idleStart = c.worker.loop.Now()
+	if s.isEnded {
+		c.worker.recycleStream(s)
+	} else {
+		s.isRemoved = true
+		c.abandonedCount++
+	}
+}
+
+func (c *connection) removeAllStreams() {
+	for len(c.streams) > 0 {
+		c.removeStream(len(c.streams) - 1)
+	}
+}
+
+// stopRequests makes the connection close once its streams have been answered.
+func (c *connection) stopRequests() {
+	if !c.isClosing {
+		c.isClosing = true
+		c.protocol.announceClose()
+	}
+}
+
+func (c *connection) drain() {
+	if c.protocol == nil {
+		c.conn.Close()
+		return
+	}
+	c.stopRequests()
+	c.conn.ScheduleWrite()
+}
+
+func (c *connection) checkTimeouts(now time.Time) {
+	options := &c.worker.options
+	idleTime := now.Sub(c.idleStart)
+	switch {
+	case c.conn.IsClosed():
+	case len(c.streams) > 0 && now.Sub(c.streams[0].start) > options.WriteTimeout,
+		len(c.streams) == 0 && c.conn.IsBlocked() && idleTime > options.WriteTimeout:
+		c.reset(closeWriteTimeout)
+	case c.isLingering:
+		if !c.conn.IsBlocked() && idleTime > lingerTimeout {
+			c.conn.Close()
+		}
+	case !c.readStart.IsZero():
+		if now.Sub(c.readStart) > options.ReadTimeout {
+			c.reset(closeReadTimeout)
+		}
+	case len(c.streams) == 0 && !c.isClosing && idleTime > options.IdleTimeout:
+		c.worker.metrics.countClose(closeIdleTimeout)
+		c.drain()
+	}
+}
+
+func (c *connection) reset(reason closeReason) {
+	c.worker.metrics.countClose(reason)
+	c.conn.Reset()
+}

@@ -1,0 +1,259 @@
+package httpserver
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// These are the initial values of RFC 9113. The server keeps them for what it receives.
+	initialWindowSize   = 65535
+	initialMaxFrameSize = 16384
+	headerTableSize     = 4096
+
+	// maxOverheadRate bounds, per second, the frames that cost work and request nothing: resets, pings, settings,
+	// priorities, continuations, request bodies and refused streams.
+	maxOverheadRate = 1000
+	// maxAbandonedCount bounds the requests that a client has reset while the handler still holds them.
+	maxAbandonedCount = 2 * maxStreamCount
+	// maxControlSize bounds the control frames that wait for a client that does not read.
+	maxControlSize = 16 << 10
+)
+
+// http2Protocol serves HTTP/2. This file handles the frames that it receives.
+type http2Protocol struct {
+	*connection
+	decoder *hpack.Decoder
+	// control holds encoded control frames, which precede all other output.
+	control []byte
+
+	sendWindow        int
+	initialSendWindow int
+	maxFrameSize      int
+	// lastStreamID is the highest that the client has used, and lastAcceptedID the highest that was served.
+	lastStreamID, lastAcceptedID uint32
+
+	hasPreface, hasSettings, hasSentHead, hasFailed bool
+
+	// partialHeaders is a HEADERS frame that awaits CONTINUATION frames, or nil.
+	partialHeaders *headerBlock
+	overheadStart  time.Time
+	overheadCount  int
+}
+
+func newHTTP2Protocol(c *connection) *http2Protocol {
+	p := &http2Protocol{
+		connection:        c,
+		decoder:           hpack.NewDecoder(headerTableSize, c.worker.fields.addField),
+		sendWindow:        initialWindowSize,
+		initialSendWindow: initialWindowSize,
+		maxFrameSize:      initialMaxFrameSize,
+	}
+	_ = p.getControlFramer().WriteSettings(
+		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeadSize})
+	return p
+}
+
+func (p *http2Protocol) parse(data []byte) (consumedSize int, isIncomplete bool) {
+	if !p.hasPreface {
+		consumedSize, p.hasPreface = len(http2.ClientPreface), true
+		if string(data[:consumedSize]) != http2.ClientPreface {
+			p.fail(http2.ErrCodeProtocol)
+		}
+	}
+	for !p.hasFailed {
+		frame, frameSize, err := p.worker.frames.readFrame(data[consumedSize:])
+		if frameSize == 0 && err == nil {
+			return consumedSize, consumedSize < len(data) || p.partialHeaders != nil
+		}
+		consumedSize += frameSize
+		if err == nil {
+			err = p.handleFrame(frame)
+		} else if p.partialHeaders != nil {
+			err = http2.ConnectionError(http2.ErrCodeProtocol)
+		}
+		if err != nil {
+			p.handleError(err)
+		}
+		if len(p.control) > maxControlSize {
+			p.fail(http2.ErrCodeEnhanceYourCalm)
+		}
+	}
+	return len(data), false
+}
+
+func (p *http2Protocol) handleFrame(frame http2.Frame) error {
+	frameType := frame.Header().Type
+	if (p.partialHeaders != nil) != (frameType == http2.FrameContinuation) ||
+		!p.hasSettings && frameType != http2.FrameSettings {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	if frameType != http2.FrameHeaders && frameType != http2.FrameWindowUpdate && !p.allowOverhead() {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	switch frame := frame.(type) {
+	case *http2.HeadersFrame:
+		return p.handleHeaders(frame)
+	case *http2.ContinuationFrame:
+		return p.handleContinuation(frame)
+	case *http2.WindowUpdateFrame:
+		return p.handleWindowUpdate(frame)
+	case *http2.RSTStreamFrame:
+		index, err := p.findStream(frame.StreamID)
+		if index >= 0 {
+			p.removeStream(index)
+		}
+		return err
+	case *http2.DataFrame:
+		return p.handleData(frame)
+	case *http2.SettingsFrame:
+		return p.handleSettings(frame)
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			return p.getControlFramer().WritePing(true, frame.Data)
+		}
+	case *http2.GoAwayFrame:
+		p.stopRequests()
+	case *http2.PushPromiseFrame:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	// Priority signals are ignored: the handler knows better which response a player needs first.
+	return nil
+}
+
+func (p *http2Protocol) handleWindowUpdate(frame *http2.WindowUpdateFrame) error {
+	if frame.StreamID == 0 {
+		if !growWindow(&p.sendWindow, int64(frame.Increment)) {
+			return http2.ConnectionError(http2.ErrCodeFlowControl)
+		}
+		return nil
+	}
+	index, err := p.findStream(frame.StreamID)
+	if index >= 0 && !growWindow(&p.streams[index].sendWindow, int64(frame.Increment)) {
+		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeFlowControl}
+	}
+	return err
+}
+
+func growWindow(window *int, increment int64) bool {
+	size := int64(*window) + increment
+	*window = int(min(size, math.MaxInt32))
+	return size <= math.MaxInt32
+}
+
+// handleData discards a request body. It returns the connection's window, but never a stream's.
+func (p *http2Protocol) handleData(frame *http2.DataFrame) error {
+	if frame.Length > 0 {
+		_ = p.getControlFramer().WriteWindowUpdate(0, frame.Length)
+	}
+	index, err := p.findStream(frame.StreamID)
+	if index < 0 {
+		return err
+	}
+	if !p.streams[index].hasRequestBody {
+		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeStreamClosed}
+	}
+	p.streams[index].hasRequestBody = !frame.StreamEnded()
+	return nil
+}
+
+func (p *http2Protocol) handleSettings(frame *http2.SettingsFrame) error {
+	const maxSettingCount = 100
+	if frame.IsAck() {
+		return nil
+	}
+	if frame.NumSettings() > maxSettingCount {
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	}
+	if err := frame.ForeachSetting(p.applySetting); err != nil {
+		return err
+	}
+	p.hasSettings = true
+	return p.getControlFramer().WriteSettingsAck()
+}
+
+func (p *http2Protocol) applySetting(setting http2.Setting) error {
+	if err := setting.Valid(); err != nil {
+		return err
+	}
+	switch setting.ID {
+	case http2.SettingMaxFrameSize:
+		p.maxFrameSize = int(setting.Val)
+	case http2.SettingInitialWindowSize:
+		for _, s := range p.streams {
+			if !growWindow(&s.sendWindow, int64(setting.Val)-int64(p.initialSendWindow)) {
+				return http2.ConnectionError(http2.ErrCodeFlowControl)
+			}
+		}
+		p.initialSendWindow = int(setting.Val)
+	}
+	return nil
+}
+
+// findStream returns -1 for a stream that has closed, and also an error for one that was never opened.
+func (p *http2Protocol) findStream(id uint32) (index int, err error) {
+	if id > p.lastStreamID || id%2 == 0 {
+		return -1, http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return slices.IndexFunc(p.streams, func(s *stream) bool { return s.id == id }), nil
+}
+
+func (p *http2Protocol) allowOverhead() bool {
+	if now := p.worker.loop.Now(); now.Sub(p.overheadStart) >= time.Second {
+		p.overheadStart, p.overheadCount = now, 0
+	}
+	p.overheadCount++
+	return p.overheadCount <= maxOverheadRate
+}
+
+func (p *http2Protocol) handleError(err error) {
+	if streamError, isStreamError := errors.AsType[http2.StreamError](err); isStreamError {
+		index, idleError := p.findStream(streamError.StreamID)
+		switch {
+		case idleError != nil:
+			p.fail(http2.ErrCodeProtocol)
+		case !p.allowOverhead():
+			p.fail(http2.ErrCodeEnhanceYourCalm)
+		default:
+			_ = p.getControlFramer().WriteRSTStream(streamError.StreamID, streamError.Code)
+			if index >= 0 {
+				p.removeStream(index)
+			}
+		}
+	} else if code, hasCode := errors.AsType[http2.ConnectionError](err); hasCode {
+		p.fail(http2.ErrCode(code))
+	} else {
+		// The framer reports a frame that is too short for its own fields as an I/O error.
+		p.fail(http2.ErrCodeFrameSize)
+	}
+}
+
+// fail ends the connection with GOAWAY, and abandons its streams.
+func (p *http2Protocol) fail(code http2.ErrCode) {
+	if p.hasFailed {
+		return
+	}
+	reason := closeProtocolError
+	if code == http2.ErrCodeEnhanceYourCalm {
+		reason = closeFlood
+	}
+	p.worker.metrics.countClose(reason)
+	_ = p.getControlFramer().WriteGoAway(p.lastAcceptedID, code, nil)
+	p.hasFailed, p.isClosing = true, true
+	p.removeAllStreams()
+}
+
+func (p *http2Protocol) announceClose() {
+	_ = p.getControlFramer().WriteGoAway(p.lastAcceptedID, http2.ErrCodeNo, nil)
+}
+
+// getControlFramer returns a framer that appends to p.control. Its writes of valid frames cannot fail.
+func (p *http2Protocol) getControlFramer() *http2.Framer {
+	return p.worker.frames.getWriter(&p.control)
+}

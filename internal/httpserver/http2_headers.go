@@ -1,0 +1,149 @@
+package httpserver
+
+import (
+	"slices"
+	"strings"
+
+	"golang.org/x/net/http/httpguts"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+// maxHeaderBlockSize bounds an encoded header block. It exceeds maxHeadSize so that a head that is somewhat too
+// large gets a 431 and keeps its connection.
+const maxHeaderBlockSize = 4 * maxHeadSize
+
+// headerBlock is the content of a HEADERS frame and its CONTINUATION frames.
+type headerBlock struct {
+	streamID    uint32
+	endsRequest bool
+	data        []byte
+}
+
+func (p *http2Protocol) handleHeaders(frame *http2.HeadersFrame) error {
+	block := headerBlock{streamID: frame.StreamID, endsRequest: frame.StreamEnded(), data: frame.HeaderBlockFragment()}
+	if frame.HeadersEnded() {
+		return p.handleHeaderBlock(block)
+	}
+	p.partialHeaders = &headerBlock{streamID: block.streamID, endsRequest: block.endsRequest, data: slices.Clone(block.data)}
+	return nil
+}
+
+func (p *http2Protocol) handleContinuation(frame *http2.ContinuationFrame) error {
+	block := p.partialHeaders
+	block.data = append(block.data, frame.HeaderBlockFragment()...)
+	switch {
+	case frame.StreamID != block.streamID:
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	case len(block.data) > maxHeaderBlockSize:
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	case !frame.HeadersEnded():
+		return nil
+	}
+	p.partialHeaders = nil
+	return p.handleHeaderBlock(*block)
+}
+
+func (p *http2Protocol) handleHeaderBlock(block headerBlock) error {
+	request, fields := p.worker.resetRequest(), &p.worker.fields
+	*fields = fieldCollector{request: request}
+	if _, err := p.decoder.Write(block.data); err != nil || p.decoder.Close() != nil {
+		return http2.ConnectionError(http2.ErrCodeCompression)
+	}
+	if block.streamID <= p.lastStreamID || block.streamID%2 == 0 {
+		return p.handleTrailers(block)
+	}
+	p.lastStreamID = block.streamID
+	isTooLarge := fields.size > maxHeadSize
+	switch {
+	case p.abandonedCount >= maxAbandonedCount:
+		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
+	case p.isClosing || len(p.streams) >= maxStreamCount:
+		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeRefusedStream}
+	case !isTooLarge && !fields.isValid():
+		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeProtocol}
+	}
+	s := p.openStream(request)
+	s.id, s.sendWindow, s.hasRequestBody = block.streamID, p.initialSendWindow, !block.endsRequest
+	p.lastAcceptedID = block.streamID
+	if isTooLarge {
+		s.Respond(headTooLargeResponse, PriorityHigh)
+	} else {
+		p.serveRequest(s, request)
+	}
+	return nil
+}
+
+func (p *http2Protocol) handleTrailers(block headerBlock) error {
+	index, err := p.findStream(block.streamID)
+	switch {
+	case err != nil:
+		return err
+	case index < 0 || !p.streams[index].hasRequestBody:
+		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeStreamClosed}
+	case !block.endsRequest:
+		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeProtocol}
+	}
+	p.streams[index].hasRequestBody = false
+	return nil
+}
+
+// fieldCollector fills a request from decoded fields, and checks them against RFC 9113 section 8.
+type fieldCollector struct {
+	request *Request
+	// size is the header list size as HPACK defines it.
+	size                         int
+	hasMethod, hasPath           bool
+	hasScheme, hasAuthority      bool
+	hasRegularField, isMalformed bool
+}
+
+func (c *fieldCollector) isValid() bool {
+	return !c.isMalformed && c.hasMethod && c.hasPath && c.hasScheme
+}
+
+func (c *fieldCollector) addField(field hpack.HeaderField) {
+	// One byte of a block can repeat a large table entry, so nothing past the limit is looked at.
+	if c.size += int(field.Size()); c.size > maxHeadSize || c.isMalformed {
+		return
+	}
+	if strings.HasPrefix(field.Name, ":") {
+		c.isMalformed = c.hasRegularField || !c.addPseudoField(field)
+		return
+	}
+	c.hasRegularField = true
+	c.isMalformed = !isValidHTTP2Field(field)
+	c.request.addField(field.Name, field.Value)
+}
+
+func (c *fieldCollector) addPseudoField(field hpack.HeaderField) (isValid bool) {
+	setOnce := func(flag *bool) bool {
+		wasSet := *flag
+		*flag = true
+		return !wasSet
+	}
+	switch field.Name {
+	case ":method":
+		c.request.Method = field.Value
+		return setOnce(&c.hasMethod) && httpguts.ValidHeaderFieldName(field.Value)
+	case ":path":
+		return setOnce(&c.hasPath) && (strings.HasPrefix(field.Value, "/") || field.Value == "*") &&
+			c.request.setTarget(field.Value)
+	case ":scheme":
+		return setOnce(&c.hasScheme)
+	case ":authority":
+		return setOnce(&c.hasAuthority)
+	}
+	return false
+}
+
+func isValidHTTP2Field(field hpack.HeaderField) bool {
+	switch field.Name {
+	case "connection", "keep-alive", "proxy-connection", "transfer-encoding", "upgrade":
+		return false
+	case "te":
+		return field.Value == "trailers"
+	}
+	return httpguts.ValidHeaderFieldName(field.Name) && field.Name == strings.ToLower(field.Name) &&
+		httpguts.ValidHeaderFieldValue(field.Value)
+}

@@ -1,0 +1,77 @@
+package httpserver
+
+import "golang.org/x/net/http2"
+
+// fillBatch adds control frames, then high-priority responses, then the others in request order. Interleaving
+// equal streams would delay the part that a player needs first for the sake of one that it needs later.
+func (p *http2Protocol) fillBatch(output *batch) {
+	p.addControlFrames(output)
+	for _, isHighPriority := range [...]bool{true, false} {
+		for index := 0; index < len(p.streams) && !output.isFull(); {
+			s := p.streams[index]
+			if (s.priority > PriorityNormal) == isHighPriority && p.addStreamFrames(output, s) {
+				p.removeStream(index)
+			} else {
+				index++
+			}
+		}
+	}
+	p.addControlFrames(output)
+}
+
+func (p *http2Protocol) addControlFrames(output *batch) {
+	if len(p.control) > 0 {
+		output.addCopy(p.control)
+		p.control = nil
+	}
+}
+
+// addStreamFrames adds what the stream has ready and flow control allows. It reports whether the stream is finished.
+func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
+	if s.isAborted {
+		_ = p.getControlFramer().WriteRSTStream(s.id, http2.ErrCodeInternal)
+		return true
+	}
+	isFinished := false
+	if s.source != nil {
+		isFinished = p.addHeadersFrame(output, s)
+	}
+	for s.isHeadSent && !isFinished {
+		size := max(min(s.unsentSize, s.sendWindow, p.sendWindow, p.maxFrameSize, output.getRoom()), 0)
+		isFinished = s.isEnded && size == s.unsentSize
+		if size == 0 && !isFinished {
+			return false
+		}
+		addFrameHeader(output, http2.FrameData, getEndStreamFlag(isFinished), s.id, size)
+		s.moveBody(output, size)
+		s.sendWindow -= size
+		p.sendWindow -= size
+	}
+	if isFinished && s.hasRequestBody {
+		_ = p.getControlFramer().WriteRSTStream(s.id, http2.ErrCodeNo)
+	}
+	return isFinished
+}
+
+// addHeadersFrame needs no CONTINUATION, because the application's own fields are far smaller than a frame.
+func (p *http2Protocol) addHeadersFrame(output *batch, s *stream) (isFinished bool) {
+	head, date := s.takeResponse().http2Head, p.worker.http2Date
+	var tableUpdate []byte
+	if !p.hasSentHead {
+		tableUpdate, p.hasSentHead = []byte{disableDynamicTable}, true
+	}
+	flags := http2.FlagHeadersEndHeaders | getEndStreamFlag(s.isSent())
+	addFrameHeader(output, http2.FrameHeaders, flags, s.id, len(tableUpdate)+len(head)+len(date))
+	output.addCopy(tableUpdate)
+	output.addCopy(head)
+	output.addCopy(date)
+	return s.isSent()
+}
+
+// getEndStreamFlag serves HEADERS and DATA frames, whose END_STREAM flags are equal.
+func getEndStreamFlag(isEnd bool) http2.Flags {
+	if isEnd {
+		return http2.FlagDataEndStream
+	}
+	return 0
+}

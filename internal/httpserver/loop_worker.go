@@ -1,0 +1,135 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"vaselka/internal/eventloop"
+)
+
+const (
+	// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
+	sweepTickCount = 25
+	// maxSpareStreamCount bounds the streams that a worker keeps for reuse.
+	maxSpareStreamCount = 1 << 15
+)
+
+// loopWorker is one event loop with its connections, and the buffers that they share.
+type loopWorker struct {
+	loop    *eventloop.Loop
+	options Options
+	handler Handler
+	metrics *metrics
+	ticker  *eventloop.Timer
+	// connectionCount includes the connections that have been posted but not adopted.
+	connectionCount atomic.Int64
+	connections     []*connection
+	sweepIndex      int
+	isDraining      bool
+
+	spareStreams []*stream
+	request      Request
+	batch        batch
+	frames       *frameCodec
+	fields       fieldCollector
+	// sentSize is the output since the last tick.
+	sentSize int
+
+	dateSecond           int64
+	http1Date, http2Date []byte
+}
+
+func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loopWorker {
+	w := &loopWorker{loop: loop, options: options, metrics: metrics, frames: newFrameCodec()}
+	w.fields.request = &w.request
+	w.handler = options.NewHandler(w)
+	w.updateDate(loop.Now())
+	w.ticker = loop.NewTimer(w.tick)
+	w.ticker.Reset(loop.Now())
+	return w
+}
+
+func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
+
+func (w *loopWorker) GetIdleDuration() (time.Duration, bool) { return w.loop.GetIdleDuration(), true }
+
+func (w *loopWorker) adopt(descriptor int, tlsConfig *tls.Config) {
+	c := &connection{worker: w, isTLS: tlsConfig != nil, batchLimit: initialBatchLimit, readStart: w.loop.Now()}
+	conn, err := w.loop.Adopt(descriptor, tlsConfig, c)
+	if err != nil {
+		w.connectionCount.Add(-1)
+		w.options.Logger.Warn("cannot register a connection", "error", err)
+		return
+	}
+	c.conn, c.index, c.session = conn, len(w.connections), w.handler.OpenSession()
+	w.connections = append(w.connections, c)
+	w.metrics.connections.Inc()
+	if w.isDraining {
+		c.drain()
+	}
+}
+
+func (w *loopWorker) removeConnection(c *connection) {
+	lastIndex := len(w.connections) - 1
+	w.connections[c.index] = w.connections[lastIndex]
+	w.connections[c.index].index = c.index
+	w.connections[lastIndex] = nil
+	w.connections = w.connections[:lastIndex]
+	w.connectionCount.Add(-1)
+	w.metrics.connections.Dec()
+}
+
+func (w *loopWorker) drain() {
+	w.isDraining = true
+	for _, c := range w.connections {
+		c.drain()
+	}
+}
+
+func (w *loopWorker) tick() {
+	now := time.Now()
+	w.ticker.Reset(now.Add(TickInterval))
+	w.updateDate(now)
+	w.handler.Tick(now)
+	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
+		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
+		w.connections[w.sweepIndex].checkTimeouts(now)
+	}
+	if w.sentSize > 0 {
+		w.metrics.sentBytes.Add(float64(w.sentSize))
+		w.sentSize = 0
+	}
+}
+
+func (w *loopWorker) updateDate(now time.Time) {
+	if now.Unix() != w.dateSecond {
+		field := Field{"Date", now.UTC().Format(http.TimeFormat)}
+		w.dateSecond, w.http1Date, w.http2Date = now.Unix(), appendHTTP1Field(nil, field), encodeHTTP2Fields(field)
+	}
+}
+
+// resetRequest returns the worker's one Request, which each parser fills in turn.
+func (w *loopWorker) resetRequest() *Request {
+	w.request = Request{EarliestArrival: w.loop.GetEarliestArrival()}
+	return &w.request
+}
+
+func (w *loopWorker) allocateStream() *stream {
+	count := len(w.spareStreams)
+	if count == 0 {
+		return new(stream)
+	}
+	spare := w.spareStreams[count-1]
+	w.spareStreams = w.spareStreams[:count-1]
+	return spare
+}
+
+func (w *loopWorker) recycleStream(s *stream) {
+	clear(s.chunks)
+	*s = stream{chunks: s.chunks[:0]}
+	if len(w.spareStreams) < maxSpareStreamCount {
+		w.spareStreams = append(w.spareStreams, s)
+	}
+}

@@ -1,0 +1,41 @@
+package httpserver
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// closeReason says why the server ended a connection on its own.
+type closeReason string
+
+const (
+	closeConnectionLimit closeReason = "connection_limit"
+	closeIdleTimeout     closeReason = "idle_timeout"
+	closeReadTimeout     closeReason = "read_timeout"
+	closeWriteTimeout    closeReason = "write_timeout"
+	closeProtocolError   closeReason = "protocol_error"
+	closeFlood           closeReason = "flood"
+)
+
+type metrics struct {
+	connections prometheus.Gauge
+	sentBytes   prometheus.Counter
+	closes      *prometheus.CounterVec
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		connections: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "vaselka_http_connections", Help: "Open client connections.",
+		}),
+		sentBytes: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vaselka_http_sent_bytes_total", Help: "Bytes written to clients, before TLS.",
+		}),
+		closes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_http_closed_connections_total", Help: "Connections that the server ended on its own.",
+		}, []string{"reason"}),
+	}
+}
+
+func (m *metrics) countClose(reason closeReason) { m.closes.WithLabelValues(string(reason)).Inc() }

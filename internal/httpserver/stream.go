@@ -1,0 +1,111 @@
+package httpserver
+
+import "time"
+
+// stream is the Stream of both protocols. The handler holds it until it ends it, and the connection until it is sent
+// or canceled; whichever lets go last recycles it.
+type stream struct {
+	connection *connection
+	// source is set from Respond or Begin until the head is written.
+	source ResponseSource
+	// chunks[chunkIndex][chunkOffset:] is the next unsent byte, and unsentSize counts those that follow.
+	chunks      [][]byte
+	chunkIndex  int
+	chunkOffset int
+	unsentSize  int
+	start       time.Time
+
+	// id and sendWindow are HTTP/2 state, and hasRequestBody means that the client has not ended its side.
+	id             uint32
+	sendWindow     int
+	hasRequestBody bool
+	// isHTTP10 means that the client cannot decode chunks, and isChunked that the body uses them.
+	isHTTP10  bool
+	isChunked bool
+
+	priority   Priority
+	isHead     bool
+	isHeadSent bool
+	isEnded    bool
+	isAborted  bool
+	isRemoved  bool
+}
+
+func (s *stream) Respond(source ResponseSource, priority Priority) {
+	s.source, s.priority = source, priority
+	s.End()
+}
+
+func (s *stream) Begin(response *Response) {
+	s.source = response
+	s.scheduleWrite()
+}
+
+func (s *stream) Append(chunk []byte) {
+	if !s.isHead {
+		s.chunks = append(s.chunks, chunk)
+		s.unsentSize += len(chunk)
+		s.scheduleWrite()
+	}
+}
+
+func (s *stream) End() {
+	if s.isRemoved {
+		s.connection.abandonedCount--
+		s.connection.worker.recycleStream(s)
+		return
+	}
+	s.isEnded = true
+	s.scheduleWrite()
+}
+
+func (s *stream) Abort() {
+	s.isAborted = true
+	s.End()
+}
+
+func (s *stream) IsCanceled() bool { return s.isRemoved }
+
+func (s *stream) scheduleWrite() {
+	switch c := s.connection; {
+	case s.isRemoved || c.isParsing:
+		// A connection writes after it has parsed.
+	case s.priority == PriorityUrgent:
+		c.conn.ScheduleUrgentWrite()
+	default:
+		c.conn.ScheduleWrite()
+	}
+}
+
+// takeResponse resolves the source and queues the body. The caller writes the head.
+func (s *stream) takeResponse() *Response {
+	response := s.source.GetResponse()
+	s.source, s.isHeadSent = nil, true
+	if !s.isHead && response.bodySize > 0 {
+		s.chunks = append(s.chunks, response.body...)
+		s.unsentSize = response.bodySize
+	}
+	if response.closesConnection {
+		s.connection.stopRequests()
+	}
+	return response
+}
+
+// moveBody moves the next size unsent bytes to output.
+func (s *stream) moveBody(output *batch, size int) {
+	s.unsentSize -= size
+	for size > 0 {
+		chunk := s.chunks[s.chunkIndex][s.chunkOffset:]
+		if len(chunk) > size {
+			chunk = chunk[:size]
+			s.chunkOffset += size
+		} else {
+			s.chunkIndex, s.chunkOffset = s.chunkIndex+1, 0
+		}
+		output.addShared(chunk)
+		size -= len(chunk)
+	}
+}
+
+// isSent reports whether the whole response is in a batch.
+func (s *stream) isSent() bool { return s.isHeadSent && (s.isHead || s.isEnded && s.unsentSize == 0) }
