@@ -1,0 +1,72 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const retryInterval = 50 * time.Millisecond
+
+// Update is one version of a playlist, with the parts that it adds.
+type Update struct {
+	// RequestPath is the request that Playlist answers.
+	RequestPath string
+	Playlist    []byte
+	Listing     *Listing
+	// Parts holds the bodies of the new parts by path.
+	Parts map[string][]byte
+}
+
+// Follow passes each version of a playlist on baseURL to publish, until ctx ends or publish fails. It retries
+// requests that fail.
+func Follow(ctx context.Context, baseURL, playlistPath string, publish func(*Update) error) error {
+	previous := &Listing{NextPath: playlistPath}
+	for ctx.Err() == nil {
+		update, err := fetchUpdate(ctx, baseURL, playlistPath, previous)
+		if err != nil {
+			time.Sleep(retryInterval)
+			continue
+		}
+		if err := publish(update); err != nil {
+			return err
+		}
+		previous = update.Listing
+	}
+	return nil
+}
+
+func fetchUpdate(ctx context.Context, baseURL, playlistPath string, previous *Listing) (update *Update, err error) {
+	update = &Update{RequestPath: previous.NextPath, Parts: map[string][]byte{}}
+	if update.Playlist, err = fetchBody(ctx, baseURL+update.RequestPath); err != nil {
+		return nil, err
+	}
+	if update.Listing, err = ParseListing(playlistPath, update.Playlist); err != nil {
+		return nil, err
+	}
+	newPaths, _ := update.Listing.ListPartsAfter(previous.GetLastPart())
+	for _, partPath := range newPaths {
+		if update.Parts[partPath], err = fetchBody(ctx, baseURL+partPath); err != nil {
+			return nil, err
+		}
+	}
+	return update, nil
+}
+
+func fetchBody(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
