@@ -1,0 +1,82 @@
+package packager
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// partTarget is media.PartTarget in ticks, and minPartDuration the 85% of it that HLS requires of a part that
+	// is not the last of its segment.
+	partTarget      = media.Timescale * uint32(media.PartTarget/time.Millisecond) / 1000
+	minPartDuration = int64(partTarget) * 85 / 100
+	// maxSegmentExcess keeps a segment's duration from rounding to more than the target duration.
+	maxSegmentExcess = 300 * time.Millisecond
+)
+
+// segment is the state of the segment in progress. Its times are the encoder's decode times.
+type segment struct {
+	startTime int64
+	// isIndependent reports that the segment starts with a keyframe.
+	isIndependent bool
+	// listedExcess is how far the listed durations of the segment's parts are ahead of their frames.
+	listedExcess int64
+}
+
+// cutRule decides where parts and segments end. See journal/part-boundaries.md.
+type cutRule struct {
+	// segmentDuration is the length at which a segment ends without waiting to see the next keyframe.
+	segmentDuration int64
+	// minSegmentDuration is the length up to which a segment continues through a keyframe.
+	minSegmentDuration int64
+}
+
+// cut is the end of one part.
+type cut struct {
+	endTime int64
+	// listedDuration is the part's duration in playlists. It differs from that of its frames by less than a frame,
+	// and only at frame rates such as 24 and 29.97, where no number of frames lasts 85% to 100% of the part target.
+	listedDuration int64
+	endsSegment    bool
+}
+
+func newCutRule(targetDuration int, keyframeInterval time.Duration) cutRule {
+	duration := time.Duration(targetDuration) * time.Second
+	rule := cutRule{segmentDuration: media.DurationToTicks(duration), minSegmentDuration: media.DurationToTicks(duration / 2)}
+	if keyframeInterval > duration/2 && keyframeInterval <= duration+maxSegmentExcess {
+		rule.segmentDuration = media.DurationToTicks(keyframeInterval)
+	}
+	return rule
+}
+
+// startsSegment reports whether a frame ends the segment ahead of its expected length. This realigns segments with
+// keyframes after a scene cut or a missing keyframe.
+func (r cutRule) startsSegment(current segment, frame *media.Frame) bool {
+	return frame.IsKeyframe && (!current.isIndependent || frame.DecodeTime-current.startTime > r.minSegmentDuration)
+}
+
+// findCut returns the end of the part that starts at startTime with the given frames, which are not empty. It
+// predicts whether the next frame will fit, so that a part is complete with its last frame. isFinal means that no
+// more frames will arrive.
+func (r cutRule) findCut(current segment, startTime int64, frames []media.Frame, isFinal bool) (_ cut, isFound bool) {
+	listedStart := startTime + current.listedExcess
+	limit := listedStart + int64(partTarget)
+	// Timestamps that count milliseconds alternate between two durations, and only the shorter one is safe.
+	shortestDuration := int64(partTarget)
+	for index := range frames {
+		frame := &frames[index]
+		endTime := getEndTime(frame)
+		shortestDuration = min(shortestDuration, int64(frame.Duration))
+		hasNext := index+1 < len(frames)
+		switch {
+		case endTime-current.startTime >= r.segmentDuration-int64(frame.Duration/2),
+			hasNext && r.startsSegment(current, &frames[index+1]),
+			!hasNext && isFinal:
+			return cut{endTime, min(max(endTime-listedStart, 1), int64(partTarget)), true}, true
+		case endTime+shortestDuration > limit, hasNext && getEndTime(&frames[index+1]) > limit:
+			return cut{endTime, min(max(endTime-listedStart, minPartDuration), int64(partTarget)), false}, true
+		}
+	}
+	return cut{}, false
+}

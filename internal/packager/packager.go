@@ -1,0 +1,200 @@
+// Package packager turns an encoder's frames into the records of a channel log.
+//
+// It has no I/O and no clock. Every time that a caller passes must come from one clock that never steps. Each record
+// carries the packager's state, so a replacement that starts from the last committed header, and receives the
+// unacknowledged entries again, produces the records that its predecessor would have.
+package packager
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// DefaultIdleTimeout is the default of Config.IdleTimeout.
+const DefaultIdleTimeout = 30 * time.Second
+
+// ErrBufferFull is wrapped by the error for a session whose frames do not fit in a record.
+var ErrBufferFull = errors.New("too much media in one part")
+
+// Config describes the log that a Packager continues.
+type Config struct {
+	// Last is the last committed header. It is nil for a new timeline, which starts at FirstSequence.
+	Last          *media.Header
+	FirstSequence uint64
+	// IdleTimeout is the duration of consecutive gaps after which the broadcast ends.
+	IdleTimeout time.Duration
+}
+
+// Progress is how far a session has got, once a record is committed.
+type Progress struct {
+	SessionID uint64
+	// NextEntry is the number of the first entry that a replacement packager would need.
+	NextEntry uint64
+	// StartTime and EndTime bound the decode times of the record's video frames. They are equal if it has none.
+	StartTime int64
+	EndTime   int64
+}
+
+// Output is a record whose Timeline and Index are not yet set.
+type Output struct {
+	Record *media.Record
+	Progress
+	// RecentCues lists the newest cues up to and including this record's.
+	RecentCues CueHistory
+}
+
+// Packager packages one timeline of one channel. It is not safe for concurrent use.
+type Packager struct {
+	config Config
+	// last is the header of the newest record, or nil.
+	last *media.Header
+	// session is nil until the timeline's first session starts.
+	session *session
+	segment segment
+	// gapCount counts the gaps since the last part.
+	gapCount int
+	// lossDeadline is the time at which the next gap is due. It is meaningful once the timeline has a record.
+	lossDeadline time.Time
+	recentCues   CueHistory
+	pendingCues  []pendingCue
+	outputs      []Output
+	// payloadSlices is reused for each record.
+	payloadSlices [][]byte
+}
+
+// New returns a Packager that continues after config.Last. The loss deadline starts at now, so the duration of a
+// takeover is not mistaken for a loss.
+func New(config Config, now time.Time) (*Packager, error) {
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
+	p := &Packager{config: config, last: config.Last}
+	p.RestartLossTimeout(now)
+	if config.Last != nil {
+		if err := p.decodeState(config.Last.ResumeState); err != nil {
+			return nil, fmt.Errorf("resume after record %v: %w", config.Last.Position, err)
+		}
+	}
+	return p, nil
+}
+
+// GetProgress returns the current session's ID and next entry. Its result is zero if there has been no session.
+func (p *Packager) GetProgress() Progress {
+	if p.session == nil {
+		return Progress{}
+	}
+	return Progress{SessionID: p.session.id, NextEntry: p.session.getNextEntry()}
+}
+
+// IsEnded reports whether the newest record ends the timeline. An ended Packager ignores all input.
+func (p *Packager) IsEnded() bool { return p.last != nil && p.last.Kind == media.KindEnd }
+
+// IsLossMarked reports whether the newest record is a gap.
+func (p *Packager) IsLossMarked() bool { return p.gapCount > 0 }
+
+// StartSession replaces the current session, whose remaining frames are packaged first. The new session's media
+// follows a discontinuity. The format must be valid. An error leaves the current session in place.
+func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) error {
+	next, err := newSession(id, format)
+	if err != nil {
+		return err
+	}
+	p.Flush(now)
+	p.session = next
+	return nil
+}
+
+// AddFrame adds a valid frame of the current session, and packages every part that it completes. entry is its number
+// in the session; a number that was added before is ignored. age is the time for which the encoder held it.
+// After an error the session's queued frames are dropped.
+func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration, now time.Time) error {
+	s := p.session
+	if p.IsEnded() || !s.addFrame(entry, frame) {
+		return nil
+	}
+	if err := s.checkLimits(); err != nil {
+		s.dropQueuedFrames()
+		return err
+	}
+	if frame.Track == media.AudioTrack {
+		return nil
+	}
+	s.clock.observeFrame(frame, now.Add(-age))
+	s.noteArrival(now)
+	s.markStalledRungs()
+	if !s.isAnchored() {
+		s.findAnchor(now)
+	}
+	for p.packagePart(now, false) {
+	}
+	return nil
+}
+
+// Flush packages the frames that every present rung has delivered, and ends the segment. Further frames start from
+// a keyframe, behind a discontinuity.
+func (p *Packager) Flush(now time.Time) {
+	if p.session == nil || p.IsEnded() {
+		return
+	}
+	for p.packagePart(now, true) {
+	}
+	p.session.dropQueuedFrames()
+}
+
+// End flushes and ends the timeline. It does nothing if the timeline has no record.
+func (p *Packager) End(now time.Time) {
+	p.Flush(now)
+	if p.last != nil && !p.IsEnded() {
+		p.emitRecord(&media.Record{Header: p.startEmptySegment(media.KindEnd)}, Progress{})
+	}
+}
+
+// TakeOutputs returns the records that were produced since the previous call, in log order.
+func (p *Packager) TakeOutputs() []Output {
+	outputs := p.outputs
+	p.outputs = nil
+	return outputs
+}
+
+// emitRecord completes a record with the fields that every kind has, and queues it.
+func (p *Packager) emitRecord(record *media.Record, progress Progress) {
+	s := p.session
+	record.TargetDuration, record.Ladder = p.getTargetDuration(), s.ladder
+	record.InitID = s.initID
+	if record.Part > 0 {
+		record.InitID = p.last.InitID
+	} else if record.Kind != media.KindEnd {
+		record.InitSections = s.initSections
+	}
+	if record.Kind != media.KindEnd {
+		record.Cues = p.takeCues(&record.Header, progress.StartTime)
+	}
+	record.ResumeState = p.encodeState()
+	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
+	header := record.Header
+	p.last = &header
+	progress.SessionID, progress.NextEntry = s.id, s.getNextEntry()
+	p.outputs = append(p.outputs, Output{Record: record, Progress: progress, RecentCues: p.recentCues})
+}
+
+// getTargetDuration returns the timeline's target duration in seconds, which its first session decides.
+func (p *Packager) getTargetDuration() int {
+	if p.last != nil {
+		return p.last.TargetDuration
+	}
+	if interval := p.session.format.KeyframeInterval; interval > 0 && interval <= time.Second+maxSegmentExcess {
+		return 1
+	}
+	return 2
+}
+
+// getEnd returns the media time and the date at which the newest record ends.
+func (p *Packager) getEnd() (mediaTime int64, date time.Time) {
+	return p.last.MediaTime + p.last.Duration, addTicks(p.last.CaptureDate, p.last.Duration)
+}
+
+func addTicks(date time.Time, ticks int64) time.Time {
+	return date.Add(media.TicksToDuration(ticks)).Round(time.Microsecond)
+}

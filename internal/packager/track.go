@@ -1,0 +1,105 @@
+package packager
+
+import (
+	"slices"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// alignmentTolerance absorbs the rounding of timestamps that count milliseconds.
+	alignmentTolerance = 2 * media.Timescale / 1000
+	// maxQueueDuration bounds the queue of a track that no part is waiting for.
+	maxQueueDuration = 3 * media.Timescale
+)
+
+// track queues the frames of one rung, or of the audio, in increasing order of decode time.
+type track struct {
+	frames []media.Frame
+	// entries holds the entry number of each frame.
+	entries []uint64
+	size    int
+	// nextEntry is the lowest entry number that the track has not seen.
+	nextEntry uint64
+	// endTime is the decode time that the next frame is expected to have.
+	endTime int64
+	// isPresent reports that a rung continues the previous part, so that the next part waits for it. The queue of
+	// any other rung is empty or starts with a keyframe.
+	isPresent bool
+}
+
+// addVideo queues a frame if it can be decoded. A timestamp that is not the expected one makes the rung absent.
+func (t *track) addVideo(entry uint64, frame media.Frame) {
+	frame.Duration = min(frame.Duration, partTarget)
+	isContiguous := (t.isPresent || len(t.frames) > 0) && t.isNext(&frame)
+	if !isContiguous || (!t.isPresent && (frame.IsKeyframe || t.isTooLong())) {
+		t.markAbsent()
+	}
+	if t.isPresent || len(t.frames) > 0 || frame.IsKeyframe {
+		t.pushFrame(entry, frame)
+	}
+}
+
+// isNext reports whether frame starts within half a frame of where the previous one ended.
+func (t *track) isNext(frame *media.Frame) bool {
+	if count := len(t.frames); count > 0 && frame.DecodeTime <= t.frames[count-1].DecodeTime {
+		return false
+	}
+	return abs(frame.DecodeTime-t.endTime) <= int64(frame.Duration/2)
+}
+
+func (t *track) addAudio(entry uint64, frame media.Frame) {
+	if count := len(t.frames); count > 0 && frame.DecodeTime <= t.frames[count-1].DecodeTime {
+		t.dropFrames(count)
+	}
+	t.pushFrame(entry, frame)
+	t.dropFrames(t.countFramesBefore(frame.DecodeTime - maxQueueDuration))
+}
+
+func (t *track) pushFrame(entry uint64, frame media.Frame) {
+	t.frames, t.entries = append(t.frames, frame), append(t.entries, entry)
+	t.size += len(frame.Data)
+	t.endTime = getEndTime(&frame)
+}
+
+func (t *track) dropFrames(count int) {
+	for index := range count {
+		t.size -= len(t.frames[index].Data)
+	}
+	t.frames, t.entries = slices.Delete(t.frames, 0, count), slices.Delete(t.entries, 0, count)
+}
+
+func (t *track) markAbsent() {
+	t.isPresent = false
+	t.dropFrames(len(t.frames))
+}
+
+func (t *track) isTooLong() bool {
+	return len(t.frames) > 0 && t.endTime-t.frames[0].DecodeTime > maxQueueDuration
+}
+
+func (t *track) countFramesBefore(decodeTime int64) int {
+	count := 0
+	for count < len(t.frames) && t.frames[count].DecodeTime < decodeTime {
+		count++
+	}
+	return count
+}
+
+// startsAt reports whether the first queued frame has the given decode time.
+func (t *track) startsAt(decodeTime int64) bool {
+	return len(t.frames) > 0 && abs(t.frames[0].DecodeTime-decodeTime) <= alignmentTolerance
+}
+
+// getNextEntry returns the lowest entry number that the track still needs, given that the session has seen every
+// number below sessionNextEntry.
+func (t *track) getNextEntry(sessionNextEntry uint64) uint64 {
+	if len(t.entries) > 0 {
+		return t.entries[0]
+	}
+	return max(t.nextEntry, sessionNextEntry)
+}
+
+func getEndTime(frame *media.Frame) int64 { return frame.DecodeTime + int64(frame.Duration) }
+
+func abs(value int64) int64 { return max(value, -value) }
