@@ -23,11 +23,21 @@ type Target struct {
 	Address netip.AddrPort
 	// Authority is the value of the Host header.
 	Authority string
-	// TLSConfig is nil for cleartext. Its NextProtos must select the protocol that UsesHTTP2 names.
+	// TLSConfig is a result of PrepareTLSConfig, or nil for cleartext.
 	TLSConfig *tls.Config
 	UsesHTTP2 bool
 	// AcceptsGzip adds an Accept-Encoding header. Bodies are passed on as they arrive, still compressed.
 	AcceptsGzip bool
+}
+
+// PrepareTLSConfig returns a copy of base that verifies serverName and offers only the selected protocol.
+func PrepareTLSConfig(base *tls.Config, serverName string, usesHTTP2 bool) *tls.Config {
+	config := base.Clone()
+	config.ServerName, config.NextProtos = serverName, []string{"http/1.1"}
+	if usesHTTP2 {
+		config.NextProtos = []string{"h2"}
+	}
+	return config
 }
 
 // Conn is one HTTP/2 connection, or the HTTP/1.1 connections that carry the same concurrent requests.

@@ -1,0 +1,59 @@
+//go:build linux
+
+package edgebench
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"vaselka/internal/lab/httpclient"
+)
+
+const pollInterval = 25 * time.Millisecond
+
+func sleepUntil(ctx context.Context, deadline time.Time) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
+}
+
+// retryUntilReady calls check until it succeeds, and returns its last error after readyTimeout.
+func retryUntilReady(ctx context.Context, check func() error) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		if err := check(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		sleepUntil(ctx, time.Now().Add(pollInterval))
+	}
+}
+
+// waitUntilServing returns once a single viewer has received a part from the server.
+func waitUntilServing(ctx context.Context, tested *server, target *httpclient.Target) (err error) {
+	scout := &crowd{target: target, style: StyleSequential, isStatic: tested.publications != nil, playlistPath: tested.playlistPath}
+	defer func() { err = errors.Join(err, scout.stop()) }()
+	if err := scout.connect(1, 1); err != nil {
+		return err
+	}
+	if scout.isStatic {
+		tested.publications.subscribe(scout.announce)
+	}
+	return retryUntilReady(ctx, func() (err error) {
+		scout.runOnLoops(func(group *viewerGroup) {
+			group.isStarted = true
+			viewer := group.viewers[0]
+			if viewer.lastIngestTime.IsZero() {
+				err = errors.Join(errors.New("no part was received"), group.measurement.firstError)
+			}
+			if viewer.conn == nil {
+				group.measurement.firstError = nil
+				viewer.reconnection.Reset(group.loop.Now())
+			}
+			group.resumeViewers()
+		})
+		return err
+	})
+}

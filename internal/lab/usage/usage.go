@@ -1,0 +1,89 @@
+// Package usage measures the CPU time, memory and fan-out traffic of nodes, from their /metrics endpoints.
+package usage
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Usage is the consumption of one or more processes.
+type Usage struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// ResidentBytes is a level. The other fields are counters.
+	ResidentBytes float64 `json:"resident_bytes"`
+	// ReceivedBytes, SentBytes and ReceivedRecordCount cover a node's links in the fan-out tree.
+	ReceivedBytes       float64 `json:"received_bytes"`
+	SentBytes           float64 `json:"sent_bytes"`
+	ReceivedRecordCount float64 `json:"received_record_count,omitempty"`
+}
+
+// Add returns the consumption of both sets of processes.
+func (u Usage) Add(other Usage) Usage {
+	return Usage{
+		CPUSeconds:          u.CPUSeconds + other.CPUSeconds,
+		ResidentBytes:       u.ResidentBytes + other.ResidentBytes,
+		ReceivedBytes:       u.ReceivedBytes + other.ReceivedBytes,
+		SentBytes:           u.SentBytes + other.SentBytes,
+		ReceivedRecordCount: u.ReceivedRecordCount + other.ReceivedRecordCount,
+	}
+}
+
+// Since returns the growth of the counters after an earlier reading of the same process, and u's resident size.
+func (u Usage) Since(earlier Usage) Usage {
+	return Usage{
+		CPUSeconds:          u.CPUSeconds - earlier.CPUSeconds,
+		ResidentBytes:       u.ResidentBytes,
+		ReceivedBytes:       u.ReceivedBytes - earlier.ReceivedBytes,
+		SentBytes:           u.SentBytes - earlier.SentBytes,
+		ReceivedRecordCount: u.ReceivedRecordCount - earlier.ReceivedRecordCount,
+	}
+}
+
+// Reading is the consumption of one process since its start.
+type Reading struct {
+	Usage
+	// StartTimeSeconds distinguishes the processes of a node that was restarted.
+	StartTimeSeconds float64
+}
+
+var metricsClient = &http.Client{Timeout: 2 * time.Second}
+
+// Read fetches the metrics of the node at baseURL.
+func Read(ctx context.Context, baseURL string) (Reading, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
+	if err != nil {
+		return Reading{}, err
+	}
+	response, err := metricsClient.Do(request)
+	if err != nil {
+		return Reading{}, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return Reading{}, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+	}
+	var reading Reading
+	fields := map[string]*float64{
+		"process_start_time_seconds":            &reading.StartTimeSeconds,
+		"process_cpu_seconds_total":             &reading.CPUSeconds,
+		"process_resident_memory_bytes":         &reading.ResidentBytes,
+		"vaselka_fanout_received_bytes_total":   &reading.ReceivedBytes,
+		"vaselka_fanout_sent_bytes_total":       &reading.SentBytes,
+		"vaselka_fanout_received_records_total": &reading.ReceivedRecordCount,
+	}
+	lines := bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		name, value, _ := strings.Cut(lines.Text(), " ")
+		if field := fields[name]; field != nil {
+			if *field, err = strconv.ParseFloat(value, 64); err != nil {
+				return Reading{}, fmt.Errorf("metric %s of %s: %w", name, baseURL, err)
+			}
+		}
+	}
+	return reading, lines.Err()
+}
