@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"time"
+
+	"vaselka/internal/lab/shaper"
 )
 
 // Protocol is the HTTP version and security that viewers use.
@@ -50,6 +52,7 @@ type Scenario struct {
 	Duration time.Duration `yaml:"duration"`
 	Protocol Protocol      `yaml:"protocol"`
 	Shaper   ShaperMode    `yaml:"shaper"`
+	TCP      TCP           `yaml:"tcp"`
 	Channels Channels      `yaml:"channels"`
 	Traces   Traces        `yaml:"traces"`
 	// Audiences are the groups of viewers. A flash crowd is an audience with one channel and a late start.
@@ -77,8 +80,23 @@ type Traces struct {
 	// Directory has one subdirectory per trace set, and is relative to the scenario file. Without it, synthetic
 	// traces are generated.
 	Directory string `yaml:"directory"`
-	// Mix weights the sets by name. Without it, every trace has equal weight.
+	// Mix weights the sets by name. Without it, the reference sets have their reference weights, and other sets
+	// equal ones.
 	Mix map[string]float64 `yaml:"mix"`
+	// Half selects the "tuning" or the "held-out" half of each set.
+	Half string `yaml:"half"`
+	// IsWhole makes the viewer of slot i replay trace i from its start, and leave at its end at the latest.
+	IsWhole bool `yaml:"whole"`
+	// Steady replaces traces by constant links.
+	Steady *SteadyLinks `yaml:"steady"`
+}
+
+// SteadyLinks gives each viewer a lossless link with a constant rate and RTT from these ranges.
+type SteadyLinks struct {
+	MinMbps float64       `yaml:"min_mbps"`
+	MaxMbps float64       `yaml:"max_mbps"`
+	MinRTT  time.Duration `yaml:"min_rtt"`
+	MaxRTT  time.Duration `yaml:"max_rtt"`
 }
 
 // Audience is a group of viewers with the same behaviour.
@@ -105,20 +123,14 @@ type Audience struct {
 }
 
 // SharedLink is a bottleneck with a finite queue, in series with each viewer's own trace.
-type SharedLink struct {
-	Name string `yaml:"name"`
-	// Capacity lists the steps of the link's rate in order of time. The first step is at 0.
-	Capacity []CapacityStep `yaml:"capacity"`
-	// Queue is the size of the queue, as the time that the first step's rate needs to drain it.
-	Queue time.Duration `yaml:"queue"`
-}
+type SharedLink = shaper.SharedLinkConfig
 
-// CapacityStep sets a shared link's rate from time At.
-type CapacityStep struct {
-	At   time.Duration `yaml:"at"`
-	Mbps float64       `yaml:"mbps"`
-	// CrossTrafficMbps is the rate of other traffic, which does not react to congestion.
-	CrossTrafficMbps float64 `yaml:"cross_traffic_mbps"`
+// TCP describes the edges' sockets to the stream-level shaper. The packet-level shaper applies CongestionControl to
+// the kernel's sockets.
+type TCP struct {
+	CongestionControl shaper.CongestionControl `yaml:"congestion_control"`
+	// UnsentLimit is the number of bytes in a socket that a cancel cannot remove, or 0 for no limit.
+	UnsentLimit int `yaml:"unsent_limit"`
 }
 
 // History selects the viewers whose requests and responses are recorded for the checker.
@@ -142,6 +154,7 @@ func NewDefault() *Scenario {
 		Seed:       1,
 		Protocol:   ProtocolHTTP2,
 		Shaper:     ShaperStream,
+		TCP:        TCP{CongestionControl: shaper.CongestionControlBBR},
 		Channels:   Channels{Count: 1, Prefix: "bench", ZipfExponent: 0.78},
 		ProbeCount: 20,
 		History:    History{ViewerCount: 100},

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"vaselka/internal/lab/shaper"
 )
 
 // The limits are above the largest deployment that the system is designed for, and refuse typing errors quickly.
@@ -17,6 +19,7 @@ const (
 	maxViewerCount  = 100_000_000
 	maxProbeCount   = 20_000
 	maxNodeCount    = 1000
+	maxFlowCount    = 100_000
 	maxWeight       = 1e9
 	maxMbps         = 1e9
 	// minMeanInterval bounds the rate of session starts per viewer.
@@ -72,7 +75,10 @@ func (s *Scenario) validate(lines fieldLines) error {
 	requireRange(v, "channels.zipf_exponent", s.Channels.ZipfExponent, 0, 10)
 	v.require(channelPrefixPattern.MatchString(s.Channels.Prefix), "channels.prefix",
 		fmt.Sprintf("%q", s.Channels.Prefix), "1 to 40 lowercase letters, digits and hyphens")
-	v.requireWeights("traces.mix", s.Traces.Mix)
+	s.Traces.validate(v)
+	requireOneOf(v, "tcp.congestion_control", s.TCP.CongestionControl,
+		shaper.CongestionControlBBR, shaper.CongestionControlCUBIC)
+	requireRange(v, "tcp.unsent_limit", s.TCP.UnsentLimit, 0, 1<<30)
 	requireRange(v, "probes", s.ProbeCount, 0, maxProbeCount)
 	requireRange(v, "history.viewers", s.History.ViewerCount, 0, maxViewerCount)
 	s.Cluster.validate(v)
@@ -84,6 +90,20 @@ func (s *Scenario) validate(lines fieldLines) error {
 		s.validateLink(v, index)
 	}
 	return errors.Join(v.errors...)
+}
+
+func (t Traces) validate(v *validator) {
+	v.requireWeights("traces.mix", t.Mix)
+	if t.Half != "" {
+		requireOneOf(v, "traces.half", t.Half, "tuning", "held-out")
+	}
+	if steady := t.Steady; steady != nil {
+		v.require(t.Directory == "", "traces.directory", t.Directory, "no directory, because traces.steady is set")
+		requireRange(v, "traces.steady.min_mbps", steady.MinMbps, 0.001, maxMbps)
+		requireRange(v, "traces.steady.max_mbps", steady.MaxMbps, steady.MinMbps, maxMbps)
+		requireRange(v, "traces.steady.min_rtt", steady.MinRTT, time.Millisecond, time.Minute)
+		requireRange(v, "traces.steady.max_rtt", steady.MaxRTT, steady.MinRTT, time.Minute)
+	}
 }
 
 func (c Cluster) validate(v *validator) {
@@ -131,5 +151,6 @@ func (s *Scenario) validateLink(v *validator, index int) {
 			requireRange(v, stepPath+"mbps", step.Mbps, 0, maxMbps)
 		}
 		requireRange(v, stepPath+"cross_traffic_mbps", step.CrossTrafficMbps, 0, maxMbps)
+		requireRange(v, stepPath+"cross_flows", step.CrossFlowCount, 0, maxFlowCount)
 	}
 }

@@ -1,0 +1,206 @@
+package viewer
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/lab/ring"
+	"vaselka/internal/lab/shaper"
+	"vaselka/player"
+)
+
+// HTTP/2 framing. The header block is that of a connection whose HPACK table is warm.
+const (
+	frameHeaderSize = 9
+	maxFrameSize    = 16384
+	headerBlockSize = 40
+)
+
+// uplinkMessage is a request, or the cancel of the request with that ID.
+type uplinkMessage struct {
+	request  player.Request
+	isCancel bool
+}
+
+// connection passes messages between the player and the transport, through the network model if there is one.
+type connection struct {
+	viewer *Viewer
+	id     player.ConnectionID
+	// model is nil without a network model, and until the transport has connected.
+	model *shaper.Connection
+	// Both queues are bounded by the responses to player.MaxRequestCount requests, and those that were cancelled.
+	uplinkMessages ring.Queue[uplinkMessage]
+	deliveries     ring.Queue[delivery]
+	// isDisconnected reports that the transport's connection has ended, which the player may not know yet.
+	isDisconnected bool
+}
+
+func (v *Viewer) findConnection(id player.ConnectionID) *connection {
+	for _, c := range v.connections {
+		if c.id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// HandleConnected reports that a connection of the transport is ready for requests.
+func (v *Viewer) HandleConnected(id player.ConnectionID) {
+	switch c := v.findConnection(id); {
+	case c == nil:
+	case v.path == nil:
+		c.HandleEstablished()
+	default:
+		c.model = shaper.Connect(v.scheduler, v.path, v.config.TCP, c)
+	}
+}
+
+// HandleDisconnected reports that a connection of the transport failed or ended, and its requests with it.
+func (v *Viewer) HandleDisconnected(id player.ConnectionID) {
+	c := v.findConnection(id)
+	if c == nil || c.isDisconnected {
+		return
+	}
+	c.isDisconnected = true
+	switch now := v.scheduler.Now(); {
+	case v.path == nil:
+		c.reportDisconnected()
+	case c.model != nil && c.model.IsEstablished():
+		c.write(delivery{endsConnection: true}) // The FIN follows the data that the server has written.
+	default:
+		v.scheduler.RunAt(v.path.GetRefusalTime(now), c.reportDisconnected)
+	}
+}
+
+func (c *connection) reportDisconnected() {
+	if v := c.viewer; v.findConnection(c.id) != nil {
+		c.remove()
+		v.player.HandleDisconnected(v.scheduler.Now(), c.id)
+		v.scheduleWake()
+	}
+}
+
+func (c *connection) remove() {
+	if c.model != nil {
+		c.model.Close()
+	}
+	v := c.viewer
+	v.connections = slices.DeleteFunc(v.connections, func(other *connection) bool { return other == c })
+	v.responses = slices.DeleteFunc(v.responses, func(r response) bool { return r.connection == c })
+}
+
+func (c *connection) send(message uplinkMessage) {
+	if c.model == nil {
+		c.forward(message)
+		return
+	}
+	c.uplinkMessages.Push(message)
+	c.model.SendRequest()
+}
+
+// forward hands a message to the transport.
+func (c *connection) forward(message uplinkMessage) {
+	v := c.viewer
+	switch id := message.request.ID; {
+	case c.isDisconnected:
+	case message.isCancel:
+		if c.model != nil {
+			c.model.Cancel(uint32(id))
+		}
+		if v.findResponse(id) != nil {
+			v.removeResponse(id)
+			v.transport.Cancel(id)
+		}
+	default:
+		v.transport.Send(message.request)
+	}
+}
+
+func (c *connection) isDelivering(id player.RequestID) bool {
+	for index := range c.deliveries.Len() {
+		if c.deliveries.At(index).request == id {
+			return true
+		}
+	}
+	return false
+}
+
+// write sends a piece of a response towards the player.
+func (c *connection) write(piece delivery) {
+	if c.model == nil {
+		c.viewer.deliver(&piece, piece.endCount, true)
+		return
+	}
+	c.deliveries.Push(piece)
+	c.model.Write(uint32(piece.request), piece.getFramingSize()+piece.endCount-piece.startCount)
+}
+
+func (d *delivery) getFramingSize() int {
+	size := frameHeaderSize * (1 + (d.endCount-d.startCount)/maxFrameSize)
+	if d.status != 0 {
+		size += frameHeaderSize + headerBlockSize
+	}
+	return size
+}
+
+// HandleEstablished implements shaper.Handler.
+func (c *connection) HandleEstablished() {
+	c.viewer.player.HandleConnected(c.viewer.scheduler.Now(), c.id)
+	c.viewer.scheduleWake()
+}
+
+// HandleRequest implements shaper.Handler.
+func (c *connection) HandleRequest() { c.forward(c.uplinkMessages.Pop()) }
+
+// HandleDelivery implements shaper.Handler.
+func (c *connection) HandleDelivery(byteCount int, isComplete bool) {
+	if !isComplete {
+		piece := c.deliveries.At(0)
+		c.viewer.deliver(piece, min(piece.endCount, piece.startCount+max(0, byteCount-headerBlockSize)), false)
+	} else if piece := c.deliveries.Pop(); piece.endsConnection {
+		c.reportDisconnected()
+	} else {
+		c.viewer.deliver(&piece, piece.endCount, true)
+	}
+}
+
+// deliver tells the player that byteCount body bytes of the piece's response have arrived.
+func (v *Viewer) deliver(piece *delivery, byteCount int, isComplete bool) {
+	now := v.scheduler.Now()
+	if status := piece.status; status != 0 {
+		piece.status = 0
+		v.player.HandleHeaders(now, piece.request, status)
+		if status != http.StatusOK {
+			v.scheduleWake()
+			return
+		}
+	} else if !isComplete {
+		v.player.HandleProgress(now, piece.request, byteCount)
+		return
+	}
+	v.player.HandleProgress(now, piece.request, byteCount)
+	if isComplete {
+		v.complete(now, piece)
+	}
+	v.scheduleWake()
+}
+
+func (v *Viewer) complete(now time.Duration, piece *delivery) {
+	if piece.endsPart {
+		v.recordPart(piece.part)
+	}
+	switch {
+	case piece.hasFailed:
+		v.player.HandleFailure(now, piece.request)
+	case !piece.isLast && piece.endsPart:
+		v.player.HandleChunk(now, piece.request, piece.endCount)
+	case !piece.isLast:
+	case piece.kind == player.RequestMultivariant:
+		v.player.HandleMultivariant(now, piece.request, piece.document.Multivariant)
+	case piece.kind == player.RequestPlaylist:
+		v.player.HandlePlaylist(now, piece.request, piece.document.Playlist)
+	default:
+		v.player.HandleComplete(now, piece.request, piece.endCount)
+	}
+}

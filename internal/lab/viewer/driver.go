@@ -1,0 +1,55 @@
+package viewer
+
+import (
+	"slices"
+
+	"vaselka/player"
+)
+
+// driver is the side of a Viewer that its player calls.
+type driver Viewer
+
+// Connect makes the transport's connection at once. The modelled handshake follows its result.
+func (d *driver) Connect(id player.ConnectionID, server string) {
+	d.connections = append(d.connections, &connection{viewer: (*Viewer)(d), id: id})
+	d.transport.Connect(id, server)
+}
+
+func (d *driver) Close(id player.ConnectionID) {
+	if c := (*Viewer)(d).findConnection(id); c != nil {
+		c.remove()
+		if !c.isDisconnected {
+			d.transport.Close(id)
+		}
+	}
+}
+
+func (d *driver) Send(request player.Request) {
+	c := (*Viewer)(d).findConnection(request.Connection)
+	if c == nil {
+		return
+	}
+	d.responses = append(d.responses, response{connection: c, delivery: delivery{
+		request: request.ID, kind: request.Kind, part: receivedPart{position: request.Position, rung: request.Rung},
+	}})
+	if request.Kind == player.RequestSegment {
+		d.responses[len(d.responses)-1].part.position.Part = 0
+	}
+	c.send(uplinkMessage{request: request})
+}
+
+func (d *driver) Cancel(id player.RequestID) {
+	// The server may have written the whole response, which is then still on its way.
+	for _, c := range d.connections {
+		if c.isDelivering(id) || slices.ContainsFunc(d.responses, func(r response) bool {
+			return r.request == id && r.connection == c
+		}) {
+			c.send(uplinkMessage{request: player.Request{ID: id}, isCancel: true})
+			return
+		}
+	}
+}
+
+func (d *driver) ReportInterval(interval player.Interval) { (*Viewer)(d).recordInterval(&interval) }
+
+func (d *driver) ReportCue(player.Cue) {}

@@ -1,0 +1,175 @@
+// Package viewer is one measured viewer: a player, the stream-level model of its network, and the accounting of its
+// metrics. It has no I/O and no clock, so the simulator and the load generator run the same code.
+//
+// The owner runs a shaper.Scheduler, and supplies a Transport that reaches the edges without delay. Before it calls
+// any method of a Viewer from outside the scheduler, it calls Scheduler.RunUntil with the present time.
+package viewer
+
+import (
+	"time"
+
+	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/ring"
+	"vaselka/internal/lab/shaper"
+	"vaselka/internal/lab/trace"
+	"vaselka/player"
+)
+
+// Transport carries a player's requests to the edges; its methods are those of player.Driver. With a network model,
+// each request and cancel is made at the time that it would reach the edge. Results come back through the Handle
+// methods of Viewer, which an unshaped viewer's transport must not call from within its own methods.
+type Transport interface {
+	Connect(connection player.ConnectionID, server string)
+	Close(connection player.ConnectionID)
+	Send(request player.Request)
+	Cancel(request player.RequestID)
+}
+
+// Config describes one session.
+type Config struct {
+	Player player.Config
+	// Join and Leave are the scheduled times, which the metrics count from whenever the session really runs.
+	Join, Leave time.Duration
+	// Path describes the viewer's network. Its Trace is nil if there is none.
+	Path shaper.PathConfig
+	// IsModelled applies Path with the stream-level model and TCP. Otherwise the transport's timing is final,
+	// because the viewer is unshaped or the packet-level shaper applies Path.
+	IsModelled bool
+	TCP        shaper.TCPConfig
+	// HasTimeline adds the session's course over time to the result.
+	HasTimeline bool
+}
+
+// unshapedSet is the trace set of viewers without a trace.
+const unshapedSet = "unshaped"
+
+// maxReceivedPartCount is more than any player buffers. On overflow the oldest part is forgotten.
+const maxReceivedPartCount = 512
+
+// receivedPart is the ground truth about media that has reached the player.
+type receivedPart struct {
+	position    player.Position
+	rung        int
+	captureTime time.Duration
+}
+
+// Viewer runs one session. It is not safe for concurrent use.
+type Viewer struct {
+	config    Config
+	scheduler *shaper.Scheduler
+	transport Transport
+	result    *report.Result
+	player    *player.Player
+	wakeTimer shaper.Timer
+	wakeTime  time.Duration
+	isStopped bool
+
+	// path is nil without a network model.
+	path        *shaper.Path
+	connections []*connection
+	responses   []response
+
+	receivedParts ring.Queue[receivedPart]
+	meter         meter
+	timeline      *timelineRecorder
+}
+
+// New returns a viewer that adds its measurements to result. The owner calls Start at Join and Stop at Leave.
+func New(scheduler *shaper.Scheduler, config Config, transport Transport, result *report.Result) (*Viewer, error) {
+	v := &Viewer{config: config, scheduler: scheduler, transport: transport, result: result, wakeTime: shaper.Never}
+	var err error
+	if v.player, err = player.New(config.Player, (*driver)(v)); err != nil {
+		return nil, err
+	}
+	v.wakeTimer = scheduler.NewTimer(v.wakePlayer)
+	if config.IsModelled {
+		v.path = shaper.NewPath(config.Path)
+	}
+	key := report.GroupKey{Set: unshapedSet, Algorithm: config.Player.Algorithm}
+	if key.Algorithm == "" {
+		key.Algorithm = player.AlgorithmNames()[0]
+	}
+	if config.Path.Trace != nil {
+		key.Set, v.meter.result.Trace = config.Path.Trace.Set, config.Path.Trace.Name
+	}
+	if config.Path.SharedLink != nil {
+		key.Link = config.Path.SharedLink.Config().Name
+	}
+	v.meter.group, v.meter.result.GroupKey, v.meter.session = result.GetGroup(key), key, span{config.Join, config.Leave}
+	return v, nil
+}
+
+// Start joins the channel.
+func (v *Viewer) Start() {
+	if v.config.HasTimeline {
+		v.timeline = startTimeline(v)
+	}
+	v.player.Start(v.scheduler.Now())
+	v.scheduleWake()
+}
+
+// Stop closes the connections, and returns the session's measurements after adding them to the result. A call
+// before Config.Leave, when a run is interrupted, shortens the schedule. Later events are ignored.
+func (v *Viewer) Stop() report.ViewerResult {
+	now := v.scheduler.Now()
+	v.meter.session.end = max(v.config.Join, min(v.config.Leave, now))
+	v.player.Stop(now)
+	v.isStopped, v.responses = true, nil
+	v.wakeTimer.Set(shaper.Never)
+	if v.timeline != nil {
+		v.result.AddTimeline(v.timeline.stop())
+	}
+	ceiling := trace.Ceiling{DealReach: 1}
+	if path := v.config.Path; path.Trace != nil {
+		ceiling = path.Trace.ComputeCeiling(path.Offset+v.config.Join-path.StartTime, v.meter.session.end-v.config.Join)
+	}
+	return v.meter.finish(ceiling)
+}
+
+// GetStatus returns the player's state. Its Latency is the true one, or 0 before the first frame.
+func (v *Viewer) GetStatus() player.Status {
+	now := v.scheduler.Now()
+	status := v.player.GetStatus(now)
+	v.scheduleWake()
+	status.Latency = 0
+	if v.meter.hasStarted {
+		status.Latency = now - v.meter.captureEnd
+	}
+	return status
+}
+
+func (v *Viewer) wakePlayer() {
+	v.wakeTime = shaper.Never
+	v.player.HandleTimer(v.scheduler.Now())
+	v.scheduleWake()
+}
+
+func (v *Viewer) scheduleWake() {
+	if wakeTime := v.player.NextWakeTime(); wakeTime != v.wakeTime && !v.isStopped {
+		v.wakeTime = wakeTime
+		v.wakeTimer.Set(wakeTime)
+	}
+}
+
+func (v *Viewer) recordPart(part receivedPart) {
+	if v.receivedParts.Len() == maxReceivedPartCount {
+		v.receivedParts.Pop()
+	}
+	v.receivedParts.Push(part)
+}
+
+// recordInterval measures what the player claims to have displayed against what it has received.
+func (v *Viewer) recordInterval(interval *player.Interval) {
+	for v.receivedParts.Len() > 0 && v.receivedParts.At(0).position.IsBefore(interval.Position) {
+		v.receivedParts.Pop()
+	}
+	for index := range v.receivedParts.Len() {
+		if part := v.receivedParts.At(index); part.position == interval.Position && part.rung == interval.Rung {
+			captureTime := part.captureTime + interval.Offset
+			v.meter.addPlayback(span{interval.Start, interval.End},
+				span{captureTime, captureTime + interval.MediaDuration}, interval.Bitrate)
+			return
+		}
+	}
+	v.meter.result.ViolationCount++
+}
