@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringSliceVar(&s.styles, "styles", []string{"hinted", "sequential"}, "request orders")
 	flags.IntVar(&s.roundCount, "rounds", 3, "interleaved repetitions")
 	flags.StringVar(&s.reportPath, "report", "", "write every trial to this JSON file")
-	root.AddCommand(newCompareCommand(s), newTrialCommand(s), &cobra.Command{
+	root.AddCommand(newCompareCommand(s), newTrialCommand(s), newStressCommand(s), &cobra.Command{
 		Use: edgebench.PeerCommand, Hidden: true, Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			return edgebench.ServePeer(command.Context(), arguments[0])
@@ -95,6 +95,33 @@ func newTrialCommand(s *settings) *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&viewerCount, "viewers", 2000, "number of viewers")
+	return command
+}
+
+func newStressCommand(s *settings) *cobra.Command {
+	var options edgebench.StressOptions
+	command := &cobra.Command{
+		Use: "stress", Short: "Measure the edge with many channels, frozen viewers and overload", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if !command.Flags().Changed("servers") {
+				s.servers = []string{"edge"}
+			}
+			return s.run(func(testbed *edgebench.Testbed, cases []edgebench.Case) (any, error) {
+				var experiments []edgebench.Experiment
+				for range s.roundCount {
+					round, err := testbed.Stress(command.Context(), cases[0], options)
+					if experiments = append(experiments, round...); err != nil {
+						return experiments, err
+					}
+				}
+				return experiments, edgebench.WriteExperiments(os.Stdout, experiments)
+			})
+		},
+		Long: "Measure the edge with many channels, frozen viewers and overload, with the first protocol and style.",
+	}
+	command.Flags().IntVar(&options.Capacity, "capacity", 0, "the viewers that the edge serves, from compare")
+	command.Flags().IntVar(&options.ChannelCount, "channels", 200, "channels in the many-channels experiment")
+	command.Flags().StringSliceVar(&options.Experiments, "experiments", nil, "run only these experiments")
 	return command
 }
 

@@ -3,6 +3,7 @@
 package edgebench
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,6 +47,9 @@ func ListCases(servers, protocols, styles []string) ([]Case, error) {
 				cases = append(cases, listed)
 			}
 		}
+	}
+	if len(cases) == 0 {
+		return nil, errors.New("servers, protocols and styles each need at least one entry")
 	}
 	return cases, nil
 }

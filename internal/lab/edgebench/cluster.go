@@ -43,7 +43,8 @@ type cluster struct {
 	serverFiles            pki.Files
 	clientTLSConfig        *tls.Config
 
-	// stopEncoders is nil while no encoder runs.
+	// channelCount is 0 while no encoder runs.
+	channelCount int
 	stopEncoders func()
 }
 
@@ -84,7 +85,7 @@ func (c *cluster) startEncoders(ctx context.Context, channelCount int) error {
 	c.stopPublishing()
 	ctx, cancel := context.WithCancel(ctx)
 	var hosts sync.WaitGroup
-	c.stopEncoders = func() { cancel(); hosts.Wait() }
+	c.channelCount, c.stopEncoders = channelCount, func() { cancel(); hosts.Wait() }
 	for index := range channelCount {
 		key, err := c.Admin.ProvisionChannel(ctx, formatChannelName(index+1), "")
 		if err != nil {
@@ -101,9 +102,9 @@ func (c *cluster) startEncoders(ctx context.Context, channelCount int) error {
 }
 
 func (c *cluster) stopPublishing() {
-	if c.stopEncoders != nil {
+	if c.channelCount > 0 {
 		c.stopEncoders()
-		c.stopEncoders = nil
+		c.channelCount = 0
 	}
 }
 

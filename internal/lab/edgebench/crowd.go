@@ -132,7 +132,7 @@ func (c *crowd) stop() error {
 }
 
 func (g *viewerGroup) populate(viewerCount, frozenViewerCount int) {
-	g.measurement = newMeasurement(time.Time{}, time.Time{})
+	g.isStarted, g.measurement = g.crowd.load.startsOnConnect, newMeasurement(time.Time{}, time.Time{})
 	for range viewerCount {
 		created := &viewer{group: g}
 		created.playlist.viewer, created.part.viewer = created, created

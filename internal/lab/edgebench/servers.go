@@ -3,6 +3,7 @@
 package edgebench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -59,12 +60,18 @@ type server struct {
 	cleanups     []func()
 }
 
+// selectExecutable returns the binary of the cluster that feeds the named server.
+func (t *Testbed) selectExecutable(serverName string) string {
+	_, executable, _ := strings.Cut(serverName, "=")
+	return cmp.Or(executable, t.options.Executable)
+}
+
 func (t *Testbed) startServer(ctx context.Context, trial Trial) (*server, error) {
-	executable, start := t.options.Executable, serverStarters[trial.Server]
-	if _, otherExecutable, isBinary := strings.Cut(trial.Server, "="); isBinary {
-		executable, start = otherExecutable, func(s *server, ctx context.Context) error { return s.startEdge(ctx) }
+	start, isBuiltIn := serverStarters[trial.Server]
+	if !isBuiltIn {
+		start = func(s *server, ctx context.Context) error { return s.startEdge(ctx) }
 	}
-	source, err := t.getCluster(ctx, executable)
+	source, err := t.getCluster(ctx, t.selectExecutable(trial.Server))
 	if err != nil {
 		return nil, err
 	}

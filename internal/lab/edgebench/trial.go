@@ -43,6 +43,8 @@ type load struct {
 	frozenViewerCount int
 	// expectsRetries makes a retry-later response no error.
 	expectsRetries bool
+	// startsOnConnect lets each viewer start without waiting until all have connected.
+	startsOnConnect bool
 	// prepareWindow runs after the warm-up.
 	prepareWindow func()
 }

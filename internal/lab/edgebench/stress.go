@@ -1,0 +1,122 @@
+//go:build linux
+
+package edgebench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"vaselka/internal/lab/scenario"
+)
+
+const (
+	// smallAudience is the viewer count with which the origins' consumption at capacity is compared.
+	smallAudience = 1000
+	// encoderStartTime lets new channels start, and their first parts reach the stores.
+	encoderStartTime = 3 * time.Second
+)
+
+// mixedRungs holds each rung in proportion to its share. The mean bitrate is within 1% of referenceRung's.
+var mixedRungs = slices.Concat(
+	slices.Repeat([]string{"240p", "360p", "480p"}, 5), slices.Repeat([]string{"720p"}, 4), []string{"1080p"})
+
+// StressOptions size the experiments of Stress.
+type StressOptions struct {
+	// Capacity is the number of viewers that the edge serves in a comparison.
+	Capacity int
+	// ChannelCount is the number of channels in the experiment with many.
+	ChannelCount int
+	// Experiments selects experiments by name. The default is all.
+	Experiments []string
+}
+
+// Experiment is one trial of Stress.
+type Experiment struct {
+	Name string `json:"experiment"`
+	*Outcome
+}
+
+type experimentPlan struct {
+	name         string
+	trial        Trial
+	channelCount int
+}
+
+func planExperiments(tested Case, options StressOptions, stopEncoders func()) []experimentPlan {
+	half, sequential := options.Capacity/2, Case{Server: tested.Server, Protocol: tested.Protocol, Style: StyleSequential}
+	channels := scenario.NewDefault()
+	channels.Channels.Count = options.ChannelCount
+	schedule := channels.NewSchedule(scenario.OnlyShard)
+	drawStream := func(random *rand.Rand) stream {
+		return stream{formatChannelName(schedule.SelectChannel(random.Float64())), mixedRungs[random.IntN(len(mixedRungs))]}
+	}
+	overload := load{expectsRetries: true, startsOnConnect: true}
+	silence := load{expectsRetries: true, prepareWindow: stopEncoders}
+	fixedLimit := []string{"--max-viewers=" + strconv.Itoa(options.Capacity*9/10)}
+	plans := []experimentPlan{
+		{"half-load", Trial{Case: tested, ViewerCount: half}, 1},
+		{"not-reading", Trial{Case: tested, ViewerCount: half, load: load{frozenViewerCount: half / 9}}, 1},
+		{"many-channels", Trial{Case: tested, ViewerCount: half, load: load{drawStream: drawStream, churnRate: 0.01}}, options.ChannelCount},
+		{"overload", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload}, 1},
+		{"overload-fixed-limit", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, edgeArguments: fixedLimit}, 1},
+		{"small-audience", Trial{Case: tested, ViewerCount: smallAudience}, 1},
+		{"full-load", Trial{Case: tested, ViewerCount: options.Capacity}, 1},
+		{"retry-small-audience", Trial{Case: sequential, ViewerCount: smallAudience, load: silence}, 1},
+		{"retry-full-load", Trial{Case: sequential, ViewerCount: options.Capacity, load: silence}, 1},
+	}
+	return slices.DeleteFunc(plans, func(plan experimentPlan) bool {
+		return len(options.Experiments) > 0 && !slices.Contains(options.Experiments, plan.name)
+	})
+}
+
+// Stress measures the edge with many channels, viewers that do not read, overload, and a host that is silent.
+func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions) ([]Experiment, error) {
+	if !tested.Protocol.UsesHTTP2() {
+		return nil, fmt.Errorf("protocol is %s, expected HTTP/2: one unread response fits in a socket's buffers", tested.Protocol)
+	}
+	if options.Capacity < 2*minSearchViewerCount || 2*options.Capacity > maxSocketCount || options.ChannelCount < 1 {
+		return nil, fmt.Errorf("capacity is %d and channel count is %d, expected %d to %d and at least 1",
+			options.Capacity, options.ChannelCount, 2*minSearchViewerCount, maxSocketCount/2)
+	}
+	source, err := t.getCluster(ctx, t.selectExecutable(tested.Server))
+	if err != nil {
+		return nil, err
+	}
+	plans := planExperiments(tested, options, source.stopPublishing)
+	if len(plans) < len(options.Experiments) {
+		return nil, fmt.Errorf("experiments are %v, expected distinct names from docs/benchmarks.md", options.Experiments)
+	}
+	var experiments []Experiment
+	for _, plan := range plans {
+		if source.channelCount != plan.channelCount {
+			if err := source.startEncoders(ctx, plan.channelCount); err != nil {
+				return experiments, err
+			}
+			sleepUntil(ctx, time.Now().Add(encoderStartTime))
+		}
+		outcome, err := t.RunTrial(ctx, plan.trial)
+		if err != nil {
+			return experiments, err
+		}
+		experiments = append(experiments, Experiment{plan.name, outcome})
+	}
+	return experiments, nil
+}
+
+// WriteExperiments prints one row per experiment.
+func WriteExperiments(writer io.Writer, experiments []Experiment) error {
+	table := tabwriter.NewWriter(writer, 0, 0, 1, ' ', 0)
+	fmt.Fprintln(table, "experiment\tviewers\tadmitted\tp99 ms\tblocked ms\tCPU µs\tpart kB\tretries\terrors\torigin ms\torigin MB")
+	for _, e := range experiments {
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%.3f\n", e.Name, e.ViewerCount, e.AdmittedCount,
+			e.DelayP99Milliseconds, e.MaxBlockingMilliseconds, e.ServerCPUMicroseconds, e.MeanPartBytes/1e3,
+			e.RetryCount, e.ErrorCount, e.Origins.CPUSeconds*1e3, e.Origins.SentBytes/1e6)
+	}
+	return table.Flush()
+}
