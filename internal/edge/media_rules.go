@@ -71,7 +71,7 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 		}
 		cached.Store(httpserver.NewResponse(http.StatusOK, mediaFields, body...))
 	}
-	if cached.Load().GetBodySize() == 0 {
+	if len(cached.Load().GetBody()) == 0 {
 		return w.fail(missingMediaResponse)
 	}
 	return w.serveMedia(cached.Load())

@@ -59,11 +59,12 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 
 // Serve implements Server.
 func (s *LoopServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
-	defer listener.Close()
-	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
-	if err := s.options.Socket.apply(listener); err != nil {
+	listener, err := s.options.Socket.wrapListener(listener)
+	if err != nil {
 		return err
 	}
+	defer listener.Close()
+	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
 	if tlsConfig != nil {
 		tlsConfig = prepareTLSConfig(tlsConfig)
 	}

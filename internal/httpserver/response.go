@@ -65,8 +65,8 @@ func (r *Response) GetResponse() *Response { return r }
 // GetStatus returns the status code.
 func (r *Response) GetStatus() int { return r.status }
 
-// GetBodySize returns the size of a body that is not streamed.
-func (r *Response) GetBodySize() int { return r.bodySize }
+// GetBody returns the body's non-empty chunks, which the caller must not modify.
+func (r *Response) GetBody() [][]byte { return r.body }
 
 func (r *Response) hasContentLength() bool {
 	return r.bodySize != streamedSize && r.status != http.StatusNoContent

@@ -9,12 +9,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// apply sets the options on listener, from which accepted sockets inherit them.
-func (o SocketOptions) apply(listener net.Listener) error {
-	socket, isSocket := listener.(syscall.Conn)
+// configuredListener sets options on each socket that it accepts. Inheritance is not enough: Go listens with
+// Multipath TCP where it can, and a plain TCP client's socket inherits nothing from such a listener.
+type configuredListener struct {
+	net.Listener
+	options SocketOptions
+}
+
+// wrapListener first tries the options on listener itself, so that an invalid one is reported at start. It closes
+// listener if it fails.
+func (o SocketOptions) wrapListener(listener net.Listener) (net.Listener, error) {
+	socket, isSocket := listener.(*net.TCPListener)
 	if !isSocket {
-		return fmt.Errorf("listener has type %T, expected a TCP listener", listener)
+		return nil, errors.Join(fmt.Errorf("listener has type %T, expected *net.TCPListener", listener), listener.Close())
 	}
+	if err := o.apply(socket); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	return configuredListener{listener, o}, nil
+}
+
+func (l configuredListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		// The options are valid, so this fails only if the client has already gone, which the first read reports.
+		_ = l.options.apply(conn.(syscall.Conn))
+	}
+	return conn, err
+}
+
+func (o SocketOptions) apply(socket syscall.Conn) error {
 	rawConn, err := socket.SyscallConn()
 	if err != nil {
 		return err

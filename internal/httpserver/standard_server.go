@@ -70,8 +70,9 @@ func NewStandardServer(options Options) *StandardServer {
 
 // Serve implements Server.
 func (s *StandardServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
-	if err := s.options.Socket.apply(listener); err != nil {
-		return errors.Join(err, listener.Close())
+	listener, err := s.options.Socket.wrapListener(listener)
+	if err != nil {
+		return err
 	}
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, prepareTLSConfig(tlsConfig))

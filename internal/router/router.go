@@ -18,6 +18,7 @@ import (
 	"vaselka/internal/hls"
 	"vaselka/internal/media"
 	"vaselka/internal/status"
+	"vaselka/internal/token"
 	"vaselka/internal/topology"
 )
 
@@ -29,7 +30,9 @@ type Config struct {
 	// GetReport returns an edge's newest load report, and false if the edge has stopped reporting.
 	GetReport func(nodeName string) (status.Report, bool)
 	// GetLadder returns a channel's rungs, or none if it has no playlist.
-	GetLadder  func(channel string) media.Ladder
+	GetLadder func(channel string) media.Ladder
+	// TokenKeys, if set, makes every request require a playback token, which the edges' URLs then carry.
+	TokenKeys  *token.Keys
 	Registerer prometheus.Registerer
 }
 
@@ -85,10 +88,17 @@ func (r *Router) answer(request *http.Request) (code int, body []byte) {
 	default:
 		return http.StatusMethodNotAllowed, fmt.Appendf(nil, "method %.20q is not allowed", request.Method)
 	}
-	channelPath, isMultivariant := strings.CutSuffix(request.URL.Path, "/"+hls.MultivariantName)
+	tokenText, path := token.CutPathPrefix(request.URL.Path)
+	channelPath, isMultivariant := strings.CutSuffix(path, "/"+hls.MultivariantName)
 	channel, isPlayback := strings.CutPrefix(channelPath, hls.PathPrefix)
 	if !isMultivariant || !isPlayback {
 		return http.StatusNotFound, fmt.Appendf(nil, "path %.200q is not /live/{channel}/index.m3u8", request.URL.Path)
+	}
+	if r.config.TokenKeys != nil {
+		if _, err := r.config.TokenKeys.Verify(tokenText, channel, time.Now()); err != nil {
+			return http.StatusForbidden, []byte(err.Error())
+		}
+		channelPath = token.FormatPathPrefix(tokenText) + channelPath
 	}
 	ladder := r.config.GetLadder(channel)
 	if len(ladder) == 0 {

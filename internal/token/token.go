@@ -54,6 +54,10 @@ func (k *Keys) Verify(token, channel string, now time.Time) (expiry time.Time, e
 	if token == "" {
 		return time.Time{}, ErrMissing
 	}
+	// The base64 decoder skips line breaks, and a verified token is written into playlists.
+	if strings.ContainsAny(token, "\r\n") {
+		return time.Time{}, errors.New("playback token contains a line break")
+	}
 	var claims jwt.RegisteredClaims
 	_, err = jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return k.set, nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
@@ -68,13 +72,8 @@ func (k *Keys) Verify(token, channel string, now time.Time) (expiry time.Time, e
 	return claims.ExpiresAt.Time, nil
 }
 
-// FormatPathPrefix returns what precedes "/live/" in a path that carries token. It is empty for an empty token.
-func FormatPathPrefix(token string) string {
-	if token == "" {
-		return ""
-	}
-	return pathPrefix + token
-}
+// FormatPathPrefix returns what precedes "/live/" in a path that carries token.
+func FormatPathPrefix(token string) string { return pathPrefix + token }
 
 // CutPathPrefix splits "/t/{token}/live/..." into the token and "/live/...". Other paths have an empty token.
 func CutPathPrefix(path string) (token, remainder string) {

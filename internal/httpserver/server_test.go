@@ -1,0 +1,201 @@
+package httpserver
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+)
+
+// observation is everything in a response that must not depend on the server.
+type observation struct {
+	Protocol string
+	Status   int
+	Header   http.Header
+	HasDate  bool
+	BodyHash [sha256.Size]byte
+}
+
+func (c *testClient) observe(ctx context.Context, method, target string, header http.Header, body string) (observation, error) {
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, strings.NewReader(body))
+	if err != nil {
+		return observation{}, err
+	}
+	request.Header = header
+	response, err := c.Do(request)
+	if err != nil {
+		return observation{}, err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	_, dateError := http.ParseTime(response.Header.Get("Date"))
+	response.Header.Del("Date")
+	return observation{response.Proto, response.StatusCode, response.Header, dateError == nil, sha256.Sum256(data)}, err
+}
+
+func (c *testClient) get(ctx context.Context, target string) (observation, error) {
+	return c.observe(ctx, http.MethodGet, target, http.Header{}, "")
+}
+
+func TestLoopServerMatchesStandardServer(t *testing.T) {
+	type testRequest struct {
+		method, target string
+		header         http.Header
+		body           string
+	}
+	requests := []testRequest{
+		{"GET", "/a%2Fb?x=1&y", http.Header{"Accept-Encoding": {"br", "gzip"}, "CMCD-Status": {"bs"}}, ""},
+		{"GET", "/", http.Header{"Cookie": {strings.Repeat("~", 15000)}}, ""},
+		{"POST", "/upload", http.Header{}, strings.Repeat("x", 50_000)},
+		{"OPTIONS", "/empty", http.Header{}, ""},
+		{"GET", "/refuse", http.Header{}, ""},
+	}
+	for _, size := range []int{0, 1, 1025, 16384, 16385, 65536, 5_000_000} {
+		for _, method := range []string{"GET", "HEAD"} {
+			requests = append(requests,
+				testRequest{method, fmt.Sprint("/data?", size), http.Header{}, ""},
+				testRequest{method, fmt.Sprint("/data?", size), http.Header{"Range": {"bytes=1000-20000"}}, ""},
+				testRequest{method, fmt.Sprint("/streamed?", size), http.Header{}, ""})
+		}
+	}
+	forEachTransport(t, func(t *testing.T, transport transport) {
+		standard, loop := startServer(t, false, Options{}).newClient(transport), startServer(t, true, Options{}).newClient(transport)
+		for _, request := range requests {
+			expected, err := standard.observe(t.Context(), request.method, request.target, request.header, request.body)
+			require.NoError(t, err, request.target)
+			actual, err := loop.observe(t.Context(), request.method, request.target, request.header, request.body)
+			require.NoError(t, err, request.target)
+			require.Equal(t, expected, actual, "%s %s", request.method, request.target)
+		}
+	})
+}
+
+func TestConcurrentResponsesArriveIntact(t *testing.T) {
+	forEachServerAndTransport(t, func(t *testing.T, _ *testServer, client *testClient) {
+		var group errgroup.Group
+		group.SetLimit(20)
+		for index := range 100 {
+			group.Go(func() error {
+				size := index * 3001
+				result, err := client.get(t.Context(), fmt.Sprint("/data?", size))
+				if err == nil && result.BodyHash != sha256.Sum256(testData[:size]) {
+					return fmt.Errorf("body of %d bytes differs", size)
+				}
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+	})
+}
+
+func TestClientCancellationReachesHandler(t *testing.T) {
+	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { _, _ = client.get(ctx, "/hold") }()
+		stream := <-server.held
+		cancel()
+		server.waitUntil(func() (isCanceled bool) {
+			server.run(func() { isCanceled = stream.IsCanceled() })
+			return isCanceled
+		})
+		server.run(stream.Abort)
+		server.waitUntil(func() bool {
+			client.CloseIdleConnections()
+			return server.sessionCount.Load() == 0
+		})
+	})
+}
+
+func TestAbortedBodyIsAnError(t *testing.T) {
+	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
+		streams := make(chan Stream, 1)
+		go func() {
+			stream := <-server.held
+			server.run(func() {
+				stream.Begin(NewStreamedResponse(http.StatusOK, testFields))
+				stream.Append([]byte("first"))
+			})
+			streams <- stream
+		}()
+		response, err := client.Get(client.baseURL + "/hold")
+		require.NoError(t, err)
+		defer response.Body.Close()
+		_, err = io.ReadFull(response.Body, make([]byte, len("first")))
+		require.NoError(t, err)
+		server.run((<-streams).Abort)
+		_, err = io.ReadAll(response.Body)
+		require.Error(t, err)
+	})
+}
+
+func TestDrainAnswersHeldRequestAndRefusesNewOnes(t *testing.T) {
+	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
+		var group errgroup.Group
+		group.Go(func() error {
+			_, err := client.get(t.Context(), "/hold")
+			return err
+		})
+		stream := <-server.held
+		group.Go(func() error { return server.Drain(t.Context()) })
+		server.waitUntil(func() bool {
+			conn, err := net.Dial("tcp", server.address)
+			return err != nil || conn.Close() != nil
+		})
+		server.run(func() { stream.Respond(NewResponse(http.StatusOK, testFields, testData[:100_000]), PriorityNormal) })
+		require.NoError(t, group.Wait())
+	})
+}
+
+func TestSilentAndSlowConnectionsTimeOut(t *testing.T) {
+	const timeout = 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		input    string
+		options  Options
+		expected closeReason
+	}{
+		"silent":       {"", Options{ReadTimeout: timeout}, closeReadTimeout},
+		"partial head": {"GET / HTTP/1.1\r\nHost: a\r\n\r\nGET /", Options{ReadTimeout: timeout}, closeReadTimeout},
+		"idle":         {"GET / HTTP/1.1\r\nHost: a\r\n\r\n", Options{IdleTimeout: timeout}, closeIdleTimeout},
+		"not reading":  {"GET /data?16000000 HTTP/1.1\r\nHost: a\r\n\r\n", Options{WriteTimeout: timeout}, closeWriteTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := startServer(t, true, test.options)
+			conn := server.dial()
+			_, err := io.WriteString(conn, test.input)
+			require.NoError(t, err)
+			server.waitForClose(test.expected)
+			size, err := io.Copy(io.Discard, conn)
+			require.Less(t, size, int64(16_000_000))
+			require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		})
+	}
+}
+
+func TestStalledTLSHandshakeTimesOut(t *testing.T) {
+	server := startServer(t, true, Options{ReadTimeout: 50 * time.Millisecond})
+	server.address = server.tlsAddress
+	_, err := server.dial().Write([]byte{0x16, 3, 1, 2, 0, 1})
+	require.NoError(t, err)
+	server.waitForClose(closeReadTimeout)
+	server.waitUntil(func() bool { return server.sessionCount.Load() == 0 })
+}
+
+func TestUnknownCongestionControlIsReported(t *testing.T) {
+	server := NewStandardServer(Options{
+		NewHandler: func(Worker) Handler { return &testServer{} },
+		Socket:     SocketOptions{UnsentLimit: 1 << 14, SendBufferSize: 1 << 16, CongestionControl: "missing"},
+	})
+	defer server.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.ErrorContains(t, server.Serve(listener, nil), `congestion control to "missing"`)
+}

@@ -1,0 +1,67 @@
+package token
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	oldKey = strings.Repeat("a", MinKeySize)
+	newKey = strings.Repeat("b", MinKeySize)
+	now    = time.Unix(1_800_000_000, 0)
+)
+
+func parseKeys(t *testing.T, text string) *Keys {
+	keys, err := ParseKeys(text)
+	require.NoError(t, err)
+	return keys
+}
+
+func TestRotatedKeysStillVerify(t *testing.T) {
+	token, err := parseKeys(t, oldKey).Sign("shoes", now.Add(time.Hour))
+	require.NoError(t, err)
+	expiry, err := parseKeys(t, "\ufeff"+newKey+"\r\n\r\n"+oldKey+"\r\n").Verify(token, "shoes", now)
+	require.NoError(t, err)
+	require.WithinDuration(t, now.Add(time.Hour), expiry, 0)
+}
+
+func TestVerifyRejectsBadTokens(t *testing.T) {
+	sign := func(method jwt.SigningMethod, key any, claims jwt.MapClaims) string {
+		token, err := jwt.NewWithClaims(method, claims).SignedString(key)
+		require.NoError(t, err)
+		return token
+	}
+	hs256, key, later := jwt.SigningMethodHS256, []byte(oldKey), now.Unix()+1
+	valid := jwt.MapClaims{"sub": "shoes", "exp": later}
+	for expectedMessage, token := range map[string]string{
+		"token is missing":      "",
+		"malformed":             "abc",
+		"line break":            sign(hs256, key, valid) + "\n",
+		"signature is invalid":  sign(hs256, []byte(newKey), valid),
+		"signing method none":   sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, valid),
+		"expired":               sign(hs256, key, jwt.MapClaims{"sub": "shoes", "exp": now.Unix()}),
+		"exp claim is required": sign(hs256, key, jwt.MapClaims{"sub": "shoes"}),
+		`for channel "hats"`:    sign(hs256, key, jwt.MapClaims{"sub": "hats", "exp": later}),
+	} {
+		_, err := parseKeys(t, oldKey).Verify(token, "shoes", now)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestParseKeysRejectsWeakKeys(t *testing.T) {
+	_, err := ParseKeys(oldKey + "\nshort")
+	require.EqualError(t, err, "playback key 2 has 5 bytes, expected at least 32")
+	_, err = ParseKeys("\n")
+	require.EqualError(t, err, "playback key list is empty")
+}
+
+func TestPathPrefixRoundTrips(t *testing.T) {
+	token, remainder := CutPathPrefix(FormatPathPrefix("a.b.c") + "/live/shoes/index.m3u8")
+	require.Equal(t, []string{"a.b.c", "/live/shoes/index.m3u8"}, []string{token, remainder})
+	token, remainder = CutPathPrefix("/t/unterminated")
+	require.Equal(t, []string{"", "/t/unterminated"}, []string{token, remainder})
+}
