@@ -65,6 +65,8 @@ type Response struct {
 	HasLinkDelay bool `json:"link_delay,omitempty"`
 	// Status is 0 unless a complete response was received.
 	Status int `json:"status,omitempty"`
+	// IsLastAttempt reports that the client has retried an advertised name for as long as its window lasts.
+	IsLastAttempt bool `json:"last_attempt,omitempty"`
 	// RetryAfter and CacheControl are the response's header values. They are needed only if Status is 503.
 	RetryAfter   string `json:"retry_after,omitempty"`
 	CacheControl string `json:"cache_control,omitempty"`
@@ -115,10 +117,13 @@ type Display struct {
 	EndTime       Time          `json:"end_time"`
 }
 
+// ClientMinimal is the Viewer.Client of the client that is written from the HLS specification alone.
+const ClientMinimal = "minimal"
+
 // Viewer describes a viewing session. Record it before the session's other events.
 type Viewer struct {
 	ID uint64 `json:"id"`
-	// Client names the implementation, such as "player" or "minimal".
+	// Client names the implementation, such as "player" or ClientMinimal.
 	Client string `json:"client"`
 	// LeaveTime is the scheduled end, or 0 if there is none.
 	LeaveTime Time `json:"leave_time,omitempty"`
@@ -166,7 +171,9 @@ type Fault struct {
 	UnreachableServers []string `json:"unreachable_servers,omitempty"`
 	// DeletedChannel names a channel that does not exist during the fault.
 	DeletedChannel string `json:"deleted_channel,omitempty"`
-	Limits         Limits `json:"limits,omitzero"`
+	// MayDestroyMedia reports that the fault can destroy every copy of a part, which is more than P1 covers.
+	MayDestroyMedia bool   `json:"may_destroy_media,omitempty"`
+	Limits          Limits `json:"limits,omitzero"`
 }
 
 // Limits are the targets for a fault's effect. A zero duration sets no target.

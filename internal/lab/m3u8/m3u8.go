@@ -1,0 +1,178 @@
+// Package m3u8 reads HLS playlists as draft-pantos-hls-rfc8216bis defines them. It serves the checker and the
+// minimal client, and deliberately shares no code with the server's playlist package.
+package m3u8
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Position is a media sequence number and a part index.
+type Position struct {
+	Sequence uint64
+	Part     int
+}
+
+// IsBefore reports whether p precedes other.
+func (p Position) IsBefore(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Sequence, other.Sequence), cmp.Compare(p.Part, other.Part)) < 0
+}
+
+// String returns "sequence.part".
+func (p Position) String() string { return fmt.Sprintf("%d.%d", p.Sequence, p.Part) }
+
+// Part is one EXT-X-PART tag.
+type Part struct {
+	URI           string
+	Duration      time.Duration
+	IsIndependent bool
+	IsGap         bool
+}
+
+// Segment is a media segment. URI is empty and Duration is 0 while it is in progress.
+type Segment struct {
+	Sequence      uint64
+	Discontinuity uint64
+	MapURI        string
+	// Date is the text of EXT-X-PROGRAM-DATE-TIME.
+	Date     string
+	URI      string
+	Duration time.Duration
+	IsGap    bool
+	Parts    []Part
+}
+
+// Playlist is a media playlist, or a multivariant playlist if it has VariantURIs.
+type Playlist struct {
+	VariantURIs    []string
+	TargetDuration time.Duration
+	PartTarget     time.Duration
+	Segments       []Segment
+	HintURI        string
+	IsEnded        bool
+}
+
+// GetNewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
+func (p *Playlist) GetNewestPart() Position {
+	if len(p.Segments) == 0 {
+		return Position{}
+	}
+	last := &p.Segments[len(p.Segments)-1]
+	return Position{last.Sequence, max(len(last.Parts)-1, 0)}
+}
+
+// GetNextPart returns the position that a blocking reload names to wait for new media.
+func (p *Playlist) GetNextPart() Position {
+	newest := p.GetNewestPart()
+	if len(p.Segments) == 0 || p.Segments[len(p.Segments)-1].URI != "" {
+		return Position{Sequence: newest.Sequence + 1}
+	}
+	return Position{newest.Sequence, newest.Part + 1}
+}
+
+type parser struct {
+	playlist Playlist
+	// segment collects the tags that precede the next URI line.
+	segment       Segment
+	isVariantNext bool
+}
+
+// Parse reads a playlist. It ignores unknown tags, as the specification requires.
+func Parse(text string) (*Playlist, error) {
+	if !strings.HasPrefix(text, "#EXTM3U") {
+		return nil, errors.New("playlist does not start with #EXTM3U")
+	}
+	var state parser
+	for index, line := range strings.Split(text, "\n") {
+		if err := state.parseLine(strings.TrimSuffix(line, "\r")); err != nil {
+			return nil, fmt.Errorf("playlist line %d %q: %w", index+1, line, err)
+		}
+	}
+	if len(state.segment.Parts) > 0 {
+		state.playlist.Segments = append(state.playlist.Segments, state.segment)
+	}
+	return &state.playlist, nil
+}
+
+func (p *parser) parseLine(line string) (err error) {
+	switch tag, value, _ := strings.Cut(line, ":"); tag {
+	case "#EXT-X-STREAM-INF":
+		p.isVariantNext = true
+	case "#EXT-X-TARGETDURATION":
+		p.playlist.TargetDuration, err = parseSeconds(value)
+	case "#EXT-X-PART-INF":
+		p.playlist.PartTarget, err = parseSeconds(findAttribute(value, "PART-TARGET"))
+	case "#EXT-X-MEDIA-SEQUENCE":
+		p.segment.Sequence, err = strconv.ParseUint(value, 10, 64)
+	case "#EXT-X-DISCONTINUITY-SEQUENCE":
+		p.segment.Discontinuity, err = strconv.ParseUint(value, 10, 64)
+	case "#EXT-X-DISCONTINUITY":
+		p.segment.Discontinuity++
+	case "#EXT-X-MAP":
+		p.segment.MapURI = findAttribute(value, "URI")
+	case "#EXT-X-PROGRAM-DATE-TIME":
+		p.segment.Date = value
+	case "#EXT-X-GAP":
+		p.segment.IsGap = true
+	case "#EXTINF":
+		seconds, _, _ := strings.Cut(value, ",")
+		p.segment.Duration, err = parseSeconds(seconds)
+	case "#EXT-X-PART":
+		part := Part{
+			URI:           findAttribute(value, "URI"),
+			IsIndependent: findAttribute(value, "INDEPENDENT") == "YES",
+			IsGap:         findAttribute(value, "GAP") == "YES",
+		}
+		part.Duration, err = parseSeconds(findAttribute(value, "DURATION"))
+		p.segment.Parts = append(p.segment.Parts, part)
+	case "#EXT-X-PRELOAD-HINT":
+		if findAttribute(value, "TYPE") == "PART" {
+			p.playlist.HintURI = findAttribute(value, "URI")
+		}
+	case "#EXT-X-ENDLIST":
+		p.playlist.IsEnded = true
+	default:
+		if line != "" && line[0] != '#' {
+			p.addURI(line)
+		}
+	}
+	return err
+}
+
+func (p *parser) addURI(uri string) {
+	if p.isVariantNext {
+		p.playlist.VariantURIs, p.isVariantNext = append(p.playlist.VariantURIs, uri), false
+		return
+	}
+	p.segment.URI = uri
+	p.playlist.Segments = append(p.playlist.Segments, p.segment)
+	p.segment = Segment{Sequence: p.segment.Sequence + 1, Discontinuity: p.segment.Discontinuity, MapURI: p.segment.MapURI}
+}
+
+// findAttribute returns a value from an attribute list without its quotes, or "" if it is absent.
+func findAttribute(list, name string) string {
+	for list != "" {
+		key, rest, _ := strings.Cut(list, "=")
+		var value string
+		if quoted, isQuoted := strings.CutPrefix(rest, `"`); isQuoted {
+			value, rest, _ = strings.Cut(quoted, `"`)
+			list = strings.TrimPrefix(rest, ",")
+		} else {
+			value, list, _ = strings.Cut(rest, ",")
+		}
+		if key == name {
+			return value
+		}
+	}
+	return ""
+}
+
+func parseSeconds(text string) (time.Duration, error) {
+	seconds, err := strconv.ParseFloat(text, 64)
+	return time.Duration(math.Round(seconds * float64(time.Second))), err
+}
