@@ -148,11 +148,7 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	roundCount := min(c.failureCount/immediateAttemptCount, 2)
 	ctx, cancel := context.WithTimeout(ctx, min(minDialTimeout<<roundCount, maxDialTimeout))
 	defer cancel()
-	options := wire.Options{
-		MaxMessageSize:    maxReplySize,
-		HeartbeatInterval: encoderHeartbeatInterval,
-		SilenceTimeout:    minSilenceTimeout,
-	}
+	options := encoderOptions
 	if c.config.listPeerAddresses != nil {
 		return wire.Dial(ctx, address, adapterService, c.config.TLSConfig, options)
 	}

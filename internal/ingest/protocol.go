@@ -7,6 +7,7 @@
 package ingest
 
 import (
+	"errors"
 	"time"
 
 	"vaselka/internal/codec"
@@ -17,8 +18,11 @@ import (
 // preface starts a connection to the ingest port. Its last byte is the protocol version.
 const preface = "VASELKA\x01"
 
-// adapterService is the peer service on which an origin accepts sessions from the adapters of any origin.
-const adapterService = "ingest/1"
+// The peer services on which an origin accepts sessions: from the adapters of any origin, and forwarded ones.
+const (
+	adapterService = "ingest/1"
+	forwardService = "ingest-forward/1"
+)
 
 const (
 	// From the encoder.
@@ -45,6 +49,13 @@ const (
 	maxMessageSize = media.MaxFrameSize + 2*maxBatchSize
 	maxReplySize   = 64 << 10
 )
+
+// encoderOptions configures the encoder's end of a connection.
+var encoderOptions = wire.Options{
+	MaxMessageSize:    maxReplySize,
+	HeartbeatInterval: encoderHeartbeatInterval,
+	SilenceTimeout:    minSilenceTimeout,
+}
 
 // Hello is the first message of a connection.
 type Hello struct {
@@ -102,6 +113,9 @@ func unmarshalHello(body []byte) (Hello, error) {
 	}
 	if err := decoder.Err(); err != nil {
 		return Hello{}, err
+	}
+	if hello.SessionID == 0 {
+		return Hello{}, errors.New("session ID is 0")
 	}
 	return hello, hello.Format.Validate()
 }

@@ -54,7 +54,9 @@ func (c *captureClock) observeFrame(frame *media.Frame, arrivalTime time.Time) {
 }
 
 // forgetHistory keeps only the latest frame's delay. It follows a pause or a backward jump of the encoder's clock.
-func (c *captureClock) forgetHistory() { c.currentDelay, c.previousDelay = c.latestDelay, c.latestDelay }
+func (c *captureClock) forgetHistory() {
+	c.currentDelay, c.previousDelay = c.latestDelay, c.latestDelay
+}
 
 // estimateDate returns the capture date of a frame that has been observed.
 func (c *captureClock) estimateDate(frame *media.Frame, now time.Time) time.Time {

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"reflect"
 	"time"
 
 	"vaselka/internal/media"
@@ -87,6 +88,14 @@ func (p *Packager) GetProgress() Progress {
 	}
 	return Progress{SessionID: p.session.id, NextEntry: p.session.getNextEntry()}
 }
+
+// HasFormat reports whether the current session, which must exist, has the given format.
+func (p *Packager) HasFormat(format *media.Format) bool {
+	return reflect.DeepEqual(&p.session.format, format)
+}
+
+// IsEmpty reports whether the timeline has no record.
+func (p *Packager) IsEmpty() bool { return p.last == nil }
 
 // IsEnded reports whether the newest record ends the timeline. An ended Packager ignores all input.
 func (p *Packager) IsEnded() bool { return p.last != nil && p.last.Kind == media.KindEnd }

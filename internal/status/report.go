@@ -33,6 +33,8 @@ type Writer struct {
 	HasEncoder bool `json:"has_encoder"`
 	// FrameAgeSeconds is the time since the last frame arrived from the encoder.
 	FrameAgeSeconds float64 `json:"frame_age_seconds"`
+	// LongestFrameIntervalSeconds is the longest recent time between the arrivals of two frames.
+	LongestFrameIntervalSeconds float64 `json:"longest_frame_interval_seconds"`
 	// IngestBitrate is the recent rate of all rungs together, in bit/s.
 	IngestBitrate int `json:"ingest_bitrate"`
 	// CommitDelaySeconds is the age of the oldest uncommitted record, or the duration of the last commit if greater.

@@ -1,0 +1,124 @@
+package ingest
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"time"
+
+	"vaselka/internal/wire"
+)
+
+const (
+	// helloTimeout bounds the time for which a connection may stay unauthenticated.
+	helloTimeout = 5 * time.Second
+	// lingerTimeout is how long an origin keeps reading after its last message. Closing a socket with unread input
+	// resets it, and the encoder could then miss that message.
+	lingerTimeout      = time.Second
+	forwardDialTimeout = 400 * time.Millisecond
+)
+
+// originOptions configures the origin's end of a session's connection.
+var originOptions = wire.Options{
+	MaxMessageSize:    maxMessageSize,
+	MaxQueuedBytes:    maxReplySize,
+	HeartbeatInterval: writerHeartbeatInterval,
+	SilenceTimeout:    encoderSilenceTimeout,
+}
+
+// EncoderConn is the origin's end of one connection of a session. One goroutine calls Receive or Forward; the other
+// methods never block and are safe for concurrent use.
+type EncoderConn struct {
+	Hello Hello
+	// IsForwarded reports that another origin passed the connection on, so that it must not be forwarded again.
+	IsForwarded bool
+
+	conn *wire.Conn
+}
+
+// Input is a batch, or the encoder's request to finish.
+type Input struct {
+	Batch
+	// IsFinish asks for ConfirmFinish once all entries are committed, and EndsBroadcast also for the broadcast's end.
+	IsFinish      bool
+	EndsBroadcast bool
+}
+
+func (c *EncoderConn) receiveHello() error {
+	timer := time.AfterFunc(helloTimeout, c.conn.Close)
+	defer timer.Stop()
+	message, err := c.conn.Receive()
+	if err != nil {
+		return err
+	}
+	if message.Type != typeHello || len(message.Body) > maxReplySize {
+		return NewRefusal(ReasonInvalidInput, "first message has type %d and %d bytes, expected a hello of at most %d",
+			message.Type, len(message.Body), maxReplySize)
+	}
+	if c.Hello, err = unmarshalHello(message.Body); err != nil {
+		return NewRefusal(ReasonInvalidInput, "hello: %v", err)
+	}
+	return nil
+}
+
+// Receive returns the next input, whose frames and cues are valid. Invalid input is a *Refusal.
+func (c *EncoderConn) Receive() (Input, error) {
+	message, err := c.conn.Receive()
+	switch {
+	case err != nil:
+		return Input{}, err
+	case message.Type == typeFinish:
+		return Input{IsFinish: true, EndsBroadcast: string(message.Body) == finishBroadcast}, nil
+	case message.Type != typeBatch:
+		return Input{}, NewRefusal(ReasonInvalidInput, "message has type %d, expected a batch", message.Type)
+	}
+	batch, err := unmarshalBatch(message.Body, &c.Hello.Format)
+	if err != nil {
+		return Input{}, NewRefusal(ReasonInvalidInput, "%v", err)
+	}
+	return Input{Batch: batch}, nil
+}
+
+// Accept answers the hello. This and the following methods leave a failure for Receive to report.
+func (c *EncoderConn) Accept(acceptance Acceptance) {
+	_ = c.conn.Send(typeAcceptance, acceptance.marshal())
+}
+
+// Acknowledge reports a committed record.
+func (c *EncoderConn) Acknowledge(acknowledgement Acknowledgement) {
+	_ = c.conn.Send(typeAcknowledgement, acknowledgement.marshal())
+}
+
+// ConfirmFinish answers a request to finish, and closes the connection.
+func (c *EncoderConn) ConfirmFinish() { c.sendLastMessage(typeFinished, nil) }
+
+// Refuse sends a refusal and closes the connection.
+func (c *EncoderConn) Refuse(refusal *Refusal) { c.sendLastMessage(typeRefusal, refusal.marshal()) }
+
+func (c *EncoderConn) sendLastMessage(messageType wire.MessageType, body []byte) {
+	_ = c.conn.Send(messageType, body)
+	time.AfterFunc(lingerTimeout, c.conn.Close)
+}
+
+// Forward passes the connection's messages to and from the origin at peerAddress, until either end fails.
+func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
+	dialContext, cancel := context.WithTimeout(ctx, forwardDialTimeout)
+	defer cancel()
+	writer, err := wire.Dial(dialContext, peerAddress, forwardService, peerTLSConfig, encoderOptions)
+	if err != nil {
+		return fmt.Errorf("forward to the writer: %w", err)
+	}
+	defer writer.Close()
+	defer context.AfterFunc(ctx, writer.Close)()
+	_ = writer.Send(typeHello, c.Hello.marshal()) // ReceiveAll returns the failure.
+	go func() {
+		defer writer.Close()
+		_ = c.conn.ReceiveAll(func(message wire.Message) error {
+			_ = writer.Send(message.Type, message.Body) // Reading continues, so that a last message is not lost.
+			return nil
+		})
+	}()
+	_ = writer.ReceiveAll(func(message wire.Message) error { return c.conn.Send(message.Type, message.Body) })
+	c.conn.FlushAndClose(lingerTimeout)
+	return nil
+}

@@ -1,0 +1,164 @@
+package ingest
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"vaselka/internal/wire"
+)
+
+const (
+	// maxConnectionCount bounds the sockets of the ingest port, so that they cannot use up the process's files.
+	maxConnectionCount = 8192
+	acceptRetryDelay   = 50 * time.Millisecond
+	// The first byte of a connection selects its protocol.
+	firstByteOfTLS = 0x16
+)
+
+// Handler is the origin behind a Server.
+type Handler interface {
+	// ServeEncoder runs one connection. The server sends a returned error to the encoder as a refusal.
+	ServeEncoder(ctx context.Context, encoder *EncoderConn) error
+	// Authenticate checks a stream key, so that an adapter can refuse an encoder before it has sent media.
+	Authenticate(ctx context.Context, channel, streamKey string) error
+	// ListPeerAddresses returns the peer addresses of the origins that adapters use, in order of preference.
+	// The result is never empty.
+	ListPeerAddresses() []string
+}
+
+// Server accepts encoders. One port serves every protocol, with and without TLS.
+type Server struct {
+	Handler Handler
+	// TLSConfig holds the certificate that encoders see. If it is nil, only cleartext is accepted.
+	TLSConfig *tls.Config
+	// IsTLSRequired refuses cleartext connections.
+	IsTLSRequired bool
+	PeerTLSConfig *tls.Config
+	Logger        *slog.Logger
+}
+
+// RegisterServices adds the services on which other origins pass sessions to this one.
+func (s *Server) RegisterServices(peerServer *wire.Server) {
+	for _, service := range []string{adapterService, forwardService} {
+		peerServer.Handle(service, originOptions, func(conn *wire.Conn) { s.serveSession(conn, service == forwardService) })
+	}
+}
+
+// Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
+// connection, and returns when they have been released.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	slots := make(chan struct{}, maxConnectionCount)
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			s.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			time.Sleep(acceptRetryDelay)
+		case len(slots) == cap(slots):
+			_ = socket.Close()
+		default:
+			slots <- struct{}{}
+			handlers.Go(func() {
+				defer func() { <-slots }()
+				defer socket.Close()
+				defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+				if err := s.serveSocket(ctx, socket); err != nil {
+					s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
+				}
+			})
+		}
+	}
+}
+
+// peekedConn is a connection whose first byte has been read.
+type peekedConn struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func (c *peekedConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+
+func peekFirstByte(socket net.Conn) (net.Conn, byte, error) {
+	// Reads that are larger than the buffer bypass it, so the smallest one adds no copy.
+	reader := bufio.NewReaderSize(socket, 1)
+	first, err := reader.Peek(1)
+	if err != nil {
+		return nil, 0, err
+	}
+	return &peekedConn{Conn: socket, reader: reader}, first[0], nil
+}
+
+func (s *Server) serveSocket(ctx context.Context, socket net.Conn) error {
+	_ = socket.SetDeadline(time.Now().Add(helloTimeout)) // A failure means a closed socket, which the read reports.
+	stream, firstByte, err := peekFirstByte(socket)
+	isTLS := err == nil && firstByte == firstByteOfTLS && s.TLSConfig != nil
+	if isTLS {
+		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))
+	}
+	switch {
+	case err != nil:
+		return err
+	case s.IsTLSRequired && !isTLS:
+		return errors.New("connection is cleartext, and TLS is required")
+	default:
+		_, _ = ctx, firstByte
+		return s.serveNative(stream)
+	}
+}
+
+func (s *Server) serveNative(stream net.Conn) error {
+	received := make([]byte, len(preface))
+	if _, err := io.ReadFull(stream, received); err != nil {
+		return err
+	}
+	_ = stream.SetDeadline(time.Time{})
+	conn := wire.NewConn(stream, originOptions)
+	defer conn.Close()
+	if string(received) == preface {
+		s.serveSession(conn, false)
+		return nil
+	}
+	refusal := NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface)
+	refuseAndLinger(&EncoderConn{conn: conn}, refusal)
+	return refusal
+}
+
+func (s *Server) serveSession(conn *wire.Conn, isForwarded bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-conn.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	encoder := &EncoderConn{conn: conn, IsForwarded: isForwarded}
+	err := encoder.receiveHello()
+	if err == nil {
+		err = s.Handler.ServeEncoder(ctx, encoder)
+	}
+	if err != nil {
+		refuseAndLinger(encoder, GetRefusal(err))
+	}
+}
+
+// refuseAndLinger discards input until the encoder has closed the connection, or lingerTimeout has passed.
+func refuseAndLinger(encoder *EncoderConn, refusal *Refusal) {
+	encoder.Refuse(refusal)
+	_ = encoder.conn.ReceiveAll(func(wire.Message) error { return nil })
+}
