@@ -1,6 +1,18 @@
 package player
 
-import "time"
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/url"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/player/abr"
+	"vaselka/player/latency"
+)
+
+// DefaultSourceDelay is the default of Config.SourceDelay.
+const DefaultSourceDelay = 300 * time.Millisecond
 
 // Config selects a stream and the way to play it.
 type Config struct {
@@ -8,58 +20,152 @@ type Config struct {
 	URL string
 	// Algorithm is one of AlgorithmNames. The default is the first.
 	Algorithm string
+	// Parameters overrides values that ListParameters returns for the algorithm.
+	Parameters map[string]float64
 	// Seed initializes the player's random decisions. Players that may share a link need different seeds.
 	Seed uint64
+	// SourceDelay is the time from a frame's capture to its arrival at the origin. The player cannot observe it
+	// without trusting two wall clocks, and adds it to the latency that it does observe.
+	SourceDelay time.Duration
 }
-
-// AlgorithmNames returns the valid values of Config.Algorithm.
-func AlgorithmNames() []string { return []string{"vaselka"} }
 
 // Player plays one channel.
-type Player struct{}
+type Player struct {
+	driver      Driver
+	strategy    strategy
+	source      Source
+	sourceDelay time.Duration
+	random      rand.PCG
 
-// New returns a player that does nothing until Start.
-func New(config Config, driver Driver) (*Player, error) { return &Player{}, nil }
+	state    State
+	now      time.Duration
+	wakeTime time.Duration
 
-// Start joins the channel.
-func (p *Player) Start(now time.Duration) {}
+	connections      [MaxConnectionCount]connection
+	failover         failover
+	lastConnectionID ConnectionID
+	lastRequestID    RequestID
+	refusalStatus    int
+	roundTrip        roundTripEstimator
 
-// Stop reports the last interval and closes every connection.
-func (p *Player) Stop(now time.Duration) {}
+	multivariant *Multivariant
+	bitrates     []float64
+	// playlist is the newest media playlist, which belongs to playlistRung.
+	playlist     *Playlist
+	playlistRung int
+	clock        liveClock
+	pendingCues  []Cue
 
-// NextWakeTime returns the time at which HandleTimer is due, or Never. An early call is harmless.
-func (p *Player) NextWakeTime() time.Duration { return Never }
+	queue  []entry
+	cursor cursor
+	// rung is that of the newest request. nextRung, unless it is noRung, is already chosen for the next segment.
+	rung, nextRung     int
+	initSections       [media.MaxRungCount]initSection
+	absence            absence
+	canPredict         bool
+	fetchResumeTime    time.Duration
+	lastCompletionTime time.Duration
 
-// GetStatus reports the intervals up to now, and returns the state of playback.
-func (p *Player) GetStatus(now time.Duration) Status { return Status{} }
+	playhead   playhead
+	stallCount int
 
-// HandleTimer lets time pass. The driver first reports the progress of responses that are partly received.
-func (p *Player) HandleTimer(now time.Duration) {}
-
-// HandleConnected reports that a connection's handshakes have finished.
-func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {}
-
-// HandleDisconnected reports that a connection failed or was closed by the server, which ends its requests.
-func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) {}
-
-// HandleHeaders reports a response's status, when its first bytes arrive. A status other than 200 ends the request.
-func (p *Player) HandleHeaders(now time.Duration, request RequestID, status int) {}
-
-// HandleProgress reports the number of body bytes received so far. It is cheap and causes no action.
-func (p *Player) HandleProgress(now time.Duration, request RequestID, byteCount int) {}
-
-// HandleChunk reports that one more part of a RequestSegment has arrived, after byteCount body bytes in total.
-func (p *Player) HandleChunk(now time.Duration, request RequestID, byteCount int) {}
-
-// HandleComplete reports that a media response has ended after byteCount body bytes.
-func (p *Player) HandleComplete(now time.Duration, request RequestID, byteCount int) {}
-
-// HandleMultivariant completes a RequestMultivariant.
-func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multivariant *Multivariant) {
+	// playback and fetchState are passed to interfaces, which would move local variables to the heap.
+	playback   latency.State
+	fetchState abr.State
 }
 
-// HandlePlaylist completes a RequestPlaylist.
-func (p *Player) HandlePlaylist(now time.Duration, request RequestID, playlist *Playlist) {}
+// New returns a player that does nothing until Start.
+func New(config Config, driver Driver) (*Player, error) {
+	source, err := resolveSource(&url.URL{}, config.URL)
+	if err != nil {
+		return nil, err
+	}
+	player := &Player{
+		driver: driver, source: source, sourceDelay: cmp.Or(config.SourceDelay, DefaultSourceDelay), wakeTime: Never,
+	}
+	player.random.Seed(config.Seed, ^config.Seed)
+	if player.strategy, err = buildStrategy(config, rand.New(&player.random)); err != nil {
+		return nil, err
+	}
+	return player, nil
+}
 
-// HandleFailure reports that a stream was reset, or that its body is invalid.
-func (p *Player) HandleFailure(now time.Duration, request RequestID) {}
+// Start joins the channel.
+func (p *Player) Start(now time.Duration) {
+	p.now, p.failover.nextAttemptTime = now, now
+	p.act(now)
+}
+
+// Stop reports the last interval and closes every connection.
+func (p *Player) Stop(now time.Duration) {
+	now = p.advance(now)
+	p.reportInterval(now, p.getPlayheadOffset(now))
+	p.closeOthers(0)
+	p.state, p.playhead.rate, p.wakeTime = StateEnded, 0, Never
+}
+
+// NextWakeTime returns the time at which HandleTimer is due, or Never. An early call is harmless. On a healthy link
+// an event always comes first.
+func (p *Player) NextWakeTime() time.Duration { return p.wakeTime }
+
+// GetStatus reports the intervals that have ended by now, and returns the state of playback.
+func (p *Player) GetStatus(now time.Duration) Status {
+	now = p.advance(now)
+	status := Status{
+		State: p.state, Position: p.playhead.part.Position, Offset: p.getPlayheadOffset(now), Rung: p.playhead.rung,
+		Rate: p.playhead.rate, Throughput: p.strategy.estimator.GetThroughput(), RefusalStatus: p.refusalStatus,
+	}
+	if p.state == StatePlaying || p.state == StateStalled {
+		playback := p.measurePlayback(now)
+		status.Buffer, status.Latency = convertSeconds(playback.Buffer), convertSeconds(playback.Latency)
+	}
+	if active := p.findActive(); active != nil {
+		status.Server = p.getSource(active.edgeIndex, 0).Server
+	}
+	return status
+}
+
+// advance begins every event. It returns now, or the previous event's time if that is later.
+func (p *Player) advance(now time.Duration) time.Duration {
+	p.now = max(p.now, now)
+	p.advancePlayback(p.now)
+	return p.now
+}
+
+// act ends every event: it takes the actions that the new state calls for, and computes the wake time.
+func (p *Player) act(now time.Duration) {
+	if p.state == StateEnded {
+		return
+	}
+	p.wakeTime = Never
+	if p.playlist != nil {
+		p.controlPlayback(now)
+		p.reportCues(now)
+	}
+	if p.hasFetchedEverything() {
+		p.finishPlayback(now)
+		return
+	}
+	p.maintainConnections(now)
+	if p.playlist != nil && p.failover.active != 0 {
+		p.reviseFetch(now)
+		p.fetchMedia(now)
+	}
+	p.requestPlaylists(now)
+}
+
+func (p *Player) hasFetchedEverything() bool {
+	return p.playlist != nil && p.playlist.HasEnded &&
+		p.playlist.getLastPart().Position.IsBefore(p.getFirstOutstandingPosition())
+}
+
+func (p *Player) finishPlayback(now time.Duration) {
+	p.closeOthers(0)
+	if p.playhead.rate == 0 {
+		p.Stop(now)
+	} else {
+		p.wakeAt(now + p.playlist.partTarget)
+	}
+}
+
+func (p *Player) wakeAt(wakeTime time.Duration) { p.wakeTime = min(p.wakeTime, wakeTime) }

@@ -1,6 +1,10 @@
 package player
 
-import "strconv"
+import (
+	"strconv"
+
+	"vaselka/internal/hls"
+)
 
 // RequestKind is the type of resource that a request names.
 type RequestKind uint8
@@ -38,12 +42,10 @@ type Request struct {
 
 // AppendPath appends the request's path and query to buffer.
 func (r *Request) AppendPath(buffer []byte) []byte {
-	buffer = append(buffer, r.Source.Directory...)
-	if r.Kind == RequestMultivariant || r.Kind == RequestPlaylist {
-		buffer = append(append(buffer, r.Source.Name...), ".m3u8"...)
-	} else {
-		buffer = r.appendMediaPath(buffer)
+	resource := hls.Resource{
+		Kind: resourceKinds[r.Kind], Rung: r.Source.Name, Timeline: r.Timeline, Position: r.Position, InitID: r.InitID,
 	}
+	buffer = resource.AppendName(append(buffer, r.Source.Directory...))
 	separator := byte('?')
 	if r.Source.Query != "" {
 		buffer = append(append(buffer, separator), r.Source.Query...)
@@ -56,6 +58,10 @@ func (r *Request) AppendPath(buffer []byte) []byte {
 	return buffer
 }
 
-func (r *Request) appendMediaPath(buffer []byte) []byte {
-	return buffer
+var resourceKinds = [...]hls.ResourceKind{
+	RequestMultivariant: hls.ResourceMultivariant,
+	RequestPlaylist:     hls.ResourcePlaylist,
+	RequestInit:         hls.ResourceInit,
+	RequestPart:         hls.ResourcePart,
+	RequestSegment:      hls.ResourceSegment,
 }

@@ -1,0 +1,95 @@
+// Package abr holds the adaptive bitrate rules: the player's own, and the baselines that it is compared with. Times
+// are in seconds and rates in bit/s.
+package abr
+
+import "vaselka/player/estimator"
+
+// State is what a player knows when it decides about one part.
+type State struct {
+	Now float64
+	// Bitrates is the ladder, in ascending order.
+	Bitrates []float64
+	// Rung is the rung in use. In Revise it is that of the part, or negative if none is chosen yet.
+	Rung       int
+	Throughput float64
+	RoundTrip  float64
+
+	Buffer     float64
+	Latency    float64
+	Rate       float64
+	StallCount int
+
+	PartDuration     float64
+	SegmentPartCount int
+	// PartIndex is the part's number in its segment.
+	PartIndex int
+	// Lag is the time since the part's earliest possible arrival. It is negative for a future part.
+	Lag float64
+	// MinLatency is the age of a part's first frame at its earliest possible arrival.
+	MinLatency float64
+	// QueuedByteCount is the number of bytes that outstanding requests are still expected to bring.
+	QueuedByteCount float64
+	// Transfer is the part's response so far. It is set in Revise, if the part has been requested.
+	Transfer estimator.Sample
+}
+
+// Revision is a change of plan for a segment that is late.
+type Revision struct {
+	// IsAbandoned asks to fetch from the segment's keyframe again, on Rung.
+	IsAbandoned bool
+	Rung        int
+	// SkippedSegmentCount asks to continue that many segments later.
+	SkippedSegmentCount int
+}
+
+// Selector chooses rungs.
+type Selector interface {
+	// SelectRung returns the rung of the segment that is about to be requested.
+	SelectRung(state *State) int
+	// Revise is called at least every 100 ms while the next part that playback needs is overdue.
+	Revise(state *State) Revision
+	// ObserveTransfer is called after each part.
+	ObserveTransfer(sample *estimator.Sample)
+	// ObserveLag is called with the lateness of each playlist that lists a new part.
+	ObserveLag(now, lag float64)
+}
+
+// passive provides the optional methods of Selector.
+type passive struct{}
+
+func (passive) Revise(*State) Revision            { return Revision{} }
+func (passive) ObserveTransfer(*estimator.Sample) {}
+func (passive) ObserveLag(_, _ float64)           {}
+
+func (s *State) getSegmentDuration() float64 { return s.PartDuration * float64(s.SegmentPartCount) }
+
+// findHighestRung returns the highest rung whose bitrate is at most limit, or the lowest rung.
+func (s *State) findHighestRung(limit float64) int {
+	rung := len(s.Bitrates) - 1
+	for rung > 0 && s.Bitrates[rung] > limit {
+		rung--
+	}
+	return rung
+}
+
+// RungSet is a set of rung indexes.
+type RungSet uint8
+
+// Add adds rung to the set.
+func (s *RungSet) Add(rung int) { *s |= 1 << rung }
+
+// FindNearestOther returns the highest rung up to rung that is not in the set, or else the lowest one above it. If
+// the set holds all rungCount rungs, it returns rung.
+func (s RungSet) FindNearestOther(rung, rungCount int) int {
+	for lower := rung; lower >= 0; lower-- {
+		if s&(1<<lower) == 0 {
+			return lower
+		}
+	}
+	for higher := rung + 1; higher < rungCount; higher++ {
+		if s&(1<<higher) == 0 {
+			return higher
+		}
+	}
+	return rung
+}

@@ -1,0 +1,86 @@
+package player
+
+import "time"
+
+const (
+	// clockWindow is the period after which the clock may move its offset later.
+	clockWindow = 10 * time.Second
+	// maxDriftPerWindow follows a difference of 500 ppm between the encoder's clock and the device's.
+	maxDriftPerWindow = 5 * time.Millisecond
+	// A window of at least minSteadySampleCount playlists, each later than maxSteadyLag, shows that the source itself
+	// has become slower. A queue on the viewer's link cannot cause that, since it also lowers the playlist rate.
+	minSteadySampleCount = 25
+	maxSteadyLag         = 500 * time.Millisecond
+)
+
+// liveClock maps program dates to the driver's clock, using only the arrival times of playlists. The least delay
+// ever seen between a part's date and its arrival is the path without queueing, and any excess is lag.
+type liveClock struct {
+	isSet bool
+	// offset is the earliest arrival time of a part minus the date of its end.
+	offset time.Duration
+	// A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset.
+	epochStart         Position
+	previousOffset     time.Duration
+	timeline           TimelineID
+	discontinuityCount uint32
+
+	windowEnd         time.Duration
+	windowMinLag      time.Duration
+	windowSampleCount int
+}
+
+// addSample records that playlist, which lists a new part, arrived at now. It returns that part's lag.
+func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Duration {
+	last := playlist.getLastPart()
+	sample := now - last.Date - last.Duration
+	if !c.isSet || last.Timeline != c.timeline || last.DiscontinuityCount != c.discontinuityCount {
+		c.startEpoch(now, sample, playlist)
+	}
+	if last.IsGap {
+		return 0 // A gap is published at a deadline, not when its media would have been.
+	}
+	c.offset = min(c.offset, sample)
+	c.windowMinLag = min(c.windowMinLag, sample-c.offset)
+	c.windowSampleCount++
+	if now >= c.windowEnd {
+		if c.windowSampleCount < minSteadySampleCount || c.windowMinLag < maxSteadyLag {
+			c.windowMinLag = min(c.windowMinLag, maxDriftPerWindow)
+		}
+		c.offset += c.windowMinLag
+		c.startWindow(now)
+	}
+	return sample - c.offset
+}
+
+func (c *liveClock) startEpoch(now, sample time.Duration, playlist *Playlist) {
+	last := playlist.getLastPart()
+	c.previousOffset = c.offset
+	if !c.isSet || sample-c.offset > maxSteadyLag {
+		c.offset = sample
+	}
+	for _, part := range playlist.Parts {
+		if c.isSet && part.DiscontinuityCount == last.DiscontinuityCount {
+			c.epochStart = part.Position
+			break
+		}
+	}
+	c.isSet, c.timeline, c.discontinuityCount = true, last.Timeline, last.DiscontinuityCount
+	c.startWindow(now)
+}
+
+func (c *liveClock) startWindow(now time.Duration) {
+	c.windowEnd, c.windowMinLag, c.windowSampleCount = now+clockWindow, Never, 0
+}
+
+// getEarliestArrival returns the time at which the part's first byte arrives if it is requested in advance and
+// meets no queue.
+func (c *liveClock) getEarliestArrival(part *Part) time.Duration {
+	if part.Position.IsBefore(c.epochStart) {
+		return part.Date + part.Duration + c.previousOffset
+	}
+	return part.Date + part.Duration + c.offset
+}
+
+// getLiveDate returns the end date of the newest media that could have arrived by now.
+func (c *liveClock) getLiveDate(now time.Duration) time.Duration { return now - c.offset }

@@ -1,0 +1,239 @@
+package player
+
+import "time"
+
+const (
+	// routerIndex stands for the multivariant playlist's server where an edge index is expected.
+	routerIndex = -1
+	// routerAttemptPeriod makes every fourth attempt of a failover ask the router for other edges.
+	routerAttemptPeriod = 4
+	// staleTimeout is the time without a new part after which an edge that still answers is raced against another.
+	// Gap segments arrive once a second, so gapStaleTimeout applies while the channel has no media.
+	staleTimeout    = 900 * time.Millisecond
+	gapStaleTimeout = 2500 * time.Millisecond
+	// handshakeTimeout lets the oldest attempt survive a long round trip while newer ones replace each other.
+	handshakeTimeout = 4 * time.Second
+	// After fastAttemptCount attempts without success, attempts are at least slowAttemptInterval apart.
+	fastAttemptCount    = 200
+	slowAttemptInterval = 2 * time.Second
+	// refusalDelay is the least time between a request that a server refused and its repetition.
+	refusalDelay = 200 * time.Millisecond
+)
+
+// connection is one slot of the player's connections. The active one carries media, and the others are attempts to
+// replace it.
+type connection struct {
+	id          ConnectionID
+	edgeIndex   int
+	isConnected bool
+	openTime    time.Duration
+	// request is the outstanding playlist or multivariant request, or 0.
+	request     RequestID
+	requestTime time.Duration
+	requestRung int
+	retryTime   time.Duration
+}
+
+// failover is the state of the search for a working connection.
+type failover struct {
+	active ConnectionID
+	// edgeIndex is the edge of the newest active connection.
+	edgeIndex int
+	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
+	// of media bytes.
+	receiveTime     time.Duration
+	progressTime    time.Duration
+	attemptCount    int
+	nextAttemptTime time.Duration
+}
+
+func (p *Player) findConnection(id ConnectionID) *connection {
+	for index := range p.connections {
+		if p.connections[index].id == id && id != 0 {
+			return &p.connections[index]
+		}
+	}
+	return nil
+}
+
+func (p *Player) findActive() *connection { return p.findConnection(p.failover.active) }
+
+func (p *Player) findConnectionByRequest(request RequestID) *connection {
+	for index := range p.connections {
+		if p.connections[index].request == request && request != 0 {
+			return &p.connections[index]
+		}
+	}
+	return nil
+}
+
+// getSilenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
+// request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
+func (p *Player) getSilenceDeadline() time.Duration {
+	return p.failover.receiveTime + p.strategy.silenceTimeout + p.roundTrip.minimum
+}
+
+// getFailureDeadline returns the time from which other connections are attempted.
+func (p *Player) getFailureDeadline() time.Duration {
+	timeout := max(staleTimeout, p.strategy.silenceTimeout)
+	if p.playlist == nil || p.playlist.getLastPart().IsGap {
+		timeout = max(timeout, gapStaleTimeout)
+	}
+	return min(p.getSilenceDeadline(), p.failover.progressTime+timeout+p.roundTrip.minimum)
+}
+
+// maintainConnections starts attempts while the active connection is failing, and ends them when it works. The
+// failing one stays open, because it is often the first to recover.
+func (p *Player) maintainConnections(now time.Duration) {
+	if deadline := p.getFailureDeadline(); p.failover.active != 0 && now < deadline {
+		p.closeOthers(p.failover.active)
+		p.wakeAt(deadline)
+		return
+	}
+	if p.failover.active != 0 && now >= p.getSilenceDeadline() {
+		for index := range p.connections {
+			if candidate := &p.connections[index]; candidate.isEdge() && candidate.id != p.failover.active {
+				p.activate(now, candidate)
+				p.maintainConnections(now)
+				return
+			}
+		}
+	}
+	if now >= p.failover.nextAttemptTime {
+		p.startAttempt(now)
+	}
+	p.wakeAt(p.failover.nextAttemptTime)
+}
+
+func (c *connection) isEdge() bool { return c.isConnected && c.edgeIndex != routerIndex }
+
+// startAttempt connects to the next server in the order backup, primary, backup, router. A new handshake finds the
+// end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
+func (p *Player) startAttempt(now time.Duration) {
+	p.failover.attemptCount++
+	edgeIndex := routerIndex
+	if p.multivariant != nil && p.failover.attemptCount%routerAttemptPeriod != 0 {
+		edgeIndex = (p.failover.edgeIndex + p.failover.attemptCount) % len(p.multivariant.Rungs[0].Sources)
+	}
+	p.connect(now, edgeIndex)
+}
+
+func (p *Player) connect(now time.Duration, edgeIndex int) {
+	slot := p.findFreeSlot(now)
+	p.lastConnectionID++
+	*slot = connection{id: p.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
+	p.driver.Connect(slot.id, p.getSource(edgeIndex, 0).Server)
+
+	interval := max(p.strategy.attemptInterval, 2*p.roundTrip.minimum)
+	if p.playlist == nil {
+		interval = max(interval, p.strategy.silenceTimeout)
+	}
+	if p.failover.attemptCount > fastAttemptCount || (p.failover.active != 0 && now < p.getSilenceDeadline()) {
+		interval = max(interval, slowAttemptInterval)
+	}
+	p.failover.nextAttemptTime = now + p.addJitter(interval)
+}
+
+// findFreeSlot returns an unused slot. If there is none, it closes the second-oldest attempt, or the oldest after
+// handshakeTimeout.
+func (p *Player) findFreeSlot(now time.Duration) *connection {
+	var oldest, secondOldest *connection
+	for index := range p.connections {
+		switch slot := &p.connections[index]; {
+		case slot.id == 0:
+			return slot
+		case slot.id == p.failover.active:
+		case oldest == nil || slot.id < oldest.id:
+			oldest, secondOldest = slot, oldest
+		case secondOldest == nil || slot.id < secondOldest.id:
+			secondOldest = slot
+		}
+	}
+	if now-oldest.openTime < handshakeTimeout {
+		oldest = secondOldest
+	}
+	p.closeConnection(oldest)
+	return oldest
+}
+
+func (p *Player) activate(now time.Duration, slot *connection) {
+	p.closeOthers(slot.id)
+	p.failover.active, p.failover.edgeIndex = slot.id, slot.edgeIndex
+	p.failover.receiveTime, p.failover.progressTime = now, now
+	p.fetchResumeTime = 0
+}
+
+func (p *Player) closeOthers(kept ConnectionID) {
+	for index := range p.connections {
+		if slot := &p.connections[index]; slot.id != 0 && slot.id != kept {
+			p.closeConnection(slot)
+		}
+	}
+}
+
+func (p *Player) closeConnection(slot *connection) {
+	p.driver.Close(slot.id)
+	p.releaseConnection(slot)
+}
+
+// releaseConnection forgets a connection that has ended, and the requests on it.
+func (p *Player) releaseConnection(slot *connection) {
+	if slot.id == p.failover.active {
+		p.failover.active = 0
+		for index := range p.queue {
+			p.queue[index].request = 0
+		}
+		p.truncateQueue(p.findFirstOutstanding())
+	}
+	*slot = connection{}
+}
+
+// requestPlaylists keeps one playlist request outstanding on each established connection.
+func (p *Player) requestPlaylists(now time.Duration) {
+	for index := range p.connections {
+		slot := &p.connections[index]
+		switch {
+		case !slot.isConnected || slot.request != 0:
+		case now < slot.retryTime:
+			p.wakeAt(slot.retryTime)
+		case slot.edgeIndex == routerIndex:
+			slot.request, slot.requestTime = p.send(slot, Request{Kind: RequestMultivariant}), now
+		case p.playlist == nil || !p.playlist.HasEnded:
+			p.requestPlaylist(now, slot)
+		}
+	}
+}
+
+func (p *Player) requestPlaylist(now time.Duration, slot *connection) {
+	request := Request{Kind: RequestPlaylist, IsBlocking: true, Rung: p.rung}
+	if p.playlist != nil {
+		request.Position = p.playlist.Hint
+	}
+	if p.nextRung != noRung && p.strategy.fetchMode == fetchListed {
+		request.Rung = p.absence.rungs.FindNearestOther(p.nextRung, len(p.bitrates))
+		p.nextRung = request.Rung
+		if p.playlist != nil && request.Rung != p.playlistRung {
+			request.Position = p.playlist.getLastPart().Position
+		}
+	}
+	slot.request, slot.requestTime, slot.requestRung = p.send(slot, request), now, request.Rung
+}
+
+func (p *Player) send(slot *connection, request Request) RequestID {
+	p.lastRequestID++
+	request.ID, request.Connection, request.Source = p.lastRequestID, slot.id, p.getSource(slot.edgeIndex, request.Rung)
+	p.driver.Send(request)
+	return request.ID
+}
+
+func (p *Player) getSource(edgeIndex, rung int) *Source {
+	if edgeIndex == routerIndex {
+		return &p.source
+	}
+	return &p.multivariant.Rungs[rung].Sources[edgeIndex]
+}
+
+// addJitter spreads a delay by 25% either way, so that the viewers of a failed server do not retry together.
+func (p *Player) addJitter(delay time.Duration) time.Duration {
+	return delay*3/4 + delay*time.Duration(p.random.Uint64()>>56)/512
+}

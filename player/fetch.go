@@ -1,0 +1,182 @@
+package player
+
+import (
+	"time"
+
+	"vaselka/player/abr"
+)
+
+// fetchMode is the way in which a player requests media.
+type fetchMode uint8
+
+const (
+	// fetchPipelined requests parts about one round trip before they exist, several at a time.
+	fetchPipelined fetchMode = iota
+	// fetchListed requests one part at a time, after its rung's playlist lists it.
+	fetchListed
+	// fetchHinted requests one part at a time, up to the preload hint.
+	fetchHinted
+	// fetchSegment requests one segment at a time, and receives it in chunks.
+	fetchSegment
+)
+
+const (
+	// maxMediaRequestCount leaves room for an init section and for each connection's playlist.
+	maxMediaRequestCount = MaxRequestCount - MaxConnectionCount - 1
+	// maxLookahead is within the time for which an edge holds a request for a future part.
+	maxLookahead = 1500 * time.Millisecond
+	// maxQueueLength bounds the buffer of a player that has fallen far behind.
+	maxQueueLength = 256
+	// absentSegmentCount is the number of segments for which a rung is avoided after a part of it was absent.
+	absentSegmentCount = 4
+)
+
+// initSection names the init section that the decoder has, or has on order, for one rung.
+type initSection struct {
+	timeline TimelineID
+	id       uint64
+	isSet    bool
+}
+
+// absence records the rungs that recently lacked a part.
+type absence struct {
+	rungs abr.RungSet
+	// sequence is the newest segment that lacked a part, which failureCount requests have found out.
+	sequence     uint64
+	failureCount int
+}
+
+// fetchMedia requests parts until the fetch mode's limit is reached.
+func (p *Player) fetchMedia(now time.Duration) {
+	for len(p.queue) < maxQueueLength {
+		part, isListed := p.playlist.getPart(p.cursor.position)
+		if (!isListed && p.playlist.HasEnded) || !p.mayRequest(now, &part, isListed) {
+			return
+		}
+		if part.Position.Sequence > p.cursor.position.Sequence+1 {
+			p.cursor.rung = noRung
+		}
+		p.cursor.position = part.Position
+		if rung, isChosen := p.chooseRung(now, &part); isChosen {
+			if p.strategy.fetchMode == fetchListed && rung != p.playlistRung {
+				p.nextRung = rung
+				return
+			}
+			p.requestPart(now, &part, isListed, rung)
+		}
+	}
+}
+
+func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
+	if now < p.fetchResumeTime {
+		p.wakeAt(p.fetchResumeTime)
+		return false
+	}
+	requestCount, byteCount := p.measureOutstanding()
+	switch p.strategy.fetchMode {
+	case fetchListed:
+		return requestCount == 0 && isListed && (p.nextRung == noRung || p.nextRung == p.playlistRung)
+	case fetchHinted, fetchSegment:
+		return requestCount == 0 && (isListed || part.Position == p.playlist.Hint)
+	}
+	// A wrong prediction or a source that has stopped makes the positions beyond the hint unknown.
+	if !p.canPredict && !isListed && part.Position != p.playlist.Hint {
+		return false
+	}
+	lookahead := min(p.roundTrip.get()+p.strategy.lookahead, maxLookahead)
+	if p.clock.getEarliestArrival(part)-now > lookahead && part.Position != p.playlist.Hint {
+		return false
+	}
+	// Bytes that have left the edge cannot be cancelled, so the window bounds the damage of a sudden drop in rate.
+	window := max(p.strategy.minWindow, p.strategy.estimator.GetThroughput()/8*(p.roundTrip.get()+p.strategy.windowTime).Seconds())
+	return requestCount < 2 || (requestCount < maxMediaRequestCount && byteCount < window)
+}
+
+// measureOutstanding returns the number of outstanding media requests and the bytes that they are expected to bring.
+func (p *Player) measureOutstanding() (requestCount int, byteCount float64) {
+	for index := len(p.queue) - 1; index >= 0; index-- {
+		if outstanding := &p.queue[index]; !outstanding.isReceived {
+			requestCount++
+			if outstanding.kind != RequestInit {
+				byteCount += max(0, float64(outstanding.bitrate)/8*outstanding.Duration.Seconds()-float64(outstanding.byteCount))
+			}
+		}
+	}
+	return requestCount, byteCount
+}
+
+// chooseRung returns the rung on which to request the part at the cursor. If it cannot be requested, chooseRung
+// moves the cursor instead.
+func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen bool) {
+	if part.Position.Sequence > p.absence.sequence+absentSegmentCount {
+		p.absence.rungs = 0
+	}
+	nextSegment := Position{Sequence: part.Position.Sequence + 1}
+	switch {
+	case p.cursor.rung == noRung && part.Position.Part > 0:
+		p.cursor.position.Part = 0
+		return 0, false
+	case part.Position.Part > 0 || (!part.IsIndependent && !part.IsGap):
+		if rung = p.cursor.rung; rung == noRung {
+			p.cursor.position = nextSegment
+			return 0, false
+		}
+	case p.nextRung != noRung:
+		rung = p.nextRung
+	default:
+		state := p.describeFetch(now, part)
+		_, state.QueuedByteCount = p.measureOutstanding()
+		rung = p.strategy.selector.SelectRung(state)
+	}
+	if p.cursor.rung != rung || part.Position.Part == 0 {
+		rung = p.absence.rungs.FindNearestOther(rung, len(p.bitrates))
+	}
+	if part.IsGap && rung == p.playlistRung {
+		p.markAbsent(rung, part.Position)
+		return 0, false
+	}
+	return rung, true
+}
+
+// markAbsent restarts the segment on another rung, or skips it if that has failed too: the loss is then the
+// channel's and not one rung's.
+func (p *Player) markAbsent(rung int, position Position) {
+	if position.Sequence != p.absence.sequence {
+		p.absence.sequence, p.absence.failureCount = position.Sequence, 0
+	}
+	p.absence.failureCount++
+	p.absence.rungs.Add(rung)
+	p.cursor = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}
+	p.nextRung = 0
+	if p.absence.failureCount >= min(2, len(p.bitrates)) {
+		p.absence.rungs, p.nextRung = 0, noRung
+		p.cursor.position.Sequence++
+	}
+}
+
+func (p *Player) requestPart(now time.Duration, part *Part, isListed bool, rung int) {
+	next := entry{
+		Part: *part, requestTime: now, bitrate: int(p.bitrates[rung]),
+		rung: int8(rung), precedingRung: int8(p.cursor.rung), isListed: isListed, isHinted: !isListed,
+	}
+	if needed := (initSection{timeline: part.Timeline, id: part.InitID, isSet: true}); p.initSections[rung] != needed {
+		p.initSections[rung] = needed
+		p.sendMediaRequest(next, RequestInit)
+	}
+	p.cursor = cursor{position: getFollowingPosition(part.Position), rung: rung}
+	p.rung, p.nextRung = rung, noRung
+	if p.strategy.fetchMode == fetchSegment && part.Position.Part == 0 {
+		p.cursor.position = Position{Sequence: part.Position.Sequence + 1}
+		p.sendMediaRequest(next, RequestSegment)
+	} else {
+		p.sendMediaRequest(next, RequestPart)
+	}
+}
+
+func (p *Player) sendMediaRequest(next entry, kind RequestKind) {
+	next.kind, next.isListed = kind, next.isListed || kind == RequestInit
+	next.request = p.send(p.findActive(), Request{
+		Kind: kind, Rung: int(next.rung), Position: next.Position, Timeline: next.Timeline, InitID: next.InitID,
+	})
+	p.queue = append(p.queue, next)
+}

@@ -1,0 +1,32 @@
+// Package latency holds the controllers that set the playback rate and decide when to seek. Times are in seconds.
+package latency
+
+// State describes playback while at least one frame is buffered.
+type State struct {
+	Now float64
+	// Latency is the age of the frame at the playhead, and BufferEndLatency that of the newest playable frame.
+	Latency          float64
+	BufferEndLatency float64
+	// Buffer is the playable media ahead of the playhead.
+	Buffer float64
+	// HoldBack is the latency that the playlist's PART-HOLD-BACK recommends.
+	HoldBack   float64
+	IsPlaying  bool
+	Rate       float64
+	StallCount int
+}
+
+// Decision is a controller's output.
+type Decision struct {
+	// Rate is the playback rate. 0 keeps waiting for a longer buffer.
+	Rate float64
+	// SeekLatency, unless it is 0, moves the playhead forward to the frame of that age.
+	SeekLatency float64
+}
+
+// Controller controls latency. Decide is called at every event, so about once per part or more often.
+type Controller interface {
+	// GetStartLatency returns the age of the media whose segment is played first.
+	GetStartLatency(holdBack float64) float64
+	Decide(state *State) Decision
+}

@@ -1,0 +1,127 @@
+package player
+
+import (
+	"slices"
+	"time"
+)
+
+const noRung = -1
+
+// entry is one requested part or init section. The player's queue holds entries in decoding order, from the one
+// being displayed to the newest request. After a refetch on another rung, positions repeat: a part that the
+// playhead has passed is decoded as a reference and not displayed.
+type entry struct {
+	Part
+	requestTime   time.Duration
+	firstByteTime time.Duration
+	bitrate       int
+	request       RequestID
+	// byteCount is the number of bytes received. firstReadByteCount of them came with the headers, and
+	// precedingByteCount is the size of the earlier parts in a segment's response.
+	byteCount          int32
+	firstReadByteCount int32
+	precedingByteCount int32
+	kind               RequestKind
+	rung               int8
+	// precedingRung is the rung of the part that precedes this one in the queue, or noRung after a jump.
+	precedingRung int8
+	// isListed reports that Part comes from a playlist and not from a prediction.
+	isListed bool
+	// isHinted reports that the part was not listed when it was requested.
+	isHinted   bool
+	hasHeaders bool
+	isReceived bool
+}
+
+func (e *entry) isPlayable() bool { return e.isReceived && e.isListed }
+
+// cursor is the next part to request.
+type cursor struct {
+	position Position
+	// rung is the rung of the preceding part, or noRung if the decoder has no reference for position.
+	rung int
+}
+
+// findEntry returns the index of the entry that awaits the request's bytes, or -1.
+func (p *Player) findEntry(request RequestID) int {
+	for index := len(p.queue) - 1; index >= 0; index-- {
+		if p.queue[index].request == request && !p.queue[index].isReceived {
+			return index
+		}
+	}
+	return -1
+}
+
+// findFirstOutstanding returns the index of the first entry that is not received, or the queue's length.
+func (p *Player) findFirstOutstanding() int {
+	for index := range p.queue {
+		if !p.queue[index].isReceived {
+			return index
+		}
+	}
+	return len(p.queue)
+}
+
+// truncateQueue cancels and removes the entries from index on, and moves the cursor back to the first of them.
+func (p *Player) truncateQueue(index int) {
+	if index == len(p.queue) {
+		return
+	}
+	p.cursor = cursor{position: p.queue[index].Position, rung: int(p.queue[index].precedingRung)}
+	for _, removed := range p.queue[index:] {
+		if removed.isReceived {
+			continue
+		}
+		if removed.request != 0 {
+			p.driver.Cancel(removed.request)
+		}
+		if removed.kind == RequestInit {
+			p.initSections[removed.rung] = initSection{}
+		}
+	}
+	p.queue = p.queue[:index]
+}
+
+// reconcileQueue replaces predictions by what the newest playlist lists, and withdraws the wrong ones.
+func (p *Player) reconcileQueue() {
+	for index := range p.queue {
+		predicted := &p.queue[index]
+		if predicted.isListed {
+			continue
+		}
+		listed, isListed := p.playlist.getPart(predicted.Position)
+		isFound := listed.Position == predicted.Position && listed.Timeline == predicted.Timeline
+		switch {
+		case predicted.kind == RequestSegment && predicted.Position.Part > 0 && !predicted.isReceived && !isFound:
+			// The end of the response removes this entry.
+		case !isFound, !isListed && p.playlist.HasEnded, isListed && !p.isDecodable(predicted, &listed):
+			p.truncateQueue(index)
+			return
+		default:
+			listed.IsGap = false // The playlist may be another rung's. An absent part is answered with 404.
+			predicted.Part, predicted.isListed = listed, isListed
+		}
+	}
+}
+
+// isDecodable reports whether a part that was requested on a prediction has the init section and the reference
+// frames that it turned out to need.
+func (p *Player) isDecodable(predicted *entry, listed *Part) bool {
+	hasReference := predicted.precedingRung == predicted.rung
+	return listed.InitID == predicted.InitID && (hasReference || listed.IsIndependent || listed.IsGap)
+}
+
+// continueSegment adds the entry for the part that follows queue[index] in the same segment response.
+func (p *Player) continueSegment(now time.Duration, index int) {
+	previous := &p.queue[index]
+	position := getFollowingPosition(previous.Position)
+	part, isListed := p.playlist.getPart(position)
+	if part.Position != position {
+		part.Position, isListed = position, false
+	}
+	p.queue = slices.Insert(p.queue, index+1, entry{
+		Part: part, requestTime: now, bitrate: previous.bitrate, request: previous.request, kind: RequestSegment,
+		precedingByteCount: previous.precedingByteCount + previous.byteCount,
+		rung:               previous.rung, precedingRung: previous.rung, isListed: isListed, isHinted: !isListed,
+	})
+}
