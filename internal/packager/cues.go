@@ -21,13 +21,8 @@ const (
 // ErrTooManyCues is returned for a cue that does not fit in the next record.
 var ErrTooManyCues = errors.New("too many cues await the next record")
 
-// CueHistory lists recent cues, oldest first. It is immutable.
-type CueHistory []recentCue
-
-type recentCue struct {
-	idHash    uint64
-	startDate time.Time
-}
+// CueHistory holds the hashed IDs of recent cues, oldest first. It is immutable.
+type CueHistory []uint64
 
 type pendingCue struct {
 	cue media.Cue
@@ -41,14 +36,8 @@ func hashCueID(id string) uint64 {
 	return binary.BigEndian.Uint64(hash[:])
 }
 
-// FindCue returns the start date of the cue with the given ID.
-func (h CueHistory) FindCue(id string) (startDate time.Time, isFound bool) {
-	idHash := hashCueID(id)
-	if index := slices.IndexFunc(h, func(recent recentCue) bool { return recent.idHash == idHash }); index >= 0 {
-		return h[index].startDate, true
-	}
-	return time.Time{}, false
-}
+// Contains reports whether one of the cues has the given ID.
+func (h CueHistory) Contains(id string) bool { return slices.Contains(h, hashCueID(id)) }
 
 // AddCue adds a valid cue to the next record, unless a recent cue has its ID. If it has no StartDate, it starts with
 // the first frame after that record, which no viewer has seen yet.
@@ -67,10 +56,9 @@ func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error 
 }
 
 func (p *Packager) addPendingCue(added pendingCue) error {
-	_, isRecent := p.recentCues.FindCue(added.cue.ID)
 	isPending := slices.ContainsFunc(p.pendingCues, func(pending pendingCue) bool { return pending.cue.ID == added.cue.ID })
 	switch {
-	case isRecent || isPending:
+	case p.recentCues.Contains(added.cue.ID) || isPending:
 		return nil
 	case len(p.pendingCues) >= maxPendingCueCount:
 		return ErrTooManyCues
@@ -93,7 +81,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 		}
 		cues = append(cues, cue)
 		kept := p.recentCues[max(len(p.recentCues)+1-cueHistoryLength, 0):]
-		p.recentCues = append(slices.Clip(kept), recentCue{hashCueID(cue.ID), cue.StartDate})
+		p.recentCues = append(slices.Clip(kept), hashCueID(cue.ID))
 	}
 	p.pendingCues = nil
 	return cues

@@ -38,14 +38,14 @@ type Progress struct {
 	// StartTime and EndTime bound the decode times of the record's video frames. They are equal if it has none.
 	StartTime int64
 	EndTime   int64
+	// RecentCues holds the newest cues up to and including the record's.
+	RecentCues CueHistory
 }
 
 // Output is a record whose Timeline and Index are not yet set.
 type Output struct {
 	Record *media.Record
 	Progress
-	// RecentCues lists the newest cues up to and including this record's.
-	RecentCues CueHistory
 }
 
 // Packager packages one timeline of one channel. It is not safe for concurrent use.
@@ -81,12 +81,12 @@ func New(config Config, now time.Time) (*Packager, error) {
 	return p, nil
 }
 
-// GetProgress returns the current session's ID and next entry. Its result is zero if there has been no session.
+// GetProgress returns the progress without a record's times. It is zero if there has been no session.
 func (p *Packager) GetProgress() Progress {
 	if p.session == nil {
 		return Progress{}
 	}
-	return Progress{SessionID: p.session.id, NextEntry: p.session.getNextEntry()}
+	return Progress{SessionID: p.session.id, NextEntry: p.session.getNextEntry(), RecentCues: p.recentCues}
 }
 
 // HasFormat reports whether the current session, which must exist, has the given format.
@@ -184,8 +184,8 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header
 	p.last = &header
-	progress.SessionID, progress.NextEntry = s.id, s.getNextEntry()
-	p.outputs = append(p.outputs, Output{Record: record, Progress: progress, RecentCues: p.recentCues})
+	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.getNextEntry(), p.recentCues
+	p.outputs = append(p.outputs, Output{Record: record, Progress: progress})
 }
 
 // getTargetDuration returns the timeline's target duration in seconds, which its first session decides.

@@ -2,7 +2,6 @@ package packager
 
 import (
 	"math"
-	"time"
 
 	"vaselka/internal/codec"
 	"vaselka/internal/media"
@@ -38,10 +37,7 @@ func (p *Packager) encodeState() []byte {
 	encoder.Bool(p.segment.isIndependent)
 	encoder.Int(p.segment.listedExcess)
 	encoder.Count(p.gapCount)
-	codec.EncodeList(encoder, p.recentCues, func(encoder *codec.Encoder, cue recentCue) {
-		encoder.Uint(cue.idHash)
-		encoder.Int(cue.startDate.UnixMicro())
-	})
+	codec.EncodeList(encoder, p.recentCues, (*codec.Encoder).Uint)
 	return encoder.Buffer
 }
 
@@ -67,8 +63,6 @@ func (p *Packager) decodeState(state []byte) error {
 	p.session = s
 	p.segment = segment{startTime: s.cutTime + decoder.Int(), isIndependent: decoder.Bool(), listedExcess: decoder.Int()}
 	p.gapCount = decoder.Count(math.MaxInt32)
-	p.recentCues = codec.DecodeList(decoder, func(decoder *codec.Decoder) recentCue {
-		return recentCue{idHash: decoder.Uint(), startDate: time.UnixMicro(decoder.Int()).UTC()}
-	})
+	p.recentCues = codec.DecodeList(decoder, (*codec.Decoder).Uint)
 	return decoder.Err()
 }
