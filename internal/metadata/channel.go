@@ -21,7 +21,10 @@ var (
 	ErrWrongStreamKey = errors.New("wrong stream key")
 )
 
-var channelNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+var (
+	channelNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+	hashPattern        = regexp.MustCompile(`^[0-9a-f]{64}$`)
+)
 
 // ValidateChannelName checks that name is safe in a URL path, a file name and an etcd key.
 func ValidateChannelName(name string) error {
@@ -41,15 +44,33 @@ type Channel struct {
 
 // StreamKey is the stored form of a secret that authorizes an encoder.
 type StreamKey struct {
-	// SHA256 is the secret's hash in hexadecimal. Secrets have 130 random bits, so a slow hash would add nothing.
+	// SHA256 is the secret's hash in hexadecimal. A generated secret has 130 random bits, so a slow hash adds nothing.
 	SHA256    string    `json:"sha256"`
 	CreatedAt time.Time `json:"created_at"`
 }
 
-// GenerateStreamKey returns a new secret and its stored form.
-func GenerateStreamKey() (secret string, key StreamKey) {
-	secret = rand.Text()
-	return secret, StreamKey{SHA256: hashSecret(secret), CreatedAt: time.Now().UTC().Truncate(time.Second)}
+// Validate checks a channel that comes from outside the cluster.
+func (c Channel) Validate(name string) error {
+	if err := ValidateChannelName(name); err != nil {
+		return err
+	}
+	if c.ID == 0 {
+		return fmt.Errorf("channel %q has no id", name)
+	}
+	for _, key := range c.StreamKeys {
+		if !hashPattern.MatchString(key.SHA256) {
+			return fmt.Errorf("channel %q has a stream key with sha256 %.80q, expected 64 lowercase hexadecimal digits", name, key.SHA256)
+		}
+	}
+	return nil
+}
+
+// GenerateSecret returns a random secret for a stream key.
+func GenerateSecret() string { return rand.Text() }
+
+// NewStreamKey returns the stored form of secret.
+func NewStreamKey(secret string) StreamKey {
+	return StreamKey{SHA256: hashSecret(secret), CreatedAt: time.Now().UTC().Truncate(time.Second)}
 }
 
 // GetID returns the name by which operators refer to the key.

@@ -22,10 +22,12 @@ type Registration struct {
 	client *Client
 
 	// mutex is held across requests, so that writes of the node's key are ordered.
-	mutex     sync.Mutex
-	node      topology.Node
-	leaseID   int64
-	isWritten bool
+	mutex   sync.Mutex
+	node    topology.Node
+	leaseID int64
+	// isWritten reports that etcd has the current node and lease, and wasWritten that it ever had.
+	isWritten  bool
+	wasWritten bool
 }
 
 // NewRegistration returns the registration of node. It takes effect in Run, and replaces any of the same name.
@@ -91,16 +93,19 @@ func (r *Registration) refresh(ctx context.Context) error {
 	return r.writeNode(ctx)
 }
 
+// writeNode replaces another process of the same name only at the first write. Otherwise a process that drains, or
+// resumes from a pause, would displace its successor.
 func (r *Registration) writeNode(ctx context.Context) error {
-	data, err := encodeValue(r.node)
-	if err != nil {
-		return err
+	table := NewTable[topology.Node](r.client, nodeTableName)
+	entry, err := table.Get(ctx, r.node.Name)
+	for err == nil && !r.isWritten {
+		if r.wasWritten && entry.Exists() && entry.Value.BootID != r.node.BootID {
+			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
+			return nil
+		}
+		entry, r.isWritten, err = table.swapWithLease(ctx, r.node.Name, entry.Revision, r.node, r.leaseID)
 	}
-	request := &etcdserverpb.PutRequest{Key: []byte(keyPrefix + nodeTableName + "/" + r.node.Name), Value: data, Lease: r.leaseID}
-	_, _, err = callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.PutResponse, error) {
-		return member.Put(ctx, request)
-	})
-	r.isWritten = err == nil
+	r.wasWritten = r.wasWritten || r.isWritten
 	return err
 }
 

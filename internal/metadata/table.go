@@ -55,7 +55,7 @@ func NewTable[T any](client *Client, name string) *Table[T] {
 
 // Get reads one key. A key that does not exist is not an error.
 func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
-	response, _, err := t.client.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(t.prefix + key)})
+	response, _, err := t.client.readRange(ctx, t.buildGetRequest(key))
 	if err != nil {
 		return Entry[T]{}, err
 	}
@@ -83,12 +83,16 @@ func (t *Table[T]) List(ctx context.Context) ([]Entry[T], error) {
 // After an error the write may or may not have been applied. A hedged write that was applied and then replaced by
 // another client's is reported as not swapped.
 func (t *Table[T]) CompareAndSwap(ctx context.Context, key string, expectedRevision int64, value T) (current Entry[T], isSwapped bool, err error) {
+	return t.swapWithLease(ctx, key, expectedRevision, value, 0)
+}
+
+func (t *Table[T]) swapWithLease(ctx context.Context, key string, expectedRevision int64, value T, leaseID int64) (current Entry[T], isSwapped bool, err error) {
 	data, err := encodeValue(value)
 	if err != nil {
 		return Entry[T]{}, false, err
 	}
 	response, err := t.runTransaction(ctx, key, expectedRevision, &etcdserverpb.RequestOp{
-		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(t.prefix + key), Value: data}},
+		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(t.prefix + key), Value: data, Lease: leaseID}},
 	})
 	if err != nil {
 		return Entry[T]{}, false, err
@@ -127,23 +131,26 @@ func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T])
 
 // runTransaction executes operation if the key has expectedRevision, and reads the key otherwise.
 func (t *Table[T]) runTransaction(ctx context.Context, key string, expectedRevision int64, operation *etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
-	fullKey := []byte(t.prefix + key)
 	request := &etcdserverpb.TxnRequest{
 		Compare: []*etcdserverpb.Compare{{
-			Key:         fullKey,
+			Key:         []byte(t.prefix + key),
 			Target:      etcdserverpb.Compare_MOD,
 			Result:      etcdserverpb.Compare_EQUAL,
 			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: expectedRevision},
 		}},
 		Success: []*etcdserverpb.RequestOp{operation},
 		Failure: []*etcdserverpb.RequestOp{{
-			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: fullKey}},
+			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: t.buildGetRequest(key)},
 		}},
 	}
 	response, _, err := callMembers(ctx, t.client, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
 		return member.Txn(ctx, request)
 	})
 	return response, err
+}
+
+func (t *Table[T]) buildGetRequest(key string) *etcdserverpb.RangeRequest {
+	return &etcdserverpb.RangeRequest{Key: []byte(t.prefix + key)}
 }
 
 func (t *Table[T]) buildListRequest() *etcdserverpb.RangeRequest {

@@ -20,19 +20,12 @@ const (
 // errHistoryLost means that the watch cannot resume from the cache's revision, so the table must be read again.
 var errHistoryLost = errors.New("etcd has no history from the cached revision")
 
-// probe is a linearizable read of etcd's revision. A cache that reaches the revision was current at startedAt.
-// A watch on a paused or partitioned member stays open and silent, and a probe is what detects it.
-type probe struct {
-	startedAt time.Time
-	revision  int64
-	member    *member
-}
-
 // watcher is the state of Table.Run.
 type watcher[T any] struct {
 	table *Table[T]
 	// revision is the revision that the cache has reached, or 0 if the table must be read.
-	revision int64
+	revision  int64
+	historyID string
 }
 
 // Run maintains the cache until ctx ends. It must be called at most once.
@@ -58,15 +51,15 @@ func (t *Table[T]) Run(ctx context.Context) {
 func (w *watcher[T]) synchronize(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if w.revision == 0 {
+	pending, err := w.table.client.sendProbe(ctx)
+	if err != nil {
+		return err
+	}
+	if w.revision == 0 || !w.sharesHistory(pending, w.revision) {
 		if err := w.loadEntries(ctx); err != nil {
 			return err
 		}
-	}
-	// The member that answers a linearizable read is connected to a quorum, so it is the one to watch.
-	pending, err := w.readRevision(ctx)
-	if err != nil {
-		return err
+		w.historyID = pending.historyID
 	}
 	deadline := time.AfterFunc(probeTimeout, func() { cancel(errors.New("the watch did not reach the current revision")) })
 	defer deadline.Stop()
@@ -104,21 +97,9 @@ func (w *watcher[T]) loadEntries(ctx context.Context) error {
 	return nil
 }
 
-func (w *watcher[T]) readRevision(ctx context.Context) (probe, error) {
-	return w.table.client.readRevision(ctx, w.revision)
-}
-
-// readRevision makes a probe. A revision below knownRevision means that etcd was replaced or restored.
-func (c *Client) readRevision(ctx context.Context, knownRevision int64) (probe, error) {
-	startedAt := time.Now()
-	response, member, err := c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix), CountOnly: true})
-	if err != nil {
-		return probe{}, err
-	}
-	if response.Header.Revision < knownRevision {
-		return probe{}, fmt.Errorf("%w: revision went from %d to %d", errHistoryLost, knownRevision, response.Header.Revision)
-	}
-	return probe{startedAt: startedAt, revision: response.Header.Revision, member: member}, nil
+// sharesHistory reports whether a probe that started when the cache was at knownRevision comes from the same etcd.
+func (w *watcher[T]) sharesHistory(result probe, knownRevision int64) bool {
+	return result.historyID == w.historyID && result.revision >= knownRevision
 }
 
 // watchStream adapts a gRPC watch to a channel, which is closed after err is set.
@@ -185,7 +166,7 @@ func (w *watcher[T]) followUntilProbe(ctx context.Context, stream *watchStream) 
 	knownRevision := w.revision
 	timer := time.AfterFunc(probeInterval, func() {
 		var err error
-		next, err = w.table.client.readRevision(ctx, knownRevision)
+		next, err = w.table.client.sendProbe(ctx)
 		probeResult <- err
 	})
 	defer timer.Stop()
@@ -196,7 +177,13 @@ func (w *watcher[T]) followUntilProbe(ctx context.Context, stream *watchStream) 
 				return probe{}, err
 			}
 		case err := <-probeResult:
-			return next, err
+			if err != nil {
+				return probe{}, err
+			}
+			if !w.sharesHistory(next, knownRevision) {
+				return probe{}, fmt.Errorf("%w: the cluster was rebuilt or restored", errHistoryLost)
+			}
+			return next, nil
 		}
 	}
 }

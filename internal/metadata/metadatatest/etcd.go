@@ -30,7 +30,12 @@ func StartEtcd(t testing.TB) *Etcd {
 	t.Helper()
 	directory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(directory, nil))
-	certificate := pki.GetNodeFiles(directory)
+	return StartEtcdWithCertificate(t, pki.GetNodeFiles(directory))
+}
+
+// StartEtcdWithCertificate is StartEtcd for a member that the clients of another one trust.
+func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
+	t.Helper()
 	tlsConfig, err := pki.LoadNodeConfig(certificate)
 	require.NoError(t, err)
 	const anyPort = "127.0.0.1:0"
