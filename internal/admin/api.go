@@ -106,7 +106,7 @@ type Token struct {
 // Node is the registration and the load of a node.
 type Node struct {
 	topology.Node
-	// IsReporting is false if this control node has had no status report from the node for 2 s.
+	// IsReporting is false if this control node receives no status reports from the node.
 	IsReporting    bool    `json:"reporting"`
 	CPUCores       float64 `json:"cpu_cores"`
 	ChannelCount   int     `json:"channel_count"`

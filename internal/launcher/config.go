@@ -5,6 +5,7 @@ package launcher
 import (
 	"cmp"
 	"fmt"
+	"os/exec"
 	"path/filepath"
 
 	"vaselka/internal/topology"
@@ -42,6 +43,8 @@ type NodeConfig struct {
 	ExtraArguments []string `json:"-"`
 	// Environment holds additional variables in the form "name=value".
 	Environment []string `json:"-"`
+	// ConfigureCommand may change the command before each start. It should add to SysProcAttr, not replace it.
+	ConfigureCommand func(*exec.Cmd) `json:"-"`
 }
 
 const loopbackHost = "127.0.0.1"

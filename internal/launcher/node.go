@@ -24,9 +24,8 @@ type Node struct {
 	NodeConfig
 	URL    string `json:"url"`
 	TLSURL string `json:"tls_url,omitempty"`
-	// IngestAddress and RTMPAddress are the host:port of an origin's listeners for encoders.
+	// IngestAddress is the host:port at which an origin accepts encoders.
 	IngestAddress string `json:"ingest_address,omitempty"`
-	RTMPAddress   string `json:"rtmp_address,omitempty"`
 	// Command is the argument list that starts the node, from any working directory.
 	Command []string `json:"command"`
 	LogPath string   `json:"log_path"`
@@ -44,7 +43,7 @@ type process struct {
 	err    error
 }
 
-// GetAddress returns the host:port of a listener: "http", "https", "peer", "etcd", "raft", "ingest" or "rtmp".
+// GetAddress returns the host:port of a listener: "http", "https", "peer", "etcd", "raft" or "ingest".
 func (n *Node) GetAddress(listenerName string) string { return n.addresses[listenerName] }
 
 // GetPID returns the ID of the node's most recent process.
@@ -79,6 +78,9 @@ func (n *Node) Start() error {
 		return strings.HasPrefix(assignment, config.VariablePrefix)
 	})
 	command.Env = append(command.Env, n.Environment...)
+	if n.ConfigureCommand != nil {
+		n.ConfigureCommand(command)
+	}
 
 	child, startResult := &process{exited: make(chan struct{})}, make(chan error)
 	go func() {

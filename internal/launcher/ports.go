@@ -21,7 +21,7 @@ import (
 // listenerNames lists each role's listeners. A listener's flag is --<name>-listen.
 var listenerNames = map[topology.Role][]string{
 	topology.RoleControl: {"http", "https", "peer", "etcd", "raft"},
-	topology.RoleOrigin:  {"http", "https", "peer", "ingest", "rtmp"},
+	topology.RoleOrigin:  {"http", "peer", "ingest"},
 	topology.RoleRelay:   {"http", "peer"},
 	topology.RoleEdge:    {"http", "https", "peer"},
 	topology.RoleRouter:  {"http", "https", "peer"},

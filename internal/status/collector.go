@@ -37,7 +37,7 @@ func NewCollector(directory topology.Directory, tlsConfig *tls.Config, roles ...
 }
 
 // GetReport returns the named node's newest report, which the caller must not modify. It returns nil if the
-// connection to the node has failed, or if it has been silent for 2 s.
+// connection to the node has failed, or if it has been silent for 1 s.
 func (c *Collector) GetReport(nodeName string) *Report {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -87,7 +87,7 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 }
 
 func (c *Collector) subscribe(node topology.Node) *subscription {
-	conn := wire.Connect(node.PeerAddress, serviceName, c.tlsConfig, wire.Options{SilenceTimeout: maxReportAge})
+	conn := wire.Connect(node.PeerAddress, serviceName, c.tlsConfig, wire.Options{SilenceTimeout: silenceTimeout})
 	result := &subscription{bootID: node.BootID, conn: conn}
 	setReport := func(report *Report) {
 		c.mutex.Lock()

@@ -13,6 +13,9 @@ const (
 	RoleRouter  Role = "router"
 )
 
+// ListRoles returns all roles: the control plane, and then the others in the direction of the media.
+func ListRoles() []Role { return []Role{RoleControl, RoleOrigin, RoleRelay, RoleEdge, RoleRouter} }
+
 // Node is the registration of one running process.
 type Node struct {
 	Name string `json:"name"`
