@@ -17,6 +17,12 @@ type algorithm struct {
 
 var algorithms = []algorithm{
 	{name: "vaselka", build: buildVaselka},
+	{name: "hlsjs", build: buildHLSJS},
+	{name: "exoplayer", build: buildExoPlayer},
+	{name: "bola", build: buildBOLA},
+	{name: "lolp", build: buildLoLPlus},
+	{name: "l2a", build: buildL2A},
+	{name: "robustmpc", build: buildRobustMPC},
 }
 
 // deadline is the latency, in seconds, within which a frame counts towards deal reach.

@@ -56,7 +56,6 @@ func (p *Player) fetchMedia(now time.Duration) {
 		if part.Position.Sequence > p.cursor.position.Sequence+1 {
 			p.cursor.rung = noRung
 		}
-		p.cursor.position = part.Position
 		if rung, isChosen := p.chooseRung(now, &part); isChosen {
 			if p.strategy.fetchMode == fetchListed && rung != p.playlistRung {
 				p.nextRung = rung
@@ -114,7 +113,7 @@ func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen b
 	nextSegment := Position{Sequence: part.Position.Sequence + 1}
 	switch {
 	case p.cursor.rung == noRung && part.Position.Part > 0:
-		p.cursor.position.Part = 0
+		p.cursor.position = Position{Sequence: part.Position.Sequence}
 		return 0, false
 	case part.Position.Part > 0 || (!part.IsIndependent && !part.IsGap):
 		if rung = p.cursor.rung; rung == noRung {
@@ -157,7 +156,7 @@ func (p *Player) markAbsent(rung int, position Position) {
 func (p *Player) requestPart(now time.Duration, part *Part, isListed bool, rung int) {
 	next := entry{
 		Part: *part, requestTime: now, bitrate: int(p.bitrates[rung]),
-		rung: int8(rung), precedingRung: int8(p.cursor.rung), isListed: isListed, isHinted: !isListed,
+		rung: int8(rung), cursor: p.cursor, isListed: isListed, isHinted: !isListed,
 	}
 	if needed := (initSection{timeline: part.Timeline, id: part.InitID, isSet: true}); p.initSections[rung] != needed {
 		p.initSections[rung] = needed

@@ -82,7 +82,8 @@ func (p *Player) getPathDelay() time.Duration { return p.sourceDelay + p.roundTr
 func (p *Player) measurePlayback(now time.Duration) latency.State {
 	offset := p.getPlayheadOffset(now)
 	state := latency.State{
-		Now: now.Seconds(), IsPlaying: p.playhead.rate > 0, StallCount: p.stallCount, Rate: p.playhead.rate,
+		Now: now.Seconds(), HasStarted: p.state != StateStarting, IsPlaying: p.playhead.rate > 0,
+		StallCount: p.stallCount, Rate: p.playhead.rate,
 		Latency:  (now - p.getCaptureTime(&p.playhead.part) - offset).Seconds(),
 		HoldBack: (p.playlist.partHoldBack + p.getPathDelay()).Seconds(),
 	}

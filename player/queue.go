@@ -12,6 +12,8 @@ const noRung = -1
 // playhead has passed is decoded as a reference and not displayed.
 type entry struct {
 	Part
+	// cursor is the player's cursor before this request, which a truncation restores.
+	cursor        cursor
 	requestTime   time.Duration
 	firstByteTime time.Duration
 	bitrate       int
@@ -23,8 +25,6 @@ type entry struct {
 	precedingByteCount int32
 	kind               RequestKind
 	rung               int8
-	// precedingRung is the rung of the part that precedes this one in the queue, or noRung after a jump.
-	precedingRung int8
 	// isListed reports that Part comes from a playlist and not from a prediction.
 	isListed bool
 	// isHinted reports that the part was not listed when it was requested.
@@ -35,7 +35,7 @@ type entry struct {
 
 func (e *entry) isPlayable() bool { return e.isReceived && e.isListed }
 
-// cursor is the next part to request.
+// cursor says that the next part to request is the first one at or after position.
 type cursor struct {
 	position Position
 	// rung is the rung of the preceding part, or noRung if the decoder has no reference for position.
@@ -67,7 +67,7 @@ func (p *Player) truncateQueue(index int) {
 	if index == len(p.queue) {
 		return
 	}
-	p.cursor = cursor{position: p.queue[index].Position, rung: int(p.queue[index].precedingRung)}
+	p.cursor = p.queue[index].cursor
 	for _, removed := range p.queue[index:] {
 		if removed.isReceived {
 			continue
@@ -89,7 +89,7 @@ func (p *Player) reconcileQueue() {
 		if predicted.isListed {
 			continue
 		}
-		listed, isListed := p.playlist.getPart(predicted.Position)
+		listed, isListed := p.playlist.getPart(predicted.cursor.position)
 		isFound := listed.Position == predicted.Position && listed.Timeline == predicted.Timeline
 		switch {
 		case predicted.kind == RequestSegment && predicted.Position.Part > 0 && !predicted.isReceived && !isFound:
@@ -107,7 +107,7 @@ func (p *Player) reconcileQueue() {
 // isDecodable reports whether a part that was requested on a prediction has the init section and the reference
 // frames that it turned out to need.
 func (p *Player) isDecodable(predicted *entry, listed *Part) bool {
-	hasReference := predicted.precedingRung == predicted.rung
+	hasReference := predicted.cursor.rung == int(predicted.rung)
 	return listed.InitID == predicted.InitID && (hasReference || listed.IsIndependent || listed.IsGap)
 }
 
@@ -122,6 +122,6 @@ func (p *Player) continueSegment(now time.Duration, index int) {
 	p.queue = slices.Insert(p.queue, index+1, entry{
 		Part: part, requestTime: now, bitrate: previous.bitrate, request: previous.request, kind: RequestSegment,
 		precedingByteCount: previous.precedingByteCount + previous.byteCount,
-		rung:               previous.rung, precedingRung: previous.rung, isListed: isListed, isHinted: !isListed,
+		rung:               previous.rung, cursor: cursor{position: position, rung: int(previous.rung)}, isListed: isListed, isHinted: !isListed,
 	})
 }

@@ -102,7 +102,7 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 		DueTime:         max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
 		PreviousEndTime: p.lastCompletionTime.Seconds(),
 		ByteCount:       float64(transfer.byteCount), FirstReadByteCount: float64(transfer.firstReadByteCount),
-		PartIndex: transfer.Position.Part, IsHinted: transfer.isHinted,
+		EndsSegment: transfer.Position.Part == p.playlist.segmentPartCount-1, IsHinted: transfer.isHinted,
 	}
 	if transfer.hasHeaders {
 		sample.FirstByteTime = transfer.firstByteTime.Seconds()

@@ -2,7 +2,11 @@
 // are in seconds and rates in bit/s.
 package abr
 
-import "vaselka/player/estimator"
+import (
+	"cmp"
+
+	"vaselka/player/estimator"
+)
 
 // State is what a player knows when it decides about one part.
 type State struct {
@@ -93,3 +97,9 @@ func (s RungSet) FindNearestOther(rung, rungCount int) int {
 	}
 	return rung
 }
+
+// peakBitrateFactor is a rung's BANDWIDTH over its AVERAGE-BANDWIDTH.
+const peakBitrateFactor = 1.25
+
+// getRate returns the playback rate, or 1 during a stall.
+func (s *State) getRate() float64 { return cmp.Or(s.Rate, 1) }

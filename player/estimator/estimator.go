@@ -14,8 +14,7 @@ type Sample struct {
 	// FirstReadByteCount of ByteCount bytes arrived at FirstByteTime.
 	ByteCount          float64
 	FirstReadByteCount float64
-	// PartIndex is the part's number in its segment.
-	PartIndex int
+	EndsSegment        bool
 	// IsHinted reports that the part was requested before it was listed, so the server may have held the request.
 	IsHinted bool
 	// IsPartial reports that the response was abandoned at EndTime.

@@ -11,6 +11,7 @@ type State struct {
 	Buffer float64
 	// HoldBack is the latency that the playlist's PART-HOLD-BACK recommends.
 	HoldBack   float64
+	HasStarted bool
 	IsPlaying  bool
 	Rate       float64
 	StallCount int

@@ -1,0 +1,55 @@
+package abr
+
+import "vaselka/player/estimator"
+
+// HLSJS is the AbrController of hls.js 1.7 on a live stream: a throughput rule and an abandon rule.
+type HLSJS struct {
+	passive
+	// KeepFactor and UpFactor are abrBandWidthFactor and abrBandWidthUpFactor.
+	KeepFactor, UpFactor float64
+	Estimator            *estimator.HLSJS
+}
+
+// SelectRung implements Selector.
+func (h *HLSJS) SelectRung(state *State) int {
+	throughput := state.Throughput
+	if state.Buffer < 2*state.PartDuration*state.getRate() {
+		throughput /= peakBitrateFactor
+	}
+	return max(state.findHighestRung(h.UpFactor*throughput), min(state.Rung, state.findHighestRung(h.KeepFactor*throughput)))
+}
+
+// Revise implements Selector.
+func (h *HLSJS) Revise(state *State) Revision {
+	transfer, delay := &state.Transfer, h.Estimator.GetFirstByteDelay()
+	elapsed := transfer.EndTime - transfer.RequestTime
+	if state.Rung <= 0 || elapsed <= max(delay, state.PartDuration/(2*state.getRate())) {
+		return Revision{}
+	}
+	expectedBitCount := max(8*transfer.ByteCount, state.Bitrates[state.Rung]*state.PartDuration)
+	rate, remainingTime := state.Throughput, expectedBitCount/state.Throughput+delay
+	if transfer.ByteCount > 0 && transfer.EndTime > transfer.FirstByteTime {
+		rate = 8 * transfer.ByteCount / (transfer.EndTime - transfer.FirstByteTime)
+		remainingTime = (expectedBitCount - 8*transfer.ByteCount) / rate
+	}
+	starvationTime := state.Buffer / state.getRate()
+	if remainingTime <= starvationTime {
+		return Revision{}
+	}
+	rung, alternativeTime := state.Rung, 0.0
+	for rung > 0 {
+		rung--
+		// The lower rung needs its playlist and its init section first.
+		alternativeTime = 3*delay + state.PartDuration*state.Bitrates[rung]/rate
+		if alternativeTime < min(starvationTime, state.PartDuration+delay) {
+			break
+		}
+	}
+	if alternativeTime >= remainingTime || alternativeTime > 10*state.PartDuration {
+		return Revision{}
+	}
+	if h.UpFactor*state.Throughput > state.Bitrates[rung] {
+		h.Estimator.Reset(state.Bitrates[rung])
+	}
+	return Revision{IsAbandoned: true, Rung: rung}
+}
