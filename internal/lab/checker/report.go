@@ -118,7 +118,7 @@ func (r *FaultResult) add(entry *faultEntry) {
 	if entry.Limits.IsLossless && entry.LostFrameCount > 0 {
 		misses = append(misses, fmt.Sprintf("%d frames lost", entry.LostFrameCount))
 	}
-	if entry.Limits.PartInterval > 0 && entry.Stall >= time.Millisecond {
+	if entry.Limits.IsStallFree && entry.Stall >= time.Millisecond {
 		misses = append(misses, fmt.Sprintf("stall of %v", entry.Stall.Round(time.Millisecond)))
 	}
 	if len(misses) > 0 {

@@ -184,6 +184,7 @@ type Limits struct {
 	ViewerInterval time.Duration `json:"viewer_interval,omitempty"`
 	// Recovery bounds the time from the end of the fault until every channel advances.
 	Recovery time.Duration `json:"recovery,omitempty"`
-	// IsLossless requires that no frame is lost.
-	IsLossless bool `json:"lossless,omitempty"`
+	// IsLossless requires that no frame is lost, and IsStallFree that no unshaped viewer stalls.
+	IsLossless  bool `json:"lossless,omitempty"`
+	IsStallFree bool `json:"stall_free,omitempty"`
 }

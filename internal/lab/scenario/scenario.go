@@ -62,6 +62,8 @@ type Scenario struct {
 	ProbeCount int     `yaml:"probes"`
 	History    History `yaml:"history"`
 	Cluster    Cluster `yaml:"cluster"`
+	// Faults are injected in order, each once the cluster has recovered from the previous one.
+	Faults []Fault `yaml:"faults"`
 }
 
 // Channels describes the synthetic channels, which are numbered from 1 in descending order of popularity.

@@ -1,0 +1,144 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Action is the kind of a fault.
+type Action string
+
+// Faults of nodes, which take targets.
+const (
+	ActionKill      Action = "kill"
+	ActionPowerLoss Action = "power_loss"
+	ActionPause     Action = "pause"
+	ActionPartition Action = "partition"
+	ActionDrain     Action = "drain"
+	ActionFullDisk  Action = "full_disk"
+	ActionSlowDisk  Action = "slow_disk"
+	ActionBacklog   Action = "backlog"
+)
+
+// Faults of a channel's host, and ActionRandom, which draws from all other faults.
+const (
+	ActionStallUplink     Action = "stall_uplink"
+	ActionResetConnection Action = "reset_connection"
+	ActionRestartEncoder  Action = "restart_encoder"
+	ActionSecondEncoder   Action = "second_encoder"
+	ActionStopRung        Action = "stop_rung"
+	ActionOmitKeyframe    Action = "omit_keyframe"
+	ActionRecreateChannel Action = "recreate_channel"
+	ActionRandom          Action = "random"
+)
+
+var (
+	nodeActions = []Action{
+		ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionDrain, ActionFullDisk, ActionSlowDisk, ActionBacklog,
+	}
+	otherActions = []Action{
+		ActionStallUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
+		ActionOmitKeyframe, ActionRecreateChannel, ActionRandom,
+	}
+)
+
+// HasTargets reports whether the action applies to nodes.
+func (a Action) HasTargets() bool { return slices.Contains(nodeActions, a) }
+
+// Target selects nodes when a fault starts. A target that is listed twice selects two nodes.
+type Target string
+
+// The targets. The first three are relative to the fault's channel.
+const (
+	TargetWriter Target = "writer"
+	// TargetStore is a store other than the writer.
+	TargetStore Target = "store"
+	// TargetSuccessor is the origin to which the encoder connects next. It is hit during its takeover.
+	TargetSuccessor Target = "successor"
+	TargetRelay     Target = "relay"
+	TargetEdge      Target = "edge"
+	TargetRouter    Target = "router"
+	TargetControl   Target = "control"
+	// TargetZone is every node in the writer's zone.
+	TargetZone Target = "zone"
+	TargetAll  Target = "all"
+)
+
+// Direction is the traffic that a partition drops, as seen from its targets.
+type Direction string
+
+// The directions. DirectionCluster drops traffic to and from other nodes, but not that of viewers and encoders.
+const (
+	DirectionBoth     Direction = "both"
+	DirectionInbound  Direction = "inbound"
+	DirectionOutbound Direction = "outbound"
+	DirectionCluster  Direction = "cluster"
+)
+
+// DiskState is the content with which a killed origin's disk comes back.
+type DiskState string
+
+// The disk states.
+const (
+	DiskIntact  DiskState = "intact"
+	DiskEmpty   DiskState = "empty"
+	DiskOld     DiskState = "old"
+	DiskCorrupt DiskState = "corrupt"
+)
+
+// Fault is one entry of Scenario.Faults.
+type Fault struct {
+	Action  Action   `yaml:"action"`
+	Targets []Target `yaml:"targets"`
+	// At is the earliest start.
+	At time.Duration `yaml:"at"`
+	// Duration is the time until the fault is undone, for example by restarting a killed node.
+	Duration time.Duration `yaml:"duration"`
+	// RepeatCount is the number of injections, 1 by default. Repetitions cycle through the part indexes.
+	RepeatCount int `yaml:"repeat"`
+	// Channel is the number of the channel that the fault is aimed at. By default repetitions take turns.
+	Channel   int       `yaml:"channel"`
+	Direction Direction `yaml:"direction"`
+	Disk      DiskState `yaml:"disk"`
+	// FrameRate, ClockOffset and DriftPPM describe the session that ActionRestartEncoder starts.
+	FrameRate   float64       `yaml:"frame_rate"`
+	ClockOffset time.Duration `yaml:"clock_offset"`
+	DriftPPM    int           `yaml:"drift_ppm"`
+}
+
+func (s *Scenario) validateFault(v *validator, index int) {
+	const minFrameRate, maxFrameRate, maxDriftPPM, maxRepeatCount = 15, 60, 100_000, 10_000
+	fault, path := s.Faults[index], fmt.Sprintf("faults[%d].", index)
+	requireOneOf(v, path+"action", fault.Action, slices.Concat(nodeActions, otherActions)...)
+	requireRange(v, path+"at", fault.At, 0, s.Duration)
+	requireRange(v, path+"duration", fault.Duration, 0, s.Duration)
+	requireRange(v, path+"repeat", fault.RepeatCount, 0, maxRepeatCount)
+	requireRange(v, path+"channel", fault.Channel, 0, max(0, s.Channels.Count))
+	if fault.Action.HasTargets() {
+		v.require(len(fault.Targets) > 0, path+"targets", "empty", "a list such as [writer]")
+	}
+	for targetIndex, target := range fault.Targets {
+		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
+			TargetSuccessor, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetAll)
+	}
+	isSet := func(key string, actions ...Action) bool {
+		_, isPresent := v.lines[path+key]
+		v.require(!isPresent || slices.Contains(actions, fault.Action), path+key, "set", fmt.Sprintf("only with action %v", actions))
+		return isPresent
+	}
+	isSet("targets", nodeActions...)
+	isSet("clock_offset", ActionRestartEncoder)
+	if isSet("direction", ActionPartition) {
+		requireOneOf(v, path+"direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound, DirectionCluster)
+	}
+	if isSet("disk", ActionKill) {
+		requireOneOf(v, path+"disk", fault.Disk, DiskIntact, DiskEmpty, DiskOld, DiskCorrupt)
+	}
+	if isSet("frame_rate", ActionRestartEncoder) {
+		requireRange(v, path+"frame_rate", fault.FrameRate, minFrameRate, maxFrameRate)
+	}
+	if isSet("drift_ppm", ActionRestartEncoder) {
+		requireRange(v, path+"drift_ppm", fault.DriftPPM, -maxDriftPPM, maxDriftPPM)
+	}
+}
