@@ -29,7 +29,9 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-	// One constructor per line.
+		// One constructor per line.
+		newBenchCommand(),
+		newPlayCommand(),
 	)
 	return root
 }

@@ -32,6 +32,7 @@ type Loop struct {
 	// connections is indexed by file descriptor.
 	connections []*Conn
 	timers      timerHeap
+	schedule    Schedule
 
 	urgentWrites    queue[*Conn]
 	scheduledWrites queue[*Conn]
@@ -63,6 +64,17 @@ func New() (*Loop, error) {
 	now := time.Now()
 	return &Loop{poller: poller, now: now, lastFullPoll: now, earliestArrival: now}, nil
 }
+
+// Schedule is a source of timed work besides the loop's own timers.
+type Schedule interface {
+	// RunUntil is called after each poll, before any event is handled.
+	RunUntil(now time.Time)
+	// GetTimeout returns the time from now until the next work is due.
+	GetTimeout(now time.Time) time.Duration
+}
+
+// SetSchedule must be called before Run. Handlers may then rely on the schedule having reached Now.
+func (l *Loop) SetSchedule(schedule Schedule) { l.schedule = schedule }
 
 // Now returns the time at which the current iteration's poll returned.
 func (l *Loop) Now() time.Time { return l.now }
@@ -133,6 +145,9 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 	if !result.isTruncated {
 		l.lastFullPoll = start
 	}
+	if l.schedule != nil {
+		l.schedule.RunUntil(l.now)
+	}
 	for _, event := range result.events {
 		// A connection that an earlier handler closed keeps its descriptor until reportClosedConns.
 		l.connections[event.descriptor].handleEvent(event)
@@ -144,10 +159,14 @@ func (l *Loop) getPollTimeout(now time.Time) time.Duration {
 	if l.urgentWrites.getLength()+l.scheduledWrites.getLength()+l.handshakes.getLength() > 0 {
 		return 0
 	}
-	if len(l.timers) == 0 {
-		return maxPollTimeout
+	timeout := maxPollTimeout
+	if len(l.timers) > 0 {
+		timeout = min(timeout, l.timers[0].deadline.Sub(now))
 	}
-	return min(max(l.timers[0].deadline.Sub(now), 0), maxPollTimeout)
+	if l.schedule != nil {
+		timeout = min(timeout, l.schedule.GetTimeout(now))
+	}
+	return max(timeout, 0)
 }
 
 // runPostedTasks returns false if the loop must stop.

@@ -26,8 +26,16 @@ type Document[T any] struct {
 	Err error
 }
 
-// ParseDocument decompresses body if it is in gzip format, and passes the text to parse.
-func ParseDocument[T any](body []byte, parse func(text []byte) (T, error)) *Document[T] {
+// FindOrParse returns the document under key, which must include body. For a new key, it decompresses body if that
+// is in gzip format, and passes the text to parse.
+func FindOrParse[T any](table *Table[Document[T]], key, body []byte, parse func(text []byte) (T, error)) *Document[T] {
+	if document := table.Find(key); document != nil {
+		return document
+	}
+	return table.Insert(key, parseDocument(body, parse))
+}
+
+func parseDocument[T any](body []byte, parse func(text []byte) (T, error)) *Document[T] {
 	text, err := decompress(body)
 	if err != nil {
 		return &Document[T]{Err: fmt.Errorf("decompress a playlist of %d bytes: %w", len(body), err)}
@@ -51,7 +59,7 @@ func decompress(body []byte) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(reader, MaxTextSize+1))
 }
 
-// AppendText appends data to the body of a playlist or an error, and drops what ParseDocument would refuse anyway.
+// AppendText appends data to the body of a playlist or an error, and drops what FindOrParse would refuse anyway.
 func AppendText(body, data []byte) []byte {
 	return append(body, data[:min(len(data), MaxTextSize+1-len(body))]...)
 }

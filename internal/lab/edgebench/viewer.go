@@ -163,13 +163,10 @@ func (d *playlistDownload) HandleEnd(err error) {
 }
 
 func (d *playlistDownload) acceptListing() error {
-	v, listings := d.viewer, &d.viewer.group.crowd.listings
-	document := listings.Find(d.body)
-	if document == nil {
-		document = listings.Insert(d.body, content.ParseDocument(d.body, func(text []byte) (*mirror.Listing, error) {
-			return mirror.ParseListing(v.playlistPath, text)
-		}))
-	}
+	v := d.viewer
+	document := content.FindOrParse(&v.group.crowd.listings, d.body, d.body, func(text []byte) (*mirror.Listing, error) {
+		return mirror.ParseListing(v.playlistPath, text)
+	})
 	switch {
 	case document.Err != nil:
 		return document.Err

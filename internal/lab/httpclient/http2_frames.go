@@ -134,7 +134,7 @@ func (c *http2Conn) handleFrame(frame http2.FrameHeader, payload []byte) {
 		c.decodeHeaderFragment(frame, payload)
 	case http2.FrameRSTStream:
 		code := http2.ErrCode(binary.BigEndian.Uint32(payload))
-		c.endStream(frame.StreamID, http2.StreamError{StreamID: frame.StreamID, Code: code})
+		c.endStream(frame.StreamID, fmt.Errorf("the server reset the stream with %v", code))
 	case http2.FrameSettings:
 		if !frame.Flags.Has(http2.FlagSettingsAck) {
 			c.applySettings(payload)

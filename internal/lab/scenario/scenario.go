@@ -72,6 +72,8 @@ type Channels struct {
 	Prefix string `yaml:"prefix"`
 	// ZipfExponent makes the audience of channel k proportional to k to the power of -ZipfExponent.
 	ZipfExponent float64 `yaml:"zipf_exponent"`
+	// IsSynchronized makes all channels of an encoder process end their parts in the same instant.
+	IsSynchronized bool `yaml:"synchronized"`
 }
 
 // FormatName returns the name of the channel with the given number.
@@ -139,6 +141,8 @@ type TCP struct {
 type History struct {
 	// ViewerCount is the number of concurrent recorded viewers over all shards.
 	ViewerCount int `yaml:"viewers"`
+	// HasProbes records every probe too.
+	HasProbes bool `yaml:"probes"`
 }
 
 // Cluster is the number of nodes per role in the local cluster. It is unused with an existing cluster.
@@ -159,7 +163,7 @@ func NewDefault() *Scenario {
 		TCP:        TCP{CongestionControl: shaper.CongestionControlBBR},
 		Channels:   Channels{Count: 1, Prefix: "bench", ZipfExponent: 0.78},
 		ProbeCount: 20,
-		History:    History{ViewerCount: 100},
+		History:    History{ViewerCount: 100, HasProbes: true},
 		Cluster:    Cluster{ControlCount: 3, OriginCount: 4, RelayCount: 2, EdgeCount: 2, RouterCount: 1},
 	}
 }

@@ -124,6 +124,9 @@ func (s *Schedule) newSlot(audienceIndex, number int) *Slot {
 	}
 }
 
+// GetAudience returns the audience that the slot belongs to.
+func (s *Slot) GetAudience() *Audience { return s.audience }
+
 // Next returns the slot's next session, or false after the last one.
 func (s *Slot) Next() (Session, bool) {
 	session := s.next

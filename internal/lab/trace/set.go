@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"io/fs"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +21,11 @@ type Set struct {
 // referenceWeights describes an audience that is half 4G, 40% 5G and 10% 3G.
 var referenceWeights = map[string]float64{
 	"nyu-mets-4g": 0.25, "ghent-4g": 0.20, "mahimahi-3g-4g": 0.05, "ucc-5g": 0.25, "lumos-5g": 0.15, "norway-3g": 0.10,
+}
+
+// IsReferenceMix reports whether weights are those of the reference mix.
+func IsReferenceMix(weights map[string]float64) bool {
+	return maps.EqualFunc(weights, referenceWeights, func(a, b float64) bool { return math.Abs(a-b) < 1e-6 })
 }
 
 // GetWeights returns each set's share of the audience. If all are sets of the reference mix, the shares are in its

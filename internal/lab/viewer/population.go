@@ -103,11 +103,19 @@ func (p *Population) GetWeights() map[string]float64 {
 // NewSharedLinks returns the scenario's links in their order. Their viewers must use the same scheduler.
 func (p *Population) NewSharedLinks(scheduler *shaper.Scheduler) []*shaper.SharedLink {
 	links := make([]*shaper.SharedLink, len(p.scenario.Links))
-	for index, config := range p.scenario.Links {
-		links[index] = shaper.NewSharedLink(scheduler, config, p.scenario.Seed+uint64(index))
+	for index := range links {
+		links[index] = p.NewSharedLink(scheduler, index)
 	}
 	return links
 }
+
+// NewSharedLink returns one entry of NewSharedLinks, for an owner that has several schedulers.
+func (p *Population) NewSharedLink(scheduler *shaper.Scheduler, index int) *shaper.SharedLink {
+	return shaper.NewSharedLink(scheduler, p.scenario.Links[index], p.scenario.Seed+uint64(index))
+}
+
+// IsReferenceMix reports whether the viewers replay all reference sets with their reference weights.
+func (p *Population) IsReferenceMix() bool { return trace.IsReferenceMix(p.weights) }
 
 // AddLinkResults adds the counters of links to result, after the run.
 func (p *Population) AddLinkResults(result *report.Result, links []*shaper.SharedLink) {

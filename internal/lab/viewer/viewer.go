@@ -38,6 +38,8 @@ type Config struct {
 	TCP        shaper.TCPConfig
 	// HasTimeline adds the session's course over time to the result.
 	HasTimeline bool
+	// OnInterval, if set, receives what the player has displayed.
+	OnInterval func(player.Interval)
 }
 
 // unshapedSet is the trace set of viewers without a trace.
@@ -160,6 +162,9 @@ func (v *Viewer) recordPart(part receivedPart) {
 
 // recordInterval measures what the player claims to have displayed against what it has received.
 func (v *Viewer) recordInterval(interval *player.Interval) {
+	if v.config.OnInterval != nil {
+		v.config.OnInterval(*interval)
+	}
 	for v.receivedParts.Len() > 0 && v.receivedParts.At(0).position.IsBefore(interval.Position) {
 		v.receivedParts.Pop()
 	}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/config"
+	"vaselka/internal/lab/bench"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/launcher"
+)
+
+// benchFlags holds the flags of `vaselka bench` that are not bench.Options as they stand.
+type benchFlags struct {
+	options                                                bench.Options
+	endpoints                                              bench.Endpoints
+	traceDirectory, clusterPath, adminTokenPath, startTime string
+	only                                                   string
+}
+
+// benchOutputFlags are shared by `vaselka bench` and `vaselka bench merge`.
+type benchOutputFlags struct {
+	reportPaths, windowTexts []string
+}
+
+func newBenchCommand() *cobra.Command {
+	input := &benchFlags{options: bench.Options{Shard: scenario.OnlyShard, Progress: os.Stderr}}
+	output := new(benchOutputFlags)
+	command := &cobra.Command{
+		Use:   "bench SCENARIO.yaml",
+		Short: "Run encoders and shaped viewers on real sockets, on a new local cluster or an existing one",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			description, err := scenario.Load(arguments[0])
+			if err != nil {
+				return err
+			}
+			if err := input.resolve(description); err != nil {
+				return err
+			}
+			return output.publish(command, func() (*bench.Report, error) {
+				return bench.Run(command.Context(), description, input.options)
+			})
+		},
+	}
+	input.register(command.Flags())
+	command.PersistentFlags().StringArrayVar(&output.reportPaths, "report", nil, "write the report to this .json or .html file; may be repeated")
+	command.PersistentFlags().StringSliceVar(&output.windowTexts, "window", nil, "report the delivery delay of this time, such as 60s-70s, separately")
+	command.AddCommand(&cobra.Command{
+		Use:   "merge DIRECTORY",
+		Short: "Combine the results of all shards below a directory, and check their histories",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return output.publish(command, func() (*bench.Report, error) { return bench.Merge(arguments[0]) })
+		},
+	})
+	return command
+}
+
+func (f *benchFlags) register(flags *pflag.FlagSet) {
+	flags.SortFlags = false
+	flags.StringVar(&f.traceDirectory, "traces", "", "directory of trace sets, in place of the scenario's")
+	flags.IntVar(&f.options.WorkerCount, "workers", max(1, min(runtime.NumCPU()/2, 8)), "event loops for the viewers")
+	flags.StringVar(&f.options.OutputDirectory, "output-dir", "", "keep the history and the mergeable result in this directory")
+	flags.StringVar(&f.options.DataDirectory, "data-dir", "", "local cluster: directory for data and logs (default: temporary)")
+	flags.IntVar(&f.options.BasePort, "base-port", 0, "local cluster: first port (default: any free range)")
+	flags.StringVar(&f.options.Executable, "executable", "", "local cluster: vaselka binary of the nodes (default: this one)")
+	flags.StringVar(&f.clusterPath, "cluster", "", "existing cluster: the cluster.json that vaselka up wrote")
+	flags.StringSliceVar(&f.endpoints.PlaybackURLs, "playback-url", nil, "existing cluster: base URLs of routers or edges")
+	flags.StringSliceVar(&f.endpoints.AdminURLs, "admin-url", nil, "existing cluster: base URLs of control nodes")
+	flags.StringVar(&f.adminTokenPath, "admin-token-file", "", "existing cluster: file that holds the admin token")
+	flags.StringSliceVar(&f.endpoints.IngestAddresses, "ingest", nil, "existing cluster: ingest addresses (default: all origins)")
+	flags.StringVar(&f.endpoints.AuthorityPath, "ca-file", "", "existing cluster: certificate authority of https URLs")
+	flags.Var(&f.options.Shard, "shard", "this process's share of the viewers and channels, counted from 0")
+	flags.StringVar(&f.only, "only", "", `run only the "encoders" or only the "viewers"`)
+	flags.StringVar(&f.startTime, "start-time", "", "common start of all shards, in RFC 3339 or seconds since 1970")
+	flags.StringVar(&f.options.Location, "location", "", "location of the edges that the router should select")
+}
+
+// resolve completes the scenario and the options.
+func (f *benchFlags) resolve(description *scenario.Scenario) (err error) {
+	if f.traceDirectory != "" {
+		description.Traces.Directory = f.traceDirectory
+	}
+	if !slices.Contains([]string{"", "encoders", "viewers"}, f.only) {
+		return fmt.Errorf("--only is %q, expected encoders or viewers", f.only)
+	}
+	f.options.RunsEncoders, f.options.RunsViewers = f.only != "viewers", f.only != "encoders"
+	if seconds, err := strconv.ParseInt(f.startTime, 10, 64); err == nil {
+		f.options.StartTime = time.Unix(seconds, 0)
+	} else if f.options.StartTime, err = time.Parse(time.RFC3339, f.startTime); err != nil && f.startTime != "" {
+		return fmt.Errorf("--start-time is %q, expected RFC 3339 or seconds since 1970", f.startTime)
+	}
+	f.options.Existing, err = f.findEndpoints(description.Protocol)
+	return err
+}
+
+// findEndpoints returns nil if no flag names an existing cluster.
+func (f *benchFlags) findEndpoints(protocol scenario.Protocol) (_ *bench.Endpoints, err error) {
+	hasAddresses := len(f.endpoints.PlaybackURLs)+len(f.endpoints.AdminURLs)+len(f.endpoints.IngestAddresses) > 0
+	switch {
+	case f.clusterPath != "" && hasAddresses:
+		return nil, errors.New("--cluster excludes --playback-url, --admin-url and --ingest")
+	case f.clusterPath != "":
+		cluster, err := launcher.ReadDescription(f.clusterPath)
+		if err != nil {
+			return nil, err
+		}
+		return bench.ListEndpoints(cluster, protocol), nil
+	case !hasAddresses:
+		return nil, nil
+	case f.adminTokenPath != "":
+		f.endpoints.AdminToken, err = config.ReadSecret(f.adminTokenPath)
+	}
+	return &f.endpoints, err
+}
+
+// publish prints and writes the report that build returns. It fails if a promise was violated.
+func (f *benchOutputFlags) publish(command *cobra.Command, build func() (*bench.Report, error)) error {
+	windows := make([]bench.Window, len(f.windowTexts))
+	for index, text := range f.windowTexts {
+		var err error
+		if windows[index], err = bench.ParseWindow(text); err != nil {
+			return err
+		}
+	}
+	report, err := build()
+	if err != nil {
+		return err
+	}
+	report.SplitDeliveryDelay(windows)
+	err = report.WriteSummary(command.OutOrStdout())
+	for _, path := range f.reportPaths {
+		err = errors.Join(err, report.WriteFile(path, report.Scenario, report))
+	}
+	if report.ViolationCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d violations", report.ViolationCount))
+	}
+	return err
+}

@@ -1,0 +1,43 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"vaselka/internal/lab/usage"
+)
+
+// measureUsage measures this process from the start until ctx ends. A process that runs encoders has access to the
+// admin API, and also measures its share of the nodes.
+func (r *run) measureUsage(ctx context.Context) (own usage.Usage, nodes map[string]NodeUsage) {
+	nodes = map[string]NodeUsage{}
+	if !sleepUntil(ctx, r.startTime) {
+		return own, nodes
+	}
+	first := usage.ReadOwnProcess()
+	var mutex sync.Mutex
+	var meters sync.WaitGroup
+	if r.options.RunsEncoders {
+		list, err := r.admin.ListNodes(ctx)
+		if err != nil {
+			fmt.Fprintf(r.options.Progress, "warning: the nodes' CPU time is not measured: %v\n", err)
+		}
+		for index, node := range list.Nodes {
+			if !r.options.Shard.Owns(index) {
+				continue
+			}
+			meters.Go(func() {
+				if measured, hasAnswered := usage.MeasureNode(ctx, node.URL); hasAnswered {
+					mutex.Lock()
+					defer mutex.Unlock()
+					nodes[node.Name] = NodeUsage{Role: node.Role, Usage: measured}
+				}
+			})
+		}
+	}
+	<-ctx.Done()
+	own = usage.ReadOwnProcess().Since(first)
+	meters.Wait()
+	return own, nodes
+}

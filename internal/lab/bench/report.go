@@ -1,0 +1,141 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"vaselka/internal/lab/checker"
+	"vaselka/internal/lab/loadgen"
+	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/usage"
+	"vaselka/internal/topology"
+)
+
+// timerDelayLimit is the p99 delay of the load generator's timers above which it distorts what it measures.
+const timerDelayLimit = 20 * time.Millisecond
+
+// Report is the outcome of a run. Its ViolationCount adds invalid bodies and the checker's findings to the viewers'.
+type Report struct {
+	RunIdentity
+	// IsValid is false if the figures do not describe the scenario, for the InvalidReasons.
+	IsValid        bool     `json:"valid"`
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	*report.Report
+
+	DeliveryDelay Delay `json:"delivery_delay"`
+	// Windows divides DeliveryDelay, if SplitDeliveryDelay was called.
+	Windows []WindowDelay `json:"delivery_delay_windows,omitempty"`
+	// DeliveryDelayP99BySecond is in milliseconds, indexed by the second of ingest.
+	DeliveryDelayP99BySecond []float64 `json:"delivery_delay_p99_ms_by_second"`
+	TimerDelay               Delay     `json:"timer_delay"`
+	// LateShardCount counts the shards whose own p99 timer delay is above the limit.
+	LateShardCount int `json:"late_shard_count"`
+
+	Traffic loadgen.Traffic `json:"traffic"`
+	// Roles has an entry for each node role, and for the benchmark's own processes.
+	Roles map[string]RoleUsage `json:"roles"`
+	// EdgeIngressRatio is the bytes that edges received from their parents over those that viewers received.
+	EdgeIngressRatio float64         `json:"edge_ingress_ratio"`
+	Check            *checker.Report `json:"check,omitempty"`
+
+	elapsedSeconds float64
+	deliveryDelays []report.Histogram
+}
+
+// Delay summarizes a distribution, in milliseconds that are rounded up.
+type Delay struct {
+	Count int     `json:"count"`
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+// RoleUsage is the sum over the processes of one role.
+type RoleUsage struct {
+	ProcessCount int `json:"process_count"`
+	// Cores is the mean CPU time per second of all processes, and MaxCores that of the busiest.
+	Cores    float64 `json:"cores"`
+	MaxCores float64 `json:"max_cores"`
+	usage.Usage
+}
+
+func summarizeDelays(histogram report.Histogram) Delay {
+	quantiles := histogram.GetQuantiles(0.5, 0.99, 1)
+	convert := func(seconds float64) float64 { return math.Round(seconds * 1000) }
+	summary := Delay{P50: convert(quantiles[0]), P99: convert(quantiles[1]), Max: convert(quantiles[2])}
+	for _, count := range histogram {
+		summary.Count += int(count)
+	}
+	return summary
+}
+
+func (d Delay) exceedsTimerLimit() bool { return d.P99 > float64(timerDelayLimit.Milliseconds()) }
+
+// buildReport combines the results of one run.
+func buildReport(results []*ShardResult) *Report {
+	built := &Report{RunIdentity: results[0].RunIdentity, IsValid: true, Roles: map[string]RoleUsage{}}
+	built.elapsedSeconds = built.DurationSeconds
+	load := loadgen.NewResult()
+	var weights map[string]float64
+	for _, result := range results {
+		built.addUsage(result)
+		built.elapsedSeconds = min(built.elapsedSeconds, result.ElapsedSeconds)
+		if result.Load != nil {
+			load.Merge(result.Load)
+			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays).exceedsTimerLimit() {
+				built.LateShardCount++
+			}
+		}
+	}
+	built.Report, built.Traffic = report.Build(load.Viewers, weights), load.Traffic
+	built.ViolationCount += load.Traffic.InvalidBodies.Count()
+	built.TimerDelay, built.deliveryDelays = summarizeDelays(load.TimerDelays), load.DeliveryDelays
+	built.DeliveryDelay = built.summarizeDeliveryDelays(func(time.Duration) bool { return true })
+	for _, delays := range load.DeliveryDelays {
+		built.DeliveryDelayP99BySecond = append(built.DeliveryDelayP99BySecond, summarizeDelays(delays).P99)
+	}
+	if load.Traffic.BodyBytes > 0 {
+		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
+	}
+	if built.TimerDelay.exceedsTimerLimit() {
+		built.invalidate(fmt.Sprintf("the load generator's p99 timer delay is %.0f ms, above %v", built.TimerDelay.P99, timerDelayLimit))
+	}
+	if built.elapsedSeconds < built.DurationSeconds {
+		built.invalidate(fmt.Sprintf("the run was interrupted after %.0f s", built.elapsedSeconds))
+	}
+	return built
+}
+
+func (r *Report) invalidate(reason string) {
+	r.IsValid, r.InvalidReasons = false, append(r.InvalidReasons, reason)
+}
+
+func (r *Report) addUsage(result *ShardResult) {
+	add := func(role string, measured usage.Usage) {
+		sum, cores := r.Roles[role], measured.CPUSeconds/result.ElapsedSeconds
+		r.Roles[role] = RoleUsage{
+			ProcessCount: sum.ProcessCount + 1, Cores: sum.Cores + cores, MaxCores: max(sum.MaxCores, cores),
+			Usage: sum.Add(measured),
+		}
+	}
+	for _, node := range result.Nodes {
+		add(string(node.Role), node.Usage)
+	}
+	switch {
+	case result.Load == nil:
+		add("encoders", result.Generator)
+	case result.RunsEncoders:
+		add("encoders+viewers", result.Generator)
+	default:
+		add("viewers", result.Generator)
+	}
+}
+
+func (r *Report) checkHistory(directory string) (err error) {
+	if r.Check, err = checker.Check(directory, checker.Options{}); err != nil {
+		return err
+	}
+	r.ViolationCount += r.Check.ViolationCount
+	return nil
+}

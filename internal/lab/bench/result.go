@@ -1,0 +1,106 @@
+package bench
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"vaselka/internal/lab/loadgen"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/usage"
+	"vaselka/internal/topology"
+)
+
+const (
+	resultFileName      = "result.json.zst"
+	resultFormatVersion = 1
+)
+
+// RunIdentity is equal in all processes of one run.
+type RunIdentity struct {
+	Scenario string `json:"scenario"`
+	// ScenarioHash covers every setting but the path of the traces.
+	ScenarioHash    string            `json:"scenario_hash"`
+	Protocol        scenario.Protocol `json:"protocol"`
+	StartTime       time.Time         `json:"start_time"`
+	DurationSeconds float64           `json:"duration_seconds"`
+}
+
+// NodeUsage is the consumption of one node during the run.
+type NodeUsage struct {
+	Role topology.Role `json:"role"`
+	usage.Usage
+}
+
+// ShardResult is what one process has measured.
+type ShardResult struct {
+	Version int `json:"version"`
+	RunIdentity
+	Shard        scenario.Shard `json:"shard"`
+	RunsEncoders bool           `json:"runs_encoders"`
+	// ElapsedSeconds is less than DurationSeconds if the process was interrupted.
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	// Load and Weights are nil in a process without viewers.
+	Load      *loadgen.Result      `json:"load,omitempty"`
+	Weights   map[string]float64   `json:"weights,omitempty"`
+	Generator usage.Usage          `json:"generator"`
+	Nodes     map[string]NodeUsage `json:"nodes,omitempty"`
+}
+
+func (r *run) newShardResult() *ShardResult {
+	hashed := *r.scenario
+	hashed.Traces.Directory = ""
+	text, _ := json.Marshal(&hashed) // Validation has excluded NaN, the only value that cannot be encoded.
+	hash := sha256.Sum256(text)
+	result := &ShardResult{
+		Version: resultFormatVersion, Shard: r.options.Shard, RunsEncoders: r.options.RunsEncoders,
+		RunIdentity: RunIdentity{
+			Scenario: r.scenario.Name, ScenarioHash: hex.EncodeToString(hash[:8]), Protocol: r.scenario.Protocol,
+			StartTime: r.options.StartTime.UTC().Truncate(time.Millisecond), DurationSeconds: r.scenario.Duration.Seconds(),
+		},
+	}
+	if r.population != nil {
+		result.Weights = r.population.GetWeights()
+	}
+	return result
+}
+
+func (s *ShardResult) writeFile(directory string) error {
+	file, err := os.Create(filepath.Join(directory, resultFileName))
+	if err != nil {
+		return err
+	}
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	if err == nil {
+		err = errors.Join(json.NewEncoder(compressor).Encode(s), compressor.Close())
+	}
+	return errors.Join(err, file.Close())
+}
+
+func readShardResult(path string) (*ShardResult, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := zstd.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	defer decompressor.Close()
+	var result ShardResult
+	if err := json.NewDecoder(decompressor).Decode(&result); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if result.Version != resultFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, result.Version, resultFormatVersion)
+	}
+	return &result, nil
+}

@@ -1,0 +1,195 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/loadgen"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/viewer"
+	"vaselka/internal/launcher"
+	"vaselka/internal/pki"
+)
+
+// encoderOverrun keeps a shard's channels live until the viewers of other shards have left, despite clock offsets.
+const encoderOverrun = 2 * time.Second
+
+// run is one process's part of a benchmark.
+type run struct {
+	scenario *scenario.Scenario
+	options  Options
+	// population is nil in a process without viewers.
+	population *viewer.Population
+	// directory holds the local cluster, and historyDirectory this run's history and result.
+	directory, historyDirectory string
+
+	// cluster is nil if the cluster existed before.
+	cluster   *launcher.Cluster
+	endpoints *Endpoints
+	tlsConfig *tls.Config
+	admin     *admin.Client
+	recorder  *history.Recorder
+	// channelNames and hosts belong to the channels that this process encodes.
+	channelNames []string
+	hosts        []*encoder.Host
+	startTime    time.Time
+}
+
+// Run runs this process's part of a scenario. If ctx ends after the start, the report covers the time until then.
+// Only the report of a whole run includes the checker's verdict; Merge gives that of a run with several processes.
+func Run(ctx context.Context, description *scenario.Scenario, options Options) (*Report, error) {
+	r := &run{scenario: description, options: options, endpoints: options.Existing, directory: options.DataDirectory}
+	if err := r.prepare(); err != nil {
+		return nil, err
+	}
+	result, err := r.execute(ctx)
+	var built *Report
+	if err == nil {
+		built, err = r.buildReport(result)
+	}
+	if options.DataDirectory == "" {
+		if err == nil && built.ViolationCount == 0 || r.cluster == nil && options.OutputDirectory != "" || ctx.Err() != nil {
+			return built, errors.Join(err, os.RemoveAll(r.directory))
+		}
+		fmt.Fprintf(options.Progress, "the run's files are kept in %s\n", r.directory)
+	}
+	return built, err
+}
+
+// prepare finds every error in the input before it creates anything.
+func (r *run) prepare() (err error) {
+	if err := r.options.validate(r.scenario); err != nil {
+		return err
+	}
+	if r.options.RunsViewers {
+		if r.population, err = viewer.NewPopulation(r.scenario); err != nil {
+			return err
+		}
+	}
+	for index := range r.scenario.Channels.Count {
+		if r.options.RunsEncoders && r.options.Shard.Owns(index) {
+			r.channelNames = append(r.channelNames, r.scenario.Channels.FormatName(index+1))
+		}
+	}
+	if r.directory == "" {
+		if r.directory, err = os.MkdirTemp("", "vaselka-bench-"); err != nil {
+			return err
+		}
+	}
+	parent := cmp.Or(r.options.OutputDirectory, r.directory)
+	if err := os.MkdirAll(parent, 0o755); err != nil {
+		return err
+	}
+	r.historyDirectory, err = os.MkdirTemp(parent, "history-")
+	return err
+}
+
+func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
+	if r.recorder, err = history.NewRecorder(r.historyDirectory, "bench"); err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, r.recorder.Close()) }()
+	if r.endpoints == nil {
+		if err := r.startCluster(ctx); err != nil {
+			return nil, err
+		}
+		defer r.cluster.Stop()
+	}
+	if err := r.connect(); err != nil {
+		return nil, err
+	}
+	if r.options.RunsEncoders {
+		if r.hosts, err = r.createHosts(ctx); err != nil {
+			return nil, err
+		}
+		if r.cluster == nil {
+			defer r.deleteChannels(ctx)
+		}
+	}
+	// An encoder that the cluster refuses ends the run.
+	ctx, stopEncoders := context.WithCancel(ctx)
+	defer stopEncoders()
+	group, ctx := errgroup.WithContext(ctx)
+	for _, host := range r.hosts {
+		group.Go(func() error { return host.Run(ctx) })
+	}
+	result, err = r.measure(ctx)
+	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {
+		sleepUntil(ctx, time.Now().Add(encoderOverrun))
+	}
+	stopEncoders()
+	return result, cmp.Or(group.Wait(), err)
+}
+
+// connect prepares the clients of the cluster's endpoints.
+func (r *run) connect() (err error) {
+	r.tlsConfig = new(tls.Config)
+	if path := r.endpoints.AuthorityPath; path != "" {
+		if r.tlsConfig.RootCAs, err = pki.LoadRoots(path); err != nil {
+			return err
+		}
+	}
+	r.admin = admin.NewClient(r.endpoints.AdminToken, r.endpoints.AdminURLs...)
+	r.admin.HTTPClient = &http.Client{
+		Timeout: r.admin.HTTPClient.Timeout, Transport: &http.Transport{TLSClientConfig: r.tlsConfig.Clone()},
+	}
+	return nil
+}
+
+// measure waits for the start, and runs until the end of the scenario.
+func (r *run) measure(ctx context.Context) (result *ShardResult, err error) {
+	if r.options.StartTime.IsZero() {
+		if err := r.waitUntilLive(ctx); err != nil {
+			return nil, err
+		}
+		r.options.StartTime = time.Now().Add(prerollTime)
+	}
+	// The history's clock, which the encoders' capture times use too, ignores steps of the wall clock.
+	r.startTime = time.Now().Add(history.Time(r.options.StartTime.UnixMicro()).Sub(history.Now()))
+	fmt.Fprintf(r.options.Progress, "%s: %d channels and %d viewers in all; shard %v starts in %.1f s and runs for %v\n",
+		r.scenario.Name, r.scenario.Channels.Count, r.scenario.CountViewers(), r.options.Shard,
+		time.Until(r.startTime).Seconds(), r.scenario.Duration)
+
+	result = r.newShardResult()
+	runContext, stop := context.WithDeadline(ctx, r.startTime.Add(r.scenario.Duration))
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer stop()
+	tasks.Go(func() { result.Generator, result.Nodes = r.measureUsage(runContext) })
+	if r.options.RunsViewers {
+		result.Load, err = loadgen.Run(ctx, loadgen.Config{
+			Scenario: r.scenario, Population: r.population, Shard: r.options.Shard, StartTime: r.startTime,
+			PlaybackURLs: r.endpoints.PlaybackURLs, Location: r.options.Location, TLSConfig: r.tlsConfig,
+			WorkerCount: r.options.WorkerCount, Recorder: r.recorder, Progress: r.options.Progress,
+		})
+	} else {
+		<-runContext.Done()
+	}
+	if result.ElapsedSeconds = min(time.Since(r.startTime), r.scenario.Duration).Seconds(); result.ElapsedSeconds <= 0 {
+		return nil, cmp.Or(err, errors.New("interrupted before the start"))
+	}
+	return result, err
+}
+
+func (r *run) buildReport(result *ShardResult) (*Report, error) {
+	if err := result.writeFile(r.historyDirectory); err != nil {
+		return nil, err
+	}
+	built := buildReport([]*ShardResult{result})
+	if !r.options.isWholeRun() {
+		return built, nil
+	}
+	return built, built.checkHistory(r.historyDirectory)
+}

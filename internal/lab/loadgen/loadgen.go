@@ -1,0 +1,154 @@
+// Package loadgen runs players on real sockets: the viewers of one shard of a scenario, or a single one that a person
+// watches.
+//
+// Each worker is an event loop with its own shaper.Scheduler. It reads responses as fast as the kernel delivers them,
+// and the viewer package decides when each player sees them.
+package loadgen
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/shaper"
+	"vaselka/internal/lab/viewer"
+)
+
+const (
+	progressInterval = 5 * time.Second
+	// probeRamp spreads the probes' joins.
+	probeRamp = time.Second
+)
+
+// Config describes the viewers of one shard.
+type Config struct {
+	Scenario   *scenario.Scenario
+	Population *viewer.Population
+	Shard      scenario.Shard
+	// StartTime is the scenario's time 0. It must have a monotonic clock reading.
+	StartTime time.Time
+	// PlaybackURLs are the base URLs of routers or edges, and Location is passed to them.
+	PlaybackURLs []string
+	Location     string
+	// TLSConfig holds the trusted authorities. The default is the system's.
+	TLSConfig *tls.Config
+	// WorkerCount is the number of event loops for viewers. The probes have one more.
+	WorkerCount int
+	// Recorder may be nil.
+	Recorder *history.Recorder
+	// Progress receives a line every few seconds.
+	Progress io.Writer
+}
+
+// Run plays the shard's sessions until the scenario or ctx ends, and returns what was measured until then.
+func Run(ctx context.Context, config Config) (*Result, error) {
+	workers, err := createWorkers(&config)
+	if err != nil {
+		return nil, err
+	}
+	// A busy loop does not yield, and must not delay the process's encoders.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(workers)+2))
+	errs := make([]error, len(workers))
+	var loops sync.WaitGroup
+	for index, w := range workers {
+		defer context.AfterFunc(ctx, func() { w.network.loop.Post(w.stop) })()
+		loops.Go(func() { errs[index] = errors.Join(w.network.loop.Run(), w.err) })
+	}
+	progressContext, stopProgress := context.WithCancel(ctx)
+	var progressTask sync.WaitGroup
+	progressTask.Go(func() { printProgress(progressContext, &config, workers) })
+	loops.Wait()
+	stopProgress()
+	progressTask.Wait()
+	return mergeResults(workers), errors.Join(errs...)
+}
+
+// createWorkers deals the slots to the workers in turn, except that the viewers of a shared link stay together.
+func createWorkers(config *Config) ([]*worker, error) {
+	cache := new(contentCache)
+	workers := make([]*worker, config.WorkerCount+1)
+	for index := range workers {
+		var err error
+		if workers[index], err = newWorker(config, cache); err != nil {
+			return nil, err
+		}
+	}
+	description := config.Scenario
+	for index := range description.Links {
+		owner := workers[index%config.WorkerCount]
+		owner.links[index] = config.Population.NewSharedLink(&owner.scheduler, index)
+	}
+	var firstSessions []scenario.Session
+	for slot := range description.NewSchedule(config.Shard).Slots() {
+		index := description.FindLink(slot.GetAudience().Link)
+		if index < 0 {
+			index = len(firstSessions)
+		}
+		owner := workers[index%config.WorkerCount]
+		owner.addSlot(slot.Next)
+		firstSessions = append(firstSessions, owner.slots[len(owner.slots)-1].planned)
+	}
+	workers[config.WorkerCount].addProbes(firstSessions)
+	return workers, nil
+}
+
+// addProbes gives each probe the channel of one of the shard's viewers, so that probes follow the popularity.
+func (w *worker) addProbes(sessions []scenario.Session) {
+	w.runsProbes = true
+	description := w.config.Scenario
+	for index := range description.ProbeCount * min(1, len(sessions)) {
+		model := sessions[(2*index+1)*len(sessions)/(2*description.ProbeCount)]
+		audience := description.Audiences[model.Audience]
+		probe := scenario.Session{
+			Slot: description.CountViewers() + index, Audience: model.Audience, Channel: model.Channel,
+			Join:  min(audience.Start+probeRamp*time.Duration(index)/time.Duration(description.ProbeCount), audience.End),
+			Leave: audience.End, IsRecorded: description.History.HasProbes,
+			Viewer: scenario.Viewer{Seed: model.Viewer.Seed + uint64(index)},
+		}
+		isPending := true
+		w.addSlot(func() (scenario.Session, bool) {
+			exists := isPending
+			isPending = false
+			return probe, exists
+		})
+	}
+}
+
+func printProgress(ctx context.Context, config *Config, workers []*worker) {
+	var previous progress
+	for elapsed := progressInterval; ; elapsed += progressInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(config.StartTime.Add(elapsed))):
+		}
+		current, isRunning := collectProgress(workers)
+		if !isRunning || elapsed >= config.Scenario.Duration {
+			return
+		}
+		fmt.Fprintln(config.Progress, current.format(elapsed, progressInterval, previous))
+		previous = current
+	}
+}
+
+func mergeResults(workers []*worker) *Result {
+	total := NewResult()
+	for _, w := range workers {
+		w.result.Traffic = w.network.traffic
+		if w.runsProbes {
+			w.result.Viewers = NewResult().Viewers
+		}
+		ownLinks := slices.DeleteFunc(w.links, func(link *shaper.SharedLink) bool { return link == nil })
+		w.config.Population.AddLinkResults(w.result.Viewers, ownLinks)
+		total.Merge(w.result)
+	}
+	return total
+}

@@ -1,0 +1,75 @@
+package loadgen
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/url"
+
+	"vaselka/internal/eventloop"
+	"vaselka/internal/lab/content"
+	"vaselka/internal/lab/httpclient"
+	"vaselka/player"
+)
+
+// contentCache holds what the process has parsed and verified.
+type contentCache struct {
+	multivariants content.Table[content.Document[*player.Multivariant]]
+	playlists     content.Table[content.Document[*player.Playlist]]
+	media         content.MediaTable
+}
+
+// network is what the transports of one loop share.
+type network struct {
+	loop      *eventloop.Loop
+	cache     *contentCache
+	usesHTTP2 bool
+	// tlsConfig holds the trusted authorities for https servers.
+	tlsConfig *tls.Config
+
+	targets       map[string]*httpclient.Target
+	idleDownloads []*download
+	traffic       Traffic
+}
+
+// findTarget resolves a server once per loop. The lookup blocks the loop, which the timer delay would show.
+func (n *network) findTarget(server string) (*httpclient.Target, error) {
+	if target := n.targets[server]; target != nil {
+		return target, nil
+	}
+	parsed, err := url.Parse(server)
+	if err != nil {
+		return nil, err
+	}
+	address, err := net.ResolveTCPAddr("tcp", net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), parsed.Scheme)))
+	if err != nil {
+		return nil, fmt.Errorf("resolve %s: %w", server, err)
+	}
+	target := &httpclient.Target{Address: address.AddrPort(), Authority: parsed.Host, UsesHTTP2: n.usesHTTP2, AcceptsGzip: true}
+	if parsed.Scheme == "https" {
+		target.TLSConfig = httpclient.PrepareTLSConfig(cmp.Or(n.tlsConfig, new(tls.Config)), parsed.Hostname(), n.usesHTTP2)
+	}
+	if n.targets == nil {
+		n.targets = map[string]*httpclient.Target{}
+	}
+	n.targets[server] = target
+	return target, nil
+}
+
+// takeDownload reuses finished downloads with their buffers. Their number is bounded by the peak of open requests.
+func (n *network) takeDownload() *download {
+	last := len(n.idleDownloads) - 1
+	if last < 0 {
+		return new(download)
+	}
+	taken := n.idleDownloads[last]
+	n.idleDownloads = n.idleDownloads[:last]
+	return taken
+}
+
+func (n *network) releaseDownload(released *download) {
+	released.verifier.Reset()
+	*released = download{name: released.name[:0], text: released.text[:0]}
+	n.idleDownloads = append(n.idleDownloads, released)
+}

@@ -1,0 +1,86 @@
+package loadgen
+
+import (
+	"net/url"
+	"time"
+
+	"vaselka/internal/hls"
+	"vaselka/internal/lab/content"
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/viewer"
+	"vaselka/player"
+)
+
+// startupTime is the time after a join in which parts are late because of the join, not of the delivery.
+const startupTime = 2 * time.Second
+
+// session connects a viewer to its transport.
+type session struct {
+	*viewer.Viewer
+	worker    *worker
+	transport transport
+	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
+	// due at the origin after measurementStart.
+	measuresDelay    bool
+	measurementStart time.Time
+	nextPosition     player.Position
+}
+
+// formatURL returns the multivariant playlist of a session. Viewers are spread over the routers.
+func (c *Config) formatURL(planned scenario.Session) string {
+	baseURL := c.PlaybackURLs[planned.Viewer.Seed%uint64(len(c.PlaybackURLs))]
+	playlistURL := baseURL + hls.PathPrefix + c.Scenario.Channels.FormatName(planned.Channel) + "/" + hls.MultivariantName
+	if c.Location != "" {
+		playlistURL += "?location=" + url.QueryEscape(c.Location)
+	}
+	return playlistURL
+}
+
+func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*session, error) {
+	channel := w.config.Scenario.Channels.FormatName(planned.Channel)
+	s := &session{
+		worker: w, measuresDelay: config.Path.Trace == nil,
+		measurementStart: w.config.StartTime.Add(config.Join + startupTime),
+	}
+	s.transport = transport{
+		network: &w.network, sink: s, url: config.Player.URL, channel: encoder.HashChannel(channel), verifiesMedia: true,
+	}
+	if planned.IsRecorded && w.config.Recorder != nil {
+		s.transport.recording = w.startRecording(planned, config)
+		config.OnInterval = s.transport.recording.addInterval
+	}
+	var err error
+	s.Viewer, err = viewer.New(&w.scheduler, config, &s.transport, w.result.Viewers)
+	return s, err
+}
+
+func (w *worker) startRecording(planned scenario.Session, config viewer.Config) *recording {
+	const ordinalBitCount = 20
+	isShaped := config.Path.Trace != nil
+	started := &recording{
+		recorder: w.config.Recorder, viewerID: uint64(planned.Slot)<<ordinalBitCount | uint64(planned.Ordinal),
+		channel: w.config.Scenario.Channels.FormatName(planned.Channel), startTime: history.ConvertTime(w.config.StartTime),
+		hasLinkDelay: isShaped && !config.IsModelled,
+	}
+	isDefaultPlayer := config.Player.Algorithm == "" || config.Player.Algorithm == player.AlgorithmNames()[0]
+	isPromisedNetwork := !isShaped || w.config.Population.IsReferenceMix() && config.Path.SharedLink == nil
+	started.recorder.Record(history.Event{Viewer: &history.Viewer{
+		ID: started.viewerID, Client: "player", LeaveTime: started.startTime.Add(config.Leave), IsShaped: isShaped,
+		// Probes would flatter the median.
+		IsQualityPromised: isDefaultPlayer && isPromisedNetwork && !w.runsProbes,
+	}})
+	return started
+}
+
+func (s *session) handlePart(request *player.Request, part *history.Media) {
+	startTime := s.worker.config.StartTime
+	if s.measuresDelay && !request.Position.IsBefore(s.nextPosition) {
+		s.nextPosition = player.Position{Sequence: request.Position.Sequence, Part: request.Position.Part + 1}
+		if ingestTime := content.GetIngestTime(part); ingestTime.After(s.measurementStart) {
+			s.worker.result.addDeliveryDelay(ingestTime.Sub(startTime), time.Since(ingestTime))
+		}
+	}
+	s.HandlePartEnd(request.ID, content.GetCaptureTime(part).Sub(startTime))
+}

@@ -1,0 +1,65 @@
+package loadgen
+
+import "strconv"
+
+// maxMessageCount bounds each table of messages. Further kinds are counted under otherMessage.
+const (
+	maxMessageCount = 32
+	otherMessage    = "other"
+)
+
+// Traffic counts what viewers did on their sockets.
+type Traffic struct {
+	ConnectionCount int64 `json:"connection_count"`
+	RequestCount    int64 `json:"request_count"`
+	PartCount       int64 `json:"part_count"`
+	// BodyBytes excludes headers and framing.
+	BodyBytes int64 `json:"body_bytes"`
+	// Failures counts lost connections and unsuccessful requests by cause. Players recover from them.
+	Failures Messages `json:"failures,omitempty"`
+	// InvalidBodies counts the responses with wrong content, each of which is a violation.
+	InvalidBodies Messages `json:"invalid_bodies,omitempty"`
+}
+
+// Messages counts occurrences by text.
+type Messages map[string]int
+
+func (m *Messages) add(message string, count int) {
+	if *m == nil {
+		*m = Messages{}
+	}
+	if _, isKnown := (*m)[message]; !isKnown && len(*m) >= maxMessageCount {
+		message = otherMessage
+	}
+	(*m)[message] += count
+}
+
+// Count returns the number of occurrences of all messages.
+func (m Messages) Count() int {
+	total := 0
+	for _, count := range m {
+		total += count
+	}
+	return total
+}
+
+func (t *Traffic) addStatus(status int, reason string) {
+	message := "status " + strconv.Itoa(status)
+	if reason != "" {
+		message += " " + reason
+	}
+	t.Failures.add(message, 1)
+}
+
+func (t *Traffic) merge(other *Traffic) {
+	t.ConnectionCount += other.ConnectionCount
+	t.RequestCount += other.RequestCount
+	t.PartCount += other.PartCount
+	t.BodyBytes += other.BodyBytes
+	for message, count := range other.Failures {
+		t.Failures.add(message, count)
+	}
+	for message, count := range other.InvalidBodies {
+		t.InvalidBodies.add(message, count)
+	}
+}

@@ -1,0 +1,117 @@
+package loadgen
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/httpclient"
+	"vaselka/internal/lab/viewer"
+	"vaselka/player"
+)
+
+// sink receives the results of a transport. All methods but handlePart are those of viewer.Viewer.
+type sink interface {
+	HandleConnected(player.ConnectionID)
+	HandleDisconnected(player.ConnectionID)
+	HandleHeaders(id player.RequestID, status int)
+	HandleBody(id player.RequestID, byteCount int)
+	HandleEnd(player.RequestID, viewer.Document)
+	HandleFailure(player.RequestID)
+	// handlePart reports the end of a part, which is nil if the transport does not verify media.
+	handlePart(request *player.Request, part *history.Media)
+}
+
+// transport performs one player's requests on real sockets. It implements viewer.Transport.
+type transport struct {
+	network *network
+	sink    sink
+	// url is the multivariant playlist.
+	url string
+	// channel is that of the synthetic frames which media must consist of, if verifiesMedia is set.
+	channel       encoder.ChannelID
+	verifiesMedia bool
+	// recording is nil unless the session is in the history.
+	recording *recording
+
+	connections []*connection
+	downloads   []*download
+}
+
+type connection struct {
+	transport *transport
+	id        player.ConnectionID
+	target    *httpclient.Target
+	// conn is nil if the server's name could not be resolved.
+	conn httpclient.Conn
+}
+
+func (t *transport) Connect(id player.ConnectionID, server string) {
+	c := &connection{transport: t, id: id}
+	t.connections = append(t.connections, c)
+	t.network.traffic.ConnectionCount++
+	var err error
+	if c.target, err = t.network.findTarget(server); err != nil {
+		t.network.loop.NewTimer(func() { c.HandleDisconnected(err) }).Reset(time.Time{})
+		return
+	}
+	c.conn = httpclient.Dial(t.network.loop, c.target, c)
+}
+
+func (c *connection) HandleConnected() { c.transport.sink.HandleConnected(c.id) }
+
+func (c *connection) HandleDisconnected(err error) {
+	t := c.transport
+	t.network.traffic.Failures.add("connection: "+err.Error(), 1)
+	t.Close(c.id)
+	t.sink.HandleDisconnected(c.id)
+}
+
+func (t *transport) findConnection(id player.ConnectionID) int {
+	return slices.IndexFunc(t.connections, func(c *connection) bool { return c.id == id })
+}
+
+func (t *transport) Close(id player.ConnectionID) {
+	index := t.findConnection(id)
+	if index < 0 {
+		return
+	}
+	if conn := t.connections[index].conn; conn != nil {
+		conn.Close()
+	}
+	t.connections = slices.Delete(t.connections, index, index+1)
+	for _, d := range slices.Backward(t.downloads) {
+		if d.request.Connection == id {
+			d.abandon()
+		}
+	}
+}
+
+func (t *transport) Send(request player.Request) {
+	index := t.findConnection(request.Connection)
+	if index < 0 {
+		return
+	}
+	d := t.network.takeDownload()
+	d.transport, d.connection, d.request = t, t.connections[index], request
+	d.name = d.request.AppendPath(d.name)
+	if request.Kind == player.RequestSegment {
+		d.request.Position.Part = 0
+	}
+	d.pathSize = len(d.name)
+	t.downloads = append(t.downloads, d)
+	t.network.traffic.RequestCount++
+	if t.recording != nil {
+		d.record = t.recording.startResponse(d.connection.target.Authority, d.name)
+	}
+	d.connection.conn.Send(d.name, d)
+}
+
+func (t *transport) Cancel(id player.RequestID) {
+	if index := slices.IndexFunc(t.downloads, func(d *download) bool { return d.request.ID == id }); index >= 0 {
+		d := t.downloads[index]
+		d.connection.conn.Cancel(d)
+		d.abandon()
+	}
+}

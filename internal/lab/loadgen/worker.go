@@ -1,0 +1,126 @@
+package loadgen
+
+import (
+	"time"
+
+	"vaselka/internal/eventloop"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/shaper"
+	"vaselka/internal/lab/viewer"
+)
+
+// worker runs a share of the slots on one event loop.
+type worker struct {
+	config    *Config
+	network   network
+	scheduler shaper.Scheduler
+	result    *Result
+	// runsProbes marks the worker that has only probes, so that their delays exclude other viewers' work.
+	runsProbes bool
+
+	slots []*slot
+	// links has the scenario's shared links, with nil for those of other workers.
+	links []*shaper.SharedLink
+	err   error
+}
+
+// slot runs consecutive sessions.
+type slot struct {
+	worker *worker
+	next   func() (scenario.Session, bool)
+	timer  shaper.Timer
+	// planned is the running session, or the coming one while running is nil.
+	planned scenario.Session
+	running *session
+}
+
+func newWorker(config *Config, cache *contentCache) (*worker, error) {
+	loop, err := eventloop.New()
+	if err != nil {
+		return nil, err
+	}
+	w := &worker{
+		config: config, result: NewResult(), links: make([]*shaper.SharedLink, len(config.Scenario.Links)),
+		network: network{loop: loop, cache: cache, usesHTTP2: config.Scenario.Protocol.UsesHTTP2(), tlsConfig: config.TLSConfig},
+	}
+	loop.SetSchedule(w)
+	return w, nil
+}
+
+// RunUntil implements eventloop.Schedule.
+func (w *worker) RunUntil(now time.Time) {
+	elapsed := now.Sub(w.config.StartTime)
+	for dueTime := w.scheduler.GetNextTime(); dueTime <= elapsed; dueTime = w.scheduler.GetNextTime() {
+		addDelay(w.result.TimerDelays, elapsed-dueTime)
+		w.scheduler.RunUntil(dueTime)
+	}
+	w.scheduler.RunUntil(elapsed)
+	if elapsed >= w.config.Scenario.Duration {
+		w.stop()
+	}
+}
+
+// GetTimeout implements eventloop.Schedule.
+func (w *worker) GetTimeout(now time.Time) time.Duration {
+	return min(w.scheduler.GetNextTime(), w.config.Scenario.Duration) - now.Sub(w.config.StartTime)
+}
+
+func (w *worker) addSlot(next func() (scenario.Session, bool)) {
+	added := &slot{worker: w, next: next}
+	added.timer = w.scheduler.NewTimer(added.advance)
+	w.slots = append(w.slots, added)
+	added.planNext()
+}
+
+// stop ends the running sessions and the loop.
+func (w *worker) stop() {
+	for _, stopped := range w.slots {
+		stopped.timer.Set(shaper.Never)
+		stopped.leave()
+	}
+	w.network.loop.Stop()
+}
+
+func (w *worker) configureViewer(planned scenario.Session) viewer.Config {
+	config := w.config.Population.NewConfig(planned, w.config.formatURL(planned), w.links)
+	if w.runsProbes {
+		config.Path, config.IsModelled, config.HasTimeline, config.Leave = shaper.PathConfig{}, false, false, planned.Leave
+	}
+	return config
+}
+
+func (s *slot) planNext() {
+	var exists bool
+	if s.planned, exists = s.next(); exists {
+		s.timer.Set(s.planned.Join)
+	}
+}
+
+func (s *slot) advance() {
+	if s.running != nil {
+		s.leave()
+		s.planNext()
+		return
+	}
+	w, config := s.worker, s.worker.configureViewer(s.planned)
+	if config.Leave <= config.Join {
+		s.planNext()
+		return
+	}
+	joined, err := w.newSession(s.planned, config)
+	if err != nil {
+		w.err = err
+		w.stop()
+		return
+	}
+	s.running = joined
+	s.timer.Set(config.Leave)
+	joined.Start()
+}
+
+func (s *slot) leave() {
+	if s.running != nil {
+		s.running.Stop()
+		s.running = nil
+	}
+}
