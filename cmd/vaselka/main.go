@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		// One constructor per line.
 		newBenchCommand(),
 		newPlayCommand(),
+		newSimulateCommand(),
 	)
 	return root
 }

@@ -10,11 +10,11 @@ import (
 	"vaselka/player"
 )
 
-// HTTP/2 framing. The header block is that of a connection whose HPACK table is warm.
+// HTTP/2 framing. The edge encodes headers without the dynamic table of HPACK.
 const (
 	frameHeaderSize = 9
 	maxFrameSize    = 16384
-	headerBlockSize = 40
+	headerBlockSize = 90
 )
 
 // uplinkMessage is a request, or the cancel of the request with that ID.

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/simulate"
+	"vaselka/internal/lab/trace"
+	"vaselka/internal/lab/viewer"
+)
+
+type simulateFlags struct {
+	traceDirectory, half, algorithm string
+	reportPaths                     []string
+	seed                            uint64
+	listsViewers                    bool
+}
+
+func newSimulateCommand() *cobra.Command {
+	var flags simulateFlags
+	command := &cobra.Command{
+		Use:   "simulate [SCENARIO.yaml]",
+		Short: "Run players in virtual time, on network traces or in a scenario",
+		Long: "Without a scenario, one viewer replays each trace file under --traces.\n" +
+			"With one, its audiences and shared links run against edges that never fail.",
+		Example: "  vaselka simulate --traces traces --report report.json --report report.html\n" +
+			"  vaselka simulate scenarios/crowd.yaml --abr hlsjs",
+		Args: cobra.MaximumNArgs(1),
+		RunE: flags.run,
+	}
+	command.Flags().StringVar(&flags.traceDirectory, "traces", "", "`directory` of CSV traces, with one subdirectory per set")
+	command.Flags().StringVar(&flags.half, "half", "", "use only the tuning or the held-out half of each set")
+	command.Flags().StringVar(&flags.algorithm, "abr", "", "`name` of the player that every viewer runs")
+	command.Flags().StringArrayVar(&flags.reportPaths, "report", nil, "write a JSON report, or a page if `file` ends with .html; repeatable")
+	command.Flags().Uint64Var(&flags.seed, "seed", 0, "seed of every random choice (default: the scenario's, or 1)")
+	command.Flags().BoolVar(&flags.listsViewers, "viewers", false, "list every viewer in the JSON report")
+	return command
+}
+
+func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
+	simulation, err := f.prepare(arguments)
+	if err != nil {
+		return err
+	}
+	outcome, err := simulation.Run(command.Context(), simulate.Options{
+		KeepsViewers: f.listsViewers,
+		Configure: func(_ scenario.Session, config *viewer.Config) {
+			config.Player.Algorithm = cmp.Or(f.algorithm, config.Player.Algorithm)
+		},
+	})
+	if err != nil {
+		return err
+	}
+	err = outcome.WriteSummary(command.OutOrStdout())
+	for _, path := range f.reportPaths {
+		err = errors.Join(err, outcome.WriteFile(path, "Simulation of "+cmp.Or(append(arguments, f.traceDirectory)...), outcome))
+	}
+	return err
+}
+
+func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error) {
+	if len(arguments) == 1 {
+		description, err := scenario.Load(arguments[0])
+		if err != nil {
+			return nil, err
+		}
+		if f.traceDirectory != "" {
+			description.Traces.Directory, description.Traces.Steady = f.traceDirectory, nil
+		}
+		description.Seed, description.Traces.Half = cmp.Or(f.seed, description.Seed), cmp.Or(f.half, description.Traces.Half)
+		return simulate.New(description)
+	}
+	if f.traceDirectory == "" {
+		return nil, errors.New("expected --traces or a scenario file; `vaselka trace generate` writes synthetic traces")
+	}
+	sets, err := trace.LoadSets(f.traceDirectory)
+	if err != nil {
+		return nil, err
+	}
+	if sets, err = trace.SelectHalf(sets, f.half); err != nil {
+		return nil, err
+	}
+	description := scenario.NewDefault()
+	description.Seed = cmp.Or(f.seed, description.Seed)
+	return simulate.NewReplay(description, sets)
+}
