@@ -33,6 +33,7 @@ func newRootCommand() *cobra.Command {
 		newBenchCommand(),
 		newPlayCommand(),
 		newSimulateCommand(),
+		newTuneCommand(),
 	)
 	return root
 }

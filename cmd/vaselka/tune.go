@@ -1,0 +1,39 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"vaselka/internal/lab/trace"
+	"vaselka/internal/lab/tune"
+)
+
+func newTuneCommand() *cobra.Command {
+	var config tune.Config
+	command := &cobra.Command{
+		Use:     "tune TRACE_DIRECTORY",
+		Short:   "Search a player's parameters for the highest deal reach, on the tuning half of each trace set",
+		Example: "  vaselka tune traces --abr hlsjs",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			sets, err := trace.LoadSets(arguments[0])
+			if err != nil {
+				return err
+			}
+			if config.Sets, err = trace.SelectHalf(sets, "tuning"); err != nil {
+				return err
+			}
+			values, err := tune.Run(command.Context(), config, command.ErrOrStderr())
+			if err != nil {
+				return err
+			}
+			return tune.WriteValues(command.OutOrStdout(), values)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&config.Algorithm, "abr", "", "`name` of the player")
+	flags.StringSliceVar(&config.ParameterNames, "parameters", nil, "`names` of the parameters to search (default: all)")
+	flags.Float64Var(&config.MinBitrateShare, "min-bitrate-share", 0.75, "floor of the mean bitrate, as a share of the capped capacity")
+	flags.IntVar(&config.GenerationCount, "generations", 25, "number of generations of 24 simulations")
+	flags.Uint64Var(&config.Seed, "seed", 100, "seed of the search and of its simulations")
+	return command
+}

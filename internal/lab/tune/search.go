@@ -1,0 +1,101 @@
+// Package tune searches a player algorithm's parameters in the simulator.
+package tune
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+
+	"vaselka/player"
+)
+
+const (
+	populationSize = 24
+	eliteCount     = 6
+	// The deviation of each parameter is a share of its range.
+	initialDeviation = 0.25
+	minDeviation     = 0.02
+	// deviationInertia keeps the search from collapsing onto the first good generation.
+	deviationInertia = 0.7
+)
+
+// Values holds one value per parameter, by name.
+type Values = map[string]float64
+
+// Search maximizes a score with the cross-entropy method: each generation draws candidates from independent normal
+// distributions, and refits those to the best candidates. The mean of several good candidates is less sensitive to
+// the noise of one simulation than the best single one.
+type Search struct {
+	parameters        []player.Parameter
+	means, deviations []float64
+	random            *rand.Rand
+}
+
+// NewSearch starts from the parameters' values.
+func NewSearch(parameters []player.Parameter, seed uint64) *Search {
+	search := &Search{parameters: parameters, random: rand.New(rand.NewPCG(seed, 0))}
+	for _, parameter := range parameters {
+		search.means = append(search.means, parameter.Value)
+		search.deviations = append(search.deviations, initialDeviation*(parameter.Maximum-parameter.Minimum))
+	}
+	return search
+}
+
+// GetValues returns the current estimate of the best values.
+func (s *Search) GetValues() Values { return s.nameValues(s.means) }
+
+// nameValues rounds to three significant digits, so that a printed result reproduces its score.
+func (s *Search) nameValues(point []float64) Values {
+	values := Values{}
+	for index, parameter := range s.parameters {
+		rounded, _ := strconv.ParseFloat(strconv.FormatFloat(point[index], 'g', 3, 64), 64) // The text is a number.
+		values[parameter.Name] = min(max(rounded, parameter.Minimum), parameter.Maximum)
+	}
+	return values
+}
+
+type candidate struct {
+	point []float64
+	score float64
+}
+
+// RunGeneration scores populationSize candidates and moves the search towards the best.
+func (s *Search) RunGeneration(computeScore func(Values) (float64, error)) error {
+	candidates := make([]candidate, populationSize)
+	for index := range candidates {
+		point := s.drawPoint()
+		score, err := computeScore(s.nameValues(point))
+		if err != nil {
+			return err
+		}
+		candidates[index] = candidate{point: point, score: score}
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
+	s.refit(candidates[:eliteCount])
+	return nil
+}
+
+func (s *Search) drawPoint() []float64 {
+	point := make([]float64, len(s.parameters))
+	for index, parameter := range s.parameters {
+		value := s.means[index] + s.deviations[index]*s.random.NormFloat64()
+		point[index] = min(max(value, parameter.Minimum), parameter.Maximum)
+	}
+	return point
+}
+
+// refit measures the spread from the previous mean, so that a parameter that is still moving keeps a wide step.
+func (s *Search) refit(elite []candidate) {
+	for index, parameter := range s.parameters {
+		var mean, variance float64
+		for _, member := range elite {
+			step := member.point[index] - s.means[index]
+			mean += member.point[index] / eliteCount
+			variance += step * step / eliteCount
+		}
+		deviation := deviationInertia*s.deviations[index] + (1-deviationInertia)*math.Sqrt(variance)
+		s.means[index], s.deviations[index] = mean, max(deviation, minDeviation*(parameter.Maximum-parameter.Minimum))
+	}
+}
