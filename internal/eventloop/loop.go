@@ -19,6 +19,9 @@ const (
 	writeSlice = time.Millisecond
 	// handshakeInterval is the longest time for which scheduled writes keep all TLS handshakes waiting.
 	handshakeInterval = 10 * time.Millisecond
+	// coalescingDelay is the time for which an idle loop lets frequent events accumulate. Waking a thread that waits
+	// in the poller costs the sender and the receiver several microseconds each, and a sleeping one is not woken.
+	coalescingDelay = 500 * time.Microsecond
 	// maxPollTimeout bounds the error of GetEarliestArrival on a loop without timers.
 	maxPollTimeout = 100 * time.Millisecond
 )
@@ -44,6 +47,8 @@ type Loop struct {
 	earliestArrival time.Time
 	lastHandshake   time.Time
 	idleDuration    time.Duration
+	// hasFrequentEvents reports that events were less than coalescingDelay apart when the loop was last idle.
+	hasFrequentEvents bool
 
 	// These buffers are shared by all connections, which keeps them in the processor's cache.
 	input, encryptedInput, output, encryptedOutput []byte
@@ -132,13 +137,21 @@ func (l *Loop) Run() error {
 func (l *Loop) handleEvents() (isWoken bool, err error) {
 	start := time.Now()
 	timeout := l.getPollTimeout(start)
-	result, err := l.poller.wait(timeout)
+	isCoalescing := timeout > 0 && l.hasFrequentEvents
+	var result pollResult
+	if isCoalescing {
+		sleep(min(timeout, coalescingDelay))
+		result, err = l.poller.wait(0)
+	} else {
+		result, err = l.poller.wait(timeout)
+	}
 	if err != nil {
 		return false, err
 	}
 	l.now = time.Now()
-	if timeout > 0 {
-		l.idleDuration += l.now.Sub(start)
+	if waitTime := l.now.Sub(start); timeout > 0 {
+		l.idleDuration += waitTime
+		l.hasFrequentEvents = len(result.events) > 1 || len(result.events) == 1 && waitTime < coalescingDelay/2
 	}
 	// Data that had arrived when an earlier poll began was reported by that poll, unless its result was truncated.
 	l.earliestArrival = l.lastFullPoll

@@ -3,6 +3,7 @@
 package eventloop
 
 import (
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -46,4 +47,10 @@ func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
 		return 0, errno
 	}
 	return int(size), nil
+}
+
+// sleep is more precise than time.Sleep, which rounds up to a millisecond. A signal may end it early.
+func sleep(duration time.Duration) {
+	request := unix.NsecToTimespec(int64(duration))
+	_ = unix.Nanosleep(&request, nil)
 }

@@ -4,6 +4,7 @@ package eventloop
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,3 +31,5 @@ type vectorWriter struct{}
 func (vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
 	return unix.SendmsgBuffers(descriptor, buffers, nil, nil, 0)
 }
+
+func sleep(duration time.Duration) { time.Sleep(duration) }
