@@ -1,0 +1,267 @@
+// Package store keeps the records of all of a node's channels in append-only, checksummed files.
+//
+// It starts no goroutine and reads no clock. Times are durations on any one monotonic clock.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// fileInterval is how long one file receives writes.
+	fileInterval = 2 * time.Second
+	// fileRetention runs from a file's last write. The window is rounded up to whole segments, and a takeover needs
+	// time to read it, so it exceeds media.Retention.
+	fileRetention = media.Retention + 4*time.Second
+	// recoveredRetention runs from Open. After a power loss, etcd and the other stores may need this long to return.
+	recoveredRetention = time.Minute
+)
+
+// ErrNotFound is returned by ReadRecord for a record that was never stored here, or has expired.
+var ErrNotFound = errors.New("record not found")
+
+// Key identifies one generation of one channel. It has one writer, so a key and an index identify one record.
+type Key struct {
+	Channel    string
+	Timeline   media.TimelineID
+	Generation uint64
+}
+
+// Entry is a stored record.
+type Entry struct {
+	Key Key
+	// CommittedCount is the number of the timeline's records that were known to be committed at the write.
+	CommittedCount uint64
+	Record         *media.Record
+}
+
+// location is an entry without its payload.
+type location struct {
+	Entry
+	file          *logFile
+	payloadOffset int64
+}
+
+type logFile struct {
+	File
+	name      string
+	size      int64
+	createdAt time.Duration
+	expiresAt time.Duration
+}
+
+// Store is the set of files in one directory. It is safe for concurrent use.
+type Store struct {
+	fileSystem       FileSystem
+	damagedFileCount int
+
+	// writeMutex is held during a write and its sync. It is taken before mutex.
+	writeMutex  sync.Mutex
+	active      *logFile
+	nextNumber  uint64
+	batchNumber uint32
+
+	mutex     sync.Mutex
+	files     []*logFile
+	locations map[Key][]location
+}
+
+// Open indexes the existing files, skipping what is torn or corrupt. It never appends to them.
+func Open(fileSystem FileSystem, now time.Duration) (*Store, error) {
+	names, err := fileSystem.ListNames()
+	if err != nil {
+		return nil, fmt.Errorf("list record files: %w", err)
+	}
+	s := &Store{fileSystem: fileSystem, locations: map[Key][]location{}}
+	for _, name := range names {
+		number, isLogFile := parseFileName(name)
+		if !isLogFile {
+			continue
+		}
+		s.nextNumber = number + 1
+		if err := s.recoverFile(name, now); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
+}
+
+func (s *Store) recoverFile(name string, now time.Duration) error {
+	handle, size, err := s.fileSystem.Open(name)
+	if err != nil {
+		return fmt.Errorf("open record file: %w", err)
+	}
+	file := &logFile{File: handle, name: name, size: size, expiresAt: now + recoveredRetention}
+	s.files = append(s.files, file)
+	// A killed process leaves its last batch in the page cache, and a listed entry counts as a durable copy.
+	if file.Sync() != nil {
+		s.damagedFileCount++
+		return nil //nolint:nilerr // Other stores hold the records.
+	}
+	locations, isDamaged, err := scanFile(file)
+	if isDamaged {
+		s.damagedFileCount++
+	}
+	s.addLocations(locations)
+	return err
+}
+
+// GetDamagedFileCount returns the number of files in which Open found torn or corrupt data.
+func (s *Store) GetDamagedFileCount() int { return s.damagedFileCount }
+
+// WriteBatch stores entries with one write and one sync. After an error none of them counts as stored, and the file
+// receives no further write: the kernel drops the pages of a failed sync, so a second sync would succeed without them.
+func (s *Store) WriteBatch(entries []Entry, now time.Duration) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	if s.active == nil || now-s.active.createdAt >= fileInterval {
+		if err := s.startFile(now); err != nil {
+			return err
+		}
+	}
+	file := s.active
+	buffers, locations := s.encodeBatch(file, entries)
+	err := file.Append(buffers)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err != nil {
+		s.active = nil
+		return fmt.Errorf("store %d records: %w", len(entries), err)
+	}
+	s.addLocations(locations)
+	return nil
+}
+
+func (s *Store) startFile(now time.Duration) error {
+	name := formatFileName(s.nextNumber)
+	s.active = nil
+	s.nextNumber++
+	handle, err := s.fileSystem.Create(name)
+	if err != nil {
+		return fmt.Errorf("create record file: %w", err)
+	}
+	s.active = &logFile{File: handle, name: name, createdAt: now, expiresAt: now + fileInterval + fileRetention}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files = append(s.files, s.active)
+	return nil
+}
+
+// encodeBatch returns the slices to append and the entries' locations, and advances the file's size.
+func (s *Store) encodeBatch(file *logFile, entries []Entry) (buffers [][]byte, locations []location) {
+	buffers, locations = make([][]byte, 0, 2*len(entries)+1), make([]location, len(entries))
+	if file.size == 0 {
+		buffers = append(buffers, []byte(fileHeader))
+		file.size = int64(len(fileHeader))
+	}
+	s.batchNumber++
+	for index, entry := range entries {
+		head, payload := encodeEntryHead(entry, s.batchNumber), entry.Record.Payload
+		buffers = append(buffers, head, payload)
+		entry.Record = &media.Record{Header: entry.Record.Header}
+		locations[index] = location{Entry: entry, file: file, payloadOffset: file.size + int64(len(head))}
+		file.size += int64(len(head) + len(payload))
+	}
+	return buffers, locations
+}
+
+func (s *Store) addLocations(locations []location) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, added := range locations {
+		s.locations[added.Key] = append(s.locations[added.Key], added)
+	}
+}
+
+// ListEntries returns a generation's entries in the order of their writes, without payloads. It does no I/O.
+func (s *Store) ListEntries(key Key) []Entry {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	entries := make([]Entry, len(s.locations[key]))
+	for index, stored := range s.locations[key] {
+		entries[index] = stored.Entry
+	}
+	return entries
+}
+
+// ReadRecord reads one record and verifies its checksums.
+func (s *Store) ReadRecord(key Key, index uint64) (*media.Record, error) {
+	s.mutex.Lock()
+	var found location
+	for _, stored := range s.locations[key] {
+		if stored.Record.Index == index {
+			found = stored
+		}
+	}
+	s.mutex.Unlock()
+	if found.file == nil {
+		return nil, fmt.Errorf("%w: channel %q, generation %d, index %d", ErrNotFound, key.Channel, key.Generation, index)
+	}
+	return found.readRecord()
+}
+
+func (l location) readRecord() (*media.Record, error) {
+	record := &media.Record{Header: l.Record.Header}
+	if size := record.PayloadSize(); size > 0 {
+		record.Payload = make([]byte, size)
+		if _, err := l.file.ReadAt(record.Payload, l.payloadOffset); err != nil {
+			return nil, fmt.Errorf("read %s at offset %d: %w", l.file.name, l.payloadOffset, err)
+		}
+	}
+	if err := record.VerifyPayload(); err != nil {
+		return nil, fmt.Errorf("%s is corrupt at offset %d: %w", l.file.name, l.payloadOffset, err)
+	}
+	return record, nil
+}
+
+// RemoveExpiredFiles deletes the files whose retention has passed.
+func (s *Store) RemoveExpiredFiles(now time.Duration) error {
+	var errs []error
+	for _, file := range s.detachExpiredFiles(now) {
+		errs = append(errs, file.Close(), s.fileSystem.Remove(file.name))
+	}
+	return errors.Join(errs...)
+}
+
+func (s *Store) detachExpiredFiles(now time.Duration) (expired []*logFile) {
+	// The write lock keeps a write that hangs for longer than the retention from losing its file.
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.files = slices.DeleteFunc(s.files, func(file *logFile) bool {
+		if file.expiresAt <= now {
+			expired = append(expired, file)
+		}
+		return file.expiresAt <= now
+	})
+	if len(expired) == 0 {
+		return nil
+	}
+	for key, locations := range s.locations {
+		s.locations[key] = slices.DeleteFunc(locations, func(stored location) bool { return stored.file.expiresAt <= now })
+		if len(s.locations[key]) == 0 {
+			delete(s.locations, key)
+		}
+	}
+	if slices.Contains(expired, s.active) {
+		s.active = nil
+	}
+	return expired
+}
+
+// Close closes the files. No other call may be in progress or follow.
+func (s *Store) Close() error {
+	var errs []error
+	for _, file := range s.files {
+		errs = append(errs, file.Close())
+	}
+	return errors.Join(errs...)
+}
