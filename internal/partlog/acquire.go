@@ -1,0 +1,101 @@
+package partlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// acquireTimeout bounds an Acquire. A takeover that has sealed stores continues after it.
+const acquireTimeout = time.Second
+
+// ErrUnavailable is wrapped by the error of an Acquire that may succeed later or on another origin.
+var ErrUnavailable = errors.New("the channel log is unavailable")
+
+// RemoteWriterError is the result of an Acquire when another origin is the writer and can commit.
+type RemoteWriterError struct {
+	NodeName string
+}
+
+func (e *RemoteWriterError) Error() string {
+	return fmt.Sprintf("the channel's writer is origin %q", e.NodeName)
+}
+
+// ChannelMismatchError is the result of an Acquire when the log belongs to another channel of the same name. IDs are
+// not ordered, so the caller checks which is current, and repeats the request with SupersededID.
+type ChannelMismatchError struct {
+	ChannelID uint64
+}
+
+func (e *ChannelMismatchError) Error() string {
+	return fmt.Sprintf("the log belongs to the channel with ID %d", e.ChannelID)
+}
+
+// AcquireRequest asks for a channel's writer on behalf of an encoder.
+type AcquireRequest struct {
+	Channel   string
+	ChannelID uint64
+	// SupersededID is the ID of a deleted channel whose log may be replaced, or 0.
+	SupersededID uint64
+}
+
+type acquisition struct {
+	AcquireRequest
+	deadline time.Duration
+	done     func(*Writer, error)
+}
+
+// Acquire passes done a local writer that accepts records, after a takeover or on a new timeline if necessary.
+// done may run before Acquire returns, and must not call the Node.
+func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
+	c := n.getChannel(request.Channel)
+	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock() + acquireTimeout, done})
+	c.activate()
+	c.advance()
+}
+
+func (c *channel) answerAcquisitions() {
+	c.acquisitions = slices.DeleteFunc(c.acquisitions, c.tryToAnswer)
+	if len(c.acquisitions) == 0 || c.takeover != nil || c.isReleasing {
+		return
+	}
+	// A new timeline waits for the commit of the record that ends the old one.
+	if w := c.writer; w == nil || w.ChannelID != c.acquisitions[0].ChannelID || w.isEndCommitted() {
+		c.startTakeover(CauseEncoder)
+	}
+}
+
+func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
+	w := c.writer
+	isWritable := w != nil && w.ChannelID == request.ChannelID && !w.isEndAppended()
+	switch {
+	case c.revision != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
+		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
+	case isWritable && w.isStalled():
+		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
+	case isWritable:
+		request.done(w, nil)
+	case c.node.readClock() >= request.deadline:
+		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", ErrUnavailable, c.name, acquireTimeout))
+	default:
+		return false
+	}
+	return true
+}
+
+// cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.
+func (c *channel) cancelTakeover(reason error) {
+	for _, request := range c.acquisitions {
+		request.done(nil, reason)
+	}
+	c.takeover, c.acquisitions = nil, nil
+}
+
+// getRequestedChannelID returns the ID of the channel that the next generation must belong to.
+func (c *channel) getRequestedChannelID() uint64 {
+	if len(c.acquisitions) > 0 {
+		return c.acquisitions[0].ChannelID
+	}
+	return c.state.ChannelID
+}

@@ -1,0 +1,151 @@
+package partlog
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// swapRetryDelay follows an etcd request that failed.
+const swapRetryDelay = 50 * time.Millisecond
+
+// ErrSuperseded is wrapped by the reason of a writer that stopped because a takeover replaced it.
+var ErrSuperseded = errors.New("the writer was superseded")
+
+// channel is everything that a node knows about one channel name. It is driven by the state in etcd: a proposal has
+// no effect until it is observed, so a write whose reply was lost needs no handling of its own.
+type channel struct {
+	node *Node
+	name string
+	// seed varies this node's placements and timeouts between channels.
+	seed     uint64
+	isActive bool
+
+	state      State
+	revision   int64
+	isSwapping bool
+	swapFailAt time.Duration
+	// writerSeenAt is the time of the last evidence that the state's writer is running.
+	writerSeenAt time.Duration
+
+	replica      *replica
+	writer       *Writer
+	takeover     *takeover
+	acquisitions []acquisition
+	// finalReport is set once this node, as the writer of the state's generation, has stopped committing in it.
+	finalReport *report
+	isReleasing bool
+}
+
+func (c *channel) activate() {
+	if !c.isActive {
+		c.isActive = true
+		c.node.activeChannels = append(c.node.activeChannels, c)
+	}
+}
+
+func (c *channel) receive(message *Message) {
+	switch message.Type {
+	case TypeAppend:
+		c.handleAppend(message)
+	case TypeProbe:
+		c.handleProbe(message)
+	case TypeSeal:
+		c.handleSeal(message)
+	case TypeFetchTail:
+		c.handleFetchTail(message)
+	case TypeQuery:
+		c.handleQuery(message)
+	case TypeHandover:
+		c.handleHandover(message)
+	case TypeAcknowledge:
+		if c.writer != nil && message.Key == c.writer.key {
+			c.writer.handleAcknowledgement(message)
+		}
+	case TypeListReply, TypeFetchReply:
+		if c.writer != nil && c.writer.history != nil {
+			c.writer.history.receive(message)
+		}
+	case TypeQueryReply, TypeReport, TypeFetchTailReply, TypeCopyReply:
+		if c.takeover != nil && message.Key == c.takeover.key {
+			c.takeover.receive(message)
+			c.advance()
+		}
+	}
+}
+
+func (c *channel) observeState(state State, revision int64) {
+	if revision <= c.revision {
+		return
+	}
+	previous := c.state
+	c.state, c.revision = state, revision
+	if state.Generation != previous.Generation {
+		c.node.addLoad(previous.Members, -1)
+		c.node.addLoad(state.Members, 1)
+		c.enterGeneration()
+	}
+	c.advance()
+}
+
+// enterGeneration discards what belonged to earlier generations, and starts, continues or stops the writer.
+func (c *channel) enterGeneration() {
+	n := c.node
+	if c.takeover != nil && c.isNamedAsWriter() {
+		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, n.readClock()-c.takeover.startedAt)
+	}
+	c.takeover, c.finalReport, c.writerSeenAt = nil, nil, n.readClock()
+	c.isReleasing = c.isReleasing && c.isNamedAsWriter()
+	if c.replica != nil && c.replica.key.Generation < c.state.Generation {
+		c.replica = nil
+	}
+	if w := c.writer; w != nil && (!c.isNamedAsWriter() || w.Timeline != c.state.Timeline || w.committedCount != c.state.FirstIndex) {
+		w.stop(fmt.Errorf("%w by generation %d of %q", ErrSuperseded, c.state.Generation, c.state.GetWriterName()))
+	}
+	if !c.isNamedAsWriter() || c.isReleasing {
+		return
+	}
+	if c.writer == nil {
+		c.startWriter()
+	}
+	c.writer.openGeneration()
+}
+
+func (c *channel) isNamedAsWriter() bool {
+	return c.state.HasWriter() && c.state.Members[0].isSameProcess(c.node.self)
+}
+
+// advance takes the next step of whatever is in progress. It is idempotent, and follows every relevant event.
+func (c *channel) advance() {
+	c.answerAcquisitions()
+	switch {
+	case c.isReleasing:
+		c.propose(c.state.release())
+	case c.takeover != nil:
+		c.takeover.advance()
+	case c.writer != nil:
+		c.writer.updateState()
+	}
+}
+
+func (c *channel) canPropose() bool {
+	return !c.isSwapping && c.node.readClock()-c.swapFailAt >= swapRetryDelay
+}
+
+// propose replaces the observed state, unless a proposal is in flight. advance repeats it until it is observed.
+func (c *channel) propose(state State) {
+	if !c.canPropose() {
+		return
+	}
+	c.isSwapping = true
+	c.node.environment.SwapState(c.name, c.revision, state, func(current State, revision int64, err error) {
+		c.isSwapping = false
+		if err != nil || revision < c.revision {
+			c.swapFailAt = c.node.readClock()
+		}
+		if err == nil {
+			c.observeState(current, revision)
+		}
+		c.advance()
+	})
+}

@@ -1,0 +1,116 @@
+package partlog
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/topology"
+)
+
+const (
+	copyRetryInterval = 250 * time.Millisecond
+	// sourceTimeout is how long a sealed member may take to supply its tail before the timeline is abandoned.
+	sourceTimeout = 2 * time.Second
+)
+
+// tailCopier puts the records that a takeover commits on two machines. They are the ones between the writer's last
+// known commit and the highest report: usually none or one, whatever the size of the window.
+type tailCopier struct {
+	records map[uint64]*tailRecord
+	// missingSince is when the copier began to wait for a record from the source, or 0 if it has all of them.
+	missingSince time.Duration
+}
+
+type tailRecord struct {
+	record    *media.Record
+	fetchedAt time.Duration
+	sentAt    time.Duration
+	// targets are the nodes that were sent a copy, and holders those of them that have synced it.
+	targets map[Member]topology.Node
+	holders []topology.Node
+}
+
+// ensureCopies reports whether the records from index start to end are copied, and requests what is missing.
+func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uint64) bool {
+	now, isComplete, isFetched := t.node.readClock(), true, true
+	for index := start; index < end; index++ {
+		tail := c.getRecord(index)
+		switch {
+		case tail.isOnTwoMachines():
+			continue
+		case tail.record == nil:
+			isFetched = false
+			if now-tail.fetchedAt >= copyRetryInterval {
+				tail.fetchedAt = now
+				t.node.send(sourceName, &Message{Type: TypeFetchTail, Key: t.key, Index: index})
+			}
+		case now-tail.sentAt >= copyRetryInterval:
+			tail.sentAt = now
+			tail.sendCopies(t)
+		}
+		isComplete = false
+	}
+	if isFetched {
+		c.missingSince = 0
+	} else if c.missingSince == 0 {
+		c.missingSince = now
+	}
+	return isComplete
+}
+
+func (c *tailCopier) getRecord(index uint64) *tailRecord {
+	if c.records == nil {
+		c.records = map[uint64]*tailRecord{}
+	}
+	if c.records[index] == nil {
+		c.records[index] = &tailRecord{targets: map[Member]topology.Node{}}
+	}
+	return c.records[index]
+}
+
+func (c *tailCopier) isSourceLost(t *takeover) bool {
+	return c.missingSince != 0 && t.node.measureSilence(c.missingSince) > sourceTimeout
+}
+
+func (c *tailCopier) receive(message *Message) {
+	if message.Type == TypeFetchTailReply {
+		c.getRecord(message.Record.Index).record, c.missingSince = message.Record, 0
+		return
+	}
+	tail := c.getRecord(message.Index)
+	if target, isTarget := tail.targets[message.Sender]; isTarget && !slices.Contains(tail.holders, target) {
+		tail.holders = append(tail.holders, target)
+	}
+}
+
+// listHolders returns the names of the nodes that hold a copy, in any order and with duplicates.
+func (c *tailCopier) listHolders() []string {
+	var names []string
+	for _, tail := range c.records {
+		for _, holder := range tail.holders {
+			names = append(names, holder.Name)
+		}
+	}
+	return names
+}
+
+// sendCopies sends the record to the nodes that the next generation would have.
+func (r *tailRecord) sendCopies(t *takeover) {
+	for _, member := range t.placeMembers() {
+		target := t.node.config.Self
+		if member != t.node.self {
+			target = t.node.peersByName[member.Name].Node
+		}
+		if !slices.Contains(r.holders, target) {
+			r.targets[member] = target
+			t.node.send(member.Name, &Message{Type: TypeCopy, Key: t.key, Record: r.record})
+		}
+	}
+}
+
+func (r *tailRecord) isOnTwoMachines() bool {
+	return slices.ContainsFunc(r.holders, func(holder topology.Node) bool {
+		return holder.Machine != r.holders[0].Machine && holder.Name != r.holders[0].Name
+	})
+}

@@ -1,0 +1,42 @@
+package partlog
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+)
+
+// Environment is the clock, network, disk and etcd of a Node. No method blocks. A callback runs later, never
+// concurrently with another call into the Node.
+type Environment interface {
+	// GetUptime reads a monotonic clock.
+	GetUptime() time.Duration
+	// GetWallTime is used only to number a new timeline.
+	GetWallTime() time.Time
+	// Send delivers a message to the named node, which may be this one, or loses it.
+	Send(nodeName string, message *Message)
+	// WriteEntry stores an entry durably. Callbacks without an error run in the order of the calls.
+	WriteEntry(entry store.Entry, done func(error))
+	ListEntries(key store.Key) []store.Entry
+	// ReadRecord passes nil to done if the record is missing or corrupt.
+	ReadRecord(key store.Key, index uint64, done func(*media.Record))
+	// SwapState writes state if the channel's key has expectedRevision. Whether or not it does, done receives the
+	// key's value afterwards. After an error the write may still take effect.
+	SwapState(channelName string, expectedRevision int64, state State, done func(current State, revision int64, err error))
+}
+
+// Observer receives the events of a Node. Its methods must not call the Node or a Writer.
+type Observer interface {
+	OnWriterStarted(writer *Writer)
+	// OnCommitted is called for each appended record, in order, with the time that its commit took.
+	OnCommitted(writer *Writer, record *media.Record, latency time.Duration)
+	// OnHistoryLoaded delivers records from before the writer started, in any order: first without their payloads,
+	// then with them.
+	OnHistoryLoaded(writer *Writer, records []*media.Record)
+	// OnWriterStalled is called at each tick while the writer cannot commit.
+	OnWriterStalled(writer *Writer)
+	OnWriterStopped(writer *Writer, reason error)
+	// OnGenerationOpened reports that a takeover made this node the writer, and how long it took.
+	OnGenerationOpened(channelName string, state State, cause Cause, duration time.Duration)
+}

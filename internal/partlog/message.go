@@ -1,0 +1,143 @@
+package partlog
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"vaselka/internal/codec"
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+)
+
+// MessageType selects the meaning of a Message. Each comment lists the fields that are set, besides Sender, Health
+// and Key. The protocol tolerates the loss, duplication and reordering of every message.
+type MessageType uint8
+
+const (
+	// TypePing asks for TypePong, which has Capacity. Neither has a Key.
+	TypePing MessageType = iota + 1
+	TypePong
+
+	// TypeAppend carries a writer's Record to a member: TargetBootID, FirstIndex, CommittedCount.
+	TypeAppend
+	// TypeProbe asks a member to confirm that it is unsealed: TargetBootID, FirstIndex, CommittedCount, Probe.
+	TypeProbe
+	// TypeAcknowledge answers both: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
+	TypeAcknowledge
+
+	// TypeQuery asks a writer whether it can commit, and TypeQueryReply has StatusOK if so.
+	TypeQuery
+	TypeQueryReply
+	// TypeHandover asks a member to take the generation over from its writer.
+	TypeHandover
+
+	// TypeSeal seals a member: TargetBootID, FirstIndex.
+	TypeSeal
+	// TypeReport answers it: Status, SyncedCount, CommittedCount, and the last synced record's header in Headers.
+	TypeReport
+	// TypeCopy stores a Record of a generation that is being closed, and TypeCopyReply confirms its Index.
+	TypeCopy
+	TypeCopyReply
+
+	// TypeList asks for the stored records of a generation, and TypeListReply has Headers and CommittedCount.
+	TypeList
+	TypeListReply
+	// TypeFetchTail asks a sealed member for the record at Index, and TypeFetchTailReply has the Record.
+	TypeFetchTail
+	TypeFetchTailReply
+	// TypeFetch asks for the stored record at Index. TypeFetchReply has Index, and the Record if it is intact.
+	TypeFetch
+	TypeFetchReply
+)
+
+// Status is the outcome of a request.
+type Status uint8
+
+const (
+	// StatusOK means that the request took effect.
+	StatusOK Status = iota
+	// StatusRefused means that the sender is sealed, has moved to a later generation, or cannot commit.
+	StatusRefused
+	// StatusRestarted means that the sender is a later process than the member that the request addressed.
+	StatusRestarted
+	// StatusDiskFailed means that the sender is unsealed, but will store no further record of the generation.
+	StatusDiskFailed
+	// StatusFinal marks the report of the writer itself, which has stopped: exactly SyncedCount records are committed.
+	StatusFinal
+)
+
+// Probe identifies one round of confirmations. Members echo it.
+type Probe struct {
+	Round uint64
+	// SentAt is on the writer's clock.
+	SentAt time.Duration
+	// SentCount is the number of records that preceded the probe on its connection.
+	SentCount uint64
+}
+
+// Message is everything that nodes send each other. A count of records includes the timeline's earlier generations,
+// so it is also the index of the next record. A message is immutable once it has been sent.
+type Message struct {
+	Type   MessageType
+	Sender Member
+	Health Health
+	Key    store.Key
+
+	Status         Status
+	Capacity       int
+	TargetBootID   uint64
+	FirstIndex     uint64
+	Index          uint64
+	ReceivedCount  uint64
+	SyncedCount    uint64
+	CommittedCount uint64
+	Probe          Probe
+	Headers        []*media.Header
+	Record         *media.Record
+}
+
+// Marshal returns the body of the message as two slices, so that the payload is not copied. It omits Type.
+func (m *Message) Marshal() (fields, payload []byte) {
+	encoder := &codec.Encoder{Buffer: make([]byte, 0, 128)}
+	encoder.Text(m.Sender.Name)
+	encoder.Text(m.Key.Channel)
+	for _, value := range [...]uint64{
+		m.Sender.BootID, uint64(m.Health), uint64(m.Key.Timeline), m.Key.Generation,
+		uint64(m.Status), uint64(m.Capacity), m.TargetBootID, m.FirstIndex, m.Index,
+		m.ReceivedCount, m.SyncedCount, m.CommittedCount, m.Probe.Round, uint64(m.Probe.SentAt), m.Probe.SentCount,
+	} {
+		encoder.Uint(value)
+	}
+	codec.EncodeList(encoder, m.Headers, func(encoder *codec.Encoder, header *media.Header) { header.Encode(encoder) })
+	if m.Record == nil {
+		return encoder.Buffer, nil
+	}
+	m.Record.Encode(encoder)
+	return encoder.Buffer, m.Record.Payload
+}
+
+// UnmarshalMessage decodes a body that Marshal wrote, and verifies the record's checksums. The payload aliases body.
+func UnmarshalMessage(messageType MessageType, body []byte) (*Message, error) {
+	decoder := codec.NewDecoder(body)
+	m := &Message{Type: messageType}
+	m.Sender.Name, m.Key.Channel = decoder.Text(), decoder.Text()
+	m.Sender.BootID, m.Health = decoder.Uint(), Health(decoder.Count(int(HealthFailed)))
+	m.Key.Timeline, m.Key.Generation = media.TimelineID(decoder.Uint()), decoder.Uint()
+	m.Status, m.Capacity = Status(decoder.Count(int(StatusFinal))), decoder.Count(math.MaxInt32)
+	m.TargetBootID, m.FirstIndex, m.Index = decoder.Uint(), decoder.Uint(), decoder.Uint()
+	m.ReceivedCount, m.SyncedCount, m.CommittedCount = decoder.Uint(), decoder.Uint(), decoder.Uint()
+	m.Probe = Probe{Round: decoder.Uint(), SentAt: time.Duration(decoder.Uint()), SentCount: decoder.Uint()}
+	m.Headers = codec.DecodeList(decoder, func(decoder *codec.Decoder) *media.Header {
+		return new(media.DecodeHeader(decoder))
+	})
+	encodedRecord := decoder.Rest()
+	err := decoder.Err()
+	if needsRecord := m.Type == TypeAppend || m.Type == TypeCopy || m.Type == TypeFetchTailReply; err == nil && (needsRecord || len(encodedRecord) > 0) {
+		m.Record, err = media.UnmarshalRecord(encodedRecord)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("log message of type %d: %w", messageType, err)
+	}
+	return m, nil
+}

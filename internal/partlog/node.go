@@ -1,0 +1,167 @@
+// Package partlog is the protocol of the replicated channel log: writer, store member, takeover, read barrier and
+// placement. docs/storage.md gives the rules.
+//
+// It has no I/O, clock or goroutine of its own. Package replication runs a Node on sockets, a disk and etcd, and the
+// seeded simulation runs the same Node on models of them. Nothing here is safe for concurrent use.
+package partlog
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vaselka/internal/topology"
+)
+
+const (
+	// TickInterval is how often Node.Tick must be called.
+	TickInterval = 20 * time.Millisecond
+	// pauseThreshold is the interval between ticks from which a node assumes that it was not running.
+	pauseThreshold = 200 * time.Millisecond
+	// clockOffset is added to the uptime, so that the zero value of a timestamp is older than every timeout.
+	clockOffset = time.Hour
+	// stateFreshness is the age up to which the cached states may show that a channel is absent or has no writer.
+	stateFreshness = 2500 * time.Millisecond
+)
+
+// Config holds the dependencies of a Node.
+type Config struct {
+	Self topology.Node
+	// Capacity is the number of channels from which the node is no longer chosen as a third store.
+	Capacity    int
+	Environment Environment
+	Observer    Observer
+	Random      *rand.Rand
+}
+
+// Node is one origin's share of every channel's log.
+type Node struct {
+	config      Config
+	environment Environment
+	observer    Observer
+	self        Member
+
+	// Slices accompany the maps because the order of iteration must be reproducible.
+	channelsByName map[string]*channel
+	channels       []*channel
+	// activeChannels are those with a writer, a takeover or a waiting Acquire. Only they need every tick.
+	activeChannels []*channel
+	peersByName    map[string]*peer
+	peers          []*peer
+	loads          map[string]load
+
+	disk       diskHealth
+	isDraining bool
+	// stateConfirmedAt is a time such that the channels' states reflect every earlier write to etcd.
+	stateConfirmedAt time.Duration
+	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
+	resumedAt        time.Duration
+	tickedAt         time.Duration
+	pingedAt         time.Duration
+	maintainedAt     time.Duration
+	maintenanceIndex int
+}
+
+// NewNode returns a node that knows no channel and no peer.
+func NewNode(config Config) *Node {
+	return &Node{
+		config:         config,
+		environment:    config.Environment,
+		observer:       config.Observer,
+		self:           Member{Name: config.Self.Name, BootID: config.Self.BootID},
+		channelsByName: map[string]*channel{},
+		peersByName:    map[string]*peer{},
+		loads:          map[string]load{},
+	}
+}
+
+// Tick runs the timeouts.
+func (n *Node) Tick() {
+	now := n.readClock()
+	if now-n.tickedAt > pauseThreshold {
+		n.resumedAt = now
+	}
+	n.tickedAt = now
+	if now-n.pingedAt >= pingInterval {
+		n.pingedAt = now
+		n.pingPeers()
+		n.adoptAbandonedChannels()
+	}
+	for _, c := range n.activeChannels {
+		if c.writer != nil {
+			c.writer.tick()
+		}
+		c.advance()
+	}
+	n.activeChannels = slices.DeleteFunc(n.activeChannels, func(c *channel) bool {
+		c.isActive = c.writer != nil || c.takeover != nil || len(c.acquisitions) > 0 || c.isReleasing
+		return !c.isActive
+	})
+	if now-n.maintainedAt >= maintenanceInterval {
+		n.maintainedAt = now
+		n.maintainOneWriter()
+	}
+	n.fetchHistory()
+}
+
+// Receive handles a message from another node or from this one.
+func (n *Node) Receive(message *Message) {
+	n.observeSender(message)
+	switch message.Type {
+	case TypePing:
+		n.reply(message, &Message{Type: TypePong, Capacity: n.config.Capacity})
+	case TypePong:
+	case TypeCopy:
+		n.handleCopy(message)
+	case TypeList:
+		n.handleList(message)
+	case TypeFetch:
+		n.handleFetch(message)
+	default:
+		n.getChannel(message.Key.Channel).receive(message)
+	}
+}
+
+// ObserveState passes a channel's value from etcd. Values may arrive more than once and out of order.
+func (n *Node) ObserveState(channelName string, state State, revision int64) {
+	n.getChannel(channelName).observeState(state, revision)
+}
+
+// ConfirmStates reports that ObserveState has been called with every write that etcd completed before the given uptime.
+func (n *Node) ConfirmStates(uptime time.Duration) {
+	n.stateConfirmedAt = max(n.stateConfirmedAt, uptime+clockOffset)
+}
+
+// CountChannels returns the number of channels that name this node as a store, and how many of them as the writer.
+func (n *Node) CountChannels() (storeCount, writerCount int) {
+	return n.loads[n.self.Name].storeCount, n.loads[n.self.Name].writerCount
+}
+
+func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt < stateFreshness }
+
+func (n *Node) readClock() time.Duration { return n.environment.GetUptime() + clockOffset }
+
+// measureSilence returns for how long this node has been running since a time.
+func (n *Node) measureSilence(since time.Duration) time.Duration {
+	return n.readClock() - max(since, n.resumedAt)
+}
+
+func (n *Node) getChannel(name string) *channel {
+	c := n.channelsByName[name]
+	if c == nil {
+		c = &channel{node: n, name: name, seed: n.config.Random.Uint64()}
+		n.channelsByName[name] = c
+		n.channels = append(n.channels, c)
+	}
+	return c
+}
+
+func (n *Node) send(nodeName string, message *Message) {
+	message.Sender, message.Health = n.self, n.getHealth()
+	n.environment.Send(nodeName, message)
+}
+
+func (n *Node) reply(request, response *Message) {
+	response.Key = request.Key
+	n.send(request.Sender.Name, response)
+}

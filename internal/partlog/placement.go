@@ -1,0 +1,100 @@
+package partlog
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"vaselka/internal/topology"
+)
+
+// load counts the open generations that name a node. It comes from the states in etcd, so a placement shows in every
+// node's counts within milliseconds, long before it would show in a measurement.
+type load struct {
+	storeCount  int
+	writerCount int
+}
+
+func (n *Node) addLoad(members []Member, delta int) {
+	for index, member := range members {
+		counts := n.loads[member.Name]
+		counts.storeCount += delta
+		if index == 0 {
+			counts.writerCount += delta
+		}
+		if n.loads[member.Name] = counts; counts.storeCount == 0 {
+			delete(n.loads, member.Name)
+		}
+	}
+}
+
+// candidate is a peer that could store a generation.
+type candidate struct {
+	*peer
+	health Health
+	// otherStoreCount excludes the channel that is being placed.
+	otherStoreCount int
+	cost            float64
+}
+
+// placeMembers returns this node followed by the best one or two peers, or nil if no peer can be the second store.
+// assess lowers the health of peers about which the caller knows more than their pongs say.
+//
+// The members are on distinct machines. Peers are ranked by health, then by adding a zone, then by load. A third
+// store is optional: it must be healthy and below its capacity, so that losing a zone does not overload the others.
+func (c *channel) placeMembers(assess func(Member) Health) []Member {
+	candidates := c.listCandidates(assess)
+	members, chosen := []Member{c.node.self}, []topology.Node{c.node.config.Self}
+	for len(members) < storeCount {
+		candidates = slices.DeleteFunc(candidates, func(option candidate) bool {
+			isUnfitAsThird := option.health != HealthGood || option.otherStoreCount >= option.capacity
+			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isUnfitAsThird
+		})
+		if len(candidates) == 0 {
+			break
+		}
+		best := slices.MinFunc(candidates, func(a, b candidate) int {
+			return cmp.Or(
+				cmp.Compare(a.health, b.health),
+				cmp.Compare(countInZone(chosen, a.Zone), countInZone(chosen, b.Zone)),
+				cmp.Compare(a.cost, b.cost))
+		})
+		members, chosen = append(members, best.getMember()), append(chosen, best.Node)
+	}
+	if len(members) < copyCount {
+		return nil
+	}
+	return members
+}
+
+func (c *channel) listCandidates(assess func(Member) Health) []candidate {
+	n, now := c.node, c.node.readClock()
+	candidates := make([]candidate, 0, len(n.peers))
+	for _, p := range n.peers {
+		option := candidate{peer: p, health: max(p.health, assess(p.getMember())), otherStoreCount: n.loads[p.Name].storeCount}
+		if option.health == HealthFailed || !p.isResponsive(now) {
+			continue
+		}
+		if c.state.findMember(p.Name) >= 0 {
+			// A member keeps the channel unless another peer has clearly less load, so that rebalancing ends.
+			option.otherStoreCount--
+			option.cost = 0.9*float64(option.otherStoreCount) - 1
+		} else {
+			// Without the random term, every node that places a channel in the same instant would pick the same peer.
+			random := float64(rand.NewPCG(c.seed, p.BootID).Uint64()>>11) / (1 << 53)
+			option.cost = float64(option.otherStoreCount)*(1+0.1*random) + random
+		}
+		candidates = append(candidates, option)
+	}
+	return candidates
+}
+
+func countInZone(nodes []topology.Node, zone string) int {
+	count := 0
+	for index := range nodes {
+		if nodes[index].Zone == zone {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,159 @@
+package partlog
+
+import (
+	"slices"
+
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+)
+
+// replica is a node's membership in one generation. It lives only in memory, seal included: a restarted process has
+// another boot ID, and is no member of any earlier generation.
+type replica struct {
+	key           store.Key
+	receivedCount uint64
+	syncedCount   uint64
+	// committedCount is the writer's, as last heard.
+	committedCount uint64
+	lastSynced     *media.Header
+	// tail holds the records from committedCount on, which a takeover may have to copy after their file has expired.
+	tail     []*media.Record
+	isSealed bool
+	isFailed bool
+}
+
+// report is what a takeover learns from a sealed member.
+type report struct {
+	status         Status
+	syncedCount    uint64
+	committedCount uint64
+	// last is the header at syncedCount-1. It may be nil if the generation is empty.
+	last *media.Header
+}
+
+// joinGeneration returns the replica that a request addresses. If there can be none, it returns the reason.
+func (c *channel) joinGeneration(request *Message) (*replica, Status) {
+	generation := request.Key.Generation
+	switch {
+	case request.TargetBootID != c.node.self.BootID:
+		return nil, StatusRestarted
+	case generation < c.state.Generation, c.replica != nil && generation < c.replica.key.Generation:
+		return nil, StatusRefused
+	case c.replica == nil || generation > c.replica.key.Generation:
+		first := request.FirstIndex
+		c.replica = &replica{key: request.Key, receivedCount: first, syncedCount: first, committedCount: first}
+	}
+	return c.replica, StatusOK
+}
+
+// admitWriterRequest returns the unsealed replica that an append or a probe addresses, or refuses the request.
+func (c *channel) admitWriterRequest(request *Message) *replica {
+	r, status := c.joinGeneration(request)
+	if r != nil && r.isSealed {
+		r, status = nil, StatusRefused
+	}
+	if r == nil {
+		c.node.reply(request, &Message{Type: TypeAcknowledge, Status: status})
+		return nil
+	}
+	c.writerSeenAt = c.node.readClock()
+	r.committedCount = max(r.committedCount, request.CommittedCount)
+	r.tail = slices.DeleteFunc(r.tail, func(record *media.Record) bool { return record.Index < r.committedCount })
+	return r
+}
+
+func (c *channel) handleAppend(request *Message) {
+	r, record := c.admitWriterRequest(request), request.Record
+	if r == nil || r.isFailed || record.Index != r.receivedCount {
+		return // The reply to the next probe makes the writer send what is missing.
+	}
+	r.receivedCount++
+	r.tail = append(r.tail, record)
+	c.node.writeEntry(store.Entry{Key: r.key, CommittedCount: r.committedCount, Record: record}, func(err error) {
+		// A seal during the sync has reported the tail without this record, so it must not be acknowledged.
+		if r.isSealed {
+			return
+		}
+		if r.isFailed = r.isFailed || err != nil; !r.isFailed {
+			r.syncedCount, r.lastSynced = record.Index+1, new(record.Header)
+		}
+		c.node.reply(request, r.buildAcknowledgement(Probe{}))
+	})
+}
+
+func (c *channel) handleProbe(request *Message) {
+	if r := c.admitWriterRequest(request); r != nil {
+		c.node.reply(request, r.buildAcknowledgement(request.Probe))
+	}
+}
+
+func (r *replica) buildAcknowledgement(probe Probe) *Message {
+	message := &Message{Type: TypeAcknowledge, ReceivedCount: r.receivedCount, SyncedCount: r.syncedCount, Probe: probe}
+	if r.isFailed {
+		message.Status = StatusDiskFailed
+	}
+	return message
+}
+
+func (c *channel) handleSeal(request *Message) {
+	r, status := c.joinGeneration(request)
+	result := report{status: status}
+	if r != nil {
+		result = c.sealReplica(r)
+	}
+	response := &Message{
+		Type: TypeReport, Status: result.status, SyncedCount: result.syncedCount, CommittedCount: result.committedCount,
+	}
+	if result.last != nil {
+		response.Headers = []*media.Header{result.last}
+	}
+	c.node.reply(request, response)
+}
+
+// sealReplica seals the replica, and stops the generation's writer if it is local.
+func (c *channel) sealReplica(r *replica) report {
+	r.isSealed = true
+	if c.writer != nil && c.writer.key == r.key {
+		c.writer.freeze()
+	}
+	if c.finalReport != nil && r.key.Generation == c.state.Generation {
+		return *c.finalReport
+	}
+	return report{status: StatusOK, syncedCount: r.syncedCount, committedCount: r.committedCount, last: r.lastSynced}
+}
+
+func (c *channel) handleFetchTail(request *Message) {
+	if c.replica == nil || c.replica.key != request.Key {
+		return
+	}
+	for _, record := range c.replica.tail {
+		if record.Index == request.Index {
+			c.node.reply(request, &Message{Type: TypeFetchTailReply, Record: record})
+		}
+	}
+}
+
+// The remaining requests concern only the disk, so any node answers them, whatever its boot ID.
+
+func (n *Node) handleCopy(request *Message) {
+	n.writeEntry(store.Entry{Key: request.Key, Record: request.Record}, func(err error) {
+		if err == nil {
+			n.reply(request, &Message{Type: TypeCopyReply, Index: request.Record.Index})
+		}
+	})
+}
+
+func (n *Node) handleList(request *Message) {
+	response := &Message{Type: TypeListReply}
+	for _, entry := range n.environment.ListEntries(request.Key) {
+		response.CommittedCount = max(response.CommittedCount, entry.CommittedCount)
+		response.Headers = append(response.Headers, &entry.Record.Header)
+	}
+	n.reply(request, response)
+}
+
+func (n *Node) handleFetch(request *Message) {
+	n.environment.ReadRecord(request.Key, request.Index, func(record *media.Record) {
+		n.reply(request, &Message{Type: TypeFetchReply, Index: request.Index, Record: record})
+	})
+}

@@ -1,0 +1,120 @@
+package partlog
+
+import (
+	"slices"
+
+	"vaselka/internal/codec"
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+)
+
+// State is the etcd value of one channel name. It outlives the channel, because the sequence limit and the
+// generation number must never decrease. A State is immutable once it has been proposed.
+type State struct {
+	// ChannelID distinguishes a channel from a deleted one of the same name.
+	ChannelID uint64           `json:"channel_id,string"`
+	Timeline  media.TimelineID `json:"timeline,string"`
+	// FirstSequence is the media sequence number at which the timeline starts.
+	FirstSequence uint64 `json:"first_sequence"`
+	// SequenceLimit is the highest media sequence number that a writer may send to a store.
+	SequenceLimit uint64 `json:"sequence_limit"`
+
+	// Generation numbers the open generation. It increases across timelines too.
+	Generation uint64 `json:"generation"`
+	// Members are the stores of the open generation, and the first is its writer. It is empty between broadcasts.
+	Members []Member `json:"members,omitempty"`
+	// FirstIndex is the index of the open generation's first record.
+	FirstIndex uint64 `json:"first_index"`
+	// PreviousHeader is the encoded header of the record before FirstIndex, if there is one.
+	PreviousHeader []byte `json:"previous_header,omitempty"`
+	// IsClosing is the takeover intent. No store is sealed before it is set, and only a new generation clears it.
+	IsClosing bool `json:"closing,omitempty"`
+	// History lists the earlier generations that may hold records of the window, newest first.
+	History []ClosedGeneration `json:"history,omitempty"`
+
+	// Ladder is the ladder of the writer's newest record. It is empty until the broadcast has a record.
+	Ladder media.Ladder `json:"ladder,omitempty"`
+	// IsEnded reports that the timeline's last record is committed.
+	IsEnded bool `json:"ended,omitempty"`
+}
+
+// Member is one process that stores a generation. A restarted process has another BootID, and is not a member.
+type Member struct {
+	Name   string `json:"name"`
+	BootID uint64 `json:"boot_id,string"`
+	// IsRemoved records an operator's statement that the process has stopped for good.
+	IsRemoved bool `json:"removed,omitempty"`
+}
+
+// isSameProcess reports whether both values name one run of one node.
+func (m Member) isSameProcess(other Member) bool {
+	return m.Name == other.Name && m.BootID == other.BootID
+}
+
+// ClosedGeneration locates the records of an earlier generation.
+type ClosedGeneration struct {
+	Timeline   media.TimelineID `json:"timeline,string"`
+	Generation uint64           `json:"generation"`
+	// EndIndex is the index after the last record. Stores may hold later records, which were never committed.
+	EndIndex uint64 `json:"end_index"`
+	// IsAbandoned reports that too few stores survived to determine EndIndex, so the timeline ended here.
+	IsAbandoned bool `json:"abandoned,omitempty"`
+	// SegmentCount is the number of media sequence numbers that the generation completed.
+	SegmentCount uint64 `json:"segment_count"`
+	// Holders are the names of the members, and of the nodes that received copies during the takeover.
+	Holders []string `json:"holders"`
+}
+
+// HasWriter reports whether the channel has an open generation. It stays true for one window after the end.
+func (s State) HasWriter() bool { return len(s.Members) > 0 }
+
+// IsLive reports whether the channel is broadcasting.
+func (s State) IsLive() bool { return s.HasWriter() && !s.IsEnded && len(s.Ladder) > 0 }
+
+// GetWriterName returns the name of the writer's node, or "" if there is none.
+func (s State) GetWriterName() string {
+	if !s.HasWriter() {
+		return ""
+	}
+	return s.Members[0].Name
+}
+
+// ListStoreNames returns the node names of the members, the writer's first.
+func (s State) ListStoreNames() []string {
+	names := make([]string, len(s.Members))
+	for index, member := range s.Members {
+		names[index] = member.Name
+	}
+	return names
+}
+
+// MarkRemoved returns the state with the named member marked as removed, and whether that changes it.
+func (s State) MarkRemoved(nodeName string) (State, bool) {
+	index := s.findMember(nodeName)
+	if index < 0 || s.Members[index].IsRemoved {
+		return s, false
+	}
+	s.Members = slices.Clone(s.Members)
+	s.Members[index].IsRemoved = true
+	return s, true
+}
+
+// findMember returns the index in Members of the named node, or -1.
+func (s State) findMember(nodeName string) int {
+	return slices.IndexFunc(s.Members, func(member Member) bool { return member.Name == nodeName })
+}
+
+// getKey returns the key of the open generation.
+func (s State) getKey(channelName string) store.Key {
+	return store.Key{Channel: channelName, Timeline: s.Timeline, Generation: s.Generation}
+}
+
+// decodePreviousHeader returns the header of the record before FirstIndex, or nil if there is none.
+func (s State) decodePreviousHeader() *media.Header {
+	decoder := codec.NewDecoder(s.PreviousHeader)
+	header := media.DecodeHeader(decoder)
+	if decoder.Err() != nil {
+		return nil
+	}
+	return &header
+}

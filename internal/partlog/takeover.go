@@ -1,0 +1,234 @@
+package partlog
+
+import (
+	"fmt"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+)
+
+const (
+	// queryTimeout is how long a writer has to say that it can commit.
+	queryTimeout = 120 * time.Millisecond
+	// sealRetryInterval is the interval between seals of a member that has not answered.
+	sealRetryInterval = 100 * time.Millisecond
+	// reportTimeout is how long a silent member may take to save the timeline, once the old writer is fenced.
+	reportTimeout = time.Second
+)
+
+// Cause is the reason for a takeover.
+type Cause string
+
+// The causes of a takeover.
+const (
+	CauseEncoder   Cause = "encoder"
+	CauseAbandoned Cause = "abandoned"
+	CauseHandover  Cause = "handover"
+	CauseStores    Cause = "stores"
+)
+
+// takeover closes one generation and opens the next with this node as its writer. Takeovers may compete: each
+// computes an end that covers every committed record, and the first compare-and-swap decides.
+type takeover struct {
+	channel   *channel
+	node      *Node
+	key       store.Key
+	cause     Cause
+	startedAt time.Duration
+
+	isWriterUnavailable bool
+	// reports has one entry per member, which is nil until it answers.
+	reports    []*report
+	sealSentAt time.Duration
+	// firstReportAt is when the first member was known to refuse the writer.
+	firstReportAt time.Duration
+	copier        tailCopier
+}
+
+func (c *channel) startTakeover(cause Cause) {
+	state := c.state
+	t := &takeover{
+		channel: c, node: c.node, key: state.getKey(c.name), cause: cause, startedAt: c.node.readClock(),
+		reports: make([]*report, len(state.Members)),
+	}
+	c.takeover = t
+	c.activate()
+	t.isWriterUnavailable = !state.HasWriter() || state.GetWriterName() == c.node.self.Name || cause == CauseHandover ||
+		c.getRequestedChannelID() != state.ChannelID
+	if !t.isWriterUnavailable {
+		c.node.send(state.GetWriterName(), &Message{Type: TypeQuery, Key: t.key, TargetBootID: state.Members[0].BootID})
+	}
+}
+
+func (t *takeover) receive(message *Message) {
+	c := t.channel
+	switch message.Type {
+	case TypeQueryReply:
+		if message.Status != StatusOK {
+			t.isWriterUnavailable = true
+		} else if !t.isWriterUnavailable && c.getRequestedChannelID() == c.state.ChannelID {
+			c.writerSeenAt = t.node.readClock()
+			c.cancelTakeover(&RemoteWriterError{NodeName: message.Sender.Name})
+		}
+	case TypeReport:
+		// A refusal comes from a member that knows a later generation, which this node is about to observe.
+		if index := c.state.findMember(message.Sender.Name); index >= 0 && message.Status != StatusRefused {
+			t.addReport(index, decodeReport(message))
+		}
+	default:
+		t.copier.receive(message)
+	}
+}
+
+func decodeReport(message *Message) *report {
+	result := &report{status: message.Status, syncedCount: message.SyncedCount, committedCount: message.CommittedCount}
+	if len(message.Headers) > 0 {
+		result.last = message.Headers[0]
+	}
+	return result
+}
+
+func (t *takeover) addReport(memberIndex int, result *report) {
+	if t.reports[memberIndex] == nil {
+		t.reports[memberIndex] = result
+	}
+	if t.firstReportAt == 0 {
+		t.firstReportAt = t.node.readClock()
+	}
+}
+
+func (t *takeover) advance() {
+	c, age := t.channel, t.node.readClock()-t.startedAt
+	t.isWriterUnavailable = t.isWriterUnavailable || t.node.measureSilence(t.startedAt) >= queryTimeout
+	switch {
+	case !t.isWriterUnavailable:
+	case c.writer == nil && !t.node.canBecomeWriter():
+		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or its disk has failed", ErrUnavailable, t.node.self.Name))
+	case c.state.IsClosing:
+		t.sealMembers()
+		t.closeGeneration()
+	case len(c.acquisitions) == 0 && (age > acquireTimeout || !c.state.HasWriter()):
+		c.takeover = nil // Nothing is sealed, and the reason for the takeover may have passed.
+	case !c.state.HasWriter():
+		t.openGeneration(c.state, true)
+	case c.canPropose() && t.placeMembers() != nil:
+		// The intent shows that etcd is reachable. A seal without it would stop a channel that could have continued.
+		state := c.state
+		state.IsClosing = true
+		c.propose(state)
+	}
+}
+
+func (t *takeover) sealMembers() {
+	c, now := t.channel, t.node.readClock()
+	if c.writer != nil {
+		c.writer.freeze()
+	}
+	if c.finalReport != nil {
+		t.addReport(0, c.finalReport)
+		return
+	}
+	isDue := now-t.sealSentAt >= sealRetryInterval
+	if isDue {
+		t.sealSentAt = now
+	}
+	for index, member := range c.state.Members {
+		if member.IsRemoved {
+			t.addReport(index, &report{status: StatusRestarted})
+		} else if isDue && t.reports[index] == nil {
+			t.node.send(member.Name, &Message{Type: TypeSeal, Key: t.key, TargetBootID: member.BootID, FirstIndex: c.state.FirstIndex})
+		}
+	}
+}
+
+// closeGeneration proposes the next generation as soon as the reports allow it.
+func (t *takeover) closeGeneration() {
+	c := t.channel
+	sourceIndex, committedCount, isDetermined := t.determineEnd()
+	if !isDetermined {
+		if t.shouldAbandon() {
+			t.openGeneration(c.state.abandon(), true)
+		}
+		return
+	}
+	source := t.reports[sourceIndex]
+	if !t.copier.ensureCopies(t, c.state.Members[sourceIndex].Name, committedCount, source.syncedCount) {
+		return
+	}
+	closed := c.state.closeAt(source.last, t.copier.listHolders())
+	isNewBroadcast := len(c.acquisitions) > 0 && closed.IsEnded
+	t.openGeneration(closed, isNewBroadcast || c.getRequestedChannelID() != closed.ChannelID)
+}
+
+// determineEnd selects the member whose last synced record ends the generation, and the number of records that are
+// known to be committed. Every committed record is on copyCount members, so the reports of all but one include it.
+func (t *takeover) determineEnd() (sourceIndex int, committedCount uint64, isDetermined bool) {
+	if writerReport := t.reports[0]; writerReport != nil && writerReport.status == StatusFinal {
+		return 0, writerReport.committedCount, true
+	}
+	trustedCount := 0
+	for index, result := range t.reports {
+		if result == nil || result.status != StatusOK {
+			continue
+		}
+		if trustedCount == 0 || result.syncedCount > t.reports[sourceIndex].syncedCount {
+			sourceIndex = index
+		}
+		trustedCount++
+		committedCount = max(committedCount, result.committedCount)
+	}
+	// A source that has died since its report cannot supply the tail, and no other report can replace it.
+	return sourceIndex, committedCount, trustedCount > len(t.reports)-copyCount && !t.copier.isSourceLost(t)
+}
+
+// shouldAbandon reports whether the old writer is fenced, and no further report is worth waiting for.
+func (t *takeover) shouldAbandon() bool {
+	answerCount, restartedCount := 0, 0
+	for _, result := range t.reports {
+		if result != nil {
+			answerCount++
+		}
+		if result != nil && result.status == StatusRestarted {
+			restartedCount++
+		}
+	}
+	if answerCount == 0 {
+		return false
+	}
+	waited := t.node.readClock() - t.firstReportAt
+	isWriterGone := t.reports[0] != nil && t.reports[0].status == StatusRestarted
+	isFenced := isWriterGone || answerCount > len(t.reports)-copyCount || waited >= fenceDelay
+	return isFenced && (restartedCount >= copyCount || waited >= reportTimeout)
+}
+
+func (t *takeover) openGeneration(closed State, isNewTimeline bool) {
+	c := t.channel
+	if !c.canPropose() {
+		return
+	}
+	members := t.placeMembers()
+	if members == nil {
+		return
+	}
+	if isNewTimeline {
+		timeline := media.TimelineID(t.node.config.Random.Uint64())
+		closed = closed.startTimeline(c.getRequestedChannelID(), timeline, t.node.environment.GetWallTime())
+	}
+	c.propose(closed.openGeneration(members))
+}
+
+// placeMembers chooses the next generation's members. A writer that has not reported is presumed dead, even if its
+// last pong is recent.
+func (t *takeover) placeMembers() []Member {
+	c := t.channel
+	if c.writer != nil {
+		return c.placeMembers(c.writer.assessMember)
+	}
+	return c.placeMembers(func(member Member) Health {
+		if c.state.IsClosing && c.state.Members[0].isSameProcess(member) && t.reports[0] == nil {
+			return HealthFailed
+		}
+		return HealthGood
+	})
+}

@@ -1,0 +1,253 @@
+package partlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+)
+
+const (
+	// copyCount is the number of stores that commit a record and confirm a barrier, and storeCount is the most that
+	// a generation has.
+	copyCount  = 2
+	storeCount = 3
+
+	// stallTimeout is the time without a confirmed probe after which a writer lets its encoder go. It exceeds
+	// followerTimeout, so that a writer which can replace its stores does that first.
+	stallTimeout = 350 * time.Millisecond
+	// commitTimeout does the same for a writer whose stores answer but do not sync.
+	commitTimeout = 2 * time.Second
+)
+
+// Reasons for which a writer stops, besides ErrSuperseded.
+var (
+	ErrReleased      = errors.New("the writer was released")
+	ErrStalled       = errors.New("the writer could not commit for the length of the window")
+	ErrInvalidRecord = errors.New("invalid record")
+)
+
+// WriterInfo is the immutable description of a writer.
+type WriterInfo struct {
+	Channel   string
+	ChannelID uint64
+	Timeline  media.TimelineID
+	// FirstSequence is the media sequence number at which the timeline starts.
+	FirstSequence uint64
+	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
+	Last *media.Header
+}
+
+// GetFirstIndex returns the index of the writer's first record.
+func (i WriterInfo) GetFirstIndex() uint64 {
+	if i.Last == nil {
+		return 0
+	}
+	return i.Last.Index + 1
+}
+
+// Writer appends to one timeline, through consecutive generations of which this node is the writer.
+type Writer struct {
+	WriterInfo
+	node    *Node
+	channel *channel
+	history *historyLoader
+
+	// These describe the current generation. followers has one entry per member, this node's first.
+	key        store.Key
+	firstIndex uint64
+	openedAt   time.Duration
+	followers  []*follower
+
+	// queue holds the records from queueStart on: those not yet committed, and those that a follower still needs.
+	queue          []queuedRecord
+	queueStart     uint64
+	committedCount uint64
+	committedAt    time.Duration
+	lastCommitted  *media.Header
+	lastAppended   *media.Header
+
+	barrierState
+	// repairedAt is the time of the last attempt to change the members.
+	repairedAt time.Duration
+	closingAt  time.Duration
+}
+
+type queuedRecord struct {
+	*media.Record
+	appendedAt time.Duration
+}
+
+func (c *channel) startWriter() {
+	state, now := c.state, c.node.readClock()
+	last := state.decodePreviousHeader()
+	c.writer = &Writer{
+		WriterInfo: WriterInfo{
+			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
+		},
+		node: c.node, channel: c,
+		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
+		barrierState: barrierState{confirmedAt: now},
+	}
+	c.activate()
+	c.node.observer.OnWriterStarted(c.writer)
+	c.writer.history = startHistoryLoader(c.writer, state.History)
+}
+
+// openGeneration sends the uncommitted records to the members of the state's generation.
+func (w *Writer) openGeneration() {
+	state := w.channel.state
+	w.key, w.firstIndex, w.openedAt, w.closingAt = state.getKey(w.Channel), state.FirstIndex, w.node.readClock(), 0
+	w.followers = make([]*follower, len(state.Members))
+	for index, member := range state.Members {
+		w.followers[index] = &follower{Member: member, sentCount: w.firstIndex, syncedCount: w.firstIndex}
+	}
+	w.trimQueue()
+	w.sendRecords()
+	w.startRound()
+}
+
+// Append starts the replication of a record, which must have the writer's timeline and the next index. An invalid
+// record stops the writer. Append does nothing after the writer has stopped.
+func (w *Writer) Append(record *media.Record) {
+	if w.isStopped() {
+		return
+	}
+	if err := w.validateRecord(record); err != nil {
+		w.stop(fmt.Errorf("%w %v at index %d: %w", ErrInvalidRecord, record.Position, record.Index, err))
+		return
+	}
+	w.queue = append(w.queue, queuedRecord{record, w.node.readClock()})
+	w.lastAppended = &record.Header
+	w.sendRecords()
+	w.channel.advance()
+}
+
+func (w *Writer) validateRecord(record *media.Record) error {
+	switch {
+	case record.Timeline != w.Timeline || record.Index != w.getAppendedCount():
+		return fmt.Errorf("expected timeline %v and index %d", w.Timeline, w.getAppendedCount())
+	case w.isEndAppended():
+		return errors.New("the timeline has ended")
+	case record.Sequence < w.FirstSequence:
+		return fmt.Errorf("the timeline starts at sequence number %d", w.FirstSequence)
+	case w.lastAppended != nil && !w.lastAppended.IsBefore(record.Position):
+		return fmt.Errorf("the previous position is %v", w.lastAppended.Position)
+	case !record.HasPayload() || len(record.Payload) > media.MaxPayloadSize:
+		return fmt.Errorf("the payload has %d bytes, expected %d and at most %d",
+			len(record.Payload), record.PayloadSize(), media.MaxPayloadSize)
+	}
+	return nil
+}
+
+// Release stops the writer and ends its timeline, so that the channel is absent until the next Acquire.
+func (w *Writer) Release() {
+	if w.isStopped() {
+		return
+	}
+	c := w.channel
+	w.stop(ErrReleased)
+	c.isReleasing, c.takeover = true, nil
+	c.advance()
+}
+
+// commitRecords commits the records that copyCount members have synced.
+func (w *Writer) commitRecords() {
+	if !w.isAuthorized() {
+		return
+	}
+	now := w.node.readClock()
+	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {
+		record := w.getQueuedRecord(w.committedCount)
+		w.committedCount++
+		w.lastCommitted, w.committedAt = &record.Header, now
+		w.node.observer.OnCommitted(w, record.Record, now-record.appendedAt)
+	}
+	w.trimQueue()
+}
+
+// freeze ends the writer's commits and barriers in this generation, so that its report is final.
+func (w *Writer) freeze() {
+	if c := w.channel; !w.isFrozen() {
+		c.finalReport = &report{status: StatusFinal, syncedCount: w.committedCount, committedCount: w.committedCount}
+		if w.lastCommitted != nil {
+			c.finalReport.last = new(*w.lastCommitted) // The copy does not keep the payload alive.
+		}
+	}
+}
+
+func (w *Writer) isFrozen() bool {
+	return w.channel.finalReport != nil || w.key.Generation != w.channel.state.Generation
+}
+
+func (w *Writer) stop(reason error) {
+	w.freeze()
+	w.failBarriers(len(w.barriers))
+	w.channel.writer = nil
+	w.node.observer.OnWriterStopped(w, reason)
+}
+
+func (w *Writer) tick() {
+	now := w.node.readClock()
+	if now-w.confirmedAt > media.Retention {
+		w.stop(ErrStalled)
+		return
+	}
+	w.tickBarriers()
+	w.sendRecords()
+	w.commitRecords()
+	w.repairQuorum()
+	if w.isStalled() {
+		w.node.observer.OnWriterStalled(w)
+	}
+	if w.history != nil {
+		w.history.tick()
+	}
+}
+
+// updateState proposes a change of the sequence limit, the ladder or the end mark, if one is due.
+func (w *Writer) updateState() {
+	state, last := w.channel.state, w.lastAppended
+	if last == nil || state.IsClosing {
+		return
+	}
+	isLimitNear := last.Sequence+sequenceReserve/2 > state.SequenceLimit
+	if !isLimitNear && state.IsEnded == w.isEndCommitted() && slices.Equal(state.Ladder, last.Ladder) {
+		return
+	}
+	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
+	state.IsEnded, state.Ladder = w.isEndCommitted(), last.Ladder
+	w.channel.propose(state)
+}
+
+// isStalled reports whether another origin would be a better writer.
+func (w *Writer) isStalled() bool {
+	if w.node.measureSilence(w.confirmedAt) > stallTimeout {
+		return true
+	}
+	return w.committedCount < w.getAppendedCount() &&
+		w.node.measureSilence(max(w.committedAt, w.getQueuedRecord(w.committedCount).appendedAt)) > commitTimeout
+}
+
+func (c *channel) handleQuery(request *Message) {
+	response := &Message{Type: TypeQueryReply, Status: StatusRefused}
+	// A query can overtake the state that makes this node the writer.
+	isStarting := request.TargetBootID == c.node.self.BootID && request.Key.Generation > c.state.Generation
+	if w := c.writer; isStarting || w != nil && !w.isStalled() {
+		response.Status = StatusOK
+	}
+	c.node.reply(request, response)
+}
+
+func (w *Writer) isStopped() bool      { return w.channel.writer != w }
+func (w *Writer) isEndAppended() bool  { return isEnd(w.lastAppended) }
+func (w *Writer) isEndCommitted() bool { return isEnd(w.lastCommitted) }
+
+func isEnd(header *media.Header) bool { return header != nil && header.Kind == media.KindEnd }
+
+func (w *Writer) getAppendedCount() uint64 { return w.queueStart + uint64(len(w.queue)) }
+
+func (w *Writer) getQueuedRecord(index uint64) queuedRecord { return w.queue[index-w.queueStart] }
