@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+)
+
+// maxBacklog bounds the records that are appended but not yet received from Writer.Committed: 25 s of parts.
+const maxBacklog = 128
+
+// ErrBacklogFull is returned by Append when maxBacklog records are outstanding. The record is not appended.
+var ErrBacklogFull = errors.New("too many records await their commit")
+
+// Writer appends to one timeline of one channel. It survives the replacement of a store. One goroutine calls Append
+// and receives from Committed; the other methods are safe for concurrent use.
+type Writer struct {
+	partlog.WriterInfo
+
+	service   *Service
+	log       *partlog.Writer
+	nextIndex uint64
+	// uncommittedCount is decremented after the send to committed, so the two never undercount the backlog.
+	uncommittedCount atomic.Int64
+	committed        chan *media.Header
+	stalled          chan struct{}
+	done             chan struct{}
+	err              error
+}
+
+// Append sets the record's Timeline and Index and starts its replication, without waiting for it. The record is
+// immutable from then on. Its position must follow the previous record's, and not precede FirstSequence; otherwise
+// the writer stops. The service publishes the record to the fan-out tree when it is committed.
+func (w *Writer) Append(record *media.Record) error {
+	if err := w.Err(); err != nil {
+		return err
+	}
+	if backlog := int(w.uncommittedCount.Load()) + len(w.committed); backlog >= maxBacklog {
+		return fmt.Errorf("%w: channel %q has %d", ErrBacklogFull, w.Channel, backlog)
+	}
+	record.Timeline, record.Index = w.Timeline, w.nextIndex
+	w.nextIndex++
+	w.uncommittedCount.Add(1)
+	w.service.post(func() { w.log.Append(record) })
+	return nil
+}
+
+// Committed delivers the header of each appended record, in order, once two nodes store it.
+func (w *Writer) Committed() <-chan *media.Header { return w.committed }
+
+// Stalled is signalled repeatedly while the writer cannot commit. The caller then disconnects its encoder, whose next
+// origin takes the channel over if it can. The writer keeps trying, and Acquire returns it again if it recovers.
+func (w *Writer) Stalled() <-chan struct{} { return w.stalled }
+
+// Done is closed when the writer has stopped and the channel has been withdrawn from the fan-out tree.
+func (w *Writer) Done() <-chan struct{} { return w.done }
+
+// Err returns the reason for which the writer stopped, or nil while it runs.
+func (w *Writer) Err() error {
+	select {
+	case <-w.done:
+		return w.err
+	default:
+		return nil
+	}
+}
+
+// Release stops the writer and ends the timeline: barriers report the channel as absent, and the next Acquire starts
+// a new timeline. Call it when the window has expired after the last record, or when the channel has been deleted.
+func (w *Writer) Release() { w.service.post(w.log.Release) }
