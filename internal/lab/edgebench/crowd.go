@@ -27,12 +27,10 @@ const (
 
 // crowd is the viewers of one trial.
 type crowd struct {
-	target   *httpclient.Target
-	style    Style
-	load     load
-	isStatic bool
-	// playlistPath is empty unless the server has its own URL scheme.
-	playlistPath string
+	server *server
+	target *httpclient.Target
+	style  Style
+	load   load
 
 	listings content.Table[content.Document[*mirror.Listing]]
 	media    content.MediaTable
@@ -64,6 +62,17 @@ type viewerGroup struct {
 	measurement         measurement
 }
 
+func newCrowd(tested *server, trial Trial) *crowd {
+	target := &httpclient.Target{Address: tested.address, Authority: tested.address.String(), UsesHTTP2: trial.Protocol.UsesHTTP2()}
+	if trial.Protocol.UsesTLS() {
+		target.TLSConfig = httpclient.PrepareTLSConfig(tested.cluster.clientTLSConfig, "localhost", target.UsesHTTP2)
+	}
+	return &crowd{server: tested, target: target, style: trial.Style, load: trial.load}
+}
+
+// isStatic reports that the server cannot hold requests.
+func (c *crowd) isStatic() bool { return c.server.publications != nil }
+
 // connect starts one loop per core, and dials the viewers.
 func (c *crowd) connect(viewerCount, loopCount int) error {
 	for index := range loopCount {
@@ -76,6 +85,9 @@ func (c *crowd) connect(viewerCount, loopCount int) error {
 		divide := func(count int) int { return (count + index) / loopCount }
 		loop.Post(func() { group.populate(divide(viewerCount), divide(c.load.frozenViewerCount)) })
 		c.loops.Go(loop.Run)
+	}
+	if c.isStatic() {
+		c.server.publications.subscribe(c.announce)
 	}
 	return nil
 }
@@ -154,7 +166,7 @@ func (g *viewerGroup) assignStream(target *viewer) {
 	if g.crowd.load.drawStream != nil {
 		selected = g.crowd.load.drawStream(g.random)
 	}
-	if target.playlistPath = g.crowd.playlistPath; target.playlistPath == "" {
+	if target.playlistPath = g.crowd.server.playlistPath; target.playlistPath == "" {
 		target.playlistPath = selected.formatPlaylistPath()
 	}
 	target.expectation = content.Expectation{Channel: encoder.HashChannel(selected.channel), Rung: selected.rung}

@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"vaselka/internal/lab/httpclient"
 )
 
 const pollInterval = 25 * time.Millisecond
@@ -32,14 +30,11 @@ func retryUntilReady(ctx context.Context, check func() error) error {
 }
 
 // waitUntilServing returns once a single viewer has received a part from the server.
-func waitUntilServing(ctx context.Context, tested *server, target *httpclient.Target) (err error) {
-	scout := &crowd{target: target, style: StyleSequential, isStatic: tested.publications != nil, playlistPath: tested.playlistPath}
+func waitUntilServing(ctx context.Context, tested *server, trial Trial) (err error) {
+	scout := newCrowd(tested, Trial{Case: trial.Case})
 	defer func() { err = errors.Join(err, scout.stop()) }()
 	if err := scout.connect(1, 1); err != nil {
 		return err
-	}
-	if scout.isStatic {
-		tested.publications.subscribe(scout.announce)
 	}
 	return retryUntilReady(ctx, func() (err error) {
 		scout.runOnLoops(func(group *viewerGroup) {
@@ -48,7 +43,7 @@ func waitUntilServing(ctx context.Context, tested *server, target *httpclient.Ta
 			if viewer.lastIngestTime.IsZero() {
 				err = errors.Join(errors.New("no part was received"), group.measurement.firstError)
 			}
-			if viewer.conn == nil {
+			if viewer.conn == nil && group.measurement.firstError != nil {
 				group.measurement.firstError = nil
 				viewer.reconnection.Reset(group.loop.Now())
 			}

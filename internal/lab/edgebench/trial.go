@@ -10,7 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/lab/httpclient"
 	"vaselka/internal/lab/usage"
 	"vaselka/internal/topology"
 )
@@ -105,8 +104,7 @@ func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, 
 		return nil, err
 	}
 	defer tested.stop()
-	target := trial.buildTarget(tested)
-	if err := waitUntilServing(ctx, tested, target); err != nil {
+	if err := waitUntilServing(ctx, tested, trial); err != nil {
 		return nil, fmt.Errorf("%s does not serve: %w; output: %s", trial.Server, err, tested.readLog())
 	}
 	pids := listProcessTree(tested.rootPIDs)
@@ -118,16 +116,10 @@ func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, 
 		return nil, err
 	}
 
-	viewers := &crowd{
-		target: target, style: trial.Style, load: trial.load,
-		isStatic: tested.publications != nil, playlistPath: tested.playlistPath,
-	}
+	viewers := newCrowd(tested, trial)
 	defer func() { err = errors.Join(err, viewers.stop()) }()
 	if err := viewers.connect(trial.ViewerCount, len(t.cores.viewers)); err != nil {
 		return nil, err
-	}
-	if viewers.isStatic {
-		tested.publications.subscribe(viewers.announce)
 	}
 	// Viewers that are not connected by the timeout miss their parts.
 	_ = retryUntilReady(ctx, viewers.checkConnected)
@@ -139,14 +131,6 @@ func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, 
 		fmt.Fprintln(t.options.Progress, outcome)
 	}
 	return outcome, err
-}
-
-func (t Trial) buildTarget(tested *server) *httpclient.Target {
-	target := &httpclient.Target{Address: tested.address, Authority: tested.address.String(), UsesHTTP2: t.Protocol.UsesHTTP2()}
-	if t.Protocol.UsesTLS() {
-		target.TLSConfig = httpclient.PrepareTLSConfig(tested.cluster.clientTLSConfig, "localhost", target.UsesHTTP2)
-	}
-	return target
 }
 
 // snapshot holds the counters at one end of the window.

@@ -102,7 +102,7 @@ func (v *viewer) startRound() {
 		v.fail(errors.New("the last received part is not in the playlist"))
 	case len(missingParts) > 0:
 		v.requestPart(missingParts[0])
-	case v.group.crowd.isStatic && !v.listing.Next.IsBefore(v.group.publishedEnd):
+	case v.group.crowd.isStatic() && !v.listing.Next.IsBefore(v.group.publishedEnd):
 	default:
 		v.requestPlaylist(v.listing.NextPath)
 		if v.group.crowd.style == StyleHinted {
@@ -115,7 +115,7 @@ func (v *viewer) requestPlaylist(path string) {
 	v.pendingCount++
 	v.playlist.sendTime, v.playlist.body = time.Now(), v.playlist.body[:0]
 	buffer := v.group.pathBuffer[:0]
-	if before, query, hasQuery := strings.Cut(path, "?"); hasQuery && v.group.crowd.isStatic {
+	if before, query, hasQuery := strings.Cut(path, "?"); hasQuery && v.group.crowd.isStatic() {
 		buffer = append(append(append(buffer, before...), "%3F"...), query...) // The query is part of the file name.
 	} else {
 		buffer = append(buffer, path...)

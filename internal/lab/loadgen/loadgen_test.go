@@ -1,0 +1,114 @@
+package loadgen
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/checker"
+	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/livetest"
+	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/viewer"
+	"vaselka/internal/media"
+)
+
+func newConfig(t *testing.T, baseURL, scenarioText string) Config {
+	description, err := scenario.Parse([]byte(scenarioText))
+	require.NoError(t, err)
+	population, err := viewer.NewPopulation(description)
+	require.NoError(t, err)
+	return Config{
+		Scenario: description, Population: population, Shard: scenario.OnlyShard, StartTime: time.Now(),
+		PlaybackURLs: []string{baseURL}, WorkerCount: 2, Progress: io.Discard,
+	}
+}
+
+// corruptParts flips one bit in every rung's part, and leaves the record consistent.
+func corruptParts(record *media.Record) {
+	for rungIndex := range record.Parts {
+		part := record.GetPart(rungIndex)
+		part[len(part)-10] ^= 1
+		record.Parts[rungIndex].Checksum = media.Checksum(part)
+	}
+}
+
+func TestViewersPlayAndLeaveAHistory(t *testing.T) {
+	for _, protocol := range []string{"http1", "http2"} {
+		t.Run(protocol, func(t *testing.T) {
+			config := newConfig(t, livetest.StartEdge(t, nil), "protocol: "+protocol+`
+duration: 5s
+probes: 1
+traces: {steady: {min_mbps: 2, max_mbps: 2, min_rtt: 40ms, max_rtt: 40ms}}
+audiences: [{viewers: 6, ramp: 200ms}]`)
+			directory := t.TempDir()
+			var err error
+			config.Recorder, err = history.NewRecorder(directory, "viewers")
+			require.NoError(t, err)
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.NoError(t, config.Recorder.Close())
+
+			built := report.Build(result.Viewers, nil)
+			require.Equal(t, 6, built.ViewerCount)
+			require.Zero(t, built.NeverStartedCount)
+			require.Zero(t, built.ViolationCount)
+			require.Less(t, built.MeanBitrateKbps, 2000.0)
+			require.Empty(t, result.Traffic.InvalidBodies)
+			require.NotEmpty(t, result.DeliveryDelays)
+
+			verdict, err := checker.Check(directory, checker.Options{})
+			require.NoError(t, err)
+			require.Positive(t, verdict.Promises[checker.P2].CheckCount)
+			require.Empty(t, verdict.Promises[checker.P1].Examples)
+			require.Empty(t, verdict.Promises[checker.P2].Examples)
+		})
+	}
+}
+
+func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {
+	config := newConfig(t, livetest.StartEdge(t, corruptParts), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 2}]}")
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(slices.Collect(maps.Keys(result.Traffic.InvalidBodies)), "\n"), "differs from")
+	require.Equal(t, 2, report.Build(result.Viewers, nil).NeverStartedCount)
+}
+
+func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
+	server := httptest.NewServer(nil)
+	server.Close()
+	config := newConfig(t, server.URL, "{duration: 1h, probes: 0, audiences: [{viewers: 3}]}")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	result, err := Run(ctx, config)
+	require.NoError(t, err)
+	require.Equal(t, 3, report.Build(result.Viewers, nil).NeverStartedCount)
+	require.Positive(t, result.Traffic.Failures["connection: connect: connection refused"])
+}
+
+func TestPlay(t *testing.T) {
+	play := func(url string, verifiesMedia bool) (string, error) {
+		var output strings.Builder
+		err := Play(t.Context(), PlayConfig{
+			URL: url, Duration: 3 * time.Second, UsesHTTP2: true, VerifiesMedia: verifiesMedia, Output: &output,
+		})
+		return output.String(), err
+	}
+	baseURL := livetest.StartEdge(t, corruptParts)
+	output, err := play(baseURL+"/live/any/index.m3u8", false)
+	require.NoError(t, err)
+	require.Regexp(t, `part \d+\.\d .* latency \d\.\d\d s`, output)
+
+	_, err = play(baseURL+"/live/any/index.m3u8", true)
+	require.ErrorContains(t, err, "responses are invalid")
+	_, err = play(baseURL+"/other/index.m3u8", false)
+	require.ErrorContains(t, err, "status 404")
+}
