@@ -42,8 +42,10 @@ func corruptParts(record *media.Record) {
 }
 
 func TestViewersPlayAndLeaveAHistory(t *testing.T) {
+	t.Parallel()
 	for _, protocol := range []string{"http1", "http2"} {
 		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
 			config := newConfig(t, livetest.StartEdge(t, nil), "protocol: "+protocol+`
 duration: 5s
 probes: 1
@@ -75,6 +77,7 @@ audiences: [{viewers: 6, ramp: 200ms}]`)
 }
 
 func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {
+	t.Parallel()
 	config := newConfig(t, livetest.StartEdge(t, corruptParts), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 2}]}")
 	result, err := Run(t.Context(), config)
 	require.NoError(t, err)
@@ -83,6 +86,7 @@ func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {
 }
 
 func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
+	t.Parallel()
 	server := httptest.NewServer(nil)
 	server.Close()
 	config := newConfig(t, server.URL, "{duration: 1h, probes: 0, audiences: [{viewers: 3}]}")
@@ -95,6 +99,7 @@ func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
 }
 
 func TestPlay(t *testing.T) {
+	t.Parallel()
 	play := func(url string, verifiesMedia bool) (string, error) {
 		var output strings.Builder
 		err := Play(t.Context(), PlayConfig{

@@ -79,3 +79,13 @@ func TestShardSet(t *testing.T) {
 		require.ErrorContains(t, shard.Set(text), text)
 	}
 }
+
+func TestShippedScenariosAreValid(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/*.yaml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		_, err := Load(path)
+		require.NoError(t, err)
+	}
+}
