@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -142,6 +143,19 @@ func (r *Report) addViolation(promise Promise, violation Violation) {
 	if result.ViolationCounts[violation.Rule]++; result.ViolationCounts[violation.Rule] <= maxExampleCount {
 		result.Examples = append(result.Examples, violation)
 	}
+}
+
+// Err returns an error if the history has a violation, or no evidence about any promise.
+func (r *Report) Err() error {
+	if r.ViolationCount > 0 {
+		return fmt.Errorf("the history has %d violations", r.ViolationCount)
+	}
+	for _, result := range r.Promises {
+		if result.CheckCount > 0 {
+			return nil
+		}
+	}
+	return errors.New("the history has no response to judge")
 }
 
 // WriteText writes the report for a terminal.

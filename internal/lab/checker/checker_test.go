@@ -1,0 +1,174 @@
+package checker
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/history"
+)
+
+const millisecond = time.Millisecond
+
+func addPlainReload(f *fixture, viewer uint64, newest int, at history.Time) {
+	response := f.addResponse("240p.m3u8", at)
+	response.Viewer, response.Text = viewer, renderPlaylist(newest)
+}
+
+func TestEachRuleReportsItsViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected rule
+		damage   func(*fixture)
+	}{
+		"second copy missing":     {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Node = "origin-0" }},
+		"second copy late":        {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].AbsentTime = getPartTime(12).Add(millisecond) }},
+		"second copy other bytes": {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Checksums["240p"]++ }},
+		"part changed": {ruleChangedBytes, func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
+			response.Media = newMedia("240p", 12, 1)
+			response.Media.Checksum++
+		}},
+		"segment lacks a part": {ruleSegmentDiffers, func(f *fixture) {
+			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 4)
+		}},
+		"listed part not found": {ruleNotRetrievable, func(f *fixture) {
+			f.addResponse(formatPartName("240p", 12), getPartTime(20)).Status = http.StatusNotFound
+		}},
+		"listed part never served": {ruleNotRetrievable, func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
+			response.Status, response.IsLastAttempt = http.StatusServiceUnavailable, true
+		}},
+
+		"plain reload behind the viewer":  {rulePlaylistBackwards, func(f *fixture) { addPlainReload(f, 1, 11, getPartTime(12).Add(9*millisecond)) }},
+		"plain reload behind other clock": {rulePlaylistBackwards, func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(150*millisecond)) }},
+		"part displayed twice":            {ruleDisplayBackwards, func(f *fixture) { f.displays[12].Part-- }},
+		"discontinuity on one replica": {ruleListingChanged, func(f *fixture) {
+			f.playlists[12].Text = strings.Replace(f.playlists[12].Text, "101.m4s\n", "101.m4s\n#EXT-X-DISCONTINUITY\n", 1)
+		}},
+		"rung offset by a frame": {ruleRungsDiverge, func(f *fixture) {
+			response := f.addResponse(formatPartName("360p", 12), getPartTime(13))
+			response.Media = newMedia("360p", 12, 1)
+			response.Media.Runs[0].FirstIndex++
+		}},
+
+		"late retry-later": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(12, http.StatusServiceUnavailable, 601*millisecond) }},
+		"no answer":        {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(12, 0, time.Second) }},
+		"late despite an unrelated client delay": {ruleLateAnswer, func(f *fixture) {
+			f.addBlockingResponse(12, http.StatusServiceUnavailable, 700*millisecond)
+			f.add(getPartTime(14), history.Event{DelayStart: getPartTime(13)})
+		}},
+		"200 before the part": {ruleMissingPart, func(f *fixture) { f.addBlockingResponse(12, http.StatusOK, millisecond).Text = renderPlaylist(12) }},
+		"old playlist": {ruleStalePlaylist, func(f *fixture) {
+			response := f.addResponse("240p.m3u8?_HLS_msn=100&_HLS_part=0", getPartTime(16))
+			response.Viewer, response.Text = 2, renderPlaylist(11)
+		}},
+		"cacheable 503": {ruleUnclearRefusal, func(f *fixture) {
+			f.addBlockingResponse(12, http.StatusServiceUnavailable, millisecond).CacheControl = "max-age=1"
+		}},
+		"404 for a live channel": {ruleUnclearRefusal, func(f *fixture) { f.addBlockingResponse(12, http.StatusNotFound, millisecond) }},
+		"not a playlist":         {ruleMalformedPlaylist, func(f *fixture) { f.playlists[12].Text = "<html>" }},
+
+		"corrupt frame":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Error = "frame differs" }},
+		"other channel":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
+		"other rung":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
+		"frames never sent":  {ruleWrongContent, func(f *fixture) { f.events[1].Sent.FrameCount-- }},
+		"frames skipped":     {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(15, 30) }},
+		"frames replayed":    {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(15, -30); f.markDiscontinuity(15) }},
+		"delta after a mark": {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(15); f.parts[15].Media.Runs[0].IsKeyframe = false }},
+		"loss behind an unfetched part": {ruleUnmarkedLoss, func(f *fixture) {
+			f.shiftFrames(15, 6)
+			f.parts[14].Status = 0
+		}},
+
+		"far behind live": {ruleHighLatency, func(f *fixture) {
+			for _, part := range f.parts {
+				part.Media.Runs[0].CaptureTime -= 2_000_000
+			}
+		}},
+		"slow playback": {ruleManyStalls, func(f *fixture) { f.displays[12].MediaDuration /= 2 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(30)
+			test.damage(f)
+			report := f.check()
+			require.Error(t, report.Err())
+			require.Equal(t, report.ViolationCount, report.Promises[test.expected.promise].ViolationCounts[test.expected.name], describeReport(t, report))
+		})
+	}
+}
+
+func TestAllowedBehaviorIsNoViolation(t *testing.T) {
+	for name, change := range map[string]func(*fixture){
+		"unchanged":        func(*fixture) {},
+		"marked loss":      func(f *fixture) { f.shiftFrames(15, 30); f.markDiscontinuity(15) },
+		"part not fetched": func(f *fixture) { f.parts[14].Status = 0 },
+		"whole segment": func(f *fixture) {
+			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
+		},
+		"retry-later":            func(f *fixture) { f.addBlockingResponse(12, http.StatusServiceUnavailable, 550*millisecond) },
+		"clock within tolerance": func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(50*millisecond)) },
+		"404 for an unlisted part": func(f *fixture) {
+			f.addResponse(fixtureTimeline+"/240p/102.5.m4s", getPartTime(20)).Status = http.StatusNotFound
+		},
+		"client not running at the deadline": func(f *fixture) {
+			f.addBlockingResponse(12, http.StatusServiceUnavailable, 700*millisecond)
+			f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(500 * millisecond)})
+		},
+		"edge paused": func(f *fixture) {
+			f.addBlockingResponse(12, 0, time.Second)
+			f.addFault(getPartTime(13), getPartTime(20), history.Fault{UnreachableServers: []string{"edge:80"}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(30)
+			change(f)
+			report := f.check()
+			require.NoError(t, report.Err(), describeReport(t, report))
+			require.Equal(t, 30, report.AuditedPartCount)
+		})
+	}
+}
+
+func TestFaultEffectIsMeasuredAgainstItsLimits(t *testing.T) {
+	f := newFixture(30)
+	f.events[0].Viewer.Client = history.ClientMinimal
+	f.shiftFrames(15, 30)
+	f.markDiscontinuity(15)
+	for _, number := range []int{15, 16} {
+		f.playlists[number].Status, f.parts[number].Status = 0, 0
+	}
+	limits := history.Limits{PartInterval: 400 * millisecond, IsLossless: true}
+	f.addFault(getPartTime(14).Add(millisecond), getPartTime(16), history.Fault{Label: "kill writer", Limits: limits})
+
+	report := f.check()
+	require.NoError(t, report.Err(), describeReport(t, report))
+	require.Len(t, report.Faults, 1)
+	require.Equal(t, Effect{PartInterval: 600 * millisecond, Recovery: 200 * millisecond, LostFrameCount: 30}, report.Faults[0].Effect)
+	require.Contains(t, report.Faults[0].MissedTargets[0], "part interval 600ms > 400ms, 30 frames lost")
+}
+
+func TestStateDoesNotGrowWithTheHistory(t *testing.T) {
+	const partCount = 30 * 60 * partsPerSegment
+	c := newChecker(Options{})
+	newFixture(partCount).feed(c)
+	require.LessOrEqual(t, len(c.channels["shop"].segments), retainedSegmentCount+1)
+	require.LessOrEqual(t, len(c.playlists), maxCachedPlaylistCount)
+
+	report := c.finish()
+	require.NoError(t, report.Err())
+	require.Equal(t, partCount, report.AuditedPartCount)
+	require.InDelta(t, 1.5, report.Quality.MedianLatencySeconds, 0.001)
+}
+
+func TestHistoryWithoutResponsesIsAnError(t *testing.T) {
+	require.ErrorContains(t, new(fixture).check().Err(), "no response")
+}
+
+func describeReport(t *testing.T, report *Report) string {
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	return text.String()
+}
