@@ -31,6 +31,8 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One constructor per line.
 		newBenchCommand(),
+		newCheckCommand(),
+		newRecordCommand(),
 		newPlayCommand(),
 		newSimulateCommand(),
 		newTuneCommand(),

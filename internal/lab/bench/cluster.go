@@ -20,6 +20,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount,
 		},
 	}
+	if r.injector != nil {
+		config.ConfigureNode = r.injector.ConfigureNode
+	}
 	if r.cluster, err = launcher.Start(ctx, config); err != nil {
 		return err
 	}

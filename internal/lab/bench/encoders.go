@@ -48,7 +48,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 		}
 		config := encoder.HostConfig{
 			Channel: name, StreamKey: key.StreamKey, Addresses: addresses,
-			AnnouncementInterval: announcementInterval, Recorder: r.recorder,
+			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
 		}
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.

@@ -64,6 +64,8 @@ func (o *Options) validate(description *scenario.Scenario) error {
 		return fmt.Errorf("--start-time is %v, and the scenario has ended since", o.StartTime.Format(time.RFC3339))
 	case o.Existing == nil:
 		return nil
+	case len(description.Faults) > 0:
+		return errors.New("a scenario with faults needs the local cluster, whose processes bench controls")
 	case o.RunsEncoders && (len(o.Existing.AdminURLs) == 0 || o.Existing.AdminToken == ""):
 		return errors.New("encoders need --admin-url and --admin-token-file")
 	case o.RunsViewers && len(o.Existing.PlaybackURLs) == 0:

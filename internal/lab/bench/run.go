@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"os"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/admin"
+	"vaselka/internal/lab/chaos"
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/lab/loadgen"
@@ -45,6 +47,9 @@ type run struct {
 	channelNames []string
 	hosts        []*encoder.Host
 	startTime    time.Time
+	// injector is nil unless the scenario has faults.
+	injector *chaos.Injector
+	faultErr error
 }
 
 // Run runs this process's part of a scenario. If ctx ends after the start, the report covers the time until then.
@@ -60,7 +65,7 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) (
 		built, err = r.buildReport(result)
 	}
 	if options.DataDirectory == "" {
-		if err == nil && built.ViolationCount == 0 || r.cluster == nil && options.OutputDirectory != "" || ctx.Err() != nil {
+		if err == nil && built.ViolationCount == 0 && r.faultErr == nil || r.cluster == nil && options.OutputDirectory != "" || ctx.Err() != nil {
 			return built, errors.Join(err, os.RemoveAll(r.directory))
 		}
 		fmt.Fprintf(options.Progress, "the run's files are kept in %s\n", r.directory)
@@ -77,6 +82,9 @@ func (r *run) prepare() (err error) {
 		if r.population, err = viewer.NewPopulation(r.scenario); err != nil {
 			return err
 		}
+	}
+	if err := chaos.EnterNamespaces(r.scenario.Faults); err != nil {
+		return err
 	}
 	for index := range r.scenario.Channels.Count {
 		if r.options.RunsEncoders && r.options.Shard.Owns(index) {
@@ -101,6 +109,10 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.recorder.Close()) }()
+	if len(r.scenario.Faults) > 0 {
+		r.injector = chaos.NewInjector(r.scenario)
+		defer func() { err = errors.Join(err, r.injector.Close()) }()
+	}
 	if r.endpoints == nil {
 		if err := r.startCluster(ctx); err != nil {
 			return nil, err
@@ -168,6 +180,9 @@ func (r *run) measure(ctx context.Context) (result *ShardResult, err error) {
 	defer tasks.Wait()
 	defer stop()
 	tasks.Go(func() { result.Generator, result.Nodes = r.measureUsage(runContext) })
+	if r.injector != nil {
+		tasks.Go(func() { r.injectFaults(runContext) })
+	}
 	if r.options.RunsViewers {
 		result.Load, err = loadgen.Run(ctx, loadgen.Config{
 			Scenario: r.scenario, Population: r.population, Shard: r.options.Shard, StartTime: r.startTime,
@@ -183,11 +198,24 @@ func (r *run) measure(ctx context.Context) (result *ShardResult, err error) {
 	return result, err
 }
 
+// injectFaults lets the run go on after a failure, because its history shows the cause.
+func (r *run) injectFaults(ctx context.Context) {
+	sleepUntil(ctx, r.startTime)
+	logger := slog.New(slog.NewTextHandler(r.options.Progress, nil))
+	r.faultErr = r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, Recorder: r.recorder, Logger: logger})
+	if r.faultErr != nil {
+		logger.Error("fault injection stopped", "error", r.faultErr)
+	}
+}
+
 func (r *run) buildReport(result *ShardResult) (*Report, error) {
 	if err := result.writeFile(r.historyDirectory); err != nil {
 		return nil, err
 	}
 	built := buildReport([]*ShardResult{result})
+	if r.faultErr != nil {
+		built.invalidate(r.faultErr.Error())
+	}
 	if !r.options.isWholeRun() {
 		return built, nil
 	}

@@ -79,6 +79,10 @@ func NewInjector(plan *scenario.Scenario) *Injector {
 func (i *Injector) ConfigureNode(node *launcher.NodeConfig) {
 	number := len(i.nodeNumbers) + 1
 	i.nodeNumbers[node.Name] = number
+	if node.Role == topology.RoleOrigin {
+		// A channel with few edges would bypass the relays, and their faults would have no effect.
+		node.ExtraArguments = append(node.ExtraArguments, "--direct-edge-limit=0")
+	}
 	if needsNetwork(i.scenario.Faults) {
 		node.Host = formatNodeAddress(number)
 		node.CommandPrefix = append(node.CommandPrefix,

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/url"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/minimalclient"
+	"vaselka/internal/lab/storeaudit"
+)
+
+func newRecordCommand() *cobra.Command {
+	var playlistURLs []string
+	var storeDirectories map[string]string
+	var duration time.Duration
+	command := &cobra.Command{
+		Use:   "record HISTORY",
+		Short: "Record what minimal clients receive from a running cluster, and what its stores hold",
+		Long: `Add a file to the history directory HISTORY, for "vaselka check". The channels must be synthetic.
+
+To verify two copies, record every origin's files with --store, on the machine where each one runs.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			locations, err := parsePlaylistURLs(playlistURLs)
+			if err != nil {
+				return err
+			}
+			for name, directory := range storeDirectories {
+				if _, err := os.Stat(directory); err != nil {
+					return fmt.Errorf("--store %s: %w", name, err)
+				}
+			}
+			if len(locations)+len(storeDirectories) == 0 {
+				return errors.New("nothing to record: give --url or --store")
+			}
+			recorder, err := history.NewRecorder(arguments[0], "record")
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), duration)
+			defer cancel()
+			var observers sync.WaitGroup
+			for _, location := range locations {
+				observers.Go(func() {
+					minimalclient.Run(ctx, minimalclient.Config{URL: location, Seed: rand.Uint64(), Recorder: recorder})
+				})
+			}
+			for name, directory := range storeDirectories {
+				observers.Go(func() { storeaudit.New(name, directory, recorder).Run(ctx) })
+			}
+			observers.Wait()
+			return recorder.Close()
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&playlistURLs, "url", nil, "multivariant playlist `URL,...`, with one client for each")
+	flags.StringToStringVar(&storeDirectories, "store", nil, "an origin's name and data directory, as `NAME=DIRECTORY,...`")
+	flags.DurationVar(&duration, "duration", time.Minute, "time to record")
+	return command
+}
+
+func parsePlaylistURLs(texts []string) ([]*url.URL, error) {
+	locations := make([]*url.URL, len(texts))
+	for index, text := range texts {
+		location, err := url.Parse(text)
+		if err != nil || location.Host == "" || location.Scheme != "http" && location.Scheme != "https" {
+			return nil, fmt.Errorf("--url is %q, expected http://host:port/live/CHANNEL/index.m3u8", text)
+		}
+		locations[index] = location
+	}
+	return locations, nil
+}
