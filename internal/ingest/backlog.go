@@ -33,9 +33,9 @@ type backlog struct {
 	discardedEntryCount int
 }
 
-func (b *backlog) add(batch Batch, now time.Time) {
+func (b *backlog) add(batch Batch, writeTime time.Time) {
 	batch.FirstEntry = b.nextEntry
-	queued := queuedBatch{Batch: batch, writeTime: now}
+	queued := queuedBatch{Batch: batch, writeTime: writeTime}
 	for index := range batch.Frames {
 		queued.size += len(batch.Frames[index].Data)
 	}

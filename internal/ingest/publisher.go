@@ -112,12 +112,17 @@ func (p *Publisher) WaitUntilAccepted(ctx context.Context) error {
 // frame of a track starts where the previous one ended; any other timestamp is marked as a loss. Tracks are
 // interleaved by decode time, audio first. It returns an error for an invalid frame, or once the session is over.
 func (p *Publisher) WriteFrames(frames ...media.Frame) error {
+	return p.writeFrames(frames, time.Now())
+}
+
+// writeFrames queues frames that became available at writeTime.
+func (p *Publisher) writeFrames(frames []media.Frame, writeTime time.Time) error {
 	for len(frames) > 0 {
 		count := 0
 		for size := 0; count < len(frames) && size < maxBatchSize; count++ {
 			size += len(frames[count].Data)
 		}
-		if err := p.writeBatch(Batch{Frames: slices.Clone(frames[:count])}); err != nil {
+		if err := p.writeBatch(Batch{Frames: slices.Clone(frames[:count])}, writeTime); err != nil {
 			return err
 		}
 		frames = frames[count:]
@@ -128,10 +133,10 @@ func (p *Publisher) WriteFrames(frames ...media.Frame) error {
 // WriteCue queues a cue that starts at the frame with the given decode time. Write it before that frame, so that
 // both are in one record. The writer sets its StartDate.
 func (p *Publisher) WriteCue(cue media.Cue, decodeTime int64) error {
-	return p.writeBatch(Batch{Marks: []Mark{{Cue: cue, DecodeTime: decodeTime}}})
+	return p.writeBatch(Batch{Marks: []Mark{{Cue: cue, DecodeTime: decodeTime}}}, time.Now())
 }
 
-func (p *Publisher) writeBatch(batch Batch) error {
+func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
 	if err := batch.validate(&p.config.Format); err != nil {
 		return err
 	}
@@ -141,7 +146,7 @@ func (p *Publisher) writeBatch(batch Batch) error {
 		return cmp.Or(p.err, ErrClosed)
 	}
 	now := time.Now()
-	p.backlog.add(batch, now)
+	p.backlog.add(batch, writeTime)
 	if p.backlog.isOverLimit(now) {
 		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.
 		p.backlog.discardOlderThan(now.Add(-maxReplayAge))

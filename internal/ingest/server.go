@@ -19,7 +19,8 @@ const (
 	maxConnectionCount = 8192
 	acceptRetryDelay   = 50 * time.Millisecond
 	// The first byte of a connection selects its protocol.
-	firstByteOfTLS = 0x16
+	firstByteOfTLS  = 0x16
+	firstByteOfRTMP = 0x03
 )
 
 // Handler is the origin behind a Server.
@@ -28,6 +29,8 @@ type Handler interface {
 	ServeEncoder(ctx context.Context, encoder *EncoderConn) error
 	// Authenticate checks a stream key, so that an adapter can refuse an encoder before it has sent media.
 	Authenticate(ctx context.Context, channel, streamKey string) error
+	// RecordRefusal logs and counts input that an adapter has refused.
+	RecordRefusal(channel string, refusal *Refusal)
 	// ListPeerAddresses returns the peer addresses of the origins that adapters use, in order of preference.
 	// The result is never empty.
 	ListPeerAddresses() []string
@@ -59,6 +62,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	if s.TLSConfig != nil {
+		s.TLSConfig = s.TLSConfig.Clone()
+		s.TLSConfig.NextProtos = nil // A certificate shared with an HTTP server must not offer HTTP/2 here.
+	}
 	slots := make(chan struct{}, maxConnectionCount)
 	for {
 		socket, err := listener.Accept()
@@ -114,9 +121,12 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) error {
 		return err
 	case s.IsTLSRequired && !isTLS:
 		return errors.New("connection is cleartext, and TLS is required")
-	default:
-		_, _ = ctx, firstByte
+	case firstByte == preface[0]:
 		return s.serveNative(stream)
+	case firstByte == firstByteOfRTMP:
+		return s.serveRTMP(ctx, stream)
+	default:
+		return s.serveHTTP(ctx, stream)
 	}
 }
 

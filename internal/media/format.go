@@ -1,6 +1,8 @@
 package media
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"vaselka/internal/codec"
@@ -35,4 +37,15 @@ func DecodeFormat(decoder *codec.Decoder) Format {
 		AudioConfig:      decodeOwnedBytes(decoder),
 		KeyframeInterval: time.Duration(decoder.Int()),
 	}
+}
+
+// codecNames maps the MP4 and Enhanced RTMP tags of codecs that hosts often choose to their common names.
+var codecNames = map[string]string{
+	"hvc1": "H.265", "hev1": "H.265", "av01": "AV1", "vp08": "VP8", "vp09": "VP9", "mp4v": "MPEG-4 Visual",
+	"Opus": "Opus", "ac-3": "AC-3", "ec-3": "E-AC-3", "fLaC": "FLAC", ".mp3": "MP3", "mp4a.6b": "MP3", "mp4a.69": "MP3",
+}
+
+// NewCodecError returns the error for an input whose codec has the given tag or name.
+func NewCodecError(tag string) error {
+	return fmt.Errorf("codec %q is not supported; use H.264 video and AAC audio", cmp.Or(codecNames[tag], tag))
 }

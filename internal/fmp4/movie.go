@@ -1,0 +1,219 @@
+package fmp4
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"vaselka/internal/media"
+)
+
+// Sizes of the fields that precede the child boxes of a sample entry.
+const (
+	visualEntrySize = 78
+	audioEntrySize  = 28
+)
+
+// The MPEG-4 descriptors in an esds box (ISO/IEC 14496-1 section 7.2).
+const (
+	streamDescriptorTag  = 3
+	decoderDescriptorTag = 4
+	decoderConfigTag     = 5
+	objectTypeAAC        = 0x40
+)
+
+// inputTrack is a track of the stream that a Reader reads.
+type inputTrack struct {
+	// index is the track's media.Frame.Track value.
+	index     int
+	isIgnored bool
+	timescale int64
+	// timeOffset is the effect of the edit list, in media.Timescale ticks.
+	timeOffset int64
+	defaults   sampleFields
+	// nextTime is the decode time that follows the last sample read, in the track's timescale.
+	nextTime int64
+}
+
+type sampleFields struct {
+	duration uint64
+	size     uint64
+	flags    uint64
+}
+
+// parseMovie reads a moov box. It takes every video track and the first audio track.
+func parseMovie(body []byte) (media.Format, map[uint64]*inputTrack, error) {
+	movie := newParser("moov", body)
+	movieTimescale := readTimescale(movie.requireChild("mvhd"))
+	var format media.Format
+	tracks := map[uint64]*inputTrack{}
+	for box := range movie.listChildren() {
+		if box.boxType == "trak" {
+			id, track := parseTrack(box, movieTimescale, &format)
+			tracks[id] = track
+		}
+	}
+	extends := movie.findChild("mvex")
+	if extends == nil {
+		movie.fail("there is no mvex box, so the stream is not fragmented")
+		return media.Format{}, nil, *movie.err
+	}
+	for box := range extends.listChildren() {
+		if box.boxType == "trex" {
+			box.readVersion()
+			if track := tracks[box.readUint(4)]; track != nil {
+				box.readUint(4) // sample description index
+				track.defaults = sampleFields{duration: box.readUint(4), size: box.readUint(4), flags: box.readUint(4)}
+			}
+		}
+	}
+	return format, tracks, *movie.err
+}
+
+// readAfterDates returns the field that follows the two dates of an mvhd, tkhd or mdhd box.
+func readAfterDates(box *parser) uint64 {
+	timeSize, _ := box.readVersion()
+	box.readBytes(2 * timeSize)
+	return box.readUint(4)
+}
+
+func readTimescale(box *parser) int64 {
+	timescale := int64(readAfterDates(box))
+	if timescale == 0 {
+		box.fail("timescale is 0")
+	}
+	return max(timescale, 1)
+}
+
+func parseTrack(box *parser, movieTimescale int64, format *media.Format) (id uint64, _ *inputTrack) {
+	id = readAfterDates(box.requireChild("tkhd"))
+	track := &inputTrack{timescale: readTimescale(box.requireChild("mdia", "mdhd"))}
+	if edits := box.findChild("edts", "elst"); edits != nil {
+		track.timeOffset = parseEditList(edits, movieTimescale, track.timescale)
+	}
+	handler := box.requireChild("mdia", "hdlr")
+	handler.readBytes(8)
+	switch handlerType := string(handler.readBytes(4)); {
+	case handlerType == "vide":
+		track.index = len(format.Video)
+		format.Video = append(format.Video, parseVideoEntry(findSampleEntry(box)))
+	case handlerType == "soun" && format.AudioConfig == nil:
+		track.index = media.AudioTrack
+		format.AudioConfig = parseAudioEntry(findSampleEntry(box))
+	default:
+		track.isIgnored = true
+	}
+	return id, track
+}
+
+// parseEditList returns the delay of the leading empty edits, less the media time that the first other one skips.
+func parseEditList(edits *parser, movieTimescale, trackTimescale int64) (timeOffset int64) {
+	timeSize, _ := edits.readVersion()
+	for count := edits.readUint(4); count > 0 && *edits.err == nil; count-- {
+		duration, mediaTime := edits.readUint(timeSize), edits.readUint(timeSize)
+		edits.readUint(4) // rate
+		if isEmpty := mediaTime == math.MaxUint64>>(64-8*timeSize); !isEmpty {
+			return timeOffset - convertToTicks(int64(mediaTime), trackTimescale)
+		}
+		timeOffset += convertToTicks(int64(duration), movieTimescale)
+	}
+	return timeOffset
+}
+
+func convertToTicks(time, timescale int64) int64 {
+	return time/timescale*media.Timescale + (time%timescale*media.Timescale+timescale/2)/timescale
+}
+
+func findSampleEntry(track *parser) *parser {
+	descriptions := track.requireChild("mdia", "minf", "stbl", "stsd")
+	descriptions.readBytes(8)
+	for entry := range descriptions.listChildren() {
+		return entry
+	}
+	descriptions.fail("there is no sample entry")
+	return descriptions
+}
+
+func rejectCodec(entry *parser, tag string) {
+	if *entry.err == nil {
+		*entry.err = media.NewCodecError(tag)
+	}
+}
+
+func parseVideoEntry(entry *parser) media.VideoTrack {
+	if entry.boxType != "avc1" && entry.boxType != "avc3" {
+		rejectCodec(entry, entry.boxType)
+		return media.VideoTrack{}
+	}
+	entry.readBytes(visualEntrySize)
+	track, err := ParseAVCConfiguration(entry.requireChild("avcC").remaining)
+	if err != nil {
+		entry.fail("%v", err)
+	}
+	if bitrates := entry.findChild("btrt"); bitrates != nil {
+		bitrates.readBytes(8) // buffer size and maximum bitrate
+		track.Rung.Bitrate = int(bitrates.readUint(4))
+	}
+	return track
+}
+
+// ParseAVCConfiguration returns a track with the first SPS and PPS of an AVCDecoderConfigurationRecord.
+func ParseAVCConfiguration(record []byte) (media.VideoTrack, error) {
+	const lengthSizeMask, parameterSetCountMask = 0x03, 0x1f
+	configuration := newParser("avcC", record)
+	configuration.readBytes(4) // version, profile, constraints and level
+	if lengthSize := configuration.readUint(1)&lengthSizeMask + 1; lengthSize != 4 {
+		configuration.fail("NAL unit lengths have %d bytes, expected 4", lengthSize)
+	}
+	readFirstSet := func(count uint64) (first []byte) {
+		for index := range count {
+			if set := configuration.readBytes(int(configuration.readUint(2))); index == 0 {
+				first = bytes.Clone(set)
+			}
+		}
+		return first
+	}
+	var track media.VideoTrack
+	track.SPS = readFirstSet(configuration.readUint(1) & parameterSetCountMask)
+	track.PPS = readFirstSet(configuration.readUint(1))
+	if len(track.SPS) < 4 || len(track.PPS) == 0 {
+		configuration.fail("SPS has %d bytes and PPS %d, expected at least 4 and 1", len(track.SPS), len(track.PPS))
+	}
+	return track, *configuration.err
+}
+
+// parseAudioEntry returns the AudioSpecificConfig.
+func parseAudioEntry(entry *parser) []byte {
+	const hasDependency, hasURL, hasClockReference = 0x80, 0x40, 0x20
+	if entry.boxType != "mp4a" {
+		rejectCodec(entry, entry.boxType)
+		return nil
+	}
+	entry.readBytes(audioEntrySize)
+	descriptors := entry.requireChild("esds")
+	descriptors.readVersion()
+	readDescriptorHeader(descriptors, streamDescriptorTag)
+	descriptors.readUint(2) // stream ID
+	if flags := descriptors.readUint(1); flags&(hasDependency|hasURL|hasClockReference) != 0 {
+		descriptors.fail("stream descriptor has flags %#x, expected a self-contained stream", flags)
+	}
+	readDescriptorHeader(descriptors, decoderDescriptorTag)
+	if objectType := descriptors.readUint(1); objectType != objectTypeAAC {
+		rejectCodec(entry, fmt.Sprintf("mp4a.%02x", objectType))
+	}
+	descriptors.readBytes(12) // stream type, buffer size and bitrates
+	return bytes.Clone(descriptors.readBytes(readDescriptorHeader(descriptors, decoderConfigTag)))
+}
+
+func readDescriptorHeader(descriptors *parser, expectedTag uint64) (size int) {
+	if tag := descriptors.readUint(1); tag != expectedTag {
+		descriptors.fail("descriptor has tag %d, expected %d", tag, expectedTag)
+	}
+	for range 4 {
+		digit := descriptors.readUint(1)
+		if size = size<<7 | int(digit&0x7f); digit < 0x80 {
+			break
+		}
+	}
+	return size
+}

@@ -1,0 +1,67 @@
+package ingest
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"strings"
+
+	"vaselka/internal/fmp4"
+)
+
+const maxRequestHeaderSize = 16 << 10
+
+var statusCodes = map[Reason]int{
+	ReasonUnavailable:    http.StatusServiceUnavailable,
+	ReasonBusy:           http.StatusConflict,
+	ReasonUnknownChannel: http.StatusNotFound,
+	ReasonUnauthorized:   http.StatusForbidden,
+	ReasonInvalidInput:   http.StatusBadRequest,
+	ReasonEnded:          http.StatusGone,
+}
+
+// serveHTTP serves one request, whose body is a live fragmented MP4 stream.
+func (s *Server) serveHTTP(ctx context.Context, socket net.Conn) error {
+	stream := &adapterConn{Conn: socket}
+	limiter := &io.LimitedReader{R: stream, N: maxRequestHeaderSize}
+	request, err := http.ReadRequest(bufio.NewReader(limiter))
+	if err != nil {
+		return err
+	}
+	limiter.N = math.MaxInt64
+	response := http.Response{StatusCode: http.StatusNoContent, ProtoMajor: 1, ProtoMinor: 1, Close: true}
+	if refusal := s.publishRequest(ctx, stream, request); refusal != nil {
+		text := refusal.Error() + "\n"
+		response.StatusCode = statusCodes[refusal.Reason]
+		// ffmpeg prints the reason phrase of a response, and never its body.
+		response.Status = strings.Trim(fmt.Sprintf("%+q", refusal.Error()), `"`)
+		response.Header = http.Header{"Content-Type": {"text/plain; charset=utf-8"}}
+		response.Body, response.ContentLength = io.NopCloser(strings.NewReader(text)), int64(len(text))
+	}
+	defer stream.linger()
+	return response.Write(stream)
+}
+
+// publishRequest returns nil if the body ended normally.
+func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, request *http.Request) *Refusal {
+	if request.Method != http.MethodPut && request.Method != http.MethodPost {
+		return NewRefusal(ReasonInvalidInput, "method is %.20q, expected PUT or POST on the ingest port", request.Method)
+	}
+	encoder, err := s.authenticatePath(ctx, request.URL.Path)
+	if err != nil {
+		return GetRefusal(err)
+	}
+	stream.isAuthenticated = true
+	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
+		_, _ = io.WriteString(stream, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a closed socket.
+	}
+	source, err := fmp4.NewReader(request.Body)
+	if err == nil {
+		err = s.publishSource(ctx, encoder, source)
+	}
+	return s.describeAdapterError(encoder, err)
+}

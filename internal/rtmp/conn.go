@@ -1,0 +1,217 @@
+// Package rtmp is the server side of an RTMP publish, as OBS and ffmpeg send it, with the multitrack video of
+// Enhanced RTMP.
+//
+// gortmplib provides the handshake, the chunk stream and AMF0. Its message layer is not used for reading, because it
+// decodes AMF0 values of any depth, so that one host could overflow the stack of the whole process.
+package rtmp
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	"github.com/bluenviron/gortmplib/pkg/handshake"
+	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/gortmplib/pkg/rawmessage"
+
+	"vaselka/internal/media"
+)
+
+const (
+	minChunkSize = 128
+	maxChunkSize = 1 << 20
+	// serverChunkSize also sets that of ffmpeg, which adopts the server's.
+	serverChunkSize = 64 << 10
+	windowSize      = 2_500_000
+	maxAMFSize      = 16 << 10
+	// maxSetUpSize bounds what an unauthenticated client may send.
+	maxSetUpSize = 64 << 10
+	// maxIncompleteSize bounds the bytes of the messages that are partly received.
+	maxIncompleteSize = media.MaxFrameSize + 1<<20
+
+	commandChunkStreamID = 3
+	statusChunkStreamID  = 5
+	// publishStreamID is stream 1, in the byte order in which the library holds it.
+	publishStreamID = 1 << 24
+)
+
+// Conn is a connection whose client has asked to publish.
+type Conn struct {
+	// Path is the application name and the stream name, joined by "/".
+	Path string
+
+	limiter *io.LimitedReader
+	reader  *rawmessage.Reader
+	writer  *message.Writer
+	demuxer demuxer
+}
+
+// Accept runs the handshake and answers commands, up to the request to publish. The caller then calls StartPublish
+// or Refuse.
+func Accept(stream io.ReadWriter) (*Conn, error) {
+	limiter := &io.LimitedReader{R: stream, N: maxSetUpSize}
+	counter := bytecounter.NewReadWriter(struct {
+		io.Reader
+		io.Writer
+	}{limiter, stream})
+	if _, _, err := handshake.DoServer(counter, false); err != nil {
+		return nil, fmt.Errorf("RTMP handshake: %w", err)
+	}
+	c := &Conn{limiter: limiter, writer: message.NewWriter(counter, counter.Writer, false)}
+	c.reader = rawmessage.NewReader(counter, counter.Reader, func(byteCount uint32) error {
+		return c.writer.Write(&message.Acknowledge{Value: byteCount})
+	})
+	for {
+		received, err := c.readMessage()
+		if err != nil {
+			return nil, err
+		}
+		if message.Type(received.Type) != message.TypeCommandAMF0 {
+			continue
+		}
+		if isPublish, err := c.handleCommand(received.Body); err != nil {
+			return nil, err
+		} else if isPublish {
+			return c, nil
+		}
+	}
+}
+
+// readMessage returns the next message, after it has applied a protocol control message.
+func (c *Conn) readMessage() (*rawmessage.Message, error) {
+	received, err := c.reader.Read()
+	if err != nil {
+		if c.limiter.N <= 0 {
+			return nil, fmt.Errorf("RTMP input exceeds the limit of %d bytes before publishing or %d per message",
+				maxSetUpSize, maxIncompleteSize)
+		}
+		return nil, err
+	}
+	if len(received.Body) < 4 {
+		return received, nil
+	}
+	switch value := binary.BigEndian.Uint32(received.Body); message.Type(received.Type) {
+	case message.TypeSetChunkSize:
+		if value < minChunkSize || value > maxChunkSize {
+			return nil, fmt.Errorf("RTMP chunk size is %d, expected %d to %d", value, minChunkSize, maxChunkSize)
+		}
+		err = c.reader.SetChunkSize(value)
+	case message.TypeSetWindowAckSize:
+		c.reader.SetWindowAckSize(value)
+	case message.TypeAbortMessage:
+		c.reader.AbortChunkStream(value)
+	}
+	return received, err
+}
+
+func decodeValues(body []byte) (amf0.Data, error) {
+	if len(body) > maxAMFSize {
+		return nil, fmt.Errorf("AMF0 message has %d bytes, limit %d", len(body), maxAMFSize)
+	}
+	return amf0.Unmarshal(body)
+}
+
+// getValue returns the value at index, or the zero value if it is missing or of another type.
+func getValue[T any](values amf0.Data, index int) (value T) {
+	if index < len(values) {
+		value, _ = values[index].(T)
+	}
+	return value
+}
+
+// getProperties returns the object or associative array at index.
+func getProperties(values amf0.Data, index int) amf0.Object {
+	return append(getValue[amf0.Object](values, index), getValue[amf0.ECMAArray](values, index)...)
+}
+
+// handleCommand ignores the commands that need no answer, such as releaseStream and FCPublish.
+func (c *Conn) handleCommand(body []byte) (isPublish bool, _ error) {
+	values, err := decodeValues(body)
+	if err != nil {
+		return false, fmt.Errorf("RTMP command: %w", err)
+	}
+	result := &message.CommandAMF0{
+		ChunkStreamID: commandChunkStreamID,
+		Name:          "_result",
+		CommandID:     int(getValue[float64](values, 1)),
+	}
+	switch getValue[string](values, 0) {
+	case "connect":
+		c.Path, _ = getProperties(values, 2).GetString("app")
+		result.Arguments = amf0.Data{
+			amf0.Object{{Key: "fmsVer", Value: "FMS/3,0,1,123"}, {Key: "capabilities", Value: 31.0}},
+			buildStatus("status", "NetConnection.Connect.Success", "connected"),
+		}
+		return false, c.writeMessages(&message.SetWindowAckSize{Value: windowSize},
+			&message.SetPeerBandwidth{Value: windowSize, Type: 2}, &message.SetChunkSize{Value: serverChunkSize}, result)
+	case "createStream":
+		result.Arguments = amf0.Data{nil, 1.0}
+		return false, c.writeMessages(result)
+	case "play":
+		err := fmt.Errorf("RTMP playback of %.80q is not supported; this port only accepts encoders", c.Path)
+		c.Refuse(err.Error())
+		return false, err
+	case "publish":
+		c.Path = strings.TrimSuffix(c.Path, "/") + "/" + getValue[string](values, 3)
+		return true, nil
+	}
+	return false, nil
+}
+
+func (c *Conn) writeMessages(messages ...message.Message) error {
+	for _, outgoing := range messages {
+		if err := c.writer.Write(outgoing); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func buildStatus(level, code, description string) amf0.Object {
+	return amf0.Object{{Key: "level", Value: level}, {Key: "code", Value: code}, {Key: "description", Value: description}}
+}
+
+func (c *Conn) writeStatus(status amf0.Object) error {
+	return c.writer.Write(&message.CommandAMF0{
+		ChunkStreamID:   statusChunkStreamID,
+		MessageStreamID: publishStreamID,
+		Name:            "onStatus",
+		Arguments:       amf0.Data{nil, status},
+	})
+}
+
+// StartPublish tells the client to send its media.
+func (c *Conn) StartPublish() error {
+	c.limiter.N = maxIncompleteSize
+	return c.writeStatus(buildStatus("status", "NetStream.Publish.Start", "publishing"))
+}
+
+// Refuse sends an error, before or after StartPublish. ffmpeg prints the description, and OBS logs it.
+func (c *Conn) Refuse(description string) {
+	_ = c.writeStatus(buildStatus("error", "NetStream.Publish.Denied", description)) // The connection is closed next.
+}
+
+// GetFormat returns the tracks that the client has configured so far, in that order. Of each rung it sets only the
+// bitrate, if that is declared.
+func (c *Conn) GetFormat() media.Format { return c.demuxer.getFormat() }
+
+// ReadFrames returns the next frames. It returns io.EOF when the client has closed the connection, and
+// ErrFormatChanged, after which reading may continue, when it has configured a track anew.
+func (c *Conn) ReadFrames() ([]media.Frame, error) {
+	const maxChunkHeaderSize = 18
+	for {
+		received, err := c.readMessage()
+		if err != nil {
+			return nil, err
+		}
+		// A complete message returns its share of the limit, chunk headers included.
+		wireSize := len(received.Body) + (len(received.Body)/minChunkSize+1)*maxChunkHeaderSize
+		c.limiter.N = min(c.limiter.N+int64(wireSize), maxIncompleteSize)
+		if frames, err := c.demuxer.addMessage(received); len(frames) > 0 || err != nil {
+			return frames, err
+		}
+	}
+}
