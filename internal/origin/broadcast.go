@@ -1,0 +1,228 @@
+package origin
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/media"
+	"vaselka/internal/packager"
+	"vaselka/internal/replication"
+)
+
+const (
+	// inputQueueLength bounds the batches between an encoder's socket and the loop. A full queue stops the reading.
+	inputQueueLength = 8
+	// maxUncommittedCount is the number of uncommitted records at which the loop stops taking frames.
+	maxUncommittedCount = 64
+	// slowCommitDelay is the commit delay from which the cluster, not the host, is taken to have held frames back.
+	slowCommitDelay = 300 * time.Millisecond
+	// maxTimerLateness is how late the loss timer may fire before the process is taken to have been paused. Its
+	// sockets may then hold the missing frames.
+	maxTimerLateness = 250 * time.Millisecond
+)
+
+var errBroadcastStopped = errors.New("this origin has stopped writing the channel")
+
+// uncommittedRecord is a record between the packager and its commit.
+type uncommittedRecord struct {
+	packager.Output
+	// readyTime is the arrival time of the record's last frame.
+	readyTime time.Time
+}
+
+// broadcast writes one timeline of one channel. The fields after health belong to the goroutine that calls run.
+type broadcast struct {
+	service *Service
+	writer  *replication.Writer
+	logger  *slog.Logger
+	// startTime is read once, and getTime adds monotonic time to it, so a step of the wall clock changes nothing.
+	startTime           time.Time
+	inputs              chan encoderInput
+	calls               chan func()
+	authorizationChecks chan struct{}
+	health              health
+
+	packager *packager.Packager
+	session  encoderSession
+	// uncommitted is in log order. Its first appendedCount records are in the writer.
+	uncommitted   []uncommittedRecord
+	appendedCount int
+	// committed is the progress of the last committed record.
+	committed packager.Progress
+	// waiters are checked after each commit, and removed when they return true.
+	waiters    []func() bool
+	cueLimiter *rate.Limiter
+	// releaseTime is when the writer of an ended or empty timeline is released.
+	releaseTime    time.Time
+	isEndCommitted bool
+}
+
+func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, error) {
+	now := time.Now()
+	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
+	resumed, err := packager.New(config, now)
+	if err != nil {
+		return nil, err
+	}
+	b := &broadcast{
+		service:             service,
+		writer:              writer,
+		logger:              service.config.Logger.With("channel", writer.Channel, "timeline", writer.Timeline),
+		startTime:           now,
+		inputs:              make(chan encoderInput, inputQueueLength),
+		calls:               make(chan func()),
+		authorizationChecks: make(chan struct{}, 1),
+		packager:            resumed,
+		committed:           resumed.GetProgress(),
+		cueLimiter:          rate.NewLimiter(cueRate, cueBurst),
+		releaseTime:         now.Add(config.IdleTimeout),
+	}
+	b.health.lastFrameTime = now
+	if resumed.IsEnded() {
+		b.isEndCommitted, b.releaseTime = true, now.Add(media.Retention)
+	} else if writer.Last != nil && writer.Last.Kind == media.KindPart {
+		// The predecessor's encoder is on its way here, and keeps its priority over a second one.
+		b.session.activityTime = now
+	}
+	return b, nil
+}
+
+func (b *broadcast) getTime() time.Time { return b.startTime.Add(time.Since(b.startTime)) }
+
+func (b *broadcast) run() {
+	b.logger.Info("broadcast started", "is_takeover", b.writer.Last != nil)
+	go b.watchAuthorization()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var armedDeadline time.Time
+	for {
+		// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
+		if deadline := b.getDeadline(); !deadline.IsZero() && (armedDeadline.IsZero() || deadline.Before(armedDeadline)) {
+			timer.Reset(time.Until(deadline))
+			armedDeadline = deadline
+		}
+		inputs := b.inputs
+		if len(b.uncommitted) >= maxUncommittedCount {
+			inputs = nil
+		}
+		select {
+		case input := <-inputs:
+			b.handleInput(&input)
+		case header := <-b.writer.Committed():
+			b.handleCommit(header)
+		case <-timer.C:
+			armedDeadline = time.Time{}
+			b.handleTimer()
+		case call := <-b.calls:
+			call()
+		case <-b.writer.Stalled():
+			b.refuseEncoder(ingest.NewRefusal(ingest.ReasonUnavailable, "the channel's writer cannot commit"))
+		case <-b.writer.Done():
+			b.refuseEncoder(ingest.GetRefusal(errBroadcastStopped))
+			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
+			return
+		}
+		b.appendRecords(b.getTime())
+	}
+}
+
+// call runs function on the loop's goroutine and returns its result.
+func (b *broadcast) call(function func() error) error {
+	result := make(chan error, 1)
+	select {
+	case b.calls <- func() { result <- function() }:
+		return <-result
+	case <-b.writer.Done():
+		return errBroadcastStopped
+	}
+}
+
+// getDeadline returns the time of the next gap or of the release, or zero. No gap is due while a record awaits its
+// commit: a writer that cannot commit disconnects its encoder, and the frames that it then lacks are not lost.
+func (b *broadcast) getDeadline() time.Time {
+	switch {
+	case len(b.uncommitted) > 0:
+		return time.Time{}
+	case b.packager.IsEmpty() || b.packager.IsEnded():
+		return b.releaseTime
+	default:
+		return b.packager.GetDeadline()
+	}
+}
+
+func (b *broadcast) handleTimer() {
+	now, deadline := b.getTime(), b.getDeadline()
+	switch {
+	case deadline.IsZero() || now.Before(deadline):
+	case b.packager.IsEmpty() || b.packager.IsEnded():
+		b.refuseEncoder(ingest.NewRefusal(ingest.ReasonInvalidInput,
+			"no keyframe and part arrived within the idle timeout of %v", b.service.config.IdleTimeout))
+		b.releaseWriter()
+	case now.Sub(deadline) > maxTimerLateness && !b.packager.IsLossMarked():
+		b.packager.RestartLossTimeout(now)
+	default:
+		b.packager.Tick(now)
+		if b.packager.IsEnded() {
+			b.refuseEncoder(ingest.NewRefusal(ingest.ReasonUnavailable, "the broadcast ended after its idle timeout"))
+		}
+	}
+}
+
+func (b *broadcast) releaseWriter() {
+	b.releaseTime = time.Time{}
+	b.writer.Release()
+}
+
+// endBroadcast ends the timeline, and tells the encoder why.
+func (b *broadcast) endBroadcast(cause *ingest.Refusal) {
+	b.refuseEncoder(cause)
+	if b.packager.IsEnded() {
+		return
+	}
+	b.logger.Info("ending the broadcast", "cause", cause.Message)
+	b.packager.End(b.getTime())
+	if b.packager.IsEmpty() {
+		b.releaseWriter()
+	}
+}
+
+// appendRecords takes the packager's new records, and appends as many as the writer accepts.
+func (b *broadcast) appendRecords(readyTime time.Time) {
+	for _, output := range b.packager.TakeOutputs() {
+		if len(b.uncommitted) == 0 {
+			b.health.setOldestUncommittedTime(readyTime)
+		}
+		b.uncommitted = append(b.uncommitted, uncommittedRecord{Output: output, readyTime: readyTime})
+	}
+	// After a full backlog the next commit retries, and after any other error the writer is done.
+	for b.appendedCount < len(b.uncommitted) && b.writer.Append(b.uncommitted[b.appendedCount].Record) == nil {
+		b.appendedCount++
+	}
+}
+
+func (b *broadcast) handleCommit(header *media.Header) {
+	now, record := b.getTime(), b.uncommitted[0]
+	b.uncommitted, b.appendedCount = slices.Delete(b.uncommitted, 0, 1), b.appendedCount-1
+	b.committed = record.Progress
+
+	delay := now.Sub(record.readyTime)
+	b.service.metrics.recordCommit(header, delay)
+	var oldestUncommittedTime time.Time
+	if len(b.uncommitted) > 0 {
+		oldestUncommittedTime = b.uncommitted[0].readyTime
+	}
+	b.health.recordCommit(header, delay, oldestUncommittedTime)
+	if delay > slowCommitDelay && !b.packager.IsLossMarked() {
+		b.packager.RestartLossTimeout(now)
+	}
+	if header.Kind == media.KindEnd {
+		b.isEndCommitted, b.releaseTime = true, now.Add(media.Retention)
+	}
+	b.acknowledgeRecord(header, record.Progress)
+	b.waiters = slices.DeleteFunc(b.waiters, func(waiter func() bool) bool { return waiter() })
+}

@@ -1,0 +1,137 @@
+package origin
+
+import (
+	"errors"
+	"time"
+
+	"vaselka/internal/codec"
+	"vaselka/internal/ingest"
+	"vaselka/internal/media"
+	"vaselka/internal/packager"
+	"vaselka/internal/wire"
+)
+
+// commandService carries one command of a Client and its reply per connection.
+const commandService = "broadcast/1"
+
+const (
+	typeCommitCue wire.MessageType = iota + 1
+	typeEndBroadcast
+	// The replies. Only the last has a body, which is an error message.
+	typeCommitted
+	typeNotLive
+	typeTooManyCues
+	typeUnavailable
+)
+
+const (
+	// Every cue stays in every playlist for the window, so their rate per channel is limited.
+	cueRate  = 2
+	cueBurst = 16
+	// commandTimeout exceeds the longest interval between two records.
+	commandTimeout = 2 * time.Second
+)
+
+// The heartbeats let a Client notice a paused writer and move to its successor.
+var commandOptions = wire.Options{
+	MaxMessageSize:    4 * media.MaxCueSize,
+	HeartbeatInterval: 100 * time.Millisecond,
+	SilenceTimeout:    500 * time.Millisecond,
+}
+
+var (
+	// ErrNotLive is returned for a command to a channel that has no broadcast in progress.
+	ErrNotLive = errors.New("channel is not live")
+	// ErrTooManyCues is returned for a cue above the channel's rate limit.
+	ErrTooManyCues = errors.New("channel exceeds its limit of 2 cues per second, in bursts of 16")
+
+	errCommandTimeout = errors.New("no record was committed in time")
+)
+
+func (s *Service) serveCommand(conn *wire.Conn) {
+	message, err := conn.Receive()
+	if err != nil {
+		return
+	}
+	// The client repeats a command that gets no reply, so a failure to send needs no handling.
+	switch err := s.runCommand(message); {
+	case err == nil:
+		_ = conn.Send(typeCommitted)
+	case errors.Is(err, ErrNotLive):
+		_ = conn.Send(typeNotLive)
+	case errors.Is(err, ErrTooManyCues), errors.Is(err, packager.ErrTooManyCues):
+		_ = conn.Send(typeTooManyCues)
+	default:
+		_ = conn.Send(typeUnavailable, []byte(err.Error()))
+	}
+	_, _ = conn.Receive() // Closing first could reset the connection before the reply is read.
+}
+
+func (s *Service) runCommand(message wire.Message) error {
+	decoder := codec.NewDecoder(message.Body)
+	broadcast := s.findBroadcast(decoder.Text())
+	if broadcast == nil {
+		return errBroadcastStopped
+	}
+	if message.Type == typeEndBroadcast {
+		return broadcast.commitEnd()
+	}
+	cue := media.DecodeCue(decoder)
+	if err := errors.Join(decoder.Err(), cue.Validate()); err != nil {
+		return err
+	}
+	return broadcast.commitCue(cue)
+}
+
+func (b *broadcast) commitCue(cue media.Cue) error {
+	addCue := func() error {
+		switch {
+		case b.committed.RecentCues.Contains(cue.ID):
+			return nil
+		case b.packager.IsEnded() || b.packager.IsEmpty():
+			return ErrNotLive
+		case !b.cueLimiter.Allow():
+			return ErrTooManyCues
+		}
+		return b.packager.AddCue(cue)
+	}
+	return b.callAndWait(addCue, func() bool { return b.committed.RecentCues.Contains(cue.ID) })
+}
+
+func (b *broadcast) commitEnd() error {
+	end := func() error {
+		b.endBroadcast(ingest.NewRefusal(ingest.ReasonEnded, "an operator ended the broadcast"))
+		return nil
+	}
+	return b.callAndWait(end, func() bool { return b.isEndCommitted || b.packager.IsEmpty() })
+}
+
+// callAndWait runs start on the loop's goroutine, and then waits for a commit after which isDone returns true.
+func (b *broadcast) callAndWait(start func() error, isDone func() bool) error {
+	done := make(chan struct{})
+	waiter := func() bool {
+		if !isDone() {
+			return false
+		}
+		close(done)
+		return true
+	}
+	err := b.call(func() error {
+		err := start()
+		if err == nil && !waiter() {
+			b.waiters = append(b.waiters, waiter)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-b.writer.Done():
+		return errBroadcastStopped
+	case <-time.After(commandTimeout):
+		return errCommandTimeout
+	}
+}

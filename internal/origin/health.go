@@ -1,0 +1,85 @@
+package origin
+
+import (
+	"sync"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/status"
+)
+
+// healthWindow is the period over which the ingest bitrate and the longest frame interval are measured.
+const healthWindow = 2 * time.Second
+
+// health holds the measurements that tell a fault of the host (late or few frames) from one of the cluster (slow
+// commits). The broadcast's goroutine writes them, and the status report reads them.
+type health struct {
+	mutex                 sync.Mutex
+	hasEncoder            bool
+	lastFrameTime         time.Time
+	current               ingestWindow
+	previous              ingestWindow
+	lastCommitDelay       time.Duration
+	oldestUncommittedTime time.Time
+	gapCount              int
+}
+
+type ingestWindow struct {
+	duration        time.Duration
+	byteCount       int
+	longestInterval time.Duration
+}
+
+func (h *health) setHasEncoder(hasEncoder bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hasEncoder = hasEncoder
+}
+
+func (h *health) recordFrames(byteCount int, now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	interval := now.Sub(h.lastFrameTime)
+	h.lastFrameTime = now
+	h.current.duration += interval
+	h.current.byteCount += byteCount
+	h.current.longestInterval = max(h.current.longestInterval, interval)
+	if h.current.duration >= healthWindow {
+		h.previous, h.current = h.current, ingestWindow{}
+	}
+}
+
+func (h *health) setOldestUncommittedTime(readyTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.oldestUncommittedTime = readyTime
+}
+
+func (h *health) recordCommit(header *media.Header, delay time.Duration, oldestUncommittedTime time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastCommitDelay, h.oldestUncommittedTime = delay, oldestUncommittedTime
+	if header.Kind == media.KindGap {
+		h.gapCount++
+	}
+}
+
+func (h *health) buildReport(now time.Time) *status.Writer {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	frameAge, commitDelay := now.Sub(h.lastFrameTime), h.lastCommitDelay
+	if !h.oldestUncommittedTime.IsZero() {
+		commitDelay = max(commitDelay, now.Sub(h.oldestUncommittedTime))
+	}
+	report := &status.Writer{
+		HasEncoder:                  h.hasEncoder,
+		FrameAgeSeconds:             frameAge.Seconds(),
+		LongestFrameIntervalSeconds: max(h.previous.longestInterval, h.current.longestInterval, frameAge).Seconds(),
+		CommitDelaySeconds:          commitDelay.Seconds(),
+		GapCount:                    h.gapCount,
+	}
+	if duration := h.previous.duration + h.current.duration; duration > 0 && frameAge < healthWindow {
+		report.IngestBitrate = int(float64(8*(h.previous.byteCount+h.current.byteCount)) / duration.Seconds())
+	}
+	return report
+}

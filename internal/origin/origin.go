@@ -1,0 +1,212 @@
+// Package origin runs the broadcasts that a node writes. Each is one goroutine that passes an encoder's frames
+// through a packager into the channel log, and acknowledges them when their record is committed.
+package origin
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/metadata"
+	"vaselka/internal/packager"
+	"vaselka/internal/replication"
+	"vaselka/internal/status"
+	"vaselka/internal/topology"
+	"vaselka/internal/wire"
+)
+
+// Config holds the dependencies and settings of a Service. The caller runs the dependencies.
+type Config struct {
+	Self      topology.Node
+	Directory topology.Directory
+	Channels  *metadata.Channels
+	// Replication must be run with Service.StartBroadcast as its onWriter function.
+	Replication   *replication.Service
+	PeerTLSConfig *tls.Config
+	// IngestTLSConfig holds the certificate that encoders see. If it is nil, only cleartext is accepted.
+	IngestTLSConfig *tls.Config
+	// IsIngestTLSRequired refuses cleartext encoders.
+	IsIngestTLSRequired bool
+	// IdleTimeout is the time without media after which a broadcast ends. The default is packager.DefaultIdleTimeout.
+	IdleTimeout time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// Service accepts encoders, and runs a broadcast for each channel whose writer is this node.
+type Service struct {
+	config  Config
+	server  *ingest.Server
+	metrics *metrics
+	// drainContext ends when the node must take no more encoders.
+	drainContext context.Context
+	startDrain   context.CancelFunc
+
+	mutex      sync.Mutex
+	broadcasts map[string]*broadcast
+}
+
+// New returns a Service that has no broadcasts.
+func New(config Config) *Service {
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, packager.DefaultIdleTimeout)
+	s := &Service{config: config, metrics: newMetrics(config.Registerer), broadcasts: map[string]*broadcast{}}
+	s.drainContext, s.startDrain = context.WithCancel(context.Background())
+	s.server = &ingest.Server{
+		Handler:       s,
+		TLSConfig:     config.IngestTLSConfig,
+		IsTLSRequired: config.IsIngestTLSRequired,
+		PeerTLSConfig: config.PeerTLSConfig,
+		Logger:        config.Logger,
+	}
+	config.Channels.Subscribe(func(change metadata.Change[metadata.Channel]) {
+		if broadcast := s.findBroadcast(change.Current.Key); broadcast != nil {
+			broadcast.requestAuthorizationCheck()
+		}
+	})
+	return s
+}
+
+// RegisterServices adds the peer services for forwarded encoders and for Client.
+func (s *Service) RegisterServices(peerServer *wire.Server) {
+	s.server.RegisterServices(peerServer)
+	peerServer.Handle(commandService, commandOptions, s.serveCommand)
+}
+
+// Run accepts encoders until ctx ends. Broadcasts stop with their writers.
+func (s *Service) Run(ctx context.Context, ingestListener net.Listener) {
+	s.server.Serve(ctx, ingestListener)
+}
+
+// Drain refuses new encoders and disconnects those that it forwards. The others move when replication.Service.Drain,
+// which the caller runs next, stops their writers.
+func (s *Service) Drain() { s.startDrain() }
+
+// StartBroadcast runs a broadcast until its writer stops. It does not block.
+func (s *Service) StartBroadcast(writer *replication.Writer) {
+	broadcast, err := newBroadcast(s, writer)
+	if err != nil {
+		// Only a new timeline gets past a header that this version cannot resume from.
+		s.config.Logger.Error("broadcast cannot be resumed", "channel", writer.Channel, "error", err)
+		writer.Release()
+		return
+	}
+	s.mutex.Lock()
+	s.broadcasts[writer.Channel] = broadcast
+	s.mutex.Unlock()
+	s.metrics.broadcastCount.Inc()
+	go func() {
+		broadcast.run()
+		s.metrics.broadcastCount.Dec()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.broadcasts[writer.Channel] == broadcast {
+			delete(s.broadcasts, writer.Channel)
+		}
+	}()
+}
+
+func (s *Service) findBroadcast(channel string) *broadcast {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.broadcasts[channel]
+}
+
+// FillReport implements status.Source.
+func (s *Service) FillReport(report *status.Report) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	for name, broadcast := range s.broadcasts {
+		report.UpdateChannel(name, func(channel *status.Channel) { channel.Writer = broadcast.health.buildReport(now) })
+	}
+}
+
+// ListPeerAddresses implements ingest.Handler. This node is first, and the others are in an order of its own, so
+// that the adapters of different nodes do not all fail over to one origin.
+func (s *Service) ListPeerAddresses() []string {
+	addresses := []string{s.config.Self.PeerAddress}
+	origins := s.config.Directory.ListNodes(topology.RoleOrigin)
+	for _, index := range rand.New(rand.NewPCG(s.config.Self.BootID, 0)).Perm(len(origins)) {
+		if node := origins[index]; node.Name != s.config.Self.Name && !node.IsDraining {
+			addresses = append(addresses, node.PeerAddress)
+		}
+	}
+	return addresses
+}
+
+// Authenticate implements ingest.Handler.
+func (s *Service) Authenticate(ctx context.Context, channel, streamKey string) error {
+	_, err := s.authorizeEncoder(ctx, channel, streamKey)
+	if err != nil {
+		s.RecordRefusal(channel, ingest.GetRefusal(err))
+	}
+	return err
+}
+
+func (s *Service) authorizeEncoder(ctx context.Context, name, streamKey string) (metadata.Channel, error) {
+	if s.drainContext.Err() != nil {
+		return metadata.Channel{}, fmt.Errorf("origin %q is draining", s.config.Self.Name)
+	}
+	channel, err := s.config.Channels.Authenticate(ctx, name, streamKey)
+	switch {
+	case errors.Is(err, metadata.ErrUnknownChannel):
+		return channel, ingest.NewRefusal(ingest.ReasonUnknownChannel, "%v", err)
+	case errors.Is(err, metadata.ErrWrongStreamKey):
+		return channel, ingest.NewRefusal(ingest.ReasonUnauthorized, "%v", err)
+	}
+	return channel, err
+}
+
+// ServeEncoder implements ingest.Handler.
+func (s *Service) ServeEncoder(ctx context.Context, encoder *ingest.EncoderConn) error {
+	err := s.routeEncoder(ctx, encoder)
+	if err != nil {
+		s.RecordRefusal(encoder.Hello.Channel, ingest.GetRefusal(err))
+	}
+	return err
+}
+
+// routeEncoder serves the encoder here if this node is or can become the writer, and forwards it otherwise.
+func (s *Service) routeEncoder(ctx context.Context, encoder *ingest.EncoderConn) error {
+	name := encoder.Hello.Channel
+	channel, err := s.authorizeEncoder(ctx, name, encoder.Hello.StreamKey)
+	if err != nil {
+		return err
+	}
+	writer, err := s.config.Replication.Acquire(ctx, name, channel.ID)
+	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
+		s.metrics.forwardedCount.Inc()
+		defer s.metrics.forwardedCount.Dec()
+		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerTLSConfig)
+	}
+	if err != nil {
+		return err
+	}
+	broadcast := s.findBroadcast(name)
+	if broadcast == nil || broadcast.writer != writer {
+		return errBroadcastStopped
+	}
+	return broadcast.serveEncoder(encoder)
+}
+
+// RecordRefusal implements ingest.Handler.
+func (s *Service) RecordRefusal(channel string, refusal *ingest.Refusal) {
+	s.metrics.refusalCount.WithLabelValues(string(refusal.Reason)).Inc()
+	// An encoder retries the temporary reasons many times a second.
+	level := slog.LevelInfo
+	if refusal.Reason == ingest.ReasonUnavailable || refusal.Reason == ingest.ReasonBusy {
+		level = slog.LevelDebug
+	}
+	s.config.Logger.Log(context.Background(), level, "encoder refused",
+		"channel", fmt.Sprintf("%.80s", channel), "reason", refusal.Reason, "error", refusal.Message)
+}

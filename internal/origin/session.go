@@ -1,0 +1,213 @@
+package origin
+
+import (
+	"errors"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/media"
+	"vaselka/internal/packager"
+)
+
+const (
+	// sessionTimeout is the time without a frame after which a session gives way to another one.
+	sessionTimeout = time.Second
+	// A session may deliver maxMediaSpeed seconds of media per second, and maxMediaBurst at once after a stall.
+	maxMediaSpeed = 1.25
+	maxMediaBurst = 30 * time.Second
+)
+
+// encoderSession is a broadcast's view of its newest encoder session.
+type encoderSession struct {
+	// conn is nil while the session has no connection.
+	conn      *ingest.EncoderConn
+	attempt   uint64
+	streamKey string
+	// activityTime is when the session started or last delivered a frame.
+	activityTime time.Time
+	isFinishing  bool
+	// speedLimiter counts ticks of video, summed over the rungs.
+	speedLimiter *rate.Limiter
+}
+
+type encoderInput struct {
+	ingest.Input
+	conn        *ingest.EncoderConn
+	arrivalTime time.Time
+	// err ends the connection's input.
+	err error
+}
+
+// serveEncoder runs on the connection's goroutine, and passes its input to the loop.
+func (b *broadcast) serveEncoder(conn *ingest.EncoderConn) error {
+	if err := b.call(func() error { return b.attachEncoder(conn) }); err != nil {
+		return err
+	}
+	for {
+		input, err := conn.Receive()
+		select {
+		case b.inputs <- encoderInput{Input: input, conn: conn, arrivalTime: b.getTime(), err: err}:
+		case <-b.writer.Done():
+			return errBroadcastStopped
+		}
+		if _, isRefusal := errors.AsType[*ingest.Refusal](err); isRefusal {
+			return err
+		} else if err != nil {
+			return nil //nolint:nilerr // A closed connection is how a session's connection normally ends.
+		}
+	}
+}
+
+func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
+	hello, now := &conn.Hello, b.getTime()
+	isResumed := b.packager.GetProgress().SessionID == hello.SessionID
+	if err := b.checkAdmission(hello, isResumed, now); err != nil {
+		return err
+	}
+	if isResumed {
+		b.refuseEncoder(ingest.NewRefusal(ingest.ReasonUnavailable, "connection attempt %d replaced this one", hello.Attempt))
+	} else {
+		if err := b.packager.StartSession(hello.SessionID, hello.Format, now); err != nil {
+			return ingest.NewRefusal(ingest.ReasonInvalidInput, "%v", err)
+		}
+		b.refuseEncoder(ingest.NewRefusal(ingest.ReasonBusy, "another encoder took the channel while this one was silent"))
+		b.session = encoderSession{activityTime: now}
+	}
+	if b.session.speedLimiter == nil {
+		tickRate := len(hello.Format.Video) * media.Timescale
+		b.session.speedLimiter = rate.NewLimiter(rate.Limit(tickRate)*maxMediaSpeed, tickRate*int(maxMediaBurst.Seconds()))
+	}
+	b.session.conn, b.session.attempt, b.session.streamKey = conn, hello.Attempt, hello.StreamKey
+	b.session.isFinishing = false
+	b.health.setHasEncoder(true)
+	b.requestAuthorizationCheck()
+
+	acceptance := ingest.Acceptance{
+		IsResumed:     isResumed,
+		IsLossMarked:  b.packager.IsLossMarked(),
+		WriterAddress: b.service.config.Self.IngestAddress,
+	}
+	if b.committed.SessionID == hello.SessionID {
+		acceptance.NextEntry = b.committed.NextEntry
+	}
+	conn.Accept(acceptance)
+	b.logger.Info("encoder connected", "session", hello.SessionID, "attempt", hello.Attempt,
+		"is_resumed", isResumed, "is_forwarded", conn.IsForwarded, "rung_count", len(hello.Format.Video))
+	return nil
+}
+
+func (b *broadcast) checkAdmission(hello *ingest.Hello, isResumed bool, now time.Time) error {
+	switch {
+	case b.packager.IsEnded() || b.releaseTime.IsZero():
+		return errBroadcastStopped
+	case isResumed && !b.packager.HasFormat(&hello.Format):
+		return ingest.NewRefusal(ingest.ReasonInvalidInput, "session %d changed its format", hello.SessionID)
+	case isResumed && hello.Attempt <= b.session.attempt:
+		return ingest.NewRefusal(ingest.ReasonUnavailable,
+			"connection attempt %d arrived after attempt %d", hello.Attempt, b.session.attempt)
+	case !isResumed && now.Sub(b.session.activityTime) < sessionTimeout:
+		return ingest.NewRefusal(ingest.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
+	}
+	return nil
+}
+
+// refuseEncoder disconnects the current encoder, if there is one.
+func (b *broadcast) refuseEncoder(refusal *ingest.Refusal) {
+	if conn := b.detachEncoder(); conn != nil {
+		conn.Refuse(refusal)
+		b.service.RecordRefusal(b.writer.Channel, refusal)
+	}
+}
+
+func (b *broadcast) detachEncoder() *ingest.EncoderConn {
+	conn := b.session.conn
+	b.session.conn = nil
+	b.health.setHasEncoder(false)
+	return conn
+}
+
+func (b *broadcast) handleInput(input *encoderInput) {
+	switch {
+	case input.conn != b.session.conn:
+	case input.err != nil:
+		b.logger.Info("encoder disconnected", "error", input.err)
+		b.detachEncoder()
+	case input.IsFinish:
+		b.finishSession(input.EndsBroadcast)
+	default:
+		if err := b.addBatch(&input.Batch, input.arrivalTime); err != nil {
+			b.refuseEncoder(ingest.NewRefusal(ingest.ReasonInvalidInput, "%v", err))
+		}
+		b.appendRecords(input.arrivalTime)
+	}
+}
+
+func (b *broadcast) addBatch(batch *ingest.Batch, now time.Time) error {
+	entry, size, videoTicks := batch.FirstEntry, 0, 0
+	for index := range batch.Frames {
+		frame := &batch.Frames[index]
+		size += len(frame.Data)
+		if frame.Track != media.AudioTrack {
+			videoTicks += int(min(int64(frame.Duration), media.DurationToTicks(media.PartTarget)))
+		}
+	}
+	if !b.session.speedLimiter.AllowN(now, videoTicks) {
+		return errors.New("media arrives faster than real time; pace the encoder (for ffmpeg, add -re)")
+	}
+	if len(batch.Frames) > 0 {
+		b.session.activityTime = now
+		b.health.recordFrames(size, now)
+		b.service.metrics.ingestBytes.Add(float64(size))
+	}
+	for index := range batch.Frames {
+		if err := b.packager.AddFrame(entry, &batch.Frames[index], batch.Age, now); err != nil {
+			return err
+		}
+		entry++
+	}
+	for _, mark := range batch.Marks {
+		// A broadcast matters more than a flood of its own cues, so these are dropped and counted.
+		if !b.cueLimiter.AllowN(now, 1) || b.packager.AddMark(entry, mark.Cue, mark.DecodeTime) != nil {
+			b.service.metrics.droppedCueCount.Inc()
+		}
+		entry++
+	}
+	return nil
+}
+
+func (b *broadcast) finishSession(endsBroadcast bool) {
+	now := b.getTime()
+	b.session.isFinishing, b.session.activityTime = true, time.Time{}
+	if endsBroadcast {
+		b.packager.End(now)
+	} else {
+		b.packager.Flush(now)
+	}
+	b.appendRecords(now)
+	b.confirmFinishIfCommitted()
+	if endsBroadcast && b.packager.IsEmpty() {
+		b.releaseWriter()
+	}
+}
+
+func (b *broadcast) confirmFinishIfCommitted() {
+	if b.session.conn != nil && b.session.isFinishing && len(b.uncommitted) == 0 {
+		b.logger.Info("encoder finished")
+		b.detachEncoder().ConfirmFinish()
+	}
+}
+
+func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Progress) {
+	if conn := b.session.conn; conn != nil && conn.Hello.SessionID == progress.SessionID {
+		conn.Acknowledge(ingest.Acknowledgement{
+			NextEntry: progress.NextEntry,
+			Timeline:  header.Timeline,
+			Position:  header.Position,
+			StartTime: progress.StartTime,
+			EndTime:   progress.EndTime,
+		})
+	}
+	b.confirmFinishIfCommitted()
+}
