@@ -96,6 +96,24 @@ func (c *Client) ListNodes(ctx context.Context) (NodeList, error) {
 	return callAPI[NodeList](ctx, c, http.MethodGet, "/v1/nodes", nil)
 }
 
+// ListIngestAddresses returns the addresses at which the registered origins accept encoders. There is at least one.
+func (c *Client) ListIngestAddresses(ctx context.Context) ([]string, error) {
+	list, err := c.ListNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var addresses []string
+	for _, node := range list.Nodes {
+		if node.IngestAddress != "" {
+			addresses = append(addresses, node.IngestAddress)
+		}
+	}
+	if len(addresses) == 0 {
+		return nil, errors.New("the cluster has no origin")
+	}
+	return addresses, nil
+}
+
 // GetBackup returns all channels with their hashed keys.
 func (c *Client) GetBackup(ctx context.Context) (Backup, error) {
 	return callAPI[Backup](ctx, c, http.MethodGet, "/v1/backup", nil)

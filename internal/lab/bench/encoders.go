@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -61,23 +60,10 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 }
 
 func (r *run) listIngestAddresses(ctx context.Context) ([]string, error) {
-	addresses := r.endpoints.IngestAddresses
-	if len(addresses) > 0 {
+	if addresses := r.endpoints.IngestAddresses; len(addresses) > 0 {
 		return addresses, nil
 	}
-	list, err := r.admin.ListNodes(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, node := range list.Nodes {
-		if node.IngestAddress != "" {
-			addresses = append(addresses, node.IngestAddress)
-		}
-	}
-	if len(addresses) == 0 {
-		return nil, errors.New("the cluster has no origin")
-	}
-	return addresses, nil
+	return r.admin.ListIngestAddresses(ctx)
 }
 
 // waitUntilLive returns once every channel of the shard has a healthy writer.

@@ -18,7 +18,10 @@ var (
 	ruleUndecodable   = rule{P4, "no keyframe after a mark"}
 )
 
-const ticksPerSecond = 90000
+const (
+	ticksPerSecond  = 90000
+	partTargetTicks = ticksPerSecond / 5
+)
 
 // continuityState is the result of walking a channel's retired parts in order.
 type continuityState struct {
@@ -123,7 +126,13 @@ func (c *checker) checkFrames(channel *channelState, part *partState, position m
 		report(ruleWrongContent, "but the session sent %d frames", sentCount)
 	}
 	frameDuration := time.Duration(max(frames.FrameDuration, 1)) * time.Second / ticksPerSecond
-	if (time.Duration(frames.FrameCount)*frameDuration - part.duration).Abs() > durationTolerance {
+	// At rates such as 29.97 frames/s no number of frames lasts as long as HLS requires of a part, so a listed
+	// duration can only be within a frame of the true one.
+	isListingExact, tolerance := partTargetTicks%max(frames.FrameDuration, 1) == 0, frameDuration
+	if isListingExact {
+		tolerance = durationTolerance
+	}
+	if (time.Duration(frames.FrameCount)*frameDuration - part.duration).Abs() >= tolerance {
 		report(ruleUnmarkedLoss, "but is listed with duration %v", part.duration)
 	}
 	if nextIndex := state.nextIndexes[frames.Session]; frames.FirstIndex < nextIndex {
@@ -131,6 +140,9 @@ func (c *checker) checkFrames(channel *channelState, part *partState, position m
 	} else if previous := state.frames; previous != nil {
 		skippedCount := int(state.skippedDuration.Round(frameDuration) / frameDuration)
 		lostCount := frames.FirstIndex - getEndIndex(previous) - skippedCount
+		if !isListingExact && skippedCount > 0 && lostCount*lostCount == 1 {
+			lostCount = 0
+		}
 		isSameSession := frames.Session == previous.Session
 		isMarked := state.segment.timeline != state.framesSegment.timeline || state.segment.discontinuity != state.framesSegment.discontinuity
 		isInStep := frames.DecodeTime-previous.DecodeTime == int64((frames.FirstIndex-previous.FirstIndex)*frames.FrameDuration)

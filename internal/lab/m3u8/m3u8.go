@@ -49,12 +49,9 @@ type Segment struct {
 
 // Playlist is a media playlist, or a multivariant playlist if it has VariantURIs.
 type Playlist struct {
-	VariantURIs    []string
-	TargetDuration time.Duration
-	PartTarget     time.Duration
-	Segments       []Segment
-	HintURI        string
-	IsEnded        bool
+	VariantURIs []string
+	Segments    []Segment
+	IsEnded     bool
 }
 
 // GetNewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
@@ -103,10 +100,6 @@ func (p *parser) parseLine(line string) (err error) {
 	switch tag, value, _ := strings.Cut(line, ":"); tag {
 	case "#EXT-X-STREAM-INF":
 		p.isVariantNext = true
-	case "#EXT-X-TARGETDURATION":
-		p.playlist.TargetDuration, err = parseSeconds(value)
-	case "#EXT-X-PART-INF":
-		p.playlist.PartTarget, err = parseSeconds(findAttribute(value, "PART-TARGET"))
 	case "#EXT-X-MEDIA-SEQUENCE":
 		p.segment.Sequence, err = strconv.ParseUint(value, 10, 64)
 	case "#EXT-X-DISCONTINUITY-SEQUENCE":
@@ -130,10 +123,6 @@ func (p *parser) parseLine(line string) (err error) {
 		}
 		part.Duration, err = parseSeconds(findAttribute(value, "DURATION"))
 		p.segment.Parts = append(p.segment.Parts, part)
-	case "#EXT-X-PRELOAD-HINT":
-		if findAttribute(value, "TYPE") == "PART" {
-			p.playlist.HintURI = findAttribute(value, "URI")
-		}
 	case "#EXT-X-ENDLIST":
 		p.playlist.IsEnded = true
 	default:
