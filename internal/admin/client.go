@@ -114,6 +114,12 @@ func (c *Client) ListIngestAddresses(ctx context.Context) ([]string, error) {
 	return addresses, nil
 }
 
+// RemoveNode records that a stopped origin will never return.
+func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, "/v1/nodes/"+url.PathEscape(name), nil)
+	return err
+}
+
 // GetBackup returns all channels with their hashed keys.
 func (c *Client) GetBackup(ctx context.Context) (Backup, error) {
 	return callAPI[Backup](ctx, c, http.MethodGet, "/v1/backup", nil)

@@ -1,0 +1,168 @@
+// Package control serves the admin API and sends webhooks. It keeps no state of its own, so any control node can
+// answer any request.
+package control
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"strings"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/metadata"
+	"vaselka/internal/replication"
+	"vaselka/internal/status"
+	"vaselka/internal/token"
+)
+
+const (
+	maxRequestSize = 64 << 10
+	// maxBackupSize holds about 300,000 channels.
+	maxBackupSize = 64 << 20
+)
+
+// Config holds the dependencies of the API. The caller runs the directory and the tables.
+type Config struct {
+	AdminToken string
+	Directory  *metadata.Directory
+	Channels   *metadata.Channels
+	States     *replication.States
+	Writers    Writers
+	// GetReport returns a node's current status report, or nil.
+	GetReport func(nodeName string) *status.Report
+	// TokenKeys is nil if playback needs no token.
+	TokenKeys *token.Keys
+	Logger    *slog.Logger
+}
+
+// API is the http.Handler of /v1/.
+type API struct {
+	Config
+	mux *http.ServeMux
+}
+
+// route is one operation. A nil result of handle is sent without a body.
+type route struct {
+	pattern    string
+	statusCode int
+	handle     func(*http.Request) (any, error)
+}
+
+func (a *API) listRoutes() []route {
+	return []route{
+		{"GET /v1/channels", http.StatusOK, a.listChannels},
+		{"POST /v1/channels", http.StatusCreated, a.createChannel},
+		{"GET /v1/channels/{name}", http.StatusOK, a.getChannel},
+		{"DELETE /v1/channels/{name}", http.StatusNoContent, a.deleteChannel},
+		{"POST /v1/channels/{name}/keys", http.StatusCreated, a.createKey},
+		{"DELETE /v1/channels/{name}/keys/{id}", http.StatusNoContent, a.revokeKey},
+		{"POST /v1/channels/{name}/end", http.StatusNoContent, a.endBroadcast},
+		{"POST /v1/channels/{name}/cues", http.StatusCreated, a.createCue},
+		{"POST /v1/channels/{name}/tokens", http.StatusCreated, a.createToken},
+		{"GET /v1/nodes", http.StatusOK, a.listNodes},
+		{"DELETE /v1/nodes/{name}", http.StatusNoContent, a.removeNode},
+		{"GET /v1/backup", http.StatusOK, a.getBackup},
+		{"POST /v1/restore", http.StatusOK, a.restoreBackup},
+	}
+}
+
+// NewAPI returns the admin API.
+func NewAPI(config Config) *API {
+	api := &API{Config: config, mux: http.NewServeMux()}
+	methodsByPath := make(map[string][]string)
+	for _, route := range api.listRoutes() {
+		api.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			api.serveRoute(writer, request, route)
+		})
+		method, path, _ := strings.Cut(route.pattern, " ")
+		methodsByPath[path] = append(methodsByPath[path], method)
+	}
+	// ServeMux's own errors are plain text, and clients expect JSON.
+	for path, methods := range methodsByPath {
+		api.mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			allowed := strings.Join(methods, ", ")
+			writer.Header().Set("Allow", allowed)
+			writeError(writer, newError(http.StatusMethodNotAllowed, "method is %.20q, expected %s", request.Method, allowed))
+		})
+	}
+	api.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, newError(http.StatusNotFound, "path %.200q is not part of the API", request.URL.Path))
+	})
+	return api
+}
+
+func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if !a.isAuthorized(request) {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writeError(writer, newError(http.StatusUnauthorized, `the header "Authorization: Bearer <admin token>" is missing or wrong`))
+		return
+	}
+	a.mux.ServeHTTP(writer, request)
+}
+
+func (a *API) isAuthorized(request *http.Request) bool {
+	scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	// Hashes have equal lengths, so the comparison's duration does not reveal the token's.
+	actual, expected := sha256.Sum256([]byte(strings.TrimSpace(credential))), sha256.Sum256([]byte(a.AdminToken))
+	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(actual[:], expected[:]) == 1
+}
+
+func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
+	result, err := route.handle(request)
+	statusCode := route.statusCode
+	if err != nil {
+		refusal, isRefusal := errors.AsType[*admin.Error](err)
+		if !isRefusal {
+			// Every other failure is one of etcd or of an origin, and ends when the cluster recovers.
+			refusal = newError(http.StatusServiceUnavailable, "%v", err)
+			writer.Header().Set("Retry-After", "1")
+		}
+		statusCode, result = refusal.StatusCode, refusal
+	}
+	if request.Method != http.MethodGet {
+		a.Logger.Info("admin request", "method", request.Method, "path", request.URL.Path,
+			"status", statusCode, "remote_address", request.RemoteAddr)
+	}
+	writeJSON(writer, statusCode, result)
+}
+
+func newError(statusCode int, format string, arguments ...any) *admin.Error {
+	return &admin.Error{StatusCode: statusCode, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func writeError(writer http.ResponseWriter, refusal *admin.Error) {
+	writeJSON(writer, refusal.StatusCode, refusal)
+}
+
+func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
+	writer.Header().Set("Cache-Control", "no-store")
+	if value == nil {
+		writer.WriteHeader(statusCode)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(statusCode)
+	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has left.
+}
+
+// decodeBody decodes one JSON value with no unknown field. An empty body gives the zero value.
+func decodeBody[T any](request *http.Request, maxSize int64) (value T, err error) {
+	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxSize))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(&value)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return value, newError(http.StatusRequestEntityTooLarge, "request body has more than %d bytes", maxSize)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return value, newError(http.StatusBadRequest, "request body: %v", err)
+	}
+	if decoder.More() {
+		return value, newError(http.StatusBadRequest, "request body has data after its JSON value")
+	}
+	return value, nil
+}

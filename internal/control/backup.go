@@ -1,0 +1,73 @@
+package control
+
+import (
+	"context"
+	"maps"
+	"net/http"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/metadata"
+)
+
+const (
+	backupVersion = 1
+	// restoreConcurrency lets etcd commit many channels with one fsync.
+	restoreConcurrency = 32
+)
+
+// getBackup leaves out log states, which describe broadcasts in progress and are obsolete within seconds.
+func (a *API) getBackup(request *http.Request) (any, error) {
+	entries, err := a.Channels.List(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	backup := admin.Backup{Version: backupVersion, Channels: make(map[string]metadata.Channel, len(entries))}
+	for _, entry := range entries {
+		backup.Channels[entry.Key] = entry.Value
+	}
+	return backup, nil
+}
+
+// restoreBackup never overwrites a channel, so it cannot bring back one of its revoked keys, and can be repeated
+// after a failure.
+func (a *API) restoreBackup(request *http.Request) (any, error) {
+	backup, err := decodeBody[admin.Backup](request, maxBackupSize)
+	if err != nil {
+		return nil, err
+	}
+	if backup.Version != backupVersion {
+		return nil, newError(http.StatusBadRequest, "backup has version %d, expected %d", backup.Version, backupVersion)
+	}
+	names := slices.Sorted(maps.Keys(backup.Channels))
+	for _, name := range names {
+		if err := backup.Channels[name].Validate(name); err != nil {
+			return nil, newError(http.StatusBadRequest, "backup: %v", err)
+		}
+	}
+	return a.createChannels(request.Context(), names, backup.Channels)
+}
+
+func (a *API) createChannels(ctx context.Context, names []string, channels map[string]metadata.Channel) (admin.RestoreResult, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(restoreConcurrency)
+	isCreated := make([]bool, len(names))
+	for index, name := range names {
+		group.Go(func() (err error) {
+			_, isCreated[index], err = a.Channels.CompareAndSwap(ctx, name, 0, channels[name])
+			return err
+		})
+	}
+	err := group.Wait()
+	result := admin.RestoreResult{ExistingNames: []string{}}
+	for index, name := range names {
+		if isCreated[index] {
+			result.RestoredCount++
+		} else {
+			result.ExistingNames = append(result.ExistingNames, name)
+		}
+	}
+	return result, err
+}

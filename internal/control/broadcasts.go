@@ -1,0 +1,136 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/media"
+	"vaselka/internal/origin"
+	"vaselka/internal/topology"
+)
+
+const (
+	// writerTimeout outlasts a takeover, so that a request made during one reaches the new writer.
+	writerTimeout    = 5 * time.Second
+	writerRetryDelay = 50 * time.Millisecond
+
+	defaultTokenLifetimeSeconds = 3600
+	maxTokenLifetimeSeconds     = 30 * 24 * 3600
+)
+
+// Writers sends idempotent commands to the origin that writes a channel. origin.Client implements it.
+type Writers interface {
+	CommitCue(ctx context.Context, writer topology.Node, channel string, cue media.Cue) error
+	EndBroadcast(ctx context.Context, writer topology.Node, channel string) error
+}
+
+// callWriter repeats command with the channel's current writer until one gives a final answer.
+func (a *API) callWriter(ctx context.Context, channelName string, command func(context.Context, topology.Node) error) error {
+	ctx, cancel := context.WithTimeout(ctx, writerTimeout)
+	defer cancel()
+	for {
+		writer, err := a.findWriter(ctx, channelName)
+		if err == nil {
+			err = command(ctx, writer)
+		}
+		if err == nil || errors.Is(err, origin.ErrNotLive) || errors.Is(err, origin.ErrTooManyCues) {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no writer of channel %q answered within %v: %w", channelName, writerTimeout, err)
+		case <-time.After(writerRetryDelay):
+		}
+	}
+}
+
+func (a *API) findWriter(ctx context.Context, channelName string) (topology.Node, error) {
+	entry := a.States.GetCached(channelName)
+	if !entry.Value.IsLive() {
+		// The broadcast may have started a moment ago, which the cache does not show yet.
+		var err error
+		if entry, err = a.States.Get(ctx, channelName); err != nil {
+			return topology.Node{}, err
+		}
+	}
+	if !entry.Value.HasWriter() || entry.Value.IsEnded {
+		return topology.Node{}, origin.ErrNotLive
+	}
+	writer, isListed := a.Directory.FindNode(entry.Value.GetWriterName())
+	if !isListed {
+		return topology.Node{}, fmt.Errorf("node %s is not registered", entry.Value.GetWriterName())
+	}
+	return writer, nil
+}
+
+func (a *API) endBroadcast(request *http.Request) (any, error) {
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return nil, err
+	}
+	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) error {
+		return a.Writers.EndBroadcast(ctx, writer, channel.Key)
+	})
+	if !errors.Is(err, origin.ErrNotLive) {
+		return nil, err
+	}
+	return nil, nil
+}
+
+func (a *API) createCue(request *http.Request) (any, error) {
+	body, err := decodeBody[admin.Cue](request, maxRequestSize)
+	if err != nil {
+		return nil, err
+	}
+	cue := media.Cue{ID: body.ID}
+	for _, name := range slices.Sorted(maps.Keys(body.Attributes)) {
+		playlistName := strings.TrimPrefix(strings.ToUpper(strings.ReplaceAll(name, "_", "-")), "X-")
+		cue.Attributes = append(cue.Attributes, media.CueAttribute{Name: playlistName, Value: body.Attributes[name]})
+	}
+	if err := cue.Validate(); err != nil {
+		return nil, newError(http.StatusBadRequest, "%v", err)
+	}
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return nil, err
+	}
+	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) error {
+		return a.Writers.CommitCue(ctx, writer, channel.Key, cue)
+	})
+	switch {
+	case errors.Is(err, origin.ErrNotLive):
+		return nil, newError(http.StatusConflict, "channel %q is not broadcasting", channel.Key)
+	case errors.Is(err, origin.ErrTooManyCues):
+		return nil, newError(http.StatusTooManyRequests, "%v", err)
+	}
+	return body, err
+}
+
+func (a *API) createToken(request *http.Request) (any, error) {
+	body, err := decodeBody[admin.TokenRequest](request, maxRequestSize)
+	if err != nil {
+		return nil, err
+	}
+	if body.LifetimeSeconds < 0 || body.LifetimeSeconds > maxTokenLifetimeSeconds {
+		return nil, newError(http.StatusBadRequest, "lifetime_seconds is %d, expected 1 to %d", body.LifetimeSeconds, maxTokenLifetimeSeconds)
+	}
+	if a.TokenKeys == nil {
+		return nil, newError(http.StatusConflict, "playback tokens are off: this control node has no --playback-key-file")
+	}
+	channel, err := a.findChannel(request)
+	if err != nil {
+		return nil, err
+	}
+	lifetime := time.Duration(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)) * time.Second
+	expiry := time.Now().UTC().Add(lifetime).Truncate(time.Second)
+	signed, err := a.TokenKeys.Sign(channel.Key, expiry)
+	return admin.Token{Token: signed, ExpiresAt: expiry}, err
+}

@@ -1,0 +1,167 @@
+package control
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/metadata"
+)
+
+const (
+	maxKeyCount = 16
+	// readTimeout is how long a query waits for etcd before it is answered from the cache.
+	readTimeout = time.Second
+)
+
+// streamKeyPattern keeps a key that the caller chose long enough, and usable in an RTMP or HTTP URL.
+var streamKeyPattern = regexp.MustCompile(`^[A-Za-z0-9_-]{16,128}$`)
+
+type channelEntry = metadata.Entry[metadata.Channel]
+
+func newUnknownChannelError(name string) error {
+	return newError(http.StatusNotFound, "channel %.80q does not exist", name)
+}
+
+// findChannel reads the channel that the request's path names: from etcd, so that a client sees its own writes
+// through any control node, or from the cache during an outage, when an operator needs the answer most.
+func (a *API) findChannel(request *http.Request) (channelEntry, error) {
+	name := request.PathValue("name")
+	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
+	defer cancel()
+	entry, err := a.Channels.Get(ctx, name)
+	if err != nil {
+		if entry = a.Channels.GetCached(name); !entry.Exists() {
+			return entry, err
+		}
+	}
+	if !entry.Exists() {
+		return entry, newUnknownChannelError(name)
+	}
+	return entry, nil
+}
+
+func (a *API) getChannel(request *http.Request) (any, error) {
+	entry, err := a.findChannel(request)
+	if err != nil {
+		return nil, err
+	}
+	tree := a.buildTrees(entry.Key)[entry.Key]
+	channel := a.describeChannel(entry, tree)
+	channel.Tree = tree
+	return channel, nil
+}
+
+func (a *API) listChannels(request *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
+	defer cancel()
+	entries, err := a.Channels.List(ctx)
+	if err != nil {
+		if a.Channels.GetConfirmationTime().IsZero() {
+			return nil, err
+		}
+		entries = a.Channels.ListCached()
+	}
+	trees := a.buildTrees("")
+	list := admin.ChannelList{Channels: make([]admin.Channel, len(entries))}
+	for index, entry := range entries {
+		list.Channels[index] = a.describeChannel(entry, trees[entry.Key])
+	}
+	return list, nil
+}
+
+func (a *API) createChannel(request *http.Request) (any, error) {
+	body, err := decodeBody[admin.CreateChannelRequest](request, maxRequestSize)
+	if err != nil {
+		return nil, err
+	}
+	if err := metadata.ValidateChannelName(body.Name); err != nil {
+		return nil, newError(http.StatusBadRequest, "%v", err)
+	}
+	issued, key, err := issueKey(body.Name, body.StreamKey)
+	if err != nil {
+		return nil, err
+	}
+	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
+	_, isCreated, err := a.Channels.CompareAndSwap(request.Context(), body.Name, 0, channel)
+	if err == nil && !isCreated {
+		err = newError(http.StatusConflict, "channel %q already exists", body.Name)
+	}
+	return issued, err
+}
+
+// deleteChannel leaves the end of the broadcast to its writer, which watches the table.
+func (a *API) deleteChannel(request *http.Request) (any, error) {
+	name := request.PathValue("name")
+	for {
+		entry, err := a.Channels.Get(request.Context(), name)
+		if err != nil {
+			return nil, err
+		}
+		if !entry.Exists() {
+			return nil, newUnknownChannelError(name)
+		}
+		if isAbsent, err := a.Channels.CompareAndDelete(request.Context(), name, entry.Revision); isAbsent || err != nil {
+			return nil, err
+		}
+	}
+}
+
+func issueKey(channelName, secret string) (admin.IssuedKey, metadata.StreamKey, error) {
+	if secret == "" {
+		secret = metadata.GenerateSecret()
+	}
+	if !streamKeyPattern.MatchString(secret) {
+		return admin.IssuedKey{}, metadata.StreamKey{},
+			newError(http.StatusBadRequest, `stream_key has %d characters, expected 16 to 128 letters, digits, "-" and "_"`, len(secret))
+	}
+	key := metadata.NewStreamKey(secret)
+	return admin.IssuedKey{ChannelName: channelName, KeyID: key.GetID(), StreamKey: secret}, key, nil
+}
+
+func (a *API) createKey(request *http.Request) (any, error) {
+	body, err := decodeBody[admin.CreateKeyRequest](request, maxRequestSize)
+	if err != nil {
+		return nil, err
+	}
+	issued, key, err := issueKey(request.PathValue("name"), body.StreamKey)
+	if err != nil {
+		return nil, err
+	}
+	return issued, a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+		keys = slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return body.RevokesOthers || other.SHA256 == key.SHA256 })
+		if len(keys) >= maxKeyCount {
+			return nil, newError(http.StatusConflict, "channel %q has the maximum of %d stream keys", issued.ChannelName, maxKeyCount)
+		}
+		return append(keys, key), nil
+	})
+}
+
+func (a *API) revokeKey(request *http.Request) (any, error) {
+	keyID := request.PathValue("id")
+	return nil, a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+		index := slices.IndexFunc(keys, func(key metadata.StreamKey) bool { return key.GetID() == keyID })
+		if index < 0 {
+			return nil, newError(http.StatusNotFound, "channel %q has no stream key with the ID %.80q", request.PathValue("name"), keyID)
+		}
+		return slices.Delete(keys, index, index+1), nil
+	})
+}
+
+// updateKeys replaces a channel's keys with the result of modify, which receives a copy of them.
+func (a *API) updateKeys(request *http.Request, modify func([]metadata.StreamKey) ([]metadata.StreamKey, error)) error {
+	_, err := a.Channels.Update(request.Context(), request.PathValue("name"), func(entry channelEntry) (channel metadata.Channel, err error) {
+		if !entry.Exists() {
+			return channel, newUnknownChannelError(entry.Key)
+		}
+		channel = entry.Value
+		channel.StreamKeys, err = modify(slices.Clone(channel.StreamKeys))
+		return channel, err
+	})
+	return err
+}

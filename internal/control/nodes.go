@@ -1,0 +1,38 @@
+package control
+
+import (
+	"net/http"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/replication"
+	"vaselka/internal/topology"
+)
+
+func (a *API) listNodes(*http.Request) (any, error) {
+	list := admin.NodeList{Nodes: []admin.Node{}, IsCurrent: a.Directory.IsCurrent()}
+	for _, role := range topology.ListRoles() {
+		for _, registration := range a.Directory.ListNodes(role) {
+			node := admin.Node{Node: registration}
+			if report := a.GetReport(node.Name); report != nil {
+				node.IsReporting, node.CPUCores, node.ChannelCount = true, report.CPUCores, len(report.Channels)
+				node.ViewerCount, node.ViewerCapacity = report.ViewerCount, report.ViewerCapacity
+			}
+			list.Nodes = append(list.Nodes, node)
+		}
+	}
+	return list, nil
+}
+
+// removeNode records that an origin is gone for good. Doing so for a running one would defeat the fencing of its
+// writers, so a registered node is refused.
+func (a *API) removeNode(request *http.Request) (any, error) {
+	name := request.PathValue("name")
+	if _, isListed := a.Directory.FindNode(name); isListed {
+		return nil, newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
+	}
+	channelCount, err := replication.RemoveStore(request.Context(), a.States, name)
+	if err == nil && channelCount == 0 {
+		err = newError(http.StatusNotFound, "no channel is waiting for a store named %.200q", name)
+	}
+	return nil, err
+}
