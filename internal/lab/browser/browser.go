@@ -1,0 +1,162 @@
+// Package browser drives one page of headless Chromium through the DevTools protocol. It talks over a pipe, so it
+// needs no port and works across network namespaces.
+package browser
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// callTimeout bounds a call whose context has no earlier deadline.
+const callTimeout = 30 * time.Second
+
+var executableNames = []string{"chromium", "chromium-browser", "google-chrome"}
+
+// Options configures a browser.
+type Options struct {
+	// CommandPrefix, such as {"ip", "netns", "exec", "viewer"}, must replace itself with the command that follows it.
+	CommandPrefix  []string
+	ExtraArguments []string
+}
+
+// Browser is a Chromium process with one page. Its methods are safe for concurrent use.
+type Browser struct {
+	command          *exec.Cmd
+	profileDirectory string
+
+	mutex         sync.Mutex
+	requestPipe   *os.File
+	responsePipe  *os.File
+	responses     *bufio.Reader
+	sessionID     string
+	lastRequestID int
+}
+
+// Start starts the Chromium on PATH with an empty profile.
+func Start(ctx context.Context, options Options) (*Browser, error) {
+	browser := new(Browser)
+	err := browser.startProcess(options)
+	if err == nil {
+		err = browser.openPage(ctx)
+	}
+	if err != nil {
+		browser.Close()
+		return nil, fmt.Errorf("start Chromium: %w", err)
+	}
+	return browser, nil
+}
+
+func (b *Browser) startProcess(options Options) (err error) {
+	index := slices.IndexFunc(executableNames, func(name string) bool {
+		_, err := exec.LookPath(name)
+		return err == nil
+	})
+	if index < 0 {
+		return fmt.Errorf("none of %q is on PATH", executableNames)
+	}
+	if b.profileDirectory, err = os.MkdirTemp("", "vaselka-browser-"); err != nil {
+		return err
+	}
+	arguments := slices.Concat(options.CommandPrefix, []string{
+		executableNames[index], "--headless", "--remote-debugging-pipe", "--user-data-dir=" + b.profileDirectory,
+		"--autoplay-policy=no-user-gesture-required", "--mute-audio", "--hide-scrollbars", "--no-first-run", "--disable-gpu",
+		"--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync",
+	}, options.ExtraArguments)
+	if os.Geteuid() == 0 {
+		arguments = append(arguments, "--no-sandbox") // Chromium refuses to start as root with its sandbox.
+	}
+	var childInput, childOutput *os.File
+	if childInput, b.requestPipe, err = os.Pipe(); err != nil {
+		return err
+	}
+	defer childInput.Close()
+	if b.responsePipe, childOutput, err = os.Pipe(); err != nil {
+		return err
+	}
+	defer childOutput.Close()
+	b.responses = bufio.NewReader(b.responsePipe)
+	b.command = exec.Command(arguments[0], arguments[1:]...)
+	b.command.ExtraFiles = []*os.File{childInput, childOutput}
+	b.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return b.command.Start()
+}
+
+func (b *Browser) openPage(ctx context.Context) error {
+	var page struct{ TargetID, SessionID string }
+	if err := b.Call(ctx, "Target.createTarget", map[string]any{"url": "about:blank"}, &page); err != nil {
+		return err
+	}
+	err := b.Call(ctx, "Target.attachToTarget", map[string]any{"targetId": page.TargetID, "flatten": true}, &page)
+	b.sessionID = page.SessionID
+	return err
+}
+
+// Close ends the browser's processes and deletes its profile.
+func (b *Browser) Close() {
+	if b.command != nil && b.command.Process != nil {
+		_ = syscall.Kill(-b.command.Process.Pid, syscall.SIGKILL)
+		_ = b.command.Wait() // It reports the signal.
+	}
+	_, _, _ = b.requestPipe.Close(), b.responsePipe.Close(), os.RemoveAll(b.profileDirectory)
+}
+
+// Call sends a DevTools command to the page, and decodes its result unless result is nil. Events are discarded.
+func (b *Browser) Call(ctx context.Context, method string, parameters map[string]any, result any) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.lastRequestID++
+	request, err := json.Marshal(struct {
+		ID         int            `json:"id"`
+		SessionID  string         `json:"sessionId,omitempty"`
+		Method     string         `json:"method"`
+		Parameters map[string]any `json:"params,omitempty"`
+	}{b.lastRequestID, b.sessionID, method, parameters})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(ctx.Err(), b.responsePipe.SetReadDeadline(time.Now().Add(callTimeout))); err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { _ = b.responsePipe.SetReadDeadline(time.Now()) })()
+	if _, err = b.requestPipe.Write(append(request, 0)); err == nil {
+		err = b.readResult(result)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", method, err)
+	}
+	return nil
+}
+
+func (b *Browser) readResult(result any) error {
+	for {
+		message, err := b.responses.ReadBytes(0)
+		if err != nil {
+			return err
+		}
+		var response struct {
+			ID     int
+			Result json.RawMessage
+			Error  *struct{ Message string }
+		}
+		switch err := json.Unmarshal(message[:len(message)-1], &response); {
+		case err != nil:
+			return err
+		case response.ID != b.lastRequestID:
+		case response.Error != nil:
+			return errors.New(response.Error.Message)
+		case result == nil:
+			return nil
+		default:
+			return json.Unmarshal(response.Result, result)
+		}
+	}
+}
