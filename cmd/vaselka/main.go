@@ -9,6 +9,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"vaselka/internal/topology"
+	"vaselka/internal/version"
 )
 
 func main() {
@@ -22,14 +25,24 @@ func main() {
 }
 
 func newRootCommand() *cobra.Command {
+	cobra.EnableCommandSorting = false
 	root := &cobra.Command{
 		Use:           "vaselka",
 		Short:         "Low-Latency HLS from the encoder's frame to the viewer's screen",
+		Version:       version.Get(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		// One constructor per line.
+		newUpCommand(),
+		newRoleCommand(topology.RoleControl, "Run a control node: an etcd member, the admin API and the cluster page"),
+		newRoleCommand(topology.RoleOrigin, "Run an origin, which packages and stores channels"),
+		newRoleCommand(topology.RoleRelay, "Run a relay, which passes channels from origins to edges"),
+		newRoleCommand(topology.RoleEdge, "Run an edge, which serves playlists and parts to viewers"),
+		newRoleCommand(topology.RoleRouter, "Run a router, which sends each viewer to edges and serves the watch page"),
+		newChannelCommand(),
+		newNodeCommand(),
+		newCertificateCommand(),
 		newBenchCommand(),
 		newCheckCommand(),
 		newRecordCommand(),

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"vaselka/internal/admin"
+)
+
+func newChannelCommand() *cobra.Command {
+	command, options := newAdminGroup("channel", "Manage channels, their stream keys and their broadcasts")
+	command.AddCommand(
+		adminCall[admin.IssuedKey]{
+			use: "create NAME", summary: "Create a channel and print its stream key", arguments: cobra.ExactArgs(1),
+			call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.IssuedKey, error) {
+				return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: arguments[0]})
+			},
+			print: printStreamKey,
+		}.buildCommand(options),
+		adminCall[admin.ChannelList]{
+			use: "list", summary: "List channels with their health and viewers", arguments: cobra.NoArgs,
+			call: func(ctx context.Context, client *admin.Client, _ []string) (admin.ChannelList, error) {
+				channels, err := client.ListChannels(ctx)
+				return admin.ChannelList{Channels: channels}, err
+			},
+			print: printChannels,
+		}.buildCommand(options),
+		adminCall[admin.Channel]{
+			use: "show NAME", summary: "Show a channel's keys, stores and fan-out tree", arguments: cobra.ExactArgs(1),
+			call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
+				return client.GetChannel(ctx, arguments[0])
+			},
+			print: printChannel,
+		}.buildCommand(options),
+		newAdminAction(options, "end NAME", "End the current broadcast; the stream key can start another", cobra.ExactArgs(1),
+			func(ctx context.Context, client *admin.Client, arguments []string) error {
+				return client.EndBroadcast(ctx, arguments[0])
+			}),
+		newAdminAction(options, "delete NAME", "End the broadcast and delete the channel", cobra.ExactArgs(1),
+			func(ctx context.Context, client *admin.Client, arguments []string) error {
+				return client.DeleteChannel(ctx, arguments[0])
+			}),
+		newKeyCall("add-key NAME", "Print an additional stream key", false).buildCommand(options),
+		newKeyCall("rotate-key NAME", "Print a new stream key and revoke all others", true).buildCommand(options),
+		newAdminAction(options, "revoke-key NAME KEY_ID", "Revoke a stream key, and end a broadcast that uses it", cobra.ExactArgs(2),
+			func(ctx context.Context, client *admin.Client, arguments []string) error {
+				return client.RevokeKey(ctx, arguments[0], arguments[1])
+			}),
+		newCueCommand(options),
+		newTokenCommand(options),
+		adminCall[admin.Backup]{
+			use: "backup", summary: "Print all channels and their hashed keys as JSON", arguments: cobra.NoArgs,
+			call: func(ctx context.Context, client *admin.Client, _ []string) (admin.Backup, error) {
+				return client.GetBackup(ctx)
+			},
+		}.buildCommand(options),
+		newRestoreCommand(options),
+	)
+	return command
+}
+
+func newKeyCall(use, summary string, revokesOthers bool) adminCall[admin.IssuedKey] {
+	return adminCall[admin.IssuedKey]{
+		use: use, summary: summary, arguments: cobra.ExactArgs(1),
+		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.IssuedKey, error) {
+			return client.CreateKey(ctx, arguments[0], admin.CreateKeyRequest{RevokesOthers: revokesOthers})
+		},
+		print: printStreamKey,
+	}
+}
+
+func newCueCommand(options *adminOptions) *cobra.Command {
+	command := newAdminAction(options, "cue NAME CUE_ID [ATTRIBUTE=VALUE...]", "Mark the next frame of a broadcast, such as the start of a deal", cobra.MinimumNArgs(2),
+		func(ctx context.Context, client *admin.Client, arguments []string) error {
+			cue := admin.Cue{ID: arguments[1], Attributes: make(map[string]string)}
+			for _, argument := range arguments[2:] {
+				name, value, isAssignment := strings.Cut(argument, "=")
+				if !isAssignment {
+					return fmt.Errorf("argument %q is not of the form ATTRIBUTE=VALUE", argument)
+				}
+				cue.Attributes[name] = value
+			}
+			return client.CreateCue(ctx, arguments[0], cue)
+		})
+	command.Example = `  vaselka channel cue demo-1 deal-7 title="Linen shirt" price='$19' duration=20`
+	return command
+}
+
+func newTokenCommand(options *adminOptions) *cobra.Command {
+	var lifetime time.Duration
+	command := adminCall[admin.Token]{
+		use: "token NAME", summary: "Print a playback token", arguments: cobra.ExactArgs(1),
+		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.Token, error) {
+			if lifetime <= 0 {
+				return admin.Token{}, fmt.Errorf("--lifetime is %v, expected above 0", lifetime)
+			}
+			return client.CreateToken(ctx, arguments[0], admin.TokenRequest{LifetimeSeconds: int(math.Ceil(lifetime.Seconds()))})
+		},
+		print: func(output io.Writer, token admin.Token) { fmt.Fprintln(output, token.Token) },
+	}.buildCommand(options)
+	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "time until the token expires")
+	return command
+}
+
+func newRestoreCommand(options *adminOptions) *cobra.Command {
+	return adminCall[admin.RestoreResult]{
+		use: "restore FILE", summary: "Create the channels of a backup that do not exist", arguments: cobra.ExactArgs(1),
+		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.RestoreResult, error) {
+			data, err := os.ReadFile(arguments[0])
+			if err != nil {
+				return admin.RestoreResult{}, err
+			}
+			var backup admin.Backup
+			if err := json.Unmarshal([]byte(strings.TrimPrefix(string(data), "\uFEFF")), &backup); err != nil {
+				return admin.RestoreResult{}, fmt.Errorf("%s is not a backup: %w", arguments[0], err)
+			}
+			return client.RestoreBackup(ctx, backup)
+		},
+		print: func(output io.Writer, result admin.RestoreResult) {
+			fmt.Fprintf(output, "%d channels restored; %d already existed and were not changed\n", result.RestoredCount, len(result.ExistingNames))
+		},
+	}.buildCommand(options)
+}
+
+// printStreamKey prints nothing but the key, so that a script can capture it.
+func printStreamKey(output io.Writer, key admin.IssuedKey) { fmt.Fprintln(output, key.StreamKey) }
+
+func printChannels(output io.Writer, list admin.ChannelList) {
+	fmt.Fprintln(output, "NAME\tVIEWERS\tWRITER\tHEALTH")
+	for _, channel := range list.Channels {
+		fmt.Fprintf(output, "%s\t%d\t%s\t%s\n", channel.Name, channel.ViewerCount, cmp.Or(channel.Writer, "-"), formatHealth(channel.Health))
+	}
+}
+
+func printChannel(output io.Writer, channel admin.Channel) {
+	fmt.Fprintf(output, "Name\t%s\nHealth\t%s\nViewers\t%d\n", channel.Name, formatHealth(channel.Health), channel.ViewerCount)
+	fmt.Fprintf(output, "Writer\t%s\nStores\t%s\n", cmp.Or(channel.Writer, "-"), cmp.Or(strings.Join(channel.Stores, ", "), "-"))
+	for _, rung := range channel.Ladder {
+		fmt.Fprintf(output, "Rung\t%s, %dx%d, %d kbit/s\n", rung.Name, rung.Width, rung.Height, rung.Bitrate/1000)
+	}
+	for _, key := range channel.StreamKeys {
+		fmt.Fprintf(output, "Key ID\t%s, created %s\n", key.ID, key.CreatedAt.Format(time.RFC3339))
+	}
+	if len(channel.Tree) > 0 {
+		fmt.Fprintln(output, "\nNODE\tPARENT\tCHILDREN\tVIEWERS")
+	}
+	for _, node := range channel.Tree {
+		fmt.Fprintf(output, "%s\t%s\t%d\t%d\n", node.Name, cmp.Or(node.Parent, "-"), node.ChildCount, node.ViewerCount)
+	}
+}
+
+func formatHealth(health admin.Health) string {
+	if health.Reason == "" {
+		return string(health.State)
+	}
+	return fmt.Sprintf("%s: %s", health.State, health.Reason)
+}

@@ -1,0 +1,37 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"vaselka/internal/config"
+	"vaselka/internal/node"
+	"vaselka/internal/topology"
+)
+
+func newRoleCommand(role topology.Role, summary string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   string(role),
+		Short: summary,
+		Long: summary + `.
+
+Each flag can also be a variable (--peer-listen is VASELKA_PEER_LISTEN) or a key of the --config file.
+SIGTERM hands the node's work to other nodes before it exits.`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	configPath := flags.String("config", "", "YAML `file` whose keys are the names of these flags")
+	process := node.New(role, flags)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := applyEnvironment(command); err != nil {
+			return err
+		}
+		if *configPath != "" {
+			if err := config.ApplyFile(flags, *configPath); err != nil {
+				return err
+			}
+		}
+		return process.Run(command.Context())
+	}
+	return command
+}

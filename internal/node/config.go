@@ -1,0 +1,156 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/topology"
+)
+
+// commonConfig holds the settings of every role.
+type commonConfig struct {
+	name, zone, machine, location string
+	dataDirectory                 string
+	certificateDirectory          string
+	etcdAddresses                 []string
+	etcdAuthority                 string
+	etcdCertificate, etcdKey      string
+	peerListen, peerAddress       string
+	httpListen, url               string
+	httpsListen, tlsURL           string
+	tlsCertificate, tlsKey        string
+	metricsListen, pprofListen    string
+	logLevel                      slog.Level
+	logFormat                     string
+	drainTimeout                  time.Duration
+}
+
+// defaultPorts gives each role its own range, so that one node of each can share a machine. The HTTP port is listed;
+// the role's other listeners follow it.
+var defaultPorts = map[topology.Role]int{
+	topology.RoleRouter:  8400,
+	topology.RoleControl: 8410,
+	topology.RoleOrigin:  8420,
+	topology.RoleRelay:   8430,
+	topology.RoleEdge:    8440,
+}
+
+func formatDefaultAddress(role topology.Role, offset int) string {
+	return fmt.Sprintf("127.0.0.1:%d", defaultPorts[role]+offset)
+}
+
+func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
+	flags.StringVar(&c.name, "name", "", "unique, stable `name` of this node (default: <machine>-"+string(role)+")")
+	flags.StringVar(&c.zone, "zone", "default", "failure `domain` that copies and backup edges are spread over")
+	flags.StringVar(&c.machine, "machine", "", "`name` of the machine; two nodes on one never count as two copies (default: the host name)")
+	flags.StringVar(&c.location, "location", "", "`name` of the group of viewers that this node is near")
+	flags.StringVar(&c.dataDirectory, "data-dir", "", "`directory` of an origin's records or a control node's etcd data (default: vaselka-data/<name>)")
+	flags.StringVar(&c.certificateDirectory, "certificate-dir", "", "`directory` with ca.crt, node.crt and node.key, from \"vaselka certificate\" (required)")
+	flags.StringSliceVar(&c.etcdAddresses, "etcd", []string{formatDefaultAddress(topology.RoleControl, 2)}, "`host:port,...` of the etcd members")
+	flags.StringVar(&c.etcdAuthority, "etcd-ca", "", "CA `file` of an external etcd (default: the cluster's CA and node certificate)")
+	flags.StringVar(&c.etcdCertificate, "etcd-certificate", "", "client certificate `file` for an external etcd")
+	flags.StringVar(&c.etcdKey, "etcd-key", "", "private key `file` of --etcd-certificate")
+	flags.StringVar(&c.peerListen, "peer-listen", formatDefaultAddress(role, 1), "`host:port` of the mutual TLS listener for other nodes")
+	flags.StringVar(&c.peerAddress, "peer-address", "", "`host:port` at which other nodes reach --peer-listen (default: the same)")
+	flags.StringVar(&c.httpListen, "http-listen", formatDefaultAddress(role, 0), "`host:port` of the cleartext HTTP listener; empty disables it")
+	flags.StringVar(&c.url, "url", "", "base `URL` at which clients reach --http-listen (default: derived from it)")
+	flags.StringVar(&c.httpsListen, "https-listen", "", "`host:port` of the HTTPS listener")
+	flags.StringVar(&c.tlsURL, "tls-url", "", "base `URL` at which clients reach --https-listen (default: derived from it)")
+	flags.StringVar(&c.tlsCertificate, "tls-certificate", "", "certificate chain `file` for clients, reloaded on change (default: <certificate-dir>/server.crt)")
+	flags.StringVar(&c.tlsKey, "tls-key", "", "private key `file` of --tls-certificate (default: <certificate-dir>/server.key)")
+	flags.StringVar(&c.metricsListen, "metrics-listen", "", "`host:port` that serves /metrics instead of the HTTP listeners, to keep it private")
+	flags.StringVar(&c.pprofListen, "pprof-listen", "", "`host:port` that serves /debug/pprof/, without authentication")
+	flags.TextVar(&c.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
+	flags.StringVar(&c.logFormat, "log-format", "json", "`format` of the log on standard error: json or text")
+	flags.DurationVar(&c.drainTimeout, "drain-timeout", 20*time.Second, "longest time to hand over work after SIGTERM")
+}
+
+var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// resolve fills in the defaults that depend on other settings, and checks the result.
+func (c *commonConfig) resolve(role topology.Role) (err error) {
+	if c.machine == "" {
+		if c.machine, err = os.Hostname(); err != nil {
+			return fmt.Errorf("--machine is not set, and the host name is unknown: %w", err)
+		}
+	}
+	if c.name == "" {
+		c.name = c.machine + "-" + string(role)
+	}
+	if c.dataDirectory == "" {
+		c.dataDirectory = filepath.Join("vaselka-data", c.name)
+	}
+	c.url, c.tlsURL = strings.TrimSuffix(c.url, "/"), strings.TrimSuffix(c.tlsURL, "/")
+	problems := []error{
+		validateLabel("name", c.name), validateLabel("zone", c.zone), validateLabel("machine", c.machine),
+		validateBaseURL("url", c.url), validateBaseURL("tls-url", c.tlsURL),
+	}
+	if c.location != "" {
+		problems = append(problems, validateLabel("location", c.location))
+	}
+	for _, address := range c.etcdAddresses {
+		problems = append(problems, validateAddress("etcd", address))
+	}
+	if c.certificateDirectory == "" {
+		problems = append(problems, errors.New(`--certificate-dir is required; "vaselka certificate" creates one`))
+	}
+	if (c.etcdAuthority == "") != (c.etcdCertificate == "") || (c.etcdAuthority == "") != (c.etcdKey == "") {
+		problems = append(problems, errors.New("--etcd-ca, --etcd-certificate and --etcd-key must be set together"))
+	}
+	if c.httpListen == "" && c.httpsListen == "" {
+		problems = append(problems, errors.New("--http-listen and --https-listen are both empty"))
+	}
+	if c.logFormat != "json" && c.logFormat != "text" {
+		problems = append(problems, fmt.Errorf("--log-format is %q, expected json or text", c.logFormat))
+	}
+	if c.drainTimeout < 0 {
+		problems = append(problems, fmt.Errorf("--drain-timeout is %v, expected at least 0", c.drainTimeout))
+	}
+	return errors.Join(problems...)
+}
+
+func validateLabel(flagName, value string) error {
+	if !labelPattern.MatchString(value) {
+		return fmt.Errorf(`--%s is %q, expected 1 to 128 letters, digits, ".", "-" and "_"`, flagName, value)
+	}
+	return nil
+}
+
+func validateAddress(flagName, value string) error {
+	if host, port, err := net.SplitHostPort(value); err != nil || host == "" || port == "" || strings.Contains(value, "/") {
+		return fmt.Errorf("--%s has %q, expected host:port", flagName, value)
+	}
+	return nil
+}
+
+func validateBaseURL(flagName, value string) error {
+	if value == "" {
+		return nil
+	}
+	parsed, err := url.Parse(value)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.String() != value ||
+		strings.ContainsAny(value, "?#") {
+		return fmt.Errorf("--%s is %q, expected a URL such as https://edge-1.example.com", flagName, value)
+	}
+	return nil
+}
+
+func (c *commonConfig) newLogger(output io.Writer) *slog.Logger {
+	options := &slog.HandlerOptions{Level: c.logLevel}
+	var handler slog.Handler = slog.NewJSONHandler(output, options)
+	if c.logFormat == "text" {
+		handler = slog.NewTextHandler(output, options)
+	}
+	return slog.New(handler).With("node", c.name)
+}

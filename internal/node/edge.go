@@ -1,0 +1,64 @@
+package node
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/edge"
+	"vaselka/internal/fanout"
+	"vaselka/internal/token"
+)
+
+type edgeRole struct {
+	config       edge.Config
+	playbackKeys playbackKeyFile
+}
+
+func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&r.config.Server, "server", edge.ServerStandard, "HTTP server `type`: event-loop or standard")
+	flags.IntVar(&r.config.WorkerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
+	flags.IntVar(&r.config.MaxViewerCount, "max-viewers", 0, "fixed `limit` of viewer connections (default: follow the measured load)")
+	r.playbackKeys.addFlag(flags)
+}
+
+func (r *edgeRole) setUp(node *Node) (err error) {
+	config := r.config
+	if config.TokenKeys, err = r.playbackKeys.load(); err != nil {
+		return err
+	}
+	config.Watcher = node.addFanout(fanout.Config{})
+	config.Fallback, config.Logger, config.Registerer = node.mux, node.logger, node.registry
+	server, err := edge.New(config)
+	if err != nil {
+		return err
+	}
+	node.httpServer = server
+	node.statusSources = append(node.statusSources, server)
+	return nil
+}
+
+// playbackKeyFile is the setting that control nodes, routers and edges share to sign and verify playback tokens.
+type playbackKeyFile struct {
+	path string
+}
+
+func (f *playbackKeyFile) addFlag(flags *pflag.FlagSet) {
+	flags.StringVar(&f.path, "playback-key-file", "", "`file` of keys for playback tokens, one per line; with it, playback needs a token")
+}
+
+// load returns nil if playback needs no token.
+func (f *playbackKeyFile) load() (keys *token.Keys, err error) {
+	if f.path == "" {
+		return nil, nil
+	}
+	data, err := os.ReadFile(f.path)
+	if err == nil {
+		keys, err = token.ParseKeys(string(data))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("--playback-key-file %s: %w", f.path, err)
+	}
+	return keys, nil
+}

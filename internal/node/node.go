@@ -1,0 +1,229 @@
+// Package node wires packages into the five roles, and runs one of them as a process.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/pflag"
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/metadata"
+	"vaselka/internal/pki"
+	"vaselka/internal/status"
+	"vaselka/internal/topology"
+	"vaselka/internal/wire"
+)
+
+// role is the part of a node that differs between roles.
+type role interface {
+	addFlags(flags *pflag.FlagSet)
+	// setUp constructs the role's components and attaches them to node. Nothing runs until it has returned.
+	setUp(node *Node) error
+}
+
+// Node is one process of a cluster.
+type Node struct {
+	role   role
+	config commonConfig
+
+	// These are ready when role.setUp is called. ctx ends after the drain.
+	ctx        context.Context
+	self       topology.Node
+	logger     *slog.Logger
+	registry   *prometheus.Registry
+	peerTLS    *tls.Config
+	etcd       *metadata.Client
+	directory  *metadata.Directory
+	peerServer *wire.Server
+	mux        *http.ServeMux
+
+	// role.setUp adds to these.
+	httpServer    httpServer
+	tasks         []func(context.Context) error
+	statusSources []status.Source
+	// loadSteps must complete before the node registers and accepts work.
+	loadSteps []func(context.Context) error
+	// drainSteps run in order after the node has been marked as draining.
+	drainSteps []func(context.Context)
+	// closeSteps run in reverse order after all tasks have returned.
+	closeSteps []func()
+
+	isDraining atomic.Bool
+	isReady    atomic.Bool
+}
+
+// New returns a node of the given role, whose settings it declares in flags.
+func New(name topology.Role, flags *pflag.FlagSet) *Node {
+	node := &Node{self: topology.Node{Role: name}}
+	node.role = map[topology.Role]role{
+		topology.RoleControl: new(controlRole),
+		topology.RoleOrigin:  new(originRole),
+		topology.RoleRelay:   new(relayRole),
+		topology.RoleEdge:    new(edgeRole),
+		topology.RoleRouter:  new(routerRole),
+	}[name]
+	node.role.addFlags(flags)
+	node.config.addFlags(flags, name)
+	return node
+}
+
+// Run runs the node until ctx ends, then drains it and returns nil. It returns early if a component fails.
+func (n *Node) Run(ctx context.Context) error {
+	tasksContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopTasks()
+	tasks, tasksContext := errgroup.WithContext(tasksContext)
+	n.ctx = tasksContext
+	defer func() {
+		for _, step := range slices.Backward(n.closeSteps) {
+			step()
+		}
+	}()
+	if err := n.setUp(); err != nil {
+		return err
+	}
+	for _, task := range n.tasks {
+		tasks.Go(func() error { return task(tasksContext) })
+	}
+	n.logger.Info("node is starting", "role", n.self.Role, "peer_address", n.self.PeerAddress, "url", n.self.URL)
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(tasksContext, cancel)
+	n.runRegistered(ctx)
+	stopTasks()
+	return tasks.Wait()
+}
+
+func (n *Node) setUp() (err error) {
+	config := &n.config
+	if err := config.resolve(n.self.Role); err != nil {
+		return err
+	}
+	n.logger = config.newLogger(os.Stderr)
+	n.self.Name, n.self.BootID = config.name, rand.Uint64()
+	n.self.Zone, n.self.Machine, n.self.Location = config.zone, config.machine, config.location
+	if n.peerTLS, err = pki.LoadNodeConfig(pki.GetNodeFiles(config.certificateDirectory)); err != nil {
+		return fmt.Errorf("--certificate-dir: %w", err)
+	}
+	if err := n.connectToEtcd(); err != nil {
+		return err
+	}
+	n.setUpMonitoring()
+	if err := errors.Join(n.setUpPeerServer(), n.setUpHTTP(), n.setUpPrivateListeners()); err != nil {
+		return err
+	}
+	if err := n.role.setUp(n); err != nil {
+		return err
+	}
+	n.tasks = append(n.tasks, status.NewService(n.peerServer, n.statusSources...).Run)
+	return nil
+}
+
+func (n *Node) connectToEtcd() (err error) {
+	config, tlsConfig := &n.config, n.peerTLS
+	if config.etcdAuthority != "" {
+		files := pki.Files{Authority: config.etcdAuthority, Certificate: config.etcdCertificate, Key: config.etcdKey}
+		if tlsConfig, err = pki.LoadMutualConfig(files); err != nil {
+			return fmt.Errorf("--etcd-certificate: %w", err)
+		}
+	}
+	if n.etcd, err = metadata.NewClient(config.etcdAddresses, tlsConfig, n.logger); err != nil {
+		return fmt.Errorf("--etcd: %w", err)
+	}
+	n.closeSteps = append(n.closeSteps, n.etcd.Close)
+	n.directory = metadata.NewDirectory(n.etcd)
+	n.addCache(n.directory)
+	return nil
+}
+
+// addTask adds a function that runs until the node has drained.
+func (n *Node) addTask(run func(context.Context)) {
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		run(ctx)
+		return nil
+	})
+}
+
+// etcdCache is a metadata.Table or the Directory.
+type etcdCache interface {
+	Run(context.Context)
+	WaitUntilLoaded(context.Context) error
+}
+
+// addCache maintains a cache, and delays the node's registration until it is loaded.
+func (n *Node) addCache(cache etcdCache) {
+	n.addTask(cache.Run)
+	n.loadSteps = append(n.loadSteps, cache.WaitUntilLoaded)
+}
+
+// runRegistered keeps the node in the directory until ctx ends and the node has drained.
+func (n *Node) runRegistered(ctx context.Context) {
+	for _, step := range n.loadSteps {
+		if step(ctx) != nil {
+			return
+		}
+	}
+	registration := metadata.NewRegistration(n.etcd, n.self)
+	registrationContext, deregister := context.WithCancel(n.ctx)
+	deregistered := make(chan struct{})
+	go func() {
+		defer close(deregistered)
+		registration.Run(registrationContext)
+	}()
+	if waitUntil(ctx, n.isListed) {
+		n.isReady.Store(true)
+		n.logger.Info("node is ready")
+	}
+	<-ctx.Done()
+	if n.ctx.Err() == nil {
+		n.drain(registration)
+	}
+	deregister()
+	<-deregistered
+}
+
+func (n *Node) isListed() bool {
+	listed, _ := n.directory.FindNode(n.self.Name)
+	return listed.BootID == n.self.BootID
+}
+
+func (n *Node) drain(registration *metadata.Registration) {
+	n.logger.Info("node is draining")
+	n.isDraining.Store(true)
+	startedAt := time.Now()
+	ctx, cancel := context.WithTimeout(n.ctx, n.config.drainTimeout)
+	defer cancel()
+	if err := registration.MarkDraining(ctx); err != nil {
+		// Handing over needs etcd. Peers fail over by themselves, as they do after a crash.
+		n.logger.Warn("exiting without a handover", "error", err)
+		return
+	}
+	for _, step := range n.drainSteps {
+		step(ctx)
+	}
+	_ = n.httpServer.Drain(ctx) // The only error is the timeout, which is logged below.
+	n.logger.Info("node has drained", "duration_seconds", time.Since(startedAt).Seconds(), "timed_out", ctx.Err() != nil)
+}
+
+// waitUntil polls condition, and reports whether it became true before ctx ended.
+func waitUntil(ctx context.Context, condition func() bool) bool {
+	for !condition() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return true
+}

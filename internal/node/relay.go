@@ -1,0 +1,50 @@
+package node
+
+import (
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/fanout"
+	"vaselka/internal/status"
+)
+
+type relayRole struct{}
+
+func (*relayRole) addFlags(*pflag.FlagSet) {}
+
+func (*relayRole) setUp(node *Node) error {
+	tree := node.addFanout(fanout.Config{})
+	tree.RegisterServices(node.peerServer)
+	node.drainSteps = append(node.drainSteps, tree.Drain)
+	return nil
+}
+
+// addFanout runs the node's part of the fan-out tree. It fills in the fields of config that all roles share.
+func (n *Node) addFanout(config fanout.Config) *fanout.Node {
+	config.Self, config.Directory, config.TLSConfig = n.self, n.directory, n.peerTLS
+	config.Logger, config.Registerer = n.logger, n.registry
+	tree := fanout.NewNode(config)
+	n.addTask(tree.Run)
+	n.statusSources = append(n.statusSources, treeReporter{tree})
+	return tree
+}
+
+// treeReporter adds a node's position in each channel's tree to its status report.
+type treeReporter struct {
+	tree *fanout.Node
+}
+
+func (r treeReporter) FillReport(report *status.Report) {
+	for _, channel := range r.tree.ListChannels() {
+		// Viewers can ask for any name, so absent channels would make the report unbounded.
+		if len(channel.View.Window) == 0 {
+			continue
+		}
+		confirmedAt := channel.View.ConfirmedAt
+		report.UpdateChannel(channel.Name, func(entry *status.Channel) {
+			entry.Parent, entry.ChildCount = channel.Parent, channel.ChildCount
+			entry.IsStale = !confirmedAt.IsZero() && time.Since(confirmedAt) > time.Second
+		})
+	}
+}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/media"
+	"vaselka/internal/replication"
+	"vaselka/internal/router"
+	"vaselka/internal/status"
+	"vaselka/internal/topology"
+	"vaselka/web"
+)
+
+type routerRole struct {
+	playbackKeys playbackKeyFile
+}
+
+func (r *routerRole) addFlags(flags *pflag.FlagSet) { r.playbackKeys.addFlag(flags) }
+
+func (r *routerRole) setUp(node *Node) error {
+	tokenKeys, err := r.playbackKeys.load()
+	if err != nil {
+		return err
+	}
+	states := replication.NewStates(node.etcd)
+	node.addCache(states)
+	reports := node.addCollector(topology.RoleEdge)
+	web.RegisterWatchPage(node.mux)
+	node.mux.Handle("/", router.New(router.Config{
+		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
+		GetReport: func(nodeName string) (status.Report, bool) {
+			if report := reports.GetReport(nodeName); report != nil {
+				return *report, true
+			}
+			return status.Report{}, false
+		},
+		GetLadder: func(channel string) media.Ladder {
+			if state := states.GetCached(channel).Value; state.HasWriter() {
+				return state.Ladder
+			}
+			return nil
+		},
+	}))
+	return nil
+}
+
+// addCollector subscribes to the status reports of the nodes of some roles.
+func (n *Node) addCollector(roles ...topology.Role) *status.Collector {
+	collector := status.NewCollector(n.directory, n.peerTLS, roles...)
+	n.addTask(collector.Run)
+	return collector
+}
