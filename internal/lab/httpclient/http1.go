@@ -75,12 +75,12 @@ func (p *http1Pool) Send(path []byte, receiver Receiver) {
 	if conn == nil {
 		conn = p.addConn()
 	}
-	request := append(append(conn.request, "GET "...), path...)
-	request = append(append(request, " HTTP/1.1\r\nHost: "...), p.target.Authority...)
+	conn.request = append(append(conn.request, "GET "...), path...)
+	conn.request = append(append(conn.request, " HTTP/1.1\r\nHost: "...), p.target.Authority...)
 	if p.target.AcceptsGzip {
-		request = append(request, "\r\nAccept-Encoding: gzip, deflate"...)
+		conn.request = append(conn.request, "\r\nAccept-Encoding: gzip, deflate"...)
 	}
-	conn.request = append(request, "\r\nUser-Agent: "+userAgent+"\r\n\r\n"...)
+	conn.request = append(conn.request, "\r\nUser-Agent: "+userAgent+"\r\n\r\n"...)
 	conn.receiver, conn.parser = receiver, responseParser{}
 	if conn.isOpen {
 		conn.conn.ScheduleUrgentWrite()
