@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newCertificateCommand(),
 		newBenchCommand(),
+		newEncodeCommand(),
 		newCheckCommand(),
 		newRecordCommand(),
 		newPlayCommand(),
