@@ -128,6 +128,7 @@ func buildRobustMPC(parameters *parameterReader, _ *rand.Rand) strategy {
 		fetchMode:  fetchPipelined,
 		lookahead:  parameters.getDuration("lookahead", 0.25, 0, 1),
 		windowTime: parameters.getDuration("window_time", 0.4, 0.1, 2),
+		maxWindow:  200e3,
 		estimator:  &estimator.RobustHarmonic{WindowLength: int(parameters.get("window_length", 5, 1, 10))},
 		selector: &abr.RobustMPC{
 			Horizon:       int(parameters.get("horizon", 5, 1, 5)),

@@ -1,6 +1,9 @@
 package player
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// routerIndex stands for the multivariant playlist's server where an edge index is expected.
@@ -27,11 +30,8 @@ type connection struct {
 	edgeIndex   int
 	isConnected bool
 	openTime    time.Duration
-	// request is the outstanding playlist or multivariant request, or 0.
-	request     RequestID
-	requestTime time.Duration
-	requestRung int
-	retryTime   time.Duration
+	// retryTime delays the next playlist request after a refusal.
+	retryTime time.Duration
 }
 
 // failover is the state of the search for a working connection.
@@ -57,15 +57,6 @@ func (p *Player) findConnection(id ConnectionID) *connection {
 }
 
 func (p *Player) findActive() *connection { return p.findConnection(p.failover.active) }
-
-func (p *Player) findConnectionByRequest(request RequestID) *connection {
-	for index := range p.connections {
-		if p.connections[index].request == request && request != 0 {
-			return &p.connections[index]
-		}
-	}
-	return nil
-}
 
 // getSilenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
 // request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
@@ -159,7 +150,9 @@ func (p *Player) findFreeSlot(now time.Duration) *connection {
 func (p *Player) activate(now time.Duration, slot *connection) {
 	p.closeOthers(slot.id)
 	p.failover.active, p.failover.edgeIndex = slot.id, slot.edgeIndex
-	p.failover.receiveTime, p.failover.progressTime = now, now
+	// A slow handshake may mean a long round trip, which the first response needs too.
+	grace := min(now-slot.openTime, p.strategy.handshakeGrace)
+	p.failover.receiveTime, p.failover.progressTime = now+grace, now+grace
 	p.fetchResumeTime = 0
 }
 
@@ -185,38 +178,8 @@ func (p *Player) releaseConnection(slot *connection) {
 		}
 		p.truncateQueue(p.findFirstOutstanding())
 	}
+	p.reloads = slices.DeleteFunc(p.reloads, func(r reload) bool { return r.connection == slot.id })
 	*slot = connection{}
-}
-
-// requestPlaylists keeps one playlist request outstanding on each established connection.
-func (p *Player) requestPlaylists(now time.Duration) {
-	for index := range p.connections {
-		slot := &p.connections[index]
-		switch {
-		case !slot.isConnected || slot.request != 0:
-		case now < slot.retryTime:
-			p.wakeAt(slot.retryTime)
-		case slot.edgeIndex == routerIndex:
-			slot.request, slot.requestTime = p.send(slot, Request{Kind: RequestMultivariant}), now
-		case p.playlist == nil || !p.playlist.HasEnded:
-			p.requestPlaylist(now, slot)
-		}
-	}
-}
-
-func (p *Player) requestPlaylist(now time.Duration, slot *connection) {
-	request := Request{Kind: RequestPlaylist, IsBlocking: true, Rung: p.rung}
-	if p.playlist != nil {
-		request.Position = p.playlist.Hint
-	}
-	if p.nextRung != noRung && p.strategy.fetchMode == fetchListed {
-		request.Rung = p.absence.rungs.FindNearestOther(p.nextRung, len(p.bitrates))
-		p.nextRung = request.Rung
-		if p.playlist != nil && request.Rung != p.playlistRung {
-			request.Position = p.playlist.getLastPart().Position
-		}
-	}
-	slot.request, slot.requestTime, slot.requestRung = p.send(slot, request), now, request.Rung
 }
 
 func (p *Player) send(slot *connection, request Request) RequestID {

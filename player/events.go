@@ -59,9 +59,9 @@ func (p *Player) scheduleRetry(now time.Duration) {
 func (p *Player) HandleHeaders(now time.Duration, request RequestID, status int) {
 	if status != statusOK {
 		p.handleRefusal(p.advance(now), request, status)
-	} else if slot := p.findConnectionByRequest(request); slot != nil {
-		p.roundTrip.addResponseTime(now - slot.requestTime)
-		p.recordReceipt(now, slot)
+	} else if index := p.findReload(request); index >= 0 {
+		p.roundTrip.addResponseTime(now - p.reloads[index].requestTime)
+		p.recordReceipt(now, p.findConnection(p.reloads[index].connection))
 	} else if index := p.findEntry(request); index >= 0 {
 		p.roundTrip.addResponseTime(now - p.queue[index].requestTime)
 		p.HandleProgress(now, request, 0)
@@ -74,7 +74,8 @@ func (p *Player) HandleFailure(now time.Duration, request RequestID) {
 }
 
 func (p *Player) handleRefusal(now time.Duration, request RequestID, status int) {
-	if slot := p.findConnectionByRequest(request); slot != nil {
+	if refused, slot := p.takeReload(request); slot != nil {
+		slot.retryTime = refused.requestTime + refusalDelay
 		p.handlePlaylistRefusal(now, slot, status)
 	} else if index := p.findEntry(request); index >= 0 {
 		p.handleMediaRefusal(now, index, status)
@@ -91,7 +92,7 @@ func (p *Player) handlePlaylistRefusal(now time.Duration, slot *connection, stat
 		return
 	}
 	p.recordReceipt(now, slot)
-	slot.request, slot.retryTime, p.canPredict = 0, slot.requestTime+refusalDelay, false
+	p.canPredict = false
 }
 
 func (p *Player) handleMediaRefusal(now time.Duration, index int, status int) {
@@ -118,6 +119,8 @@ func (p *Player) recordReceipt(now time.Duration, slot *connection) {
 func (p *Player) HandleProgress(now time.Duration, request RequestID, byteCount int) {
 	if index := p.findEntry(request); index >= 0 {
 		p.recordProgress(now, &p.queue[index], byteCount)
+	} else if p.findReload(request) < 0 {
+		p.failover.receiveTime = max(p.failover.receiveTime, now) // The rest of a cancelled response.
 	}
 }
 
@@ -165,6 +168,8 @@ func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int
 	transfer.isReceived = true
 	if transfer.kind != RequestInit {
 		p.fetchState.Transfer = p.describeTransfer(now, transfer)
+		bitCount, busyTime := p.fetchState.Transfer.MeasureService()
+		p.recentThroughput = bitCount / busyTime
 		p.strategy.estimator.AddSample(&p.fetchState.Transfer)
 		p.strategy.selector.ObserveTransfer(&p.fetchState.Transfer)
 	}
@@ -174,7 +179,7 @@ func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int
 // HandleMultivariant completes a RequestMultivariant.
 func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multivariant *Multivariant) {
 	now = p.advance(now)
-	if slot := p.findConnectionByRequest(request); slot != nil {
+	if _, slot := p.takeReload(request); slot != nil {
 		p.adoptMultivariant(now, slot, multivariant)
 	}
 	p.act(now)
@@ -194,7 +199,7 @@ func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivar
 	p.multivariant, p.failover.edgeIndex = multivariant, 0
 	p.failover.attemptCount += routerAttemptPeriod - 1 - (p.failover.attemptCount+routerAttemptPeriod-1)%routerAttemptPeriod
 	if p.getSource(0, 0).Server == p.source.Server {
-		slot.edgeIndex, slot.request = 0, 0
+		slot.edgeIndex = 0
 		p.activate(now, slot)
 	} else {
 		p.closeConnection(slot)
@@ -205,16 +210,15 @@ func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivar
 // HandlePlaylist completes a RequestPlaylist.
 func (p *Player) HandlePlaylist(now time.Duration, request RequestID, playlist *Playlist) {
 	now = p.advance(now)
-	if slot := p.findConnectionByRequest(request); slot != nil {
-		slot.request = 0
+	if answered, slot := p.takeReload(request); slot != nil {
 		p.recordReceipt(now, slot)
-		p.adoptPlaylist(now, slot, playlist)
+		p.adoptPlaylist(now, slot, answered, playlist)
 	}
 	p.act(now)
 }
 
 // adoptPlaylist accepts a playlist unless it is older than the known one, so the player never goes backwards.
-func (p *Player) adoptPlaylist(now time.Duration, slot *connection, playlist *Playlist) {
+func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered reload, playlist *Playlist) {
 	if len(playlist.Parts) == 0 {
 		p.Stop(now)
 		return
@@ -223,8 +227,8 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, playlist *Pl
 	if !isFirst {
 		order = playlist.getLastPart().Position.Compare(p.playlist.getLastPart().Position)
 	}
-	if order < 0 || (order == 0 && !playlist.HasEnded && slot.requestRung == p.playlistRung) {
-		slot.retryTime = slot.requestTime + refusalDelay
+	if order < 0 || (order == 0 && !playlist.HasEnded && answered.rung == p.playlistRung) {
+		slot.retryTime = answered.requestTime + refusalDelay/4 // A stale cache must not cause a busy loop.
 		return
 	}
 	if order > 0 {
@@ -233,12 +237,11 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, playlist *Pl
 		}
 		lag := p.clock.addSample(now, playlist)
 		p.roundTrip.addLag(lag)
-		p.strategy.selector.ObserveLag(now.Seconds(), lag.Seconds())
 		p.failover.progressTime, p.failover.attemptCount, p.failover.nextAttemptTime = now, 0, 0
 		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
 	}
 	p.collectCues(playlist)
-	p.playlist, p.playlistRung = playlist, slot.requestRung
+	p.playlist, p.playlistRung = playlist, answered.rung
 	p.reconcileQueue()
 	if isFirst {
 		holdBack := (playlist.partHoldBack + p.getPathDelay()).Seconds()

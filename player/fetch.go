@@ -21,8 +21,8 @@ const (
 )
 
 const (
-	// maxMediaRequestCount leaves room for an init section and for each connection's playlist.
-	maxMediaRequestCount = MaxRequestCount - MaxConnectionCount - 1
+	// maxMediaRequestCount leaves room for an init section and for playlists.
+	maxMediaRequestCount = MaxRequestCount - MaxConnectionCount - maxReloadCount
 	// maxLookahead is within the time for which an edge holds a request for a future part.
 	maxLookahead = 1500 * time.Millisecond
 	// maxQueueLength bounds the buffer of a player that has fallen far behind.
@@ -56,6 +56,9 @@ func (p *Player) fetchMedia(now time.Duration) {
 		if part.Position.Sequence > p.cursor.position.Sequence+1 {
 			p.cursor.rung = noRung
 		}
+		if p.skipLateSegment(now, &part) {
+			continue
+		}
 		if rung, isChosen := p.chooseRung(now, &part); isChosen {
 			if p.strategy.fetchMode == fetchListed && rung != p.playlistRung {
 				p.nextRung = rung
@@ -87,7 +90,9 @@ func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
 		return false
 	}
 	// Bytes that have left the edge cannot be cancelled, so the window bounds the damage of a sudden drop in rate.
-	window := max(p.strategy.minWindow, p.strategy.estimator.GetThroughput()/8*(p.roundTrip.get()+p.strategy.windowTime).Seconds())
+	throughput := max(p.strategy.estimator.GetThroughput(), p.recentThroughput)
+	window := min(p.strategy.minWindow+throughput/8*(p.roundTrip.minimum+p.strategy.windowTime).Seconds(),
+		p.strategy.maxWindow+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds())
 	return requestCount < 2 || (requestCount < maxMediaRequestCount && byteCount < window)
 }
 
@@ -123,9 +128,7 @@ func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen b
 	case p.nextRung != noRung:
 		rung = p.nextRung
 	default:
-		state := p.describeFetch(now, part)
-		_, state.QueuedByteCount = p.measureOutstanding()
-		rung = p.strategy.selector.SelectRung(state)
+		rung = p.strategy.selector.SelectRung(p.describeFetch(now, part))
 	}
 	if p.cursor.rung != rung || part.Position.Part == 0 {
 		rung = p.absence.rungs.FindNearestOther(rung, len(p.bitrates))
@@ -154,6 +157,9 @@ func (p *Player) markAbsent(rung int, position Position) {
 }
 
 func (p *Player) requestPart(now time.Duration, part *Part, isListed bool, rung int) {
+	if !isListed && p.strategy.fetchMode == fetchPipelined {
+		p.ensureListing(now, part)
+	}
 	next := entry{
 		Part: *part, requestTime: now, bitrate: int(p.bitrates[rung]),
 		rung: int8(rung), cursor: p.cursor, isListed: isListed, isHinted: !isListed,

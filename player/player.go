@@ -43,6 +43,7 @@ type Player struct {
 
 	connections      [MaxConnectionCount]connection
 	failover         failover
+	reloads          []reload
 	lastConnectionID ConnectionID
 	lastRequestID    RequestID
 	refusalStatus    int
@@ -65,6 +66,8 @@ type Player struct {
 	canPredict         bool
 	fetchResumeTime    time.Duration
 	lastCompletionTime time.Duration
+	// recentThroughput is that of the last part alone.
+	recentThroughput float64
 
 	playhead   playhead
 	stallCount int

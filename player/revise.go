@@ -14,7 +14,7 @@ const (
 	reviewInterval = 100 * time.Millisecond
 )
 
-// reviseFetch lets the selector abandon the segment that holds up playback, for a lower rung or a later segment.
+// reviseFetch lets the selector abandon the segment that holds up playback, for a lower rung.
 func (p *Player) reviseFetch(now time.Duration) {
 	index := p.findFirstOutstanding()
 	for index < len(p.queue)-1 && p.queue[index].kind == RequestInit {
@@ -31,41 +31,40 @@ func (p *Player) reviseFetch(now time.Duration) {
 		p.wakeAt(reviewTime)
 		return
 	}
-	if !pending.isListed && (!p.canPredict || p.playlist.HasEnded) {
-		return // The source is late, which no other rung or segment can repair.
+	if pending.rung <= 0 || (!pending.isListed && (!p.canPredict || p.playlist.HasEnded)) {
+		return // There is no lower rung, or it is the source that is late.
 	}
 	p.wakeAt(now + reviewInterval)
 	state := p.describeFetch(now, &pending.Part)
 	state.Rung = int(pending.rung)
 	if pending.request != 0 {
 		state.Transfer = p.describeTransfer(now, &pending)
-		_, state.QueuedByteCount = p.measureOutstanding()
 	}
-	p.applyRevision(now, &pending, state, p.strategy.selector.Revise(state))
-}
-
-func (p *Player) applyRevision(now time.Duration, pending *entry, state *abr.State, revision abr.Revision) {
-	start := Position{Sequence: pending.Position.Sequence + uint64(revision.SkippedSegmentCount)}
-	if revision.SkippedSegmentCount > 0 {
-		// Only a segment that has begun is worth a jump.
-		newest := p.playlist.findSegmentAt(p.clock.getLiveDate(now))
-		if !p.canPredict {
-			newest.Sequence = p.playlist.getLastPart().Position.Sequence
-		}
-		start.Sequence = min(start.Sequence, newest.Sequence)
-	}
-	isSkipping := start.Sequence > pending.Position.Sequence
-	if !isSkipping && (!revision.IsAbandoned || revision.Rung >= state.Rung) {
+	rung := p.strategy.selector.ReviseRung(state)
+	if rung >= state.Rung {
 		return
 	}
 	if pending.request != 0 {
 		state.Transfer.IsPartial = true
 		p.strategy.estimator.AddSample(&state.Transfer)
 	}
-	p.jumpTo(start)
-	if revision.IsAbandoned {
-		p.nextRung = revision.Rung
+	p.jumpTo(Position{Sequence: pending.Position.Sequence})
+	p.nextRung = rung
+}
+
+// skipLateSegment moves the cursor to the next segment, if that has begun and the selector gives up on the rest of
+// this one. Outstanding requests stay: their bytes have mostly left the edge, and a cancel would only waste them.
+func (p *Player) skipLateSegment(now time.Duration, part *Part) (isSkipped bool) {
+	if now < p.clock.getEarliestArrival(part)+overdueLag {
+		return false
 	}
+	next, isListed := p.playlist.getPart(Position{Sequence: part.Position.Sequence + 1})
+	hasBegun := isListed || (p.canPredict && !p.playlist.HasEnded && now > p.clock.getEarliestArrival(&next))
+	if !hasBegun || !p.strategy.selector.ShouldSkip(p.describeFetch(now, part)) {
+		return false
+	}
+	p.cursor = cursor{position: next.Position, rung: noRung}
+	return true
 }
 
 // jumpTo cancels the outstanding requests and continues from the start of a segment.
@@ -91,6 +90,11 @@ func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 		PartIndex: part.Position.Part, Lag: (now - p.clock.getEarliestArrival(part)).Seconds(),
 		MinLatency: (p.getPathDelay() + part.Duration).Seconds(),
 	}
+	p.fetchState.RecentThroughput = p.recentThroughput
+	_, p.fetchState.QueuedByteCount = p.measureOutstanding()
+	if index := p.findFirstOutstanding(); index < len(p.queue) {
+		p.fetchState.OldestLag = max(0, now-p.clock.getEarliestArrival(&p.queue[index].Part)).Seconds()
+	}
 	return &p.fetchState
 }
 
@@ -99,7 +103,8 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 	earliestArrival := p.clock.getEarliestArrival(&transfer.Part)
 	sample := estimator.Sample{
 		RequestTime: transfer.requestTime.Seconds(), FirstByteTime: now.Seconds(), EndTime: now.Seconds(),
-		DueTime:         max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
+		DueTime: max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
+		PathLag: min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(), Lag: (now - earliestArrival).Seconds(),
 		PreviousEndTime: p.lastCompletionTime.Seconds(),
 		ByteCount:       float64(transfer.byteCount), FirstReadByteCount: float64(transfer.firstReadByteCount),
 		EndsSegment: transfer.Position.Part == p.playlist.segmentPartCount-1, IsHinted: transfer.isHinted,
@@ -113,8 +118,8 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 // roundTripEstimator tracks the round-trip time. A held request does not measure it, so the current value is
 // inferred from the lag of playlists.
 type roundTripEstimator struct {
-	minimum time.Duration
-	meanLag time.Duration
+	minimum          time.Duration
+	meanLag, lastLag time.Duration
 }
 
 // addResponseTime records the time from a request to its first byte, which is at least one round trip.
@@ -126,6 +131,7 @@ func (r *roundTripEstimator) addResponseTime(elapsed time.Duration) {
 
 func (r *roundTripEstimator) addLag(lag time.Duration) {
 	const maxLag = 250 * time.Millisecond // A longer one is an outage or a queue.
+	r.lastLag = lag
 	r.meanLag += (min(lag, maxLag) - r.meanLag) / 8
 }
 

@@ -28,6 +28,8 @@ type strategy struct {
 	// Other connections are attempted every attemptInterval after one round trip plus silenceTimeout without a byte.
 	silenceTimeout  time.Duration
 	attemptInterval time.Duration
+	handshakeGrace  time.Duration
+	maxWindow       float64
 }
 
 // Parameter is one numeric setting of an algorithm. Times are in seconds.

@@ -13,10 +13,12 @@ type State struct {
 	Now float64
 	// Bitrates is the ladder, in ascending order.
 	Bitrates []float64
-	// Rung is the rung in use. In Revise it is that of the part, or negative if none is chosen yet.
+	// Rung is the rung in use. In ReviseRung it is that of the part.
 	Rung       int
 	Throughput float64
-	RoundTrip  float64
+	// RecentThroughput is that of the last part alone.
+	RecentThroughput float64
+	RoundTrip        float64
 
 	Buffer     float64
 	Latency    float64
@@ -29,41 +31,35 @@ type State struct {
 	PartIndex int
 	// Lag is the time since the part's earliest possible arrival. It is negative for a future part.
 	Lag float64
+	// OldestLag is the lag of the oldest outstanding part, or 0.
+	OldestLag float64
 	// MinLatency is the age of a part's first frame at its earliest possible arrival.
 	MinLatency float64
 	// QueuedByteCount is the number of bytes that outstanding requests are still expected to bring.
 	QueuedByteCount float64
-	// Transfer is the part's response so far. It is set in Revise, if the part has been requested.
+	// Transfer is the part's response so far. It is set in ReviseRung, if the part has been requested.
 	Transfer estimator.Sample
-}
-
-// Revision is a change of plan for a segment that is late.
-type Revision struct {
-	// IsAbandoned asks to fetch from the segment's keyframe again, on Rung.
-	IsAbandoned bool
-	Rung        int
-	// SkippedSegmentCount asks to continue that many segments later.
-	SkippedSegmentCount int
 }
 
 // Selector chooses rungs.
 type Selector interface {
 	// SelectRung returns the rung of the segment that is about to be requested.
 	SelectRung(state *State) int
-	// Revise is called at least every 100 ms while the next part that playback needs is overdue.
-	Revise(state *State) Revision
+	// ReviseRung is called at least every 100 ms while the next part that playback needs is overdue. A result below
+	// State.Rung abandons the download, and fetches from the segment's keyframe again on that rung.
+	ReviseRung(state *State) int
+	// ShouldSkip reports whether to leave out the rest of the segment, from an overdue part that is about to be requested.
+	ShouldSkip(state *State) bool
 	// ObserveTransfer is called after each part.
 	ObserveTransfer(sample *estimator.Sample)
-	// ObserveLag is called with the lateness of each playlist that lists a new part.
-	ObserveLag(now, lag float64)
 }
 
 // passive provides the optional methods of Selector.
 type passive struct{}
 
-func (passive) Revise(*State) Revision            { return Revision{} }
+func (passive) ReviseRung(state *State) int       { return state.Rung }
+func (passive) ShouldSkip(*State) bool            { return false }
 func (passive) ObserveTransfer(*estimator.Sample) {}
-func (passive) ObserveLag(_, _ float64)           {}
 
 func (s *State) getSegmentDuration() float64 { return s.PartDuration * float64(s.SegmentPartCount) }
 

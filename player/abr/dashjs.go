@@ -8,6 +8,7 @@ import (
 
 // DashAbandonRule is the AbandonRequestsRule of dash.js 5, which runs beside each of its bitrate rules.
 type DashAbandonRule struct {
+	passive
 	// DurationMultiplier is the projected download time, in segment durations, from which a segment is abandoned.
 	DurationMultiplier float64
 
@@ -17,9 +18,6 @@ type DashAbandonRule struct {
 	limitRung    int
 	limitEndTime float64
 }
-
-// ObserveLag implements Selector.
-func (*DashAbandonRule) ObserveLag(_, _ float64) {}
 
 // ObserveTransfer implements Selector.
 func (d *DashAbandonRule) ObserveTransfer(sample *estimator.Sample) {
@@ -35,20 +33,20 @@ func (d *DashAbandonRule) beginSegment(state *State, rung int) int {
 	return rung
 }
 
-// Revise implements Selector.
-func (d *DashAbandonRule) Revise(state *State) Revision {
+// ReviseRung implements Selector.
+func (d *DashAbandonRule) ReviseRung(state *State) int {
 	const minElapsed, limitDuration = 0.5, 10
 	elapsed, bitCount := state.Now-d.startTime, 8*(d.completedByteCount+state.Transfer.ByteCount)
-	if state.Rung <= 0 || elapsed < minElapsed || bitCount == 0 {
-		return Revision{}
+	if elapsed < minElapsed || bitCount == 0 {
+		return state.Rung
 	}
 	duration, rate := state.getSegmentDuration(), bitCount/elapsed
 	segmentBitCount, rung := state.Bitrates[state.Rung]*duration, state.findHighestRung(rate)
 	if segmentBitCount/rate < d.DurationMultiplier*duration || segmentBitCount-bitCount <= state.Bitrates[rung]*duration {
-		return Revision{}
+		return state.Rung
 	}
 	d.limitRung, d.limitEndTime = rung, state.Now+limitDuration
-	return Revision{IsAbandoned: true, Rung: d.beginSegment(state, rung)}
+	return d.beginSegment(state, rung)
 }
 
 // BOLA is the buffer-based rule of Spiteri, Urgaonkar and Sitaraman, as dash.js 5 implements it.

@@ -1,6 +1,9 @@
 package abr
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // keyframeWeight is the size of a segment's first part relative to the others.
 const keyframeWeight = 11.0 / 6
@@ -15,45 +18,52 @@ type Deadline struct {
 	// MaxLag bounds the predicted lag of a segment on any rung but the lowest.
 	MaxLag float64
 	// AbandonMargin is the predicted time to spare below which a segment is refetched on a lower rung.
-	AbandonMargin float64
-	Random        *rand.Rand
+	AbandonMargin                                                          float64
+	SkipMargin, SkipFloor, OldestWeight, LowFactor, StallTime, RefetchBias float64
+	Random                                                                 *rand.Rand
 }
 
 // SelectRung implements Selector.
 func (d *Deadline) SelectRung(state *State) int {
-	rung := min(state.Rung, state.findHighestRung(d.KeepFactor*state.Throughput))
-	rung = max(rung, state.findHighestRung(d.UpFactor*state.Throughput))
-	startLag := max(0, state.Lag+max(state.RoundTrip, 8*state.QueuedByteCount/state.Throughput))
-	for rung > 0 && state.predictPeakLag(rung, 0, startLag, state.Throughput) > d.MaxLag {
+	throughput := state.Throughput - d.LowFactor*state.Bitrates[0]
+	rung := min(state.Rung, state.findHighestRung(d.KeepFactor*throughput))
+	rung = max(rung, state.findHighestRung(d.UpFactor*throughput))
+	startLag := max(d.OldestWeight*state.OldestLag, state.getStartLag(state.Throughput))
+	for rung > 0 && slices.Max(state.predictLags(rung, 0, startLag, state.Throughput)) > d.MaxLag {
 		rung--
 	}
 	return rung
 }
 
-// Revise implements Selector.
-func (d *Deadline) Revise(state *State) Revision {
-	allowedLag := d.Deadline - state.MinLatency
-	remainingDuration := float64(state.SegmentPartCount-state.PartIndex) * state.PartDuration
-	if excess := state.Lag + state.RoundTrip - remainingDuration - allowedLag; excess > 0 {
-		return Revision{IsAbandoned: true, SkippedSegmentCount: 1 + int(excess/state.getSegmentDuration())}
-	}
-	if state.Rung <= 0 {
-		return Revision{}
-	}
+func (s *State) getStartLag(throughput float64) float64 {
+	return max(0, s.Lag+max(s.RoundTrip/2, 8*s.QueuedByteCount/throughput))
+}
+
+// ShouldSkip implements Selector.
+func (d *Deadline) ShouldSkip(state *State) bool {
+	throughput := max(state.Throughput, state.RecentThroughput, d.SkipFloor*state.Bitrates[0])
+	lags := state.predictLags(0, state.PartIndex, state.getStartLag(throughput), throughput)
+	return slices.Min(lags) > d.Deadline-state.MinLatency-d.SkipMargin
+}
+
+// ReviseRung implements Selector.
+func (d *Deadline) ReviseRung(state *State) int {
 	throughput, startLag := state.Throughput, state.Lag+state.RoundTrip
 	if state.Transfer.EndTime > 0 {
-		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > 0.2 {
+		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > d.StallTime {
 			throughput = min(throughput, max(bitCount/busyTime, state.Bitrates[0]))
 		}
 		startLag = state.Lag - 8*state.Transfer.ByteCount/throughput
 	}
-	continuedLag := state.predictPeakLag(state.Rung, state.PartIndex, startLag, throughput)
-	if continuedLag < allowedLag-d.AbandonMargin {
-		return Revision{}
+	continuedLag := slices.Max(state.predictLags(state.Rung, state.PartIndex, startLag, throughput))
+	if continuedLag < d.Deadline-state.MinLatency-d.AbandonMargin {
+		return state.Rung
 	}
-	referenceTime := state.predictTransferTime(0, 0, state.PartIndex, throughput)
-	refetchedLag := state.predictPeakLag(0, state.PartIndex, state.Lag+state.RoundTrip+referenceTime, throughput)
-	return Revision{IsAbandoned: refetchedLag < continuedLag}
+	startLag = state.Lag + state.RoundTrip + state.predictTransferTime(0, 0, state.PartIndex, throughput) + d.RefetchBias
+	if slices.Max(state.predictLags(0, state.PartIndex, startLag, throughput)) < continuedLag {
+		return 0
+	}
+	return state.Rung
 }
 
 // predictTransferTime returns the time that the parts from firstPart up to but excluding endPart take.
@@ -66,11 +76,10 @@ func (s *State) predictTransferTime(rung, firstPart, endPart int, throughput flo
 	return share * s.getSegmentDuration() * s.Bitrates[rung] / throughput
 }
 
-// predictPeakLag returns the greatest lag with which the parts from firstPart to the end of the segment complete,
-// if the first begins at startLag. Lag changes linearly after the first part, so it peaks at one end.
-func (s *State) predictPeakLag(rung, firstPart int, startLag, throughput float64) float64 {
+// predictLags returns the lags with which firstPart and the segment's last part complete, if the first begins at
+// startLag. Lag changes linearly in between.
+func (s *State) predictLags(rung, firstPart int, startLag, throughput float64) []float64 {
 	laterDuration := float64(s.SegmentPartCount-1-firstPart) * s.PartDuration
-	return startLag + max(
-		s.predictTransferTime(rung, firstPart, firstPart+1, throughput),
-		s.predictTransferTime(rung, firstPart, s.SegmentPartCount, throughput)-laterDuration)
+	return []float64{startLag + s.predictTransferTime(rung, firstPart, firstPart+1, throughput),
+		startLag + s.predictTransferTime(rung, firstPart, s.SegmentPartCount, throughput) - laterDuration}
 }

@@ -19,12 +19,12 @@ func (h *HLSJS) SelectRung(state *State) int {
 	return max(state.findHighestRung(h.UpFactor*throughput), min(state.Rung, state.findHighestRung(h.KeepFactor*throughput)))
 }
 
-// Revise implements Selector.
-func (h *HLSJS) Revise(state *State) Revision {
+// ReviseRung implements Selector.
+func (h *HLSJS) ReviseRung(state *State) int {
 	transfer, delay := &state.Transfer, h.Estimator.GetFirstByteDelay()
 	elapsed := transfer.EndTime - transfer.RequestTime
-	if state.Rung <= 0 || elapsed <= max(delay, state.PartDuration/(2*state.getRate())) {
-		return Revision{}
+	if elapsed <= max(delay, state.PartDuration/(2*state.getRate())) {
+		return state.Rung
 	}
 	expectedBitCount := max(8*transfer.ByteCount, state.Bitrates[state.Rung]*state.PartDuration)
 	rate, remainingTime := state.Throughput, expectedBitCount/state.Throughput+delay
@@ -34,7 +34,7 @@ func (h *HLSJS) Revise(state *State) Revision {
 	}
 	starvationTime := state.Buffer / state.getRate()
 	if remainingTime <= starvationTime {
-		return Revision{}
+		return state.Rung
 	}
 	rung, alternativeTime := state.Rung, 0.0
 	for rung > 0 {
@@ -46,10 +46,10 @@ func (h *HLSJS) Revise(state *State) Revision {
 		}
 	}
 	if alternativeTime >= remainingTime || alternativeTime > 10*state.PartDuration {
-		return Revision{}
+		return state.Rung
 	}
 	if h.UpFactor*state.Throughput > state.Bitrates[rung] {
 		h.Estimator.Reset(state.Bitrates[rung])
 	}
-	return Revision{IsAbandoned: true, Rung: rung}
+	return rung
 }

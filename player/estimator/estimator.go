@@ -9,6 +9,10 @@ type Sample struct {
 	EndTime       float64
 	// DueTime is when the first byte would have arrived on an idle link.
 	DueTime float64
+	// PathLag is the recent lateness of small responses, which a longer round trip explains.
+	PathLag float64
+	// Lag is EndTime minus the part's earliest possible arrival.
+	Lag float64
 	// PreviousEndTime is when the previous response ended.
 	PreviousEndTime float64
 	// FirstReadByteCount of ByteCount bytes arrived at FirstByteTime.

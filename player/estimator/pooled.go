@@ -6,6 +6,8 @@ const (
 	initialThroughput = 1e6
 	// jitterAllowance is the delay of a first byte that is put down to the round trip and not to the link's rate.
 	jitterAllowance = 0.3
+	// A first read above maxPacketReadSize, such as a whole TLS record, hides when the first packet arrived.
+	maxPacketReadSize = 3000
 	// minBusyTime keeps a burst that arrived in one read from counting as infinitely fast.
 	minBusyTime = 0.001
 )
@@ -45,6 +47,10 @@ func (p *Pooled) GetThroughput() float64 {
 // MeasureService returns the bits that the link delivered for this response and the time that it spent on them,
 // without the time for which the server held the request or the link served the previous response.
 func (s *Sample) MeasureService() (bitCount, busyTime float64) {
-	start := max(s.PreviousEndTime, min(s.FirstByteTime, s.DueTime+jitterAllowance))
+	allowance := jitterAllowance
+	if s.FirstReadByteCount > maxPacketReadSize {
+		allowance = s.PathLag
+	}
+	start := max(s.PreviousEndTime, min(s.FirstByteTime, s.DueTime+allowance))
 	return 8 * s.ByteCount, max(s.EndTime-start, minBusyTime)
 }

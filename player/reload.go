@@ -1,0 +1,85 @@
+package player
+
+import (
+	"slices"
+	"time"
+)
+
+// maxReloadCount bounds the playlist requests that are outstanding on the active connection.
+const maxReloadCount = 4
+
+// reload is an outstanding request for a media playlist or, on the router's connection, the multivariant playlist.
+type reload struct {
+	request     RequestID
+	connection  ConnectionID
+	rung        int
+	requestTime time.Duration
+}
+
+func (p *Player) findReload(request RequestID) int {
+	return slices.IndexFunc(p.reloads, func(candidate reload) bool { return candidate.request == request })
+}
+
+// takeReload removes a reload that has been answered. The connection is nil if the request is not a reload.
+func (p *Player) takeReload(request RequestID) (reload, *connection) {
+	index := p.findReload(request)
+	if index < 0 {
+		return reload{}, nil
+	}
+	answered := p.reloads[index]
+	p.reloads = slices.Delete(p.reloads, index, index+1)
+	return answered, p.findConnection(answered.connection)
+}
+
+// requestPlaylists keeps a request outstanding on each established connection.
+func (p *Player) requestPlaylists(now time.Duration) {
+	for index := range p.connections {
+		slot := &p.connections[index]
+		switch {
+		case !slot.isConnected || slices.ContainsFunc(p.reloads, func(r reload) bool { return r.connection == slot.id }):
+		case now < slot.retryTime:
+			p.wakeAt(slot.retryTime)
+		case slot.edgeIndex == routerIndex:
+			p.sendReload(now, slot, Request{Kind: RequestMultivariant})
+		case p.playlist == nil || (!p.playlist.HasEnded && !p.isListingAhead(slot)):
+			p.requestPlaylist(now, slot)
+		}
+	}
+}
+
+// isListingAhead reports that the link is busy with parts that are already listed. Playlists would take 8% of the
+// lowest rung's bytes from them.
+func (p *Player) isListingAhead(slot *connection) bool {
+	return p.strategy.fetchMode == fetchPipelined && slot.id == p.failover.active &&
+		p.cursor.position.IsBefore(p.playlist.Hint) && p.findFirstOutstanding() < len(p.queue)
+}
+
+// ensureListing sends a playlist request ahead of the request for an unlisted part that already exists, unless one
+// that will list it is on its way. A part plays only once it is listed, and on a slow link a playlist that was
+// requested later would wait behind a whole window of media.
+func (p *Player) ensureListing(now time.Duration, part *Part) {
+	existenceTime := p.clock.getEarliestArrival(part) - p.roundTrip.minimum
+	isCovered := len(p.reloads) > 0 && p.reloads[len(p.reloads)-1].requestTime > existenceTime
+	if now > existenceTime && !isCovered && len(p.reloads) < maxReloadCount {
+		p.requestPlaylist(now, p.findActive())
+	}
+}
+
+func (p *Player) requestPlaylist(now time.Duration, slot *connection) {
+	request := Request{Kind: RequestPlaylist, IsBlocking: true, Rung: p.rung}
+	if p.playlist != nil {
+		request.Position = p.playlist.Hint
+	}
+	if p.nextRung != noRung && p.strategy.fetchMode == fetchListed {
+		request.Rung = p.absence.rungs.FindNearestOther(p.nextRung, len(p.bitrates))
+		p.nextRung = request.Rung
+		if p.playlist != nil && request.Rung != p.playlistRung {
+			request.Position = p.playlist.getLastPart().Position
+		}
+	}
+	p.sendReload(now, slot, request)
+}
+
+func (p *Player) sendReload(now time.Duration, slot *connection, request Request) {
+	p.reloads = append(p.reloads, reload{request: p.send(slot, request), connection: slot.id, rung: request.Rung, requestTime: now})
+}
