@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/config"
 	"vaselka/internal/lab/bench"
 	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/launcher"
 )
 
@@ -45,6 +46,11 @@ func newBenchCommand() *cobra.Command {
 			}
 			if err := input.resolve(description); err != nil {
 				return err
+			}
+			if description.Shaper == scenario.ShaperPacket && input.options.Existing == nil {
+				if err := tun.EnterNamespace(); err != nil {
+					return err
+				}
 			}
 			return output.publish(command, func() (*bench.Report, error) {
 				return bench.Run(command.Context(), description, input.options)

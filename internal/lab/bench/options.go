@@ -66,6 +66,8 @@ func (o *Options) validate(description *scenario.Scenario) error {
 		return nil
 	case len(description.Faults) > 0:
 		return errors.New("a scenario with faults needs the local cluster, whose processes bench controls")
+	case description.Shaper == scenario.ShaperPacket:
+		return errors.New("shaper is packet, which runs in its own network namespace and cannot reach an existing cluster")
 	case o.RunsEncoders && (len(o.Existing.AdminURLs) == 0 || o.Existing.AdminToken == ""):
 		return errors.New("encoders need --admin-url and --admin-token-file")
 	case o.RunsViewers && len(o.Existing.PlaybackURLs) == 0:

@@ -8,6 +8,7 @@ import (
 	"vaselka/internal/lab/checker"
 	"vaselka/internal/lab/loadgen"
 	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/lab/usage"
 	"vaselka/internal/topology"
 )
@@ -33,6 +34,7 @@ type Report struct {
 	LateShardCount int `json:"late_shard_count"`
 
 	Traffic loadgen.Traffic `json:"traffic"`
+	Packets tun.Statistics  `json:"packet_shaper,omitzero"`
 	// Roles has an entry for each node role, and for the benchmark's own processes.
 	Roles map[string]RoleUsage `json:"roles"`
 	// EdgeIngressRatio is the bytes that edges received from their parents over those that viewers received.
@@ -100,6 +102,10 @@ func buildReport(results []*ShardResult) *Report {
 	}
 	if built.TimerDelay.exceedsTimerLimit() {
 		built.invalidate(fmt.Sprintf("the load generator's p99 timer delay is %.0f ms, above %v", built.TimerDelay.P99, timerDelayLimit))
+	}
+	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
+		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper delivered %d over %v late and missed %d",
+			load.Packets.PacketCount, load.Packets.LatePacketCount, tun.LateThreshold, load.Packets.OverrunCount))
 	}
 	if built.elapsedSeconds < built.DurationSeconds {
 		built.invalidate(fmt.Sprintf("the run was interrupted after %.0f s", built.elapsedSeconds))

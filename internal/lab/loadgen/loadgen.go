@@ -19,6 +19,7 @@ import (
 	"vaselka/internal/lab/history"
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/lab/shaper"
+	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/lab/viewer"
 )
 
@@ -46,16 +47,44 @@ type Config struct {
 	Recorder *history.Recorder
 	// Progress receives a line every few seconds.
 	Progress io.Writer
+
+	// packets is nil unless the scenario selects the packet-level shaper.
+	packets *tun.Network
+	// packetLinks holds its shared links, which the viewers of any worker may use.
+	packetLinks []*shaper.SharedLink
 }
 
 // Run plays the shard's sessions until the scenario or ctx ends, and returns what was measured until then.
 func Run(ctx context.Context, config Config) (*Result, error) {
-	workers, err := createWorkers(&config)
-	if err != nil {
-		return nil, err
+	threadCount := config.WorkerCount + 1
+	if config.Scenario.Shaper == scenario.ShaperPacket {
+		var err error
+		config.packets, err = tun.Open(tun.Config{
+			StartTime: config.StartTime, DeviceCount: config.WorkerCount, CongestionControl: config.Scenario.TCP.CongestionControl,
+		})
+		if err != nil {
+			return nil, err
+		}
+		threadCount += config.WorkerCount
 	}
 	// A busy loop does not yield, and must not delay the process's encoders.
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(workers)+2))
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
+	workers, err := createWorkers(&config)
+	if err == nil {
+		err = runWorkers(ctx, &config, workers)
+	}
+	var statistics tun.Statistics
+	if config.packets != nil {
+		var closeError error
+		statistics, closeError = config.packets.Close()
+		err = errors.Join(err, closeError)
+	}
+	result := mergeResults(workers)
+	result.Packets = statistics
+	return result, err
+}
+
+func runWorkers(ctx context.Context, config *Config, workers []*worker) error {
 	errs := make([]error, len(workers))
 	var loops sync.WaitGroup
 	for index, w := range workers {
@@ -64,14 +93,15 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	progressContext, stopProgress := context.WithCancel(ctx)
 	var progressTask sync.WaitGroup
-	progressTask.Go(func() { printProgress(progressContext, &config, workers) })
+	progressTask.Go(func() { printProgress(progressContext, config, workers) })
 	loops.Wait()
 	stopProgress()
 	progressTask.Wait()
-	return mergeResults(workers), errors.Join(errs...)
+	return errors.Join(errs...)
 }
 
-// createWorkers deals the slots to the workers in turn, except that the viewers of a shared link stay together.
+// createWorkers deals the slots to the workers in turn, except that the viewers of a stream-level shared link stay
+// together.
 func createWorkers(config *Config) ([]*worker, error) {
 	cache := new(contentCache)
 	workers := make([]*worker, config.WorkerCount+1)
@@ -83,13 +113,21 @@ func createWorkers(config *Config) ([]*worker, error) {
 	}
 	description := config.Scenario
 	for index := range description.Links {
+		create := func(scheduler *shaper.Scheduler) *shaper.SharedLink {
+			return config.Population.NewSharedLink(scheduler, index)
+		}
 		owner := workers[index%config.WorkerCount]
-		owner.links[index] = config.Population.NewSharedLink(&owner.scheduler, index)
+		if config.packets == nil {
+			owner.links[index] = create(&owner.scheduler)
+			continue
+		}
+		owner.links[index] = config.packets.NewSharedLink(create)
+		config.packetLinks = append(config.packetLinks, owner.links[index])
 	}
 	var firstSessions []scenario.Session
 	for slot := range description.NewSchedule(config.Shard).Slots() {
 		index := description.FindLink(slot.GetAudience().Link)
-		if index < 0 {
+		if index < 0 || config.packets != nil {
 			index = len(firstSessions)
 		}
 		owner := workers[index%config.WorkerCount]

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/shaper/tun"
 )
 
 // Result holds the measurements of a loop, a shard or a whole run. It survives encoding as JSON.
@@ -11,6 +12,8 @@ type Result struct {
 	// Viewers excludes the probes.
 	Viewers *report.Result `json:"viewers"`
 	Traffic Traffic        `json:"traffic"`
+	// Packets is zero without the packet-level shaper.
+	Packets tun.Statistics `json:"packets,omitzero"`
 	// TimerDelays has one value per timer of the players and the shaper. DeliveryDelays has one per part at an
 	// unshaped viewer, and is indexed by the second of the part's ingest. Both are in seconds.
 	TimerDelays    report.Histogram   `json:"timer_delays"`
@@ -42,6 +45,7 @@ func (r *Result) addDeliveryDelay(ingestTime, delay time.Duration) {
 func (r *Result) Merge(other *Result) {
 	r.Viewers.Merge(other.Viewers)
 	r.Traffic.merge(&other.Traffic)
+	r.Packets.Add(other.Packets)
 	r.TimerDelays.Merge(other.TimerDelays, 1)
 	for secondIndex, delays := range other.DeliveryDelays {
 		r.getDeliveryDelays(secondIndex).Merge(delays, 1)

@@ -47,6 +47,9 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	s.transport = transport{
 		network: &w.network, sink: s, url: config.Player.URL, channel: encoder.HashChannel(channel), verifiesMedia: true,
 	}
+	if w.config.packets != nil && config.Path.Trace != nil {
+		s.transport.attachment = w.config.packets.Attach(config.Path)
+	}
 	if planned.IsRecorded && w.config.Recorder != nil {
 		s.transport.recording = w.startRecording(planned, config)
 		config.OnInterval = s.transport.recording.addInterval

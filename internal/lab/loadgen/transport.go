@@ -7,6 +7,7 @@ import (
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/lab/httpclient"
+	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/lab/viewer"
 	"vaselka/player"
 )
@@ -34,6 +35,8 @@ type transport struct {
 	verifiesMedia bool
 	// recording is nil unless the session is in the history.
 	recording *recording
+	// attachment is nil unless the packet-level shaper carries the connections.
+	attachment *tun.Attachment
 
 	connections []*connection
 	downloads   []*download
@@ -52,11 +55,21 @@ func (t *transport) Connect(id player.ConnectionID, server string) {
 	t.connections = append(t.connections, c)
 	t.network.traffic.ConnectionCount++
 	var err error
-	if c.target, err = t.network.findTarget(server); err != nil {
+	if c.target, err = t.findTarget(server); err != nil {
 		t.network.loop.NewTimer(func() { c.HandleDisconnected(err) }).Reset(time.Time{})
 		return
 	}
 	c.conn = httpclient.Dial(t.network.loop, c.target, c)
+}
+
+func (t *transport) findTarget(server string) (*httpclient.Target, error) {
+	target, err := t.network.findTarget(server)
+	if err != nil || t.attachment == nil {
+		return target, err
+	}
+	translated := *target
+	translated.Address, err = t.attachment.Translate(target.Address)
+	return &translated, err
 }
 
 func (c *connection) HandleConnected() { c.transport.sink.HandleConnected(c.id) }

@@ -82,7 +82,11 @@ func (w *worker) stop() {
 }
 
 func (w *worker) configureViewer(planned scenario.Session) viewer.Config {
-	config := w.config.Population.NewConfig(planned, w.config.formatURL(planned), w.links)
+	links := w.links
+	if w.config.packets != nil {
+		links = w.config.packetLinks
+	}
+	config := w.config.Population.NewConfig(planned, w.config.formatURL(planned), links)
 	if w.runsProbes {
 		config.Path, config.IsModelled, config.HasTimeline, config.Leave = shaper.PathConfig{}, false, false, planned.Leave
 	}
@@ -121,6 +125,9 @@ func (s *slot) advance() {
 func (s *slot) leave() {
 	if s.running != nil {
 		s.running.Stop()
+		if attachment := s.running.transport.attachment; attachment != nil {
+			attachment.Detach()
+		}
 		s.running = nil
 	}
 }
