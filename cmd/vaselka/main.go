@@ -49,6 +49,7 @@ func newRootCommand() *cobra.Command {
 		newRecordCommand(),
 		newPlayCommand(),
 		newSimulateCommand(),
+		newTraceCommand(),
 		newTuneCommand(),
 	)
 	return root

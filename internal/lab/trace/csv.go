@@ -31,8 +31,12 @@ func ReadCSV(reader io.Reader) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parseCSV(text)
+}
+
+func parseCSV(text string) ([]Row, error) {
 	var rows []Row
-	err = readTable(text, columnNames, func(current record) error {
+	err := readTable(text, columnNames, func(current record) error {
 		row, err := parseRow(current)
 		rows = append(rows, row)
 		return err

@@ -53,17 +53,11 @@ func LoadFile(path string) (*Trace, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := os.Open(path)
+	rows, err := ReadFile(path, ReadCSV)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	rows, err := ReadCSV(file)
-	if err != nil {
-		return nil, fmt.Errorf("trace %s: %w", path, err)
-	}
-	name := strings.TrimSuffix(filepath.Base(path), filepath.Ext(path))
-	return New(filepath.Base(filepath.Dir(absolutePath)), name, rows), nil
+	return New(filepath.Base(filepath.Dir(absolutePath)), GetName(path), rows), nil
 }
 
 // LoadSets reads every visible .csv file under path, which may also be one file. The files of one directory form a
