@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"slices"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -83,10 +82,8 @@ func (i *Injector) ConfigureNode(node *launcher.NodeConfig) {
 		// A channel with few edges would bypass the relays, and their faults would have no effect.
 		node.ExtraArguments = append(node.ExtraArguments, "--direct-edge-limit=0")
 	}
-	if needsNetwork(i.scenario.Faults) {
-		node.Host = formatNodeAddress(number)
-		node.CommandPrefix = append(node.CommandPrefix,
-			"setpriv", "--regid", strconv.Itoa(groupIDBase+number), "--clear-groups", "--pdeathsig", "keep")
+	if needsNetwork(i.scenario.Faults) && i.setupErr == nil {
+		i.setupErr = identifyNode(node, number)
 	}
 	if needsDisks(i.scenario.Faults) && (node.Role == topology.RoleOrigin || node.Role == topology.RoleControl) && i.setupErr == nil {
 		i.disks[node.Name], i.setupErr = createDisk(node.DataDirectory, i.scenario.Channels.Count)
@@ -110,11 +107,6 @@ func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 	i.Testbed = testbed
 	if i.setupErr != nil {
 		return i.setupErr
-	}
-	if needsNetwork(i.scenario.Faults) {
-		if err := i.prepareNetwork(); err != nil {
-			return err
-		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer i.background.Wait()

@@ -49,10 +49,7 @@ func EnterNamespaces(faults []scenario.Fault) error {
 		return executeInNamespaces(network + mount)
 	}
 	isIsolated = true
-	return errors.Join(
-		runCommand("", "ip", "link", "set", "lo", "up"),
-		os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_acct", []byte("1"), 0),
-		markConnections())
+	return errors.Join(runCommand("", "ip", "link", "set", "lo", "up"), prepareNetwork())
 }
 
 func executeInNamespaces(outer string) error {

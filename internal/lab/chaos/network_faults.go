@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
 	"vaselka/internal/lab/scenario"
+	"vaselka/internal/launcher"
 )
 
 // All nodes share one private loopback interface. A connection's server is identified by its address, because each
@@ -21,12 +23,11 @@ const (
 	bulkConnectionSize = 1 << 20
 )
 
-func formatNodeAddress(number int) string {
-	return fmt.Sprintf("127.1.%d.%d", number/250, number%250+1)
-}
-
 // prepareNetwork adds the queue that backlog faults use. Unclassified packets bypass it.
-func (i *Injector) prepareNetwork() error {
+func prepareNetwork() error {
+	if err := os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_acct", []byte("1"), 0); err != nil {
+		return fmt.Errorf("count the bytes of each connection: %w", err)
+	}
 	return runCommand(strings.Join([]string{
 		"qdisc add dev lo root handle 1: htb direct_qlen 100000",
 		"class add dev lo parent 1: classid 1:1 htb quantum 65536 rate " + backlogRate,
@@ -34,11 +35,12 @@ func (i *Injector) prepareNetwork() error {
 	}, "\n"), "tc", "-batch", "-")
 }
 
-// markConnections must run before any node starts, so that no connection is unmarked.
-func markConnections() error {
-	const maxNodeCount = 5000
-	return addTable("identity", "output", fmt.Sprintf("ct state new meta skgid %d-%d ct mark set meta skgid",
-		groupIDBase, groupIDBase+maxNodeCount))
+// identifyNode gives a node its address and group ID, and marks the connections that it will open.
+func identifyNode(node *launcher.NodeConfig, number int) error {
+	groupID := strconv.Itoa(groupIDBase + number)
+	node.Host = fmt.Sprintf("127.1.%d.%d", number/250, number%250+1)
+	node.CommandPrefix = append(node.CommandPrefix, "setpriv", "--regid", groupID, "--clear-groups", "--pdeathsig", "keep")
+	return addTable("node"+groupID, "output", "ct state new meta skgid "+groupID+" ct mark set "+groupID)
 }
 
 // describeConnections returns nftables matches for the connections that the targets opened to others, and for those
