@@ -70,4 +70,5 @@ func (w *Writer) Err() error {
 
 // Release stops the writer and ends the timeline: barriers report the channel as absent, and the next Acquire starts
 // a new timeline. Call it when the window has expired after the last record, or when the channel has been deleted.
-func (w *Writer) Release() { w.service.post(w.log.Release) }
+// It does not block, so the onWriter function may call it.
+func (w *Writer) Release() { go w.service.post(w.log.Release) }

@@ -1,0 +1,207 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"vaselka/internal/codec"
+	"vaselka/internal/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+)
+
+// absenceTolerance is how stale a barrier's claim that a channel is absent may be, with the clocks' rates.
+const absenceTolerance = 3 * time.Second
+
+// channel holds the truth about one channel name, and checks the nodes' behaviour against it.
+type channel struct {
+	world *world
+	name  string
+	id    uint64
+
+	// state and revision are the value in etcd.
+	state          partlog.State
+	revision       int64
+	hasWriterSince time.Duration
+
+	isEncoderIdle    bool
+	skipsSequences   bool
+	encoderBroadcast *broadcast
+
+	// records holds every record that any writer has appended, by ID.
+	records   []*recordFacts
+	timelines map[media.TimelineID]*timeline
+	// window holds the committed records since the last release or recreation, and newest the highest of all.
+	window    []*recordFacts
+	newest    *recordFacts
+	confirmed *recordFacts
+}
+
+type recordFacts struct {
+	*media.Record
+	// previous is the record that the writer believed to precede this one.
+	previous  *recordFacts
+	createdAt time.Duration
+	// machines are those that have synced the record.
+	machines []string
+}
+
+type timeline struct {
+	channelID uint64
+	committed []*recordFacts
+	// sequenceBound is the next timeline's first sequence number, or 0 if there is none yet.
+	sequenceBound uint64
+}
+
+func newChannel(w *world, name string) *channel {
+	return &channel{
+		world: w, name: name, id: 1, timelines: map[media.TimelineID]*timeline{},
+		isEncoderIdle: w.happens(0.3), skipsSequences: w.happens(0.15),
+	}
+}
+
+func (c *channel) findRecord(header *media.Header) *recordFacts {
+	return c.records[binary.BigEndian.Uint32(header.ResumeState)]
+}
+
+func (c *channel) recordCopy(record *media.Record, machine string) {
+	if facts := c.findRecord(&record.Header); !slices.Contains(facts.machines, machine) {
+		facts.machines = append(facts.machines, machine)
+	}
+}
+
+// markCommitted checks a record that viewers may see from now on, and the records before it.
+func (c *channel) markCommitted(record *recordFacts) {
+	w, log := c.world, c.timelines[record.Timeline]
+	if record.Index < uint64(len(log.committed)) {
+		if log.committed[record.Index] != record {
+			w.require(false, "one name: index %d of timeline %v was committed with two contents", record.Index, record.Timeline)
+		}
+		return
+	}
+	if record.previous != nil {
+		c.markCommitted(record.previous)
+	}
+	w.require(len(record.machines) >= 2, "two copies: index %d was committed with copies on %v", record.Index, record.machines)
+	w.require(log.sequenceBound == 0 || record.Sequence < log.sequenceBound,
+		"increasing positions: %v was committed, and the next timeline starts at %d", record.Position, log.sequenceBound)
+	log.committed = append(log.committed, record)
+	if log.sequenceBound == 0 && c.state.HasWriter() {
+		c.window = append(c.window, record)
+	}
+	if c.newest == nil || c.newest.IsBefore(record.Position) {
+		c.newest = record
+	}
+}
+
+func (c *channel) checkServedRecord(record *media.Record, channelID uint64) *recordFacts {
+	facts := c.findRecord(&record.Header)
+	c.world.require(record.Position == facts.Position && (record.Payload == nil || bytes.Equal(record.Payload, facts.Payload)),
+		"one name: record %v was served with other content", facts.Position)
+	c.world.require(c.timelines[record.Timeline].channelID == channelID, "a deleted channel's record was served")
+	c.markCommitted(facts)
+	return facts
+}
+
+// checkTransition checks a write to etcd.
+func (c *channel) checkTransition(next partlog.State) {
+	w, previous := c.world, c.state
+	w.require(next.SequenceLimit >= previous.SequenceLimit && next.Generation >= previous.Generation, "a counter decreased")
+	w.require(next.ChannelID >= previous.ChannelID, "a deleted channel replaced its successor")
+	machines := map[string]bool{}
+	for _, member := range next.Members {
+		machines[w.findHost(member.Name).identity.Machine] = true
+	}
+	w.require(len(machines) == len(next.Members) && len(machines) != 1, "placement: stores %v", next.ListStoreNames())
+	switch {
+	case !next.HasWriter():
+		w.outcomes["released timeline"]++
+		c.window = nil
+	case next.Timeline != previous.Timeline:
+		c.checkNewTimeline(next)
+	case next.Generation != previous.Generation:
+		c.checkNewGeneration(next)
+	case next.SequenceLimit != previous.SequenceLimit:
+		w.outcomes["raised sequence limit"]++
+	}
+}
+
+func (c *channel) checkNewGeneration(next partlog.State) {
+	committedCount := uint64(len(c.timelines[next.Timeline].committed))
+	c.world.require(next.FirstIndex >= committedCount,
+		"no loss: generation %d starts at index %d after %d commits", next.Generation, next.FirstIndex, committedCount)
+	if next.FirstIndex > committedCount {
+		c.world.outcomes["takeover that commits copies"]++
+	}
+	if next.FirstIndex > 0 {
+		last := media.DecodeHeader(codec.NewDecoder(next.PreviousHeader))
+		c.world.require(last.Index+1 == next.FirstIndex, "the previous header has index %d", last.Index)
+		c.markCommitted(c.findRecord(&last))
+	}
+}
+
+func (c *channel) checkNewTimeline(next partlog.State) {
+	w, previous := c.world, c.state
+	w.require(c.newest == nil || c.newest.Sequence < next.FirstSequence,
+		"increasing positions: a timeline starts at %d, below a committed record", next.FirstSequence)
+	for _, log := range c.timelines {
+		if log.sequenceBound == 0 {
+			log.sequenceBound = next.FirstSequence
+		}
+	}
+	c.timelines[next.Timeline] = &timeline{channelID: next.ChannelID}
+	switch {
+	case !previous.HasWriter():
+		c.hasWriterSince = w.now
+	case next.ChannelID != previous.ChannelID:
+		w.outcomes["recreated channel"]++
+		c.window = nil
+	case len(next.History) > 0 && next.History[0].IsAbandoned && next.History[0].Generation == previous.Generation:
+		w.outcomes["abandoned timeline"]++
+		if p := w.findHost(previous.GetWriterName()).process; p != nil && p.bootID == previous.Members[0].BootID {
+			w.outcomes["abandoned timeline whose writer still runs"]++
+		}
+	}
+}
+
+// startBarrierCheck returns the function that checks the result of a barrier which starts now.
+func (c *channel) startBarrierCheck() func(fanout.Confirmation) {
+	w, newestAtStart := c.world, c.newest
+	canBeAbsent := !c.state.HasWriter() || w.now-c.hasWriterSince < absenceTolerance
+	return func(result fanout.Confirmation) {
+		w.require(result.Status != fanout.StatusAbsent || canBeAbsent, "fresh barriers: a live channel was reported absent")
+		if result.Status != fanout.StatusConfirmed {
+			return
+		}
+		w.outcomes["confirmed barrier"]++
+		if newestAtStart != nil && result.Position.IsBefore(newestAtStart.Position) {
+			w.require(false, "fresh barriers: %v was confirmed after %v had been committed", result.Position, newestAtStart.Position)
+		}
+		w.require(c.newest != nil && !c.newest.IsBefore(result.Position), "a barrier confirmed an uncommitted position")
+		c.confirmed = newestAtStart
+	}
+}
+
+// describeMissingRecovery returns "" if the channel works again: its encoder is connected, a new record is committed
+// and confirmed, and the writer has served the whole window.
+func (c *channel) describeMissingRecovery() string {
+	w, b := c.world, c.encoderBroadcast
+	switch {
+	case c.confirmed == nil || c.confirmed.createdAt < w.healedAt:
+		return c.name + " has confirmed no new record"
+	case b == nil || !b.isActive() || b.writer.Timeline != c.state.Timeline || b.writer.ChannelID != c.id:
+		return c.name + " does not accept its encoder"
+	case w.hasLostData || c.skipsSequences:
+		return ""
+	}
+	for _, record := range c.window[max(0, len(c.window)-80):] {
+		if w.now-record.createdAt < media.Retention && !b.served[record] {
+			return fmt.Sprintf("the writer of %s does not serve index %d of timeline %v", c.name, record.Index, record.Timeline)
+		}
+	}
+	w.outcomes["history check"]++
+	return ""
+}

@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"vaselka/internal/partlog"
+	"vaselka/internal/topology"
+)
+
+const (
+	swapTimeout       = 2 * time.Second
+	registrationLease = 3 * time.Second
+)
+
+var errEtcdTimeout = errors.New("etcd did not answer")
+
+// etcd is a linearizable store with late watches, and with writes that fail although they take effect.
+type etcd struct {
+	revision int64
+	// unreachableUntil is the end of each host's partition from etcd. An outage is a partition of all of them.
+	unreachableUntil [maxHostCount]time.Duration
+	registrations    [maxHostCount]registration
+	// watchDelay is added to each notification.
+	watchDelay time.Duration
+}
+
+type registration struct {
+	node      topology.Node
+	renewedAt time.Duration
+}
+
+func (h *host) canReachEtcd() bool { return h.world.now >= h.world.etcd.unreachableUntil[h.index] }
+
+func (p *process) SwapState(name string, expectedRevision int64, state partlog.State, done func(partlog.State, int64, error)) {
+	w, c := p.world, p.world.findChannel(name)
+	apply := func() (isSwapped bool) {
+		if isSwapped = c.revision == expectedRevision; isSwapped {
+			w.writeState(c, state)
+			w.injectFaultAfterSwap(p.host)
+		}
+		return isSwapped
+	}
+	fail := func() {
+		p.executeAfter(w.drawDuration(10*time.Millisecond, swapTimeout), func() { done(partlog.State{}, 0, errEtcdTimeout) })
+	}
+	if !p.canReachEtcd() {
+		fail()
+		if w.happens(0.3) {
+			w.schedule(w.etcd.unreachableUntil[p.index]-w.now+w.drawLatency(), func() {
+				if apply() {
+					w.outcomes["swap applied after its timeout"]++
+				}
+			})
+		}
+		return
+	}
+	w.schedule(2*w.drawLatency(), func() {
+		apply()
+		if current, revision := c.state, c.revision; p.canReachEtcd() {
+			p.executeAfter(w.drawLatency(), func() { done(current, revision, nil) })
+		} else {
+			fail()
+		}
+	})
+}
+
+func (w *world) writeState(c *channel, state partlog.State) {
+	w.printEvent("%s: generation %d, timeline %v, first index %d, stores %v, closing %v",
+		c.name, state.Generation, state.Timeline, state.FirstIndex, state.ListStoreNames(), state.IsClosing)
+	c.checkTransition(state)
+	w.etcd.revision++
+	c.state, c.revision = state, w.etcd.revision
+	revision := c.revision
+	w.notifyWatchers(func(p *process) { p.node.ObserveState(c.name, state, revision) })
+}
+
+func (w *world) notifyWatchers(notify func(*process)) {
+	for _, h := range w.hosts {
+		if p := h.process; p != nil && h.canReachEtcd() {
+			p.executeAfter(w.drawLatency()+w.etcd.watchDelay, func() { notify(p) })
+		}
+	}
+}
+
+// pollEtcd renews the process's registration, and brings its caches up to date as the real watch does each second.
+func (p *process) pollEtcd() {
+	w := p.world
+	if !p.canReachEtcd() {
+		return
+	}
+	own := &w.etcd.registrations[p.index]
+	isNew := own.node.BootID != p.bootID
+	*own = registration{node: p.identity, renewedAt: w.now}
+	var origins []topology.Node
+	for _, other := range w.etcd.registrations {
+		if other.node.Name != "" && w.now-other.renewedAt < registrationLease {
+			origins = append(origins, other.node)
+		}
+	}
+	if isNew {
+		w.notifyWatchers(func(watcher *process) { watcher.node.SetOrigins(origins) })
+	}
+	states, revisions, startedAt := make([]partlog.State, len(w.channels)), make([]int64, len(w.channels)), p.GetUptime()
+	for index, c := range w.channels {
+		states[index], revisions[index] = c.state, c.revision
+	}
+	p.executeAfter(2*w.latency+w.etcd.watchDelay, func() {
+		p.node.SetOrigins(origins)
+		for index, c := range w.channels {
+			p.node.ObserveState(c.name, states[index], revisions[index])
+		}
+		p.node.ConfirmStates(startedAt)
+	})
+}

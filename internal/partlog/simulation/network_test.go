@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/partlog"
+)
+
+const maxHostCount = 5
+
+// network delivers in order, as TCP does, unless a fault makes it lose, repeat or delay messages.
+type network struct {
+	links [maxHostCount][maxHostCount]link
+	// disorderRate is the probability of each of those three, per message.
+	disorderRate float64
+}
+
+type link struct {
+	// blockedUntil is the end of a partition. Messages sent during it are lost, or arrive after it if isBuffering.
+	blockedUntil time.Duration
+	isBuffering  bool
+	lastArrival  time.Duration
+}
+
+func (p *process) Send(nodeName string, message *partlog.Message) {
+	w, target := p.world, p.world.findHost(nodeName)
+	if target == p.host {
+		p.executeAfter(0, func() { p.node.Receive(message) })
+		return
+	}
+	link, arrival := &w.network.links[p.index][target.index], w.now+w.drawLatency()
+	if w.now < link.blockedUntil {
+		if !link.isBuffering {
+			return
+		}
+		arrival += link.blockedUntil - w.now
+	}
+	if target.process == nil && target.refusesConnections {
+		p.executeAfter(arrival-w.now, func() { p.node.ObserveDisconnection(nodeName) })
+		return
+	}
+	if w.random.IntN(32) == 0 {
+		message = w.passThroughCodec(message)
+	}
+	deliver := func() {
+		if receiver := target.process; receiver != nil {
+			receiver.execute(func() { receiver.node.Receive(message) })
+		}
+	}
+	if rate := w.network.disorderRate; rate > 0 {
+		if w.happens(2 * rate) {
+			w.schedule(w.drawDuration(time.Millisecond, 2*time.Second), deliver)
+		}
+		if w.happens(2 * rate) {
+			return
+		}
+	}
+	link.lastArrival = max(link.lastArrival, arrival)
+	w.schedule(link.lastArrival-w.now, deliver)
+}
+
+func (w *world) passThroughCodec(message *partlog.Message) *partlog.Message {
+	fields, payload := message.Marshal()
+	decoded, err := partlog.UnmarshalMessage(message.Type, slices.Concat(fields, payload))
+	w.require(err == nil, "a message does not decode: %v", err)
+	return decoded
+}

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+)
+
+var ladder = media.Ladder{{Name: "240p"}}
+
+// broadcast plays the origin of one writer. Every writer keeps appending, with or without an encoder, as the
+// packager's gap records do, so superseded writers compete with their successors.
+type broadcast struct {
+	process   *process
+	channel   *channel
+	writer    *partlog.Writer
+	last      *recordFacts
+	isStalled bool
+	// served holds the records that the writer has passed to the fan-out tree with their payloads.
+	served map[*recordFacts]bool
+}
+
+func (c *channel) startWorkload() {
+	w := c.world
+	var runEncoder, runEdge func()
+	runEncoder = func() {
+		c.reconnectEncoder()
+		w.schedule(w.drawDuration(10*time.Millisecond, 200*time.Millisecond), runEncoder)
+	}
+	runEdge = func() {
+		for _, h := range w.hosts {
+			if p := h.process; p != nil && !p.isPaused && (len(p.writers) > 0 || w.happens(0.1)) {
+				p.node.Confirm(c.name, c.startBarrierCheck())
+			}
+		}
+		w.schedule(w.drawDuration(30*time.Millisecond, 500*time.Millisecond), runEdge)
+	}
+	w.schedule(20*time.Millisecond, runEncoder)
+	w.schedule(100*time.Millisecond, runEdge)
+	if w.happens(0.1) {
+		w.schedule(time.Duration(w.random.Int64N(int64(w.healedAt))), func() { c.id++ })
+	}
+}
+
+// reconnectEncoder asks a random origin for the writer when the encoder's is silent, and at times for no reason.
+func (c *channel) reconnectEncoder() {
+	w, current := c.world, c.encoderBroadcast
+	isServed := current != nil && current.isActive() && !current.process.isPaused && !current.isStalled &&
+		current.writer.ChannelID == c.id && !current.isEnded()
+	if isServed && !w.happens(0.02) || c.isEncoderIdle && c.state.HasWriter() && !w.isHealed() {
+		return
+	}
+	if current != nil {
+		current.isStalled = false
+	}
+	c.encoderBroadcast = nil
+	c.acquire(choose(w, w.hosts), 0, true)
+}
+
+func (c *channel) acquire(target *host, supersededID uint64, canRedirect bool) {
+	p := target.process
+	if p == nil {
+		return
+	}
+	request := partlog.AcquireRequest{Channel: c.name, ChannelID: c.id, SupersededID: supersededID}
+	p.executeAfter(c.world.drawLatency(), func() {
+		p.node.Acquire(request, func(writer *partlog.Writer, err error) {
+			if err == nil {
+				c.world.require(writer.ChannelID == request.ChannelID, "Acquire returned the writer of another channel ID")
+				c.encoderBroadcast = p.writers[writer]
+			} else if remote, isRemote := errors.AsType[*partlog.RemoteWriterError](err); isRemote && canRedirect {
+				c.acquire(c.world.findHost(remote.NodeName), 0, false)
+			} else if mismatch, isMismatch := errors.AsType[*partlog.ChannelMismatchError](err); isMismatch && supersededID == 0 {
+				c.acquire(target, mismatch.ChannelID, canRedirect)
+			}
+		})
+	})
+}
+
+func (b *broadcast) isActive() bool { return b.process.isRunning() && b.process.writers[b.writer] == b }
+
+func (b *broadcast) isEnded() bool { return b.last != nil && b.last.Kind == media.KindEnd }
+
+// runPackager appends a part every 200 ms, or a burst of them as after an uplink stall.
+func (b *broadcast) runPackager() {
+	w := b.channel.world
+	if !b.isActive() {
+		return
+	}
+	if b.isEnded() && w.happens(0.3) || !w.isHealed() && w.happens(0.002) {
+		b.writer.Release()
+		return
+	}
+	count := 1
+	if w.happens(0.03) {
+		count = 2 + w.random.IntN(24)
+	}
+	for ; count > 0 && !b.isEnded(); count-- {
+		b.last = b.buildRecord()
+		b.writer.Append(b.last.Record)
+	}
+	b.process.executeAfter(w.drawDuration(media.PartTarget/2, 3*media.PartTarget/2), b.runPackager)
+}
+
+func (b *broadcast) buildRecord() *recordFacts {
+	c, w := b.channel, b.channel.world
+	// The ID in ResumeState and in the payload identifies the record wherever it reappears.
+	id := binary.BigEndian.AppendUint32(nil, uint32(len(c.records)))
+	record := &media.Record{Header: media.Header{
+		Timeline: b.writer.Timeline, Position: media.Position{Sequence: b.writer.FirstSequence}, Ladder: ladder, ResumeState: id,
+	}}
+	if b.last != nil {
+		record.Index, record.Position = b.last.Index+1, b.last.NextPosition()
+	}
+	switch {
+	case !w.isHealed() && w.happens(0.005):
+		record.Kind, record.Position = media.KindEnd, media.Position{Sequence: record.Sequence + 1}
+	case c.skipsSequences && w.happens(0.1):
+		record.Kind, record.Position = media.KindGap, media.Position{Sequence: record.Sequence + uint64(1+w.random.IntN(5000))}
+	default:
+		record.EndsSegment, record.Payload = record.Part == 4, id
+		record.Parts = []media.RungPart{{Size: len(id), Checksum: media.Checksum(id)}}
+	}
+	c.records = append(c.records, &recordFacts{Record: record, previous: b.last, createdAt: w.now})
+	return c.records[len(c.records)-1]
+}
+
+// The methods below make a process the partlog.Observer of its Node.
+
+func (p *process) OnWriterStarted(writer *partlog.Writer) {
+	c := p.world.findChannel(writer.Channel)
+	b := &broadcast{process: p, channel: c, writer: writer, served: map[*recordFacts]bool{}}
+	if writer.Last != nil {
+		b.last = c.findRecord(writer.Last)
+	}
+	p.writers[writer] = b
+	p.world.printEvent("%s starts to write %s", p.identity.Name, c.name)
+	p.executeAfter(p.world.drawDuration(time.Millisecond, media.PartTarget), b.runPackager)
+}
+
+func (p *process) OnCommitted(writer *partlog.Writer, record *media.Record, _ time.Duration) {
+	p.OnHistoryLoaded(writer, []*media.Record{record})
+	p.world.outcomes["committed record"]++
+}
+
+func (p *process) OnHistoryLoaded(writer *partlog.Writer, records []*media.Record) {
+	b := p.writers[writer]
+	for _, record := range records {
+		facts := b.channel.checkServedRecord(record, writer.ChannelID)
+		b.served[facts] = b.served[facts] || record.HasPayload()
+	}
+}
+
+func (p *process) OnWriterStalled(writer *partlog.Writer) { p.writers[writer].isStalled = true }
+
+func (p *process) OnWriterStopped(writer *partlog.Writer, reason error) {
+	p.world.printEvent("%s stops writing %s: %v", p.identity.Name, writer.Channel, reason)
+	p.world.require(!errors.Is(reason, partlog.ErrInvalidRecord), "a valid record was refused: %v", reason)
+	delete(p.writers, writer)
+}
+
+func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, _ time.Duration) {
+	p.world.outcomes["takeover: "+string(cause)]++
+}

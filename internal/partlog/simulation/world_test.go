@@ -1,0 +1,161 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vaselka/internal/store/storetest"
+	"vaselka/internal/topology"
+)
+
+const (
+	// recoveryTimeout is how long after the last fault every channel must commit and confirm again.
+	recoveryTimeout = 4 * time.Second
+	// fencedRecoveryTimeout applies when nodes stay down, so that a takeover may have to wait for a lease to expire.
+	fencedRecoveryTimeout = 18 * time.Second
+)
+
+// world is one run: a cluster, its workload, its faults and the virtual clock.
+type world struct {
+	random   *rand.Rand
+	now      time.Duration
+	events   []event
+	nextRank uint64
+	outcomes map[string]int
+
+	hosts    []*host
+	network  network
+	etcd     etcd
+	channels []*channel
+
+	// latency scales the network, the disks and etcd. Long ones widen the windows in which a fault can strike.
+	latency    time.Duration
+	faultKinds []faultKind
+	// healedAt is the end of the faults. hasLostData is set once a fault has destroyed synced bytes or a node for good.
+	healedAt    time.Duration
+	hasLostData bool
+}
+
+type event struct {
+	time time.Duration
+	// rank orders the events of one instant by their creation.
+	rank uint64
+	run  func()
+}
+
+func (e *event) isBefore(other *event) bool {
+	return e.time < other.time || e.time == other.time && e.rank < other.rank
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), outcomes: map[string]int{}}
+	w.latency = choose(w, []time.Duration{time.Millisecond, 4 * time.Millisecond, 15 * time.Millisecond})
+	w.healedAt = w.drawDuration(time.Second, 5*time.Second)
+	if w.happens(0.12) {
+		w.healedAt = w.drawDuration(12*time.Second, 25*time.Second)
+	}
+	for index := range 3 + w.random.IntN(3) {
+		// From the fourth on, a node may share the machine of the first.
+		machineIndex := index
+		if index >= 3 && w.happens(0.3) {
+			machineIndex = 0
+		}
+		w.hosts = append(w.hosts, &host{world: w, index: index, fileSystem: storetest.NewFileSystem(), identity: topology.Node{
+			Name: fmt.Sprint("origin-", index), Machine: fmt.Sprint("machine-", machineIndex), Zone: fmt.Sprint("zone-", machineIndex%3),
+		}})
+	}
+	for index := range 1 + w.random.IntN(4)/3 {
+		w.channels = append(w.channels, newChannel(w, fmt.Sprint("channel-", index)))
+	}
+	return w
+}
+
+func (w *world) run() {
+	for _, h := range w.hosts {
+		h.start()
+	}
+	for _, c := range w.channels {
+		c.startWorkload()
+	}
+	w.scheduleFaults()
+	w.runUntil(w.healedAt)
+
+	deadline := w.now + w.heal()
+	for slices.ContainsFunc(w.channels, func(c *channel) bool { return c.describeMissingRecovery() != "" }) {
+		if w.now > deadline {
+			for _, c := range w.channels {
+				missing := c.describeMissingRecovery()
+				w.require(missing == "", "liveness: %s, %v after the last fault; state %+v", missing, w.now-w.healedAt, c.state)
+			}
+		}
+		w.runUntil(w.now + 100*time.Millisecond)
+	}
+}
+
+func (w *world) isHealed() bool { return w.now >= w.healedAt }
+
+// schedule runs a function after delay. The queue is a binary heap, without the allocations of container/heap.
+func (w *world) schedule(delay time.Duration, run func()) {
+	w.nextRank++
+	w.events = append(w.events, event{time: w.now + delay, rank: w.nextRank, run: run})
+	for index := len(w.events) - 1; index > 0 && w.events[index].isBefore(&w.events[(index-1)/2]); index = (index - 1) / 2 {
+		w.events[index], w.events[(index-1)/2] = w.events[(index-1)/2], w.events[index]
+	}
+}
+
+func (w *world) runUntil(end time.Duration) {
+	for len(w.events) > 0 && w.events[0].time < end {
+		next := w.popEvent()
+		w.now = next.time
+		next.run()
+	}
+	w.now = end
+}
+
+func (w *world) popEvent() event {
+	first, size := w.events[0], len(w.events)-1
+	w.events[0] = w.events[size]
+	w.events = w.events[:size]
+	for index, child := 0, 1; child < size; index, child = child, 2*child+1 {
+		if child+1 < size && w.events[child+1].isBefore(&w.events[child]) {
+			child++
+		}
+		if !w.events[child].isBefore(&w.events[index]) {
+			break
+		}
+		w.events[index], w.events[child] = w.events[child], w.events[index]
+	}
+	return first
+}
+
+func (w *world) happens(probability float64) bool { return w.random.Float64() < probability }
+
+// drawDuration is uniform in the logarithm, so that short and long durations are equally likely.
+func (w *world) drawDuration(shortest, longest time.Duration) time.Duration {
+	return time.Duration(float64(shortest) * math.Pow(float64(longest)/float64(shortest), w.random.Float64()))
+}
+
+func (w *world) drawLatency() time.Duration {
+	return w.latency/10 + time.Duration(w.random.Int64N(int64(w.latency)))
+}
+
+func choose[T any](w *world, options []T) T { return options[w.random.IntN(len(options))] }
+
+func (w *world) findHost(name string) *host { return w.hosts[name[len(name)-1]-'0'] }
+
+func (w *world) findChannel(name string) *channel { return w.channels[name[len(name)-1]-'0'] }
+
+func (w *world) require(condition bool, format string, arguments ...any) {
+	if !condition {
+		panic(violation(fmt.Sprintf(format, arguments...)))
+	}
+}
+
+func (w *world) printEvent(format string, arguments ...any) {
+	if *printingEvents {
+		fmt.Printf("%12v %s\n", w.now.Round(time.Microsecond), fmt.Sprintf(format, arguments...))
+	}
+}
