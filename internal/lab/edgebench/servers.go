@@ -48,8 +48,8 @@ type server struct {
 	cores     coreSet
 	protocol  scenario.Protocol
 	directory string
-	// edgeArguments are added to the command line of an edge.
-	edgeArguments []string
+	// admissionLimit is 0 to let an edge follow its load.
+	admissionLimit int
 
 	address netip.AddrPort
 	// playlistPath replaces the path of referenceStream on a server that has its own URL scheme.
@@ -75,7 +75,10 @@ func (t *Testbed) startServer(ctx context.Context, trial Trial) (*server, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &server{cluster: source, cores: t.cores.server, protocol: trial.Protocol, edgeArguments: trial.edgeArguments}
+	s := &server{cluster: source, cores: t.cores.server, protocol: trial.Protocol, admissionLimit: maxSocketCount}
+	if trial.admissionLimit != nil {
+		s.admissionLimit = *trial.admissionLimit
+	}
 	if s.directory, err = os.MkdirTemp(t.directory, "server-"); err != nil {
 		return nil, err
 	}
@@ -123,7 +126,7 @@ func (s *server) readLog() string {
 
 func (s *server) startEdge(ctx context.Context, arguments ...string) (err error) {
 	edge := s.cluster.testedEdge
-	edge.Command = slices.Concat(s.cluster.testedEdgeCommand, arguments, s.edgeArguments)
+	edge.Command = slices.Concat(s.cluster.testedEdgeCommand, arguments, []string{fmt.Sprint("--max-viewers=", s.admissionLimit)})
 	if err := edge.Start(); err != nil {
 		return err
 	}

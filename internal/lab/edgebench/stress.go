@@ -8,7 +8,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"text/tabwriter"
 	"time"
 
@@ -58,13 +57,12 @@ func planExperiments(tested Case, options StressOptions, stopEncoders func()) []
 	}
 	overload := load{expectsRetries: true, startsOnConnect: true}
 	silence := load{expectsRetries: true, prepareWindow: stopEncoders}
-	fixedLimit := []string{"--max-viewers=" + strconv.Itoa(options.Capacity*9/10)}
 	plans := []experimentPlan{
 		{"half-load", Trial{Case: tested, ViewerCount: half}, 1},
 		{"not-reading", Trial{Case: tested, ViewerCount: half, load: load{frozenViewerCount: half / 9}}, 1},
 		{"many-channels", Trial{Case: tested, ViewerCount: half, load: load{drawStream: drawStream, churnRate: 0.01}}, options.ChannelCount},
-		{"overload", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload}, 1},
-		{"overload-fixed-limit", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, edgeArguments: fixedLimit}, 1},
+		{"overload", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(0)}, 1},
+		{"overload-fixed-limit", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(options.Capacity * 9 / 10)}, 1},
 		{"small-audience", Trial{Case: tested, ViewerCount: smallAudience}, 1},
 		{"full-load", Trial{Case: tested, ViewerCount: options.Capacity}, 1},
 		{"retry-small-audience", Trial{Case: sequential, ViewerCount: smallAudience, load: silence}, 1},

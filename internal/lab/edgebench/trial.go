@@ -29,9 +29,10 @@ const (
 // Trial is one measurement of a Case.
 type Trial struct {
 	Case
-	ViewerCount   int `json:"viewer_count"`
-	load          load
-	edgeArguments []string
+	ViewerCount int `json:"viewer_count"`
+	load        load
+	// admissionLimit is an edge's --max-viewers. By default the edge admits every viewer, as the peers do.
+	admissionLimit *int
 }
 
 // load describes how a trial differs from steady viewers of referenceStream.
