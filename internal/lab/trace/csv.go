@@ -56,17 +56,14 @@ func parseRow(current record) (Row, error) {
 	current.values[lossColumnIndex] = strings.Replace(current.values[lossColumnIndex], ",", ".", 1)
 	var values [len(columnRanges)]float64
 	for index, limits := range columnRanges {
-		value, err := current.parseNumber(index, limits.minimum, limits.maximum)
-		if err != nil {
+		parse := current.parseInteger
+		if index == lossColumnIndex {
+			parse = current.parseNumber
+		}
+		var err error
+		if values[index], err = parse(index, limits.minimum, limits.maximum); err != nil {
 			return Row{}, err
 		}
-		// In the other columns, "1.004" may be a thousand and four.
-		if _, fraction, _ := strings.Cut(current.values[index], "."); index != lossColumnIndex &&
-			(value != math.Trunc(value) || len(fraction) == 3) {
-			return Row{}, fmt.Errorf("line %d: %s is %q, expected an integer with no digit grouping",
-				current.lineNumber, columnNames[index], current.values[index])
-		}
-		values[index] = value
 	}
 	return Row{
 		Duration: convertMilliseconds(values[0]), Bandwidth: values[1] * 1000,

@@ -54,13 +54,18 @@ func (l *gNetTrackLog) addLine(current record) error {
 	}
 	columns := []struct {
 		values  *[]loggedValue
+		parse   func(columnIndex int, minimum, maximum float64) (float64, error)
 		maximum float64
-	}{{&l.rates, maxBandwidthKbps}, {&l.rtts, maxRTTMilliseconds}, {&l.losses, 100}}
+	}{
+		{&l.rates, current.parseInteger, maxBandwidthKbps},
+		{&l.rtts, current.parseNumber, maxRTTMilliseconds},
+		{&l.losses, current.parseNumber, 100},
+	}
 	for index, column := range columns {
 		if text := current.values[index+1]; text == "-" || text == "" {
 			continue
 		}
-		value, err := current.parseNumber(index+1, 0, column.maximum)
+		value, err := column.parse(index+1, 0, column.maximum)
 		if err != nil {
 			return err
 		}

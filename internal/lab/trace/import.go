@@ -20,7 +20,7 @@ type format struct {
 }
 
 var formats = []format{
-	{"sabre", regexp.MustCompile(`\A\s*\[\s*\{`), parseSabre},
+	{"sabre", regexp.MustCompile(`(?i)"bandwidth_kbps"\s*:`), parseSabre},
 	{"gnettrack", regexp.MustCompile(`(?i)DL[_ ]bitrate`), parseGNetTrack},
 	{"csv", regexp.MustCompile(`(?i)bandwidth[_ ]kbps`), parseCSV},
 	{"iperf", regexp.MustCompile(`(?i)bits/sec`), parseIperf},

@@ -42,6 +42,16 @@ func (r record) parseNumber(columnIndex int, minimum, maximum float64) (float64,
 	return parseNumber(r.lineNumber, r.names[columnIndex], r.values[columnIndex], minimum, maximum)
 }
 
+// parseInteger accepts "12.0", as spreadsheets write it. It refuses "12.000", which may be twelve thousand.
+func (r record) parseInteger(columnIndex int, minimum, maximum float64) (float64, error) {
+	value, err := r.parseNumber(columnIndex, minimum, maximum)
+	if _, fraction, _ := strings.Cut(r.values[columnIndex], "."); err == nil && (value != math.Trunc(value) || len(fraction) == 3) {
+		return 0, fmt.Errorf("line %d: %s is %q, expected an integer with no digit grouping",
+			r.lineNumber, r.names[columnIndex], r.values[columnIndex])
+	}
+	return value, err
+}
+
 func parseNumber(lineNumber int, name, text string, minimum, maximum float64) (float64, error) {
 	value, err := strconv.ParseFloat(text, 64)
 	if err != nil || math.IsNaN(value) {
