@@ -161,7 +161,7 @@ func (r *run) connect() (err error) {
 }
 
 // measure waits for the start, and runs until the end of the scenario.
-func (r *run) measure(ctx context.Context) (result *ShardResult, err error) {
+func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	if r.options.StartTime.IsZero() {
 		if err := r.waitUntilLive(ctx); err != nil {
 			return nil, err
@@ -174,7 +174,7 @@ func (r *run) measure(ctx context.Context) (result *ShardResult, err error) {
 		r.scenario.Name, r.scenario.Channels.Count, r.scenario.CountViewers(), r.options.Shard,
 		time.Until(r.startTime).Seconds(), r.scenario.Duration)
 
-	result = r.newShardResult()
+	result := r.newShardResult()
 	runContext, stop := context.WithDeadline(ctx, r.startTime.Add(r.scenario.Duration))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()

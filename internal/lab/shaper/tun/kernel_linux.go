@@ -18,8 +18,8 @@ import (
 	"vaselka/internal/lab/shaper"
 )
 
-// deviceQueueLength holds one part of a few thousand viewers, which an edge writes in the same instant.
-const deviceQueueLength = 200_000
+// deviceQueueLength is the most that the kernel accepts. An edge writes a part to all viewers in the same instant.
+const deviceQueueLength = 1<<15 - 1
 
 // EnterNamespace executes the program again, with the same arguments, in a new network namespace that has only
 // loopback; there it returns nil. The machine's own network is never changed. A user other than root needs
