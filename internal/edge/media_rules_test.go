@@ -123,7 +123,7 @@ func TestCanceledRequestIsReleased(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		stream := f.get(mediaPath + "109.0.m4s")
 		stream.isCanceled = true
-		f.confirm()
+		f.advanceConfirmed(time.Second)
 		require.True(t, stream.isEnded)
 		require.Empty(t, f.shard.waitLists["shoes"].waiters)
 	})

@@ -17,6 +17,8 @@ const (
 	// mediaHold lets a request that runs ahead of the preload hint outlast a takeover or the marking of a loss.
 	// ExoPlayer abandons a rung for 60 s after a 503 for a hinted part.
 	mediaHold = 4 * time.Second
+	// cancellationCheckAge spares the usual waiter, which leaves within one part, a cache miss at each barrier.
+	cancellationCheckAge = 300 * time.Millisecond
 	// urgentMargin is the time before its deadline from which a playlist overtakes the writes of other connections.
 	urgentMargin = 150 * time.Millisecond
 )
@@ -72,7 +74,7 @@ func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
 	switch {
 	case result != outcomeHeld:
 		return result
-	case w.stream.IsCanceled():
+	case now.Sub(w.arrival) > cancellationCheckAge && w.stream.IsCanceled():
 		w.stream.Abort()
 		return outcomeCanceled
 	case !w.isExpired(now):

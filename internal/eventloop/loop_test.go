@@ -80,10 +80,7 @@ func adoptNext(t *testing.T, loop *Loop, listener *net.TCPListener, config *tls.
 	defer accepted.Close()
 	descriptor, err := DetachSocket(accepted)
 	require.NoError(t, err)
-	runOnLoop(t, loop, func() error {
-		_, err := loop.Adopt(descriptor, config, handler)
-		return err
-	})
+	runOnLoop(t, loop, func() error { return loop.Adopt(new(Conn), descriptor, config, handler) })
 }
 
 func runOnLoop(t *testing.T, loop *Loop, task func() error) {

@@ -23,14 +23,15 @@ func DetachSocket(conn syscall.Conn) (descriptor int, err error) {
 	return descriptor, errors.Join(controlError, os.NewSyscallError("fcntl", err))
 }
 
-// Adopt takes ownership of an accepted, non-blocking socket, even if it fails. With a tlsConfig, the connection is
-// the server side of a TLS session. The caller enforces a handshake timeout.
-func (l *Loop) Adopt(descriptor int, tlsConfig *tls.Config, handler Handler) (*Conn, error) {
-	conn, err := l.register(descriptor, handler)
+// Adopt makes a zero conn, which may be a member of handler, the owner of an accepted, non-blocking socket. It closes
+// the socket if it fails. With a tlsConfig, the connection is the server side of a TLS session. The caller enforces a
+// handshake timeout.
+func (l *Loop) Adopt(conn *Conn, descriptor int, tlsConfig *tls.Config, handler Handler) error {
+	err := l.register(conn, descriptor, handler)
 	if err == nil && tlsConfig != nil {
 		conn.tls = newTLSSession(conn, tlsConfig, tls.Server)
 	}
-	return conn, err
+	return err
 }
 
 // DialOptions are the optional settings of an outbound connection.
@@ -48,11 +49,14 @@ func (l *Loop) Dial(address netip.AddrPort, options DialOptions, handler Handler
 	if err != nil {
 		return nil, fmt.Errorf("dial %v: %w", address, err)
 	}
-	conn, err := l.register(descriptor, handler)
-	if err == nil && options.TLSConfig != nil {
+	conn := new(Conn)
+	if err := l.register(conn, descriptor, handler); err != nil {
+		return nil, err
+	}
+	if options.TLSConfig != nil {
 		conn.tls = newTLSSession(conn, options.TLSConfig, tls.Client)
 	}
-	return conn, err
+	return conn, nil
 }
 
 func startConnect(address netip.AddrPort, control func(descriptor int) error) (int, error) {
@@ -80,17 +84,17 @@ func startConnect(address netip.AddrPort, control func(descriptor int) error) (i
 }
 
 // register adds a socket that opens when it first becomes writable, which an accepted socket already is.
-func (l *Loop) register(descriptor int, handler Handler) (*Conn, error) {
+func (l *Loop) register(conn *Conn, descriptor int, handler Handler) error {
 	if err := l.poller.add(descriptor, interestWrite); err != nil {
 		_ = unix.Close(descriptor)
-		return nil, err
+		return err
 	}
 	if missingCount := descriptor + 1 - len(l.connections); missingCount > 0 {
 		l.connections = append(l.connections, make([]*Conn, missingCount)...)
 	}
-	conn := &Conn{loop: l, handler: handler, descriptor: descriptor, interest: interestWrite}
+	*conn = Conn{loop: l, handler: handler, descriptor: descriptor, interest: interestWrite}
 	l.connections[descriptor] = conn
-	return conn, nil
+	return nil
 }
 
 func (c *Conn) finishConnect() {

@@ -31,9 +31,12 @@ type protocol interface {
 }
 
 // connection is the part of a client connection that is common to both protocols.
+//
+// Between two parts, thousands of other connections evict this one from the processor's caches, and each separate
+// allocation then costs a miss of about 0.3 µs. So the socket, the protocol and the first streams are all inside it.
 type connection struct {
+	conn    eventloop.Conn
 	worker  *loopWorker
-	conn    *eventloop.Conn
 	session Session
 	// protocol is nil until the first bytes arrive.
 	protocol protocol
@@ -41,7 +44,9 @@ type connection struct {
 	streams []*stream
 	// abandonedCount is the number of streams that were removed from streams but that the handler still holds.
 	abandonedCount int
-	batchLimit     int
+	// spareStreams is a list of streams for reuse, linked by stream.nextSpare.
+	spareStreams *stream
+	batchLimit   int
 
 	isTLS     bool
 	isParsing bool
@@ -55,6 +60,19 @@ type connection struct {
 	idleStart time.Time
 	// index is the position in worker.connections.
 	index int
+
+	http2          http2Protocol
+	initialSlots   [4]*stream
+	initialStreams [2]stream
+}
+
+func newConnection(worker *loopWorker, isTLS bool) *connection {
+	c := &connection{worker: worker, isTLS: isTLS, batchLimit: initialBatchLimit, readStart: worker.loop.Now()}
+	c.streams = c.initialSlots[:0]
+	for index := range c.initialStreams {
+		c.recycleStream(&c.initialStreams[index])
+	}
+	return c
 }
 
 // HandleOpen implements eventloop.Handler.
@@ -90,9 +108,10 @@ func (c *connection) selectProtocol(data []byte) bool {
 	}
 	switch {
 	case !isHTTP2:
-		c.protocol = &http1Protocol{connection: c}
+		c.protocol = http1Protocol{c}
 	case size == len(http2.ClientPreface):
-		c.protocol = newHTTP2Protocol(c)
+		c.http2.initialize(c)
+		c.protocol = &c.http2
 	}
 	return c.protocol != nil
 }
@@ -130,7 +149,11 @@ func (c *connection) HandleClose(error) {
 }
 
 func (c *connection) openStream(request *Request) *stream {
-	s := c.worker.allocateStream()
+	s := c.spareStreams
+	if s == nil {
+		s = new(stream)
+	}
+	c.spareStreams = s.nextSpare
 	s.connection, s.start, s.isHead = c, c.worker.loop.Now(), request.Method == http.MethodHead
 	c.streams = append(c.streams, s)
 	c.readStart = time.Time{}
@@ -149,11 +172,16 @@ func (c *connection) removeStream(index int) {
 	c.streams = slices.Delete(c.streams, index, index+1)
 	c.idleStart = c.worker.loop.Now()
 	if s.isEnded {
-		c.worker.recycleStream(s)
+		c.recycleStream(s)
 	} else {
 		s.isRemoved = true
 		c.abandonedCount++
 	}
+}
+
+func (c *connection) recycleStream(s *stream) {
+	*s = stream{nextSpare: c.spareStreams}
+	c.spareStreams = s
 }
 
 func (c *connection) removeAllStreams() {

@@ -10,7 +10,7 @@ type http1Protocol struct {
 	*connection
 }
 
-func (p *http1Protocol) parse(data []byte) (consumedSize int, isIncomplete bool) {
+func (p http1Protocol) parse(data []byte) (consumedSize int, isIncomplete bool) {
 	for remainder := data; !p.isClosing; {
 		remainder = bytes.TrimLeft(remainder, "\r\n")
 		headSize := findHeadSize(remainder[:min(len(remainder), maxHeadSize)])
@@ -27,7 +27,7 @@ func (p *http1Protocol) parse(data []byte) (consumedSize int, isIncomplete bool)
 	return len(data), false
 }
 
-func (p *http1Protocol) startRequest(text string) {
+func (p http1Protocol) startRequest(text string) {
 	request := p.worker.resetRequest()
 	head, errorResponse := parseHTTP1Head(text, request)
 	if errorResponse != nil {
@@ -42,16 +42,16 @@ func (p *http1Protocol) startRequest(text string) {
 	p.serveRequest(s, request)
 }
 
-func (p *http1Protocol) reject(response *Response) {
+func (p http1Protocol) reject(response *Response) {
 	p.worker.metrics.countClose(closeProtocolError)
 	p.stopRequests()
 	p.openStream(p.worker.resetRequest()).Respond(response, PriorityNormal)
 }
 
 // announceClose has nothing to send: the last response says "Connection: close".
-func (p *http1Protocol) announceClose() {}
+func (p http1Protocol) announceClose() {}
 
-func (p *http1Protocol) fillBatch(output *batch) {
+func (p http1Protocol) fillBatch(output *batch) {
 	for len(p.streams) > 0 && !output.isFull() {
 		s := p.streams[0]
 		if s.isAborted {
@@ -73,7 +73,7 @@ func (p *http1Protocol) fillBatch(output *batch) {
 }
 
 // abort ends the connection, which is the only way to fail an HTTP/1.1 response.
-func (p *http1Protocol) abort(s *stream) {
+func (p http1Protocol) abort(s *stream) {
 	if s.isHTTP10 {
 		// An orderly close would mark the end of the body.
 		p.conn.Reset()
@@ -82,7 +82,7 @@ func (p *http1Protocol) abort(s *stream) {
 	p.removeAllStreams()
 }
 
-func (p *http1Protocol) addHead(output *batch, s *stream) {
+func (p http1Protocol) addHead(output *batch, s *stream) {
 	response := s.takeResponse()
 	output.addCopy(response.http1Head)
 	output.addCopy(p.worker.http1Date)

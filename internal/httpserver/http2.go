@@ -46,8 +46,8 @@ type http2Protocol struct {
 	overheadCount  int
 }
 
-func newHTTP2Protocol(c *connection) *http2Protocol {
-	p := &http2Protocol{
+func (p *http2Protocol) initialize(c *connection) {
+	*p = http2Protocol{
 		connection:        c,
 		decoder:           hpack.NewDecoder(headerTableSize, c.worker.fields.addField),
 		sendWindow:        initialWindowSize,
@@ -57,7 +57,6 @@ func newHTTP2Protocol(c *connection) *http2Protocol {
 	_ = p.getControlFramer().WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeadSize})
-	return p
 }
 
 func (p *http2Protocol) parse(data []byte) (consumedSize int, isIncomplete bool) {

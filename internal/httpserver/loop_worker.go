@@ -12,8 +12,6 @@ import (
 const (
 	// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
 	sweepTickCount = 25
-	// maxSpareStreamCount bounds the streams that a worker keeps for reuse.
-	maxSpareStreamCount = 1 << 15
 )
 
 // loopWorker is one event loop with its connections, and the buffers that they share.
@@ -29,11 +27,10 @@ type loopWorker struct {
 	sweepIndex      int
 	isDraining      bool
 
-	spareStreams []*stream
-	request      Request
-	batch        batch
-	frames       *frameCodec
-	fields       fieldCollector
+	request Request
+	batch   batch
+	frames  *frameCodec
+	fields  fieldCollector
 	// sentSize is the output since the last tick.
 	sentSize int
 
@@ -56,14 +53,13 @@ func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
 func (w *loopWorker) GetIdleDuration() (time.Duration, bool) { return w.loop.GetIdleDuration(), true }
 
 func (w *loopWorker) adopt(descriptor int, tlsConfig *tls.Config) {
-	c := &connection{worker: w, isTLS: tlsConfig != nil, batchLimit: initialBatchLimit, readStart: w.loop.Now()}
-	conn, err := w.loop.Adopt(descriptor, tlsConfig, c)
-	if err != nil {
+	c := newConnection(w, tlsConfig != nil)
+	if err := w.loop.Adopt(&c.conn, descriptor, tlsConfig, c); err != nil {
 		w.connectionCount.Add(-1)
 		w.options.Logger.Warn("cannot register a connection", "error", err)
 		return
 	}
-	c.conn, c.index, c.session = conn, len(w.connections), w.handler.OpenSession()
+	c.index, c.session = len(w.connections), w.handler.OpenSession()
 	w.connections = append(w.connections, c)
 	w.metrics.connections.Inc()
 	if w.isDraining {
@@ -114,22 +110,4 @@ func (w *loopWorker) updateDate(now time.Time) {
 func (w *loopWorker) resetRequest() *Request {
 	w.request = Request{EarliestArrival: w.loop.GetEarliestArrival()}
 	return &w.request
-}
-
-func (w *loopWorker) allocateStream() *stream {
-	count := len(w.spareStreams)
-	if count == 0 {
-		return new(stream)
-	}
-	spare := w.spareStreams[count-1]
-	w.spareStreams = w.spareStreams[:count-1]
-	return spare
-}
-
-func (w *loopWorker) recycleStream(s *stream) {
-	clear(s.chunks)
-	*s = stream{chunks: s.chunks[:0]}
-	if len(w.spareStreams) < maxSpareStreamCount {
-		w.spareStreams = append(w.spareStreams, s)
-	}
 }

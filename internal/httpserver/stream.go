@@ -8,12 +8,12 @@ type stream struct {
 	connection *connection
 	// source is set from Respond or Begin until the head is written.
 	source ResponseSource
-	// chunks[chunkIndex][chunkOffset:] is the next unsent byte, and unsentSize counts those that follow.
+	// chunks is the rest of the body, from chunks[0][chunkOffset]. It may be shared with a Response.
 	chunks      [][]byte
-	chunkIndex  int
 	chunkOffset int
 	unsentSize  int
 	start       time.Time
+	nextSpare   *stream
 
 	// id and sendWindow are HTTP/2 state, and hasRequestBody means that the client has not ended its side.
 	id             uint32
@@ -52,7 +52,7 @@ func (s *stream) Append(chunk []byte) {
 func (s *stream) End() {
 	if s.isRemoved {
 		s.connection.abandonedCount--
-		s.connection.worker.recycleStream(s)
+		s.connection.recycleStream(s)
 		return
 	}
 	s.isEnded = true
@@ -82,8 +82,7 @@ func (s *stream) takeResponse() *Response {
 	response := s.source.GetResponse()
 	s.source, s.isHeadSent = nil, true
 	if !s.isHead && response.bodySize > 0 {
-		s.chunks = append(s.chunks, response.body...)
-		s.unsentSize = response.bodySize
+		s.chunks, s.unsentSize = response.body, response.bodySize
 	}
 	if response.closesConnection {
 		s.connection.stopRequests()
@@ -95,12 +94,12 @@ func (s *stream) takeResponse() *Response {
 func (s *stream) moveBody(output *batch, size int) {
 	s.unsentSize -= size
 	for size > 0 {
-		chunk := s.chunks[s.chunkIndex][s.chunkOffset:]
+		chunk := s.chunks[0][s.chunkOffset:]
 		if len(chunk) > size {
 			chunk = chunk[:size]
 			s.chunkOffset += size
 		} else {
-			s.chunkIndex, s.chunkOffset = s.chunkIndex+1, 0
+			s.chunks, s.chunkOffset = s.chunks[1:], 0
 		}
 		output.addShared(chunk)
 		size -= len(chunk)
