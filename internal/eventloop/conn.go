@@ -43,10 +43,14 @@ type Conn struct {
 	unconsumedInput []byte
 	backlog         []byte
 	closeError      error
+	// lastBurst is the number of the last burst that finished writing to the connection.
+	lastBurst uint64
 
 	state            connState
 	interest         interest
 	isReadingPaused  bool
+	isReadDeferred   bool
+	hasInputEnded    bool
 	isWriteScheduled bool
 	isWriteUrgent    bool
 	isWriteClosed    bool
@@ -150,7 +154,12 @@ func (c *Conn) handleEvent(event event) {
 		c.fail(c.getSocketError(io.EOF))
 	default:
 		// Reading comes first, so that a cancellation takes effect before more is written.
-		if event.isReadable || event.isFailed {
+		c.hasInputEnded = c.hasInputEnded || event.hasInputEnded || event.isFailed
+		switch {
+		case !event.isReadable && !event.isFailed:
+		case c.loop.isReadDeferrable(c):
+			c.loop.deferRead(c)
+		default:
 			c.read()
 		}
 		if event.isWritable && c.state != stateClosed && c.IsBlocked() {
@@ -173,7 +182,7 @@ func (c *Conn) notifyWritable() {
 
 func (c *Conn) read() {
 	switch {
-	case c.interest&interestRead == 0:
+	case c.state == stateClosed || c.interest&interestRead == 0:
 	case c.state == stateHandshaking:
 		c.scheduleHandshake()
 	case c.tls != nil:
@@ -205,6 +214,10 @@ func (c *Conn) readSocket(buffer []byte) int {
 	size, err := receive(c.descriptor, buffer)
 	switch {
 	case err == nil && size > 0:
+		// No new event will report the input that did not fit, or an end of input that has been reported once.
+		if c.state == stateOpen && (size == len(buffer) || c.hasInputEnded) {
+			c.loop.deferRead(c)
+		}
 		return size
 	case err == nil:
 		c.fail(io.EOF)

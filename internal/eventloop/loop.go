@@ -15,10 +15,6 @@ import (
 const (
 	// readSize is the most that one connection reads before the next one has its turn.
 	readSize = 256 << 10
-	// writeSlice bounds the time spent on scheduled writes before the loop polls and runs timers again.
-	writeSlice = time.Millisecond
-	// handshakeInterval is the longest time for which scheduled writes keep all TLS handshakes waiting.
-	handshakeInterval = 10 * time.Millisecond
 	// coalescingDelay is the time for which an idle loop lets frequent events accumulate. Waking a thread that waits
 	// in the poller costs the sender and the receiver several microseconds each, and a sleeping one is not woken.
 	coalescingDelay = 500 * time.Microsecond
@@ -39,8 +35,11 @@ type Loop struct {
 
 	urgentWrites    queue[*Conn]
 	scheduledWrites queue[*Conn]
+	deferredReads   queue[deferredRead]
 	handshakes      queue[*Conn]
 	closedConns     queue[*Conn]
+	// burstNumber identifies the current or next burst, and is never 0.
+	burstNumber uint64
 
 	now             time.Time
 	lastFullPoll    time.Time
@@ -67,7 +66,7 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	now := time.Now()
-	return &Loop{poller: poller, now: now, lastFullPoll: now, earliestArrival: now}, nil
+	return &Loop{poller: poller, burstNumber: 1, now: now, lastFullPoll: now, earliestArrival: now}, nil
 }
 
 // Schedule is a source of timed work besides the loop's own timers.
@@ -129,6 +128,7 @@ func (l *Loop) Run() error {
 		}
 		l.runTimers()
 		l.runWrites()
+		l.runDeferredReads()
 		l.runHandshake()
 		l.reportClosedConns()
 	}
@@ -169,7 +169,7 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 }
 
 func (l *Loop) getPollTimeout(now time.Time) time.Duration {
-	if l.urgentWrites.getLength()+l.scheduledWrites.getLength()+l.handshakes.getLength() > 0 {
+	if l.hasQueuedWork() {
 		return 0
 	}
 	timeout := maxPollTimeout
@@ -194,35 +194,6 @@ func (l *Loop) runPostedTasks() bool {
 	clear(tasks)
 	l.spareTasks = tasks[:0]
 	return !isStopping
-}
-
-func (l *Loop) runWrites() {
-	for range l.urgentWrites.getLength() {
-		conn := l.urgentWrites.pop()
-		conn.isWriteUrgent = false
-		conn.notifyWritable()
-	}
-	if l.scheduledWrites.getLength() == 0 {
-		return
-	}
-	for start := time.Now(); l.scheduledWrites.getLength() > 0 && time.Since(start) < writeSlice; {
-		conn := l.scheduledWrites.pop()
-		conn.isWriteScheduled = false
-		conn.notifyWritable()
-	}
-}
-
-// runHandshake advances at most one TLS handshake. Its public-key operations cost as much as writing to ten
-// connections, so it yields to scheduled writes.
-func (l *Loop) runHandshake() {
-	if l.handshakes.getLength() == 0 {
-		return
-	}
-	if l.scheduledWrites.getLength() > 0 && l.now.Sub(l.lastHandshake) < handshakeInterval {
-		return
-	}
-	l.lastHandshake = l.now
-	l.handshakes.pop().advanceHandshake()
 }
 
 func (l *Loop) reportClosedConns() {

@@ -2,8 +2,9 @@ package eventloop
 
 import "time"
 
-// interest is the set of conditions for which a socket is polled. Polling is level-triggered, so one read per
-// event suffices and no system call is spent on learning that a socket is empty.
+// interest is the set of conditions for which a socket is polled. A poller may report a condition only once, until
+// it arises again or the interest is modified. A short read proves that a socket is empty, so no system call is spent
+// on learning that.
 type interest uint8
 
 const (
@@ -15,6 +16,8 @@ type event struct {
 	descriptor int
 	isReadable bool
 	isWritable bool
+	// hasInputEnded reports that the end of input follows the readable data.
+	hasInputEnded bool
 	// isFailed is reported whatever the interest.
 	isFailed bool
 }

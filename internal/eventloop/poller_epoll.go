@@ -56,9 +56,10 @@ func (p *poller) control(operation, descriptor int, mask uint32) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &kernelEvent))
 }
 
-func getEventMask(conditions interest) (mask uint32) {
+func getEventMask(conditions interest) uint32 {
+	mask := uint32(unix.EPOLLET)
 	if conditions&interestRead != 0 {
-		mask |= unix.EPOLLIN
+		mask |= unix.EPOLLIN | unix.EPOLLRDHUP
 	}
 	if conditions&interestWrite != 0 {
 		mask |= unix.EPOLLOUT
@@ -81,10 +82,11 @@ func (p *poller) wait(timeout time.Duration) (pollResult, error) {
 			continue
 		}
 		result.events = append(result.events, event{
-			descriptor: int(kernelEvent.Fd),
-			isReadable: kernelEvent.Events&unix.EPOLLIN != 0,
-			isWritable: kernelEvent.Events&unix.EPOLLOUT != 0,
-			isFailed:   kernelEvent.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
+			descriptor:    int(kernelEvent.Fd),
+			isReadable:    kernelEvent.Events&unix.EPOLLIN != 0,
+			isWritable:    kernelEvent.Events&unix.EPOLLOUT != 0,
+			hasInputEnded: kernelEvent.Events&unix.EPOLLRDHUP != 0,
+			isFailed:      kernelEvent.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
 		})
 	}
 	return result, nil

@@ -22,6 +22,8 @@ func (q *queue[T]) push(item T) {
 	q.length++
 }
 
+func (q *queue[T]) peek() T { return q.items[q.head] }
+
 func (q *queue[T]) pop() T {
 	var zero T
 	item := q.items[q.head]

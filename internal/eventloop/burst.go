@@ -1,0 +1,87 @@
+package eventloop
+
+import "time"
+
+// This file decides the order of a loop's work. A burst is a period in which scheduled writes are waiting, as when one
+// part goes to thousands of viewers. Whatever is not urgent waits for its end, because the last write of the burst
+// sets the tail latency.
+
+const (
+	// workSlice bounds the time spent on a queue before the loop polls and runs timers again.
+	workSlice = time.Millisecond
+	// maxReadDeferral is the longest time for which a burst keeps input waiting.
+	maxReadDeferral = 150 * time.Millisecond
+	// handshakeInterval is the longest time for which other work keeps all TLS handshakes waiting.
+	handshakeInterval = 10 * time.Millisecond
+)
+
+type deferredRead struct {
+	conn            *Conn
+	earliestArrival time.Time
+}
+
+// isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
+// request for the next burst. Other input, such as a new viewer's, is read at once.
+func (l *Loop) isReadDeferrable(conn *Conn) bool {
+	return conn.lastBurst == l.burstNumber && conn.state == stateOpen
+}
+
+func (l *Loop) deferRead(conn *Conn) {
+	if !conn.isReadDeferred {
+		conn.isReadDeferred = true
+		l.deferredReads.push(deferredRead{conn, l.earliestArrival})
+	}
+}
+
+func (l *Loop) runWrites() {
+	for range l.urgentWrites.getLength() {
+		conn := l.urgentWrites.pop()
+		conn.isWriteUrgent = false
+		conn.notifyWritable()
+	}
+	if l.scheduledWrites.getLength() == 0 {
+		return
+	}
+	for start := time.Now(); l.scheduledWrites.getLength() > 0 && time.Since(start) < workSlice; {
+		conn := l.scheduledWrites.pop()
+		conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
+		conn.notifyWritable()
+		if conn.isWriteScheduled {
+			// It has more to send, so its input may be a cancellation or a window update.
+			conn.lastBurst = 0
+		}
+	}
+	if l.scheduledWrites.getLength() == 0 {
+		l.burstNumber++
+	}
+}
+
+func (l *Loop) runDeferredReads() {
+	if l.deferredReads.getLength() == 0 {
+		return
+	}
+	isInBurst := l.scheduledWrites.getLength() > 0
+	for start := time.Now(); l.deferredReads.getLength() > 0 && time.Since(start) < workSlice; {
+		if isInBurst && start.Sub(l.deferredReads.peek().earliestArrival) < maxReadDeferral {
+			return
+		}
+		next := l.deferredReads.pop()
+		next.conn.isReadDeferred, l.earliestArrival = false, next.earliestArrival
+		next.conn.read()
+	}
+}
+
+// runHandshake advances at most one TLS handshake, whose public-key operations cost as much as writing to ten
+// connections.
+func (l *Loop) runHandshake() {
+	isBusy := l.scheduledWrites.getLength()+l.deferredReads.getLength() > 0
+	if l.handshakes.getLength() == 0 || isBusy && l.now.Sub(l.lastHandshake) < handshakeInterval {
+		return
+	}
+	l.lastHandshake = l.now
+	l.handshakes.pop().advanceHandshake()
+}
+
+func (l *Loop) hasQueuedWork() bool {
+	return l.urgentWrites.getLength()+l.scheduledWrites.getLength()+l.deferredReads.getLength()+l.handshakes.getLength() > 0
+}
