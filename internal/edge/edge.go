@@ -34,10 +34,21 @@ const (
 	ServerEventLoop = "event-loop"
 )
 
+// DefaultUnsentLimit is the advised Config.Socket.UnsentLimit.
+const DefaultUnsentLimit = 16 << 10
+
+// GetDefaultServer returns the event loop where it can use epoll, and net/http elsewhere.
+func GetDefaultServer() string {
+	if runtime.GOOS == "linux" {
+		return ServerEventLoop
+	}
+	return ServerStandard
+}
+
 // Config configures an Edge. Only Watcher is required.
 type Config struct {
 	Watcher Watcher
-	// Server selects the HTTP server.
+	// Server defaults to GetDefaultServer.
 	Server string
 	// WorkerCount defaults to the number of usable cores.
 	WorkerCount int
@@ -81,8 +92,8 @@ func New(config Config) (*Edge, error) {
 		Logger:      config.Logger,
 		Registerer:  config.Registerer,
 	}
-	switch config.Server {
-	case ServerStandard, "":
+	switch cmp.Or(config.Server, GetDefaultServer()) {
+	case ServerStandard:
 		edge.Server = httpserver.NewStandardServer(options)
 	case ServerEventLoop:
 		server, err := httpserver.NewLoopServer(options)

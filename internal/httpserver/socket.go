@@ -19,6 +19,10 @@ type configuredListener struct {
 // wrapListener first tries the options on listener itself, so that an invalid one is reported at start. It closes
 // listener if it fails.
 func (o SocketOptions) wrapListener(listener net.Listener) (net.Listener, error) {
+	if o.UnsentLimit < 0 || o.SendBufferSize < 0 {
+		err := fmt.Errorf("unsent limit is %d and send buffer size is %d, expected no negative value", o.UnsentLimit, o.SendBufferSize)
+		return nil, errors.Join(err, listener.Close())
+	}
 	socket, isSocket := listener.(*net.TCPListener)
 	if !isSocket {
 		return nil, errors.Join(fmt.Errorf("listener has type %T, expected *net.TCPListener", listener), listener.Close())

@@ -17,9 +17,13 @@ type edgeRole struct {
 }
 
 func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&r.config.Server, "server", edge.ServerStandard, "HTTP server `type`: event-loop or standard")
+	flags.StringVar(&r.config.Server, "server", edge.GetDefaultServer(), "HTTP server `type`: event-loop or standard")
 	flags.IntVar(&r.config.WorkerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
 	flags.IntVar(&r.config.MaxViewerCount, "max-viewers", 0, "fixed `limit` of viewer connections (default: follow the measured load)")
+	socket := &r.config.Socket
+	flags.IntVar(&socket.UnsentLimit, "unsent-limit", edge.DefaultUnsentLimit, "TCP_NOTSENT_LOWAT of viewers' sockets in `bytes` (0: the system's)")
+	flags.IntVar(&socket.SendBufferSize, "send-buffer", 0, "SO_SNDBUF of viewers' sockets in `bytes` (default: automatic)")
+	flags.StringVar(&socket.CongestionControl, "congestion-control", "", "TCP `algorithm` for viewers, such as bbr or cubic (default: the system's)")
 	r.playbackKeys.addFlag(flags)
 }
 
