@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/lab/usage"
 	"vaselka/internal/topology"
+	"vaselka/player"
 )
 
 // timerDelayLimit is the p99 delay of the load generator's timers above which it distorts what it measures.
@@ -139,7 +140,13 @@ func (r *Report) addUsage(result *ShardResult) {
 }
 
 func (r *Report) checkHistory(directory string) (err error) {
-	if r.Check, err = checker.Check(directory, checker.Options{}); err != nil {
+	var options checker.Options
+	if metrics, isPresent := r.Algorithms[player.AlgorithmNames()[0]]; isPresent && len(r.Links) == 0 {
+		options.Audience = &checker.Quality{
+			ViewerCount: metrics.ViewerCount, MedianLatencySeconds: metrics.MedianLatencySeconds, MedianStallRatio: metrics.MedianStallRatio,
+		}
+	}
+	if r.Check, err = checker.Check(directory, options); err != nil {
 		return err
 	}
 	r.ViolationCount += r.Check.ViolationCount

@@ -31,6 +31,9 @@ type Options struct {
 	ClockTolerance time.Duration
 	// CacheLifetime is how long a proxy between clients and edges may reuse a playlist.
 	CacheLifetime time.Duration
+	// Audience holds the medians over all viewers that P5 covers, if the history has only a sample of them. P5 is then
+	// judged on these, because the median of a sample can fall on either side of a limit by chance.
+	Audience *Quality
 }
 
 // instant is a time on the clock of one history file.

@@ -119,6 +119,10 @@ func (c *checker) judgeQuality() {
 	if len(c.faults.entries) > 0 {
 		return
 	}
+	if audience := c.options.Audience; audience != nil && audience.ViewerCount > viewerCount {
+		viewerCount, stallRatio = audience.ViewerCount, audience.MedianStallRatio
+		latency = time.Duration(audience.MedianLatencySeconds * float64(time.Second))
+	}
 	c.report.Promises[P5].CheckCount = viewerCount
 	if latency > maxMedianLatency {
 		c.reportViolation(ruleHighLatency, c.now, "the median of %d viewers is %v, above %v", viewerCount, latency, maxMedianLatency)
