@@ -9,11 +9,17 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"time"
 
 	"vaselka/internal/fmp4"
+	"vaselka/internal/media"
 )
 
-const maxRequestHeaderSize = 16 << 10
+const (
+	maxRequestHeaderSize = 16 << 10
+	// maxFragmentDuration is below the packager's loss timeout, which a longer fragment would cause each time.
+	maxFragmentDuration = 1200 * time.Millisecond
+)
 
 var statusCodes = map[Reason]int{
 	ReasonUnavailable:    http.StatusServiceUnavailable,
@@ -61,7 +67,25 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	}
 	source, err := fmp4.NewReader(request.Body)
 	if err == nil {
-		err = s.publishSource(ctx, encoder, source)
+		err = s.publishSource(ctx, encoder, fragmentSource{source})
 	}
 	return s.describeAdapterError(encoder, err)
+}
+
+// fragmentSource refuses fragments that are too long for a live stream.
+type fragmentSource struct{ *fmp4.Reader }
+
+func (s fragmentSource) ReadFrames() ([]media.Frame, error) {
+	frames, err := s.Reader.ReadFrames()
+	var ticks int64
+	for index := range frames {
+		// The clamp keeps one long frame, which follows a freeze of the host's camera, from ending the session.
+		if frames[index].Track == 0 {
+			ticks += min(int64(frames[index].Duration), media.DurationToTicks(media.PartTarget))
+		}
+	}
+	if duration := media.TicksToDuration(ticks); err == nil && duration > maxFragmentDuration {
+		return nil, fmt.Errorf("fragment lasts %v, limit %v (for ffmpeg, add -frag_duration 200000)", duration, maxFragmentDuration)
+	}
+	return frames, err
 }

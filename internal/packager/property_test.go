@@ -54,7 +54,9 @@ func TestHostFaultsAreMarkedAndRecoveredFrom(t *testing.T) {
 			func() { s.stallUplink(drawDuration(t, 5*time.Second)) },
 			func() { s.pauseEncoder(drawDuration(t, 3*time.Second)) },
 			func() { s.startSession(drawSettings(t)) },
-			func() { s.timeShift += rapid.Int64Range(-1e6, 1e6).Draw(t, "timestampJump") },
+			func() { s.timeShift += rapid.Int64Range(0, 500_000).Draw(t, "forwardJump") },
+			// A small backward jump could hide the frames that a stopped rung omitted, which no packager can detect.
+			func() { s.timeShift -= rapid.Int64Range(3_000_000, 4_000_000).Draw(t, "backwardJump") },
 			func() { s.clockOffset += drawDuration(t, 20*time.Second) - 10*time.Second },
 			func() { s.omitsKeyframes = !s.omitsKeyframes },
 			func() { s.isRungStopped[rapid.IntRange(0, 2).Draw(t, "stoppedRung")] = true },
