@@ -106,8 +106,9 @@ func (l *historyLoader) handleList(generation *generationHistory, message *Messa
 		generation.getRecord(header).addHolder(holder, holder == l.writer.node.self.Name)
 	}
 	var announced []*media.Record
+	end := generation.findEnd()
 	for _, record := range generation.records {
-		if !record.isAnnounced && generation.isCommitted(record) {
+		if !record.isAnnounced && record.header.Index < end {
 			record.isAnnounced = true
 			announced = append(announced, &media.Record{Header: *record.header})
 			if record.header.PayloadSize() > 0 {
@@ -131,13 +132,17 @@ func (g *generationHistory) getRecord(header *media.Header) *historyRecord {
 	return g.records[len(g.records)-1]
 }
 
-// isCommitted reports whether a record may be served. An abandoned generation has no end index, but nothing has
-// reused its names, so any record that has reached two disks is safe.
-func (g *generationHistory) isCommitted(record *historyRecord) bool {
-	if g.IsAbandoned {
-		return record.header.Index < g.committedCount || len(record.holders) >= copyCount
+// findEnd returns the index after the last record that may be served. An abandoned generation has no end index, but
+// nothing has reused its names, so it extends past the last known commit for as long as records are on two disks.
+func (g *generationHistory) findEnd() uint64 {
+	if !g.IsAbandoned {
+		return g.EndIndex
 	}
-	return record.header.Index < g.EndIndex
+	end := g.committedCount
+	for slices.ContainsFunc(g.records, func(r *historyRecord) bool { return r.header.Index == end && len(r.holders) >= copyCount }) {
+		end++
+	}
+	return end
 }
 
 func (r *historyRecord) addHolder(name string, isLocal bool) {

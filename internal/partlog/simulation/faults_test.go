@@ -53,6 +53,7 @@ var allFaultKinds = []faultKind{
 	{"slow disk", func(w *world, target *host, duration time.Duration) {
 		setFor(w, &target.syncDelay, w.drawDuration(30*time.Millisecond, time.Second), duration)
 	}},
+	{"hidden writer", (*world).hideWriter},
 	{"full disk", func(w *world, target *host, duration time.Duration) {
 		setFor(w, &target.fileSystem.IsFull, true, duration)
 	}},
@@ -159,6 +160,22 @@ func (w *world) partition(group []*host, duration time.Duration) {
 	if w.happens(0.7) {
 		w.blockEtcd(group, duration)
 	}
+}
+
+// hideWriter leaves a writer only its stores, slows their disks, and sends an encoder to another node. Seals then
+// arrive during syncs whose acknowledgements the writer still awaits.
+func (w *world) hideWriter(target *host, duration time.Duration) {
+	c := choose(w, w.channels)
+	if !c.state.HasWriter() {
+		return
+	}
+	writer := w.findHost(c.state.GetWriterName())
+	w.blockEtcd([]*host{writer}, duration)
+	w.blockLink(target, writer, duration)
+	for _, name := range c.state.ListStoreNames() {
+		setFor(w, &w.findHost(name).syncDelay, w.drawDuration(30*time.Millisecond, 400*time.Millisecond), duration)
+	}
+	c.acquire(target, 0, false)
 }
 
 func (w *world) blockLink(from, to *host, duration time.Duration) {

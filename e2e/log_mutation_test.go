@@ -1,0 +1,87 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// logMutations each remove one rule of the channel log. The compiler's overlay applies them, so the product has no
+// switch that turns a rule off.
+var logMutations = []struct {
+	name, file, original, replacement string
+	// expected matches the violation that the simulation must report.
+	expected string
+}{
+	{"commit after one copy", "partlog/follower.go",
+		"return values[storeCount-copyCount]", "return values[storeCount-1]", "two copies|fresh barriers"},
+	{"acknowledge after the seal", "partlog/replica.go",
+		"if r.isSealed {\n\t\t\treturn", "if false {\n\t\t\treturn", "no loss|one name|fresh barriers"},
+	{"skip the seal", "partlog/replica.go",
+		"r.isSealed = true", "r.isSealed = false", "no loss|one name|fresh barriers"},
+	{"trust a restarted store", "partlog/replica.go",
+		"case request.TargetBootID != c.node.self.BootID:", "case false:", "no loss|one name|fresh barriers"},
+	{"acknowledge after a failed sync", "partlog/replica.go",
+		"r.isFailed || err != nil", "false", "two copies"},
+	{"close with one report", "partlog/takeover.go",
+		"trustedCount > len(t.reports)-copyCount", "trustedCount > 0", "no loss|one name|fresh barriers"},
+	{"close at the lowest report", "partlog/takeover.go",
+		"result.syncedCount > t.reports[sourceIndex].syncedCount", "result.syncedCount < t.reports[sourceIndex].syncedCount",
+		"no loss|one name|fresh barriers"},
+	{"skip the copies", "partlog/copier.go",
+		"for index := start; index < end; index++", "for index := end; index < end; index++", "two copies"},
+	{"commit after the final report", "partlog/writer.go",
+		"return w.channel.finalReport != nil || ", "return ", "no loss|one name|fresh barriers"},
+	{"confirm with an earlier round", "partlog/barrier.go",
+		"round: w.round + 1", "round: 0", "fresh barriers"},
+	{"report absence from a stale cache", "partlog/barrier.go",
+		"!hasWriter && n.areStatesFresh()", "!hasWriter", "fresh barriers"},
+	{"ignore the lease", "partlog/barrier.go",
+		"return w.node.readClock()-w.leaseStart < leaseDuration", "return true", "fresh barriers"},
+	{"skip the fence delay", "partlog/takeover.go",
+		"waited >= fenceDelay", "true", "fresh barriers"},
+	{"pass the sequence limit", "partlog/follower.go",
+		"record.Sequence > w.channel.state.SequenceLimit", "false", "increasing positions"},
+	{"serve history beyond the end", "partlog/history.go",
+		"return g.EndIndex", "return 1 << 60", "two copies|one name"},
+	{"serve a single copy of an old timeline", "partlog/history.go",
+		"len(r.holders) >= copyCount", "true", "two copies"},
+	{"share a machine", "partlog/placement.go",
+		"option.Machine == chosen[len(chosen)-1].Machine", "option.Name == chosen[len(chosen)-1].Name", "placement"},
+	{"skip the sync", "store/store.go",
+		"err = file.Sync()", "err = nil", "does not serve"},
+}
+
+func TestSimulationDetectsRemovedRules(t *testing.T) {
+	violationPattern := regexp.MustCompile(`seed \d+ at \S+ violation: .{0,120}`)
+	for _, mutation := range logMutations {
+		t.Run(mutation.name, func(t *testing.T) {
+			path, err := filepath.Abs(filepath.Join("..", "internal", mutation.file))
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), mutation.original), "the mutation must match once")
+
+			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
+			mutated := strings.Replace(string(source), mutation.original, mutation.replacement, 1)
+			require.NoError(t, os.WriteFile(mutatedPath, []byte(mutated), 0o600))
+			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+
+			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off",
+				"vaselka/internal/partlog/simulation", "-run", "TestSeeds", "-seeds", "20000").CombinedOutput()
+			violations := strings.Join(violationPattern.FindAllString(string(output), -1), "\n")
+			require.Regexp(t, mutation.expected, violations, "output: %s", output)
+			t.Log(violations)
+		})
+	}
+}
