@@ -13,7 +13,7 @@ const (
 	// maxViewersPerWorker is the most that a worker was measured to sustain, with a margin.
 	maxViewersPerWorker = 6000
 	// standardViewersPerWorker applies to net/http, whose load cannot be attributed to a worker.
-	standardViewersPerWorker = 500
+	standardViewersPerWorker = 800
 	// targetUtilization leaves room for viewers who step up a rung, and for the burst that follows a takeover.
 	targetUtilization = 0.8
 	// minUtilization is the load below which the cost of a viewer cannot be told from the cost of an idle worker.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -9,6 +10,14 @@ import (
 	"vaselka/internal/httpserver"
 	"vaselka/internal/metadata"
 	"vaselka/internal/token"
+)
+
+const (
+	// authorizationName is the resource with which a cache checks a token, so that it can leave tokens out of the
+	// keys of everything else.
+	authorizationName = "authorize"
+	// maxAuthorizationLifetime bounds the time for which a cache honors a key that has been removed.
+	maxAuthorizationLifetime = time.Minute
 )
 
 // session is the state of one connection.
@@ -53,10 +62,13 @@ func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Req
 	}
 }
 
-// startPlaybackRequest returns an error response, or nil once a wait list has taken over the stream.
+// startPlaybackRequest returns an immediate response, or nil once a wait list has taken over the stream.
 func (s *session) startPlaybackRequest(
 	stream httpserver.Stream, request *httpserver.Request, channelName, resourceName string,
 ) *httpserver.Response {
+	if resourceName == authorizationName {
+		return s.describeAuthorization(request.LatestArrival)
+	}
 	resource, isValid := hls.ParseResource(resourceName)
 	if !isValid {
 		return unknownPathResponse
@@ -112,6 +124,17 @@ func (s *session) authorize(tokenText, channelName string, now time.Time) *https
 	}
 	s.grant = grant{token: tokenText, channel: channelName, expiry: expiry}
 	return nil
+}
+
+// describeAuthorization answers a request that authorize has accepted. The answer expires with the token.
+func (s *session) describeAuthorization(now time.Time) *httpserver.Response {
+	lifetime := maxAuthorizationLifetime
+	if s.shard.edge.tokenKeys != nil {
+		lifetime = min(lifetime, s.grant.expiry.Sub(now))
+	}
+	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
+		allowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
+	})
 }
 
 func (s *session) setViewedChannel(viewed *channel) {

@@ -1,0 +1,106 @@
+vcl 4.1;
+
+# Varnish 7 in front of one Vaselka edge. Change the backend, and leave the rest. docs/playback.md explains the rules.
+
+backend edge {
+    .host = "127.0.0.1:8080";
+    .connect_timeout = 500ms;
+    # The edge holds a request for media for up to 4 s.
+    .first_byte_timeout = 5s;
+    .between_bytes_timeout = 5s;
+}
+
+sub vcl_recv {
+    if (req.restarts == 0) {
+        unset req.http.X-Requested-URL;
+        if (req.url !~ "^(/t/[^/?]+)?/live/[^/?]+/") {
+            return (synth(404));
+        }
+        if (req.method != "GET" && req.method != "HEAD") {
+            return (pass);
+        }
+        # Viewers with different tokens share cached objects, so the edge is first asked whether this token, or the
+        # lack of one, may play the channel. Its answer is cached per token, and vcl_deliver restarts the request.
+        set req.http.X-Requested-URL = req.url;
+        set req.url = regsub(req.url, "^((/t/[^/?]+)?/live/[^/?]+/).*$", "\1authorize");
+        return (hash);
+    }
+    if (req.url ~ "^[^?]*\.m3u8") {
+        if (req.url !~ "[?&]_HLS_msn=") {
+            # A plain playlist must be newer than the request, so it can be neither cached nor coalesced.
+            return (pass);
+        }
+        call keep_blocking_directives;
+    } else {
+        set req.url = regsub(req.url, "\?.*$", "");
+    }
+    return (hash);
+}
+
+# Other parameters, such as CMCD, differ per viewer and would defeat coalescing.
+sub keep_blocking_directives {
+    set req.http.X-Query = "?" + regsub(req.url, "^.*?[?&](_HLS_msn=[^&]*).*$", "\1");
+    if (req.url ~ "[?&]_HLS_part=") {
+        set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](_HLS_part=[^&]*).*$", "\1");
+    }
+    set req.url = regsub(req.url, "\?.*$", "") + req.http.X-Query;
+    unset req.http.X-Query;
+}
+
+sub vcl_hash {
+    if (req.url ~ "/authorize$") {
+        hash_data(req.url);
+    } else {
+        hash_data(regsub(req.url, "^/t/[^/?]+", ""));
+    }
+    return (lookup);
+}
+
+sub vcl_backend_fetch {
+    if (bereq.url ~ "\.m3u8\?_HLS_msn=") {
+        # The edge answers within 600 ms. After that, the viewer is better served by an error and another edge.
+        set bereq.first_byte_timeout = 700ms;
+    }
+}
+
+sub vcl_backend_response {
+    # Serving an expired playlist during a refresh would present a stale one as fresh.
+    set beresp.grace = 0s;
+    if (beresp.status == 403) {
+        # This is about one viewer's token, so the requests that were coalesced with it must ask for themselves.
+        set beresp.uncacheable = true;
+        set beresp.ttl = 1s;
+    } elsif (beresp.status >= 400) {
+        call share_with_waiting_requests;
+    }
+    return (deliver);
+}
+
+sub vcl_backend_error {
+    set beresp.http.Retry-After = "1";
+    set beresp.http.Vaselka-Reason = "unconfirmed";
+    set beresp.http.Cache-Control = "no-store";
+    set beresp.http.Access-Control-Allow-Origin = "*";
+    set beresp.body = "the edge behind this cache does not answer";
+    set beresp.grace = 0s;
+    call share_with_waiting_requests;
+    return (deliver);
+}
+
+# An uncacheable error would send every coalesced request to the edge, to be held a second time and miss its 600 ms
+# bound. Varnish compares an object's lifetime with the time at which a request arrived, so this one reaches the
+# requests that already wait, and no later one.
+sub share_with_waiting_requests {
+    set beresp.ttl = 1ms;
+    set beresp.keep = 1s;
+}
+
+sub vcl_deliver {
+    if (req.http.X-Requested-URL && resp.status == 204) {
+        set req.url = req.http.X-Requested-URL;
+        unset req.http.X-Requested-URL;
+        return (restart);
+    }
+    # hls.js reads Age as a sign that it is behind, and asks for parts too far ahead.
+    unset resp.http.Age;
+}
