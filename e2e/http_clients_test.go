@@ -1,0 +1,103 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/hls"
+	"vaselka/internal/launcher"
+	"vaselka/internal/topology"
+)
+
+// TestEdgeServerWithOtherClients checks the event-loop server against three other HTTP implementations.
+func TestEdgeServerWithOtherClients(t *testing.T) {
+	cluster := startCluster(t, launcher.Config{})
+	startChannel(t, cluster, "shop")
+	edge := cluster.ListNodes(topology.RoleEdge)[0]
+
+	t.Run("curl", func(t *testing.T) {
+		for _, transport := range []struct{ option, baseURL, expectedVersion string }{
+			{"--http1.0", edge.URL, "1.1"}, {"--http1.1", edge.URL, "1.1"}, {"--http2-prior-knowledge", edge.URL, "2"},
+			{"--http1.1", edge.TLSURL, "1.1"}, {"--http2", edge.TLSURL, "2"},
+		} {
+			runCurl := func(path string, options ...string) string {
+				common := []string{"-sS", "--fail", "--cacert", cluster.AuthorityPath, transport.option, transport.baseURL + path}
+				return runClient(t, "curl", slices.Concat(common, options)...)
+			}
+			// The first request finds the segment in progress, and the others find it complete.
+			path := getNextSegmentPath(t, edge.URL)
+			streamed := runCurl(path)
+			_, expected := fetchURL(t, edge.URL+path)
+			require.True(t, streamed == expected, "streamed segment differs: %v", transport)
+			require.Equal(t, expected[100:70_001], runCurl(path, "--range", "100-70000"), transport)
+			require.Contains(t, runCurl(path, "--head"), "video/mp4", transport)
+			output := runCurl("/live/shop/480p.m3u8", "--compressed", "--write-out", "%{http_version} %header{content-encoding}")
+			require.True(t, strings.HasPrefix(output, "#EXTM3U"), transport)
+			require.True(t, strings.HasSuffix(output, "\n"+transport.expectedVersion+" gzip"), transport)
+		}
+	})
+
+	t.Run("nghttp", func(t *testing.T) {
+		for _, options := range [][]string{
+			{"--window-bits=10", "--connection-window-bits=16"},
+			{"--header-table-size=0", "--padding=200"},
+			{"--header-table-size=65536", "--encoder-header-table-size=0", "--multiply=150", "--window-bits=30"},
+		} {
+			path := getNextSegmentPath(t, edge.URL)
+			_, expected := fetchURL(t, edge.URL+path)
+			for _, baseURL := range []string{edge.URL, edge.TLSURL} {
+				output := runClient(t, "nghttp", append(options, "--no-verify-peer", baseURL+path)...)
+				count := len(output) / len(expected)
+				require.Contains(t, []int{1, 150}, count, options)
+				require.True(t, output == strings.Repeat(expected, count), "body differs: %v", options)
+			}
+		}
+	})
+
+	t.Run("Chromium plays over HTTP/2", func(t *testing.T) {
+		page := openPage(t, "about:blank")
+		require.NoError(t, page.Call(t.Context(), "Security.setIgnoreCertificateErrors", map[string]any{"ignore": true}, nil))
+		require.NoError(t, page.Navigate(t.Context(), cluster.PlaybackTLSURL+"/watch/shop"))
+		const partEntries = `performance.getEntriesByType("resource").filter((entry) => /\d\.\d\.m4s/.test(entry.name))`
+		waitForScript(t, page, `playback.state === "live" && `+partEntries+`.length >= 15`)
+
+		// A page sees the protocol only of requests to its own origin.
+		require.NoError(t, page.Navigate(t.Context(), edge.TLSURL+"/healthz"))
+		require.Equal(t, "h2", evaluateScript[string](t, page, `performance.getEntriesByType("navigation")[0].nextHopProtocol`))
+	})
+}
+
+func runClient(t *testing.T, name string, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), name, arguments...)
+	var errorOutput strings.Builder
+	command.Stderr = &errorOutput
+	output, err := command.Output()
+	require.NoError(t, err, "%s %v: %s", name, arguments, &errorOutput)
+	require.Empty(t, errorOutput.String(), "%s %v", name, arguments)
+	return string(output)
+}
+
+// getPreloadHint returns the next 480p part of channel "shop".
+func getPreloadHint(t *testing.T, baseURL string) hls.Resource {
+	t.Helper()
+	_, text := fetchURL(t, baseURL+"/live/shop/480p.m3u8")
+	playlist, err := hls.ParseMediaPlaylist([]byte(text))
+	require.NoError(t, err, text)
+	hint, isValid := hls.ParseResource(playlist.PreloadHint)
+	require.True(t, isValid, playlist.PreloadHint)
+	return hint
+}
+
+func getNextSegmentPath(t *testing.T, baseURL string) string {
+	t.Helper()
+	segment := getPreloadHint(t, baseURL)
+	segment.Kind = hls.ResourceSegment
+	return "/live/shop/" + segment.String()
+}
