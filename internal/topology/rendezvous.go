@@ -8,19 +8,28 @@ import (
 // RankNodes returns a copy of nodes in the rendezvous order of key. Every caller computes the same order, and
 // adding or removing a node leaves the relative order of the others unchanged.
 func RankNodes(key string, nodes []Node) []Node {
+	return rankItems(key, nodes, func(node *Node) string { return node.Name })
+}
+
+// RankAddresses is RankNodes for a client that knows only addresses.
+func RankAddresses(key string, addresses []string) []string {
+	return rankItems(key, addresses, func(address *string) string { return *address })
+}
+
+func rankItems[T any](key string, items []T, getName func(*T) string) []T {
 	type scoredIndex struct {
 		score uint64
 		index int
 	}
 	keyHash := hashText(key)
-	scores := make([]scoredIndex, len(nodes))
-	for index := range nodes {
-		scores[index] = scoredIndex{mixBits(keyHash ^ mixBits(hashText(nodes[index].Name))), index}
+	scores := make([]scoredIndex, len(items))
+	for index := range items {
+		scores[index] = scoredIndex{mixBits(keyHash ^ mixBits(hashText(getName(&items[index])))), index}
 	}
 	slices.SortFunc(scores, func(a, b scoredIndex) int { return cmp.Compare(b.score, a.score) })
-	ranked := make([]Node, len(nodes))
+	ranked := make([]T, len(items))
 	for rank, scored := range scores {
-		ranked[rank] = nodes[scored.index]
+		ranked[rank] = items[scored.index]
 	}
 	return ranked
 }

@@ -14,13 +14,15 @@ import (
 	"vaselka/internal/ingest"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/media"
+	"vaselka/internal/topology"
 )
 
 // HostConfig configures the synthetic encoder of one channel.
 type HostConfig struct {
 	Channel   string
 	StreamKey string
-	// Addresses lists the ingest addresses of origins, and TLSConfig enables TLS to them.
+	// Addresses lists the ingest addresses of origins, and TLSConfig enables TLS to them. The origin that an encoder
+	// reaches first becomes its writer, so each channel tries them in its own order.
 	Addresses []string
 	TLSConfig *tls.Config
 	// FrameRate is in frames/s. The default is DefaultFrameRate.
@@ -96,7 +98,8 @@ func (h *Host) runSession(ctx context.Context) error {
 		return err
 	}
 	publisherConfig := ingest.PublisherConfig{
-		Channel: config.Channel, StreamKey: config.StreamKey, Addresses: config.Addresses, TLSConfig: config.TLSConfig,
+		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
+		Addresses: topology.RankAddresses(config.Channel, config.Addresses),
 		Format: session.GetFormat(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
 	}
 	if config.HasUplinkFaults {
