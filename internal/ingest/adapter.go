@@ -34,7 +34,10 @@ type credentials struct {
 	streamKey string
 }
 
-func (s *Server) authenticatePath(ctx context.Context, path string) (credentials, error) {
+func (s *Server) authenticatePath(ctx context.Context, stream *adapterConn, path string) (credentials, error) {
+	if stream.refusal != nil {
+		return credentials{}, stream.refusal
+	}
 	segments := strings.Split(strings.Trim(path, "/"), "/")
 	if len(segments) < 2 {
 		// The path is not quoted, because it may be the stream key.
@@ -43,7 +46,9 @@ func (s *Server) authenticatePath(ctx context.Context, path string) (credentials
 	found := credentials{channel: segments[len(segments)-2], streamKey: segments[len(segments)-1]}
 	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
 	defer cancel()
-	return found, s.Handler.Authenticate(ctx, found.channel, found.streamKey)
+	err := s.Handler.Authenticate(ctx, found.channel, found.streamKey)
+	stream.isAuthenticated = err == nil
+	return found, err
 }
 
 type timedFrames struct {
@@ -57,6 +62,9 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 	var probed []timedFrames
 	for !measured.isComplete() {
 		frames, err := source.ReadFrames()
+		if errors.Is(err, io.EOF) {
+			return errors.New("the stream ended before its second video keyframe")
+		}
 		if err = cmp.Or(err, measured.addFrames(frames)); err != nil {
 			return err
 		}
@@ -141,6 +149,8 @@ func (s *Server) describeAdapterError(encoder credentials, err error) *Refusal {
 // adapterConn renews its deadline with each read, once its encoder is authenticated.
 type adapterConn struct {
 	net.Conn
+	// refusal is set if the connection is refused whatever its credentials.
+	refusal         error
 	isAuthenticated bool
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -31,8 +30,7 @@ var statusCodes = map[Reason]int{
 }
 
 // serveHTTP serves one request, whose body is a live fragmented MP4 stream.
-func (s *Server) serveHTTP(ctx context.Context, socket net.Conn) error {
-	stream := &adapterConn{Conn: socket}
+func (s *Server) serveHTTP(ctx context.Context, stream *adapterConn) error {
 	limiter := &io.LimitedReader{R: stream, N: maxRequestHeaderSize}
 	request, err := http.ReadRequest(bufio.NewReader(limiter))
 	if err != nil {
@@ -57,11 +55,10 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	if request.Method != http.MethodPut && request.Method != http.MethodPost {
 		return NewRefusal(ReasonInvalidInput, "method is %.20q, expected PUT or POST on the ingest port", request.Method)
 	}
-	encoder, err := s.authenticatePath(ctx, request.URL.Path)
+	encoder, err := s.authenticatePath(ctx, stream, request.URL.Path)
 	if err != nil {
 		return GetRefusal(err)
 	}
-	stream.isAuthenticated = true
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		_, _ = io.WriteString(stream, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a closed socket.
 	}

@@ -3,24 +3,21 @@ package ingest
 import (
 	"context"
 	"errors"
-	"net"
 
 	"vaselka/internal/rtmp"
 )
 
-func (s *Server) serveRTMP(ctx context.Context, socket net.Conn) error {
-	stream := &adapterConn{Conn: socket}
+func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) error {
 	conn, err := rtmp.Accept(stream)
 	if err != nil {
 		return err
 	}
 	defer stream.linger()
-	encoder, err := s.authenticatePath(ctx, conn.Path)
+	encoder, err := s.authenticatePath(ctx, stream, conn.Path)
 	if err != nil {
 		conn.Refuse(GetRefusal(err).Error())
 		return err
 	}
-	stream.isAuthenticated = true
 	err = conn.StartPublish()
 	// Each change of resolution or codec parameters starts a new session.
 	for err == nil || errors.Is(err, rtmp.ErrFormatChanged) {

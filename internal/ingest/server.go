@@ -116,21 +116,24 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) error {
 	if isTLS {
 		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))
 	}
+	// A refusal for the lack of TLS is sent in the encoder's own protocol, where its user sees it.
+	var refusal error
+	if s.IsTLSRequired && !isTLS {
+		refusal = NewRefusal(ReasonUnauthorized, "the origin requires TLS")
+	}
 	switch {
 	case err != nil:
 		return err
-	case s.IsTLSRequired && !isTLS:
-		return errors.New("connection is cleartext, and TLS is required")
 	case firstByte == preface[0]:
-		return s.serveNative(stream)
+		return s.serveNative(stream, refusal)
 	case firstByte == firstByteOfRTMP:
-		return s.serveRTMP(ctx, stream)
+		return s.serveRTMP(ctx, &adapterConn{Conn: stream, refusal: refusal})
 	default:
-		return s.serveHTTP(ctx, stream)
+		return s.serveHTTP(ctx, &adapterConn{Conn: stream, refusal: refusal})
 	}
 }
 
-func (s *Server) serveNative(stream net.Conn) error {
+func (s *Server) serveNative(stream net.Conn, refusal error) error {
 	received := make([]byte, len(preface))
 	if _, err := io.ReadFull(stream, received); err != nil {
 		return err
@@ -138,12 +141,14 @@ func (s *Server) serveNative(stream net.Conn) error {
 	_ = stream.SetDeadline(time.Time{})
 	conn := wire.NewConn(stream, originOptions)
 	defer conn.Close()
-	if string(received) == preface {
-		s.serveSession(conn, false)
-		return nil
+	if string(received) != preface {
+		refusal = NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface)
 	}
-	refusal := NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface)
-	refuseAndLinger(&EncoderConn{conn: conn}, refusal)
+	if refusal == nil {
+		s.serveSession(conn, false)
+	} else {
+		refuseAndLinger(&EncoderConn{conn: conn}, GetRefusal(refusal))
+	}
 	return refusal
 }
 

@@ -1,0 +1,149 @@
+package ingest_test
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/pki"
+	"vaselka/internal/wire"
+)
+
+const (
+	waitTimeout = 10 * time.Second
+	streamKey   = "secret"
+)
+
+var session = encoder.NewSession("shop", 1, time.Now())
+
+// fakeOrigin is an ingest.Handler that passes each connection to its test.
+type fakeOrigin struct {
+	t           *testing.T
+	address     string
+	peerAddress string
+	tlsConfig   *tls.Config
+	encoders    chan *ingest.EncoderConn
+	// writer is the origin to which this one forwards, or nil.
+	writer *fakeOrigin
+}
+
+func listen(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func newTLSConfig(t *testing.T) *tls.Config {
+	authority, err := pki.NewAuthority()
+	require.NoError(t, err)
+	config, err := authority.NewNodeConfig()
+	require.NoError(t, err)
+	return config
+}
+
+func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fakeOrigin {
+	listener, peerListener := listen(t), listen(t)
+	origin := &fakeOrigin{
+		t: t, address: listener.Addr().String(), peerAddress: peerListener.Addr().String(),
+		tlsConfig: newTLSConfig(t), encoders: make(chan *ingest.EncoderConn),
+	}
+	logger := slog.New(slog.DiscardHandler)
+	server := &ingest.Server{Handler: origin, TLSConfig: origin.tlsConfig, PeerTLSConfig: origin.tlsConfig, Logger: logger}
+	for _, option := range options {
+		option(origin, server)
+	}
+	peerServer := wire.NewServer(origin.tlsConfig, logger)
+	server.RegisterServices(peerServer)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { server.Serve(t.Context(), listener) })
+	tasks.Go(func() { peerServer.Serve(t.Context(), peerListener) })
+	t.Cleanup(tasks.Wait)
+	return origin
+}
+
+func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *ingest.EncoderConn) error {
+	if o.writer != nil {
+		return conn.Forward(ctx, o.writer.peerAddress, o.writer.tlsConfig)
+	}
+	select {
+	case o.encoders <- conn:
+	case <-o.t.Context().Done():
+	}
+	select {
+	case <-ctx.Done():
+	case <-o.t.Context().Done():
+	}
+	return nil
+}
+
+func (*fakeOrigin) Authenticate(_ context.Context, _, key string) error {
+	if key != streamKey {
+		return ingest.NewRefusal(ingest.ReasonUnauthorized, "wrong stream key")
+	}
+	return nil
+}
+
+func (*fakeOrigin) RecordRefusal(string, *ingest.Refusal) {}
+
+func (o *fakeOrigin) ListPeerAddresses() []string { return []string{o.peerAddress} }
+
+func receive[T any](t *testing.T, values <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-values:
+		return value
+	case <-time.After(waitTimeout):
+		require.FailNow(t, "nothing was received")
+		panic("unreachable")
+	}
+}
+
+func (o *fakeOrigin) accept(acceptance ingest.Acceptance) *ingest.EncoderConn {
+	o.t.Helper()
+	conn := receive(o.t, o.encoders)
+	conn.Accept(acceptance)
+	return conn
+}
+
+func receiveInput(t *testing.T, conn *ingest.EncoderConn) ingest.Input {
+	t.Helper()
+	input, err := conn.Receive()
+	require.NoError(t, err)
+	return input
+}
+
+func startPublisher(t *testing.T, config ingest.PublisherConfig) *ingest.Publisher {
+	config.Channel, config.StreamKey, config.Format = "shop", streamKey, session.GetFormat()
+	publisher, err := ingest.NewPublisher(config)
+	require.NoError(t, err)
+	t.Cleanup(publisher.Abort)
+	return publisher
+}
+
+// writeFrames writes one batch of one frame for each index, so that an entry's number is its frame's index.
+func writeFrames(t *testing.T, publisher *ingest.Publisher, indexes ...int) {
+	for _, index := range indexes {
+		require.NoError(t, publisher.WriteFrames(session.BuildFrame(0, index)))
+	}
+}
+
+func requireFrames(t *testing.T, conn *ingest.EncoderConn, indexes ...int) {
+	t.Helper()
+	for _, index := range indexes {
+		expected := session.BuildFrame(0, index)
+		expected.CaptureTime = time.UnixMicro(expected.CaptureTime.UnixMicro())
+		input := receiveInput(t, conn)
+		require.EqualValues(t, index, input.FirstEntry)
+		require.Equal(t, []media.Frame{expected}, input.Frames)
+	}
+}

@@ -1,0 +1,113 @@
+package ingest_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/media"
+)
+
+var unavailable = ingest.NewRefusal(ingest.ReasonUnavailable, "try another origin")
+
+func TestPublisherResumesAtTheNextOrigin(t *testing.T) {
+	first, second := startOrigin(t), startOrigin(t)
+	acknowledgements := make(chan ingest.Acknowledgement, 1)
+	publisher := startPublisher(t, ingest.PublisherConfig{
+		Addresses:         []string{first.address, second.address},
+		OnAcknowledgement: func(acknowledgement ingest.Acknowledgement) { acknowledgements <- acknowledgement },
+	})
+	writeFrames(t, publisher, 0, 1, 2, 3)
+	conn := first.accept(ingest.Acceptance{})
+	requireFrames(t, conn, 0, 1, 2, 3)
+	sent := ingest.Acknowledgement{NextEntry: 1, Timeline: 9, Position: media.Position{Sequence: 5, Part: 1}, EndTime: 3000}
+	conn.Acknowledge(sent)
+	require.Equal(t, sent, receive(t, acknowledgements))
+	conn.Refuse(unavailable)
+
+	resumed := second.accept(ingest.Acceptance{IsResumed: true, NextEntry: 2})
+	require.Equal(t, conn.Hello.SessionID, resumed.Hello.SessionID)
+	require.Greater(t, resumed.Hello.Attempt, conn.Hello.Attempt)
+	requireFrames(t, resumed, 2, 3)
+	require.Zero(t, publisher.GetStatistics().DiscardedEntryCount)
+}
+
+func TestPublisherRepeatsNothingToAWriterThatDoesNotKnowItsSession(t *testing.T) {
+	origin := startOrigin(t)
+	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{origin.address}})
+	writeFrames(t, publisher, 0, 1)
+	conn := origin.accept(ingest.Acceptance{})
+	requireFrames(t, conn, 0, 1)
+	conn.Refuse(unavailable)
+
+	conn = receive(t, origin.encoders)
+	writeFrames(t, publisher, 2)
+	conn.Accept(ingest.Acceptance{})
+	requireFrames(t, conn, 2)
+	require.Equal(t, 2, publisher.GetStatistics().DiscardedEntryCount)
+}
+
+func TestPublisherLeavesASilentOrigin(t *testing.T) {
+	paused, origin := listen(t), startOrigin(t)
+	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{paused.Addr().String(), origin.address}})
+	origin.accept(ingest.Acceptance{})
+	require.NoError(t, publisher.WaitUntilAccepted(t.Context()))
+	require.Equal(t, origin.address, publisher.GetStatistics().Address)
+}
+
+func TestFinishIsRepeatedAfterAReconnect(t *testing.T) {
+	origin := startOrigin(t)
+	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{origin.address}})
+	results := make(chan error)
+	go func() { results <- publisher.End(t.Context()) }()
+	for _, isConfirmed := range []bool{false, true} {
+		conn := origin.accept(ingest.Acceptance{})
+		require.Equal(t, ingest.Input{IsFinish: true, EndsBroadcast: true}, receiveInput(t, conn))
+		if isConfirmed {
+			conn.ConfirmFinish()
+		} else {
+			conn.Refuse(unavailable)
+		}
+	}
+	require.NoError(t, receive(t, results))
+	require.ErrorIs(t, publisher.WriteFrames(session.BuildFrame(0, 0)), ingest.ErrClosed)
+}
+
+func TestForwardedSessionMovesToItsWriter(t *testing.T) {
+	t.Parallel()
+	writer := startOrigin(t)
+	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })
+	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{forwarder.address, listen(t).Addr().String(), writer.address}})
+	writeFrames(t, publisher, 0)
+	conn := writer.accept(ingest.Acceptance{WriterAddress: writer.address})
+	require.True(t, conn.IsForwarded)
+	requireFrames(t, conn, 0)
+
+	direct := receive(t, writer.encoders)
+	require.False(t, direct.IsForwarded)
+	require.Equal(t, conn.Hello.Attempt+1, direct.Hello.Attempt)
+}
+
+func TestFinalRefusalPassesThroughAForwarder(t *testing.T) {
+	writer := startOrigin(t)
+	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })
+	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{forwarder.address}})
+	refusal := ingest.NewRefusal(ingest.ReasonEnded, "an operator ended the broadcast")
+	writer.accept(ingest.Acceptance{}).Refuse(refusal)
+	receive(t, publisher.Done())
+	require.Equal(t, refusal, publisher.WriteFrames(session.BuildFrame(0, 0)))
+}
+
+func TestTLS(t *testing.T) {
+	origin := startOrigin(t, func(_ *fakeOrigin, server *ingest.Server) { server.IsTLSRequired = true })
+	addresses := []string{origin.address}
+	for expected, config := range map[string]ingest.PublisherConfig{
+		"requires TLS":      {Addresses: addresses},
+		"unknown authority": {Addresses: addresses, TLSConfig: newTLSConfig(t)},
+	} {
+		require.ErrorContains(t, startPublisher(t, config).WaitUntilAccepted(t.Context()), expected)
+	}
+	writeFrames(t, startPublisher(t, ingest.PublisherConfig{Addresses: addresses, TLSConfig: origin.tlsConfig}), 0)
+	requireFrames(t, origin.accept(ingest.Acceptance{}), 0)
+}

@@ -1,0 +1,235 @@
+package origin_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/metadata"
+	"vaselka/internal/metadata/metadatatest"
+	"vaselka/internal/origin"
+	"vaselka/internal/replication"
+	"vaselka/internal/topology"
+	"vaselka/internal/wire"
+)
+
+const (
+	waitTimeout  = 20 * time.Second
+	pollInterval = 5 * time.Millisecond
+	idleTimeout  = 3 * time.Second
+)
+
+// cluster is four origins in one process, with real sockets, files and etcd. It is the sink of all of them.
+type cluster struct {
+	etcd     *metadatatest.Etcd
+	channels *metadata.Channels
+	nodes    []*node
+
+	mutex   sync.Mutex
+	records map[string][]*media.Record
+}
+
+type node struct {
+	topology.Node
+	service *origin.Service
+	logs    *replication.Service
+	stop    func()
+}
+
+func startCluster(t *testing.T) *cluster {
+	c := &cluster{etcd: metadatatest.StartEtcd(t), records: map[string][]*media.Record{}}
+	c.channels = metadata.NewChannels(c.etcd.NewClient(t))
+	var directories []*metadata.Directory
+	for index := range 4 {
+		directories = append(directories, c.startNode(t, fmt.Sprint("origin-", index)))
+	}
+	for _, directory := range directories {
+		waitUntil(t, func() bool { return len(directory.ListNodes(topology.RoleOrigin)) == len(c.nodes) })
+	}
+	return c
+}
+
+func listen(t *testing.T) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
+	peerListener, ingestListener := listen(t), listen(t)
+	n := &node{Node: topology.Node{
+		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name,
+		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(),
+	}}
+	client, logger := c.etcd.NewClient(t), slog.New(slog.DiscardHandler)
+	directory, states, channels := metadata.NewDirectory(client), replication.NewStates(client), metadata.NewChannels(client)
+	var err error
+	n.logs, err = replication.New(replication.Config{
+		Self: n.Node, Directory: directory, States: states, Channels: channels,
+		TLSConfig: c.etcd.TLSConfig, DataDirectory: t.TempDir(), Logger: logger,
+	})
+	require.NoError(t, err)
+	n.service = origin.New(origin.Config{
+		Self: n.Node, Directory: directory, Channels: channels, Replication: n.logs,
+		PeerTLSConfig: c.etcd.TLSConfig, IdleTimeout: idleTimeout, Logger: logger,
+	})
+	server := wire.NewServer(c.etcd.TLSConfig, logger)
+	n.logs.RegisterServices(server)
+	n.service.RegisterServices(server)
+	n.stop = metadatatest.RunInBackground(t, func(ctx context.Context) {
+		var tasks sync.WaitGroup
+		for _, run := range []func(context.Context){directory.Run, states.Run, channels.Run, metadata.NewRegistration(client, n.Node).Run} {
+			tasks.Go(func() { run(ctx) })
+		}
+		tasks.Go(func() { server.Serve(ctx, peerListener) })
+		tasks.Go(func() { n.service.Run(ctx, ingestListener) })
+		n.logs.Run(ctx, c, n.service.StartBroadcast)
+		tasks.Wait()
+	})
+	c.nodes = append(c.nodes, n)
+	return directory
+}
+
+func (c *cluster) Publish(channel string, record *media.Record) {
+	c.Backfill(channel, []*media.Record{record})
+}
+
+func (c *cluster) Backfill(channel string, records []*media.Record) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, record := range records {
+		index, isKnown := slices.BinarySearchFunc(c.records[channel], record, func(a, b *media.Record) int { return a.Compare(b.Position) })
+		if !isKnown && record.HasPayload() {
+			c.records[channel] = slices.Insert(c.records[channel], index, record)
+		}
+	}
+}
+
+func (*cluster) Withdraw(string) {}
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, waitTimeout, pollInterval)
+}
+
+// channel is a test's own channel in a cluster.
+type channel struct {
+	t         *testing.T
+	cluster   *cluster
+	name      string
+	streamKey string
+}
+
+func (c *cluster) createChannel(t *testing.T) *channel {
+	created := &channel{t: t, cluster: c, name: fmt.Sprintf("channel-%x", rand.Uint64())}
+	created.recreate()
+	return created
+}
+
+// recreate gives the channel a new ID and a new stream key.
+func (c *channel) recreate() {
+	c.streamKey = fmt.Sprint(rand.Uint64())
+	key := metadata.NewStreamKey(c.streamKey)
+	c.update(func(value *metadata.Channel) { value.ID, value.StreamKeys = rand.Uint64(), []metadata.StreamKey{key} })
+}
+
+func (c *channel) update(change func(*metadata.Channel)) {
+	_, err := c.cluster.channels.Update(c.t.Context(), c.name, func(entry metadata.Entry[metadata.Channel]) (metadata.Channel, error) {
+		change(&entry.Value)
+		return entry.Value, nil
+	})
+	require.NoError(c.t, err)
+}
+
+func (c *channel) listRecords() []*media.Record {
+	c.cluster.mutex.Lock()
+	defer c.cluster.mutex.Unlock()
+	return slices.Clone(c.cluster.records[c.name])
+}
+
+func (c *channel) waitForRecord(isExpected func(*media.Record) bool) *media.Record {
+	c.t.Helper()
+	waitUntil(c.t, func() bool { return slices.ContainsFunc(c.listRecords(), isExpected) })
+	records := c.listRecords()
+	return records[slices.IndexFunc(records, isExpected)]
+}
+
+func (c *channel) waitForKind(kind media.Kind) *media.Record {
+	c.t.Helper()
+	return c.waitForRecord(func(record *media.Record) bool { return record.Kind == kind })
+}
+
+// listFrames verifies the committed parts and returns their frames.
+func (c *channel) listFrames() (frames []encoder.FrameInfo) {
+	for _, record := range c.listRecords() {
+		if record.Kind == media.KindPart {
+			var err error
+			frames, err = encoder.VerifyMedia(record.GetPart(0), frames)
+			require.NoError(c.t, err)
+		}
+	}
+	return frames
+}
+
+// host publishes the lowest rung of a synthetic session, at the pace of its test.
+type host struct {
+	*ingest.Publisher
+	t         *testing.T
+	session   encoder.Session
+	nextIndex int
+}
+
+// startHost connects to the nodes in turn, starting with the one at firstNodeIndex.
+func (c *channel) startHost(firstNodeIndex int) *host {
+	h := &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, time.Now())}
+	config := ingest.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.GetFormat(), SessionID: h.session.ID}
+	config.Format.Video = config.Format.Video[:1]
+	for offset := range c.cluster.nodes {
+		config.Addresses = append(config.Addresses, c.cluster.nodes[(firstNodeIndex+offset)%len(c.cluster.nodes)].IngestAddress)
+	}
+	var err error
+	h.Publisher, err = ingest.NewPublisher(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(h.Abort)
+	return h
+}
+
+func (h *host) writeFrame() error {
+	h.nextIndex++
+	return h.WriteFrames(h.session.BuildFrame(0, h.nextIndex-1))
+}
+
+func (h *host) writeFrames(count int) {
+	for range count {
+		require.NoError(h.t, h.writeFrame())
+	}
+}
+
+// publishInBackground writes frames in real time until the session or the test ends.
+func (h *host) publishInBackground() *host {
+	metadatatest.RunInBackground(h.t, func(ctx context.Context) {
+		for ticks := time.Tick(time.Second / encoder.DefaultFrameRate); ctx.Err() == nil && h.writeFrame() == nil; {
+			<-ticks
+		}
+	})
+	return h
+}
+
+func (h *host) waitForRefusal(expected ingest.Reason) *ingest.Refusal {
+	h.t.Helper()
+	waitUntil(h.t, func() bool { return h.Err() != nil })
+	refusal := ingest.GetRefusal(h.Err())
+	require.Equal(h.t, expected, refusal.Reason, refusal.Message)
+	return refusal
+}

@@ -1,0 +1,206 @@
+package origin_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/ingest"
+	"vaselka/internal/media"
+	"vaselka/internal/metadata"
+	"vaselka/internal/origin"
+	"vaselka/internal/status"
+)
+
+// requireUnbroken checks that the log holds exactly the first frameCount frames, with no loss marked.
+func requireUnbroken(t *testing.T, channel *channel, frameCount int) {
+	t.Helper()
+	waitUntil(t, func() bool { return len(channel.listFrames()) >= frameCount })
+	frames := channel.listFrames()
+	require.Len(t, frames, frameCount)
+	for index, frame := range frames {
+		require.Equal(t, index, frame.Index)
+	}
+	records := channel.listRecords()
+	require.Zero(t, records[len(records)-1].DiscontinuityCount)
+	require.Equal(t, records[0].Timeline, records[len(records)-1].Timeline)
+}
+
+func TestWriterChangeLosesNoFrame(t *testing.T) {
+	for name, removeWriter := range map[string]func(*testing.T, *node){
+		"stop": func(_ *testing.T, writer *node) { writer.stop() },
+		"drain": func(t *testing.T, writer *node) {
+			writer.service.Drain()
+			require.NoError(t, writer.logs.Drain(t.Context()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t)
+			channel := cluster.createChannel(t)
+			host := channel.startHost(0)
+			host.writeFrames(15)
+			require.NoError(t, host.WriteCue(media.Cue{ID: "deal"}, 16*3000))
+			waitUntil(t, func() bool { return len(channel.listRecords()) == 2 })
+			removeWriter(t, cluster.nodes[0])
+			host.writeFrames(25)
+			require.NoError(t, host.End(t.Context()))
+			channel.waitForKind(media.KindEnd)
+			requireUnbroken(t, channel, 40)
+			require.Len(t, channel.listRecords()[2].Cues, 1)
+		})
+	}
+}
+
+func TestBroadcasts(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t)
+	for name, test := range map[string]func(*testing.T, *channel){
+		"wrong key and unknown channel are refused":   testAuthentication,
+		"second encoder is refused":                   testSecondEncoder,
+		"new session is forwarded to the writer":      testNewSession,
+		"silence is marked and then ends":             testIdleTimeout,
+		"revoked key ends the broadcast":              testKeyRevocation,
+		"deleted channel ends and can be recreated":   testDeletion,
+		"operator commits cues and ends":              testCommands,
+		"media faster than real time is refused":      testUnpacedEncoder,
+		"report describes the encoder and its frames": testReport,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, cluster.createChannel(t))
+		})
+	}
+}
+
+func testAuthentication(t *testing.T, channel *channel) {
+	channel.streamKey += "x"
+	channel.startHost(0).waitForRefusal(ingest.ReasonUnauthorized)
+	channel.name = "missing"
+	require.Contains(t, channel.startHost(0).waitForRefusal(ingest.ReasonUnknownChannel).Message, `"missing"`)
+}
+
+func testSecondEncoder(t *testing.T, channel *channel) {
+	first := channel.startHost(0).publishInBackground()
+	channel.waitForKind(media.KindPart)
+	channel.startHost(1).publishInBackground().waitForRefusal(ingest.ReasonBusy)
+	require.NoError(t, first.Err())
+	for _, frame := range channel.listFrames() {
+		require.Equal(t, first.session.ID, frame.SessionID)
+	}
+}
+
+func testNewSession(t *testing.T, channel *channel) {
+	first := channel.startHost(0)
+	first.writeFrames(12)
+	before := channel.waitForKind(media.KindPart)
+	second := channel.startHost(1).publishInBackground()
+	after := channel.waitForRecord(func(record *media.Record) bool { return record.DiscontinuityCount == 1 })
+	require.Equal(t, before.Timeline, after.Timeline)
+	require.Zero(t, after.Part)
+	require.Equal(t, second.session.ID, channel.listFrames()[12].SessionID)
+	first.waitForRefusal(ingest.ReasonBusy)
+}
+
+func testIdleTimeout(t *testing.T, channel *channel) {
+	host := channel.startHost(0)
+	host.writeFrames(8)
+	require.NoError(t, host.Close(t.Context()))
+	requireUnbroken(t, channel, 8)
+	end := channel.waitForKind(media.KindEnd)
+	require.Len(t, channel.listRecords(), 2+int(idleTimeout/time.Second)+1)
+
+	channel.startHost(1).publishInBackground()
+	channel.waitForRecord(func(record *media.Record) bool { return record.Timeline != end.Timeline })
+}
+
+func testKeyRevocation(t *testing.T, channel *channel) {
+	host := channel.startHost(0).publishInBackground()
+	channel.waitForKind(media.KindPart)
+	replacement := metadata.NewStreamKey("replacement")
+	channel.update(func(value *metadata.Channel) { value.StreamKeys = append(value.StreamKeys, replacement) })
+	recordCount := len(channel.listRecords())
+	waitUntil(t, func() bool { return len(channel.listRecords()) > recordCount+2 })
+	require.NoError(t, host.Err(), "an added key must not stop the broadcast")
+
+	channel.update(func(value *metadata.Channel) { value.StreamKeys = value.StreamKeys[1:] })
+	require.Contains(t, host.waitForRefusal(ingest.ReasonUnauthorized).Message, "revoked")
+	requireEndWithoutGap(t, channel)
+}
+
+func requireEndWithoutGap(t *testing.T, channel *channel) {
+	t.Helper()
+	channel.waitForKind(media.KindEnd)
+	for _, record := range channel.listRecords() {
+		require.NotEqual(t, media.KindGap, record.Kind)
+	}
+}
+
+func testDeletion(t *testing.T, channel *channel) {
+	host := channel.startHost(0).publishInBackground()
+	before := channel.waitForKind(media.KindPart)
+	entry, err := channel.cluster.channels.Get(t.Context(), channel.name)
+	require.NoError(t, err)
+	_, err = channel.cluster.channels.CompareAndDelete(t.Context(), channel.name, entry.Revision)
+	require.NoError(t, err)
+	host.waitForRefusal(ingest.ReasonUnknownChannel)
+	requireEndWithoutGap(t, channel)
+
+	channel.recreate()
+	channel.startHost(1).publishInBackground()
+	after := channel.waitForRecord(func(record *media.Record) bool { return record.Timeline != before.Timeline })
+	require.Greater(t, after.Sequence, channel.waitForKind(media.KindEnd).Sequence)
+}
+
+func testCommands(t *testing.T, channel *channel) {
+	client, writer := origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}, channel.cluster.nodes[0].Node
+	host := channel.startHost(0).publishInBackground()
+	channel.waitForKind(media.KindPart)
+	cue := media.Cue{ID: "deal", Attributes: []media.CueAttribute{{Name: "PRICE", Value: "9.99"}}}
+	require.NoError(t, client.CommitCue(t.Context(), writer, channel.name, cue))
+	require.NoError(t, client.CommitCue(t.Context(), writer, channel.name, cue))
+	require.Error(t, client.CommitCue(t.Context(), channel.cluster.nodes[1].Node, channel.name, cue), "node 1 is not the writer")
+
+	require.NoError(t, client.EndBroadcast(t.Context(), writer, channel.name))
+	host.waitForRefusal(ingest.ReasonEnded)
+	requireEndWithoutGap(t, channel)
+	var cues []media.Cue
+	for _, record := range channel.listRecords() {
+		cues = append(cues, record.Cues...)
+	}
+	require.Len(t, cues, 1)
+	require.Equal(t, cue.Attributes, cues[0].Attributes)
+	require.WithinDuration(t, time.Now(), cues[0].StartDate, time.Minute)
+	require.ErrorIs(t, client.CommitCue(t.Context(), writer, channel.name, media.Cue{ID: "late"}), origin.ErrNotLive)
+}
+
+func testUnpacedEncoder(t *testing.T, channel *channel) {
+	host := channel.startHost(0)
+	var err error
+	for host.nextIndex < 90*30 && err == nil {
+		err = host.writeFrame()
+	}
+	require.Contains(t, host.waitForRefusal(ingest.ReasonInvalidInput).Message, "faster than real time")
+}
+
+func testReport(t *testing.T, channel *channel) {
+	getWriterReport := func() *status.Writer {
+		var report status.Report
+		channel.cluster.nodes[0].service.FillReport(&report)
+		return report.Channels[channel.name].Writer
+	}
+	host := channel.startHost(0).publishInBackground()
+	channel.waitForRecord(func(record *media.Record) bool { return record.Index == 5 })
+	report := getWriterReport()
+	require.True(t, report.HasEncoder)
+	require.InEpsilon(t, 300_000, report.IngestBitrate, 0.6, "%+v", report)
+	require.Positive(t, report.CommitDelaySeconds)
+
+	host.Abort()
+	require.ErrorIs(t, host.Err(), ingest.ErrClosed)
+	waitUntil(t, func() bool { return getWriterReport().GapCount > 0 })
+	report = getWriterReport()
+	require.False(t, report.HasEncoder)
+	require.Greater(t, report.LongestFrameIntervalSeconds, 1.0)
+}

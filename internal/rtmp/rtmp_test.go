@@ -1,0 +1,196 @@
+package rtmp
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/gortmplib/pkg/amf0"
+	"github.com/bluenviron/gortmplib/pkg/bytecounter"
+	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/gortmplib/pkg/rawmessage"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+)
+
+const (
+	keyframeData = "\x00\x00\x00\x02\x06\x01\x00\x00\x00\x02\x65\x88"
+	deltaData    = "\x00\x00\x00\x02\x41\x9a"
+	// avcRecord holds a 4-byte SPS and a 1-byte PPS.
+	avcRecord = "\x01\x64\x00\x1f\xff\xe1\x00\x04\x67\x64\x00\x1f\x01\x00\x01\x68"
+)
+
+// clientHandshake is C0, C1 and C2 of a client that does not sign them.
+var clientHandshake = append([]byte{3}, make([]byte, 2*1536)...)
+
+func buildMessage(messageType message.Type, milliseconds int, body string) *rawmessage.Message {
+	return &rawmessage.Message{
+		ChunkStreamID: 4, Type: uint8(messageType), Timestamp: time.Duration(milliseconds) * time.Millisecond, Body: []byte(body),
+	}
+}
+
+func buildAMFMessage(t testing.TB, messageType message.Type, values ...any) *rawmessage.Message {
+	body, err := amf0.Data(values).Marshal()
+	require.NoError(t, err)
+	return buildMessage(messageType, 0, string(body))
+}
+
+// encodeSession returns the chunks of the commands that OBS sends, followed by messages.
+func encodeSession(t testing.TB, messages ...*rawmessage.Message) []byte {
+	var stream bytes.Buffer
+	counter := bytecounter.NewWriter(&stream)
+	writer := rawmessage.NewWriter(counter, counter, false)
+	for _, outgoing := range append([]*rawmessage.Message{
+		buildAMFMessage(t, message.TypeCommandAMF0, "connect", 1.0, amf0.Object{{Key: "app", Value: "shop/"}}),
+		buildAMFMessage(t, message.TypeCommandAMF0, "releaseStream", 2.0, nil, "key"),
+		buildAMFMessage(t, message.TypeCommandAMF0, "FCPublish", 3.0, nil, "key"),
+		buildAMFMessage(t, message.TypeCommandAMF0, "createStream", 4.0, nil),
+		buildAMFMessage(t, message.TypeCommandAMF0, "publish", 5.0, nil, "key", "live"),
+	}, messages...) {
+		require.NoError(t, writer.Write(outgoing))
+	}
+	return stream.Bytes()
+}
+
+func acceptChunks(chunks []byte) (*Conn, error) {
+	conn, err := Accept(struct {
+		io.Reader
+		io.Writer
+	}{bytes.NewReader(slices.Concat(clientHandshake, chunks)), io.Discard})
+	if err != nil {
+		return nil, err
+	}
+	return conn, conn.StartPublish()
+}
+
+func readUntilError(conn *Conn) (all []media.Frame, _ error) {
+	for {
+		frames, err := conn.ReadFrames()
+		if err != nil {
+			return all, err
+		}
+		all = append(all, frames...)
+	}
+}
+
+func startSession(t *testing.T, messages ...*rawmessage.Message) *Conn {
+	conn, err := acceptChunks(encodeSession(t, messages...))
+	require.NoError(t, err)
+	return conn
+}
+
+func listLegacyMessages(t testing.TB) []*rawmessage.Message {
+	return []*rawmessage.Message{
+		buildAMFMessage(t, message.TypeDataAMF0, "@setDataFrame", "onMetaData", amf0.ECMAArray{{Key: "videodatarate", Value: 2500.0}}),
+		buildMessage(message.TypeVideo, 0, "\x17\x00\x00\x00\x00"+avcRecord),
+		buildMessage(message.TypeAudio, 0, "\xaf\x00\x12\x10"),
+		buildMessage(message.TypeVideo, 0, "\x17\x01\x00\x00\x42"+keyframeData),
+		buildMessage(message.TypeAudio, 0, "\xaf\x01a"),
+		buildMessage(message.TypeAudio, 23, "\xaf\x01b"),
+		buildMessage(message.TypeVideo, 33, "\x17\x01\xff\xff\xff"+deltaData),
+		buildMessage(message.TypeVideo, 67, "\x27\x01\x00\x00\x00"+deltaData),
+	}
+}
+
+func TestLegacyTags(t *testing.T) {
+	conn := startSession(t, listLegacyMessages(t)...)
+	require.Equal(t, "shop/key", conn.Path)
+	frames, err := readUntilError(conn)
+	require.ErrorIs(t, err, io.EOF)
+	require.Equal(t, media.Format{
+		Video:       []media.VideoTrack{{Rung: media.Rung{Bitrate: 2_500_000}, SPS: []byte("\x67\x64\x00\x1f"), PPS: []byte("\x68")}},
+		AudioConfig: []byte{0x12, 0x10},
+	}, conn.GetFormat())
+	require.Equal(t, []media.Frame{
+		// 1,024 samples at 44.1 kHz last 23.2 ms, which the millisecond timestamps cannot express.
+		{Track: media.AudioTrack, DecodeTime: 0, Duration: 2089, IsKeyframe: true, Data: []byte("a")},
+		{Track: media.AudioTrack, DecodeTime: 2089, Duration: 2090, IsKeyframe: true, Data: []byte("b")},
+		{DecodeTime: 0, CompositionOffset: 66 * 90, Duration: 33 * 90, IsKeyframe: true, Data: []byte(keyframeData)},
+		{DecodeTime: 33 * 90, CompositionOffset: -90, Duration: 34 * 90, Data: []byte(deltaData)},
+	}, frames)
+}
+
+func listMultitrackMessages() []*rawmessage.Message {
+	return []*rawmessage.Message{
+		buildMessage(message.TypeVideo, 0, "\x90avc1"+avcRecord),
+		buildMessage(message.TypeVideo, 0, "\x96\x00avc1\x05"+avcRecord),
+		buildMessage(message.TypeVideo, 0, "\x93avc1"+keyframeData),
+		buildMessage(message.TypeVideo, 0, "\x96\x01avc1\x05\x00\x00\x28"+keyframeData),
+		buildMessage(message.TypeVideo, 40, "\xa3avc1"+deltaData),
+		buildMessage(message.TypeVideo, 40, "\xa6\x03avc1\x05"+deltaData),
+	}
+}
+
+func TestMultitrackVideo(t *testing.T) {
+	conn := startSession(t, listMultitrackMessages()...)
+	frames, err := readUntilError(conn)
+	require.ErrorIs(t, err, io.EOF)
+	require.Len(t, conn.GetFormat().Video, 2)
+	require.Equal(t, []media.Frame{
+		{Track: 0, Duration: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
+		{Track: 1, CompositionOffset: 3600, Duration: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
+	}, frames)
+}
+
+func TestOnlyADifferentSequenceHeaderChangesTheFormat(t *testing.T) {
+	changedRecord := avcRecord[:len(avcRecord)-1] + "\x69"
+	conn := startSession(t, append(listLegacyMessages(t),
+		buildMessage(message.TypeVideo, 67, "\x17\x00\x00\x00\x00"+avcRecord),
+		buildMessage(message.TypeVideo, 100, "\x27\x01\x00\x00\x00"+deltaData),
+		buildMessage(message.TypeVideo, 133, "\x17\x00\x00\x00\x00"+changedRecord),
+		buildMessage(message.TypeVideo, 133, "\x17\x01\x00\x00\x00"+keyframeData),
+		buildMessage(message.TypeVideo, 167, "\x27\x01\x00\x00\x00"+deltaData))...)
+	frames, err := readUntilError(conn)
+	require.ErrorIs(t, err, ErrFormatChanged)
+	require.Len(t, frames, 5)
+	frames, err = readUntilError(conn)
+	require.ErrorIs(t, err, io.EOF)
+	require.Len(t, frames, 1)
+	require.True(t, frames[0].IsKeyframe)
+	require.Equal(t, []byte("\x69"), conn.GetFormat().Video[0].PPS)
+}
+
+func TestErrorsNameTheirCause(t *testing.T) {
+	for expected, bad := range map[string]*rawmessage.Message{
+		`codec "H.265" is not supported`: buildMessage(message.TypeVideo, 0, "\x90hvc1record"),
+		`codec "AV1" is not supported`:   buildMessage(message.TypeVideo, 0, "\x96\x00av01\x01record"),
+		`codec "MP3" is not supported`:   buildMessage(message.TypeAudio, 0, "\x2fframe"),
+		`codec "Opus" is not supported`:  buildMessage(message.TypeAudio, 0, "\x90Opushead"),
+		"before its sequence header":     buildMessage(message.TypeVideo, 0, "\x17\x01\x00\x00\x00"+keyframeData),
+		"truncated":                      buildMessage(message.TypeVideo, 0, "\x17\x01\x00"),
+		"chunk size is 1":                buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x01"),
+		"exceeds the limit":              buildMessage(message.TypeVideo, 0, string(make([]byte, maxIncompleteSize+8192))),
+	} {
+		_, err := readUntilError(startSession(t, bad))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestDeeplyNestedMetadataIsNotDecoded(t *testing.T) {
+	nested := bytes.Repeat([]byte("\x03\x00\x01k"), 2<<20)
+	conn := startSession(t, append([]*rawmessage.Message{buildMessage(message.TypeDataAMF0, 0, string(nested))}, listLegacyMessages(t)...)...)
+	frames, err := readUntilError(conn)
+	require.ErrorIs(t, err, io.EOF)
+	require.Len(t, frames, 4)
+	_, err = decodeValues(nested)
+	require.ErrorContains(t, err, "limit")
+}
+
+func FuzzConn(f *testing.F) {
+	f.Add(encodeSession(f, listLegacyMessages(f)...))
+	f.Add(encodeSession(f, listMultitrackMessages()...))
+	f.Fuzz(func(t *testing.T, chunks []byte) {
+		conn, err := acceptChunks(chunks)
+		if err != nil {
+			return
+		}
+		frames, _ := readUntilError(conn)
+		for _, frame := range frames {
+			require.Less(t, frame.Track, len(conn.GetFormat().Video))
+			require.NotEmpty(t, frame.Data)
+		}
+	})
+}
