@@ -1,0 +1,235 @@
+//go:build e2e && linux
+
+// Package tcpmodel compares the stream-level TCP model with the kernel's TCP, on the same traces and with the same
+// workload. It is a package of its own because the whole test process moves to a new network namespace.
+package tcpmodel
+
+import (
+	"context"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/shaper"
+	"vaselka/internal/lab/shaper/tun"
+	"vaselka/internal/lab/trace"
+)
+
+var (
+	traceDirectory = flag.String("traces", "", "directory of trace sets (default: synthetic traces)")
+	duration       = flag.Duration("duration", 20*time.Second, "time that each trace is replayed for")
+)
+
+const (
+	requestInterval = 200 * time.Millisecond
+	// A client that has maxOutstandingCount requests unanswered skips the next one.
+	maxOutstandingCount = 6
+	timelyLimit         = 2 * time.Second
+)
+
+func TestMain(m *testing.M) {
+	if err := tun.EnterNamespace(); err != nil {
+		log.Fatal(err)
+	}
+	m.Run()
+}
+
+// client requests a part every 200 ms, at 60% of its trace's capped mean capacity. It has no I/O.
+type client struct {
+	path          shaper.PathConfig
+	partSize      int
+	sendTimes     []time.Duration
+	responseTimes []time.Duration
+}
+
+func newClient(replayed *trace.Trace, index int) *client {
+	bitrate := max(300e3, 0.6*replayed.ComputeCeiling(0, *duration).CappedBitrate)
+	startTime := time.Duration(index) * 7 * time.Millisecond % time.Second
+	return &client{
+		path:     shaper.PathConfig{Trace: replayed, StartTime: startTime, Seed: uint64(index)},
+		partSize: int(bitrate / 8 * requestInterval.Seconds()),
+	}
+}
+
+// startRequest reports whether the client sends a request at this tick.
+func (c *client) startRequest(now time.Duration) bool {
+	if len(c.sendTimes)-len(c.responseTimes) == maxOutstandingCount {
+		return false
+	}
+	c.sendTimes = append(c.sendTimes, now)
+	return true
+}
+
+func (c *client) finishResponse(now time.Duration) {
+	c.responseTimes = append(c.responseTimes, now-c.sendTimes[len(c.responseTimes)])
+}
+
+// modelClient runs a client and its server on the stream-level model.
+type modelClient struct {
+	*client
+	scheduler  shaper.Scheduler
+	connection *shaper.Connection
+}
+
+func (c *modelClient) HandleEstablished() {
+	if c.startRequest(c.scheduler.Now()) {
+		c.connection.SendRequest()
+	}
+	c.scheduler.RunAt(c.scheduler.Now()+requestInterval, c.HandleEstablished)
+}
+
+func (c *modelClient) HandleRequest() { c.connection.Write(0, c.partSize) }
+
+func (c *modelClient) HandleDelivery(_ int, isComplete bool) {
+	if isComplete {
+		c.finishResponse(c.scheduler.Now())
+	}
+}
+
+func runOnModel(clients []*client, algorithm shaper.CongestionControl) {
+	for _, current := range clients {
+		c := &modelClient{client: current}
+		c.scheduler.RunUntil(c.path.StartTime)
+		c.connection = shaper.Connect(&c.scheduler, shaper.NewPath(c.path), shaper.TCPConfig{CongestionControl: algorithm}, c)
+		c.scheduler.RunUntil(*duration)
+	}
+}
+
+func runOnKernel(t *testing.T, clients []*client, algorithm shaper.CongestionControl) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go serveParts(listener)
+	startTime := time.Now().Add(time.Second)
+	network, err := tun.Open(tun.Config{StartTime: startTime, DeviceCount: 2, CongestionControl: algorithm})
+	require.NoError(t, err)
+	ctx, cancel := context.WithDeadline(t.Context(), startTime.Add(*duration))
+	defer cancel()
+	var tasks sync.WaitGroup
+	for _, c := range clients {
+		address, err := network.Attach(c.path).Translate(netip.MustParseAddrPort(listener.Addr().String()))
+		require.NoError(t, err)
+		tasks.Go(func() { c.runOnSocket(ctx, address, startTime) })
+	}
+	tasks.Wait()
+	statistics, err := network.Close()
+	require.NoError(t, err)
+	t.Logf("%+v", statistics)
+}
+
+func serveParts(listener net.Listener) {
+	part := make([]byte, 1<<20)
+	for {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer conn.Close()
+			var size uint32
+			for binary.Read(conn, binary.BigEndian, &size) == nil {
+				_, _ = conn.Write(part[:size]) // The next read fails too.
+			}
+		}()
+	}
+}
+
+// runOnSocket treats any error as the end of the responses, which the comparison then shows.
+func (c *client) runOnSocket(ctx context.Context, address netip.AddrPort, startTime time.Time) {
+	time.Sleep(time.Until(startTime.Add(c.path.StartTime)))
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address.String())
+	if err != nil {
+		return
+	}
+	var mutex sync.Mutex
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer conn.Close()
+	reader.Go(func() {
+		for part := make([]byte, c.partSize); ; {
+			if _, err := io.ReadFull(conn, part); err != nil {
+				return
+			}
+			mutex.Lock()
+			c.finishResponse(time.Since(startTime))
+			mutex.Unlock()
+		}
+	})
+	for ticks := time.Tick(requestInterval); ctx.Err() == nil; <-ticks {
+		mutex.Lock()
+		if c.startRequest(time.Since(startTime)) {
+			_ = binary.Write(conn, binary.BigEndian, uint32(c.partSize))
+		}
+		mutex.Unlock()
+	}
+}
+
+// summary describes the clients of one set.
+type summary struct {
+	// timelyShare is the share of ticks whose part arrived within timelyLimit.
+	timelyShare float64
+	// milliseconds holds the 10th, 50th, 90th and 97th percentile of the response time.
+	milliseconds []float64
+}
+
+func summarize(clients []*client, setName string) summary {
+	responseTimes, tickCount, timelyCount := report.Histogram{}, 0.0, 0.0
+	for _, c := range clients {
+		if c.path.Trace.Set != setName {
+			continue
+		}
+		tickCount += float64((*duration - c.path.StartTime) / requestInterval)
+		for _, responseTime := range c.responseTimes {
+			if responseTimes.Add(1000 * responseTime.Seconds()); responseTime <= timelyLimit {
+				timelyCount++
+			}
+		}
+	}
+	return summary{timelyCount / tickCount, responseTimes.GetQuantiles(0.1, 0.5, 0.9, 0.97)}
+}
+
+func (s summary) String() string {
+	return fmt.Sprintf("%.2f%% timely, response times %4.0f ms", 100*s.timelyShare, s.milliseconds)
+}
+
+func createClients(sets []trace.Set) (clients []*client) {
+	for _, set := range sets {
+		for _, replayed := range set.Traces {
+			clients = append(clients, newClient(replayed, len(clients)))
+		}
+	}
+	return clients
+}
+
+func TestModelAgreesWithKernel(t *testing.T) {
+	sets := trace.GenerateSets(1, 16, *duration)
+	if *traceDirectory != "" {
+		var err error
+		sets, err = trace.LoadSets(*traceDirectory)
+		require.NoError(t, err)
+	}
+	for _, algorithm := range []shaper.CongestionControl{shaper.CongestionControlBBR, shaper.CongestionControlCUBIC} {
+		t.Run(string(algorithm), func(t *testing.T) {
+			onKernel, onModel := createClients(sets), createClients(sets)
+			runOnKernel(t, onKernel, algorithm)
+			runOnModel(onModel, algorithm)
+			for _, set := range sets {
+				expected, actual := summarize(onKernel, set.Name), summarize(onModel, set.Name)
+				t.Logf("%15s  kernel: %v  model: %v", set.Name, expected, actual)
+				assert.InDelta(t, expected.timelyShare, actual.timelyShare, 0.03, set.Name)
+				assert.InEpsilon(t, expected.milliseconds[1], actual.milliseconds[1], 0.25, set.Name)
+			}
+		})
+	}
+}
