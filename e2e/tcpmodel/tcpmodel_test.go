@@ -89,9 +89,9 @@ func (c *modelClient) HandleEstablished() {
 	c.scheduler.RunAt(c.scheduler.Now()+requestInterval, c.HandleEstablished)
 }
 
-func (c *modelClient) HandleRequest() { c.connection.Write(0, c.partSize) }
+func (c *modelClient) HandleRequest() { c.connection.Write(0, c.partSize, false) }
 
-func (c *modelClient) HandleDelivery(_ int, isComplete bool) {
+func (c *modelClient) HandleDelivery(_ uint32, _ int, isComplete bool) {
 	if isComplete {
 		c.finishResponse(c.scheduler.Now())
 	}

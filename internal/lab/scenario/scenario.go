@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"vaselka/internal/edge"
 	"vaselka/internal/lab/shaper"
 )
 
@@ -133,7 +134,7 @@ type SharedLink = shaper.SharedLinkConfig
 // the kernel's sockets.
 type TCP struct {
 	CongestionControl shaper.CongestionControl `yaml:"congestion_control"`
-	// UnsentLimit is the number of bytes in a socket that a cancel cannot remove, or 0 for no limit.
+	// UnsentLimit is the edges' --unsent-limit, or 0 for no limit.
 	UnsentLimit int `yaml:"unsent_limit"`
 }
 
@@ -160,7 +161,7 @@ func NewDefault() *Scenario {
 		Seed:       1,
 		Protocol:   ProtocolHTTP2,
 		Shaper:     ShaperStream,
-		TCP:        TCP{CongestionControl: shaper.CongestionControlBBR},
+		TCP:        TCP{CongestionControl: shaper.CongestionControlBBR, UnsentLimit: edge.DefaultUnsentLimit},
 		Channels:   Channels{Count: 1, Prefix: "bench", ZipfExponent: 0.78},
 		ProbeCount: 20,
 		History:    History{ViewerCount: 100, HasProbes: true},

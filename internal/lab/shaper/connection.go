@@ -1,10 +1,6 @@
 package shaper
 
-import (
-	"time"
-
-	"vaselka/internal/lab/ring"
-)
+import "time"
 
 // CongestionControl is the kernel's name of an algorithm.
 type CongestionControl string
@@ -19,8 +15,8 @@ const (
 type TCPConfig struct {
 	// CongestionControl is BBR by default.
 	CongestionControl CongestionControl
-	// UnsentLimit is the number of bytes that wait in the socket, where a cancel cannot remove them
-	// (TCP_NOTSENT_LOWAT). With 0, the socket accepts every response at once.
+	// UnsentLimit is TCP_NOTSENT_LOWAT, which bounds the bytes that wait in the socket, where a cancel cannot remove
+	// them. With 0, the socket accepts every response at once.
 	UnsentLimit int
 	// HasTLS adds the TLS 1.3 handshake, and delivers bytes only in whole records.
 	HasTLS bool
@@ -31,9 +27,7 @@ const (
 	packetHeaderSize = 52
 	segmentSize      = MaxPacketSize - packetHeaderSize
 	// tlsHandshakeSize is a server's first flight: a hybrid key share and a chain of two certificates.
-	tlsHandshakeSize  = 4000
-	tlsRecordSize     = 16384
-	tlsRecordOverhead = 22
+	tlsHandshakeSize = 4000
 )
 
 // Handler receives the events of a Connection. It may call the connection's methods.
@@ -42,18 +36,13 @@ type Handler interface {
 	HandleEstablished()
 	// HandleRequest reports that the oldest request has reached the server.
 	HandleRequest()
-	// HandleDelivery reports that the client can read byteCount bytes in total of the oldest incomplete message.
-	HandleDelivery(byteCount int, isComplete bool)
-}
-
-// message is the range of the byte stream that one Write occupies.
-type message struct {
-	stream     uint32
-	start, end int64
+	// HandleDelivery reports that the client can read byteCount bytes in total of a stream's oldest incomplete
+	// message.
+	HandleDelivery(stream uint32, byteCount int, isComplete bool)
 }
 
 // Connection models both ends of one TCP connection: small requests go up, and messages of any size come down.
-// It knows only sizes, so its owner keeps the contents of both in the same order.
+// It knows only sizes, so its owner keeps the contents.
 type Connection struct {
 	scheduler *Scheduler
 	timer     Timer
@@ -61,8 +50,7 @@ type Connection struct {
 	handler   Handler
 	sender    sender
 	uplink    uplink
-	// messages holds what the client has not read completely.
-	messages ring.Queue[message]
+	output    output
 	// reportedOffset is the stream offset up to which HandleDelivery has been called.
 	reportedOffset                      int64
 	isInTLSHandshake, isRunning, isOpen bool
@@ -71,9 +59,10 @@ type Connection struct {
 // Connect sends the SYN of a new connection over path.
 func Connect(scheduler *Scheduler, path *Path, config TCPConfig, handler Handler) *Connection {
 	c := &Connection{scheduler: scheduler, config: config, handler: handler, isOpen: true}
+	c.output.unsentLimit = config.UnsentLimit
 	c.timer = scheduler.NewTimer(c.run)
 	c.uplink.start(scheduler.Now(), path)
-	c.sender.initialize(path, &c.uplink, &c.messages, config)
+	c.sender.initialize(path, &c.uplink, &c.output, config)
 	c.schedule()
 	return c
 }
@@ -87,34 +76,22 @@ func (c *Connection) SendRequest() {
 	c.schedule()
 }
 
-// Write queues a message of size bytes at the server, on the given HTTP/2 stream.
-func (c *Connection) Write(stream uint32, size int) {
+// Write queues a message of size bytes at the server, on the given HTTP/2 stream. An urgent one overtakes the
+// others that the socket has not accepted.
+func (c *Connection) Write(stream uint32, size int, isUrgent bool) {
 	if c.config.HasTLS {
 		size += (size/tlsRecordSize + 1) * tlsRecordOverhead
 	}
-	start := c.sender.endOffset
-	c.messages.Push(message{stream: stream, start: start, end: start + int64(max(1, size))})
-	c.sender.append(c.scheduler.Now(), max(1, size))
-	c.schedule()
+	isSocketFull := len(c.output.pending) > 0
+	c.output.add(message{stream: stream, isUrgent: isUrgent, size: max(1, size)})
+	if !isSocketFull {
+		c.sender.fillSocket(c.scheduler.Now())
+		c.schedule()
+	}
 }
 
-// Cancel shortens the messages of stream to the bytes that the socket has accepted. They still complete in order.
-func (c *Connection) Cancel(stream uint32) {
-	if c.config.UnsentLimit == 0 {
-		return
-	}
-	acceptedOffset := c.sender.nextOffset + int64(c.config.UnsentLimit)
-	var removedSize int64
-	for index := range c.messages.Len() {
-		m := c.messages.At(index)
-		m.start, m.end = m.start-removedSize, m.end-removedSize
-		if end := max(m.start+1, acceptedOffset); m.stream == stream && end < m.end {
-			removedSize += m.end - end
-			m.end = end
-		}
-	}
-	c.sender.endOffset -= removedSize
-}
+// Cancel removes the bytes of stream that the socket has not accepted. The others are still delivered.
+func (c *Connection) Cancel(stream uint32) { c.output.cancel(stream) }
 
 // Close resets the connection. Its packets keep their room in the path's queues.
 func (c *Connection) Close() {
@@ -156,7 +133,7 @@ func (c *Connection) runUplink(now time.Duration) {
 	}
 	for c.isOpen && c.uplink.receiveRequest(now) {
 		if c.isInTLSHandshake {
-			c.Write(0, tlsHandshakeSize)
+			c.Write(0, tlsHandshakeSize, false)
 		} else {
 			c.handler.HandleRequest()
 		}
@@ -166,22 +143,21 @@ func (c *Connection) runUplink(now time.Duration) {
 // deliver reports the bytes that have arrived in order.
 func (c *Connection) deliver() {
 	receivedOffset := c.sender.receiver.nextOffset
-	for c.isOpen && c.messages.Len() > 0 {
-		m := *c.messages.At(0)
-		size, isComplete := min(receivedOffset, m.end)-m.start, receivedOffset >= m.end
-		if c.config.HasTLS && !isComplete {
+	for c.isOpen && c.output.fragments.Len() > 0 {
+		f := *c.output.fragments.At(0)
+		size, isReceived := min(receivedOffset, f.end)-f.start, receivedOffset >= f.end
+		if c.config.HasTLS && !isReceived {
 			size -= size % (tlsRecordSize + tlsRecordOverhead)
 		}
-		if m.start+size <= c.reportedOffset {
+		if f.start+size <= c.reportedOffset {
 			return
 		}
-		c.reportedOffset = m.start + size
-		if isComplete {
-			c.messages.Pop()
+		if c.reportedOffset = f.start + size; isReceived {
+			c.output.fragments.Pop()
 		}
-		switch {
+		switch isComplete := isReceived && f.isLast; {
 		case !c.isInTLSHandshake:
-			c.handler.HandleDelivery(int(size), isComplete)
+			c.handler.HandleDelivery(f.stream, f.priorSize+int(size), isComplete)
 		case isComplete:
 			c.isInTLSHandshake = false
 			c.handler.HandleEstablished()

@@ -45,7 +45,7 @@ func (s *sender) armTimer(now time.Duration, allowsProbe bool) {
 // acknowledgement arrives, and each further timeout doubles the wait.
 func (s *sender) handleTimer(now time.Duration) {
 	switch {
-	case s.isProbeTimer && s.nextOffset < s.endOffset:
+	case s.isProbeTimer && s.nextOffset < s.output.endOffset:
 		s.transmit(now, s.takeRange(1))
 	case s.isProbeTimer:
 		s.transmit(now, byteRange{max(s.acknowledgedOffset, s.nextOffset-segmentSize), s.nextOffset})
@@ -65,7 +65,7 @@ func (s *sender) handleTimer(now time.Duration) {
 // receiveAcknowledgement handles the oldest burst that has arrived, and finds that the bursts before it are lost.
 func (s *sender) receiveAcknowledgement(now time.Duration) {
 	event := &s.event
-	*event = acknowledgement{now: now, priorInFlight: s.inFlight, hasUnsentData: s.nextOffset < s.endOffset}
+	*event = acknowledgement{now: now, priorInFlight: s.inFlight, hasUnsentData: s.nextOffset < s.output.endOffset}
 	b := s.popBurst()
 	for ; b.arrivalTime == Never; b = s.popBurst() {
 		event.lostCount += b.packetCount

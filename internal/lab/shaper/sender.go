@@ -35,7 +35,7 @@ type deliveryState struct {
 type sender struct {
 	path       *Path
 	uplink     *uplink
-	messages   *ring.Queue[message]
+	output     *output
 	config     TCPConfig
 	controller congestionController
 	receiver   receiver
@@ -47,11 +47,11 @@ type sender struct {
 	// nextArrivalTime and nextAcknowledgementTime cache the first pending event of each kind in bursts.
 	nextArrivalTime, nextAcknowledgementTime time.Duration
 
-	// acknowledgedOffset <= nextOffset (never sent) <= endOffset (never written).
-	acknowledgedOffset, nextOffset, endOffset int64
-	lostRanges                                []byteRange
-	inFlight                                  int
-	pacingTime, lastSendTime                  time.Duration
+	// acknowledgedOffset <= nextOffset (never sent) <= output.endOffset.
+	acknowledgedOffset, nextOffset int64
+	lostRanges                     []byteRange
+	inFlight                       int
+	pacingTime, lastSendTime       time.Duration
 
 	delivery deliveryState
 	// applicationLimitedTotal is the delivered total until which samples are limited by the application, or 0.
@@ -61,9 +61,9 @@ type sender struct {
 	event acknowledgement
 }
 
-func (s *sender) initialize(path *Path, uplink *uplink, messages *ring.Queue[message], config TCPConfig) {
+func (s *sender) initialize(path *Path, uplink *uplink, output *output, config TCPConfig) {
 	*s = sender{
-		path: path, uplink: uplink, messages: messages, config: config,
+		path: path, uplink: uplink, output: output, config: config,
 		nextArrivalTime: Never, nextAcknowledgementTime: Never, recovery: recovery{timerTime: Never},
 	}
 }
@@ -77,12 +77,11 @@ func (s *sender) establish(now, rtt time.Duration) {
 	}
 }
 
-// append adds size bytes to the stream.
-func (s *sender) append(now time.Duration, size int) {
-	if s.endOffset-s.nextOffset < segmentSize && len(s.lostRanges) == 0 && s.inFlight < s.controller.getWindow() {
+func (s *sender) fillSocket(now time.Duration) {
+	if s.output.endOffset-s.nextOffset < segmentSize && len(s.lostRanges) == 0 && s.inFlight < s.controller.getWindow() {
 		s.applicationLimitedTotal = max(1, s.delivery.total+s.inFlight)
 	}
-	s.endOffset += int64(size)
+	s.output.fill(s.nextOffset)
 	s.pacingTime = max(s.pacingTime, now)
 }
 
@@ -96,7 +95,7 @@ func (s *sender) getNextTime() time.Duration {
 
 // getSendableCount returns the free part of the window, or 0 if there is nothing to send.
 func (s *sender) getSendableCount() int {
-	if s.backoffCount > 0 || (s.nextOffset == s.endOffset && len(s.lostRanges) == 0) {
+	if s.backoffCount > 0 || (s.nextOffset == s.output.endOffset && len(s.lostRanges) == 0) {
 		return 0
 	}
 	return s.controller.getWindow() - s.inFlight
@@ -170,19 +169,9 @@ func (s *sender) takeRange(packetCount int) byteRange {
 		}
 		return data
 	}
-	data := byteRange{s.nextOffset, min(s.endOffset, s.nextOffset+size)}
-	// A burst ends with the packet that holds the first or the last byte of a message, so that the times that a
-	// player measures are exact.
-	for index := range s.messages.Len() {
-		if m := s.messages.At(index); m.end > data.start {
-			boundary := m.end
-			if m.start == data.start {
-				boundary = m.start + 1
-			}
-			data.end = min(data.end, data.start+int64(byteRange{data.start, boundary}.getPacketCount())*segmentSize)
-			break
-		}
-	}
+	// The burst ends with the packet that holds the boundary, so that the times that a player measures are exact.
+	size = min(size, int64(byteRange{s.nextOffset, s.output.findBoundary(s.nextOffset)}.getPacketCount())*segmentSize)
+	data := byteRange{s.nextOffset, min(s.output.endOffset, s.nextOffset+size)}
 	s.nextOffset = data.end
 	return data
 }
@@ -211,4 +200,7 @@ func (s *sender) transmit(now time.Duration, data byteRange) {
 	s.lastSendTime = now
 	s.nextArrivalTime = min(s.nextArrivalTime, arrivalTime)
 	s.uplink.observeDownlink(now, arrivalTime)
+	if s.output.isWritable(s.nextOffset) {
+		s.output.fill(s.nextOffset)
+	}
 }

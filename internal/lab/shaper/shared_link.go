@@ -130,6 +130,6 @@ func (l *SharedLink) scheduleBulkFlow(startTime, endTime time.Duration) {
 // bulkFlow requests one endless response.
 type bulkFlow struct{ connection *Connection }
 
-func (f *bulkFlow) HandleEstablished()       { f.connection.SendRequest() }
-func (f *bulkFlow) HandleRequest()           { f.connection.Write(0, 1<<50) }
-func (f *bulkFlow) HandleDelivery(int, bool) {}
+func (f *bulkFlow) HandleEstablished()               { f.connection.SendRequest() }
+func (f *bulkFlow) HandleRequest()                   { f.connection.Write(0, 1<<50, false) }
+func (f *bulkFlow) HandleDelivery(uint32, int, bool) {}

@@ -31,7 +31,7 @@ type connection struct {
 	model *shaper.Connection
 	// Both queues are bounded by the responses to player.MaxRequestCount requests, and those that were cancelled.
 	uplinkMessages ring.Queue[uplinkMessage]
-	deliveries     ring.Queue[delivery]
+	deliveries     []delivery
 	// isDisconnected reports that the transport's connection has ended, which the player may not know yet.
 	isDisconnected bool
 }
@@ -107,6 +107,7 @@ func (c *connection) forward(message uplinkMessage) {
 	case message.isCancel:
 		if c.model != nil {
 			c.model.Cancel(uint32(id))
+			c.deliveries = slices.DeleteFunc(c.deliveries, func(piece delivery) bool { return piece.request == id })
 		}
 		if v.findResponse(id) != nil {
 			v.removeResponse(id)
@@ -117,13 +118,14 @@ func (c *connection) forward(message uplinkMessage) {
 	}
 }
 
-func (c *connection) isDelivering(id player.RequestID) bool {
-	for index := range c.deliveries.Len() {
-		if c.deliveries.At(index).request == id {
-			return true
+// findDelivery returns the index of a request's oldest piece on the network, or -1.
+func (c *connection) findDelivery(id player.RequestID) int {
+	for index := range c.deliveries {
+		if c.deliveries[index].request == id {
+			return index
 		}
 	}
-	return false
+	return -1
 }
 
 // write sends a piece of a response towards the player.
@@ -132,8 +134,9 @@ func (c *connection) write(piece delivery) {
 		c.viewer.deliver(&piece, piece.endCount, true)
 		return
 	}
-	c.deliveries.Push(piece)
-	c.model.Write(uint32(piece.request), piece.getFramingSize()+piece.endCount-piece.startCount)
+	c.deliveries = append(c.deliveries, piece)
+	c.model.Write(uint32(piece.request), piece.getFramingSize()+piece.endCount-piece.startCount,
+		piece.kind == player.RequestPlaylist)
 }
 
 func (d *delivery) getFramingSize() int {
@@ -154,11 +157,17 @@ func (c *connection) HandleEstablished() {
 func (c *connection) HandleRequest() { c.forward(c.uplinkMessages.Pop()) }
 
 // HandleDelivery implements shaper.Handler.
-func (c *connection) HandleDelivery(byteCount int, isComplete bool) {
-	if !isComplete {
-		piece := c.deliveries.At(0)
+func (c *connection) HandleDelivery(stream uint32, byteCount int, isComplete bool) {
+	index := c.findDelivery(player.RequestID(stream))
+	if index < 0 {
+		return // The request was cancelled.
+	}
+	if piece := &c.deliveries[index]; !isComplete {
 		c.viewer.deliver(piece, min(piece.endCount, piece.startCount+max(0, byteCount-headerBlockSize)), false)
-	} else if piece := c.deliveries.Pop(); piece.endsConnection {
+		return
+	}
+	piece := c.deliveries[index]
+	if c.deliveries = slices.Delete(c.deliveries, index, index+1); piece.endsConnection {
 		c.reportDisconnected()
 	} else {
 		c.viewer.deliver(&piece, piece.endCount, true)

@@ -41,7 +41,7 @@ func (d *driver) Send(request player.Request) {
 func (d *driver) Cancel(id player.RequestID) {
 	// The server may have written the whole response, which is then still on its way.
 	for _, c := range d.connections {
-		if c.isDelivering(id) || slices.ContainsFunc(d.responses, func(r response) bool {
+		if c.findDelivery(id) >= 0 || slices.ContainsFunc(d.responses, func(r response) bool {
 			return r.request == id && r.connection == c
 		}) {
 			c.send(uplinkMessage{request: player.Request{ID: id}, isCancel: true})
