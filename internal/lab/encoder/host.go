@@ -100,7 +100,7 @@ func (h *Host) runSession(ctx context.Context) error {
 	publisherConfig := ingest.PublisherConfig{
 		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
 		Addresses: topology.RankAddresses(config.Channel, config.Addresses),
-		Format: session.GetFormat(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
+		Format:    session.GetFormat(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
 	}
 	if config.HasUplinkFaults {
 		publisherConfig.Dial = uplink.dial
