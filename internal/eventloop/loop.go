@@ -151,7 +151,7 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 	l.now = time.Now()
 	if waitTime := l.now.Sub(start); timeout > 0 {
 		l.idleDuration += waitTime
-		l.hasFrequentEvents = len(result.events) > 1 || len(result.events) == 1 && waitTime < coalescingDelay/2
+		l.hasFrequentEvents = len(result.events) > 0 && (isCoalescing || waitTime < coalescingDelay)
 	}
 	// Data that had arrived when an earlier poll began was reported by that poll, unless its result was truncated.
 	l.earliestArrival = l.lastFullPoll
