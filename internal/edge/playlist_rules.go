@@ -36,6 +36,9 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 		return w.fail(tooFarAheadResponse)
 	case isWaitingForPart:
 		return outcomeHeld
+	case !isSatisfied && !set.hasCompleteSegment() && !w.isExpired(now):
+		// ffmpeg and gohlslib give up on a first playlist that has only parts.
+		return outcomeHeld
 	}
 	priority := httpserver.PriorityHigh
 	if w.deadline.Sub(now) < urgentMargin {
@@ -51,6 +54,10 @@ func (s *playlistSet) lists(target media.Position) bool {
 		return target.Sequence < s.last.NextPosition().Sequence
 	}
 	return !s.lastPart.IsBefore(target)
+}
+
+func (s *playlistSet) hasCompleteSegment() bool {
+	return s.lists(media.Position{Sequence: s.records[0].Sequence, Part: wholeSegment})
 }
 
 // isTooFarAhead expects a target that the playlists do not list.

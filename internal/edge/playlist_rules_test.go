@@ -102,6 +102,22 @@ func TestPlainRequestWaitsForLaterBarrier(t *testing.T) {
 	})
 }
 
+func TestPlainRequestPrefersCompleteSegment(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.log = mediatest.NewLog(0xb2, 900)
+		f.publishParts(1)
+		f.requirePlaylist(f.get(playlistPath+"?_HLS_msn=900&_HLS_part=0"), "900.0")
+		expired := f.get(playlistPath)
+		f.advanceConfirmed(plainHold)
+		f.requirePlaylist(expired, "900.0")
+		plain := f.get(playlistPath)
+		f.confirm()
+		f.requireHeld(plain)
+		f.publishParts(4)
+		f.requirePlaylist(plain, "900.4")
+	})
+}
+
 func TestWindowWithHoleServesNoPlaylist(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.log.AppendParts(2)
