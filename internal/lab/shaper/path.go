@@ -111,11 +111,6 @@ func (p *Path) SendUplink(now time.Duration) time.Duration {
 	return p.lastUplinkArrival
 }
 
-// GetRefusalTime returns when a viewer learns that the connection that it opens at now is refused, if no packet is lost.
-func (p *Path) GetRefusalTime(now time.Duration) time.Duration {
-	return now + 2*(p.SendUplink(now)-now)
-}
-
 // getBurstLimit returns how many packets may be modelled as one. It is the number that the viewer's link carries
 // in burstDuration, or 1 if some of them could be lost.
 func (p *Path) getBurstLimit(now time.Duration) int {

@@ -23,17 +23,28 @@ type uplinkMessage struct {
 	isCancel bool
 }
 
+// transportState is the state of the transport's side of a connection.
+type transportState uint8
+
+const (
+	stateUndialed transportState = iota
+	stateDialing
+	stateConnected
+	// stateDisconnected may not be known to the player yet.
+	stateDisconnected
+)
+
 // connection passes messages between the player and the transport, through the network model if there is one.
 type connection struct {
 	viewer *Viewer
 	id     player.ConnectionID
-	// model is nil without a network model, and until the transport has connected.
+	server string
+	state  transportState
+	// model is nil without a network model.
 	model *shaper.Connection
 	// Both queues are bounded by the responses to player.MaxRequestCount requests, and those that were cancelled.
 	uplinkMessages ring.Queue[uplinkMessage]
 	deliveries     []delivery
-	// isDisconnected reports that the transport's connection has ended, which the player may not know yet.
-	isDisconnected bool
 }
 
 func (v *Viewer) findConnection(id player.ConnectionID) *connection {
@@ -47,29 +58,24 @@ func (v *Viewer) findConnection(id player.ConnectionID) *connection {
 
 // HandleConnected reports that a connection of the transport is ready for requests.
 func (v *Viewer) HandleConnected(id player.ConnectionID) {
-	switch c := v.findConnection(id); {
-	case c == nil:
-	case v.path == nil:
-		c.HandleEstablished()
-	default:
-		c.model = shaper.Connect(v.scheduler, v.path, v.config.TCP, c)
+	if c := v.findConnection(id); c != nil {
+		c.state = stateConnected
+		v.player.HandleConnected(v.scheduler.Now(), id)
+		v.scheduleWake()
 	}
 }
 
 // HandleDisconnected reports that a connection of the transport failed or ended, and its requests with it.
 func (v *Viewer) HandleDisconnected(id player.ConnectionID) {
 	c := v.findConnection(id)
-	if c == nil || c.isDisconnected {
+	if c == nil || c.state == stateDisconnected {
 		return
 	}
-	c.isDisconnected = true
-	switch now := v.scheduler.Now(); {
-	case v.path == nil:
-		c.reportDisconnected()
-	case c.model != nil && c.model.IsEstablished():
+	wasConnected := c.state == stateConnected
+	if c.state = stateDisconnected; wasConnected && c.model != nil {
 		c.write(delivery{endsConnection: true}) // The FIN follows the data that the server has written.
-	default:
-		v.scheduler.RunAt(v.path.GetRefusalTime(now), c.reportDisconnected)
+	} else {
+		c.reportDisconnected()
 	}
 }
 
@@ -103,7 +109,7 @@ func (c *connection) send(message uplinkMessage) {
 func (c *connection) forward(message uplinkMessage) {
 	v := c.viewer
 	switch id := message.request.ID; {
-	case c.isDisconnected:
+	case c.state == stateDisconnected:
 	case message.isCancel:
 		if c.model != nil {
 			c.model.Cancel(uint32(id))
@@ -149,8 +155,8 @@ func (d *delivery) getFramingSize() int {
 
 // HandleEstablished implements shaper.Handler.
 func (c *connection) HandleEstablished() {
-	c.viewer.player.HandleConnected(c.viewer.scheduler.Now(), c.id)
-	c.viewer.scheduleWake()
+	c.state = stateDialing
+	c.viewer.transport.Connect(c.id, c.server)
 }
 
 // HandleRequest implements shaper.Handler.

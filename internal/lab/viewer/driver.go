@@ -3,22 +3,28 @@ package viewer
 import (
 	"slices"
 
+	"vaselka/internal/lab/shaper"
 	"vaselka/player"
 )
 
 // driver is the side of a Viewer that its player calls.
 type driver Viewer
 
-// Connect makes the transport's connection at once. The modelled handshake follows its result.
+// Connect makes the transport's connection after the modelled handshake, so attempts during an outage use no socket.
 func (d *driver) Connect(id player.ConnectionID, server string) {
-	d.connections = append(d.connections, &connection{viewer: (*Viewer)(d), id: id})
-	d.transport.Connect(id, server)
+	c := &connection{viewer: (*Viewer)(d), id: id, server: server}
+	d.connections = append(d.connections, c)
+	if d.path == nil {
+		c.HandleEstablished()
+	} else {
+		c.model = shaper.Connect(d.scheduler, d.path, d.config.TCP, c)
+	}
 }
 
 func (d *driver) Close(id player.ConnectionID) {
 	if c := (*Viewer)(d).findConnection(id); c != nil {
 		c.remove()
-		if !c.isDisconnected {
+		if c.state == stateDialing || c.state == stateConnected {
 			d.transport.Close(id)
 		}
 	}
