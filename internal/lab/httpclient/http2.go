@@ -1,13 +1,11 @@
 package httpclient
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -48,15 +46,14 @@ type http2Conn struct {
 	nextStreamID uint32
 	hasGoneAway  bool
 
-	output  bytes.Buffer
-	encoder *hpack.Encoder
+	output  []byte
+	encoder requestEncoder
 
 	frameReader
 }
 
 func dialHTTP2(loop *eventloop.Loop, target *Target, handler ConnHandler) *http2Conn {
 	c := &http2Conn{target: target, handler: handler, nextStreamID: 1}
-	c.encoder = hpack.NewEncoder(&c.output)
 	c.decoder = hpack.NewDecoder(initialHeaderTableSize, c.handleField)
 	c.decoder.SetMaxStringLength(maxHeaderSize)
 	c.dial(loop, target, c)
@@ -68,7 +65,7 @@ func (c *http2Conn) HandleOpen(conn *eventloop.Conn) {
 		c.fail(fmt.Errorf("the server negotiated ALPN protocol %q, expected %q", protocol, http2.NextProtoTLS))
 		return
 	}
-	c.output.WriteString(http2.ClientPreface)
+	c.output = append(c.output, http2.ClientPreface...)
 	settings := appendSetting(appendSetting(nil, http2.SettingEnablePush, 0), http2.SettingInitialWindowSize, receiveWindow)
 	c.writeFrame(http2.FrameSettings, 0, 0, settings)
 	c.writeUint32Frame(http2.FrameWindowUpdate, 0, receiveWindow-initialWindow)
@@ -85,33 +82,16 @@ func (c *http2Conn) Send(path []byte, receiver Receiver) {
 		return
 	}
 	c.streams = append(c.streams, stream{id: c.nextStreamID, receiver: receiver})
-	start := c.output.Len()
+	start := len(c.output)
 	c.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, c.nextStreamID, nil)
 	c.nextStreamID += 2
-
-	scheme := "http"
-	if c.target.TLSConfig != nil {
-		scheme = "https"
-	}
-	c.writeField(hpack.HeaderField{Name: ":method", Value: "GET"})
-	c.writeField(hpack.HeaderField{Name: ":scheme", Value: scheme})
-	c.writeField(hpack.HeaderField{Name: ":authority", Value: c.target.Authority})
-	// A sensitive field stays out of the dynamic table, so the encoder does not retain the string.
-	c.writeField(hpack.HeaderField{Name: ":path", Value: unsafe.String(&path[0], len(path)), Sensitive: true})
-	c.writeField(hpack.HeaderField{Name: "user-agent", Value: userAgent})
-	if c.target.AcceptsGzip {
-		c.writeField(hpack.HeaderField{Name: "accept-encoding", Value: "gzip, deflate"})
-	}
-	frame := c.output.Bytes()[start:]
+	c.output = c.encoder.appendRequest(c.output, c.target, path)
+	frame := c.output[start:]
 	if len(frame) > maxFrameSize {
 		c.fail(fmt.Errorf("a path of %d bytes does not fit in one frame", len(path)))
 		return
 	}
 	binary.BigEndian.PutUint16(frame[1:], uint16(len(frame)-frameHeaderSize))
-}
-
-func (c *http2Conn) writeField(field hpack.HeaderField) {
-	_ = c.encoder.WriteField(field) // A bytes.Buffer accepts every write.
 }
 
 func (c *http2Conn) Cancel(receiver Receiver) {
@@ -143,9 +123,9 @@ func (c *http2Conn) HandleClose(err error) {
 }
 
 func (c *http2Conn) HandleWritable() {
-	if c.output.Len() > 0 {
-		c.conn.Write(c.output.Bytes())
-		c.output.Reset()
+	if len(c.output) > 0 {
+		c.conn.Write(c.output)
+		c.output = c.output[:0]
 	}
 }
 
@@ -153,8 +133,7 @@ func (c *http2Conn) writeFrame(frameType http2.FrameType, flags http2.Flags, str
 	header := [frameHeaderSize]byte{3: byte(frameType), 4: byte(flags)}
 	binary.BigEndian.PutUint16(header[1:], uint16(len(payload)))
 	binary.BigEndian.PutUint32(header[5:], streamID)
-	c.output.Write(header[:])
-	c.output.Write(payload)
+	c.output = append(append(c.output, header[:]...), payload...)
 	c.conn.ScheduleUrgentWrite()
 }
 

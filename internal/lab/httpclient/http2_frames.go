@@ -155,7 +155,7 @@ func (c *http2Conn) handleFrame(frame http2.FrameHeader, payload []byte) {
 func (c *http2Conn) applySettings(payload []byte) {
 	for setting := range slices.Chunk(payload, 6) {
 		if http2.SettingID(binary.BigEndian.Uint16(setting)) == http2.SettingHeaderTableSize {
-			c.encoder.SetMaxDynamicTableSize(binary.BigEndian.Uint32(setting[2:]))
+			c.encoder.limitTable(binary.BigEndian.Uint32(setting[2:]))
 		}
 	}
 	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)

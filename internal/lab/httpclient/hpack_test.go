@@ -1,0 +1,29 @@
+package httpclient
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2/hpack"
+)
+
+func TestRequestsDecodeBeforeAndAfterTheTableShrinks(t *testing.T) {
+	var encoder requestEncoder
+	decoder := hpack.NewDecoder(initialHeaderTableSize, nil)
+	target := &Target{Authority: "edge.example:8080", AcceptsGzip: true}
+	for length := range 600 {
+		if length == 300 {
+			encoder.limitTable(50)
+			decoder.SetAllowedMaxDynamicTableSize(50)
+		}
+		path := "/" + strings.Repeat("x", length)
+		fields, err := decoder.DecodeFull(encoder.appendRequest(nil, target, []byte(path)))
+		require.NoError(t, err)
+		require.Equal(t, []hpack.HeaderField{
+			{Name: ":method", Value: "GET"}, {Name: ":scheme", Value: "http"}, {Name: ":path", Value: path},
+			{Name: ":authority", Value: target.Authority}, {Name: "user-agent", Value: userAgent},
+			{Name: "accept-encoding", Value: "gzip, deflate"},
+		}, fields)
+	}
+}
