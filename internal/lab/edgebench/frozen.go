@@ -24,6 +24,7 @@ func (v *frozenViewer) HandleConnected() {
 }
 
 func (v *frozenViewer) HandleDisconnected(error)       { v.isConnected = false }
+func (v *frozenViewer) HandleReadable()                {}
 func (v *frozenViewer) HandleHeader(httpclient.Header) {}
 func (v *frozenViewer) HandleBody([]byte)              {}
 func (v *frozenViewer) HandleEnd(error)                {}

@@ -64,6 +64,8 @@ func (v *viewer) HandleConnected() {
 	}
 }
 
+func (v *viewer) HandleReadable() {}
+
 func (v *viewer) HandleDisconnected(err error) { v.fail(fmt.Errorf("connection lost: %w", err)) }
 
 func (v *viewer) disconnect() {

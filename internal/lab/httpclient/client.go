@@ -56,6 +56,8 @@ type Conn interface {
 // ConnHandler receives the events of a Conn.
 type ConnHandler interface {
 	HandleConnected()
+	// HandleReadable precedes the receivers' calls for newly arrived bytes. It may use the Conn.
+	HandleReadable()
 	// HandleDisconnected is the last call. The receivers of outstanding requests get none.
 	HandleDisconnected(err error)
 }

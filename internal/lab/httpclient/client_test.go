@@ -38,6 +38,7 @@ type client struct {
 }
 
 func (c *client) HandleConnected()             { close(c.connected) }
+func (c *client) HandleReadable()              {}
 func (c *client) HandleDisconnected(err error) { c.disconnected <- err }
 
 func (c *client) send(path string) *response {

@@ -123,6 +123,7 @@ func (c *http1Conn) HandleWritable() {
 }
 
 func (c *http1Conn) HandleData(data []byte) int {
+	c.pool.handler.HandleReadable()
 	input := data
 	for len(input) > 0 && !c.conn.IsClosed() {
 		if c.receiver == nil || len(c.request) > 0 {

@@ -29,6 +29,7 @@ type frameReader struct {
 }
 
 func (c *http2Conn) HandleData(data []byte) int {
+	c.handler.HandleReadable()
 	input := data
 	for !c.conn.IsClosed() {
 		var size int

@@ -175,6 +175,9 @@ func (w *watcher) Close(id player.ConnectionID) {
 	w.transport.Close(id)
 }
 
+// catchUp has nothing to do, because RunUntil precedes every event.
+func (w *watcher) catchUp() {}
+
 func (w *watcher) HandleConnected(id player.ConnectionID) { w.player.HandleConnected(w.getTime(), id) }
 
 func (w *watcher) HandleDisconnected(id player.ConnectionID) {

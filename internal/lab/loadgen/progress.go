@@ -34,6 +34,7 @@ func (w *worker) addProgress(sum *progress) {
 		}
 		if sum.viewerCount++; index%(1+len(w.slots)/sampledSlotCount) == 0 {
 			sum.sampledCount++
+			sampled.running.catchUp()
 			if status := sampled.running.GetStatus(); status.State == player.StatePlaying {
 				sum.latencies = append(sum.latencies, status.Latency)
 			}

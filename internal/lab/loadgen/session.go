@@ -9,6 +9,7 @@ import (
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/shaper"
 	"vaselka/internal/lab/viewer"
 	"vaselka/player"
 )
@@ -21,6 +22,10 @@ type session struct {
 	*viewer.Viewer
 	worker    *worker
 	transport transport
+	// scheduler runs the viewer behind the worker's clock, until wakeTimer or a socket event. It is unused by a viewer
+	// on a shared link, whose events must stay in order with those of the others.
+	scheduler shaper.Scheduler
+	wakeTimer shaper.Timer
 	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
 	// due at the origin after measurementStart.
 	measuresDelay    bool
@@ -54,9 +59,28 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 		s.transport.recording = w.startRecording(planned, config)
 		config.OnInterval = s.transport.recording.addInterval
 	}
+	scheduler := &s.scheduler
+	if config.Path.SharedLink != nil {
+		scheduler = &w.scheduler
+	}
+	s.wakeTimer = w.scheduler.NewTimer(s.catchUp)
 	var err error
-	s.Viewer, err = viewer.New(&w.scheduler, config, &s.transport, w.result.Viewers)
+	s.Viewer, err = viewer.New(scheduler, config, &s.transport, w.result.Viewers)
 	return s, err
+}
+
+// catchUp must precede every use of the viewer.
+func (s *session) catchUp() {
+	s.worker.selectSession(s)
+	s.scheduler.RunUntil(s.worker.now)
+}
+
+func (s *session) scheduleWake() {
+	if s.scheduler.GetNextTime() == shaper.Never {
+		s.wakeTimer.Set(shaper.Never)
+	} else {
+		s.wakeTimer.Set(s.GetNextActionTime())
+	}
 }
 
 func (w *worker) startRecording(planned scenario.Session, config viewer.Config) *recording {

@@ -12,8 +12,10 @@ import (
 	"vaselka/player"
 )
 
-// sink receives the results of a transport. All methods but handlePart are those of viewer.Viewer.
+// sink receives the results of a transport. The exported methods are those of viewer.Viewer.
 type sink interface {
+	// catchUp precedes the other calls of each socket event. It may call the transport.
+	catchUp()
 	HandleConnected(player.ConnectionID)
 	HandleDisconnected(player.ConnectionID)
 	HandleHeaders(id player.RequestID, status int)
@@ -72,10 +74,16 @@ func (t *transport) findTarget(server string) (*httpclient.Target, error) {
 	return &translated, err
 }
 
-func (c *connection) HandleConnected() { c.transport.sink.HandleConnected(c.id) }
+func (c *connection) HandleReadable() { c.transport.sink.catchUp() }
+
+func (c *connection) HandleConnected() {
+	c.transport.sink.catchUp()
+	c.transport.sink.HandleConnected(c.id)
+}
 
 func (c *connection) HandleDisconnected(err error) {
 	t := c.transport
+	t.sink.catchUp()
 	t.network.traffic.Failures.add("connection: "+err.Error(), 1)
 	t.Close(c.id)
 	t.sink.HandleDisconnected(c.id)

@@ -14,7 +14,11 @@ type worker struct {
 	config    *Config
 	network   network
 	scheduler shaper.Scheduler
-	result    *Result
+	// now is the time since the start at which the loop last polled.
+	now time.Duration
+	// selected is the session that was used last, whose wake timer has yet to be set.
+	selected *session
+	result   *Result
 	// runsProbes marks the worker that has only probes, so that their delays exclude other viewers' work.
 	runsProbes bool
 
@@ -49,20 +53,30 @@ func newWorker(config *Config, cache *contentCache) (*worker, error) {
 
 // RunUntil implements eventloop.Schedule.
 func (w *worker) RunUntil(now time.Time) {
-	elapsed := now.Sub(w.config.StartTime)
-	for dueTime := w.scheduler.GetNextTime(); dueTime <= elapsed; dueTime = w.scheduler.GetNextTime() {
-		addDelay(w.result.TimerDelays, elapsed-dueTime)
+	w.selectSession(nil)
+	w.now = now.Sub(w.config.StartTime)
+	for dueTime := w.scheduler.GetNextTime(); dueTime <= w.now; dueTime = w.scheduler.GetNextTime() {
+		addDelay(w.result.TimerDelays, w.now-dueTime)
 		w.scheduler.RunUntil(dueTime)
 	}
-	w.scheduler.RunUntil(elapsed)
-	if elapsed >= w.config.Scenario.Duration {
+	w.scheduler.RunUntil(w.now)
+	if w.now >= w.config.Scenario.Duration {
 		w.stop()
 	}
 }
 
 // GetTimeout implements eventloop.Schedule.
 func (w *worker) GetTimeout(now time.Time) time.Duration {
+	w.selectSession(nil)
 	return min(w.scheduler.GetNextTime(), w.config.Scenario.Duration) - now.Sub(w.config.StartTime)
+}
+
+// selectSession sets the wake timer of the previous session, once all the events that concern it have been handled.
+func (w *worker) selectSession(next *session) {
+	if w.selected != nil && w.selected != next {
+		w.selected.scheduleWake()
+	}
+	w.selected = next
 }
 
 func (w *worker) addSlot(next func() (scenario.Session, bool)) {
@@ -119,11 +133,13 @@ func (s *slot) advance() {
 	}
 	s.running = joined
 	s.timer.Set(config.Leave)
+	joined.catchUp()
 	joined.Start()
 }
 
 func (s *slot) leave() {
 	if s.running != nil {
+		s.running.catchUp()
 		s.running.Stop()
 		if attachment := s.running.transport.attachment; attachment != nil {
 			attachment.Detach()

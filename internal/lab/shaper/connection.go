@@ -70,6 +70,9 @@ func Connect(scheduler *Scheduler, path *Path, config TCPConfig, handler Handler
 // IsEstablished reports whether HandleEstablished has been called.
 func (c *Connection) IsEstablished() bool { return c.uplink.isEstablished && !c.isInTLSHandshake }
 
+// GetNextRequestTime returns a time before which no request that has been sent so far reaches the server.
+func (c *Connection) GetNextRequestTime() time.Duration { return c.uplink.getNextTime() }
+
 // SendRequest sends one small packet to the server. The connection must be established.
 func (c *Connection) SendRequest() {
 	c.uplink.send(c.scheduler.Now())

@@ -64,6 +64,7 @@ type Path struct {
 	config       PathConfig
 	access       bottleneck
 	uplinkCursor trace.Cursor
+	uplinkDelay  time.Duration
 	random       rand.PCG
 	// The latest arrival in each direction holds back later packets when the RTT falls.
 	lastDownlinkArrival, lastUplinkArrival time.Duration
@@ -107,9 +108,13 @@ func (p *Path) sendBurst(now, endTime time.Duration, size int) time.Duration {
 
 // SendUplink returns the time at which a packet from the viewer reaches the edge.
 func (p *Path) SendUplink(now time.Duration) time.Duration {
-	p.lastUplinkArrival = max(p.lastUplinkArrival, now+p.uplinkCursor.SeekTime(now).RTT/2)
+	p.uplinkDelay = p.uplinkCursor.SeekTime(now).RTT / 2
+	p.lastUplinkArrival = max(p.lastUplinkArrival, now+p.uplinkDelay)
 	return p.lastUplinkArrival
 }
+
+// GetUplinkDelay returns the delay that the viewer's latest packet had, without queueing behind earlier ones.
+func (p *Path) GetUplinkDelay() time.Duration { return p.uplinkDelay }
 
 // getBurstLimit returns how many packets may be modelled as one. It is the number that the viewer's link carries
 // in burstDuration, or 1 if some of them could be lost.

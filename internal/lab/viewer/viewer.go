@@ -140,6 +140,27 @@ func (v *Viewer) GetStatus() player.Status {
 	return status
 }
 
+// maxDeferral bounds the error of GetNextActionTime when the RTT falls.
+const maxDeferral = 30 * time.Millisecond
+
+// GetNextActionTime returns the earliest time at which a viewer that has a scheduler to itself can connect, send or
+// cancel. What the player does takes the uplink's delay to reach the transport, so the owner may let timers
+// accumulate for that long, and run them together while the viewer is in the processor's cache.
+func (v *Viewer) GetNextActionTime() time.Duration {
+	timerTime := v.scheduler.GetNextTime()
+	if v.path == nil || timerTime == shaper.Never {
+		return timerTime
+	}
+	actionTime := timerTime + min(v.path.GetUplinkDelay(), maxDeferral)
+	for _, c := range v.connections {
+		if c.state == stateUndialed {
+			return timerTime
+		}
+		actionTime = min(actionTime, c.model.GetNextRequestTime())
+	}
+	return actionTime
+}
+
 func (v *Viewer) wakePlayer() {
 	v.wakeTime = shaper.Never
 	v.player.HandleTimer(v.scheduler.Now())
