@@ -27,6 +27,9 @@ const (
 	progressInterval = 5 * time.Second
 	// probeRamp spreads the probes' joins.
 	probeRamp = time.Second
+	// heapSizePerViewer includes the garbage collector's headroom.
+	heapSizePerViewer = 128 << 10
+	maxHugePageSize   = 2 << 30
 )
 
 // Config describes the viewers of one shard.
@@ -69,6 +72,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	// A busy loop does not yield, and must not delay the process's encoders.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
+	reserveHugePages(min(config.Scenario.CountViewers()/config.Shard.Count*heapSizePerViewer, maxHugePageSize))
 	workers, err := createWorkers(&config)
 	if err == nil {
 		err = runWorkers(ctx, &config, workers)
