@@ -45,6 +45,9 @@ type Conn interface {
 	// Send issues a GET after HandleConnected, and keeps no reference to path. The requests of one loop iteration
 	// share a write. receiver identifies the request until it ends.
 	Send(path []byte, receiver Receiver)
+	// SendLater is like Send, but may leave the request unwritten until the next write or Flush.
+	SendLater(path []byte, receiver Receiver)
+	Flush()
 	// Cancel abandons a request, whose receiver gets no further call.
 	Cancel(receiver Receiver)
 	// PauseReading stops reading responses for good, as a frozen application does.

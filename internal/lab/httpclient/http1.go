@@ -87,6 +87,11 @@ func (p *http1Pool) Send(path []byte, receiver Receiver) {
 	}
 }
 
+// SendLater cannot save a write, because each request has its own connection.
+func (p *http1Pool) SendLater(path []byte, receiver Receiver) { p.Send(path, receiver) }
+
+func (p *http1Pool) Flush() {}
+
 func (p *http1Pool) Cancel(receiver Receiver) { p.removeConn(p.findConn(receiver)) }
 
 func (p *http1Pool) PauseReading() {

@@ -77,13 +77,20 @@ func appendSetting(buffer []byte, id http2.SettingID, value uint32) []byte {
 }
 
 func (c *http2Conn) Send(path []byte, receiver Receiver) {
+	c.SendLater(path, receiver)
+	c.Flush()
+}
+
+func (c *http2Conn) Flush() { c.conn.ScheduleUrgentWrite() }
+
+func (c *http2Conn) SendLater(path []byte, receiver Receiver) {
 	if c.hasGoneAway {
 		c.fail(ErrGoAway)
 		return
 	}
 	c.streams = append(c.streams, stream{id: c.nextStreamID, receiver: receiver})
 	start := len(c.output)
-	c.writeFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, c.nextStreamID, nil)
+	c.appendFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, c.nextStreamID, nil)
 	c.nextStreamID += 2
 	c.output = c.encoder.appendRequest(c.output, c.target, path)
 	frame := c.output[start:]
@@ -130,11 +137,15 @@ func (c *http2Conn) HandleWritable() {
 }
 
 func (c *http2Conn) writeFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
+	c.appendFrame(frameType, flags, streamID, payload)
+	c.Flush()
+}
+
+func (c *http2Conn) appendFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
 	header := [frameHeaderSize]byte{3: byte(frameType), 4: byte(flags)}
 	binary.BigEndian.PutUint16(header[1:], uint16(len(payload)))
 	binary.BigEndian.PutUint32(header[5:], streamID)
 	c.output = append(append(c.output, header[:]...), payload...)
-	c.conn.ScheduleUrgentWrite()
 }
 
 func (c *http2Conn) writeUint32Frame(frameType http2.FrameType, streamID, value uint32) {

@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/eventloop"
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/httpclient"
 	"vaselka/internal/lab/shaper"
 	"vaselka/internal/lab/viewer"
 	"vaselka/player"
@@ -177,6 +178,8 @@ func (w *watcher) Close(id player.ConnectionID) {
 
 // catchUp has nothing to do, because RunUntil precedes every event.
 func (w *watcher) catchUp() {}
+
+func (w *watcher) send(conn httpclient.Conn, d *download) { conn.Send(d.name, d) }
 
 func (w *watcher) HandleConnected(id player.ConnectionID) { w.player.HandleConnected(w.getTime(), id) }
 

@@ -8,6 +8,7 @@ import (
 	"vaselka/internal/lab/content"
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
+	"vaselka/internal/lab/httpclient"
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/lab/shaper"
 	"vaselka/internal/lab/viewer"
@@ -26,6 +27,9 @@ type session struct {
 	// on a shared link, whose events must stay in order with those of the others.
 	scheduler shaper.Scheduler
 	wakeTimer shaper.Timer
+	// coalescesRequests is off for a recorded session, whose send times must be those of the socket.
+	coalescesRequests bool
+	coalescer         coalescer
 	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
 	// due at the origin after measurementStart.
 	measuresDelay    bool
@@ -59,6 +63,7 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 		s.transport.recording = w.startRecording(planned, config)
 		config.OnInterval = s.transport.recording.addInterval
 	}
+	s.coalescesRequests = config.IsModelled && config.Path.SharedLink == nil && s.transport.recording == nil
 	scheduler := &s.scheduler
 	if config.Path.SharedLink != nil {
 		scheduler = &w.scheduler
@@ -73,14 +78,26 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 func (s *session) catchUp() {
 	s.worker.selectSession(s)
 	s.scheduler.RunUntil(s.worker.now)
+	if s.coalescer.getFlushTime() <= s.worker.now {
+		s.coalescer.flush()
+	}
 }
 
 func (s *session) scheduleWake() {
-	if s.scheduler.GetNextTime() == shaper.Never {
-		s.wakeTimer.Set(shaper.Never)
-	} else {
-		s.wakeTimer.Set(s.GetNextActionTime())
+	wakeTime := s.coalescer.getFlushTime()
+	if s.scheduler.GetNextTime() != shaper.Never {
+		wakeTime = min(wakeTime, s.GetNextActionTime())
 	}
+	s.wakeTimer.Set(wakeTime)
+}
+
+func (s *session) send(conn httpclient.Conn, d *download) { s.coalescer.send(conn, d, s.worker.now) }
+
+func (s *session) HandleEnd(id player.RequestID, document viewer.Document) {
+	if s.coalescesRequests && document.Playlist != nil {
+		s.coalescer.observePlaylist(document.Playlist, s.worker.now, s.worker.config.StartTime)
+	}
+	s.Viewer.HandleEnd(id, document)
 }
 
 func (w *worker) startRecording(planned scenario.Session, config viewer.Config) *recording {

@@ -22,6 +22,8 @@ type sink interface {
 	HandleBody(id player.RequestID, byteCount int)
 	HandleEnd(player.RequestID, viewer.Document)
 	HandleFailure(player.RequestID)
+	// send writes a request, now or later.
+	send(conn httpclient.Conn, d *download)
 	// handlePart reports the end of a part, which is nil if the transport does not verify media.
 	handlePart(request *player.Request, part *history.Media)
 }
@@ -126,7 +128,7 @@ func (t *transport) Send(request player.Request) {
 	if t.recording != nil {
 		d.record = t.recording.startResponse(d.connection.target.Authority, d.name)
 	}
-	d.connection.conn.Send(d.name, d)
+	t.sink.send(d.connection.conn, d)
 }
 
 func (t *transport) Cancel(id player.RequestID) {
