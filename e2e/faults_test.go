@@ -1,0 +1,81 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/checker"
+)
+
+// faultRun is the part of a bench report that the fault tests read.
+type faultRun struct {
+	Check  *checker.Report `json:"check"`
+	output string
+	// historyDirectory holds the history, and exitErr is the result of the bench process.
+	historyDirectory string
+	exitErr          error
+}
+
+func skipUnlessRoot(t *testing.T) {
+	t.Helper()
+	if runtime.GOOS != "linux" || os.Geteuid() != 0 {
+		t.Skip("network and disk faults need Linux and root")
+	}
+}
+
+// runFaultScenario runs `vaselka bench` with nodes from nodeExecutable. The run may fail, but must write a report.
+func runFaultScenario(t *testing.T, nodeExecutable, scenarioText string, environment ...string) faultRun {
+	t.Helper()
+	directory := t.TempDir()
+	scenarioPath, reportPath := filepath.Join(directory, "scenario.yaml"), filepath.Join(directory, "report.json")
+	require.NoError(t, os.WriteFile(scenarioPath, []byte(scenarioText), 0o600))
+	run := faultRun{historyDirectory: filepath.Join(directory, "output")}
+	command := exec.CommandContext(t.Context(), executablePath, "bench", scenarioPath, "--executable", nodeExecutable,
+		"--workers", "1", "--data-dir", directory, "--output-dir", run.historyDirectory, "--report", reportPath)
+	command.Env = append(os.Environ(), environment...)
+	output, exitErr := command.CombinedOutput()
+	run.output, run.exitErr = string(output), exitErr
+
+	data, err := os.ReadFile(reportPath)
+	require.NoError(t, err, run.output)
+	require.NoError(t, json.Unmarshal(data, &run))
+	return run
+}
+
+// TestPromisesHoldUnderFaults is one of each kind of fault. scenarios/faults has the whole suite, with time limits.
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	skipUnlessRoot(t)
+	run := runFaultScenario(t, executablePath, `
+duration: 80s
+channels: {count: 1}
+probes: 2
+audiences: [{viewers: 5, mean_swipe_interval: 10s}]
+faults:
+  - {action: kill, targets: [writer], disk: empty, duration: 500ms}
+  - {action: pause, targets: [writer], duration: 1s}
+  - {action: partition, targets: [writer], direction: inbound, duration: 1s}
+  - {action: partition, targets: [edge], direction: cluster, duration: 1500ms}
+  - {action: kill, targets: [relay]}
+  - {action: stall_uplink, duration: 2500ms}
+  - {action: restart_encoder}
+  - {action: recreate_channel}
+  - {action: power_loss, targets: [all]}
+`)
+	require.NoError(t, run.exitErr, run.output)
+	assert.Len(t, run.Check.Faults, 9, run.output)
+	assert.Empty(t, run.Check.StoppedChannels, run.output)
+	assert.Positive(t, run.Check.AuditedPartCount)
+	for _, promise := range []checker.Promise{checker.P1, checker.P2, checker.P3, checker.P4} {
+		assert.Positive(t, run.Check.Promises[promise].CheckCount, promise)
+	}
+	assert.Contains(t, runVaselka(t, "check", run.historyDirectory), "holds")
+}

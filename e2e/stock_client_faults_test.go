@@ -1,0 +1,132 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/browser"
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/launcher"
+	"vaselka/internal/topology"
+)
+
+func TestStockClientsPlayThroughFaults(t *testing.T) {
+	cluster := startCluster(t, launcher.Config{})
+	host := startChannel(t, cluster, "shop")
+	playlistURL := cluster.ListNodes(topology.RoleEdge)[0].URL + "/live/shop/240p.m3u8"
+	page := openWatchPage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), `void (globalThis.firstSession = playback.hls)`, nil))
+	reader := startFFmpegReader(t, playlistURL)
+	waitUntilBothPlayPast(t, time.Now(), page, reader)
+
+	channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+	require.NoError(t, err)
+	cluster.FindNode(channel.Writer).Kill()
+	waitUntilBothPlayPast(t, time.Now().Add(2*time.Second), page, reader)
+	assert.Zero(t, reader.countJumps(), "a takeover loses no frame")
+
+	for rungIndex := range encoder.RungCount {
+		host.SetRungStopped(rungIndex, true)
+	}
+	waitUntil(t, "two gap segments", func() bool {
+		_, body := fetchURL(t, playlistURL)
+		return strings.Count(body, "#EXT-X-GAP") >= 2
+	})
+	for rungIndex := range encoder.RungCount {
+		host.SetRungStopped(rungIndex, false)
+	}
+	waitUntilBothPlayPast(t, time.Now().Add(2*time.Second), page, reader)
+	assert.Equal(t, 1, reader.countJumps(), "frames jump once, at the marked loss")
+	assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "one hls.js session plays throughout")
+}
+
+func waitUntilBothPlayPast(t *testing.T, captureTime time.Time, page *browser.Browser, reader *ffmpegReader) {
+	t.Helper()
+	waitUntil(t, "hls.js to play on", func() bool {
+		return evaluateScript[float64](t, page, "playback.getCaptureTime() ?? 0") > float64(captureTime.UnixMilli())
+	})
+	waitUntil(t, "ffmpeg to read on", func() bool {
+		reader.mutex.Lock()
+		defer reader.mutex.Unlock()
+		require.NoError(t, reader.err)
+		return len(reader.frames) > 0 && reader.frames[len(reader.frames)-1].CaptureTime.After(captureTime)
+	})
+}
+
+// ffmpegReader collects the frames that ffmpeg reads from a playlist.
+type ffmpegReader struct {
+	mutex  sync.Mutex
+	frames []encoder.FrameInfo
+	err    error
+}
+
+// startFFmpegReader has ffmpeg decode the frames and also copy them, unchanged, to its standard output.
+func startFFmpegReader(t *testing.T, playlistURL string) *ffmpegReader {
+	command := exec.CommandContext(t.Context(), "ffmpeg", "-v", "error", "-err_detect", "explode", "-i", playlistURL,
+		"-map", "0:v", "-c", "copy", "-flush_packets", "1", "-f", "data", "-", "-map", "0:v", "-f", "null", "/dev/null")
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+
+	reader := new(ffmpegReader)
+	var task sync.WaitGroup
+	task.Go(func() {
+		scanner := bufio.NewScanner(output)
+		scanner.Split(splitFrames)
+		for scanner.Scan() {
+			frame, err := encoder.VerifyFrame(scanner.Bytes())
+			reader.mutex.Lock()
+			reader.frames, reader.err = append(reader.frames, frame), errors.Join(reader.err, err)
+			reader.mutex.Unlock()
+		}
+		err := command.Wait()
+		reader.mutex.Lock()
+		defer reader.mutex.Unlock()
+		reader.err = fmt.Errorf("ffmpeg has exited (%w): %s", err, &errorOutput)
+	})
+	t.Cleanup(task.Wait)
+	return reader
+}
+
+// splitFrames is a bufio.SplitFunc. A synthetic frame is two length-prefixed NAL units.
+func splitFrames(data []byte, _ bool) (size int, frame []byte, err error) {
+	const prefixSize = 4
+	for range 2 {
+		if size+prefixSize > len(data) {
+			return 0, nil, nil
+		}
+		size += prefixSize + int(binary.BigEndian.Uint32(data[size:]))
+	}
+	if size > len(data) {
+		return 0, nil, nil
+	}
+	return size, data[:size], nil
+}
+
+// countJumps returns the number of frames that do not follow their predecessor.
+func (r *ffmpegReader) countJumps() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	jumpCount := 0
+	for index := 1; index < len(r.frames); index++ {
+		if r.frames[index].Index != r.frames[index-1].Index+1 {
+			jumpCount++
+		}
+	}
+	return jumpCount
+}
