@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,8 +27,10 @@ type injectedBug struct {
 	edits     []sourceEdit
 	fault     string
 	needsRoot bool
-	promise   checker.Promise
-	rule      string
+	// duration is that of the scenario, if the default is too short.
+	duration time.Duration
+	promise  checker.Promise
+	rule     string
 }
 
 type sourceEdit struct{ path, oldText, newText string }
@@ -38,6 +42,11 @@ var injectedBugs = []injectedBug{{
 	fault:   "{action: pause, targets: [store, store], duration: 2s}",
 	promise: checker.P1, rule: "advertised before two copies",
 }, {
+	name:  "skip the sync",
+	edits: []sourceEdit{{"internal/store/sync_linux.go", "Sync() error {", "Sync() error { if BUG { return nil }"}},
+	fault: "{action: power_loss, targets: [all]}", needsRoot: true, duration: 18 * time.Second,
+	promise: checker.P1, rule: "advertised name not retrievable",
+}, {
 	name: "skip the seal",
 	edits: []sourceEdit{{"internal/partlog/takeover.go", "if member.IsRemoved {", `if BUG {
 		t.addReport(index, &report{status: StatusOK, syncedCount: c.state.FirstIndex, committedCount: c.state.FirstIndex})
@@ -47,7 +56,7 @@ var injectedBugs = []injectedBug{{
 }, {
 	name: "renumber",
 	edits: []sourceEdit{{"internal/partlog/transition.go", "s.SequenceLimit = s.FirstSequence + sequenceReserve",
-		"s.FirstSequence = choose(BUG, 1000, s.FirstSequence); s.SequenceLimit = s.FirstSequence + sequenceReserve"}},
+		"if BUG { s.FirstSequence, s.History = 1000, nil }; s.SequenceLimit = s.FirstSequence + sequenceReserve"}},
 	fault:   "{action: kill, targets: [writer, store, relay, edge]}",
 	promise: checker.P2, rule: "playlist went backwards",
 }, {
@@ -90,12 +99,12 @@ func TestCheckerReportsInjectedBugs(t *testing.T) {
 			}
 			t.Parallel()
 			run := runFaultScenario(t, faultyExecutable, fmt.Sprintf(`
-duration: 12s
+duration: %v
 shaper: none
 probes: 0
 cluster: {controls: 1, origins: 3, relays: 1}
 audiences: [{viewers: 3}]
-faults: [%s]`, bug.fault), bugVariable+"="+bug.name)
+faults: [%s]`, cmp.Or(bug.duration, 12*time.Second), bug.fault), bugVariable+"="+bug.name)
 			require.Error(t, run.exitErr, run.output)
 			require.Contains(t, run.Check.Promises[bug.promise].ViolationCounts, bug.rule, run.output)
 			require.Contains(t, runFailingVaselka(t, "check", run.historyDirectory), bug.rule)

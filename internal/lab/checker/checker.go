@@ -144,6 +144,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		c.checkBlockingAnswer(e)
 	}
 	if e.Status != http.StatusOK {
+		e.viewer.hasEnded = e.viewer.hasEnded || e.Status == http.StatusNotFound
 		return
 	}
 	playlist, isCached := c.playlists[e.Text]
@@ -159,6 +160,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		c.playlists[e.Text] = playlist
 		c.addListings(e, playlist)
 	}
+	e.viewer.hasEnded = e.viewer.hasEnded || playlist.IsEnded
 	if len(playlist.Segments) > 0 {
 		c.checkPlaylistOrder(e, playlist)
 		c.checkPlaylistFreshness(e, playlist)

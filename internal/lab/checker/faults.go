@@ -109,7 +109,7 @@ func (c *checker) measureLoss(frameCount int, at history.Time) {
 
 // isUnshapedPlayer selects the viewers whose intervals and stalls only the servers and the player can cause.
 func isUnshapedPlayer(viewer *viewerState) bool {
-	return !viewer.IsShaped && viewer.Client != history.ClientMinimal
+	return !viewer.IsShaped && !viewer.hasEnded && viewer.Client != history.ClientMinimal
 }
 
 func (c *checker) measureViewerInterval(e *exchange) { c.addViewerInterval(e.viewer, e.EndTime) }

@@ -189,7 +189,9 @@ type viewerState struct {
 	newest        progress
 	lastDisplay   *history.Display
 	lastMediaTime history.Time
-	quality       viewerQuality
+	// hasEnded reports that the viewer was told that the broadcast is over, and so expects no further part.
+	hasEnded bool
+	quality  viewerQuality
 }
 
 func (c *checker) getViewer(source int, id uint64) *viewerState {
