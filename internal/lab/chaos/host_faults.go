@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"vaselka/internal/ingest"
@@ -41,7 +42,7 @@ func (j *injection) runSecondEncoder(ctx context.Context) error {
 	second := config
 	second.StartDelay, second.OnAcknowledgement = 0, nil
 	start := j.random.IntN(len(config.Addresses))
-	second.Addresses = append(config.Addresses[start:len(config.Addresses):len(config.Addresses)], config.Addresses[:start]...)
+	second.Addresses = slices.Concat(config.Addresses[start:], config.Addresses[:start])
 	if j.isOverlapping {
 		j.host.ExpectRefusal()
 		defer j.host.RestartSession(config)

@@ -196,7 +196,7 @@ func (i *Injector) waitUntilRecovered(ctx context.Context) error {
 		}
 	}
 	if ctx.Err() != nil {
-		return nil //nolint:nilerr // The run has ended, and the history shows whether the channels resumed.
+		return nil // The run has ended, and the history shows whether the channels resumed.
 	}
 	return err
 }

@@ -130,11 +130,12 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 	}
 	e.channel.lastRequestTime = c.now
 	e.channel.isProbed = e.channel.isProbed || e.viewer.Client == history.ClientMinimal
-	if e.kind == kindPlaylist {
+	switch {
+	case e.kind == kindPlaylist:
 		c.handlePlaylistResponse(e)
-	} else if e.Status == http.StatusOK && e.Media != nil {
+	case e.Status == http.StatusOK && e.Media != nil:
 		c.handleMedia(e)
-	} else {
+	default:
 		c.checkRetrievable(e)
 	}
 }

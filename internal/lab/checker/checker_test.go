@@ -54,32 +54,32 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			response.Media.Runs[0].FirstIndex++
 		}},
 
-		"late retry-later": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(12, http.StatusServiceUnavailable, 601*millisecond) }},
-		"no answer":        {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(12, 0, time.Second) }},
+		"late retry-later": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 601*millisecond) }},
+		"no answer":        {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(0, time.Second) }},
 		"late despite an unrelated client delay": {ruleLateAnswer, func(f *fixture) {
-			f.addBlockingResponse(12, http.StatusServiceUnavailable, 700*millisecond)
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			f.add(getPartTime(14), history.Event{DelayStart: getPartTime(13)})
 		}},
-		"200 before the part": {ruleMissingPart, func(f *fixture) { f.addBlockingResponse(12, http.StatusOK, millisecond).Text = renderPlaylist(12) }},
+		"200 before the part": {ruleMissingPart, func(f *fixture) { f.addBlockingResponse(http.StatusOK, millisecond).Text = renderPlaylist(12) }},
 		"old playlist": {ruleStalePlaylist, func(f *fixture) {
 			response := f.addResponse("240p.m3u8?_HLS_msn=100&_HLS_part=0", getPartTime(16))
 			response.Viewer, response.Text = 2, renderPlaylist(11)
 		}},
 		"cacheable 503": {ruleUnclearRefusal, func(f *fixture) {
-			f.addBlockingResponse(12, http.StatusServiceUnavailable, millisecond).CacheControl = "max-age=1"
+			f.addBlockingResponse(http.StatusServiceUnavailable, millisecond).CacheControl = "max-age=1"
 		}},
-		"404 for a live channel": {ruleUnclearRefusal, func(f *fixture) { f.addBlockingResponse(12, http.StatusNotFound, millisecond) }},
+		"404 for a live channel": {ruleUnclearRefusal, func(f *fixture) { f.addBlockingResponse(http.StatusNotFound, millisecond) }},
 		"not a playlist":         {ruleMalformedPlaylist, func(f *fixture) { f.playlists[12].Text = "<html>" }},
 
 		"corrupt frame":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Error = "frame differs" }},
 		"other channel":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
 		"other rung":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
 		"frames never sent":  {ruleWrongContent, func(f *fixture) { f.events[1].Sent.FrameCount-- }},
-		"frames skipped":     {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(15, 30) }},
-		"frames replayed":    {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(15, -30); f.markDiscontinuity(15) }},
-		"delta after a mark": {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(15); f.parts[15].Media.Runs[0].IsKeyframe = false }},
+		"frames skipped":     {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30) }},
+		"frames replayed":    {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(-30); f.markDiscontinuity() }},
+		"delta after a mark": {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(); f.parts[15].Media.Runs[0].IsKeyframe = false }},
 		"loss behind an unfetched part": {ruleUnmarkedLoss, func(f *fixture) {
-			f.shiftFrames(15, 6)
+			f.shiftFrames(6)
 			f.parts[14].Status = 0
 		}},
 
@@ -103,22 +103,22 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
 		"unchanged":        func(*fixture) {},
-		"marked loss":      func(f *fixture) { f.shiftFrames(15, 30); f.markDiscontinuity(15) },
+		"marked loss":      func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
 		"part not fetched": func(f *fixture) { f.parts[14].Status = 0 },
 		"whole segment": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
 		},
-		"retry-later":            func(f *fixture) { f.addBlockingResponse(12, http.StatusServiceUnavailable, 550*millisecond) },
+		"retry-later":            func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 550*millisecond) },
 		"clock within tolerance": func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(50*millisecond)) },
 		"404 for an unlisted part": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.5.m4s", getPartTime(20)).Status = http.StatusNotFound
 		},
 		"client not running at the deadline": func(f *fixture) {
-			f.addBlockingResponse(12, http.StatusServiceUnavailable, 700*millisecond)
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(500 * millisecond)})
 		},
 		"edge paused": func(f *fixture) {
-			f.addBlockingResponse(12, 0, time.Second)
+			f.addBlockingResponse(0, time.Second)
 			f.addFault(getPartTime(13), getPartTime(20), history.Fault{UnreachableServers: []string{"edge:80"}})
 		},
 	} {
@@ -135,8 +135,8 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 func TestFaultEffectIsMeasuredAgainstItsLimits(t *testing.T) {
 	f := newFixture(30)
 	f.events[0].Viewer.Client = history.ClientMinimal
-	f.shiftFrames(15, 30)
-	f.markDiscontinuity(15)
+	f.shiftFrames(30)
+	f.markDiscontinuity()
 	for _, number := range []int{15, 16} {
 		f.playlists[number].Status, f.parts[number].Status = 0, 0
 	}

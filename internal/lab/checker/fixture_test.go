@@ -109,8 +109,9 @@ func (f *fixture) addResponse(name string, at history.Time) *history.Response {
 	return response
 }
 
-// addBlockingResponse adds the answer to a request for the part after the given one, just after that one was listed.
-func (f *fixture) addBlockingResponse(number int, status int, elapsed time.Duration) *history.Response {
+// addBlockingResponse adds the answer to a request for part 13, sent just after part 12 was listed.
+func (f *fixture) addBlockingResponse(status int, elapsed time.Duration) *history.Response {
+	const number = 12
 	name := fmt.Sprintf("240p.m3u8?_HLS_msn=%d&_HLS_part=%d", firstSequence+number/partsPerSegment, number%partsPerSegment+1)
 	response := f.addResponse(name, getPartTime(number).Add(time.Millisecond+elapsed))
 	response.Viewer, response.Status, response.SendTime = 2, status, getPartTime(number).Add(time.Millisecond)
@@ -125,18 +126,21 @@ func (f *fixture) addFault(start, end history.Time, fault history.Fault) {
 	f.add(end, history.Event{Fault: &history.Fault{ID: fault.ID, IsEnd: true}})
 }
 
-// shiftFrames makes every part from the given one hold later frames, as after a loss.
-func (f *fixture) shiftFrames(firstPart, frameCount int) {
+// partAfterLoss starts the fourth segment.
+const partAfterLoss = 15
+
+// shiftFrames makes every part from partAfterLoss on hold later frames, as after a loss.
+func (f *fixture) shiftFrames(frameCount int) {
 	f.events[1].Sent.FrameCount += max(frameCount, 0)
-	for _, part := range f.parts[firstPart:] {
+	for _, part := range f.parts[partAfterLoss:] {
 		part.Media.Runs[0].FirstIndex += frameCount
 	}
 }
 
-// markDiscontinuity puts a discontinuity before the segment that starts with the given part.
-func (f *fixture) markDiscontinuity(firstPart int) {
-	tag := fmt.Sprintf("#EXT-X-PART:DURATION=0.2,URI=%q", formatPartName("240p", firstPart))
-	for _, playlist := range f.playlists[firstPart:] {
+// markDiscontinuity puts a discontinuity before partAfterLoss.
+func (f *fixture) markDiscontinuity() {
+	tag := fmt.Sprintf("#EXT-X-PART:DURATION=0.2,URI=%q", formatPartName("240p", partAfterLoss))
+	for _, playlist := range f.playlists[partAfterLoss:] {
 		if strings.Contains(playlist.Text, tag) {
 			playlist.Text = strings.Replace(playlist.Text, tag, "#EXT-X-DISCONTINUITY\n"+tag, 1)
 		} else {
