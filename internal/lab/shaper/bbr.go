@@ -37,16 +37,17 @@ type bbr struct {
 	roundCount, roundEndTotal int
 	startsRound               bool
 	// roundRates holds the highest delivery rate of each recent round, and maxRate is their maximum.
-	roundRates      [bbrFilterRoundCount]float64
-	maxRate         float64
-	rateRoundCount  int
-	fullRate        float64
-	fullRateCount   int
-	hasFullRate     bool
-	minRTT          time.Duration
-	minRTTTime      time.Duration
-	probeRTTEndTime time.Duration
-	isRestarting    bool
+	roundRates        [bbrFilterRoundCount]float64
+	maxRate           float64
+	rateRoundCount    int
+	fullRate          float64
+	fullRateCount     int
+	hasFullRate       bool
+	minRTT            time.Duration
+	minRTTTime        time.Duration
+	probeRTTEndTime   time.Duration
+	hasProbedForRound bool
+	isRestarting      bool
 
 	cycleIndex  int
 	cycleTime   time.Duration
@@ -225,9 +226,10 @@ func (b *bbr) updateMinRTT(event *acknowledgement) {
 	}
 	event.startsApplicationLimit = true
 	if b.probeRTTEndTime == Never && event.inFlight <= bbrMinWindow {
-		b.probeRTTEndTime = event.now + max(bbrProbeRTTDuration, event.rtt)
+		b.probeRTTEndTime, b.roundEndTotal, b.hasProbedForRound = event.now+bbrProbeRTTDuration, event.deliveredTotal, false
+	} else if b.hasProbedForRound = b.hasProbedForRound || b.startsRound; b.hasProbedForRound {
+		b.finishProbeRTT(event.now)
 	}
-	b.finishProbeRTT(event.now)
 }
 
 func (b *bbr) finishProbeRTT(now time.Duration) {

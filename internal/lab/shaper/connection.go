@@ -88,7 +88,7 @@ func (c *Connection) Write(stream uint32, size int, isUrgent bool) {
 	isSocketFull := len(c.output.pending) > 0
 	c.output.add(message{stream: stream, isUrgent: isUrgent, size: max(1, size)})
 	if !isSocketFull {
-		c.sender.fillSocket(c.scheduler.Now())
+		c.sender.fillSocket()
 		c.schedule()
 	}
 }

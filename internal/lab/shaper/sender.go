@@ -77,12 +77,11 @@ func (s *sender) establish(now, rtt time.Duration) {
 	}
 }
 
-func (s *sender) fillSocket(now time.Duration) {
+func (s *sender) fillSocket() {
 	if s.output.endOffset-s.nextOffset < segmentSize && len(s.lostRanges) == 0 && s.inFlight < s.controller.getWindow() {
 		s.applicationLimitedTotal = max(1, s.delivery.total+s.inFlight)
 	}
 	s.output.fill(s.nextOffset)
-	s.pacingTime = max(s.pacingTime, now)
 }
 
 func (s *sender) getNextTime() time.Duration {
@@ -189,7 +188,10 @@ func (s *sender) transmit(now time.Duration, data byteRange) {
 			interval = 0
 		}
 		sendTime += time.Duration(interval * float64(max(0, packetCount-2)))
-		s.pacingTime = now + time.Duration(interval*float64(size)/segmentSize)
+		// Time that the sender has let pass shortens the next gap, by at most half a pair.
+		gap := time.Duration(interval * float64(size) / segmentSize)
+		credit := min(max(0, now-s.pacingTime), gap/2, time.Duration(interval))
+		s.pacingTime = max(now, s.pacingTime) + gap - credit
 	}
 	arrivalTime := s.path.sendBurst(now, sendTime, size+packetCount*packetHeaderSize)
 	s.bursts.Push(burst{

@@ -85,6 +85,7 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 	if capture.start > m.captureEnd+captureTolerance {
 		m.result.SkippedTime += (capture.start - m.captureEnd).Seconds()
 	}
+	// An interval is at most one part, in which the latency changes by a few tens of milliseconds.
 	m.latencies.add((display.start-capture.start+display.end-capture.end)/2, display.end-display.start)
 	m.addSwitch(display.start, bitrate)
 	if math.Abs(rate-1) > rateTolerance {
