@@ -134,6 +134,23 @@ type RestoreResult struct {
 	ExistingNames []string `json:"existing_names"`
 }
 
+// Event is the body of a webhook.
+type Event struct {
+	// ID is the same in every repetition of the event.
+	ID          string `json:"id"`
+	Type        string `json:"type"`
+	ChannelName string `json:"channel"`
+	// BroadcastID is the same in a broadcast's start and end.
+	BroadcastID string    `json:"broadcast_id"`
+	Time        time.Time `json:"time"`
+}
+
+// The values of Event.Type.
+const (
+	EventStarted = "broadcast.started"
+	EventEnded   = "broadcast.ended"
+)
+
 // Error is the body of every response with a status of 400 or above.
 type Error struct {
 	StatusCode int    `json:"-"`

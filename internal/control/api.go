@@ -11,7 +11,10 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"vaselka/internal/admin"
 	"vaselka/internal/metadata"
@@ -38,6 +41,8 @@ type Config struct {
 	// TokenKeys is nil if playback needs no token.
 	TokenKeys *token.Keys
 	Logger    *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
 }
 
 // API is the http.Handler of /v1/.
@@ -46,34 +51,59 @@ type API struct {
 	mux *http.ServeMux
 }
 
-// route is one operation. A nil result of handle is sent without a body.
+// noBody is the type of a request or response without a body.
+type noBody struct{}
+
+// route is one operation. Its message types let a test compare it with the OpenAPI file.
 type route struct {
-	pattern    string
-	statusCode int
-	handle     func(*http.Request) (any, error)
+	pattern                   string
+	statusCode                int
+	requestType, responseType reflect.Type
+	handle                    func(*http.Request) (any, error)
+}
+
+func newRoute[Request, Response any](pattern string, statusCode int, handle func(*http.Request, Request) (Response, error)) route {
+	return route{
+		pattern: pattern, statusCode: statusCode, requestType: reflect.TypeFor[Request](), responseType: reflect.TypeFor[Response](),
+		handle: func(request *http.Request) (any, error) {
+			body, err := decodeBody[Request](request)
+			if err != nil {
+				return nil, err
+			}
+			return handle(request, body)
+		},
+	}
+}
+
+// newActionRoute returns an operation that has neither a request body nor a response body.
+func newActionRoute(pattern string, act func(*http.Request) error) route {
+	return newRoute(pattern, http.StatusNoContent, func(request *http.Request, _ noBody) (noBody, error) { return noBody{}, act(request) })
 }
 
 func (a *API) listRoutes() []route {
 	return []route{
-		{"GET /v1/channels", http.StatusOK, a.listChannels},
-		{"POST /v1/channels", http.StatusCreated, a.createChannel},
-		{"GET /v1/channels/{name}", http.StatusOK, a.getChannel},
-		{"DELETE /v1/channels/{name}", http.StatusNoContent, a.deleteChannel},
-		{"POST /v1/channels/{name}/keys", http.StatusCreated, a.createKey},
-		{"DELETE /v1/channels/{name}/keys/{id}", http.StatusNoContent, a.revokeKey},
-		{"POST /v1/channels/{name}/end", http.StatusNoContent, a.endBroadcast},
-		{"POST /v1/channels/{name}/cues", http.StatusCreated, a.createCue},
-		{"POST /v1/channels/{name}/tokens", http.StatusCreated, a.createToken},
-		{"GET /v1/nodes", http.StatusOK, a.listNodes},
-		{"DELETE /v1/nodes/{name}", http.StatusNoContent, a.removeNode},
-		{"GET /v1/backup", http.StatusOK, a.getBackup},
-		{"POST /v1/restore", http.StatusOK, a.restoreBackup},
+		newRoute("GET /v1/channels", http.StatusOK, a.listChannels),
+		newRoute("POST /v1/channels", http.StatusCreated, a.createChannel),
+		newRoute("GET /v1/channels/{name}", http.StatusOK, a.getChannel),
+		newActionRoute("DELETE /v1/channels/{name}", a.deleteChannel),
+		newRoute("POST /v1/channels/{name}/keys", http.StatusCreated, a.createKey),
+		newActionRoute("DELETE /v1/channels/{name}/keys/{id}", a.revokeKey),
+		newActionRoute("POST /v1/channels/{name}/end", a.endBroadcast),
+		newRoute("POST /v1/channels/{name}/cues", http.StatusCreated, a.createCue),
+		newRoute("POST /v1/channels/{name}/tokens", http.StatusCreated, a.createToken),
+		newRoute("GET /v1/nodes", http.StatusOK, a.listNodes),
+		newActionRoute("DELETE /v1/nodes/{name}", a.removeNode),
+		newRoute("GET /v1/backup", http.StatusOK, a.getBackup),
+		newRoute("POST /v1/restore", http.StatusOK, a.restoreBackup),
 	}
 }
 
 // NewAPI returns the admin API.
 func NewAPI(config Config) *API {
 	api := &API{Config: config, mux: http.NewServeMux()}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(clusterCollector{api})
+	}
 	methodsByPath := make(map[string][]string)
 	for _, route := range api.listRoutes() {
 		api.mux.HandleFunc(route.pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -141,7 +171,7 @@ func writeError(writer http.ResponseWriter, refusal *admin.Error) {
 
 func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	writer.Header().Set("Cache-Control", "no-store")
-	if value == nil {
+	if statusCode == http.StatusNoContent {
 		writer.WriteHeader(statusCode)
 		return
 	}
@@ -151,7 +181,11 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 }
 
 // decodeBody decodes one JSON value with no unknown field. An empty body gives the zero value.
-func decodeBody[T any](request *http.Request, maxSize int64) (value T, err error) {
+func decodeBody[T any](request *http.Request) (value T, err error) {
+	maxSize := int64(maxRequestSize)
+	if _, isBackup := any(value).(admin.Backup); isBackup {
+		maxSize = maxBackupSize
+	}
 	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxSize))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&value)

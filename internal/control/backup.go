@@ -19,10 +19,10 @@ const (
 )
 
 // getBackup leaves out log states, which describe broadcasts in progress and are obsolete within seconds.
-func (a *API) getBackup(request *http.Request) (any, error) {
+func (a *API) getBackup(request *http.Request, _ noBody) (admin.Backup, error) {
 	entries, err := a.Channels.List(request.Context())
 	if err != nil {
-		return nil, err
+		return admin.Backup{}, err
 	}
 	backup := admin.Backup{Version: backupVersion, Channels: make(map[string]metadata.Channel, len(entries))}
 	for _, entry := range entries {
@@ -33,18 +33,14 @@ func (a *API) getBackup(request *http.Request) (any, error) {
 
 // restoreBackup never overwrites a channel, so it cannot bring back one of its revoked keys, and can be repeated
 // after a failure.
-func (a *API) restoreBackup(request *http.Request) (any, error) {
-	backup, err := decodeBody[admin.Backup](request, maxBackupSize)
-	if err != nil {
-		return nil, err
-	}
+func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.RestoreResult, error) {
 	if backup.Version != backupVersion {
-		return nil, newError(http.StatusBadRequest, "backup has version %d, expected %d", backup.Version, backupVersion)
+		return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup has version %d, expected %d", backup.Version, backupVersion)
 	}
 	names := slices.Sorted(maps.Keys(backup.Channels))
 	for _, name := range names {
 		if err := backup.Channels[name].Validate(name); err != nil {
-			return nil, newError(http.StatusBadRequest, "backup: %v", err)
+			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
 		}
 	}
 	return a.createChannels(request.Context(), names, backup.Channels)

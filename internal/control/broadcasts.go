@@ -71,63 +71,55 @@ func (a *API) findWriter(ctx context.Context, channelName string) (topology.Node
 	return writer, nil
 }
 
-func (a *API) endBroadcast(request *http.Request) (any, error) {
+func (a *API) endBroadcast(request *http.Request) error {
 	channel, err := a.findChannel(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) error {
 		return a.Writers.EndBroadcast(ctx, writer, channel.Key)
 	})
 	if !errors.Is(err, origin.ErrNotLive) {
-		return nil, err
+		return err
 	}
-	return nil, nil
+	return nil
 }
 
-func (a *API) createCue(request *http.Request) (any, error) {
-	body, err := decodeBody[admin.Cue](request, maxRequestSize)
-	if err != nil {
-		return nil, err
-	}
+func (a *API) createCue(request *http.Request, body admin.Cue) (admin.Cue, error) {
 	cue := media.Cue{ID: body.ID}
 	for _, name := range slices.Sorted(maps.Keys(body.Attributes)) {
 		playlistName := strings.TrimPrefix(strings.ToUpper(strings.ReplaceAll(name, "_", "-")), "X-")
 		cue.Attributes = append(cue.Attributes, media.CueAttribute{Name: playlistName, Value: body.Attributes[name]})
 	}
 	if err := cue.Validate(); err != nil {
-		return nil, newError(http.StatusBadRequest, "%v", err)
+		return admin.Cue{}, newError(http.StatusBadRequest, "%v", err)
 	}
 	channel, err := a.findChannel(request)
 	if err != nil {
-		return nil, err
+		return admin.Cue{}, err
 	}
 	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) error {
 		return a.Writers.CommitCue(ctx, writer, channel.Key, cue)
 	})
 	switch {
 	case errors.Is(err, origin.ErrNotLive):
-		return nil, newError(http.StatusConflict, "channel %q is not broadcasting", channel.Key)
+		return admin.Cue{}, newError(http.StatusConflict, "channel %q is not broadcasting", channel.Key)
 	case errors.Is(err, origin.ErrTooManyCues):
-		return nil, newError(http.StatusTooManyRequests, "%v", err)
+		return admin.Cue{}, newError(http.StatusTooManyRequests, "%v", err)
 	}
 	return body, err
 }
 
-func (a *API) createToken(request *http.Request) (any, error) {
-	body, err := decodeBody[admin.TokenRequest](request, maxRequestSize)
-	if err != nil {
-		return nil, err
-	}
+func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin.Token, error) {
 	if body.LifetimeSeconds < 0 || body.LifetimeSeconds > maxTokenLifetimeSeconds {
-		return nil, newError(http.StatusBadRequest, "lifetime_seconds is %d, expected 1 to %d", body.LifetimeSeconds, maxTokenLifetimeSeconds)
+		return admin.Token{}, newError(http.StatusBadRequest, "lifetime_seconds is %d, expected 1 to %d", body.LifetimeSeconds, maxTokenLifetimeSeconds)
 	}
 	if a.TokenKeys == nil {
-		return nil, newError(http.StatusConflict, "playback tokens are off: this control node has no --playback-key-file")
+		return admin.Token{}, newError(http.StatusConflict, "playback tokens are off: this control node has no --playback-key-file")
 	}
 	channel, err := a.findChannel(request)
 	if err != nil {
-		return nil, err
+		return admin.Token{}, err
 	}
 	lifetime := time.Duration(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)) * time.Second
 	expiry := time.Now().UTC().Add(lifetime).Truncate(time.Second)

@@ -46,10 +46,10 @@ func (a *API) findChannel(request *http.Request) (channelEntry, error) {
 	return entry, nil
 }
 
-func (a *API) getChannel(request *http.Request) (any, error) {
+func (a *API) getChannel(request *http.Request, _ noBody) (admin.Channel, error) {
 	entry, err := a.findChannel(request)
 	if err != nil {
-		return nil, err
+		return admin.Channel{}, err
 	}
 	tree := a.buildTrees(entry.Key)[entry.Key]
 	channel := a.describeChannel(entry, tree)
@@ -57,13 +57,13 @@ func (a *API) getChannel(request *http.Request) (any, error) {
 	return channel, nil
 }
 
-func (a *API) listChannels(request *http.Request) (any, error) {
+func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, error) {
 	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
 	defer cancel()
 	entries, err := a.Channels.List(ctx)
 	if err != nil {
 		if a.Channels.GetConfirmationTime().IsZero() {
-			return nil, err
+			return admin.ChannelList{}, err
 		}
 		entries = a.Channels.ListCached()
 	}
@@ -75,17 +75,13 @@ func (a *API) listChannels(request *http.Request) (any, error) {
 	return list, nil
 }
 
-func (a *API) createChannel(request *http.Request) (any, error) {
-	body, err := decodeBody[admin.CreateChannelRequest](request, maxRequestSize)
-	if err != nil {
-		return nil, err
-	}
+func (a *API) createChannel(request *http.Request, body admin.CreateChannelRequest) (admin.IssuedKey, error) {
 	if err := metadata.ValidateChannelName(body.Name); err != nil {
-		return nil, newError(http.StatusBadRequest, "%v", err)
+		return admin.IssuedKey{}, newError(http.StatusBadRequest, "%v", err)
 	}
 	issued, key, err := issueKey(body.Name, body.StreamKey)
 	if err != nil {
-		return nil, err
+		return admin.IssuedKey{}, err
 	}
 	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
 	_, isCreated, err := a.Channels.CompareAndSwap(request.Context(), body.Name, 0, channel)
@@ -96,18 +92,18 @@ func (a *API) createChannel(request *http.Request) (any, error) {
 }
 
 // deleteChannel leaves the end of the broadcast to its writer, which watches the table.
-func (a *API) deleteChannel(request *http.Request) (any, error) {
+func (a *API) deleteChannel(request *http.Request) error {
 	name := request.PathValue("name")
 	for {
 		entry, err := a.Channels.Get(request.Context(), name)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if !entry.Exists() {
-			return nil, newUnknownChannelError(name)
+			return newUnknownChannelError(name)
 		}
 		if isAbsent, err := a.Channels.CompareAndDelete(request.Context(), name, entry.Revision); isAbsent || err != nil {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -124,14 +120,10 @@ func issueKey(channelName, secret string) (admin.IssuedKey, metadata.StreamKey, 
 	return admin.IssuedKey{ChannelName: channelName, KeyID: key.GetID(), StreamKey: secret}, key, nil
 }
 
-func (a *API) createKey(request *http.Request) (any, error) {
-	body, err := decodeBody[admin.CreateKeyRequest](request, maxRequestSize)
-	if err != nil {
-		return nil, err
-	}
+func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (admin.IssuedKey, error) {
 	issued, key, err := issueKey(request.PathValue("name"), body.StreamKey)
 	if err != nil {
-		return nil, err
+		return admin.IssuedKey{}, err
 	}
 	return issued, a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
 		keys = slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return body.RevokesOthers || other.SHA256 == key.SHA256 })
@@ -142,9 +134,9 @@ func (a *API) createKey(request *http.Request) (any, error) {
 	})
 }
 
-func (a *API) revokeKey(request *http.Request) (any, error) {
+func (a *API) revokeKey(request *http.Request) error {
 	keyID := request.PathValue("id")
-	return nil, a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+	return a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
 		index := slices.IndexFunc(keys, func(key metadata.StreamKey) bool { return key.GetID() == keyID })
 		if index < 0 {
 			return nil, newError(http.StatusNotFound, "channel %q has no stream key with the ID %.80q", request.PathValue("name"), keyID)

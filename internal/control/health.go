@@ -84,6 +84,8 @@ func diagnoseChannel(state partlog.State, tree []admin.TreeNode) admin.Health {
 		return newHealth(admin.HealthHost, "the encoder is not connected")
 	case writer.FrameAgeSeconds > maxFrameAgeSeconds:
 		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s", writer.FrameAgeSeconds)
+	case writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds:
+		return newHealth(admin.HealthHost, "the encoder's frames arrive in bursts, up to %.1f s apart", writer.LongestFrameIntervalSeconds)
 	}
 	reportCount, stallCount := 0, 0
 	for _, node := range tree {

@@ -8,7 +8,9 @@ import (
 	"vaselka/internal/topology"
 )
 
-func (a *API) listNodes(*http.Request) (any, error) {
+func (a *API) listNodes(*http.Request, noBody) (admin.NodeList, error) { return a.describeNodes(), nil }
+
+func (a *API) describeNodes() admin.NodeList {
 	list := admin.NodeList{Nodes: []admin.Node{}, IsCurrent: a.Directory.IsCurrent()}
 	for _, role := range topology.ListRoles() {
 		for _, registration := range a.Directory.ListNodes(role) {
@@ -20,19 +22,19 @@ func (a *API) listNodes(*http.Request) (any, error) {
 			list.Nodes = append(list.Nodes, node)
 		}
 	}
-	return list, nil
+	return list
 }
 
 // removeNode records that an origin is gone for good. Doing so for a running one would defeat the fencing of its
 // writers, so a registered node is refused.
-func (a *API) removeNode(request *http.Request) (any, error) {
+func (a *API) removeNode(request *http.Request) error {
 	name := request.PathValue("name")
 	if _, isListed := a.Directory.FindNode(name); isListed {
-		return nil, newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
+		return newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
 	}
 	channelCount, err := replication.RemoveStore(request.Context(), a.States, name)
 	if err == nil && channelCount == 0 {
 		err = newError(http.StatusNotFound, "no channel is waiting for a store named %.200q", name)
 	}
-	return nil, err
+	return err
 }

@@ -45,6 +45,7 @@ type member struct {
 	etcdserverpb.KVClient
 	etcdserverpb.WatchClient
 	etcdserverpb.LeaseClient
+	etcdserverpb.ClusterClient
 	connection *grpc.ClientConn
 }
 
@@ -71,10 +72,11 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 			return nil, fmt.Errorf("etcd address %q: %w", address, err)
 		}
 		client.members = append(client.members, &member{
-			KVClient:    etcdserverpb.NewKVClient(connection),
-			WatchClient: etcdserverpb.NewWatchClient(connection),
-			LeaseClient: etcdserverpb.NewLeaseClient(connection),
-			connection:  connection,
+			KVClient:      etcdserverpb.NewKVClient(connection),
+			WatchClient:   etcdserverpb.NewWatchClient(connection),
+			LeaseClient:   etcdserverpb.NewLeaseClient(connection),
+			ClusterClient: etcdserverpb.NewClusterClient(connection),
+			connection:    connection,
 		})
 	}
 	return client, nil

@@ -138,12 +138,16 @@ func validateBaseURL(flagName, value string) error {
 	if value == "" {
 		return nil
 	}
-	parsed, err := url.Parse(value)
-	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || parsed.String() != value ||
-		strings.ContainsAny(value, "?#") {
+	// The URL is written into playlists, so it must need no escaping.
+	if parsed, isValid := parseHTTPURL(value); !isValid || parsed.String() != value || strings.ContainsAny(value, "?#") {
 		return fmt.Errorf("--%s is %q, expected a URL such as https://edge-1.example.com", flagName, value)
 	}
 	return nil
+}
+
+func parseHTTPURL(value string) (parsed *url.URL, isValid bool) {
+	parsed, err := url.Parse(value)
+	return parsed, err == nil && (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Host != ""
 }
 
 func (c *commonConfig) newLogger(output io.Writer) *slog.Logger {

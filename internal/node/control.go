@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
 	"vaselka/internal/config"
@@ -17,20 +18,25 @@ import (
 	"vaselka/internal/pki"
 	"vaselka/internal/replication"
 	"vaselka/internal/topology"
+	"vaselka/web"
 )
 
 type controlRole struct {
-	adminTokenPath string
-	isEtcdExternal bool
-	etcdListen     string
-	raftListen     string
-	etcdMembers    []string
-	playbackKeys   playbackKeyFile
+	adminTokenPath    string
+	webhookURL        string
+	webhookSecretPath string
+	isEtcdExternal    bool
+	etcdListen        string
+	raftListen        string
+	etcdMembers       []string
+	playbackKeys      playbackKeyFile
 }
 
 func (r *controlRole) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.adminTokenPath, "admin-token-file", "", "`file` with the admin API's bearer token (required)")
 	r.playbackKeys.addFlag(flags)
+	flags.StringVar(&r.webhookURL, "webhook-url", "", "`URL` that receives a POST when a broadcast starts or ends")
+	flags.StringVar(&r.webhookSecretPath, "webhook-secret-file", "", "`file` with the secret that signs webhooks")
 	flags.BoolVar(&r.isEtcdExternal, "external-etcd", false, "run no etcd member; --etcd names an existing cluster")
 	flags.StringVar(&r.etcdListen, "etcd-listen", formatDefaultAddress(topology.RoleControl, 2), "`host:port` of this etcd member's listener for nodes")
 	flags.StringVar(&r.raftListen, "raft-listen", formatDefaultAddress(topology.RoleControl, 3), "`host:port` of this etcd member's listener for other members")
@@ -54,39 +60,51 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(states)
 	node.mux.Handle("/v1/", control.NewAPI(control.Config{
 		AdminToken: adminToken, Directory: node.directory, Channels: channels, States: states,
-		GetReport: node.addCollector(topology.ListRoles()...).GetReport, Writers: origin.Client{TLSConfig: node.peerTLS}, TokenKeys: tokenKeys, Logger: node.logger,
+		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(topology.ListRoles()...).GetReport,
+		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	}))
+	web.RegisterClusterPage(node.mux)
+	return errors.Join(r.setUpWebhooks(node, states), r.setUpEtcd(node))
+}
+
+func (r *controlRole) setUpWebhooks(node *Node, states *replication.States) (err error) {
+	if r.webhookURL == "" {
+		return nil
+	}
+	if _, isValid := parseHTTPURL(r.webhookURL); !isValid {
+		return fmt.Errorf("--webhook-url is %q, expected an http or https URL", r.webhookURL)
+	}
+	var secret string
+	if r.webhookSecretPath != "" {
+		if secret, err = config.ReadSecret(r.webhookSecretPath); err != nil {
+			return fmt.Errorf("--webhook-secret-file: %w", err)
+		}
+	}
+	outboxes := control.NewOutboxes(node.etcd)
+	node.addCache(outboxes)
+	node.addTask(control.NewWebhookSender(control.WebhookConfig{
+		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory,
+		States: states, Outboxes: outboxes, Logger: node.logger, Registerer: node.registry,
+	}).Run)
+	return nil
+}
+
+func (r *controlRole) setUpEtcd(node *Node) error {
 	if r.isEtcdExternal {
 		return nil
 	}
-	return r.startEtcd(node)
-}
-
-func (r *controlRole) startEtcd(node *Node) error {
 	members, err := r.parseMembers(node.self.Name)
 	if err != nil {
 		return err
 	}
-	server, err := etcdserver.Start(etcdserver.Config{
+	config := etcdserver.Config{
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
-		ClientListen: r.etcdListen, ClientAddress: r.etcdListen, RaftListen: r.raftListen,
+		ClientListen: r.etcdListen, RaftListen: r.raftListen,
 		Certificate: pki.GetNodeFiles(node.config.certificateDirectory), Logger: node.logger,
-	})
-	if err != nil {
-		return err
 	}
-	// Close passes etcd's leadership to another member first.
-	node.closeSteps = append([]func(){server.Close}, node.closeSteps...)
-	node.tasks = append(node.tasks, func(ctx context.Context) error {
-		select {
-		case <-ctx.Done():
-			return nil
-		case err := <-server.Err():
-			return fmt.Errorf("etcd failed: %w", err)
-		case <-server.Server.StopNotify():
-			return errors.New("the etcd member has stopped")
-		}
-	})
+	// etcd registers its own metrics globally.
+	node.metrics = prometheus.Gatherers{node.registry, prometheus.GathererFunc(etcdserver.GatherMetrics)}
+	node.tasks = append(node.tasks, func(ctx context.Context) error { return etcdserver.Run(ctx, config, node.etcd) })
 	return nil
 }
 
@@ -101,6 +119,9 @@ func (r *controlRole) parseMembers(nodeName string) (map[string]string, error) {
 			return nil, fmt.Errorf("--etcd-members has %q, expected name=host:port with a unique name", member)
 		}
 		members[name] = address
+	}
+	if members[nodeName] == "" {
+		return nil, fmt.Errorf("--etcd-members does not list this node's name %q", nodeName)
 	}
 	return members, nil
 }

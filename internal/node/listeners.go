@@ -17,9 +17,6 @@ import (
 	"vaselka/internal/wire"
 )
 
-// httpServer serves the node's HTTP listeners. An edge has its own, and other roles use muxServer.
-type httpServer = httpserver.Server
-
 // listen opens a listener that is closed when the node exits.
 func (n *Node) listen(flagName, address string) (net.Listener, error) {
 	listener, err := net.Listen("tcp", address)
@@ -114,7 +111,7 @@ func (n *Node) loadServerCertificate() (*tls.Config, error) {
 	return tlsConfig, nil
 }
 
-// muxServer serves an http.Handler with net/http.
+// muxServer is the httpserver.Server of every role but the edge. It serves an http.Handler with net/http.
 type muxServer struct {
 	server *http.Server
 }

@@ -16,6 +16,7 @@ import (
 
 func (n *Node) setUpMonitoring() {
 	n.registry = prometheus.NewRegistry()
+	n.metrics = n.registry
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(n.registry)
 	factory.NewGauge(prometheus.GaugeOpts{
@@ -56,7 +57,7 @@ func (n *Node) serveHealth(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *Node) serveMetrics(writer http.ResponseWriter, request *http.Request) {
-	promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 }
 
 func (n *Node) setUpPrivateListeners() error {

@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"vaselka/internal/httpserver"
 	"vaselka/internal/metadata"
 	"vaselka/internal/pki"
 	"vaselka/internal/status"
@@ -48,8 +49,9 @@ type Node struct {
 	peerServer *wire.Server
 	mux        *http.ServeMux
 
-	// role.setUp adds to these.
-	httpServer    httpServer
+	// role.setUp replaces or adds to these.
+	httpServer    httpserver.Server
+	metrics       prometheus.Gatherer
 	tasks         []func(context.Context) error
 	statusSources []status.Source
 	// loadSteps must complete before the node registers and accepts work.

@@ -2,53 +2,86 @@
 package etcdserver
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
+	"vaselka/internal/metadata"
 	"vaselka/internal/pki"
 )
+
+const raftScheme = "https://"
 
 // Config describes one member. Addresses are host:port.
 type Config struct {
 	Name          string
 	DataDirectory string
 	ClientListen  string
-	ClientAddress string
 	RaftListen    string
-	// Members maps the name of every member, this one included, to its Raft address.
-	Members map[string]string
-	// IsJoining makes a member with an empty data directory join a running cluster, to which it has been added.
-	IsJoining   bool
+	// Members maps the name of every member, which must include this one, to its Raft address.
+	Members     map[string]string
 	Certificate pki.Files
 	Logger      *slog.Logger
+
+	// isJoining makes a member without data join a running cluster, to which it has been added.
+	isJoining bool
+}
+
+// Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
+func Run(ctx context.Context, config Config, client *metadata.Client) error {
+	config, err := prepareStart(ctx, config, client)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The node is exiting, and the member has not started.
+	}
+	if err != nil {
+		return err
+	}
+	server, err := Start(config)
+	if err != nil {
+		return err
+	}
+	defer server.Close() // It passes the leadership to another member first.
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-server.Err():
+		return fmt.Errorf("etcd failed: %w", err)
+	case <-server.Server.StopNotify():
+		return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
+	}
+}
+
+// GatherMetrics returns etcd's own metrics.
+func GatherMetrics() ([]*dto.MetricFamily, error) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return !strings.HasPrefix(family.GetName(), "etcd_") }), err
 }
 
 // Start starts the member. It does not wait for a quorum.
 func Start(config Config) (*embed.Etcd, error) {
-	raftAddress, isMember := config.Members[config.Name]
-	if !isMember {
-		return nil, fmt.Errorf("the etcd members %v do not include this node's name %q", config.Members, config.Name)
-	}
 	etcdConfig := embed.NewConfig()
 	etcdConfig.Name = config.Name
 	etcdConfig.Dir = config.DataDirectory
 	etcdConfig.ListenClientUrls = buildURLs(config.ClientListen)
-	etcdConfig.AdvertiseClientUrls = buildURLs(config.ClientAddress)
+	etcdConfig.AdvertiseClientUrls = buildURLs(config.ClientListen)
 	etcdConfig.ListenPeerUrls = buildURLs(config.RaftListen)
-	etcdConfig.AdvertisePeerUrls = buildURLs(raftAddress)
+	etcdConfig.AdvertisePeerUrls = buildURLs(config.Members[config.Name])
 	var members []string
 	for name, address := range config.Members {
-		members = append(members, name+"=https://"+address)
+		members = append(members, name+"="+raftScheme+address)
 	}
 	etcdConfig.InitialCluster = strings.Join(members, ",")
 	etcdConfig.InitialClusterToken = "vaselka"
-	if config.IsJoining {
+	if config.isJoining {
 		etcdConfig.ClusterState = embed.ClusterStateFlagExisting
 	}
 

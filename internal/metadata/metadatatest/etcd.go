@@ -19,6 +19,7 @@ import (
 // Etcd is a cluster of one member, which stops when the test ends.
 type Etcd struct {
 	Server  *embed.Etcd
+	Stop    func()
 	Address string
 	// Certificate is the node certificate of the member and its clients, and TLSConfig is its loaded form.
 	Certificate pki.Files
@@ -41,13 +42,14 @@ func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
 	const anyPort = "127.0.0.1:0"
 	server, err := etcdserver.Start(etcdserver.Config{
 		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort},
-		ClientListen: anyPort, ClientAddress: anyPort, RaftListen: anyPort,
+		ClientListen: anyPort, RaftListen: anyPort,
 		Certificate: certificate, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	t.Cleanup(server.Close)
+	stop := sync.OnceFunc(server.Close)
+	t.Cleanup(stop)
 	<-server.Server.ReadyNotify()
-	return &Etcd{Server: server, Address: server.Clients[0].Addr().String(), Certificate: certificate, TLSConfig: tlsConfig}
+	return &Etcd{Server: server, Stop: stop, Address: server.Clients[0].Addr().String(), Certificate: certificate, TLSConfig: tlsConfig}
 }
 
 // NewClient returns a client of the member, which is closed when the test ends.

@@ -1,0 +1,303 @@
+openapi: 3.1.0
+info:
+  title: Vaselka Live admin API
+  version: "1"
+  description: >-
+    Served by every control node. Request bodies are JSON of at most 64 KiB (64 MiB for a restore), and unknown fields
+    are refused. A 503 means that etcd or the channel's writer did not answer; a write may have been applied.
+servers:
+  - url: http://127.0.0.1:8403
+    description: The first control node of `vaselka up`
+security:
+  - adminToken: []
+
+paths:
+  /v1/channels:
+    get:
+      operationId: listChannels
+      summary: List all channels in name order, without their trees
+      responses:
+        "200": { description: The channels, content: { application/json: { schema: { $ref: "#/components/schemas/ChannelList" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createChannel
+      summary: Create a channel with one stream key
+      description: 409 if the channel exists.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateChannelRequest" } } } }
+      responses:
+        "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    get:
+      operationId: getChannel
+      summary: Get one channel with its fan-out tree
+      responses:
+        "200": { description: The channel, content: { application/json: { schema: { $ref: "#/components/schemas/Channel" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: deleteChannel
+      summary: Delete a channel and end its broadcast
+      responses:
+        "204": { description: Deleted }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/keys:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    post:
+      operationId: createKey
+      summary: Add a stream key, or replace all keys with a new one
+      description: 409 if the channel would have more than 16 keys.
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/CreateKeyRequest" } } } }
+      responses:
+        "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/keys/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: id, in: path, required: true, schema: { type: string } }
+    delete:
+      operationId: revokeKey
+      summary: Revoke a stream key, and end a broadcast that uses it
+      responses:
+        "204": { description: Revoked }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/end:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    post:
+      operationId: endBroadcast
+      summary: End the current broadcast
+      responses:
+        "204": { description: "The end is committed, or the channel was not broadcasting" }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/cues:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    post:
+      operationId: createCue
+      summary: Mark the next frame with an EXT-X-DATERANGE on every rung
+      description: >-
+        Repeating the ID of one of the channel's newest 32 cues adds nothing, so the request can be retried.
+        409 if the channel is not broadcasting; 429 above 2 cues per second, in bursts of 16.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+      responses:
+        "201": { description: The cue is committed, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/tokens:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    post:
+      operationId: createToken
+      summary: Issue a playback token, for use as /t/{token}/live/{name}/index.m3u8
+      description: 409 if the control node has no --playback-key-file.
+      requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/TokenRequest" } } } }
+      responses:
+        "201": { description: The token, content: { application/json: { schema: { $ref: "#/components/schemas/Token" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/nodes:
+    get:
+      operationId: listNodes
+      summary: List the registered nodes with their load
+      responses:
+        "200": { description: The nodes, content: { application/json: { schema: { $ref: "#/components/schemas/NodeList" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/nodes/{name}:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    delete:
+      operationId: removeNode
+      summary: Declare that a stopped origin will never return
+      description: Needed only when all stores of a channel are gone. 409 while the node is registered.
+      responses:
+        "204": { description: Channels no longer wait for the node }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/backup:
+    get:
+      operationId: getBackup
+      summary: Get all channels with their hashed keys, at one etcd revision
+      responses:
+        "200": { description: The backup, content: { application/json: { schema: { $ref: "#/components/schemas/Backup" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/restore:
+    post:
+      operationId: restoreBackup
+      summary: Create the channels of a backup that do not exist
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Backup" } } } }
+      responses:
+        "200": { description: The result, content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
+        default: { $ref: "#/components/responses/Error" }
+
+webhooks:
+  broadcast:
+    post:
+      summary: A broadcast has started or ended
+      security: []
+      parameters:
+        - name: Vaselka-Signature
+          in: header
+          description: "`sha256=` and the body's HMAC-SHA256 in hexadecimal, if --webhook-secret-file is set"
+          schema: { type: string }
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Event" } } } }
+      responses:
+        2XX: { description: Any other answer is retried }
+
+components:
+  securitySchemes:
+    adminToken: { type: http, scheme: bearer }
+  parameters:
+    Name: { name: name, in: path, required: true, schema: { type: string } }
+  responses:
+    Error: { description: A refusal or a failure, content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
+  schemas:
+    Error:
+      type: object
+      properties:
+        error: { type: string }
+    ChannelList:
+      type: object
+      properties:
+        channels: { type: array, items: { $ref: "#/components/schemas/Channel" } }
+    Channel:
+      type: object
+      properties:
+        name: { type: string }
+        created_at: { type: string, format: date-time }
+        stream_keys:
+          type: array
+          items:
+            type: object
+            properties:
+              id: { type: string }
+              created_at: { type: string, format: date-time }
+        live: { type: boolean }
+        writer: { type: string, description: "A node name, or empty without a broadcast" }
+        stores: { type: array, items: { type: string }, description: "Node names, the writer's first" }
+        ladder: { type: array, items: { $ref: "#/components/schemas/Rung" } }
+        viewer_count: { type: integer }
+        health:
+          type: object
+          properties:
+            state: { type: string, enum: [offline, ok, host, cluster, network] }
+            reason: { type: string }
+        tree: { type: array, items: { $ref: "#/components/schemas/TreeNode" } }
+    Rung:
+      type: object
+      properties:
+        name: { type: string }
+        width: { type: integer }
+        height: { type: integer }
+        bitrate: { type: integer, description: bit/s }
+        codecs: { type: string }
+    TreeNode:
+      type: object
+      description: Zero and false values are left out.
+      properties:
+        name: { type: string }
+        role: { type: string, enum: [origin, relay, edge] }
+        parent: { type: string }
+        child_count: { type: integer }
+        viewer_count: { type: integer }
+        stale: { type: boolean, description: The node cannot confirm that it has the newest part }
+        player_report_count: { type: integer, description: Recent CMCD reports }
+        player_stall_count: { type: integer, description: Those of them that reported a stall }
+        writer:
+          type: object
+          properties:
+            has_encoder: { type: boolean }
+            frame_age_seconds: { type: number }
+            longest_frame_interval_seconds: { type: number }
+            ingest_bitrate: { type: integer, description: bit/s of all rungs }
+            commit_delay_seconds: { type: number }
+            gap_count: { type: integer, description: Gap segments that this writer has committed }
+    CreateChannelRequest:
+      type: object
+      required: [name]
+      properties:
+        name: { type: string, pattern: "^[a-z0-9][a-z0-9_-]{0,63}$" }
+        stream_key: { $ref: "#/components/schemas/ChosenKey" }
+    CreateKeyRequest:
+      type: object
+      properties:
+        stream_key: { $ref: "#/components/schemas/ChosenKey" }
+        revoke_others: { type: boolean }
+    ChosenKey:
+      type: string
+      pattern: "^[A-Za-z0-9_-]{16,128}$"
+      description: For keys that hosts already have. It must be random. By default one is generated.
+    IssuedKey:
+      type: object
+      properties:
+        name: { type: string, description: The channel }
+        key_id: { type: string }
+        stream_key: { type: string, description: "Only its hash is stored, so it cannot be shown again" }
+    Cue:
+      type: object
+      required: [id]
+      properties:
+        id: { type: string, minLength: 1, maxLength: 128 }
+        attributes:
+          type: object
+          description: "`end_text` is listed as `X-END-TEXT`. The ID, names and values may have 2,048 bytes together."
+          additionalProperties: { type: string }
+    TokenRequest:
+      type: object
+      properties:
+        lifetime_seconds: { type: integer, default: 3600, minimum: 1, maximum: 2592000 }
+    Token:
+      type: object
+      properties:
+        token: { type: string }
+        expires_at: { type: string, format: date-time }
+    NodeList:
+      type: object
+      properties:
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        current: { type: boolean, description: "False while etcd is unavailable, when the list is the last one known" }
+    Node:
+      type: object
+      properties:
+        name: { type: string }
+        role: { type: string, enum: [control, origin, relay, edge, router] }
+        boot_id: { type: string, description: Changes with each start of the process }
+        zone: { type: string }
+        machine: { type: string }
+        location: { type: string }
+        peer_address: { type: string }
+        url: { type: string }
+        tls_url: { type: string }
+        ingest_address: { type: string }
+        draining: { type: boolean }
+        reporting: { type: boolean, description: False if this control node receives no status from the node }
+        cpu_cores: { type: number }
+        channel_count: { type: integer }
+        viewer_count: { type: integer, description: "An edge's admitted connections; a browser on HTTP/1.1 has several" }
+        viewer_capacity: { type: integer }
+    Backup:
+      type: object
+      required: [version]
+      properties:
+        version: { type: integer, const: 1 }
+        channels:
+          type: object
+          description: Keyed by channel name
+          additionalProperties:
+            type: object
+            properties:
+              id: { type: string }
+              created_at: { type: string, format: date-time }
+              stream_keys:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    sha256: { type: string }
+                    created_at: { type: string, format: date-time }
+    RestoreResult:
+      type: object
+      properties:
+        restored_count: { type: integer }
+        existing_names: { type: array, items: { type: string }, description: Channels that existed and were not changed }
+    Event:
+      type: object
+      properties:
+        id: { type: string, description: The same in every repetition of the event }
+        type: { type: string, enum: [broadcast.started, broadcast.ended] }
+        channel: { type: string }
+        broadcast_id: { type: string }
+        time: { type: string, format: date-time }

@@ -1,0 +1,283 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/media"
+	"vaselka/internal/metadata"
+	"vaselka/internal/metadata/metadatatest"
+	"vaselka/internal/origin"
+	"vaselka/internal/partlog"
+	"vaselka/internal/replication"
+	"vaselka/internal/status"
+	"vaselka/internal/token"
+	"vaselka/internal/topology"
+)
+
+const testToken = "admin-token-for-tests"
+
+var testLadder = media.Ladder{{Name: "240p"}}
+
+// fixture is an API on a real etcd. It stands in for the origins.
+type fixture struct {
+	*API
+	etcd    *metadatatest.Etcd
+	client  *admin.Client
+	reports map[string]*status.Report
+	// writerErrors answers the next commands, and cues collects those that succeed.
+	writerErrors []error
+	cues         []media.Cue
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{etcd: metadatatest.StartEtcd(t), reports: map[string]*status.Report{}}
+	etcd := f.etcd.NewClient(t)
+	f.API = NewAPI(Config{
+		AdminToken: testToken, Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
+		States: replication.NewStates(etcd), Writers: f, Logger: slog.New(slog.DiscardHandler),
+		GetReport: func(name string) *status.Report { return f.reports[name] },
+	})
+	for _, run := range []func(context.Context){f.Directory.Run, f.Channels.Run, f.States.Run} {
+		metadatatest.RunInBackground(t, run)
+	}
+	server := httptest.NewServer(f.API)
+	t.Cleanup(server.Close)
+	f.client = admin.NewClient(testToken, server.URL)
+	return f
+}
+
+func (f *fixture) CommitCue(_ context.Context, _ topology.Node, _ string, cue media.Cue) (err error) {
+	if len(f.writerErrors) > 0 {
+		err, f.writerErrors = f.writerErrors[0], f.writerErrors[1:]
+		return err
+	}
+	f.cues = append(f.cues, cue)
+	return nil
+}
+
+func (f *fixture) EndBroadcast(context.Context, topology.Node, string) error { return nil }
+
+func waitUntil(t *testing.T, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, 20*time.Second, 5*time.Millisecond)
+}
+
+func (f *fixture) registerNode(t *testing.T, name string, role topology.Role) {
+	metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), topology.Node{Name: name, Role: role}).Run)
+	waitUntil(t, func() bool {
+		_, isListed := f.Directory.FindNode(name)
+		return isListed
+	})
+}
+
+func (f *fixture) writeState(t *testing.T, name string, state partlog.State) {
+	entry, err := f.States.Update(t.Context(), name, func(stateEntry) (partlog.State, error) { return state, nil })
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return f.States.GetCached(name).Revision == entry.Revision })
+}
+
+// startBroadcast creates the channel "shop" with origin-1 as its writer and origin-2 as a store that is gone.
+func (f *fixture) startBroadcast(t *testing.T) {
+	f.registerNode(t, "origin-1", topology.RoleOrigin)
+	_, err := f.client.ProvisionChannel(t.Context(), "shop", "")
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return f.Channels.GetCached("shop").Exists() })
+	members := []partlog.Member{{Name: "origin-1"}, {Name: "origin-2", BootID: 2}}
+	f.writeState(t, "shop", partlog.State{ChannelID: f.Channels.GetCached("shop").Value.ID, Members: members, Ladder: testLadder})
+}
+
+func (f *fixture) sendRequest(pattern, authorization, body string) *httptest.ResponseRecorder {
+	method, path, _ := strings.Cut(pattern, " ")
+	request := httptest.NewRequest(method, path, strings.NewReader(body))
+	request.Header.Set("Authorization", authorization)
+	response := httptest.NewRecorder()
+	f.ServeHTTP(response, request)
+	return response
+}
+
+func assertStatus(t *testing.T, expected int, err error) {
+	t.Helper()
+	refusal, isRefusal := errors.AsType[*admin.Error](err)
+	require.True(t, isRefusal, "error is %v", err)
+	assert.Equal(t, expected, refusal.StatusCode, refusal.Message)
+}
+
+func TestEveryRouteRequiresTheToken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, route := range f.listRoutes() {
+		for _, authorization := range []string{"", "Bearer ", "Bearer " + testToken + "x", "Basic " + testToken, testToken} {
+			assert.Equal(t, http.StatusUnauthorized, f.sendRequest(route.pattern, authorization, "").Code, "%s with %q", route.pattern, authorization)
+		}
+	}
+	assert.Equal(t, http.StatusOK, f.sendRequest("GET /v1/nodes", "bearer "+testToken, "").Code)
+}
+
+func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	for _, test := range []struct {
+		pattern, body string
+		statusCode    int
+		message       string
+	}{
+		{"POST /v1/channels", `{"name":"../x"}`, 400, `channel name "../x"`},
+		{"POST /v1/channels", ``, 400, `channel name ""`},
+		{"POST /v1/channels", `{"nmae":"a"}`, 400, `unknown field "nmae"`},
+		{"POST /v1/channels", `{"name":7}`, 400, `name of type string`},
+		{"POST /v1/channels", `{"name":"a"} {}`, 400, `data after`},
+		{"POST /v1/channels", `{"name":"a","stream_key":"short"}`, 400, `stream_key has 5 characters`},
+		{"POST /v1/channels", `{"name":"` + strings.Repeat("a", maxRequestSize) + `"}`, 413, `more than 65536 bytes`},
+		{"GET /v1/channels/a", ``, 404, `channel "a" does not exist`},
+		{"DELETE /v1/channels/a", ``, 404, `channel "a" does not exist`},
+		{"POST /v1/channels/a/keys", ``, 404, `channel "a" does not exist`},
+		{"POST /v1/channels/a/end", ``, 404, `channel "a" does not exist`},
+		{"POST /v1/channels/a/cues", `{}`, 400, `cue ID has 0 bytes`},
+		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"a\"b":""}}`, 400, `attribute name "A\"B"`},
+		{"POST /v1/channels/a/tokens", `{"lifetime_seconds":-1}`, 400, `lifetime_seconds is -1`},
+		{"POST /v1/channels/a/tokens", ``, 409, `--playback-key-file`},
+		{"POST /v1/restore", `{"version":2}`, 400, `version 2`},
+		{"POST /v1/restore", `{"version":1,"channels":{"a":{"id":"1"},"b":{"id":"2","stream_keys":[{"sha256":"ab"}]}}}`, 400, `sha256 "ab"`},
+		{"PUT /v1/channels", ``, 405, `expected GET, POST`},
+		{"GET /v1/channel", ``, 404, `path "/v1/channel"`},
+	} {
+		response := f.sendRequest(test.pattern, "Bearer "+testToken, test.body)
+		var refusal admin.Error
+		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &refusal), test.pattern)
+		assert.Equal(t, test.statusCode, response.Code, test.message)
+		assert.Contains(t, refusal.Message, test.message)
+	}
+	assert.JSONEq(t, `{"channels":[]}`, f.sendRequest("GET /v1/channels", "Bearer "+testToken, "").Body.String(), "refusals change nothing")
+}
+
+func TestStreamKeyLifecycle(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t), t.Context()
+	isAccepted := func(key admin.IssuedKey) bool {
+		entry, err := f.Channels.Get(ctx, "shop")
+		require.NoError(t, err)
+		return entry.Value.AcceptsStreamKey(key.StreamKey)
+	}
+	first, err := f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop"})
+	require.NoError(t, err)
+	_, err = f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop"})
+	assertStatus(t, http.StatusConflict, err)
+	second, err := f.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{StreamKey: "a-key-from-elsewhere"})
+	require.NoError(t, err)
+	assert.Equal(t, []bool{true, true}, []bool{isAccepted(first), isAccepted(second)})
+
+	require.NoError(t, f.client.RevokeKey(ctx, "shop", first.KeyID))
+	assertStatus(t, http.StatusNotFound, f.client.RevokeKey(ctx, "shop", first.KeyID))
+	assert.Equal(t, []bool{false, true}, []bool{isAccepted(first), isAccepted(second)})
+
+	third, err := f.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{RevokesOthers: true})
+	require.NoError(t, err)
+	assert.Equal(t, []bool{false, true}, []bool{isAccepted(second), isAccepted(third)})
+	for _, pattern := range []string{"GET /v1/channels", "GET /v1/channels/shop", "GET /v1/backup"} {
+		assert.NotContains(t, f.sendRequest(pattern, "Bearer "+testToken, "").Body.String(), third.StreamKey)
+	}
+	require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+	assert.False(t, isAccepted(third))
+}
+
+func TestRestoreCreatesOnlyMissingChannels(t *testing.T) {
+	t.Parallel()
+	source, target, ctx := newFixture(t), newFixture(t), t.Context()
+	keys := map[string]admin.IssuedKey{}
+	for _, name := range []string{"a", "b"} {
+		keys[name], _ = source.client.ProvisionChannel(ctx, name, "")
+	}
+	backup, err := source.client.GetBackup(ctx)
+	require.NoError(t, err)
+	keys["b"], _ = target.client.ProvisionChannel(ctx, "b", "")
+
+	result, err := target.client.RestoreBackup(ctx, backup)
+	require.NoError(t, err)
+	assert.Equal(t, admin.RestoreResult{RestoredCount: 1, ExistingNames: []string{"b"}}, result)
+	for name, key := range keys {
+		_, err := target.Channels.Authenticate(ctx, name, key.StreamKey)
+		assert.NoError(t, err, name)
+	}
+}
+
+func TestCueIsRetriedUntilAWriterAnswers(t *testing.T) {
+	t.Parallel()
+	f, ctx := newFixture(t), t.Context()
+	f.startBroadcast(t)
+	f.writerErrors = []error{errors.New("connection reset"), errors.New("sealed")}
+	require.NoError(t, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal", Attributes: map[string]string{"title": "Shirt", "old_price": "9"}}))
+	assert.Equal(t, []media.Cue{{ID: "deal", Attributes: []media.CueAttribute{{Name: "OLD-PRICE", Value: "9"}, {Name: "TITLE", Value: "Shirt"}}}}, f.cues)
+
+	f.writerErrors = []error{origin.ErrTooManyCues}
+	assertStatus(t, http.StatusTooManyRequests, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal"}))
+	f.writeState(t, "shop", partlog.State{})
+	assertStatus(t, http.StatusConflict, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal"}))
+	assert.NoError(t, f.client.EndBroadcast(ctx, "shop"), "ending an offline channel is not an error")
+}
+
+func TestChannelIsDescribedFromReportsAndDuringAnEtcdOutage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startBroadcast(t)
+	f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: true}}}}
+	for _, name := range []string{"edge-1", "edge-2"} {
+		f.registerNode(t, name, topology.RoleEdge)
+		f.reports[name] = &status.Report{Channels: map[string]status.Channel{"shop": {ViewerCount: 20}, "other": {ViewerCount: 1}}}
+	}
+	assert.NoError(t, testutil.CollectAndCompare(clusterCollector{f.API}, strings.NewReader(`
+# HELP vaselka_cluster_under_replicated_channels Live channels with fewer than three running stores.
+# TYPE vaselka_cluster_under_replicated_channels gauge
+vaselka_cluster_under_replicated_channels 1
+`), "vaselka_cluster_under_replicated_channels"))
+
+	f.etcd.Stop()
+	channel, err := f.client.GetChannel(t.Context(), "shop")
+	require.NoError(t, err)
+	assert.Equal(t, "origin-1", channel.Writer)
+	assert.Equal(t, []string{"origin-1", "origin-2"}, channel.Stores)
+	assert.Equal(t, 40, channel.ViewerCount)
+	assert.Equal(t, admin.HealthOK, channel.Health.State)
+	assert.Len(t, channel.Tree, 3)
+	_, err = f.client.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "new"})
+	assertStatus(t, http.StatusServiceUnavailable, err)
+}
+
+func TestOnlyAnUnregisteredStoreCanBeRemoved(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startBroadcast(t)
+	assertStatus(t, http.StatusConflict, f.client.RemoveNode(t.Context(), "origin-1"))
+	assertStatus(t, http.StatusNotFound, f.client.RemoveNode(t.Context(), "origin-9"))
+	require.NoError(t, f.client.RemoveNode(t.Context(), "origin-2"))
+	waitUntil(t, func() bool { return f.States.GetCached("shop").Value.Members[1].IsRemoved })
+}
+
+func TestIssuedTokenPlaysOnlyItsChannelUntilItExpires(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startBroadcast(t)
+	var err error
+	f.TokenKeys, err = token.ParseKeys(strings.Repeat("k", token.MinKeySize))
+	require.NoError(t, err)
+	issued, err := f.client.CreateToken(t.Context(), "shop", admin.TokenRequest{LifetimeSeconds: 600})
+	require.NoError(t, err)
+	_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now())
+	assert.NoError(t, err)
+	_, err = f.TokenKeys.Verify(issued.Token, "other", time.Now())
+	assert.Error(t, err)
+	_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now().Add(601*time.Second))
+	assert.Error(t, err)
+}

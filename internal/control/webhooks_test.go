@@ -1,0 +1,117 @@
+package control
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/media"
+	"vaselka/internal/metadata/metadatatest"
+	"vaselka/internal/partlog"
+	"vaselka/internal/topology"
+)
+
+func buildLiveState(timeline media.TimelineID, writerName string) partlog.State {
+	return partlog.State{Timeline: timeline, Members: []partlog.Member{{Name: writerName}}, Ladder: testLadder}
+}
+
+func buildEndedState(timeline media.TimelineID) partlog.State {
+	state := buildLiveState(timeline, "origin-1")
+	state.IsEnded = true
+	return state
+}
+
+func TestOutboxRecordsEachStartAndEndOnce(t *testing.T) {
+	var outbox Outbox
+	for index, step := range []struct {
+		description string
+		state       partlog.State
+		expected    []string
+	}{
+		{"no record yet", partlog.State{Timeline: 1, Members: []partlog.Member{{}}}, nil},
+		{"start", buildLiveState(1, "origin-1"), []string{"0000000000000001.broadcast.started"}},
+		{"takeover", buildLiveState(1, "origin-2"), nil},
+		{"new timeline", buildLiveState(2, "origin-2"), []string{"0000000000000001.broadcast.ended", "0000000000000002.broadcast.started"}},
+		{"end", buildEndedState(2), []string{"0000000000000002.broadcast.ended"}},
+		{"release", partlog.State{Timeline: 2}, nil},
+		{"short broadcast", buildEndedState(3), []string{"0000000000000003.broadcast.started", "0000000000000003.broadcast.ended"}},
+	} {
+		entry := stateEntry{Key: "shop", Value: step.state, Revision: int64(index + 1)}
+		assert.Equal(t, step.expected != nil, outbox.isBehind(entry), step.description)
+		outbox, _ = outbox.recordState(entry, time.Now())
+		var eventIDs []string
+		for _, event := range outbox.Pending {
+			eventIDs = append(eventIDs, event.ID)
+		}
+		assert.Equal(t, step.expected, eventIDs, step.description)
+		outbox.Pending = nil
+	}
+	assert.False(t, outbox.isBehind(stateEntry{Value: buildLiveState(2, "origin-2"), Revision: 4}), "a stale cache records nothing")
+}
+
+func TestOutboxDropsTheOldestEventsAtItsLimit(t *testing.T) {
+	outbox := Outbox{Pending: make([]admin.Event, maxPendingCount)}
+	outbox, droppedCount := outbox.recordState(stateEntry{Value: buildEndedState(1), Revision: 1}, time.Now())
+	assert.Equal(t, 2, droppedCount)
+	assert.Len(t, outbox.Pending, maxPendingCount)
+	assert.Equal(t, admin.EventEnded, outbox.Pending[maxPendingCount-1].Type)
+}
+
+func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
+	t.Parallel()
+	const secret = "webhook-secret-for-tests"
+	var isAvailable atomic.Bool
+	var failureCount atomic.Int32
+	events := make(chan admin.Event, 8)
+	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if !isAvailable.Load() {
+			failureCount.Add(1)
+			http.Redirect(writer, request, "/login", http.StatusFound)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		signature := hmac.New(sha256.New, []byte(secret))
+		signature.Write(body)
+		assert.Equal(t, "sha256="+hex.EncodeToString(signature.Sum(nil)), request.Header.Get("Vaselka-Signature"))
+		var event admin.Event
+		assert.NoError(t, json.Unmarshal(body, &event))
+		events <- event
+	}))
+	t.Cleanup(receiver.Close)
+
+	f := newFixture(t)
+	f.registerNode(t, "control-1", topology.RoleControl)
+	outboxes := NewOutboxes(f.etcd.NewClient(t))
+	metadatatest.RunInBackground(t, outboxes.Run)
+	config := WebhookConfig{
+		URL: receiver.URL, Secret: secret, SelfName: "control-1", Directory: f.Directory, States: f.States, Outboxes: outboxes, Logger: f.Logger,
+	}
+	stopSender := metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
+	f.writeState(t, "shop", buildLiveState(1, "origin-1"))
+	waitUntil(t, func() bool { return failureCount.Load() >= 2 })
+	stopSender()
+
+	f.writeState(t, "shop", partlog.State{Timeline: 1})
+	isAvailable.Store(true)
+	metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
+	waitUntil(t, func() bool {
+		outbox := outboxes.GetCached("shop").Value
+		return !outbox.IsLive && len(outbox.Pending) == 0
+	})
+	if assert.Len(t, events, 2) {
+		started, ended := <-events, <-events
+		assert.Equal(t, []string{admin.EventStarted, admin.EventEnded}, []string{started.Type, ended.Type})
+		assert.Equal(t, "shop", started.ChannelName)
+		assert.Equal(t, started.BroadcastID, ended.BroadcastID)
+	}
+}
