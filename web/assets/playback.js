@@ -1,12 +1,12 @@
 // Plays one channel with hls.js, and keeps it playing when an edge fails or the broadcast restarts.
 
+import { EdgeList } from "./edges.js";
+
 /** @typedef {"connecting" | "live" | "buffering" | "paused" | "offline" | "refused"} State */
 /** @typedef {{id: string, startTime: number, attributes: Record<string, string>}} Cue */
 
 /** hls.js, loaded as a classic script. */
 const Hls = /** @type {any} */ (globalThis).Hls;
-
-const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500, backoff: "linear" };
 
 /** docs/watch-page.md gives the reason for each setting. */
 const settings = {
@@ -16,21 +16,15 @@ const settings = {
   liveSyncOnStallIncrease: 0,
   errorPenaltyExpireMs: 3000,
   backBufferLength: 10,
-  playlistLoadPolicy: {
-    default: {
-      maxTimeToFirstByteMs: 2000,
-      maxLoadTimeMs: 5000,
-      errorRetry: retryPolicy,
-      timeoutRetry: { ...retryPolicy, retryDelayMs: 0, maxRetryDelayMs: 0 },
-    },
-  },
   cmcd: { includeKeys: ["bl", "br", "bs", "mtp", "su"] },
 };
 
+const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500, backoff: "linear" };
+
 /** A working edge sends a playlist at least once a second, even while the host is silent. */
 const edgeTimeoutMs = 1200;
-/** The time without progress after which the router is asked for other edges. */
-const sessionTimeoutMs = 5000;
+/** The time without progress after which playback starts afresh. */
+const sessionTimeoutMs = 10000;
 const offlineRetryMs = 2000;
 const watchdogIntervalMs = 100;
 
@@ -38,7 +32,6 @@ export class Playback {
   /** @type {State} */
   state = "connecting";
   stallCount = 0;
-  failoverCount = 0;
   /** The host of the edge that sent the newest playlist. */
   edgeHost = "";
   /** The cues of the newest playlist. @type {Cue[]} */
@@ -48,6 +41,9 @@ export class Playback {
 
   #video;
   #url;
+  #edges;
+  /** The number of edges tried since the last playlist. */
+  #attemptCount = 0;
   #playlistLoadedAt = 0;
   #edgeSelectedAt = 0;
   #progressedAt = 0;
@@ -61,6 +57,7 @@ export class Playback {
   constructor(video, url) {
     this.#video = video;
     this.#url = url;
+    this.#edges = new EdgeList(url);
     if (!Hls.isSupported()) {
       // iPhones before iOS 17.1 have no Media Source API, and play HLS themselves.
       video.src = url;
@@ -88,15 +85,43 @@ export class Playback {
   }
 
   #startSession() {
-    const hls = new Hls(settings);
+    const edges = (this.#edges = new EdgeList(this.#url));
+    const hls = new Hls({ ...settings, ...this.#buildLoaderSettings(edges) });
     this.hls = hls;
     this.#playlistLoadedAt = 0;
     this.#hasEnded = false;
     this.#edgeSelectedAt = this.#progressedAt = performance.now();
+    this.#attemptCount = 1;
+    hls.on(Hls.Events.MANIFEST_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => edges.addEdges(event.networkDetails.responseText));
     hls.on(Hls.Events.LEVEL_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => this.#handlePlaylist(event.details));
     hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => this.#handleError(error));
     hls.attachMedia(this.#video);
     hls.loadSource(this.#url);
+  }
+
+  /**
+   * Sends every request to the current edge, and repeats one that could not connect. hls.js's own failover is not
+   * used: it stays with an edge that is silent or answers 503, and works once in five minutes.
+   * @param {EdgeList} edges
+   */
+  #buildLoaderSettings(edges) {
+    /** @type {(policy: any, retryCount: number, isTimeout: boolean, response: any, isRetried: boolean) => boolean} */
+    const shouldRetry = (policy, retryCount, _, response, isRetried) => isRetried || (response?.code === 0 && retryCount < policy.maxNumRetry);
+    const errorRetry = { ...retryPolicy, shouldRetry };
+    const timeoutRetry = { ...retryPolicy, retryDelayMs: 0, maxRetryDelayMs: 0 };
+    const partPolicy = Hls.DefaultConfig.fragLoadPolicy.default;
+    return {
+      playlistLoadPolicy: { default: { maxTimeToFirstByteMs: 2000, maxLoadTimeMs: 5000, errorRetry, timeoutRetry } },
+      fragLoadPolicy: { default: { ...partPolicy, errorRetry: { ...errorRetry, maxNumRetry: partPolicy.errorRetry.maxNumRetry } } },
+      /** @type {(request: XMLHttpRequest, url: string) => void} */
+      xhrSetup: (request, url) => {
+        const host = edges.getHost();
+        request.open("GET", edges.resolveURL(url));
+        request.addEventListener("error", () => {
+          if (host === edges.getHost()) this.#switchEdge();
+        });
+      },
+    };
   }
 
   /**
@@ -123,6 +148,7 @@ export class Playback {
     }
     this.#playlistLoadedAt = this.#edgeSelectedAt = performance.now();
     this.#hasEnded = !details.live;
+    this.#attemptCount = 0;
     this.edgeHost = new URL(details.url).host;
     this.cues = Object.values(details.dateRanges).map(parseCue);
   }
@@ -156,26 +182,22 @@ export class Playback {
     // A silent host stops the picture but not the playlists, and a new session would not help.
     const isHostSilent = now - this.#playlistLoadedAt < edgeTimeoutMs && this.hls.latestLevelDetails?.fragments.at(-1)?.gap;
     if (isHostSilent) this.#progressedAt = now;
-    // The first session of a slow link needs longer than the failover of an established one.
-    if (now - this.#progressedAt > (video.played.length ? 1 : 3) * sessionTimeoutMs) {
-      this.#restartSession(this.#hasEnded ? "offline" : "connecting", 0);
-    } else if (!this.#hasEnded && now - this.#edgeSelectedAt > (this.#playlistLoadedAt ? 1 : 2) * edgeTimeoutMs) {
-      this.#switchEdge(now);
+    // The timeout grows, because on a slow link each new connection costs several round trips.
+    const isEdgeSilent = now - this.#edgeSelectedAt > edgeTimeoutMs * Math.min(1 + this.#attemptCount, 4);
+    if (now - this.#progressedAt > sessionTimeoutMs) {
+      this.#restartSession("connecting", 0);
+    } else if (isEdgeSilent && !this.#hasEnded && this.#switchEdge()) {
+      // Requests to a silent edge never fail, so they are canceled. The buffer is kept.
+      this.hls.stopLoad();
+      this.hls.startLoad();
     }
   }
 
-  /**
-   * Moves to the other edge of the multivariant playlist, and keeps the buffer. hls.js does so by itself after a
-   * refused connection, but keeps retrying an edge that is silent or answers 503.
-   * @param {number} now
-   */
-  #switchEdge(now) {
-    this.#edgeSelectedAt = now;
-    const current = this.hls.levels[0]?.pathwayId;
-    const others = this.hls.pathways.filter((/** @type {string} */ pathway) => pathway !== current);
-    if (others.length === 0) return;
-    this.failoverCount++;
-    this.hls.pathwayPriority = [...others, current];
+  /** @returns {boolean} Whether there was another edge. */
+  #switchEdge() {
+    this.#edgeSelectedAt = performance.now();
+    this.#attemptCount++;
+    return this.#edges.advance();
   }
 }
 
