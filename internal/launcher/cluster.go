@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/admin"
-	"vaselka/internal/hls"
 	"vaselka/internal/pki"
 	"vaselka/internal/topology"
 )
@@ -171,42 +170,6 @@ func (c *Cluster) ListIngestAddresses() []string {
 		addresses = append(addresses, origin.IngestAddress)
 	}
 	return addresses
-}
-
-// WaitUntilPlaying returns once the router offers the channel and every edge serves its lowest rung's playlist.
-func (c *Cluster) WaitUntilPlaying(ctx context.Context, channelName string) error {
-	for {
-		err := c.checkPlayback(ctx, channelName)
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("channel %s does not play (logs are in %s): %w", channelName, c.directory.getPath("logs"), err)
-		case <-time.After(4 * pollInterval):
-		}
-	}
-}
-
-func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
-	channel, err := c.Admin.GetChannel(ctx, channelName)
-	if err != nil {
-		return err
-	}
-	// A broadcast from before a restart is still listed as live, but has no healthy writer.
-	if channel.Health.State != admin.HealthOK {
-		return fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
-	}
-	path := hls.PathPrefix + channelName + "/"
-	for _, node := range c.Nodes {
-		switch node.Role {
-		case topology.RoleRouter:
-			err = errors.Join(err, checkURL(ctx, node.URL+path+hls.MultivariantName))
-		case topology.RoleEdge:
-			err = errors.Join(err, checkURL(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8"))
-		}
-	}
-	return err
 }
 
 // Stop ends every node and waits until all have exited. It does not drain them: no node would remain to take over

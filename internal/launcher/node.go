@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -139,7 +138,7 @@ func (n *Node) Drain(ctx context.Context) error {
 func (n *Node) WaitUntilHealthy(ctx context.Context) error {
 	process := n.getProcess()
 	for {
-		err := checkURL(ctx, n.URL+"/healthz")
+		_, err := fetchURL(ctx, n.URL+"/healthz")
 		if err == nil {
 			return nil
 		}
@@ -159,22 +158,4 @@ func (n *Node) describeFailure(description string, cause error) error {
 	data = bytes.TrimSpace(data)
 	lastLine := data[bytes.LastIndexByte(data, '\n')+1:]
 	return fmt.Errorf("%s %s: %w; %s ends with: %s", n.Name, description, cause, n.LogPath, lastLine)
-}
-
-var probeClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
-func checkURL(ctx context.Context, url string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := probeClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	return nil
 }

@@ -1,0 +1,129 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// upRun is a running `vaselka up`, and the fields of its cluster.json that users may rely on.
+type upRun struct {
+	command     *exec.Cmd
+	outputPath  string
+	PlaybackURL string `json:"playback_url"`
+	AdminURL    string `json:"admin_url"`
+	AdminToken  string `json:"admin_token"`
+	Nodes       []struct {
+		Name, Role, URL string
+		PID             int
+		DataDirectory   string `json:"data_directory"`
+		Command         []string
+	}
+}
+
+// startUp runs `vaselka up` outside the checkout, with the default data directory under workingDirectory.
+func startUp(t *testing.T, workingDirectory string) *upRun {
+	run := &upRun{command: exec.Command(executablePath, "up", "--base-port=0", "--channels=2"), outputPath: filepath.Join(t.TempDir(), "output")}
+	output, err := os.Create(run.outputPath)
+	require.NoError(t, err)
+	defer output.Close()
+	run.command.Dir, run.command.Stdout, run.command.Stderr = workingDirectory, output, output
+	startProcess(t, run.command)
+	t.Cleanup(func() { t.Log(run.readOutput()) })
+	waitUntil(t, "the URLs", func() bool { return strings.Contains(run.readOutput(), "cluster.json") })
+	data, err := os.ReadFile(filepath.Join(workingDirectory, "vaselka-data", "cluster.json"))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, run))
+	return run
+}
+
+// startProcess starts command, and kills it when the test ends.
+func startProcess(t *testing.T, command *exec.Cmd) {
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Kill()
+		_ = command.Wait()
+	})
+}
+
+func (r *upRun) readOutput() string {
+	data, _ := os.ReadFile(r.outputPath)
+	return string(data)
+}
+
+func isAnswering(url string) bool {
+	response, err := http.Get(url + "/healthz")
+	if err != nil {
+		return false
+	}
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+func TestUp(t *testing.T) {
+	workingDirectory := t.TempDir()
+	dataDirectory := filepath.Join(workingDirectory, "vaselka-data")
+	first := startUp(t, workingDirectory)
+	assert.Contains(t, first.readOutput(), first.PlaybackURL+"/watch/demo-1")
+	roleCounts := map[string]int{}
+	for _, node := range first.Nodes {
+		roleCounts[node.Role]++
+		assert.True(t, strings.HasPrefix(node.URL, "http://127.0.0.1:"), node.URL)
+		assert.True(t, isAnswering(node.URL), node.Name)
+		_, metrics := fetchURL(t, node.URL+"/metrics")
+		assert.Contains(t, metrics, fmt.Sprintf(`vaselka_node_info{node=%q,role=%q`, node.Name, node.Role))
+	}
+	assert.Equal(t, map[string]int{"control": 3, "origin": 4, "relay": 2, "edge": 2, "router": 1}, roleCounts)
+	statusCode, _ := fetchURL(t, first.PlaybackURL+"/live/demo-2/index.m3u8")
+	assert.Equal(t, http.StatusOK, statusCode)
+	runVaselka(t, "channel", "create", "mine", "--data-dir", dataDirectory)
+	assert.Contains(t, runFailingVaselka(t, "up", "--base-port=0", "--data-dir", dataDirectory), "in use by another cluster")
+
+	// A node's command restarts it, from another working directory.
+	node := first.Nodes[len(first.Nodes)-1]
+	require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+	waitUntil(t, "the exit to be reported", func() bool { return strings.Contains(first.readOutput(), node.Name+" has exited") })
+	restarted := exec.Command(node.Command[0], node.Command[1:]...)
+	startProcess(t, restarted)
+	waitUntil(t, "the restart", func() bool { return isAnswering(node.URL) })
+	require.NoError(t, restarted.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, restarted.Wait())
+
+	require.NoError(t, first.command.Process.Signal(os.Interrupt))
+	require.NoError(t, first.command.Wait())
+	for _, node := range first.Nodes {
+		assert.ErrorIs(t, syscall.Kill(node.PID, 0), syscall.ESRCH, "%s is still running", node.Name)
+	}
+
+	// The second run has other ports, and keeps the channels and the token.
+	second := startUp(t, workingDirectory)
+	assert.Equal(t, first.AdminToken, second.AdminToken)
+	assert.Regexp(t, `(?s)demo-1 .* ok\n.*mine .* offline\n`, runVaselka(t, "channel", "list", "--data-dir", dataDirectory))
+	if runtime.GOOS == "linux" {
+		require.NoError(t, second.command.Process.Kill())
+		for _, node := range second.Nodes {
+			waitUntil(t, node.Name+" to exit with its killed parent", func() bool { return !isAnswering(node.URL) })
+		}
+	}
+}
+
+func TestUpNamesABusyPort(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	output := runFailingVaselka(t, "up", "--data-dir", t.TempDir(), fmt.Sprint("--base-port=", listener.Addr().(*net.TCPAddr).Port))
+	assert.Contains(t, output, fmt.Sprintf("address %s, for the http listener of router-1, is in use", listener.Addr()))
+}

@@ -1,0 +1,104 @@
+package launcher
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/admin"
+	"vaselka/internal/hls"
+	"vaselka/internal/topology"
+)
+
+// minSegmentCount is the number of complete segments that HLS lets a player expect in a live playlist.
+const minSegmentCount = 3
+
+// WaitUntilPlaying returns once the router offers the channel, and every edge has enough of it for a stock player.
+func (c *Cluster) WaitUntilPlaying(ctx context.Context, channelName string) error {
+	var lastFailure error
+	for {
+		err := c.checkPlayback(ctx, channelName)
+		if err == nil {
+			return nil
+		}
+		if lastFailure == nil || ctx.Err() == nil {
+			lastFailure = err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("channel %s does not play (logs are in %s): %w", channelName, c.directory.getPath("logs"), lastFailure)
+		case <-time.After(4 * pollInterval):
+		}
+	}
+}
+
+func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
+	channel, err := c.Admin.GetChannel(ctx, channelName)
+	if err != nil {
+		return err
+	}
+	// A broadcast from before a restart is still listed as live, but has no encoder.
+	hasEncoder := slices.ContainsFunc(channel.Tree, func(node admin.TreeNode) bool { return node.Writer != nil && node.Writer.HasEncoder })
+	if !channel.IsLive || !hasEncoder {
+		return fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
+	}
+	path := hls.PathPrefix + channelName + "/"
+	for _, node := range c.Nodes {
+		switch node.Role {
+		case topology.RoleRouter:
+			_, err = fetchURL(ctx, node.URL+path+hls.MultivariantName)
+		case topology.RoleEdge:
+			err = checkMediaPlaylist(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkMediaPlaylist(ctx context.Context, url string) error {
+	body, err := fetchURL(ctx, url)
+	if err != nil {
+		return err
+	}
+	playlist, err := hls.ParseMediaPlaylist(body)
+	if err != nil {
+		return err
+	}
+	segmentCount := 0
+	for _, segment := range playlist.Segments {
+		switch {
+		case segment.IsGap:
+			segmentCount = 0
+		case segment.IsComplete():
+			segmentCount++
+		}
+	}
+	if segmentCount < minSegmentCount {
+		return fmt.Errorf("%s ends with %d complete segments, expected %d", url, segmentCount, minSegmentCount)
+	}
+	return nil
+}
+
+var probeClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// fetchURL returns the body of a 200 response.
+func fetchURL(ctx context.Context, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := probeClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}
