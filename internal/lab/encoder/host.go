@@ -119,6 +119,7 @@ func (h *Host) runSession(ctx context.Context) error {
 		select {
 		case <-timer.C:
 		case <-h.restart:
+			<-timer.C // The next session's first frame is captured after this one's last frame has ended.
 			return errRestarted
 		case <-ctx.Done():
 			return ctx.Err()
