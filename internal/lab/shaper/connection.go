@@ -67,9 +67,6 @@ func Connect(scheduler *Scheduler, path *Path, config TCPConfig, handler Handler
 	return c
 }
 
-// IsEstablished reports whether HandleEstablished has been called.
-func (c *Connection) IsEstablished() bool { return c.uplink.isEstablished && !c.isInTLSHandshake }
-
 // GetNextRequestTime returns a time before which no request that has been sent so far reaches the server.
 func (c *Connection) GetNextRequestTime() time.Duration { return c.uplink.getNextTime() }
 

@@ -15,8 +15,9 @@ const (
 	minRate, maxRate = 0.85, 1.25
 	// rateTolerance absorbs the rounding of times to nanoseconds.
 	rateTolerance = 1e-4
-	// captureTolerance is half a frame. Part durations in playlists are rounded, so adjacent parts may not meet exactly.
-	captureTolerance = 16 * time.Millisecond
+	// captureTolerance is one frame at the lowest frame rate. A playlist's part durations may be that far from the
+	// true ones, so adjacent parts do not always meet.
+	captureTolerance = 67 * time.Millisecond
 )
 
 // span is a range of time [start, end).
@@ -84,6 +85,8 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 	m.addFreeze(display.start)
 	if capture.start > m.captureEnd+captureTolerance {
 		m.result.SkippedTime += (capture.start - m.captureEnd).Seconds()
+	} else {
+		capture = span{m.captureEnd, max(m.captureEnd, capture.end)}
 	}
 	// An interval is at most one part, in which the latency changes by a few tens of milliseconds.
 	m.latencies.add((display.start-capture.start+display.end-capture.end)/2, display.end-display.start)
@@ -99,7 +102,7 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 	if rate > maxRate+rateTolerance {
 		m.result.SkippedTime += capture.getSeconds()
 	} else {
-		m.addReach(findTimelyMedia(display, capture).intersect(span{m.captureEnd, capture.end}))
+		m.addReach(findTimelyMedia(display, capture))
 	}
 	m.displayEnd, m.captureEnd = display.end, capture.end
 }

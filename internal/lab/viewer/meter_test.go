@@ -42,6 +42,9 @@ func TestMeterFollowsTheDefinitions(t *testing.T) {
 		"beyond the leave":  {[]playback{{10, 50, 8, 48, 1000}}, metrics{1, 0, 0, 1000, 2, 0}},
 		"never starts":      {nil, metrics{0, 1, 0, 0, report.NeverSeconds, report.NeverSeconds}},
 		"frozen to the end": {[]playback{{10, 22, 8, 20, 1000}}, metrics{0.4, 13.0 / 25, 0, 480, 2.5, 0}},
+		"part durations one frame off": {
+			[]playback{{10, 20, 8, 18, 1000}, {20, 25, 17.96, 22.96, 1000}, {25, 35, 23, 33, 1000}}, metrics{1, 0, 0, 1000, 2, 0},
+		},
 		"stall and skip": {
 			[]playback{{10, 20, 8, 18, 1000}, {25, 35, 23, 33, 500}}, metrics{0.75, 0.2, 5, 600, 2, 0},
 		},

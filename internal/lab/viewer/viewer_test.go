@@ -36,6 +36,9 @@ func startViewer(t *testing.T, isModelled bool) (*Viewer, *recordingTransport) {
 	}, transport, &report.Result{})
 	require.NoError(t, err)
 	v.Start()
+	for len(transport.connections) == 0 {
+		v.scheduler.RunUntil(v.scheduler.GetNextTime())
+	}
 	v.HandleConnected(transport.connections[0])
 	return v, transport
 }
