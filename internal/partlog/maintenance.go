@@ -190,9 +190,9 @@ func (n *Node) StartDrain() {
 
 // IsDrained reports whether the node is in no open generation, or too few healthy peers remain to replace it.
 func (n *Node) IsDrained() bool {
-	now, machines := n.readClock(), map[string]bool{}
+	machines := map[string]bool{}
 	for _, p := range n.peers {
-		if p.isResponsive(now) && p.health <= HealthDegraded {
+		if n.isResponsive(p) && p.health <= HealthDegraded {
 			machines[p.Machine] = true
 		}
 	}

@@ -14,8 +14,9 @@ import (
 // and Key. The protocol tolerates the loss, duplication and reordering of every message.
 type MessageType uint8
 
+// The types of message.
 const (
-	// TypePing asks for TypePong, which has Capacity. Neither has a Key.
+	// TypePing asks for TypePong, which has Capacity and echoes Probe.SentAt. Neither has a Key.
 	TypePing MessageType = iota + 1
 	TypePong
 
@@ -70,7 +71,7 @@ const (
 // Probe identifies one round of confirmations. Members echo it.
 type Probe struct {
 	Round uint64
-	// SentAt is on the writer's clock.
+	// SentAt is on the sender's clock.
 	SentAt time.Duration
 	// SentCount is the number of records that preceded the probe on its connection.
 	SentCount uint64

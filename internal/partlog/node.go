@@ -55,7 +55,10 @@ type Node struct {
 	// stateConfirmedAt is a time such that the channels' states reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
-	resumedAt        time.Duration
+	resumedAt time.Duration
+	// commonDelay is twice the median round trip. Without it, an overloaded cluster would take its own delays for
+	// faults, and add takeovers to its load.
+	commonDelay      time.Duration
 	tickedAt         time.Duration
 	pingedAt         time.Duration
 	maintainedAt     time.Duration
@@ -109,7 +112,7 @@ func (n *Node) Receive(message *Message) {
 	n.observeSender(message)
 	switch message.Type {
 	case TypePing:
-		n.reply(message, &Message{Type: TypePong, Capacity: n.config.Capacity})
+		n.reply(message, &Message{Type: TypePong, Capacity: n.config.Capacity, Probe: message.Probe})
 	case TypePong:
 	case TypeCopy:
 		n.handleCopy(message)
@@ -141,9 +144,10 @@ func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt <
 
 func (n *Node) readClock() time.Duration { return n.environment.GetUptime() + clockOffset }
 
-// measureSilence returns for how long this node has been running since a time.
+// measureSilence returns the part of the time since an event that is evidence of a fault. It excludes this node's own
+// pauses, and the delay that all peers have in common.
 func (n *Node) measureSilence(since time.Duration) time.Duration {
-	return n.readClock() - max(since, n.resumedAt)
+	return n.readClock() - max(since, n.resumedAt) - n.commonDelay
 }
 
 func (n *Node) getChannel(name string) *channel {

@@ -12,6 +12,8 @@ const (
 	pingInterval = 250 * time.Millisecond
 	// pingTimeout is the time without a pong after which a peer receives no new generation.
 	pingTimeout = 800 * time.Millisecond
+	// maxCommonDelay bounds how far overload extends the timeouts.
+	maxCommonDelay = 2 * time.Second
 
 	// slowWriteThreshold is the duration of a write from which a disk counts as degraded.
 	slowWriteThreshold = 500 * time.Millisecond
@@ -42,14 +44,15 @@ type peer struct {
 	// isDisconnected is set from a connection failure until the next pong.
 	isDisconnected bool
 	answeredAt     time.Duration
+	roundTrip      time.Duration
 	health         Health
 	capacity       int
 }
 
 func (p *peer) getMember() Member { return Member{Name: p.Name, BootID: p.BootID} }
 
-func (p *peer) isResponsive(now time.Duration) bool {
-	return !p.isDisconnected && now-p.answeredAt < pingTimeout
+func (n *Node) isResponsive(p *peer) bool {
+	return !p.isDisconnected && n.readClock()-p.answeredAt < pingTimeout+n.commonDelay
 }
 
 // SetOrigins passes the registered origins.
@@ -69,7 +72,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 		}
 		if p.BootID != origin.BootID {
 			*p = peer{}
-			n.send(origin.Name, &Message{Type: TypePing})
+			n.sendPing(origin.Name)
 		}
 		p.Node, p.isRegistered = origin, true
 	}
@@ -79,7 +82,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 func (n *Node) ObserveDisconnection(nodeName string) {
 	if p := n.peersByName[nodeName]; p != nil && !p.isDisconnected {
 		p.isDisconnected = true
-		n.send(nodeName, &Message{Type: TypePing})
+		n.sendPing(nodeName)
 	}
 	for _, c := range n.activeChannels {
 		if c.takeover != nil && c.state.GetWriterName() == nodeName {
@@ -102,9 +105,21 @@ func (n *Node) pingPeers() {
 		}
 		return isGone
 	})
+	roundTrips := make([]time.Duration, 0, len(n.peers))
 	for _, p := range n.peers {
-		n.send(p.Name, &Message{Type: TypePing})
+		n.sendPing(p.Name)
+		if n.isResponsive(p) {
+			roundTrips = append(roundTrips, p.roundTrip)
+		}
 	}
+	if n.commonDelay = 0; len(roundTrips) > 0 {
+		slices.Sort(roundTrips)
+		n.commonDelay = min(2*roundTrips[(len(roundTrips)-1)/2], maxCommonDelay)
+	}
+}
+
+func (n *Node) sendPing(nodeName string) {
+	n.send(nodeName, &Message{Type: TypePing, Probe: Probe{SentAt: n.readClock()}})
 }
 
 func (n *Node) observeSender(message *Message) {
@@ -115,6 +130,7 @@ func (n *Node) observeSender(message *Message) {
 	p.health = message.Health
 	if message.Type == TypePong {
 		p.answeredAt, p.isDisconnected, p.capacity = n.readClock(), false, message.Capacity
+		p.roundTrip = p.answeredAt - message.Probe.SentAt
 	}
 }
 

@@ -68,11 +68,11 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 }
 
 func (c *channel) listCandidates(assess func(Member) Health) []candidate {
-	n, now := c.node, c.node.readClock()
+	n := c.node
 	candidates := make([]candidate, 0, len(n.peers))
 	for _, p := range n.peers {
 		option := candidate{peer: p, health: max(p.health, assess(p.getMember())), otherStoreCount: n.loads[p.Name].storeCount}
-		if option.health == HealthFailed || !p.isResponsive(now) {
+		if option.health == HealthFailed || !n.isResponsive(p) {
 			continue
 		}
 		if c.state.findMember(p.Name) >= 0 {

@@ -25,6 +25,7 @@ import (
 const (
 	waitTimeout  = 20 * time.Second
 	pollInterval = 5 * time.Millisecond
+	channel      = "shop"
 	channelID    = 7
 )
 
@@ -46,16 +47,13 @@ type origin struct {
 
 	mutex   sync.Mutex
 	records map[media.Position]*media.Record
-	writers map[string]*replication.Writer
-	// isDiscarding keeps a benchmark's records from accumulating.
-	isDiscarding bool
 }
 
-func startCluster(t testing.TB, originCount int) *cluster {
+func startCluster(t testing.TB, count int) *cluster {
 	c := &cluster{t: t, etcd: metadatatest.StartEtcd(t)}
 	client := c.etcd.NewClient(t)
 	c.states, c.channels = replication.NewStates(client), metadata.NewChannels(client)
-	for range originCount {
+	for range count {
 		c.addOrigin()
 	}
 	return c
@@ -85,12 +83,12 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 	directory, states := metadata.NewDirectory(client), replication.NewStates(client)
 	service, err := replication.New(replication.Config{
 		Self: node, Directory: directory, States: states, Channels: metadata.NewChannels(client),
-		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Logger: logger,
+		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	o := &origin{
 		Service: service, node: node, dataDirectory: dataDirectory,
-		records: map[media.Position]*media.Record{}, writers: map[string]*replication.Writer{},
+		records: map[media.Position]*media.Record{},
 	}
 	server := wire.NewServer(c.etcd.TLSConfig, logger)
 	service.RegisterServices(server)
@@ -100,19 +98,19 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 		tasks.Go(func() { directory.Run(ctx) })
 		tasks.Go(func() { states.Run(ctx) })
 		tasks.Go(func() { metadata.NewRegistration(client, node).Run(ctx) })
-		service.Run(ctx, o, o.addWriter)
+		service.Run(ctx, o, func(*replication.Writer) {})
 		tasks.Wait()
 	})
 	return o
 }
 
-func (c *cluster) readState(channel string) partlog.State {
-	entry, err := c.states.Get(c.t.Context(), channel)
+func (c *cluster) readState(name string) partlog.State {
+	entry, err := c.states.Get(c.t.Context(), name)
 	require.NoError(c.t, err)
 	return entry.Value
 }
 
-func (c *cluster) waitForState(channel string, isReached func(partlog.State) bool) partlog.State {
+func (c *cluster) waitForState(isReached func(partlog.State) bool) partlog.State {
 	c.t.Helper()
 	var state partlog.State
 	require.Eventually(c.t, func() bool {
@@ -123,36 +121,25 @@ func (c *cluster) waitForState(channel string, isReached func(partlog.State) boo
 }
 
 // acquire repeats Acquire until the origin is the writer.
-func (c *cluster) acquire(originIndex int, channel string) (writer *replication.Writer) {
+func (c *cluster) acquire(originIndex int, name string) (writer *replication.Writer) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		writer, _ = c.origins[originIndex].Acquire(c.t.Context(), channel, channelID)
+		writer, _ = c.origins[originIndex].Acquire(c.t.Context(), name, channelID)
 		return writer != nil
 	}, waitTimeout, pollInterval)
 	return writer
 }
 
-func (o *origin) addWriter(writer *replication.Writer) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.writers[writer.Channel] = writer
+func (o *origin) Publish(name string, record *media.Record) {
+	o.Backfill(name, []*media.Record{record})
 }
 
-func (o *origin) getWriter(channel string) *replication.Writer {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.writers[channel]
-}
-
-func (o *origin) Publish(channel string, record *media.Record) {
-	o.Backfill(channel, []*media.Record{record})
-}
-
-func (o *origin) Backfill(_ string, records []*media.Record) {
+// Backfill keeps the records of the tests' one channel. Those of a benchmark would fill the memory.
+func (o *origin) Backfill(name string, records []*media.Record) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for _, record := range records {
-		if record.HasPayload() && !o.isDiscarding {
+		if record.HasPayload() && name == channel {
 			o.records[record.Position] = record
 		}
 	}
@@ -176,9 +163,9 @@ func (o *origin) waitForRecords(t testing.TB, records []*media.Record) {
 	}
 }
 
-func (o *origin) runBarrier(channel string) fanout.Confirmation {
+func (o *origin) runBarrier(name string) fanout.Confirmation {
 	results := make(chan fanout.Confirmation, 1)
-	o.Confirm([]string{channel}, func(_ string, confirmation fanout.Confirmation) { results <- confirmation })
+	o.Confirm([]string{name}, func(_ string, confirmation fanout.Confirmation) { results <- confirmation })
 	return <-results
 }
 

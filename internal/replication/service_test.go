@@ -14,14 +14,12 @@ import (
 	"vaselka/internal/replication"
 )
 
-const channel = "shop"
-
 // startBroadcast makes the first origin the writer of three stores, and commits 12 records.
-func startBroadcast(t *testing.T, originCount int) (*cluster, *replication.Writer, []*media.Record) {
+func startBroadcast(t *testing.T, nodeCount int) (*cluster, *replication.Writer, []*media.Record) {
 	t.Parallel()
-	c := startCluster(t, originCount)
+	c := startCluster(t, nodeCount)
 	writer := c.acquire(0, channel)
-	c.waitForState(channel, func(state partlog.State) bool { return len(state.Members) == 3 })
+	c.waitForState(func(state partlog.State) bool { return len(state.Members) == 3 })
 	return c, writer, commitRecords(t, writer, getFirstPosition(writer), 12)
 }
 
@@ -29,7 +27,7 @@ func TestCommitsArePublishedAndConfirmed(t *testing.T) {
 	c, writer, records := startBroadcast(t, 3)
 	c.origins[0].waitForRecords(t, records)
 	require.Same(t, writer, c.acquire(0, channel))
-	c.waitForState(channel, partlog.State.IsLive)
+	c.waitForState(partlog.State.IsLive)
 
 	expected := []fanout.Confirmation{
 		{Status: fanout.StatusConfirmed, Position: records[11].Position},
@@ -66,7 +64,7 @@ func TestTakeoverContinuesTheTimelineWithItsHistory(t *testing.T) {
 func TestAbandonedChannelIsAdopted(t *testing.T) {
 	c, _, records := startBroadcast(t, 3)
 	c.origins[0].stop()
-	state := c.waitForState(channel, func(state partlog.State) bool { return state.GetWriterName() != "origin-0" })
+	state := c.waitForState(func(state partlog.State) bool { return state.GetWriterName() != "origin-0" })
 	index := slices.IndexFunc(c.origins, func(o *origin) bool { return o.node.Name == state.GetWriterName() })
 	c.origins[index].waitForRecords(t, records)
 }
@@ -133,7 +131,7 @@ func TestEncoderAfterTheEndStartsANewTimeline(t *testing.T) {
 	require.NotEqual(t, first.Timeline, second.Timeline)
 
 	second.Release()
-	state := c.waitForState(channel, func(state partlog.State) bool { return !state.HasWriter() })
+	state := c.waitForState(func(state partlog.State) bool { return !state.HasWriter() })
 	require.Greater(t, c.acquire(1, channel).FirstSequence, state.SequenceLimit)
 }
 
