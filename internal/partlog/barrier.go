@@ -69,8 +69,7 @@ func (w *Writer) startRound() {
 	w.round++
 	w.probedAt = w.node.readClock()
 	for _, f := range w.followers {
-		probe := Probe{Round: w.round, SentAt: w.probedAt, SentCount: f.sentCount}
-		w.sendToFollower(f, &Message{Type: TypeProbe, Probe: probe})
+		w.sendToFollower(f, &Message{Type: TypeProbe, Probe: Probe{Round: w.round, SentAt: w.probedAt}})
 	}
 }
 

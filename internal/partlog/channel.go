@@ -48,7 +48,7 @@ func (c *channel) receive(message *Message) {
 	switch message.Type {
 	case TypeAppend:
 		c.handleAppend(message)
-	case TypeProbe:
+	case TypeProbe, TypeLossProbe:
 		c.handleProbe(message)
 	case TypeSeal:
 		c.handleSeal(message)

@@ -9,6 +9,7 @@ import (
 )
 
 const (
+	// copyRetryInterval doubles with each attempt, because the previous copy may only be queued.
 	copyRetryInterval = 250 * time.Millisecond
 	// sourceTimeout is how long a sealed member may take to supply its tail before the timeline is abandoned.
 	sourceTimeout = 2 * time.Second
@@ -26,6 +27,7 @@ type tailRecord struct {
 	record    *media.Record
 	fetchedAt time.Duration
 	sentAt    time.Duration
+	sendCount int
 	// targets are the nodes that were sent a copy, and holders those of them that have synced it.
 	targets map[Member]topology.Node
 	holders []topology.Node
@@ -45,8 +47,9 @@ func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uin
 				tail.fetchedAt = now
 				t.node.send(sourceName, &Message{Type: TypeFetchTail, Key: t.key, Index: index})
 			}
-		case now-tail.sentAt >= copyRetryInterval:
+		case now-tail.sentAt >= backOff(copyRetryInterval, tail.sendCount):
 			tail.sentAt = now
+			tail.sendCount++
 			tail.sendCopies(t)
 		}
 		isComplete = false
@@ -57,6 +60,11 @@ func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uin
 		c.missingSince = now
 	}
 	return isComplete
+}
+
+// backOff returns the timeout of an attempt, counted from 1. It doubles up to eight times the first.
+func backOff(first time.Duration, attemptCount int) time.Duration {
+	return first << min(max(attemptCount-1, 0), 3)
 }
 
 func (c *tailCopier) getRecord(index uint64) *tailRecord {

@@ -19,8 +19,12 @@ type follower struct {
 	syncedCount uint64
 	// confirmed is the latest probe that the member answered unsealed.
 	confirmed Probe
-	// rewoundRound is the last round before a retransmission. Replies up to it do not know of the retransmission.
-	rewoundRound uint64
+	// progressAt is the time of the last acknowledgement of a record, or of the first send after one.
+	progressAt time.Duration
+	// lossProbedAt is the time of the last loss probe, and rewoundAt of the last retransmission. Replies to probes from
+	// before it do not know of it.
+	lossProbedAt time.Duration
+	rewoundAt    time.Duration
 	// isLost reports that the member will sync no further record of this generation.
 	isLost bool
 }
@@ -31,13 +35,28 @@ func (w *Writer) sendRecords() {
 		return
 	}
 	for _, f := range w.followers {
-		for !f.isLost && f.sentCount < min(w.getAppendedCount(), f.syncedCount+maxInFlightCount) {
+		for !f.isLost && f.sentCount < w.getAppendedCount() && f.sentCount < f.syncedCount+w.getWindow(f) {
 			record := w.getQueuedRecord(f.sentCount).Record
 			if record.Sequence > w.channel.state.SequenceLimit {
 				break
 			}
+			if f.sentCount == f.syncedCount {
+				f.progressAt = w.node.readClock()
+			}
 			f.sentCount++
 			w.sendToFollower(f, &Message{Type: TypeAppend, Record: record})
+		}
+	}
+}
+
+// probeForLoss asks the members whose acknowledgements are overdue what they have received. A timeout alone would
+// resend payloads to a member that is only slow, and make it slower.
+func (w *Writer) probeForLoss() {
+	now := w.node.readClock()
+	for _, f := range w.followers {
+		if !f.isLost && f.sentCount > f.syncedCount && now-max(f.progressAt, f.lossProbedAt) >= probeInterval {
+			f.lossProbedAt = now
+			w.sendToFollower(f, &Message{Type: TypeLossProbe, Probe: Probe{SentAt: now, SentCount: f.sentCount}})
 		}
 	}
 }
@@ -58,13 +77,16 @@ func (w *Writer) handleAcknowledgement(message *Message) {
 	if message.Status == StatusRefused || message.Status == StatusRestarted {
 		return
 	}
-	f.syncedCount = max(f.syncedCount, message.SyncedCount)
-	if probe := message.Probe; probe.Round > f.confirmed.Round {
+	now, probe := w.node.readClock(), message.Probe
+	if message.SyncedCount > f.syncedCount {
+		f.syncedCount, f.progressAt = message.SyncedCount, now
+		w.node.congestion.recordProgress(f.Name, now)
+	}
+	if probe.Round > f.confirmed.Round {
 		f.confirmed = probe
-		// A connection keeps its order, so records that the probe overtook were lost. A slow disk causes no resend.
-		if message.ReceivedCount < probe.SentCount && probe.Round > f.rewoundRound {
-			f.sentCount, f.rewoundRound = message.ReceivedCount, w.round
-		}
+	}
+	if message.ReceivedCount < probe.SentCount && probe.SentAt > f.rewoundAt {
+		f.sentCount, f.rewoundAt = min(f.sentCount, message.ReceivedCount), now
 	}
 	f.sentCount = max(f.sentCount, f.syncedCount)
 	w.commitRecords()
@@ -86,7 +108,9 @@ func (w *Writer) selectQuorumValue(getValue func(*follower) uint64) uint64 {
 func (w *Writer) trimQueue() {
 	start := w.committedCount
 	for _, f := range w.followers {
-		f.isLost = f.isLost || f.syncedCount+maxLagCount < w.committedCount
+		if !f.isLost && f.syncedCount+maxLagCount < w.committedCount {
+			f.isLost, w.node.congestion.overloadedAt = true, w.node.readClock()
+		}
 		if !f.isLost {
 			start = min(start, f.syncedCount)
 		}
@@ -97,12 +121,4 @@ func (w *Writer) trimQueue() {
 // measureSilence returns the age of the last probe that the member confirmed.
 func (w *Writer) measureSilence(f *follower) time.Duration {
 	return w.node.measureSilence(max(f.confirmed.SentAt, w.openedAt))
-}
-
-// measureSyncDelay returns the age of the oldest record that the member has been sent and has not synced.
-func (w *Writer) measureSyncDelay(f *follower) time.Duration {
-	if f.isLost || f.syncedCount == f.sentCount {
-		return 0
-	}
-	return w.node.measureSilence(max(w.getQueuedRecord(f.syncedCount).appendedAt, w.openedAt))
 }

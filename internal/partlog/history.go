@@ -15,6 +15,8 @@ const (
 	historyTimeout = time.Minute
 	// maxFetchCount bounds a node's payload requests in flight, so that history leaves bandwidth for live records.
 	maxFetchCount = 4
+	// urgentRecordCount is how many payloads a channel loads while live records are backlogged: the 3 s that players buffer.
+	urgentRecordCount = 15
 )
 
 // historyLoader reads the window that preceded a writer from the nodes that hold it. Commits do not wait for it.
@@ -44,7 +46,8 @@ type historyRecord struct {
 	holders     []string
 	isAnnounced bool
 	// requestedAt is 0 unless a request is in flight, which is then addressed to the first of holders.
-	requestedAt time.Duration
+	requestedAt  time.Duration
+	requestCount int
 }
 
 func startHistoryLoader(w *Writer, history []ClosedGeneration) *historyLoader {
@@ -83,7 +86,7 @@ func (l *historyLoader) tick() {
 		l.requestLists()
 	}
 	for _, record := range l.pending {
-		if record.requestedAt != 0 && now-record.requestedAt > fetchTimeout {
+		if record.requestedAt != 0 && now-record.requestedAt > backOff(fetchTimeout, record.requestCount) {
 			record.requestedAt, record.holders = 0, append(record.holders[1:], record.holders[0])
 		}
 	}
@@ -188,10 +191,11 @@ func (n *Node) fetchHistory() {
 				next, nextRank = record, rank
 			}
 		}
-		if next == nil || inFlightCount >= maxFetchCount {
+		if next == nil || inFlightCount >= maxFetchCount || nextRank >= urgentRecordCount && n.congestion.isBacklogged() {
 			return
 		}
 		next.requestedAt = n.readClock()
+		next.requestCount++
 		n.send(next.holders[0], &Message{Type: TypeFetch, Key: next.key, Index: next.header.Index})
 	}
 }

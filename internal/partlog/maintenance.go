@@ -9,12 +9,18 @@ const (
 	// followerTimeout is the silence after which a member is presumed dead.
 	followerTimeout = 300 * time.Millisecond
 	// repairInterval is the shortest time between two attempts of a writer to restore its quorum or to hand over.
+	// It doubles up to maxRepairDelay while the quorum keeps failing.
 	repairInterval = 300 * time.Millisecond
+	maxRepairDelay = 2400 * time.Millisecond
 	// settlingPeriod is how long a generation, and a fault of its spare member, must last before a change that is not
 	// urgent. It exceeds pingTimeout, so that a member which was presumed dead is not chosen again at once.
 	settlingPeriod = time.Second
 	// maintenanceInterval limits a node to 10 changes per second that are not urgent.
 	maintenanceInterval = 100 * time.Millisecond
+	// costlyChangeInterval applies instead to a writer with more than maxResendCount uncommitted records, since a new
+	// generation sends them again.
+	costlyChangeInterval = time.Second
+	maxResendCount       = 2
 
 	// adoptionDelay is the writer's silence after which a member takes a channel over without an encoder. It exceeds
 	// settlingPeriod, so that a writer which cannot reach one member replaces that member first.
@@ -23,7 +29,8 @@ const (
 	fastAdoptionDelay = 400 * time.Millisecond
 )
 
-// assessMember returns what the writer knows about the health of a process.
+// assessMember returns what the writer knows about the health of a process. Late acknowledgements do not count: the
+// writer cannot tell a slow member from its own saturated link, and a member with a slow disk reports that itself.
 func (w *Writer) assessMember(member Member) Health {
 	for _, f := range w.followers {
 		switch {
@@ -32,8 +39,6 @@ func (w *Writer) assessMember(member Member) Health {
 			return HealthDegraded
 		case w.node.isDisconnected(f.Name), !w.isFrozen() && w.measureSilence(f) > followerTimeout:
 			return HealthFailed
-		case w.measureSyncDelay(f) > slowWriteThreshold:
-			return HealthDegraded
 		}
 	}
 	return HealthGood
@@ -46,7 +51,7 @@ func (w *Writer) repairQuorum() {
 	if w.closingAt == 0 && c.state.IsClosing {
 		w.closingAt = now
 	}
-	if c.takeover != nil || now-w.repairedAt < repairInterval {
+	if c.takeover != nil || now-w.repairedAt < w.repairDelay {
 		return
 	}
 	if c.state.IsClosing {
@@ -57,11 +62,15 @@ func (w *Writer) repairQuorum() {
 	}
 	goodCount := 0
 	for _, f := range w.followers {
-		if w.assessMember(f.Member) == HealthGood {
+		// A new generation is quicker than sending a starved spare all that it has missed.
+		if w.assessMember(f.Member) == HealthGood && f.syncedCount+maxInFlightCount >= w.committedCount {
 			goodCount++
 		}
 	}
 	if goodCount < copyCount && w.hasBetterPlacement() {
+		if w.repairDelay = min(max(2*w.repairDelay, repairInterval), maxRepairDelay); now-w.repairedAt > 2*maxRepairDelay {
+			w.repairDelay = repairInterval
+		}
 		w.replaceStores()
 	}
 }
@@ -98,24 +107,30 @@ func (w *Writer) maintain() bool {
 	if now-w.repairedAt < repairInterval || !w.node.isDraining && !w.isSettled() {
 		return false
 	}
+	isCostly := w.getUncommittedCount() > maxResendCount && !w.node.isDraining
+	if isCostly && now-w.node.costlyChangeAt < costlyChangeInterval {
+		return false
+	}
 	if successor := w.chooseSuccessor(); successor != nil {
 		w.repairedAt = now
 		w.sendToFollower(successor, &Message{Type: TypeHandover})
-		return true
-	}
-	if !w.hasBetterPlacement() {
+	} else if w.hasBetterPlacement() {
+		w.replaceStores()
+		w.channel.advance()
+	} else {
 		return false
 	}
-	w.replaceStores()
-	w.channel.advance()
+	if isCostly {
+		w.node.costlyChangeAt = now
+	}
 	return true
 }
 
-// isSettled reports whether the generation is not new, and no member has a delay that may be about to pass.
+// isSettled reports whether the generation is not new, and no member has a silence that may be about to pass.
 func (w *Writer) isSettled() bool {
 	return w.node.readClock()-w.openedAt >= settlingPeriod && !slices.ContainsFunc(w.followers, func(f *follower) bool {
-		delay := max(w.measureSilence(f), w.measureSyncDelay(f))
-		return !f.isLost && delay > followerTimeout && delay < settlingPeriod
+		silence := w.measureSilence(f)
+		return !f.isLost && silence > followerTimeout && silence < settlingPeriod
 	})
 }
 
@@ -136,7 +151,7 @@ func (w *Writer) chooseSuccessor() *follower {
 		return successor
 	}
 	// A handover makes the encoder reconnect, so it is worth only a large difference.
-	if own, other := n.loads[n.self.Name].writerCount, n.loads[successor.Name].writerCount; own > other+other/2+8 {
+	if own, other := n.loads[n.self.Name].writerCount, n.loads[successor.Name].writerCount; own > other+other/2+8 && !n.isOverloaded() {
 		return successor
 	}
 	return nil

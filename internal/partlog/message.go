@@ -24,7 +24,9 @@ const (
 	TypeAppend
 	// TypeProbe asks a member to confirm that it is unsealed: TargetBootID, FirstIndex, CommittedCount, Probe.
 	TypeProbe
-	// TypeAcknowledge answers both: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
+	// TypeLossProbe is a TypeProbe with no round. It follows the records on their lane, so it shows whether any were lost.
+	TypeLossProbe
+	// TypeAcknowledge answers these three: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
 	TypeAcknowledge
 
 	// TypeQuery asks a writer whether it can commit, and TypeQueryReply has StatusOK if so.
@@ -52,6 +54,32 @@ const (
 	TypeFetchReply
 )
 
+// Lane is one of the connections from a node to a peer. Each keeps its own order and has its own queue.
+type Lane uint8
+
+const (
+	// LaneControl carries no payload, so a backlog of records is never mistaken for a dead node.
+	LaneControl Lane = iota
+	// LaneLive carries the records of open generations.
+	LaneLive
+	// LaneRecovery carries the records that takeovers need.
+	LaneRecovery
+	// LaneCount is the number of lanes.
+	LaneCount
+)
+
+// GetLane returns the lane on which messages of this type travel.
+func (t MessageType) GetLane() Lane {
+	switch t {
+	case TypeAppend, TypeLossProbe:
+		return LaneLive
+	case TypeCopy, TypeFetchTailReply, TypeFetchReply:
+		return LaneRecovery
+	default:
+		return LaneControl
+	}
+}
+
 // Status is the outcome of a request.
 type Status uint8
 
@@ -73,7 +101,7 @@ type Probe struct {
 	Round uint64
 	// SentAt is on the sender's clock.
 	SentAt time.Duration
-	// SentCount is the number of records that preceded the probe on its connection.
+	// SentCount is the number of records that preceded a TypeLossProbe on its lane.
 	SentCount uint64
 }
 

@@ -52,6 +52,7 @@ type Node struct {
 
 	disk       diskHealth
 	isDraining bool
+	congestion congestion
 	// stateConfirmedAt is a time such that the channels' states reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
@@ -61,6 +62,7 @@ type Node struct {
 	commonDelay      time.Duration
 	tickedAt         time.Duration
 	pingedAt         time.Duration
+	costlyChangeAt   time.Duration
 	maintainedAt     time.Duration
 	maintenanceIndex int
 }
@@ -75,6 +77,7 @@ func NewNode(config Config) *Node {
 		channelsByName: map[string]*channel{},
 		peersByName:    map[string]*peer{},
 		loads:          map[string]load{},
+		congestion:     congestion{progressAt: map[string]time.Duration{}},
 	}
 }
 

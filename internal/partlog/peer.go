@@ -102,6 +102,7 @@ func (n *Node) pingPeers() {
 		isGone := !p.isRegistered && n.measureSilence(p.answeredAt) > pingTimeout
 		if isGone {
 			delete(n.peersByName, p.Name)
+			delete(n.congestion.progressAt, p.Name)
 		}
 		return isGone
 	})

@@ -47,7 +47,8 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	members, chosen := []Member{c.node.self}, []topology.Node{c.node.config.Self}
 	for len(members) < storeCount {
 		candidates = slices.DeleteFunc(candidates, func(option candidate) bool {
-			isUnfitAsThird := option.health != HealthGood || option.otherStoreCount >= option.capacity
+			isUnfitAsThird := option.health != HealthGood || option.otherStoreCount >= option.capacity ||
+				c.node.isOverloaded() && c.state.findMember(option.Name) < 0
 			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isUnfitAsThird
 		})
 		if len(candidates) == 0 {

@@ -19,7 +19,8 @@ const (
 	// stallTimeout is the time without a confirmed probe after which a writer lets its encoder go. It exceeds
 	// followerTimeout, so that a writer which can replace its stores does that first.
 	stallTimeout = 350 * time.Millisecond
-	// commitTimeout does the same for a writer whose stores answer but do not sync.
+	// commitTimeout does the same when the stores answer, but no channel of the node commits. A node that commits
+	// slowly keeps its encoders, because moving them adds to the load.
 	commitTimeout = 2 * time.Second
 )
 
@@ -66,14 +67,16 @@ type Writer struct {
 	queue          []queuedRecord
 	queueStart     uint64
 	committedCount uint64
-	committedAt    time.Duration
+	isWaiting      bool
 	lastCommitted  *media.Header
 	lastAppended   *media.Header
 
 	barrierState
 	// repairedAt is the time of the last attempt to change the members.
 	repairedAt time.Duration
-	closingAt  time.Duration
+	// repairDelay grows while urgent repairs follow each other.
+	repairDelay time.Duration
+	closingAt   time.Duration
 }
 
 type queuedRecord struct {
@@ -93,6 +96,7 @@ func (c *channel) startWriter() {
 		barrierState: barrierState{confirmedAt: now},
 	}
 	c.activate()
+	c.node.congestion.writerCount++
 	c.node.observer.OnWriterStarted(c.writer)
 	c.writer.history = startHistoryLoader(c.writer, state.History)
 }
@@ -122,6 +126,7 @@ func (w *Writer) Append(record *media.Record) {
 	}
 	w.queue = append(w.queue, queuedRecord{record, w.node.readClock()})
 	w.lastAppended = &record.Header
+	w.updateCongestion()
 	w.sendRecords()
 	w.channel.advance()
 }
@@ -163,9 +168,10 @@ func (w *Writer) commitRecords() {
 	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {
 		record := w.getQueuedRecord(w.committedCount)
 		w.committedCount++
-		w.lastCommitted, w.committedAt = &record.Header, now
+		w.lastCommitted, w.node.congestion.committedAt = &record.Header, now
 		w.node.observer.OnCommitted(w, record.Record, now-record.appendedAt)
 	}
+	w.updateCongestion()
 	w.trimQueue()
 }
 
@@ -187,6 +193,8 @@ func (w *Writer) stop(reason error) {
 	w.freeze()
 	w.failBarriers(len(w.barriers))
 	w.channel.writer = nil
+	w.node.congestion.writerCount--
+	w.updateCongestion()
 	w.node.observer.OnWriterStopped(w, reason)
 }
 
@@ -198,6 +206,7 @@ func (w *Writer) tick() {
 	}
 	w.tickBarriers()
 	w.sendRecords()
+	w.probeForLoss()
 	w.commitRecords()
 	w.repairQuorum()
 	if w.isStalled() {
@@ -228,8 +237,8 @@ func (w *Writer) isStalled() bool {
 	if w.node.measureSilence(w.confirmedAt) > stallTimeout {
 		return true
 	}
-	return w.committedCount < w.getAppendedCount() &&
-		w.node.measureSilence(max(w.committedAt, w.getQueuedRecord(w.committedCount).appendedAt)) > commitTimeout
+	return w.getUncommittedCount() > 0 &&
+		w.node.measureSilence(max(w.node.congestion.committedAt, w.getQueuedRecord(w.committedCount).appendedAt)) > commitTimeout
 }
 
 func (c *channel) handleQuery(request *Message) {
@@ -249,5 +258,7 @@ func (w *Writer) isEndCommitted() bool { return isEnd(w.lastCommitted) }
 func isEnd(header *media.Header) bool { return header != nil && header.Kind == media.KindEnd }
 
 func (w *Writer) getAppendedCount() uint64 { return w.queueStart + uint64(len(w.queue)) }
+
+func (w *Writer) getUncommittedCount() uint64 { return w.getAppendedCount() - w.committedCount }
 
 func (w *Writer) getQueuedRecord(index uint64) queuedRecord { return w.queue[index-w.queueStart] }

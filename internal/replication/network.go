@@ -23,11 +23,11 @@ var (
 	listenOptions = wire.Options{SilenceTimeout: 10 * time.Second, HeartbeatInterval: 400 * time.Millisecond}
 )
 
-// peerLinks are the connections to one origin. History has its own, so that it never delays a live record.
+// peerLinks are the connections to one origin.
 type peerLinks struct {
-	node          topology.Node
-	live, history *wire.Link
-	heardAt       time.Time
+	node    topology.Node
+	lanes   [partlog.LaneCount]*wire.Link
+	heardAt time.Time
 }
 
 // RegisterServices adds the log's service to the node's peer port.
@@ -84,32 +84,30 @@ func (s *Service) refreshOrigins() {
 }
 
 func (s *Service) newPeerLinks(origin topology.Node) *peerLinks {
-	newLink := func(onFailure func(error)) *wire.Link {
-		return &wire.Link{
+	links := new(peerLinks)
+	for lane := range partlog.LaneCount {
+		links.lanes[lane] = &wire.Link{
 			Address: origin.PeerAddress, Service: serviceName, TLSConfig: s.config.TLSConfig, Options: dialOptions,
-			OnMessage: func(wire.Message) {}, OnFailure: onFailure,
+			OnMessage: func(wire.Message) {},
+			OnFailure: func(err error) {
+				s.metrics.linkFailures.Inc()
+				s.config.Logger.Debug("log connection failed", "peer", origin.Name, "lane", lane, "error", err)
+				if lane == partlog.LaneControl {
+					s.post(func() { s.node.ObserveDisconnection(origin.Name) })
+				}
+			},
 		}
 	}
-	return &peerLinks{
-		live: newLink(func(err error) {
-			s.metrics.linkFailures.Inc()
-			s.config.Logger.Debug("log connection failed", "peer", origin.Name, "error", err)
-			s.post(func() { s.node.ObserveDisconnection(origin.Name) })
-		}),
-		history: newLink(func(error) { s.metrics.linkFailures.Inc() }),
-	}
+	return links
 }
 
 func (l *peerLinks) send(message *partlog.Message) {
-	link := l.live
-	if message.Type == partlog.TypeFetchReply {
-		link = l.history
-	}
 	fields, payload := message.Marshal()
-	link.Send(wire.MessageType(message.Type), fields, payload)
+	l.lanes[message.Type.GetLane()].Send(wire.MessageType(message.Type), fields, payload)
 }
 
 func (l *peerLinks) close() {
-	l.live.Close()
-	l.history.Close()
+	for _, link := range l.lanes {
+		link.Close()
+	}
 }

@@ -20,7 +20,7 @@ type link struct {
 	// blockedUntil is the end of a partition. Messages sent during it are lost, or arrive after it if isBuffering.
 	blockedUntil time.Duration
 	isBuffering  bool
-	lastArrival  time.Duration
+	lastArrivals [partlog.LaneCount]time.Duration
 }
 
 func (p *process) Send(nodeName string, message *partlog.Message) {
@@ -56,8 +56,9 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 			return
 		}
 	}
-	link.lastArrival = max(link.lastArrival, arrival)
-	w.schedule(link.lastArrival-w.now, deliver)
+	lane := message.Type.GetLane()
+	link.lastArrivals[lane] = max(link.lastArrivals[lane], arrival)
+	w.schedule(link.lastArrivals[lane]-w.now, deliver)
 }
 
 func (w *world) passThroughCodec(message *partlog.Message) *partlog.Message {

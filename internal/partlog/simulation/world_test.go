@@ -67,7 +67,11 @@ func newWorld(seed uint64) *world {
 			Name: fmt.Sprint("origin-", index), Machine: fmt.Sprint("machine-", machineIndex), Zone: fmt.Sprint("zone-", machineIndex%3),
 		}})
 	}
-	for index := range 1 + w.random.IntN(4)/3 {
+	channelCount := 1 + w.random.IntN(4)/3
+	if w.happens(0.02) {
+		channelCount = 10 // Only many channels can form a backlog.
+	}
+	for index := range channelCount {
 		w.channels = append(w.channels, newChannel(w, fmt.Sprint("channel-", index)))
 	}
 	return w
