@@ -18,9 +18,9 @@ type Deadline struct {
 	// MaxLag bounds the predicted lag of a segment on any rung but the lowest.
 	MaxLag float64
 	// AbandonMargin is the predicted time to spare below which a segment is refetched on a lower rung.
-	AbandonMargin                                                          float64
-	SkipMargin, SkipFloor, OldestWeight, LowFactor, StallTime, RefetchBias float64
-	Random                                                                 *rand.Rand
+	AbandonMargin                                                                       float64
+	StartMargin, SkipMargin, SkipFloor, OldestWeight, LowFactor, StallTime, RefetchBias float64
+	Random                                                                              *rand.Rand
 }
 
 // SelectRung implements Selector.
@@ -43,6 +43,9 @@ func (s *State) getStartLag(throughput float64) float64 {
 func (d *Deadline) ShouldSkip(state *State) bool {
 	throughput := max(state.Throughput, state.RecentThroughput, d.SkipFloor*state.Bitrates[0])
 	lags := state.predictLags(0, state.PartIndex, state.getStartLag(throughput), throughput)
+	if state.PartIndex == 0 {
+		return lags[1] > d.Deadline-state.MinLatency-d.StartMargin
+	}
 	return slices.Min(lags) > d.Deadline-state.MinLatency-d.SkipMargin
 }
 
