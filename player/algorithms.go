@@ -61,6 +61,6 @@ func buildVaselka(parameters *parameterReader, random *rand.Rand) strategy {
 		maxWindow:       parameters.get("max_window", 100e3, 30e3, 500e3),
 		handshakeGrace:  parameters.getDuration("handshake_grace", 0.5, 0, 2),
 		silenceTimeout:  parameters.getDuration("silence_timeout", 0.65, 0.6, 60),
-		attemptInterval: parameters.getDuration("attempt_interval", 0.25, 0.1, 2),
+		attemptInterval: parameters.getDuration("attempt_interval", 0.45, 0.1, 2),
 	}
 }

@@ -51,7 +51,11 @@ func buildHLSJS(parameters *parameterReader, _ *rand.Rand) strategy {
 func buildExoPlayer(parameters *parameterReader, _ *rand.Rand) strategy {
 	return withTimeout(parameters, 8, strategy{
 		fetchMode: fetchHinted,
-		estimator: &estimator.ExoPlayer{MaxWeight: parameters.get("median_weight", 2000, 200, 6000)},
+		estimator: &estimator.ExoPlayer{
+			MaxWeight: parameters.get("median_weight", 2000, 200, 6000),
+			// Media3 has a table by country and network type. This is a typical value for 4G.
+			Initial: parameters.get("initial_estimate", 2.6e6, 0.3e6, 10e6),
+		},
 		selector: &abr.ExoPlayer{
 			BandwidthFraction: parameters.get("bandwidth_fraction", 0.7, 0.2, 1.2),
 			BufferedFraction:  parameters.get("buffered_fraction", 0.75, 0, 1),

@@ -16,9 +16,13 @@ const (
 	gapStaleTimeout = 2500 * time.Millisecond
 	// handshakeTimeout lets the oldest attempt survive a long round trip while newer ones replace each other.
 	handshakeTimeout = 4 * time.Second
-	// After fastAttemptCount attempts without success, attempts are at least slowAttemptInterval apart.
-	fastAttemptCount    = 200
+	// Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them.
+	fastAttemptCount    = 120
 	slowAttemptInterval = 2 * time.Second
+	// Attempts that reach a server and bring no media back off exponentially after one rotation. The whole service
+	// may be failing, and then every viewer is retrying.
+	minBackoff = time.Second
+	maxBackoff = 8 * time.Second
 	// refusalDelay is the least time between a request that a server refused and its repetition.
 	refusalDelay = 200 * time.Millisecond
 )
@@ -37,13 +41,16 @@ type connection struct {
 // failover is the state of the search for a working connection.
 type failover struct {
 	active ConnectionID
-	// edgeIndex is the edge of the newest active connection.
-	edgeIndex int
+	// Attempts go through the servers in rotation, from the edge that delivered the newest part.
+	firstEdgeIndex int
+	rotation       int
 	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
 	// of media bytes.
-	receiveTime     time.Duration
-	progressTime    time.Duration
-	attemptCount    int
+	receiveTime  time.Duration
+	progressTime time.Duration
+	attemptCount int
+	// contactCount is the number of attempts that a server accepted or refused.
+	contactCount    int
 	nextAttemptTime time.Duration
 }
 
@@ -67,7 +74,7 @@ func (p *Player) getSilenceDeadline() time.Duration {
 // getFailureDeadline returns the time from which other connections are attempted.
 func (p *Player) getFailureDeadline() time.Duration {
 	timeout := max(staleTimeout, p.strategy.silenceTimeout)
-	if p.playlist == nil || p.playlist.getLastPart().IsGap {
+	if p.playlist != nil && p.playlist.getLastPart().IsGap {
 		timeout = max(timeout, gapStaleTimeout)
 	}
 	return min(p.getSilenceDeadline(), p.failover.progressTime+timeout+p.roundTrip.minimum)
@@ -102,11 +109,20 @@ func (c *connection) isEdge() bool { return c.isConnected && c.edgeIndex != rout
 // end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
 func (p *Player) startAttempt(now time.Duration) {
 	p.failover.attemptCount++
+	p.failover.rotation = (p.failover.rotation + 1) % routerAttemptPeriod
+	if p.failover.rotation > 1 && p.isStale(now) {
+		p.failover.rotation = 0 // The backup is no better than the primary, which still answers.
+	}
 	edgeIndex := routerIndex
-	if p.multivariant != nil && p.failover.attemptCount%routerAttemptPeriod != 0 {
-		edgeIndex = (p.failover.edgeIndex + p.failover.attemptCount) % len(p.multivariant.Rungs[0].Sources)
+	if p.multivariant != nil && p.failover.rotation != 0 {
+		edgeIndex = (p.failover.firstEdgeIndex + p.failover.rotation) % len(p.multivariant.Rungs[0].Sources)
 	}
 	p.connect(now, edgeIndex)
+}
+
+// isStale reports, for a failing connection, that its edge answers but has no new part.
+func (p *Player) isStale(now time.Duration) bool {
+	return p.failover.active != 0 && now < p.getSilenceDeadline()
 }
 
 func (p *Player) connect(now time.Duration, edgeIndex int) {
@@ -119,10 +135,18 @@ func (p *Player) connect(now time.Duration, edgeIndex int) {
 	if p.playlist == nil {
 		interval = max(interval, p.strategy.silenceTimeout)
 	}
-	if p.failover.attemptCount > fastAttemptCount || (p.failover.active != 0 && now < p.getSilenceDeadline()) {
+	if p.failover.attemptCount > fastAttemptCount {
 		interval = max(interval, slowAttemptInterval)
 	}
-	p.failover.nextAttemptTime = now + p.addJitter(interval)
+	p.scheduleAttempt(now, interval)
+}
+
+// scheduleAttempt sets the time of the next attempt, which is after delay or after the backoff.
+func (p *Player) scheduleAttempt(now, delay time.Duration) {
+	if excessCount := p.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
+		delay = max(delay, min(minBackoff<<min(excessCount, 8), maxBackoff))
+	}
+	p.failover.nextAttemptTime = now + p.addJitter(delay)
 }
 
 // findFreeSlot returns an unused slot. If there is none, it closes the second-oldest attempt, or the oldest after
@@ -149,7 +173,7 @@ func (p *Player) findFreeSlot(now time.Duration) *connection {
 
 func (p *Player) activate(now time.Duration, slot *connection) {
 	p.closeOthers(slot.id)
-	p.failover.active, p.failover.edgeIndex = slot.id, slot.edgeIndex
+	p.failover.active = slot.id
 	// A slow handshake may mean a long round trip, which the first response needs too.
 	grace := min(now-slot.openTime, p.strategy.handshakeGrace)
 	p.failover.receiveTime, p.failover.progressTime = now+grace, now+grace

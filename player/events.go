@@ -11,9 +11,8 @@ const (
 	statusOK       = 200
 	statusNotFound = 404
 	// statusReset stands for a response that ended without a status or with an invalid body.
-	statusReset = 0
-	// immediateRetryCount is the number of servers that are tried without delay when connections are refused.
-	immediateRetryCount = 2 * routerAttemptPeriod
+	statusReset       = 0
+	statusUnavailable = 503
 )
 
 // HandleTimer lets time pass. The driver first reports the progress of responses that are partly received.
@@ -26,9 +25,9 @@ func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {
 	now = p.advance(now)
 	if slot := p.findConnection(connection); slot != nil {
 		slot.isConnected = true
-		if slot.edgeIndex == routerIndex && p.multivariant != nil {
-			p.failover.nextAttemptTime = now // The network works, so an edge may answer before the router does.
-		} else if slot.edgeIndex != routerIndex && p.failover.active == 0 {
+		p.failover.contactCount++
+		p.scheduleAttempt(now, p.strategy.silenceTimeout+p.roundTrip.minimum)
+		if slot.edgeIndex != routerIndex && p.failover.active == 0 {
 			p.activate(now, slot)
 		}
 	}
@@ -39,20 +38,22 @@ func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {
 func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) {
 	now = p.advance(now)
 	if slot := p.findConnection(connection); slot != nil {
+		if !slot.isConnected {
+			p.failover.contactCount++
+		}
 		p.releaseConnection(slot)
 		p.scheduleRetry(now)
 	}
 	p.act(now)
 }
 
-// scheduleRetry follows an explicit refusal. Other servers are tried at once, and then with backoff.
+// scheduleRetry follows an explicit refusal. Another server is tried at once, and the only one after a delay.
 func (p *Player) scheduleRetry(now time.Duration) {
-	const maxBackoffFactor = 5
-	excessCount := p.failover.attemptCount - immediateRetryCount
 	if p.multivariant == nil {
-		excessCount = p.failover.attemptCount
+		p.scheduleAttempt(now, 2*refusalDelay)
+	} else {
+		p.scheduleAttempt(now, 0)
 	}
-	p.failover.nextAttemptTime = now + p.addJitter(refusalDelay*time.Duration(min(max(excessCount, 0), maxBackoffFactor)))
 }
 
 // HandleHeaders reports a response's status, when its first bytes arrive. A status other than 200 ends the request.
@@ -75,7 +76,7 @@ func (p *Player) HandleFailure(now time.Duration, request RequestID) {
 
 func (p *Player) handleRefusal(now time.Duration, request RequestID, status int) {
 	if refused, slot := p.takeReload(request); slot != nil {
-		slot.retryTime = refused.requestTime + refusalDelay
+		slot.retryTime = refused.requestTime + 2*refusalDelay
 		p.handlePlaylistRefusal(now, slot, status)
 	} else if index := p.findEntry(request); index >= 0 {
 		p.handleMediaRefusal(now, index, status)
@@ -84,15 +85,17 @@ func (p *Player) handleRefusal(now time.Duration, request RequestID, status int)
 }
 
 func (p *Player) handlePlaylistRefusal(now time.Duration, slot *connection, status int) {
-	const statusUnavailable = 503
 	p.refusalStatus = status
-	if status != statusUnavailable || slot.edgeIndex == routerIndex || p.playlist == nil {
-		p.closeConnection(slot)
-		p.scheduleRetry(now)
+	if status == statusUnavailable && slot.id == p.failover.active {
+		p.recordReceipt(now, slot)
+		p.canPredict = false
 		return
 	}
-	p.recordReceipt(now, slot)
-	p.canPredict = false
+	if status == statusNotFound {
+		p.failover.rotation = routerAttemptPeriod - 1 // The ladder may have changed.
+	}
+	p.closeConnection(slot)
+	p.scheduleRetry(now)
 }
 
 func (p *Player) handleMediaRefusal(now time.Duration, index int, status int) {
@@ -167,6 +170,7 @@ func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int
 	p.recordProgress(now, transfer, byteCount)
 	transfer.isReceived = true
 	if transfer.kind != RequestInit {
+		p.failover.contactCount = 0
 		p.fetchState.Transfer = p.describeTransfer(now, transfer)
 		bitCount, busyTime := p.fetchState.Transfer.MeasureService()
 		p.recentThroughput = bitCount / busyTime
@@ -186,24 +190,43 @@ func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multiv
 }
 
 func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
-	// Edge indexes refer to the old list, so the connections to those edges end here.
-	p.closeOthers(slot.id)
 	if p.multivariant == nil || !p.multivariant.hasSameLadder(multivariant) {
-		p.bitrates = make([]float64, len(multivariant.Rungs))
-		for index, rung := range multivariant.Rungs {
-			p.bitrates[index] = float64(rung.Bitrate)
-		}
-		p.rung, p.nextRung, p.playlistRung, p.cursor.rung = 0, noRung, noRung, noRung
-		p.initSections, p.absence = [media.MaxRungCount]initSection{}, absence{}
+		p.closeOthers(slot.id)
+		p.adoptLadder(multivariant)
 	}
-	p.multivariant, p.failover.edgeIndex = multivariant, 0
-	p.failover.attemptCount += routerAttemptPeriod - 1 - (p.failover.attemptCount+routerAttemptPeriod-1)%routerAttemptPeriod
+	p.renumberEdges(multivariant.Rungs[0].Sources)
+	p.multivariant, p.failover.firstEdgeIndex, p.failover.rotation = multivariant, 0, 0
 	if p.getSource(0, 0).Server == p.source.Server {
 		slot.edgeIndex = 0
 		p.activate(now, slot)
-	} else {
-		p.closeConnection(slot)
+		return
+	}
+	p.closeConnection(slot)
+	if active := p.findActive(); active == nil || active.edgeIndex != 0 || !p.isStale(now) {
 		p.connect(now, 0)
+	}
+}
+
+func (p *Player) adoptLadder(multivariant *Multivariant) {
+	p.bitrates = make([]float64, len(multivariant.Rungs))
+	for index, rung := range multivariant.Rungs {
+		p.bitrates[index] = float64(rung.Bitrate)
+	}
+	p.rung, p.nextRung, p.playlistRung, p.cursor.rung = 0, noRung, noRung, noRung
+	p.initSections, p.absence = [media.MaxRungCount]initSection{}, absence{}
+}
+
+// renumberEdges keeps the connections to the edges that are also in sources, and closes the others.
+func (p *Player) renumberEdges(sources []Source) {
+	for index := range p.connections {
+		slot := &p.connections[index]
+		if slot.id == 0 || slot.edgeIndex == routerIndex {
+			continue
+		}
+		server := p.getSource(slot.edgeIndex, 0).Server
+		if slot.edgeIndex = slices.IndexFunc(sources, func(source Source) bool { return source.Server == server }); slot.edgeIndex < 0 {
+			p.closeConnection(slot)
+		}
 	}
 }
 
@@ -236,8 +259,9 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 			p.activate(now, slot)
 		}
 		lag := p.clock.addSample(now, playlist)
-		p.roundTrip.addLag(lag)
-		p.failover.progressTime, p.failover.attemptCount, p.failover.nextAttemptTime = now, 0, 0
+		// On a long round trip the request comes after the part, which is no sign of a queue.
+		p.roundTrip.addLag(max(0, min(lag, now-answered.requestTime-p.roundTrip.minimum)))
+		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
 		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
 	}
 	p.collectCues(playlist)

@@ -41,9 +41,9 @@ type initSection struct {
 // absence records the rungs that recently lacked a part.
 type absence struct {
 	rungs abr.RungSet
-	// sequence is the newest segment that lacked a part, which failureCount requests have found out.
-	sequence     uint64
-	failureCount int
+	// sequence is the newest segment that lacked a part, on sequenceRungs.
+	sequence      uint64
+	sequenceRungs abr.RungSet
 }
 
 // fetchMedia requests parts until the fetch mode's limit is reached.
@@ -140,17 +140,22 @@ func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen b
 	return rung, true
 }
 
-// markAbsent restarts the segment on another rung, or skips it if that has failed too: the loss is then the
-// channel's and not one rung's.
+// markAbsent restarts the segment on another rung. It skips the segment if the loss is the channel's: no rung has
+// the part, or the playlist shows a gap from the segment's start that has already ended.
 func (p *Player) markAbsent(rung int, position Position) {
 	if position.Sequence != p.absence.sequence {
-		p.absence.sequence, p.absence.failureCount = position.Sequence, 0
+		p.absence.sequence, p.absence.sequenceRungs = position.Sequence, 0
 	}
-	p.absence.failureCount++
+	p.absence.sequenceRungs.Add(rung)
 	p.absence.rungs.Add(rung)
-	p.cursor = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}
-	p.nextRung = 0
-	if p.absence.failureCount >= min(2, len(p.bitrates)) {
+	if p.absence.rungs.Count() == len(p.bitrates) {
+		p.absence.rungs = p.absence.sequenceRungs
+	}
+	p.cursor, p.nextRung = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}, 0
+	first, _ := p.playlist.getPart(p.cursor.position)
+	last := p.playlist.getLastPart()
+	isPastGap := first.IsGap && !last.IsGap && last.Position.Sequence > position.Sequence+1
+	if isPastGap || p.absence.sequenceRungs.Count() == len(p.bitrates) {
 		p.absence.rungs, p.nextRung = 0, noRung
 		p.cursor.position.Sequence++
 	}

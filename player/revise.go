@@ -105,6 +105,7 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 		RequestTime: transfer.requestTime.Seconds(), FirstByteTime: now.Seconds(), EndTime: now.Seconds(),
 		DueTime: max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
 		PathLag: min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(), Lag: (now - earliestArrival).Seconds(),
+		PlaylistLag:     p.roundTrip.lastLag.Seconds(),
 		PreviousEndTime: p.lastCompletionTime.Seconds(),
 		ByteCount:       float64(transfer.byteCount), FirstReadByteCount: float64(transfer.firstReadByteCount),
 		EndsSegment: transfer.Position.Part == p.playlist.segmentPartCount-1, IsHinted: transfer.isHinted,

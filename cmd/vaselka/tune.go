@@ -3,12 +3,14 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"vaselka/internal/lab/scenario"
 	"vaselka/internal/lab/trace"
 	"vaselka/internal/lab/tune"
 )
 
 func newTuneCommand() *cobra.Command {
 	var config tune.Config
+	var crowdPath string
 	command := &cobra.Command{
 		Use:     "tune TRACE_DIRECTORY",
 		Short:   "Search a player's parameters for the highest deal reach, on the tuning half of each trace set",
@@ -22,6 +24,11 @@ func newTuneCommand() *cobra.Command {
 			if config.Sets, err = trace.SelectHalf(sets, "tuning"); err != nil {
 				return err
 			}
+			if crowdPath != "" {
+				if config.Crowd, err = scenario.Load(crowdPath); err != nil {
+					return err
+				}
+			}
 			values, err := tune.Run(command.Context(), config, command.ErrOrStderr())
 			if err != nil {
 				return err
@@ -32,6 +39,7 @@ func newTuneCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.Algorithm, "abr", "", "`name` of the player")
 	flags.StringSliceVar(&config.ParameterNames, "parameters", nil, "`names` of the parameters to search (default: all)")
+	flags.StringVar(&crowdPath, "crowd", "", "scenario `file` whose shared links must also be stable and fair")
 	flags.Float64Var(&config.MinBitrateShare, "min-bitrate-share", 0.75, "floor of the mean bitrate, as a share of the capped capacity")
 	flags.IntVar(&config.GenerationCount, "generations", 25, "number of generations of 24 simulations")
 	flags.Uint64Var(&config.Seed, "seed", 100, "seed of the search and of its simulations")

@@ -4,6 +4,7 @@ package abr
 
 import (
 	"cmp"
+	"math/bits"
 
 	"vaselka/player/estimator"
 )
@@ -77,6 +78,9 @@ type RungSet uint8
 
 // Add adds rung to the set.
 func (s *RungSet) Add(rung int) { *s |= 1 << rung }
+
+// Count returns the number of rungs in the set.
+func (s RungSet) Count() int { return bits.OnesCount8(uint8(s)) }
 
 // FindNearestOther returns the highest rung up to rung that is not in the set, or else the lowest one above it. If
 // the set holds all rungCount rungs, it returns rung.

@@ -99,6 +99,8 @@ func (d *DashJS) AddSample(sample *Sample) {
 // size. A transfer that the server may have held gives no sample.
 type ExoPlayer struct {
 	MaxWeight float64
+	// Initial is the estimate until enough has been measured.
+	Initial float64
 
 	samples, sorted      []weightedValue
 	totalWeight          float64
@@ -143,7 +145,7 @@ func (e *ExoPlayer) findMedian() float64 {
 }
 
 // GetThroughput implements Estimator.
-func (e *ExoPlayer) GetThroughput() float64 { return cmp.Or(e.estimate, initialThroughput) }
+func (e *ExoPlayer) GetThroughput() float64 { return cmp.Or(e.estimate, e.Initial) }
 
 // RobustHarmonic is RobustMPC's predictor: the harmonic mean of the last segments' throughputs, divided by one plus
 // its largest recent relative error.

@@ -8,14 +8,18 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"vaselka/player"
 )
 
 const (
 	populationSize = 24
 	eliteCount     = 6
+	// concurrentCandidateCount fills the cores that a simulation leaves idle while its last shared link runs.
+	concurrentCandidateCount = 3
 	// The deviation of each parameter is a share of its range.
-	initialDeviation = 0.25
+	initialDeviation = 0.2
 	minDeviation     = 0.02
 	// deviationInertia keeps the search from collapsing onto the first good generation.
 	deviationInertia = 0.7
@@ -61,16 +65,20 @@ type candidate struct {
 	score float64
 }
 
-// RunGeneration scores populationSize candidates and moves the search towards the best.
+// RunGeneration scores populationSize candidates, concurrently, and moves the search towards the best.
 func (s *Search) RunGeneration(computeScore func(Values) (float64, error)) error {
 	candidates := make([]candidate, populationSize)
+	var group errgroup.Group
+	group.SetLimit(concurrentCandidateCount)
 	for index := range candidates {
-		point := s.drawPoint()
-		score, err := computeScore(s.nameValues(point))
-		if err != nil {
+		candidates[index].point = s.drawPoint()
+		group.Go(func() (err error) {
+			candidates[index].score, err = computeScore(s.nameValues(candidates[index].point))
 			return err
-		}
-		candidates[index] = candidate{point: point, score: score}
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.score, a.score) })
 	s.refit(candidates[:eliteCount])

@@ -15,13 +15,11 @@ import (
 	"vaselka/player"
 )
 
-// shortfallPenalty makes 1% of capacity under the bitrate floor cost half a point of deal reach, which is more than
-// any algorithm gains from it.
-const shortfallPenalty = 0.5
-
 // Config describes one search.
 type Config struct {
-	Sets      []trace.Set
+	Sets []trace.Set
+	// Crowd, unless it is nil, adds the goals for shared links to the score.
+	Crowd     *scenario.Scenario
 	Algorithm string
 	// ParameterNames limits the search to these parameters, unless it is empty.
 	ParameterNames []string
@@ -40,26 +38,23 @@ func Run(ctx context.Context, config Config, progress io.Writer) (Values, error)
 	}
 	search := NewSearch(parameters, config.Seed)
 	for generation := range config.GenerationCount {
-		description := scenario.NewDefault()
-		description.Seed = config.Seed + uint64(generation)
-		simulation, err := simulate.NewReplay(description, config.Sets)
+		generationTrial, err := newTrial(config, config.Seed+uint64(generation))
 		if err != nil {
 			return nil, err
 		}
 		err = search.RunGeneration(func(values Values) (float64, error) {
-			metrics, err := measure(ctx, simulation, config.Algorithm, values)
-			shortfall := max(0, config.MinBitrateShare-metrics.MeanBitrateKbps/metrics.CappedCapacityKbps)
-			return metrics.DealReach - shortfallPenalty*shortfall, err
+			score, _, err := generationTrial.run(ctx, values)
+			return score, err
 		})
 		if err != nil {
 			return nil, err
 		}
-		metrics, err := measure(ctx, simulation, config.Algorithm, search.GetValues())
+		score, metrics, err := generationTrial.run(ctx, search.GetValues())
 		if err != nil {
 			return nil, err
 		}
-		fmt.Fprintf(progress, "generation %d: deal reach %.2f%%, %.0f kbit/s, median latency %.2f s\n",
-			generation+1, 100*metrics.DealReach, metrics.MeanBitrateKbps, metrics.MedianLatencySeconds)
+		fmt.Fprintf(progress, "generation %d: score %.2f, deal reach %.2f%%, %.0f kbit/s, median latency %.2f s\n",
+			generation+1, 100*score, 100*metrics.DealReach, metrics.MeanBitrateKbps, metrics.MedianLatencySeconds)
 	}
 	return search.GetValues(), nil
 }
@@ -80,14 +75,43 @@ func selectParameters(config Config) ([]player.Parameter, error) {
 	return selected, nil
 }
 
-func measure(ctx context.Context, simulation *simulate.Simulation, algorithm string, values Values) (report.Metrics, error) {
-	outcome, err := simulation.Run(ctx, simulate.Options{Configure: func(_ scenario.Session, config *viewer.Config) {
-		config.Player.Algorithm, config.Player.Parameters = algorithm, values
-	}})
-	if err != nil {
-		return report.Metrics{}, err
+// trial holds the simulations that score one generation.
+type trial struct {
+	config        Config
+	replay, crowd *simulate.Simulation
+}
+
+func newTrial(config Config, seed uint64) (*trial, error) {
+	description := scenario.NewDefault()
+	description.Seed = seed
+	replay, err := simulate.NewReplay(description, config.Sets)
+	if err != nil || config.Crowd == nil {
+		return &trial{config: config, replay: replay}, err
 	}
-	return outcome.Metrics, nil
+	crowdDescription := *config.Crowd
+	crowdDescription.Seed = seed
+	crowd, err := simulate.New(&crowdDescription)
+	return &trial{config: config, replay: replay, crowd: crowd}, err
+}
+
+// run returns the score of values, and their metrics on the traces.
+func (t *trial) run(ctx context.Context, values Values) (float64, report.Metrics, error) {
+	options := simulate.Options{Configure: func(_ scenario.Session, config *viewer.Config) {
+		config.Player.Algorithm, config.Player.Parameters = t.config.Algorithm, values
+	}}
+	replay, err := t.replay.Run(ctx, options)
+	if err != nil {
+		return 0, report.Metrics{}, err
+	}
+	score := scoreReplay(replay.Metrics, t.config.MinBitrateShare)
+	if t.crowd != nil {
+		crowd, err := t.crowd.Run(ctx, options)
+		if err != nil {
+			return 0, report.Metrics{}, err
+		}
+		score += scoreCrowd(crowd.Links)
+	}
+	return score, replay.Metrics, nil
 }
 
 // WriteValues writes one name=value line per parameter, in order of name.

@@ -1,0 +1,233 @@
+package player_test
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/hls"
+	"vaselka/internal/media"
+	"vaselka/player"
+)
+
+const (
+	router    = "http://router:80"
+	routerURL = router + "/live/demo/index.m3u8"
+	primary   = "http://edge-1:80"
+	backup    = "http://edge-2:80"
+	spare     = "http://edge-3:80"
+
+	playlistHold = 500 * time.Millisecond
+)
+
+type serverFault int
+
+const (
+	faultNone serverFault = iota
+	// faultKilled resets and refuses connections.
+	faultKilled
+	// faultPaused accepts connections and answers nothing.
+	faultPaused
+	// faultCutOff receives no new part, and so answers playlist requests with 503.
+	faultCutOff
+	// faultUnknownChannel answers 404.
+	faultUnknownChannel
+)
+
+type testConnection struct {
+	server string
+	// isSilenced drops everything, as after a change of address.
+	isSilenced bool
+}
+
+type heldRequest struct {
+	player.Request
+	deadline  time.Duration
+	byteCount int
+}
+
+// Connect implements player.Driver.
+func (s *session) Connect(id player.ConnectionID, server string) {
+	require.Less(s.t, len(s.connections), player.MaxConnectionCount)
+	s.connections[id] = &testConnection{server: server, isSilenced: s.isOffline}
+	s.connectCount++
+	s.deliverAt(s.now+s.roundTrip, id, func() {
+		if s.faults[server] == faultKilled {
+			s.disconnect(id)
+		} else {
+			s.player.HandleConnected(s.now, id)
+		}
+	})
+}
+
+func (s *session) disconnect(id player.ConnectionID) {
+	s.Close(id)
+	s.player.HandleDisconnected(s.now, id)
+}
+
+// Close implements player.Driver.
+func (s *session) Close(id player.ConnectionID) {
+	require.Contains(s.t, s.connections, id)
+	delete(s.connections, id)
+	for requestID, request := range s.outstanding {
+		if request.Connection == id {
+			delete(s.outstanding, requestID)
+		}
+	}
+}
+
+// Send implements player.Driver.
+func (s *session) Send(request player.Request) {
+	require.Contains(s.t, s.connections, request.Connection)
+	require.Equal(s.t, s.connections[request.Connection].server, request.Source.Server)
+	require.Less(s.t, len(s.outstanding), player.MaxRequestCount)
+	s.outstanding[request.ID] = request
+	s.requests = append(s.requests, request)
+	s.runAt(s.now+s.roundTrip/2, func() {
+		s.held = append(s.held, &heldRequest{Request: request, deadline: s.now + playlistHold})
+		s.serveHeld()
+		s.runAt(s.now+playlistHold, s.serveHeld)
+	})
+}
+
+// Cancel implements player.Driver.
+func (s *session) Cancel(id player.RequestID) {
+	require.Contains(s.t, s.outstanding, id)
+	delete(s.outstanding, id)
+}
+
+func (s *session) setFault(server string, fault serverFault) {
+	s.faults[server] = fault
+	for id, connection := range s.connections {
+		if fault == faultKilled && connection.server == server {
+			s.deliverAt(s.now+s.roundTrip/2, id, func() { s.disconnect(id) })
+		}
+	}
+}
+
+func (s *session) silenceConnections() {
+	for _, connection := range s.connections {
+		connection.isSilenced = true
+	}
+}
+
+func (s *session) deliverAt(arrivalTime time.Duration, id player.ConnectionID, handle func()) {
+	s.runAt(arrivalTime, func() {
+		if connection := s.connections[id]; connection != nil && !connection.isSilenced {
+			handle()
+		}
+	})
+}
+
+// serveHeld answers playlists before media, as an edge does.
+func (s *session) serveHeld() {
+	for _, isPlaylistPass := range []bool{true, false} {
+		s.held = slices.DeleteFunc(s.held, func(request *heldRequest) bool {
+			_, isOutstanding := s.outstanding[request.ID]
+			return !isOutstanding || ((request.Kind == player.RequestPlaylist) == isPlaylistPass && s.serve(request))
+		})
+	}
+}
+
+// serve reports whether the request is finished.
+func (s *session) serve(request *heldRequest) bool {
+	fault := s.faults[request.Source.Server]
+	switch {
+	case fault == faultPaused || fault == faultKilled:
+		return false
+	case fault == faultUnknownChannel:
+		s.refuse(request, http.StatusNotFound)
+	case request.Kind == player.RequestMultivariant:
+		s.serveMultivariant(request)
+	case request.Kind == player.RequestInit:
+		s.respond(request, 700, true, func() { s.player.HandleComplete(s.now, request.ID, 700) })
+	case fault != faultCutOff && s.channel.hasReached(request.Position):
+		if request.Kind != player.RequestPlaylist {
+			return s.serveMedia(request) || s.serve(request)
+		}
+		s.servePlaylist(request)
+	case request.Kind == player.RequestPlaylist && s.now >= request.deadline:
+		s.refuse(request, http.StatusServiceUnavailable)
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *session) serveMultivariant(request *heldRequest) {
+	text := hls.BuildMultivariantPlaylist(s.channel.getLast().Ladder, s.edges[0]+"/live/demo/", s.edges[1]+"/live/demo/").Render()
+	multivariant, err := player.ParseMultivariant(text, routerURL)
+	require.NoError(s.t, err)
+	s.respond(request, 400, true, func() { s.player.HandleMultivariant(s.now, request.ID, multivariant) })
+}
+
+func (s *session) servePlaylist(request *heldRequest) {
+	built := hls.BuildMediaPlaylist(s.channel.records, request.Source.Name)
+	if built == nil {
+		s.refuse(request, http.StatusNotFound)
+		return
+	}
+	playlist, err := player.ParsePlaylist(built.Render())
+	require.NoError(s.t, err)
+	s.respond(request, 500, true, func() { s.player.HandlePlaylist(s.now, request.ID, playlist) })
+}
+
+// serveMedia sends one part, and reports whether that finishes the request.
+func (s *session) serveMedia(request *heldRequest) bool {
+	record, size := s.channel.findPart(request.Timeline, request.Position, request.Source.Name)
+	byteCount, rung := request.byteCount+size, request.Rung
+	switch {
+	case size == 0 && request.byteCount == 0:
+		s.refuse(request, http.StatusNotFound)
+	case size == 0:
+		s.respond(request, 0, true, func() { s.player.HandleComplete(s.now, request.ID, byteCount) })
+	default:
+		isChunk := request.Kind == player.RequestSegment
+		s.respond(request, size, !isChunk, func() {
+			s.received[receivedPart{record.Position, rung}], s.receiveTime = true, s.now
+			if isChunk {
+				s.player.HandleChunk(s.now, request.ID, byteCount)
+			} else {
+				s.player.HandleComplete(s.now, request.ID, byteCount)
+			}
+		})
+		request.byteCount, request.Position = byteCount, media.Position{Sequence: record.Sequence, Part: record.Part + 1}
+		return !isChunk || (record.EndsSegment && s.serveMedia(request))
+	}
+	return true
+}
+
+func (s *session) refuse(request *heldRequest, status int) {
+	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
+		s.player.HandleHeaders(s.now, request.ID, status)
+	})
+}
+
+// respond sends size bytes over a link that carries one response at a time.
+func (s *session) respond(request *heldRequest, size int, isLast bool, complete func()) {
+	firstByteTime := max(s.now+s.roundTrip/2, s.linkFreeTime)
+	s.linkFreeTime = firstByteTime + time.Duration(float64(8*size)/s.bandwidth*float64(time.Second))
+	if request.byteCount == 0 {
+		s.deliverResponseAt(firstByteTime, request, false, func() { s.player.HandleHeaders(s.now, request.ID, http.StatusOK) })
+	}
+	const stepSize = 8000
+	for sentSize := 1; sentSize < size; sentSize += stepSize {
+		byteCount := request.byteCount + sentSize
+		arrivalTime := firstByteTime + (s.linkFreeTime-firstByteTime)*time.Duration(sentSize)/time.Duration(size)
+		s.deliverAt(arrivalTime, request.Connection, func() { s.player.HandleProgress(s.now, request.ID, byteCount) })
+	}
+	s.deliverResponseAt(s.linkFreeTime, request, isLast, complete)
+}
+
+func (s *session) deliverResponseAt(arrivalTime time.Duration, request *heldRequest, isLast bool, handle func()) {
+	s.deliverAt(arrivalTime, request.Connection, func() {
+		if _, isOutstanding := s.outstanding[request.ID]; isOutstanding {
+			if isLast {
+				delete(s.outstanding, request.ID)
+			}
+			handle()
+		}
+	})
+}

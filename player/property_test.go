@@ -1,0 +1,60 @@
+package player_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"vaselka/internal/media"
+	"vaselka/player"
+)
+
+// The session checks the driver's contract and the order of frames throughout, and playback must resume afterwards.
+func TestRandomFaults(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := newSession(t, rapid.SampledFrom(append(player.AlgorithmNames(), "", "", "", "")).Draw(t, "algorithm"))
+		for range rapid.IntRange(1, 12).Draw(t, "fault count") {
+			injectRandomFault(t, s)
+			s.runFor(time.Duration(rapid.IntRange(10, 3000).Draw(t, "milliseconds")) * time.Millisecond)
+		}
+		clear(s.faults)
+		s.isOffline, s.bandwidth, s.roundTrip = false, 20e6, 50*time.Millisecond
+		s.channel.isStopped, s.channel.absentRungs = false, nil
+		s.runFor(45 * time.Second)
+		require.NotEmpty(t, s.intervals)
+		require.Greater(t, s.intervals[len(s.intervals)-1].End, s.now-deadline)
+		require.Less(t, s.getLatency(), 40*time.Second)
+	})
+}
+
+func injectRandomFault(t *rapid.T, s *session) {
+	switch next := &s.channel.next; rapid.IntRange(0, 8).Draw(t, "fault") {
+	case 0:
+		server := rapid.SampledFrom([]string{primary, backup, router}).Draw(t, "server")
+		s.setFault(server, serverFault(rapid.IntRange(0, int(faultUnknownChannel)).Draw(t, "server fault")))
+	case 1:
+		s.silenceConnections()
+		s.isOffline = rapid.Bool().Draw(t, "offline")
+	case 2:
+		s.bandwidth = rapid.SampledFrom([]float64{250e3, 1e6, 4e6, 50e6}).Draw(t, "bandwidth")
+	case 3:
+		s.roundTrip += time.Duration(rapid.IntRange(1, 300).Draw(t, "added round trip")) * time.Millisecond
+	case 4:
+		s.channel.isStopped = !s.channel.isStopped
+	case 5:
+		s.channel.endSegment()
+		s.channel.absentRungs = rapid.SliceOfN(rapid.IntRange(0, topRung), 0, 3).Draw(t, "absent rungs")
+	case 6:
+		s.channel.endSegment()
+		s.publish(media.KindGap, time.Second)
+		next.DiscontinuityCount++
+	case 7:
+		s.channel.endSegment()
+		next.DiscontinuityCount++
+		next.InitID++
+	case 8:
+		next.Timeline, next.Index, next.Position = next.Timeline+1, 0, media.Position{Sequence: next.Sequence + 3600}
+	}
+}

@@ -1,0 +1,171 @@
+package player_test
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/player"
+)
+
+const deadline = 3 * time.Second
+
+type event struct {
+	time time.Duration
+	run  func()
+}
+
+type receivedPart struct {
+	position player.Position
+	rung     int
+}
+
+// session runs one player against a channel, a router and edges in virtual time. It checks the driver's contract,
+// and that every displayed frame is decodable and later than the previous one.
+type session struct {
+	t       require.TestingT
+	player  *player.Player
+	channel *channel
+	now     time.Duration
+	events  []event
+
+	roundTrip    time.Duration
+	bandwidth    float64
+	linkFreeTime time.Duration
+	isOffline    bool
+	isSuspended  bool
+	edges        [2]string
+	faults       map[string]serverFault
+	connections  map[player.ConnectionID]*testConnection
+	outstanding  map[player.RequestID]player.Request
+	held         []*heldRequest
+
+	requests     []player.Request
+	received     map[receivedPart]bool
+	receiveTime  time.Duration
+	intervals    []player.Interval
+	cueTimes     map[string][]time.Duration
+	connectCount int
+	timerCount   int
+}
+
+// newSession returns a session whose player starts with the first call of runFor.
+func newSession(t require.TestingT, algorithm string) *session {
+	s := &session{
+		t: t, channel: newChannel(), roundTrip: 50 * time.Millisecond, bandwidth: 20e6, edges: [2]string{primary, backup},
+		faults: map[string]serverFault{}, connections: map[player.ConnectionID]*testConnection{},
+		outstanding: map[player.RequestID]player.Request{}, received: map[receivedPart]bool{},
+		cueTimes: map[string][]time.Duration{},
+	}
+	var err error
+	s.player, err = player.New(player.Config{URL: routerURL, Algorithm: algorithm, Seed: 1}, s)
+	require.NoError(t, err)
+	s.runAt(0, s.publishPart)
+	s.runFor(8*time.Second + 70*time.Millisecond)
+	s.runAt(s.now, func() { s.player.Start(s.now) })
+	return s
+}
+
+func (s *session) publishPart() {
+	if !s.channel.isStopped {
+		s.publish(media.KindPart, partDuration)
+	}
+	s.runAt(s.now+partDuration, s.publishPart)
+}
+
+func (s *session) publish(kind media.Kind, duration time.Duration) {
+	s.channel.append(kind, s.now-sourceDelay-duration, duration)
+	s.serveHeld()
+}
+
+func (s *session) runAt(eventTime time.Duration, run func()) {
+	index, _ := slices.BinarySearchFunc(s.events, eventTime, func(other event, eventTime time.Duration) int {
+		return cmp.Or(cmp.Compare(other.time, eventTime), -1)
+	})
+	s.events = slices.Insert(s.events, index, event{eventTime, run})
+}
+
+func (s *session) runFor(duration time.Duration) {
+	for endTime := s.now + duration; s.now < endTime; {
+		next := s.events[0]
+		switch wakeTime := s.player.NextWakeTime(); {
+		case wakeTime < min(next.time, endTime) && !s.isSuspended:
+			s.now = max(s.now, wakeTime)
+			s.timerCount++
+			s.player.HandleTimer(s.now)
+			require.Greater(s.t, s.player.NextWakeTime(), s.now)
+		case next.time < endTime:
+			s.now, s.events = next.time, s.events[1:]
+			next.run()
+		default:
+			s.now = endTime
+		}
+	}
+	if !s.isSuspended {
+		s.getStatus()
+	}
+}
+
+// runUntilPart runs until the channel's next part has the given index.
+func (s *session) runUntilPart(partIndex int) {
+	for s.channel.next.Part != partIndex {
+		s.runFor(partDuration)
+	}
+}
+
+func (s *session) getStatus() player.Status { return s.player.GetStatus(s.now) }
+
+// ReportInterval implements player.Driver.
+func (s *session) ReportInterval(interval player.Interval) {
+	for part := range interval.Position.Part + 1 {
+		reference := receivedPart{player.Position{Sequence: interval.Position.Sequence, Part: part}, interval.Rung}
+		require.True(s.t, s.received[reference], "displayed %v without %v", interval.Position, reference)
+	}
+	if len(s.intervals) > 0 {
+		previous := s.intervals[len(s.intervals)-1]
+		require.GreaterOrEqual(s.t, interval.Start, previous.End)
+		require.GreaterOrEqual(s.t, s.getCaptureTime(interval), s.getCaptureTime(previous)+previous.MediaDuration)
+	}
+	s.intervals = append(s.intervals, interval)
+}
+
+// ReportCue implements player.Driver.
+func (s *session) ReportCue(cue player.Cue) { s.cueTimes[cue.ID] = append(s.cueTimes[cue.ID], s.now) }
+
+func (s *session) getCaptureTime(interval player.Interval) time.Duration {
+	return s.channel.captureTimes[interval.Position] + interval.Offset
+}
+
+// getLatency returns the true latency of the newest interval.
+func (s *session) getLatency() time.Duration {
+	last := s.intervals[len(s.intervals)-1]
+	return last.Start - s.getCaptureTime(last)
+}
+
+// requireReach runs for duration, and requires that all but allowedMiss of the media published meanwhile is
+// displayed within the deadline.
+func (s *session) requireReach(duration, allowedMiss time.Duration) {
+	firstIndex := len(s.channel.records)
+	s.runFor(duration)
+	missed := map[player.Position]time.Duration{}
+	for _, record := range s.channel.records[firstIndex:] {
+		if record.Kind == media.KindPart {
+			missed[record.Position] = media.TicksToDuration(record.Duration)
+		}
+	}
+	require.NotEmpty(s.t, missed)
+	s.runFor(deadline)
+	for _, interval := range s.intervals {
+		if interval.End-s.getCaptureTime(interval)-interval.MediaDuration <= deadline {
+			missed[interval.Position] -= interval.MediaDuration
+		}
+	}
+	var total time.Duration
+	for _, remainder := range missed {
+		total += max(0, remainder)
+	}
+	require.LessOrEqual(s.t, total, allowedMiss, "missed media")
+}
