@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,9 +45,11 @@ type peer struct {
 	// isDisconnected is set from a connection failure until the next pong.
 	isDisconnected bool
 	answeredAt     time.Duration
-	roundTrip      time.Duration
-	health         Health
-	capacity       int
+	// unansweredSince is the time of the first ping since the last pong, or 0.
+	unansweredSince time.Duration
+	roundTrip       time.Duration
+	health          Health
+	capacity        int
 }
 
 func (p *peer) getMember() Member { return Member{Name: p.Name, BootID: p.BootID} }
@@ -71,8 +74,8 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 			n.peers = append(n.peers, p)
 		}
 		if p.BootID != origin.BootID {
-			*p = peer{}
-			n.sendPing(origin.Name)
+			*p = peer{Node: origin}
+			n.sendPing(p)
 		}
 		p.Node, p.isRegistered = origin, true
 	}
@@ -82,7 +85,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 func (n *Node) ObserveDisconnection(nodeName string) {
 	if p := n.peersByName[nodeName]; p != nil && !p.isDisconnected {
 		p.isDisconnected = true
-		n.sendPing(nodeName)
+		n.sendPing(p)
 	}
 	for _, c := range n.activeChannels {
 		if c.takeover != nil && c.state.GetWriterName() == nodeName {
@@ -108,7 +111,7 @@ func (n *Node) pingPeers() {
 	})
 	roundTrips := make([]time.Duration, 0, len(n.peers))
 	for _, p := range n.peers {
-		n.sendPing(p.Name)
+		n.sendPing(p)
 		if n.isResponsive(p) {
 			roundTrips = append(roundTrips, p.roundTrip)
 		}
@@ -119,8 +122,10 @@ func (n *Node) pingPeers() {
 	}
 }
 
-func (n *Node) sendPing(nodeName string) {
-	n.send(nodeName, &Message{Type: TypePing, Probe: Probe{SentAt: n.readClock()}})
+func (n *Node) sendPing(p *peer) {
+	now := n.readClock()
+	p.unansweredSince = cmp.Or(p.unansweredSince, now)
+	n.send(p.Name, &Message{Type: TypePing, Probe: Probe{SentAt: now}})
 }
 
 func (n *Node) observeSender(message *Message) {
@@ -131,7 +136,7 @@ func (n *Node) observeSender(message *Message) {
 	p.health = message.Health
 	if message.Type == TypePong {
 		p.answeredAt, p.isDisconnected, p.capacity = n.readClock(), false, message.Capacity
-		p.roundTrip = p.answeredAt - message.Probe.SentAt
+		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
 	}
 }
 

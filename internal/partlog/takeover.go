@@ -100,7 +100,7 @@ func (t *takeover) addReport(memberIndex int, result *report) {
 
 func (t *takeover) advance() {
 	c, age := t.channel, t.node.readClock()-t.startedAt
-	t.isWriterUnavailable = t.isWriterUnavailable || t.node.measureSilence(t.startedAt) >= queryTimeout
+	t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue()
 	switch {
 	case !t.isWriterUnavailable:
 	case c.writer == nil && !t.node.canBecomeWriter():
@@ -118,6 +118,16 @@ func (t *takeover) advance() {
 		state.IsClosing = true
 		c.propose(state)
 	}
+}
+
+// isQueryOverdue counts an unanswered ping as a query. By the time that an encoder has given its writer up, one is
+// usually overdue already, and the takeover starts at once.
+func (t *takeover) isQueryOverdue() bool {
+	askedAt := t.startedAt
+	if p := t.node.peersByName[t.channel.state.GetWriterName()]; p != nil && p.unansweredSince != 0 {
+		askedAt = min(askedAt, p.unansweredSince)
+	}
+	return t.node.measureSilence(askedAt) >= queryTimeout
 }
 
 func (t *takeover) sealMembers() {
