@@ -2,7 +2,7 @@
 duration: 4m
 channels: {count: 4}
 cluster: {edges: 3}
-history: {viewers: 40, probes: true}
+history: {viewers: 40}
 audiences:
   - {viewers: 200, ramp: 3s, mean_swipe_interval: 60s}
 faults:

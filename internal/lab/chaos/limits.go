@@ -27,9 +27,9 @@ func (j *injection) getLimits() history.Limits {
 		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: edgeFailoverTime, IsLossless: true}
 	case !action.HasTargets():
 		return history.Limits{Recovery: recoveryTime}
-	case originCount > 1 && isCrash && len(j.nodes) < len(j.Cluster.Nodes):
+	case originCount > 1 && isCrash && !j.isRoleLost(topology.RoleOrigin):
 		return history.Limits{Recovery: fencedRecoveryTime}
-	case originCount > 1:
+	case originCount > 1, originCount == 1 && len(filterRole(j.nodes, topology.RoleControl)) > 1, j.isRoleLost(topology.RoleEdge):
 		return history.Limits{Recovery: recoveryTime}
 	case len(j.nodes) == 1 && originCount == 1 && isCrash:
 		return history.Limits{PartInterval: crashPartInterval, IsLossless: true, IsStallFree: true}
@@ -40,6 +40,11 @@ func (j *injection) getLimits() history.Limits {
 	}
 	// The channel has the nodes that it needs throughout, so its recovery counts from the start of the fault.
 	return history.Limits{PartInterval: recoveryTime}
+}
+
+// isRoleLost reports whether the fault hits every node of a role.
+func (j *injection) isRoleLost(role topology.Role) bool {
+	return len(filterRole(j.nodes, role)) == len(j.Cluster.ListNodes(role))
 }
 
 // listUnreachableServers returns the listeners that the fault keeps from answering viewers.
