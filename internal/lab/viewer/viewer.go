@@ -11,7 +11,6 @@ import (
 	"vaselka/internal/lab/report"
 	"vaselka/internal/lab/ring"
 	"vaselka/internal/lab/shaper"
-	"vaselka/internal/lab/trace"
 	"vaselka/player"
 )
 
@@ -41,9 +40,6 @@ type Config struct {
 	// OnInterval, if set, receives what the player has displayed.
 	OnInterval func(player.Interval)
 }
-
-// unshapedSet is the trace set of viewers without a trace.
-const unshapedSet = "unshaped"
 
 // maxReceivedPartCount is more than any player buffers. On overflow the oldest part is forgotten.
 const maxReceivedPartCount = 512
@@ -87,17 +83,7 @@ func New(scheduler *shaper.Scheduler, config Config, transport Transport, result
 	if config.IsModelled {
 		v.path = shaper.NewPath(config.Path)
 	}
-	key := report.GroupKey{Set: unshapedSet, Algorithm: config.Player.Algorithm}
-	if key.Algorithm == "" {
-		key.Algorithm = player.AlgorithmNames()[0]
-	}
-	if config.Path.Trace != nil {
-		key.Set, v.meter.result.Trace = config.Path.Trace.Set, config.Path.Trace.Name
-	}
-	if config.Path.SharedLink != nil {
-		key.Link = config.Path.SharedLink.Config().Name
-	}
-	v.meter.group, v.meter.result.GroupKey, v.meter.session = result.GetGroup(key), key, span{config.Join, config.Leave}
+	v.meter.initialize(&config, result)
 	return v, nil
 }
 
@@ -121,11 +107,7 @@ func (v *Viewer) Stop() report.ViewerResult {
 	if v.timeline != nil {
 		v.result.AddTimeline(v.timeline.stop())
 	}
-	ceiling := trace.Ceiling{DealReach: 1}
-	if path := v.config.Path; path.Trace != nil {
-		ceiling = path.Trace.ComputeCeiling(path.Offset+v.config.Join-path.StartTime, v.meter.session.end-v.config.Join)
-	}
-	return v.meter.finish(ceiling)
+	return v.meter.finish(v.config.computeCeiling(v.meter.session.end))
 }
 
 // GetStatus returns the player's state. Its Latency is the true one, or 0 before the first frame.

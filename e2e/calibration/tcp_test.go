@@ -1,16 +1,12 @@
 //go:build e2e && linux
 
-// Package tcpmodel compares the stream-level TCP model with the kernel's TCP, on the same traces and with the same
-// workload. It is a package of its own because the whole test process moves to a new network namespace.
-package tcpmodel
+package calibration
 
 import (
 	"context"
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"io"
-	"log"
 	"net"
 	"net/netip"
 	"sync"
@@ -26,24 +22,12 @@ import (
 	"vaselka/internal/lab/trace"
 )
 
-var (
-	traceDirectory = flag.String("traces", "", "directory of trace sets (default: synthetic traces)")
-	duration       = flag.Duration("duration", 20*time.Second, "time that each trace is replayed for")
-)
-
 const (
 	requestInterval = 200 * time.Millisecond
 	// A client that has maxOutstandingCount requests unanswered skips the next one.
 	maxOutstandingCount = 6
 	timelyLimit         = 2 * time.Second
 )
-
-func TestMain(m *testing.M) {
-	if err := tun.EnterNamespace(); err != nil {
-		log.Fatal(err)
-	}
-	m.Run()
-}
 
 // client requests a part every 200 ms, at 60% of its trace's capped mean capacity. It has no I/O.
 type client struct {
@@ -212,13 +196,8 @@ func createClients(sets []trace.Set) (clients []*client) {
 	return clients
 }
 
-func TestModelAgreesWithKernel(t *testing.T) {
-	sets := trace.GenerateSets(1, 16, *duration)
-	if *traceDirectory != "" {
-		var err error
-		sets, err = trace.LoadSets(*traceDirectory)
-		require.NoError(t, err)
-	}
+func TestTCPModelAgreesWithKernel(t *testing.T) {
+	sets := loadSets(t)
 	for _, algorithm := range []shaper.CongestionControl{shaper.CongestionControlBBR, shaper.CongestionControlCUBIC} {
 		t.Run(string(algorithm), func(t *testing.T) {
 			onKernel, onModel := createClients(sets), createClients(sets)
