@@ -226,10 +226,11 @@ func (h *host) publishInBackground() *host {
 	return h
 }
 
-func (h *host) waitForRefusal(expected ingest.Reason) *ingest.Refusal {
+// waitForRefusal returns the message of the refusal that ends the session.
+func (h *host) waitForRefusal(expected ingest.Reason) string {
 	h.t.Helper()
 	waitUntil(h.t, func() bool { return h.Err() != nil })
 	refusal := ingest.GetRefusal(h.Err())
 	require.Equal(h.t, expected, refusal.Reason, refusal.Message)
-	return refusal
+	return refusal.Message
 }

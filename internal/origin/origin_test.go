@@ -78,7 +78,7 @@ func testAuthentication(t *testing.T, channel *channel) {
 	channel.streamKey += "x"
 	channel.startHost(0).waitForRefusal(ingest.ReasonUnauthorized)
 	channel.name = "missing"
-	require.Contains(t, channel.startHost(0).waitForRefusal(ingest.ReasonUnknownChannel).Message, `"missing"`)
+	require.Contains(t, channel.startHost(0).waitForRefusal(ingest.ReasonUnknownChannel), `"missing"`)
 }
 
 func testSecondEncoder(t *testing.T, channel *channel) {
@@ -125,7 +125,7 @@ func testKeyRevocation(t *testing.T, channel *channel) {
 	require.NoError(t, host.Err(), "an added key must not stop the broadcast")
 
 	channel.update(func(value *metadata.Channel) { value.StreamKeys = value.StreamKeys[1:] })
-	require.Contains(t, host.waitForRefusal(ingest.ReasonUnauthorized).Message, "revoked")
+	require.Contains(t, host.waitForRefusal(ingest.ReasonUnauthorized), "revoked")
 	requireEndWithoutGap(t, channel)
 }
 
@@ -181,7 +181,7 @@ func testUnpacedEncoder(t *testing.T, channel *channel) {
 	for host.nextIndex < 90*30 && err == nil {
 		err = host.writeFrame()
 	}
-	require.Contains(t, host.waitForRefusal(ingest.ReasonInvalidInput).Message, "faster than real time")
+	require.Contains(t, host.waitForRefusal(ingest.ReasonInvalidInput), "faster than real time")
 }
 
 func testReport(t *testing.T, channel *channel) {
