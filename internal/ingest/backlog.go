@@ -14,7 +14,7 @@ const (
 	maxBacklogSize = 64 << 20
 	// maxReplayAge is the age of the oldest frame that a new connection carries. It exceeds any takeover.
 	maxReplayAge = 4 * time.Second
-	// maxReplayAgeAfterLoss applies when the writer has already listed gaps for the older frames.
+	// maxReplayAgeAfterLoss applies when frames are lost already, so that only the live edge matters.
 	maxReplayAgeAfterLoss = 1500 * time.Millisecond
 )
 

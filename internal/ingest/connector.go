@@ -8,6 +8,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -16,9 +17,11 @@ import (
 )
 
 const (
-	// The dial timeout doubles with each failed round of addresses, because the round-trip time is not yet known.
-	minDialTimeout = 400 * time.Millisecond
-	maxDialTimeout = 1600 * time.Millisecond
+	// A short dial timeout ends an uplink stall sooner than the kernel's retransmission of a SYN would. Every
+	// longDialInterval-th attempt has the long one, in case the round-trip time has grown.
+	minDialTimeout   = 400 * time.Millisecond
+	maxDialTimeout   = 1600 * time.Millisecond
+	longDialInterval = 8
 	// acceptanceTimeout bounds the wait for an origin that sends heartbeats but cannot reach or become the writer.
 	acceptanceTimeout = 2 * time.Second
 	// Each attempt after the first immediateAttemptCount is delayed.
@@ -42,8 +45,10 @@ type connector struct {
 	failureCount int
 	// forwardedDuration doubles with each move to the writer, so that an unusable direct path is tried rarely.
 	forwardedDuration time.Duration
-	// directAddress is set when a forwarded connection was closed because its writer is reachable.
-	directAddress atomic.Pointer[string]
+	// roundTripTime is the duration of the newest TCP handshake.
+	roundTripTime time.Duration
+	// nextAddress, if it is set, takes the next attempt out of turn.
+	nextAddress atomic.Pointer[string]
 }
 
 // run connects until the session is over, and returns the reason.
@@ -95,7 +100,7 @@ func (c *connector) listAddresses() []string {
 
 // selectAddress returns the address that follows the previous one.
 func (c *connector) selectAddress(previous string) string {
-	if address := c.directAddress.Swap(nil); address != nil {
+	if address := c.nextAddress.Swap(nil); address != nil {
 		return *address
 	}
 	addresses := c.listAddresses()
@@ -123,7 +128,12 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 		timer := time.AfterFunc(c.forwardedDuration, func() { c.moveToWriter(ctx, conn, acceptance.WriterAddress) })
 		defer timer.Stop()
 	}
-	return conn.ReceiveAll(c.handleMessage)
+	err = conn.ReceiveAll(c.handleMessage)
+	if acceptance.isForwarded && !errors.Is(err, os.ErrDeadlineExceeded) {
+		// The forwarder is alive and can take over, whereas the next address might be the failed writer's.
+		c.nextAddress.CompareAndSwap(nil, &address)
+	}
+	return err
 }
 
 // moveToWriter closes a forwarded connection if the writer is reachable. Forwarding doubles the ingest traffic.
@@ -132,7 +142,7 @@ func (c *connector) moveToWriter(ctx context.Context, forwarded *wire.Conn, addr
 	defer cancel()
 	if socket, err := c.dialSocket(ctx, address); err == nil {
 		_ = socket.Close()
-		c.directAddress.Store(&address)
+		c.nextAddress.Store(&address)
 		forwarded.Close()
 	}
 }
@@ -145,24 +155,28 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 }
 
 func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
-	roundCount := min(c.failureCount/immediateAttemptCount, 2)
-	ctx, cancel := context.WithTimeout(ctx, min(minDialTimeout<<roundCount, maxDialTimeout))
+	timeout := min(max(minDialTimeout, 2*c.roundTripTime), maxDialTimeout)
+	if (c.failureCount+1)%longDialInterval == 0 {
+		timeout = maxDialTimeout
+	}
+	dialContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	options := encoderOptions
 	if c.config.listPeerAddresses != nil {
-		return wire.Dial(ctx, address, adapterService, c.config.TLSConfig, options)
+		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
 	}
 	startTime := time.Now()
-	socket, err := c.dialSocket(ctx, address)
+	socket, err := c.dialSocket(dialContext, address)
 	if err != nil {
 		return nil, err
 	}
-	options.SilenceTimeout = max(minSilenceTimeout, 3*time.Since(startTime))
+	c.roundTripTime = time.Since(startTime)
+	options.SilenceTimeout = max(minSilenceTimeout, 3*c.roundTripTime)
 	if c.config.TLSConfig != nil {
 		socket = tls.Client(socket, getClientTLSConfig(c.config.TLSConfig, address))
 	}
-	stopClosing := context.AfterFunc(ctx, func() { _ = socket.Close() })
-	defer stopClosing()
+	// The write runs the TLS handshake, which a paused origin does not answer.
+	defer time.AfterFunc(options.SilenceTimeout, func() { _ = socket.Close() }).Stop()
 	if _, err := io.WriteString(socket, preface); err != nil {
 		_ = socket.Close()
 		return nil, describeHandshakeError(address, err)

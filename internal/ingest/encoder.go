@@ -18,10 +18,10 @@ const (
 	forwardDialTimeout = 400 * time.Millisecond
 )
 
-// originOptions configures the origin's end of a session's connection.
+// originOptions configures the origin's end of a session's connection. The size limit rises after authentication.
 var originOptions = wire.Options{
-	MaxMessageSize:    maxMessageSize,
-	MaxQueuedBytes:    maxReplySize,
+	MaxMessageSize:    maxControlMessageSize,
+	MaxQueuedBytes:    maxControlMessageSize,
 	HeartbeatInterval: writerHeartbeatInterval,
 	SilenceTimeout:    encoderSilenceTimeout,
 }
@@ -51,9 +51,8 @@ func (c *EncoderConn) receiveHello() error {
 	if err != nil {
 		return err
 	}
-	if message.Type != typeHello || len(message.Body) > maxReplySize {
-		return NewRefusal(ReasonInvalidInput, "first message has type %d and %d bytes, expected a hello of at most %d",
-			message.Type, len(message.Body), maxReplySize)
+	if message.Type != typeHello {
+		return NewRefusal(ReasonInvalidInput, "first message has type %d, expected a hello", message.Type)
 	}
 	if c.Hello, err = unmarshalHello(message.Body); err != nil {
 		return NewRefusal(ReasonInvalidInput, "hello: %v", err)
@@ -63,6 +62,7 @@ func (c *EncoderConn) receiveHello() error {
 
 // Receive returns the next input, whose frames and cues are valid. Invalid input is a *Refusal.
 func (c *EncoderConn) Receive() (Input, error) {
+	c.conn.SetMaxMessageSize(maxMessageSize)
 	message, err := c.conn.Receive()
 	switch {
 	case err != nil:
@@ -81,6 +81,7 @@ func (c *EncoderConn) Receive() (Input, error) {
 
 // Accept answers the hello. This and the following methods leave a failure for Receive to report.
 func (c *EncoderConn) Accept(acceptance Acceptance) {
+	acceptance.isForwarded = c.IsForwarded
 	_ = c.conn.Send(typeAcceptance, acceptance.marshal())
 }
 
@@ -113,6 +114,7 @@ func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, peerTLSCo
 	_ = writer.Send(typeHello, c.Hello.marshal()) // ReceiveAll returns the failure.
 	go func() {
 		defer writer.Close()
+		c.conn.SetMaxMessageSize(maxMessageSize)
 		_ = c.conn.ReceiveAll(func(message wire.Message) error {
 			_ = writer.Send(message.Type, message.Body) // Reading continues, so that a last message is not lost.
 			return nil

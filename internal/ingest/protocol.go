@@ -45,14 +45,14 @@ const (
 	encoderSilenceTimeout    = 3 * time.Second
 
 	// maxBatchSize is the payload size above which a Publisher starts a new batch.
-	maxBatchSize   = 1 << 20
-	maxMessageSize = media.MaxFrameSize + 2*maxBatchSize
-	maxReplySize   = 64 << 10
+	maxBatchSize          = 1 << 20
+	maxMessageSize        = media.MaxFrameSize + 2*maxBatchSize
+	maxControlMessageSize = 64 << 10
 )
 
 // encoderOptions configures the encoder's end of a connection.
 var encoderOptions = wire.Options{
-	MaxMessageSize:    maxReplySize,
+	MaxMessageSize:    maxControlMessageSize,
 	HeartbeatInterval: encoderHeartbeatInterval,
 	SilenceTimeout:    minSilenceTimeout,
 }
@@ -78,6 +78,8 @@ type Acceptance struct {
 	IsLossMarked bool
 	// WriterAddress is the writer's own ingest address.
 	WriterAddress string
+
+	isForwarded bool
 }
 
 // Acknowledgement reports one committed record.
@@ -126,6 +128,7 @@ func (a *Acceptance) marshal() []byte {
 	encoder.Uint(a.NextEntry)
 	encoder.Bool(a.IsLossMarked)
 	encoder.Text(a.WriterAddress)
+	encoder.Bool(a.isForwarded)
 	return encoder.Buffer
 }
 
@@ -136,6 +139,7 @@ func unmarshalAcceptance(body []byte) (Acceptance, error) {
 		NextEntry:     decoder.Uint(),
 		IsLossMarked:  decoder.Bool(),
 		WriterAddress: decoder.Text(),
+		isForwarded:   decoder.Bool(),
 	}
 	return acceptance, decoder.Err()
 }

@@ -149,7 +149,7 @@ func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
 	p.backlog.add(batch, writeTime)
 	if p.backlog.isOverLimit(now) {
 		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.
-		p.backlog.discardOlderThan(now.Add(-maxReplayAge))
+		p.backlog.discardOlderThan(now.Add(-maxReplayAgeAfterLoss))
 		p.backlog.discardExcessBytes()
 		if p.conn != nil {
 			p.conn.Close()

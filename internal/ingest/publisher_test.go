@@ -89,6 +89,14 @@ func TestForwardedSessionMovesToItsWriter(t *testing.T) {
 	require.Equal(t, conn.Hello.Attempt+1, direct.Hello.Attempt)
 }
 
+func TestForwardedSessionReturnsToItsForwarderWhenTheWriterFails(t *testing.T) {
+	writer := startOrigin(t)
+	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })
+	startPublisher(t, ingest.PublisherConfig{Addresses: []string{forwarder.address, writer.address}})
+	writer.accept(ingest.Acceptance{}).Refuse(unavailable)
+	require.True(t, receive(t, writer.encoders).IsForwarded)
+}
+
 func TestFinalRefusalPassesThroughAForwarder(t *testing.T) {
 	writer := startOrigin(t)
 	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })

@@ -160,17 +160,22 @@ func (b *broadcast) handleTimer() {
 	switch {
 	case deadline.IsZero() || now.Before(deadline):
 	case b.packager.IsEmpty() || b.packager.IsEnded():
-		b.refuseEncoder(ingest.NewRefusal(ingest.ReasonInvalidInput,
-			"no keyframe and part arrived within the idle timeout of %v", b.service.config.IdleTimeout))
+		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()
 	case now.Sub(deadline) > maxTimerLateness && !b.packager.IsLossMarked():
 		b.packager.RestartLossTimeout(now)
 	default:
 		b.packager.Tick(now)
 		if b.packager.IsEnded() {
-			b.refuseEncoder(ingest.NewRefusal(ingest.ReasonUnavailable, "the broadcast ended after its idle timeout"))
+			b.refuseEncoder(b.newIdleRefusal())
 		}
 	}
+}
+
+// newIdleRefusal is final. An encoder that reconnected would replace the ended playlist with an empty timeline.
+func (b *broadcast) newIdleRefusal() *ingest.Refusal {
+	return ingest.NewRefusal(ingest.ReasonEnded,
+		"no video that starts with a keyframe arrived within the idle timeout of %v", b.service.config.IdleTimeout)
 }
 
 func (b *broadcast) releaseWriter() {

@@ -129,6 +129,8 @@ type channel struct {
 	cluster   *cluster
 	name      string
 	streamKey string
+	// dial is nil, or the dialer of the channel's hosts.
+	dial func(context.Context, string) (net.Conn, error)
 }
 
 func (c *cluster) createChannel(t *testing.T) *channel {
@@ -194,7 +196,7 @@ type host struct {
 func (c *channel) startHost(firstNodeIndex int) *host {
 	h := &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, time.Now())}
 	config := ingest.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.GetFormat(), SessionID: h.session.ID}
-	config.Format.Video = config.Format.Video[:1]
+	config.Format.Video, config.Dial = config.Format.Video[:1], c.dial
 	for offset := range c.cluster.nodes {
 		config.Addresses = append(config.Addresses, c.cluster.nodes[(firstNodeIndex+offset)%len(c.cluster.nodes)].IngestAddress)
 	}

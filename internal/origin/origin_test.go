@@ -1,6 +1,8 @@
 package origin_test
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 
@@ -65,6 +67,7 @@ func TestBroadcasts(t *testing.T) {
 		"deleted channel ends and can be recreated":   testDeletion,
 		"operator commits cues and ends":              testCommands,
 		"media faster than real time is refused":      testUnpacedEncoder,
+		"replays do not count as speed":               testRepeatedReplay,
 		"report describes the encoder and its frames": testReport,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -182,6 +185,32 @@ func testUnpacedEncoder(t *testing.T, channel *channel) {
 		err = host.writeFrame()
 	}
 	require.Contains(t, host.waitForRefusal(ingest.ReasonInvalidInput), "faster than real time")
+}
+
+// testRepeatedReplay resets the connection of a host whose frames stay unacknowledged, because none is a keyframe.
+func testRepeatedReplay(t *testing.T, channel *channel) {
+	sockets := make(chan net.Conn, 1)
+	channel.dial = func(ctx context.Context, _ string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", channel.cluster.nodes[0].IngestAddress)
+		if err == nil {
+			sockets <- socket
+		}
+		return socket, err
+	}
+	host := channel.startHost(0)
+	for index := range 100 {
+		frame := host.session.BuildFrame(0, 1)
+		frame.DecodeTime, frame.Duration = int64(index-100)*18000, 18000
+		require.NoError(t, host.WriteFrames(frame))
+	}
+	for connectionCount := 1; connectionCount <= 3; connectionCount++ {
+		socket := <-sockets
+		waitUntil(t, func() bool { return host.GetStatistics().ConnectionCount >= connectionCount })
+		require.NoError(t, socket.(*net.TCPConn).CloseWrite())
+	}
+	host.writeFrames(6)
+	require.NoError(t, host.Close(t.Context()))
+	requireUnbroken(t, channel, 6)
 }
 
 func testReport(t *testing.T, channel *channel) {

@@ -28,8 +28,10 @@ type encoderSession struct {
 	// activityTime is when the session started or last delivered a frame.
 	activityTime time.Time
 	isFinishing  bool
-	// speedLimiter counts ticks of video, summed over the rungs.
+	// speedLimiter counts ticks of video, summed over the rungs. It has counted the entries below nextEntry, which
+	// an encoder on a bad uplink sends many times.
 	speedLimiter *rate.Limiter
+	nextEntry    uint64
 }
 
 type encoderInput struct {
@@ -149,13 +151,14 @@ func (b *broadcast) addBatch(batch *ingest.Batch, now time.Time) error {
 	for index := range batch.Frames {
 		frame := &batch.Frames[index]
 		size += len(frame.Data)
-		if frame.Track != media.AudioTrack {
+		if frame.Track != media.AudioTrack && entry+uint64(index) >= b.session.nextEntry {
 			videoTicks += int(min(int64(frame.Duration), media.DurationToTicks(media.PartTarget)))
 		}
 	}
 	if !b.session.speedLimiter.AllowN(now, videoTicks) {
 		return errors.New("media arrives faster than real time; pace the encoder (for ffmpeg, add -re)")
 	}
+	b.session.nextEntry = max(b.session.nextEntry, entry+uint64(len(batch.Frames)))
 	if len(batch.Frames) > 0 {
 		b.session.activityTime = now
 		b.health.recordFrames(size, now)

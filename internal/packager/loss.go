@@ -14,6 +14,8 @@ const (
 	// catchUpTimeout is how long frames may arrive for an interval that is already marked. After that the encoder's
 	// clock is taken to have paused or jumped, and any keyframe becomes the anchor.
 	catchUpTimeout = 1500 * time.Millisecond
+	// anchorGracePeriod postpones a gap once, while the first part after an anchor is arriving.
+	anchorGracePeriod = 2 * media.PartTarget
 )
 
 // GetDeadline returns the time at which Tick must next be called. It is zero if there is none.
@@ -34,6 +36,10 @@ func (p *Packager) Tick(now time.Time) {
 			p.End(now)
 			return
 		}
+		if p.session.isAtAnchor && p.session.isAnchored() && !p.isGapPostponed {
+			p.lossDeadline, p.isGapPostponed = deadline.Add(anchorGracePeriod), true
+			continue
+		}
 		p.emitGap(now)
 		p.lossDeadline = deadline.Add(gapDuration)
 	}
@@ -41,9 +47,6 @@ func (p *Packager) Tick(now time.Time) {
 
 func (p *Packager) emitGap(now time.Time) {
 	s := p.session
-	if s.isAtAnchor && s.isAnchored() && now.Sub(s.lastArrivalTime) < media.PartTarget {
-		return // The first part after the loss is about to be complete.
-	}
 	if s.isAnchored() || now.Sub(s.lastArrivalTime) >= gapDuration {
 		p.Flush(now)
 	}

@@ -59,10 +59,11 @@ type Packager struct {
 	// gapCount counts the gaps since the last part.
 	gapCount int
 	// lossDeadline is the time at which the next gap is due. It is meaningful once the timeline has a record.
-	lossDeadline time.Time
-	recentCues   CueHistory
-	pendingCues  []pendingCue
-	outputs      []Output
+	lossDeadline   time.Time
+	isGapPostponed bool
+	recentCues     CueHistory
+	pendingCues    []pendingCue
+	outputs        []Output
 	// payloadSlices is reused for each record.
 	payloadSlices [][]byte
 }
@@ -183,7 +184,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	record.ResumeState = p.encodeState()
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header
-	p.last = &header
+	p.last, p.isGapPostponed = &header, false
 	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.getNextEntry(), p.recentCues
 	p.outputs = append(p.outputs, Output{Record: record, Progress: progress})
 }

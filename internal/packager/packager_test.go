@@ -1,6 +1,7 @@
 package packager_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -99,6 +100,19 @@ func TestPausedEncoderClockIsReanchoredWithinTwoSeconds(t *testing.T) {
 	s.checkLive()
 	_, dateError := s.measureLastPart()
 	require.InDelta(t, 0, dateError, float64(time.Second))
+}
+
+func TestAnchorsThatNeverCompleteAPartDoNotStopTheLog(t *testing.T) {
+	settings := getDefaultSettings()
+	settings.keyframeInterval = 1
+	s := newSimulator(t, settings)
+	s.runFor(time.Second)
+	for range 300 {
+		s.timeShift += 3000
+		s.step()
+	}
+	s.checkInvariants()
+	require.GreaterOrEqual(t, s.countRecords(media.KindGap), 5)
 }
 
 func TestTakeoverIsNotALoss(t *testing.T) {
@@ -255,6 +269,10 @@ func buildSecond() (format media.Format, frames []media.Frame, size int) {
 	return session.GetFormat(), frames, size
 }
 
+// retainedSecondCount makes both benchmarks write to memory that is not in a cache, as on an origin that keeps the
+// windows of several channels.
+const retainedSecondCount = 128
+
 // BenchmarkPackageSecond measures one second of one channel.
 func BenchmarkPackageSecond(b *testing.B) {
 	format, frames, size := buildSecond()
@@ -264,7 +282,8 @@ func BenchmarkPackageSecond(b *testing.B) {
 	b.SetBytes(int64(size))
 	b.ReportAllocs()
 	var entry uint64
-	for b.Loop() {
+	var retained [retainedSecondCount][]packager.Output
+	for second := 0; b.Loop(); second++ {
 		for index := range frames {
 			if err := p.AddFrame(entry, &frames[index], 0, epoch); err != nil {
 				b.Fatal(err)
@@ -272,22 +291,23 @@ func BenchmarkPackageSecond(b *testing.B) {
 			frames[index].DecodeTime += media.Timescale
 			entry++
 		}
-		if outputs := p.TakeOutputs(); len(outputs) != 5 {
+		outputs := p.TakeOutputs()
+		if retained[second%retainedSecondCount] = outputs; len(outputs) != 5 {
 			b.Fatalf("one second produced %d records, expected 5", len(outputs))
 		}
 	}
 }
 
-// BenchmarkCopySecond is the roofline of BenchmarkPackageSecond: one copy and one checksum into a reused buffer.
+// BenchmarkCopySecond is the roofline of BenchmarkPackageSecond: one copy and one checksum into reused memory.
 func BenchmarkCopySecond(b *testing.B) {
 	_, frames, size := buildSecond()
-	buffer := make([]byte, 0, size)
+	retained := bytes.Repeat([]byte{1}, retainedSecondCount*size)
 	b.SetBytes(int64(size))
-	for b.Loop() {
+	for second := 0; b.Loop(); second++ {
+		buffer := retained[second%retainedSecondCount*size:][:0]
 		for index := range frames {
 			buffer = append(buffer, frames[index].Data...)
 		}
 		media.Checksum(buffer)
-		buffer = buffer[:0]
 	}
 }

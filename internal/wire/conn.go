@@ -166,6 +166,10 @@ func (c *Conn) readMessage() (Message, error) {
 	return Message{Type: messageType, Body: body}, err
 }
 
+// SetMaxMessageSize changes Options.MaxMessageSize, so that a peer has a small limit until it is authenticated. Only
+// the goroutine that calls Receive may call it.
+func (c *Conn) SetMaxMessageSize(size int) { c.options.MaxMessageSize = size }
+
 // QueuedBytes returns the number of bytes that are sent but not yet written to the socket.
 func (c *Conn) QueuedBytes() int {
 	c.mutex.Lock()
