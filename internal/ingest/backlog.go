@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"vaselka/internal/wire"
@@ -22,7 +23,8 @@ type queuedBatch struct {
 	Batch
 	writeTime time.Time
 	size      int
-	wasSent   bool
+	// sendTime is that of the newest transmission, or zero.
+	sendTime time.Time
 }
 
 // backlog holds a session's unacknowledged batches in order.
@@ -46,28 +48,35 @@ func (b *backlog) add(batch Batch, writeTime time.Time) {
 func (b *backlog) send(conn *wire.Conn, startIndex int, now time.Time) {
 	for index := startIndex; index < len(b.batches); index++ {
 		queued := &b.batches[index]
-		queued.Age, queued.wasSent = now.Sub(queued.writeTime), true
+		queued.Age, queued.sendTime = now.Sub(queued.writeTime), now
 		_ = conn.Send(typeBatch, queued.marshal()...) // The receiving goroutine handles a failure.
 	}
 }
 
-// release removes the batches whose entries all precede nextEntry.
-func (b *backlog) release(nextEntry uint64) {
+// release removes the batches whose entries all precede nextEntry, and returns the send time of the last one.
+func (b *backlog) release(nextEntry uint64) (sendTime time.Time) {
+	count := b.countBatchesBefore(nextEntry)
+	if count > 0 {
+		sendTime = b.batches[count-1].sendTime
+	}
 	b.removeWhile(func(queued *queuedBatch) bool { return queued.getEndEntry() <= nextEntry })
+	return sendTime
 }
 
-// prepareReplay removes the batches that the writer of a new connection must not or need not receive.
-func (b *backlog) prepareReplay(acceptance Acceptance, now time.Time) {
+func (b *backlog) countBatchesBefore(entry uint64) int {
+	return sort.Search(len(b.batches), func(index int) bool { return b.batches[index].getEndEntry() > entry })
+}
+
+// prepareReplay removes the batches that a new connection must not carry or that were written before oldestTime. It
+// returns the index of the first batch that the writer lacks.
+func (b *backlog) prepareReplay(acceptance Acceptance, oldestTime time.Time) (startIndex int) {
 	if acceptance.IsResumed {
 		b.release(acceptance.NextEntry)
 	} else {
-		b.discardWhile(func(queued *queuedBatch) bool { return queued.wasSent })
+		b.discardWhile(func(queued *queuedBatch) bool { return !queued.sendTime.IsZero() })
 	}
-	if acceptance.IsLossMarked {
-		b.discardOlderThan(now.Add(-maxReplayAgeAfterLoss))
-	} else {
-		b.discardOlderThan(now.Add(-maxReplayAge))
-	}
+	b.discardOlderThan(oldestTime)
+	return b.countBatchesBefore(acceptance.ResumeEntry)
 }
 
 func (b *backlog) isOverLimit(now time.Time) bool {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"os"
 	"slices"
@@ -17,17 +16,8 @@ import (
 )
 
 const (
-	// A short dial timeout ends an uplink stall sooner than the kernel's retransmission of a SYN would. Every
-	// longDialInterval-th attempt has the long one, in case the round-trip time has grown.
-	minDialTimeout   = 400 * time.Millisecond
-	maxDialTimeout   = 1600 * time.Millisecond
-	longDialInterval = 8
 	// acceptanceTimeout bounds the wait for an origin that sends heartbeats but cannot reach or become the writer.
 	acceptanceTimeout = 2 * time.Second
-	// Each attempt after the first immediateAttemptCount is delayed.
-	immediateAttemptCount = 3
-	minRetryDelay         = 10 * time.Millisecond
-	maxRetryDelay         = 320 * time.Millisecond
 	// busyTimeout is how long a Publisher retries while another session holds the channel. It covers the time that
 	// a writer needs to notice that the other session has stopped.
 	busyTimeout = 3 * time.Second
@@ -41,12 +31,13 @@ type connector struct {
 	config    *PublisherConfig
 
 	attempt uint64
-	// failureCount counts the attempts since the last connection that was healthy.
-	failureCount int
+	retry   retryPolicy
+	// silentWriter is the address of the last connection's writer, if this node or a forwarder timed out on it.
+	silentWriter string
+	// busySince is the time of the first ReasonBusy since the last accepted connection.
+	busySince time.Time
 	// forwardedDuration doubles with each move to the writer, so that an unusable direct path is tried rarely.
 	forwardedDuration time.Duration
-	// roundTripTime is the duration of the newest TCP handshake.
-	roundTripTime time.Duration
 	// nextAddress, if it is set, takes the next attempt out of turn.
 	nextAddress atomic.Pointer[string]
 }
@@ -54,7 +45,6 @@ type connector struct {
 // run connects until the session is over, and returns the reason.
 func (c *connector) run(ctx context.Context) error {
 	var address string
-	var busySince time.Time
 	for {
 		address = c.selectAddress(address)
 		err := c.runConnection(ctx, address)
@@ -64,31 +54,19 @@ func (c *connector) run(ctx context.Context) error {
 		case errors.Is(err, ErrClosed):
 			return err
 		case reason == ReasonUnavailable:
-			if c.failureCount == 0 {
-				busySince = time.Time{}
-			}
-		case reason == ReasonBusy && busySince.IsZero():
-			busySince = time.Now()
-		case reason != ReasonBusy || time.Since(busySince) > busyTimeout:
+		case reason == ReasonBusy && c.busySince.IsZero():
+			c.busySince = time.Now()
+		case reason != ReasonBusy || time.Since(c.busySince) > busyTimeout:
 			return err
 		}
-		if c.failureCount == 0 {
+		if c.retry.failureCount == 0 {
 			c.config.Logger.Info("ingest connection failed", "address", address, "attempt", c.attempt, "error", err)
 		}
-		c.failureCount++
 		select {
-		case <-time.After(c.getRetryDelay()):
+		case <-time.After(c.retry.recordFailure()):
 		case <-ctx.Done():
 		}
 	}
-}
-
-func (c *connector) getRetryDelay() time.Duration {
-	if c.failureCount <= immediateAttemptCount {
-		return 0
-	}
-	delay := min(minRetryDelay<<min(c.failureCount-immediateAttemptCount, 10), maxRetryDelay)
-	return delay/2 + rand.N(delay/2)
 }
 
 func (c *connector) listAddresses() []string {
@@ -121,15 +99,34 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 	if err != nil {
 		return err
 	}
-	c.publisher.attachConnection(conn, address, acceptance)
+	return c.runAcceptedConnection(ctx, conn, address, acceptance)
+}
+
+func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, address string, acceptance Acceptance) error {
+	if c.silentWriter != "" && c.silentWriter == acceptance.WriterAddress {
+		c.retry.recordFalseTimeout()
+		conn.SetSilenceTimeout(c.retry.getSilenceTimeout())
+	}
+	replayAge := maxReplayAge
+	if acceptance.IsLossMarked || c.retry.isOverloaded() {
+		replayAge = maxReplayAgeAfterLoss
+	}
+	c.publisher.attachConnection(conn, address, acceptance, replayAge)
 	defer c.publisher.detachConnection()
 	if acceptance.WriterAddress != address && slices.Contains(c.config.Addresses, acceptance.WriterAddress) {
 		c.forwardedDuration = min(max(2*c.forwardedDuration, minForwardedDuration), time.Minute)
 		timer := time.AfterFunc(c.forwardedDuration, func() { c.moveToWriter(ctx, conn, acceptance.WriterAddress) })
 		defer timer.Stop()
 	}
-	err = conn.ReceiveAll(c.handleMessage)
-	if acceptance.isForwarded && !errors.Is(err, os.ErrDeadlineExceeded) {
+	startTime := time.Now()
+	err := conn.ReceiveAll(func(message wire.Message) error { return c.handleMessage(conn, message) })
+	c.retry.recordConnection(time.Since(startTime))
+	c.silentWriter, c.busySince = "", time.Time{}
+	isTimeout := errors.Is(err, os.ErrDeadlineExceeded)
+	if isTimeout || (acceptance.isForwarded && errors.Is(err, io.EOF)) {
+		c.silentWriter = acceptance.WriterAddress
+	}
+	if acceptance.isForwarded && !isTimeout {
 		// The forwarder is alive and can take over, whereas the next address might be the failed writer's.
 		c.nextAddress.CompareAndSwap(nil, &address)
 	}
@@ -155,13 +152,10 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 }
 
 func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
-	timeout := min(max(minDialTimeout, 2*c.roundTripTime), maxDialTimeout)
-	if (c.failureCount+1)%longDialInterval == 0 {
-		timeout = maxDialTimeout
-	}
-	dialContext, cancel := context.WithTimeout(ctx, timeout)
+	dialContext, cancel := context.WithTimeout(ctx, c.retry.getDialTimeout())
 	defer cancel()
 	options := encoderOptions
+	options.SilenceTimeout = c.retry.getSilenceTimeout()
 	if c.config.listPeerAddresses != nil {
 		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
 	}
@@ -170,8 +164,12 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	c.roundTripTime = time.Since(startTime)
-	options.SilenceTimeout = max(minSilenceTimeout, 3*c.roundTripTime)
+	c.retry.recordDelay(time.Since(startTime))
+	options.SilenceTimeout = c.retry.getSilenceTimeout()
+	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
+		// Otherwise the kernel keeps sending the frames of a closed connection, beside their replay.
+		_ = tcpSocket.SetLinger(0)
+	}
 	if c.config.TLSConfig != nil {
 		socket = tls.Client(socket, getClientTLSConfig(c.config.TLSConfig, address))
 	}
@@ -203,7 +201,7 @@ func describeHandshakeError(address string, err error) error {
 func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	c.attempt++
 	config := c.config
-	hello := Hello{config.Channel, config.StreamKey, config.SessionID, c.attempt, config.Format}
+	hello := Hello{config.Channel, config.StreamKey, config.SessionID, c.attempt, config.Format, c.retry.getSilenceTimeout()}
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)
 	defer timer.Stop()
@@ -219,13 +217,13 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	}
 }
 
-func (c *connector) handleMessage(message wire.Message) error {
+func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 	switch message.Type {
 	case typeAcknowledgement:
 		acknowledgement, err := unmarshalAcknowledgement(message.Body)
 		if err == nil {
-			c.failureCount = 0
-			c.publisher.handleAcknowledgement(acknowledgement)
+			c.retry.recordDelay(c.publisher.handleAcknowledgement(acknowledgement))
+			conn.SetSilenceTimeout(c.retry.getSilenceTimeout())
 		}
 		return err
 	case typeRefusal:

@@ -14,8 +14,7 @@ const (
 	helloTimeout = 5 * time.Second
 	// lingerTimeout is how long an origin keeps reading after its last message. Closing a socket with unread input
 	// resets it, and the encoder could then miss that message.
-	lingerTimeout      = time.Second
-	forwardDialTimeout = 400 * time.Millisecond
+	lingerTimeout = time.Second
 )
 
 // originOptions configures the origin's end of a session's connection. The size limit rises after authentication.
@@ -103,9 +102,11 @@ func (c *EncoderConn) sendLastMessage(messageType wire.MessageType, body []byte)
 
 // Forward passes the connection's messages to and from the origin at peerAddress, until either end fails.
 func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
-	dialContext, cancel := context.WithTimeout(ctx, forwardDialTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, c.Hello.silenceTimeout)
 	defer cancel()
-	writer, err := wire.Dial(dialContext, peerAddress, forwardService, peerTLSConfig, encoderOptions)
+	options := encoderOptions
+	options.SilenceTimeout = c.Hello.silenceTimeout
+	writer, err := wire.Dial(dialContext, peerAddress, forwardService, peerTLSConfig, options)
 	if err != nil {
 		return fmt.Errorf("forward to the writer: %w", err)
 	}

@@ -65,6 +65,9 @@ type Hello struct {
 	SessionID uint64
 	Attempt   uint64
 	Format    media.Format
+
+	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
+	silenceTimeout time.Duration
 }
 
 // Acceptance is the writer's answer to a Hello.
@@ -72,8 +75,10 @@ type Acceptance struct {
 	// IsResumed reports that the log knows the session. Otherwise the encoder must not repeat an entry that it sent
 	// to an earlier writer, which may have committed it.
 	IsResumed bool
-	// NextEntry is the number of the first entry that the writer still needs.
-	NextEntry uint64
+	// NextEntry is as in an Acknowledgement. The writer holds the entries below ResumeEntry, so they are not sent
+	// again, although the encoder keeps them until they are acknowledged.
+	NextEntry   uint64
+	ResumeEntry uint64
 	// IsLossMarked reports that the channel is listing gaps, so that a backlog is of no use.
 	IsLossMarked bool
 	// WriterAddress is the writer's own ingest address.
@@ -101,6 +106,7 @@ func (h *Hello) marshal() []byte {
 	encoder.Uint(h.SessionID)
 	encoder.Uint(h.Attempt)
 	h.Format.Encode(&encoder)
+	encoder.Int(int64(h.silenceTimeout))
 	return encoder.Buffer
 }
 
@@ -112,6 +118,8 @@ func unmarshalHello(body []byte) (Hello, error) {
 		SessionID: decoder.Uint(),
 		Attempt:   decoder.Uint(),
 		Format:    media.DecodeFormat(decoder),
+
+		silenceTimeout: min(max(time.Duration(decoder.Int()), minSilenceTimeout), maxSilenceTimeout),
 	}
 	if err := decoder.Err(); err != nil {
 		return Hello{}, err
@@ -126,6 +134,7 @@ func (a *Acceptance) marshal() []byte {
 	var encoder codec.Encoder
 	encoder.Bool(a.IsResumed)
 	encoder.Uint(a.NextEntry)
+	encoder.Uint(a.ResumeEntry)
 	encoder.Bool(a.IsLossMarked)
 	encoder.Text(a.WriterAddress)
 	encoder.Bool(a.isForwarded)
@@ -137,6 +146,7 @@ func unmarshalAcceptance(body []byte) (Acceptance, error) {
 	acceptance := Acceptance{
 		IsResumed:     decoder.Bool(),
 		NextEntry:     decoder.Uint(),
+		ResumeEntry:   decoder.Uint(),
 		IsLossMarked:  decoder.Bool(),
 		WriterAddress: decoder.Text(),
 		isForwarded:   decoder.Bool(),

@@ -81,18 +81,44 @@ func TestOversizedMessageClosesTheConnectionBeforeItsBody(t *testing.T) {
 	require.ErrorIs(t, err, wire.ErrMessageTooLarge)
 }
 
-func TestBacklogSkipsWhatIsTooOldToBeLive(t *testing.T) {
+func TestReplaySkipsWhatIsTooOldAndWhatTheWriterHolds(t *testing.T) {
 	now := time.Now()
-	for isLossMarked, expectedCount := range map[bool]int{false: 4, true: 1} {
-		var queue backlog
-		for age := 10; age > 0; age-- {
-			queue.add(Batch{Frames: make([]media.Frame, 1)}, now.Add(-time.Duration(age)*time.Second))
-		}
-		require.True(t, queue.isOverLimit(now))
-		queue.prepareReplay(Acceptance{IsResumed: true, IsLossMarked: isLossMarked}, now)
-		require.Len(t, queue.batches, expectedCount)
-		require.Equal(t, 10-expectedCount, queue.discardedEntryCount)
+	var queue backlog
+	for age := 10; age > 0; age-- {
+		queue.add(Batch{Frames: make([]media.Frame, 1)}, now.Add(-time.Duration(age)*time.Second))
 	}
+	require.True(t, queue.isOverLimit(now))
+	startIndex := queue.prepareReplay(Acceptance{IsResumed: true, NextEntry: 2, ResumeEntry: 8}, now.Add(-maxReplayAge))
+	require.Len(t, queue.batches, 4)
+	require.Equal(t, 4, queue.discardedEntryCount)
+	require.EqualValues(t, 8, queue.batches[startIndex].FirstEntry)
+}
+
+func TestSilenceTimeoutFollowsCongestion(t *testing.T) {
+	var retry retryPolicy
+	retry.recordDelay(10 * time.Millisecond)
+	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	retry.recordFalseTimeout()
+	require.Equal(t, 2*minSilenceTimeout, retry.getSilenceTimeout())
+	retry.recordDelay(time.Minute)
+	require.Equal(t, maxSilenceTimeout, retry.getSilenceTimeout())
+	for range 30 * time.Second / media.PartTarget {
+		retry.recordDelay(10 * time.Millisecond)
+	}
+	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+}
+
+func TestOnlyRepeatedFailuresBackOff(t *testing.T) {
+	var retry retryPolicy
+	for range 20 {
+		retry.recordConnection(time.Second)
+	}
+	require.GreaterOrEqual(t, retry.recordFailure(), maxOverloadDelay/2)
+	retry.recordConnection(time.Minute)
+	for range immediateAttemptCount {
+		require.Zero(t, retry.recordFailure())
+	}
+	require.Positive(t, retry.recordFailure())
 }
 
 func TestProbeOrdersNamesAndAlignsRungs(t *testing.T) {

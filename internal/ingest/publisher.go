@@ -224,13 +224,13 @@ func (p *Publisher) GetStatistics() PublisherStatistics {
 }
 
 // attachConnection sends the backlog on a connection that a writer has accepted.
-func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance Acceptance) {
+func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance Acceptance, replayAge time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	p.backlog.prepareReplay(acceptance, now)
+	startIndex := p.backlog.prepareReplay(acceptance, now.Add(-replayAge))
 	p.conn, p.statistics.Address = conn, address
-	p.backlog.send(conn, 0, now)
+	p.backlog.send(conn, startIndex, now)
 	p.sendFinish()
 	if p.statistics.ConnectionCount++; p.statistics.ConnectionCount == 1 {
 		close(p.firstAcceptance)
@@ -243,11 +243,18 @@ func (p *Publisher) detachConnection() {
 	p.conn, p.statistics.Address = nil, ""
 }
 
-func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
+// handleAcknowledgement returns the time since the newest acknowledged batch was sent, or 0 if there is none.
+func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) time.Duration {
 	p.mutex.Lock()
-	p.backlog.release(acknowledgement.NextEntry)
+	var delay time.Duration
+	// A gap's acknowledgement waits for the loss timeout, so it says nothing about the network.
+	sendTime := p.backlog.release(acknowledgement.NextEntry)
+	if !sendTime.IsZero() && acknowledgement.EndTime > acknowledgement.StartTime {
+		delay = time.Since(sendTime)
+	}
 	p.mutex.Unlock()
 	if p.config.OnAcknowledgement != nil {
 		p.config.OnAcknowledgement(acknowledgement)
 	}
+	return delay
 }

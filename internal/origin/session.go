@@ -28,10 +28,10 @@ type encoderSession struct {
 	// activityTime is when the session started or last delivered a frame.
 	activityTime time.Time
 	isFinishing  bool
-	// speedLimiter counts ticks of video, summed over the rungs. It has counted the entries below nextEntry, which
-	// an encoder on a bad uplink sends many times.
+	// speedLimiter counts ticks of video, summed over the rungs.
 	speedLimiter *rate.Limiter
-	nextEntry    uint64
+	// nextEntry follows the last entry that this broadcast has received.
+	nextEntry uint64
 }
 
 type encoderInput struct {
@@ -88,6 +88,7 @@ func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
 
 	acceptance := ingest.Acceptance{
 		IsResumed:     isResumed,
+		ResumeEntry:   b.session.nextEntry,
 		IsLossMarked:  b.packager.IsLossMarked(),
 		WriterAddress: b.service.config.Self.IngestAddress,
 	}
@@ -151,14 +152,13 @@ func (b *broadcast) addBatch(batch *ingest.Batch, now time.Time) error {
 	for index := range batch.Frames {
 		frame := &batch.Frames[index]
 		size += len(frame.Data)
-		if frame.Track != media.AudioTrack && entry+uint64(index) >= b.session.nextEntry {
+		if frame.Track != media.AudioTrack {
 			videoTicks += int(min(int64(frame.Duration), media.DurationToTicks(media.PartTarget)))
 		}
 	}
 	if !b.session.speedLimiter.AllowN(now, videoTicks) {
 		return errors.New("media arrives faster than real time; pace the encoder (for ffmpeg, add -re)")
 	}
-	b.session.nextEntry = max(b.session.nextEntry, entry+uint64(len(batch.Frames)))
 	if len(batch.Frames) > 0 {
 		b.session.activityTime = now
 		b.health.recordFrames(size, now)
@@ -177,6 +177,7 @@ func (b *broadcast) addBatch(batch *ingest.Batch, now time.Time) error {
 		}
 		entry++
 	}
+	b.session.nextEntry = entry
 	return nil
 }
 

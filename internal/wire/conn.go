@@ -170,6 +170,10 @@ func (c *Conn) readMessage() (Message, error) {
 // the goroutine that calls Receive may call it.
 func (c *Conn) SetMaxMessageSize(size int) { c.options.MaxMessageSize = size }
 
+// SetSilenceTimeout changes a nonzero Options.SilenceTimeout. Only the goroutine that calls Receive may call it, and
+// only after a message has arrived.
+func (c *Conn) SetSilenceTimeout(timeout time.Duration) { c.transport.silenceTimeout = timeout }
+
 // QueuedBytes returns the number of bytes that are sent but not yet written to the socket.
 func (c *Conn) QueuedBytes() int {
 	c.mutex.Lock()
