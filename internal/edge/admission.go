@@ -18,6 +18,9 @@ const (
 	targetUtilization = 0.8
 	// minUtilization is the load below which the cost of a viewer cannot be told from the cost of an idle worker.
 	minUtilization = 0.05
+	// maxGrowth limits the rise of the estimate per report interval. In a flash crowd the load lags the viewer count,
+	// and a viewer that was admitted by mistake stays.
+	maxGrowth = 1.15
 	// loadSmoothing is the weight of one report interval in the averages.
 	loadSmoothing = 0.3
 )
@@ -40,11 +43,11 @@ type shardLoad struct {
 	capacity    atomic.Int64
 	viewerCount int
 
-	lastSample       time.Time
-	lastIdleDuration time.Duration
-	lastViewerCount  int
-	meanUtilization  float64
-	meanViewerCount  float64
+	lastSample        time.Time
+	lastSpareDuration time.Duration
+	lastViewerCount   int
+	meanUtilization   float64
+	meanViewerCount   float64
 }
 
 func newAdmission(fixedLimit, workerCount int) *admission {
@@ -92,15 +95,16 @@ func (a *admission) release(load *shardLoad) {
 	load.viewerCount--
 }
 
-// record updates the estimate from the worker's total idle time.
-func (l *shardLoad) record(now time.Time, idleDuration time.Duration) {
+// record updates the estimate from the worker's total spare time.
+func (l *shardLoad) record(now time.Time, spareDuration time.Duration) {
 	if !l.lastSample.IsZero() {
-		utilization := 1 - (idleDuration-l.lastIdleDuration).Seconds()/now.Sub(l.lastSample).Seconds()
+		utilization := 1 - (spareDuration-l.lastSpareDuration).Seconds()/now.Sub(l.lastSample).Seconds()
 		l.meanUtilization += loadSmoothing * (utilization - l.meanUtilization)
 		// Viewers who joined during the interval have not caused their share of the load yet.
 		l.meanViewerCount += loadSmoothing * (float64(min(l.lastViewerCount, l.viewerCount)) - l.meanViewerCount)
 	}
-	l.lastSample, l.lastIdleDuration, l.lastViewerCount = now, idleDuration, l.viewerCount
+	l.lastSample, l.lastSpareDuration, l.lastViewerCount = now, spareDuration, l.viewerCount
 	estimate := l.meanViewerCount * targetUtilization / max(l.meanUtilization, minUtilization)
-	l.capacity.Store(int64(min(max(estimate, minViewersPerWorker), maxViewersPerWorker)))
+	estimate = min(estimate, maxGrowth*float64(l.capacity.Load()), maxViewersPerWorker)
+	l.capacity.Store(int64(max(estimate, minViewersPerWorker)))
 }

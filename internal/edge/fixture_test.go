@@ -112,7 +112,7 @@ func (f *fixture) Post(task func()) bool {
 	return true
 }
 
-func (f *fixture) GetIdleDuration() (time.Duration, bool) { return 0, false }
+func (f *fixture) GetSpareDuration() (time.Duration, bool) { return 0, false }
 
 func (f *fixture) update(change func(view *fanout.View)) {
 	f.watcher.update(change)

@@ -58,8 +58,8 @@ func (s *shard) Tick(now time.Time) {
 	if now.Sub(s.lastReport) >= reportInterval {
 		s.lastReport = now
 		s.edge.metrics.addRequestCounts(&s.requestCounts)
-		if idleDuration, isKnown := s.worker.GetIdleDuration(); isKnown {
-			s.load.record(now, idleDuration)
+		if spareDuration, isKnown := s.worker.GetSpareDuration(); isKnown {
+			s.load.record(now, spareDuration)
 		}
 	}
 }

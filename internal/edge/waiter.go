@@ -20,7 +20,8 @@ const (
 	// cancellationCheckAge spares the usual waiter, which leaves within one part, a cache miss at each barrier.
 	cancellationCheckAge = 300 * time.Millisecond
 	// urgentMargin is the time before its deadline from which a playlist overtakes the writes of other connections.
-	urgentMargin = 150 * time.Millisecond
+	// It leaves time for the server to notice an overload and to promote the playlists that are still queued.
+	urgentMargin = 200 * time.Millisecond
 )
 
 // waiter is a parsed request that has not been answered.

@@ -7,17 +7,32 @@ import "time"
 // sets the tail latency.
 
 const (
-	// workSlice bounds the time spent on a queue before the loop polls and runs timers again.
-	workSlice = time.Millisecond
+	// minWorkSlice is the time spent on a queue before the loop polls and runs timers again.
+	minWorkSlice = time.Millisecond
 	// maxReadDeferral is the longest time for which a burst keeps input waiting.
 	maxReadDeferral = 150 * time.Millisecond
 	// handshakeInterval is the longest time for which other work keeps all TLS handshakes waiting.
 	handshakeInterval = 10 * time.Millisecond
 )
 
-type deferredRead struct {
-	conn            *Conn
-	earliestArrival time.Time
+// queuedConn is a connection with the time from which its work has been waiting.
+type queuedConn struct {
+	conn  *Conn
+	start time.Time
+}
+
+// GetDelay returns the time for which the oldest scheduled write or unread input has waited.
+func (l *Loop) GetDelay() time.Duration {
+	delay := time.Duration(0)
+	if l.isPollTruncated {
+		delay = l.now.Sub(l.lastFullPoll)
+	}
+	for _, waiting := range [...]*queue[queuedConn]{&l.scheduledWrites, &l.deferredReads} {
+		if waiting.getLength() > 0 {
+			delay = max(delay, l.now.Sub(waiting.peek().start))
+		}
+	}
+	return delay
 }
 
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
@@ -29,11 +44,22 @@ func (l *Loop) isReadDeferrable(conn *Conn) bool {
 func (l *Loop) deferRead(conn *Conn) {
 	if !conn.isReadDeferred {
 		conn.isReadDeferred = true
-		l.deferredReads.push(deferredRead{conn, l.earliestArrival})
+		l.deferredReads.push(queuedConn{conn, l.earliestArrival})
 	}
 }
 
-func (l *Loop) runWrites() {
+// runQueues gives each queue as much time as the iteration's events took, so that a flood of input cannot starve it.
+func (l *Loop) runQueues() {
+	if !l.hasQueuedWork() {
+		return
+	}
+	workSlice := max(time.Since(l.now), minWorkSlice)
+	l.runWrites(workSlice)
+	l.runDeferredReads(workSlice)
+	l.runHandshake()
+}
+
+func (l *Loop) runWrites(workSlice time.Duration) {
 	for range l.urgentWrites.getLength() {
 		conn := l.urgentWrites.pop()
 		conn.isWriteUrgent = false
@@ -43,7 +69,7 @@ func (l *Loop) runWrites() {
 		return
 	}
 	for start := time.Now(); l.scheduledWrites.getLength() > 0 && time.Since(start) < workSlice; {
-		conn := l.scheduledWrites.pop()
+		conn := l.scheduledWrites.pop().conn
 		conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
 		conn.notifyWritable()
 		if conn.isWriteScheduled {
@@ -56,17 +82,17 @@ func (l *Loop) runWrites() {
 	}
 }
 
-func (l *Loop) runDeferredReads() {
+func (l *Loop) runDeferredReads(workSlice time.Duration) {
 	if l.deferredReads.getLength() == 0 {
 		return
 	}
 	isInBurst := l.scheduledWrites.getLength() > 0
 	for start := time.Now(); l.deferredReads.getLength() > 0 && time.Since(start) < workSlice; {
-		if isInBurst && start.Sub(l.deferredReads.peek().earliestArrival) < maxReadDeferral {
+		if isInBurst && start.Sub(l.deferredReads.peek().start) < maxReadDeferral {
 			return
 		}
 		next := l.deferredReads.pop()
-		next.conn.isReadDeferred, l.earliestArrival = false, next.earliestArrival
+		next.conn.isReadDeferred, l.earliestArrival = false, next.start
 		next.conn.read()
 	}
 }
@@ -79,7 +105,9 @@ func (l *Loop) runHandshake() {
 		return
 	}
 	l.lastHandshake = l.now
+	start := time.Now()
 	l.handshakes.pop().advanceHandshake()
+	l.spareDuration += time.Since(start)
 }
 
 func (l *Loop) hasQueuedWork() bool {

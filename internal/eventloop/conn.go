@@ -83,7 +83,7 @@ func (c *Conn) Write(buffers ...[]byte) {
 func (c *Conn) ScheduleWrite() {
 	if !c.isWriteScheduled {
 		c.isWriteScheduled = true
-		c.loop.scheduledWrites.push(c)
+		c.loop.scheduledWrites.push(queuedConn{c, c.loop.now})
 	}
 }
 

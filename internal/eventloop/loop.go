@@ -34,8 +34,8 @@ type Loop struct {
 	schedule    Schedule
 
 	urgentWrites    queue[*Conn]
-	scheduledWrites queue[*Conn]
-	deferredReads   queue[deferredRead]
+	scheduledWrites queue[queuedConn]
+	deferredReads   queue[queuedConn]
 	handshakes      queue[*Conn]
 	closedConns     queue[*Conn]
 	// burstNumber identifies the current or next burst, and is never 0.
@@ -45,7 +45,8 @@ type Loop struct {
 	lastFullPoll    time.Time
 	earliestArrival time.Time
 	lastHandshake   time.Time
-	idleDuration    time.Duration
+	spareDuration   time.Duration
+	isPollTruncated bool
 	// hasFrequentEvents reports that events were less than coalescingDelay apart when the loop was last idle.
 	hasFrequentEvents bool
 
@@ -87,8 +88,9 @@ func (l *Loop) Now() time.Time { return l.now }
 // deadline that counts from it includes the time for which the loop was busy or the process was paused.
 func (l *Loop) GetEarliestArrival() time.Time { return l.earliestArrival }
 
-// GetIdleDuration returns the total time that the loop has spent waiting for events.
-func (l *Loop) GetIdleDuration() time.Duration { return l.idleDuration }
+// GetSpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
+// and on TLS handshakes, which yield to other work.
+func (l *Loop) GetSpareDuration() time.Duration { return l.spareDuration }
 
 // Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.
 // Callers bound the number of tasks that they have outstanding.
@@ -127,9 +129,7 @@ func (l *Loop) Run() error {
 			return nil
 		}
 		l.runTimers()
-		l.runWrites()
-		l.runDeferredReads()
-		l.runHandshake()
+		l.runQueues()
 		l.reportClosedConns()
 	}
 }
@@ -150,12 +150,12 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 	}
 	l.now = time.Now()
 	if waitTime := l.now.Sub(start); timeout > 0 {
-		l.idleDuration += waitTime
+		l.spareDuration += waitTime
 		l.hasFrequentEvents = len(result.events) > 0 && (isCoalescing || waitTime < coalescingDelay)
 	}
 	// Data that had arrived when an earlier poll began was reported by that poll, unless its result was truncated.
 	l.earliestArrival = l.lastFullPoll
-	if !result.isTruncated {
+	if l.isPollTruncated = result.isTruncated; !l.isPollTruncated {
 		l.lastFullPoll = start
 	}
 	if l.schedule != nil {

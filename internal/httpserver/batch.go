@@ -11,17 +11,21 @@ type batch struct {
 	scratchStart int
 	size         int
 	limit        int
+	// isPriorityOnly keeps responses of PriorityNormal out of the batch.
+	isPriorityOnly bool
 }
 
-func (b *batch) reset(limit int) {
+func (b *batch) reset(limit int, isPriorityOnly bool) {
 	clear(b.buffers)
-	*b = batch{buffers: b.buffers[:0], scratch: b.scratch[:0], limit: limit}
+	*b = batch{buffers: b.buffers[:0], scratch: b.scratch[:0], limit: limit, isPriorityOnly: isPriorityOnly}
 }
 
 // getRoom returns the number of body bytes that still fit. Heads and framing may exceed the limit.
 func (b *batch) getRoom() int { return max(b.limit-b.size, 0) }
 
 func (b *batch) isFull() bool { return b.size >= b.limit }
+
+func (b *batch) accepts(s *stream) bool { return !b.isPriorityOnly || s.hasPriority() }
 
 func (b *batch) addCopy(data []byte) {
 	b.scratch = append(b.scratch, data...)

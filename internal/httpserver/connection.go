@@ -50,6 +50,8 @@ type connection struct {
 
 	isTLS     bool
 	isParsing bool
+	// isOutOfTurn means that the next write precedes those that other connections scheduled earlier.
+	isOutOfTurn bool
 	// isClosing means that no further request is taken, and isLingering that the output has ended too.
 	isClosing   bool
 	isLingering bool
@@ -95,6 +97,7 @@ func (c *connection) HandleData(data []byte) int {
 	case c.readStart.IsZero():
 		c.readStart = c.worker.loop.Now()
 	}
+	c.isOutOfTurn = true
 	c.HandleWritable()
 	return consumedSize
 }
@@ -118,11 +121,13 @@ func (c *connection) selectProtocol(data []byte) bool {
 
 // HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
 func (c *connection) HandleWritable() {
+	isPriorityOnly := c.isOutOfTurn && c.worker.isOverloaded
+	c.isOutOfTurn = false
 	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
 		return
 	}
 	output := &c.worker.batch
-	output.reset(c.batchLimit)
+	output.reset(c.batchLimit, isPriorityOnly)
 	c.protocol.fillBatch(output)
 	if output.size > 0 {
 		c.conn.Write(output.finish()...)
@@ -134,11 +139,18 @@ func (c *connection) HandleWritable() {
 	case output.isFull():
 		c.batchLimit = min(2*c.batchLimit, maxBatchLimit)
 		c.conn.ScheduleWrite()
+	case isPriorityOnly && slices.ContainsFunc(c.streams, (*stream).hasOutput):
+		c.conn.ScheduleWrite()
 	}
 	if c.isClosing && len(c.streams) == 0 {
 		c.isLingering, c.idleStart = true, c.worker.loop.Now()
 		c.conn.CloseWrite()
 	}
+}
+
+func (c *connection) scheduleUrgentWrite() {
+	c.isOutOfTurn = true
+	c.conn.ScheduleUrgentWrite()
 }
 
 // HandleClose implements eventloop.Handler.

@@ -32,8 +32,8 @@ type Worker interface {
 	// Post runs task on the worker. It may be called from any goroutine, and does not block. It returns false once
 	// the server is closed.
 	Post(task func()) bool
-	// GetIdleDuration returns the total time for which the worker had nothing to do, and false if it is unknown.
-	GetIdleDuration() (time.Duration, bool)
+	// GetSpareDuration returns the total time that open connections have left unused, and false if it is unknown.
+	GetSpareDuration() (time.Duration, bool)
 }
 
 // Handler is the application's state on one worker. No method of it, or of its sessions, may block.

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"crypto/tls"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -12,6 +13,10 @@ import (
 const (
 	// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
 	sweepTickCount = 25
+	// A worker whose delay exceeds overloadDelay sends high-priority responses by themselves, ahead of all normal
+	// ones, until the delay falls to recoveryDelay. That costs a second write per viewer, but bounds their latency.
+	overloadDelay = 220 * time.Millisecond
+	recoveryDelay = 50 * time.Millisecond
 )
 
 // loopWorker is one event loop with its connections, and the buffers that they share.
@@ -26,6 +31,7 @@ type loopWorker struct {
 	connections     []*connection
 	sweepIndex      int
 	isDraining      bool
+	isOverloaded    bool
 
 	request Request
 	batch   batch
@@ -50,7 +56,7 @@ func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loo
 
 func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
 
-func (w *loopWorker) GetIdleDuration() (time.Duration, bool) { return w.loop.GetIdleDuration(), true }
+func (w *loopWorker) GetSpareDuration() (time.Duration, bool) { return w.loop.GetSpareDuration(), true }
 
 func (w *loopWorker) adopt(descriptor int, tlsConfig *tls.Config) {
 	c := newConnection(w, tlsConfig != nil)
@@ -88,6 +94,7 @@ func (w *loopWorker) tick() {
 	now := time.Now()
 	w.ticker.Reset(now.Add(TickInterval))
 	w.updateDate(now)
+	w.updateOverload()
 	w.handler.Tick(now)
 	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
 		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
@@ -96,6 +103,21 @@ func (w *loopWorker) tick() {
 	if w.sentSize > 0 {
 		w.metrics.sentBytes.Add(float64(w.sentSize))
 		w.sentSize = 0
+	}
+}
+
+func (w *loopWorker) updateOverload() {
+	switch delay := w.loop.GetDelay(); {
+	case delay <= recoveryDelay:
+		w.isOverloaded = false
+	case delay > overloadDelay && !w.isOverloaded:
+		w.isOverloaded = true
+		w.metrics.overloads.Inc()
+		for _, c := range w.connections {
+			if slices.ContainsFunc(c.streams, (*stream).hasPriority) {
+				c.scheduleUrgentWrite()
+			}
+		}
 	}
 }
 

@@ -20,6 +20,7 @@ const (
 type metrics struct {
 	connections prometheus.Gauge
 	sentBytes   prometheus.Counter
+	overloads   prometheus.Counter
 	closes      *prometheus.CounterVec
 }
 
@@ -31,6 +32,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		sentBytes: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vaselka_http_sent_bytes_total", Help: "Bytes written to clients, before TLS.",
+		}),
+		overloads: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vaselka_http_overloads_total", Help: "Times that a worker fell behind and sent playlists separately.",
 		}),
 		closes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_http_closed_connections_total", Help: "Connections that the server ended on its own.",

@@ -128,7 +128,7 @@ func (w *standardWorker) Post(task func()) bool {
 	return true
 }
 
-func (w *standardWorker) GetIdleDuration() (time.Duration, bool) { return 0, false }
+func (w *standardWorker) GetSpareDuration() (time.Duration, bool) { return 0, false }
 
 func (w *standardWorker) runTicker() {
 	ticker := time.NewTicker(TickInterval)

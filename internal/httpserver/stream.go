@@ -66,12 +66,16 @@ func (s *stream) Abort() {
 
 func (s *stream) IsCanceled() bool { return s.isRemoved }
 
+func (s *stream) hasPriority() bool { return s.priority > PriorityNormal }
+
+func (s *stream) hasOutput() bool { return s.source != nil || s.unsentSize > 0 || s.isEnded }
+
 func (s *stream) scheduleWrite() {
 	switch c := s.connection; {
 	case s.isRemoved || c.isParsing:
 		// A connection writes after it has parsed.
-	case s.priority == PriorityUrgent:
-		c.conn.ScheduleUrgentWrite()
+	case s.priority == PriorityUrgent || s.hasPriority() && c.worker.isOverloaded:
+		c.scheduleUrgentWrite()
 	default:
 		c.conn.ScheduleWrite()
 	}

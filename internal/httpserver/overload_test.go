@@ -1,0 +1,67 @@
+package httpserver
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// slowSource makes each write cost as much as hundreds of real ones, and records the order of the writes.
+type slowSource struct {
+	index int
+	order *[]int
+}
+
+func (s slowSource) GetResponse() *Response {
+	time.Sleep(5 * time.Millisecond)
+	*s.order = append(*s.order, s.index)
+	return NewResponse(http.StatusOK, nil)
+}
+
+func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
+	const connectionCount = 200
+	server := startServer(t, true, Options{})
+	var conns []net.Conn
+	var streams []Stream
+	for range connectionCount {
+		conn := server.dial()
+		_, err := io.WriteString(conn, "GET /hold HTTP/1.1\r\nHost: a\r\n\r\n")
+		require.NoError(t, err)
+		conns, streams = append(conns, conn), append(streams, <-server.held)
+	}
+
+	const urgentIndex, highIndex = connectionCount - 1, connectionCount - 2
+	priorities := map[int]Priority{urgentIndex: PriorityUrgent, highIndex: PriorityHigh}
+	var order []int
+	server.run(func() {
+		for index, stream := range streams {
+			stream.Respond(slowSource{index, &order}, priorities[index])
+		}
+	})
+	readResponse := func(conn net.Conn) {
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+	}
+	// This request is deferred, because its connection has had its turn, but not until the burst ends.
+	readResponse(conns[0])
+	_, err := io.WriteString(conns[0], "GET /playlist HTTP/1.1\r\nHost: a\r\n\r\n")
+	require.NoError(t, err)
+	readResponse(conns[0])
+	var writeCount int
+	server.run(func() { writeCount = len(order) })
+	require.Less(t, writeCount, connectionCount)
+
+	for _, conn := range conns[1:] {
+		readResponse(conn)
+	}
+	server.run(func() {})
+	require.Equal(t, urgentIndex, order[0])
+	require.Less(t, slices.Index(order, highIndex), connectionCount/2)
+}
