@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"net/http"
 	"time"
 
 	"vaselka/internal/fanout"
@@ -26,7 +25,7 @@ func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
 	}
 	cached := &current.responses[index].parts[rungIndex]
 	if cached.Load() == nil {
-		cached.Store(httpserver.NewResponse(http.StatusOK, mediaFields, record.GetPart(rungIndex)))
+		cached.Store(mediaHead.NewResponse(record.GetPart(rungIndex)))
 	}
 	return w.serveMedia(cached.Load())
 }
@@ -43,7 +42,7 @@ func (w *waiter) evaluateInitSection(current *snapshot, now time.Time) outcome {
 		}
 		cached := &current.responses[index].initSections[rungIndex]
 		if cached.Load() == nil {
-			cached.Store(httpserver.NewResponse(http.StatusOK, mediaFields, record.InitSections[rungIndex]))
+			cached.Store(mediaHead.NewResponse(record.InitSections[rungIndex]))
 		}
 		return w.serveMedia(cached.Load())
 	}
@@ -69,7 +68,7 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 		for _, record := range records {
 			body = append(body, getRungPart(record, w.resource.Rung))
 		}
-		cached.Store(httpserver.NewResponse(http.StatusOK, mediaFields, body...))
+		cached.Store(mediaHead.NewResponse(body...))
 	}
 	if len(cached.Load().GetBody()) == 0 {
 		return w.fail(missingMediaResponse)
@@ -87,7 +86,7 @@ func (w *waiter) streamSegment(records []*media.Record, isComplete bool, now tim
 			continue
 		}
 		if !w.isStreaming {
-			w.stream.Begin(streamedSegmentHead)
+			w.stream.Begin(streamedSegmentResponse)
 			w.isStreaming = true
 		}
 		w.stream.Append(part)

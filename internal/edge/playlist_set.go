@@ -2,7 +2,6 @@ package edge
 
 import (
 	"bytes"
-	"net/http"
 	"sync"
 	"time"
 
@@ -106,21 +105,13 @@ func (s *playlistSource) GetResponse() *httpserver.Response {
 }
 
 func (s *playlistSource) build() {
-	fields := append(make([]httpserver.Field, 0, 5),
-		httpserver.Field{Name: "Content-Type", Value: hls.ContentType},
-		httpserver.Field{Name: "Vary", Value: "Accept-Encoding"},
-		allowOriginField, noStoreField)
-	if s.variant&variantBlocking != 0 {
-		fields[len(fields)-1].Value = "max-age=1"
-	}
 	s.playlist.renderOnce.Do(s.playlist.render)
 	body := s.playlist.text
 	if s.variant&variantGzip != 0 {
 		s.playlist.compressOnce.Do(s.playlist.compress)
 		body = s.playlist.compressedText
-		fields = append(fields, httpserver.Field{Name: "Content-Encoding", Value: "gzip"})
 	}
-	s.response = httpserver.NewResponse(http.StatusOK, fields, body)
+	s.response = playlistHeads[s.variant].NewResponse(body)
 }
 
 func (p *playlist) render() {

@@ -3,6 +3,7 @@ package edge
 import (
 	"net/http"
 
+	"vaselka/internal/hls"
 	"vaselka/internal/httpserver"
 )
 
@@ -19,12 +20,28 @@ const (
 var (
 	allowOriginField = httpserver.Field{Name: "Access-Control-Allow-Origin", Value: "*"}
 	noStoreField     = httpserver.Field{Name: "Cache-Control", Value: "no-store"}
-	mediaFields      = []httpserver.Field{
+	mediaHead        = httpserver.NewHead(http.StatusOK, []httpserver.Field{
 		{Name: "Content-Type", Value: "video/mp4"},
 		{Name: "Cache-Control", Value: "max-age=60, immutable"},
 		allowOriginField,
-	}
+	})
 )
+
+var playlistHeads = func() (heads [variantCount]*httpserver.Head) {
+	for variant := range playlistVariant(variantCount) {
+		fields := []httpserver.Field{
+			noStoreField, allowOriginField, {Name: "Content-Type", Value: hls.ContentType}, {Name: "Vary", Value: "Accept-Encoding"},
+		}
+		if variant&variantBlocking != 0 {
+			fields[0].Value = "max-age=1"
+		}
+		if variant&variantGzip != 0 {
+			fields = append(fields, httpserver.Field{Name: "Content-Encoding", Value: "gzip"})
+		}
+		heads[variant] = httpserver.NewHead(http.StatusOK, fields)
+	}
+	return heads
+}()
 
 var (
 	notReadyResponse = newError(http.StatusServiceUnavailable,
@@ -36,14 +53,14 @@ var (
 	refusedResponse = httpserver.NewClosingResponse(http.StatusServiceUnavailable,
 		buildErrorFields(buildRetryFields(ReasonOverloaded)), []byte("this edge is at its viewer limit\n"))
 
-	unknownPathResponse   = newError(http.StatusNotFound, "unknown path: expected /live/{channel}/index.m3u8")
-	absentChannelResponse = newError(http.StatusNotFound, "the channel does not exist or is not broadcasting")
-	unknownRungResponse   = newError(http.StatusNotFound, "the channel has no such rung: index.m3u8 lists its rungs")
-	missingMediaResponse  = newError(http.StatusNotFound, "this media was lost, has expired or never existed")
-	tooFarAheadResponse   = newError(http.StatusBadRequest, "_HLS_msn and _HLS_part are too far beyond the live edge")
-	unknownMethodResponse = newError(http.StatusMethodNotAllowed, "expected GET, HEAD or OPTIONS", allowField)
-	streamedSegmentHead   = httpserver.NewStreamedResponse(http.StatusOK, mediaFields)
-	allowField            = httpserver.Field{Name: "Allow", Value: "GET, HEAD, OPTIONS"}
+	unknownPathResponse     = newError(http.StatusNotFound, "unknown path: expected /live/{channel}/index.m3u8")
+	absentChannelResponse   = newError(http.StatusNotFound, "the channel does not exist or is not broadcasting")
+	unknownRungResponse     = newError(http.StatusNotFound, "the channel has no such rung: index.m3u8 lists its rungs")
+	missingMediaResponse    = newError(http.StatusNotFound, "this media was lost, has expired or never existed")
+	tooFarAheadResponse     = newError(http.StatusBadRequest, "_HLS_msn and _HLS_part are too far beyond the live edge")
+	unknownMethodResponse   = newError(http.StatusMethodNotAllowed, "expected GET, HEAD or OPTIONS", allowField)
+	streamedSegmentResponse = mediaHead.NewStreamedResponse()
+	allowField              = httpserver.Field{Name: "Allow", Value: "GET, HEAD, OPTIONS"}
 
 	preflightResponse = httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
 		allowField,

@@ -29,7 +29,7 @@ func DetachSocket(conn syscall.Conn) (descriptor int, err error) {
 func (l *Loop) Adopt(conn *Conn, descriptor int, tlsConfig *tls.Config, handler Handler) error {
 	err := l.register(conn, descriptor, handler)
 	if err == nil && tlsConfig != nil {
-		conn.tls = newTLSSession(conn, tlsConfig, tls.Server)
+		conn.tls = newTLSServer(conn, tlsConfig)
 	}
 	return err
 }
@@ -54,7 +54,7 @@ func (l *Loop) Dial(address netip.AddrPort, options DialOptions, handler Handler
 		return nil, err
 	}
 	if options.TLSConfig != nil {
-		conn.tls = newTLSSession(conn, options.TLSConfig, tls.Client)
+		conn.tls = newTLSClient(conn, options.TLSConfig)
 	}
 	return conn, nil
 }

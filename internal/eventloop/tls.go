@@ -22,6 +22,9 @@ type tlsSession struct {
 	// input is ciphertext in the loop's buffer that records has not read yet.
 	input []byte
 
+	isServer bool
+	// hasAnswered means that the peer has received handshake messages from this side.
+	hasAnswered    bool
 	isScheduled    bool
 	resume         func() (struct{}, bool)
 	stop           func()
@@ -29,9 +32,15 @@ type tlsSession struct {
 	handshakeError error
 }
 
-func newTLSSession(owner *Conn, config *tls.Config, wrap func(net.Conn, *tls.Config) *tls.Conn) *tlsSession {
+func newTLSServer(owner *Conn, config *tls.Config) *tlsSession {
+	session := &tlsSession{owner: owner, isServer: true}
+	session.records = tls.Server(session, config)
+	return session
+}
+
+func newTLSClient(owner *Conn, config *tls.Config) *tlsSession {
 	session := &tlsSession{owner: owner}
-	session.records = wrap(session, config)
+	session.records = tls.Client(session, config)
 	return session
 }
 
@@ -82,6 +91,11 @@ func (s *tlsSession) stopHandshake() {
 }
 
 func (c *Conn) scheduleHandshake() {
+	if c.tls.isServer && c.tls.hasAnswered {
+		// The expensive step is done, and the client's first request is already waiting behind its last message.
+		c.advanceHandshake()
+		return
+	}
 	c.tls.isScheduled = true
 	c.updateInterest()
 	c.loop.handshakes.push(c)
@@ -100,6 +114,7 @@ func (c *Conn) advanceHandshake() {
 	}
 	_, isWaiting := session.resume()
 	session.isScheduled = false
+	session.hasAnswered = session.hasAnswered || len(c.loop.encryptedOutput) > 0
 	c.flushRecords()
 	if isWaiting {
 		c.updateInterest()
@@ -111,8 +126,9 @@ func (c *Conn) advanceHandshake() {
 	}
 	if c.state != stateClosed {
 		c.open()
-		// The handshake may have read application records along with its last message.
+		// The handshake may have read application records along with its last message, and left others unread.
 		c.decryptInput()
+		c.read()
 	}
 }
 

@@ -96,7 +96,7 @@ func (s testSession) ServeRequest(stream Stream, request *Request) {
 	case "/playlist":
 		stream.Respond(NewResponse(http.StatusOK, testFields, data), PriorityHigh)
 	case "/streamed":
-		stream.Begin(NewStreamedResponse(http.StatusOK, testFields))
+		stream.Begin(NewHead(http.StatusOK, testFields).NewStreamedResponse())
 		stream.Append([]byte("start"))
 		s.server.worker.Post(func() {
 			stream.Append(testData[:size+1])

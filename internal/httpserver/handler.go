@@ -69,7 +69,7 @@ const (
 type Stream interface {
 	// Respond sends a whole response.
 	Respond(source ResponseSource, priority Priority)
-	// Begin sends the head of a response from NewStreamedResponse.
+	// Begin sends the head of a response from Head.NewStreamedResponse.
 	Begin(response *Response)
 	// Append adds chunk to the body after Begin. chunk must be non-empty and immutable.
 	Append(chunk []byte)

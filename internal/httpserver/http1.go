@@ -86,6 +86,11 @@ func (p http1Protocol) addHead(output *batch, s *stream) {
 	response := s.takeResponse()
 	output.addCopy(response.http1Head)
 	output.addCopy(p.worker.http1Date)
+	if response.contentLength != "" {
+		output.addText("Content-Length: ")
+		output.addText(response.contentLength)
+		output.addText("\r\n")
+	}
 	if s.isChunked = response.bodySize == streamedSize && !s.isHTTP10; s.isChunked {
 		output.addText("Transfer-Encoding: chunked\r\n")
 	}

@@ -2,6 +2,9 @@ package httpserver
 
 import "golang.org/x/net/http2"
 
+// contentLengthName starts a literal field, without indexing, whose name is entry 28 of the HPACK static table.
+const contentLengthName = "\x0f\x0d"
+
 // fillBatch adds control frames, then high-priority responses, then the others in request order. Interleaving
 // equal streams would delay the part that a player needs first for the sake of one that it needs later.
 func (p *http2Protocol) fillBatch(output *batch) {
@@ -55,16 +58,18 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 
 // addHeadersFrame needs no CONTINUATION, because the application's own fields are far smaller than a frame.
 func (p *http2Protocol) addHeadersFrame(output *batch, s *stream) (isFinished bool) {
-	head, date := s.takeResponse().http2Head, p.worker.http2Date
-	var tableUpdate []byte
+	response, block := s.takeResponse(), p.worker.headerBlock[:0]
 	if !p.hasSentHead {
-		tableUpdate, p.hasSentHead = []byte{disableDynamicTable}, true
+		block, p.hasSentHead = append(block, disableDynamicTable), true
 	}
+	block = append(append(block, response.http2Head...), p.worker.http2Date...)
+	if digits := response.contentLength; digits != "" {
+		block = append(append(append(block, contentLengthName...), byte(len(digits))), digits...)
+	}
+	p.worker.headerBlock = block
 	flags := http2.FlagHeadersEndHeaders | getEndStreamFlag(s.isSent())
-	addFrameHeader(output, http2.FrameHeaders, flags, s.id, len(tableUpdate)+len(head)+len(date))
-	output.addCopy(tableUpdate)
-	output.addCopy(head)
-	output.addCopy(date)
+	addFrameHeader(output, http2.FrameHeaders, flags, s.id, len(block))
+	output.addCopy(block)
 	return s.isSent()
 }
 

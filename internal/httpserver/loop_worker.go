@@ -33,10 +33,11 @@ type loopWorker struct {
 	isDraining      bool
 	isOverloaded    bool
 
-	request Request
-	batch   batch
-	frames  *frameCodec
-	fields  fieldCollector
+	request     Request
+	batch       batch
+	headerBlock []byte
+	frames      *frameCodec
+	fields      fieldCollector
 	// sentSize is the output since the last tick.
 	sentSize int
 

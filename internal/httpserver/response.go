@@ -18,31 +18,56 @@ type Field struct {
 	Value string
 }
 
-// Response is an immutable response, encoded once for any number of streams.
-type Response struct {
-	status   int
-	fields   []Field
-	body     [][]byte
-	bodySize int
-	// closesConnection makes the server refuse further requests on the connection, and close it.
-	closesConnection bool
+// Head is a status and header fields, encoded once for any number of responses.
+type Head struct {
+	status int
+	fields []Field
 	// http1Head lacks the fields that depend on the connection or the time, and the final empty line. http2Head is a
 	// header block that uses no dynamic table, so it is valid on every connection.
 	http1Head []byte
 	http2Head []byte
 }
 
-// NewResponse returns a response whose body is the concatenation of body. It keeps fields and body.
-func NewResponse(status int, fields []Field, body ...[]byte) *Response {
-	response := &Response{status: status, fields: fields}
+// NewHead returns a head that keeps fields. They must not include Content-Length.
+func NewHead(status int, fields []Field) *Head {
+	code := strconv.Itoa(status)
+	head := &Head{status: status, fields: fields, http1Head: []byte("HTTP/1.1 " + code + " " + http.StatusText(status) + "\r\n")}
+	for _, field := range fields {
+		head.http1Head = appendHTTP1Field(head.http1Head, field)
+	}
+	head.http2Head = encodeHTTP2Fields(append([]Field{{":status", code}}, fields...)...)
+	return head
+}
+
+// Response is an immutable response, for any number of streams.
+type Response struct {
+	*Head
+	body     [][]byte
+	bodySize int
+	// contentLength is empty if the response has no such field.
+	contentLength string
+	// closesConnection makes the server refuse further requests on the connection, and close it.
+	closesConnection bool
+}
+
+// NewResponse returns a response whose body is the concatenation of body. It keeps the chunks.
+func (h *Head) NewResponse(body ...[]byte) *Response {
+	response := &Response{Head: h}
 	for _, chunk := range body {
 		if len(chunk) > 0 {
 			response.body = append(response.body, chunk)
 			response.bodySize += len(chunk)
 		}
 	}
-	response.encodeHeads()
+	if h.status != http.StatusNoContent {
+		response.contentLength = strconv.Itoa(response.bodySize)
+	}
 	return response
+}
+
+// NewResponse returns a response with a head of its own.
+func NewResponse(status int, fields []Field, body ...[]byte) *Response {
+	return NewHead(status, fields).NewResponse(body...)
 }
 
 // NewClosingResponse is like NewResponse, but the server closes the connection after it.
@@ -52,39 +77,17 @@ func NewClosingResponse(status int, fields []Field, body ...[]byte) *Response {
 	return response
 }
 
-// NewStreamedResponse returns a head for Stream.Begin.
-func NewStreamedResponse(status int, fields []Field) *Response {
-	response := &Response{status: status, fields: fields, bodySize: streamedSize}
-	response.encodeHeads()
-	return response
-}
+// NewStreamedResponse returns a response for Stream.Begin.
+func (h *Head) NewStreamedResponse() *Response { return &Response{Head: h, bodySize: streamedSize} }
 
 // GetResponse implements ResponseSource.
 func (r *Response) GetResponse() *Response { return r }
 
 // GetStatus returns the status code.
-func (r *Response) GetStatus() int { return r.status }
+func (h *Head) GetStatus() int { return h.status }
 
 // GetBody returns the body's non-empty chunks, which the caller must not modify.
 func (r *Response) GetBody() [][]byte { return r.body }
-
-func (r *Response) hasContentLength() bool {
-	return r.bodySize != streamedSize && r.status != http.StatusNoContent
-}
-
-func (r *Response) encodeHeads() {
-	status := strconv.Itoa(r.status)
-	http1Head := append(make([]byte, 0, 320), "HTTP/1.1 "+status+" "+http.StatusText(r.status)+"\r\n"...)
-	fields := make([]Field, 0, 12)
-	fields = append(append(fields, Field{":status", status}), r.fields...)
-	if r.hasContentLength() {
-		fields = append(fields, Field{"Content-Length", strconv.Itoa(r.bodySize)})
-	}
-	for _, field := range fields[1:] {
-		http1Head = appendHTTP1Field(http1Head, field)
-	}
-	r.http1Head, r.http2Head = http1Head, encodeHTTP2Fields(fields...)
-}
 
 func appendHTTP1Field(head []byte, field Field) []byte {
 	return append(append(append(append(head, field.Name...), ": "...), field.Value...), "\r\n"...)

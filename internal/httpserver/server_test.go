@@ -121,7 +121,7 @@ func TestAbortedBodyIsAnError(t *testing.T) {
 		go func() {
 			stream := <-server.held
 			server.run(func() {
-				stream.Begin(NewStreamedResponse(http.StatusOK, testFields))
+				stream.Begin(NewHead(http.StatusOK, testFields).NewStreamedResponse())
 				stream.Append([]byte("first"))
 			})
 			streams <- stream

@@ -3,7 +3,6 @@ package httpserver
 import (
 	"context"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -83,8 +82,8 @@ func writeStandardHead(writer http.ResponseWriter, response *Response) {
 	for _, field := range response.fields {
 		header.Add(field.Name, field.Value)
 	}
-	if response.hasContentLength() {
-		header.Set("Content-Length", strconv.Itoa(response.bodySize))
+	if response.contentLength != "" {
+		header.Set("Content-Length", response.contentLength)
 	}
 	if response.closesConnection {
 		header.Set("Connection", "close")
