@@ -142,10 +142,13 @@ func (f *benchOutputFlags) publish(command *cobra.Command, build func() (*bench.
 	if err != nil {
 		return err
 	}
-	report.SplitDeliveryDelay(windows)
+	report.SplitDelays(windows)
 	err = report.WriteSummary(command.OutOrStdout())
 	for _, path := range f.reportPaths {
 		err = errors.Join(err, report.WriteFile(path, report.Scenario, report))
+	}
+	if report.FailureCount > 0 {
+		err = errors.Join(err, fmt.Errorf("%d encoders or faults failed", report.FailureCount))
 	}
 	if report.ViolationCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations", report.ViolationCount))

@@ -13,6 +13,9 @@ import (
 )
 
 const (
+	// maxEventCount bounds the work between two runs of the timers, and scheduleEventCount between two of a Schedule.
+	maxEventCount      = 256
+	scheduleEventCount = 32
 	// readSize is the most that one connection reads before the next one has its turn.
 	readSize = 256 << 10
 	// coalescingDelay is the time for which an idle loop lets frequent events accumulate. Waking a thread that waits
@@ -32,6 +35,7 @@ type Loop struct {
 	connections []*Conn
 	timers      timerHeap
 	schedule    Schedule
+	eventLimit  int
 
 	urgentWrites    queue[*Conn]
 	scheduledWrites queue[queuedConn]
@@ -67,7 +71,7 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	now := time.Now()
-	return &Loop{poller: poller, burstNumber: 1, now: now, lastFullPoll: now, earliestArrival: now}, nil
+	return &Loop{poller: poller, eventLimit: maxEventCount, burstNumber: 1, now: now, lastFullPoll: now, earliestArrival: now}, nil
 }
 
 // Schedule is a source of timed work besides the loop's own timers.
@@ -79,7 +83,9 @@ type Schedule interface {
 }
 
 // SetSchedule must be called before Run. Handlers may then rely on the schedule having reached Now.
-func (l *Loop) SetSchedule(schedule Schedule) { l.schedule = schedule }
+func (l *Loop) SetSchedule(schedule Schedule) {
+	l.schedule, l.eventLimit = schedule, scheduleEventCount
+}
 
 // Now returns the time at which the current iteration's poll returned.
 func (l *Loop) Now() time.Time { return l.now }
@@ -141,9 +147,9 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 	var result pollResult
 	if isCoalescing {
 		sleep(min(timeout, coalescingDelay))
-		result, err = l.poller.wait(0)
+		result, err = l.poller.wait(0, l.eventLimit)
 	} else {
-		result, err = l.poller.wait(timeout)
+		result, err = l.poller.wait(timeout, l.eventLimit)
 	}
 	if err != nil {
 		return false, err

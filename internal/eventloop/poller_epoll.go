@@ -11,9 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxEventCount bounds the work between two runs of the timers.
-const maxEventCount = 256
-
 type poller struct {
 	epollDescriptor int
 	wakeDescriptor  int
@@ -67,15 +64,15 @@ func getEventMask(conditions interest) uint32 {
 	return mask
 }
 
-func (p *poller) wait(timeout time.Duration) (pollResult, error) {
-	count, err := unix.EpollWait(p.epollDescriptor, p.kernelEvents[:], roundUpToMilliseconds(timeout))
+func (p *poller) wait(timeout time.Duration, eventLimit int) (pollResult, error) {
+	count, err := unix.EpollWait(p.epollDescriptor, p.kernelEvents[:eventLimit], roundUpToMilliseconds(timeout))
 	if errors.Is(err, unix.EINTR) {
 		return pollResult{isTruncated: true}, nil
 	}
 	if err != nil {
 		return pollResult{}, os.NewSyscallError("epoll_wait", err)
 	}
-	result := pollResult{events: p.events[:0], isTruncated: count == maxEventCount}
+	result := pollResult{events: p.events[:0], isTruncated: count == eventLimit}
 	for _, kernelEvent := range p.kernelEvents[:count] {
 		if int(kernelEvent.Fd) == p.wakeDescriptor {
 			result.isWoken = true

@@ -35,7 +35,8 @@ func (p *poller) modify(descriptor int, conditions interest) error {
 
 func (p *poller) remove(descriptor int) { delete(p.interests, descriptor) }
 
-func (p *poller) wait(timeout time.Duration) (pollResult, error) {
+// wait has no event limit, because a shorter result would not make the next call cheaper.
+func (p *poller) wait(timeout time.Duration, _ int) (pollResult, error) {
 	p.requests = append(p.requests[:0], unix.PollFd{Fd: int32(p.wakeReader.Fd()), Events: unix.POLLIN})
 	for descriptor, conditions := range p.interests {
 		request := unix.PollFd{Fd: int32(descriptor)}

@@ -50,24 +50,27 @@ func TestMergeSumsShards(t *testing.T) {
 	merged, err := mergeResults(t, newResult(0, 2, 3*time.Millisecond), newResult(1, 2, 20*time.Millisecond))
 	require.NoError(t, err)
 	require.True(t, merged.IsValid)
-	require.Equal(t, Delay{Count: 2, P50: 3, P99: 20, Max: 20}, merged.DeliveryDelay)
+	require.Equal(t, Delay{Count: 2, P50: 3, P99: 20, Max: 20}, merged.DeliveryDelay.Delay)
 	require.Equal(t, 2, merged.Roles["edge"].ProcessCount)
 	require.InDelta(t, 1, merged.Roles["edge"].Cores, 1e-9)
 	require.InDelta(t, 0.04, merged.EdgeIngressRatio, 1e-9)
 
 	window, err := ParseWindow("1s-5s")
 	require.NoError(t, err)
-	merged.SplitDeliveryDelay([]Window{window})
-	require.Equal(t, []WindowDelay{{"1s-5s", Delay{1, 20, 20, 20}}, {"other", Delay{1, 3, 3, 3}}}, merged.Windows)
+	merged.SplitDelays([]Window{window})
+	require.Equal(t, []WindowDelay{{"1s-5s", Delay{1, 20, 20, 20}}, {"other", Delay{1, 3, 3, 3}}}, merged.DeliveryDelay.Windows)
 }
 
 func TestMergeMarksRunsThatDoNotDescribeTheScenario(t *testing.T) {
 	interrupted := newResult(0, 1, 0)
 	interrupted.ElapsedSeconds = 4
+	failed := newResult(0, 1, 0)
+	failed.Failures = []string{"an encoder was refused"}
 	for reason, result := range map[string]*ShardResult{
 		"viewer shards [0 2] of 3 have no result": newResult(1, 3, 0),
 		"p99 timer delay is 21 ms":                newResult(0, 1, 21*time.Millisecond),
 		"interrupted after 4 s":                   interrupted,
+		"an encoder was refused":                  failed,
 	} {
 		merged, err := mergeResults(t, result)
 		require.NoError(t, err)

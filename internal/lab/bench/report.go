@@ -2,7 +2,6 @@ package bench
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"vaselka/internal/lab/checker"
@@ -23,14 +22,14 @@ type Report struct {
 	// IsValid is false if the figures do not describe the scenario, for the InvalidReasons.
 	IsValid        bool     `json:"valid"`
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	// FailureCount counts those reasons that are errors: encoders that stopped, and faults that were not injected.
+	FailureCount int `json:"failure_count"`
 	*report.Report
 
-	DeliveryDelay Delay `json:"delivery_delay"`
-	// Windows divides DeliveryDelay, if SplitDeliveryDelay was called.
-	Windows []WindowDelay `json:"delivery_delay_windows,omitempty"`
-	// DeliveryDelayP99BySecond is in milliseconds, indexed by the second of ingest.
-	DeliveryDelayP99BySecond []float64 `json:"delivery_delay_p99_ms_by_second"`
-	TimerDelay               Delay     `json:"timer_delay"`
+	// DeliveryDelay is measured at unshaped viewers, and SocketDelay at all sockets; see loadgen.Result.
+	DeliveryDelay PartDelay `json:"delivery_delay"`
+	SocketDelay   PartDelay `json:"socket_delay"`
+	TimerDelay    Delay     `json:"timer_delay"`
 	// LateShardCount counts the shards whose own p99 timer delay is above the limit.
 	LateShardCount int `json:"late_shard_count"`
 
@@ -43,15 +42,6 @@ type Report struct {
 	Check            *checker.Report `json:"check,omitempty"`
 
 	elapsedSeconds float64
-	deliveryDelays []report.Histogram
-}
-
-// Delay summarizes a distribution, in milliseconds that are rounded up.
-type Delay struct {
-	Count int     `json:"count"`
-	P50   float64 `json:"p50_ms"`
-	P99   float64 `json:"p99_ms"`
-	Max   float64 `json:"max_ms"`
 }
 
 // RoleUsage is the sum over the processes of one role.
@@ -61,16 +51,6 @@ type RoleUsage struct {
 	Cores    float64 `json:"cores"`
 	MaxCores float64 `json:"max_cores"`
 	usage.Usage
-}
-
-func summarizeDelays(histogram report.Histogram) Delay {
-	quantiles := histogram.GetQuantiles(0.5, 0.99, 1)
-	convert := func(seconds float64) float64 { return math.Round(seconds * 1000) }
-	summary := Delay{P50: convert(quantiles[0]), P99: convert(quantiles[1]), Max: convert(quantiles[2])}
-	for _, count := range histogram {
-		summary.Count += int(count)
-	}
-	return summary
 }
 
 func (d Delay) exceedsTimerLimit() bool { return d.P99 > float64(timerDelayLimit.Milliseconds()) }
@@ -83,6 +63,10 @@ func buildReport(results []*ShardResult) *Report {
 	var weights map[string]float64
 	for _, result := range results {
 		built.addUsage(result)
+		for _, failure := range result.Failures {
+			built.invalidate(failure)
+			built.FailureCount++
+		}
 		built.elapsedSeconds = min(built.elapsedSeconds, result.ElapsedSeconds)
 		if result.Load != nil {
 			load.Merge(result.Load)
@@ -93,11 +77,8 @@ func buildReport(results []*ShardResult) *Report {
 	}
 	built.Report, built.Traffic = report.Build(load.Viewers, weights), load.Traffic
 	built.ViolationCount += load.Traffic.InvalidBodies.Count()
-	built.TimerDelay, built.deliveryDelays = summarizeDelays(load.TimerDelays), load.DeliveryDelays
-	built.DeliveryDelay = built.summarizeDeliveryDelays(func(time.Duration) bool { return true })
-	for _, delays := range load.DeliveryDelays {
-		built.DeliveryDelayP99BySecond = append(built.DeliveryDelayP99BySecond, summarizeDelays(delays).P99)
-	}
+	built.TimerDelay = summarizeDelays(load.TimerDelays)
+	built.DeliveryDelay, built.SocketDelay = summarizeSeries(load.DeliveryDelays), summarizeSeries(load.SocketDelays)
 	if load.Traffic.BodyBytes > 0 {
 		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -47,6 +48,8 @@ type ShardResult struct {
 	RunsEncoders bool           `json:"runs_encoders"`
 	// ElapsedSeconds is less than DurationSeconds if the process was interrupted.
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	// Failures describes the encoders that stopped, and a fault that could not be injected.
+	Failures []string `json:"failures,omitempty"`
 	// Load and Weights are nil in a process without viewers.
 	Load      *loadgen.Result      `json:"load,omitempty"`
 	Weights   map[string]float64   `json:"weights,omitempty"`
@@ -72,7 +75,24 @@ func (r *run) newShardResult() *ShardResult {
 	return result
 }
 
+// roundSeconds keeps a hundredth of a viewer-second, and whole kbit/s. Full precision would double the file's size.
+func (s *ShardResult) roundSeconds() {
+	if s.Load == nil {
+		return
+	}
+	for _, group := range s.Load.Viewers.Groups {
+		for index := range group.Seconds {
+			second := &group.Seconds[index]
+			for _, value := range []*float64{&second.ScheduledTime, &second.AnnouncementTime, &second.ReachedTime} {
+				*value = math.Round(*value*100) / 100
+			}
+			second.BitrateSum, second.BitrateSquareSum = math.Round(second.BitrateSum), math.Round(second.BitrateSquareSum)
+		}
+	}
+}
+
 func (s *ShardResult) writeFile(directory string) error {
+	s.roundSeconds()
 	file, err := os.Create(filepath.Join(directory, resultFileName))
 	if err != nil {
 		return err

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"vaselka/internal/admin"
 	"vaselka/internal/lab/chaos"
 	"vaselka/internal/lab/encoder"
@@ -49,7 +47,9 @@ type run struct {
 	startTime    time.Time
 	// injector is nil unless the scenario has faults.
 	injector *chaos.Injector
-	faultErr error
+
+	failureMutex sync.Mutex
+	failures     []string
 }
 
 // Run runs this process's part of a scenario. If ctx ends after the start, the report covers the time until then.
@@ -64,13 +64,26 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) (
 	if err == nil {
 		built, err = r.buildReport(result)
 	}
-	if options.DataDirectory == "" {
-		if err == nil && built.ViolationCount == 0 && r.faultErr == nil || r.cluster == nil && options.OutputDirectory != "" || ctx.Err() != nil {
-			return built, errors.Join(err, os.RemoveAll(r.directory))
-		}
-		fmt.Fprintf(options.Progress, "the run's files are kept in %s\n", r.directory)
+	if options.DataDirectory != "" {
+		return built, err
 	}
-	return built, err
+	hasFailed := ctx.Err() == nil && (err != nil || built.ViolationCount > 0 || len(r.failures) > 0)
+	if hasEvidence := r.cluster != nil || options.OutputDirectory == "" && result != nil; hasFailed && hasEvidence {
+		fmt.Fprintf(options.Progress, "the run's files are kept in %s\n", r.directory)
+		return built, err
+	}
+	return built, errors.Join(err, os.RemoveAll(r.directory))
+}
+
+// addFailure lets the run go on, because the other shards do and because its history shows the cause.
+func (r *run) addFailure(err error) {
+	if err == nil {
+		return
+	}
+	fmt.Fprintf(r.options.Progress, "error: %v\n", err)
+	r.failureMutex.Lock()
+	defer r.failureMutex.Unlock()
+	r.failures = append(r.failures, err.Error())
 }
 
 // prepare finds every error in the input before it creates anything.
@@ -130,19 +143,18 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 			defer r.deleteChannels(ctx)
 		}
 	}
-	// An encoder that the cluster refuses ends the run.
 	ctx, stopEncoders := context.WithCancel(ctx)
+	var encoders sync.WaitGroup
+	defer encoders.Wait()
 	defer stopEncoders()
-	group, ctx := errgroup.WithContext(ctx)
 	for _, host := range r.hosts {
-		group.Go(func() error { return host.Run(ctx) })
+		encoders.Go(func() { r.addFailure(host.Run(ctx)) })
 	}
 	result, err = r.measure(ctx)
 	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {
 		sleepUntil(ctx, time.Now().Add(encoderOverrun))
 	}
-	stopEncoders()
-	return result, cmp.Or(group.Wait(), err)
+	return result, err
 }
 
 // connect prepares the clients of the cluster's endpoints.
@@ -198,24 +210,18 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	return result, err
 }
 
-// injectFaults lets the run go on after a failure, because its history shows the cause.
 func (r *run) injectFaults(ctx context.Context) {
 	sleepUntil(ctx, r.startTime)
 	logger := slog.New(slog.NewTextHandler(r.options.Progress, nil))
-	r.faultErr = r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, Recorder: r.recorder, Logger: logger})
-	if r.faultErr != nil {
-		logger.Error("fault injection stopped", "error", r.faultErr)
-	}
+	r.addFailure(r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, Recorder: r.recorder, Logger: logger}))
 }
 
 func (r *run) buildReport(result *ShardResult) (*Report, error) {
+	result.Failures = r.failures
 	if err := result.writeFile(r.historyDirectory); err != nil {
 		return nil, err
 	}
 	built := buildReport([]*ShardResult{result})
-	if r.faultErr != nil {
-		built.invalidate(r.faultErr.Error())
-	}
 	if !r.options.isWholeRun() {
 		return built, nil
 	}

@@ -42,16 +42,22 @@ func (d Delay) String() string {
 	return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms, max %.0f ms (%d samples)", d.P50, d.P99, d.Max, d.Count)
 }
 
+func (d *PartDelay) write(output io.Writer, title string) {
+	if d.Count == 0 {
+		return
+	}
+	fmt.Fprintf(output, "%s: %v\n", title, d.Delay)
+	for _, window := range d.Windows {
+		fmt.Fprintf(output, "  %s: %v\n", window.Window, window.Delay)
+	}
+}
+
 func (r *Report) writeTraffic(output io.Writer) {
 	fmt.Fprintf(output, "\nverified: %d parts, %.2f GB (%.2f Gbit/s) over %s, in %d requests on %d connections\n",
 		r.Traffic.PartCount, float64(r.Traffic.BodyBytes)/1e9, r.convertToGigabitRate(float64(r.Traffic.BodyBytes)),
 		r.Protocol, r.Traffic.RequestCount, r.Traffic.ConnectionCount)
-	if r.DeliveryDelay.Count > 0 {
-		fmt.Fprintf(output, "delivery delay: %v\n", r.DeliveryDelay)
-	}
-	for _, window := range r.Windows {
-		fmt.Fprintf(output, "  %s: %v\n", window.Window, window.Delay)
-	}
+	r.DeliveryDelay.write(output, "delivery delay")
+	r.SocketDelay.write(output, "socket delay")
 	fmt.Fprintf(output, "timer delay: %v; %d shards above the limit\n", r.TimerDelay, r.LateShardCount)
 	writeMessages(output, "failures", r.Traffic.Failures)
 	writeMessages(output, "INVALID BODIES", r.Traffic.InvalidBodies)

@@ -26,12 +26,13 @@ sub vcl_backend_response {
 }
 `
 
-// varnishParameters were the cheapest in a comparison with the defaults; see docs/benchmarks.md.
 var (
+	// Logging headers is work that the other servers do not do.
 	varnishParameters = []string{
 		"timeout_idle=120", "listen_depth=4096",
 		"vsl_mask=-ReqHeader,-RespHeader,-RespUnset,-ReqUnset,-VCL_call,-VCL_return,-Timestamp",
 	}
+	// A few threads with a long queue wake all waiters at once, and avoid a thread per viewer.
 	varnishHTTP1Parameters = []string{
 		"thread_pools=2", "thread_pool_min=20", "thread_pool_max=20", "thread_queue_limit=100000",
 		"rush_exponent=10000", "timeout_linger=0.001",

@@ -40,10 +40,10 @@ func (c *coalescer) observePlaylist(playlist *player.Playlist, now time.Duration
 	c.earliestPublication = min(captureEnd+encoder.IngestDelay+minPartInterval, now+maxCoalescingTime)
 }
 
-func (c *coalescer) send(conn httpclient.Conn, d *download, now time.Duration) {
+func (c *coalescer) send(conn httpclient.Conn, d *download) {
 	request := &d.request
 	isHeld := (request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(c.nextPosition)
-	if isHeld && c.waitingConn == nil && now < c.earliestPublication {
+	if isHeld && c.waitingConn == nil && d.sendTime < c.earliestPublication {
 		conn.SendLater(d.name, d)
 		c.waitingConn = conn
 		return

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"vaselka/internal/lab/content"
 	"vaselka/internal/lab/history"
@@ -19,6 +20,8 @@ type download struct {
 	connection *connection
 	request    player.Request
 	header     httpclient.Header
+	// sendTime is set by a sink that needs it.
+	sendTime time.Duration
 	// name[:pathSize] is the request's path. Within a segment, the index of the current part follows it.
 	name     []byte
 	pathSize int
@@ -84,7 +87,7 @@ func (d *download) readSegment(data []byte) {
 			return
 		}
 		t.network.traffic.PartCount++
-		if t.sink.handlePart(&d.request, part); isActive() {
+		if t.sink.handlePart(d, part); isActive() {
 			d.request.Position.Part++
 		}
 	}
@@ -143,7 +146,7 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 	d.record.setMedia(part)
 	if err == nil && d.request.Kind == player.RequestPart {
 		t.network.traffic.PartCount++
-		t.sink.handlePart(&d.request, part) // For a part request, this causes no action.
+		t.sink.handlePart(d, part) // For a part request, this causes no action.
 	}
 	return document, err
 }

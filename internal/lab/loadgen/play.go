@@ -201,8 +201,8 @@ func (w *watcher) HandleBody(id player.RequestID, byteCount int) {
 	w.player.HandleProgress(w.getTime(), id, request.byteCount)
 }
 
-func (w *watcher) handlePart(request *player.Request, _ *history.Media) {
-	if request.Kind == player.RequestSegment {
+func (w *watcher) handlePart(d *download, _ *history.Media) {
+	if request := &d.request; request.Kind == player.RequestSegment {
 		w.player.HandleChunk(w.getTime(), request.ID, w.requests[request.ID].byteCount)
 	}
 }

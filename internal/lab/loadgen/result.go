@@ -14,10 +14,12 @@ type Result struct {
 	Traffic Traffic        `json:"traffic"`
 	// Packets is zero without the packet-level shaper.
 	Packets tun.Statistics `json:"packets,omitzero"`
-	// TimerDelays has one value per timer of the players and the shaper. DeliveryDelays has one per part at an
-	// unshaped viewer, and is indexed by the second of the part's ingest. Both are in seconds.
-	TimerDelays    report.Histogram   `json:"timer_delays"`
-	DeliveryDelays []report.Histogram `json:"delivery_delays"`
+	// TimerDelays has one value, in seconds, for each time that a viewer was due to run.
+	TimerDelays report.Histogram `json:"timer_delays"`
+	// DeliveryDelays has one value per part at an unshaped viewer. SocketDelays has one per part that any viewer had
+	// requested in advance, measured before the stream-level shaper. It includes the wait for a busy worker.
+	DeliveryDelays DelaySeries `json:"delivery_delays"`
+	SocketDelays   DelaySeries `json:"socket_delays"`
 }
 
 // NewResult returns an empty result.
@@ -25,20 +27,34 @@ func NewResult() *Result {
 	return &Result{Viewers: new(report.Result), TimerDelays: report.Histogram{}}
 }
 
-// addDelay rounds up to milliseconds, which keeps the histogram small.
-func addDelay(histogram report.Histogram, delay time.Duration) {
-	histogram.Add((max(0, delay) + time.Millisecond - 1).Truncate(time.Millisecond).Seconds())
+// Delays are rounded up, which keeps the histograms small.
+const (
+	delayResolution       = time.Millisecond
+	socketDelayResolution = 10 * time.Millisecond
+)
+
+func addDelay(histogram report.Histogram, delay, resolution time.Duration) {
+	histogram.Add((max(0, delay) + resolution - 1).Truncate(resolution).Seconds())
 }
 
-func (r *Result) getDeliveryDelays(secondIndex int) report.Histogram {
-	for len(r.DeliveryDelays) <= secondIndex {
-		r.DeliveryDelays = append(r.DeliveryDelays, report.Histogram{})
+// DelaySeries holds delays of parts in seconds, indexed by the second of the part's ingest.
+type DelaySeries []report.Histogram
+
+func (s *DelaySeries) getSecond(index int) report.Histogram {
+	for len(*s) <= index {
+		*s = append(*s, report.Histogram{})
 	}
-	return r.DeliveryDelays[secondIndex]
+	return (*s)[index]
 }
 
-func (r *Result) addDeliveryDelay(ingestTime, delay time.Duration) {
-	addDelay(r.getDeliveryDelays(int(ingestTime/time.Second)), delay)
+func (s *DelaySeries) add(ingestTime, arrivalTime, resolution time.Duration) {
+	addDelay(s.getSecond(int(ingestTime/time.Second)), arrivalTime-ingestTime, resolution)
+}
+
+func (s *DelaySeries) merge(other DelaySeries) {
+	for index, delays := range other {
+		s.getSecond(index).Merge(delays, 1)
+	}
 }
 
 // Merge adds other to r.
@@ -47,7 +63,6 @@ func (r *Result) Merge(other *Result) {
 	r.Traffic.merge(&other.Traffic)
 	r.Packets.Add(other.Packets)
 	r.TimerDelays.Merge(other.TimerDelays, 1)
-	for secondIndex, delays := range other.DeliveryDelays {
-		r.getDeliveryDelays(secondIndex).Merge(delays, 1)
-	}
+	r.DeliveryDelays.merge(other.DeliveryDelays)
+	r.SocketDelays.merge(other.SocketDelays)
 }

@@ -33,7 +33,7 @@ type session struct {
 	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
 	// due at the origin after measurementStart.
 	measuresDelay    bool
-	measurementStart time.Time
+	measurementStart time.Duration
 	nextPosition     player.Position
 }
 
@@ -51,7 +51,7 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	channel := w.config.Scenario.Channels.FormatName(planned.Channel)
 	s := &session{
 		worker: w, measuresDelay: config.Path.Trace == nil,
-		measurementStart: w.config.StartTime.Add(config.Join + startupTime),
+		measurementStart: config.Join + startupTime,
 	}
 	s.transport = transport{
 		network: &w.network, sink: s, url: config.Player.URL, channel: encoder.HashChannel(channel), verifiesMedia: true,
@@ -91,7 +91,10 @@ func (s *session) scheduleWake() {
 	s.wakeTimer.Set(wakeTime)
 }
 
-func (s *session) send(conn httpclient.Conn, d *download) { s.coalescer.send(conn, d, s.worker.now) }
+func (s *session) send(conn httpclient.Conn, d *download) {
+	d.sendTime = s.worker.now
+	s.coalescer.send(conn, d)
+}
 
 func (s *session) HandleEnd(id player.RequestID, document viewer.Document) {
 	if s.coalescesRequests && document.Playlist != nil {
@@ -118,13 +121,15 @@ func (w *worker) startRecording(planned scenario.Session, config viewer.Config) 
 	return started
 }
 
-func (s *session) handlePart(request *player.Request, part *history.Media) {
-	startTime := s.worker.config.StartTime
-	if s.measuresDelay && !request.Position.IsBefore(s.nextPosition) {
-		s.nextPosition = player.Position{Sequence: request.Position.Sequence, Part: request.Position.Part + 1}
-		if ingestTime := content.GetIngestTime(part); ingestTime.After(s.measurementStart) {
-			s.worker.result.addDeliveryDelay(ingestTime.Sub(startTime), time.Since(ingestTime))
-		}
+func (s *session) handlePart(d *download, part *history.Media) {
+	w, position := s.worker, d.request.Position
+	ingestTime := content.GetIngestTime(part).Sub(w.config.StartTime)
+	if ingestTime > d.sendTime && s.transport.attachment == nil {
+		w.result.SocketDelays.add(ingestTime, w.now, socketDelayResolution)
 	}
-	s.HandlePartEnd(request.ID, content.GetCaptureTime(part).Sub(startTime))
+	if s.measuresDelay && !position.IsBefore(s.nextPosition) && ingestTime > s.measurementStart {
+		s.nextPosition = player.Position{Sequence: position.Sequence, Part: position.Part + 1}
+		w.result.DeliveryDelays.add(ingestTime, time.Since(w.config.StartTime), delayResolution)
+	}
+	s.HandlePartEnd(d.request.ID, content.GetCaptureTime(part).Sub(w.config.StartTime))
 }

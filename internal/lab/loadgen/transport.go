@@ -25,7 +25,7 @@ type sink interface {
 	// send writes a request, now or later.
 	send(conn httpclient.Conn, d *download)
 	// handlePart reports the end of a part, which is nil if the transport does not verify media.
-	handlePart(request *player.Request, part *history.Media)
+	handlePart(d *download, part *history.Media)
 }
 
 // transport performs one player's requests on real sockets. It implements viewer.Transport.

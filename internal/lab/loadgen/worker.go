@@ -56,7 +56,7 @@ func (w *worker) RunUntil(now time.Time) {
 	w.selectSession(nil)
 	w.now = now.Sub(w.config.StartTime)
 	for dueTime := w.scheduler.GetNextTime(); dueTime <= w.now; dueTime = w.scheduler.GetNextTime() {
-		addDelay(w.result.TimerDelays, w.now-dueTime)
+		addDelay(w.result.TimerDelays, w.now-dueTime, delayResolution)
 		w.scheduler.RunUntil(dueTime)
 	}
 	w.scheduler.RunUntil(w.now)
