@@ -28,7 +28,9 @@ func (q *Queue[T]) Pop() T {
 	var item T
 	item, q.items[q.head] = q.items[q.head], item
 	q.head = (q.head + 1) & (len(q.items) - 1)
-	q.count--
+	if q.count--; q.count == 0 {
+		q.head = 0 // A queue that is often empty then keeps to the same few cache lines.
+	}
 	return item
 }
 

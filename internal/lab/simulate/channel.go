@@ -11,8 +11,8 @@ import (
 const (
 	partFrameCount = encoder.DefaultFrameRate / segmentPartCount
 	frameDuration  = time.Second / encoder.DefaultFrameRate
-	// pipelineDelay is the time from a part's last frame at the origin to its publication at an edge.
-	pipelineDelay = 10 * time.Millisecond
+	// pipelineDelay is the time from a part's last frame at the origin to its publication at an idle edge.
+	pipelineDelay = 8 * time.Millisecond
 	// publicationDelay counts from the capture of a part's first frame.
 	publicationDelay = media.PartTarget - frameDuration + encoder.IngestDelay + pipelineDelay
 
