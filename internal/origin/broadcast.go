@@ -72,7 +72,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	b := &broadcast{
 		service:             service,
 		writer:              writer,
-		logger:              service.config.Logger.With("channel", writer.Channel, "timeline", writer.Timeline),
+		logger:              service.config.Logger.With("channel", writer.Channel, "timeline", writer.Timeline.String()),
 		startTime:           now,
 		inputs:              make(chan encoderInput, inputQueueLength),
 		calls:               make(chan func()),

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -96,7 +97,7 @@ func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
 		acceptance.NextEntry = b.committed.NextEntry
 	}
 	conn.Accept(acceptance)
-	b.logger.Info("encoder connected", "session", hello.SessionID, "attempt", hello.Attempt,
+	b.logger.Info("encoder connected", "session", fmt.Sprintf("%016x", hello.SessionID), "attempt", hello.Attempt,
 		"is_resumed", isResumed, "is_forwarded", conn.IsForwarded, "rung_count", len(hello.Format.Video))
 	return nil
 }
