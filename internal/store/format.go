@@ -40,7 +40,7 @@ func encodeEntryHead(entry Entry, batchNumber uint32) []byte {
 
 // scanFile returns the file's intact entries, and whether it has damaged bytes too. It reads payloads only in the
 // last batch: a batch is written after the previous one has been synced, so no earlier batch can be torn.
-func scanFile(file *logFile) (locations []location, isDamaged bool, err error) {
+func scanFile(file *logFile, isSynced bool) (locations []location, isDamaged bool, err error) {
 	header := make([]byte, len(fileHeader))
 	if _, err := file.ReadAt(header, 0); err != nil || string(header[:len(fileMagic)]) != fileMagic {
 		return nil, file.size > 0, nil //nolint:nilerr // A file without a header has no entries.
@@ -62,6 +62,9 @@ func scanFile(file *logFile) (locations []location, isDamaged bool, err error) {
 	// Intact entries show that the version byte itself is damaged: another version changes what the checksum covers.
 	if version := header[len(fileMagic)]; version > formatVersion && len(locations) == 0 {
 		return nil, false, fmt.Errorf("%w: %s has version %d, expected %d", ErrUnknownVersion, file.name, version, formatVersion)
+	}
+	if !isSynced && offset == file.size { // The page cache returns a batch that the disk has refused.
+		return locations[:lastBatchStart], true, nil
 	}
 	for index := lastBatchStart; index < len(locations); index++ {
 		if _, err := locations[index].readRecord(); err != nil {

@@ -100,11 +100,7 @@ func (s *Store) recoverFile(name string, now time.Duration) error {
 	file := &logFile{File: handle, name: name, size: size, expiresAt: now + recoveredRetention}
 	s.files = append(s.files, file)
 	// A killed process leaves its last batch in the page cache, and a listed entry counts as a durable copy.
-	if file.Sync() != nil {
-		s.damagedFileCount++
-		return nil //nolint:nilerr // Other stores hold the records.
-	}
-	locations, isDamaged, err := scanFile(file)
+	locations, isDamaged, err := scanFile(file, file.Sync() == nil)
 	if isDamaged {
 		s.damagedFileCount++
 	}
