@@ -45,7 +45,7 @@ func TestMain(m *testing.M) {
 }
 
 // startCluster starts a cluster on free ports. If the test fails, it prints the end of each node's log.
-func startCluster(t *testing.T, config launcher.Config) *launcher.Cluster {
+func startCluster(t testing.TB, config launcher.Config) *launcher.Cluster {
 	t.Helper()
 	config.Executable = executablePath
 	if config.DataDirectory == "" {
@@ -62,7 +62,7 @@ func startCluster(t *testing.T, config launcher.Config) *launcher.Cluster {
 	return cluster
 }
 
-func printLogs(t *testing.T, cluster *launcher.Cluster) {
+func printLogs(t testing.TB, cluster *launcher.Cluster) {
 	const lineCount = 8
 	for _, node := range cluster.Nodes {
 		data, _ := os.ReadFile(node.LogPath)
@@ -102,7 +102,7 @@ func waitUntilPlaying(t *testing.T, cluster *launcher.Cluster, name string) {
 }
 
 // waitUntil polls condition on the test's goroutine, so condition may use require.
-func waitUntil(t *testing.T, description string, condition func() bool) {
+func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(25 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timed out waiting for %s", description)
@@ -131,7 +131,7 @@ func runFailingVaselka(t *testing.T, arguments ...string) string {
 }
 
 // fetchURL returns the status code and the body of a GET request.
-func fetchURL(t *testing.T, url string) (statusCode int, body string) {
+func fetchURL(t testing.TB, url string) (statusCode int, body string) {
 	t.Helper()
 	response, err := (&http.Client{Timeout: waitTimeout}).Get(url)
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vaselka/internal/topology"
 )
@@ -58,6 +59,9 @@ func (d *Directory) WaitUntilLoaded(ctx context.Context) error { return d.table.
 
 // IsCurrent reports whether etcd has confirmed the directory within the last 3 s.
 func (d *Directory) IsCurrent() bool { return d.table.IsCurrent() }
+
+// GetConfirmationTime returns the time of the last confirmation by etcd, as Table.GetConfirmationTime does.
+func (d *Directory) GetConfirmationTime() time.Time { return d.table.GetConfirmationTime() }
 
 // FindNode returns the node with the given name.
 func (d *Directory) FindNode(name string) (topology.Node, bool) {

@@ -40,7 +40,7 @@ type Config struct {
 func Run(ctx context.Context, config Config, client *metadata.Client) error {
 	config, err := prepareStart(ctx, config, client)
 	if ctx.Err() != nil {
-		return nil //nolint:nilerr // The node is exiting, and the member has not started.
+		return nil // The node is exiting, and the member has not started.
 	}
 	if err != nil {
 		return err

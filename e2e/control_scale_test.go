@@ -1,0 +1,192 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/lab/encoder"
+	"vaselka/internal/launcher"
+	"vaselka/internal/metadata"
+	"vaselka/internal/partlog"
+	"vaselka/internal/pki"
+	"vaselka/internal/replication"
+	"vaselka/internal/status"
+	"vaselka/internal/topology"
+	"vaselka/internal/wire"
+)
+
+const (
+	scaleChannelCount = 4000
+	// reportedChannelCount is the number of channels in each node's status report.
+	reportedChannelCount = 40
+)
+
+// lightNode is the control-plane half of a node: its own etcd connections, lease, watches and status port.
+type lightNode struct {
+	client    *metadata.Client
+	directory *metadata.Directory
+	// states is nil unless the role watches log states.
+	states *replication.States
+}
+
+type fleet struct {
+	cluster   *launcher.Cluster
+	tlsConfig *tls.Config
+	nodes     []*lightNode
+	tasks     sync.WaitGroup
+}
+
+// BenchmarkControlPlane loads three real control nodes with 1,000 nodes and 4,000 channels, and logs what that costs.
+func BenchmarkControlPlane(b *testing.B) {
+	counts := map[topology.Role]int{topology.RoleOrigin: 0, topology.RoleRelay: 0, topology.RoleEdge: 0, topology.RoleRouter: 0}
+	f := &fleet{cluster: startCluster(b, launcher.Config{NodeCounts: counts})}
+	b.Cleanup(f.tasks.Wait)
+	var err error
+	f.tlsConfig, err = pki.LoadNodeConfig(pki.GetNodeFiles(filepath.Dir(f.cluster.AuthorityPath)))
+	require.NoError(b, err)
+	runStep := func(description string, step func()) {
+		before, startedAt := sumControlMetrics(b, f.cluster), time.Now()
+		step()
+		duration, after := time.Since(startedAt), sumControlMetrics(b, f.cluster)
+		fmt.Printf("%s: %.1f s, in all %v\n", description, duration.Seconds(), computeEtcdLoad(b, f.cluster, before, after, 1))
+		time.Sleep(5 * time.Second)
+		fmt.Printf("  then per second %v\n", measureEtcdLoad(b, f.cluster, 10*time.Second))
+	}
+	for _, nodeCount := range []int{250, 500, 1000} {
+		runStep(fmt.Sprintf("grow to %d nodes", nodeCount), func() { f.addNodes(b, nodeCount) })
+	}
+	runStep("create 2,000 channels", func() { f.createChannels(b, 0, scaleChannelCount/2) })
+	runStep("create 2,000 more", func() { f.createChannels(b, scaleChannelCount/2, scaleChannelCount) })
+	runStep("write 4,000 log states", func() { f.writeStates(b) })
+	for _, control := range f.cluster.Nodes {
+		f.restartControlNode(b, control)
+	}
+}
+
+func (f *fleet) addNodes(b *testing.B, nodeCount int) {
+	for index := len(f.nodes); index < nodeCount; index++ {
+		// 2% routers, 6% origins, 6% relays and 86% edges.
+		roles := []topology.Role{topology.RoleRouter, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge}
+		roleIndex, _ := slices.BinarySearch([]int{0, 3, 6}, index%50)
+		f.nodes = append(f.nodes, f.startNode(b, fmt.Sprintf("%s-%d", roles[roleIndex], index), roles[roleIndex]))
+	}
+	f.waitForAll(b, "complete directories", func(node *lightNode) bool { return node.countListedNodes() == nodeCount })
+}
+
+func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightNode {
+	var addresses []string
+	for _, control := range f.cluster.Nodes {
+		addresses = append(addresses, control.GetAddress("etcd"))
+	}
+	logger := slog.New(slog.DiscardHandler)
+	client, err := metadata.NewClient(addresses, f.tlsConfig, logger)
+	require.NoError(b, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	node, server := &lightNode{client: client, directory: metadata.NewDirectory(client)}, wire.NewServer(f.tlsConfig, logger)
+	reports := status.NewService(server, node)
+	registration := metadata.NewRegistration(client, topology.Node{
+		Name: name, Role: role, BootID: rand.Uint64(), Zone: "zone-1", Machine: name, PeerAddress: listener.Addr().String(),
+		URL: "http://" + name + ".example.com", TLSURL: "https://" + name + ".example.com",
+	})
+	tasks := []func(context.Context){
+		node.directory.Run,
+		func(ctx context.Context) { server.Serve(ctx, listener) },
+		func(ctx context.Context) { _ = reports.Run(ctx) },
+		func(ctx context.Context) {
+			if node.directory.WaitUntilLoaded(ctx) == nil {
+				registration.Run(ctx)
+			}
+		},
+	}
+	if role == topology.RoleOrigin || role == topology.RoleRouter {
+		node.states = replication.NewStates(client)
+		tasks = append(tasks, node.states.Run)
+	}
+	if role == topology.RoleOrigin {
+		tasks = append(tasks, metadata.NewChannels(client).Run)
+	}
+	for _, task := range tasks {
+		f.tasks.Go(func() { task(b.Context()) })
+	}
+	return node
+}
+
+func (n *lightNode) FillReport(report *status.Report) {
+	for index := range reportedChannelCount {
+		report.UpdateChannel(fmt.Sprint("channel-", index), func(channel *status.Channel) {
+			channel.ViewerCount, channel.Parent = rand.IntN(200), "relay-104"
+		})
+	}
+}
+
+func (n *lightNode) countListedNodes() (count int) {
+	for _, role := range topology.ListRoles()[1:] {
+		count += len(n.directory.ListNodes(role))
+	}
+	return count
+}
+
+func (f *fleet) waitForAll(b *testing.B, description string, condition func(*lightNode) bool) {
+	for _, node := range f.nodes {
+		waitUntil(b, description, func() bool { return condition(node) })
+	}
+}
+
+func (f *fleet) createChannels(b *testing.B, start, end int) {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for index := start; index < end; index++ {
+		group.Go(func() error {
+			_, err := f.cluster.Admin.ProvisionChannel(b.Context(), fmt.Sprint("channel-", index), "")
+			return err
+		})
+	}
+	require.NoError(b, group.Wait())
+}
+
+// writeStates starts a broadcast on every channel at once, and returns when every origin and router has seen them all.
+func (f *fleet) writeStates(b *testing.B) {
+	format := new(encoder.Session).GetFormat()
+	state := partlog.State{Ladder: format.GetLadder(), Members: []partlog.Member{{Name: "origin-1"}, {Name: "origin-2"}, {Name: "origin-3"}}}
+	var group errgroup.Group
+	group.SetLimit(256)
+	for index := range scaleChannelCount {
+		group.Go(func() error {
+			_, _, err := f.nodes[index%20*50+1].states.CompareAndSwap(b.Context(), fmt.Sprint("channel-", index), 0, state)
+			return err
+		})
+	}
+	require.NoError(b, group.Wait())
+	f.waitForAll(b, "all log states", func(node *lightNode) bool {
+		return node.states == nil || len(node.states.ListCached()) == scaleChannelCount
+	})
+}
+
+// restartControlNode kills a member, and returns when every node's directory has been confirmed without it.
+func (f *fleet) restartControlNode(b *testing.B, control *launcher.Node) {
+	control.Kill()
+	killedAt := time.Now()
+	f.waitForAll(b, "a confirmation", func(node *lightNode) bool {
+		require.Equal(b, len(f.nodes), node.countListedNodes(), "no node may leave a directory")
+		return node.directory.GetConfirmationTime().After(killedAt)
+	})
+	fmt.Printf("kill %s: every directory confirmed after %.1f s\n", control.Name, time.Since(killedAt).Seconds())
+	require.NoError(b, control.Start())
+	require.NoError(b, control.WaitUntilHealthy(b.Context()))
+	time.Sleep(10 * time.Second)
+}
