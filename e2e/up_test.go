@@ -35,8 +35,8 @@ type upRun struct {
 }
 
 // startUp runs `vaselka up` outside the checkout, with the default data directory under workingDirectory.
-func startUp(t *testing.T, workingDirectory string) *upRun {
-	run := &upRun{command: exec.Command(executablePath, "up", "--base-port=0", "--channels=2"), outputPath: filepath.Join(t.TempDir(), "output")}
+func startUp(t *testing.T, executable, workingDirectory string) *upRun {
+	run := &upRun{command: exec.Command(executable, "up", "--base-port=0", "--channels=2"), outputPath: filepath.Join(t.TempDir(), "output")}
 	output, err := os.Create(run.outputPath)
 	require.NoError(t, err)
 	defer output.Close()
@@ -76,7 +76,7 @@ func isAnswering(url string) bool {
 func TestUp(t *testing.T) {
 	workingDirectory := t.TempDir()
 	dataDirectory := filepath.Join(workingDirectory, "vaselka-data")
-	first := startUp(t, workingDirectory)
+	first := startUp(t, executablePath, workingDirectory)
 	assert.Contains(t, first.readOutput(), first.PlaybackURL+"/watch/demo-1")
 	roleCounts := map[string]int{}
 	for _, node := range first.Nodes {
@@ -109,7 +109,7 @@ func TestUp(t *testing.T) {
 	}
 
 	// The second run has other ports, and keeps the channels and the token.
-	second := startUp(t, workingDirectory)
+	second := startUp(t, executablePath, workingDirectory)
 	assert.Equal(t, first.AdminToken, second.AdminToken)
 	assert.Regexp(t, `(?s)demo-1 .* ok\n.*mine .* offline\n`, runVaselka(t, "channel", "list", "--data-dir", dataDirectory))
 	if runtime.GOOS == "linux" {

@@ -3,7 +3,9 @@
 package config
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strings"
 
@@ -38,18 +40,10 @@ func ApplyEnvironment(flags *pflag.FlagSet, environment []string, isKnownFlag fu
 
 // ApplyFile sets each flag that is still unset from a YAML mapping whose keys are flag names.
 func ApplyFile(flags *pflag.FlagSet, path string) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
+	mapping, err := readDocument(path)
+	if mapping == nil {
 		return err
 	}
-	var document yaml.Node
-	if err := yaml.Unmarshal(data, &document); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if len(document.Content) == 0 {
-		return nil
-	}
-	mapping := document.Content[0]
 	if mapping.Kind != yaml.MappingNode {
 		return fmt.Errorf("%s:%d: expected lines of the form \"key: value\"", path, mapping.Line)
 	}
@@ -68,10 +62,30 @@ func ApplyFile(flags *pflag.FlagSet, path string) error {
 	return nil
 }
 
+// readDocument returns nil for a file without content.
+func readDocument(path string) (*yaml.Node, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var document yaml.Node
+	decoder := yaml.NewDecoder(file)
+	switch err := decoder.Decode(&document); {
+	case errors.Is(err, io.EOF):
+		return nil, nil
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", path, err)
+	case !errors.Is(decoder.Decode(new(yaml.Node)), io.EOF):
+		return nil, fmt.Errorf("%s has more than one YAML document", path)
+	}
+	return document.Content[0], nil
+}
+
 func applyValue(flags *pflag.FlagSet, name string, value *yaml.Node) error {
 	flag := flags.Lookup(name)
 	if flag == nil {
-		return fmt.Errorf("unknown key; %q lists the keys", flags.Name()+" --help")
+		return fmt.Errorf(`unknown key; "vaselka %s --help" lists the keys`, flags.Name())
 	}
 	if flag.Changed {
 		return nil

@@ -83,10 +83,10 @@ func (f *fixture) registerNode(t *testing.T, name string, role topology.Role) {
 	})
 }
 
-func (f *fixture) writeState(t *testing.T, name string, state partlog.State) {
-	entry, err := f.States.Update(t.Context(), name, func(stateEntry) (partlog.State, error) { return state, nil })
+func (f *fixture) writeState(t *testing.T, state partlog.State) {
+	entry, err := f.States.Update(t.Context(), "shop", func(stateEntry) (partlog.State, error) { return state, nil })
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return f.States.GetCached(name).Revision == entry.Revision })
+	waitUntil(t, func() bool { return f.States.GetCached("shop").Revision == entry.Revision })
 }
 
 // startBroadcast creates the channel "shop" with origin-1 as its writer and origin-2 as a store that is gone.
@@ -96,7 +96,7 @@ func (f *fixture) startBroadcast(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return f.Channels.GetCached("shop").Exists() })
 	members := []partlog.Member{{Name: "origin-1"}, {Name: "origin-2", BootID: 2}}
-	f.writeState(t, "shop", partlog.State{ChannelID: f.Channels.GetCached("shop").Value.ID, Members: members, Ladder: testLadder})
+	f.writeState(t, partlog.State{ChannelID: f.Channels.GetCached("shop").Value.ID, Members: members, Ladder: testLadder})
 }
 
 func (f *fixture) sendRequest(pattern, authorization, body string) *httptest.ResponseRecorder {
@@ -136,7 +136,7 @@ func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 	}{
 		{"POST /v1/channels", `{"name":"../x"}`, 400, `channel name "../x"`},
 		{"POST /v1/channels", ``, 400, `channel name ""`},
-		{"POST /v1/channels", `{"nmae":"a"}`, 400, `unknown field "nmae"`},
+		{"POST /v1/channels", `{"title":"a"}`, 400, `unknown field "title"`},
 		{"POST /v1/channels", `{"name":7}`, 400, `name of type string`},
 		{"POST /v1/channels", `{"name":"a"} {}`, 400, `data after`},
 		{"POST /v1/channels", `{"name":"a","stream_key":"short"}`, 400, `stream_key has 5 characters`},
@@ -223,7 +223,7 @@ func TestCueIsRetriedUntilAWriterAnswers(t *testing.T) {
 
 	f.writerErrors = []error{origin.ErrTooManyCues}
 	assertStatus(t, http.StatusTooManyRequests, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal"}))
-	f.writeState(t, "shop", partlog.State{})
+	f.writeState(t, partlog.State{})
 	assertStatus(t, http.StatusConflict, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal"}))
 	assert.NoError(t, f.client.EndBroadcast(ctx, "shop"), "ending an offline channel is not an error")
 }

@@ -64,7 +64,7 @@ type backoff struct {
 
 // NewWebhookSender returns a sender that is idle until Run is called.
 func NewWebhookSender(config WebhookConfig) *WebhookSender {
-	return &WebhookSender{
+	sender := &WebhookSender{
 		WebhookConfig: config,
 		client: &http.Client{
 			Timeout: webhookTimeout,
@@ -76,6 +76,11 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		}, []string{"outcome"}),
 		backoffs: make(map[string]backoff),
 	}
+	// A series that first appears with the value 1 shows no increase.
+	for _, outcome := range []string{"delivered", "failed", "dropped"} {
+		sender.outcomeCount.WithLabelValues(outcome)
+	}
+	return sender
 }
 
 // Run records and sends events until ctx ends. Recording has its own loop, so that a slow receiver cannot delay it.

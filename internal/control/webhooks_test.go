@@ -97,11 +97,11 @@ func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
 		URL: receiver.URL, Secret: secret, SelfName: "control-1", Directory: f.Directory, States: f.States, Outboxes: outboxes, Logger: f.Logger,
 	}
 	stopSender := metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
-	f.writeState(t, "shop", buildLiveState(1, "origin-1"))
+	f.writeState(t, buildLiveState(1, "origin-1"))
 	waitUntil(t, func() bool { return failureCount.Load() >= 2 })
 	stopSender()
 
-	f.writeState(t, "shop", partlog.State{Timeline: 1})
+	f.writeState(t, partlog.State{Timeline: 1})
 	isAvailable.Store(true)
 	metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
 	waitUntil(t, func() bool {

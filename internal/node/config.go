@@ -21,6 +21,7 @@ import (
 // commonConfig holds the settings of every role.
 type commonConfig struct {
 	name, zone, machine, location string
+	host                          string
 	dataDirectory                 string
 	certificateDirectory          string
 	etcdAddresses                 []string
@@ -47,7 +48,17 @@ var defaultPorts = map[topology.Role]int{
 }
 
 func formatDefaultAddress(role topology.Role, offset int) string {
-	return fmt.Sprintf("127.0.0.1:%d", defaultPorts[role]+offset)
+	return fmt.Sprintf("%s%d", hostPlaceholder, defaultPorts[role]+offset)
+}
+
+// hostPlaceholder starts an address whose host is the value of --host, so that machines can share a file.
+const hostPlaceholder = "HOST:"
+
+func (c *commonConfig) expandHost(address string) string {
+	if port, hasPlaceholder := strings.CutPrefix(address, hostPlaceholder); hasPlaceholder {
+		return net.JoinHostPort(c.host, port)
+	}
+	return address
 }
 
 func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
@@ -55,6 +66,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.zone, "zone", "default", "failure `domain` that copies and backup edges are spread over")
 	flags.StringVar(&c.machine, "machine", "", "`name` of the machine; two nodes on one never count as two copies (default: the host name)")
 	flags.StringVar(&c.location, "location", "", "`name` of the group of viewers that this node is near")
+	flags.StringVar(&c.host, "host", "127.0.0.1", "this machine's `address` in the private network, which replaces HOST in other addresses")
 	flags.StringVar(&c.dataDirectory, "data-dir", "", "`directory` of an origin's records or a control node's etcd data (default: vaselka-data/<name>)")
 	flags.StringVar(&c.certificateDirectory, "certificate-dir", "", "`directory` with ca.crt, node.crt and node.key, from \"vaselka certificate\" (required)")
 	flags.StringSliceVar(&c.etcdAddresses, "etcd", []string{formatDefaultAddress(topology.RoleControl, 2)}, "`host:port,...` of the etcd members")
@@ -79,7 +91,12 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
 
 // resolve fills in the defaults that depend on other settings, and checks the result.
-func (c *commonConfig) resolve(role topology.Role) (err error) {
+func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err error) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if strings.HasSuffix(flag.Name, "-listen") || strings.HasSuffix(flag.Name, "-address") {
+			_ = flag.Value.Set(c.expandHost(flag.Value.String())) // Any text is a valid string.
+		}
+	})
 	if c.machine == "" {
 		if c.machine, err = os.Hostname(); err != nil {
 			return fmt.Errorf("--machine is not set, and the host name is unknown: %w", err)
@@ -99,7 +116,8 @@ func (c *commonConfig) resolve(role topology.Role) (err error) {
 	if c.location != "" {
 		problems = append(problems, validateLabel("location", c.location))
 	}
-	for _, address := range c.etcdAddresses {
+	for index, address := range c.etcdAddresses {
+		c.etcdAddresses[index] = c.expandHost(address)
 		problems = append(problems, validateAddress("etcd", address))
 	}
 	if c.certificateDirectory == "" {

@@ -19,6 +19,10 @@ import (
 
 // listen opens a listener that is closed when the node exits.
 func (n *Node) listen(flagName, address string) (net.Listener, error) {
+	// net.Listen would take an empty address for a random port on every interface.
+	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+		return nil, fmt.Errorf("--%s is %q, expected host:port", flagName, address)
+	}
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("--%s: %w", flagName, err)

@@ -37,6 +37,7 @@ type role interface {
 type Node struct {
 	role   role
 	config commonConfig
+	flags  *pflag.FlagSet
 
 	// These are ready when role.setUp is called. ctx ends after the drain.
 	ctx        context.Context
@@ -67,7 +68,7 @@ type Node struct {
 
 // New returns a node of the given role, whose settings it declares in flags.
 func New(name topology.Role, flags *pflag.FlagSet) *Node {
-	node := &Node{self: topology.Node{Role: name}}
+	node := &Node{flags: flags, self: topology.Node{Role: name}}
 	node.role = map[topology.Role]role{
 		topology.RoleControl: new(controlRole),
 		topology.RoleOrigin:  new(originRole),
@@ -75,8 +76,8 @@ func New(name topology.Role, flags *pflag.FlagSet) *Node {
 		topology.RoleEdge:    new(edgeRole),
 		topology.RoleRouter:  new(routerRole),
 	}[name]
-	node.role.addFlags(flags)
 	node.config.addFlags(flags, name)
+	node.role.addFlags(flags)
 	return node
 }
 
@@ -109,7 +110,7 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) setUp() (err error) {
 	config := &n.config
-	if err := config.resolve(n.self.Role); err != nil {
+	if err := config.resolve(n.flags, n.self.Role); err != nil {
 		return err
 	}
 	n.logger = config.newLogger(os.Stderr)

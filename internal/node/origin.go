@@ -82,7 +82,9 @@ func (r *originRole) setUp(node *Node) error {
 	node.statusSources = append(node.statusSources, broadcasts)
 	node.drainSteps = append(node.drainSteps, func(ctx context.Context) {
 		broadcasts.Drain()
-		logs.Drain(ctx)
+		if err := logs.Drain(ctx); err != nil {
+			node.logger.Warn("some channels were not handed over, and will fail over instead", "error", err)
+		}
 	})
 	return nil
 }

@@ -1,0 +1,1 @@
+metrics-listen: HOST:8439

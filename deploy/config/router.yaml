@@ -1,0 +1,8 @@
+http-listen: ""
+https-listen: :443
+# The name that all routers share.
+tls-url: https://live.example.com
+tls-certificate: /etc/vaselka/public/fullchain.pem
+tls-key: /etc/vaselka/public/privkey.pem
+
+metrics-listen: HOST:8409

@@ -1,0 +1,104 @@
+# Alert rules for a scrape job named "vaselka". Every control node exports the vaselka_cluster_* values, hence max().
+# Severity "page" means that viewers are affected or soon will be.
+groups:
+  - name: vaselka
+    rules:
+      - alert: VaselkaChannelsImpaired
+        expr: max(vaselka_cluster_channels{health="cluster"}) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} channels are impaired inside the cluster. The cluster page names the nodes."
+
+      - alert: VaselkaManyHostsImpaired
+        expr: >-
+          max(vaselka_cluster_channels{health="host"})
+          > clamp_min(0.2 * max(sum by (instance) (vaselka_cluster_channels{health!="offline"})), 5)
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} hosts have problems at once, which points to the network in front of the origins."
+
+      - alert: VaselkaEtcdUnavailable
+        expr: avg(vaselka_etcd_current) < 0.5
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: Most nodes cannot reach an etcd quorum. Channels keep playing, but none can start or fail over.
+
+      - alert: VaselkaEdgeRefusesViewers
+        expr: >-
+          sum by (instance) (rate(vaselka_edge_requests_total{outcome=~"overloaded|unconfirmed"}[2m]))
+          / sum by (instance) (rate(vaselka_edge_requests_total[2m])) > 0.01
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is full, or cut off from the origins."
+
+      - alert: VaselkaRouterHasNoEdge
+        expr: sum by (instance) (rate(vaselka_router_responses_total{code="503"}[2m])) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has no edge to send new viewers to."
+
+      - alert: VaselkaNodeDown
+        expr: up{job="vaselka"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      - alert: VaselkaNodeCutOffFromEtcd
+        expr: vaselka_etcd_current == 0 and on () avg(vaselka_etcd_current) >= 0.5
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach etcd, so it is not registered and gets no new work."
+
+      - alert: VaselkaEdgeCapacityLow
+        expr: max(vaselka_cluster_viewers) / max(vaselka_cluster_viewer_capacity) > 2 / 3
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The edges could not absorb the loss of one zone of three.
+
+      - alert: VaselkaChannelsUnderReplicated
+        expr: max(vaselka_cluster_under_replicated_channels) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} channels have fewer than three stores. Add origins, or restart those that are down."
+
+      - alert: VaselkaCommitsSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(vaselka_origin_commit_delay_seconds_bucket[5m]))) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 commit delay on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+
+      - alert: VaselkaDiskErrors
+        expr: increase(vaselka_log_disk_errors_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full or failing."
+
+      - alert: VaselkaPlayersStall
+        expr: sum(rate(vaselka_player_stalls_total[5m])) / clamp_min(sum(rate(vaselka_player_reports_total[5m])), 100) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: More than 1% of player reports show a stall.
+
+      - alert: VaselkaWebhooksFail
+        expr: sum(increase(vaselka_webhook_events_total{outcome!="delivered"}[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The webhook receiver has been refusing events.
+
+      - alert: VaselkaNodeCertificateExpires
+        expr: min(vaselka_node_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A node certificate expires within 30 days. Renew it, and restart the nodes one by one.
