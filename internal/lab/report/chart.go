@@ -44,12 +44,16 @@ func buildChart(title, xLabel string, yLimit float64, data ...series) chart {
 	var xMaximum, yMaximum float64
 	for _, current := range data {
 		for _, p := range current.points {
-			xMaximum, yMaximum = max(xMaximum, p.x), max(yMaximum, min(p.y, yLimit))
+			xMaximum, yMaximum = max(xMaximum, p.x), max(yMaximum, p.y)
 		}
 	}
 	result := chart{Title: title, XLabel: xLabel}
 	xMaximum, result.XTicks = buildAxis(xMaximum, plotWidth)
-	yMaximum, result.YTicks = buildAxis(yMaximum, plotHeight)
+	isClipped := yMaximum > yLimit
+	yMaximum, result.YTicks = buildAxis(min(yMaximum, yLimit), plotHeight)
+	if top := &result.YTicks[len(result.YTicks)-1]; isClipped {
+		top.Label = "≥" + top.Label
+	}
 	for index := range result.YTicks {
 		result.YTicks[index].Position = plotHeight - result.YTicks[index].Position
 	}

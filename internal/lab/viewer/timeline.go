@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	sampleInterval = 250 * time.Millisecond
+	// sampleInterval is a whole number of parts, so that the buffer does not show their rhythm.
+	sampleInterval = 400 * time.Millisecond
 	// maxSampleCount covers ten minutes, after which the timeline ends.
-	maxSampleCount = 2400
+	maxSampleCount = 1500
 )
 
 // timelineRecorder samples a viewer at a fixed interval.

@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/lab/report"
 	"vaselka/internal/lab/ring"
 	"vaselka/internal/lab/shaper"
+	"vaselka/internal/media"
 	"vaselka/player"
 )
 
@@ -115,8 +116,12 @@ func (v *Viewer) GetStatus() player.Status {
 	now := v.scheduler.Now()
 	status := v.player.GetStatus(now)
 	v.scheduleWake()
-	status.Latency = 0
-	if v.meter.hasStarted {
+	switch {
+	case !v.meter.hasStarted:
+		status.Latency = 0
+	case status.State == player.StatePlaying && now-v.meter.displayEnd <= 2*media.PartTarget:
+		status.Latency = v.meter.displayEnd - v.meter.captureEnd // The current interval is not reported yet.
+	default:
 		status.Latency = now - v.meter.captureEnd
 	}
 	return status
