@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/lab/checker"
+	"vaselka/internal/launcher"
+	"vaselka/internal/topology"
 )
 
 // faultRun is the part of a bench report that the fault tests read.
@@ -78,4 +80,36 @@ faults:
 		assert.Positive(t, run.Check.Promises[promise].CheckCount, promise)
 	}
 	assert.Contains(t, runVaselka(t, "check", run.historyDirectory), "holds")
+}
+
+// TestRecordedClusterPassesTheCheck uses the commands for a cluster that bench does not control.
+func TestRecordedClusterPassesTheCheck(t *testing.T) {
+	config := launcher.Config{DataDirectory: t.TempDir()}
+	cluster := startCluster(t, config)
+	_, err := cluster.WriteDescription()
+	require.NoError(t, err)
+	historyDirectory := t.TempDir()
+	encoding := exec.CommandContext(t.Context(), executablePath, "encode", "shop", "--channels", "2", "--frame-rate", "29.97",
+		"--announcement-interval", "1s", "--data-dir", config.DataDirectory, "--history", historyDirectory)
+	require.NoError(t, encoding.Start())
+	waitUntilPlaying(t, cluster, "shop-2")
+
+	arguments := []string{"record", historyDirectory, "--duration", "3s", "--url", cluster.PlaybackURL + "/live/shop-2/index.m3u8"}
+	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+		arguments = append(arguments, "--store", origin.Name+"="+origin.DataDirectory)
+	}
+	runVaselka(t, arguments...)
+	_, playlist := fetchURL(t, cluster.ListNodes(topology.RoleEdge)[0].URL+"/live/shop-2/240p.m3u8")
+	assert.Contains(t, playlist, `X-TITLE="Flash deal`)
+	require.NoError(t, encoding.Process.Signal(os.Interrupt))
+	require.NoError(t, encoding.Wait())
+
+	var report checker.Report
+	require.NoError(t, json.Unmarshal([]byte(runVaselka(t, "check", "--json", historyDirectory)), &report))
+	assert.Positive(t, report.AuditedPartCount)
+	assert.Positive(t, report.Promises[checker.P4].CheckCount)
+	channel, err := cluster.Admin.GetChannel(t.Context(), "shop-2")
+	require.NoError(t, err)
+	assert.Empty(t, channel.StreamKeys, "encode revokes the key that it added")
+	assert.Contains(t, runFailingVaselka(t, "encode", "shop-1", "--stream-key", "wrong", "--data-dir", config.DataDirectory), "unauthorized")
 }

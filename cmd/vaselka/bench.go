@@ -14,8 +14,8 @@ import (
 
 	"vaselka/internal/config"
 	"vaselka/internal/lab/bench"
+	"vaselka/internal/lab/namespace"
 	"vaselka/internal/lab/scenario"
-	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/launcher"
 )
 
@@ -48,7 +48,7 @@ func newBenchCommand() *cobra.Command {
 				return err
 			}
 			if description.Shaper == scenario.ShaperPacket && input.options.Existing == nil {
-				if err := tun.EnterNamespace(); err != nil {
+				if err := namespace.Enter(); err != nil {
 					return err
 				}
 			}

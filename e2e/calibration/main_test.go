@@ -13,7 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/shaper/tun"
+	"vaselka/internal/lab/namespace"
 	"vaselka/internal/lab/trace"
 )
 
@@ -23,7 +23,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if err := tun.EnterNamespace(); err != nil {
+	if err := namespace.Enter(); err != nil {
 		log.Fatal(err)
 	}
 	m.Run()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"vaselka/internal/lab/namespace"
 )
 
 const (
@@ -30,29 +32,26 @@ type disk struct {
 }
 
 func createDisk(directory string, channelCount int) (*disk, error) {
-	if !isIsolated {
-		return nil, errors.New("refusing to mount a disk outside a private mount namespace")
-	}
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
 	d := &disk{imagePath: directory + ".img", directory: directory}
 	kibibytes := fmt.Sprintf("%dk", (baseDiskSize+channelCount*diskSizePerChannel)>>10)
-	if err := runCommand("", "mkfs.ext4", "-qF", "-m0", "-N4096", "-Elazy_journal_init=1", d.imagePath, kibibytes); err != nil {
+	if err := namespace.RunCommand("", "mkfs.ext4", "-qF", "-m0", "-N4096", "-Elazy_journal_init=1", d.imagePath, kibibytes); err != nil {
 		return nil, err
 	}
 	return d, d.mount()
 }
 
 func (d *disk) mount() error {
-	return runCommand("", "mount", "-o", "loop,discard", d.imagePath, d.directory)
+	return namespace.RunCommand("", "mount", "-o", "loop,discard", d.imagePath, d.directory)
 }
 
 // unmount retries because a child process that is between fork and exec still holds the auditor's files.
 func (d *disk) unmount() (err error) {
 	const attemptCount, retryDelay = 50, 20 * time.Millisecond
 	for range attemptCount {
-		if err = runCommand("", "umount", d.directory); err == nil {
+		if err = namespace.RunCommand("", "umount", d.directory); err == nil {
 			break
 		}
 		time.Sleep(retryDelay)
@@ -114,7 +113,7 @@ func (d *disk) fill() error {
 		size += info.Size()
 	}
 	// fallocate keeps what it has allocated when it runs out of space, which is the intended outcome.
-	_ = runCommand("", "fallocate", "--length", fmt.Sprint(size+1<<20), d.getFillerPath())
+	_ = namespace.RunCommand("", "fallocate", "--length", fmt.Sprint(size+1<<20), d.getFillerPath())
 	_, err := os.Stat(d.getFillerPath())
 	return err
 }

@@ -2,12 +2,12 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"strconv"
 	"strings"
 
+	"vaselka/internal/lab/namespace"
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/launcher"
 )
@@ -28,7 +28,7 @@ func prepareNetwork() error {
 	if err := os.WriteFile("/proc/sys/net/netfilter/nf_conntrack_acct", []byte("1"), 0); err != nil {
 		return fmt.Errorf("count the bytes of each connection: %w", err)
 	}
-	return runCommand(strings.Join([]string{
+	return namespace.RunCommand(strings.Join([]string{
 		"qdisc add dev lo root handle 1: htb direct_qlen 100000",
 		"class add dev lo parent 1: classid 1:1 htb quantum 65536 rate " + backlogRate,
 		"qdisc add dev lo parent 1:1 pfifo limit 100000",
@@ -86,13 +86,10 @@ func (j *injection) applyRules(ctx context.Context, hook string, rules ...string
 		return err
 	}
 	j.hold(ctx)
-	return runCommand("", "nft", "delete", "table", "ip", table)
+	return namespace.RunCommand("", "nft", "delete", "table", "ip", table)
 }
 
 func addTable(name, hook string, rules ...string) error {
-	if !isIsolated {
-		return errors.New("refusing to add firewall rules outside a private network namespace")
-	}
-	return runCommand(fmt.Sprintf("table ip %s {\nchain faults {\ntype filter hook %s priority 0\n%s\n}\n}\n",
+	return namespace.RunCommand(fmt.Sprintf("table ip %s {\nchain faults {\ntype filter hook %s priority 0\n%s\n}\n}\n",
 		name, hook, strings.Join(rules, "\n")), "nft", "--file", "-")
 }

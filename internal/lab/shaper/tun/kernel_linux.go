@@ -5,11 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"net"
 	"net/netip"
 	"os"
 	"os/exec"
-	"slices"
 	"strings"
 	"time"
 
@@ -20,33 +18,6 @@ import (
 
 // deviceQueueLength is the most that the kernel accepts. An edge writes a part to all viewers in the same instant.
 const deviceQueueLength = 1<<15 - 1
-
-// EnterNamespace executes the program again, with the same arguments, in a new network namespace that has only
-// loopback; there it returns nil. The machine's own network is never changed. A user other than root needs
-// unprivileged user namespaces. It uses unshare (util-linux) and ip (iproute2).
-func EnterNamespace() error {
-	interfaces, err := net.Interfaces()
-	if err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(interfaces, func(found net.Interface) bool { return found.Flags&net.FlagUp != 0 }) {
-		_, err := runIP("link set lo up")
-		return err
-	}
-	unsharePath, err := exec.LookPath("unshare")
-	if err != nil {
-		return fmt.Errorf("the packet-level shaper needs util-linux: %w", err)
-	}
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	arguments := []string{"unshare", "--net"}
-	if os.Geteuid() != 0 {
-		arguments = append(arguments, "--map-root-user")
-	}
-	return unix.Exec(unsharePath, slices.Concat(arguments, []string{"--", executable}, os.Args[1:]), os.Environ())
-}
 
 // runIP runs commands of iproute2, and returns their JSON output.
 func runIP(commands ...string) ([]byte, error) {

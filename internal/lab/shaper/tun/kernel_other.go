@@ -12,9 +12,6 @@ import (
 
 var errUnsupported = errors.New("the packet-level shaper needs Linux; use shaper: stream")
 
-// EnterNamespace fails, because only Linux has network namespaces.
-func EnterNamespace() error { return errUnsupported }
-
 type kernelDevice struct{}
 
 func openKernelDevice(string, netip.Prefix, shaper.CongestionControl) (*kernelDevice, error) {

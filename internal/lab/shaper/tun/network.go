@@ -1,6 +1,6 @@
 // Package tun is the packet-level shaper: it passes the kernel's real TCP packets through a shaper.Path.
 //
-// Servers and clients stay in one network namespace, which EnterNamespace creates. A client dials a virtual address
+// Servers and clients stay in one network namespace, which namespace.Enter creates. A client dials a virtual address
 // that is routed to a TUN device. The shaper delays or drops each packet, and hands it back to the kernel as one from
 // that virtual address to the real server:
 //
@@ -66,7 +66,7 @@ type Network struct {
 	sharedScheduler shaper.Scheduler
 }
 
-// Open creates the devices and starts forwarding. The process must have called EnterNamespace.
+// Open creates the devices and starts forwarding. The process must have called namespace.Enter.
 func Open(config Config) (*Network, error) {
 	network := &Network{startTime: config.StartTime}
 	for index := range min(max(1, config.DeviceCount), maxDeviceCount) {
