@@ -140,6 +140,7 @@ func (c *Conn) release() {
 	}
 	c.loop.poller.remove(c.descriptor)
 	c.loop.connections[c.descriptor] = nil
+	c.loop.connectionCount--
 	_ = unix.Close(c.descriptor)
 	c.unconsumedInput, c.backlog = nil, nil
 	c.handler.HandleClose(c.closeError)

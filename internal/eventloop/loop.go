@@ -18,9 +18,10 @@ const (
 	scheduleEventCount = 32
 	// readSize is the most that one connection reads before the next one has its turn.
 	readSize = 256 << 10
-	// coalescingDelay is the time for which an idle loop lets frequent events accumulate. Waking a thread that waits
-	// in the poller costs the sender and the receiver several microseconds each, and a sleeping one is not woken.
-	coalescingDelay = 500 * time.Microsecond
+	// An idle loop lets frequent events accumulate for a time that grows with its connections. In a virtual machine,
+	// waking a thread costs more than serving a request, and a sleeping thread is not woken by each sender.
+	coalescingDelayPerConn = 4 * time.Microsecond
+	maxCoalescingDelay     = 2 * time.Millisecond
 	// maxPollTimeout bounds the error of GetEarliestArrival on a loop without timers.
 	maxPollTimeout = 100 * time.Millisecond
 )
@@ -32,10 +33,11 @@ var ErrStopped = errors.New("event loop stopped")
 type Loop struct {
 	poller *poller
 	// connections is indexed by file descriptor.
-	connections []*Conn
-	timers      timerHeap
-	schedule    Schedule
-	eventLimit  int
+	connections     []*Conn
+	connectionCount int
+	timers          timerHeap
+	schedule        Schedule
+	eventLimit      int
 
 	urgentWrites    queue[*Conn]
 	scheduledWrites queue[queuedConn]
@@ -51,7 +53,7 @@ type Loop struct {
 	lastHandshake   time.Time
 	spareDuration   time.Duration
 	isPollTruncated bool
-	// hasFrequentEvents reports that events were less than coalescingDelay apart when the loop was last idle.
+	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
 	hasFrequentEvents bool
 
 	// These buffers are shared by all connections, which keeps them in the processor's cache.
@@ -143,6 +145,7 @@ func (l *Loop) Run() error {
 func (l *Loop) handleEvents() (isWoken bool, err error) {
 	start := time.Now()
 	timeout := l.getPollTimeout(start)
+	coalescingDelay := min(time.Duration(l.connectionCount)*coalescingDelayPerConn, maxCoalescingDelay)
 	isCoalescing := timeout > 0 && l.hasFrequentEvents
 	var result pollResult
 	if isCoalescing {

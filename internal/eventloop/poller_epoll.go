@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -65,7 +66,7 @@ func getEventMask(conditions interest) uint32 {
 }
 
 func (p *poller) wait(timeout time.Duration, eventLimit int) (pollResult, error) {
-	count, err := unix.EpollWait(p.epollDescriptor, p.kernelEvents[:eventLimit], roundUpToMilliseconds(timeout))
+	count, err := p.readKernelEvents(timeout, eventLimit)
 	if errors.Is(err, unix.EINTR) {
 		return pollResult{isTruncated: true}, nil
 	}
@@ -87,6 +88,19 @@ func (p *poller) wait(timeout time.Duration, eventLimit int) (pollResult, error)
 		})
 	}
 	return result, nil
+}
+
+func (p *poller) readKernelEvents(timeout time.Duration, eventLimit int) (int, error) {
+	if timeout > 0 {
+		return unix.EpollWait(p.epollDescriptor, p.kernelEvents[:eventLimit], roundUpToMilliseconds(timeout))
+	}
+	// This call does not block, so it bypasses the Go scheduler.
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
+		uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.kernelEvents)), uintptr(eventLimit), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
 }
 
 func (p *poller) wake() {

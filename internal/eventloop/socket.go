@@ -94,6 +94,7 @@ func (l *Loop) register(conn *Conn, descriptor int, handler Handler) error {
 	}
 	*conn = Conn{loop: l, handler: handler, descriptor: descriptor, interest: interestWrite}
 	l.connections[descriptor] = conn
+	l.connectionCount++
 	return nil
 }
 

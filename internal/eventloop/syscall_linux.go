@@ -49,8 +49,9 @@ func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
 	return int(size), nil
 }
 
-// sleep is more precise than time.Sleep, which rounds up to a millisecond. A signal may end it early.
+// sleep keeps its Go processor. Giving it up for so short a time would wake the runtime's monitor thread, which then
+// polls every 20 µs. The signal with which the runtime preempts a goroutine ends the sleep early.
 func sleep(duration time.Duration) {
 	request := unix.NsecToTimespec(int64(duration))
-	_ = unix.Nanosleep(&request, nil)
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&request)), 0, 0)
 }
