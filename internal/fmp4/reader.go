@@ -183,11 +183,13 @@ func (f *inputFragment) parseRun(run *parser, track *inputTrack, defaults sample
 		compositionOffset := int64(int32(run.readOptional(flags, runHasCompositionOffset, 0)))
 
 		startTime := convertToTicks(track.nextTime, track.timescale)
+		// ffmpeg gives duration 0 to a last frame whose duration it does not know.
+		endTime := convertToTicks(track.nextTime+duration, track.timescale)
 		frame := media.Frame{
 			Track:             track.index,
 			DecodeTime:        startTime + track.timeOffset,
 			CompositionOffset: int32(convertToTicks(track.nextTime+compositionOffset, track.timescale) - startTime),
-			Duration:          uint32(min(convertToTicks(track.nextTime+duration, track.timescale)-startTime, math.MaxInt32)),
+			Duration:          uint32(min(max(endTime-startTime, 1), math.MaxInt32)),
 			IsKeyframe:        sampleFlags&sampleIsNotSync == 0,
 			Data:              f.takeSample(run, size),
 		}

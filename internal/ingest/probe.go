@@ -16,6 +16,7 @@ const (
 	minProbeDuration = 900 * media.Timescale / 1000
 	maxProbeDuration = 2500 * media.Timescale / 1000
 	// The other limits end a probe whose input has no keyframe, or no advancing timestamps.
+	maxKeyframeWait    = 15 * media.Timescale
 	maxProbeFrameCount = 20_000
 	maxProbeSize       = maxBacklogSize / 2
 	bitrateGranularity = 10_000
@@ -27,6 +28,9 @@ type probe struct {
 	tracks     map[int]*probedTrack
 	frameCount int
 	size       int
+	// firstTime and latestTime are the decode times of the first and the newest frame.
+	firstTime  int64
+	latestTime int64
 	// firstTrack is the track that had the first keyframe.
 	firstTrack *probedTrack
 }
@@ -44,6 +48,9 @@ func (p *probe) addFrames(frames []media.Frame) error {
 	for index := range frames {
 		p.addFrame(&frames[index])
 	}
+	if p.firstTrack == nil && p.latestTime-p.firstTime > maxKeyframeWait {
+		return fmt.Errorf("the first %v of the stream have no video keyframe", media.TicksToDuration(maxKeyframeWait))
+	}
 	if !p.isComplete() && (p.frameCount > maxProbeFrameCount || p.size > maxProbeSize) {
 		return fmt.Errorf("the first %d frames (%d bytes) have no video keyframe followed by 2 s of video", p.frameCount, p.size)
 	}
@@ -51,6 +58,9 @@ func (p *probe) addFrames(frames []media.Frame) error {
 }
 
 func (p *probe) addFrame(frame *media.Frame) {
+	if p.latestTime = frame.DecodeTime; p.frameCount == 0 {
+		p.firstTime = frame.DecodeTime
+	}
 	p.frameCount, p.size = p.frameCount+1, p.size+len(frame.Data)
 	track, isVideo := p.tracks[frame.Track], frame.Track != media.AudioTrack
 	if track == nil {

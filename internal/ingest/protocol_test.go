@@ -142,6 +142,13 @@ func TestProbeOrdersNamesAndAlignsRungs(t *testing.T) {
 	require.Equal(t, []trackMapping{{rungIndex: 1, decodeShift: 6000}, {rungIndex: 0}}, mappings)
 }
 
+func TestProbeRefusesAStreamWithoutVideo(t *testing.T) {
+	measured := probe{tracks: map[int]*probedTrack{}}
+	require.NoError(t, measured.addFrames([]media.Frame{{Track: media.AudioTrack, DecodeTime: 100 * media.Timescale}}))
+	err := measured.addFrames([]media.Frame{{Track: media.AudioTrack, DecodeTime: 116 * media.Timescale}})
+	require.ErrorContains(t, err, "no video keyframe")
+}
+
 // FuzzSession passes whatever the protocol accepts on to a packager, which must produce records that decode.
 func FuzzSession(f *testing.F) {
 	hello, batch := Hello{SessionID: 1, Format: getTestFormat()}, buildTestBatch()

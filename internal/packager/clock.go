@@ -17,6 +17,8 @@ const (
 	// maxDateCorrection bounds the change of the date mapping from one segment to the next. HLS allows only a
 	// sub-second overlap, and players that steer by dates would seek after a larger step.
 	maxDateCorrection = 50 * time.Millisecond
+	// maxFutureDateCorrection applies instead while dates lie in the future, after media that ran ahead of real time.
+	maxFutureDateCorrection = 500 * time.Millisecond
 	// maxDateAge bounds how far in the past an estimate lies, whatever an encoder sends.
 	maxDateAge = 30 * time.Second
 )
@@ -67,4 +69,13 @@ func (c *captureClock) estimateDate(frame *media.Frame, now time.Time) time.Time
 	}
 	earliest, latest := now.Add(-maxDateAge).UnixMicro(), now.Add(-minPlausibleDelay).UnixMicro()
 	return time.UnixMicro(min(max(date, earliest), latest)).UTC()
+}
+
+// correctDate moves date, which continues the previous segment, by as much of dateError as one segment may.
+func correctDate(date time.Time, dateError time.Duration, now time.Time) time.Time {
+	backwardLimit := maxDateCorrection
+	if date.After(now) {
+		backwardLimit = maxFutureDateCorrection
+	}
+	return date.Add(min(max(dateError, -backwardLimit), maxDateCorrection))
 }

@@ -49,7 +49,7 @@ func (s *simulator) checkSuccession(previous, record *media.Record) {
 		require.Equal(s.t, previous.DiscontinuityCount+1, record.DiscontinuityCount)
 	}
 	previousEnd := previous.CaptureDate.Add(media.TicksToDuration(previous.Duration))
-	require.GreaterOrEqual(s.t, record.CaptureDate.Sub(previousEnd), -51*time.Millisecond, "date of %v", record.Position)
+	require.GreaterOrEqual(s.t, record.CaptureDate.Sub(previousEnd), -501*time.Millisecond, "date of %v", record.Position)
 }
 
 // checkRungContent checks that frames are never repeated or reordered, and that every loss is marked and followed by

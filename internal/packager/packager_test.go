@@ -186,6 +186,18 @@ func TestCaptureDate(t *testing.T) {
 	}
 }
 
+func TestDatesReturnFromTheFutureAfterMediaThatRanAhead(t *testing.T) {
+	settings := getDefaultSettings()
+	settings.hasNoClock, settings.clockRate = true, 20
+	s := newSimulator(t, settings)
+	s.runFor(time.Second)
+	s.startSession(getDefaultSettings())
+	s.runFor(time.Minute)
+	s.checkInvariants()
+	_, dateError := s.measureLastPart()
+	require.InDelta(t, 0, dateError, float64(time.Millisecond))
+}
+
 func TestIdleTimeoutEndsTheTimelineAcrossATakeover(t *testing.T) {
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(time.Second)

@@ -79,7 +79,7 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 		header.CaptureDate = header.CaptureDate.Add(jump)
 	} else {
 		header.MediaTime -= p.segment.listedExcess
-		header.CaptureDate = header.CaptureDate.Add(min(max(dateError, -maxDateCorrection), maxDateCorrection))
+		header.CaptureDate = correctDate(header.CaptureDate, dateError, now)
 	}
 	return header
 }
