@@ -53,6 +53,12 @@ when an edge inherits 100 channels at once, by up to 11 s (calculated). So a sub
 message, and the child fetches payloads newest first, with channels taking turns and four fetches outstanding per
 parent. That bounds what is queued ahead of a live record to about 1 MB, without a rate setting.
 
+The first version fetched the whole window. A zone-loss rehearsal on virtual machines (96 channels, 9 edges) showed the
+cost: the routers add a third edge to most channels at once, each of which pulled 20 MB per channel while the origins
+were busy with takeovers, and the edges' heaps doubled on machines where the first touch of a page is slow. A
+subscriber now fetches the last 3 s (3.8 MB) unasked, and older payloads when a request names them. Such a request
+waits for the fetches from the newest missing record back to its own.
+
 ### Windows merge by union
 
 Every record in the tree is committed, and positions increase across timelines. A window is therefore a sorted set,

@@ -21,6 +21,7 @@ func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
 	case rungIndex < 0:
 		return w.fail(missingMediaResponse)
 	case !record.HasPayload():
+		current.RequestPayloads(record.Position)
 		return outcomeHeld
 	}
 	cached := &current.responses[index].parts[rungIndex]
@@ -60,6 +61,7 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 		return w.fail(unknownRungResponse)
 	}
 	if !isComplete || w.isStreaming {
+		current.RequestPayloads(w.resource.Position)
 		return w.streamSegment(records, isComplete, now)
 	}
 	cached := &current.responses[index].segments[rungIndex]

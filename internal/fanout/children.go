@@ -105,6 +105,7 @@ func (t *tree) answerFetch(child link, name string, position media.Position) {
 			if subscription.child == child {
 				subscription.deferredFetches = appendBounded(subscription.deferredFetches, position, maxDeferredFetchCount)
 				subscription.forward(state, nil, false)
+				state.requestPayloads(position)
 			}
 		}
 	}

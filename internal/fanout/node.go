@@ -147,7 +147,9 @@ func (n *Node) Watch(name string, onChange func(View)) (cancel func()) {
 }
 
 func (n *Node) buildView(state *channel) View {
-	view := View{IsAbsent: state.isAbsent}
+	view := View{IsAbsent: state.isAbsent, requestPayloads: func(start media.Position) {
+		n.update(func(*tree, time.Duration) { state.requestPayloads(start) })
+	}}
 	if !state.isAbsent {
 		view.Window = state.window
 	}

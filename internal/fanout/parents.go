@@ -19,6 +19,9 @@ const (
 	// maxFetchCount bounds the unanswered fetches per parent. It limits the rate of backfill, and the bytes that can
 	// be queued ahead of a live record to about 1 MB.
 	maxFetchCount = 4
+	// eagerBackfillDuration is how much of a window a new subscriber fetches unasked. It reaches the keyframe at which
+	// a low-latency player starts. Fetching the rest too would quadruple the traffic that follows a zone loss.
+	eagerBackfillDuration = 3 * media.Timescale
 )
 
 // parent is a node that this one sends barriers or subscriptions to.
@@ -154,6 +157,17 @@ func (t *tree) unsubscribeUpstream(state *channel) {
 	route.isSubscribed = false
 }
 
+// requestPayloads extends the channel's backfill to start.
+func (c *channel) requestPayloads(start media.Position) {
+	if c.requestedStart != nil && !start.IsBefore(*c.requestedStart) {
+		return
+	}
+	c.requestedStart = &start
+	if c.route.isSubscribed {
+		c.route.parent.startBackfill(c)
+	}
+}
+
 // startBackfill puts a channel first in the queue, because its newest payload may be one that viewers wait for.
 func (p *parent) startBackfill(state *channel) {
 	p.backfillQueue = slices.DeleteFunc(p.backfillQueue, func(other *channel) bool { return other == state })
@@ -176,10 +190,15 @@ func (p *parent) fetchPayloads() {
 	}
 }
 
-// findUnfetchedPosition returns the newest position whose payload is neither present nor requested, and marks it
-// as requested.
+// findUnfetchedPosition returns the newest position whose payload is needed, and is neither present nor being
+// fetched. It marks the position as fetched.
 func (c *channel) findUnfetchedPosition() (media.Position, bool) {
+	var newerDuration int64
 	for _, record := range slices.Backward(c.window) {
+		if newerDuration >= eagerBackfillDuration && (c.requestedStart == nil || record.IsBefore(*c.requestedStart)) {
+			break
+		}
+		newerDuration += record.Duration
 		if !record.HasPayload() && !slices.Contains(c.route.fetched, record.Position) {
 			c.route.fetched = append(c.route.fetched, record.Position)
 			return record.Position, true

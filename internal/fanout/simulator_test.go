@@ -158,12 +158,16 @@ func (s *simulator) listNodes(role topology.Role) []*simulatedNode {
 	return nodes
 }
 
-// requireEdgesCurrent checks that every edge is confirmed, and holds the payloads of the whole window.
+// requireEdgesCurrent checks that every edge is confirmed, and can obtain the payloads of the whole window.
 func (s *simulator) requireEdgesCurrent() {
 	s.t.Helper()
 	for _, edge := range s.listNodes(topology.RoleEdge) {
+		require.Less(s.t, s.now-edge.getChannel().confirmedAt, staleAfter, edge.tree.self.Name)
+		edge.getChannel().requestPayloads(edge.getChannel().window[0].Position)
+	}
+	s.runFor(time.Second)
+	for _, edge := range s.listNodes(topology.RoleEdge) {
 		state, name := edge.getChannel(), edge.tree.self.Name
-		require.Less(s.t, s.now-state.confirmedAt, staleAfter, name)
 		expected, _ := Window{}.merge(s.log.Records[:state.window.GetLast().Index+1]...)
 		require.Equal(s.t, expected, state.window, name)
 	}

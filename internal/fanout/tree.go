@@ -1,7 +1,7 @@
 // Package fanout pushes committed records from a channel's writer, through relays, to edges.
 //
 // Origin, relay and edge run the same code. A child subscribes to a channel once, receives the headers of the window
-// and then each new record, and fetches older payloads newest first. It proves that it is current with a read barrier
+// and then each new record, and fetches older payloads newest first, as needed. It proves that it is current with a read barrier
 // every 200 ms. When barriers stop succeeding it sends them to other parents too, and moves to one that passes.
 //
 // The protocol is the tree type, which has no I/O and no clock. Node runs it on sockets.
@@ -49,6 +49,8 @@ type channel struct {
 	name     string
 	window   Window
 	isAbsent bool
+	// requestedStart is the oldest position whose payload a viewer or a child has asked for, or nil.
+	requestedStart *media.Position
 	// confirmedAt is the start of the newest barrier that the window satisfies.
 	confirmedAt time.Duration
 	// checkpoints are the barriers that passed, with positions that the window has not reached.

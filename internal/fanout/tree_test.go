@@ -47,6 +47,23 @@ func TestEachNodeReceivesEachRecordOnce(t *testing.T) {
 	assert.Less(t, s.resetStaleness(), staleAfter)
 }
 
+func TestLateSubscriberFetchesOldPayloadsOnlyOnRequest(t *testing.T) {
+	s := newSimulator(t, 1, 0, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 1})
+	s.runFor(20 * time.Second)
+	s.startNode(topology.Node{Name: "late-edge", Role: topology.RoleEdge}, 0)
+	s.runFor(time.Second)
+	state := s.nodes["late-edge"].getChannel()
+	assert.True(t, state.window[len(state.window)-15].HasPayload())
+	assert.False(t, state.window[len(state.window)-25].HasPayload())
+
+	old := state.window[20].Position
+	state.requestPayloads(old)
+	s.runFor(500 * time.Millisecond)
+	index, _ := state.window.Search(old)
+	assert.True(t, state.window[index].HasPayload())
+	assert.False(t, state.window[index-1].HasPayload())
+}
+
 func TestBarrierRateAtWriterIsBoundedWhateverTheEdgeCount(t *testing.T) {
 	s := startCluster(t, 1, 0, 1, 30)
 	s.writer.receivedBarrierCount = 0

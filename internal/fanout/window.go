@@ -16,10 +16,22 @@ type View struct {
 	ConfirmedAt time.Time
 	// IsAbsent reports that the channel does not exist or is not broadcasting. Window is then empty.
 	IsAbsent bool
+
+	requestPayloads func(start media.Position)
+}
+
+// RequestPayloads makes the node fetch the payloads that it lacks from start on. A later view holds them. Without a
+// request, a node that subscribes fetches only the newest few seconds.
+func (v View) RequestPayloads(start media.Position) {
+	index, _ := v.Window.Search(start)
+	isMissing := slices.ContainsFunc(v.Window[index:], func(record *media.Record) bool { return !record.HasPayload() })
+	if isMissing && v.requestPayloads != nil {
+		v.requestPayloads(start)
+	}
 }
 
 // Window holds a channel's newest committed records, sorted by position, for media.Retention. It may span timelines.
-// A window is immutable. A record's Payload is nil until backfill delivers it, and a later window then holds a new
+// A window is immutable. A record's Payload is nil until it has been fetched, and a later window then holds a new
 // Record for that position.
 type Window []*media.Record
 
