@@ -97,7 +97,7 @@ func (w *Writer) tickBarriers() {
 		expiredCount++
 	}
 	w.failBarriers(expiredCount)
-	if now-w.probedAt >= probeInterval && !w.isFrozen() {
+	if now-w.probedAt >= probeInterval {
 		w.startRound()
 	}
 }

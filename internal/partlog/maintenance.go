@@ -37,7 +37,7 @@ func (w *Writer) assessMember(member Member) Health {
 		case !f.isSameProcess(member):
 		case f.isLost:
 			return HealthDegraded
-		case w.node.isDisconnected(f.Name), !w.isFrozen() && w.measureSilence(f) > followerTimeout:
+		case w.node.isDisconnected(f.Name), w.measureSilence(f) > followerTimeout:
 			return HealthFailed
 		}
 	}
@@ -140,7 +140,10 @@ func (w *Writer) chooseSuccessor() *follower {
 	var successor *follower
 	for _, f := range w.followers[1:] {
 		p := n.peersByName[f.Name]
-		if p == nil || !p.isRegistered || p.health != HealthGood || w.assessMember(f.Member) != HealthGood {
+		if p == nil || !p.isRegistered || w.assessMember(f.Member) != HealthGood {
+			continue
+		}
+		if isFit := p.health == HealthGood || p.health == HealthDegraded && n.isDraining; !isFit {
 			continue
 		}
 		if successor == nil || n.loads[f.Name].writerCount < n.loads[successor.Name].writerCount {

@@ -56,7 +56,9 @@ func (c *channel) admitWriterRequest(request *Message) *replica {
 		c.node.reply(request, &Message{Type: TypeAcknowledge, Status: status})
 		return nil
 	}
-	c.writerSeenAt = c.node.readClock()
+	if !c.state.IsClosing { // A writer that stays in a closing generation cannot commit, although it runs.
+		c.writerSeenAt = c.node.readClock()
+	}
 	r.committedCount = max(r.committedCount, request.CommittedCount)
 	r.tail = slices.DeleteFunc(r.tail, func(record *media.Record) bool { return record.Index < r.committedCount })
 	return r

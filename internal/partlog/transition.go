@@ -61,7 +61,10 @@ func (s State) extendHistory(closed ClosedGeneration, copyHolders []string) []Cl
 // startTimeline returns the state of an empty timeline that is numbered above everything before it.
 func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTime time.Time) State {
 	if channelID != s.ChannelID {
-		s.History, s.Ladder = nil, nil
+		s.History = nil
+	}
+	if channelID != s.ChannelID || s.IsEnded {
+		s.Ladder = nil
 	}
 	s.ChannelID, s.Timeline = channelID, timeline
 	s.FirstSequence = max(s.SequenceLimit+1, uint64(max(wallTime.Sub(sequenceEpoch), 0)/time.Second))

@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -120,6 +121,22 @@ func TestDrainHandsOverTheWriterAndTheStores(t *testing.T) {
 	require.Equal(t, writer.Timeline, state.Timeline)
 	require.EqualValues(t, len(records), state.FirstIndex)
 	require.NotContains(t, append(state.ListStoreNames(), c.readState("other").ListStoreNames()...), "origin-0")
+}
+
+func TestAddedOriginTakesLoadWhileWritersContinue(t *testing.T) {
+	c, writer, records := startBroadcast(t, 3)
+	for index := range 12 {
+		c.acquire(index%3, fmt.Sprint("other-", index))
+	}
+	c.addOrigin()
+	position := records[11].NextPosition()
+	require.Eventually(t, func() bool {
+		position = commitRecords(t, writer, position, 1)[0].NextPosition()
+		entries, _ := c.states.List(t.Context())
+		return len(slices.DeleteFunc(entries, func(entry metadata.Entry[partlog.State]) bool {
+			return !slices.Contains(entry.Value.ListStoreNames(), "origin-3")
+		})) >= 4
+	}, waitTimeout, 10*pollInterval)
 }
 
 func TestEncoderAfterTheEndStartsANewTimeline(t *testing.T) {

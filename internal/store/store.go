@@ -21,6 +21,8 @@ const (
 	fileRetention = media.Retention + 4*time.Second
 	// recoveredRetention runs from Open. After a power loss, etcd and the other stores may need this long to return.
 	recoveredRetention = time.Minute
+	// maxRecoveredFileCount is twice the files of a window. It bounds the disk use of a node that keeps restarting.
+	maxRecoveredFileCount = 24
 )
 
 // ErrNotFound is returned by ReadRecord for a record that was never stored here, or has expired.
@@ -79,23 +81,31 @@ func Open(fileSystem FileSystem, now time.Duration) (*Store, error) {
 		return nil, fmt.Errorf("list record files: %w", err)
 	}
 	s := &Store{fileSystem: fileSystem, locations: map[Key][]location{}}
-	for _, name := range names {
+	usefulCount := 0
+	for _, name := range slices.Backward(names) {
 		number, isLogFile := parseFileName(name)
 		if !isLogFile {
 			continue
 		}
-		s.nextNumber = number + 1
-		if err := s.recoverFile(name, now); err != nil {
+		s.nextNumber = max(s.nextNumber, number+1)
+		var entryCount int
+		if usefulCount < maxRecoveredFileCount {
+			entryCount, err = s.recoverFile(name, now)
+		} else {
+			err = fileSystem.Remove(name)
+		}
+		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
+		usefulCount += min(entryCount, 1)
 	}
 	return s, nil
 }
 
-func (s *Store) recoverFile(name string, now time.Duration) error {
+func (s *Store) recoverFile(name string, now time.Duration) (entryCount int, err error) {
 	handle, size, err := s.fileSystem.Open(name)
 	if err != nil {
-		return fmt.Errorf("open record file: %w", err)
+		return 0, fmt.Errorf("open record file: %w", err)
 	}
 	file := &logFile{File: handle, name: name, size: size, expiresAt: now + recoveredRetention}
 	s.files = append(s.files, file)
@@ -105,7 +115,7 @@ func (s *Store) recoverFile(name string, now time.Duration) error {
 		s.damagedFileCount++
 	}
 	s.addLocations(locations)
-	return err
+	return len(locations), err
 }
 
 // GetDamagedFileCount returns the number of files in which Open found torn or corrupt data.
@@ -176,7 +186,7 @@ func (s *Store) addLocations(locations []location) {
 	}
 }
 
-// ListEntries returns a generation's entries in the order of their writes, without payloads. It does no I/O.
+// ListEntries returns a generation's entries in any order, without payloads. It does no I/O.
 func (s *Store) ListEntries(key Key) []Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -56,6 +57,7 @@ func listReadableIndexes(t *testing.T, s *store.Store) []uint64 {
 			indexes = append(indexes, record.Index)
 		}
 	}
+	slices.Sort(indexes)
 	return indexes
 }
 
@@ -142,6 +144,16 @@ func TestExpiryKeepsTheWindowAndBoundsTheFiles(t *testing.T) {
 	require.NoError(t, s.RemoveExpiredFiles(time.Hour))
 	require.Empty(t, s.ListEntries(key))
 	require.NoError(t, s.WriteBatch(buildEntries(0, 1), time.Hour))
+}
+
+func TestRepeatedRestartsKeepOnlyTheNewestFiles(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	for index := range uint64(100) {
+		require.NoError(t, openStore(t, fileSystem).WriteBatch(buildEntries(index, index+1), 0))
+	}
+	indexes := listReadableIndexes(t, openStore(t, fileSystem))
+	require.Len(t, indexes, 24)
+	require.EqualValues(t, 76, indexes[0])
 }
 
 func TestFileOfALaterVersionIsRefused(t *testing.T) {

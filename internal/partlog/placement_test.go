@@ -1,0 +1,111 @@
+package partlog
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/topology"
+)
+
+// stoppedEnvironment has a clock that stands still and a network that loses everything.
+type stoppedEnvironment struct {
+	Environment
+}
+
+func (stoppedEnvironment) GetUptime() time.Duration { return 0 }
+func (stoppedEnvironment) Send(string, *Message)    {}
+
+// buildNodes returns nodes in three zones that have all answered each other, and that share one table of loads.
+func buildNodes(count, capacity int) []*Node {
+	origins, nodes, loads := make([]topology.Node, count), make([]*Node, count), map[string]load{}
+	for index := range origins {
+		name := fmt.Sprint("origin-", index)
+		origins[index] = topology.Node{Name: name, BootID: uint64(index + 1), Machine: name, Zone: fmt.Sprint("zone-", index%3)}
+	}
+	for index := range nodes {
+		n := NewNode(Config{Self: origins[index], Environment: stoppedEnvironment{}, Random: rand.New(rand.NewPCG(uint64(index), 0))})
+		n.loads, nodes[index] = loads, n
+		n.SetOrigins(origins)
+		for _, p := range n.peers {
+			n.Receive(&Message{Type: TypePong, Sender: p.getMember(), Capacity: capacity})
+		}
+	}
+	return nodes
+}
+
+func place(n *Node, channelName string) []Member {
+	return n.getChannel(channelName).placeMembers(func(Member) Health { return HealthGood })
+}
+
+func listNames(members []Member) []string { return State{Members: members}.ListStoreNames() }
+
+func TestPlacementSpreadsZonesAndBalancesLoad(t *testing.T) {
+	// Loads become visible only after each round, in which every node places one channel at the same instant.
+	const nodeCount, roundCount = 60, 33
+	nodes := buildNodes(nodeCount, 1000)
+	for round := range roundCount {
+		var placements [][]Member
+		for _, n := range nodes {
+			members := place(n, fmt.Sprint(round))
+			require.Len(t, members, 3)
+			zones := []string{n.config.Self.Zone, n.peersByName[members[1].Name].Zone, n.peersByName[members[2].Name].Zone}
+			require.ElementsMatch(t, []string{"zone-0", "zone-1", "zone-2"}, zones)
+			placements = append(placements, members)
+		}
+		for _, members := range placements {
+			nodes[0].addLoad(members, 1)
+		}
+	}
+	loads := slices.SortedFunc(maps.Values(nodes[0].loads), func(a, b load) int { return a.storeCount - b.storeCount })
+	t.Logf("channels per node: %d to %d", loads[0].storeCount, loads[nodeCount-1].storeCount)
+	require.InEpsilon(t, 3*roundCount, loads[0].storeCount, 0.1)
+	require.InEpsilon(t, 3*roundCount, loads[nodeCount-1].storeCount, 0.1)
+}
+
+func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
+	for name, test := range map[string]struct {
+		modify   func(n *Node, second, third *peer)
+		expected []string
+	}{
+		"one machine holds one copy": {
+			func(n *Node, second, _ *peer) { second.Machine = n.config.Self.Machine }, []string{"origin-0", "origin-2"},
+		},
+		"a full peer is not a third store": {
+			func(n *Node, _, third *peer) { n.loads[third.Name] = load{storeCount: 10} }, []string{"origin-0", "origin-1"},
+		},
+		"a full peer is a second store if no other is left": {
+			func(n *Node, second, third *peer) {
+				second.isDisconnected, n.loads[third.Name] = true, load{storeCount: 10}
+			}, []string{"origin-0", "origin-2"},
+		},
+		"a slow disk is preferred to a draining node": {
+			func(_ *Node, second, third *peer) { second.health, third.health = HealthDraining, HealthDegraded },
+			[]string{"origin-0", "origin-2"},
+		},
+		"a failed disk is never chosen": {
+			func(_ *Node, second, third *peer) { second.health, third.isDisconnected = HealthFailed, true }, []string{},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := buildNodes(3, 10)[0]
+			test.modify(n, n.peers[0], n.peers[1])
+			require.Equal(t, test.expected, listNames(place(n, "shop")))
+		})
+	}
+}
+
+func TestMemberKeepsAChannelUnlessAPeerHasClearlyLessLoad(t *testing.T) {
+	n := buildNodes(5, 1000)[0]
+	n.getChannel("shop").state.Members = []Member{n.self, n.peers[0].getMember(), n.peers[1].getMember()}
+	n.loads["origin-1"], n.loads["origin-2"] = load{storeCount: 100}, load{storeCount: 100}
+	n.loads["origin-4"] = load{storeCount: 90}
+	require.ElementsMatch(t, []string{"origin-0", "origin-1", "origin-2"}, listNames(place(n, "shop")))
+	n.loads["origin-4"] = load{storeCount: 75}
+	require.ElementsMatch(t, []string{"origin-0", "origin-4", "origin-2"}, listNames(place(n, "shop")))
+}

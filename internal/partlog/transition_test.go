@@ -1,0 +1,33 @@
+package partlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+)
+
+func TestTimelineStartsAboveTheLimitAndTheClock(t *testing.T) {
+	const day = 24 * 3600
+	wallTime := sequenceEpoch.Add(day * time.Second)
+	require.EqualValues(t, day, State{}.startTimeline(1, 2, wallTime).FirstSequence)
+	require.EqualValues(t, 2*day+1, State{SequenceLimit: 2 * day}.release().startTimeline(1, 2, wallTime).FirstSequence)
+	require.EqualValues(t, 1, State{}.startTimeline(1, 2, time.Unix(0, 0)).FirstSequence)
+}
+
+func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
+	members := []Member{{Name: "a"}, {Name: "b"}}
+	state := State{}.startTimeline(1, 2, sequenceEpoch).openGeneration(members)
+	last := &media.Header{Kind: media.KindGap, Position: media.Position{Sequence: state.FirstSequence}}
+	for range 50 {
+		last.Index, last.Sequence = last.Index+10, last.Sequence+10
+		state = state.closeAt(last, []string{"c", "a"}).openGeneration(members)
+	}
+	require.Len(t, state.History, 4)
+	require.Equal(t, ClosedGeneration{
+		Timeline: 2, Generation: 50, EndIndex: 501, SegmentCount: 10, Holders: []string{"a", "b", "c"},
+	}, state.History[0])
+	require.Equal(t, state, state.closeAt(last, nil), "an empty generation is not listed")
+}
