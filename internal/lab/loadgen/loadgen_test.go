@@ -98,6 +98,18 @@ func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
 	require.Positive(t, result.Traffic.Failures["connection: connect: connection refused"])
 }
 
+func TestViewersMoveOnFromADeadRouter(t *testing.T) {
+	t.Parallel()
+	dead := httptest.NewServer(nil)
+	dead.Close()
+	config := newConfig(t, dead.URL, "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 8}]}")
+	config.PlaybackURLs = append(config.PlaybackURLs, livetest.StartEdge(t, nil))
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Positive(t, result.Traffic.Failures.Count())
+	require.Zero(t, report.Build(result.Viewers, nil).NeverStartedCount)
+}
+
 func TestPlay(t *testing.T) {
 	t.Parallel()
 	play := func(url string, verifiesMedia bool) (string, error) {

@@ -54,7 +54,8 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 		measurementStart: config.Join + startupTime,
 	}
 	s.transport = transport{
-		network: &w.network, sink: s, url: config.Player.URL, channel: encoder.HashChannel(channel), verifiesMedia: true,
+		network: &w.network, sink: s, url: config.Player.URL, aliases: w.config.PlaybackURLs,
+		channel: encoder.HashChannel(channel), verifiesMedia: true,
 	}
 	if w.config.packets != nil && config.Path.Trace != nil {
 		s.transport.attachment = w.config.packets.Attach(config.Path)

@@ -34,6 +34,10 @@ type transport struct {
 	sink    sink
 	// url is the multivariant playlist.
 	url string
+	// aliases are servers that stand for each other, like the addresses of one DNS name. Each connection to any of
+	// them goes to the next in turn, and a failed attempt moves on at once.
+	aliases        []string
+	aliasDialCount int
 	// channel is that of the synthetic frames which media must consist of, if verifiesMedia is set.
 	channel       encoder.ChannelID
 	verifiesMedia bool
@@ -49,17 +53,29 @@ type transport struct {
 type connection struct {
 	transport *transport
 	id        player.ConnectionID
-	target    *httpclient.Target
+	server    string
+	// fallbackCount is the number of aliases that remain to be tried.
+	fallbackCount int
+	target        *httpclient.Target
 	// conn is nil if the server's name could not be resolved.
 	conn httpclient.Conn
 }
 
 func (t *transport) Connect(id player.ConnectionID, server string) {
-	c := &connection{transport: t, id: id}
+	c := &connection{transport: t, id: id, server: server}
 	t.connections = append(t.connections, c)
+	if index := slices.Index(t.aliases, server); index >= 0 {
+		c.server, c.fallbackCount = t.aliases[(index+t.aliasDialCount)%len(t.aliases)], len(t.aliases)-1
+		t.aliasDialCount++
+	}
+	c.dial()
+}
+
+func (c *connection) dial() {
+	t := c.transport
 	t.network.traffic.ConnectionCount++
 	var err error
-	if c.target, err = t.findTarget(server); err != nil {
+	if c.target, err = t.findTarget(c.server); err != nil {
 		t.network.loop.NewTimer(func() { c.HandleDisconnected(err) }).Reset(time.Time{})
 		return
 	}
@@ -79,6 +95,7 @@ func (t *transport) findTarget(server string) (*httpclient.Target, error) {
 func (c *connection) HandleReadable() { c.transport.sink.catchUp() }
 
 func (c *connection) HandleConnected() {
+	c.fallbackCount = 0
 	c.transport.sink.catchUp()
 	c.transport.sink.HandleConnected(c.id)
 }
@@ -87,6 +104,12 @@ func (c *connection) HandleDisconnected(err error) {
 	t := c.transport
 	t.sink.catchUp()
 	t.network.traffic.Failures.add("connection: "+err.Error(), 1)
+	if c.fallbackCount > 0 && t.findConnection(c.id) >= 0 {
+		c.server = t.aliases[(slices.Index(t.aliases, c.server)+1)%len(t.aliases)]
+		c.fallbackCount--
+		c.dial()
+		return
+	}
 	t.Close(c.id)
 	t.sink.HandleDisconnected(c.id)
 }
