@@ -123,3 +123,27 @@ func BenchmarkAppendFrameData(b *testing.B) {
 	}
 	b.SetBytes(int64(byteCount / b.N))
 }
+
+// BenchmarkCopyPadding is the limit for BenchmarkAppendFrameData: the same sizes, with nothing but the copy.
+func BenchmarkCopyPadding(b *testing.B) {
+	session, pool := newTestSession(), getPaddingPool()
+	var data []byte
+	byteCount := 0
+	for index := 0; b.Loop(); index++ {
+		for rungIndex := range RungCount {
+			offset := mixBits(uint64(index*RungCount+rungIndex)) % paddingOffsetCount
+			data = append(data[:0], pool[offset:][:session.GetFrameSize(rungIndex, index)]...)
+			byteCount += len(data)
+		}
+	}
+	b.SetBytes(int64(byteCount / b.N))
+}
+
+func BenchmarkVerifyMedia(b *testing.B) {
+	segment := buildPart(b, newTestSession(), 2, 0, DefaultFrameRate)
+	b.SetBytes(int64(len(segment)))
+	for b.Loop() {
+		_, err := VerifyMedia(segment, nil)
+		require.NoError(b, err)
+	}
+}

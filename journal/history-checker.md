@@ -1,0 +1,75 @@
+# The history checker: judging promises from outside
+
+## Problem
+
+P1 to P4 are statements about what clients can observe while nodes fail. The seeded simulation tests the protocol, but
+not the sockets, the disks, the edge or the wiring between them. A check of the real system must share no reading of the
+formats with the server, work across machines, and handle 30 minutes of traffic.
+
+## Decisions
+
+### Rules over a stream, not a search for a linearization
+
+A general linearizability checker such as Porcupine searches over orders of concurrent operations, and needs the whole
+history in memory. Here every value names its own position in the log, so there is nothing to search: "a plain reload
+is at least as new as anything that anyone had seen when it was sent" is one comparison. The checker merges the files
+by time and keeps the newest 64 segments of each channel. Rules that need all the evidence about a segment (copies,
+continuity) run when the segment leaves that window.
+
+### Two copies: read the files while they exist
+
+| Option | Why not |
+|---|---|
+| Trust acknowledgements or metrics | They come from the code under test. |
+| Read the files after the run | They expire after 20 s. Keeping them by hard links costs 14 GB per 10 minutes of six channels (calculated), and shows nothing about *when* a copy was made. |
+| **Follow the files during the run** (chosen) | Each record is reported with the start of the previous scan, at which it was known to be absent. A copy counts only if it was not known to be absent after a client saw the part. |
+
+Scans are 40 ms apart, so a server that advertised 1 ms early would pass on a healthy cluster. The faults supply the
+resolution: with two stores paused, the second copy is seconds late.
+
+A scan reads the page cache, and so cannot see a missing `fdatasync`. Two other checks do. After a power loss of every
+node, a client fetches the names that were listed just before it. And an audit that *starts* after a power loss covers
+the 12 s before its first scan, so on separate machines the files were read before any origin was started again.
+
+### Clocks
+
+Each process records on its own monotonic clock, anchored to the wall clock once. Comparisons within a file are exact.
+Comparisons between files give the server a tolerance, 100 ms by default. The rules that need precision (the 600 ms
+deadline, one viewer's order) never cross files.
+
+### The observer can be late too
+
+The first runs, on a machine at load 80, showed 7 to 116 late answers each. Three independent clusters were late in the
+same second, so the cause was the machine. The recorder now notes every period of 10 ms or more in which its own process
+did not run. Such a period is subtracted only if it covers the moment of sending or lasts past the deadline; one in the
+middle of a wait proves nothing. Answers that this excuses are counted as undecided and printed. It did not rescue
+those runs, because the edges were starved as well. On otherwise idle machines, the same scenarios had no late answer.
+
+## Proof that it can fail
+
+Unit tests damage a correct history in 29 ways, and require exactly the expected rule. That shows only that the rules
+match their author's idea of a bug, so `e2e/injected_bugs_test.go` also edits the real server through a build overlay.
+
+| Bug | Fault that exposes it | Reported as |
+|---|---|---|
+| Commit after one copy | two stores paused | P1 advertised before two copies |
+| No `fdatasync` | power loss of every node | P1 advertised name not retrievable |
+| Takeover without sealing | writer, relay and edge killed | P2 number changed meaning |
+| New timeline reuses low numbers | two stores, relay and edge killed | P2 playlist went backwards |
+| Edge ignores the barrier | edge cut off from the cluster | P3 stale playlist |
+| Edge holds requests for 1 s | uplink stall | P3 answered late |
+| No gap or discontinuity for a loss | uplink stall | P4 unmarked loss |
+| Packager holds frames for 3 s | none | P5 median latency |
+
+**Two of these were missed at first.** With only the writer killed, the missing seal and the renumbering caused no
+violation: relays and edges kept their windows and ignored the lower numbers, so the channel froze. The report said that
+it did not resume, but no promise was broken. The caches hid the bug until they were killed too. The real scenarios had
+the same blind spot, since an edge that survives serves old parts from memory whatever the disks hold. That led to
+`scenarios/faults/cold-start.yaml`.
+
+## A rule that was too strict
+
+The checker first required a part's listed duration to equal that of its frames within 2 ms. At 24 and 29.97 frames/s no
+whole number of frames lasts 85% to 100% of the part target, as HLS requires, so the packager lists durations that are
+less than a frame off. The rule now allows that at those rates only. A lost frame is still caught there, by the decode
+times and by the indexes of adjacent parts.
