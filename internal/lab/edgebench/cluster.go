@@ -6,15 +6,14 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
 	"vaselka/internal/hls"
-	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/scenario"
 	"vaselka/internal/launcher"
-	"vaselka/internal/media"
 	"vaselka/internal/pki"
 	"vaselka/internal/topology"
 )
@@ -29,7 +28,7 @@ type stream struct {
 
 var referenceStream = stream{channel: formatChannelName(1), rung: referenceRung}
 
-func formatChannelName(number int) string { return fmt.Sprintf("bench-%d", number) }
+func formatChannelName(number int) string { return scenario.NewDefault().Channels.FormatName(number) }
 
 func (s stream) formatPlaylistPath() string {
 	return hls.PathPrefix + s.channel + "/" + hls.Resource{Kind: hls.ResourcePlaylist, Rung: s.rung}.String()
@@ -38,6 +37,8 @@ func (s stream) formatPlaylistPath() string {
 // cluster is a local cluster of one binary with two edges: one that trials restart, and one that feeds the peers.
 type cluster struct {
 	*launcher.Cluster
+	executable             string
+	cores                  coreSet
 	testedEdge, sourceEdge *launcher.Node
 	testedEdgeCommand      []string
 	serverFiles            pki.Files
@@ -71,7 +72,8 @@ func startCluster(ctx context.Context, executable, directory string, cores coreA
 		return nil, err
 	}
 	c := &cluster{
-		Cluster: launched, testedEdge: launched.FindNode(testedEdgeName), sourceEdge: launched.FindNode(sourceEdgeName),
+		Cluster: launched, executable: executable, cores: cores.cluster,
+		testedEdge: launched.FindNode(testedEdgeName), sourceEdge: launched.FindNode(sourceEdgeName),
 		serverFiles:     pki.GetServerFiles(filepath.Dir(launched.AuthorityPath)),
 		clientTLSConfig: &tls.Config{RootCAs: roots},
 	}
@@ -80,25 +82,27 @@ func startCluster(ctx context.Context, executable, directory string, cores coreA
 	return c, nil
 }
 
-// startEncoders replaces the running encoders by those of channels 1 to channelCount, evenly spread in phase.
-func (c *cluster) startEncoders(ctx context.Context, channelCount int) error {
+// startEncoders replaces the running encoders by those of channels 1 to channelCount. They come from the cluster's
+// own binary, because the ingest protocol may differ between versions. The scenario's start time is never reached.
+func (c *cluster) startEncoders(channelCount int) error {
 	c.stopPublishing()
-	ctx, cancel := context.WithCancel(ctx)
-	var hosts sync.WaitGroup
-	c.channelCount, c.stopEncoders = channelCount, func() { cancel(); hosts.Wait() }
-	for index := range channelCount {
-		key, err := c.Admin.ProvisionChannel(ctx, formatChannelName(index+1), "")
-		if err != nil {
-			return err
-		}
-		host := encoder.NewHost(encoder.HostConfig{
-			Channel: key.ChannelName, StreamKey: key.StreamKey, Addresses: c.ListIngestAddresses(),
-			StartDelay: time.Duration(index) * (5 * media.PartTarget) / time.Duration(channelCount),
-		})
-		// A failure leaves the channel without parts, which fails every trial.
-		hosts.Go(func() { _ = host.Run(ctx) })
+	descriptionPath, err := c.WriteDescription()
+	if err != nil {
+		return err
 	}
-	return nil
+	directory := filepath.Dir(descriptionPath)
+	scenarioPath := filepath.Join(directory, "channels.yaml")
+	text := fmt.Appendf(nil, "{duration: 1s, channels: {count: %d}, audiences: [{viewers: 1}]}", channelCount)
+	if err := os.WriteFile(scenarioPath, text, 0o600); err != nil {
+		return err
+	}
+	_, c.stopEncoders, err = c.cores.startProcess(filepath.Join(directory, "logs", "encoders.log"),
+		c.executable, "bench", scenarioPath, "--only=encoders", "--cluster="+descriptionPath, "--data-dir="+directory,
+		"--output-dir="+directory, "--start-time="+time.Now().AddDate(1, 0, 0).Format(time.RFC3339))
+	if err == nil {
+		c.channelCount = channelCount
+	}
+	return err
 }
 
 func (c *cluster) stopPublishing() {

@@ -125,6 +125,7 @@ func (c coreSet) startProcess(logPath string, arguments ...string) (pid int, kil
 	arguments = append(c.buildCommandPrefix(), arguments...)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	if err := command.Start(); err != nil {
 		return 0, nil, err
 	}

@@ -36,16 +36,17 @@ func waitUntilServing(ctx context.Context, tested *server, trial Trial) (err err
 	if err := scout.connect(1, 1); err != nil {
 		return err
 	}
+	lastError := errors.New("no part was received")
 	return retryUntilReady(ctx, func() (err error) {
 		scout.runOnLoops(func(group *viewerGroup) {
 			group.isStarted = true
 			viewer := group.viewers[0]
-			if viewer.lastIngestTime.IsZero() {
-				err = errors.Join(errors.New("no part was received"), group.measurement.firstError)
-			}
 			if viewer.conn == nil && group.measurement.firstError != nil {
-				group.measurement.firstError = nil
+				lastError, group.measurement.firstError = group.measurement.firstError, nil
 				viewer.reconnection.Reset(group.loop.Now())
+			}
+			if viewer.lastIngestTime.IsZero() {
+				err = lastError
 			}
 			group.resumeViewers()
 		})

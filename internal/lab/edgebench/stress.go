@@ -93,7 +93,7 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 	var experiments []Experiment
 	for _, plan := range plans {
 		if source.channelCount != plan.channelCount {
-			if err := source.startEncoders(ctx, plan.channelCount); err != nil {
+			if err := source.startEncoders(plan.channelCount); err != nil {
 				return experiments, err
 			}
 			sleepUntil(ctx, time.Now().Add(encoderStartTime))

@@ -19,7 +19,7 @@ type Options struct {
 	// Directory receives a temporary directory for the clusters and the static files. It should be in memory.
 	Directory string
 	// The first ServerCoreCount cores of the process's affinity mask run the server under test, the next
-	// ClusterCoreCount run the rest of the cluster, and the others run the viewers and the encoders.
+	// ClusterCoreCount run the encoders and the other nodes, and the rest run the viewers.
 	ServerCoreCount, ClusterCoreCount int
 	// Window is the measured part of a trial.
 	Window time.Duration
@@ -62,7 +62,7 @@ func NewTestbed(options Options) (*Testbed, error) {
 	if err := testbed.cores.viewers.pinProcess(os.Getpid()); err != nil {
 		return nil, err
 	}
-	// The viewers' loops do not yield, and must not delay an encoder.
+	// The viewers' loops do not yield, and must not delay the mirror.
 	runtime.GOMAXPROCS(len(testbed.cores.viewers) + 2)
 	testbed.directory, err = os.MkdirTemp(options.Directory, "edgebench-")
 	return testbed, err
@@ -87,5 +87,5 @@ func (t *Testbed) getCluster(ctx context.Context, executable string) (*cluster, 
 		return nil, err
 	}
 	t.clusters[executable] = started
-	return started, started.startEncoders(ctx, 1)
+	return started, started.startEncoders(1)
 }
