@@ -33,7 +33,7 @@ func startVarnish(t *testing.T, edge *launcher.Node) string {
 	require.NoError(t, err)
 	directory := t.TempDir()
 	configurationPath := filepath.Join(directory, "vaselka.vcl")
-	text := strings.Replace(string(configuration), "127.0.0.1:8080", edge.GetAddress("http"), 1)
+	text := strings.Replace(string(configuration), "127.0.0.1:8440", edge.GetAddress("http"), 1)
 	require.NoError(t, os.WriteFile(configurationPath, []byte(text), 0o600))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)

@@ -3,7 +3,7 @@ vcl 4.1;
 # Varnish 7 in front of one Vaselka edge. Change the backend, and leave the rest. docs/playback.md explains the rules.
 
 backend edge {
-    .host = "127.0.0.1:8080";
+    .host = "127.0.0.1:8440";
     .connect_timeout = 500ms;
     # The edge holds a request for media for up to 4 s.
     .first_byte_timeout = 5s;
