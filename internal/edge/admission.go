@@ -15,12 +15,12 @@ const (
 	// standardViewersPerWorker applies to net/http, whose load cannot be attributed to a worker.
 	standardViewersPerWorker = 800
 	// targetUtilization leaves room for viewers who step up a rung, and for the burst that follows a takeover.
-	targetUtilization = 0.8
+	targetUtilization = 0.7
 	// minUtilization is the load below which the cost of a viewer cannot be told from the cost of an idle worker.
 	minUtilization = 0.05
 	// maxGrowth limits the rise of the estimate per report interval. In a flash crowd the load lags the viewer count,
 	// and a viewer that was admitted by mistake stays.
-	maxGrowth = 1.15
+	maxGrowth = 1.1
 	// loadSmoothing is the weight of one report interval in the averages.
 	loadSmoothing = 0.3
 )
@@ -45,9 +45,10 @@ type shardLoad struct {
 
 	lastSample        time.Time
 	lastSpareDuration time.Duration
-	lastViewerCount   int
-	meanUtilization   float64
-	meanViewerCount   float64
+	// earlierViewerCounts are those of the last two samples.
+	earlierViewerCounts [2]int
+	meanUtilization     float64
+	meanViewerCount     float64
 }
 
 func newAdmission(fixedLimit, workerCount int) *admission {
@@ -100,10 +101,12 @@ func (l *shardLoad) record(now time.Time, spareDuration time.Duration) {
 	if !l.lastSample.IsZero() {
 		utilization := 1 - (spareDuration-l.lastSpareDuration).Seconds()/now.Sub(l.lastSample).Seconds()
 		l.meanUtilization += loadSmoothing * (utilization - l.meanUtilization)
-		// Viewers who joined during the interval have not caused their share of the load yet.
-		l.meanViewerCount += loadSmoothing * (float64(min(l.lastViewerCount, l.viewerCount)) - l.meanViewerCount)
+		// A new viewer waits for a barrier and then for a part before it causes its share of the load.
+		settledCount := min(l.viewerCount, l.earlierViewerCounts[0], l.earlierViewerCounts[1])
+		l.meanViewerCount += loadSmoothing * (float64(settledCount) - l.meanViewerCount)
 	}
-	l.lastSample, l.lastSpareDuration, l.lastViewerCount = now, spareDuration, l.viewerCount
+	l.lastSample, l.lastSpareDuration = now, spareDuration
+	l.earlierViewerCounts = [2]int{l.viewerCount, l.earlierViewerCounts[0]}
 	estimate := l.meanViewerCount * targetUtilization / max(l.meanUtilization, minUtilization)
 	estimate = min(estimate, maxGrowth*float64(l.capacity.Load()), maxViewersPerWorker)
 	l.capacity.Store(int64(max(estimate, minViewersPerWorker)))

@@ -10,10 +10,10 @@ import (
 
 // Media is immutable, so it is served whether or not the snapshot is fresh. Only a 404 needs evidence.
 
-func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
+func (w *waiter) evaluatePart(current *snapshot) outcome {
 	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
 	if !isFound {
-		return w.evaluateMissingRecord(current, index, now)
+		return w.evaluateMissingRecord(current, index)
 	}
 	record := current.Window[index]
 	rungIndex := findPresentRung(record, w.resource.Rung)
@@ -31,7 +31,7 @@ func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
 	return w.serveMedia(cached.Load())
 }
 
-func (w *waiter) evaluateInitSection(current *snapshot, now time.Time) outcome {
+func (w *waiter) evaluateInitSection(current *snapshot) outcome {
 	for index := len(current.Window) - 1; index >= 0; index-- {
 		record := current.Window[index]
 		if record.Timeline != w.resource.Timeline || record.InitID != w.resource.InitID || len(record.InitSections) == 0 {
@@ -47,13 +47,13 @@ func (w *waiter) evaluateInitSection(current *snapshot, now time.Time) outcome {
 		}
 		return w.serveMedia(cached.Load())
 	}
-	return w.evaluateMissingHistory(current, now)
+	return w.evaluateMissingHistory(current)
 }
 
 func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
 	if !isFound {
-		return w.evaluateMissingRecord(current, index, now)
+		return w.evaluateMissingRecord(current, index)
 	}
 	records, isComplete := takeSegment(current.Window[index:])
 	rungIndex := current.Window[index].Ladder.FindRung(w.resource.Rung)
@@ -101,17 +101,13 @@ func (w *waiter) streamSegment(records []*media.Record, isComplete bool, now tim
 }
 
 // evaluateMissingRecord decides on a position that the window lacks. index is where it would be inserted.
-func (w *waiter) evaluateMissingRecord(current *snapshot, index int, now time.Time) outcome {
+func (w *waiter) evaluateMissingRecord(current *snapshot, index int) outcome {
 	window, timeline := current.Window, w.resource.Timeline
 	switch {
 	case isExcluded(window, index, timeline, w.resource.Position):
 		return w.fail(missingMediaResponse)
 	case index < len(window):
-		// Nothing shows where an interrupted timeline ended, so even a full window may lack its last records.
-		if index > 0 && window[index-1].Timeline == timeline && !w.isExpired(now) {
-			return outcomeHeld
-		}
-		return w.evaluateMissingHistory(current, now)
+		return w.evaluateMissingHistory(current)
 	case index > 0 && window[index-1].Timeline != timeline && current.isConfirmedAfter(w.arrival):
 		// A client can only know a timeline that had begun, and this one is not current, so it will never grow.
 		return w.fail(missingMediaResponse)
@@ -119,13 +115,9 @@ func (w *waiter) evaluateMissingRecord(current *snapshot, index int, now time.Ti
 	return outcomeHeld
 }
 
-// evaluateMissingHistory decides on media that is not ahead of the window. Backfill may still deliver it, and after
-// a takeover the window of an earlier timeline can arrive at any time.
-func (w *waiter) evaluateMissingHistory(current *snapshot, now time.Time) outcome {
-	if !current.isConfirmedAfter(w.arrival) {
-		return outcomeHeld
-	}
-	if isContiguous, isFull := current.getCoverage(); isFull || isContiguous && w.isExpired(now) {
+// evaluateMissingHistory decides on media that is not ahead of the window, and that backfill may still deliver.
+func (w *waiter) evaluateMissingHistory(current *snapshot) outcome {
+	if current.isConfirmedAfter(w.arrival) && current.isFull() {
 		return w.fail(missingMediaResponse)
 	}
 	return outcomeHeld

@@ -119,6 +119,24 @@ func TestSegmentInterruptedByNewTimelineNeverCompletes(t *testing.T) {
 	})
 }
 
+func TestMediaOfUnreachableTimelineIsNeverNotFound(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		next := mediatest.NewLog(0xb2, 900)
+		next.AppendParts(60)
+		for _, oldRecords := range [][]*media.Record{nil, f.log.Records} {
+			f.setWindow(oldRecords, next.Records)
+			streams := []*fakeStream{
+				f.get(mediaPath + "107.2.m4s"), f.get(mediaPath + "init-0000000000000002.mp4"),
+				f.get("/live/shoes/00000000000000c3/480p/500.0.m4s"),
+			}
+			f.advanceConfirmed(mediaHold)
+			for _, stream := range streams {
+				f.requireResponse(stream, notReadyResponse)
+			}
+		}
+	})
+}
+
 func TestCanceledRequestIsReleased(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		stream := f.get(mediaPath + "109.0.m4s")

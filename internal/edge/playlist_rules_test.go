@@ -50,6 +50,21 @@ func TestBlockingDeadlineCountsFromEarliestArrival(t *testing.T) {
 	})
 }
 
+func TestHoldShrinksAfterStallAndRecovers(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.advance(httpserver.TickInterval)
+		time.Sleep(200 * time.Millisecond)
+		f.advanceConfirmed(time.Second)
+		stream := f.get(playlistPath + "?_HLS_msn=107&_HLS_part=2")
+		f.advanceConfirmed(200 * time.Millisecond)
+		f.requireHeld(stream)
+		f.advanceConfirmed(100 * time.Millisecond)
+		f.requireResponse(stream, notReadyResponse)
+		f.advance(30 * time.Second)
+		require.Equal(t, maxBlockingHold, f.shard.getBlockingHold())
+	})
+}
+
 func TestWaiterNearItsDeadlineIsUrgent(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		old := f.get(playlistPath + "?_HLS_msn=107&_HLS_part=2")
@@ -67,7 +82,7 @@ func TestNewPartDoesNotProveFreshness(t *testing.T) {
 		woken, multivariant := f.get(playlistPath+"?_HLS_msn=107&_HLS_part=2"), f.get("/live/shoes/index.m3u8")
 		f.publishParts(1)
 		f.requireHeld(woken)
-		f.advance(blockingHold)
+		f.advance(maxBlockingHold)
 		f.requireResponse(woken, unconfirmedResponse)
 		f.requireHeld(multivariant)
 		f.confirm()

@@ -102,7 +102,7 @@ func (s *session) startPlaybackRequest(
 		s.shard.edge.metrics.observePlayerReport(report)
 		list.channel.playerReports.add(report, now)
 	}
-	pending.deadline = request.EarliestArrival.Add(pending.getHold())
+	pending.deadline = request.EarliestArrival.Add(pending.getHold(s.shard.getBlockingHold()))
 	list.add(&pending, now)
 	return nil
 }

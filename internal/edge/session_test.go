@@ -46,7 +46,7 @@ func TestCapacityFollowsCostPerViewer(t *testing.T) {
 		990 * time.Microsecond: minViewersPerWorker,
 	} {
 		load, start := shardLoad{viewerCount: 1000}, time.Now()
-		for second := range time.Duration(20) {
+		for second := range time.Duration(40) {
 			load.record(start.Add(second*time.Second), second*(time.Second-1000*viewerCost))
 		}
 		require.InDelta(t, expected, load.capacity.Load(), 2)

@@ -14,6 +14,10 @@ const (
 	// maxEmptyChannelCount bounds a shard's channels that have no media, and so the memory and the barriers that
 	// requests for unknown names can cause. From half of it, absent channels are dropped as soon as possible.
 	maxEmptyChannelCount = 1024
+	// stallDecay is applied at each tick, and halves the remembered stall in about 7 s.
+	stallDecay = 0.999
+	// harmlessStall fits into the margin of maxBlockingHold.
+	harmlessStall = 20 * time.Millisecond
 	// reportInterval is the period at which a shard publishes its counters and its load.
 	reportInterval = 200 * time.Millisecond
 )
@@ -28,6 +32,9 @@ type shard struct {
 	load              *shardLoad
 	requestCounts     requestCounts
 	lastReport        time.Time
+	lastTick          time.Time
+	// recentStall is the decaying maximum of the lateness of ticks.
+	recentStall time.Duration
 }
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
@@ -39,6 +46,7 @@ func (s *shard) OpenSession() httpserver.Session { return &session{shard: s} }
 
 // Tick implements httpserver.Handler.
 func (s *shard) Tick(now time.Time) {
+	s.recordStall(now)
 	isCrowded := s.emptyChannelCount >= maxEmptyChannelCount/2
 	s.emptyChannelCount = 0
 	for name, list := range s.waitLists {
@@ -62,6 +70,21 @@ func (s *shard) Tick(now time.Time) {
 			s.load.record(now, spareDuration)
 		}
 	}
+}
+
+func (s *shard) recordStall(now time.Time) {
+	if !s.lastTick.IsZero() {
+		// The cap keeps one long pause from shortening the hold for minutes.
+		stall := min(now.Sub(s.lastTick)-httpserver.TickInterval, maxBlockingHold-minBlockingHold)
+		s.recentStall = max(stall, time.Duration(stallDecay*float64(s.recentStall)))
+	}
+	s.lastTick = now
+}
+
+// getBlockingHold leaves room for a stall twice as long as the recent ones. Stalls come in series, from a growing
+// heap or a busy machine, and one that spans a deadline delays the answer by its length.
+func (s *shard) getBlockingHold() time.Duration {
+	return max(maxBlockingHold-2*max(s.recentStall-harmlessStall, 0), minBlockingHold)
 }
 
 // openWaitList subscribes to a channel that has no list yet. It returns nil if too many channels have no media.

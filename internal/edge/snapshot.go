@@ -66,18 +66,18 @@ func (s *snapshot) isFresh(now time.Time) bool {
 // everything that a client could have seen at another edge by then.
 func (s *snapshot) isConfirmedAfter(arrival time.Time) bool { return s.ConfirmedAt.After(arrival) }
 
-// getCoverage reports whether the window has no hole that backfill could still fill, and whether it also reaches
-// back far enough that anything older has expired.
-func (s *snapshot) getCoverage() (isContiguous, isFull bool) {
+// isFull reports whether the window is one unbroken run of records as long as the retention, so that whatever it
+// lacks has expired or never existed. Nothing shows where an interrupted timeline ended, or whether another one
+// preceded the current one: the nodes that hold those records may be unreachable for now.
+func (s *snapshot) isFull() bool {
 	var duration int64
 	for index, record := range s.Window {
-		if index > 0 && record.Index != 0 && !isSuccessor(s.Window[index-1], record) {
-			return false, false
+		if index > 0 && !isSuccessor(s.Window[index-1], record) {
+			return false
 		}
 		duration += record.Duration
 	}
-	isFull = media.TicksToDuration(duration) >= media.Retention
-	return isFull || len(s.Window) > 0 && s.Window[0].Index == 0, isFull
+	return media.TicksToDuration(duration) >= media.Retention
 }
 
 func isSuccessor(record, next *media.Record) bool {

@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// blockingHold leaves 100 ms of the promised 600 ms for the tick and the write.
-	blockingHold = 500 * time.Millisecond
+	// maxBlockingHold leaves 100 ms of the promised 600 ms for the tick and the write. A worker that has stalled
+	// lately leaves more, but minBlockingHold still covers the wait for one part.
+	maxBlockingHold = 500 * time.Millisecond
+	minBlockingHold = 260 * time.Millisecond
 	// plainHold outlasts a takeover, during which a 503 would end ffmpeg's input, and stays below the 2 s in which
 	// hls.js expects a first byte.
 	plainHold = 1800 * time.Millisecond
@@ -47,7 +49,7 @@ func (w *waiter) isPlaylist() bool {
 	return w.resource.Kind == hls.ResourcePlaylist || w.resource.Kind == hls.ResourceMultivariant
 }
 
-func (w *waiter) getHold() time.Duration {
+func (w *waiter) getHold(blockingHold time.Duration) time.Duration {
 	switch {
 	case !w.isPlaylist():
 		return mediaHold
@@ -66,11 +68,11 @@ func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
 	case w.isPlaylist():
 		result = w.evaluatePlaylist(current, now)
 	case w.resource.Kind == hls.ResourcePart:
-		result = w.evaluatePart(current, now)
+		result = w.evaluatePart(current)
 	case w.resource.Kind == hls.ResourceSegment:
 		result = w.evaluateSegment(current, now)
 	default:
-		result = w.evaluateInitSection(current, now)
+		result = w.evaluateInitSection(current)
 	}
 	switch {
 	case result != outcomeHeld:
