@@ -37,23 +37,24 @@ const (
 
 // lightNode is the control-plane half of a node: its own etcd connections, lease, watches and status port.
 type lightNode struct {
-	client    *metadata.Client
+	role      topology.Role
 	directory *metadata.Directory
 	// states is nil unless the role watches log states.
 	states *replication.States
 }
 
 type fleet struct {
-	cluster   *launcher.Cluster
-	tlsConfig *tls.Config
-	nodes     []*lightNode
-	tasks     sync.WaitGroup
+	cluster    *launcher.Cluster
+	tlsConfig  *tls.Config
+	nodes      []*lightNode
+	nodeCounts map[topology.Role]int
+	tasks      sync.WaitGroup
 }
 
 // BenchmarkControlPlane loads three real control nodes with 1,000 nodes and 4,000 channels, and logs what that costs.
 func BenchmarkControlPlane(b *testing.B) {
 	counts := map[topology.Role]int{topology.RoleOrigin: 0, topology.RoleRelay: 0, topology.RoleEdge: 0, topology.RoleRouter: 0}
-	f := &fleet{cluster: startCluster(b, launcher.Config{NodeCounts: counts})}
+	f := &fleet{cluster: startCluster(b, launcher.Config{NodeCounts: counts}), nodeCounts: counts}
 	b.Cleanup(f.tasks.Wait)
 	var err error
 	f.tlsConfig, err = pki.LoadNodeConfig(pki.GetNodeFiles(filepath.Dir(f.cluster.AuthorityPath)))
@@ -82,9 +83,10 @@ func (f *fleet) addNodes(b *testing.B, nodeCount int) {
 		// 2% routers, 6% origins, 6% relays and 86% edges.
 		roles := []topology.Role{topology.RoleRouter, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge}
 		roleIndex, _ := slices.BinarySearch([]int{0, 3, 6}, index%50)
+		f.nodeCounts[roles[roleIndex]]++
 		f.nodes = append(f.nodes, f.startNode(b, fmt.Sprintf("%s-%d", roles[roleIndex], index), roles[roleIndex]))
 	}
-	f.waitForAll(b, "complete directories", func(node *lightNode) bool { return node.countListedNodes() == nodeCount })
+	f.waitForAll(b, "complete directories", f.hasCompleteDirectory)
 }
 
 func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightNode {
@@ -97,7 +99,10 @@ func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightN
 	require.NoError(b, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	node, server := &lightNode{client: client, directory: metadata.NewDirectory(client)}, wire.NewServer(f.tlsConfig, logger)
+	node, server := &lightNode{role: role, directory: metadata.NewDirectory(client)}, wire.NewServer(f.tlsConfig, logger)
+	if role == topology.RoleEdge {
+		node.directory = metadata.NewUpstreamDirectory(client)
+	}
 	reports := status.NewService(server, node)
 	registration := metadata.NewRegistration(client, topology.Node{
 		Name: name, Role: role, BootID: rand.Uint64(), Zone: "zone-1", Machine: name, PeerAddress: listener.Addr().String(),
@@ -134,11 +139,14 @@ func (n *lightNode) FillReport(report *status.Report) {
 	}
 }
 
-func (n *lightNode) countListedNodes() (count int) {
-	for _, role := range topology.ListRoles()[1:] {
-		count += len(n.directory.ListNodes(role))
+func (f *fleet) hasCompleteDirectory(node *lightNode) bool {
+	for role, count := range f.nodeCounts {
+		isWatched := node.role != topology.RoleEdge || role == topology.RoleOrigin || role == topology.RoleRelay
+		if isWatched && len(node.directory.ListNodes(role)) != count {
+			return false
+		}
 	}
-	return count
+	return true
 }
 
 func (f *fleet) waitForAll(b *testing.B, description string, condition func(*lightNode) bool) {
@@ -182,7 +190,7 @@ func (f *fleet) restartControlNode(b *testing.B, control *launcher.Node) {
 	control.Kill()
 	killedAt := time.Now()
 	f.waitForAll(b, "a confirmation", func(node *lightNode) bool {
-		require.Equal(b, len(f.nodes), node.countListedNodes(), "no node may leave a directory")
+		require.True(b, f.hasCompleteDirectory(node), "no node may leave a directory")
 		return node.directory.GetConfirmationTime().After(killedAt)
 	})
 	fmt.Printf("kill %s: every directory confirmed after %.1f s\n", control.Name, time.Since(killedAt).Seconds())

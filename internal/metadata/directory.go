@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"path"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,19 @@ import (
 	"vaselka/internal/topology"
 )
 
-const nodeTableName = "nodes"
+// Registrations are in two key ranges of one table, so that an edge can watch only the nodes that it connects to.
+const (
+	nodeTableName     = "nodes"
+	upstreamTableName = nodeTableName + "/upstream"
+	otherTableName    = nodeTableName + "/other"
+)
+
+func selectNodeTable(role topology.Role) string {
+	if role == topology.RoleOrigin || role == topology.RoleRelay {
+		return upstreamTableName
+	}
+	return otherTableName
+}
 
 // recoveryPeriod is how long nodes have to register again after etcd returns, before their absence is believed.
 const recoveryPeriod = leaseDuration
@@ -31,10 +44,16 @@ type Directory struct {
 	previousLists map[topology.Role][]topology.Node
 }
 
-// NewDirectory returns a directory that is empty until Run has loaded it.
-func NewDirectory(client *Client) *Directory {
+// NewDirectory returns a directory of all nodes, which is empty until Run has loaded it.
+func NewDirectory(client *Client) *Directory { return newDirectory(client, nodeTableName) }
+
+// NewUpstreamDirectory returns a directory of only the origins and relays. Most nodes are edges, and if each watched
+// all others, starting n of them would cost n² events.
+func NewUpstreamDirectory(client *Client) *Directory { return newDirectory(client, upstreamTableName) }
+
+func newDirectory(client *Client, tableName string) *Directory {
 	directory := &Directory{
-		table:        NewTable[topology.Node](client, nodeTableName),
+		table:        NewTable[topology.Node](client, tableName),
 		nodes:        make(map[string]topology.Node),
 		expiredNames: make(map[string]struct{}),
 	}
@@ -104,7 +123,7 @@ func (d *Directory) rebuildLists() map[topology.Role][]topology.Node {
 func (d *Directory) applyChange(change Change[topology.Node]) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	name := change.Current.Key
+	name := path.Base(change.Current.Key)
 	switch {
 	case change.Current.Exists():
 		d.nodes[name] = change.Current.Value

@@ -38,6 +38,12 @@ func TestDirectoryFollowsRegistrationAndDrain(t *testing.T) {
 	waitUntil(t, "the relay", func() bool { return len(directory.ListNodes(topology.RoleRelay)) == 1 })
 	assert.Same(t, &edges[0], &directory.ListNodes(topology.RoleEdge)[0], "another role's change keeps the slice")
 
+	upstream := metadata.NewUpstreamDirectory(client)
+	metadatatest.RunInBackground(t, upstream.Run)
+	require.NoError(t, upstream.WaitUntilLoaded(t.Context()))
+	assert.Equal(t, directory.ListNodes(topology.RoleRelay), upstream.ListNodes(topology.RoleRelay))
+	assert.Empty(t, upstream.ListNodes(topology.RoleEdge))
+
 	require.NoError(t, registration.MarkDraining(t.Context()))
 	edge.IsDraining = true
 	waitForEdges(t, directory, edge)

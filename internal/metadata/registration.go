@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,7 +28,7 @@ type Registration struct {
 	leaseID int64
 	// isWritten reports that etcd has the current node and lease, and wasWritten that it ever had.
 	isWritten  bool
-	wasWritten bool
+	wasWritten atomic.Bool
 }
 
 // NewRegistration returns the registration of node. It takes effect in Run, and replaces any of the same name.
@@ -56,6 +57,9 @@ func (r *Registration) Run(ctx context.Context) {
 		return member.LeaseRevoke(ctx, request)
 	})
 }
+
+// HasRegistered reports whether the node has been written to etcd.
+func (r *Registration) HasRegistered() bool { return r.wasWritten.Load() }
 
 // MarkDraining publishes that the node must receive no more work. After an error, Run keeps trying.
 func (r *Registration) MarkDraining(ctx context.Context) error {
@@ -96,16 +100,16 @@ func (r *Registration) refresh(ctx context.Context) error {
 // writeNode replaces another process of the same name only at the first write. Otherwise a process that drains, or
 // resumes from a pause, would displace its successor.
 func (r *Registration) writeNode(ctx context.Context) error {
-	table := NewTable[topology.Node](r.client, nodeTableName)
+	table := NewTable[topology.Node](r.client, selectNodeTable(r.node.Role))
 	entry, err := table.Get(ctx, r.node.Name)
 	for err == nil && !r.isWritten {
-		if r.wasWritten && entry.Exists() && entry.Value.BootID != r.node.BootID {
+		if r.wasWritten.Load() && entry.Exists() && entry.Value.BootID != r.node.BootID {
 			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
 			return nil
 		}
 		entry, r.isWritten, err = table.swapWithLease(ctx, r.node.Name, entry.Revision, r.node, r.leaseID)
 	}
-	r.wasWritten = r.wasWritten || r.isWritten
+	r.wasWritten.CompareAndSwap(false, r.isWritten)
 	return err
 }
 

@@ -145,7 +145,11 @@ func (n *Node) connectToEtcd() (err error) {
 		return fmt.Errorf("--etcd: %w", err)
 	}
 	n.closeSteps = append(n.closeSteps, n.etcd.Close)
-	n.directory = metadata.NewDirectory(n.etcd)
+	if n.self.Role == topology.RoleEdge {
+		n.directory = metadata.NewUpstreamDirectory(n.etcd)
+	} else {
+		n.directory = metadata.NewDirectory(n.etcd)
+	}
 	n.addCache(n.directory)
 	return nil
 }
@@ -184,7 +188,7 @@ func (n *Node) runRegistered(ctx context.Context) {
 		defer close(deregistered)
 		registration.Run(registrationContext)
 	}()
-	if waitUntil(ctx, n.isListed) {
+	if waitUntil(ctx, registration.HasRegistered) && waitUntil(ctx, n.hasSeenOwnRegistration) {
 		n.isReady.Store(true)
 		n.logger.Info("node is ready")
 	}
@@ -196,9 +200,10 @@ func (n *Node) runRegistered(ctx context.Context) {
 	<-deregistered
 }
 
-func (n *Node) isListed() bool {
+// hasSeenOwnRegistration is true at once for an edge, whose directory lists no edges.
+func (n *Node) hasSeenOwnRegistration() bool {
 	listed, _ := n.directory.FindNode(n.self.Name)
-	return listed.BootID == n.self.BootID
+	return n.self.Role == topology.RoleEdge || listed.BootID == n.self.BootID
 }
 
 func (n *Node) drain(registration *metadata.Registration) {
