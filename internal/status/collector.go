@@ -11,8 +11,14 @@ import (
 	"vaselka/internal/wire"
 )
 
-// reconcileInterval is how soon a collector subscribes to a new node, or again after a failure.
-const reconcileInterval = 250 * time.Millisecond
+const (
+	// reconcileInterval is how soon a collector subscribes to a new node.
+	reconcileInterval = 250 * time.Millisecond
+	// A late report is usually a sign of overload, which a TLS handshake with every node would make worse. So a
+	// connection outlives its last report, and a failed one is not replaced at once.
+	silenceTimeout       = 5 * time.Second
+	minReconnectInterval = time.Second
+)
 
 // Collector subscribes to every node of some roles, and keeps the newest report of each.
 type Collector struct {
@@ -25,9 +31,11 @@ type Collector struct {
 }
 
 type subscription struct {
-	bootID     uint64
-	conn       *wire.Conn
-	report     *Report
+	bootID    uint64
+	conn      *wire.Conn
+	startedAt time.Time
+	// getReport decodes the newest report on its first call. Most reports that reach a control node are never read.
+	getReport  func() *Report
 	receivedAt time.Time
 }
 
@@ -37,15 +45,18 @@ func NewCollector(directory topology.Directory, tlsConfig *tls.Config, roles ...
 }
 
 // GetReport returns the named node's newest report, which the caller must not modify. It returns nil if the
-// connection to the node has failed, or if it has been silent for 1 s.
+// connection to the node has failed, or if it has been silent for over a second.
 func (c *Collector) GetReport(nodeName string) *Report {
 	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	subscription := c.subscriptions[nodeName]
-	if subscription == nil || time.Since(subscription.receivedAt) > maxReportAge {
+	var current subscription
+	if found := c.subscriptions[nodeName]; found != nil {
+		current = *found
+	}
+	c.mutex.RUnlock()
+	if time.Since(current.receivedAt) > maxReportAge || current.conn.Err() != nil {
 		return nil
 	}
-	return subscription.report
+	return current.getReport()
 }
 
 // Run follows the directory until ctx ends.
@@ -73,7 +84,7 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 	next := make(map[string]*subscription, len(nodes))
 	for _, node := range nodes {
 		current := c.subscriptions[node.Name]
-		if current == nil || current.bootID != node.BootID || current.conn.Err() != nil {
+		if current == nil || current.bootID != node.BootID || current.conn.Err() != nil && time.Since(current.startedAt) > minReconnectInterval {
 			current = c.subscribe(node)
 		}
 		next[node.Name] = current
@@ -88,20 +99,18 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 
 func (c *Collector) subscribe(node topology.Node) *subscription {
 	conn := wire.Connect(node.PeerAddress, serviceName, c.tlsConfig, wire.Options{SilenceTimeout: silenceTimeout})
-	result := &subscription{bootID: node.BootID, conn: conn}
-	setReport := func(report *Report) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		result.report, result.receivedAt = report, time.Now()
-	}
+	result := &subscription{bootID: node.BootID, conn: conn, startedAt: time.Now()}
 	go func() {
-		defer setReport(nil)
 		_ = conn.ReceiveAll(func(message wire.Message) error { // reconcileSubscriptions replaces a failed connection.
-			report := new(Report)
-			if err := json.Unmarshal(message.Body, report); err != nil {
-				return err
-			}
-			setReport(report)
+			getReport := sync.OnceValue(func() (report *Report) {
+				if json.Unmarshal(message.Body, &report) != nil {
+					return nil
+				}
+				return report
+			})
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			result.getReport, result.receivedAt = getReport, time.Now()
 			return nil
 		})
 	}()

@@ -14,11 +14,9 @@ const (
 	serviceName                     = "status/1"
 	typeReport     wire.MessageType = 1
 	reportInterval                  = 500 * time.Millisecond
-	// Heartbeats are cheaper than reports, and let a router stop using a paused edge within silenceTimeout.
-	heartbeatInterval = 250 * time.Millisecond
-	silenceTimeout    = time.Second
-	// maxReportAge is the age at which a report no longer describes its node.
-	maxReportAge = 2 * time.Second
+	// maxReportAge is the age at which a report no longer describes its node. It is short, so that a router stops
+	// using a paused edge.
+	maxReportAge = 1250 * time.Millisecond
 )
 
 // Service sends a node's reports to its subscribers. It encodes each report once, however many there are.
@@ -33,7 +31,7 @@ type Service struct {
 func NewService(server *wire.Server, sources ...Source) *Service {
 	service := &Service{sources: sources, subscribers: make(map[*wire.Conn]struct{})}
 	// A subscriber that stops reading is dropped when its queue overflows.
-	server.Handle(serviceName, wire.Options{MaxMessageSize: 1, MaxQueuedBytes: 8 << 20, HeartbeatInterval: heartbeatInterval}, service.serveSubscriber)
+	server.Handle(serviceName, wire.Options{MaxMessageSize: 1, MaxQueuedBytes: 8 << 20}, service.serveSubscriber)
 	return service
 }
 
