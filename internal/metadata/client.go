@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// hedgeDelay is how long a request waits for one member before it is also sent to the next.
-	hedgeDelay = 200 * time.Millisecond
+	// minHedgeDelay is the least time that a request waits for one member before it is also sent to the next.
+	minHedgeDelay = 200 * time.Millisecond
 	// requestTimeout bounds a request whose context has no earlier deadline.
 	requestTimeout = 3 * time.Second
 )
@@ -38,7 +38,9 @@ var ErrUnavailable = errors.New("etcd is unavailable")
 type Client struct {
 	members        []*member
 	preferredIndex atomic.Int32
-	logger         *slog.Logger
+	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
+	smoothedLatency atomic.Int64
+	logger          *slog.Logger
 }
 
 type member struct {
@@ -89,7 +91,7 @@ func (c *Client) Close() {
 	}
 }
 
-// callMembers sends request to the preferred member, and to one more after each failure or hedgeDelay. It returns the
+// callMembers sends request to the preferred member, and to one more after each failure or hedge delay. It returns the
 // first success and the member that gave it. request must be safe to execute more than once.
 func callMembers[R any](ctx context.Context, client *Client, request func(context.Context, *member) (R, error)) (R, *member, error) {
 	type result struct {
@@ -106,11 +108,15 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 		if sentCount < memberCount {
 			index := (firstIndex + sentCount) % memberCount
 			go func() {
+				sentAt := time.Now()
 				response, err := request(ctx, client.members[index])
+				if err == nil {
+					client.recordLatency(time.Since(sentAt))
+				}
 				results <- result{response, index, err}
 			}()
 			sentCount++
-			hedge = time.After(hedgeDelay)
+			hedge = time.After(client.getHedgeDelay())
 		}
 		select {
 		case <-hedge:
@@ -124,6 +130,15 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 			}
 		}
 	}
+}
+
+// getHedgeDelay grows when all members are slow, because duplicates would then only add to their load.
+func (c *Client) getHedgeDelay() time.Duration {
+	return min(max(minHedgeDelay, 4*time.Duration(c.smoothedLatency.Load())), requestTimeout/2)
+}
+
+func (c *Client) recordLatency(latency time.Duration) {
+	c.smoothedLatency.Store((3*c.smoothedLatency.Load() + int64(latency)) / 4)
 }
 
 // readRange is a linearizable read.

@@ -48,7 +48,7 @@ func (r *Registration) Run(ctx context.Context) {
 		}
 	}
 	// If this fails, the lease expires by itself.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*hedgeDelay)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*minHedgeDelay)
 	defer cancel()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -12,7 +12,7 @@ import (
 
 const (
 	probeInterval = time.Second
-	// probeTimeout is how long a watch may take to reach the revision that a probe has read.
+	// probeTimeout is how long a watch that is behind a probe's revision may stay silent.
 	probeTimeout = 2 * time.Second
 	retryDelay   = 200 * time.Millisecond
 )
@@ -26,12 +26,12 @@ type watcher[T any] struct {
 	// revision is the revision that the cache has reached, or 0 if the table must be read.
 	revision  int64
 	historyID string
+	loggedAt  time.Time
 }
 
 // Run maintains the cache until ctx ends. It must be called at most once.
 func (t *Table[T]) Run(ctx context.Context) {
 	watcher := watcher[T]{table: t}
-	var loggedAt time.Time
 	for {
 		err := watcher.synchronize(ctx)
 		if errors.Is(err, errHistoryLost) {
@@ -40,10 +40,14 @@ func (t *Table[T]) Run(ctx context.Context) {
 		if !sleepWithJitter(ctx, retryDelay) {
 			return
 		}
-		if time.Since(loggedAt) > 10*time.Second {
-			loggedAt = time.Now()
-			t.client.logger.Warn("etcd watch is interrupted; serving from the cache", "prefix", t.prefix, "error", err)
-		}
+		watcher.logInterruption(err)
+	}
+}
+
+func (w *watcher[T]) logInterruption(err error) {
+	if time.Since(w.loggedAt) > 10*time.Second {
+		w.loggedAt = time.Now()
+		w.table.client.logger.Warn("etcd watch is interrupted; serving from the cache", "prefix", w.table.prefix, "error", err)
 	}
 }
 
@@ -61,11 +65,11 @@ func (w *watcher[T]) synchronize(ctx context.Context) error {
 		}
 		w.historyID = pending.historyID
 	}
-	deadline := time.AfterFunc(probeTimeout, func() { cancel(errors.New("the watch did not reach the current revision")) })
+	deadline := time.AfterFunc(probeTimeout, func() { cancel(errors.New("the watch is behind and silent")) })
 	defer deadline.Stop()
 	stream, err := w.openStream(ctx, pending.member)
 	for err == nil {
-		if err = w.catchUp(stream, pending); err != nil {
+		if err = w.catchUp(stream, pending, deadline); err != nil {
 			break
 		}
 		deadline.Stop()
@@ -138,12 +142,15 @@ func (w *watcher[T]) openStream(ctx context.Context, member *member) (*watchStre
 
 // catchUp applies responses until the cache has reached the probe's revision. The revision may belong to a key of
 // another table, so the member is asked to report its progress; it ignores the request while it replays history.
-func (w *watcher[T]) catchUp(stream *watchStream, pending probe) error {
+func (w *watcher[T]) catchUp(stream *watchStream, pending probe, deadline *time.Timer) error {
 	for progressTimer := time.After(0); w.revision < pending.revision; {
 		select {
 		case response := <-stream.responses:
 			if err := w.applyResponse(stream, response); err != nil {
 				return err
+			}
+			if len(response.Events) > 0 {
+				deadline.Reset(probeTimeout)
 			}
 		case <-progressTimer:
 			progressTimer = time.After(retryDelay)
@@ -178,7 +185,10 @@ func (w *watcher[T]) followUntilProbe(ctx context.Context, stream *watchStream) 
 			}
 		case err := <-probeResult:
 			if err != nil {
-				return probe{}, err
+				// The stream is kept: it may still work, and opening another would add to an overload.
+				w.logInterruption(err)
+				timer.Reset(retryDelay)
+				continue
 			}
 			if !w.sharesHistory(next, knownRevision) {
 				return probe{}, fmt.Errorf("%w: the cluster was rebuilt or restored", errHistoryLost)
