@@ -4,11 +4,10 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"log/slog"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/wire"
@@ -17,7 +16,6 @@ import (
 const (
 	// maxConnectionCount bounds the sockets of the ingest port, so that they cannot use up the process's files.
 	maxConnectionCount = 8192
-	acceptRetryDelay   = 50 * time.Millisecond
 	// The first byte of a connection selects its protocol.
 	firstByteOfTLS  = 0x16
 	firstByteOfRTMP = 0x03
@@ -29,7 +27,7 @@ type Handler interface {
 	ServeEncoder(ctx context.Context, encoder *EncoderConn) error
 	// Authenticate checks a stream key, so that an adapter can refuse an encoder before it has sent media.
 	Authenticate(ctx context.Context, channel, streamKey string) error
-	// RecordRefusal logs and counts input that an adapter has refused.
+	// RecordRefusal logs and counts a refusal that did not come from the handler.
 	RecordRefusal(channel string, refusal *Refusal)
 	// ListPeerAddresses returns the peer addresses of the origins that adapters use, in order of preference.
 	// The result is never empty.
@@ -57,38 +55,23 @@ func (s *Server) RegisterServices(peerServer *wire.Server) {
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when they have been released.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	if s.TLSConfig != nil {
 		s.TLSConfig = s.TLSConfig.Clone()
 		s.TLSConfig.NextProtos = nil // A certificate shared with an HTTP server must not offer HTTP/2 here.
 	}
-	slots := make(chan struct{}, maxConnectionCount)
-	for {
-		socket, err := listener.Accept()
-		switch {
-		case errors.Is(err, net.ErrClosed):
+	var connectionCount atomic.Int64
+	wire.AcceptSockets(ctx, listener, s.Logger, func(ctx context.Context, socket net.Conn) {
+		defer socket.Close()
+		defer connectionCount.Add(-1)
+		if connectionCount.Add(1) > maxConnectionCount {
+			s.Handler.RecordRefusal("", NewRefusal(ReasonUnavailable, "the ingest port has %d connections", maxConnectionCount))
 			return
-		case err != nil:
-			s.Logger.Warn("accept failed", "address", listener.Addr(), "error", err)
-			time.Sleep(acceptRetryDelay)
-		case len(slots) == cap(slots):
-			_ = socket.Close()
-		default:
-			slots <- struct{}{}
-			handlers.Go(func() {
-				defer func() { <-slots }()
-				defer socket.Close()
-				defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-				if err := s.serveSocket(ctx, socket); err != nil {
-					s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
-				}
-			})
 		}
-	}
+		defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+		if err := s.serveSocket(ctx, socket); err != nil {
+			s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
+		}
+	})
 }
 
 // peekedConn is a connection whose first byte has been read.

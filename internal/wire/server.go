@@ -47,6 +47,12 @@ func (s *Server) Handle(name string, options Options, handler func(*Conn)) {
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when all handlers have returned.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	AcceptSockets(ctx, listener, s.logger, s.serveSocket)
+}
+
+// AcceptSockets calls handle in its own goroutine for each connection, until ctx ends or the listener is closed. It
+// then closes the listener, ends the handlers' context, and returns when they have returned.
+func AcceptSockets(ctx context.Context, listener net.Listener, logger *slog.Logger, handle func(context.Context, net.Conn)) {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -58,10 +64,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
-			s.logger.Warn("accept failed", "address", listener.Addr(), "error", err)
+			logger.Warn("accept failed", "address", listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
 		default:
-			handlers.Go(func() { s.serveSocket(ctx, socket) })
+			handlers.Go(func() { handle(ctx, socket) })
 		}
 	}
 }

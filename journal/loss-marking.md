@@ -1,0 +1,54 @@
+# Marking loss, and dating frames
+
+## Problem
+
+Hosts stall, restart and lose single rungs far more often than machines fail. The playlist must keep changing, since
+ExoPlayer gives up after 3.5 s. Latency must return to normal afterwards. The packager must not confuse any of this with
+a takeover, and it cannot trust the encoder's clock or its own wall clock.
+
+## Decisions
+
+**Gaps start 1.5 s after the last part.** With 1 s, the 1 s stall would lose a whole keyframe interval although a viewer's
+buffer covers it. HLS requires a new segment within 1.5 target durations, so later is not allowed.
+
+**A rung is absent when it is 300 ms of media behind another.** The first design was a deadline on the writer's clock.
+It was dropped before it was built: an uplink that stalls between two rungs of one frame would mark the later rungs
+absent for a whole segment, and a replay would not give the same records.
+
+**The timeout does not run while the cluster is at fault.** It restarts at a takeover, after a commit that took over
+300 ms, and when the timer itself is 250 ms late, which means that the process was paused. No gap is emitted while a
+record is uncommitted.
+
+**The anchor is the first keyframe after the marked interval.** An encoder whose clock paused never reaches that
+interval, so after 1.5 s of such frames any keyframe is used. A native encoder is told on reconnection that a loss is
+marked, and sends only its last 1.5 s.
+
+**Dates come from the least recent delay.** Queueing only adds delay, so the minimum of arrival time less encoder time
+over 10 to 20 s measures the clock offset, and a stall does not disturb it. Each batch says how long the encoder held it.
+Without that, the backlog of a slow first connection would make a correct clock look wrong. The origin's clock is read
+once per writer and advanced monotonically.
+
+## Results
+
+`vaselka bench scenarios/faults/host.yaml`, one run on a loaded machine, 200 viewers, no violation. Worst cases:
+
+| Fault | Longest interval between parts | Frames lost |
+|---|---|---|
+| Uplink stall of 1 s | 1,200 ms | 0 |
+| Uplink stall of 2, 5, 10 s | Gap segments | 54, 149, 294 |
+| Connection reset | 202 ms | 0 |
+| One rung stops for 3 s | 458 ms | 0 on the others |
+| Missing keyframe | 223 ms | 0 |
+
+In virtual time, the date is exact for a correct clock. It is within 1 ms of the 300 ms estimate for a clock that is 5 s
+off, and within 220 ms for a clock that is 1% slow, because the minimum is then up to 20 s old.
+
+## What went wrong
+
+- A gap was skipped whenever a new anchor was waiting for its first part. A host whose every frame is a keyframe after a
+  timestamp jump would have stopped the playlist for good. Now a gap is postponed once, by 400 ms.
+- Dates were corrected by at most 50 ms per segment, in either direction. ffmpeg without `-re` pushed them 27 s into the
+  future before it was refused, and the next session would have needed nine minutes to correct them. Dates in the future
+  now move back by 500 ms per segment. A single step was rejected, because HLS allows only a sub-second overlap.
+- The property test reported an unmarked loss: a rung omitted one frame, and the timestamps moved back by exactly one
+  frame. No packager can detect that, so the generator's backward jumps are now larger than any omission.
