@@ -84,8 +84,14 @@ func startCluster(ctx context.Context, executable, directory string, cores coreA
 
 // startEncoders replaces the running encoders by those of channels 1 to channelCount. They come from the cluster's
 // own binary, because the ingest protocol may differ between versions. The scenario's start time is never reached.
-func (c *cluster) startEncoders(channelCount int) error {
+func (c *cluster) startEncoders(ctx context.Context, channelCount int) error {
+	previousCount := c.channelCount
 	c.stopPublishing()
+	for number := channelCount + 1; number <= previousCount; number++ {
+		if err := c.Admin.DeleteChannel(ctx, formatChannelName(number)); err != nil {
+			return err
+		}
+	}
 	descriptionPath, err := c.WriteDescription()
 	if err != nil {
 		return err

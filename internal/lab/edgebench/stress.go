@@ -17,8 +17,8 @@ import (
 const (
 	// smallAudience is the viewer count with which the origins' consumption at capacity is compared.
 	smallAudience = 1000
-	// encoderStartTime lets new channels start, and their first parts reach the stores.
-	encoderStartTime = 3 * time.Second
+	// settlingTime lets the cluster react to encoders that start or stop.
+	settlingTime = 3 * time.Second
 )
 
 // mixedRungs holds each rung in proportion to its share. The mean bitrate is within 1% of referenceRung's.
@@ -48,7 +48,7 @@ type experimentPlan struct {
 }
 
 func planExperiments(tested Case, options StressOptions, stopEncoders func()) []experimentPlan {
-	half, sequential := options.Capacity/2, Case{Server: tested.Server, Protocol: tested.Protocol, Style: StyleSequential}
+	steadyCount, sequential := options.Capacity*2/3, Case{Server: tested.Server, Protocol: tested.Protocol, Style: StyleSequential}
 	channels := scenario.NewDefault()
 	channels.Channels.Count = options.ChannelCount
 	schedule := channels.NewSchedule(scenario.OnlyShard)
@@ -58,9 +58,9 @@ func planExperiments(tested Case, options StressOptions, stopEncoders func()) []
 	overload := load{expectsRetries: true, startsOnConnect: true}
 	silence := load{expectsRetries: true, prepareWindow: stopEncoders}
 	plans := []experimentPlan{
-		{"half-load", Trial{Case: tested, ViewerCount: half}, 1},
-		{"not-reading", Trial{Case: tested, ViewerCount: half, load: load{frozenViewerCount: half / 9}}, 1},
-		{"many-channels", Trial{Case: tested, ViewerCount: half, load: load{drawStream: drawStream, churnRate: 0.01}}, options.ChannelCount},
+		{"steady", Trial{Case: tested, ViewerCount: steadyCount}, 1},
+		{"not-reading", Trial{Case: tested, ViewerCount: steadyCount, load: load{frozenViewerCount: steadyCount / 9}}, 1},
+		{"many-channels", Trial{Case: tested, ViewerCount: steadyCount, load: load{drawStream: drawStream, churnRate: 0.01}}, options.ChannelCount},
 		{"overload", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(0)}, 1},
 		{"overload-fixed-limit", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(options.Capacity * 9 / 10)}, 1},
 		{"small-audience", Trial{Case: tested, ViewerCount: smallAudience}, 1},
@@ -78,25 +78,28 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 	if !tested.Protocol.UsesHTTP2() {
 		return nil, fmt.Errorf("protocol is %s, expected HTTP/2: one unread response fits in a socket's buffers", tested.Protocol)
 	}
-	if options.Capacity < 2*minSearchViewerCount || 2*options.Capacity > maxSocketCount || options.ChannelCount < 1 {
+	if options.Capacity < 2*minSearchViewerCount || options.Capacity > maxSocketCount || options.ChannelCount < 1 {
 		return nil, fmt.Errorf("capacity is %d and channel count is %d, expected %d to %d and at least 1",
-			options.Capacity, options.ChannelCount, 2*minSearchViewerCount, maxSocketCount/2)
+			options.Capacity, options.ChannelCount, 2*minSearchViewerCount, maxSocketCount)
 	}
 	source, err := t.getCluster(ctx, t.selectExecutable(tested.Server))
 	if err != nil {
 		return nil, err
 	}
-	plans := planExperiments(tested, options, source.stopPublishing)
+	plans := planExperiments(tested, options, func() {
+		source.stopPublishing()
+		sleepUntil(ctx, time.Now().Add(settlingTime))
+	})
 	if len(plans) < len(options.Experiments) {
 		return nil, fmt.Errorf("experiments are %v, expected distinct names from docs/benchmarks.md", options.Experiments)
 	}
 	var experiments []Experiment
 	for _, plan := range plans {
 		if source.channelCount != plan.channelCount {
-			if err := source.startEncoders(plan.channelCount); err != nil {
+			if err := source.startEncoders(ctx, plan.channelCount); err != nil {
 				return experiments, err
 			}
-			sleepUntil(ctx, time.Now().Add(encoderStartTime))
+			sleepUntil(ctx, time.Now().Add(settlingTime))
 		}
 		outcome, err := t.RunTrial(ctx, plan.trial)
 		if err != nil {

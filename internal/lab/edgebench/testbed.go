@@ -87,5 +87,5 @@ func (t *Testbed) getCluster(ctx context.Context, executable string) (*cluster, 
 		return nil, err
 	}
 	t.clusters[executable] = started
-	return started, started.startEncoders(1)
+	return started, started.startEncoders(ctx, 1)
 }

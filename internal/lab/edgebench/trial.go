@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -100,6 +101,9 @@ func (o *Outcome) String() string {
 
 // RunTrial measures a fresh server. A server that cannot keep up gives a failed Outcome, not an error.
 func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, err error) {
+	if trial.ViewerCount < 1 || trial.ViewerCount > maxSocketCount {
+		return nil, fmt.Errorf("a trial has %d viewers, expected 1 to %d", trial.ViewerCount, maxSocketCount)
+	}
 	tested, err := t.startServer(ctx, trial)
 	if err != nil {
 		return nil, err
@@ -175,7 +179,10 @@ func (t *Testbed) measureWindow(
 	total := newMeasurement(start, end)
 	viewers.runOnLoops(func(group *viewerGroup) { total.merge(group.finishMeasurement()) })
 
-	partCount := float64(max(1, total.partCount))
+	partCount := float64(total.partCount)
+	if partCount == 0 {
+		partCount = math.Inf(1) // The figures per part are then 0.
+	}
 	outcome := &Outcome{
 		Trial:                     trial,
 		DelayP50Milliseconds:      float64(total.deliveryDelay.ValueAtQuantile(50)) / 1000,
