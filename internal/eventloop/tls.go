@@ -10,6 +10,12 @@ import (
 	"time"
 )
 
+// maxKeyUpdateBacklog bounds the backlog of a peer that requests key updates and does not read the answers, which
+// is the only output that a handler does not control.
+const maxKeyUpdateBacklog = 1 << 20
+
+var errKeyUpdateFlood = errors.New("TLS peer requests key updates but does not read")
+
 // tlsSession adapts crypto/tls, which expects a blocking net.Conn, to the loop. It is that net.Conn.
 //
 // A handshake cannot be resumed after an error, so it runs as a coroutine that yields when it lacks input. After
@@ -153,6 +159,9 @@ func (c *Conn) decryptInput() {
 	}
 	c.loop.input, c.tls.input = input, nil
 	// Reading can produce an alert or the answer to a key update.
+	if len(c.loop.encryptedOutput) > 0 && len(c.backlog) > maxKeyUpdateBacklog {
+		c.fail(errKeyUpdateFlood)
+	}
 	c.flushRecords()
 	if len(input) > len(c.unconsumedInput) && c.state == stateOpen {
 		c.deliver(input)

@@ -17,7 +17,7 @@ const (
 	headerTableSize     = 4096
 
 	// maxOverheadRate bounds, per second, the frames that cost work and request nothing: resets, pings, settings,
-	// priorities, continuations, request bodies and refused streams.
+	// priorities, continuations, request bodies, refused streams, and window updates that no data explains.
 	maxOverheadRate = 1000
 	// maxAbandonedCount bounds the requests that a client has reset while the handler still holds them.
 	maxAbandonedCount = 2 * maxStreamCount
@@ -44,6 +44,8 @@ type http2Protocol struct {
 	partialHeaders *headerBlock
 	overheadStart  time.Time
 	overheadCount  int
+	// windowUpdateCredit is the number of WINDOW_UPDATE frames that the data sent so far can explain.
+	windowUpdateCredit int
 }
 
 func (p *http2Protocol) initialize(c *connection) {
@@ -93,7 +95,9 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 		!p.hasSettings && frameType != http2.FrameSettings {
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
-	if frameType != http2.FrameHeaders && frameType != http2.FrameWindowUpdate && !p.allowOverhead() {
+	if frameType == http2.FrameWindowUpdate && p.windowUpdateCredit > 0 {
+		p.windowUpdateCredit--
+	} else if frameType != http2.FrameHeaders && !p.allowOverhead() {
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	}
 	switch frame := frame.(type) {

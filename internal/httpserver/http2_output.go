@@ -2,6 +2,12 @@ package httpserver
 
 import "golang.org/x/net/http2"
 
+const (
+	// A client may acknowledge each DATA frame on its stream and on the connection, and also in pieces of this size.
+	minWindowUpdateSize   = 512
+	maxWindowUpdateCredit = 1 << 14
+)
+
 // contentLengthName starts a literal field, without indexing, whose name is entry 28 of the HPACK static table.
 const contentLengthName = "\x0f\x0d"
 
@@ -49,6 +55,7 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		s.moveBody(output, size)
 		s.sendWindow -= size
 		p.sendWindow -= size
+		p.windowUpdateCredit = min(p.windowUpdateCredit+2+size/minWindowUpdateSize, maxWindowUpdateCredit)
 	}
 	if isFinished && s.hasRequestBody {
 		_ = p.getControlFramer().WriteRSTStream(s.id, http2.ErrCodeNo)

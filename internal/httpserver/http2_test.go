@@ -177,6 +177,7 @@ func TestConnectionErrorsEndWithGoAway(t *testing.T) {
 		}), calm},
 		"malformed request flood": {repeat(func(c *frameClient, id uint32) { c.writeRequest(id, "") }), calm},
 		"ping flood":              {repeat(func(c *frameClient, _ uint32) { _ = c.WritePing(false, [8]byte{}) }), calm},
+		"window update flood":     {repeat(func(c *frameClient, _ uint32) { _ = c.WriteWindowUpdate(0, 1) }), calm},
 		"continuation flood": {func(c *frameClient) {
 			startBlock(c)
 			repeat(func(c *frameClient, _ uint32) { _ = c.WriteContinuation(1, false, nil) })(c)
