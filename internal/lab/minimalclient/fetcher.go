@@ -3,6 +3,7 @@ package minimalclient
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -53,7 +54,9 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var sendTime atomic.Int64
+	var conn net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn:      func(info httptrace.GotConnInfo) { conn = info.Conn },
 		WroteHeaders: func() { sendTime.Store(int64(history.Now())) },
 	})
 	request := (&http.Request{Method: http.MethodGet, URL: target, Header: http.Header{}}).WithContext(ctx)
@@ -63,7 +66,11 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 		SendTime: history.Time(sendTime.Load()), EndTime: history.Now(),
 	}
 	if err != nil {
-		f.transport.CloseIdleConnections() // An HTTP/2 connection outlives a request that timed out on it.
+		// An HTTP/2 connection outlives its request. After a partition, TCP's backoff would delay the next request on
+		// it by seconds, and the history would blame the server.
+		if conn != nil {
+			_ = conn.Close()
+		}
 		return response
 	}
 	response.Status = status
