@@ -164,8 +164,8 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	c.retry.recordDelay(time.Since(startTime))
-	options.SilenceTimeout = c.retry.getSilenceTimeout()
+	// The first answer takes a round trip. The first acknowledgement replaces this timeout.
+	options.SilenceTimeout = max(options.SilenceTimeout, silenceFactor*time.Since(startTime))
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		// Otherwise the kernel keeps sending the frames of a closed connection, beside their replay.
 		_ = tcpSocket.SetLinger(0)
@@ -222,7 +222,7 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 	case typeAcknowledgement:
 		acknowledgement, err := unmarshalAcknowledgement(message.Body)
 		if err == nil {
-			c.retry.recordDelay(c.publisher.handleAcknowledgement(acknowledgement))
+			c.retry.recordCommitDelay(c.publisher.handleAcknowledgement(acknowledgement))
 			conn.SetSilenceTimeout(c.retry.getSilenceTimeout())
 		}
 		return err

@@ -94,17 +94,30 @@ func TestReplaySkipsWhatIsTooOldAndWhatTheWriterHolds(t *testing.T) {
 	require.EqualValues(t, 8, queue.batches[startIndex].FirstEntry)
 }
 
+func recordCommitDelays(retry *retryPolicy, delay, duration time.Duration) {
+	for range duration / media.PartTarget {
+		retry.recordCommitDelay(delay)
+	}
+}
+
+func TestOneStallLeavesTheSilenceTimeoutAlone(t *testing.T) {
+	var retry retryPolicy
+	for range 3 {
+		recordCommitDelays(&retry, 10*time.Millisecond, 6*time.Second)
+		retry.recordFalseTimeout()
+		recordCommitDelays(&retry, time.Second, packager.LossTimeout)
+		require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	}
+}
+
 func TestSilenceTimeoutFollowsCongestion(t *testing.T) {
 	var retry retryPolicy
-	retry.recordDelay(10 * time.Millisecond)
-	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	retry.recordFalseTimeout()
 	retry.recordFalseTimeout()
 	require.Equal(t, 2*minSilenceTimeout, retry.getSilenceTimeout())
-	retry.recordDelay(time.Minute)
+	recordCommitDelays(&retry, time.Minute, 2*time.Second)
 	require.Equal(t, maxSilenceTimeout, retry.getSilenceTimeout())
-	for range 30 * time.Second / media.PartTarget {
-		retry.recordDelay(10 * time.Millisecond)
-	}
+	recordCommitDelays(&retry, 10*time.Millisecond, 10*time.Second)
 	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
 }
 

@@ -2,16 +2,22 @@ package ingest
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
 const (
 	// maxSilenceTimeout bounds the silence timeout under congestion.
 	maxSilenceTimeout = 2400 * time.Millisecond
-	// silenceFactor is the ratio of the silence timeout to the longest recent delay.
+	// silenceFactor is the ratio of the silence timeout to the round-trip time.
 	silenceFactor = 3
-	// delayDecay is applied with each acknowledgement, so that a long delay is halved in about 7 s.
-	delayDecay = 0.98
+	// The round-trip time is the least of delaySampleCount commit delays. They span more than the loss timeout, so the
+	// burst after one stall or pause does not raise it.
+	delaySampleCount = 10
+	// A false timeout is a repeated one within falseTimeoutMemory acknowledgements, about 5 s, of the previous one.
+	falseTimeoutMemory = 25
+	// raisedTimeoutDecay is applied with each acknowledgement, so that a raised timeout is halved in about 7 s.
+	raisedTimeoutDecay = 0.98
 
 	// A short dial timeout ends an uplink stall sooner than the kernel's retransmission of a SYN would. Every
 	// longDialInterval-th attempt has the long one, in case the round-trip time has grown.
@@ -35,22 +41,33 @@ const (
 // a single fault, and slows down under congestion, which every reconnection makes worse. It has no clock.
 // See journal/ingest-failover.md.
 type retryPolicy struct {
-	// longestDelay is the decaying maximum of the times from a request to its answer.
-	longestDelay time.Duration
+	// recentDelays holds the times from sending a part's last frame to its acknowledgement, newest last.
+	recentDelays []time.Duration
+	// raisedTimeout is the silence timeout that repeated false timeouts have set.
+	raisedTimeout time.Duration
+	// falseTimeoutCountdown is above 0 while the last false timeout is recent.
+	falseTimeoutCountdown int
 	// failureCount counts the attempts since the last accepted connection.
 	failureCount int
 	// unstableCount counts the consecutive accepted connections that ended within minStableDuration.
 	unstableCount int
 }
 
-// recordDelay records the duration of a TCP handshake, or the time from sending a part's last frame to its commit.
-func (r *retryPolicy) recordDelay(delay time.Duration) {
-	decayed := time.Duration(float64(r.longestDelay) * delayDecay)
-	r.longestDelay = min(max(decayed, delay), maxSilenceTimeout/silenceFactor)
+// recordCommitDelay records the time from sending a part's last frame to its acknowledgement.
+func (r *retryPolicy) recordCommitDelay(delay time.Duration) {
+	r.recentDelays = append(r.recentDelays[max(len(r.recentDelays)+1-delaySampleCount, 0):], delay)
+	r.raisedTimeout = time.Duration(float64(r.raisedTimeout) * raisedTimeoutDecay)
+	r.falseTimeoutCountdown = max(r.falseTimeoutCountdown-1, 0)
 }
 
-// recordFalseTimeout doubles the silence timeout, after a silent writer has turned out to be alive.
-func (r *retryPolicy) recordFalseTimeout() { r.recordDelay(2 * r.getSilenceTimeout() / silenceFactor) }
+// recordFalseTimeout records that a silent writer has turned out to be alive. Only a repetition doubles the silence
+// timeout, because congestion recurs and a pause of the writer's process does not.
+func (r *retryPolicy) recordFalseTimeout() {
+	if r.falseTimeoutCountdown > 0 || r.raisedTimeout > minSilenceTimeout {
+		r.raisedTimeout = min(2*r.getSilenceTimeout(), maxSilenceTimeout)
+	}
+	r.falseTimeoutCountdown = falseTimeoutMemory
+}
 
 // recordConnection records the end of an accepted connection.
 func (r *retryPolicy) recordConnection(duration time.Duration) {
@@ -63,14 +80,18 @@ func (r *retryPolicy) recordConnection(duration time.Duration) {
 func (r *retryPolicy) isOverloaded() bool { return r.unstableCount >= immediateAttemptCount }
 
 func (r *retryPolicy) getSilenceTimeout() time.Duration {
-	return max(minSilenceTimeout, silenceFactor*r.longestDelay)
+	timeout := max(minSilenceTimeout, r.raisedTimeout)
+	if len(r.recentDelays) == delaySampleCount {
+		timeout = max(timeout, silenceFactor*slices.Min(r.recentDelays))
+	}
+	return min(timeout, maxSilenceTimeout)
 }
 
 func (r *retryPolicy) getDialTimeout() time.Duration {
 	if (r.failureCount+1)%longDialInterval == 0 {
 		return maxDialTimeout
 	}
-	return min(max(minDialTimeout, 2*r.longestDelay), maxDialTimeout)
+	return min(max(minDialTimeout, r.getSilenceTimeout()), maxDialTimeout)
 }
 
 // recordFailure returns the delay before the next attempt.
