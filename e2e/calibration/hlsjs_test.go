@@ -80,8 +80,8 @@ func TestHLSJSBaselineAgreesWithChromium(t *testing.T) {
 }
 
 func formatViewer(result report.ViewerResult) string {
-	return fmt.Sprintf("%6.2f%% %4.0f kbit/s %5.2f s stall %5.2f%%",
-		100*result.GetDealReach(), result.GetMeanBitrate(), result.Latency, 100*result.StallRatioSum)
+	return fmt.Sprintf("%6.2f%% %4.0f kbit/s %5.2f s stall %5.2f%% startup %.2f s",
+		100*result.GetDealReach(), result.GetMeanBitrate(), result.Latency, 100*result.StallRatioSum, result.StartupTime)
 }
 
 // selectTraces takes evenly spaced traces of all sets, and cuts them to the duration.
@@ -144,7 +144,7 @@ type sample struct {
 func runInChromium(
 	t *testing.T, edge netip.AddrPort, traces []*trace.Trace, settings map[string]float64,
 ) (*report.Report, []report.ViewerResult) {
-	const preparationTime, joinInterval = 8 * time.Second, 170 * time.Millisecond
+	const preparationTime, joinInterval = 8 * time.Second, 1170 * time.Millisecond
 	startTime := time.Now().Add(preparationTime)
 	network, err := tun.Open(tun.Config{StartTime: startTime, DeviceCount: 1})
 	require.NoError(t, err)
