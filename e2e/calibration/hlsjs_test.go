@@ -71,7 +71,8 @@ func TestHLSJSBaselineAgreesWithChromium(t *testing.T) {
 				t.Logf("%14.14s %-28.28s Chromium: %s  baseline: %s", current.Set, current.Name,
 					formatViewer(expectedViewers[index]), formatViewer(actual.Viewers[index]))
 			}
-			t.Logf("Chromium: %+v\nbaseline: %+v", expected.EqualWeights, actual.EqualWeights)
+			t.Logf("Chromium: %+v", expected.EqualWeights)
+			t.Logf("baseline: %+v", actual.EqualWeights)
 			// The baseline must not understate the real player, or our comparison with it would be unfair.
 			assert.Greater(t, actual.EqualWeights.DealReach, expected.EqualWeights.DealReach-0.1)
 			assert.Greater(t, actual.EqualWeights.MeanBitrateKbps, 0.8*expected.EqualWeights.MeanBitrateKbps)
@@ -144,6 +145,7 @@ type sample struct {
 func runInChromium(
 	t *testing.T, edge netip.AddrPort, traces []*trace.Trace, settings map[string]float64,
 ) (*report.Report, []report.ViewerResult) {
+	// One page runs all players, so their start-ups must not overlap.
 	const preparationTime, joinInterval = 8 * time.Second, 1170 * time.Millisecond
 	startTime := time.Now().Add(preparationTime)
 	network, err := tun.Open(tun.Config{StartTime: startTime, DeviceCount: 1})

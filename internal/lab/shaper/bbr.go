@@ -103,9 +103,10 @@ func (b *bbr) getTarget(rate, gain float64) int {
 func (b *bbr) handleRestart(now, _, _ time.Duration) {
 	b.isRestarting = true
 	b.aggregation.startEpoch(now)
-	if b.mode == bbrProbeBandwidth {
+	switch b.mode {
+	case bbrProbeBandwidth:
 		b.setPacingRate(1)
-	} else if b.mode == bbrProbeRTT {
+	case bbrProbeRTT:
 		b.finishProbeRTT(now)
 	}
 }
@@ -245,13 +246,14 @@ func (b *bbr) finishProbeRTT(now time.Duration) {
 // applyRecovery reports whether packet conservation has set the window: in the first round of a recovery, one
 // packet is sent for each that is delivered.
 func (b *bbr) applyRecovery(event *acknowledgement) bool {
-	if event.state == stateRecovery && b.state != stateRecovery {
+	switch {
+	case event.state == stateRecovery && b.state != stateRecovery:
 		b.saveWindow()
 		b.isConservingPackets, b.roundEndTotal = true, event.deliveredTotal
 		b.window = event.inFlight + event.acknowledgedCount
-	} else if event.state == stateOpen && b.state != stateOpen {
+	case event.state == stateOpen && b.state != stateOpen:
 		b.isConservingPackets, b.window = false, max(b.window, b.priorWindow)
-	} else {
+	default:
 		b.window = max(1, b.window-event.lostCount)
 	}
 	b.state = event.state

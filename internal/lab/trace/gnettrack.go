@@ -69,15 +69,19 @@ func (l *gNetTrackLog) addLine(current record) error {
 		if err != nil {
 			return err
 		}
-		values := *column.values
-		if last := len(values) - 1; last >= 0 && values[last].time.Equal(timestamp) {
-			values = values[:last]
-		}
 		if isUnanswered := column.values == &l.rtts && value == 0; !isUnanswered {
-			*column.values = append(values, loggedValue{timestamp, value})
+			*column.values = addValue(*column.values, loggedValue{timestamp, value})
 		}
 	}
 	return nil
+}
+
+// addValue keeps the last of the values that share a timestamp.
+func addValue(values []loggedValue, added loggedValue) []loggedValue {
+	if last := len(values) - 1; last >= 0 && values[last].time.Equal(added.time) {
+		values = values[:last]
+	}
+	return append(values, added)
 }
 
 // isPaused is also true before the first ping result, while the download has not started.
