@@ -47,8 +47,9 @@ type Node struct {
 	// activeChannels are those with a writer, a takeover or a waiting Acquire. Only they need every tick.
 	activeChannels []*channel
 	peersByName    map[string]*peer
-	peers          []*peer
-	loads          map[string]load
+	// peers is in the rendezvous order of this node's name, which gives each node other candidates.
+	peers []*peer
+	loads map[string]load
 
 	disk       diskHealth
 	isDraining bool

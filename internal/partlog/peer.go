@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/store"
 	"vaselka/internal/topology"
 )
 
@@ -16,25 +15,11 @@ const (
 	// maxCommonDelay bounds how far overload extends the timeouts.
 	maxCommonDelay = 2 * time.Second
 
-	// slowWriteThreshold is the duration of a write from which a disk counts as degraded.
-	slowWriteThreshold = 500 * time.Millisecond
-	// failedPeriod and degradedPeriod are how long a failed or slow write affects the node's health.
-	failedPeriod   = time.Second
-	degradedPeriod = 10 * time.Second
-)
-
-// Health is a node's own assessment of its fitness as a store. Lower is better.
-type Health uint8
-
-const (
-	// HealthGood means that the node may receive any work.
-	HealthGood Health = iota
-	// HealthDegraded means that the disk was slow or failed recently. The node is chosen only if no other is left.
-	HealthDegraded
-	// HealthDraining means that the node is about to exit.
-	HealthDraining
-	// HealthFailed means that the last write failed.
-	HealthFailed
+	// candidateCount is how many usable peers per zone a node monitors and places channels on, so that its
+	// connections do not grow with the cluster. As many again may be monitored while they are unusable.
+	candidateCount = 6
+	// underloadedCount is how many further peers it monitors because they have little load, such as new nodes.
+	underloadedCount = 2
 )
 
 // peer is another origin.
@@ -42,6 +27,8 @@ type peer struct {
 	topology.Node
 	// isRegistered is false for a node that has left the directory. It stays a peer while it answers.
 	isRegistered bool
+	// isMonitored reports that the peer is pinged. Nothing is known about the state of the others.
+	isMonitored bool
 	// isDisconnected is set from a connection failure until the next pong.
 	isDisconnected bool
 	answeredAt     time.Duration
@@ -63,21 +50,57 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 	for _, p := range n.peers {
 		p.isRegistered = false
 	}
-	for _, origin := range origins {
+	ranked := make([]*peer, 0, len(origins))
+	for _, origin := range topology.RankNodes(n.self.Name, origins) {
 		if origin.Name == n.self.Name {
 			continue
 		}
 		p := n.peersByName[origin.Name]
-		if p == nil {
+		if p == nil || p.BootID != origin.BootID {
 			p = new(peer)
 			n.peersByName[origin.Name] = p
-			n.peers = append(n.peers, p)
-		}
-		if p.BootID != origin.BootID {
-			*p = peer{Node: origin}
-			n.sendPing(p)
 		}
 		p.Node, p.isRegistered = origin, true
+		ranked = append(ranked, p)
+	}
+	for _, p := range n.peers {
+		if !p.isRegistered && n.peersByName[p.Name] == p {
+			ranked = append(ranked, p)
+		}
+	}
+	n.peers = ranked
+	n.selectMonitoredPeers()
+	for _, p := range n.peers {
+		if p.isMonitored && p.answeredAt == 0 && p.unansweredSince == 0 {
+			n.sendPing(p)
+		}
+	}
+}
+
+// selectMonitoredPeers chooses the candidates for placement, and the members of the channels that this node writes or
+// takes over.
+func (n *Node) selectMonitoredPeers() {
+	memberNames := map[string]bool{}
+	for _, c := range n.activeChannels {
+		for _, member := range c.state.Members {
+			memberNames[member.Name] = true
+		}
+	}
+	usableCounts, totalCounts, extraCount := map[string]int{}, map[string]int{}, 0
+	for _, p := range n.peers {
+		isCandidate := usableCounts[p.Zone] < candidateCount && totalCounts[p.Zone] < 2*candidateCount
+		if isCandidate {
+			totalCounts[p.Zone]++
+			if p.health == HealthGood && (p.unansweredSince == 0 || n.measureSilence(p.unansweredSince) < pingTimeout) {
+				usableCounts[p.Zone]++
+			}
+		} else if extraCount < underloadedCount && 3*n.loads[p.Name].storeCount+6 < 2*n.loads[n.self.Name].storeCount {
+			isCandidate = true
+			extraCount++
+		}
+		if p.isMonitored = isCandidate || memberNames[p.Name]; !p.isMonitored {
+			p.unansweredSince, p.health = 0, HealthGood
+		}
 	}
 }
 
@@ -109,8 +132,12 @@ func (n *Node) pingPeers() {
 		}
 		return isGone
 	})
-	roundTrips := make([]time.Duration, 0, len(n.peers))
+	n.selectMonitoredPeers()
+	var roundTrips []time.Duration
 	for _, p := range n.peers {
+		if !p.isMonitored {
+			continue
+		}
 		n.sendPing(p)
 		if n.isResponsive(p) {
 			roundTrips = append(roundTrips, p.roundTrip)
@@ -138,49 +165,4 @@ func (n *Node) observeSender(message *Message) {
 		p.answeredAt, p.isDisconnected, p.capacity = n.readClock(), false, message.Capacity
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
 	}
-}
-
-// diskHealth summarizes the node's recent writes.
-type diskHealth struct {
-	pendingCount int
-	// progressAt is the time of the last completion, or of the first write after an idle period.
-	progressAt time.Duration
-	slowAt     time.Duration
-	failedAt   time.Duration
-}
-
-func (n *Node) getHealth() Health {
-	now, disk := n.readClock(), &n.disk
-	switch {
-	case now-disk.failedAt < failedPeriod:
-		return HealthFailed
-	case n.isDraining:
-		return HealthDraining
-	case now-max(disk.failedAt, disk.slowAt) < degradedPeriod,
-		disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > slowWriteThreshold:
-		return HealthDegraded
-	default:
-		return HealthGood
-	}
-}
-
-// canBecomeWriter reports whether the node may take on another channel.
-func (n *Node) canBecomeWriter() bool { return n.getHealth() <= HealthDegraded }
-
-// writeEntry is Environment.WriteEntry with an update of the disk's health.
-func (n *Node) writeEntry(entry store.Entry, done func(error)) {
-	startedAt, disk := n.readClock(), &n.disk
-	if disk.pendingCount++; disk.pendingCount == 1 {
-		disk.progressAt = startedAt
-	}
-	n.environment.WriteEntry(entry, func(err error) {
-		disk.pendingCount--
-		disk.progressAt = n.readClock()
-		if err != nil {
-			disk.failedAt = disk.progressAt
-		} else if n.measureSilence(startedAt) > slowWriteThreshold {
-			disk.slowAt = disk.progressAt
-		}
-		done(err)
-	})
 }

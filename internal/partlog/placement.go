@@ -82,9 +82,9 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 			option.cost = 0.9*float64(option.otherStoreCount) - 1
 		} else {
 			// Without the random term, every node that places a channel in the same instant would pick the same peer.
-			// The number of such nodes, and so the term, grows with the cluster.
+			// The term grows with the number of nodes that have this peer as a candidate.
 			random := float64(rand.NewPCG(c.seed, p.BootID).Uint64()>>11) / (1 << 53)
-			option.cost = float64(option.otherStoreCount) + random*(1+float64(len(n.peers))/4)
+			option.cost = float64(option.otherStoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
 		}
 		candidates = append(candidates, option)
 	}

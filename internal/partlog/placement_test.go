@@ -21,7 +21,7 @@ type stoppedEnvironment struct {
 func (stoppedEnvironment) GetUptime() time.Duration { return 0 }
 func (stoppedEnvironment) Send(string, *Message)    {}
 
-// buildNodes returns nodes in three zones that have all answered each other, and that share one table of loads.
+// buildNodes returns nodes in three zones whose pings have been answered, and that share one table of loads.
 func buildNodes(count, capacity int) []*Node {
 	origins, nodes, loads := make([]topology.Node, count), make([]*Node, count), map[string]load{}
 	for index := range origins {
@@ -33,7 +33,9 @@ func buildNodes(count, capacity int) []*Node {
 		n.loads, nodes[index] = loads, n
 		n.SetOrigins(origins)
 		for _, p := range n.peers {
-			n.Receive(&Message{Type: TypePong, Sender: p.getMember(), Capacity: capacity})
+			if p.isMonitored {
+				n.Receive(&Message{Type: TypePong, Sender: p.getMember(), Capacity: capacity})
+			}
 		}
 	}
 	return nodes
@@ -68,6 +70,18 @@ func TestPlacementSpreadsZonesAndBalancesLoad(t *testing.T) {
 	require.InEpsilon(t, 3*roundCount, loads[nodeCount-1].storeCount, 0.1)
 }
 
+func TestMonitoredPeersDoNotGrowWithTheCluster(t *testing.T) {
+	n := buildNodes(240, 1000)[0]
+	countMonitored := func() int {
+		return len(slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool { return !p.isMonitored }))
+	}
+	require.Equal(t, 3*candidateCount, countMonitored())
+
+	n.peers[0].health, n.loads[n.self.Name] = HealthDraining, load{storeCount: 30}
+	n.selectMonitoredPeers()
+	require.Equal(t, 3*candidateCount+1+underloadedCount, countMonitored())
+}
+
 func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
 	for name, test := range map[string]struct {
 		modify   func(n *Node, second, third *peer)
@@ -94,7 +108,7 @@ func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := buildNodes(3, 10)[0]
-			test.modify(n, n.peers[0], n.peers[1])
+			test.modify(n, n.peersByName["origin-1"], n.peersByName["origin-2"])
 			require.Equal(t, test.expected, listNames(place(n, "shop")))
 		})
 	}
@@ -102,7 +116,7 @@ func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
 
 func TestMemberKeepsAChannelUnlessAPeerHasClearlyLessLoad(t *testing.T) {
 	n := buildNodes(5, 1000)[0]
-	n.getChannel("shop").state.Members = []Member{n.self, n.peers[0].getMember(), n.peers[1].getMember()}
+	n.getChannel("shop").state.Members = []Member{n.self, n.peersByName["origin-1"].getMember(), n.peersByName["origin-2"].getMember()}
 	n.loads["origin-1"], n.loads["origin-2"] = load{storeCount: 100}, load{storeCount: 100}
 	n.loads["origin-4"] = load{storeCount: 90}
 	require.ElementsMatch(t, []string{"origin-0", "origin-1", "origin-2"}, listNames(place(n, "shop")))

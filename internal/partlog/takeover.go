@@ -54,6 +54,13 @@ func (c *channel) startTakeover(cause Cause) {
 	}
 	c.takeover = t
 	c.activate()
+	// The pongs arrive before the intent has been written, and their connections then carry the seals.
+	for _, member := range state.Members {
+		if p := c.node.peersByName[member.Name]; p != nil && !p.isMonitored {
+			p.isMonitored = true
+			c.node.sendPing(p)
+		}
+	}
 	t.isWriterUnavailable = !state.HasWriter() || state.GetWriterName() == c.node.self.Name || cause == CauseHandover ||
 		c.getRequestedChannelID() != state.ChannelID
 	if !t.isWriterUnavailable {

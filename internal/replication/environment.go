@@ -25,7 +25,7 @@ func (e environment) Send(nodeName string, message *partlog.Message) {
 	if nodeName == e.config.Self.Name {
 		e.deferred = append(e.deferred, func() { e.node.Receive(message) })
 	} else if links := e.links[nodeName]; links != nil {
-		links.send(message)
+		e.sendToPeer(links, message)
 	} else {
 		e.deferred = append(e.deferred, func() { e.node.ObserveDisconnection(nodeName) })
 	}

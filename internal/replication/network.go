@@ -14,6 +14,8 @@ const (
 	// linkRetention is how long the address of a node that has left the directory is kept. A node that has lost only
 	// etcd leaves the directory and remains a store.
 	linkRetention = time.Minute
+	// idleTimeout closes a connection that has carried no message, such as one that a takeover opened.
+	idleTimeout = 10 * time.Second
 )
 
 // Messages flow from the dialler to the listener, and only heartbeats flow back. Their absence replaces a connection
@@ -25,8 +27,11 @@ var (
 
 // peerLinks are the connections to one origin.
 type peerLinks struct {
-	node    topology.Node
-	lanes   [partlog.LaneCount]*wire.Link
+	node topology.Node
+	// lanes has nil for a lane that is not in use.
+	lanes [partlog.LaneCount]*wire.Link
+	// isUsed marks the lanes that have sent since the last check for idle ones.
+	isUsed  [partlog.LaneCount]bool
 	heardAt time.Time
 }
 
@@ -69,45 +74,62 @@ func (s *Service) refreshOrigins() {
 			links = nil
 		}
 		if links == nil {
-			links = s.newPeerLinks(origin)
+			links = new(peerLinks)
 			s.links[origin.Name] = links
 		}
 		links.node, links.heardAt = origin, time.Now()
+	}
+	s.node.SetOrigins(origins)
+}
+
+// closeIdleLinks runs every idleTimeout.
+func (s *Service) closeIdleLinks() {
+	for _, origin := range s.origins {
+		s.links[origin.Name].heardAt = time.Now()
 	}
 	for name, links := range s.links {
 		if time.Since(links.heardAt) > linkRetention {
 			links.close()
 			delete(s.links, name)
 		}
-	}
-	s.node.SetOrigins(origins)
-}
-
-func (s *Service) newPeerLinks(origin topology.Node) *peerLinks {
-	links := new(peerLinks)
-	for lane := range partlog.LaneCount {
-		links.lanes[lane] = &wire.Link{
-			Address: origin.PeerAddress, Service: serviceName, TLSConfig: s.config.TLSConfig, Options: dialOptions,
-			OnMessage: func(wire.Message) {},
-			OnFailure: func(err error) {
-				s.metrics.linkFailures.Inc()
-				s.config.Logger.Debug("log connection failed", "peer", origin.Name, "lane", lane, "error", err)
-				if lane == partlog.LaneControl {
-					s.post(func() { s.node.ObserveDisconnection(origin.Name) })
-				}
-			},
+		for lane, link := range links.lanes {
+			if link != nil && !links.isUsed[lane] {
+				link.Close()
+				links.lanes[lane] = nil
+			}
+			links.isUsed[lane] = false
 		}
 	}
-	return links
 }
 
-func (l *peerLinks) send(message *partlog.Message) {
+func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
+	lane := message.Type.GetLane()
+	if links.lanes[lane] == nil {
+		links.lanes[lane] = s.newLink(links.node, lane)
+	}
+	links.isUsed[lane] = true
 	fields, payload := message.Marshal()
-	l.lanes[message.Type.GetLane()].Send(wire.MessageType(message.Type), fields, payload)
+	links.lanes[lane].Send(wire.MessageType(message.Type), fields, payload)
+}
+
+func (s *Service) newLink(origin topology.Node, lane partlog.Lane) *wire.Link {
+	return &wire.Link{
+		Address: origin.PeerAddress, Service: serviceName, TLSConfig: s.config.TLSConfig, Options: dialOptions,
+		OnMessage: func(wire.Message) {},
+		OnFailure: func(err error) {
+			s.metrics.linkFailures.Inc()
+			s.config.Logger.Debug("log connection failed", "peer", origin.Name, "lane", lane, "error", err)
+			if lane == partlog.LaneControl {
+				s.post(func() { s.node.ObserveDisconnection(origin.Name) })
+			}
+		},
+	}
 }
 
 func (l *peerLinks) close() {
 	for _, link := range l.lanes {
-		link.Close()
+		if link != nil {
+			link.Close()
+		}
 	}
 }

@@ -131,6 +131,8 @@ func (s *Service) Run(ctx context.Context, sink Sink, onWriter func(*Writer)) {
 func (s *Service) runLoop(ctx context.Context) {
 	ticker := time.NewTicker(partlog.TickInterval)
 	defer ticker.Stop()
+	idleTicker := time.NewTicker(idleTimeout)
+	defer idleTicker.Stop()
 	s.tick()
 	for {
 		for index := 0; index < len(s.deferred); index++ {
@@ -146,6 +148,8 @@ func (s *Service) runLoop(ctx context.Context) {
 			s.observeChanges()
 		case <-ticker.C:
 			s.tick()
+		case <-idleTicker.C:
+			s.closeIdleLinks()
 		}
 	}
 }

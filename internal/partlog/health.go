@@ -1,0 +1,74 @@
+package partlog
+
+import (
+	"time"
+
+	"vaselka/internal/store"
+)
+
+const (
+	// slowWriteThreshold is the duration of a write from which a disk counts as degraded.
+	slowWriteThreshold = 500 * time.Millisecond
+	// failedPeriod and degradedPeriod are how long a failed or slow write affects the node's health.
+	failedPeriod   = time.Second
+	degradedPeriod = 10 * time.Second
+)
+
+// Health is a node's own assessment of its fitness as a store. Lower is better.
+type Health uint8
+
+const (
+	// HealthGood means that the node may receive any work.
+	HealthGood Health = iota
+	// HealthDegraded means that the disk was slow or failed recently. The node is chosen only if no other is left.
+	HealthDegraded
+	// HealthDraining means that the node is about to exit.
+	HealthDraining
+	// HealthFailed means that the last write failed.
+	HealthFailed
+)
+
+// diskHealth summarizes the node's recent writes.
+type diskHealth struct {
+	pendingCount int
+	// progressAt is the time of the last completion, or of the first write after an idle period.
+	progressAt time.Duration
+	slowAt     time.Duration
+	failedAt   time.Duration
+}
+
+func (n *Node) getHealth() Health {
+	now, disk := n.readClock(), &n.disk
+	switch {
+	case now-disk.failedAt < failedPeriod:
+		return HealthFailed
+	case n.isDraining:
+		return HealthDraining
+	case now-max(disk.failedAt, disk.slowAt) < degradedPeriod,
+		disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > slowWriteThreshold:
+		return HealthDegraded
+	default:
+		return HealthGood
+	}
+}
+
+// canBecomeWriter reports whether the node may take on another channel.
+func (n *Node) canBecomeWriter() bool { return n.getHealth() <= HealthDegraded }
+
+// writeEntry is Environment.WriteEntry with an update of the disk's health.
+func (n *Node) writeEntry(entry store.Entry, done func(error)) {
+	startedAt, disk := n.readClock(), &n.disk
+	if disk.pendingCount++; disk.pendingCount == 1 {
+		disk.progressAt = startedAt
+	}
+	n.environment.WriteEntry(entry, func(err error) {
+		disk.pendingCount--
+		disk.progressAt = n.readClock()
+		if err != nil {
+			disk.failedAt = disk.progressAt
+		} else if n.measureSilence(startedAt) > slowWriteThreshold {
+			disk.slowAt = disk.progressAt
+		}
+		done(err)
+	})
+}
