@@ -23,44 +23,72 @@ var algorithms = []algorithm{
 	{name: "lolp", build: buildLoLPlus},
 	{name: "l2a", build: buildL2A},
 	{name: "robustmpc", build: buildRobustMPC},
+	{name: "hlsjs-tuned", build: buildHLSJS, tuned: tunedHLSJS},
+	{name: "exoplayer-tuned", build: buildExoPlayer, tuned: tunedExoPlayer},
+	{name: "bola-tuned", build: buildBOLA, tuned: tunedBOLA},
+	{name: "lolp-tuned", build: buildLoLPlus, tuned: tunedLoLPlus},
+	{name: "l2a-tuned", build: buildL2A, tuned: tunedL2A},
+	{name: "robustmpc-tuned", build: buildRobustMPC, tuned: tunedRobustMPC},
 }
 
 // deadline is the latency, in seconds, within which a frame counts towards deal reach.
 const deadline = 3.0
 
+// buildVaselka has the defaults that `vaselka tune` found (journal/player-deal-reach.md, journal/player-crowd.md).
 func buildVaselka(parameters *parameterReader, random *rand.Rand) strategy {
 	return strategy{
 		estimator: &estimator.Pooled{
-			FastHalfLife: parameters.get("fast_half_life", 0.5, 0.1, 2),
-			SlowHalfLife: parameters.get("slow_half_life", 3, 0.5, 10),
+			FastHalfLife: parameters.get("fast_half_life", 1.2, 0.1, 3),
+			SlowHalfLife: parameters.get("slow_half_life", 2.8, 0.5, 10),
 		},
 		selector: &abr.Deadline{
 			Deadline:      deadline,
-			KeepFactor:    parameters.get("keep_factor", 0.8, 0.4, 1.4),
-			UpFactor:      parameters.get("up_factor", 0.78, 0.3, 1.2),
-			MaxLag:        parameters.get("max_lag", 0.4, 0.2, 2),
+			UpFactor:      parameters.get("up_factor", 1.05, 0, 2),
+			Probe:         parameters.get("probe", 0.7, 0, 2),
+			Caution:       parameters.get("caution", 6, 0, 30),
+			KeepFactor:    parameters.get("keep_factor", 1, 0.4, 1.4),
+			KeepLag:       parameters.get("keep_lag", 0.45, 0, 1),
+			MaxLag:        parameters.get("max_lag", 0.9, 0.2, 2),
+			BacklogWeight: parameters.get("backlog_weight", 1.2, 0, 2),
 			AbandonMargin: parameters.get("abandon_margin", 1, -1, 2),
-			StartMargin:   parameters.get("start_margin", 0.3, -0.5, 1.5),
-			SkipMargin:    parameters.get("skip_margin", 0, -0.5, 1),
-			SkipFloor:     parameters.get("skip_floor", 0.3, 0.05, 2),
-			OldestWeight:  parameters.get("oldest_weight", 1, 0, 2),
-			LowFactor:     parameters.get("low_factor", 0, 0, 1e9),
-			StallTime:     parameters.get("stall_time", 0.2, 0.05, 1),
-			RefetchBias:   parameters.get("refetch_bias", 0, -1, 2),
+			SkipMargin:    parameters.get("skip_margin", 0.1, -0.5, 1.5),
+			Limit:         abr.CongestionLimit{CongestionSettings: readCongestionSettings(parameters)},
 			Random:        random,
 		},
 		controller: &latency.Deadline{
 			Target:    parameters.get("target_latency", 2.45, 1, 2.9),
-			Deadline:  deadline - parameters.get("deadline_margin", 0.02, 0, 0.3),
-			LowBuffer: parameters.get("low_buffer", 1, 0, 2),
+			Deadline:  parameters.get("seek_latency", deadline, deadline-0.5, 1000),
+			LowBuffer: parameters.get("low_buffer", 1.6, 0, 2),
 		},
-		fetchMode:       fetchPipelined,
-		lookahead:       parameters.getDuration("lookahead", 0.25, 0, 1.5),
-		windowTime:      parameters.getDuration("window_time", 0.15, 0, 2),
-		minWindow:       parameters.get("min_window", 4e3, 0, 60e3),
-		maxWindow:       parameters.get("max_window", 100e3, 30e3, 500e3),
-		handshakeGrace:  parameters.getDuration("handshake_grace", 0.5, 0, 2),
-		silenceTimeout:  parameters.getDuration("silence_timeout", 0.65, 0.6, 60),
-		attemptInterval: parameters.getDuration("attempt_interval", 0.45, 0.1, 2),
+		fetchMode:          fetchPipelined,
+		lookahead:          parameters.getDuration("lookahead", 0.15, 0, 1),
+		minWindow:          parameters.get("min_window", 4e3, 0, 60e3),
+		windowTime:         parameters.getDuration("window_time", 0.12, 0, 1),
+		maxWindow:          parameters.get("max_window", 80e3, 30e3, 500e3),
+		committedByteCount: parameters.get("committed_bytes", 200e3, 0, 500e3),
+		silenceTimeout:     parameters.getDuration("timeout", 0.65, 0.6, 600),
+		attemptInterval:    parameters.getDuration("attempt_interval", 0.45, 0.1, 2),
+	}
+}
+
+func readCongestionSettings(parameters *parameterReader) abr.CongestionSettings {
+	return abr.CongestionSettings{
+		StandingLag:    parameters.get("standing_lag", 0.06, 0, 0.2),
+		StandingSpan:   parameters.get("standing_span", 0.15, 0.05, 1),
+		TrendGain:      parameters.get("trend_gain", 2.3, 0, 4),
+		MeanLag:        parameters.get("mean_lag", 0.02, 0, 0.2),
+		MeanSpan:       parameters.get("mean_span", 0.3, 0.03, 0.8),
+		StartLevel:     parameters.get("start_level", 2, 0, 4),
+		StartRise:      parameters.get("start_rise", 0.45, 0.3, 1),
+		Onset:          parameters.get("onset", 0.1, 0, 0.5),
+		Rise:           parameters.get("rise", 0.015, 0, 0.06),
+		RiseGrowth:     parameters.get("rise_growth", 0.0008, 0, 0.004),
+		MaxRise:        parameters.get("max_rise", 0.07, 0.02, 0.2),
+		FailureBackoff: parameters.get("failure_backoff", 2, 0, 10),
+		Fall:           parameters.get("fall", 0.7, 0, 2),
+		FallExponent:   parameters.get("fall_exponent", 1.1, 0, 2),
+		SlackWeight:    parameters.get("slack_weight", 0.5, 0, 1),
+		Headroom:       parameters.get("headroom", 0.4, 0, 2),
+		Hysteresis:     parameters.get("hysteresis", 0.2, 0, 1),
 	}
 }

@@ -75,7 +75,7 @@ func (c *channel) hasReached(position media.Position) bool {
 // findPart returns the record at position and the size of the rung's part, which is 0 if there is none.
 func (c *channel) findPart(timeline media.TimelineID, position media.Position, rung string) (*media.Record, int) {
 	index, isFound := slices.BinarySearchFunc(c.records, position, func(record *media.Record, position media.Position) int {
-		return record.Position.Compare(position)
+		return record.Compare(position)
 	})
 	if !isFound || c.records[index].Timeline != timeline || c.records[index].Kind != media.KindPart {
 		return nil, 0

@@ -15,7 +15,8 @@ const (
 	staleTimeout    = 900 * time.Millisecond
 	gapStaleTimeout = 2500 * time.Millisecond
 	// handshakeTimeout lets the oldest attempt survive a long round trip while newer ones replace each other.
-	handshakeTimeout = 4 * time.Second
+	handshakeTimeout  = 4 * time.Second
+	maxHandshakeGrace = 500 * time.Millisecond
 	// Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them.
 	fastAttemptCount    = 120
 	slowAttemptInterval = 2 * time.Second
@@ -175,7 +176,7 @@ func (p *Player) activate(now time.Duration, slot *connection) {
 	p.closeOthers(slot.id)
 	p.failover.active = slot.id
 	// A slow handshake may mean a long round trip, which the first response needs too.
-	grace := min(now-slot.openTime, p.strategy.handshakeGrace)
+	grace := min(now-slot.openTime, maxHandshakeGrace)
 	p.failover.receiveTime, p.failover.progressTime = now+grace, now+grace
 	p.fetchResumeTime = 0
 }

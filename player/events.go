@@ -13,6 +13,8 @@ const (
 	// statusReset stands for a response that ended without a status or with an invalid body.
 	statusReset       = 0
 	statusUnavailable = 503
+	// outageGap is the time without a media byte that counts as an outage and not as a low rate.
+	outageGap = time.Second
 )
 
 // HandleTimer lets time pass. The driver first reports the progress of responses that are partly received.
@@ -136,6 +138,8 @@ func (p *Player) recordProgress(now time.Duration, transfer *entry, byteCount in
 		transfer.hasHeaders, transfer.firstByteTime = true, now
 	}
 	transfer.byteCount = received
+	p.hasResumed = p.hasResumed || now-p.lastByteTime > outageGap
+	p.lastByteTime = now
 	if now <= transfer.firstByteTime {
 		transfer.firstReadByteCount = received
 	}
@@ -174,6 +178,10 @@ func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int
 		p.fetchState.Transfer = p.describeTransfer(now, transfer)
 		bitCount, busyTime := p.fetchState.Transfer.MeasureService()
 		p.recentThroughput = bitCount / busyTime
+		if p.hasResumed {
+			// The sample mostly measures the outage. Believing it would skip media that can still be on time.
+			p.recentThroughput, p.hasResumed = max(p.recentThroughput, 2*p.bitrates[0]), false
+		}
 		p.strategy.estimator.AddSample(&p.fetchState.Transfer)
 		p.strategy.selector.ObserveTransfer(&p.fetchState.Transfer)
 	}

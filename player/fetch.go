@@ -74,39 +74,34 @@ func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
 		p.wakeAt(p.fetchResumeTime)
 		return false
 	}
-	requestCount, byteCount := p.measureOutstanding()
+	outstandingCount := len(p.queue) - p.findFirstOutstanding()
+	isAnnounced := isListed || part.Position == p.playlist.Hint
 	switch p.strategy.fetchMode {
 	case fetchListed:
-		return requestCount == 0 && isListed && (p.nextRung == noRung || p.nextRung == p.playlistRung)
+		return outstandingCount == 0 && isListed && (p.nextRung == noRung || p.nextRung == p.playlistRung)
 	case fetchHinted, fetchSegment:
-		return requestCount == 0 && (isListed || part.Position == p.playlist.Hint)
-	}
-	// A wrong prediction or a source that has stopped makes the positions beyond the hint unknown.
-	if !p.canPredict && !isListed && part.Position != p.playlist.Hint {
-		return false
+		return outstandingCount == 0 && isAnnounced
 	}
 	lookahead := min(p.roundTrip.get()+p.strategy.lookahead, maxLookahead)
-	if p.clock.getEarliestArrival(part)-now > lookahead && part.Position != p.playlist.Hint {
-		return false
-	}
-	// Bytes that have left the edge cannot be cancelled, so the window bounds the damage of a sudden drop in rate.
-	throughput := max(p.strategy.estimator.GetThroughput(), p.recentThroughput)
-	window := min(p.strategy.minWindow+throughput/8*(p.roundTrip.minimum+p.strategy.windowTime).Seconds(),
-		p.strategy.maxWindow+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds())
-	return requestCount < 2 || (requestCount < maxMediaRequestCount && byteCount < window)
+	isDue := isAnnounced || (p.canPredict && p.clock.getEarliestArrival(part)-now <= lookahead)
+	return isDue && outstandingCount < maxMediaRequestCount && p.isWindowOpen()
 }
 
-// measureOutstanding returns the number of outstanding media requests and the bytes that they are expected to bring.
-func (p *Player) measureOutstanding() (requestCount int, byteCount float64) {
-	for index := len(p.queue) - 1; index >= 0; index-- {
-		if outstanding := &p.queue[index]; !outstanding.isReceived {
-			requestCount++
-			if outstanding.kind != RequestInit {
-				byteCount += max(0, float64(outstanding.bitrate)/8*outstanding.Duration.Seconds()-float64(outstanding.byteCount))
-			}
+// isWindowOpen bounds the outstanding bytes. Those that have left the edge cannot be cancelled, so after a sudden
+// drop in rate they delay everything behind them. Two requests are always allowed, to keep the link busy.
+func (p *Player) isWindowOpen() bool {
+	requestCount, byteCount := 0, 0.0
+	for index := p.findFirstOutstanding(); index < len(p.queue); index++ {
+		if outstanding := &p.queue[index]; !outstanding.isReceived && !outstanding.isSuperseded {
+			requestCount, byteCount = requestCount+1, byteCount+outstanding.getRemainingByteCount()
 		}
 	}
-	return requestCount, byteCount
+	if requestCount < 2 {
+		return true
+	}
+	throughput := max(p.strategy.estimator.GetThroughput(), p.recentThroughput)
+	return byteCount < p.strategy.minWindow+throughput/8*(p.roundTrip.minimum+p.strategy.windowTime).Seconds() &&
+		byteCount < p.strategy.maxWindow+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds()
 }
 
 // chooseRung returns the rung on which to request the part at the cursor. If it cannot be requested, chooseRung

@@ -71,9 +71,6 @@ func validateRungs(rungs []Rung) error {
 	if len(rungs) == 0 || len(rungs) > media.MaxRungCount {
 		return fmt.Errorf("multivariant playlist has %d rungs, expected 1 to %d", len(rungs), media.MaxRungCount)
 	}
-	if rungs[0].Bitrate <= 0 {
-		return fmt.Errorf("rung %q has no BANDWIDTH", rungs[0].Sources[0].Name)
-	}
 	for _, rung := range rungs {
 		if !slices.EqualFunc(rung.Sources, rungs[0].Sources, func(a, b Source) bool { return a.Server == b.Server }) {
 			return fmt.Errorf("rungs %q and %q list different edges", rungs[0].Sources[0].Name, rung.Sources[0].Name)

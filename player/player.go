@@ -67,6 +67,8 @@ type Player struct {
 	fetchResumeTime    time.Duration
 	lastCompletionTime time.Duration
 	// recentThroughput is that of the last part alone.
+	lastByteTime     time.Duration
+	hasResumed       bool
 	recentThroughput float64
 
 	playhead   playhead

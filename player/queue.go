@@ -28,12 +28,23 @@ type entry struct {
 	// isListed reports that Part comes from a playlist and not from a prediction.
 	isListed bool
 	// isHinted reports that the part was not listed when it was requested.
-	isHinted   bool
-	hasHeaders bool
-	isReceived bool
+	isHinted bool
+	// isSuperseded reports that the segment is being refetched on a lower rung, but that this part was too far on
+	// its way to be cancelled.
+	isSuperseded bool
+	hasHeaders   bool
+	isReceived   bool
 }
 
 func (e *entry) isPlayable() bool { return e.isReceived && e.isListed }
+
+// getRemainingByteCount returns the bytes that the response is still expected to bring.
+func (e *entry) getRemainingByteCount() float64 {
+	if e.isReceived || e.kind == RequestInit {
+		return 0
+	}
+	return max(0, float64(e.bitrate)/8*e.Duration.Seconds()-float64(e.byteCount))
+}
 
 // cursor says that the next part to request is the first one at or after position.
 type cursor struct {

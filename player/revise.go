@@ -17,7 +17,7 @@ const (
 // reviseFetch lets the selector abandon the segment that holds up playback, for a lower rung.
 func (p *Player) reviseFetch(now time.Duration) {
 	index := p.findFirstOutstanding()
-	for index < len(p.queue)-1 && p.queue[index].kind == RequestInit {
+	for index < len(p.queue) && (p.queue[index].kind == RequestInit || p.queue[index].isSuperseded || p.queue[index].isReceived) {
 		index++
 	}
 	var pending entry
@@ -48,8 +48,24 @@ func (p *Player) reviseFetch(now time.Duration) {
 		state.Transfer.IsPartial = true
 		p.strategy.estimator.AddSample(&state.Transfer)
 	}
-	p.jumpTo(Position{Sequence: pending.Position.Sequence})
+	p.abandonFrom(now, index)
 	p.nextRung = rung
+}
+
+// abandonFrom cancels the requests from index on, and moves the cursor to the start of the first incomplete segment.
+// Parts that are already in the edge's socket arrive whether they are cancelled or not, so they are kept and played.
+func (p *Player) abandonFrom(now time.Duration, index int) {
+	for committed := p.strategy.committedByteCount; index < len(p.queue); index++ {
+		outstanding := &p.queue[index]
+		committed -= outstanding.getRemainingByteCount()
+		if committed <= 0 || now < p.clock.getEarliestArrival(&outstanding.Part)-p.roundTrip.minimum {
+			break
+		}
+		outstanding.isSuperseded = true
+	}
+	p.truncateQueue(index)
+	next, _ := p.playlist.getPart(p.cursor.position)
+	p.cursor = cursor{position: Position{Sequence: next.Position.Sequence}, rung: noRung}
 }
 
 // skipLateSegment moves the cursor to the next segment, if that has begun and the selector gives up on the rest of
@@ -91,7 +107,9 @@ func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 		MinLatency: (p.getPathDelay() + part.Duration).Seconds(),
 	}
 	p.fetchState.RecentThroughput = p.recentThroughput
-	_, p.fetchState.QueuedByteCount = p.measureOutstanding()
+	for index := range p.queue {
+		p.fetchState.QueuedByteCount += p.queue[index].getRemainingByteCount()
+	}
 	if index := p.findFirstOutstanding(); index < len(p.queue) {
 		p.fetchState.OldestLag = max(0, now-p.clock.getEarliestArrival(&p.queue[index].Part)).Seconds()
 	}

@@ -20,16 +20,15 @@ type strategy struct {
 	selector   abr.Selector
 	controller latency.Controller
 	fetchMode  fetchMode
-	// fetchPipelined requests a part one round trip plus lookahead before its earliest arrival, while the
-	// outstanding bytes are under minWindow or take less than one round trip plus windowTime.
-	lookahead  time.Duration
-	windowTime time.Duration
-	minWindow  float64
+	// fetchPipelined requests a part one round trip plus lookahead before its earliest arrival, while the outstanding
+	// bytes are within a window. That is minWindow plus what the link carries in one round trip plus windowTime, and
+	// at most maxWindow plus one round trip of the rung.
+	lookahead, windowTime time.Duration
+	minWindow, maxWindow  float64
+	// committedByteCount is the size of the outstanding parts that are kept when a segment is abandoned.
+	committedByteCount float64
 	// Other connections are attempted every attemptInterval after one round trip plus silenceTimeout without a byte.
-	silenceTimeout  time.Duration
-	attemptInterval time.Duration
-	handshakeGrace  time.Duration
-	maxWindow       float64
+	silenceTimeout, attemptInterval time.Duration
 }
 
 // Parameter is one numeric setting of an algorithm. Times are in seconds.

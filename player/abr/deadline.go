@@ -2,87 +2,102 @@ package abr
 
 import (
 	"math/rand/v2"
-	"slices"
+
+	"vaselka/player/estimator"
 )
 
-// keyframeWeight is the size of a segment's first part relative to the others.
-const keyframeWeight = 11.0 / 6
+const (
+	// A transfer tells its own rate after minMeasuredTime.
+	minMeasuredTime = 0.2
+	// The factor for a step up has grown by Probe after probeTime without congestion.
+	probeTime = 20.0
+	// minSkipThroughput, relative to the lowest rung, keeps an estimate near zero from skipping everything.
+	minSkipThroughput = 0.3
+)
 
-// Deadline chooses the highest rung whose parts are predicted to arrive well before their display deadline.
+// Deadline chooses the highest rung whose parts are predicted to arrive well before their display deadline, within
+// a CongestionLimit. When a part is late anyway, it refetches on the lowest rung or skips, whichever saves frames.
 type Deadline struct {
-	passive
 	// Deadline is the latency within which a frame must be displayed.
 	Deadline float64
-	// A rung is kept up to KeepFactor times the throughput, and entered up to UpFactor times.
-	KeepFactor, UpFactor float64
-	// MaxLag bounds the predicted lag of a segment on any rung but the lowest.
-	MaxLag float64
-	// AbandonMargin is the predicted time to spare below which a segment is refetched on a lower rung.
-	AbandonMargin                                                                       float64
-	StartMargin, SkipMargin, SkipFloor, OldestWeight, LowFactor, StallTime, RefetchBias float64
-	Random                                                                              *rand.Rand
+	// A rung is entered up to UpFactor times the throughput. A sender that paces by the rate in use makes the
+	// throughput read low, so the factor grows by the share Probe while there is no congestion.
+	UpFactor, Probe float64
+	// Caution lowers the probability of a step up after congestion, so that a crowd does not return all at once.
+	Caution float64
+	// While parts lag by more than KeepLag, a rung is kept only up to KeepFactor times the throughput.
+	KeepFactor, KeepLag float64
+	// MaxLag bounds the predicted lag of a segment on any rung but the lowest. The prediction starts from at least
+	// BacklogWeight times the lag of the oldest outstanding part.
+	MaxLag, BacklogWeight float64
+	// AbandonMargin is the predicted time to spare below which a segment is refetched on the lowest rung.
+	AbandonMargin float64
+	// SkipMargin is the predicted time to spare below which a segment is not begun.
+	SkipMargin float64
+	Limit      CongestionLimit
+	Random     *rand.Rand
+
+	hasStarted bool
+	meanLag    float64
+}
+
+// ObserveTransfer implements Selector.
+func (d *Deadline) ObserveTransfer(sample *estimator.Sample) {
+	const gain = 1.0 / 3
+	d.meanLag += gain * (sample.Lag - d.meanLag)
+	d.Limit.addLag(sample.PlaylistLag)
 }
 
 // SelectRung implements Selector.
 func (d *Deadline) SelectRung(state *State) int {
-	throughput := state.Throughput - d.LowFactor*state.Bitrates[0]
-	rung := min(state.Rung, state.findHighestRung(d.KeepFactor*throughput))
-	rung = max(rung, state.findHighestRung(d.UpFactor*throughput))
-	startLag := max(d.OldestWeight*state.OldestLag, state.getStartLag(state.Throughput))
-	for rung > 0 && slices.Max(state.predictLags(rung, 0, startLag, state.Throughput)) > d.MaxLag {
+	if !d.hasStarted {
+		d.hasStarted = true
+		d.Limit.start(state.Now, d.Random.Float64())
+		return 0 // The first frame comes soonest on the lowest rung, and the backlog measures the link.
+	}
+	limit, rung := d.Limit.update(state), state.Rung
+	if d.meanLag > d.KeepLag {
+		rung = min(rung, state.findHighestRung(d.KeepFactor*state.Throughput))
+	} else if caution := d.Caution * d.Limit.meanCongestion; d.Random.Float64()*(1+caution*caution) < 1 {
+		factor := d.UpFactor * (1 + d.Probe*min(1, d.Limit.getCalmTime(state)/probeTime))
+		rung = max(rung, state.findHighestRung(factor*state.Throughput))
+	}
+	rung = min(rung, limit)
+	startLag := max(d.BacklogWeight*state.OldestLag, state.predictStartLag(state.Throughput))
+	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > d.MaxLag {
 		rung--
 	}
 	return rung
 }
 
-func (s *State) getStartLag(throughput float64) float64 {
-	return max(0, s.Lag+max(s.RoundTrip/2, 8*s.QueuedByteCount/throughput))
-}
-
-// ShouldSkip implements Selector.
+// ShouldSkip implements Selector. A segment is begun only if all of it can be on time, because its keyframe costs
+// the most. It is continued while any part can.
 func (d *Deadline) ShouldSkip(state *State) bool {
-	throughput := max(state.Throughput, state.RecentThroughput, d.SkipFloor*state.Bitrates[0])
-	lags := state.predictLags(0, state.PartIndex, state.getStartLag(throughput), throughput)
+	throughput := max(state.Throughput, state.RecentThroughput, minSkipThroughput*state.Bitrates[0])
+	first, last := state.predictLags(0, state.predictStartLag(throughput), throughput)
 	if state.PartIndex == 0 {
-		return lags[1] > d.Deadline-state.MinLatency-d.StartMargin
+		return last > state.getAllowedLag(d.Deadline)-d.SkipMargin
 	}
-	return slices.Min(lags) > d.Deadline-state.MinLatency-d.SkipMargin
+	return min(first, last) > state.getAllowedLag(d.Deadline)
 }
 
 // ReviseRung implements Selector.
 func (d *Deadline) ReviseRung(state *State) int {
 	throughput, startLag := state.Throughput, state.Lag+state.RoundTrip
-	if state.Transfer.EndTime > 0 {
-		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > d.StallTime {
+	if isRequested := state.Transfer.EndTime > 0; isRequested {
+		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > minMeasuredTime {
 			throughput = min(throughput, max(bitCount/busyTime, state.Bitrates[0]))
 		}
 		startLag = state.Lag - 8*state.Transfer.ByteCount/throughput
 	}
-	continuedLag := slices.Max(state.predictLags(state.Rung, state.PartIndex, startLag, throughput))
-	if continuedLag < d.Deadline-state.MinLatency-d.AbandonMargin {
+	continuedLag := state.predictPeakLag(state.Rung, startLag, throughput)
+	if continuedLag < state.getAllowedLag(d.Deadline)-d.AbandonMargin {
 		return state.Rung
 	}
-	startLag = state.Lag + state.RoundTrip + state.predictTransferTime(0, 0, state.PartIndex, throughput) + d.RefetchBias
-	if slices.Max(state.predictLags(0, state.PartIndex, startLag, throughput)) < continuedLag {
+	// The parts before this one are needed again, as references.
+	startLag = state.Lag + state.RoundTrip + state.predictTransferTime(0, 0, state.PartIndex, throughput)
+	if state.predictPeakLag(0, startLag, throughput) < continuedLag {
 		return 0
 	}
 	return state.Rung
-}
-
-// predictTransferTime returns the time that the parts from firstPart up to but excluding endPart take.
-func (s *State) predictTransferTime(rung, firstPart, endPart int, throughput float64) float64 {
-	weight := float64(endPart - firstPart)
-	if firstPart == 0 && endPart > 0 {
-		weight += keyframeWeight - 1
-	}
-	share := weight / (float64(s.SegmentPartCount) + keyframeWeight - 1)
-	return share * s.getSegmentDuration() * s.Bitrates[rung] / throughput
-}
-
-// predictLags returns the lags with which firstPart and the segment's last part complete, if the first begins at
-// startLag. Lag changes linearly in between.
-func (s *State) predictLags(rung, firstPart int, startLag, throughput float64) []float64 {
-	laterDuration := float64(s.SegmentPartCount-1-firstPart) * s.PartDuration
-	return []float64{startLag + s.predictTransferTime(rung, firstPart, firstPart+1, throughput),
-		startLag + s.predictTransferTime(rung, firstPart, s.SegmentPartCount, throughput) - laterDuration}
 }

@@ -10,7 +10,8 @@ type Sample struct {
 	// DueTime is when the first byte would have arrived on an idle link.
 	DueTime float64
 	// PathLag is the recent lateness of small responses, which a longer round trip explains.
-	PathLag     float64
+	PathLag float64
+	// PlaylistLag is the lateness of the newest playlist.
 	PlaylistLag float64
 	// Lag is EndTime minus the part's earliest possible arrival.
 	Lag float64

@@ -112,7 +112,7 @@ func (e *ExoPlayer) sampleMinimumLatency(state *State) {
 func (e *ExoPlayer) adjustTarget(state *State, idealTarget float64) {
 	safeTarget := e.smoothedMinimum + 3*e.smoothedDeviation
 	if e.target > safeTarget {
-		e.target = max(safeTarget, idealTarget, e.target-(e.rate-1+e.RateRange))
+		e.target = max(safeTarget, idealTarget, e.target-(cmp.Or(e.rate, 1)-1+e.RateRange))
 	} else {
 		e.target = clamp(state.Latency-max(0, e.rate-1)/e.Gain, e.target, safeTarget)
 	}

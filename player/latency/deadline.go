@@ -9,6 +9,8 @@ const (
 	tolerance = 0.045
 	// slowdownReserve is the latency that slow playback may add before the next event.
 	slowdownReserve = 0.1
+	// speedUpBuffer is the buffer above LowBuffer that fast playback needs.
+	speedUpBuffer = 0.4
 	// seekStep is how far within the deadline a seek lands, and the buffer that it needs there.
 	seekStep = 0.02
 )
@@ -38,11 +40,12 @@ func (d *Deadline) chooseRate(state *State) float64 {
 		threshold /= 3
 	}
 	switch {
-	case state.Buffer < d.LowBuffer && state.Latency < d.Deadline-slowdownReserve:
+	// Slowing down costs no frame, unless it takes the playhead across the deadline.
+	case state.Buffer < d.LowBuffer && (state.Latency < d.Deadline-slowdownReserve || state.Latency > d.Deadline):
 		return starvedRate
 	case excess < -threshold:
 		return slowRate
-	case excess > threshold && state.Buffer > d.LowBuffer+0.5:
+	case excess > threshold && state.Buffer > d.LowBuffer+speedUpBuffer:
 		return fastRate
 	}
 	return 1

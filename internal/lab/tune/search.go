@@ -18,7 +18,7 @@ const (
 	eliteCount     = 6
 	// concurrentCandidateCount fills the cores that a simulation leaves idle while its last shared link runs.
 	concurrentCandidateCount = 3
-	// The deviation of each parameter is a share of its range.
+	// The deviation of each parameter is a share of its scale.
 	initialDeviation = 0.2
 	minDeviation     = 0.02
 	// deviationInertia keeps the search from collapsing onto the first good generation.
@@ -42,9 +42,15 @@ func NewSearch(parameters []player.Parameter, seed uint64) *Search {
 	search := &Search{parameters: parameters, random: rand.New(rand.NewPCG(seed, 0))}
 	for _, parameter := range parameters {
 		search.means = append(search.means, parameter.Value)
-		search.deviations = append(search.deviations, initialDeviation*(parameter.Maximum-parameter.Minimum))
+		search.deviations = append(search.deviations, initialDeviation*getScale(parameter))
 	}
 	return search
+}
+
+// getScale returns a parameter's range, or less if it starts at the low end of a wide one, as a timeout does.
+func getScale(parameter player.Parameter) float64 {
+	span := parameter.Maximum - parameter.Minimum
+	return min(span, max(span/8, 3*math.Abs(parameter.Value)))
 }
 
 // GetValues returns the current estimate of the best values.
@@ -104,6 +110,6 @@ func (s *Search) refit(elite []candidate) {
 			variance += step * step / eliteCount
 		}
 		deviation := deviationInertia*s.deviations[index] + (1-deviationInertia)*math.Sqrt(variance)
-		s.means[index], s.deviations[index] = mean, max(deviation, minDeviation*(parameter.Maximum-parameter.Minimum))
+		s.means[index], s.deviations[index] = mean, max(deviation, minDeviation*getScale(parameter))
 	}
 }
