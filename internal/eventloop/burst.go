@@ -10,7 +10,7 @@ const (
 	// minWorkSlice is the time spent on a queue before the loop polls and runs timers again.
 	minWorkSlice = time.Millisecond
 	// maxReadDeferral is the longest time for which a burst keeps input waiting.
-	maxReadDeferral = 150 * time.Millisecond
+	maxReadDeferral = 200 * time.Millisecond
 	// handshakeInterval is the longest time for which other work keeps all TLS handshakes waiting.
 	handshakeInterval = 10 * time.Millisecond
 )

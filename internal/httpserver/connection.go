@@ -50,8 +50,8 @@ type connection struct {
 
 	isTLS     bool
 	isParsing bool
-	// isOutOfTurn means that the next write precedes those that other connections scheduled earlier.
-	isOutOfTurn bool
+	// isUrgent means that the next write precedes those that other connections scheduled earlier.
+	isUrgent bool
 	// isClosing means that no further request is taken, and isLingering that the output has ended too.
 	isClosing   bool
 	isLingering bool
@@ -97,8 +97,11 @@ func (c *connection) HandleData(data []byte) int {
 	case c.readStart.IsZero():
 		c.readStart = c.worker.loop.Now()
 	}
-	c.isOutOfTurn = true
-	c.HandleWritable()
+	if c.worker.isOverloaded && !c.isUrgent {
+		c.conn.ScheduleWrite()
+	} else {
+		c.HandleWritable()
+	}
 	return consumedSize
 }
 
@@ -121,8 +124,8 @@ func (c *connection) selectProtocol(data []byte) bool {
 
 // HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
 func (c *connection) HandleWritable() {
-	isPriorityOnly := c.isOutOfTurn && c.worker.isOverloaded
-	c.isOutOfTurn = false
+	isPriorityOnly := c.isUrgent && c.worker.isOverloaded
+	c.isUrgent = false
 	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
 		return
 	}
@@ -149,7 +152,7 @@ func (c *connection) HandleWritable() {
 }
 
 func (c *connection) scheduleUrgentWrite() {
-	c.isOutOfTurn = true
+	c.isUrgent = true
 	c.conn.ScheduleUrgentWrite()
 }
 
@@ -166,7 +169,7 @@ func (c *connection) openStream(request *Request) *stream {
 		s = new(stream)
 	}
 	c.spareStreams = s.nextSpare
-	s.connection, s.start, s.isHead = c, c.worker.loop.Now(), request.Method == http.MethodHead
+	s.connection, s.start, s.isHead = c, request.EarliestArrival, request.Method == http.MethodHead
 	c.streams = append(c.streams, s)
 	c.readStart = time.Time{}
 	return s

@@ -3,21 +3,14 @@ package httpserver
 import (
 	"crypto/tls"
 	"net/http"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"vaselka/internal/eventloop"
 )
 
-const (
-	// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
-	sweepTickCount = 25
-	// A worker whose delay exceeds overloadDelay sends high-priority responses by themselves, ahead of all normal
-	// ones, until the delay falls to recoveryDelay. That costs a second write per viewer, but bounds their latency.
-	overloadDelay = 220 * time.Millisecond
-	recoveryDelay = 50 * time.Millisecond
-)
+// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
+const sweepTickCount = 25
 
 // loopWorker is one event loop with its connections, and the buffers that they share.
 type loopWorker struct {
@@ -32,6 +25,7 @@ type loopWorker struct {
 	sweepIndex      int
 	isDraining      bool
 	isOverloaded    bool
+	lastPromotion   time.Time
 
 	request     Request
 	batch       batch
@@ -95,7 +89,7 @@ func (w *loopWorker) tick() {
 	now := time.Now()
 	w.ticker.Reset(now.Add(TickInterval))
 	w.updateDate(now)
-	w.updateOverload()
+	w.checkOverload(now)
 	w.handler.Tick(now)
 	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
 		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
@@ -104,21 +98,6 @@ func (w *loopWorker) tick() {
 	if w.sentSize > 0 {
 		w.metrics.sentBytes.Add(float64(w.sentSize))
 		w.sentSize = 0
-	}
-}
-
-func (w *loopWorker) updateOverload() {
-	switch delay := w.loop.GetDelay(); {
-	case delay <= recoveryDelay:
-		w.isOverloaded = false
-	case delay > overloadDelay && !w.isOverloaded:
-		w.isOverloaded = true
-		w.metrics.overloads.Inc()
-		for _, c := range w.connections {
-			if slices.ContainsFunc(c.streams, (*stream).hasPriority) {
-				c.scheduleUrgentWrite()
-			}
-		}
 	}
 }
 

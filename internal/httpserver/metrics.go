@@ -34,7 +34,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "vaselka_http_sent_bytes_total", Help: "Bytes written to clients, before TLS.",
 		}),
 		overloads: factory.NewCounter(prometheus.CounterOpts{
-			Name: "vaselka_http_overloads_total", Help: "Times that a worker fell behind and sent playlists separately.",
+			Name: "vaselka_http_overloads_total", Help: "Times that a worker fell more than one part behind.",
 		}),
 		closes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_http_closed_connections_total", Help: "Connections that the server ended on its own.",

@@ -63,5 +63,5 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 	}
 	server.run(func() {})
 	require.Equal(t, urgentIndex, order[0])
-	require.Less(t, slices.Index(order, highIndex), connectionCount/2)
+	require.Less(t, slices.Index(order, highIndex), connectionCount*3/4)
 }

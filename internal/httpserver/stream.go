@@ -12,8 +12,9 @@ type stream struct {
 	chunks      [][]byte
 	chunkOffset int
 	unsentSize  int
-	start       time.Time
-	nextSpare   *stream
+	// start is the earliest time at which the request can have arrived.
+	start     time.Time
+	nextSpare *stream
 
 	// id and sendWindow are HTTP/2 state, and hasRequestBody means that the client has not ended its side.
 	id             uint32
@@ -72,11 +73,11 @@ func (s *stream) hasOutput() bool { return s.source != nil || s.unsentSize > 0 |
 
 func (s *stream) scheduleWrite() {
 	switch c := s.connection; {
-	case s.isRemoved || c.isParsing:
-		// A connection writes after it has parsed.
-	case s.priority == PriorityUrgent || s.hasPriority() && c.worker.isOverloaded:
+	case s.isRemoved:
+	case s.priority == PriorityUrgent:
 		c.scheduleUrgentWrite()
-	default:
+	case !c.isParsing:
+		// A connection that is parsing writes afterwards.
 		c.conn.ScheduleWrite()
 	}
 }
