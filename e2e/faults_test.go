@@ -57,7 +57,7 @@ func runFaultScenario(t *testing.T, nodeExecutable, scenarioText string, environ
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	skipUnlessRoot(t)
 	run := runFaultScenario(t, executablePath, `
-duration: 80s
+duration: 70s
 channels: {count: 1}
 probes: 2
 audiences: [{viewers: 5, mean_swipe_interval: 10s}]

@@ -19,8 +19,8 @@ const (
 	// maxQueuedEventCount is about a minute of events from 1,000 viewers. Past it the history is abandoned, because
 	// blocking would distort the run, and a history with holes could hide a violation.
 	maxQueuedEventCount = 1 << 20
-	// textTableSize is the number of recent texts that a file refers to by ID.
-	textTableSize = 1 << 13
+	// textTableSize is the number of recent texts that a file refers to by ID. A reader holds that many per file.
+	textTableSize = 1 << 11
 
 	flushInterval     = 250 * time.Millisecond
 	delaySamplePeriod = 5 * time.Millisecond
