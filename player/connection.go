@@ -8,22 +8,6 @@ import (
 const (
 	// routerIndex stands for the multivariant playlist's server where an edge index is expected.
 	routerIndex = -1
-	// routerAttemptPeriod makes every fourth attempt of a failover ask the router for other edges.
-	routerAttemptPeriod = 4
-	// staleTimeout is the time without a new part after which an edge that still answers is raced against another.
-	// Gap segments arrive once a second, so gapStaleTimeout applies while the channel has no media.
-	staleTimeout    = 900 * time.Millisecond
-	gapStaleTimeout = 2500 * time.Millisecond
-	// handshakeTimeout lets the oldest attempt survive a long round trip while newer ones replace each other.
-	handshakeTimeout  = 4 * time.Second
-	maxHandshakeGrace = 500 * time.Millisecond
-	// Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them.
-	fastAttemptCount    = 120
-	slowAttemptInterval = 2 * time.Second
-	// Attempts that reach a server and bring no media back off exponentially after one rotation. The whole service
-	// may be failing, and then every viewer is retrying.
-	minBackoff = time.Second
-	maxBackoff = 8 * time.Second
 	// refusalDelay is the least time between a request that a server refused and its repetition.
 	refusalDelay = 200 * time.Millisecond
 )
@@ -39,22 +23,6 @@ type connection struct {
 	retryTime time.Duration
 }
 
-// failover is the state of the search for a working connection.
-type failover struct {
-	active ConnectionID
-	// Attempts go through the servers in rotation, from the edge that delivered the newest part.
-	firstEdgeIndex int
-	rotation       int
-	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
-	// of media bytes.
-	receiveTime  time.Duration
-	progressTime time.Duration
-	attemptCount int
-	// contactCount is the number of attempts that a server accepted or refused.
-	contactCount    int
-	nextAttemptTime time.Duration
-}
-
 func (p *Player) findConnection(id ConnectionID) *connection {
 	for index := range p.connections {
 		if p.connections[index].id == id && id != 0 {
@@ -65,112 +33,6 @@ func (p *Player) findConnection(id ConnectionID) *connection {
 }
 
 func (p *Player) findActive() *connection { return p.findConnection(p.failover.active) }
-
-// getSilenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
-// request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
-func (p *Player) getSilenceDeadline() time.Duration {
-	return p.failover.receiveTime + p.strategy.silenceTimeout + p.roundTrip.minimum
-}
-
-// getFailureDeadline returns the time from which other connections are attempted.
-func (p *Player) getFailureDeadline() time.Duration {
-	timeout := max(staleTimeout, p.strategy.silenceTimeout)
-	if p.playlist != nil && p.playlist.getLastPart().IsGap {
-		timeout = max(timeout, gapStaleTimeout)
-	}
-	return min(p.getSilenceDeadline(), p.failover.progressTime+timeout+p.roundTrip.minimum)
-}
-
-// maintainConnections starts attempts while the active connection is failing, and ends them when it works. The
-// failing one stays open, because it is often the first to recover.
-func (p *Player) maintainConnections(now time.Duration) {
-	if deadline := p.getFailureDeadline(); p.failover.active != 0 && now < deadline {
-		p.closeOthers(p.failover.active)
-		p.wakeAt(deadline)
-		return
-	}
-	if p.failover.active != 0 && now >= p.getSilenceDeadline() {
-		for index := range p.connections {
-			if candidate := &p.connections[index]; candidate.isEdge() && candidate.id != p.failover.active {
-				p.activate(now, candidate)
-				p.maintainConnections(now)
-				return
-			}
-		}
-	}
-	if now >= p.failover.nextAttemptTime {
-		p.startAttempt(now)
-	}
-	p.wakeAt(p.failover.nextAttemptTime)
-}
-
-func (c *connection) isEdge() bool { return c.isConnected && c.edgeIndex != routerIndex }
-
-// startAttempt connects to the next server in the order backup, primary, backup, router. A new handshake finds the
-// end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
-func (p *Player) startAttempt(now time.Duration) {
-	p.failover.attemptCount++
-	p.failover.rotation = (p.failover.rotation + 1) % routerAttemptPeriod
-	if p.failover.rotation > 1 && p.isStale(now) {
-		p.failover.rotation = 0 // The backup is no better than the primary, which still answers.
-	}
-	edgeIndex := routerIndex
-	if p.multivariant != nil && p.failover.rotation != 0 {
-		edgeIndex = (p.failover.firstEdgeIndex + p.failover.rotation) % len(p.multivariant.Rungs[0].Sources)
-	}
-	p.connect(now, edgeIndex)
-}
-
-// isStale reports, for a failing connection, that its edge answers but has no new part.
-func (p *Player) isStale(now time.Duration) bool {
-	return p.failover.active != 0 && now < p.getSilenceDeadline()
-}
-
-func (p *Player) connect(now time.Duration, edgeIndex int) {
-	slot := p.findFreeSlot(now)
-	p.lastConnectionID++
-	*slot = connection{id: p.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
-	p.driver.Connect(slot.id, p.getSource(edgeIndex, 0).Server)
-
-	interval := max(p.strategy.attemptInterval, 2*p.roundTrip.minimum)
-	if p.playlist == nil {
-		interval = max(interval, p.strategy.silenceTimeout)
-	}
-	if p.failover.attemptCount > fastAttemptCount {
-		interval = max(interval, slowAttemptInterval)
-	}
-	p.scheduleAttempt(now, interval)
-}
-
-// scheduleAttempt sets the time of the next attempt, which is after delay or after the backoff.
-func (p *Player) scheduleAttempt(now, delay time.Duration) {
-	if excessCount := p.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
-		delay = max(delay, min(minBackoff<<min(excessCount, 8), maxBackoff))
-	}
-	p.failover.nextAttemptTime = now + p.addJitter(delay)
-}
-
-// findFreeSlot returns an unused slot. If there is none, it closes the second-oldest attempt, or the oldest after
-// handshakeTimeout.
-func (p *Player) findFreeSlot(now time.Duration) *connection {
-	var oldest, secondOldest *connection
-	for index := range p.connections {
-		switch slot := &p.connections[index]; {
-		case slot.id == 0:
-			return slot
-		case slot.id == p.failover.active:
-		case oldest == nil || slot.id < oldest.id:
-			oldest, secondOldest = slot, oldest
-		case secondOldest == nil || slot.id < secondOldest.id:
-			secondOldest = slot
-		}
-	}
-	if now-oldest.openTime < handshakeTimeout {
-		oldest = secondOldest
-	}
-	p.closeConnection(oldest)
-	return oldest
-}
 
 func (p *Player) activate(now time.Duration, slot *connection) {
 	p.closeOthers(slot.id)
@@ -221,7 +83,4 @@ func (p *Player) getSource(edgeIndex, rung int) *Source {
 	return &p.multivariant.Rungs[rung].Sources[edgeIndex]
 }
 
-// addJitter spreads a delay by 25% either way, so that the viewers of a failed server do not retry together.
-func (p *Player) addJitter(delay time.Duration) time.Duration {
-	return delay*3/4 + delay*time.Duration(p.random.Uint64()>>56)/512
-}
+func (c *connection) isEdge() bool { return c.isConnected && c.edgeIndex != routerIndex }

@@ -3,8 +3,6 @@ package player
 import (
 	"slices"
 	"time"
-
-	"vaselka/internal/media"
 )
 
 const (
@@ -13,8 +11,6 @@ const (
 	// statusReset stands for a response that ended without a status or with an invalid body.
 	statusReset       = 0
 	statusUnavailable = 503
-	// outageGap is the time without a media byte that counts as an outage and not as a low rate.
-	outageGap = time.Second
 )
 
 // HandleTimer lets time pass. The driver first reports the progress of responses that are partly received.
@@ -47,15 +43,6 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 		p.scheduleRetry(now)
 	}
 	p.act(now)
-}
-
-// scheduleRetry follows an explicit refusal. Another server is tried at once, and the only one after a delay.
-func (p *Player) scheduleRetry(now time.Duration) {
-	if p.multivariant == nil {
-		p.scheduleAttempt(now, 2*refusalDelay)
-	} else {
-		p.scheduleAttempt(now, 0)
-	}
 }
 
 // HandleHeaders reports a response's status, when its first bytes arrive. A status other than 200 ends the request.
@@ -129,24 +116,6 @@ func (p *Player) HandleProgress(now time.Duration, request RequestID, byteCount 
 	}
 }
 
-func (p *Player) recordProgress(now time.Duration, transfer *entry, byteCount int) {
-	received := int32(byteCount) - transfer.precedingByteCount
-	if received <= transfer.byteCount && (transfer.hasHeaders || transfer.precedingByteCount > 0) {
-		return
-	}
-	if !transfer.hasHeaders {
-		transfer.hasHeaders, transfer.firstByteTime = true, now
-	}
-	transfer.byteCount = received
-	p.hasResumed = p.hasResumed || now-p.lastByteTime > outageGap
-	p.lastByteTime = now
-	if now <= transfer.firstByteTime {
-		transfer.firstReadByteCount = received
-	}
-	p.failover.receiveTime = max(p.failover.receiveTime, now)
-	p.failover.progressTime = max(p.failover.progressTime, now)
-}
-
 // HandleChunk reports that one more part of a RequestSegment has arrived, after byteCount body bytes in total.
 func (p *Player) HandleChunk(now time.Duration, request RequestID, byteCount int) {
 	now = p.advance(now)
@@ -170,24 +139,6 @@ func (p *Player) HandleComplete(now time.Duration, request RequestID, byteCount 
 	p.act(now)
 }
 
-func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int) {
-	p.recordProgress(now, transfer, byteCount)
-	transfer.isReceived = true
-	if transfer.kind != RequestInit {
-		p.failover.contactCount = 0
-		p.fetchState.Transfer = p.describeTransfer(now, transfer)
-		bitCount, busyTime := p.fetchState.Transfer.MeasureService()
-		p.recentThroughput = bitCount / busyTime
-		if p.hasResumed {
-			// The sample mostly measures the outage. Believing it would skip media that can still be on time.
-			p.recentThroughput, p.hasResumed = max(p.recentThroughput, 2*p.bitrates[0]), false
-		}
-		p.strategy.estimator.AddSample(&p.fetchState.Transfer)
-		p.strategy.selector.ObserveTransfer(&p.fetchState.Transfer)
-	}
-	p.lastCompletionTime = now
-}
-
 // HandleMultivariant completes a RequestMultivariant.
 func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multivariant *Multivariant) {
 	now = p.advance(now)
@@ -195,47 +146,6 @@ func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multiv
 		p.adoptMultivariant(now, slot, multivariant)
 	}
 	p.act(now)
-}
-
-func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
-	if p.multivariant == nil || !p.multivariant.hasSameLadder(multivariant) {
-		p.closeOthers(slot.id)
-		p.adoptLadder(multivariant)
-	}
-	p.renumberEdges(multivariant.Rungs[0].Sources)
-	p.multivariant, p.failover.firstEdgeIndex, p.failover.rotation = multivariant, 0, 0
-	if p.getSource(0, 0).Server == p.source.Server {
-		slot.edgeIndex = 0
-		p.activate(now, slot)
-		return
-	}
-	p.closeConnection(slot)
-	if active := p.findActive(); active == nil || active.edgeIndex != 0 || !p.isStale(now) {
-		p.connect(now, 0)
-	}
-}
-
-func (p *Player) adoptLadder(multivariant *Multivariant) {
-	p.bitrates = make([]float64, len(multivariant.Rungs))
-	for index, rung := range multivariant.Rungs {
-		p.bitrates[index] = float64(rung.Bitrate)
-	}
-	p.rung, p.nextRung, p.playlistRung, p.cursor.rung = 0, noRung, noRung, noRung
-	p.initSections, p.absence = [media.MaxRungCount]initSection{}, absence{}
-}
-
-// renumberEdges keeps the connections to the edges that are also in sources, and closes the others.
-func (p *Player) renumberEdges(sources []Source) {
-	for index := range p.connections {
-		slot := &p.connections[index]
-		if slot.id == 0 || slot.edgeIndex == routerIndex {
-			continue
-		}
-		server := p.getSource(slot.edgeIndex, 0).Server
-		if slot.edgeIndex = slices.IndexFunc(sources, func(source Source) bool { return source.Server == server }); slot.edgeIndex < 0 {
-			p.closeConnection(slot)
-		}
-	}
 }
 
 // HandlePlaylist completes a RequestPlaylist.
@@ -246,38 +156,4 @@ func (p *Player) HandlePlaylist(now time.Duration, request RequestID, playlist *
 		p.adoptPlaylist(now, slot, answered, playlist)
 	}
 	p.act(now)
-}
-
-// adoptPlaylist accepts a playlist unless it is older than the known one, so the player never goes backwards.
-func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered reload, playlist *Playlist) {
-	if len(playlist.Parts) == 0 {
-		p.Stop(now)
-		return
-	}
-	isFirst, order := p.playlist == nil, 1
-	if !isFirst {
-		order = playlist.getLastPart().Position.Compare(p.playlist.getLastPart().Position)
-	}
-	if order < 0 || (order == 0 && !playlist.HasEnded && answered.rung == p.playlistRung) {
-		slot.retryTime = answered.requestTime + refusalDelay/4 // A stale cache must not cause a busy loop.
-		return
-	}
-	if order > 0 {
-		if slot.id != p.failover.active {
-			p.activate(now, slot)
-		}
-		lag := p.clock.addSample(now, playlist)
-		// On a long round trip the request comes after the part, which is no sign of a queue.
-		p.roundTrip.addLag(max(0, min(lag, now-answered.requestTime-p.roundTrip.minimum)))
-		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
-		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
-	}
-	p.collectCues(playlist)
-	p.playlist, p.playlistRung = playlist, answered.rung
-	p.reconcileQueue()
-	if isFirst {
-		holdBack := (playlist.partHoldBack + p.getPathDelay()).Seconds()
-		startLag := convertSeconds(p.strategy.controller.GetStartLatency(holdBack)) - p.getPathDelay()
-		p.jumpTo(playlist.findSegmentAt(p.clock.getLiveDate(now) - max(startLag, playlist.partTarget)))
-	}
 }

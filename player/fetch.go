@@ -99,7 +99,7 @@ func (p *Player) isWindowOpen() bool {
 	if requestCount < 2 {
 		return true
 	}
-	throughput := max(p.strategy.estimator.GetThroughput(), p.recentThroughput)
+	throughput := max(p.strategy.estimator.GetThroughput(), p.arrivals.recentThroughput)
 	return byteCount < p.strategy.minWindow+throughput/8*(p.roundTrip.minimum+p.strategy.windowTime).Seconds() &&
 		byteCount < p.strategy.maxWindow+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds()
 }

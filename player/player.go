@@ -48,6 +48,7 @@ type Player struct {
 	lastRequestID    RequestID
 	refusalStatus    int
 	roundTrip        roundTripEstimator
+	arrivals         arrivals
 
 	multivariant *Multivariant
 	bitrates     []float64
@@ -60,16 +61,11 @@ type Player struct {
 	queue  []entry
 	cursor cursor
 	// rung is that of the newest request. nextRung, unless it is noRung, is already chosen for the next segment.
-	rung, nextRung     int
-	initSections       [media.MaxRungCount]initSection
-	absence            absence
-	canPredict         bool
-	fetchResumeTime    time.Duration
-	lastCompletionTime time.Duration
-	// recentThroughput is that of the last part alone.
-	lastByteTime     time.Duration
-	hasResumed       bool
-	recentThroughput float64
+	rung, nextRung  int
+	initSections    [media.MaxRungCount]initSection
+	absence         absence
+	canPredict      bool
+	fetchResumeTime time.Duration
 
 	playhead   playhead
 	stallCount int

@@ -38,6 +38,10 @@ type entry struct {
 
 func (e *entry) isPlayable() bool { return e.isReceived && e.isListed }
 
+func (e *entry) canBeAbandoned() bool {
+	return !e.isReceived && !e.isSuperseded && e.kind != RequestInit
+}
+
 // getRemainingByteCount returns the bytes that the response is still expected to bring.
 func (e *entry) getRemainingByteCount() float64 {
 	if e.isReceived || e.kind == RequestInit {

@@ -3,6 +3,8 @@ package player
 import (
 	"slices"
 	"time"
+
+	"vaselka/internal/media"
 )
 
 // maxReloadCount bounds the playlist requests that are outstanding on the active connection.
@@ -82,4 +84,79 @@ func (p *Player) requestPlaylist(now time.Duration, slot *connection) {
 
 func (p *Player) sendReload(now time.Duration, slot *connection, request Request) {
 	p.reloads = append(p.reloads, reload{request: p.send(slot, request), connection: slot.id, rung: request.Rung, requestTime: now})
+}
+
+func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
+	if p.multivariant == nil || !p.multivariant.hasSameLadder(multivariant) {
+		p.closeOthers(slot.id)
+		p.adoptLadder(multivariant)
+	}
+	p.renumberEdges(multivariant.Rungs[0].Sources)
+	p.multivariant, p.failover.firstEdgeIndex, p.failover.rotation = multivariant, 0, 0
+	if p.getSource(0, 0).Server == p.source.Server {
+		slot.edgeIndex = 0
+		p.activate(now, slot)
+		return
+	}
+	p.closeConnection(slot)
+	if active := p.findActive(); active == nil || active.edgeIndex != 0 || !p.isStale(now) {
+		p.connect(now, 0)
+	}
+}
+
+func (p *Player) adoptLadder(multivariant *Multivariant) {
+	p.bitrates = make([]float64, len(multivariant.Rungs))
+	for index, rung := range multivariant.Rungs {
+		p.bitrates[index] = float64(rung.Bitrate)
+	}
+	p.rung, p.nextRung, p.playlistRung, p.cursor.rung = 0, noRung, noRung, noRung
+	p.initSections, p.absence = [media.MaxRungCount]initSection{}, absence{}
+}
+
+// renumberEdges keeps the connections to the edges that are also in sources, and closes the others.
+func (p *Player) renumberEdges(sources []Source) {
+	for index := range p.connections {
+		slot := &p.connections[index]
+		if slot.id == 0 || slot.edgeIndex == routerIndex {
+			continue
+		}
+		server := p.getSource(slot.edgeIndex, 0).Server
+		if slot.edgeIndex = slices.IndexFunc(sources, func(source Source) bool { return source.Server == server }); slot.edgeIndex < 0 {
+			p.closeConnection(slot)
+		}
+	}
+}
+
+// adoptPlaylist accepts a playlist unless it is older than the known one, so the player never goes backwards.
+func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered reload, playlist *Playlist) {
+	if len(playlist.Parts) == 0 {
+		p.Stop(now)
+		return
+	}
+	isFirst, order := p.playlist == nil, 1
+	if !isFirst {
+		order = playlist.getLastPart().Position.Compare(p.playlist.getLastPart().Position)
+	}
+	if order < 0 || (order == 0 && !playlist.HasEnded && answered.rung == p.playlistRung) {
+		slot.retryTime = answered.requestTime + refusalDelay/4 // A stale cache must not cause a busy loop.
+		return
+	}
+	if order > 0 {
+		if slot.id != p.failover.active {
+			p.activate(now, slot)
+		}
+		lag := p.clock.addSample(now, playlist)
+		// On a long round trip the request comes after the part, which is no sign of a queue.
+		p.roundTrip.addLag(max(0, min(lag, now-answered.requestTime-p.roundTrip.minimum)))
+		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
+		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
+	}
+	p.collectCues(playlist)
+	p.playlist, p.playlistRung = playlist, answered.rung
+	p.reconcileQueue()
+	if isFirst {
+		holdBack := (playlist.partHoldBack + p.getPathDelay()).Seconds()
+		startLag := convertSeconds(p.strategy.controller.GetStartLatency(holdBack)) - p.getPathDelay()
+		p.jumpTo(playlist.findSegmentAt(p.clock.getLiveDate(now) - max(startLag, playlist.partTarget)))
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"vaselka/player/abr"
-	"vaselka/player/estimator"
 )
 
 const (
@@ -17,7 +16,7 @@ const (
 // reviseFetch lets the selector abandon the segment that holds up playback, for a lower rung.
 func (p *Player) reviseFetch(now time.Duration) {
 	index := p.findFirstOutstanding()
-	for index < len(p.queue) && (p.queue[index].kind == RequestInit || p.queue[index].isSuperseded || p.queue[index].isReceived) {
+	for index < len(p.queue) && !p.queue[index].canBeAbandoned() {
 		index++
 	}
 	var pending entry
@@ -104,9 +103,8 @@ func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 		Buffer: p.playback.Buffer, Latency: p.playback.Latency, Rate: p.playback.Rate, StallCount: p.stallCount,
 		PartDuration: p.playlist.getPartDuration().Seconds(), SegmentPartCount: p.playlist.segmentPartCount,
 		PartIndex: part.Position.Part, Lag: (now - p.clock.getEarliestArrival(part)).Seconds(),
-		MinLatency: (p.getPathDelay() + part.Duration).Seconds(),
+		MinLatency: (p.getPathDelay() + part.Duration).Seconds(), RecentThroughput: p.arrivals.recentThroughput,
 	}
-	p.fetchState.RecentThroughput = p.recentThroughput
 	for index := range p.queue {
 		p.fetchState.QueuedByteCount += p.queue[index].getRemainingByteCount()
 	}
@@ -115,43 +113,3 @@ func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 	}
 	return &p.fetchState
 }
-
-// describeTransfer returns what has been observed of an entry's response up to now.
-func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.Sample {
-	earliestArrival := p.clock.getEarliestArrival(&transfer.Part)
-	sample := estimator.Sample{
-		RequestTime: transfer.requestTime.Seconds(), FirstByteTime: now.Seconds(), EndTime: now.Seconds(),
-		DueTime: max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
-		PathLag: min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(), Lag: (now - earliestArrival).Seconds(),
-		PlaylistLag:     p.roundTrip.lastLag.Seconds(),
-		PreviousEndTime: p.lastCompletionTime.Seconds(),
-		ByteCount:       float64(transfer.byteCount), FirstReadByteCount: float64(transfer.firstReadByteCount),
-		EndsSegment: transfer.Position.Part == p.playlist.segmentPartCount-1, IsHinted: transfer.isHinted,
-	}
-	if transfer.hasHeaders {
-		sample.FirstByteTime = transfer.firstByteTime.Seconds()
-	}
-	return sample
-}
-
-// roundTripEstimator tracks the round-trip time. A held request does not measure it, so the current value is
-// inferred from the lag of playlists.
-type roundTripEstimator struct {
-	minimum          time.Duration
-	meanLag, lastLag time.Duration
-}
-
-// addResponseTime records the time from a request to its first byte, which is at least one round trip.
-func (r *roundTripEstimator) addResponseTime(elapsed time.Duration) {
-	if r.minimum == 0 || elapsed < r.minimum {
-		r.minimum = max(elapsed, time.Microsecond)
-	}
-}
-
-func (r *roundTripEstimator) addLag(lag time.Duration) {
-	const maxLag = 250 * time.Millisecond // A longer one is an outage or a queue.
-	r.lastLag = lag
-	r.meanLag += (min(lag, maxLag) - r.meanLag) / 8
-}
-
-func (r *roundTripEstimator) get() time.Duration { return r.minimum + 2*r.meanLag }

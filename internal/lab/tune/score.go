@@ -12,7 +12,7 @@ const (
 	// than any algorithm gains from it.
 	shortfallPenalty = 0.5
 	// crowdPenalty is the cost of missing one crowd goal on every link by one unit of scoreCrowd.
-	crowdPenalty = 0.01
+	crowdPenalty = 0.004
 )
 
 // The goals for a crowd, with a margin for the noise of a small one.

@@ -1,0 +1,105 @@
+package player
+
+import (
+	"time"
+
+	"vaselka/player/estimator"
+)
+
+// outageGap is the time without a media byte that counts as an outage and not as a low rate.
+const outageGap = time.Second
+
+// arrivals describes the media that arrived last.
+type arrivals struct {
+	lastByteTime, lastCompletionTime time.Duration
+	// followsOutage reports that the response in progress was interrupted or delayed by an outage.
+	followsOutage bool
+	// recentThroughput is that of the last part alone.
+	recentThroughput float64
+}
+
+func (p *Player) recordProgress(now time.Duration, transfer *entry, byteCount int) {
+	received := int32(byteCount) - transfer.precedingByteCount
+	if received <= transfer.byteCount && (transfer.hasHeaders || transfer.precedingByteCount > 0) {
+		return
+	}
+	if !transfer.hasHeaders {
+		transfer.hasHeaders, transfer.firstByteTime = true, now
+	}
+	transfer.byteCount = received
+	p.arrivals.followsOutage = p.arrivals.followsOutage || now-p.arrivals.lastByteTime > outageGap
+	p.arrivals.lastByteTime = now
+	if now <= transfer.firstByteTime {
+		transfer.firstReadByteCount = received
+	}
+	p.failover.receiveTime = max(p.failover.receiveTime, now)
+	p.failover.progressTime = max(p.failover.progressTime, now)
+}
+
+func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int) {
+	p.recordProgress(now, transfer, byteCount)
+	transfer.isReceived = true
+	if transfer.kind != RequestInit {
+		p.failover.contactCount = 0
+		p.fetchState.Transfer = p.describeTransfer(now, transfer)
+		p.addSample(&p.fetchState.Transfer)
+	}
+	p.arrivals.lastCompletionTime = now
+}
+
+func (p *Player) addSample(sample *estimator.Sample) {
+	bitCount, busyTime := sample.MeasureService()
+	throughput := bitCount / busyTime
+	if p.arrivals.followsOutage {
+		// The sample mostly measures the outage. Believing it would skip media that can still be on time.
+		throughput = max(throughput, 2*p.bitrates[0])
+	}
+	p.arrivals.recentThroughput, p.arrivals.followsOutage = throughput, false
+	p.strategy.estimator.AddSample(sample)
+	p.strategy.selector.ObserveTransfer(sample)
+}
+
+// describeTransfer returns what has been observed of an entry's response up to now.
+func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.Sample {
+	earliestArrival := p.clock.getEarliestArrival(&transfer.Part)
+	sample := estimator.Sample{
+		RequestTime:        transfer.requestTime.Seconds(),
+		FirstByteTime:      now.Seconds(),
+		EndTime:            now.Seconds(),
+		DueTime:            max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
+		PreviousEndTime:    p.arrivals.lastCompletionTime.Seconds(),
+		PathLag:            min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(),
+		PlaylistLag:        p.roundTrip.lastLag.Seconds(),
+		Lag:                (now - earliestArrival).Seconds(),
+		ByteCount:          float64(transfer.byteCount),
+		FirstReadByteCount: float64(transfer.firstReadByteCount),
+		EndsSegment:        transfer.Position.Part == p.playlist.segmentPartCount-1,
+		IsHinted:           transfer.isHinted,
+	}
+	if transfer.hasHeaders {
+		sample.FirstByteTime = transfer.firstByteTime.Seconds()
+	}
+	return sample
+}
+
+// roundTripEstimator tracks the round-trip time. A held request does not measure it, so the current value is
+// inferred from the lag of playlists.
+type roundTripEstimator struct {
+	minimum          time.Duration
+	meanLag, lastLag time.Duration
+}
+
+// addResponseTime records the time from a request to its first byte, which is at least one round trip.
+func (r *roundTripEstimator) addResponseTime(elapsed time.Duration) {
+	if r.minimum == 0 || elapsed < r.minimum {
+		r.minimum = max(elapsed, time.Microsecond)
+	}
+}
+
+func (r *roundTripEstimator) addLag(lag time.Duration) {
+	const maxLag = 250 * time.Millisecond // A longer one is an outage or a queue.
+	r.lastLag = lag
+	r.meanLag += (min(lag, maxLag) - r.meanLag) / 8
+}
+
+func (r *roundTripEstimator) get() time.Duration { return r.minimum + 2*r.meanLag }
