@@ -70,7 +70,6 @@ func (l *Loop) runWrites(workSlice time.Duration) {
 	}
 	for start := time.Now(); l.scheduledWrites.getLength() > 0 && time.Since(start) < workSlice; {
 		conn := l.scheduledWrites.pop().conn
-		prefetchQueue(&l.scheduledWrites)
 		conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
 		conn.notifyWritable()
 		if conn.isWriteScheduled {
@@ -93,7 +92,6 @@ func (l *Loop) runDeferredReads(workSlice time.Duration) {
 			return
 		}
 		next := l.deferredReads.pop()
-		prefetchQueue(&l.deferredReads)
 		next.conn.isReadDeferred, l.earliestArrival = false, next.start
 		next.conn.read()
 	}
