@@ -3,6 +3,8 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +17,7 @@ import (
 type simulateFlags struct {
 	traceDirectory, half, algorithm string
 	reportPaths                     []string
+	parameters                      map[string]string
 	seed                            uint64
 	listsViewers                    bool
 }
@@ -34,6 +37,7 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.traceDirectory, "traces", "", "`directory` of CSV traces, with one subdirectory per set")
 	command.Flags().StringVar(&flags.half, "half", "", "use only the tuning or the held-out half of each set")
 	command.Flags().StringVar(&flags.algorithm, "abr", "", "`name` of the player that every viewer runs")
+	command.Flags().StringToStringVar(&flags.parameters, "parameter", nil, "override the player's parameters, as `name=value`,...")
 	command.Flags().StringArrayVar(&flags.reportPaths, "report", nil, "write a JSON report, or a page if `file` ends with .html; repeatable")
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "seed of every random choice (default: the scenario's, or 1)")
 	command.Flags().BoolVar(&flags.listsViewers, "viewers", false, "list every viewer in the JSON report")
@@ -41,6 +45,10 @@ func newSimulateCommand() *cobra.Command {
 }
 
 func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
+	parameters, err := parseParameters(f.parameters)
+	if err != nil {
+		return err
+	}
 	simulation, err := f.prepare(arguments)
 	if err != nil {
 		return err
@@ -48,7 +56,7 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 	outcome, err := simulation.Run(command.Context(), simulate.Options{
 		KeepsViewers: f.listsViewers,
 		Configure: func(_ scenario.Session, config *viewer.Config) {
-			config.Player.Algorithm = cmp.Or(f.algorithm, config.Player.Algorithm)
+			config.Player.Algorithm, config.Player.Parameters = cmp.Or(f.algorithm, config.Player.Algorithm), parameters
 		},
 	})
 	if err != nil {
@@ -59,6 +67,18 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 		err = errors.Join(err, outcome.WriteFile(path, "Simulation of "+cmp.Or(append(arguments, f.traceDirectory)...), outcome))
 	}
 	return err
+}
+
+func parseParameters(texts map[string]string) (map[string]float64, error) {
+	parameters := map[string]float64{}
+	for name, text := range texts {
+		value, err := strconv.ParseFloat(text, 64)
+		if err != nil {
+			return nil, fmt.Errorf("--parameter %s is %q, expected a number", name, text)
+		}
+		parameters[name] = value
+	}
+	return parameters, nil
 }
 
 func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error) {
