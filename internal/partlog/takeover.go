@@ -134,7 +134,8 @@ func (t *takeover) isQueryOverdue() bool {
 	if p := t.node.peersByName[t.channel.state.GetWriterName()]; p != nil && p.unansweredSince != 0 {
 		askedAt = min(askedAt, p.unansweredSince)
 	}
-	return t.node.measureSilence(askedAt) >= queryTimeout
+	// The query and its reply may each have to open a connection, which takes several round trips.
+	return t.node.measureSilence(askedAt) >= queryTimeout+2*t.node.commonDelay
 }
 
 func (t *takeover) sealMembers() {

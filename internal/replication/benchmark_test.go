@@ -2,6 +2,7 @@ package replication_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -134,7 +135,7 @@ func runEncoder(ctx context.Context, writer *replication.Writer, origins []*orig
 		case <-writer.Done():
 		}
 		for writer.Err() != nil && ctx.Err() == nil {
-			if next, err := origins[rand.IntN(len(origins))].Acquire(ctx, name, channelID); err == nil {
+			if next := acquireAnywhere(ctx, name, origins); next != nil {
 				writer, position = next, getFirstPosition(next)
 			}
 		}
@@ -143,6 +144,17 @@ func runEncoder(ctx context.Context, writer *replication.Writer, origins []*orig
 			onCommit(writer)
 		}
 	}
+}
+
+// acquireAnywhere asks a random origin for the writer, and follows its answer as a forwarded encoder does.
+func acquireAnywhere(ctx context.Context, name string, origins []*origin) *replication.Writer {
+	writer, err := origins[rand.IntN(len(origins))].Acquire(ctx, name, channelID)
+	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote {
+		if index := slices.IndexFunc(origins, func(o *origin) bool { return o.node.Name == remote.Node.Name }); index >= 0 {
+			writer, _ = origins[index].Acquire(ctx, name, channelID)
+		}
+	}
+	return writer
 }
 
 func appendAndWait(writer *replication.Writer, record *media.Record) (isCommitted bool) {
