@@ -11,6 +11,7 @@ type metrics struct {
 	takeoverSeconds *prometheus.HistogramVec
 	writtenBytes    prometheus.Counter
 	stateWrites     prometheus.Counter
+	failedBarriers  prometheus.Counter
 	linkFailures    prometheus.Counter
 	diskErrors      *prometheus.CounterVec
 	overflows       *prometheus.CounterVec
@@ -36,6 +37,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		stateWrites: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vaselka_log_state_writes_total", Help: "Compare-and-swap requests sent to etcd.",
+		}),
+		failedBarriers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vaselka_log_failed_barriers_total", Help: "Read barriers that timed out, overflowed or found no writer.",
 		}),
 		linkFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vaselka_log_link_failures_total", Help: "Connections to other origins that failed or overflowed.",

@@ -214,7 +214,12 @@ func (s *Service) Confirm(channels []string, reply func(channel string, confirma
 	select {
 	case s.tasks <- func() {
 		for _, name := range channels {
-			s.node.Confirm(name, func(confirmation fanout.Confirmation) { reply(name, confirmation) })
+			s.node.Confirm(name, func(confirmation fanout.Confirmation) {
+				if confirmation.Status == fanout.StatusUnavailable {
+					s.metrics.failedBarriers.Inc()
+				}
+				reply(name, confirmation)
+			})
 		}
 	}:
 	default:

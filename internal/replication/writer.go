@@ -39,6 +39,7 @@ func (w *Writer) Append(record *media.Record) error {
 		return err
 	}
 	if backlog := int(w.uncommittedCount.Load()) + len(w.committed); backlog >= maxBacklog {
+		w.service.metrics.overflows.WithLabelValues("appends").Inc()
 		return fmt.Errorf("%w: channel %q has %d", ErrBacklogFull, w.Channel, backlog)
 	}
 	record.Timeline, record.Index = w.Timeline, w.nextIndex
