@@ -87,7 +87,7 @@ func newChecker(options Options) *checker {
 		viewers:   map[viewerKey]*viewerState{},
 		playlists: map[string]*m3u8.Playlist{},
 		audits:    auditCoverage{},
-		deadlines: deadlineState{delays: map[int][]period{}},
+		deadlines: deadlineState{delays: map[loopKey][]period{}},
 	}
 }
 
@@ -110,7 +110,8 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	case event.Fault != nil:
 		c.faults.add(event.Fault, event.Time)
 	case event.DelayStart != 0:
-		c.deadlines.delays[source] = append(c.deadlines.delays[source], period{event.DelayStart, event.Time})
+		loop := loopKey{source, event.DelayLoop}
+		c.deadlines.delays[loop] = append(c.deadlines.delays[loop], period{event.DelayStart, event.Time})
 	}
 	if c.now >= c.nextSweep {
 		c.nextSweep = c.now.Add(sweepInterval)

@@ -60,6 +60,10 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			f.add(getPartTime(14), history.Event{DelayStart: getPartTime(13)})
 		}},
+		"late while another loop was behind": {ruleLateAnswer, func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			f.add(getPartTime(16), history.Event{DelayStart: getPartTime(14), DelayLoop: 1})
+		}},
 		"200 before the part": {ruleMissingPart, func(f *fixture) { f.addBlockingResponse(http.StatusOK, millisecond).Text = renderPlaylist(12) }},
 		"old playlist": {ruleStalePlaylist, func(f *fixture) {
 			response := f.addResponse("240p.m3u8?_HLS_msn=100&_HLS_part=0", getPartTime(16))

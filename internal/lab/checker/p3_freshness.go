@@ -30,9 +30,12 @@ const (
 // deadlineState defers the verdict on a late answer until the events that could explain it have been read.
 type deadlineState struct {
 	lateAnswers []*exchange
-	// delays lists, per file, the periods in which the recording process did not run.
-	delays map[int][]period
+	// delays lists the periods in which a client did not read its sockets.
+	delays map[loopKey][]period
 }
+
+// loopKey identifies an event loop of one recording process. Loop 0 is the process's goroutines.
+type loopKey struct{ source, loop int }
 
 func (c *checker) checkBlockingAnswer(e *exchange) {
 	c.report.countCheck(P3)
@@ -74,8 +77,8 @@ func (c *checker) judgeLateAnswers(limit history.Time) {
 		}
 		return true
 	})
-	for source, delays := range c.deadlines.delays {
-		c.deadlines.delays[source] = slices.DeleteFunc(delays, func(delay period) bool { return c.now.Sub(delay.end) > delayRetention })
+	for loop, delays := range c.deadlines.delays {
+		c.deadlines.delays[loop] = slices.DeleteFunc(delays, func(delay period) bool { return c.now.Sub(delay.end) > delayRetention })
 	}
 }
 
@@ -83,7 +86,7 @@ func (c *checker) judgeLateAnswers(limit history.Time) {
 // moment of sending, or one that lasted past the deadline. A delay in between only overlaps the server's wait.
 func (c *checker) sumObserverDelay(e *exchange) time.Duration {
 	var total time.Duration
-	for _, delay := range c.deadlines.delays[e.source] {
+	for _, delay := range c.deadlines.delays[loopKey{e.source, e.viewer.Loop}] {
 		if delay.start <= e.SendTime || delay.end >= e.SendTime.Add(answerDeadline) {
 			total += delay.getOverlap(period{e.SendTime, e.EndTime})
 		}

@@ -33,7 +33,7 @@ func (t Time) Sub(other Time) time.Duration { return time.Duration(t-other) * ti
 // String returns the time of day in UTC, for comparison with node logs.
 func (t Time) String() string { return time.UnixMicro(int64(t)).UTC().Format("15:04:05.000") }
 
-// Event is one line of a file. Exactly one field besides Time is set.
+// Event is one line of a file. It is of one kind, whose field is set besides Time.
 type Event struct {
 	// Time is when the event was recorded. The Recorder sets it.
 	Time Time `json:"time"`
@@ -46,8 +46,10 @@ type Event struct {
 	Copy     *Copy     `json:"copy,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
-	// DelayStart is set if the recording process was not scheduled from then until Time.
+	// DelayStart is set if the recording process did not run from then until Time or, with DelayLoop, if that event
+	// loop was behind with its timers.
 	DelayStart Time `json:"delay_start,omitempty"`
+	DelayLoop  int  `json:"delay_loop,omitempty"`
 }
 
 // Response is one HTTP GET and its outcome. Record it when it ends, also if it was cancelled or failed.
@@ -125,6 +127,8 @@ type Viewer struct {
 	ID uint64 `json:"id"`
 	// Client names the implementation, such as "player" or ClientMinimal.
 	Client string `json:"client"`
+	// Loop is the number of the event loop that reads the viewer's sockets, or 0 if a goroutine of its own does.
+	Loop int `json:"loop,omitempty"`
 	// LeaveTime is the scheduled end, or 0 if there is none.
 	LeaveTime Time `json:"leave_time,omitempty"`
 	// IsShaped reports that a trace or a shared link limits the viewer.

@@ -106,10 +106,15 @@ func (r *Recorder) writePeriodically() {
 func (r *Recorder) sampleDelay() {
 	for due := Now().Add(delaySamplePeriod); r.sleep(delaySamplePeriod); {
 		now := Now()
-		if now.Sub(due) >= minReportedDelay {
-			r.Record(Event{DelayStart: due})
-		}
+		r.RecordDelay(0, now.Sub(due))
 		due = now.Add(delaySamplePeriod)
+	}
+}
+
+// RecordDelay records that a timer of the given event loop is running now, delay after it was due.
+func (r *Recorder) RecordDelay(loop int, delay time.Duration) {
+	if delay >= minReportedDelay {
+		r.Record(Event{DelayStart: Now().Add(-delay), DelayLoop: loop})
 	}
 }
 

@@ -111,7 +111,7 @@ func createWorkers(config *Config) ([]*worker, error) {
 	workers := make([]*worker, config.WorkerCount+1)
 	for index := range workers {
 		var err error
-		if workers[index], err = newWorker(config, cache); err != nil {
+		if workers[index], err = newWorker(index+1, config, cache); err != nil {
 			return nil, err
 		}
 	}

@@ -115,7 +115,7 @@ func (w *worker) startRecording(planned scenario.Session, config viewer.Config) 
 	isDefaultPlayer := config.Player.Algorithm == "" || config.Player.Algorithm == player.AlgorithmNames()[0]
 	isPromisedNetwork := !isShaped || w.config.Population.IsReferenceMix() && config.Path.SharedLink == nil
 	started.recorder.Record(history.Event{Viewer: &history.Viewer{
-		ID: started.viewerID, Client: "player", LeaveTime: started.startTime.Add(config.Leave), IsShaped: isShaped,
+		ID: started.viewerID, Client: "player", Loop: w.number, LeaveTime: started.startTime.Add(config.Leave), IsShaped: isShaped,
 		// Probes would flatter the median.
 		IsQualityPromised: isDefaultPlayer && isPromisedNetwork && !w.runsProbes,
 	}})

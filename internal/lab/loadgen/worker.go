@@ -11,6 +11,8 @@ import (
 
 // worker runs a share of the slots on one event loop.
 type worker struct {
+	// number counts the workers from 1.
+	number    int
 	config    *Config
 	network   network
 	scheduler shaper.Scheduler
@@ -38,13 +40,13 @@ type slot struct {
 	running *session
 }
 
-func newWorker(config *Config, cache *contentCache) (*worker, error) {
+func newWorker(number int, config *Config, cache *contentCache) (*worker, error) {
 	loop, err := eventloop.New()
 	if err != nil {
 		return nil, err
 	}
 	w := &worker{
-		config: config, result: NewResult(), links: make([]*shaper.SharedLink, len(config.Scenario.Links)),
+		number: number, config: config, result: NewResult(), links: make([]*shaper.SharedLink, len(config.Scenario.Links)),
 		network: network{loop: loop, cache: cache, usesHTTP2: config.Scenario.Protocol.UsesHTTP2(), tlsConfig: config.TLSConfig},
 	}
 	loop.SetSchedule(w)
@@ -55,6 +57,7 @@ func newWorker(config *Config, cache *contentCache) (*worker, error) {
 func (w *worker) RunUntil(now time.Time) {
 	w.selectSession(nil)
 	w.now = now.Sub(w.config.StartTime)
+	w.config.Recorder.RecordDelay(w.number, w.now-min(w.scheduler.GetNextTime(), w.now))
 	for dueTime := w.scheduler.GetNextTime(); dueTime <= w.now; dueTime = w.scheduler.GetNextTime() {
 		addDelay(w.result.TimerDelays, w.now-dueTime, delayResolution)
 		w.scheduler.RunUntil(dueTime)
