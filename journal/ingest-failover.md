@@ -27,23 +27,29 @@ The first version used a fixed max(300 ms, 3 handshake times), and sent its whol
 rehearsal with saturated links between machines, encoders started 643 takeovers on one origin in 90 s. Commit 2675cfc
 holds that version.
 
-The second version (4db4714) scales the timeout with the measured commit delay, doubles it when the same writer answers
-after a timeout, backs off after three short connections, and skips the entries that the writer holds. These four
-changes were measured only together. Six channels need 61 Mbit/s; the ingest ports were shaped for about 40 s:
+The second version (4db4714) scaled the timeout with the longest recent commit delay, and doubled it whenever the same
+writer answered after a timeout. It also backs off after three short connections, and skips the entries that the writer
+holds. These changes were measured only together. It failed the fault suite: a 320 ms pause of a writer raised the
+timeout, and a real pause 4 s later took 882 ms to fail over, against a target of 800 ms.
 
-| Ingest link | Reconnections, before | After | Gap segments, before | After |
-|---|---|---|---|---|
-| 66 Mbit/s, 100 ms queue | 0 | 0 | 0 | 0 |
-| 55 Mbit/s, 400 ms queue | 0 | 1 | 0 | 1 |
-| 55 Mbit/s, 50 ms queue | 0 | 1 | 0 | 2 |
-| 40 Mbit/s, 400 ms queue | 19 | 21 | 20 | 8 |
-| 90 Mbit/s, all packets dropped for 350 ms every 2 s (two runs) | 124, 120 | 8, 13 | 15, 7 | 0, 0 |
+The third version (4b19cfc, chosen) uses the least of the last ten commit delays, and doubles only for a second false
+timeout within 5 s. One stall then changes nothing.
+
+Six channels need 61 Mbit/s. The ingest ports were shaped for about 40 s, with one run per figure:
+
+| Ingest link | Reconnections: first, second, third version | Gap segments: first, second, third |
+|---|---|---|
+| 66 Mbit/s, 100 ms queue | 0, 0, not run | 0, 0, not run |
+| 55 Mbit/s, 400 ms queue | 0, 1, not run | 0, 1, not run |
+| 40 Mbit/s, 400 ms queue | 19, 21, 19 | 20, 8, 25 |
+| 90 Mbit/s, all packets dropped for 350 ms every 2 s | 124, 8, 48 | 15, 0, 0 |
+| The same, repeated | 120, 13, 47 | 7, 0, 1 |
 
 The wrong guess was that a full queue causes false timeouts. It does not: heartbeats are late, but still 50 ms apart.
 Only bursts of loss cause them, and there the reconnections turned outages that TCP survives into lost media. On a link
-that is simply too slow, both versions skip to live when their backlog is 6 s old.
+that is simply too slow, every version skips to live when its backlog is 6 s old, and none is clearly better.
 
-The price is a slower reaction to a pause shortly after a false timeout: 600 ms, decaying to 300 ms in 7 s.
+The price is a slower reaction to a pause shortly after repeated false timeouts: 600 ms, decaying to 300 ms in 7 s.
 
 ## Which origin is next
 
