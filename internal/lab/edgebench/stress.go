@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vaselka/internal/lab/scenario"
+	"vaselka/internal/media"
 )
 
 const (
@@ -55,12 +56,14 @@ func planExperiments(tested Case, options StressOptions, stopEncoders func()) []
 	drawStream := func(random *rand.Rand) stream {
 		return stream{formatChannelName(schedule.SelectChannel(random.Float64())), mixedRungs[random.IntN(len(mixedRungs))]}
 	}
+	// An edge's memory grows until it holds a whole window of every channel.
+	manyChannels := load{drawStream: drawStream, churnRate: 0.01, prepareWindow: func() { time.Sleep(media.Retention + settlingTime) }}
 	overload := load{expectsRetries: true, startsOnConnect: true}
 	silence := load{expectsRetries: true, prepareWindow: stopEncoders}
 	plans := []experimentPlan{
 		{"steady", Trial{Case: tested, ViewerCount: steadyCount}, 1},
 		{"not-reading", Trial{Case: tested, ViewerCount: steadyCount, load: load{frozenViewerCount: steadyCount / 9}}, 1},
-		{"many-channels", Trial{Case: tested, ViewerCount: steadyCount, load: load{drawStream: drawStream, churnRate: 0.01}}, options.ChannelCount},
+		{"many-channels", Trial{Case: tested, ViewerCount: steadyCount, load: manyChannels}, options.ChannelCount},
 		{"overload", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(0)}, 1},
 		{"overload-fixed-limit", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(options.Capacity * 9 / 10)}, 1},
 		{"small-audience", Trial{Case: tested, ViewerCount: smallAudience}, 1},

@@ -63,7 +63,7 @@ func NewTestbed(options Options) (*Testbed, error) {
 		return nil, err
 	}
 	// The viewers' loops do not yield, and must not delay the mirror.
-	runtime.GOMAXPROCS(len(testbed.cores.viewers) + 2)
+	runtime.GOMAXPROCS(len(testbed.cores.viewers) + 1)
 	testbed.directory, err = os.MkdirTemp(options.Directory, "edgebench-")
 	return testbed, err
 }

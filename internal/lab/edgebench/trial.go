@@ -123,7 +123,8 @@ func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, 
 
 	viewers := newCrowd(tested, trial)
 	defer func() { err = errors.Join(err, viewers.stop()) }()
-	if err := viewers.connect(trial.ViewerCount, len(t.cores.viewers)); err != nil {
+	// One core is left to the garbage collector and the mirror.
+	if err := viewers.connect(trial.ViewerCount, max(1, len(t.cores.viewers)-1)); err != nil {
 		return nil, err
 	}
 	// Viewers that are not connected by the timeout miss their parts.
