@@ -1,0 +1,75 @@
+# The edge's HTTP server: from net/http to the roofline
+
+## Problem
+
+The edge is the service's main cost. With net/http, one viewer-part (a blocking playlist and a 480p part) over HTTP/2
+and TLS cost 276 to 313 µs and 155 KiB. A bare epoll loop with no flow control, timeouts or validation needs about 40 µs,
+nearly all of it in the kernel and in AES-GCM. The goal was 80% of that loop's capacity from a server that is safe to expose.
+
+All figures are from a 32-vCPU AMD EPYC virtual machine that was running other work, on loopback. One configuration
+varied by 10 to 20% between runs, so only alternating or side-by-side runs are compared. The final comparison with other
+servers is in `docs/benchmarks.md`.
+
+## The design
+
+| Decision | Alternative | Why |
+|---|---|---|
+| One event loop per core that owns its connections | A goroutine per connection with prebuilt frames | A loop can order the work of thousands of connections, which turned out to matter more than its lower overhead |
+| `crypto/tls` behind a fake `net.Conn` | Our own record layer | It costs three copies, 4% of the profile, and keeps cryptography out of this repository |
+| The handshake is a coroutine (`iter.Pull`) on the loop | A pool of handshake goroutines | `crypto/tls` cannot resume a handshake after a would-block error. Goroutines would compete with the loop for its core; a coroutine runs only when the loop has time. |
+| One `http2.Framer` per worker | One per connection | Its only state between frames is the order of CONTINUATION frames, which the connection checks |
+| Response heads without the HPACK dynamic table | Indexed fields | One encoding is valid on every connection. It costs about 100 bytes per response. |
+| A batch of 16 KiB after a short write, doubling to 256 KiB | A fixed size | Fast clients get a part in one write. Slow ones have little ciphertext queued, which cannot be canceled. |
+| HTTP/1.1 closes after any request with a body | Skipping the body | There is no length parser that could disagree with a proxy |
+
+With 500 viewers, this design took 69 to 72 µs where net/http took 276 to 313; over HTTP/1.1, 55 to 64 against 124 to 128.
+
+## Changes, each by itself
+
+HTTP/2 with TLS and preload hints, 4,000 or 5,000 viewers on two cores, unless stated.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| The **viewers'** loops sleep 0.5 ms between polls while events are frequent | 67 to 68 µs | 60 to 61 µs | Yes |
+| The same in the edge, with these unshaped viewers | 60 to 61 µs | 61 µs | Yes, for the next two rows |
+| Sleep up to 2 ms, in proportion to the connections (shaped cleartext viewers, one run) | 70 µs | 66 µs | Yes |
+| Raw `nanosleep` and `epoll_wait(0)` (the same run) | 66 µs | 62.5 µs | Yes |
+| A connection, its protocol state and two streams in one allocation | 59 to 60 µs | 57 to 60 µs | Yes; it also removed a pool |
+| Read a connection's next request after the burst | p50 79 to 83 ms, p99 171 to 279 ms | p50 61 to 69 ms, p99 128 to 151 ms | Yes |
+| Transparent huge pages for the heap | 56 to 60 µs | 60 to 63 µs | No; a `madvise` loop, never committed |
+| Prefetch the next two connections (3,000 viewers on one core) | 53, 55, 58 µs | 52, 51, 42 µs | No; commit c465348 |
+| cubic in place of BBR | 61 µs | 62 to 64 µs | No |
+| `TCP_NOTSENT_LOWAT` of 16 KiB (cleartext, 100 kB parts) | 50 to 55 µs | 51 to 54 µs | Yes, for slow links |
+
+**Waking the client was the second largest cost.** The first profile had 18% in `_raw_spin_unlock_irqrestore`: the
+interrupt that wakes the receiving thread, which is expensive in a virtual machine and is charged to the sender. A thread
+in `nanosleep` is not woken by its sockets. With shaped viewers the edge's own sleeping was then 12% of its profile, and
+the Go runtime's monitor thread 5.5%, because each ordinary system call makes it poll again.
+
+**The order of work gained more than any saving.** Capacity is limited by the last write of the keyframe's burst. The
+first loop polled every millisecond and served whatever was ready, so a quarter of the burst went to parsing requests for
+the *next* part. Not polling during a burst would delay new viewers and window updates by up to 200 ms. Instead polling
+is edge-triggered, and only input from connections that the burst has already served is postponed.
+
+**Cache misses are what remains.** After AES (25%) and the kernel (40%), the profile is flat: about 45 entries of
+0.5%, or 0.3 µs, each the first touch of some object. The guess that nested page tables were the cause was wrong, since
+huge pages changed nothing. Prefetching lowered the user time outside AES by about 7% on average (the 42 µs run was a
+quiet moment of the machine), which does not justify assembly and unsafe pointers.
+
+## Mistakes
+
+- Socket options were set on the listener, for accepted sockets to inherit. A test of `RST_STREAM` received 2 MB after
+  the reset. Go listens with Multipath TCP by default, and a plain client's socket did not inherit
+  `TCP_NOTSENT_LOWAT` from it. Options are now set per socket.
+- Reads were first deferred for at most 150 ms. Bursts at capacity last 150 to 190 ms, so the reads returned exactly when
+  they hurt most. The limit is now one part duration.
+
+## What is left
+
+- Go's AES-GCM seals 2.9 GB/s here and does not use VAES. It is a quarter of the cost, for the roofline loop too.
+- Waking a request allocates nothing, but receiving one does: 6 allocations and 260 bytes per viewer-part, all inside
+  `x/net/http2` (frames, decoded paths) and `crypto/tls`. Removing them needs our own parsers.
+- Each channel costs about 5 ms of CPU per second, for receiving five rungs and rendering their playlists: 1,500 viewers
+  took 48 µs per viewer-part on one channel, and 68 to 69 µs on 30 channels with churn. So many channels stay within 1.5
+  times the cost of one only from about 42 viewers per channel. Subscribing to single rungs would lower that.
+- Zero-copy sends and a real network card were not measured.
