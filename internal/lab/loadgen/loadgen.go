@@ -25,8 +25,6 @@ import (
 
 const (
 	progressInterval = 5 * time.Second
-	// probeRamp spreads the probes' joins.
-	probeRamp = time.Second
 	// heapSizePerViewer includes the garbage collector's headroom.
 	heapSizePerViewer = 128 << 10
 	maxHugePageSize   = 2 << 30
@@ -44,7 +42,7 @@ type Config struct {
 	Location     string
 	// TLSConfig holds the trusted authorities. The default is the system's.
 	TLSConfig *tls.Config
-	// WorkerCount is the number of event loops for viewers. The probes have one more.
+	// WorkerCount is the number of event loops for viewers. Probes and recorded viewers have their own.
 	WorkerCount int
 	// Recorder may be nil.
 	Recorder *history.Recorder
@@ -59,7 +57,7 @@ type Config struct {
 
 // Run plays the shard's sessions until the scenario or ctx ends, and returns what was measured until then.
 func Run(ctx context.Context, config Config) (*Result, error) {
-	threadCount := config.WorkerCount + 1
+	threadCount := config.WorkerCount + observerCount
 	if config.Scenario.Shaper == scenario.ShaperPacket {
 		var err error
 		config.packets, err = tun.Open(tun.Config{
@@ -102,66 +100,6 @@ func runWorkers(ctx context.Context, config *Config, workers []*worker) error {
 	stopProgress()
 	progressTask.Wait()
 	return errors.Join(errs...)
-}
-
-// createWorkers deals the slots to the workers in turn, except that the viewers of a stream-level shared link stay
-// together.
-func createWorkers(config *Config) ([]*worker, error) {
-	cache := new(contentCache)
-	workers := make([]*worker, config.WorkerCount+1)
-	for index := range workers {
-		var err error
-		if workers[index], err = newWorker(index+1, config, cache); err != nil {
-			return nil, err
-		}
-	}
-	description := config.Scenario
-	for index := range description.Links {
-		create := func(scheduler *shaper.Scheduler) *shaper.SharedLink {
-			return config.Population.NewSharedLink(scheduler, index)
-		}
-		owner := workers[index%config.WorkerCount]
-		if config.packets == nil {
-			owner.links[index] = create(&owner.scheduler)
-			continue
-		}
-		owner.links[index] = config.packets.NewSharedLink(create)
-		config.packetLinks = append(config.packetLinks, owner.links[index])
-	}
-	var firstSessions []scenario.Session
-	for slot := range description.NewSchedule(config.Shard).Slots() {
-		index := description.FindLink(slot.GetAudience().Link)
-		if index < 0 || config.packets != nil {
-			index = len(firstSessions)
-		}
-		owner := workers[index%config.WorkerCount]
-		owner.addSlot(slot.Next)
-		firstSessions = append(firstSessions, owner.slots[len(owner.slots)-1].planned)
-	}
-	workers[config.WorkerCount].addProbes(firstSessions)
-	return workers, nil
-}
-
-// addProbes gives each probe the channel of one of the shard's viewers, so that probes follow the popularity.
-func (w *worker) addProbes(sessions []scenario.Session) {
-	w.runsProbes = true
-	description := w.config.Scenario
-	for index := range description.ProbeCount * min(1, len(sessions)) {
-		model := sessions[(2*index+1)*len(sessions)/(2*description.ProbeCount)]
-		audience := description.Audiences[model.Audience]
-		probe := scenario.Session{
-			Slot: description.CountViewers() + index, Audience: model.Audience, Channel: model.Channel,
-			Join:  min(audience.Start+probeRamp*time.Duration(index)/time.Duration(description.ProbeCount), audience.End),
-			Leave: audience.End, IsRecorded: description.History.HasProbes,
-			Viewer: scenario.Viewer{Seed: model.Viewer.Seed + uint64(index)},
-		}
-		isPending := true
-		w.addSlot(func() (scenario.Session, bool) {
-			exists := isPending
-			isPending = false
-			return probe, exists
-		})
-	}
 }
 
 func printProgress(ctx context.Context, config *Config, workers []*worker) {

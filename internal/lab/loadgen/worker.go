@@ -21,7 +21,7 @@ type worker struct {
 	// selected is the session that was used last, whose wake timer has yet to be set.
 	selected *session
 	result   *Result
-	// runsProbes marks the worker that has only probes, so that their delays exclude other viewers' work.
+	// runsProbes marks the worker that has only probes.
 	runsProbes bool
 
 	slots []*slot

@@ -127,6 +127,9 @@ func (s *Schedule) newSlot(audienceIndex, number int) *Slot {
 // GetAudience returns the audience that the slot belongs to.
 func (s *Slot) GetAudience() *Audience { return s.audience }
 
+// IsRecorded reports whether the slot belongs to the history sample.
+func (s *Slot) IsRecorded() bool { return s.next.IsRecorded }
+
 // Next returns the slot's next session, or false after the last one.
 func (s *Slot) Next() (Session, bool) {
 	session := s.next
