@@ -86,7 +86,7 @@ func buildReport(results []*ShardResult) *Report {
 		built.invalidate(fmt.Sprintf("the load generator's p99 timer delay is %.0f ms, above %v", built.TimerDelay.P99, timerDelayLimit))
 	}
 	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
-		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper delivered %d over %v late and missed %d",
+		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",
 			load.Packets.PacketCount, load.Packets.LatePacketCount, tun.LateThreshold, load.Packets.OverrunCount))
 	}
 	if built.elapsedSeconds < built.DurationSeconds {

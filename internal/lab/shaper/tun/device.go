@@ -18,10 +18,10 @@ const (
 	firstRouteIndex, routeIndexLimit = 2, 1<<16 - 1
 	// tickInterval batches the work of a busy device. It is the shaper's resolution.
 	tickInterval = 250 * time.Microsecond
-	// maxIdleTime bounds the time that Network.Close waits.
-	maxIdleTime = 50 * time.Millisecond
+	// maxIdleTime keeps an idle device from looking late, and bounds the time that Network.Close waits.
+	maxIdleTime = LateThreshold / 4
 	// maxReadCount lets due packets leave during a long burst.
-	maxReadCount = 256
+	maxReadCount = 128
 )
 
 // route maps one virtual address to a viewer and a real host.
@@ -45,8 +45,11 @@ type device struct {
 	scheduler shaper.Scheduler
 	// now is the real time, which the scheduler's time trails when the thread is late.
 	now time.Duration
+	// emptyTime is when the kernel last had no packet to read.
+	emptyTime time.Duration
 	// idlePackets is bounded by the peak number of packets in the paths' queues and in flight.
 	idlePackets []*packet
+	batch       []*packet
 	statistics  Statistics
 	err         error
 }
@@ -93,9 +96,9 @@ func (d *device) run() {
 	}
 }
 
+// readPackets returns the number of packets that were waiting.
 func (d *device) readPackets() int {
-	now := d.network.getTime()
-	for count := range maxReadCount {
+	for d.batch = d.batch[:0]; len(d.batch) < maxReadCount; {
 		if len(d.idlePackets) == 0 {
 			d.idlePackets = append(d.idlePackets, new(packet))
 		}
@@ -103,13 +106,38 @@ func (d *device) readPackets() int {
 		var err error
 		if received.size, err = d.kernel.read(received.data[:]); received.size == 0 {
 			d.err = errors.Join(d.err, err)
-			return count
+			break
 		}
-		if d.shape(now, received) {
-			d.idlePackets = d.idlePackets[:len(d.idlePackets)-1]
+		d.idlePackets, d.batch = d.idlePackets[:len(d.idlePackets)-1], append(d.batch, received)
+	}
+	// The kernel does not say when it queued a packet, but that was after the device was last found empty.
+	now := d.network.getTime()
+	if now-d.emptyTime > LateThreshold {
+		d.statistics.LatePacketCount += int64(len(d.batch))
+	}
+	if len(d.batch) < maxReadCount {
+		d.emptyTime = now
+	}
+	if len(d.batch) > 0 {
+		d.shapeBatch()
+	}
+	return len(d.batch)
+}
+
+// shapeBatch holds the lock of the shared links for a few microseconds, and never during a system call.
+func (d *device) shapeBatch() {
+	network, now := d.network, d.network.getTime()
+	if network.hasSharedLink.Load() {
+		network.sharedMutex.Lock()
+		defer network.sharedMutex.Unlock()
+		network.sharedScheduler.RunUntil(now) // Cross traffic matters only when it meets a packet.
+		now = network.sharedScheduler.Now()
+	}
+	for _, received := range d.batch {
+		if !d.shape(now, received) {
+			d.idlePackets = append(d.idlePackets, received)
 		}
 	}
-	return maxReadCount
 }
 
 // shape reports whether it has kept the packet for delivery.
@@ -128,7 +156,7 @@ func (d *device) shape(now time.Duration, received *packet) bool {
 		return attachment.uplink.add(attachment.path.SendUplink(now), received)
 	}
 	received.reflect(d.localAddress)
-	return attachment.downlink.add(attachment.sendDownlink(now, received.size), received)
+	return attachment.downlink.add(attachment.path.SendDownlink(now, received.size), received)
 }
 
 func (d *device) deliver(due delayedPacket) {

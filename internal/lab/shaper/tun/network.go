@@ -36,7 +36,7 @@ type Config struct {
 // Statistics shows whether the shaper itself distorted a run.
 type Statistics struct {
 	PacketCount int64 `json:"packet_count"`
-	// LatePacketCount counts the packets that were delivered more than LateThreshold after their time.
+	// LatePacketCount counts the packets that were read or delivered more than LateThreshold late.
 	LatePacketCount int64 `json:"late_packet_count"`
 	// OverrunCount counts the packets that the kernel dropped because a device was not read in time.
 	OverrunCount int64 `json:"overrun_count"`
@@ -64,6 +64,7 @@ type Network struct {
 	// sharedMutex guards sharedScheduler and every shared link, which all devices use.
 	sharedMutex     sync.Mutex
 	sharedScheduler shaper.Scheduler
+	hasSharedLink   atomic.Bool
 }
 
 // Open creates the devices and starts forwarding. The process must have called namespace.Enter.
@@ -98,6 +99,7 @@ func (n *Network) Close() (Statistics, error) {
 func (n *Network) NewSharedLink(create func(*shaper.Scheduler) *shaper.SharedLink) *shaper.SharedLink {
 	n.sharedMutex.Lock()
 	defer n.sharedMutex.Unlock()
+	n.hasSharedLink.Store(true)
 	return create(&n.sharedScheduler)
 }
 
@@ -109,14 +111,13 @@ type Attachment struct {
 	routes []*route
 	// The remaining fields belong to the device's thread.
 	path             *shaper.Path
-	isShared         bool
 	uplink, downlink delayLine
 }
 
 // Attach adds a viewer.
 func (n *Network) Attach(config shaper.PathConfig) *Attachment {
 	owner := n.devices[int(n.attachmentCount.Add(1))%len(n.devices)]
-	attachment := &Attachment{device: owner, path: shaper.NewPath(config), isShared: config.SharedLink != nil}
+	attachment := &Attachment{device: owner, path: shaper.NewPath(config)}
 	attachment.uplink.initialize(owner)
 	attachment.downlink.initialize(owner)
 	return attachment
@@ -147,16 +148,4 @@ func (a *Attachment) Detach() {
 	for _, released := range a.routes {
 		released.isReleased.Store(true)
 	}
-}
-
-// sendDownlink returns the arrival time of a packet from a server.
-func (a *Attachment) sendDownlink(now time.Duration, size int) time.Duration {
-	if !a.isShared {
-		return a.path.SendDownlink(now, size)
-	}
-	network := a.device.network
-	network.sharedMutex.Lock()
-	defer network.sharedMutex.Unlock()
-	network.sharedScheduler.RunUntil(now) // Cross traffic matters only when it meets a packet.
-	return a.path.SendDownlink(network.sharedScheduler.Now(), size)
 }
