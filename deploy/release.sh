@@ -18,7 +18,7 @@ for platform in "${platforms[@]}"; do
   name=vaselka-${platform/\//-}
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-    go build -trimpath -ldflags=-s -o "$staging_directory/$name/vaselka" ./cmd/vaselka
+    go build -buildvcs=auto -trimpath -ldflags=-s -o "$staging_directory/$name/vaselka" ./cmd/vaselka
   cp -R README.md deploy docs scenarios "$staging_directory/$name"
   mkdir "$staging_directory/$name/hls.js"
   cp web/assets/hls.js/{LICENSE,Apache-2.0.txt} "$staging_directory/$name/hls.js"
