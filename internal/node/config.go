@@ -34,7 +34,7 @@ type commonConfig struct {
 	metricsListen, pprofListen    string
 	logLevel                      slog.Level
 	logFormat                     string
-	drainTimeout                  time.Duration
+	drainDelay, drainTimeout      time.Duration
 }
 
 // defaultPorts gives each role its own range, so that one node of each can share a machine. The HTTP port is listed;
@@ -85,6 +85,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.pprofListen, "pprof-listen", "", "`host:port` that serves /debug/pprof/, without authentication")
 	flags.TextVar(&c.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&c.logFormat, "log-format", "json", "`format` of the log on standard error: json or text")
+	flags.DurationVar(&c.drainDelay, "drain-delay", 0, "time to keep accepting requests after /healthz fails, for a load balancer to notice")
 	flags.DurationVar(&c.drainTimeout, "drain-timeout", 20*time.Second, "longest time to hand over work after SIGTERM")
 }
 
@@ -132,8 +133,8 @@ func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err er
 	if c.logFormat != "json" && c.logFormat != "text" {
 		problems = append(problems, fmt.Errorf("--log-format is %q, expected json or text", c.logFormat))
 	}
-	if c.drainTimeout < 0 {
-		problems = append(problems, fmt.Errorf("--drain-timeout is %v, expected at least 0", c.drainTimeout))
+	if c.drainDelay < 0 || c.drainTimeout < c.drainDelay {
+		problems = append(problems, fmt.Errorf("--drain-delay is %v, expected from 0 to --drain-timeout, which is %v", c.drainDelay, c.drainTimeout))
 	}
 	return errors.Join(problems...)
 }

@@ -215,11 +215,12 @@ func (n *Node) drain(registration *metadata.Registration) {
 	if err := registration.MarkDraining(ctx); err != nil {
 		// Handing over needs etcd. Peers fail over by themselves, as they do after a crash.
 		n.logger.Warn("exiting without a handover", "error", err)
-		return
+	} else {
+		for _, step := range n.drainSteps {
+			step(ctx)
+		}
 	}
-	for _, step := range n.drainSteps {
-		step(ctx)
-	}
+	waitUntil(ctx, func() bool { return time.Since(startedAt) >= n.config.drainDelay })
 	_ = n.httpServer.Drain(ctx) // The only error is the timeout, which is logged below.
 	n.logger.Info("node has drained", "duration_seconds", time.Since(startedAt).Seconds(), "timed_out", ctx.Err() != nil)
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -22,6 +24,10 @@ func (*relayRole) setUp(node *Node) error {
 
 // addFanout runs the node's part of the fan-out tree. It fills in the fields of config that all roles share.
 func (n *Node) addFanout(config fanout.Config) *fanout.Node {
+	// The windows are most of the heap, and their payloads hold no pointers, so frequent collections cost little.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
+	}
 	config.Self, config.Directory, config.TLSConfig = n.self, n.directory, n.peerTLS
 	config.Logger, config.Registerer = n.logger, n.registry
 	tree := fanout.NewNode(config)
