@@ -132,8 +132,10 @@ func (d *disk) queueRead(key store.Key, index uint64, done func(*media.Record)) 
 }
 
 func (d *disk) reportError(operation string, err error) {
+	// The series must exist before the first error, or that error is not seen as an increase.
+	errorCount := d.service.metrics.diskErrors.WithLabelValues(operation)
 	if err != nil {
-		d.service.metrics.diskErrors.WithLabelValues(operation).Inc()
+		errorCount.Inc()
 		d.service.config.Logger.Error("disk operation failed", "operation", operation, "error", err)
 	}
 }
