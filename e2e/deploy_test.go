@@ -11,12 +11,14 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/launcher"
+	"vaselka/internal/topology"
 )
 
 func runProgram(t *testing.T, name string, arguments ...string) string {
@@ -53,7 +55,8 @@ func TestAlertRules(t *testing.T) {
 	}
 }
 
-func TestReleaseArchive(t *testing.T) {
+// TestFirstBroadcastFromAReleaseArchive follows a new operator from the archive to a deal in the browser.
+func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 	directory, name := t.TempDir(), "vaselka-"+runtime.GOOS+"-"+runtime.GOARCH
 	assert.Contains(t, runProgram(t, "../deploy/release.sh", directory, runtime.GOOS+"/"+runtime.GOARCH), name+".tar.gz")
 	runProgram(t, "tar", "-xzf", filepath.Join(directory, name+".tar.gz"), "-C", directory)
@@ -62,5 +65,32 @@ func TestReleaseArchive(t *testing.T) {
 	assert.Contains(t, runProgram(t, "go", "version", "-m", released), "CGO_ENABLED=0")
 
 	run := startUp(t, released, directory)
-	assert.Contains(t, runProgram(t, "curl", "-fsS", run.PlaybackURL+"/watch/demo-1"), "hls.min.js")
+	dataDirectory := filepath.Join(directory, "vaselka-data")
+	cluster, err := launcher.ReadDescription(filepath.Join(dataDirectory, launcher.DescriptionName))
+	require.NoError(t, err)
+	runChannel := func(arguments ...string) string {
+		return strings.TrimSpace(runProgram(t, released, append([]string{"channel", "--data-dir", dataDirectory}, arguments...)...))
+	}
+	key := runChannel("create", "shop")
+	origins := cluster.ListNodes(topology.RoleOrigin)
+	startFFmpeg(t, obsArguments+"rtmp://"+origins[0].IngestAddress+"/shop/"+key)
+	page := openWatchPage(t, cluster, "shop")
+	runChannel("cue", "shop", "deal-1", "title=Linen shirt")
+	waitForText(t, page, "deal-title", "Linen shirt")
+
+	channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+	require.NoError(t, err)
+	for _, node := range run.Nodes {
+		if node.Name == channel.Writer {
+			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
+		}
+	}
+	if channel.Writer == origins[0].Name {
+		startFFmpeg(t, obsArguments+"rtmp://"+origins[1].IngestAddress+"/shop/"+key)
+	}
+	runChannel("cue", "shop", "deal-2", "title=Wool socks")
+	waitForText(t, page, "deal-title", "Wool socks")
+	waitForPlayback(t, page, 3)
+	assertPlaysForNewViewer(t, cluster, "demo-1")
+	assertPlaysForNewViewer(t, cluster, "demo-2")
 }

@@ -5,6 +5,8 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -115,7 +117,9 @@ func TestWatchPageLeavesAnEdgeThatIsCutOff(t *testing.T) {
 				return
 			}
 			target := &url.URL{Scheme: "http", Host: cluster.Load().FindNode(node.Name).GetAddress("http")}
-			httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+			forwarder := httputil.NewSingleHostReverseProxy(target)
+			forwarder.ErrorLog = log.New(io.Discard, "", 0) // The page cancels requests.
+			forwarder.ServeHTTP(writer, request)
 		}))
 		t.Cleanup(proxy.Close)
 		node.ExtraArguments = []string{"--url=" + proxy.URL}

@@ -21,8 +21,8 @@ const settings = {
 
 const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500, backoff: "linear" };
 
-/** A working edge sends a playlist at least once a second, even while the host is silent. */
-const edgeTimeoutMs = 1200;
+/** A working edge sends a playlist about every 0.7 s at worst, even while the host is silent. */
+const edgeTimeoutMs = 1000;
 /** The time without progress after which playback starts afresh. */
 const sessionTimeoutMs = 10000;
 const offlineRetryMs = 2000;
