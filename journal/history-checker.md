@@ -41,7 +41,7 @@ deadline, one viewer's order) never cross files.
 
 The first runs, on a machine at load 80, showed 7 to 116 late answers each. Three independent clusters were late in the
 same second, so the cause was the machine. The recorder now notes every period of 10 ms or more in which its own process
-did not run. Such a period is subtracted only if it covers the moment of sending or lasts past the deadline; one in the
+did not run. Such a period is subtracted only if it covers the moment of sending or lasts until the answer is read; one in the
 middle of a wait proves nothing. Answers that this excuses are counted as undecided and printed. It did not rescue
 those runs, because the edges were starved as well. On otherwise idle machines, the same scenarios had no late answer.
 

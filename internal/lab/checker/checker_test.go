@@ -58,7 +58,7 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"no answer":        {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(0, time.Second) }},
 		"late despite an unrelated client delay": {ruleLateAnswer, func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
-			f.add(getPartTime(14), history.Event{DelayStart: getPartTime(13)})
+			f.add(getPartTime(15).Add(10*millisecond), history.Event{DelayStart: getPartTime(13)})
 		}},
 		"late while another loop was behind": {ruleLateAnswer, func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)

@@ -23,6 +23,8 @@ var (
 const (
 	answerDeadline = 600 * time.Millisecond
 	freshnessBound = 600 * time.Millisecond
+	// readBacklog is how long a client that runs again may take to reach one socket.
+	readBacklog = 20 * time.Millisecond
 	// delayRetention exceeds the longest request plus sweepInterval.
 	delayRetention = time.Minute
 )
@@ -83,11 +85,11 @@ func (c *checker) judgeLateAnswers(limit history.Time) {
 }
 
 // sumObserverDelay returns how much of a request's measured time the client itself can have caused: a delay at the
-// moment of sending, or one that lasted past the deadline. A delay in between only overlaps the server's wait.
+// moment of sending, or one that lasted until the answer was read. Any other only overlaps the server's wait.
 func (c *checker) sumObserverDelay(e *exchange) time.Duration {
 	var total time.Duration
 	for _, delay := range c.deadlines.delays[loopKey{e.source, e.viewer.Loop}] {
-		if delay.start <= e.SendTime || delay.end >= e.SendTime.Add(answerDeadline) {
+		if delay.start <= e.SendTime || delay.end >= e.EndTime.Add(-readBacklog) {
 			total += delay.getOverlap(period{e.SendTime, e.EndTime})
 		}
 	}

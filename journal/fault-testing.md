@@ -1,0 +1,72 @@
+# Faults on real processes: how they are injected, and what they found
+
+## Problem
+
+The promises have to hold while processes are killed, paused and cut off, and while disks lose data. The seeded
+simulation covers the protocol. These tests cover everything around it, on one machine, without leaving anything behind
+on that machine.
+
+## How each fault is made
+
+**Partitions.** A network namespace per node needs a bridge, a veth pair each, and a launcher that can reach into them.
+Filtering by address alone fails, because every outgoing loopback connection has the same source address. The cluster
+therefore shares one private namespace: each node listens on its own address, which identifies a connection's server,
+and runs with its own group ID, from which nftables marks the connections that it opens. Any set of nodes can then be cut
+off in either direction, with or without their viewers. Packets are dropped on arrival, because a drop on departure is
+reported to the sender, which a real network does not do.
+
+**A backlogged relay** is the case that heartbeats cannot detect, so slowing the whole node would miss the point. Only
+connections that have carried more than 1 MiB go through a 4 Mbit/s queue, and barriers and heartbeats overtake them.
+
+**Power loss.** SIGKILL keeps the page cache, so it says nothing about `fdatasync`. Each origin and control node gets an
+ext4 file system in a file, which is stopped with the shutdown ioctl and no journal flush. A server built without its
+`fdatasync` fails P1 under this fault. The same disks give a real `ENOSPC`, and freezing them makes a slow disk.
+
+**Timing.** A commit takes a few milliseconds of each 200, so uniformly random faults would rarely hit one. Half of the
+faults are aimed at the 8 ms after a part's last frame is sent, and repetitions cycle through the five part indexes.
+
+## What the faults found
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **P1 violation**: 404 for a part that had been listed 7 s earlier, and was intact on two disks | A writer and one store were cut off with their own edge, and committed until their lease ended. The other side started a new timeline, could not reach those disks, and its edge took "not here after 4 s" for "does not exist". | A 404 for old media needs 16 s of one unbroken timeline. Otherwise the answer is 503. |
+| 869 ms between parts after a paused writer (target 800) | The encoder was connected through a forwarder. When that connection timed out, the next address in its list was the paused writer itself, which cost another 300 ms. | A forwarded encoder tries its forwarder again, which can take over. |
+| 855 and 870 ms when a writer could send but not receive | Its TCP kept delivering heartbeats until the first retransmission timeout, and then its "I cannot commit" was stuck behind the retransmission. The encoder left at about 500 ms, and the successor still spent 120 ms asking the writer. | An unanswered ping counts toward the query's timeout: 745 ms. |
+| 882 ms after a pause, in the same repetition as the first miss | A congestion rule added in between doubled the encoder's timeout after a false alarm. A harmless 320 ms pause was that alarm, 4 s before the real fault. | The timeout doubles only from the second false alarm within 5 s. |
+
+The first nine scenarios, one fault at a time, found no violation. The P1 bug appeared in the first run of
+`split-brain.yaml`, which was written because none of them kept an old writer *and its viewers* alive on the losing side.
+
+## What looked like a bug and was not
+
+| Report | Cause | Change |
+|---|---|---|
+| 7 to 116 late answers per run | The machine was at load 80; see [history-checker.md](history-checker.md). | Figures come from otherwise idle machines. |
+| Answers after 0.7 to 1.8 s, a second or two after a partition ended | The minimal client reused an HTTP/2 connection whose TCP was still backing off, so the request had not reached the edge. `CloseIdleConnections` had raced with the end of the failed stream. | It closes the connection itself. |
+| Two answers after 630 ms when four channels resumed at once over TLS | The load generator's event loop was up to 122 ms behind in that run, while its process was running, which was all that the recorder sampled. | Each loop records its own delay, which applies only to its own viewers. |
+| A restarted node could not bind its port | That machine's ephemeral ports overlapped the launcher's. | `--base-port` |
+
+One more answer, after 600.9 ms, came while six nodes restarted on the machine that also ran 500 viewers. The client had
+not been running for 25 ms just before the deadline, but the history cannot prove that the edge was on time, so it
+stands as a violation. The edge now shortens its wait when it sees that it is being scheduled late.
+
+## Separate machines, with real power loss
+
+Six virtual machines of 2 cores ran four origins, three control nodes, and two each of relay, edge and router. A seventh
+ran four encoders, 60 shaped viewers, 8 probes and 12 minimal clients for 5 minutes. The virtual disks dropped unsynced
+writes at each power loss. The history had no violation: 252,168 events, and 6,009 parts looked up in the origins' files.
+
+| Fault | Count | Longest interval between parts | Frames lost, all channels |
+|---|---|---|---|
+| Power loss of one origin machine | 4 | 1,018 ms | 0 |
+| Power loss of one edge machine | 2 | 580 ms; 709 ms at a viewer | 0 |
+| Wall clocks stepped by -9 to +7 s, and back | 2 | 220 ms | 0 |
+| One origin machine paused for 2 s, with those clocks | 4 | 1,660 ms | 0 |
+| Power loss of all six, once with disks limited to 400 operations/s | 4 | 3,262 ms, of which at most 957 after the restart | up to 60 |
+
+After each total loss the files were read before any origin started. All 857 parts that had been advertised in the
+preceding seconds were on two disks.
+
+The single-machine intervals exceed the 400 and 800 ms targets. Three of the four origins shared a machine with an etcd
+member, so these were double faults. In the slow cases etcd's logs show a change of leader, and the takeovers, which need
+two writes to etcd, took 358 to 618 ms instead of 10 to 150. Control nodes belong on machines of their own.
