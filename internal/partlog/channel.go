@@ -92,7 +92,7 @@ func (c *channel) observeState(state State, revision int64) {
 func (c *channel) enterGeneration() {
 	n := c.node
 	if c.takeover != nil && c.isNamedAsWriter() {
-		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, n.readClock()-c.takeover.startedAt)
+		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.finishTiming())
 	}
 	c.takeover, c.finalReport, c.writerSeenAt = nil, nil, n.readClock()
 	c.isReleasing = c.isReleasing && c.isNamedAsWriter()

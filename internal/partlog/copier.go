@@ -62,9 +62,9 @@ func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uin
 	return isComplete
 }
 
-// backOff returns the timeout of an attempt, counted from 1. It doubles up to eight times the first.
+// backOff returns the timeout of an attempt, counted from 1. It doubles up to four times the first.
 func backOff(first time.Duration, attemptCount int) time.Duration {
-	return first << min(max(attemptCount-1, 0), 3)
+	return first << min(max(attemptCount-1, 0), 2)
 }
 
 func (c *tailCopier) getRecord(index uint64) *tailRecord {

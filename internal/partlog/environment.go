@@ -37,6 +37,6 @@ type Observer interface {
 	// OnWriterStalled is called at each tick while the writer cannot commit.
 	OnWriterStalled(writer *Writer)
 	OnWriterStopped(writer *Writer, reason error)
-	// OnGenerationOpened reports that a takeover made this node the writer, and how long it took.
-	OnGenerationOpened(channelName string, state State, cause Cause, duration time.Duration)
+	// OnGenerationOpened reports that a takeover made this node the writer, and how long its steps took.
+	OnGenerationOpened(channelName string, state State, cause Cause, timing TakeoverTiming)
 }

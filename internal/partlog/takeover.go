@@ -28,6 +28,11 @@ const (
 	CauseStores    Cause = "stores"
 )
 
+// TakeoverTiming holds the time from the start of a takeover to the end of each step, or 0 for a step that it skipped.
+type TakeoverTiming struct {
+	Query, Intent, Seal, Copy, Total time.Duration
+}
+
 // takeover closes one generation and opens the next with this node as its writer. Takeovers may compete: each
 // computes an end that covers every committed record, and the first compare-and-swap decides.
 type takeover struct {
@@ -36,6 +41,7 @@ type takeover struct {
 	key       store.Key
 	cause     Cause
 	startedAt time.Duration
+	timing    TakeoverTiming
 
 	isWriterUnavailable bool
 	// reports has one entry per member, which is nil until it answers.
@@ -108,11 +114,15 @@ func (t *takeover) addReport(memberIndex int, result *report) {
 func (t *takeover) advance() {
 	c, age := t.channel, t.node.readClock()-t.startedAt
 	t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue()
+	if !t.isWriterUnavailable {
+		return
+	}
+	t.endStep(&t.timing.Query)
 	switch {
-	case !t.isWriterUnavailable:
 	case c.writer == nil && !t.node.canBecomeWriter():
 		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or its disk has failed", ErrUnavailable, t.node.self.Name))
 	case c.state.IsClosing:
+		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
 	case len(c.acquisitions) == 0 && (age > acquireTimeout || !c.state.HasWriter()):
@@ -170,10 +180,12 @@ func (t *takeover) closeGeneration() {
 		}
 		return
 	}
+	t.endStep(&t.timing.Seal)
 	source := t.reports[sourceIndex]
 	if !t.copier.ensureCopies(t, c.state.Members[sourceIndex].Name, committedCount, source.syncedCount) {
 		return
 	}
+	t.endStep(&t.timing.Copy)
 	closed := c.state.closeAt(source.last, t.copier.listHolders())
 	isNewBroadcast := len(c.acquisitions) > 0 && closed.IsEnded
 	t.openGeneration(closed, isNewBroadcast || c.getRequestedChannelID() != closed.ChannelID)
@@ -234,6 +246,18 @@ func (t *takeover) openGeneration(closed State, isNewTimeline bool) {
 		closed = closed.startTimeline(c.getRequestedChannelID(), timeline, t.node.environment.GetWallTime())
 	}
 	c.propose(closed.openGeneration(members))
+}
+
+// endStep records the first time that a step was complete.
+func (t *takeover) endStep(elapsed *time.Duration) {
+	if *elapsed == 0 {
+		*elapsed = t.node.readClock() - t.startedAt
+	}
+}
+
+func (t *takeover) finishTiming() TakeoverTiming {
+	t.endStep(&t.timing.Total)
+	return t.timing
 }
 
 // placeMembers chooses the next generation's members. A writer that has not reported is presumed dead, even if its

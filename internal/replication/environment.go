@@ -104,9 +104,10 @@ func (o observer) OnWriterStopped(log *partlog.Writer, reason error) {
 	o.config.Logger.Info("writer stopped", "channel", log.Channel, "reason", reason)
 }
 
-func (o observer) OnGenerationOpened(channelName string, state partlog.State, cause partlog.Cause, duration time.Duration) {
-	o.metrics.takeoverSeconds.WithLabelValues(string(cause)).Observe(duration.Seconds())
-	o.config.Logger.Info("generation opened", "channel", channelName, "cause", cause, "duration", duration,
+func (o observer) OnGenerationOpened(channelName string, state partlog.State, cause partlog.Cause, timing partlog.TakeoverTiming) {
+	o.metrics.takeoverSeconds.WithLabelValues(string(cause)).Observe(timing.Total.Seconds())
+	o.config.Logger.Info("generation opened", "channel", channelName, "cause", cause, "duration", timing.Total,
 		"timeline", state.Timeline.String(), "generation", state.Generation, "first_index", state.FirstIndex,
-		"stores", state.ListStoreNames())
+		"stores", state.ListStoreNames(),
+		"queried_after", timing.Query, "intent_after", timing.Intent, "sealed_after", timing.Seal, "copied_after", timing.Copy)
 }

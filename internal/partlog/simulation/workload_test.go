@@ -162,6 +162,6 @@ func (p *process) OnWriterStopped(writer *partlog.Writer, reason error) {
 	delete(p.writers, writer)
 }
 
-func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, _ time.Duration) {
+func (p *process) OnGenerationOpened(_ string, _ partlog.State, cause partlog.Cause, _ partlog.TakeoverTiming) {
 	p.world.outcomes["takeover: "+string(cause)]++
 }
