@@ -82,13 +82,16 @@ func (l *Loop) runWrites(workSlice time.Duration) {
 	}
 }
 
+// runDeferredReads exceeds workSlice for overdue input, which may hold a request with a deadline.
 func (l *Loop) runDeferredReads(workSlice time.Duration) {
 	if l.deferredReads.getLength() == 0 {
 		return
 	}
 	isInBurst := l.scheduledWrites.getLength() > 0
-	for start := time.Now(); l.deferredReads.getLength() > 0 && time.Since(start) < workSlice; {
-		if isInBurst && start.Sub(l.deferredReads.peek().start) < maxReadDeferral {
+	start := time.Now()
+	for range l.deferredReads.getLength() {
+		isOverdue := start.Sub(l.deferredReads.peek().start) >= maxReadDeferral
+		if !isOverdue && (isInBurst || time.Since(start) >= workSlice) {
 			return
 		}
 		next := l.deferredReads.pop()
