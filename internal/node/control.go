@@ -60,7 +60,7 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(states)
 	node.mux.Handle("/v1/", control.NewAPI(control.Config{
 		AdminToken: adminToken, Directory: node.directory, Channels: channels, States: states,
-		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(topology.ListRoles()...).GetReport,
+		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(node.listAllNodes).GetReport,
 		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	}))
 	web.RegisterClusterPage(node.mux)
@@ -124,4 +124,11 @@ func (r *controlRole) parseMembers(nodeName string) (map[string]string, error) {
 		return nil, fmt.Errorf("--etcd-members does not list this node's name %q", nodeName)
 	}
 	return members, nil
+}
+
+func (n *Node) listAllNodes() (nodes []topology.Node) {
+	for _, role := range topology.ListRoles() {
+		nodes = append(nodes, n.directory.ListNodes(role)...)
+	}
+	return nodes
 }

@@ -24,7 +24,9 @@ func (r *routerRole) setUp(node *Node) error {
 	}
 	states := replication.NewStates(node.etcd)
 	node.addCache(states)
-	reports := node.addCollector(topology.RoleEdge)
+	reports := node.addCollector(func() []topology.Node {
+		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
+	})
 	web.RegisterWatchPage(node.mux)
 	node.mux.Handle("/", router.New(router.Config{
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
@@ -44,9 +46,9 @@ func (r *routerRole) setUp(node *Node) error {
 	return nil
 }
 
-// addCollector subscribes to the status reports of the nodes of some roles.
-func (n *Node) addCollector(roles ...topology.Role) *status.Collector {
-	collector := status.NewCollector(n.directory, n.peerTLS, roles...)
+// addCollector subscribes to the status reports of the nodes that listNodes returns.
+func (n *Node) addCollector(listNodes func() []topology.Node) *status.Collector {
+	collector := status.NewCollector(listNodes, n.peerTLS)
 	n.addTask(collector.Run)
 	return collector
 }

@@ -7,6 +7,28 @@ import (
 	"vaselka/internal/topology"
 )
 
+// minOverflowEdgeCount is the least number of edges in other locations that a router with a location monitors.
+const minOverflowEdgeCount = 3
+
+// SelectMonitoredEdges returns the edges whose reports a router needs. A router with a location needs that location's
+// edges, and as many others to take their overflow. Reports then grow with the number of edges, and not with the
+// product of routers and edges.
+func SelectMonitoredEdges(location string, edges []topology.Node) []topology.Node {
+	if location == "" {
+		return edges
+	}
+	var local, remote []topology.Node
+	for _, edge := range edges {
+		if edge.Location == location {
+			local = append(local, edge)
+		} else {
+			remote = append(remote, edge)
+		}
+	}
+	overflowCount := min(max(len(local), minOverflowEdgeCount), len(remote))
+	return append(local, topology.RankNodes(location, remote)[:overflowCount]...)
+}
+
 // edgeLoad is one edge with its newest report.
 type edgeLoad struct {
 	node   topology.Node
@@ -24,19 +46,21 @@ func (e *edgeLoad) getSpareCapacity() int {
 // fleet is the router's view of the edges. Its slices are replaced when the membership changes, and the loads in
 // them are updated in place.
 type fleet struct {
-	nodes       []topology.Node
-	byName      map[string]*edgeLoad
-	locations   map[string]bool
-	routerCount int
+	// registered is the directory's list of edges, and nodes the monitored ones among them.
+	registered, nodes []topology.Node
+	byName            map[string]*edgeLoad
+	locations         map[string]bool
+	routerCount       int
 	// version counts membership changes, which invalidate each channel's order of edges.
 	version int
 }
 
 // update reads the membership and each edge's report.
 func (f *fleet) update(config *Config) {
-	if nodes := config.Directory.ListNodes(topology.RoleEdge); !slices.Equal(nodes, f.nodes) {
-		f.nodes, f.byName, f.locations = nodes, make(map[string]*edgeLoad, len(nodes)), map[string]bool{}
-		for _, node := range nodes {
+	if registered := config.Directory.ListNodes(topology.RoleEdge); !slices.Equal(registered, f.registered) {
+		f.registered, f.nodes = registered, SelectMonitoredEdges(config.Location, registered)
+		f.byName, f.locations = make(map[string]*edgeLoad, len(f.nodes)), map[string]bool{}
+		for _, node := range f.nodes {
 			f.byName[node.Name] = &edgeLoad{node: node}
 			f.locations[node.Location] = true
 		}

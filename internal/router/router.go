@@ -24,7 +24,7 @@ import (
 
 // Config holds the dependencies of a Router. Its functions must not block.
 type Config struct {
-	// Location is this router's own, which applies to viewers that name none. It may be empty.
+	// Location is this router's own, which applies to all of its viewers. If it is empty, viewers may name one.
 	Location  string
 	Directory topology.Directory
 	// GetReport returns an edge's newest load report, and false if the edge has stopped reporting.
@@ -104,7 +104,7 @@ func (r *Router) answer(request *http.Request) (code int, body []byte) {
 	if len(ladder) == 0 {
 		return http.StatusNotFound, fmt.Appendf(nil, "channel %.80q does not exist or is not broadcasting", channel)
 	}
-	location := cmp.Or(request.URL.Query().Get("location"), r.config.Location)
+	location := cmp.Or(r.config.Location, request.URL.Query().Get("location"))
 	r.mutex.Lock()
 	edges := r.selector.selectEdges(time.Now(), channel, location)
 	r.mutex.Unlock()

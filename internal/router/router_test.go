@@ -156,6 +156,15 @@ func TestViewerStaysInItsLocationUntilItIsFull(t *testing.T) {
 	assert.NotEqual(t, "city-1", routing.selectEdges(fleet.now.Add(time.Second), "deals", "city-1")[0].Location)
 }
 
+func TestRouterWithALocationMonitorsFewEdges(t *testing.T) {
+	edges := newTestFleet(300).edges
+	monitored := SelectMonitoredEdges("city-1", edges)
+	assert.Len(t, monitored, 6)
+	assert.Subset(t, monitored, edges[3:6])
+	assert.Len(t, SelectMonitoredEdges("city-without-edges", edges), minOverflowEdgeCount)
+	assert.Equal(t, edges, SelectMonitoredEdges("", edges))
+}
+
 func TestSilentStaleAndDrainingEdgesAreSkipped(t *testing.T) {
 	fleet := newTestFleet(4)
 	delete(fleet.reports, "edge-000")

@@ -20,11 +20,10 @@ const (
 	minReconnectInterval = time.Second
 )
 
-// Collector subscribes to every node of some roles, and keeps the newest report of each.
+// Collector subscribes to a changing set of nodes, and keeps the newest report of each.
 type Collector struct {
-	directory topology.Directory
+	listNodes func() []topology.Node
 	tlsConfig *tls.Config
-	roles     []topology.Role
 
 	mutex         sync.RWMutex
 	subscriptions map[string]*subscription
@@ -39,9 +38,9 @@ type subscription struct {
 	receivedAt time.Time
 }
 
-// NewCollector returns a collector of the reports of the given roles.
-func NewCollector(directory topology.Directory, tlsConfig *tls.Config, roles ...topology.Role) *Collector {
-	return &Collector{directory: directory, tlsConfig: tlsConfig, roles: roles, subscriptions: make(map[string]*subscription)}
+// NewCollector returns a collector of the reports of the nodes that listNodes returns.
+func NewCollector(listNodes func() []topology.Node, tlsConfig *tls.Config) *Collector {
+	return &Collector{listNodes: listNodes, tlsConfig: tlsConfig, subscriptions: make(map[string]*subscription)}
 }
 
 // GetReport returns the named node's newest report, which the caller must not modify. It returns nil if the
@@ -59,16 +58,12 @@ func (c *Collector) GetReport(nodeName string) *Report {
 	return current.getReport()
 }
 
-// Run follows the directory until ctx ends.
+// Run follows the set of nodes until ctx ends.
 func (c *Collector) Run(ctx context.Context) {
 	ticker := time.NewTicker(reconcileInterval)
 	defer ticker.Stop()
 	for {
-		var nodes []topology.Node
-		for _, role := range c.roles {
-			nodes = append(nodes, c.directory.ListNodes(role)...)
-		}
-		c.reconcileSubscriptions(nodes)
+		c.reconcileSubscriptions(c.listNodes())
 		select {
 		case <-ctx.Done():
 			c.reconcileSubscriptions(nil)

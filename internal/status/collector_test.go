@@ -59,7 +59,7 @@ func TestCollectorFollowsANodeThroughRestartAndExit(t *testing.T) {
 	tlsConfig, err := authority.NewNodeConfig()
 	require.NoError(t, err)
 	directory := new(testDirectory)
-	collector := NewCollector(directory, tlsConfig, topology.RoleEdge)
+	collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, tlsConfig)
 	go collector.Run(t.Context())
 
 	var stop func()
