@@ -87,6 +87,9 @@ func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error
 		if err != nil {
 			return nil, err
 		}
+		if len(description.Faults) > 0 {
+			return nil, errors.New("the scenario has faults, which need real nodes: run it with `vaselka bench`")
+		}
 		if f.traceDirectory != "" {
 			description.Traces.Directory, description.Traces.Steady = f.traceDirectory, nil
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/scenario"
 	"vaselka/internal/media"
 )
 
@@ -28,10 +29,16 @@ type channel struct {
 	startTime time.Duration
 }
 
-func newChannel(name string, seed uint64) *channel {
-	session := encoder.NewSession(name, seed, firstCaptureDate)
-	phase := time.Duration(rand.New(rand.NewPCG(seed, uint64(session.Channel))).Int64N(int64(time.Second)))
-	return &channel{session: session, startTime: -media.Retention - phase}
+func newChannel(description *scenario.Scenario, number int) *channel {
+	created := &channel{
+		session:   encoder.NewSession(description.Channels.FormatName(number), description.Seed, firstCaptureDate),
+		startTime: -media.Retention,
+	}
+	if !description.Channels.IsSynchronized {
+		random := rand.New(rand.NewPCG(description.Seed, uint64(created.session.Channel)))
+		created.startTime -= time.Duration(random.Int64N(int64(time.Second)))
+	}
+	return created
 }
 
 func (c *channel) getCaptureTime(partIndex int) time.Duration {

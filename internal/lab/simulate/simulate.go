@@ -89,7 +89,7 @@ func newSimulation(description *scenario.Scenario, population *viewer.Population
 	}
 	s := &Simulation{scenario: description, population: population, catalog: newCatalog(description.Duration)}
 	for number := 1; number <= description.Channels.Count; number++ {
-		s.channels = append(s.channels, newChannel(description.Channels.FormatName(number), description.Seed))
+		s.channels = append(s.channels, newChannel(description, number))
 	}
 	return s, nil
 }
@@ -150,9 +150,9 @@ func (p *partition) runIndependently(ctx context.Context) error {
 }
 
 func (p *partition) runSharedLink(ctx context.Context, linkIndex int) error {
-	scheduler, description := &shaper.Scheduler{}, p.simulation.scenario
-	links := make([]*shaper.SharedLink, len(description.Links))
-	links[linkIndex] = shaper.NewSharedLink(scheduler, description.Links[linkIndex], description.Seed)
+	scheduler := &shaper.Scheduler{}
+	links := make([]*shaper.SharedLink, len(p.simulation.scenario.Links))
+	links[linkIndex] = p.simulation.population.NewSharedLink(scheduler, linkIndex)
 	if err := p.run(ctx, scheduler, p.sessions, links); err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ const (
 	maxRTTMilliseconds      = 600_000
 )
 
+const maxTraceDuration = 30 * 24 * time.Hour
+
 var (
 	columnNames  = []string{"duration_ms", "bandwidth_kbps", "rtt_ms", "loss_rate"}
 	columnRanges = [...]struct{ minimum, maximum float64 }{
@@ -44,10 +46,20 @@ func parseCSV(text string) ([]Row, error) {
 	if err != nil {
 		return nil, err
 	}
+	return rows, validateLength(rows)
+}
+
+func validateLength(rows []Row) error {
 	if len(rows) == 0 {
-		return nil, errNoRows
+		return errNoRows
 	}
-	return rows, nil
+	var duration time.Duration
+	for _, row := range rows {
+		if duration += row.Duration; duration > maxTraceDuration {
+			return fmt.Errorf("the rows last longer than the limit of %v", maxTraceDuration)
+		}
+	}
+	return nil
 }
 
 func parseRow(current record) (Row, error) {

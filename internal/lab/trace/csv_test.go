@@ -55,6 +55,8 @@ func TestReadCSVNamesLineFieldAndValue(t *testing.T) {
 	}
 	_, err := ReadCSV(strings.NewReader("duration_ms,bandwidth_kbps\n1,1\n"))
 	require.ErrorContains(t, err, "no header line has each of the columns duration_ms, bandwidth_kbps, rtt_ms, loss_rate")
+	_, err = ReadCSV(strings.NewReader(cleanCSV + strings.Repeat("86400000,1,1,0\n", 30)))
+	require.EqualError(t, err, "the rows last longer than the limit of 720h0m0s")
 	_, err = ReadCSV(strings.NewReader(strings.Join(columnNames, ",")))
 	require.ErrorIs(t, err, errNoRows)
 }

@@ -67,8 +67,8 @@ func Import(reader io.Reader, options ImportOptions) (*Imported, error) {
 		return nil, err
 	}
 	rows, err := selected.parse(text)
-	if err == nil && len(rows) == 0 {
-		err = errNoRows
+	if err == nil {
+		err = validateLength(rows)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s format: %w", selected.name, err)

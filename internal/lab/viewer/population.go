@@ -100,16 +100,7 @@ func (p *Population) GetWeights() map[string]float64 {
 	return p.weights
 }
 
-// NewSharedLinks returns the scenario's links in their order. Their viewers must use the same scheduler.
-func (p *Population) NewSharedLinks(scheduler *shaper.Scheduler) []*shaper.SharedLink {
-	links := make([]*shaper.SharedLink, len(p.scenario.Links))
-	for index := range links {
-		links[index] = p.NewSharedLink(scheduler, index)
-	}
-	return links
-}
-
-// NewSharedLink returns one entry of NewSharedLinks, for an owner that has several schedulers.
+// NewSharedLink returns the link with the given index in the scenario. Its viewers must use the same scheduler.
 func (p *Population) NewSharedLink(scheduler *shaper.Scheduler, index int) *shaper.SharedLink {
 	return shaper.NewSharedLink(scheduler, p.scenario.Links[index], p.scenario.Seed+uint64(index))
 }
@@ -138,8 +129,8 @@ func (p *Population) AddLinkResults(result *report.Result, links []*shaper.Share
 	}
 }
 
-// NewConfig describes a session that plays url. links is the result of NewSharedLinks, and may be nil for an
-// audience without one. The caller must use the returned Leave, which is earlier when a whole trace ends.
+// NewConfig describes a session that plays url. links is indexed like the scenario's, and needs only the entry of
+// the session's audience. The caller must use the returned Leave, which is earlier when a whole trace ends.
 func (p *Population) NewConfig(session scenario.Session, url string, links []*shaper.SharedLink) Config {
 	seed := session.Viewer.Seed + uint64(session.Ordinal)
 	config := Config{
