@@ -1,0 +1,49 @@
+# Placement: each writer chooses its own stores
+
+## Problem
+
+2,000 channels need three stores each, on distinct machines and in distinct zones, on disks that hold about 100
+channels. A takeover has tens of milliseconds to choose, and 700 may run at once.
+
+## Who decides
+
+| Option | Verdict (on paper) |
+|---|---|
+| A controller | One more round trip, and one more node that must be alive, in every takeover |
+| Rendezvous hashing alone | It ignores load: with 100 channels per node on average, the fullest of 60 has about 125. |
+| **The writer, from load counts** (chosen) | Every origin already watches every log state, so it can count each node's channels with no further traffic and milliseconds of lag. |
+
+The count ignores bitrate. Measured bytes would lag by seconds, and all 700 takeovers would see the same idle node.
+
+## Herding
+
+Even milliseconds of lag let simultaneous placements pick the same node, so each adds a random term to the load. In
+`TestPlacementSpreadsZonesAndBalancesLoad`, 60 nodes place 33 channels each, in rounds without seeing each other. The
+mean is 99 channels per node.
+
+| Random term, besides 10% of the load | Channels per node |
+|---|---|
+| Up to 1 | 95 to 112 |
+| Up to 1 + peers/16 | 95 to 117 |
+| Up to 1 + peers/8 | 96 to 106 |
+| **Up to 1 + peers/4** | 96 to 103 |
+
+The term is a hash of the channel and the peer, so a writer that evaluates a move and then makes it gets the same
+answer. A current member has a 10% discount. One function therefore serves first placement, takeover, repair and
+rebalancing, and rebalancing ends: `BenchmarkZoneLoss` with 2,000 channels shows no etcd write in the steady state.
+
+## How many peers to know
+
+The first version (d8c5bb6) pinged every origin four times a second, so that any of them could be chosen at once. At
+240 origins that is about 2,500 messages per second and node (calculated). A node now monitors six peers per zone, in
+the rendezvous order of its own name, two that have clearly less load, and the members of its own channels. The balance
+in the test above stayed at 96 to 103.
+
+The cost is that a successor usually has no connection to the old members. It opens them while the intent is being
+written. It also has no overdue ping to a paused writer, so it waits the full 120 ms for its query.
+
+## Two stores are allowed
+
+After a zone loss, three copies of everything would need 150% of the remaining disks' usual load. The third store is
+therefore optional: it must be healthy and below its capacity, and none is added for 30 s after one has fallen behind.
+A generation of two commits at the pace of the slower store, and needs a takeover when either fails.

@@ -1,0 +1,107 @@
+# Replication: generations, seals and one takeover procedure
+
+## Problem
+
+A part may be advertised only when two machines have it, its name may never change its bytes, and a dead writer must
+be replaced within one part interval, 200 ms. Any node may come back with an intact, old or empty disk.
+
+## The design, and what was rejected on paper
+
+| Option | Why not |
+|---|---|
+| A Raft group per channel | An election on every failover, a slow leader disk delays its group, and an empty disk still needs a membership change. |
+| Two active packagers | Twice the host's uplink, and marking a gap still needs consensus. |
+| **A chain of generations, as in BookKeeper and Delos** (chosen) | The data path has no consensus. etcd decides only where a generation ends. |
+
+The rule that does the most work is that a restarted process is a new member. Seals then need no disk write, and the
+state of a restarted disk never matters for safety. The price is a new timeline when the writer and another of three
+stores are lost together.
+
+## Changes to the first sketch
+
+| First sketch | Built | Reason |
+|---|---|---|
+| The intent names one candidate and expires after a random timeout | The intent is a flag that only the next generation clears. Candidates run concurrently, and the first final write wins. | Each candidate computes an end that covers every commit, so exclusion adds nothing. An expiry is a delay when the successor dies, and it would have had to outlast the 10 s fence. |
+| Always wait for all stores but one | The writer's own report is final | The writer knows what it committed. Replacing a store or draining then needs no seal round and no copy, and losing both other stores keeps the timeline. |
+| Copy what the second-highest store lacks | Copy only from the writer's last announced commit, out of the member's memory | Usually nothing is copied. Reading the tail from disk would block a takeover for good once an etcd outage had outlasted the files. |
+| A writer without a store reads etcd to renew its lease | It uses the time at which the node's watch was last confirmed | No etcd request per channel after a zone loss |
+| Handle each compare-and-swap's result | Act only on observed states | A write that times out and applies later needs no code. |
+| The controller adopts abandoned channels | Members do, then any origin once the writer has left the directory | Members have the window on their own disk, and notice in under 2 s. |
+
+## Where a takeover's time goes
+
+`vaselka bench scenarios/faults/origin-pause.yaml`, on one busy shared machine with etcd and all stores on one disk.
+Milliseconds from the start of the takeover:
+
+| Takeover | Query over | Intent seen | Sealed | Copied | Done |
+|---|---|---|---|---|---|
+| For an encoder, median of 69 | 0 | 18 | 20 | 20 | 37 |
+| For an encoder, slowest | 87 | 106 | 109 | 109 | 124 |
+| Store replacement, median of 103 | 0 | 6 | 6 | 6 | 15 |
+
+The two etcd writes are nearly all of it. The query was first a fixed 120 ms wait for a silent writer. After an
+inbound-only partition that gave intervals between parts of 855 and 870 ms, over the 800 ms target. An unanswered
+ping now counts as the query (f0e0dae), so the median wait is 0.
+
+## Overload: the first version amplified it
+
+The first run at 80 replicas per origin, on separate virtual machines with a nearly saturated network, collapsed. One
+origin made 2,785 store replacements in 90 s and committed 2,238 of 12,000 records. Probes shared a connection with
+records, so a backlog looked like dead stores. Each replacement resent the backlog to the new members.
+
+Reproduction: `BenchmarkCommit/staggered -origins 6 -channels 96 -record-size 64000` in a network namespace, with
+`tc qdisc add dev lo root tbf rate 410mbit burst 512kb latency 50ms`. Three copies need 491 Mbit/s, which is 120% of
+that. Three runs each, side by side; 96 etcd writes are the minimum.
+
+| Version | Committed in 22 s | etcd writes | p99 commit |
+|---|---|---|---|
+| Before (9a4cf54) | 24 to 28% | 1,768 to 1,917 | 9.2 to 13.0 s |
+| All fixes but the separate control connection | 69 to 96% | 1,102 to 1,174 | 3.1 to 7.3 s |
+| All fixes but the yielding third store | 97 to 98% | 96 to 106 | 7.8 to 8.1 s |
+| **All fixes** (213e07e) | 100% | 96 | 0.37 to 0.42 s |
+
+- **Control messages have their own connection.** Loss detection still needs a message behind the records, so that
+  became a probe of its own. A retransmission timer would resend payloads to a store that is only slow.
+- **Only a store may call itself slow.** A writer cannot tell a slow store from its own full link. This and the
+  repair backoff were not measured alone.
+- **The third store yields** while a quarter of a node's writers are waiting. It is fed at once if one of the other
+  two has acknowledged nothing for 100 ms.
+
+With all fixes and one run each: at 170% everything committed with a p99 of 0.5 s, as the third copies were dropped.
+At 245%, where even two copies do not fit, 59% committed, with 146 etcd writes and no storm.
+
+Yielding also shortens a burst. With every channel in the same instant on a 1 Gbit/s link, three copies take 98 ms and
+two take 49 ms:
+
+| Third store | p99, simultaneous | p99, staggered at 90% of the link |
+|---|---|---|
+| Always fed | 110 to 148 ms | 25 to 73 ms |
+| Yields | 68 to 99 ms | 12 to 49 ms |
+
+An earlier set of the same runs, while the machine's load average was 87, had p99 values of 0.1 to 5.8 s in both
+versions and shows nothing about either.
+
+**CPU starvation amplified in the same way.** With 30 origins and 2,000 channels in one starved process, the version
+with fixed timeouts (f234d3c) did not finish `BenchmarkZoneLoss` within 100 s in either of two runs. Extending every
+timeout by twice the median round trip to the peers recovered all 667 channels in 0.9 and 7.9 s. The median ignores one
+dead peer, so a single fault is detected as fast as before.
+
+## The target that is missed
+
+A p99 of 30 ms with all of 80 channels in the same instant is below the roofline of a 200 MB/s disk: two thirds of
+20 MB take 68 ms. Even with the files in memory it measured 38 to 91 ms, with three origins on six threads.
+
+## What the simulation found
+
+| Seed | Fault | Fix |
+|---|---|---|
+| 2146 | After a failed write, a store still held later records. The old timeline then served a record whose predecessor had one copy. | Serve only a gapless prefix of an abandoned generation. |
+| 51215 | A failed sync at start-up skipped a whole file, acknowledged batches included. | Drop only the last batch. |
+| 484715 | After 40% message loss, history requests held their slots for 4 s. | Cap the backoff at 2 s. |
+
+Seeds refer to the commit before each fix. The simulation has no bandwidth or CPU model, and at most five nodes, so it
+found neither overload failure.
+
+Of 18 rules that a test removes one at a time, 17 were detected within the first 1,500 seeds. Acknowledging after the seal
+survived over 2,000: it needs slow syncs on two stores while the candidate cannot reach the writer. A fault that sets this
+up finds it at seed 52. The rules are removed with the compiler's `-overlay`, so the product has no switches for them.

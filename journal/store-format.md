@@ -1,0 +1,54 @@
+# The store: one sequence of files per node
+
+## Problem
+
+An origin stores about 80 channels: 400 records and 100 MB per second, each synced before it is acknowledged, and
+deleted 20 s later. Records are read only after a takeover.
+
+## Layout
+
+| Option | Verdict (on paper) |
+|---|---|
+| A file per channel | 400 syncs per second at 2 to 5 ms each, and 80 at once in a burst |
+| An embedded key-value store | Compaction rewrites data that lives for 20 s, on a disk that is already half busy. |
+| **One append-only file for all channels, replaced every 2 s** (chosen) | One sync per batch, and expiry is an unlink. The index, headers included, stays in memory, so listing a window does no I/O. |
+
+Payloads go from their network buffers to `writev` with no copy, and keep the checksums that the packager computed.
+
+## Write method
+
+A throwaway program wrote and synced on ext4, on a busy shared virtual machine. Medians of three alternating runs:
+
+| Method | 256 KiB | 4 MiB |
+|---|---|---|
+| **Append** (chosen) | 1.4 to 1.7 ms | 5.5 to 22 ms |
+| After `fallocate` | 1.4 to 2.1 ms | 5.1 to 20 ms |
+| Overwriting a recycled file | 0.9 to 1.4 ms | 4.2 to 5.3 ms |
+| Append with `O_DIRECT` | 1.4 ms | 5.2 to 8.0 ms |
+
+The guess was that the journal commit for a growing file would dominate. It costs about 0.4 ms. Recycling would save
+that, but a reader would have to tell a new entry from an old one behind it.
+
+The 20 ms cases are probably the first touch of page cache memory, which is slow on these virtual machines. So a
+second program replayed 80 channels for 12 s:
+
+| Method | p99 of three runs | Cores |
+|---|---|---|
+| **Buffered** (chosen) | 15.4, 10.0, 5.4 ms | 0.29 to 0.39 |
+| Buffered, then `POSIX_FADV_DONTNEED` | 8.6, 3.5, 6.5 ms | 0.30 to 0.33 |
+| `O_DIRECT` from a staging buffer | 7.4, 2.9, 5.7 ms | 0.22 to 0.24 |
+
+Both alternatives won the first two runs and not the third. Both also make every takeover read its 20 MB window from
+the disk: 350 MB per origin in a zone loss (calculated), when the disk has least to spare. In runs at 80 replicas on
+separate virtual machines, a batch took 6 to 9 ms on average and a commit 22 to 79 ms, so the disk was not the limit.
+
+## Failures
+
+- **A failed sync ends the file.** Linux marks the pages clean, so a second sync would succeed without them. The
+  replicas in that batch acknowledge nothing more in their generation.
+- **Start-up reads payloads only in each file's last batch.** A batch is written after the previous one was synced, so
+  no other can be torn. Verifying all 2.2 GB would take 11 s at 200 MB/s. Every read verifies its own payload.
+- **Start-up syncs each file.** A killed process leaves its last batch in the page cache, and a listed record counts as
+  a copy. The first version skipped the whole file if that sync failed, and the simulation lost a record to it.
+- **Expiry uses the monotonic clock only.** A wall clock step must not delete a window, so recovered files get 60 s from
+  the start. That alone let a node that kept restarting keep every file; it now keeps the newest 24.
