@@ -18,8 +18,8 @@ type State struct {
 	Rung       int
 	Throughput float64
 	// RecentThroughput is that of the last part alone.
-	RecentThroughput float64
-	RoundTrip        float64
+	RecentThroughput        float64
+	RoundTrip, MinRoundTrip float64
 
 	Buffer     float64
 	Latency    float64

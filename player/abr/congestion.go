@@ -73,19 +73,23 @@ func (c *CongestionLimit) addLag(lag float64) {
 }
 
 // takeCongestion returns the congestion, from 0 to 1, that the samples since its last call show.
-func (c *CongestionLimit) takeCongestion() float64 {
+func (c *CongestionLimit) takeCongestion(state *State) float64 {
 	if c.sampleCount == 0 {
 		return 0
 	}
 	standingLag := c.minLag + c.TrendGain*(c.minLag-c.previousMinLag)
 	meanLag := c.lagSum / float64(c.sampleCount)
+	if !c.hasCongested && c.level < float64(len(state.Bitrates)-1) {
+		// During the first climb, playlists wait behind our own parts until the sender's congestion window has grown.
+		standingLag, meanLag = standingLag-state.MinRoundTrip, meanLag-state.MinRoundTrip
+	}
 	c.previousMinLag, c.lagSum, c.sampleCount = c.minLag, 0, 0
 	return min(1, max(0, (standingLag-c.StandingLag)/c.StandingSpan, (meanLag-c.MeanLag)/c.MeanSpan))
 }
 
 // update is called once per segment, and returns the highest rung that is allowed.
 func (c *CongestionLimit) update(state *State) int {
-	elapsed, congestion, topRung := min(state.Now-c.updateTime, maxStepTime), c.takeCongestion(), len(state.Bitrates)-1
+	elapsed, congestion, topRung := min(state.Now-c.updateTime, maxStepTime), c.takeCongestion(state), len(state.Bitrates)-1
 	isLimiting := state.Rung >= min(c.limit, topRung)
 	c.updateTime = state.Now
 	c.meanCongestion += (congestion - c.meanCongestion) * elapsed / congestionMemory

@@ -27,9 +27,12 @@ type Deadline struct {
 	Caution float64
 	// While parts lag by more than KeepLag, a rung is kept only up to KeepFactor times the throughput.
 	KeepFactor, KeepLag float64
-	// MaxLag bounds the predicted lag of a segment on any rung but the lowest. The prediction starts from at least
-	// BacklogWeight times the lag of the oldest outstanding part.
+	// MaxLag plus two round trips bounds the predicted lag of a segment on any rung but the lowest. The prediction
+	// starts from at least BacklogWeight times the lag of the oldest outstanding part.
 	MaxLag, BacklogWeight float64
+	// MaxLimitedLag replaces MaxLag while Limit determines the rung. The lag is then a shared queue's, and if all
+	// players reacted to it at once they would also return at once.
+	MaxLimitedLag float64
 	// AbandonMargin is the predicted time to spare below which a segment is refetched on the lowest rung.
 	AbandonMargin float64
 	// SkipMargin is the predicted time to spare below which a segment is not begun.
@@ -62,9 +65,14 @@ func (d *Deadline) SelectRung(state *State) int {
 		factor := d.UpFactor * (1 + d.Probe*min(1, d.Limit.getCalmTime(state)/probeTime))
 		rung = max(rung, state.findHighestRung(factor*state.Throughput))
 	}
+	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
+	maxLag := d.MaxLag + 2*state.MinRoundTrip
+	if state.Rung >= limit && limit < len(state.Bitrates)-1 {
+		maxLag = max(maxLag, d.MaxLimitedLag)
+	}
 	rung = min(rung, limit)
-	startLag := max(d.BacklogWeight*state.OldestLag, state.predictStartLag(state.Throughput))
-	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > d.MaxLag {
+	startLag := max(d.BacklogWeight*(state.OldestLag-state.MinRoundTrip), state.predictStartLag(state.Throughput))
+	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > maxLag {
 		rung--
 	}
 	return rung
