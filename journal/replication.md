@@ -98,6 +98,7 @@ A p99 of 30 ms with all of 80 channels in the same instant is below the roofline
 | 2146 | After a failed write, a store still held later records. The old timeline then served a record whose predecessor had one copy. | Serve only a gapless prefix of an abandoned generation. |
 | 51215 | A failed sync at start-up skipped a whole file, acknowledged batches included. | Drop only the last batch. |
 | 484715 | After 40% message loss, history requests held their slots for 4 s. | Cap the backoff at 2 s. |
+| 536145 | A limit on the number of recovered files deleted part of the window after 55 restarts. | Limit their age instead. |
 
 Seeds refer to the commit before each fix. The simulation has no bandwidth or CPU model, and at most five nodes, so it
 found neither overload failure.

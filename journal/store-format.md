@@ -51,4 +51,6 @@ separate virtual machines, a batch took 6 to 9 ms on average and a commit 22 to 
 - **Start-up syncs each file.** A killed process leaves its last batch in the page cache, and a listed record counts as
   a copy. The first version skipped the whole file if that sync failed, and the simulation lost a record to it.
 - **Expiry uses the monotonic clock only.** A wall clock step must not delete a window, so recovered files get 60 s from
-  the start. That alone let a node that kept restarting keep every file; it now keeps the newest 24.
+  the start. That alone let a node that kept restarting keep every file; keeping only the newest 24 (d8c5bb6)
+  then lost a window in a simulated run with 55 restarts in 17 s. File numbers now count the store's running time, which
+  is a lower bound on a file's age, and start-up removes only files that are 22 s older than the newest.

@@ -21,8 +21,6 @@ const (
 	fileRetention = media.Retention + 4*time.Second
 	// recoveredRetention runs from Open. After a power loss, etcd and the other stores may need this long to return.
 	recoveredRetention = time.Minute
-	// maxRecoveredFileCount is twice the files of a window. It bounds the disk use of a node that keeps restarting.
-	maxRecoveredFileCount = 24
 )
 
 // ErrNotFound is returned by ReadRecord for a record that was never stored here, or has expired.
@@ -64,9 +62,12 @@ type Store struct {
 	damagedFileCount int
 
 	// writeMutex is held during a write and its sync. It is taken before mutex.
-	writeMutex  sync.Mutex
-	active      *logFile
+	writeMutex sync.Mutex
+	active     *logFile
+	// File numbers count the milliseconds that the store has been open, across restarts. The difference of two is
+	// thus a lower bound on the older file's age that needs no wall clock. nextNumber is the count at numberedAt.
 	nextNumber  uint64
+	numberedAt  time.Duration
 	batchNumber uint32
 
 	mutex     sync.Mutex
@@ -81,31 +82,30 @@ func Open(fileSystem FileSystem, now time.Duration) (*Store, error) {
 		return nil, fmt.Errorf("list record files: %w", err)
 	}
 	s := &Store{fileSystem: fileSystem, locations: map[Key][]location{}}
-	usefulCount := 0
 	for _, name := range slices.Backward(names) {
 		number, isLogFile := parseFileName(name)
 		if !isLogFile {
 			continue
 		}
 		s.nextNumber = max(s.nextNumber, number+1)
-		var entryCount int
-		if usefulCount < maxRecoveredFileCount {
-			entryCount, err = s.recoverFile(name, now)
-		} else {
+		// Without this, a node that kept restarting would renew the retention of all of its files each time.
+		if s.nextNumber-number > uint64((fileInterval + fileRetention).Milliseconds()) {
 			err = fileSystem.Remove(name)
+		} else {
+			err = s.recoverFile(name, now)
 		}
 		if err != nil {
 			return nil, errors.Join(err, s.Close())
 		}
-		usefulCount += min(entryCount, 1)
 	}
+	s.numberedAt = now
 	return s, nil
 }
 
-func (s *Store) recoverFile(name string, now time.Duration) (entryCount int, err error) {
+func (s *Store) recoverFile(name string, now time.Duration) error {
 	handle, size, err := s.fileSystem.Open(name)
 	if err != nil {
-		return 0, fmt.Errorf("open record file: %w", err)
+		return fmt.Errorf("open record file: %w", err)
 	}
 	file := &logFile{File: handle, name: name, size: size, expiresAt: now + recoveredRetention}
 	s.files = append(s.files, file)
@@ -115,7 +115,7 @@ func (s *Store) recoverFile(name string, now time.Duration) (entryCount int, err
 		s.damagedFileCount++
 	}
 	s.addLocations(locations)
-	return len(locations), err
+	return err
 }
 
 // GetDamagedFileCount returns the number of files in which Open found torn or corrupt data.
@@ -146,9 +146,10 @@ func (s *Store) WriteBatch(entries []Entry, now time.Duration) error {
 }
 
 func (s *Store) startFile(now time.Duration) error {
-	name := formatFileName(s.nextNumber)
-	s.active = nil
-	s.nextNumber++
+	elapsed := max(now-s.numberedAt, 0).Truncate(time.Millisecond)
+	number := s.nextNumber + uint64(elapsed.Milliseconds())
+	name := formatFileName(number)
+	s.active, s.nextNumber, s.numberedAt = nil, number+1, s.numberedAt+elapsed+time.Millisecond
 	handle, err := s.fileSystem.Create(name)
 	if err != nil {
 		return fmt.Errorf("create record file: %w", err)

@@ -146,14 +146,16 @@ func TestExpiryKeepsTheWindowAndBoundsTheFiles(t *testing.T) {
 	require.NoError(t, s.WriteBatch(buildEntries(0, 1), time.Hour))
 }
 
-func TestRepeatedRestartsKeepOnlyTheNewestFiles(t *testing.T) {
-	fileSystem := storetest.NewFileSystem()
-	for index := range uint64(100) {
-		require.NoError(t, openStore(t, fileSystem).WriteBatch(buildEntries(index, index+1), 0))
+func TestRepeatedRestartsKeepTheWindowAndNoMore(t *testing.T) {
+	for runTime, expectedCount := range map[time.Duration]int{100 * time.Millisecond: 100, 2 * time.Second: 11} {
+		fileSystem := storetest.NewFileSystem()
+		for index := range uint64(100) {
+			require.NoError(t, openStore(t, fileSystem).WriteBatch(buildEntries(index, index+1), runTime))
+		}
+		indexes := listReadableIndexes(t, openStore(t, fileSystem))
+		require.Len(t, indexes, expectedCount)
+		require.EqualValues(t, 100-expectedCount, indexes[0])
 	}
-	indexes := listReadableIndexes(t, openStore(t, fileSystem))
-	require.Len(t, indexes, 24)
-	require.EqualValues(t, 76, indexes[0])
 }
 
 func TestFileOfALaterVersionIsRefused(t *testing.T) {
