@@ -69,5 +69,12 @@ timeline stay retrievable for exactly one retention period of the new one.
 ### Who skips the relay
 
 An edge cannot know whether a channel is small. The writer does: it reports in each barrier result whether it has room
-for a direct subscription (fewer than `--direct-edge-limit` edges and no relay). An edge that is choosing a parent
-takes that offer. Asking origins first would cost each cold subscription two more connections, and most would be refused.
+for a direct subscription (fewer than `--direct-edge-limit` edges). An edge that is choosing a parent takes that offer.
+Asking origins first would cost each cold subscription two more connections, and most would be refused.
+
+**A wrong first version.** The writer made no offer once a relay carried the channel, an edge never left a working
+relay, and an edge left the writer whenever its window was 400 ms late. That was a ratchet. In a zone loss with 500
+channels on 60 machines, the writers' records were late for a few seconds, so their direct edges moved to the relays,
+which added a subscriber to each slow writer. The two surviving relays went from about 20% and 45% CPU to over 80%,
+with their machines' networks saturated, and the edges never came back. Now an edge stays with a writer whose barriers
+pass, the offer ignores relays, and the edges of a small channel probe an offered writer once a second and return to it.

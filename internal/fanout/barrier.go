@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/topology"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 	barrierTimeout = time.Second
 	// maxCheckpointCount bounds the passed barriers that wait for the window. The oldest is dropped.
 	maxCheckpointCount = 32
+	// maxOfferedEdgeCount is the number of edges up to which a relay passes on the writer's offer of a direct
+	// subscription. Above it, the channel needs the relay anyway, and a crowd would race for one place.
+	maxOfferedEdgeCount = 4
 )
 
 // barrierSchedule aligns the barriers of all channels, so that each parent receives one batch.
@@ -127,16 +131,17 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 
 // applyResult updates a channel with the newest barrier that passed, from whichever parent.
 func (t *tree) applyResult(state *channel, passed checkpoint) {
+	// Records that are late from the writer itself would be later still through a relay, at a cost to the writer.
+	if !state.route.isBroadcasting || !state.needsMedia() || state.route.hasParentWithRole(topology.RoleOrigin) {
+		state.route.noteHealth(passed)
+	}
 	switch {
 	case !state.route.isBroadcasting:
 		// The next subscription delivers the whole window again, so clearing it here cannot leave a hole.
 		t.unsubscribeUpstream(state)
 		state.window, state.checkpoints, state.isAbsent, state.confirmedAt = nil, nil, true, passed.start
-		state.route.noteHealth(passed)
 		state.notifyWatchers()
-	case !state.needsMedia():
-		state.route.noteHealth(passed)
-	default:
+	case state.needsMedia():
 		state.checkpoints = appendBounded(state.checkpoints, passed, maxCheckpointCount)
 		t.subscribeUpstream(state)
 		if state.applyCheckpoints() {
@@ -152,6 +157,9 @@ func (r *route) noteHealth(satisfied checkpoint) {
 }
 
 func (c *channel) answerBarrierWaiters(start time.Duration, confirmation Confirmation) {
+	if len(c.subscriptions) > maxOfferedEdgeCount {
+		confirmation.Writer = ""
+	}
 	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
 		if waiter.arrivedAt >= start {
 			return false
@@ -185,9 +193,7 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation Confirmation) {
 	hasRoom := make(map[string]bool, len(request.channels))
 	for _, name := range request.channels {
-		if state := t.channels[name]; state != nil && t.hasRoomForEdge(state) {
-			hasRoom[name] = true
-		}
+		hasRoom[name] = t.hasRoomForEdge(name)
 	}
 	return func(channel string, confirmation Confirmation) {
 		if confirmation.Status != StatusMoved {

@@ -51,7 +51,7 @@ func (c *channel) removeSubscription(child link) {
 
 func (t *tree) subscribeChild(state *channel, child link, request subscriptionRequest) {
 	state.removeSubscription(child)
-	if request.isBounded && !t.hasRoomForEdge(state) {
+	if request.isBounded && !t.hasRoomForEdge(state.name) {
 		child.send(message{messageType: typeRefused, channel: state.name})
 		return
 	}
@@ -63,15 +63,22 @@ func (t *tree) subscribeChild(state *channel, child link, request subscriptionRe
 	t.subscribeUpstream(state)
 }
 
-// hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay, but
-// none once a relay carries the channel. A relay's bound grows with the cluster, so that some relay always has room.
-func (t *tree) hasRoomForEdge(state *channel) bool {
-	if t.isRoot() {
-		hasRelay := slices.ContainsFunc(state.subscriptions, func(other *subscription) bool { return !other.isEdge })
-		return !hasRelay && len(state.subscriptions) < t.directEdgeLimit
+// hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay.
+// A relay's bound grows with the cluster, so that some relay always has room.
+func (t *tree) hasRoomForEdge(channelName string) bool {
+	limit := t.directEdgeLimit
+	if !t.isRoot() {
+		edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
+		limit = max(minRelayDegree, 2*edgeCount/max(relayCount, 1))
 	}
-	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
-	return len(state.subscriptions) < max(minRelayDegree, 2*edgeCount/max(relayCount, 1))
+	if state := t.channels[channelName]; state != nil {
+		for _, subscription := range state.subscriptions {
+			if subscription.isEdge {
+				limit--
+			}
+		}
+	}
+	return limit > 0
 }
 
 // forward sends newly added records to the child, and the payloads of its deferred fetches that have arrived.

@@ -38,6 +38,8 @@ type route struct {
 	isBroadcasting bool
 	// isFallback reports that an edge uses an origin only because no relay passed.
 	isFallback bool
+	// offeredWriter is the origin that, according to an edge's relay, has room for a direct subscription.
+	offeredWriter string
 	// changedAt is when parent was last set or cleared, and resultStart is the start of the newest passed barrier.
 	changedAt, resultStart time.Duration
 	// healthyAt is the start of the newest barrier that parent itself passed, and delivered the records for. A probe
@@ -48,13 +50,13 @@ type route struct {
 	fetched []media.Position
 
 	// The remaining fields hold the search for another parent.
-	nextProbeAt  time.Duration
-	relayCursor  int
-	originCursor int
-	lastProbed   *parent
-	writerHint   string
-	challenger   *challenger
-	avoidUntil   map[string]time.Duration
+	nextProbeAt, nextRelocationAt time.Duration
+	relayCursor                   int
+	originCursor                  int
+	lastProbed                    *parent
+	writerHint                    string
+	challenger                    *challenger
+	avoidUntil                    map[string]time.Duration
 }
 
 // challenger is a parent that passed a barrier while the channel's own did not.
@@ -72,22 +74,23 @@ func (c *channel) getTroubleStart() time.Duration {
 	return max(c.route.healthyAt+staleAfter, c.route.changedAt+staleAfter<<c.route.staleBackoff)
 }
 
-// shouldRelocate reports that the parent works, but that a relay would be better.
-func (t *tree) shouldRelocate(state *channel) bool {
-	route := &state.route
-	return route.parent != nil && t.self.Role == topology.RoleEdge &&
-		(route.isFallback || route.parent.node.IsDraining && route.parent.node.Role == topology.RoleRelay)
+func (r *route) hasParentWithRole(role topology.Role) bool {
+	return r.parent != nil && r.parent.node.Role == role
+}
+
+// needsAnotherRelay reports that an edge's parent works, but is an origin of last resort or a draining relay.
+func (r *route) needsAnotherRelay() bool {
+	return r.isFallback || r.hasParentWithRole(topology.RoleRelay) && r.parent.node.IsDraining
 }
 
 // selectProbeTargets returns the nodes that should receive a barrier for the channel now, besides its parent.
 func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.Node {
 	route := &state.route
 	troubleDuration := now - state.getTroubleStart()
-	isRelocating := troubleDuration < 0 && t.shouldRelocate(state)
-	if troubleDuration < 0 && !isRelocating {
-		route.challenger, route.nextProbeAt, route.relayCursor = nil, 0, 0
+	if troubleDuration < 0 {
+		route.challenger, route.nextProbeAt = nil, 0
 		t.wakeAt(now - troubleDuration)
-		return nil
+		return t.selectRelocationTargets(now, state)
 	}
 	defer func() { t.wakeAt(route.nextProbeAt) }()
 	if now < route.nextProbeAt {
@@ -100,17 +103,42 @@ func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.
 			interval = minRelayProbeInterval
 		}
 	}
-	if isRelocating {
-		interval = relocationInterval
-	} else if len(targets) == 0 || troubleDuration >= originFallbackDelay {
+	if len(targets) == 0 || troubleDuration >= originFallbackDelay {
 		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &route.originCursor)...)
-		if writer, isFound := t.findNode(route.writerHint); isFound && t.isReachable(now, writer.Name) {
-			targets = append(targets, writer)
-		}
+		targets = append(targets, t.selectNamedNode(now, route.writerHint)...)
 	}
 	interval = max(interval, min(troubleDuration/10, barrierInterval))
 	route.nextProbeAt = now + interval - time.Duration(t.random.Int64N(int64(interval/4)))
 	return targets
+}
+
+// selectRelocationTargets returns a parent that would be better than the channel's own, which works, or none.
+func (t *tree) selectRelocationTargets(now time.Duration, state *channel) []topology.Node {
+	route := &state.route
+	if !route.needsAnotherRelay() {
+		route.relayCursor = 0
+	}
+	if now < route.nextRelocationAt {
+		return nil
+	}
+	var targets []topology.Node
+	if route.needsAnotherRelay() {
+		targets = t.selectCandidate(now, state, topology.RoleRelay, &route.relayCursor)
+	} else if now >= route.avoidUntil[route.offeredWriter] {
+		targets = t.selectNamedNode(now, route.offeredWriter)
+	}
+	if len(targets) > 0 {
+		route.nextRelocationAt = now + relocationInterval
+	}
+	return targets
+}
+
+// selectNamedNode returns the node with the given name, or none if it is unknown or its connection just failed.
+func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
+	if node, isFound := t.findNode(name); isFound && t.isReachable(now, name) {
+		return []topology.Node{node}
+	}
+	return nil
 }
 
 // selectCandidate returns the next usable node of a role in the channel's rendezvous order, or none.
@@ -149,18 +177,22 @@ func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, re
 // that would accept a direct subscription, if any.
 func (t *tree) considerParent(now time.Duration, state *channel, sender *parent, barrierStart time.Duration, writer string) {
 	route := &state.route
-	if sender == route.parent || barrierStart < route.changedAt {
-		return
-	}
 	isTroubled := now >= state.getTroubleStart()
 	isSenderRelay := sender.node.Role == topology.RoleRelay
 	switch {
-	case isTroubled && route.parent != nil && route.parent.node.Role == topology.RoleRelay:
+	case barrierStart < route.changedAt:
+	case sender == route.parent:
+		if isSenderRelay {
+			route.offeredWriter = writer
+		}
+	case writer == sender.node.Name && writer == route.offeredWriter:
+		t.adoptParent(now, state, sender, writer)
+	case isTroubled && route.hasParentWithRole(topology.RoleRelay):
 		if route.challenger == nil || isSenderRelay && route.challenger.parent.node.Role != topology.RoleRelay {
 			route.challenger = &challenger{parent: sender, writer: writer, passedAt: now}
 			t.wakeAt(now + relayGracePeriod)
 		}
-	case isTroubled || isSenderRelay && t.shouldRelocate(state):
+	case isTroubled || isSenderRelay && route.needsAnotherRelay():
 		t.adoptParent(now, state, sender, writer)
 	}
 }
@@ -186,13 +218,13 @@ func (t *tree) promoteChallenger(now time.Duration, state *channel) {
 
 func (t *tree) adoptParent(now time.Duration, state *channel, adopted *parent, writer string) {
 	route := &state.route
-	if route.parent != nil && route.parent.node.Role == topology.RoleOrigin && !route.isFallback {
+	if route.hasParentWithRole(topology.RoleOrigin) && !route.isFallback {
 		route.avoid(now, route.parent)
 	}
 	t.dropParent(now, state)
 	if t.self.Role == topology.RoleEdge {
-		if node, isFound := t.findNode(writer); isFound && now >= route.avoidUntil[writer] && t.isReachable(now, writer) {
-			adopted = t.useParent(now, node)
+		if offered := t.selectNamedNode(now, writer); len(offered) > 0 && now >= route.avoidUntil[writer] {
+			adopted = t.useParent(now, offered[0])
 		} else {
 			route.isFallback = adopted.node.Role == topology.RoleOrigin
 		}
@@ -211,7 +243,8 @@ func (t *tree) abandonParent(now time.Duration, state *channel) {
 func (t *tree) dropParent(now time.Duration, state *channel) {
 	t.unsubscribeUpstream(state)
 	route := &state.route
-	route.parent, route.challenger, route.isFallback, route.staleBackoff, route.changedAt = nil, nil, false, 0, now
+	route.parent, route.challenger, route.offeredWriter = nil, nil, ""
+	route.isFallback, route.staleBackoff, route.changedAt = false, 0, now
 	t.probeSoon(now, state)
 }
 

@@ -82,6 +82,26 @@ func TestSmallChannelSkipsTheRelay(t *testing.T) {
 	}
 }
 
+func TestEdgesStayWithASlowWriter(t *testing.T) {
+	s := startCluster(t, 1, 2, 2, 2)
+	s.writer.mediaDelay = time.Second
+	s.runFor(5 * time.Second)
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		assert.Empty(t, relay.receivedRecordCount)
+	}
+}
+
+func TestSmallChannelLeavesTheRelayAgain(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 2)
+	s.writer.tree.directEdgeLimit = 2
+	s.runFor(2*relocationInterval + 2*idleChannelTimeout)
+	assert.Less(t, s.resetStaleness(), staleAfter)
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		assert.Equal(t, s.writerName, edge.getParentName())
+	}
+	assert.Len(t, s.writer.getChannel().subscriptions, 2)
+}
+
 func TestDegreeIsBounded(t *testing.T) {
 	s := startCluster(t, 1, 2, 10, 120)
 	for _, relay := range s.listNodes(topology.RoleRelay) {
