@@ -61,6 +61,10 @@ quiet moment of the machine), which does not justify assembly and unsafe pointer
 - Socket options were set on the listener, for accepted sockets to inherit. A test of `RST_STREAM` received 2 MB after
   the reset. Go listens with Multipath TCP by default, and a plain client's socket did not inherit
   `TCP_NOTSENT_LOWAT` from it. Options are now set per socket.
+- The playlist and the hinted part at first shared their TLS records, which saves one record and is invisible on
+  loopback. On a slow link the player could not decrypt the playlist until 16 kB of the part had arrived, and took that
+  for lag: over TLS, deal reach was 94.19% against 94.66%, and the bitrate 2,851 against 3,067 kbit/s. Each response now
+  ends its record, within the same system call.
 - Reads were first deferred for at most 150 ms. Bursts at capacity last 150 to 190 ms, so the reads returned exactly when
   they hurt most. The limit is now one part duration.
 

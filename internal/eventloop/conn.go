@@ -67,7 +67,8 @@ func (c *Conn) IsClosed() bool { return c.state == stateClosed }
 
 // Write sends the concatenation of buffers with one system call, and keeps no reference to them. What the kernel
 // does not accept is copied to a backlog, which the caller bounds by not writing while IsBlocked. It may be called
-// from HandleOpen on; a failure is reported by HandleClose.
+// from HandleOpen on; a failure is reported by HandleClose. A nil buffer ends a TLS record, so that the peer can
+// decrypt what precedes it before the rest has arrived.
 func (c *Conn) Write(buffers ...[]byte) {
 	switch {
 	case c.state != stateOpen || c.isWriteClosed:

@@ -174,13 +174,17 @@ func (c *Conn) decryptInput() {
 func (c *Conn) writeEncrypted(buffers [][]byte) {
 	// Each call of records.Write starts a new record, so the buffers are joined first.
 	output := c.loop.output[:0]
-	for _, buffer := range buffers {
+	for index, buffer := range buffers {
 		output = append(output, buffer...)
+		if len(output) == 0 || buffer != nil && index < len(buffers)-1 {
+			continue
+		}
+		if _, err := c.tls.records.Write(output); err != nil {
+			c.fail(err)
+		}
+		output = output[:0]
 	}
 	c.loop.output = output
-	if _, err := c.tls.records.Write(output); err != nil {
-		c.fail(err)
-	}
 	c.flushRecords()
 }
 

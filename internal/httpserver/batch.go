@@ -47,6 +47,10 @@ func (b *batch) addShared(data []byte) {
 	b.size += len(data)
 }
 
+// endRecord follows each response. A client can decrypt only whole TLS records, so a response that shared one with
+// the next would wait for up to 16 KiB of it.
+func (b *batch) endRecord() { b.buffers = append(b.finish(), nil) }
+
 // finish returns all buffers so far.
 func (b *batch) finish() [][]byte {
 	if b.scratchStart < len(b.scratch) {

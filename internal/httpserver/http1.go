@@ -68,6 +68,7 @@ func (p http1Protocol) fillBatch(output *batch) {
 		if s.isChunked && !s.isHead {
 			output.addText("0\r\n\r\n")
 		}
+		output.endRecord()
 		p.removeStream(0)
 	}
 }

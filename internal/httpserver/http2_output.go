@@ -17,11 +17,14 @@ func (p *http2Protocol) fillBatch(output *batch) {
 	p.addControlFrames(output)
 	for _, isHighPriority := range [...]bool{true, false} {
 		for index := 0; index < len(p.streams) && !output.isFull(); {
-			s := p.streams[index]
+			s, previousSize := p.streams[index], output.size
 			if s.hasPriority() == isHighPriority && output.accepts(s) && p.addStreamFrames(output, s) {
 				p.removeStream(index)
 			} else {
 				index++
+			}
+			if output.size > previousSize {
+				output.endRecord()
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bytes"
+	"crypto/tls"
 	"io"
 	"math"
 	"net"
@@ -110,6 +111,29 @@ func TestPlaylistsPrecedeMediaAndMediaKeepsRequestOrder(t *testing.T) {
 		}
 	}
 	require.Equal(t, []uint32{7, 3, 5}, order)
+}
+
+func TestEachResponseEndsItsTLSRecord(t *testing.T) {
+	server := startServer(t, true, Options{})
+	server.address = server.tlsAddress
+	client := server.dialFrames()
+	_, config := getTLSConfigs()
+	config = config.Clone()
+	config.ServerName, config.NextProtos = "example.com", []string{http2.NextProtoTLS}
+	conn := tls.Client(client.conn, config)
+	client.writeRequest(1, "/data?3000")
+	client.writeRequest(3, "/data?30000")
+	client.writeRequest(5, "/playlist?500")
+	_, err := client.output.WriteTo(conn)
+	require.NoError(t, err)
+
+	// A read returns at most one record.
+	record := make([]byte, 1<<16)
+	for _, body := range [][]byte{testData[:500], testData[:3000]} {
+		size, err := conn.Read(record)
+		require.NoError(t, err)
+		require.True(t, bytes.HasSuffix(record[:size], body), "record has %d bytes, body has %d", size, len(body))
+	}
 }
 
 func TestResetDiscardsUnsentBytes(t *testing.T) {
