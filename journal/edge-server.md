@@ -26,7 +26,8 @@ With 500 viewers, this design took 69 to 72 µs where net/http took 276 to 313; 
 
 ## Changes, each by itself
 
-HTTP/2 with TLS and preload hints, 4,000 or 5,000 viewers on two cores, unless stated.
+HTTP/2 with TLS and preload hints, 4,000 or 5,000 viewers on two cores, unless stated. Except for the shaped viewers,
+these rows did not use `edgebench`: a temporary driver fed the edge 37.5 kB parts directly, with no cluster behind it.
 
 | Change | Before | After | Kept |
 |---|---|---|---|
@@ -70,6 +71,9 @@ quiet moment of the machine), which does not justify assembly and unsafe pointer
 
 ## What is left
 
+- One search with `edgebench compare` gave 3,373 viewers per core against the bare loop's 4,519 over HTTP/2 with TLS,
+  which is 75% and misses the goal; HTTP/1.1 reached 85%. The gap is the copies and objects of `crypto/tls`, which the
+  bare loop bypasses, and the cache misses of real connection state.
 - Go's AES-GCM seals 2.9 GB/s here and does not use VAES. It is a quarter of the cost, for the roofline loop too.
 - Waking a request allocates nothing, but receiving one does: 6 allocations and 260 bytes per viewer-part, all inside
   `x/net/http2` (frames, decoded paths) and `crypto/tls`. Removing them needs our own parsers.
