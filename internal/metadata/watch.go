@@ -20,6 +20,8 @@ const (
 // errHistoryLost means that the watch cannot resume from the cache's revision, so the table must be read again.
 var errHistoryLost = errors.New("etcd has no history from the cached revision")
 
+var errMemberChanged = errors.New("the watched etcd member is slower than another")
+
 // watcher is the state of Table.Run.
 type watcher[T any] struct {
 	table *Table[T]
@@ -34,6 +36,9 @@ func (t *Table[T]) Run(ctx context.Context) {
 	watcher := watcher[T]{table: t}
 	for {
 		err := watcher.synchronize(ctx)
+		if errors.Is(err, errMemberChanged) {
+			continue
+		}
 		if errors.Is(err, errHistoryLost) {
 			watcher.revision = 0
 		}
@@ -109,6 +114,7 @@ func (w *watcher[T]) sharesHistory(result probe, knownRevision int64) bool {
 // watchStream adapts a gRPC watch to a channel, which is closed after err is set.
 type watchStream struct {
 	etcdserverpb.Watch_WatchClient
+	member    *member
 	responses chan *etcdserverpb.WatchResponse
 	err       error
 }
@@ -118,7 +124,7 @@ func (w *watcher[T]) openStream(ctx context.Context, member *member) (*watchStre
 	if err != nil {
 		return nil, err
 	}
-	stream := &watchStream{Watch_WatchClient: client, responses: make(chan *etcdserverpb.WatchResponse)}
+	stream := &watchStream{Watch_WatchClient: client, member: member, responses: make(chan *etcdserverpb.WatchResponse)}
 	go func() {
 		defer close(stream.responses)
 		for stream.err == nil {
@@ -177,12 +183,14 @@ func (w *watcher[T]) followUntilProbe(ctx context.Context, stream *watchStream) 
 		probeResult <- err
 	})
 	defer timer.Stop()
+	var respondedAt time.Time
 	for {
 		select {
 		case response := <-stream.responses:
 			if err := w.applyResponse(stream, response); err != nil {
 				return probe{}, err
 			}
+			respondedAt = time.Now()
 		case err := <-probeResult:
 			if err != nil {
 				// The stream is kept: it may still work, and opening another would add to an overload.
@@ -192,6 +200,10 @@ func (w *watcher[T]) followUntilProbe(ctx context.Context, stream *watchStream) 
 			}
 			if !w.sharesHistory(next, knownRevision) {
 				return probe{}, fmt.Errorf("%w: the cluster was rebuilt or restored", errHistoryLost)
+			}
+			// Requests have left the watched member. Waiting for its timeout would delay the next change.
+			if next.member != stream.member && respondedAt.Before(next.startedAt) {
+				return probe{}, errMemberChanged
 			}
 			return next, nil
 		}
