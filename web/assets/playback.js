@@ -8,14 +8,13 @@ import { EdgeList } from "./edges.js";
 /** hls.js, loaded as a classic script. */
 const Hls = /** @type {any} */ (globalThis).Hls;
 
-/** docs/watch-page.md gives the reason for each setting. */
+/** docs/watch-page.md gives the reason for each setting, and for leaving backBufferLength unset. */
 const settings = {
   maxLiveSyncPlaybackRate: 1.1,
   liveSyncDuration: 1.5,
   liveMaxLatencyDuration: 3,
   liveSyncOnStallIncrease: 0,
   errorPenaltyExpireMs: 3000,
-  backBufferLength: 10,
   cmcd: { includeKeys: ["bl", "br", "bs", "mtp", "su"] },
 };
 
