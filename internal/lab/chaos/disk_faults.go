@@ -24,20 +24,12 @@ const (
 	corruptionSpacing = 256 << 10
 )
 
-func (j *injection) listDisks() ([]*disk, error) {
-	disks := make([]*disk, len(j.nodes))
-	for index, node := range j.nodes {
-		if disks[index] = j.disks[node.Name]; disks[index] == nil {
-			return nil, fmt.Errorf("%s has no disk; only origins and control nodes do", node.Name)
-		}
-	}
-	return disks, nil
-}
-
 // repeatOnDisks applies a step to each target's disk, again and again for the fault's duration.
 func (j *injection) repeatOnDisks(ctx context.Context, step func(*disk) error, interval time.Duration) error {
-	if _, err := j.listDisks(); err != nil {
-		return err
+	for _, node := range j.nodes {
+		if j.disks[node.Name] == nil {
+			return fmt.Errorf("%s has no disk; only origins and control nodes do", node.Name)
+		}
 	}
 	j.begin(ctx)
 	ctx, cancel := context.WithTimeout(ctx, j.fault.Duration)

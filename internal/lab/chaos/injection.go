@@ -112,16 +112,12 @@ func (j *injection) getTimeUntilPart() time.Duration {
 	}
 	offset := time.Duration(j.partIndex) * media.PartTarget
 	if j.random.IntN(2) == 0 {
-		offset += media.PartTarget - frameDuration + j.drawDuration(0, commitWindow)
+		offset += media.PartTarget - frameDuration + drawDuration(j.random, 0, commitWindow)
 	} else {
-		offset += j.drawDuration(0, media.PartTarget)
+		offset += drawDuration(j.random, 0, media.PartTarget)
 	}
 	elapsed := history.Now().Sub(history.Time(session.StartTime.UnixMicro())) - encoder.IngestDelay
 	return (offset - elapsed%segmentDuration + segmentDuration) % segmentDuration
-}
-
-func (j *injection) drawDuration(low, high time.Duration) time.Duration {
-	return drawDuration(j.random, low, high)
 }
 
 func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {

@@ -122,6 +122,7 @@ func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 	return nil
 }
 
+// runFaults injects the faults in order, and lets the cluster recover after each.
 func (i *Injector) runFaults(ctx context.Context) error {
 	startTime, random := time.Now(), rand.New(rand.NewPCG(i.scenario.Seed, 0))
 	for index, fault := range i.scenario.Faults {

@@ -29,7 +29,7 @@ func (j *injection) killNodes(ctx context.Context) error {
 	}
 
 	retrievals := j.listRetrievals(ctx)
-	successorDelay := j.drawDuration(0, maxSuccessorDelay)
+	successorDelay := drawDuration(j.random, 0, maxSuccessorDelay)
 	j.begin(ctx)
 	err := forEachNode(j.nodes, func(node *launcher.Node) error {
 		if node == j.successor {

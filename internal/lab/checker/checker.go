@@ -177,7 +177,7 @@ func (c *checker) handleMedia(e *exchange) {
 		c.checkUnchanged(e, &e.channel.getInit(e.name).media)
 		return
 	}
-	c.measureViewerInterval(e)
+	c.measureViewerInterval(e.viewer, e.EndTime)
 	segment := c.getSegment(e.channel, e.position.Sequence)
 	if segment == nil || !c.checkTimeline(e, segment, e.timeline) {
 		return

@@ -112,13 +112,8 @@ func isUnshapedPlayer(viewer *viewerState) bool {
 	return !viewer.IsShaped && !viewer.hasEnded && viewer.Client != history.ClientMinimal
 }
 
-func (c *checker) measureViewerInterval(e *exchange) { c.addViewerInterval(e.viewer, e.EndTime) }
-
-func (c *checker) measureFinalViewerInterval(viewer *viewerState) {
-	c.addViewerInterval(viewer, min(viewer.LeaveTime, c.now))
-}
-
-func (c *checker) addViewerInterval(viewer *viewerState, end history.Time) {
+// measureViewerInterval handles the arrival of media, or the end of the session.
+func (c *checker) measureViewerInterval(viewer *viewerState, end history.Time) {
 	if fault := c.faults.findLatest(end); fault != nil && isUnshapedPlayer(viewer) && viewer.lastMediaTime != 0 {
 		fault.ViewerInterval = max(fault.ViewerInterval, end.Sub(viewer.lastMediaTime))
 	}

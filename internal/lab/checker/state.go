@@ -209,7 +209,7 @@ func (c *checker) getViewer(source int, id uint64) *viewerState {
 func (c *checker) retireViewers(limit history.Time) {
 	for key, viewer := range c.viewers {
 		if max(viewer.lastEventTime, viewer.LeaveTime) < limit {
-			c.measureFinalViewerInterval(viewer)
+			c.measureViewerInterval(viewer, min(viewer.LeaveTime, c.now))
 			c.finishQuality(viewer)
 			delete(c.viewers, key)
 		}

@@ -118,6 +118,9 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	if fault.Action.HasTargets() {
 		v.require(len(fault.Targets) > 0, path+"targets", "empty", "a list such as [writer]")
 	}
+	if fault.Action == ActionRandom {
+		v.require(fault.Duration > 0, path+"duration", fault.Duration, "the time for which faults are drawn")
+	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
 			TargetSuccessor, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetAll)
