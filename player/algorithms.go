@@ -68,7 +68,7 @@ func buildVaselka(parameters *parameterReader, random *rand.Rand) strategy {
 		maxWindow:          parameters.get("max_window", 80e3, 30e3, 500e3),
 		committedByteCount: parameters.get("committed_bytes", 200e3, 0, 500e3),
 		silenceTimeout:     parameters.getDuration("timeout", 0.65, 0.6, 600),
-		attemptInterval:    parameters.getDuration("attempt_interval", 0.45, 0.1, 2),
+		attemptInterval:    parameters.getDuration("attempt_interval", 1, 0.1, 2),
 	}
 }
 
