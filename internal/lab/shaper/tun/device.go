@@ -20,7 +20,7 @@ const (
 	tickInterval = 250 * time.Microsecond
 	// maxIdleTime keeps an idle device from looking late, and bounds the time that Network.Close waits.
 	maxIdleTime = LateThreshold / 4
-	// maxReadCount lets due packets leave during a long burst.
+	// maxReadCount bounds the packets that share one reading of the clock.
 	maxReadCount = 128
 )
 
@@ -81,16 +81,23 @@ func (d *device) addRoute(attachment *Attachment, host address) (*route, error) 
 	return nil, fmt.Errorf("all %d addresses of a packet-level shaper device are in use", routeIndexLimit-firstRouteIndex)
 }
 
+// run gives reading priority. A thread that falls behind then holds its backlog itself, where Statistics sees it,
+// and every packet still meets the trace at the time that it was sent.
 func (d *device) run() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for !d.network.isClosed.Load() && d.err == nil {
 		d.now = d.network.getTime()
-		d.scheduler.RunUntil(d.now)
-		switch count := d.readPackets(); {
-		case count == 0:
-			d.kernel.waitUntilReadable(min(max(d.scheduler.GetNextTime()-d.now, tickInterval), maxIdleTime))
-		case count < maxReadCount:
+		d.scheduler.RunUntil(min(d.now-tickInterval, d.scheduler.GetNextTime()) + tickInterval)
+		isIdle := d.readPackets() == 0
+		for len(d.batch) == maxReadCount {
+			d.readPackets()
+		}
+		switch nextTime := d.scheduler.GetNextTime(); {
+		case nextTime <= d.now:
+		case isIdle:
+			d.kernel.waitUntilReadable(max(min(nextTime, d.now+maxIdleTime)-d.now, tickInterval))
+		default:
 			sleep(tickInterval - (d.network.getTime() - d.now))
 		}
 	}
@@ -205,7 +212,7 @@ func (l *delayLine) add(arrivalTime time.Duration, added *packet) bool {
 
 func (l *delayLine) deliverDue() {
 	for l.packets.Len() > 0 {
-		if arrivalTime := l.packets.At(0).arrivalTime; arrivalTime > l.device.now {
+		if arrivalTime := l.packets.At(0).arrivalTime; arrivalTime > l.device.scheduler.Now() {
 			l.timer.Set(arrivalTime)
 			return
 		}
