@@ -18,7 +18,8 @@ type TCPConfig struct {
 	// UnsentLimit is TCP_NOTSENT_LOWAT, which bounds the bytes that wait in the socket, where a cancel cannot remove
 	// them. With 0, the socket accepts every response at once.
 	UnsentLimit int
-	// HasTLS adds the TLS 1.3 handshake, and delivers bytes only in whole records.
+	// HasTLS adds the TLS 1.3 handshake, and delivers bytes only in whole records. A message ends its last record,
+	// as a response of the edge does (journal/tls-records.md).
 	HasTLS bool
 }
 
@@ -26,6 +27,8 @@ const (
 	// packetHeaderSize counts IPv4, TCP and the timestamp option.
 	packetHeaderSize = 52
 	segmentSize      = MaxPacketSize - packetHeaderSize
+	// tlsHandshakeSize is a server's first flight: a hybrid key share and a chain of two certificates.
+	tlsHandshakeSize = 4000
 )
 
 // Handler receives the events of a Connection. It may call the connection's methods.
@@ -58,9 +61,6 @@ type Connection struct {
 func Connect(scheduler *Scheduler, path *Path, config TCPConfig, handler Handler) *Connection {
 	c := &Connection{scheduler: scheduler, config: config, handler: handler, isOpen: true}
 	c.output.unsentLimit = config.UnsentLimit
-	if config.HasTLS {
-		c.output.records = &recordLayer{}
-	}
 	c.timer = scheduler.NewTimer(c.run)
 	c.uplink.start(scheduler.Now(), path)
 	c.sender.initialize(path, &c.uplink, &c.output, config)
@@ -86,7 +86,7 @@ func (c *Connection) Write(stream uint32, size int, isUrgent bool) {
 	isSocketFull := len(c.output.pending) > 0
 	c.output.add(message{stream: stream, isUrgent: isUrgent, size: max(1, size)})
 	if !isSocketFull {
-		c.sender.fillSocket(c.scheduler.Now())
+		c.sender.fillSocket()
 		c.schedule()
 	}
 }
@@ -144,12 +144,12 @@ func (c *Connection) runUplink(now time.Duration) {
 // deliver reports the bytes that have arrived in order.
 func (c *Connection) deliver() {
 	receivedOffset := c.sender.receiver.nextOffset
-	if records := c.output.records; records != nil {
-		receivedOffset = records.getReadableOffset(receivedOffset)
-	}
 	for c.isOpen && c.output.fragments.Len() > 0 {
 		f := *c.output.fragments.At(0)
 		size, isReceived := min(receivedOffset, f.end)-f.start, receivedOffset >= f.end
+		if c.config.HasTLS && !isReceived {
+			size -= size % (tlsRecordSize + tlsRecordOverhead)
+		}
 		if f.start+size <= c.reportedOffset {
 			return
 		}

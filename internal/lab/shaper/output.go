@@ -3,14 +3,18 @@ package shaper
 import (
 	"math"
 	"slices"
-	"time"
 
 	"vaselka/internal/lab/ring"
 )
 
-// socketBufferSize is the unit in which Linux accepts a write. It checks TCP_NOTSENT_LOWAT only before it allocates
-// another buffer, so a socket holds up to this much more than the limit.
-const socketBufferSize = 45 * segmentSize
+const (
+	// socketBufferSize is the unit in which Linux accepts a write. It checks TCP_NOTSENT_LOWAT only before it
+	// allocates another buffer, so a socket holds up to this much more than the limit.
+	socketBufferSize = 45 * segmentSize
+
+	tlsRecordSize     = 16384
+	tlsRecordOverhead = 22
+)
 
 // message is one Write.
 type message struct {
@@ -37,8 +41,6 @@ type output struct {
 	// fragments holds what the socket has accepted and the client has not read.
 	fragments ring.Queue[fragment]
 	endOffset int64
-	// records is nil without TLS.
-	records *recordLayer
 }
 
 func (o *output) add(added message) {
@@ -69,8 +71,7 @@ func (o *output) isWritable(sentOffset int64) bool {
 }
 
 // fill moves pending bytes to the socket.
-func (o *output) fill(now time.Duration, sentOffset int64) {
-	startOffset := o.endOffset
+func (o *output) fill(sentOffset int64) {
 	for room := o.getRoom(sentOffset); room > 0 && len(o.pending) > 0; {
 		m := &o.pending[0]
 		size := min(room, m.size-m.acceptedSize)
@@ -81,9 +82,6 @@ func (o *output) fill(now time.Duration, sentOffset int64) {
 		if m.acceptedSize += size; isLast {
 			o.pending = slices.Delete(o.pending, 0, 1)
 		}
-	}
-	if o.records != nil {
-		o.records.addWrite(now, byteRange{startOffset, o.endOffset})
 	}
 }
 
