@@ -1,0 +1,100 @@
+# How the player fetches
+
+## Problem
+
+A part exists 500 ms after its first frame was captured and must be on screen by 3 s, so the network has 2.5 s. A
+player that asks for a part only after a playlist has listed it spends a round trip on every 200 ms of media. A player
+that asks for a lot in advance fills a queue that it cannot empty: bytes that have left the edge cannot be cancelled.
+
+All figures are simulated: 310 traces, reference mix, mean of four seeds, one change at a time from the chosen design
+(94.80% at 3,090 kbit/s). The mean of four seeds varies by about 0.02 points.
+
+## Hinted parts against the chunked segment
+
+| Option | Deal reach | kbit/s | Median stall ratio |
+|---|--:|--:|--:|
+| One listed part at a time, as hls.js | 93.89% | 2,899 | 1.31% |
+| One part at a time, up to the hint, as ExoPlayer | 93.96% | 3,006 | 1.29% |
+| The chunked segment, as dash.js | 94.62% | 3,041 | 0.87% |
+| **Parts requested one round trip before they exist, within a window** | **94.80%** | **3,090** | **0.71%** |
+| The same, one second before they exist | 94.78% | 3,041 | 0.69% |
+| The same, with a window of 60 kB plus 1 s | 94.10% | 3,068 | 0.85% |
+
+The chunked segment needs a fifth of the media requests, but it is a window of a whole second that the edge keeps
+filling during an outage. All four modes are in `fetch.go`, because the baselines use them.
+
+Requests beyond the hint use predicted URLs. That is not HLS, but it works through any cache, since the edge holds such
+a request and answers 404 if the part will never exist. It is what keeps up with a 320 ms round trip, and what lets a
+new connection ask for media without waiting for a playlist.
+
+## The first design collapsed on slow links
+
+The first player (`b4c450b`) cancelled a segment once it was past its deadline and requested the next one. On a
+150 kbit/s link the cancelled bytes still had to cross, their replacements were late in turn, and some 3G traces had a
+deal reach of 0 against a ceiling of 40%. The handshakes of its reconnects queued behind the same bytes. Since then the
+lowest rung is never cancelled: the player skips only when it makes a new request, and the window follows the measured
+rate. On the tuning half, that took the mix from 93.52% to 94.04%, and the 3G set from 7.2 to 3.6 points under its ceiling.
+
+| Detail | Without it |
+|---|--:|
+| Skip to a later segment when this one cannot be on time | 93.92% |
+| Send a playlist request ahead of a late, unlisted part. Otherwise the part waits, unplayable, for a playlist that is queued behind more media. | 94.74% |
+| Ignore the rate of a part that an outage delayed. Otherwise the player skips over a second that it could have shown. | 94.77% |
+
+## Abandoning and refetching on the lowest rung
+
+| Option | Deal reach | kbit/s | Median stall ratio |
+|---|--:|--:|--:|
+| Never | 94.68% | 3,014 | 0.81% |
+| Cancel everything outstanding | 94.79% | 3,091 | 0.78% |
+| **Keep up to 200 kB that is already on its way, and refetch behind it** | **94.80%** | **3,090** | **0.71%** |
+
+I expected this to be the largest gain, and it is one of the smallest. A socket holds up to 80 kB that a cancel does not
+remove, and in an outage the cancel itself does not get through. Those bytes arrive anyway, so they may as well be played.
+
+## Reconnecting against waiting for TCP
+
+After heavy loss the old connection's retransmission timer has doubled, so it can stay silent for as long again as the
+outage. The player races new connections against it, and keeps whichever delivers first. Counts exclude the two
+connections of startup.
+
+| Option | Deal reach | Attempts per viewer-minute | Completed handshakes per viewer-minute |
+|---|--:|--:|--:|
+| Wait | 94.11% | 0 | 0 |
+| An attempt every 150 ms | 94.80% | 12.7 | 0.20 |
+| Every 450 ms | 94.80% | 5.8 | 0.19 |
+| **Every second** | **94.80%** | **3.2** | **0.19** |
+
+Nearly all attempts are SYNs sent into an outage. Those that do reach a server were another matter: when every edge
+answered 503, 24,000 players opened 18,000 connections a second. Such attempts now back off to 8 s, and a player stays
+on an edge that still answers (`TestServiceOutageCausesLessLoadThanPlayback`).
+
+## The edge's socket
+
+| Setting | Deal reach | kbit/s |
+|---|--:|--:|
+| **BBR, 16 KiB unsent limit** | **94.80%** | **3,090** |
+| CUBIC | 94.74% | 3,103 |
+| 128 KiB unsent limit | 94.78% | 3,091 |
+| No unsent limit | 94.77% | 3,090 |
+
+The send buffer hardly matters, because the player's window already bounds it. TLS records matter a great deal. While a
+playlist shared its record with the first 16 kB of the part behind it, the player took that delay for a queue and for
+the live edge: 94.18% at 2,808 kbit/s. The edge now ends a record with each response.
+
+## Tried without a gain
+
+These were measured on earlier versions, each against its own control, and were not committed.
+
+| Idea | Change in deal reach |
+|---|--:|
+| Minimum retransmission timeout of 30 ms, maximum of 1 s, or linear timeouts | -0.04 to 0 |
+| A window sized by the peak rate, so that loss does not shrink it | -0.07 to -0.03 |
+| A window that shrinks while nothing arrives | -0.02 to +0.01 |
+| A new connection after each abandoned segment | -0.02 |
+| A new connection whenever parts lag and its handshake is quick | -0.22 to -0.05 |
+| A longer lookahead on the lowest rung | -0.01 |
+| Fewer playlists on slow links | -0.01 to 0 |
+
+Duplicating requests on two connections was not built. Squaring every loss rate, which is more than it could achieve,
+gains 0.21 points.
