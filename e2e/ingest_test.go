@@ -245,3 +245,21 @@ func TestRealEncodersSurviveTheDeathOfTheWriter(t *testing.T) {
 		channel.checkDecoding(t, "144p", "1/30", false)
 	}
 }
+
+func TestBrowserPlaysOnWhenAudioStops(t *testing.T) {
+	cluster := startCluster(t, launcher.Config{})
+	for _, channelCount := range []string{"1", "2", "6"} {
+		t.Run("channels-"+channelCount, func(t *testing.T) {
+			t.Parallel()
+			channel := createIngestChannel(t, cluster, "audio-"+channelCount)
+			startFFmpeg(t, "-re -f lavfi -i testsrc2=size=256x144:rate=30"+audioInput+":duration=6"+videoOptions+
+				" -g 30 -c:a aac -ac "+channelCount+" -max_interleave_delta 100000 -f flv rtmp"+channel.ingestPath)
+			channel.waitForSegments(t, "144p", 2)
+			page := openWatchPage(t, cluster, channel.ChannelName)
+			require.NoError(t, page.Evaluate(t.Context(), `void (globalThis.firstSession = playback.hls)`, nil))
+			waitForScript(t, page, "video.getVideoPlaybackQuality().totalVideoFrames > 300")
+			assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "one hls.js session plays throughout")
+			channel.checkDecoding(t, "144p", "1/30", true)
+		})
+	}
+}

@@ -78,8 +78,10 @@ func (s *simulator) checkRungContent(rungIndex int) {
 			lastVideo, isMarked = frame, false
 		}
 		for _, frame := range audio {
-			s.checkOrder(lastAudio, frame)
-			lastAudio = frame
+			if !frame.isSilence {
+				s.checkOrder(lastAudio, frame)
+				lastAudio = frame
+			}
 		}
 	}
 }

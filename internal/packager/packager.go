@@ -178,7 +178,10 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	} else if record.Kind != media.KindEnd {
 		record.InitSections = s.initSections
 	}
-	if record.Kind != media.KindEnd {
+	if record.Kind == media.KindEnd {
+		// A session that has no record must not remove the rungs whose viewers wait for the end.
+		record.Ladder = p.last.Ladder
+	} else {
 		record.Cues = p.takeCues(&record.Header, progress.StartTime)
 	}
 	record.ResumeState = p.encodeState()

@@ -323,3 +323,15 @@ func BenchmarkCopySecond(b *testing.B) {
 		media.Checksum(buffer)
 	}
 }
+
+func TestEndKeepsTheRungsOfTheLastRecord(t *testing.T) {
+	settings := getDefaultSettings()
+	s := newSimulator(t, settings)
+	s.runFor(2 * time.Second)
+	settings.rungCount = 1
+	s.startSession(settings)
+	s.packager.End(s.now)
+	s.collectOutputs()
+	require.Equal(t, media.KindEnd, s.getLastRecord().Kind)
+	require.Len(t, s.getLastRecord().Ladder, 3)
+}

@@ -87,8 +87,7 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 // buildPayload moves the frames before endTime out of the queues and into a record. It copies each of them once.
 func (p *Packager) buildPayload(header media.Header, timeOffset, endTime int64) *media.Record {
 	s := p.session
-	s.audio.dropFrames(s.audio.countFramesBefore(s.audioStartTime))
-	audio := s.audio.frames[:s.audio.countFramesBefore(endTime)]
+	audio := s.takeAudio(endTime)
 	record := &media.Record{Header: header}
 	record.Parts = make([]media.RungPart, len(s.rungs))
 	for index := range s.rungs {
@@ -115,10 +114,6 @@ func (p *Packager) buildPayload(header media.Header, timeOffset, endTime int64) 
 	p.payloadSlices = p.payloadSlices[:0]
 	for index := range record.Parts {
 		record.Parts[index].Checksum = media.Checksum(record.GetPart(index))
-	}
-	if len(audio) > 0 {
-		s.audioStartTime = audio[len(audio)-1].DecodeTime + 1
-		s.audio.dropFrames(len(audio))
 	}
 	return record
 }

@@ -59,6 +59,7 @@ func TestHostFaultsAreMarkedAndRecoveredFrom(t *testing.T) {
 			func() { s.timeShift -= rapid.Int64Range(3_000_000, 4_000_000).Draw(t, "backwardJump") },
 			func() { s.clockOffset += drawDuration(t, 20*time.Second) - 10*time.Second },
 			func() { s.omitsKeyframes = !s.omitsKeyframes },
+			func() { s.isAudioStopped = !s.isAudioStopped },
 			func() { s.isRungStopped[rapid.IntRange(0, 2).Draw(t, "stoppedRung")] = true },
 			func() { clear(s.isRungStopped[:]) },
 			s.takeOver,

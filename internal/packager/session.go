@@ -43,6 +43,9 @@ type session struct {
 	isAtAnchor bool
 	// audioStartTime is the lowest decode time that the next audio frame may have.
 	audioStartTime int64
+	// isAudioStopped reports that parts carry silentFrame in place of the encoder's audio.
+	isAudioStopped bool
+	silentFrame    media.Frame
 
 	clock captureClock
 	// resumptionTime is the arrival time of the first frame of the current burst after a loss.
@@ -52,6 +55,7 @@ type session struct {
 
 func newSession(id uint64, format media.Format) (*session, error) {
 	s := &session{id: id, format: format, ladder: format.GetLadder(), rungs: make([]track, len(format.Video))}
+	s.silentFrame = buildSilentFrame(format.AudioConfig)
 	hash := sha256.New()
 	for index := range format.Video {
 		section, err := fmp4.BuildInitSection(&format.Video[index], format.AudioConfig)

@@ -22,6 +22,8 @@ const (
 
 var epoch = time.Date(2026, 6, 1, 12, 0, 0, 0, time.UTC)
 
+var silentStereoFrame = []byte{0x20, 0, 0, 0, 0, 0, 0x0e}
+
 // hostSettings describes a simulated encoder session.
 type hostSettings struct {
 	rungCount int
@@ -89,9 +91,12 @@ type simulator struct {
 	// sentCount is the number of unacknowledged entries that the current packager has received.
 	sentCount int
 
-	isStalled        bool
-	isRungStopped    [media.MaxRungCount]bool
-	omitsKeyframes   bool
+	isStalled      bool
+	isRungStopped  [media.MaxRungCount]bool
+	omitsKeyframes bool
+	isAudioStopped bool
+	// audioBurstSize is the number of video frames that audio waits for, before it is sent at once.
+	audioBurstSize   int
 	trueCaptureTimes map[frameIdentity]time.Time
 }
 
@@ -145,9 +150,12 @@ func (s *simulator) step() {
 	captureTime := s.sessionStart.Add(time.Duration(float64(elapsed) / s.clockRate))
 	s.advanceTo(captureTime.Add(uplinkDelay))
 	startTime, endTime := s.getDecodeTime(s.videoIndex), s.getDecodeTime(s.videoIndex+1)
-	for ; s.hasAudio && int64(s.audioIndex)*audioFrameDuration < endTime; s.audioIndex++ {
+	isAudioDue := s.hasAudio && s.videoIndex%max(s.audioBurstSize, 1) == 0
+	for ; isAudioDue && int64(s.audioIndex)*audioFrameDuration < endTime; s.audioIndex++ {
 		frame := media.Frame{Track: media.AudioTrack, DecodeTime: int64(s.audioIndex) * audioFrameDuration, Duration: audioFrameDuration}
-		s.writeFrame(frame, s.audioIndex, captureTime)
+		if !s.isAudioStopped {
+			s.writeFrame(frame, s.audioIndex, captureTime)
+		}
 	}
 	for rung := range s.rungCount {
 		frame := media.Frame{Track: rung, DecodeTime: startTime, Duration: uint32(endTime - startTime)}
@@ -225,6 +233,8 @@ type packagedFrame struct {
 	frameIdentity
 	decodeTime int64
 	isKeyframe bool
+	// isSilence marks an audio frame that the packager inserted. It has no identity.
+	isSilence bool
 }
 
 // readPart parses one rung of the record at outputIndex.
@@ -240,8 +250,10 @@ func (s *simulator) readPart(outputIndex, rungIndex int) (video, audio []package
 	require.NoError(s.t, err)
 	for _, frame := range frames {
 		parsed := packagedFrame{decodeTime: frame.DecodeTime, isKeyframe: frame.IsKeyframe}
-		_, err := binary.Decode(frame.Data, binary.BigEndian, &parsed.frameIdentity)
-		require.NoError(s.t, err)
+		if parsed.isSilence = bytes.Equal(frame.Data, silentStereoFrame); !parsed.isSilence {
+			_, err := binary.Decode(frame.Data, binary.BigEndian, &parsed.frameIdentity)
+			require.NoError(s.t, err)
+		}
 		if frame.Track == media.AudioTrack {
 			audio = append(audio, parsed)
 		} else {

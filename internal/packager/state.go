@@ -21,6 +21,7 @@ func (p *Packager) encodeState() []byte {
 	encoder.Bool(s.hasStarted)
 	encoder.Int(s.cutTime)
 	encoder.Int(s.audioStartTime - s.cutTime)
+	encoder.Bool(s.isAudioStopped)
 	encoder.Uint(max(s.nextMarkEntry, s.nextEntry))
 	encoder.Uint(s.audio.getNextEntry(s.nextEntry))
 	for index := range s.rungs {
@@ -55,7 +56,7 @@ func (p *Packager) decodeState(state []byte) error {
 		return err
 	}
 	s.hasStarted, s.cutTime = decoder.Bool(), decoder.Int()
-	s.audioStartTime = s.cutTime + decoder.Int()
+	s.audioStartTime, s.isAudioStopped = s.cutTime+decoder.Int(), decoder.Bool()
 	s.nextMarkEntry, s.audio.nextEntry = decoder.Uint(), decoder.Uint()
 	for index := range s.rungs {
 		s.rungs[index] = track{nextEntry: decoder.Uint(), isPresent: decoder.Bool(), endTime: s.cutTime + decoder.Int()}

@@ -1,0 +1,68 @@
+package packager_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+)
+
+// checkAudioCoverage checks that audio lacks no whole frame and reaches the newest part, and counts the silent frames.
+func (s *simulator) checkAudioCoverage() (silentCount int) {
+	var last packagedFrame
+	for outputIndex := range s.outputs {
+		_, audio := s.readPart(outputIndex, 0)
+		for _, frame := range audio {
+			if last.decodeTime != 0 {
+				require.Less(s.t, frame.decodeTime-last.decodeTime, int64(2*audioFrameDuration))
+			}
+			if last = frame; frame.isSilence {
+				silentCount++
+			}
+		}
+	}
+	record := s.getLastRecord()
+	require.InDelta(s.t, record.MediaTime+record.Duration, last.decodeTime, 2*audioFrameDuration)
+	return silentCount
+}
+
+func TestMissingAudioBecomesSilence(t *testing.T) {
+	for _, duration := range []time.Duration{300 * time.Millisecond, 5 * time.Second} {
+		s := newSimulator(t, getDefaultSettings())
+		s.runFor(2 * time.Second)
+		s.isAudioStopped = true
+		s.runFor(duration)
+		if duration > time.Second {
+			s.takeOver()
+			s.runFor(time.Second)
+			s.checkAudioCoverage()
+			duration += time.Second
+		}
+		s.isAudioStopped = false
+		s.runFor(2 * time.Second)
+		s.checkInvariants()
+		assert.InDelta(t, media.DurationToTicks(duration)/audioFrameDuration, s.checkAudioCoverage(), 4)
+	}
+}
+
+func TestLateAudioIsKept(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.audioBurstSize = 36
+	s.runFor(10 * time.Second)
+	s.checkNoLoss()
+}
+
+func TestLateAudioResumesAfterSilence(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.audioBurstSize, s.isAudioStopped = 30, true
+	s.runFor(3 * time.Second)
+	s.isAudioStopped = false
+	s.runFor(3 * time.Second)
+	s.audioBurstSize = 1
+	s.runFor(time.Second)
+	s.checkInvariants()
+	assert.InDelta(t, 3*media.Timescale/audioFrameDuration, s.checkAudioCoverage(), 12)
+}
