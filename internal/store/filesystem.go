@@ -29,6 +29,8 @@ type File interface {
 	Append(slices [][]byte) error
 	// Sync returns once everything appended survives a power loss.
 	Sync() error
+	// Truncate removes the bytes from size on.
+	Truncate(size int64) error
 }
 
 // Directory is a FileSystem on the operating system's disk.

@@ -131,7 +131,7 @@ func (s *Store) WriteBatch(entries []Entry, now time.Duration) error {
 			return err
 		}
 	}
-	file := s.active
+	file, syncedSize := s.active, s.active.size
 	buffers, locations := s.encodeBatch(file, entries)
 	err := file.Append(buffers)
 	if err == nil {
@@ -139,7 +139,8 @@ func (s *Store) WriteBatch(entries []Entry, now time.Duration) error {
 	}
 	if err != nil {
 		s.active = nil
-		return fmt.Errorf("store %d records: %w", len(entries), err)
+		// The batch may stay in the page cache, where the next process would read it and sync it without an error.
+		return errors.Join(fmt.Errorf("store %d records: %w", len(entries), err), file.Truncate(syncedSize))
 	}
 	s.addLocations(locations)
 	return nil

@@ -16,7 +16,8 @@ import (
 type FileSystem struct {
 	// IsFull makes an append write half of its bytes and fail.
 	IsFull bool
-	// IsSyncFailing makes a sync fail. As on Linux, the unsynced bytes are then dropped, and the next sync succeeds.
+	// IsSyncFailing makes a sync fail. As on ext4, the unsynced bytes then stay readable but never reach the disk,
+	// and the next sync succeeds.
 	IsSyncFailing bool
 	// IsSyncSkipped makes a sync return without effect, which models a crash that happens before it completes.
 	IsSyncSkipped bool
@@ -28,6 +29,8 @@ type file struct {
 	fileSystem *FileSystem
 	data       []byte
 	syncedSize int
+	// droppedStart and droppedEnd bound the bytes of a failed sync, which only the page cache holds.
+	droppedStart, droppedEnd int
 }
 
 // NewFileSystem returns an empty directory.
@@ -68,6 +71,7 @@ func (f *FileSystem) GetContent(name string) []byte { return f.files[name].data 
 func (f *FileSystem) LosePower(random *rand.Rand) {
 	for _, name := range f.sortNames() {
 		damaged := f.files[name]
+		clear(damaged.data[damaged.droppedStart:damaged.droppedEnd])
 		damaged.data = damaged.data[:damaged.syncedSize+random.IntN(len(damaged.data)-damaged.syncedSize+1)]
 		if tail := damaged.data[damaged.syncedSize:]; len(tail) > 0 && random.IntN(2) == 0 {
 			start := random.IntN(len(tail))
@@ -91,6 +95,7 @@ func (f *FileSystem) Clone() *FileSystem {
 	clone := NewFileSystem()
 	for name, original := range f.files {
 		data := bytes.Clone(original.data[:original.syncedSize])
+		clear(data[original.droppedStart:original.droppedEnd])
 		clone.files[name] = &file{fileSystem: clone, data: data, syncedSize: len(data)}
 	}
 	return clone
@@ -120,12 +125,18 @@ func (f *file) Sync() error {
 	if f.fileSystem.IsSyncSkipped {
 		return nil
 	}
-	unsynced := f.data[f.syncedSize:]
+	start := f.syncedSize
 	f.syncedSize = len(f.data)
-	if f.fileSystem.IsSyncFailing && len(unsynced) > 0 {
-		clear(unsynced)
+	if f.fileSystem.IsSyncFailing && start < len(f.data) {
+		f.droppedStart, f.droppedEnd = start, len(f.data)
 		return syscall.EIO
 	}
+	return nil
+}
+
+func (f *file) Truncate(size int64) error {
+	f.data, f.syncedSize = f.data[:size], min(f.syncedSize, int(size))
+	f.droppedStart, f.droppedEnd = min(f.droppedStart, int(size)), min(f.droppedEnd, int(size))
 	return nil
 }
 
