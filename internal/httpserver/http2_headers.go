@@ -51,6 +51,9 @@ func (p *http2Protocol) handleHeaderBlock(block headerBlock) error {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if block.streamID <= p.lastStreamID || block.streamID%2 == 0 {
+		if fields.hasMethod { // A request needs a new stream ID (RFC 9113 section 5.1.1).
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
 		return p.handleTrailers(block)
 	}
 	p.lastStreamID = block.streamID

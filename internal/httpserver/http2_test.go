@@ -210,6 +210,7 @@ func TestConnectionErrorsEndWithGoAway(t *testing.T) {
 		"interrupted block":  {func(c *frameClient) { startBlock(c); _ = c.WritePing(false, [8]byte{}) }, protocol},
 		"stray continuation": {func(c *frameClient) { _ = c.WriteContinuation(1, true, nil) }, protocol},
 		"even stream":        {func(c *frameClient) { c.writeRequest(2, "/") }, protocol},
+		"decreasing stream":  {func(c *frameClient) { c.writeRequest(3, "/hold"); c.writeRequest(1, "/") }, protocol},
 		"idle stream":        {func(c *frameClient) { _ = c.WriteRSTStream(1, http2.ErrCodeCancel) }, protocol},
 		"small frame size":   {func(c *frameClient) { _ = c.WriteSettings(http2.Setting{ID: http2.SettingMaxFrameSize}) }, protocol},
 		"large frame":        {func(c *frameClient) { _ = c.WriteData(1, false, make([]byte, 20000)) }, http2.ErrCodeFrameSize},
