@@ -76,9 +76,10 @@ func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
 	remainingDuration := sumDurations(listed)
 	for len(listed) > 0 {
 		segmentRecords := takeFirstSegment(listed)
+		segment := buildSegment(segmentRecords, rung, segmentRecords[0].Sequence < last.NextPosition().Sequence)
+		segment.MapURI = formatInitName(listed, rung)
 		listed = listed[len(segmentRecords):]
 		remainingDuration -= sumDurations(segmentRecords)
-		segment := buildSegment(segmentRecords, rung, segmentRecords[0].Sequence < last.NextPosition().Sequence)
 		if remainingDuration < int64(partListingSpan*last.TargetDuration*media.Timescale) {
 			segment.Parts = buildParts(segmentRecords, rung)
 		}
@@ -108,7 +109,6 @@ func buildSegment(records []*media.Record, rung string, isComplete bool) Segment
 	segment := Segment{
 		Sequence:           first.Sequence,
 		DiscontinuityCount: first.DiscontinuityCount,
-		MapURI:             Resource{Kind: ResourceInit, Timeline: first.Timeline, Rung: rung, InitID: first.InitID}.String(),
 		Date:               first.CaptureDate.Truncate(time.Millisecond),
 		Duration:           convertTicks(sumDurations(records)),
 	}
@@ -182,6 +182,14 @@ func collectCues(records []*media.Record) []media.Cue {
 		}
 	}
 	return cues
+}
+
+// formatInitName names the init section of the first of records whose ladder has the rung. A segment from before the
+// rung was added has none of its own, and players load the init section of a gap too.
+func formatInitName(records []*media.Record, rung string) string {
+	index := slices.IndexFunc(records, func(record *media.Record) bool { return record.Ladder.FindRung(rung) >= 0 })
+	record := records[max(index, 0)]
+	return Resource{Kind: ResourceInit, Timeline: record.Timeline, Rung: rung, InitID: record.InitID}.String()
 }
 
 func formatPartName(timeline media.TimelineID, rung string, position media.Position) string {

@@ -207,3 +207,15 @@ func FuzzParseResource(f *testing.F) {
 		}
 	})
 }
+
+func TestAddedRungNamesOnlyInitSectionsThatExist(t *testing.T) {
+	log := mediatest.NewLog(1, 100)
+	log.AppendParts(12)
+	for _, record := range log.Records[:10] {
+		record.Ladder, record.InitID = record.Ladder[:1], 2
+	}
+	segments := hls.BuildMediaPlaylist(log.Records, "480p").Segments
+	require.True(t, segments[0].IsGap)
+	assert.Equal(t, segments[2].MapURI, segments[0].MapURI)
+	assert.Equal(t, segments[2].MapURI, segments[1].MapURI)
+}
