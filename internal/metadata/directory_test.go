@@ -100,3 +100,18 @@ func TestExitOfAReplacedProcessKeepsItsSuccessorRegistered(t *testing.T) {
 	stopFirst()
 	waitForEdges(t, startDirectory(t, client), second)
 }
+
+func TestReplacedProcessRegistersAgainWhenItsSuccessorExits(t *testing.T) {
+	t.Parallel()
+	client := metadatatest.StartEtcd(t).NewClient(t)
+	directory := startDirectory(t, client)
+	first := topology.Node{Name: "edge-1", Role: topology.RoleEdge, BootID: 1}
+	second := topology.Node{Name: "edge-1", Role: topology.RoleEdge, BootID: 2}
+	metadatatest.RunInBackground(t, metadata.NewRegistration(client, first).Run)
+	waitForEdges(t, directory, first)
+	stopSecond := metadatatest.RunInBackground(t, metadata.NewRegistration(client, second).Run)
+	waitForEdges(t, directory, second)
+
+	stopSecond()
+	waitForEdges(t, directory, first)
+}

@@ -16,6 +16,9 @@ const (
 	// their own heartbeats.
 	leaseDuration   = 6 * time.Second
 	renewalInterval = time.Second
+	// verificationInterval separates the reads of the node's own key. A second process under the same name takes the
+	// key with it when it exits, while this one's lease stays alive.
+	verificationInterval = 10 * time.Second
 )
 
 // Registration keeps one node listed in the Directory, by a lease that it replaces whenever it has expired.
@@ -29,6 +32,7 @@ type Registration struct {
 	// isWritten reports that etcd has the current node and lease, and wasWritten that it ever had.
 	isWritten  bool
 	wasWritten atomic.Bool
+	verifiedAt time.Time
 }
 
 // NewRegistration returns the registration of node. It takes effect in Run, and replaces any of the same name.
@@ -91,7 +95,7 @@ func (r *Registration) refresh(ctx context.Context) error {
 		}
 		r.leaseID, r.isWritten = response.ID, false
 	}
-	if r.isWritten {
+	if r.isWritten && time.Since(r.verifiedAt) < verificationInterval {
 		return nil
 	}
 	return r.writeNode(ctx)
@@ -102,6 +106,9 @@ func (r *Registration) refresh(ctx context.Context) error {
 func (r *Registration) writeNode(ctx context.Context) error {
 	table := NewTable[topology.Node](r.client, selectNodeTable(r.node.Role))
 	entry, err := table.Get(ctx, r.node.Name)
+	if err == nil {
+		r.isWritten, r.verifiedAt = r.isWritten && entry.Exists() && entry.Value.BootID == r.node.BootID, time.Now()
+	}
 	for err == nil && !r.isWritten {
 		if r.wasWritten.Load() && entry.Exists() && entry.Value.BootID != r.node.BootID {
 			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
