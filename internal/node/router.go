@@ -30,6 +30,7 @@ func (r *routerRole) setUp(node *Node) error {
 	web.RegisterWatchPage(node.mux)
 	node.mux.Handle("/", router.New(router.Config{
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
+		IsCurrent: states.IsCurrent,
 		GetReport: func(nodeName string) (status.Report, bool) {
 			if report := reports.GetReport(nodeName); report != nil {
 				return *report, true

@@ -73,12 +73,13 @@ func (s *edgeSet) listCandidates() []*edgeLoad {
 	if !slices.ContainsFunc(candidates, func(edge *edgeLoad) bool { return edge.getSpareCapacity() > 0 }) {
 		candidates = slices.DeleteFunc(append(candidates, s.remote...), func(edge *edgeLoad) bool { return !edge.isUsable() })
 	}
-	isStale := func(edge *edgeLoad) bool { return edge.report.Channels[s.channel].IsStale }
-	if slices.ContainsFunc(candidates, func(edge *edgeLoad) bool { return !isStale(edge) }) {
-		return slices.DeleteFunc(candidates, isStale)
+	if slices.ContainsFunc(candidates, func(edge *edgeLoad) bool { return !s.isStale(edge) }) {
+		return slices.DeleteFunc(candidates, s.isStale)
 	}
 	return candidates
 }
+
+func (s *edgeSet) isStale(edge *edgeLoad) bool { return edge.report.Channels[s.channel].IsStale }
 
 // countNeededEdges returns the length of the shortest prefix of candidates that can carry the expected viewers.
 func (s *edgeSet) countNeededEdges(candidates []*edgeLoad, routerCount int) int {
@@ -102,10 +103,11 @@ func (s *edgeSet) drawEdges(random *rand.Rand) []*edgeLoad {
 		return nil
 	}
 	primary := s.drawMember(random)
-	isInOtherZone := func(edge *edgeLoad) bool { return edge.isUsable() && edge.node.Zone != primary.node.Zone }
 	isOther := func(edge *edgeLoad) bool { return edge.isUsable() && edge != primary }
+	isCurrent := func(edge *edgeLoad) bool { return isOther(edge) && (!s.isStale(edge) || s.isStale(primary)) }
+	isInOtherZone := func(edge *edgeLoad) bool { return isCurrent(edge) && edge.node.Zone != primary.node.Zone }
 	const drawCount = 8
-	for _, isAcceptable := range []func(*edgeLoad) bool{isInOtherZone, isOther} {
+	for _, isAcceptable := range []func(*edgeLoad) bool{isInOtherZone, isCurrent, isOther} {
 		for range drawCount {
 			if backup := s.drawMember(random); isAcceptable(backup) {
 				return []*edgeLoad{primary, backup}

@@ -31,6 +31,8 @@ type Config struct {
 	GetReport func(nodeName string) (status.Report, bool)
 	// GetLadder returns a channel's rungs, or none if it has no playlist.
 	GetLadder func(channel string) media.Ladder
+	// IsCurrent reports whether etcd has recently confirmed what GetLadder knows.
+	IsCurrent func() bool
 	// TokenKeys, if set, makes every request require a playback token, which the edges' URLs then carry.
 	TokenKeys  *token.Keys
 	Registerer prometheus.Registerer
@@ -100,7 +102,10 @@ func (r *Router) answer(request *http.Request) (code int, body []byte) {
 		}
 		channelPath = token.FormatPathPrefix(tokenText) + channelPath
 	}
-	ladder := r.config.GetLadder(channel)
+	isCurrent, ladder := r.config.IsCurrent(), r.config.GetLadder(channel)
+	if len(ladder) == 0 && !isCurrent {
+		return http.StatusServiceUnavailable, fmt.Appendf(nil, "this router cannot reach etcd, and does not know channel %.80q", channel)
+	}
 	if len(ladder) == 0 {
 		return http.StatusNotFound, fmt.Appendf(nil, "channel %.80q does not exist or is not broadcasting", channel)
 	}

@@ -66,6 +66,7 @@ func (f *testFleet) publishReports() {
 func (f *testFleet) buildConfig() Config {
 	return Config{
 		Directory: f,
+		IsCurrent: func() bool { return true },
 		GetReport: func(name string) (status.Report, bool) {
 			report, isFound := f.reports[name]
 			return report, isFound
@@ -202,10 +203,33 @@ func TestResponses(t *testing.T) {
 	assert.Equal(t, "1", unavailable.Header().Get("Retry-After"))
 }
 
+func TestRouterWithoutEtcdServesKnownChannelsAndDeniesNone(t *testing.T) {
+	config := newTestFleet(2).buildConfig()
+	config.IsCurrent = func() bool { return false }
+	for channel, expected := range map[string]int{"deals": http.StatusOK, "other": http.StatusServiceUnavailable} {
+		assert.HTTPStatusCode(t, New(config).ServeHTTP, "GET", "/live/"+channel+"/index.m3u8", nil, expected)
+	}
+}
+
 func BenchmarkSessionStart(b *testing.B) {
 	router := New(newTestFleet(600).buildConfig())
 	request := httptest.NewRequest(http.MethodGet, "/live/deals/index.m3u8", nil)
 	for b.Loop() {
 		router.ServeHTTP(httptest.NewRecorder(), request)
+	}
+}
+
+func TestBackupIsNotAStaleEdgeWhileAnotherIsCurrent(t *testing.T) {
+	for staleIndex := range 6 {
+		fleet := newTestFleet(6)
+		for index := range fleet.edges {
+			fleet.edges[index].Zone = fmt.Sprint(index % 2)
+		}
+		staleName := fleet.edges[staleIndex].Name
+		fleet.reports[staleName] = status.Report{ViewerCapacity: 5000, Channels: map[string]status.Channel{"deals": {IsStale: true}}}
+		routing := fleet.newSelector()
+		for range 20 {
+			require.NotEqual(t, staleName, routing.selectEdges(fleet.now, "deals", "")[1].Name)
+		}
 	}
 }
