@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/fanout"
 	"vaselka/internal/httpserver"
 	"vaselka/internal/media"
 	"vaselka/internal/media/mediatest"
@@ -144,5 +145,16 @@ func TestCanceledRequestIsReleased(t *testing.T) {
 		f.advanceConfirmed(time.Second)
 		require.True(t, stream.isEnded)
 		require.Empty(t, f.shard.waitLists["shoes"].waiters)
+	})
+}
+
+func TestAbsenceProvesMediaMissingOnlyAfterItsLag(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.update(func(view *fanout.View) { view.IsAbsent, view.Window = true, nil })
+		stream := f.get(mediaPath + "107.1.m4s")
+		f.advanceConfirmed(2 * time.Second)
+		f.requireHeld(stream)
+		f.advanceConfirmed(time.Second)
+		f.requireResponse(stream, absentChannelResponse)
 	})
 }

@@ -89,6 +89,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel) {
 		}
 		if isDue {
 			state.lastBarrierAt = now
+			state.noteWindowEnd(now)
 		}
 		if hasNewWaiters {
 			if isForwardingDue {
@@ -137,16 +138,33 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 	}
 	switch {
 	case !state.route.isBroadcasting:
-		// The next subscription delivers the whole window again, so clearing it here cannot leave a hole.
-		t.unsubscribeUpstream(state)
-		state.window, state.checkpoints, state.isAbsent, state.confirmedAt = nil, nil, true, passed.start
+		t.discardWindow(state)
+		state.isAbsent, state.confirmedAt = true, passed.start
 		state.notifyWatchers()
 	case state.needsMedia():
+		if passed.start >= state.windowEndAt && passed.position.IsBefore(state.windowEnd) {
+			// The log is behind what it had committed before this barrier, so etcd was restored or rebuilt. The window
+			// would satisfy every barrier, and its retention would drop the new records.
+			t.discardWindow(state)
+			state.notifyWatchers()
+		}
 		state.checkpoints = appendBounded(state.checkpoints, passed, maxCheckpointCount)
 		t.subscribeUpstream(state)
 		if state.applyCheckpoints() {
 			state.notifyWatchers()
 		}
+	}
+}
+
+// discardWindow also ends the subscription. The next one delivers the whole window again, so no hole can remain.
+func (t *tree) discardWindow(state *channel) {
+	t.unsubscribeUpstream(state)
+	state.window, state.checkpoints, state.windowEnd = nil, nil, media.Position{}
+}
+
+func (c *channel) noteWindowEnd(barrierStart time.Duration) {
+	if last := c.window.GetLast(); last != nil && last.Position != c.windowEnd {
+		c.windowEnd, c.windowEndAt = last.Position, barrierStart
 	}
 }
 

@@ -57,6 +57,9 @@ type channel struct {
 	checkpoints   []checkpoint
 	lastBarrierAt time.Duration
 	lastUsedAt    time.Duration
+	// windowEnd is the window's last position at the newest barrier, and windowEndAt the first barrier that saw it.
+	windowEnd   media.Position
+	windowEndAt time.Duration
 
 	watchers      []*watcher
 	subscriptions []*subscription

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
 	"vaselka/internal/topology"
 )
 
@@ -240,4 +242,19 @@ func injectRandomFault(s *simulator) {
 	case 5:
 		s.electWriter(drawNode(topology.RoleOrigin))
 	}
+}
+
+// After etcd is restored from a backup, a timeline can start below the positions that edges and relays hold.
+func TestEdgesDiscardAWindowThatIsAheadOfTheLog(t *testing.T) {
+	forEachSeed(t, 20, func(t *testing.T, seed uint64) {
+		s := startCluster(t, seed, 1, 2, 4)
+		s.runFor(media.Retention)
+		s.writer = nil
+		s.runFor(time.Second)
+		s.log, s.commitTimes = mediatest.NewLog(8, 500), []time.Duration{s.now}
+		s.log.AppendParts(1)
+		s.electWriter(s.nodes["origin-001"])
+		s.runFor(2 * time.Second)
+		s.requireEdgesCurrent()
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/fanout"
 	"vaselka/internal/topology"
 )
 
@@ -21,7 +22,7 @@ const (
 	// clockOffset is added to the uptime, so that the zero value of a timestamp is older than every timeout.
 	clockOffset = time.Hour
 	// stateFreshness is the age up to which the cached states may show that a channel is absent or has no writer.
-	stateFreshness = 2500 * time.Millisecond
+	stateFreshness = fanout.MaxAbsenceLag
 )
 
 // Config holds the dependencies of a Node.
