@@ -41,7 +41,7 @@ func newChannelCommand() *cobra.Command {
 			},
 			print: printChannel,
 		}.buildCommand(options),
-		newAdminAction(options, "end NAME", "End the current broadcast; the stream key can start another", cobra.ExactArgs(1),
+		newAdminAction(options, "end NAME", "End the current broadcast; to keep its encoder from reconnecting, use rotate-key", cobra.ExactArgs(1),
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.EndBroadcast(ctx, arguments[0])
 			}),
