@@ -1,0 +1,42 @@
+# The control plane with 1,000 nodes
+
+## Problem
+
+etcd's traffic must follow nodes and channels, never viewers or parts. `BenchmarkControlPlane` runs three real control
+nodes against up to 1,000 nodes in one process. Each has its own connections, lease, watches and status port, and no media.
+Its first run did not finish: with 500 nodes up and 500 more starting, leases expired, every expiry and every new
+registration went to every node, and that delayed further renewals.
+
+## What keeps viewers out of etcd
+
+Load reports go from each node to the routers and control nodes over their own connections. Through etcd, 1,000 nodes
+would be 2,000 writes a second, each sent to every router. Requests for unknown channels are answered from caches. With 12
+nodes, etcd saw 0 writes and 26 reads a second when idle, and the same with a live channel and 540 joins a second, a
+quarter of them for channels that do not exist.
+
+## Changes
+
+Each row adds one change. These five runs followed each other on 10 cores that other work had saturated (load average 90
+to 112 on 32 cores), so the counts are more telling than the times. Two writes per node is the minimum; the rest are
+hedged duplicates and expired leases.
+
+| Version | Start 250 nodes | Start 250 more |
+|---|---|---|
+| Every node watches all nodes (`4c7ddba`) | 19.9 s, 1,363 writes, 34 MB | over 30 s |
+| Edges watch only origins and relays (`593e58b`) | 7.0 s, 846 writes, 7.1 MB | over 30 s |
+| Reports are decoded on demand; a late one closes no connection (`fa97cf4`) | 7.2 s, 889 writes, 6.8 MB | 9.6 s, 937 writes |
+| The hedge delay follows latency; a failed probe closes no watch (`144cbf4`), two runs | 3.3 and 3.4 s, 514 and 542 writes, 6 MB | 4.5 and 5.4 s, 507 and 533 writes |
+
+Three of the four causes were reactions to slowness that added load: duplicate requests after a fixed 200 ms, a new
+TLS handshake after 1 s without a status message, and a new watch after each failed probe. Each had been chosen for a fast
+failover, and tested only with one fault on an idle cluster.
+
+## What is left
+
+On the saturated cores no version took the last step, from 500 to 1,000 nodes at once, within 30 s; the final one failed
+it four times out of four. With a load average of 30 to 50 that step took 10.0 s at `fa97cf4` and 5.9 s at `144cbf4`, and
+about 25 CPU seconds in the control nodes. So control nodes need cores of their own, and mass starts are still quadratic for
+the 14% of nodes that watch all others. Origins do not need the edges, and relays need only their number.
+
+Lazy decoding was expected to remove most of the control nodes' steady CPU, and did not: 1,000 nodes still cost 2 to 3
+cores over the three. That was not profiled.
