@@ -112,11 +112,9 @@ func TestControlNodeFaults(t *testing.T) {
 	controls[0].Kill()
 	require.NoError(t, os.RemoveAll(controls[0].DataDirectory))
 	require.NoError(t, controls[0].Start())
-	waitUntil(t, "the empty member to join", func() bool { return isAnswering(controls[0].URL) })
-	waitUntil(t, "the member to catch up", func() bool {
-		_, metrics := fetchURL(t, controls[0].URL+"/metrics")
-		return strings.Contains(metrics, "\netcd_server_has_leader 1")
-	})
+	require.NoError(t, controls[0].WaitUntilHealthy(t.Context()))
+	_, metrics := fetchURL(t, controls[0].URL+"/metrics")
+	require.True(t, strings.Contains(metrics, "\netcd_server_has_leader 1"), "a healthy control node is a member of etcd")
 	controls[1].Kill()
 	waitUntil(t, "a new quorum", func() bool {
 		_, err := cluster.Admin.GetBackup(t.Context())

@@ -104,7 +104,17 @@ func (r *controlRole) setUpEtcd(node *Node) error {
 	}
 	// etcd registers its own metrics globally.
 	node.metrics = prometheus.Gatherers{node.registry, prometheus.GathererFunc(etcdserver.GatherMetrics)}
-	node.tasks = append(node.tasks, func(ctx context.Context) error { return etcdserver.Run(ctx, config, node.etcd) })
+	joined := make(chan struct{})
+	node.tasks = append(node.tasks, func(ctx context.Context) error { return etcdserver.Run(ctx, config, node.etcd, joined) })
+	// The other members can fill this node's caches, but a rolling restart must not go on before this one votes.
+	node.loadSteps = append(node.loadSteps, func(ctx context.Context) error {
+		select {
+		case <-joined:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
 	return nil
 }
 

@@ -37,7 +37,8 @@ type Config struct {
 }
 
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
-func Run(ctx context.Context, config Config, client *metadata.Client) error {
+// It closes joined when the member has caught up with a quorum.
+func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
 	config, err := prepareStart(ctx, config, client)
 	if ctx.Err() != nil {
 		return nil // The node is exiting, and the member has not started.
@@ -50,13 +51,17 @@ func Run(ctx context.Context, config Config, client *metadata.Client) error {
 		return err
 	}
 	defer server.Close() // It passes the leadership to another member first.
-	select {
-	case <-ctx.Done():
-		return nil
-	case err := <-server.Err():
-		return fmt.Errorf("etcd failed: %w", err)
-	case <-server.Server.StopNotify():
-		return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
+	for ready := server.Server.ReadyNotify(); ; ready = nil {
+		select {
+		case <-ready:
+			close(joined)
+		case <-ctx.Done():
+			return nil
+		case err := <-server.Err():
+			return fmt.Errorf("etcd failed: %w", err)
+		case <-server.Server.StopNotify():
+			return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
+		}
 	}
 }
 
