@@ -47,3 +47,11 @@ written. It also has no overdue ping to a paused writer, so it waits the full 12
 After a zone loss, three copies of everything would need 150% of the remaining disks' usual load. The third store is
 therefore optional: it must be healthy and below its capacity, and none is added for 30 s after one has fallen behind.
 A generation of two commits at the pace of the slower store, and needs a takeover when either fails.
+
+## A rate for the cluster, not for the node
+
+Changes that are not urgent were first limited to 10 per second on each node. With 60 origins, 60 routers and 500
+channels, the loss of a zone then caused about 55 new generations per second for 40 s. Each is two etcd writes that go
+to all 120 watchers. The two surviving 2-core control machines ran at 80 to 96% CPU, etcd writes took 300 to 600 ms, and
+each change stopped its channel for that long, so the repair hurt viewers more than the fault. A node now waits 50 ms
+per origin in the cluster after each such change, and at least 2 s after an etcd write that took over 100 ms.

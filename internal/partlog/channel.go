@@ -138,8 +138,12 @@ func (c *channel) propose(state State) {
 		return
 	}
 	c.isSwapping = true
+	startedAt := c.node.readClock()
 	c.node.environment.SwapState(c.name, c.revision, state, func(current State, revision int64, err error) {
 		c.isSwapping = false
+		if c.node.readClock()-startedAt > slowSwapThreshold {
+			c.node.delayChanges(slowSwapDelay)
+		}
 		if err != nil || revision < c.revision {
 			c.swapFailAt = c.node.readClock()
 		}

@@ -15,8 +15,13 @@ const (
 	// settlingPeriod is how long a generation, and a fault of its spare member, must last before a change that is not
 	// urgent. It exceeds pingTimeout, so that a member which was presumed dead is not chosen again at once.
 	settlingPeriod = time.Second
-	// maintenanceInterval limits a node to 10 changes per second that are not urgent.
-	maintenanceInterval = 100 * time.Millisecond
+	// maintenanceInterval limits a node to 10 changes per second that are not urgent, and clusterChangeInterval limits
+	// all origins together to about 20, because etcd sends each change to every origin and router.
+	maintenanceInterval   = 100 * time.Millisecond
+	clusterChangeInterval = 50 * time.Millisecond
+	// A change stops its channel for one write to etcd, so a slow write delays those that are not urgent.
+	slowSwapThreshold = 100 * time.Millisecond
+	slowSwapDelay     = 2 * time.Second
 	// costlyChangeInterval applies instead to a writer with more than maxResendCount uncommitted records, since a new
 	// generation sends them again.
 	costlyChangeInterval = time.Second
@@ -89,16 +94,22 @@ func (w *Writer) hasBetterPlacement() bool {
 
 // maintainOneWriter makes at most one change that is not urgent. A draining node hands over all of its channels.
 func (n *Node) maintainOneWriter() {
-	if !n.areStatesFresh() {
+	if !n.areStatesFresh() || !n.isDraining && n.readClock() < n.nextChangeAt {
 		return
 	}
 	for range n.activeChannels {
 		n.maintenanceIndex = (n.maintenanceIndex + 1) % len(n.activeChannels)
 		c := n.activeChannels[n.maintenanceIndex]
 		if c.writer != nil && c.takeover == nil && !c.state.IsClosing && c.writer.maintain() && !n.isDraining {
+			n.delayChanges(0)
 			return
 		}
 	}
+}
+
+// delayChanges postpones changes that are not urgent by minDelay, or by this node's share of the cluster's rate.
+func (n *Node) delayChanges(minDelay time.Duration) {
+	n.nextChangeAt = max(n.nextChangeAt, n.readClock()+max(minDelay, time.Duration(len(n.peers))*clusterChangeInterval))
 }
 
 // maintain hands the channel over or replaces a store if that is due, and reports whether it did.

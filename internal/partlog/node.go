@@ -61,10 +61,12 @@ type Node struct {
 	resumedAt time.Duration
 	// commonDelay is twice the median round trip. Without it, an overloaded cluster would take its own delays for
 	// faults, and add takeovers to its load.
-	commonDelay      time.Duration
-	tickedAt         time.Duration
-	pingedAt         time.Duration
-	costlyChangeAt   time.Duration
+	commonDelay    time.Duration
+	tickedAt       time.Duration
+	pingedAt       time.Duration
+	costlyChangeAt time.Duration
+	// nextChangeAt is the earliest time of the next change that is not urgent.
+	nextChangeAt     time.Duration
 	maintainedAt     time.Duration
 	maintenanceIndex int
 }
