@@ -74,6 +74,11 @@ type Receiver interface {
 	HandleEnd(err error)
 }
 
+// SendObserver is a Receiver that learns when an HTTP/1.1 request is written, which may follow a new handshake.
+type SendObserver interface {
+	HandleSent()
+}
+
 // Header is the part of a response's header section that benchmarks use. The text fields are set only if Status is
 // not 200, which keeps the decoding of other responses free of allocations.
 type Header struct {

@@ -127,6 +127,30 @@ func TestConcurrentRequestsReceiveTheirOwnResponses(t *testing.T) {
 	})
 }
 
+type observedResponse struct {
+	*response
+	sentCount int
+}
+
+func (r *observedResponse) HandleSent() { r.sentCount++ }
+
+func TestHTTP1RequestIsReportedAsSentOnlyAfterItsHandshake(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	address := server.Listener.Addr().String()
+	c := dialTarget(t, &Target{Address: netip.MustParseAddrPort(address), Authority: address})
+	receive(t, c.connected)
+	second, sentCountAtSend := &observedResponse{response: newResponse()}, make(chan int, 1)
+	c.loop.Post(func() {
+		c.conn.Send([]byte("/"), newResponse())
+		c.conn.Send([]byte("/"), second)
+		sentCountAtSend <- second.sentCount
+	})
+	receive(t, second.done)
+	require.Zero(t, <-sentCountAtSend)
+	require.Equal(t, 1, second.sentCount)
+}
+
 func TestCancelReachesTheServerAndKeepsTheConnUsable(t *testing.T) {
 	events := make(chan string, 1)
 	handler := func(_ http.ResponseWriter, request *http.Request) {

@@ -122,6 +122,9 @@ func (c *http1Conn) HandleOpen(*eventloop.Conn) {
 
 func (c *http1Conn) HandleWritable() {
 	if len(c.request) > 0 {
+		if observer, isObserver := c.receiver.(SendObserver); isObserver {
+			observer.HandleSent()
+		}
 		c.conn.Write(c.request)
 		c.request = c.request[:0]
 	}

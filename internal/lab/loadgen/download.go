@@ -41,6 +41,13 @@ func (d *download) isText() bool {
 	return kind == player.RequestMultivariant || kind == player.RequestPlaylist || d.header.Status != http.StatusOK
 }
 
+// HandleSent keeps a connection's set-up out of the recorded time, because the edge has not seen the request by then.
+func (d *download) HandleSent() {
+	if d.record != nil {
+		d.record.response.SendTime = history.Now()
+	}
+}
+
 func (d *download) HandleHeader(header httpclient.Header) {
 	if d.header = header; header.Status == http.StatusOK {
 		d.transport.sink.HandleHeaders(d.request.ID, header.Status)
