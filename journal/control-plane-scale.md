@@ -34,9 +34,10 @@ failover, and tested only with one fault on an idle cluster.
 ## What is left
 
 On the saturated cores no version took the last step, from 500 to 1,000 nodes at once, within 30 s; the final one failed
-it four times out of four. With a load average of 30 to 50 that step took 10.0 s at `fa97cf4` and 5.9 s at `144cbf4`, and
-about 25 CPU seconds in the control nodes. So control nodes need cores of their own, and mass starts are still quadratic for
-the 14% of nodes that watch all others. Origins do not need the edges, and relays need only their number.
+it four times out of four. On cores with spare capacity that step took 10.0 s at `fa97cf4`, and 5.9 and 8.5 s in the
+final version, with 23 to 33 CPU seconds in the control nodes. So control nodes need cores of their own, and mass starts
+are still quadratic for the 14% of nodes that watch all others. Origins do not need the edges, and relays need only
+their number.
 
-Lazy decoding was expected to remove most of the control nodes' steady CPU, and did not: 1,000 nodes still cost 2 to 3
+Lazy decoding was expected to remove most of the control nodes' steady CPU, and did not: 1,000 nodes still cost 2.5 to 3.5
 cores over the three. That was not profiled.
