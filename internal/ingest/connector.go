@@ -201,7 +201,10 @@ func describeHandshakeError(address string, err error) error {
 func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	c.attempt++
 	config := c.config
-	hello := Hello{config.Channel, config.StreamKey, config.SessionID, c.attempt, config.Format, c.retry.getSilenceTimeout()}
+	hello := Hello{
+		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
+		Format: config.Format, IsFinishing: c.publisher.isFinishing(), silenceTimeout: c.retry.getSilenceTimeout(),
+	}
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)
 	defer timer.Stop()

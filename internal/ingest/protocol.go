@@ -65,6 +65,8 @@ type Hello struct {
 	SessionID uint64
 	Attempt   uint64
 	Format    media.Format
+	// IsFinishing reports that a writer has accepted the session before, and that the encoder has no more frames.
+	IsFinishing bool
 
 	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
 	silenceTimeout time.Duration
@@ -106,6 +108,7 @@ func (h *Hello) marshal() []byte {
 	encoder.Uint(h.SessionID)
 	encoder.Uint(h.Attempt)
 	h.Format.Encode(&encoder)
+	encoder.Bool(h.IsFinishing)
 	encoder.Int(int64(h.silenceTimeout))
 	return encoder.Buffer
 }
@@ -119,6 +122,7 @@ func unmarshalHello(body []byte) (Hello, error) {
 		Attempt:   decoder.Uint(),
 		Format:    media.DecodeFormat(decoder),
 
+		IsFinishing:    decoder.Bool(),
 		silenceTimeout: min(max(time.Duration(decoder.Int()), minSilenceTimeout), maxSilenceTimeout),
 	}
 	if err := decoder.Err(); err != nil {

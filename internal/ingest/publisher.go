@@ -192,6 +192,12 @@ func (p *Publisher) finish(ctx context.Context, scope string) error {
 	return nil
 }
 
+func (p *Publisher) isFinishing() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.finishBody != nil && p.statistics.ConnectionCount > 0
+}
+
 func (p *Publisher) sendFinish() {
 	if p.conn != nil && p.finishBody != nil {
 		_ = p.conn.Send(typeFinish, p.finishBody) // The next connection sends it again.

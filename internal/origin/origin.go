@@ -183,7 +183,12 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *ingest.EncoderConn)
 	if err != nil {
 		return err
 	}
-	writer, err := s.config.Replication.Acquire(ctx, name, channel.ID)
+	acquire := s.config.Replication.Acquire
+	if encoder.Hello.IsFinishing {
+		// The end may be committed already, and a new, empty timeline would take the last window from its viewers.
+		acquire = s.config.Replication.Reacquire
+	}
+	writer, err := acquire(ctx, name, channel.ID)
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()

@@ -104,8 +104,10 @@ func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
 
 func (b *broadcast) checkAdmission(hello *ingest.Hello, isResumed bool, now time.Time) error {
 	switch {
-	case b.packager.IsEnded() || b.releaseTime.IsZero():
+	case b.packager.IsEnded() && !hello.IsFinishing, b.releaseTime.IsZero():
 		return errBroadcastStopped
+	case b.packager.IsEnded() && !isResumed:
+		return ingest.NewRefusal(ingest.ReasonEnded, "the broadcast of channel %q has ended", hello.Channel)
 	case isResumed && !b.packager.HasFormat(&hello.Format):
 		return ingest.NewRefusal(ingest.ReasonInvalidInput, "session %d changed its format", hello.SessionID)
 	case isResumed && hello.Attempt <= b.session.attempt:

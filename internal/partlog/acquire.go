@@ -38,6 +38,8 @@ type AcquireRequest struct {
 	ChannelID uint64
 	// SupersededID is the ID of a deleted channel whose log may be replaced, or 0.
 	SupersededID uint64
+	// KeepsEnd asks for the writer of a timeline that has ended, instead of a new timeline.
+	KeepsEnd bool
 }
 
 type acquisition struct {
@@ -68,7 +70,7 @@ func (c *channel) answerAcquisitions() {
 
 func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	w := c.writer
-	isWritable := w != nil && w.ChannelID == request.ChannelID && !w.isEndAppended()
+	isWritable := w != nil && w.ChannelID == request.ChannelID && (request.KeepsEnd || !w.isEndAppended())
 	switch {
 	case c.revision != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})

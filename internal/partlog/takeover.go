@@ -187,7 +187,7 @@ func (t *takeover) closeGeneration() {
 	}
 	t.endStep(&t.timing.Copy)
 	closed := c.state.closeAt(source.last, t.copier.listHolders())
-	isNewBroadcast := len(c.acquisitions) > 0 && closed.IsEnded
+	isNewBroadcast := len(c.acquisitions) > 0 && !c.acquisitions[0].KeepsEnd && closed.IsEnded
 	t.openGeneration(closed, isNewBroadcast || c.getRequestedChannelID() != closed.ChannelID)
 }
 

@@ -23,10 +23,19 @@ func (e *RemoteWriterError) Error() string {
 // or cannot commit, and starts a new timeline if the last one has ended or belongs to a deleted channel. After an
 // error other than RemoteWriterError, the encoder should try another origin.
 func (s *Service) Acquire(ctx context.Context, channel string, channelID uint64) (*Writer, error) {
+	return s.acquire(ctx, partlog.AcquireRequest{Channel: channel, ChannelID: channelID})
+}
+
+// Reacquire is Acquire, except that it returns the writer of an ended timeline whose window has not expired.
+func (s *Service) Reacquire(ctx context.Context, channel string, channelID uint64) (*Writer, error) {
+	return s.acquire(ctx, partlog.AcquireRequest{Channel: channel, ChannelID: channelID, KeepsEnd: true})
+}
+
+func (s *Service) acquire(ctx context.Context, request partlog.AcquireRequest) (*Writer, error) {
 	if err := s.config.States.WaitUntilLoaded(ctx); err != nil {
 		return nil, err
 	}
-	request := partlog.AcquireRequest{Channel: channel, ChannelID: channelID}
+	channel, channelID := request.Channel, request.ChannelID
 	writer, err := s.requestWriter(ctx, request)
 	mismatch, isMismatch := errors.AsType[*partlog.ChannelMismatchError](err)
 	if !isMismatch {
