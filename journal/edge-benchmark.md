@@ -28,7 +28,7 @@ Ratios of the medians in `docs/benchmarks.md`:
 | `baseline` tag | 3.9 | 3.5 | 2.4 | 2.5 | |
 
 The roofline itself is only 5.5 to 5.7 times gohlslib, so 5 times needs about 90% of it. The edge's gap exists only with
-HTTP/2 over TLS, about 10 to 17 µs per viewer-part. There the roofline encrypts straight from the shared response and has no
+HTTP/2 over TLS, about 10 to 16 µs per viewer-part. There the roofline encrypts straight from the shared response and has no
 flow control, while the edge joins the frames and `crypto/tls` copies them again. The shares were not measured separately.
 
 Varnish's parameters were not searched again for one core. It is slower than gohlslib here over HTTP/1.1, so the ratio to
