@@ -1,5 +1,5 @@
-# 2,000 viewers behind one shared link, through the kernel's real TCP. It needs about twelve idle cores and
-# --workers 5. `vaselka simulate` runs the same file on the stream-level model.
+# 2,000 viewers behind one shared link, through the kernel's real TCP. Give it as many idle cores and --workers
+# as you have: twelve shared cores were too few. `vaselka simulate` runs the same file on the model.
 duration: 100s
 shaper: packet
 channels: {count: 12, zipf_exponent: 0}
