@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -44,10 +45,8 @@ func (a *API) callWriter(ctx context.Context, channelName string, command func(c
 		if err == nil || errors.Is(err, origin.ErrNotLive) || errors.Is(err, origin.ErrTooManyCues) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, writerRetryDelay) {
 			return fmt.Errorf("no writer of channel %q answered within %v: %w", channelName, writerTimeout, err)
-		case <-time.After(writerRetryDelay):
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/metadata"
 	"vaselka/internal/replication"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -92,12 +93,7 @@ func (s *WebhookSender) Run(ctx context.Context) {
 }
 
 func (s *WebhookSender) repeatScan(ctx context.Context, scan func(context.Context, *errgroup.Group)) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(webhookScanInterval):
-		}
+	for wait.Sleep(ctx, webhookScanInterval) {
 		if !s.isElected() || !s.States.IsCurrent() || !s.Outboxes.IsCurrent() {
 			continue
 		}

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"time"
+
+	"vaselka/internal/wait"
 )
 
 const certificateReloadInterval = 10 * time.Second
@@ -28,12 +30,7 @@ func WatchCertificate(ctx context.Context, certificatePath, keyPath string, logg
 		return nil, err
 	}
 	go func() {
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case <-time.After(certificateReloadInterval):
-			}
+		for wait.Sleep(ctx, certificateReloadInterval) {
 			if err := load(); err != nil {
 				logger.Warn("keeping the previous TLS certificate", "error", err)
 			}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vaselka/internal/eventloop"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -125,10 +126,8 @@ func (s *LoopServer) Drain(ctx context.Context) error {
 		worker.Post(worker.drain)
 	}
 	for s.getConnectionCount() > 0 {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, TickInterval) {
 			return ctx.Err()
-		case <-time.After(TickInterval):
 		}
 	}
 	return nil

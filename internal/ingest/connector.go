@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/wait"
 	"vaselka/internal/wire"
 )
 
@@ -62,10 +63,7 @@ func (c *connector) run(ctx context.Context) error {
 		if c.retry.failureCount == 0 {
 			c.config.Logger.Info("ingest connection failed", "address", address, "attempt", c.attempt, "error", err)
 		}
-		select {
-		case <-time.After(c.retry.recordFailure()):
-		case <-ctx.Done():
-		}
+		wait.Sleep(ctx, c.retry.recordFailure())
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/admin"
 	"vaselka/internal/hls"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 // minSegmentCount is the number of complete segments that HLS lets a player expect in a live playlist.
@@ -27,10 +28,8 @@ func (c *Cluster) WaitUntilPlaying(ctx context.Context, channelName string) erro
 		if lastFailure == nil || ctx.Err() == nil {
 			lastFailure = err
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 4*pollInterval) {
 			return fmt.Errorf("channel %s does not play (logs are in %s): %w", channelName, c.directory.getPath("logs"), lastFailure)
-		case <-time.After(4 * pollInterval):
 		}
 	}
 }

@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+
+	"vaselka/internal/wait"
 )
 
 const (
@@ -150,10 +152,5 @@ func (c *Client) readRange(ctx context.Context, request *etcdserverpb.RangeReque
 
 // sleepWithJitter waits for 0.5 to 1.5 times delay, and reports whether ctx is still active.
 func sleepWithJitter(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(delay/2 + rand.N(delay)):
-		return true
-	}
+	return wait.Sleep(ctx, delay/2+rand.N(delay))
 }

@@ -23,6 +23,7 @@ import (
 	"vaselka/internal/pki"
 	"vaselka/internal/status"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 	"vaselka/internal/wire"
 )
 
@@ -228,10 +229,8 @@ func (n *Node) drain(registration *metadata.Registration) {
 // waitUntil polls condition, and reports whether it became true before ctx ended.
 func waitUntil(ctx context.Context, condition func() bool) bool {
 	for !condition() {
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, 10*time.Millisecond) {
 			return false
-		case <-time.After(10 * time.Millisecond):
 		}
 	}
 	return true

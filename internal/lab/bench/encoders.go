@@ -10,6 +10,7 @@ import (
 
 	"vaselka/internal/admin"
 	"vaselka/internal/lab/encoder"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -79,7 +80,7 @@ func (r *run) waitUntilLive(ctx context.Context) error {
 			if err == nil {
 				err = fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
 			}
-			if !sleepUntil(ctx, time.Now().Add(pollInterval)) {
+			if !wait.Sleep(ctx, pollInterval) {
 				return fmt.Errorf("channel %s did not start: %w", name, err)
 			}
 		}
@@ -93,15 +94,5 @@ func (r *run) deleteChannels(ctx context.Context) {
 	err := r.forEachChannel(ctx, func(ctx context.Context, _ int, name string) error { return r.admin.DeleteChannel(ctx, name) })
 	if err != nil {
 		fmt.Fprintf(r.options.Progress, "warning: not all channels were deleted: %v\n", err)
-	}
-}
-
-// sleepUntil returns false if ctx ends first.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(time.Until(deadline)):
-		return true
 	}
 }

@@ -6,13 +6,14 @@ import (
 	"sync"
 
 	"vaselka/internal/lab/usage"
+	"vaselka/internal/wait"
 )
 
 // measureUsage measures this process from the start until ctx ends. A process that runs encoders has access to the
 // admin API, and also measures its share of the nodes.
 func (r *run) measureUsage(ctx context.Context) (own usage.Usage, nodes map[string]NodeUsage) {
 	nodes = map[string]NodeUsage{}
-	if !sleepUntil(ctx, r.startTime) {
+	if !wait.SleepUntil(ctx, r.startTime) {
 		return own, nodes
 	}
 	first := usage.ReadOwnProcess()

@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/lab/viewer"
 	"vaselka/internal/launcher"
 	"vaselka/internal/pki"
+	"vaselka/internal/wait"
 )
 
 // encoderOverrun keeps a shard's channels live until the viewers of other shards have left, despite clock offsets.
@@ -152,7 +153,7 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	}
 	result, err = r.measure(ctx)
 	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {
-		sleepUntil(ctx, time.Now().Add(encoderOverrun))
+		wait.Sleep(ctx, encoderOverrun)
 	}
 	return result, err
 }
@@ -211,7 +212,7 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 }
 
 func (r *run) injectFaults(ctx context.Context) {
-	sleepUntil(ctx, r.startTime)
+	wait.SleepUntil(ctx, r.startTime)
 	logger := slog.New(slog.NewTextHandler(r.options.Progress, nil))
 	r.addFailure(r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, Recorder: r.recorder, Logger: logger}))
 }

@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/launcher"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -35,7 +36,7 @@ func (j *injection) repeatOnDisks(ctx context.Context, step func(*disk) error, i
 	ctx, cancel := context.WithTimeout(ctx, j.fault.Duration)
 	defer cancel()
 	return forEachNode(j.nodes, func(node *launcher.Node) (err error) {
-		for ; err == nil && ctx.Err() == nil; sleep(ctx, interval) {
+		for ; err == nil && ctx.Err() == nil; wait.Sleep(ctx, interval) {
 			err = step(j.disks[node.Name])
 		}
 		return err
@@ -66,7 +67,7 @@ func (j *injection) saveOldDisks(ctx context.Context) error {
 	if j.fault.Disk != scenario.DiskOld {
 		return nil
 	}
-	defer sleep(ctx, oldDiskAge)
+	defer wait.Sleep(ctx, oldDiskAge)
 	return forEachNode(filterRole(j.nodes, topology.RoleOrigin), func(node *launcher.Node) (err error) {
 		// A file can expire between being listed and being copied.
 		for err = fs.ErrNotExist; errors.Is(err, fs.ErrNotExist) && ctx.Err() == nil; {

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/ingest"
 	"vaselka/internal/lab/encoder"
+	"vaselka/internal/wait"
 )
 
 func (j *injection) stallUplink(ctx context.Context) error {
@@ -70,7 +71,7 @@ func (j *injection) omitKeyframe(ctx context.Context) error {
 	const maxDuration = 2 * time.Second
 	j.begin(ctx)
 	j.host.OmitKeyframe()
-	sleep(ctx, maxDuration)
+	wait.Sleep(ctx, maxDuration)
 	return nil
 }
 
@@ -84,7 +85,7 @@ func (j *injection) recreateChannel(ctx context.Context) error {
 	j.hold(ctx)
 	key, err := j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
 	for err != nil && j.isOverlapping && ctx.Err() == nil { // etcd may be without a quorum.
-		sleep(ctx, pollInterval)
+		wait.Sleep(ctx, pollInterval)
 		key, err = j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/launcher"
 	"vaselka/internal/media"
+	"vaselka/internal/wait"
 )
 
 // injection is one occurrence of a fault.
@@ -76,7 +77,7 @@ func (j *injection) run(ctx context.Context, repetition int) error {
 
 // begin waits for the fault's part index, and records the fault's start.
 func (j *injection) begin(ctx context.Context) {
-	sleep(ctx, j.getTimeUntilPart())
+	wait.Sleep(ctx, j.getTimeUntilPart())
 	names := make([]string, len(j.nodes))
 	for index, node := range j.nodes {
 		names[index] = node.Name
@@ -125,7 +126,7 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 }
 
 // hold keeps the fault in force for its duration.
-func (j *injection) hold(ctx context.Context) { sleep(ctx, j.fault.Duration) }
+func (j *injection) hold(ctx context.Context) { wait.Sleep(ctx, j.fault.Duration) }
 
 func describeFault(fault scenario.Fault) string {
 	words := []string{string(fault.Action)}

@@ -22,6 +22,7 @@ import (
 	"vaselka/internal/lab/storeaudit"
 	"vaselka/internal/launcher"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -126,7 +127,7 @@ func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 func (i *Injector) runFaults(ctx context.Context) error {
 	startTime, random := time.Now(), rand.New(rand.NewPCG(i.scenario.Seed, 0))
 	for index, fault := range i.scenario.Faults {
-		sleep(ctx, max(fault.At, warmUp)-time.Since(startTime))
+		wait.Sleep(ctx, max(fault.At, warmUp)-time.Since(startTime))
 		for repetition := range max(fault.RepeatCount, 1) {
 			if ctx.Err() != nil {
 				return fmt.Errorf("the run ended before repetition %d of faults[%d]; raise the scenario's duration", repetition+1, index)
@@ -143,7 +144,7 @@ func (i *Injector) runFaults(ctx context.Context) error {
 			if err != nil {
 				return fmt.Errorf("faults[%d] (%s), repetition %d: %w", index, describeFault(fault), repetition+1, err)
 			}
-			sleep(ctx, restPeriod)
+			wait.Sleep(ctx, restPeriod)
 		}
 	}
 	return nil
@@ -193,7 +194,7 @@ func (i *Injector) waitUntilRecovered(ctx context.Context) error {
 	err := waitUntilHealthy(limited, i.Cluster.Nodes)
 	if err == nil {
 		for err = i.checkChannels(limited); err != nil && limited.Err() == nil; err = i.checkChannels(ctx) {
-			sleep(limited, pollInterval)
+			wait.Sleep(limited, pollInterval)
 		}
 	}
 	if ctx.Err() != nil {
@@ -231,12 +232,4 @@ func forEachNode(nodes []*launcher.Node, apply func(*launcher.Node) error) error
 	}
 	group.Wait()
 	return errors.Join(errs...)
-}
-
-// sleep returns early if ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
 }

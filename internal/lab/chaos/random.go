@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/lab/scenario"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -40,7 +41,7 @@ func (i *Injector) runRandomFaults(ctx context.Context, duration time.Duration, 
 					stop()
 					return fmt.Errorf("%s: %w", describeFault(fault), err)
 				}
-				sleep(starting, drawDuration(random, 0, maxRandomRest))
+				wait.Sleep(starting, drawDuration(random, 0, maxRandomRest))
 			}
 			return nil
 		})

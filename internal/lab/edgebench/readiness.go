@@ -6,16 +6,11 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"vaselka/internal/wait"
 )
 
 const pollInterval = 25 * time.Millisecond
-
-func sleepUntil(ctx context.Context, deadline time.Time) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(deadline)):
-	}
-}
 
 // retryUntilReady calls check until it succeeds, and returns its last error after readyTimeout.
 func retryUntilReady(ctx context.Context, check func() error) error {
@@ -25,7 +20,7 @@ func retryUntilReady(ctx context.Context, check func() error) error {
 		if err := check(); err == nil || ctx.Err() != nil {
 			return err
 		}
-		sleepUntil(ctx, time.Now().Add(pollInterval))
+		wait.Sleep(ctx, pollInterval)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/media"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -91,7 +92,7 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 	}
 	plans := planExperiments(tested, options, func() {
 		source.stopPublishing()
-		sleepUntil(ctx, time.Now().Add(settlingTime))
+		wait.Sleep(ctx, settlingTime)
 	})
 	if len(plans) < len(options.Experiments) {
 		return nil, fmt.Errorf("experiments are %v, expected distinct names from docs/benchmarks.md", options.Experiments)
@@ -102,7 +103,7 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 			if err := source.startEncoders(ctx, plan.channelCount); err != nil {
 				return experiments, err
 			}
-			sleepUntil(ctx, time.Now().Add(settlingTime))
+			wait.Sleep(ctx, settlingTime)
 		}
 		outcome, err := t.RunTrial(ctx, plan.trial)
 		if err != nil {

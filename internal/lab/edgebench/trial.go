@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/lab/usage"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -163,7 +164,7 @@ func takeSnapshot(ctx context.Context, tested *server, pids []int) (taken snapsh
 func (t *Testbed) measureWindow(
 	ctx context.Context, trial Trial, tested *server, viewers *crowd, pids []int, idle processUsage,
 ) (*Outcome, error) {
-	sleepUntil(ctx, time.Now().Add(warmUpTime))
+	wait.Sleep(ctx, warmUpTime)
 	if trial.load.prepareWindow != nil {
 		trial.load.prepareWindow()
 	}
@@ -171,9 +172,9 @@ func (t *Testbed) measureWindow(
 	end := start.Add(t.options.Window.Round(time.Second)) // Whole segments, because their first part is the largest.
 	viewers.runOnLoops(func(group *viewerGroup) { group.measurement = newMeasurement(start, end) })
 	first, firstErr := takeSnapshot(ctx, tested, pids)
-	sleepUntil(ctx, end)
+	wait.SleepUntil(ctx, end)
 	last, lastErr := takeSnapshot(ctx, tested, pids)
-	sleepUntil(ctx, end.Add(drainTime))
+	wait.SleepUntil(ctx, end.Add(drainTime))
 	if err := errors.Join(ctx.Err(), firstErr, lastErr); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/lab/history"
 	"vaselka/internal/media"
 	"vaselka/internal/topology"
+	"vaselka/internal/wait"
 )
 
 // HostConfig configures the synthetic encoder of one channel.
@@ -69,10 +70,7 @@ func NewHost(config HostConfig) *Host {
 // its broadcast. It leaves the broadcast open, as a host who loses power would.
 func (h *Host) Run(ctx context.Context) error {
 	config := h.GetConfig()
-	select {
-	case <-time.After(config.StartDelay):
-	case <-ctx.Done():
-	}
+	wait.Sleep(ctx, config.StartDelay)
 	for ctx.Err() == nil {
 		err := h.runSession(ctx)
 		if errors.Is(err, errRestarted) || ctx.Err() != nil {

@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/lab/shaper"
 	"vaselka/internal/lab/shaper/tun"
 	"vaselka/internal/lab/viewer"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -105,10 +106,8 @@ func runWorkers(ctx context.Context, config *Config, workers []*worker) error {
 func printProgress(ctx context.Context, config *Config, workers []*worker) {
 	var previous progress
 	for elapsed := progressInterval; ; elapsed += progressInterval {
-		select {
-		case <-ctx.Done():
+		if !wait.SleepUntil(ctx, config.StartTime.Add(elapsed)) {
 			return
-		case <-time.After(time.Until(config.StartTime.Add(elapsed))):
 		}
 		current, isRunning := collectProgress(workers)
 		if !isRunning || elapsed >= config.Scenario.Duration {

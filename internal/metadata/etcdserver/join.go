@@ -19,6 +19,7 @@ import (
 
 	"vaselka/internal/metadata"
 	"vaselka/internal/pki"
+	"vaselka/internal/wait"
 )
 
 const (
@@ -63,10 +64,8 @@ func prepareStart(ctx context.Context, config Config, client *metadata.Client) (
 			loggedAt = time.Now()
 			config.Logger.Warn("this etcd member has no data, and is waiting for the others", "error", err)
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.Sleep(ctx, joinRetryDelay) {
 			return config, ctx.Err()
-		case <-time.After(joinRetryDelay):
 		}
 	}
 }

@@ -1,0 +1,22 @@
+// Package wait provides delays that end early when a context does.
+package wait
+
+import (
+	"context"
+	"time"
+)
+
+// Sleep waits for duration. It returns false if ctx ends first.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+// SleepUntil waits for deadline. It returns false if ctx ends first.
+func SleepUntil(ctx context.Context, deadline time.Time) bool {
+	return Sleep(ctx, time.Until(deadline))
+}
