@@ -40,9 +40,6 @@ func newAdminGroup(use, summary string) (*cobra.Command, *adminOptions) {
 
 Without --admin-url, the cluster is the one that "vaselka up" runs in --data-dir. Flags can also be variables,
 such as VASELKA_ADMIN_URL and VASELKA_ADMIN_TOKEN.`,
-		// Without RunE, cobra answers an unknown subcommand with the help text and status 0.
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	flags := command.PersistentFlags()
 	flags.StringSliceVar(&options.urls, "admin-url", nil, "base `URL,...` of control nodes")

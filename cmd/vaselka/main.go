@@ -52,5 +52,6 @@ func newRootCommand() *cobra.Command {
 		newTraceCommand(),
 		newTuneCommand(),
 	)
+	improveUsageErrors(root)
 	return root
 }

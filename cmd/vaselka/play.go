@@ -18,7 +18,7 @@ func newPlayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "play URL",
 		Short:   "Watch a channel as one viewer, and print its statistics every second",
-		Example: "  vaselka play http://127.0.0.1:8080/live/demo-1/index.m3u8",
+		Example: "  vaselka play http://127.0.0.1:8400/live/demo-1/index.m3u8",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			if authorityPath != "" {

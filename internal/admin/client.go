@@ -141,13 +141,16 @@ func callAPI[R any](ctx context.Context, client *Client, method, path string, bo
 	}
 	err = errors.New("the list of admin URLs is empty")
 	for _, baseURL := range client.URLs {
+		if scheme, _, _ := strings.Cut(strings.ToLower(baseURL), "://"); scheme != "http" && scheme != "https" {
+			return result, fmt.Errorf("admin URL %q must start with http:// or https://", baseURL)
+		}
 		err = client.sendRequest(ctx, method, strings.TrimSuffix(baseURL, "/")+path, data, &result)
 		// Any other failure may follow a write that was applied, which must not be repeated.
 		if failure, isNetwork := errors.AsType[*net.OpError](err); !isNetwork || failure.Op != "dial" {
-			break
+			return result, err
 		}
 	}
-	return result, err
+	return result, fmt.Errorf("no control node accepts connections; check that the cluster is running: %w", err)
 }
 
 func (c *Client) sendRequest(ctx context.Context, method, target string, body []byte, result any) error {

@@ -37,7 +37,10 @@ func (d dataDirectory) lock() (*os.File, error) {
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		_ = file.Close()
-		return nil, fmt.Errorf("data directory %s is in use by another cluster: %w", d, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("data directory %s is in use by another cluster: stop it, or choose another directory and base port", d)
+		}
+		return nil, fmt.Errorf("lock data directory %s: %w", d, err)
 	}
 	return file, os.RemoveAll(d.getPath(DescriptionName))
 }

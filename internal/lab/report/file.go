@@ -10,7 +10,7 @@ import (
 )
 
 // WriteFile writes an HTML page if path ends with .html, and else document as JSON. document is r itself, or a
-// struct that embeds it.
+// struct that embeds it. Missing directories are created, because the run that r describes may have taken minutes.
 func (r *Report) WriteFile(path, title string, document any) error {
 	var buffer bytes.Buffer
 	var err error
@@ -20,6 +20,9 @@ func (r *Report) WriteFile(path, title string, document any) error {
 		encoder := json.NewEncoder(&buffer)
 		encoder.SetIndent("", "  ")
 		err = encoder.Encode(document)
+	}
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o755)
 	}
 	if err == nil {
 		err = os.WriteFile(path, buffer.Bytes(), 0o644)

@@ -81,7 +81,7 @@ func normalizeMix(mix map[string]float64, setNames []string) (map[string]float64
 	total := 0.0
 	for _, name := range slices.Sorted(maps.Keys(mix)) {
 		if !slices.Contains(setNames, name) {
-			return nil, fmt.Errorf("traces.mix names the set %q, expected one of %v", name, setNames)
+			return nil, fmt.Errorf("traces.mix names the set %q, expected one of %v; set --traces to a directory that has it", name, setNames)
 		}
 		total += mix[name]
 	}
