@@ -100,7 +100,10 @@ A p99 of 30 ms with all of 80 channels in the same instant is below the roofline
 | 484715 | After 40% message loss, history requests held their slots for 4 s. | Cap the backoff at 2 s. |
 | 536145 | A limit on the number of recovered files deleted part of the window after 55 restarts. | Limit their age instead. |
 
-Seeds refer to the commit before each fix. The simulation has no bandwidth or CPU model, and at most five nodes, so it
+With these fixed (909163b), seeds 1 to 1,000,000 passed, in 15 minutes on six threads: 6.8 million faults, 4.9 million
+takeovers, 707,000 abandoned timelines, 37 million commits and 29 million confirmed barriers.
+
+Seeds in the table refer to the commit before each fix. The simulation has no bandwidth or CPU model, and at most five nodes, so it
 found neither overload failure.
 
 Of 18 rules that a test removes one at a time, 17 were detected within the first 1,500 seeds. Acknowledging after the seal

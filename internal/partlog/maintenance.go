@@ -165,7 +165,7 @@ func (w *Writer) chooseSuccessor() *follower {
 		return successor
 	}
 	// A handover makes the encoder reconnect, so it is worth only a large difference.
-	if own, other := n.loads[n.self.Name].writerCount, n.loads[successor.Name].writerCount; own > other+other/2+8 && !n.isOverloaded() {
+	if own, other := n.loads[n.self.Name].writerCount, n.loads[successor.Name].writerCount; own > 2*other+16 && !n.isOverloaded() {
 		return successor
 	}
 	return nil

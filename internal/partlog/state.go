@@ -25,7 +25,7 @@ type State struct {
 	Members []Member `json:"members,omitempty"`
 	// FirstIndex is the index of the open generation's first record.
 	FirstIndex uint64 `json:"first_index"`
-	// PreviousHeader is the encoded header of the record before FirstIndex, if there is one.
+	// PreviousHeader is the encoded header of the record before FirstIndex, if there is one, without InitSections.
 	PreviousHeader []byte `json:"previous_header,omitempty"`
 	// IsClosing is the takeover intent. No store is sealed before it is set, and only a new generation clears it.
 	IsClosing bool `json:"closing,omitempty"`

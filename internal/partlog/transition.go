@@ -31,7 +31,10 @@ func (s State) closeAt(last *media.Header, copyHolders []string) State {
 		closed.SegmentCount = last.Sequence - previous.Sequence
 	}
 	s.History = s.extendHistory(closed, copyHolders)
-	s.FirstIndex, s.PreviousHeader, s.IsEnded = closed.EndIndex, last.MarshalHeader(), last.Kind == media.KindEnd
+	// Init sections are most of a header's bytes, etcd sends the state to every watcher, and a successor reads none.
+	previous := *last
+	previous.InitSections = nil
+	s.FirstIndex, s.PreviousHeader, s.IsEnded = closed.EndIndex, previous.MarshalHeader(), last.Kind == media.KindEnd
 	return s
 }
 

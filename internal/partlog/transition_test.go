@@ -21,10 +21,12 @@ func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
 	members := []Member{{Name: "a"}, {Name: "b"}}
 	state := State{}.startTimeline(1, 2, sequenceEpoch).openGeneration(members)
 	last := &media.Header{Kind: media.KindGap, Position: media.Position{Sequence: state.FirstSequence}}
+	last.InitSections = [][]byte{[]byte("init")}
 	for range 50 {
 		last.Index, last.Sequence = last.Index+10, last.Sequence+10
 		state = state.closeAt(last, []string{"c", "a"}).openGeneration(members)
 	}
+	require.Empty(t, state.decodePreviousHeader().InitSections)
 	require.Len(t, state.History, 4)
 	require.Equal(t, ClosedGeneration{
 		Timeline: 2, Generation: 50, EndIndex: 501, SegmentCount: 10, Holders: []string{"a", "b", "c"},

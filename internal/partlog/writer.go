@@ -39,6 +39,7 @@ type WriterInfo struct {
 	// FirstSequence is the media sequence number at which the timeline starts.
 	FirstSequence uint64
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
+	// It has no InitSections.
 	Last *media.Header
 }
 
