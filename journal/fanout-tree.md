@@ -78,3 +78,17 @@ channels on 60 machines, the writers' records were late for a few seconds, so th
 which added a subscriber to each slow writer. The two surviving relays went from about 20% and 45% CPU to over 80%,
 with their machines' networks saturated, and the edges never came back. Now an edge stays with a writer whose barriers
 pass, the offer ignores relays, and the edges of a small channel probe an offered writer once a second and return to it.
+
+### Probing must not spread an overload
+
+A channel in trouble first rotated its probes through all relays, one every 100 to 200 ms, and after 300 ms an edge
+could subscribe at the writer without any bound. With 3 relays neither rule did harm. On 240 machines with 251 relays,
+350,000 viewers played normally until a flash crowd made about 480 edges subscribe to one channel in the same second.
+Within 20 s no viewer of any channel was playing, and nothing recovered. The machines' tunnels were at 86 to 94% of one
+core, and even a relay that carried almost nothing used half a core.
+
+The likely chain, which the simulation reproduces in its two parts: edges that the first relays answered late fell back
+to the writer together and saturated its machine; the other channels on that machine became late; each of their edges
+opened two TLS connections to another relay on every probe, and each probed relay did the same to origins; that made
+more machines late. Now probes rotate among two candidates, plus one for each 4 s of trouble, an edge's probes slow down
+to one a second, fallback starts after 1.5 s, and a writer accepts at most 16 fallback edges while relays are registered.

@@ -211,7 +211,7 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation Confirmation) {
 	hasRoom := make(map[string]bool, len(request.channels))
 	for _, name := range request.channels {
-		hasRoom[name] = t.hasRoomForEdge(name)
+		hasRoom[name] = t.hasRoomForEdge(name, false)
 	}
 	return func(channel string, confirmation Confirmation) {
 		if confirmation.Status != StatusMoved {

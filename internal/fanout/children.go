@@ -12,6 +12,8 @@ const (
 	// minRelayDegree is the number of edges that a relay serves with one channel before it refuses more. At the full
 	// ladder's 10.2 Mbit/s that is 330 Mbit/s.
 	minRelayDegree = 32
+	// maxFallbackEdgeCount is the number of further edges that a writer serves when relays fail them.
+	maxFallbackEdgeCount = 16
 	// maxDeferredFetchCount bounds the fetches that a parent remembers per subscription. It exceeds a window's length.
 	maxDeferredFetchCount = 512
 )
@@ -51,7 +53,7 @@ func (c *channel) removeSubscription(child link) {
 
 func (t *tree) subscribeChild(state *channel, child link, request subscriptionRequest) {
 	state.removeSubscription(child)
-	if request.isBounded && !t.hasRoomForEdge(state.name) {
+	if request.isEdge && !t.hasRoomForEdge(state.name, request.isFallback) {
 		child.send(message{messageType: typeRefused, channel: state.name})
 		return
 	}
@@ -65,11 +67,17 @@ func (t *tree) subscribeChild(state *channel, child link, request subscriptionRe
 
 // hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay.
 // A relay's bound grows with the cluster, so that some relay always has room.
-func (t *tree) hasRoomForEdge(channelName string) bool {
+// Edges that found no relay may exceed the writer's bound, but must not overload it while there are relays.
+func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
+	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
 	limit := t.directEdgeLimit
-	if !t.isRoot() {
-		edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
+	switch {
+	case !t.isRoot():
 		limit = max(minRelayDegree, 2*edgeCount/max(relayCount, 1))
+	case isFallback && relayCount == 0:
+		return true
+	case isFallback:
+		limit += maxFallbackEdgeCount
 	}
 	if state := t.channels[channelName]; state != nil {
 		for _, subscription := range state.subscriptions {

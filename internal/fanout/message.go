@@ -62,9 +62,9 @@ type message struct {
 type subscriptionRequest struct {
 	// knownStart and knownEnd are the half-open range of positions whose headers the child already has.
 	knownStart, knownEnd media.Position
-	// isBounded is set by an edge that has another parent to turn to if this one refuses.
-	isBounded bool
-	isEdge    bool
+	// isFallback is set by an edge that turns to an origin because no relay passed its barriers.
+	isFallback bool
+	isEdge     bool
 }
 
 // encode returns the slices of the message's body. A record's payload is not copied.
@@ -75,7 +75,7 @@ func (m *message) encode() [][]byte {
 	case typeSubscribe:
 		m.request.knownStart.Encode(encoder)
 		m.request.knownEnd.Encode(encoder)
-		encoder.Bool(m.request.isBounded)
+		encoder.Bool(m.request.isFallback)
 		encoder.Bool(m.request.isEdge)
 	case typeFetch:
 		m.position.Encode(encoder)
@@ -105,7 +105,7 @@ func decodeMessage(received wire.Message) (message, error) {
 		decoded.request = subscriptionRequest{
 			knownStart: media.DecodePosition(decoder),
 			knownEnd:   media.DecodePosition(decoder),
-			isBounded:  decoder.Bool(),
+			isFallback: decoder.Bool(),
 			isEdge:     decoder.Bool(),
 		}
 	case typeFetch:

@@ -124,9 +124,7 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	case typeRecord:
 		t.addRecords(state, received.records, true)
 	case typeRefused:
-		t.abandonParent(now, state)
-		// Jumping ahead at random spreads a crowd of refused edges over the next relays in few steps.
-		state.route.relayCursor += t.random.IntN(state.route.relayCursor + 1)
+		t.handleRefusal(now, state)
 	case typeWithdrawn:
 		t.dropParent(now, state)
 	}
@@ -138,8 +136,7 @@ func (t *tree) subscribeUpstream(state *channel) {
 	if route.parent == nil || route.isSubscribed || !route.isBroadcasting || !state.needsMedia() {
 		return
 	}
-	isEdge := t.self.Role == topology.RoleEdge
-	request := subscriptionRequest{isEdge: isEdge, isBounded: isEdge && !route.isFallback}
+	request := subscriptionRequest{isEdge: t.self.Role == topology.RoleEdge, isFallback: route.isFallback}
 	if listed, _ := hls.SelectListedRecords(state.window); len(listed) > 0 {
 		last := listed[len(listed)-1]
 		request.knownStart, request.knownEnd = listed[0].Position, media.Position{Sequence: last.Sequence, Part: last.Part + 1}

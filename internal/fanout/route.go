@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -15,11 +16,17 @@ const (
 	// because a relay holds a barrier until it has found the writer.
 	minOriginProbeInterval = 25 * time.Millisecond
 	minRelayProbeInterval  = 100 * time.Millisecond
+	maxRelayProbeInterval  = time.Second
+	// Probes rotate among the first minCandidateCount usable nodes of a channel's order, and one more for each
+	// candidateGrowthInterval of trouble. Each new candidate costs two TLS handshakes, and a relay then probes origins
+	// in turn, so rotating through all nodes makes an overload spread.
+	minCandidateCount       = 2
+	candidateGrowthInterval = 4 * time.Second
 	// relayGracePeriod is how long an edge waits for its own relay after another parent passed. After a change of
 	// writer all relays recover within milliseconds of each other, and no edge should move.
 	relayGracePeriod = 50 * time.Millisecond
 	// originFallbackDelay is how long an edge probes only relays before it also probes origins.
-	originFallbackDelay = 300 * time.Millisecond
+	originFallbackDelay = 1500 * time.Millisecond
 	// relocationInterval separates the probes of an edge that works, but should leave its parent.
 	relocationInterval = time.Second
 	// avoidanceDuration is how long a channel avoids a parent that refused it or failed it.
@@ -51,12 +58,14 @@ type route struct {
 
 	// The remaining fields hold the search for another parent.
 	nextProbeAt, nextRelocationAt time.Duration
-	relayCursor                   int
-	originCursor                  int
-	lastProbed                    *parent
-	writerHint                    string
-	challenger                    *challenger
-	avoidUntil                    map[string]time.Duration
+	// skippedRelayCount is how far refusals have moved the start of the channel's order of relays.
+	skippedRelayCount int
+	relayCursor       int
+	originCursor      int
+	lastProbed        *parent
+	writerHint        string
+	challenger        *challenger
+	avoidUntil        map[string]time.Duration
 }
 
 // challenger is a parent that passed a barrier while the channel's own did not.
@@ -97,17 +106,16 @@ func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.
 		return nil
 	}
 	var targets []topology.Node
-	interval := minOriginProbeInterval
+	interval := min(max(minOriginProbeInterval, troubleDuration/10), barrierInterval)
 	if t.self.Role == topology.RoleEdge {
 		if targets = t.selectCandidate(now, state, topology.RoleRelay, &route.relayCursor); len(targets) > 0 {
-			interval = minRelayProbeInterval
+			interval = min(max(minRelayProbeInterval, troubleDuration/2), maxRelayProbeInterval)
 		}
 	}
 	if len(targets) == 0 || troubleDuration >= originFallbackDelay {
 		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &route.originCursor)...)
 		targets = append(targets, t.selectNamedNode(now, route.writerHint)...)
 	}
-	interval = max(interval, min(troubleDuration/10, barrierInterval))
 	route.nextProbeAt = now + interval - time.Duration(t.random.Int64N(int64(interval/4)))
 	return targets
 }
@@ -116,7 +124,7 @@ func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.
 func (t *tree) selectRelocationTargets(now time.Duration, state *channel) []topology.Node {
 	route := &state.route
 	if !route.needsAnotherRelay() {
-		route.relayCursor = 0
+		route.relayCursor, route.skippedRelayCount = 0, 0
 	}
 	if now < route.nextRelocationAt {
 		return nil
@@ -141,19 +149,24 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 	return nil
 }
 
-// selectCandidate returns the next usable node of a role in the channel's rendezvous order, or none.
+// selectCandidate returns the next of the first few usable nodes of a role in the channel's rendezvous order, or none.
 func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
-	ranked := topology.RankNodes(state.name, t.directory.ListNodes(role))
-	for range ranked {
-		node := ranked[*cursor%len(ranked)]
-		*cursor = *cursor%len(ranked) + 1
-		isParent := state.route.parent != nil && state.route.parent.node.Name == node.Name
-		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.route.avoidUntil[node.Name])
-		if !isParent && !isUnsuitableRelay && t.isReachable(now, node.Name) {
-			return []topology.Node{node}
-		}
+	route := &state.route
+	candidates := slices.DeleteFunc(topology.RankNodes(state.name, t.directory.ListNodes(role)), func(node topology.Node) bool {
+		isParent := route.parent != nil && route.parent.node.Name == node.Name
+		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < route.avoidUntil[node.Name])
+		return isParent || isUnsuitableRelay || !t.isReachable(now, node.Name)
+	})
+	if len(candidates) == 0 {
+		return nil
 	}
-	return nil
+	candidateCount := minCandidateCount + int(max(now-state.getTroubleStart(), 0)/candidateGrowthInterval)
+	index := *cursor % candidateCount
+	*cursor++
+	if role == topology.RoleRelay {
+		index += route.skippedRelayCount
+	}
+	return []topology.Node{candidates[index%len(candidates)]}
 }
 
 func (t *tree) probeSoon(now time.Duration, state *channel) {
@@ -232,6 +245,22 @@ func (t *tree) adoptParent(now time.Duration, state *channel, adopted *parent, w
 	route.parent = adopted
 	t.metrics.parentChangeCount.Inc()
 	t.subscribeUpstream(state)
+}
+
+// handleRefusal looks for a parent with room.
+func (t *tree) handleRefusal(now time.Duration, state *channel) {
+	route := &state.route
+	isFallback, isRelay := route.isFallback, route.hasParentWithRole(topology.RoleRelay)
+	t.abandonParent(now, state)
+	switch {
+	case isFallback:
+		route.nextProbeAt = now + maxRelayProbeInterval
+	case isRelay:
+		// Jumping ahead at random spreads a crowd of refused edges over the next relays in few steps.
+		relayCount := len(t.directory.ListNodes(topology.RoleRelay))
+		route.relayCursor = 0
+		route.skippedRelayCount = min(route.skippedRelayCount+t.random.IntN(route.skippedRelayCount+2), relayCount)
+	}
 }
 
 // abandonParent drops a parent that failed or refused the channel, and avoids it for a while.

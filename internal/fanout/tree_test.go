@@ -104,6 +104,29 @@ func TestSmallChannelLeavesTheRelayAgain(t *testing.T) {
 	assert.Len(t, s.writer.getChannel().subscriptions, 2)
 }
 
+func TestOutageInvolvesFewNodes(t *testing.T) {
+	s := startCluster(t, 1, 2, 40, 2)
+	s.writer.barrierDelay = time.Minute
+	s.runFor(3 * time.Second)
+	involvedCount := 0
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		if relay.getChannel() != nil {
+			involvedCount++
+			assert.LessOrEqual(t, len(relay.tree.parents), minCandidateCount+1)
+		}
+	}
+	assert.Equal(t, minCandidateCount, involvedCount)
+}
+
+func TestWriterRefusesACrowdThatItsRelaysFailed(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 40)
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		relay.kill()
+	}
+	s.runFor(3 * time.Second)
+	assert.Len(t, s.writer.getChannel().subscriptions, maxFallbackEdgeCount)
+}
+
 func TestDegreeIsBounded(t *testing.T) {
 	s := startCluster(t, 1, 2, 10, 120)
 	for _, relay := range s.listNodes(topology.RoleRelay) {

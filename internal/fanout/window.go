@@ -60,9 +60,10 @@ func (w Window) FindRecord(position media.Position) *media.Record {
 	return nil
 }
 
-// hasReached reports whether the window can render the playlist of position, or of a later one.
+// hasReached reports whether the window can render the playlist of position, or of a later one. Being past
+// position is not enough: after etcd is restored, a window from before the restore is past every new position.
 func (w Window) hasReached(position media.Position) bool {
-	if len(w) == 0 || w.GetLast().IsBefore(position) {
+	if w.FindRecord(position) == nil {
 		return false
 	}
 	_, isComplete := hls.SelectListedRecords(w)
