@@ -56,7 +56,9 @@ func (c *client) startRequest(now time.Duration) bool {
 }
 
 func (c *client) finishResponse(now time.Duration) {
-	c.responseTimes = append(c.responseTimes, now-c.sendTimes[len(c.responseTimes)])
+	if now <= *duration {
+		c.responseTimes = append(c.responseTimes, now-c.sendTimes[len(c.responseTimes)])
+	}
 }
 
 // modelClient runs a client and its server on the stream-level model.
@@ -173,7 +175,7 @@ func summarize(clients []*client, setName string) summary {
 		if c.path.Trace.Set != setName {
 			continue
 		}
-		tickCount += float64((*duration - c.path.StartTime) / requestInterval)
+		tickCount += float64((*duration-c.path.StartTime)/requestInterval + 1)
 		for _, responseTime := range c.responseTimes {
 			if responseTimes.Add(1000 * responseTime.Seconds()); responseTime <= timelyLimit {
 				timelyCount++

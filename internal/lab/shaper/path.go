@@ -117,7 +117,7 @@ func (p *Path) SendUplink(now time.Duration) time.Duration {
 func (p *Path) GetUplinkDelay() time.Duration { return p.uplinkDelay }
 
 // getBurstLimit returns how many packets may be modelled as one. It is the number that the viewer's link carries
-// in burstDuration, or 1 if some of them could be lost.
+// in burstDuration, or 1 if that link could lose some of them.
 func (p *Path) getBurstLimit(now time.Duration) int {
 	freeSize := p.access.queueSize - p.access.getBacklog(now)
 	if p.access.entryCursor.SeekTime(now).LossRate > 0 {
