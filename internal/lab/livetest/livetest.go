@@ -4,6 +4,7 @@ package livetest
 import (
 	"context"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"testing"
@@ -22,9 +23,12 @@ import (
 const (
 	partFrameCount   = 6
 	segmentPartCount = 5
-	// pastPartCount fills a playlist.
-	pastPartCount = 35
+	// pastPartCount is more media than a joining player is behind live.
+	pastPartCount = 15
 )
+
+// ReadyChannel plays when StartEdge returns. Other channels start on their first request.
+const ReadyChannel = "bench-1"
 
 // StartEdge serves a channel under every name on a cleartext port, until the test ends. It returns the base URL.
 // modify may change each record before the edge sees it, and may be nil.
@@ -39,7 +43,12 @@ func StartEdge(t *testing.T, modify func(*media.Record)) string {
 		server.Close()
 		source.tasks.Wait()
 	})
-	return "http://" + listener.Addr().String()
+	baseURL := "http://" + listener.Addr().String()
+	require.Eventually(t, func() bool {
+		response, err := http.Get(baseURL + "/live/" + ReadyChannel + "/240p.m3u8")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, time.Minute, 10*time.Millisecond)
+	return baseURL
 }
 
 type source struct {

@@ -102,8 +102,8 @@ func TestViewersMoveOnFromADeadRouter(t *testing.T) {
 	t.Parallel()
 	dead := httptest.NewServer(nil)
 	dead.Close()
-	config := newConfig(t, dead.URL, "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 8}]}")
-	config.PlaybackURLs = append(config.PlaybackURLs, livetest.StartEdge(t, nil))
+	config := newConfig(t, livetest.StartEdge(t, nil), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 8}]}")
+	config.PlaybackURLs = append(config.PlaybackURLs, dead.URL)
 	result, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	require.Positive(t, result.Traffic.Failures.Count())
@@ -120,11 +120,11 @@ func TestPlay(t *testing.T) {
 		return output.String(), err
 	}
 	baseURL := livetest.StartEdge(t, corruptParts)
-	output, err := play(baseURL+"/live/any/index.m3u8", false)
+	output, err := play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", false)
 	require.NoError(t, err)
 	require.Regexp(t, `part \d+\.\d .* latency \d\.\d\d s`, output)
 
-	_, err = play(baseURL+"/live/any/index.m3u8", true)
+	_, err = play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", true)
 	require.ErrorContains(t, err, "responses are invalid")
 	_, err = play(baseURL+"/other/index.m3u8", false)
 	require.ErrorContains(t, err, "status 404")
