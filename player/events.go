@@ -83,8 +83,13 @@ func (p *Player) handlePlaylistRefusal(now time.Duration, slot *connection, stat
 	if status == statusNotFound {
 		p.failover.rotation = routerAttemptPeriod - 1 // The ladder may have changed.
 	}
+	isRouter := slot.edgeIndex == routerIndex
 	p.closeConnection(slot)
 	p.scheduleRetry(now)
+	if isRouter && p.multivariant != nil {
+		// The known edges may return before the router lists them, so its turn does not use up a backoff.
+		p.failover.rotation, p.failover.nextAttemptTime = 0, now
+	}
 }
 
 func (p *Player) handleMediaRefusal(now time.Duration, index int, status int) {

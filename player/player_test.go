@@ -166,6 +166,20 @@ func TestServiceOutageCausesLessLoadThanPlayback(t *testing.T) {
 	}
 }
 
+func TestRefusalByTheRouterDoesNotDelayTheNextEdge(t *testing.T) {
+	s := startSteadySession(t)
+	s.setFault(router, faultUnknownChannel)
+	s.setFault(primary, faultKilled)
+	s.setFault(backup, faultKilled)
+	s.requests = nil
+	for countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestMultivariant }) < 2 {
+		s.runFor(10 * time.Millisecond)
+	}
+	s.setFault(backup, faultNone)
+	s.runFor(time.Second)
+	assert.Equal(t, backup, s.getStatus().Server)
+}
+
 func TestShortPauseOfTheSourceOpensNoConnection(t *testing.T) {
 	s := startSteadySession(t)
 	s.connectCount, s.channel.isStopped = 0, true
