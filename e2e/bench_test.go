@@ -84,9 +84,11 @@ func TestBenchInShardsOnAnExistingCluster(t *testing.T) {
 func TestPlayVerifiesAChannel(t *testing.T) {
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
+	runChannelCommand(t, cluster, "cue", "shop", "deal-7", "title=Linen shirt")
 	output := runVaselka(t, "play", cluster.PlaybackTLSURL+"/live/shop/index.m3u8",
 		"--ca-file", cluster.AuthorityPath, "--verify", "--duration", "4s")
 	require.Regexp(t, `part \d+\.\d .* latency`, output)
+	require.Contains(t, output, `cue "deal-7" TITLE="Linen shirt"`)
 	require.Contains(t, runFailingVaselka(t, "play", cluster.PlaybackURL+"/live/other/index.m3u8", "--duration", "1s"), "status 404")
 }
 

@@ -59,7 +59,7 @@ func TestChannelOperations(t *testing.T) {
 		event := <-events
 		assert.Equal(t, []string{eventType, channel}, []string{event.Type, event.ChannelName})
 	}
-	for _, verb := range []string{"end", "rotate-key", "delete"} {
+	for _, verb := range []string{"end", "rotate-key", "revoke-key", "delete"} {
 		channel := "shop-" + verb
 		startChannel(t, cluster, channel)
 		expectEvent(admin.EventStarted, channel)
@@ -71,8 +71,14 @@ func TestChannelOperations(t *testing.T) {
 			assert.Regexp(t, `#EXT-X-DATERANGE:ID="deal-7",START-DATE="[^"]+",X-TITLE="Linen shirt"`, body)
 		}
 
+		arguments := []string{verb, channel}
+		if verb == "revoke-key" {
+			description, err := cluster.Admin.GetChannel(t.Context(), channel)
+			require.NoError(t, err)
+			arguments = append(arguments, description.StreamKeys[0].ID)
+		}
 		startedAt := time.Now()
-		runChannelCommand(t, cluster, verb, channel)
+		runChannelCommand(t, cluster, arguments...)
 		for _, url := range urls {
 			waitUntil(t, "the end on "+url, func() bool { return fetchMediaPlaylist(t, url).Endlist })
 		}
@@ -84,7 +90,7 @@ func TestChannelOperations(t *testing.T) {
 	require.NoError(t, os.WriteFile(backupPath, []byte(runChannelCommand(t, cluster, "backup")), 0o600))
 	before := runChannelCommand(t, cluster, "show", "shop-end")
 	runChannelCommand(t, cluster, "delete", "shop-end")
-	assert.Contains(t, runChannelCommand(t, cluster, "restore", backupPath), "1 channels restored; 1 already existed")
+	assert.Contains(t, runChannelCommand(t, cluster, "restore", backupPath), "1 channels restored; 2 already existed")
 	_, keyLine, _ := strings.Cut(before, "Key ID")
 	assert.Contains(t, runChannelCommand(t, cluster, "show", "shop-end"), strings.Fields(keyLine)[0])
 }

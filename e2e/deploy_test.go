@@ -94,3 +94,14 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 	assertPlaysForNewViewer(t, cluster, "demo-1")
 	assertPlaysForNewViewer(t, cluster, "demo-2")
 }
+
+// TestUpFromAClone fails if the build needs a file that is not committed.
+func TestUpFromAClone(t *testing.T) {
+	checkout, workingDirectory := t.TempDir(), t.TempDir()
+	runProgram(t, "git", "clone", "--quiet", "..", checkout)
+	built := filepath.Join(workingDirectory, "vaselka")
+	runProgram(t, "go", "build", "-C", checkout, "-o", built, "./cmd/vaselka")
+	require.NoError(t, os.RemoveAll(checkout))
+	run := startUp(t, built, workingDirectory)
+	waitForScript(t, openPage(t, run.PlaybackURL+"/watch/demo-1"), `playback.state === "live"`)
+}

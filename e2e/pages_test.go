@@ -68,6 +68,8 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	t.Logf("the deal opened %.0f ms of media after its frame", dealDelay)
 	assert.GreaterOrEqual(t, dealDelay, 0.0, "the deal must not open before its frame")
 	checkLayouts(t, page, "watch")
+	_, metrics := fetchURL(t, "http://"+evaluateScript[string](t, page, "playback.edgeHost")+"/metrics")
+	assert.Regexp(t, `\nvaselka_player_reports_total [1-9]`, metrics, "hls.js sends CMCD, and the edge counts it")
 	waitForText(t, page, "deal-title", "The next deal")
 
 	runChannelCommand(t, cluster, "end", "shop")
