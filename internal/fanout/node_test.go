@@ -14,7 +14,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/mediatest"
-	"vaselka/internal/pki"
+	"vaselka/internal/pki/pkitest"
 	"vaselka/internal/topology"
 	"vaselka/internal/wire"
 )
@@ -34,15 +34,13 @@ func (s *fixedSource) Confirm(channels []string, reply func(string, Confirmation
 
 // startNodes runs one node per role on loopback, and returns them with the functions that stop them.
 func startNodes(t *testing.T, source Source, roleByName map[string]topology.Role, names ...string) (map[string]*Node, map[string]func()) {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	tlsConfig, err := authority.NewNodeConfig()
-	require.NoError(t, err)
+	tlsConfig := pkitest.NewNodeConfig(t)
 	directory, listeners := staticDirectory{}, map[string]net.Listener{}
 	registrations := map[string]topology.Node{}
 	for _, name := range names {
-		listeners[name], err = net.Listen("tcp", "127.0.0.1:0")
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
+		listeners[name] = listener
 		node := topology.Node{Name: name, Role: roleByName[name], PeerAddress: listeners[name].Addr().String()}
 		registrations[name], directory[node.Role] = node, append(directory[node.Role], node)
 	}

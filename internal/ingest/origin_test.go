@@ -14,7 +14,7 @@ import (
 	"vaselka/internal/ingest"
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/media"
-	"vaselka/internal/pki"
+	"vaselka/internal/pki/pkitest"
 	"vaselka/internal/wire"
 )
 
@@ -43,19 +43,11 @@ func listen(t *testing.T) net.Listener {
 	return listener
 }
 
-func newTLSConfig(t *testing.T) *tls.Config {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	config, err := authority.NewNodeConfig()
-	require.NoError(t, err)
-	return config
-}
-
 func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fakeOrigin {
 	listener, peerListener := listen(t), listen(t)
 	origin := &fakeOrigin{
 		t: t, address: listener.Addr().String(), peerAddress: peerListener.Addr().String(),
-		tlsConfig: newTLSConfig(t), encoders: make(chan *ingest.EncoderConn),
+		tlsConfig: pkitest.NewNodeConfig(t), encoders: make(chan *ingest.EncoderConn),
 	}
 	logger := slog.New(slog.DiscardHandler)
 	server := &ingest.Server{Handler: origin, TLSConfig: origin.tlsConfig, PeerTLSConfig: origin.tlsConfig, Logger: logger}

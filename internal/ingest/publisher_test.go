@@ -7,6 +7,7 @@ import (
 
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
+	"vaselka/internal/pki/pkitest"
 )
 
 var unavailable = ingest.NewRefusal(ingest.ReasonUnavailable, "try another origin")
@@ -112,7 +113,7 @@ func TestTLS(t *testing.T) {
 	addresses := []string{origin.address}
 	for expected, config := range map[string]ingest.PublisherConfig{
 		"requires TLS":      {Addresses: addresses},
-		"unknown authority": {Addresses: addresses, TLSConfig: newTLSConfig(t)},
+		"unknown authority": {Addresses: addresses, TLSConfig: pkitest.NewNodeConfig(t)},
 	} {
 		require.ErrorContains(t, startPublisher(t, config).WaitUntilAccepted(t.Context()), expected)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"vaselka/internal/config"
+	"vaselka/internal/fetch"
 )
 
 const pollInterval = 25 * time.Millisecond
@@ -138,7 +139,7 @@ func (n *Node) Drain(ctx context.Context) error {
 func (n *Node) WaitUntilHealthy(ctx context.Context) error {
 	process := n.getProcess()
 	for {
-		_, err := fetchURL(ctx, n.URL+"/healthz")
+		_, err := fetch.ReadBody(ctx, probeClient, n.URL+"/healthz")
 		if err == nil {
 			return nil
 		}

@@ -3,12 +3,12 @@ package launcher
 import (
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"time"
 
 	"vaselka/internal/admin"
+	"vaselka/internal/fetch"
 	"vaselka/internal/hls"
 	"vaselka/internal/topology"
 	"vaselka/internal/wait"
@@ -48,7 +48,7 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 	for _, node := range c.Nodes {
 		switch node.Role {
 		case topology.RoleRouter:
-			_, err = fetchURL(ctx, node.URL+path+hls.MultivariantName)
+			_, err = fetch.ReadBody(ctx, probeClient, node.URL+path+hls.MultivariantName)
 		case topology.RoleEdge:
 			err = checkMediaPlaylist(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8")
 		}
@@ -60,7 +60,7 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 }
 
 func checkMediaPlaylist(ctx context.Context, url string) error {
-	body, err := fetchURL(ctx, url)
+	body, err := fetch.ReadBody(ctx, probeClient, url)
 	if err != nil {
 		return err
 	}
@@ -84,20 +84,3 @@ func checkMediaPlaylist(ctx context.Context, url string) error {
 }
 
 var probeClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
-// fetchURL returns the body of a 200 response.
-func fetchURL(ctx context.Context, url string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := probeClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	return io.ReadAll(response.Body)
-}

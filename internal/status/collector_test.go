@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/pki"
+	"vaselka/internal/pki/pkitest"
 	"vaselka/internal/topology"
 	"vaselka/internal/wire"
 )
@@ -54,10 +54,7 @@ func (d *testDirectory) startEdge(t *testing.T, tlsConfig *tls.Config, viewerCou
 }
 
 func TestCollectorFollowsANodeThroughRestartAndExit(t *testing.T) {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	tlsConfig, err := authority.NewNodeConfig()
-	require.NoError(t, err)
+	tlsConfig := pkitest.NewNodeConfig(t)
 	directory := new(testDirectory)
 	collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, tlsConfig)
 	go collector.Run(t.Context())

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/pki"
+	"vaselka/internal/pki/pkitest"
 	"vaselka/internal/wire"
 )
 
@@ -22,14 +22,6 @@ const (
 	typeEcho wire.MessageType = iota + 1
 	typeQuit
 )
-
-func newNodeConfig(t testing.TB) *tls.Config {
-	authority, err := pki.NewAuthority()
-	require.NoError(t, err)
-	config, err := authority.NewNodeConfig()
-	require.NoError(t, err)
-	return config
-}
 
 // startEchoServer serves "echo/1", which returns each message and closes the connection after a typeQuit.
 func startEchoServer(t testing.TB, config *tls.Config) (address string) {
@@ -51,7 +43,7 @@ func startEchoServer(t testing.TB, config *tls.Config) (address string) {
 }
 
 func TestMessagesArriveInOrderAndAreFlushedBeforeClose(t *testing.T) {
-	config := newNodeConfig(t)
+	config := pkitest.NewNodeConfig(t)
 	conn := wire.Connect(startEchoServer(t, config), "echo/1", config, wire.Options{})
 	sizes := []int{0, 1, 16 << 10, 1 << 20, 3}
 	for index, size := range sizes {
@@ -71,12 +63,12 @@ func TestMessagesArriveInOrderAndAreFlushedBeforeClose(t *testing.T) {
 }
 
 func TestServerRefusesUnknownServicesAndForeignCertificates(t *testing.T) {
-	config := newNodeConfig(t)
+	config := pkitest.NewNodeConfig(t)
 	address := startEchoServer(t, config)
 	_, err := wire.Dial(t.Context(), address, "other/1", config, wire.Options{})
 	assert.ErrorContains(t, err, "no application protocol")
 
-	foreignConfig := newNodeConfig(t)
+	foreignConfig := pkitest.NewNodeConfig(t)
 	foreignConfig.RootCAs = config.RootCAs
 	conn := wire.Connect(address, "echo/1", foreignConfig, wire.Options{})
 	_ = conn.Send(typeEcho)
@@ -85,7 +77,7 @@ func TestServerRefusesUnknownServicesAndForeignCertificates(t *testing.T) {
 }
 
 func TestLinkRedialsAfterAFailure(t *testing.T) {
-	config := newNodeConfig(t)
+	config := pkitest.NewNodeConfig(t)
 	messages, failures := make(chan wire.Message, 1), make(chan error, 1)
 	link := &wire.Link{
 		Address: startEchoServer(t, config), Service: "echo/1", TLSConfig: config,
@@ -134,7 +126,7 @@ func TestHeartbeatsPreventTheSilenceTimeout(t *testing.T) {
 }
 
 func BenchmarkRecordRoundTrip(b *testing.B) {
-	config := newNodeConfig(b)
+	config := pkitest.NewNodeConfig(b)
 	conn := wire.Connect(startEchoServer(b, config), "echo/1", config, wire.Options{})
 	defer conn.Close()
 	record := make([]byte, 255_000)

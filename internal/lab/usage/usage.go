@@ -2,13 +2,14 @@
 package usage
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"vaselka/internal/fetch"
 )
 
 // Usage is the consumption of one or more processes.
@@ -55,17 +56,9 @@ var metricsClient = &http.Client{Timeout: 2 * time.Second}
 
 // Read fetches the metrics of the node at baseURL.
 func Read(ctx context.Context, baseURL string) (Reading, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, baseURL+"/metrics", nil)
+	metrics, err := fetch.ReadBody(ctx, metricsClient, baseURL+"/metrics")
 	if err != nil {
 		return Reading{}, err
-	}
-	response, err := metricsClient.Do(request)
-	if err != nil {
-		return Reading{}, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return Reading{}, fmt.Errorf("GET %s: %s", request.URL, response.Status)
 	}
 	var reading Reading
 	fields := map[string]*float64{
@@ -76,14 +69,13 @@ func Read(ctx context.Context, baseURL string) (Reading, error) {
 		"vaselka_fanout_sent_bytes_total":       &reading.SentBytes,
 		"vaselka_fanout_received_records_total": &reading.ReceivedRecordCount,
 	}
-	lines := bufio.NewScanner(response.Body)
-	for lines.Scan() {
-		name, value, _ := strings.Cut(lines.Text(), " ")
+	for line := range strings.SplitSeq(string(metrics), "\n") {
+		name, value, _ := strings.Cut(line, " ")
 		if field := fields[name]; field != nil {
 			if *field, err = strconv.ParseFloat(value, 64); err != nil {
 				return Reading{}, fmt.Errorf("metric %s of %s: %w", name, baseURL, err)
 			}
 		}
 	}
-	return reading, lines.Err()
+	return reading, nil
 }

@@ -2,10 +2,10 @@ package mirror
 
 import (
 	"context"
-	"fmt"
-	"io"
 	"net/http"
 	"time"
+
+	"vaselka/internal/fetch"
 )
 
 const retryInterval = 50 * time.Millisecond
@@ -40,7 +40,7 @@ func Follow(ctx context.Context, baseURL, playlistPath string, publish func(*Upd
 
 func fetchUpdate(ctx context.Context, baseURL, playlistPath string, previous *Listing) (update *Update, err error) {
 	update = &Update{RequestPath: previous.NextPath, Parts: map[string][]byte{}}
-	if update.Playlist, err = fetchBody(ctx, baseURL+update.RequestPath); err != nil {
+	if update.Playlist, err = fetch.ReadBody(ctx, http.DefaultClient, baseURL+update.RequestPath); err != nil {
 		return nil, err
 	}
 	if update.Listing, err = ParseListing(playlistPath, update.Playlist); err != nil {
@@ -48,25 +48,9 @@ func fetchUpdate(ctx context.Context, baseURL, playlistPath string, previous *Li
 	}
 	newPaths, _ := update.Listing.ListPartsAfter(previous.GetLastPart())
 	for _, partPath := range newPaths {
-		if update.Parts[partPath], err = fetchBody(ctx, baseURL+partPath); err != nil {
+		if update.Parts[partPath], err = fetch.ReadBody(ctx, http.DefaultClient, baseURL+partPath); err != nil {
 			return nil, err
 		}
 	}
 	return update, nil
-}
-
-func fetchBody(ctx context.Context, url string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
-	}
-	return io.ReadAll(response.Body)
 }
