@@ -46,7 +46,7 @@ off, and within 220 ms for a clock that is 1% slow, because the minimum is then 
 ## What went wrong
 
 - A gap was skipped whenever a new anchor was waiting for its first part. A host whose every frame is a keyframe after a
-  timestamp jump would have stopped the playlist for good. Now a gap is postponed once, by 400 ms.
+  timestamp jump would have stopped the playlist permanently. Now a gap is postponed once, by 400 ms.
 - Dates were corrected by at most 50 ms per segment, in either direction. ffmpeg without `-re` pushed them 27 s into the
   future before it was refused, and the next session would have needed nine minutes to correct them. Dates in the future
   now move back by 500 ms per segment. A single step was rejected, because HLS allows only a sub-second overlap.

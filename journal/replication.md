@@ -23,7 +23,7 @@ stores are lost together.
 |---|---|---|
 | The intent names one candidate and expires after a random timeout | The intent is a flag that only the next generation clears. Candidates run concurrently, and the first final write wins. | Each candidate computes an end that covers every commit, so exclusion adds nothing. An expiry is a delay when the successor dies, and it would have had to outlast the 10 s fence. |
 | Always wait for all stores but one | The writer's own report is final | The writer knows what it committed. Replacing a store or draining then needs no seal round and no copy, and losing both other stores keeps the timeline. |
-| Copy what the second-highest store lacks | Copy only from the writer's last announced commit, out of the member's memory | Usually nothing is copied. Reading the tail from disk would block a takeover for good once an etcd outage had outlasted the files. |
+| Copy what the second-highest store lacks | Copy only from the writer's last announced commit, out of the member's memory | Usually nothing is copied. Reading the tail from disk would block a takeover permanently once an etcd outage had outlasted the files. |
 | A writer without a store reads etcd to renew its lease | It uses the time at which the node's watch was last confirmed | No etcd request per channel after a zone loss |
 | Handle each compare-and-swap's result | Act only on observed states | A write that times out and applies later needs no code. |
 | The controller adopts abandoned channels | Members do, then any origin once the writer has left the directory | Members have the window on their own disk, and notice in under 2 s. |

@@ -101,6 +101,6 @@ type Status struct {
 	// Server is the edge in use.
 	Server string
 	// RefusalStatus is the HTTP status with which a playlist was refused since the last new part, or 0. The player
-	// keeps retrying, so it is for the application to give up on 403 or 404.
+	// keeps retrying, so it is for the application to stop on 403 or 404.
 	RefusalStatus int
 }

@@ -67,7 +67,7 @@ func (p *Player) abandonFrom(now time.Duration, index int) {
 	p.cursor = cursor{position: Position{Sequence: next.Position.Sequence}, rung: noRung}
 }
 
-// skipLateSegment moves the cursor to the next segment, if that has begun and the selector gives up on the rest of
+// skipLateSegment moves the cursor to the next segment, if that has begun and the selector abandons the rest of
 // this one. Outstanding requests stay: their bytes have mostly left the edge, and a cancel would only waste them.
 func (p *Player) skipLateSegment(now time.Duration, part *Part) (isSkipped bool) {
 	if now < p.clock.getEarliestArrival(part)+overdueLag {

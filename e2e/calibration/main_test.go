@@ -1,6 +1,6 @@
 //go:build e2e && linux
 
-// Package calibration compares the lab's models with the real things, on the same traces: the stream-level TCP model
+// Package calibration compares the lab's models with what they model, on the same traces: the stream-level TCP model
 // with the kernel, and the hls.js baseline with hls.js in Chromium. It is a package of its own because the whole
 // test process moves to a new network namespace. docs/simulation.md has the commands and the results.
 package calibration

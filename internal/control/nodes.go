@@ -25,7 +25,7 @@ func (a *API) describeNodes() admin.NodeList {
 	return list
 }
 
-// removeNode records that an origin is gone for good. Doing so for a running one would defeat the fencing of its
+// removeNode records that an origin is permanently lost. Doing so for a running one would defeat the fencing of its
 // writers, so a registered node is refused.
 func (a *API) removeNode(request *http.Request) error {
 	name := request.PathValue("name")

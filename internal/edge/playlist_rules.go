@@ -23,7 +23,7 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 		return outcomeHeld
 	}
 	isBlocking := w.variant&variantBlocking != 0
-	isSatisfied := w.resource.Kind == hls.ResourceMultivariant || isBlocking && set.lists(w.target)
+	isSatisfied := w.resource.Kind == hls.ResourceMultivariant || isBlocking && set.listsPosition(w.target)
 	// An ended playlist answers any directive, but the target may be in a later timeline that has not arrived yet.
 	isWaitingForPart := isBlocking && !isSatisfied && set.last.Kind != media.KindEnd
 	found := set.findPlaylist(w.resource.Rung)
@@ -37,7 +37,7 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	case isWaitingForPart:
 		return outcomeHeld
 	case !isSatisfied && !set.hasCompleteSegment() && !w.isExpired(now):
-		// ffmpeg and gohlslib give up on a first playlist that has only parts.
+		// ffmpeg and gohlslib fail on a first playlist that has only parts.
 		return outcomeHeld
 	}
 	priority := httpserver.PriorityHigh
@@ -48,8 +48,8 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	return outcomeServed
 }
 
-// lists reports whether the playlists list target or something later.
-func (s *playlistSet) lists(target media.Position) bool {
+// listsPosition reports whether the playlists list target or something later.
+func (s *playlistSet) listsPosition(target media.Position) bool {
 	if target.Part == wholeSegment {
 		return target.Sequence < s.last.NextPosition().Sequence
 	}
@@ -57,7 +57,7 @@ func (s *playlistSet) lists(target media.Position) bool {
 }
 
 func (s *playlistSet) hasCompleteSegment() bool {
-	return s.lists(media.Position{Sequence: s.records[0].Sequence, Part: wholeSegment})
+	return s.listsPosition(media.Position{Sequence: s.records[0].Sequence, Part: wholeSegment})
 }
 
 // isTooFarAhead expects a target that the playlists do not list.

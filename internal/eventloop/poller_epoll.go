@@ -31,7 +31,7 @@ func newPoller() (*poller, error) {
 	}
 	p := &poller{epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor}
 	// Edge triggering reports every write to the eventfd, so it never has to be read.
-	if err := p.control(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
+	if err := p.callEpollControl(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
 		p.close()
 		return nil, err
 	}
@@ -39,17 +39,17 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) add(descriptor int, conditions interest) error {
-	return p.control(unix.EPOLL_CTL_ADD, descriptor, getEventMask(conditions))
+	return p.callEpollControl(unix.EPOLL_CTL_ADD, descriptor, getEventMask(conditions))
 }
 
 func (p *poller) modify(descriptor int, conditions interest) error {
-	return p.control(unix.EPOLL_CTL_MOD, descriptor, getEventMask(conditions))
+	return p.callEpollControl(unix.EPOLL_CTL_MOD, descriptor, getEventMask(conditions))
 }
 
 // remove must precede closing the socket: a child process between fork and exec would keep it registered.
-func (p *poller) remove(descriptor int) { _ = p.control(unix.EPOLL_CTL_DEL, descriptor, 0) }
+func (p *poller) remove(descriptor int) { _ = p.callEpollControl(unix.EPOLL_CTL_DEL, descriptor, 0) }
 
-func (p *poller) control(operation, descriptor int, mask uint32) error {
+func (p *poller) callEpollControl(operation, descriptor int, mask uint32) error {
 	kernelEvent := unix.EpollEvent{Events: mask, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &kernelEvent))
 }

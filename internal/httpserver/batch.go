@@ -25,7 +25,7 @@ func (b *batch) getRoom() int { return max(b.limit-b.size, 0) }
 
 func (b *batch) isFull() bool { return b.size >= b.limit }
 
-func (b *batch) accepts(s *stream) bool { return !b.isPriorityOnly || s.hasPriority() }
+func (b *batch) acceptsStream(s *stream) bool { return !b.isPriorityOnly || s.hasPriority() }
 
 func (b *batch) addCopy(data []byte) {
 	b.scratch = append(b.scratch, data...)

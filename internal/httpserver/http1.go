@@ -52,7 +52,7 @@ func (p http1Protocol) reject(response *Response) {
 func (p http1Protocol) announceClose() {}
 
 func (p http1Protocol) fillBatch(output *batch) {
-	for len(p.streams) > 0 && !output.isFull() && output.accepts(p.streams[0]) {
+	for len(p.streams) > 0 && !output.isFull() && output.acceptsStream(p.streams[0]) {
 		s := p.streams[0]
 		if s.isAborted {
 			p.abort(s)

@@ -18,7 +18,7 @@ func (p *http2Protocol) fillBatch(output *batch) {
 	for _, isHighPriority := range [...]bool{true, false} {
 		for index := 0; index < len(p.streams) && !output.isFull(); {
 			s, previousSize := p.streams[index], output.size
-			if s.hasPriority() == isHighPriority && output.accepts(s) && p.addStreamFrames(output, s) {
+			if s.hasPriority() == isHighPriority && output.acceptsStream(s) && p.addStreamFrames(output, s) {
 				p.removeStream(index)
 			} else {
 				index++

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxBacklogAge is the age of the oldest unacknowledged frame at which a Publisher gives up on its backlog. An
+	// maxBacklogAge is the age of the oldest unacknowledged frame at which a Publisher discards its backlog. An
 	// uplink that is slower than the stream then causes marked losses instead of a growing delay.
 	maxBacklogAge  = 6 * time.Second
 	maxBacklogSize = 64 << 20

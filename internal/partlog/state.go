@@ -42,7 +42,7 @@ type State struct {
 type Member struct {
 	Name   string `json:"name"`
 	BootID uint64 `json:"boot_id,string"`
-	// IsRemoved records an operator's statement that the process has stopped for good.
+	// IsRemoved records an operator's statement that the process has stopped permanently.
 	IsRemoved bool `json:"removed,omitempty"`
 }
 

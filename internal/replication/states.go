@@ -16,7 +16,7 @@ func NewStates(client *metadata.Client) *States {
 	return metadata.NewTable[partlog.State](client, "logs")
 }
 
-// RemoveStore records that the named origin has stopped for good, and returns the number of channels that it
+// RemoveStore records that the named origin has stopped permanently, and returns the number of channels that it
 // stored. A channel that has lost all of its stores waits for this, because unreachable stores may still be serving it.
 func RemoveStore(ctx context.Context, states *States, nodeName string) (channelCount int, err error) {
 	entries, err := states.List(ctx)

@@ -68,7 +68,7 @@ func (r *Router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	switch code {
 	case http.StatusOK:
 		header.Set("Content-Type", hls.ContentType)
-		_, _ = writer.Write(body) // The viewer has gone, and there is nobody to tell.
+		_, _ = writer.Write(body) // It fails only if the viewer has disconnected.
 	case http.StatusNoContent:
 		header.Set("Access-Control-Allow-Headers", "*")
 		writer.WriteHeader(code)

@@ -88,7 +88,7 @@ func (l *Link) Send(messageType MessageType, slices ...[]byte) {
 	_ = l.conn.Send(messageType, slices...) // receiveMessages reports the error.
 }
 
-// Close closes the link for good, without a call to OnFailure.
+// Close closes the link permanently, without a call to OnFailure.
 func (l *Link) Close() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

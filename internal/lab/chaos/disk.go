@@ -69,19 +69,19 @@ func (d *disk) remount() error {
 func (d *disk) remove() error { return errors.Join(d.unmount(), os.Remove(d.imagePath)) }
 
 // cutPower stops the file system without writing its journal or any cached data.
-func (d *disk) cutPower() error { return d.control(ioctlShutdown, shutdownWithoutFlush) }
+func (d *disk) cutPower() error { return d.callIoctl(ioctlShutdown, shutdownWithoutFlush) }
 
 // stallWrites blocks every write for the given duration.
 func (d *disk) stallWrites(duration time.Duration) error {
-	if err := d.control(ioctlFreeze, 0); err != nil {
+	if err := d.callIoctl(ioctlFreeze, 0); err != nil {
 		return err
 	}
 	time.Sleep(duration)
-	return d.control(ioctlThaw, 0)
+	return d.callIoctl(ioctlThaw, 0)
 }
 
-// control makes an ioctl that affects a whole file system, after verifying that the directory is the root of one.
-func (d *disk) control(request uint, argument int) error {
+// callIoctl makes an ioctl that affects a whole file system, after verifying that the directory is the root of one.
+func (d *disk) callIoctl(request uint, argument int) error {
 	root, err := os.Open(d.directory)
 	if err != nil {
 		return err

@@ -26,14 +26,14 @@ func retryUntilReady(ctx context.Context, check func() error) error {
 
 // waitUntilServing returns once a single viewer has received a part from the server.
 func waitUntilServing(ctx context.Context, tested *server, trial Trial) (err error) {
-	scout := newCrowd(tested, Trial{Case: trial.Case})
-	defer func() { err = errors.Join(err, scout.stop()) }()
-	if err := scout.connect(1, 1); err != nil {
+	probe := newCrowd(tested, Trial{Case: trial.Case})
+	defer func() { err = errors.Join(err, probe.stop()) }()
+	if err := probe.connect(1, 1); err != nil {
 		return err
 	}
 	lastError := errors.New("no part was received")
 	return retryUntilReady(ctx, func() (err error) {
-		scout.runOnLoops(func(group *viewerGroup) {
+		probe.runOnLoops(func(group *viewerGroup) {
 			group.isStarted = true
 			viewer := group.viewers[0]
 			if viewer.conn == nil && group.measurement.firstError != nil {

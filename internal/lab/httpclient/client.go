@@ -50,7 +50,7 @@ type Conn interface {
 	Flush()
 	// Cancel abandons a request, whose receiver gets no further call.
 	Cancel(receiver Receiver)
-	// PauseReading stops reading responses for good, as a frozen application does.
+	// PauseReading stops reading responses permanently, as a frozen application does.
 	PauseReading()
 	// Close resets the connection. Its handler and receivers get no further call.
 	Close()

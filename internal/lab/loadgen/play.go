@@ -23,7 +23,7 @@ import (
 	"vaselka/player"
 )
 
-// playStartTimeout is the time without a first frame after which Play gives up.
+// playStartTimeout is the time without a first frame after which Play fails.
 const playStartTimeout = 10 * time.Second
 
 // PlayConfig describes a single viewer.

@@ -59,7 +59,7 @@ type timeline struct {
 func newChannel(w *world, name string) *channel {
 	return &channel{
 		world: w, name: name, id: 1, timelines: map[media.TimelineID]*timeline{},
-		isEncoderIdle: w.happens(0.3), skipsSequences: w.happens(0.15),
+		isEncoderIdle: w.drawEvent(0.3), skipsSequences: w.drawEvent(0.15),
 	}
 }
 
@@ -190,7 +190,7 @@ func (c *channel) startBarrierCheck() func(fanout.Confirmation) {
 func (c *channel) describeMissingRecovery() string {
 	w, b := c.world, c.encoderBroadcast
 	switch {
-	case c.confirmed == nil || c.confirmed.createdAt < w.healedAt:
+	case c.confirmed == nil || c.confirmed.createdAt < w.faultsEndedAt:
 		return c.name + " has confirmed no new record"
 	case b == nil || !b.isActive() || b.writer.Timeline != c.state.Timeline || b.writer.ChannelID != c.id:
 		return c.name + " does not accept its encoder"

@@ -46,7 +46,7 @@ func (p *process) SwapState(name string, expectedRevision int64, state partlog.S
 	}
 	if !p.canReachEtcd() {
 		fail()
-		if w.happens(0.3) {
+		if w.drawEvent(0.3) {
 			w.schedule(w.etcd.unreachableUntil[p.index]-w.now+w.drawLatency(), func() {
 				if apply() {
 					w.outcomes["swap applied after its timeout"]++

@@ -67,15 +67,15 @@ func (w *world) scheduleFaults() {
 	share := choose(w, []float64{0.1, 0.3, 0.8})
 	w.faultKinds = []faultKind{choose(w, allFaultKinds)}
 	for _, kind := range allFaultKinds {
-		if w.happens(share) {
+		if w.drawEvent(share) {
 			w.faultKinds = append(w.faultKinds, kind)
 		}
 	}
 	for range 1 + w.random.IntN(10) {
-		w.schedule(time.Duration(w.random.Int64N(int64(w.healedAt))), func() { w.injectFault(w.chooseTarget()) })
+		w.schedule(time.Duration(w.random.Int64N(int64(w.faultsEndedAt))), func() { w.injectFault(w.chooseTarget()) })
 	}
 	// A writer that keeps one store and loses everything else for this long can only be fenced by its lease.
-	if duration := 13 * time.Second; w.healedAt > duration+time.Second && w.happens(0.3) {
+	if duration := 13 * time.Second; w.faultsEndedAt > duration+time.Second && w.drawEvent(0.3) {
 		w.schedule(time.Second, func() {
 			if members := w.channels[0].state.Members; len(members) > 0 {
 				w.partition([]*host{w.findHost(members[0].Name), w.findHost(members[1].Name)}, duration)
@@ -86,7 +86,7 @@ func (w *world) scheduleFaults() {
 
 // injectFaultAfterSwap aims a fault at the middle of a takeover, which random times would rarely hit.
 func (w *world) injectFaultAfterSwap(proposer *host) {
-	if w.happens(0.15) {
+	if w.drawEvent(0.15) {
 		w.schedule(3*w.drawLatency(), func() { w.injectFault(choose(w, []*host{proposer, w.chooseTarget()})) })
 	}
 }
@@ -96,7 +96,7 @@ func (w *world) injectFault(target *host) {
 		return
 	}
 	kind := choose(w, w.faultKinds)
-	duration := min(w.drawDuration(20*time.Millisecond, 20*time.Second), w.healedAt-w.now)
+	duration := min(w.drawDuration(20*time.Millisecond, 20*time.Second), w.faultsEndedAt-w.now)
 	w.printEvent("fault: %s, %s, %v", kind.name, target.identity.Name, duration)
 	w.outcomes["fault"]++
 	kind.inject(w, target, duration)
@@ -106,9 +106,9 @@ func (w *world) injectFault(target *host) {
 func (w *world) chooseTarget() *host {
 	members := choose(w, w.channels).state.Members
 	switch {
-	case len(members) == 0 || w.happens(0.2):
+	case len(members) == 0 || w.drawEvent(0.2):
 		return choose(w, w.hosts)
-	case w.happens(0.3):
+	case w.drawEvent(0.3):
 		return w.findHost(members[0].Name)
 	default:
 		return w.findHost(choose(w, members).Name)
@@ -122,7 +122,7 @@ func setFor[T any](w *world, variable *T, value T, duration time.Duration) {
 
 func (w *world) restartAfter(target *host, duration time.Duration, isPowerLost bool) {
 	target.kill(isPowerLost)
-	w.schedule(min(duration, w.healedAt-w.now), target.start)
+	w.schedule(min(duration, w.faultsEndedAt-w.now), target.start)
 }
 
 // damageDisk restarts a node with an empty, corrupt or old disk.
@@ -146,7 +146,7 @@ func (w *world) damageDisk(target *host, duration time.Duration) {
 
 // partition cuts a group off from the other nodes, in one or both directions, and usually from etcd.
 func (w *world) partition(group []*host, duration time.Duration) {
-	blocksOutgoing, blocksIncoming := w.happens(0.85), w.happens(0.85)
+	blocksOutgoing, blocksIncoming := w.drawEvent(0.85), w.drawEvent(0.85)
 	for _, inside := range group {
 		for _, outside := range w.hosts {
 			if blocksOutgoing && !slices.Contains(group, outside) {
@@ -157,7 +157,7 @@ func (w *world) partition(group []*host, duration time.Duration) {
 			}
 		}
 	}
-	if w.happens(0.7) {
+	if w.drawEvent(0.7) {
 		w.blockEtcd(group, duration)
 	}
 }
@@ -180,7 +180,7 @@ func (w *world) hideWriter(target *host, duration time.Duration) {
 
 func (w *world) blockLink(from, to *host, duration time.Duration) {
 	link := &w.network.links[from.index][to.index]
-	link.blockedUntil, link.isBuffering = max(link.blockedUntil, w.now+duration), w.happens(0.3)
+	link.blockedUntil, link.isBuffering = max(link.blockedUntil, w.now+duration), w.drawEvent(0.3)
 }
 
 func (w *world) blockEtcd(hosts []*host, duration time.Duration) {
@@ -189,11 +189,11 @@ func (w *world) blockEtcd(hosts []*host, duration time.Duration) {
 	}
 }
 
-// heal returns the time that the channels have to recover. Every fault ends by itself now, but in some runs up to
-// three nodes are then lost for good.
-func (w *world) heal() time.Duration {
+// endFaults returns the time that the channels have to recover. Every fault ends by itself now, but in some runs up to
+// three nodes are then lost permanently.
+func (w *world) endFaults() time.Duration {
 	w.printEvent("faults end")
-	if !w.happens(0.08) {
+	if !w.drawEvent(0.08) {
 		return recoveryTimeout
 	}
 	w.hasLostData = true
@@ -205,7 +205,7 @@ func (w *world) heal() time.Duration {
 			}
 		}
 		if len(machines) >= 2 {
-			w.printEvent("%s is lost for good", lost.identity.Name)
+			w.printEvent("%s is lost permanently", lost.identity.Name)
 			lost.kill(true)
 			lost.isGoneForGood = true
 		}

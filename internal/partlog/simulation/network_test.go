@@ -49,10 +49,10 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 		}
 	}
 	if rate := w.network.disorderRate; rate > 0 {
-		if w.happens(2 * rate) {
+		if w.drawEvent(2 * rate) {
 			w.schedule(w.drawDuration(time.Millisecond, 2*time.Second), deliver)
 		}
-		if w.happens(2 * rate) {
+		if w.drawEvent(2 * rate) {
 			return
 		}
 	}

@@ -32,7 +32,7 @@ func (c *channel) startWorkload() {
 	}
 	runEdge = func() {
 		for _, h := range w.hosts {
-			if p := h.process; p != nil && !p.isPaused && (len(p.writers) > 0 || w.happens(0.1)) {
+			if p := h.process; p != nil && !p.isPaused && (len(p.writers) > 0 || w.drawEvent(0.1)) {
 				p.node.Confirm(c.name, c.startBarrierCheck())
 			}
 		}
@@ -40,8 +40,8 @@ func (c *channel) startWorkload() {
 	}
 	w.schedule(20*time.Millisecond, runEncoder)
 	w.schedule(100*time.Millisecond, runEdge)
-	if w.happens(0.1) {
-		w.schedule(time.Duration(w.random.Int64N(int64(w.healedAt))), func() { c.id++ })
+	if w.drawEvent(0.1) {
+		w.schedule(time.Duration(w.random.Int64N(int64(w.faultsEndedAt))), func() { c.id++ })
 	}
 }
 
@@ -50,7 +50,7 @@ func (c *channel) reconnectEncoder() {
 	w, current := c.world, c.encoderBroadcast
 	isServed := current != nil && current.isActive() && !current.process.isPaused && !current.isStalled &&
 		current.writer.ChannelID == c.id && !current.isEnded()
-	if isServed && !w.happens(0.02) || c.isEncoderIdle && c.state.HasWriter() && !w.isHealed() {
+	if isServed && !w.drawEvent(0.02) || c.isEncoderIdle && c.state.HasWriter() && !w.isHealed() {
 		return
 	}
 	if current != nil {
@@ -90,12 +90,12 @@ func (b *broadcast) runPackager() {
 	if !b.isActive() {
 		return
 	}
-	if b.isEnded() && w.happens(0.3) || !w.isHealed() && w.happens(0.002) {
+	if b.isEnded() && w.drawEvent(0.3) || !w.isHealed() && w.drawEvent(0.002) {
 		b.writer.Release()
 		return
 	}
 	count := 1
-	if w.happens(0.03) {
+	if w.drawEvent(0.03) {
 		count = 2 + w.random.IntN(24)
 	}
 	for ; count > 0 && !b.isEnded(); count-- {
@@ -116,9 +116,9 @@ func (b *broadcast) buildRecord() *recordFacts {
 		record.Index, record.Position = b.last.Index+1, b.last.NextPosition()
 	}
 	switch {
-	case !w.isHealed() && w.happens(0.005):
+	case !w.isHealed() && w.drawEvent(0.005):
 		record.Kind, record.Position = media.KindEnd, media.Position{Sequence: record.Sequence + 1}
-	case c.skipsSequences && w.happens(0.1):
+	case c.skipsSequences && w.drawEvent(0.1):
 		record.Kind, record.Position = media.KindGap, media.Position{Sequence: record.Sequence + uint64(1+w.random.IntN(5000))}
 	default:
 		record.EndsSegment, record.Payload = record.Part == 4, id

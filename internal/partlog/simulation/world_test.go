@@ -34,9 +34,9 @@ type world struct {
 	// latency scales the network, the disks and etcd. Long ones widen the windows in which a fault can strike.
 	latency    time.Duration
 	faultKinds []faultKind
-	// healedAt is the end of the faults. hasLostData is set once a fault has destroyed synced bytes or a node for good.
-	healedAt    time.Duration
-	hasLostData bool
+	// faultsEndedAt is the end of the faults. hasLostData is set once a fault has destroyed synced bytes or a node permanently.
+	faultsEndedAt time.Duration
+	hasLostData   bool
 }
 
 type event struct {
@@ -53,14 +53,14 @@ func (e *event) isBefore(other *event) bool {
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), outcomes: map[string]int{}}
 	w.latency = choose(w, []time.Duration{time.Millisecond, 4 * time.Millisecond, 15 * time.Millisecond})
-	w.healedAt = w.drawDuration(time.Second, 5*time.Second)
-	if w.happens(0.12) {
-		w.healedAt = w.drawDuration(12*time.Second, 25*time.Second)
+	w.faultsEndedAt = w.drawDuration(time.Second, 5*time.Second)
+	if w.drawEvent(0.12) {
+		w.faultsEndedAt = w.drawDuration(12*time.Second, 25*time.Second)
 	}
 	for index := range 3 + w.random.IntN(3) {
 		// From the fourth on, a node may share the machine of the first.
 		machineIndex := index
-		if index >= 3 && w.happens(0.3) {
+		if index >= 3 && w.drawEvent(0.3) {
 			machineIndex = 0
 		}
 		w.hosts = append(w.hosts, &host{world: w, index: index, fileSystem: storetest.NewFileSystem(), identity: topology.Node{
@@ -68,7 +68,7 @@ func newWorld(seed uint64) *world {
 		}})
 	}
 	channelCount := 1 + w.random.IntN(4)/3
-	if w.happens(0.02) {
+	if w.drawEvent(0.02) {
 		channelCount = 10 // Only many channels can form a backlog.
 	}
 	for index := range channelCount {
@@ -85,21 +85,21 @@ func (w *world) run() {
 		c.startWorkload()
 	}
 	w.scheduleFaults()
-	w.runUntil(w.healedAt)
+	w.runUntil(w.faultsEndedAt)
 
-	deadline := w.now + w.heal()
+	deadline := w.now + w.endFaults()
 	for slices.ContainsFunc(w.channels, func(c *channel) bool { return c.describeMissingRecovery() != "" }) {
 		if w.now > deadline {
 			for _, c := range w.channels {
 				missing := c.describeMissingRecovery()
-				w.require(missing == "", "liveness: %s, %v after the last fault; state %+v", missing, w.now-w.healedAt, c.state)
+				w.require(missing == "", "liveness: %s, %v after the last fault; state %+v", missing, w.now-w.faultsEndedAt, c.state)
 			}
 		}
 		w.runUntil(w.now + 100*time.Millisecond)
 	}
 }
 
-func (w *world) isHealed() bool { return w.now >= w.healedAt }
+func (w *world) isHealed() bool { return w.now >= w.faultsEndedAt }
 
 // schedule runs a function after delay. The queue is a binary heap, without the allocations of container/heap.
 func (w *world) schedule(delay time.Duration, run func()) {
@@ -135,7 +135,7 @@ func (w *world) popEvent() event {
 	return first
 }
 
-func (w *world) happens(probability float64) bool { return w.random.Float64() < probability }
+func (w *world) drawEvent(probability float64) bool { return w.random.Float64() < probability }
 
 // drawDuration is uniform in the logarithm, so that short and long durations are equally likely.
 func (w *world) drawDuration(shortest, longest time.Duration) time.Duration {
