@@ -44,11 +44,23 @@ The first nine scenarios, one fault at a time, found no violation. The P1 bug ap
 | 7 to 116 late answers per run | The machine was at load 80; see [history-checker.md](history-checker.md). | Figures come from otherwise idle machines. |
 | Answers after 0.7 to 1.8 s, a second or two after a partition ended | The minimal client reused an HTTP/2 connection whose TCP was still backing off, so the request had not reached the edge. `CloseIdleConnections` had raced with the end of the failed stream. | It closes the connection itself. |
 | Two answers after 630 ms when four channels resumed at once over TLS | The load generator's event loop was up to 122 ms behind in that run, while its process was running, which was all that the recorder sampled. | Each loop records its own delay, which applies only to its own viewers. |
+| A 404 that came 21.6 s after its request, with the packet-level shaper | The request was judged by its send time, although a trace's outage can hold it until the name has expired. That run's history was not kept, so this is the likely cause. | Behind a real link, the 404 itself must come within the window. |
 | A restarted node could not bind its port | That machine's ephemeral ports overlapped the launcher's. | `--base-port` |
 
-One more answer, after 600.9 ms, came while six nodes restarted on the machine that also ran 500 viewers. The client had
-not been running for 25 ms just before the deadline, but the history cannot prove that the edge was on time, so it
-stands as a violation. The edge now shortens its wait when it sees that it is being scheduled late.
+## Thirty minutes of random faults
+
+`random.yaml`: 17 nodes, 6 channels, 500 viewers, and three overlapping sequences of faults.
+
+| Run | Faults | Requests | Parts looked up in store files | Violations |
+|---|---|---|---|---|
+| `213e07e`, a virtual machine of 8 cores | 640 | 8.9 million | 58,787 | 5, all late answers |
+| `aab6121`, seed 2, 15 minutes, 250 viewers, a virtual machine of 6 cores | 316 | | 28,392 | 0 |
+| `78b434b`, 10 cores of a shared machine, disks in memory | 644 | 9.1 million | 59,125 | 0 |
+
+Two of the five (697 and 1,265 ms) were at minimal clients, and fit their reuse of a connection. The other three (601,
+607 and 619 ms) were at the load generator, and came before the edge shortened its wait when it is scheduled
+late, and before loops recorded their delay, so either side may have been late. P1, P2 and P4 held in all three runs. In the last, the longest interval
+between parts was 7.0 s, under overlapping faults.
 
 ## Separate machines, with real power loss
 

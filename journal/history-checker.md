@@ -16,6 +16,8 @@ is at least as new as anything that anyone had seen when it was sent" is one com
 by time and keeps the newest 64 segments of each channel. Rules that need all the evidence about a segment (copies,
 continuity) run when the segment leaves that window.
 
+A 30-minute history of 2.3 million events is 87 MB on disk. Checking it took 51 s of CPU time and 136 MB of memory.
+
 ### Two copies: read the files while they exist
 
 | Option | Why not |
@@ -47,7 +49,7 @@ those runs, because the edges were starved as well. On otherwise idle machines, 
 
 ## Proof that it can fail
 
-Unit tests damage a correct history in 31 ways, and require exactly the expected rule. That shows only that the rules
+Unit tests damage a correct history in 32 ways, and require exactly the expected rule. That shows only that the rules
 match their author's idea of a bug, so `e2e/injected_bugs_test.go` also edits the real server through a build overlay.
 
 | Bug | Fault that exposes it | Reported as |

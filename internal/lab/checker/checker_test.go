@@ -37,6 +37,10 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"listed part not found": {ruleNotRetrievable, func(f *fixture) {
 			f.addResponse(formatPartName("240p", 12), getPartTime(20)).Status = http.StatusNotFound
 		}},
+		"not found within the window despite link delay": {ruleNotRetrievable, func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
+			response.Status, response.HasLinkDelay = http.StatusNotFound, true
+		}},
 		"listed part never served": {ruleNotRetrievable, func(f *fixture) {
 			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
 			response.Status, response.IsLastAttempt = http.StatusServiceUnavailable, true
@@ -116,6 +120,11 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 		"clock within tolerance": func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(50*millisecond)) },
 		"404 for an unlisted part": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.5.m4s", getPartTime(20)).Status = http.StatusNotFound
+		},
+		"request delayed past the window by its link": func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(120))
+			response.Status, response.SendTime, response.HasLinkDelay = http.StatusNotFound, getPartTime(14), true
+			f.events[0].Viewer.IsQualityPromised = false
 		},
 		"client not running at the deadline": func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)

@@ -152,6 +152,9 @@ func (c *checker) checkRetrievable(e *exchange) {
 	}
 	sinceListing := period{listing.listInstant.time, e.EndTime}
 	age := e.SendTime.Sub(sinceListing.start)
+	if e.HasLinkDelay {
+		age = e.EndTime.Sub(sinceListing.start) // An outage can hold the request until the name has expired.
+	}
 	if age <= retrievalWindow && !c.faults.mayDestroyMedia(e.channelName, sinceListing) {
 		c.reportExchange(ruleNotRetrievable, e, "status %d %q, %v after it was listed", e.Status, e.Text, age)
 	}
