@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"reflect"
@@ -178,25 +177,4 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(statusCode)
 	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has left.
-}
-
-// decodeBody decodes one JSON value with no unknown field. An empty body gives the zero value.
-func decodeBody[T any](request *http.Request) (value T, err error) {
-	maxSize := int64(maxRequestSize)
-	if _, isBackup := any(value).(admin.Backup); isBackup {
-		maxSize = maxBackupSize
-	}
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxSize))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&value)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return value, newError(http.StatusRequestEntityTooLarge, "request body has more than %d bytes", maxSize)
-	}
-	if err != nil && !errors.Is(err, io.EOF) {
-		return value, newError(http.StatusBadRequest, "request body: %v", err)
-	}
-	if decoder.More() {
-		return value, newError(http.StatusBadRequest, "request body has data after its JSON value")
-	}
-	return value, nil
 }
