@@ -142,7 +142,16 @@ func (w *watcher) printStatus(now time.Duration, status player.Status) {
 		"%4.0f s  %-7s  part %v  %4d kbit/s  latency %.2f s  buffer %.2f s  rate %.2f  link %.1f Mbit/s  stalled %.1f s  %s\n",
 		now.Seconds(), status.State, last.Position, last.Bitrate/1000,
 		w.startTime.Add(now).Sub(last.CaptureDate.Add(last.MediaDuration)).Seconds(), status.Buffer.Seconds(), status.Rate,
-		status.Throughput/1e6, (now - w.firstInterval.Start - w.displayedTime).Seconds(), status.Server)
+		status.Throughput/1e6, w.getStallTime(now, status.State).Seconds(), status.Server)
+}
+
+// getStallTime returns the time without progress since the first frame. An interval is reported only after its end,
+// so the time since the last one is a stall only while the player is stalled.
+func (w *watcher) getStallTime(now time.Duration, state player.State) time.Duration {
+	if state != player.StateStalled {
+		now = w.lastInterval.End
+	}
+	return now - w.firstInterval.Start - w.displayedTime
 }
 
 func (w *watcher) ReportInterval(interval player.Interval) {
