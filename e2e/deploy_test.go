@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -72,22 +73,33 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 		return strings.TrimSpace(runProgram(t, released, append([]string{"channel", "--data-dir", dataDirectory}, arguments...)...))
 	}
 	key := runChannel("create", "shop")
-	origins := cluster.ListNodes(topology.RoleOrigin)
-	startFFmpeg(t, obsArguments+"rtmp://"+origins[0].IngestAddress+"/shop/"+key)
+	// The host connects to the writer of a synthetic channel, so that one kill hits both.
+	synthetic, err := cluster.Admin.GetChannel(t.Context(), "demo-1")
+	require.NoError(t, err)
+	writer := cluster.FindNode(synthetic.Writer)
+	startFFmpeg(t, obsArguments+"rtmp://"+writer.IngestAddress+"/shop/"+key)
 	page := openWatchPage(t, cluster, "shop")
 	runChannel("cue", "shop", "deal-1", "title=Linen shirt")
 	waitForText(t, page, "deal-title", "Linen shirt")
 
-	channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
-	require.NoError(t, err)
 	for _, node := range run.Nodes {
-		if node.Name == channel.Writer {
+		if node.Name == writer.Name {
 			require.NoError(t, syscall.Kill(node.PID, syscall.SIGKILL))
 		}
 	}
-	if channel.Writer == origins[0].Name {
-		startFFmpeg(t, obsArguments+"rtmp://"+origins[1].IngestAddress+"/shop/"+key)
+	backupAddress := slices.DeleteFunc(cluster.ListIngestAddresses(), func(address string) bool { return address == writer.IngestAddress })[0]
+	assert.Contains(t, run.readOutput(), backupAddress)
+	startFFmpeg(t, obsArguments+"rtmp://"+backupAddress+"/shop/"+key)
+	for _, channel := range []string{"demo-1", "demo-2"} {
+		runChannel("cue", channel, "after-the-kill")
+		edge := ingestChannel{playbackURL: cluster.ListNodes(topology.RoleEdge)[0].URL + "/live/" + channel + "/"}
+		body := edge.waitForPlaylist(t, "480p", "a new part", func(body string) bool { return strings.Contains(body, "after-the-kill") })
+		assert.NotRegexp(t, `(?m)^#EXT-X-(GAP|DISCONTINUITY)$`, body, "%s was interrupted", channel)
 	}
+	waitUntil(t, "the reconnected host", func() bool {
+		channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+		return err == nil && channel.IsLive && channel.Writer != writer.Name
+	})
 	runChannel("cue", "shop", "deal-2", "title=Wool socks")
 	waitForText(t, page, "deal-title", "Wool socks")
 	waitForPlayback(t, page, 3)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -122,7 +123,9 @@ func printSummary(config Config, cluster *launcher.Cluster, descriptionPath stri
 	}
 	fmt.Fprintf(table, "  Cluster page\t%s/#token=%s\n", cluster.AdminURL, cluster.AdminToken)
 	fmt.Fprintf(table, "  Admin API\t%s/v1/channels\n", cluster.AdminURL)
-	fmt.Fprintf(table, "  Ingest\trtmp://%s/CHANNEL/KEY, or http:// for fragmented MP4\n", cluster.ListIngestAddresses()[0])
+	ingestAddresses := cluster.ListIngestAddresses()
+	fmt.Fprintf(table, "  Ingest\trtmp://%s/CHANNEL/KEY, or http:// for fragmented MP4\n", ingestAddresses[0])
+	fmt.Fprintf(table, "  Backup ingest\t%s\n", strings.Join(ingestAddresses[1:], ", "))
 	fmt.Fprintf(table, "  Nodes and token\t%s\n\n", descriptionPath)
 	_ = table.Flush() // A closed terminal is no reason to stop the cluster.
 }
