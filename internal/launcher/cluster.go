@@ -33,8 +33,9 @@ type Cluster struct {
 	Nodes         []*Node       `json:"-"`
 	Admin         *admin.Client `json:"-"`
 
-	directory dataDirectory
-	lockFile  *os.File
+	directory   dataDirectory
+	lockFile    *os.File
+	reservation portReservation
 }
 
 // Start starts a cluster and waits until every node is healthy. ctx bounds only the start; Stop ends the cluster.
@@ -67,7 +68,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if len(c.ListNodes(topology.RoleControl)) == 0 {
 		return errors.New("a cluster needs at least 1 control node")
 	}
-	if err := assignAddresses(c.Nodes, config.BasePort, config.DataDirectory); err != nil {
+	if c.reservation, err = assignAddresses(c.Nodes, config.BasePort, config.DataDirectory); err != nil {
 		return err
 	}
 	if c.AdminToken, err = c.directory.writeCredentials(c.Nodes); err != nil {
@@ -180,6 +181,7 @@ func (c *Cluster) Stop() {
 		tasks.Go(node.Kill)
 	}
 	tasks.Wait()
+	c.reservation.release()
 	if c.lockFile != nil {
 		_ = c.lockFile.Close()
 	}

@@ -41,8 +41,31 @@ type raftPortsFile struct {
 	Ports   map[string]int `json:"ports"`
 }
 
-// assignAddresses gives every listener of nodes an address that is free now.
-func assignAddresses(nodes []*Node, basePort int, dataDirectory string) error {
+// portReservation keeps other launchers on this machine away from a range of TCP ports, which are unbound until the
+// nodes start and while one restarts. It is a UDP socket on each port number.
+type portReservation []net.PacketConn
+
+func reservePorts(basePort, portCount int) (reservation portReservation, err error) {
+	for port := basePort; port < basePort+portCount; port++ {
+		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
+		if err != nil {
+			reservation.release()
+			return nil, fmt.Errorf("reserve port %d: %w", port, err)
+		}
+		reservation = append(reservation, socket)
+	}
+	return reservation, nil
+}
+
+func (r portReservation) release() {
+	for _, socket := range r {
+		_ = socket.Close()
+	}
+}
+
+// assignAddresses gives every listener of nodes an address that is free now. If basePort is 0, it chooses a range and
+// reserves it. The caller releases the reservation, also after an error.
+func assignAddresses(nodes []*Node, basePort int, dataDirectory string) (reservation portReservation, err error) {
 	path := filepath.Join(dataDirectory, "raft-ports.json")
 	pinned := raftPortsFile{Version: 1, Ports: map[string]int{}}
 	data, err := os.ReadFile(path)
@@ -50,26 +73,35 @@ func assignAddresses(nodes []*Node, basePort int, dataDirectory string) error {
 		err = json.Unmarshal(data, &pinned)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("read %s: %w", path, err)
+		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	if basePort != 0 {
 		pinned.Ports, err = assignRange(nodes, basePort, pinned.Ports)
 	} else {
-		pinned.Ports, err = assignFreeRange(nodes, pinned.Ports)
+		pinned.Ports, reservation, err = assignFreeRange(nodes, pinned.Ports)
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return writeJSONFile(path, pinned)
+	return reservation, writeJSONFile(path, pinned)
 }
 
-func assignFreeRange(nodes []*Node, pinnedPorts map[string]int) (raftPorts map[string]int, err error) {
-	for range freeRangeAttemptCount {
-		if raftPorts, err = assignRange(nodes, minFreePort+rand.IntN(maxFreePort-minFreePort), pinnedPorts); err == nil {
-			break
-		}
+func assignFreeRange(nodes []*Node, pinnedPorts map[string]int) (raftPorts map[string]int, reservation portReservation, err error) {
+	portCount := len(pinnedPorts) // assignRange skips those that lie in the range.
+	for _, node := range nodes {
+		portCount += len(listenerNames[node.Role])
 	}
-	return raftPorts, err
+	for range freeRangeAttemptCount {
+		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort)
+		if reservation, err = reservePorts(basePort, portCount); err != nil {
+			continue
+		}
+		if raftPorts, err = assignRange(nodes, basePort, pinnedPorts); err == nil {
+			return raftPorts, reservation, nil
+		}
+		reservation.release()
+	}
+	return nil, nil, err
 }
 
 func assignRange(nodes []*Node, basePort int, pinnedPorts map[string]int) (raftPorts map[string]int, err error) {

@@ -1,6 +1,8 @@
 package launcher
 
 import (
+	"net"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -9,10 +11,13 @@ import (
 
 func TestRaftPortsSurviveAChangeOfBasePort(t *testing.T) {
 	first, second := Config{}.buildNodes(), Config{}.buildNodes()
-	raftPorts, err := assignFreeRange(first, nil)
+	raftPorts, reservation, err := assignFreeRange(first, nil)
 	require.NoError(t, err)
-	// The new range overlaps the pinned ports.
-	_, err = assignRange(second, raftPorts["control-1"]-1, raftPorts)
+	defer reservation.release()
+	// The new range overlaps the pinned ports, and gives them to other listeners unless it skips them.
+	slices.Reverse(second)
+	_, err = assignRange(second, reservation[0].LocalAddr().(*net.UDPAddr).Port, raftPorts)
+	slices.Reverse(second)
 	require.NoError(t, err)
 
 	isAssigned := make(map[string]bool)
@@ -27,5 +32,23 @@ func TestRaftPortsSurviveAChangeOfBasePort(t *testing.T) {
 }
 
 func TestBasePortOutOfRange(t *testing.T) {
-	assert.ErrorContains(t, assignAddresses(Config{}.buildNodes(), 70000, t.TempDir()), "base port 70000")
+	_, err := assignAddresses(Config{}.buildNodes(), 70000, t.TempDir())
+	assert.ErrorContains(t, err, "base port 70000")
+}
+
+// Without reservations, two of 30 ranges would overlap in 98% of runs.
+func TestClustersThatHaveNotStartedShareNoPort(t *testing.T) {
+	isAssigned := make(map[string]bool)
+	for range 30 {
+		nodes := Config{}.buildNodes()
+		reservation, err := assignAddresses(nodes, 0, t.TempDir())
+		require.NoError(t, err)
+		t.Cleanup(reservation.release)
+		for _, node := range nodes {
+			for _, address := range node.addresses {
+				require.False(t, isAssigned[address], "%s is assigned twice", address)
+				isAssigned[address] = true
+			}
+		}
+	}
 }
