@@ -32,6 +32,7 @@ func readJSONFile[T any](t *testing.T, path string) (value T) {
 }
 
 func TestBenchOnItsOwnCluster(t *testing.T) {
+	t.Parallel()
 	scenarioPath := writeBenchScenario(t, `
 duration: 10s
 protocol: http2-tls
@@ -51,6 +52,7 @@ audiences: [{viewers: 20, ramp: 1s, mean_swipe_interval: 20s}]`)
 }
 
 func TestBenchInShardsOnAnExistingCluster(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	clusterPath, err := cluster.WriteDescription()
 	require.NoError(t, err)
@@ -82,6 +84,7 @@ func TestBenchInShardsOnAnExistingCluster(t *testing.T) {
 }
 
 func TestPlayVerifiesAChannel(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
 	runChannelCommand(t, cluster, "cue", "shop", "deal-7", "title=Linen shirt")

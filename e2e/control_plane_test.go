@@ -42,6 +42,7 @@ func assertPlaysForNewViewer(t *testing.T, cluster *launcher.Cluster, channel st
 }
 
 func TestChannelOperations(t *testing.T) {
+	t.Parallel()
 	events := make(chan admin.Event, 16)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var event admin.Event
@@ -96,6 +97,7 @@ func TestChannelOperations(t *testing.T) {
 }
 
 func TestControlNodeFaults(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
 	controls := cluster.ListNodes(topology.RoleControl)

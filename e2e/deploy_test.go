@@ -30,6 +30,7 @@ func runProgram(t *testing.T, name string, arguments ...string) string {
 }
 
 func TestAlertRules(t *testing.T) {
+	t.Parallel()
 	const rulesPath = "../deploy/prometheus/alerts.yaml"
 	runProgram(t, "promtool", "check", "rules", rulesPath)
 	runProgram(t, "promtool", "test", "rules", "../deploy/prometheus/alerts_test.yaml")

@@ -68,6 +68,7 @@ func computeEtcdLoad(t testing.TB, cluster *launcher.Cluster, before, after map[
 }
 
 func TestPartsAndViewersCauseNoEtcdTraffic(t *testing.T) {
+	t.Parallel()
 	const duration = 4 * time.Second
 	cluster := startCluster(t, launcher.Config{})
 	idle := measureEtcdLoad(t, cluster, duration)

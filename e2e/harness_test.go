@@ -6,12 +6,14 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -31,7 +33,15 @@ const waitTimeout = 30 * time.Second
 // executablePath is the binary under test.
 var executablePath string
 
+// coresPerTest leaves a cluster, its encoders and a browser enough idle cores to run in real time. Tests that compile,
+// simulate or pin processes to cores do not call t.Parallel, and so run alone.
+const coresPerTest = 6
+
 func TestMain(m *testing.M) {
+	// The command line is parsed later, so it overrides this default.
+	if err := flag.Set("test.parallel", fmt.Sprint(max(1, runtime.GOMAXPROCS(0)/coresPerTest))); err != nil {
+		panic(err)
+	}
 	directory, err := os.MkdirTemp("", "vaselka-e2e-")
 	if err != nil {
 		panic(err)

@@ -17,6 +17,7 @@ import (
 
 // TestEdgeServerWithOtherClients checks the event-loop server against three other HTTP implementations.
 func TestEdgeServerWithOtherClients(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
 	edge := cluster.ListNodes(topology.RoleEdge)[0]

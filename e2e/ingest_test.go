@@ -133,6 +133,7 @@ func (c ingestChannel) checkDecoding(t *testing.T, rung string, frameRate string
 }
 
 func TestRealEncoders(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	for _, test := range []struct {
 		name, arguments, frameDuration string
@@ -210,6 +211,7 @@ func testEncoderReconnect(t *testing.T, cluster *launcher.Cluster) {
 
 // TestRealEncodersSurviveTheDeathOfTheWriter connects ffmpeg to one origin while another one writes its channel.
 func TestRealEncodersSurviveTheDeathOfTheWriter(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	origins := cluster.ListNodes(topology.RoleOrigin)
 	source := formatSilentArguments(30, 30)
@@ -247,6 +249,7 @@ func TestRealEncodersSurviveTheDeathOfTheWriter(t *testing.T) {
 }
 
 func TestBrowserPlaysOnWhenAudioStops(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	for _, channelCount := range []string{"1", "2", "6"} {
 		t.Run("channels-"+channelCount, func(t *testing.T) {

@@ -44,6 +44,7 @@ func waitForText(t *testing.T, page *browser.Browser, elementID, text string) {
 }
 
 func TestWatchPageFollowsABroadcast(t *testing.T) {
+	t.Parallel()
 	keyPath := filepath.Join(t.TempDir(), "playback-keys")
 	require.NoError(t, os.WriteFile(keyPath, []byte(rand.Text()+rand.Text()), 0o600))
 	cluster := startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
@@ -79,6 +80,7 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 }
 
 func TestWatchPageLeavesAFailedEdge(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleEdge: 3}})
 	startChannel(t, cluster, "shop")
 	page := openWatchPage(t, cluster, "shop")
@@ -106,6 +108,7 @@ func TestWatchPageLeavesAFailedEdge(t *testing.T) {
 
 // An edge that is cut off from its parents answers 503, which a proxy in front of each edge imitates here.
 func TestWatchPageLeavesAnEdgeThatIsCutOff(t *testing.T) {
+	t.Parallel()
 	var cluster atomic.Pointer[launcher.Cluster]
 	var cutOffHost atomic.Value
 	cluster.Store(startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
@@ -145,6 +148,7 @@ func waitForPlayback(t *testing.T, page *browser.Browser, seconds int) {
 }
 
 func TestClusterPageLocatesAProblem(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	runChannelCommand(t, cluster, "create", "garden")
 	startHost(t, cluster, "kitchen")

@@ -24,6 +24,7 @@ import (
 )
 
 func TestStockClientsPlayThroughFaults(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	host := startChannel(t, cluster, "shop")
 	playlistURL := cluster.ListNodes(topology.RoleEdge)[0].URL + "/live/shop/240p.m3u8"

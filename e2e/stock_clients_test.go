@@ -23,6 +23,7 @@ import (
 var rungNames = []string{"240p", "360p", "480p", "720p", "1080p"}
 
 func TestStockClients(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
 	channelURL := cluster.ListNodes(topology.RoleEdge)[0].URL + "/live/shop/"

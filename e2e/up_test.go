@@ -121,6 +121,7 @@ func TestUp(t *testing.T) {
 }
 
 func TestUpNamesABusyPort(t *testing.T) {
+	t.Parallel()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()

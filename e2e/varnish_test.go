@@ -56,6 +56,7 @@ func startVarnish(t *testing.T, edge *launcher.Node) string {
 }
 
 func TestPromisesHoldThroughVarnish(t *testing.T) {
+	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
 	var urls []string
@@ -88,6 +89,7 @@ func TestPromisesHoldThroughVarnish(t *testing.T) {
 }
 
 func TestVarnishCoalescesViewersWithTokens(t *testing.T) {
+	t.Parallel()
 	const viewerCount = 100
 	key := strings.Repeat("k", token.MinKeySize)
 	keyPath := filepath.Join(t.TempDir(), "playback.keys")
