@@ -41,6 +41,15 @@ func formatSilentArguments(frameRate, keyframeInterval int) string {
 	return fmt.Sprintf("-re -f lavfi -i testsrc2=size=256x144:rate=%d%s -g %d", frameRate, videoOptions, keyframeInterval)
 }
 
+// formatLadderArguments sends rungCount rungs as fragmented MP4: 36p, 54p and so on.
+func formatLadderArguments(rungCount int) string {
+	arguments := formatSilentArguments(30, 30)
+	for index := range rungCount {
+		arguments += fmt.Sprintf(" -map 0:v -s:v:%d %dx%d -b:v:%[1]d %[4]dk", index, 32*(index+2), 18*(index+2), 40*(index+1))
+	}
+	return arguments + mp4Options
+}
+
 // ffmpegHost is a running ffmpeg that publishes a channel.
 type ffmpegHost struct {
 	command *exec.Cmd
@@ -143,6 +152,7 @@ func TestRealEncoders(t *testing.T) {
 		{"mp4-ladder", ladderArguments + "http", "1/30", []string{"144p", "240p", "360p"}, 1},
 		{"mp4-24-fps", formatSilentArguments(24, 48) + mp4Options + "http", "1/24", []string{"144p"}, 2},
 		{"rtmp-obs", obsArguments + "rtmp", "1001/30000", []string{"240p"}, 2},
+		{"mp4-8-rungs", formatLadderArguments(8) + "http", "1/30", []string{"36p", "54p", "72p", "90p", "108p", "126p", "144p", "162p"}, 1},
 		{"rtmps-60-fps", formatSilentArguments(60, 60) + " -f flv rtmps", "1/60", []string{"144p"}, 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
