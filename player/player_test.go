@@ -205,6 +205,24 @@ func TestMarkedLossAtEveryPartIndex(t *testing.T) {
 	}
 }
 
+// TestOutageWithoutGapSegments is a frozen cluster. It commits an old part when it resumes, and then continues at
+// the live edge with the next sequence number.
+func TestOutageWithoutGapSegments(t *testing.T) {
+	const outage = 20 * time.Second
+	s := startSteadySession(t)
+	s.runUntilPart(0)
+	s.channel.isStopped = true
+	s.runFor(outage)
+	s.channel.append(media.KindPart, s.now-outage-sourceDelay, partDuration)
+	s.serveHeld()
+	s.runFor(2 * partDuration)
+	s.channel.endSegment()
+	s.channel.next.DiscontinuityCount++
+	s.channel.isStopped = false
+	s.runFor(time.Second)
+	s.requireReach(10*time.Second, 0)
+}
+
 func TestDiscontinuityWithAnotherEncoderClock(t *testing.T) {
 	for _, step := range []time.Duration{-time.Minute, 0, time.Minute} {
 		s := startSteadySession(t)

@@ -154,7 +154,7 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 	p.collectCues(playlist)
 	p.playlist, p.playlistRung = playlist, answered.rung
 	p.reconcileQueue()
-	if isFirst {
+	if isFirst || p.isAheadOfChannel(now) {
 		holdBack := (playlist.partHoldBack + p.getPathDelay()).Seconds()
 		startLag := convertSeconds(p.strategy.controller.GetStartLatency(holdBack)) - p.getPathDelay()
 		p.jumpTo(playlist.findSegmentAt(p.clock.getLiveDate(now) - max(startLag, playlist.partTarget)))

@@ -88,6 +88,13 @@ func (p *Player) jumpTo(start Position) {
 	p.cursor = cursor{position: start, rung: noRung}
 }
 
+// isAheadOfChannel reports whether the player waits for a part that is further away than it would ever request. A
+// skip converts a date to a sequence number, which is too high if an outage then turns out to have used no numbers.
+func (p *Player) isAheadOfChannel(now time.Duration) bool {
+	awaited, isListed := p.playlist.getPart(p.getFirstOutstandingPosition())
+	return !isListed && p.clock.getEarliestArrival(&awaited)-now > maxLookahead+p.playlist.segmentDuration
+}
+
 func (p *Player) getFirstOutstandingPosition() Position {
 	if index := p.findFirstOutstanding(); index < len(p.queue) {
 		return p.queue[index].Position
