@@ -198,7 +198,7 @@ func (t *tree) considerParent(now time.Duration, state *channel, sender *parent,
 		if isSenderRelay {
 			route.offeredWriter = writer
 		}
-	case writer == sender.node.Name && writer == route.offeredWriter:
+	case sender.node.Name == writer && route.offeredWriter == writer:
 		t.adoptParent(now, state, sender, writer)
 	case isTroubled && route.hasParentWithRole(topology.RoleRelay):
 		if route.challenger == nil || isSenderRelay && route.challenger.parent.node.Role != topology.RoleRelay {
