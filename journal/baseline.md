@@ -1,0 +1,34 @@
+# The baseline
+
+Commit `771365b2268665e3b45b3c6d66a21324bf0b6f52`, tagged `baseline`, is the first in which the whole pipeline ran from
+one command: synthetic encoder, packager, three stores, relay, edge and shaped players. Its edge uses `net/http`, and its
+player is untuned. Every later gain is measured against it.
+
+## Playback
+
+`vaselka bench scenarios/reference.yaml --traces DIRECTORY`: 1,000 viewers on 20 Zipf-distributed channels for 120 s,
+on the reference mix, through the stream-level shaper over cleartext HTTP/2. One run on a busy 32-core machine, whose load
+generator had a p99 timer delay of 15 ms. All 608,554 received parts (50.2 GB) were verified, and no promise was violated.
+
+| | Deal reach | Ceiling | Bitrate, kbit/s | Median latency | Stall ratio, median and mean | Startup, p50 and p95 |
+|---|---|---|---|---|---|---|
+| Reference mix | 93.13% | 95.51% | 3,140 | 2.44 s | 0.31%, 6.42% | 0.41 s, 2.52 s |
+| `ghent-4g` | 98.08% | 98.98% | 4,413 | 2.43 s | 0.00%, 1.93% | 0.33 s, 0.79 s |
+| `lumos-5g` | 97.71% | 98.18% | 4,413 | 2.43 s | 0.36%, 2.25% | 0.34 s, 0.75 s |
+| `mahimahi-3g-4g` | 95.48% | 97.37% | 2,123 | 2.44 s | 1.51%, 4.05% | 0.41 s, 3.44 s |
+| `norway-3g` | 65.45% | 74.53% | 419 | 2.45 s | 10.55%, 31.90% | 0.83 s, never |
+| `nyu-mets-4g` | 95.50% | 97.80% | 2,150 | 2.44 s | 0.14%, 4.33% | 0.38 s, 1.43 s |
+| `ucc-5g` | 94.64% | 96.88% | 3,638 | 2.44 s | 0.43%, 4.90% | 0.46 s, 1.60 s |
+
+The ceiling is that of the 120 s of trace that these viewers drew, not of whole traces. Delivery delay was 13 ms at p50
+and 70 ms at p99. The player opened 26 connections per viewer.
+
+## Viewers per core
+
+`edgebench compare` on a quiet 32-core machine, as the median of three interleaved rounds, with the worst in brackets.
+`edge-benchmark.md` has the method.
+
+| Protocol | Hinted clients | Sequential clients |
+|---|---|---|
+| HTTP/2 over TLS | 747 (654) | 668 (660) |
+| HTTP/1.1 | 2,000 (1,747) | 1,643 (1,560) |

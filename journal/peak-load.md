@@ -1,0 +1,87 @@
+# Peak load: what each large run broke
+
+## Problem
+
+The target is 3,000,000 viewers on 2,000 channels through the loss of a zone, on at most 2,048 cores of shared virtual
+machines. `docs/capacity.md` has the current figures. This entry has the runs in order, with what each one showed.
+
+## The machines
+
+A paced test of six 4-core machines carried 1.2 Gbit/s each way per machine with a round trip of 3 to 6 ms at p50 and
+9 to 28 ms at p99, and 1.5 to 2.4 Gbit/s at most. One machine of nine carried only 0.3 to 0.45 Gbit/s. All of a machine's
+traffic passes through two single-threaded tunnel processes, so packets are a limit as well as bytes.
+
+## Runs
+
+| Run | Layout | Result | Change |
+|---|---|---|---|
+| 160 channels, 24,000 viewers | 6 origins, 3 player machines | Deal reach 0.04%. One origin made 3,428 takeovers in 90 s and a fifth of its commits. Players opened 18,000 connections/s. | Probes no longer queue behind records, and slowness no longer replaces a store (`replication.md`). Players back off when all edges fail alike. |
+| 54 channels, 8,000 per machine | The same | Deal reach 80.7%; timer delay p99 305 ms. One machine lost 18% of its CPU to its host. | Profiles of the edge and the load generator |
+| 54 channels, 5,000 per machine | The same | 94.5%. Edge 90 µs and players 125 µs per part. | Event loops coalesce wake-ups (`edge-server.md`, `load-generator.md`) |
+| 96 channels, 9,000 viewers, zone loss | The same | No frame lost. 10 late answers. Viewers of a dead router never started. | Adaptive hold at the edge; old payloads on demand; router URLs fail over |
+| Hot channel, 150,000 | 60 player machines, 3 routers | 11% playing. 1,700 TLS connections/s per router saturated its machine's tunnel. | A router on each machine, which monitors only its own edges |
+| 500 channels, 250,000, zone loss | 60 machines with all roles | 94.6% until the loss, then 70 to 92%. Relays and etcd saturated. | Small channels stay on their writer (`fanout-tree.md`); a cluster-wide rate of repairs (`placement.md`) |
+| Hot channel, 150,000 | 60 machines with all roles | Held, through both kills | |
+| 2,000 channels, 500,000 | 240 machines; 120 origins; 11 relays | Failed during the ramp. The origins' tunnels were at 81 to 92%, and three relay machines stopped answering. | An origin and a relay on every machine |
+| The same | 240 origins; 251 relays | Normal at 350,000. The flash crowd stopped every channel within 20 s. | Bounded probes and fallback (`fanout-tree.md`) |
+| The same | The same | Survived the crowd, but not the zone loss | Open; see below |
+| 2,000 channels, 1,000,000 | The same | 94.5%, with one late answer | |
+| Ramp to 3,000,000 | The same | See below | |
+
+The last three runs used the code of commit f7a8fe5 without its change to `hasReached`.
+
+## Wrong guesses
+
+- **Congestion control.** BBR's pacing timers looked expensive on loopback. Three edges on the same machine, with BBR,
+  cubic, and cubic without `TCP_NOTSENT_LOWAT`, cost 98, 108 and 109 µs per part on one machine and 87, 84 and 78 on
+  another: no consistent difference.
+- **Huge pages.** The first touch of a page is slow on these machines, so `transparent_hugepage=always` looked promising.
+  Edges used 5.73 cores with it and 5.62 without.
+- **Priority for servers.** With `nice -10` on servers, no answer was late at 4,200 viewers per machine, but 47 of 60
+  load generators exceeded their timer limit, and the players answered that delay by halving their bitrate.
+- **Relays scale with the other roles.** Three were enough for a quarter of the load, so eleven were given the whole.
+  But a channel needs a relay once it spans more than two machines, and that number grows faster than the load.
+
+## Why the zone loss did not recover
+
+Measured: the tunnels were at 64% of a core (median) before the loss, and edges received 87 Gbit/s, which is 8,500
+subscriptions. After it, deal reach was 72 to 80% for 18 s and then fell further; it was 41% at 20 s after the zone
+had returned. In the first 10 s, 488 channels were taken over by a store that found them abandoned and only 157 by their
+encoders. Encoders caused 100 to 270 further takeovers per 10 s from 20 s on, and the sampled channels marked 23,505
+frames as lost.
+
+Inferred, not isolated: two thirds of the origins must carry all ingest and fan-out, and every machine's third edge starts
+to subscribe, which takes the surviving origins' tunnels past their limit. Encoders then time out and move, which sends
+their frames again. A returning edge is empty, so the routers prefer it for every channel, and it subscribes to them all.
+
+Next steps, in the order of their expected effect:
+
+1. Halve the subscriptions. Each machine draws from 8 popularity intervals and serves each channel from two or three
+   edges, so 2,000 channels make 8,500 subscriptions. Two or four intervals, and a set that does not move to a returning
+   edge at once, would bring the tunnels under 50%.
+2. Find out why encoders lost the race against adoption. With 240 origins, a third of their next addresses were dead too.
+3. Subscribe by rung. An edge receives 10.2 Mbit/s of a channel whatever its viewers watch.
+
+## Why 3,000,000 was not reached
+
+| Viewers | Playing | Egress, Tbit/s | Median shard's timer delay p99, ms |
+|---|---|---|---|
+| 500,000 | 90.5% | 1.0 | 11 |
+| 1,010,000 | 91.5% | 2.4 | 17 |
+| 1,260,000 | 90.7% | 2.7 | 24 |
+| 1,530,000 | 87.8% | 2.6 | 30 |
+| 1,820,000 | 83.3% | 2.3 | 35 |
+| 2,070,000 | 76.3% | 1.8 | 43 |
+
+"Playing" is about 93% on an idle cluster, and lower while 50,000 viewers join each second. Beyond this point shards
+stopped reporting their progress, and the run was ended at 62 s without a merged result. The machines were at 80 to 83%
+CPU. In the 1,000,000-viewer run a part cost 65 µs at the edge and 103 µs in the load generator. 3,000,000 viewers are
+15 million parts/s, so they need 2,500 cores before origins, routers and tunnels, which use about 450 more. The load
+generator is the larger half; the edge alone would fit.
+
+## The late answers
+
+The five late answers at scale were 20 to 176 ms over the bound. The edge holds a request for at most 500 ms, and less
+after it has seen its own loop stall, so a first stall of over 100 ms makes an answer late. Machines at 60 to 80% CPU
+with up to 28% stolen time can stall that long, but the cause of these five was not traced. A fixed hold of 400 ms might
+have covered four of them, but would send a 503 to stock players whenever a part is 200 ms late.
