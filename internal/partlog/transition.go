@@ -16,8 +16,8 @@ const (
 	maxHistoryLength = 100
 )
 
-// sequenceEpoch is the origin of the lower bound on a timeline's first sequence number. The bound keeps numbers
-// increasing if etcd's data is lost, and stays under 2^31 until 2094.
+// sequenceEpoch is the origin of the lower bound on a timeline's first sequence number. If etcd's data is lost, the
+// bound keeps numbers increasing unless recent timelines have taken them ahead of it. It stays under 2^31 until 2094.
 var sequenceEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // closeAt returns the state after the open generation has ended with the record last, which is nil for an empty
