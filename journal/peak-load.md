@@ -50,16 +50,24 @@ had returned. In the first 10 s, 488 channels were taken over by a store that fo
 encoders. Encoders caused 100 to 270 further takeovers per 10 s from 20 s on, and the sampled channels marked 23,505
 frames as lost.
 
-Inferred, not isolated: two thirds of the origins must carry all ingest and fan-out, and every machine's third edge starts
-to subscribe, which takes the surviving origins' tunnels past their limit. Encoders then time out and move, which sends
-their frames again. A returning edge is empty, so the routers prefer it for every channel, and it subscribes to them all.
+The takeovers were slow. Their median was 3.0 to 4.3 s for the first 30 s, against tens of milliseconds in small
+clusters, and nearly all of it came after the seal and the copy, which leaves the choice of stores and the final write to
+etcd. The zone held two of the five etcd members, and origins logged 1,249 interrupted watches. Encoders made 6 to 8
+attempts meanwhile, which is why stores adopted the channels first.
+
+Inferred, not isolated: each takeover is two etcd writes that go to 480 watchers, half of them routers that need only the
+ladder, and the three surviving members could not keep up. Two thirds of the origins must also carry all ingest and
+fan-out, while every machine's third edge starts to subscribe. A returning edge is empty, so the routers prefer it for
+every channel, and it subscribes to them all.
 
 Next steps, in the order of their expected effect:
 
-1. Halve the subscriptions. Each machine draws from 8 popularity intervals and serves each channel from two or three
+1. Take the watch fan-out off the takeover's path: give routers a table that changes only when a broadcast starts or
+   ends, and let an origin watch only the channels that it stores. The cluster that `docs/capacity.md` sizes has 87 watchers, not 480, but the
+   cost still grows with their number.
+2. Halve the subscriptions. Each machine draws from 8 popularity intervals and serves each channel from two or three
    edges, so 2,000 channels make 8,500 subscriptions. Two or four intervals, and a set that does not move to a returning
    edge at once, would bring the tunnels under 50%.
-2. Find out why encoders lost the race against adoption. With 240 origins, a third of their next addresses were dead too.
 3. Subscribe by rung. An edge receives 10.2 Mbit/s of a channel whatever its viewers watch.
 
 ## Why 3,000,000 was not reached
