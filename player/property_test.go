@@ -22,7 +22,8 @@ func TestRandomFaults(t *testing.T) {
 		clear(s.faults)
 		s.isOffline, s.bandwidth, s.roundTrip = false, 20e6, 50*time.Millisecond
 		s.channel.isStopped, s.channel.absentRungs = false, nil
-		s.runFor(45 * time.Second)
+		// Responses keep the arrival times of the bandwidth at which they were sent, so the faults end with the last one.
+		s.runFor(max(0, s.linkFreeTime-s.now) + 45*time.Second)
 		require.NotEmpty(t, s.intervals)
 		require.Greater(t, s.intervals[len(s.intervals)-1].End, s.now-deadline)
 		require.Less(t, s.getLatency(), 40*time.Second)
