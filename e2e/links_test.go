@@ -1,0 +1,56 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	linkPattern        = regexp.MustCompile(`\]\(([^)\s]+)\)`)
+	headingPattern     = regexp.MustCompile(`(?m)^#+ (.+)$`)
+	punctuationPattern = regexp.MustCompile(`[^\w -]`)
+)
+
+func readPage(t *testing.T, path string) string {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(data)
+}
+
+// listAnchors returns the fragment that GitHub gives each heading of a page.
+func listAnchors(page string) (anchors []string) {
+	for _, heading := range headingPattern.FindAllStringSubmatch(page, -1) {
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(strings.ToLower(heading[1]), ""), " ", "-"))
+	}
+	return anchors
+}
+
+func TestDocumentationLinksResolve(t *testing.T) {
+	paths, err := filepath.Glob("../*/*.md")
+	require.NoError(t, err)
+	for _, path := range append(paths, "../README.md") {
+		for _, match := range linkPattern.FindAllStringSubmatch(readPage(t, path), -1) {
+			link, err := url.Parse(match[1])
+			require.NoError(t, err, path)
+			if link.IsAbs() {
+				continue
+			}
+			target := path
+			if link.Path != "" {
+				target = filepath.Join(filepath.Dir(path), link.Path)
+			}
+			if _, err := os.Stat(target); assert.NoError(t, err, path) && link.Fragment != "" {
+				assert.Contains(t, listAnchors(readPage(t, target)), link.Fragment, "%s links to %s", path, link)
+			}
+		}
+	}
+}
