@@ -98,3 +98,10 @@ These were measured on earlier versions, each against its own control, and were 
 
 Duplicating requests on two connections was not built. Squaring every loss rate, which is more than it could achieve,
 gains 0.21 points.
+
+## Requests during a marked loss
+
+A gap in one rung's playlist may be that rung's alone, so the player tries the segment on the other rungs. It first
+pipelined all five parts on each of them. Ten gap segments then cost 211 requests, twice the rate of playback, and a zone
+loss at 500,000 viewers produced 12.9 million 404 answers while the edges were least able to serve them. The first part
+of a gap segment is now tried alone, and the same ten segments cost 73 requests.

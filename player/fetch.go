@@ -82,6 +82,10 @@ func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
 	case fetchHinted, fetchSegment:
 		return outstandingCount == 0 && isAnnounced
 	}
+	// Another rung probably lacks a gap segment too, so its first part is tried alone.
+	if part.IsGap && part.Position.Part == 1 && outstandingCount > 0 {
+		return false
+	}
 	lookahead := min(p.roundTrip.get()+p.strategy.lookahead, maxLookahead)
 	isDue := isAnnounced || (p.canPredict && p.clock.getEarliestArrival(part)-now <= lookahead)
 	return isDue && outstandingCount < maxMediaRequestCount && p.isWindowOpen()

@@ -205,6 +205,19 @@ func TestMarkedLossAtEveryPartIndex(t *testing.T) {
 	}
 }
 
+func TestMarkedLossCausesFewerRequestsThanPlayback(t *testing.T) {
+	const gapCount, steadyRequestsPerSecond = 10, 10
+	s := startSteadySession(t)
+	s.channel.isStopped = true
+	s.channel.endSegment()
+	s.requests = nil
+	for range gapCount {
+		s.runFor(time.Second)
+		s.publish(media.KindGap, time.Second)
+	}
+	assert.LessOrEqual(t, len(s.requests), gapCount*steadyRequestsPerSecond)
+}
+
 // TestOutageWithoutGapSegments is a frozen cluster. It commits an old part when it resumes, and then continues at
 // the live edge with the next sequence number.
 func TestOutageWithoutGapSegments(t *testing.T) {
