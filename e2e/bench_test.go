@@ -32,7 +32,6 @@ func readJSONFile[T any](t *testing.T, path string) (value T) {
 }
 
 func TestBenchOnItsOwnCluster(t *testing.T) {
-	t.Parallel()
 	scenarioPath := writeBenchScenario(t, `
 duration: 10s
 protocol: http2-tls
@@ -52,7 +51,6 @@ audiences: [{viewers: 20, ramp: 1s, mean_swipe_interval: 20s}]`)
 }
 
 func TestBenchInShardsOnAnExistingCluster(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	clusterPath, err := cluster.WriteDescription()
 	require.NoError(t, err)

@@ -55,7 +55,6 @@ func runFaultScenario(t *testing.T, nodeExecutable, scenarioText string, environ
 
 // TestPromisesHoldUnderFaults is one of each kind of fault. scenarios/faults has the whole suite, with time limits.
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	t.Parallel()
 	skipUnlessRoot(t)
 	run := runFaultScenario(t, executablePath, `
 duration: 70s
@@ -85,7 +84,6 @@ faults:
 
 // TestRecordedClusterPassesTheCheck uses the commands for a cluster that bench does not control.
 func TestRecordedClusterPassesTheCheck(t *testing.T) {
-	t.Parallel()
 	config := launcher.Config{DataDirectory: t.TempDir()}
 	cluster := startCluster(t, config)
 	_, err := cluster.WriteDescription()

@@ -34,7 +34,7 @@ const waitTimeout = 30 * time.Second
 var executablePath string
 
 // coresPerTest leaves a cluster, its encoders and a browser enough idle cores to run in real time. Tests that compile,
-// simulate or pin processes to cores do not call t.Parallel, and so run alone.
+// simulate, pin processes to cores or check the 600 ms bound of promise P3 do not call t.Parallel, and so run alone.
 const coresPerTest = 6
 
 func TestMain(m *testing.M) {

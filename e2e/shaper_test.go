@@ -49,7 +49,6 @@ audiences: [{viewers: 10, ramp: 2s, link: venue}]
 `
 
 func TestPacketShaperAppliesRTTAndSharedCapacity(t *testing.T) {
-	t.Parallel()
 	path := filepath.Join(t.TempDir(), "packet.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(packetScenario), 0o644))
 	result := runForReport(t, "bench", path, "--workers", "1")

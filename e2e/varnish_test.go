@@ -56,7 +56,6 @@ func startVarnish(t *testing.T, edge *launcher.Node) string {
 }
 
 func TestPromisesHoldThroughVarnish(t *testing.T) {
-	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	startChannel(t, cluster, "shop")
 	var urls []string
