@@ -124,8 +124,9 @@ func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, 
 
 	viewers := newCrowd(tested, trial)
 	defer func() { err = errors.Join(err, viewers.stop()) }()
-	// One core is left to the garbage collector and the mirror.
-	if err := viewers.connect(trial.ViewerCount, max(1, len(t.cores.viewers)-1)); err != nil {
+	// The garbage collector's workers take a quarter of the processors, and would otherwise suspend loops.
+	coreCount := len(t.cores.viewers)
+	if err := viewers.connect(trial.ViewerCount, max(1, coreCount-max(1, coreCount/4))); err != nil {
 		return nil, err
 	}
 	// Viewers that are not connected by the timeout miss their parts.
