@@ -52,3 +52,17 @@ off, and within 220 ms for a clock that is 1% slow, because the minimum is then 
   now move back by 500 ms per segment. A single step was rejected, because HLS allows only a sub-second overlap.
 - The property test reported an unmarked loss: a rung omitted one frame, and the timestamps moved back by exactly one
   frame. No packager can detect that, so the generator's backward jumps are now larger than any omission.
+
+## Audio that stops while video continues
+
+Parts then had no audio, and a browser plays only where both tracks have samples. With ffmpeg over RTMP and a tone of
+6 s, the watch page did not play within 30 s. It plays with silence for 1, 2 and 6 channels
+(`TestBrowserPlaysOnWhenAudioStops`). Only the chosen option was built.
+
+| Option | Assessment |
+|---|---|
+| A discontinuity and an init section without audio | `CODECS` would be wrong, and Media Source Extensions do not allow the tracks of a buffer to change. |
+| Silence as soon as a part lacks audio | Replaces audio that is only late, as with 1 s MP4 fragments that carry one track each. |
+| **Silence after 1.3 s without audio, and in any hole once audio resumes** | Chosen. A browser may stall once, for about a second. |
+
+The silent frame is an AAC block without scale factor bands, built for the session's channel configuration.
