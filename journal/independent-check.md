@@ -1,0 +1,108 @@
+# An independent check of the promises
+
+## Problem
+
+The fault suite and the checker were written beside the system, so they share its blind spots. This check started from
+the documents, and was made by a model that had written none of the code. It has three parts: reading the servers
+against the specifications that they rely on, fault runs that `scenarios/faults/` does not contain, and a client that
+knows only `docs/`. The [soak](soak.md) is a fourth.
+
+Everything ran on 10 cores of a shared 32-core AMD EPYC virtual machine, at load averages of 45 to 150. That affects P3
+and every time below, and none of P1, P2 and P4. Nothing here ran on separate machines.
+
+## The promises
+
+| Promise | Source | Checked by | Result |
+|---|---|---|---|
+| P1, P2, P4 | [promises](../docs/promises.md) | Fault runs, soak | Hold |
+| P3: the part or a retry-later, never stale | promises | Fault runs, soak | Holds |
+| P3: within 600 ms | promises | Fault runs, soak | **Missed 3 times in the repeated runs**, at load 150 |
+| P5 | promises | `simulate`, reference traces, 4 seeds | Holds: 2.47 s, stall ratio 0.61 to 0.78%. With equal weights it is 1.18 to 1.27%, which the page now says. |
+| Every channel resumes without an operator | promises | Fault runs | Holds |
+| Statuses, headers, gzip, ranges, streamed segments, 16 s of retention | [playback](../docs/playback.md) | Client | Hold |
+| Every edge renders the same bytes | [architecture](../docs/architecture.md) | Client | Holds |
+| A 404 is proven | playback | Reading, client | Findings 2, 4, 5 and 7 |
+| Tokens: signed by any library; wrong channel, key, algorithm or expiry refused | playback | Client | Hold |
+| A second encoder is refused; `end`, `rotate-key` and `delete` stop a broadcast | [ingest](../docs/ingest.md) | Client | Hold |
+| A cue is on every rung, once, escaped, across a failover | [admin API](../docs/admin-api.md) | Client | Holds |
+| Webhooks are signed, retried and ordered; a backup holds no key, and restores | admin API | Client | Hold |
+| Without etcd, channels play and accept viewers, and cues and reads work | [deployment](../docs/deployment.md) | Client, fault runs | Hold |
+| A control node with an empty disk rejoins; a rolling restart keeps the quorum | deployment | Client | Finding 6 |
+| A failed sync is never counted as a copy | [storage](../docs/storage.md) | Reading | Finding 8 |
+| hls.js plays on through a new timeline | promises | Chromium, once | Holds, on the watch page and with defaults |
+| Memory, files and disk stay bounded | storage, [edge](../docs/edge.md) | Soak | See [soak](soak.md) |
+
+Not checked: the failover times and capacity figures, which need idle machines; Varnish; the edge's flood limits; the
+systemd units and alerts.
+
+## Findings
+
+Each has a regression test. A test was seen to fail before the fix, except for 4 and 10, which were found by reading,
+and 6, which was seen on a running cluster.
+
+| | Fault | Effect | Fix |
+|---|---|---|---|
+| 1 | After a restore of etcd, a timeline could start below an edge's window. | The window satisfied every barrier, and its retention dropped the new records: a frozen playlist, served as fresh for as long as it had viewers. | A barrier that is behind what the window held at its start discards the window. |
+| 2 | An encoder that missed the confirmation of its end reconnected, opened an empty timeline and released it. | 404 for the last window, and no `EXT-X-ENDLIST` | Its hello says that it is finishing, and it gets the ended timeline. |
+| 3 | Audio stopped while video continued. | The browser did not play. | [Silence](loss-marking.md#audio-that-stops-while-video-continues) |
+| 4 | A router answered before it had read etcd, and from a cache of any age. | 404 for live channels after a restart | 503 for an unknown channel unless the cache is current |
+| 5 | An origin reports absence from a cache that may be 2.5 s old. | 404 for a part that another edge had listed | A request for media waits out that lag. |
+| 6 | A control node was healthy once the other members had filled its caches. | With an empty disk it passed `/healthz` before it had an etcd member, so the next restart would lose the quorum. | It registers when its own member has caught up. |
+| 7 | After a session added a rung, that rung's older segments named an init section that did not exist. | 404 for an advertised name | They name the rung's first one. |
+| 8 | ext4 keeps the pages of a failed sync readable, and reports the error once. The test file system zeroed them at once. | A restarted store listed the batch as a durable copy. | The batch is truncated. |
+| 9 | A second process under a node's name deleted its registration when it exited. | The first stayed out of the directory for good. | A node reads its own key every 10 s. |
+| 10 | The end record took the ladder of a session that had no media. | A removed rung got 404 instead of its end. | It keeps the last record's ladder. |
+| 11 | The router's backup could be an edge that cannot confirm the channel. | A useless failover | Current edges come first. |
+| 12 | An HTTP/2 request on an old stream ID was a stream error. | RFC 9113 requires a connection error. | `GOAWAY` |
+
+The assumption behind 1 was that seconds since 2026 bound the sequence numbers. Each timeline starts 3,600 above the
+last, so a channel that is restarted twice in an hour is already ahead of the clock.
+
+The fault runs found nothing in the servers, and two faults in the player. It repeated requests for a gap's parts at the
+round-trip rate; `0e90c01` addresses that, after the runs below. And when all of a channel's edges failed twice within
+6 s, it stayed in its backoff for up to 7 s after they had returned. The repeated run still shows such a wait, which is
+the cost of a backoff that prevents retry storms.
+
+Reading found no mismatch in `wire`, `eventloop`, the HTTP/1.1 parser, or the use of etcd's watches and compaction.
+
+## Fault runs
+
+| Run | Seed | Viewers | Cluster | Faults |
+|---|---|---|---|---|
+| Combined | 771203 | 90, HTTP/1.1 over TLS | 4 origins | Writer with a control node and a relay paused; writer and etcd's quorum killed for 26 s; all stores paused for 26 s, so that their files expire; all relays; all edges with a corrupt writer; full and slow disks on two and three stores; split brain with its own edge and router; all stores drained; everything killed, with old disks |
+| Minimal | 40961 | 90, HTTP/2 over TLS | 3 origins, 1 relay | 260 s of overlapping random faults, with no spare origin |
+| Hosts | 5530871 | 60, HTTP/1.1 | 5 origins, 4 edges | Immediate recreation; stalls at the loss and idle timeouts; clocks an hour and 5% off; a rung absent for longer than the window; then 180 s of random faults |
+| Wide | 31337019 | 150, HTTP/2 | 6 origins | 380 s of random faults |
+
+| Run | Commit | Faults | Checks of P1 to P4 | Violations | Generator's p99 timer delay |
+|---|---|---|---|---|---|
+| Combined | `32b535a` | 16 | 379,621 | 7 late answers, 0.7 to 1.0 s | 26 ms, invalid |
+| Minimal | `32b535a` | 93 | 248,813 | 0 | 17 ms |
+| Hosts | `47576ee` | 83 | 603,346 | 0 | 6 ms |
+| Combined, repeated | `1d52d09` | 16 | 375,189 | 0 | 20 ms |
+| Minimal, repeated | `1d52d09` | 94 | 264,280 | 0 | 11 ms |
+| Hosts, repeated | `638caf2` | 81 | 577,384 | 0 | 16 ms |
+| Wide | `638caf2` | 135 | 896,118 | 3 late answers, 615 to 659 ms | 24 ms, invalid |
+
+The last four runs follow all twelve fixes.
+
+**The first seven late answers came from the recorder.** An HTTP/1.1 request that needed a new socket had its send time
+taken before the TLS handshake. One such viewer's open sockets were answered in 9 ms during the same second. The send
+time is now the write, as the history defines it (`abcabda`); the authors of the load generator and of the checker both
+accepted that change.
+
+**The other three stand.** They were 503s from two different edges within 40 ms, at a load average of 150, which points
+to both being descheduled for longer than their 100 ms margin. The history cannot prove that, and the run was not
+repeated.
+
+The client passed its 41 checks at `638caf2`. They include the loss of all etcd and origin data under running edges.
+
+## Left as it is
+
+| Observation | Reason |
+|---|---|
+| A playlist request in a broadcast's first 2.5 s can get a wrong 404, if an etcd member has just failed. | A proof costs an etcd read per barrier, or a hold beyond 600 ms. Documented. |
+| Three differences from the HLS specification | Listed in [playback](../docs/playback.md#differences-from-the-hls-specification). |
+| After `channel end`, an encoder that reconnects by itself starts a new broadcast. | RTMP cannot tell it from the next show, and a timed ban would surprise a host who restarts. `rotate-key` keeps it off, and the help now says so. |
+| The hedged duplicate of a channel's creation could be applied after its deletion, if an etcd member was paused across both. | Seen only by reading. A fix needs tombstones. |
+| A failed sync followed by a crash before the truncation still leaves its batch readable. | It counts only in an abandoned generation, as one of two copies. |
