@@ -105,3 +105,8 @@ A gap in one rung's playlist may be that rung's alone, so the player tries the s
 pipelined all five parts on each of them. Ten gap segments then cost 211 requests, twice the rate of playback, and a zone
 loss at 500,000 viewers produced 12.9 million 404 answers while the edges were least able to serve them. The first part
 of a gap segment is now tried alone, and the same ten segments cost 73 requests.
+
+That change exposed a livelock, which the property test found within 1,500 cases. With the two lowest rungs absent, the
+player abandoned a late part for a lower rung, was sent back to the same rung, and requested no playlist because a listed
+part was outstanding. A request is now abandoned only for a rung that is not absent, and a gap part does not hold back
+playlists. 25,000 further cases pass.

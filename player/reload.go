@@ -50,10 +50,12 @@ func (p *Player) requestPlaylists(now time.Duration) {
 }
 
 // isListingAhead reports that the link is busy with parts that are already listed. Playlists would take 8% of the
-// lowest rung's bytes from them.
+// lowest rung's bytes from them. A gap part that is being tried on another rung does not count: the cursor waits
+// behind it, and only a newer playlist can show that the segment has expired.
 func (p *Player) isListingAhead(slot *connection) bool {
 	return p.strategy.fetchMode == fetchPipelined && slot.id == p.failover.active &&
-		p.cursor.position.IsBefore(p.playlist.Hint) && p.findFirstOutstanding() < len(p.queue)
+		p.cursor.position.IsBefore(p.playlist.Hint) && p.findFirstOutstanding() < len(p.queue) &&
+		!p.queue[len(p.queue)-1].IsGap
 }
 
 // ensureListing sends a playlist request ahead of the request for an unlisted part that already exists, unless one

@@ -39,7 +39,7 @@ func (p *Player) reviseFetch(now time.Duration) {
 	if pending.request != 0 {
 		state.Transfer = p.describeTransfer(now, &pending)
 	}
-	rung := p.strategy.selector.ReviseRung(state)
+	rung := p.absence.rungs.FindNearestOther(p.strategy.selector.ReviseRung(state), len(p.bitrates))
 	if rung >= state.Rung {
 		return
 	}
