@@ -68,6 +68,10 @@ which stock hls.js waits a second. Each worker now measures the lateness of its 
 recent maximum, down to 260 ms. The first stall of a series can still break the bound if it exceeds 100 ms and spans a
 deadline; only CPU headroom prevents that.
 
+Seven late answers remained after that: five on 256 virtual machines (620 to 776 ms) and two in a test on oversubscribed
+cores (610 and 637 ms). Five of the seven were under 650 ms, so the longest hold is now 450 ms. That still outlasts the
+takeover after a kill (278 ms at worst). The large runs have not been repeated with it.
+
 ### Tokens in the path
 
 | Option | Why not |

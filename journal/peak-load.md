@@ -89,7 +89,7 @@ generator is the larger half; the edge alone would fit.
 
 ## The late answers
 
-The five late answers at scale were 20 to 176 ms over the bound. The edge holds a request for at most 500 ms, and less
-after it has seen its own loop stall, so a first stall of over 100 ms makes an answer late. Machines at 60 to 80% CPU
-with up to 28% stolen time can stall that long, but the cause of these five was not traced. A fixed hold of 400 ms might
-have covered four of them, but would send a 503 to stock players whenever a part is 200 ms late.
+The five late answers at scale were 20 to 176 ms over the bound. The edge then held a request for at most 500 ms, and less
+after it had seen its own loop stall, so a first stall of over 100 ms made an answer late. Machines at 60 to 80% CPU with
+up to 28% stolen time can stall that long, but the cause of these five was not traced. The hold is now 450 ms
+(`edge-requests.md`), which would have covered three of them at best.

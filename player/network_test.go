@@ -19,7 +19,7 @@ const (
 	backup    = "http://edge-2:80"
 	spare     = "http://edge-3:80"
 
-	playlistHold = 500 * time.Millisecond
+	playlistHold = 450 * time.Millisecond
 )
 
 type serverFault int
