@@ -33,6 +33,7 @@ faults are aimed at the 8 ms after a part's last frame is sent, and repetitions 
 | 869 ms between parts after a paused writer (target 800) | The encoder was connected through a forwarder. When that connection timed out, the next address in its list was the paused writer itself, which cost another 300 ms. | A forwarded encoder tries its forwarder again, which can take over. |
 | 855 and 870 ms when a writer could send but not receive | Its TCP kept delivering heartbeats until the first retransmission timeout, and then its "I cannot commit" was stuck behind the retransmission. The encoder left at about 500 ms, and the successor still spent 120 ms asking the writer. | An unanswered ping counts toward the query's timeout: 745 ms. |
 | 882 ms after a pause, in the same repetition as the first miss | A congestion rule added in between doubled the encoder's timeout after a false alarm. A harmless 320 ms pause was that alarm, 4 s before the real fault. | The timeout doubles only from the second false alarm within 5 s. |
+| A stall of 15 s on a perfect link, after the whole cluster had been paused for 20 s | The outage committed no gap segments, so sequence numbers fell 18 s behind the clock. Four of 20 players skipped to the number that the date implied, and waited for the channel to reach it. | A player that awaits a part too far ahead returns to the live edge. |
 
 The first nine scenarios, one fault at a time, found no violation. The P1 bug appeared in the first run of
 `split-brain.yaml`, which was written because none of them kept an old writer *and its viewers* alive on the losing side.
@@ -61,6 +62,22 @@ Two of the five (697 and 1,265 ms) were at minimal clients, and fit their reuse 
 607 and 619 ms) were at the load generator, and came before the edge shortened its wait when it is scheduled
 late, and before loops recorded their delay, so either side may have been late. P1, P2 and P4 held in all three runs. In the last, the longest interval
 between parts was 7.0 s, under overlapping faults.
+
+## The suite on a busy machine
+
+The figures in `docs/promises.md` are from idle virtual machines, at commits `213e07e` to `141e1ec`. The whole suite ran
+again at `86591de`, three scenarios at a time on 10 cores of a machine whose load was 100 to 160. P1, P2 and P4 held in all
+eleven. Time limits did not:
+
+| Scenario | Result on the busy machine |
+|---|---|
+| `cold-start`, `quorum`, `split-brain` | 2, 4 and 16 late answers, and two recoveries of 3.4 and 3.6 s. The examples that the reports print fall in the same 3 s in all three clusters, except one. The runs are invalid by the load generator's timer delay. |
+| `origin-crash` | 7 of 30 faults above 400 ms, the worst 528 ms |
+| `host`, `storage` | Three kills of a writer took 550, 759 and 1,300 ms, the last two within a second of each other |
+| `origin-pause` | One pause of 31 took 833 ms |
+
+To tell load from a regression, `origin-crash` then ran alone on those cores at `41ef505`: the worst of 20 kills was 286 ms.
+The same scenario gave 278 and 354 ms on idle virtual machines. Failover meets its targets only with spare CPU.
 
 ## Separate machines, with real power loss
 
