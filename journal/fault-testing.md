@@ -99,3 +99,11 @@ preceding seconds were on two disks.
 The single-machine intervals exceed the 400 and 800 ms targets. Three of the four origins shared a machine with an etcd
 member, so these were double faults. In the slow cases etcd's logs show a change of leader, and the takeovers, which need
 two writes to etcd, took 358 to 618 ms instead of 10 to 150. Control nodes belong on machines of their own.
+
+## The suite after the last fixes
+
+The eleven scenarios other than `random.yaml` ran again at commit 8b81dd9, each on its own idle 6-core virtual machine,
+after the bounded probes, the 450 ms hold and the player's gap fixes. All were valid, and none had a violation.
+`docs/promises.md` has these figures. The partition of a whole zone took 1,245 ms, against 670 ms in the earlier run; its
+cause was not traced, but that zone also holds an etcd member. One scenario first failed to start, because its machine's
+ephemeral ports begin at 16384 and one collided with a port that the launcher had chosen; it ran with `--base-port`.
