@@ -17,3 +17,39 @@ throughout. The commit precedes the fixes of the [independent check](independent
 | 2 minimal clients per such channel, and every origin's files | `vaselka record` |
 
 Every 30 s a script read each node's `/metrics` and the size of its data directory.
+
+## Results
+
+408 short broadcasts and 57,858 viewing sessions. Each cell is the mean over a role's nodes, in the first 10 minutes and
+then in the last 10.
+
+| Role | Resident memory, MB | Goroutines | Open files | Disk, MB |
+|---|---|---|---|---|
+| Control | 76, 80 | 235, 213 | 66, 56 | 125.2, 125.5 |
+| Origin | 92, 93 | 89, 83 | 46, 44 | 93, 93 |
+| Relay | 153, 157 | 63, 57 | 29, 27 | |
+| Edge | 237, 252 | 63, 57 | 171, 169 | |
+| Router | 52, 52 | 59, 53 | 27, 25 | |
+
+| | First 10 minutes | Last 10 minutes |
+|---|---|---|
+| The machine's load average | 88 | 49 |
+| Viewers' latency | 2.45 s | 2.45 s |
+| Delivery delay, p50 and p99 | 22 and 86 ms | 8 and 18 ms |
+
+The delivery delay fell with the machine's load, so it shows only that nothing made it grow.
+
+`vaselka check` found no violation of P1 to P4, in 1.6 million checks on the permanent channels and 448,000 on the short
+ones. No frame was lost, and no recorded blocking request was late, although the machine was overloaded. Copies in the
+stores' files were looked up for the short channels only. The viewers had 31 failures in 9.3 million requests, all 404s,
+whose cause was not examined.
+
+A minute after the load ended, no origin, relay or edge held a channel or a viewer, and the origins' directories were
+empty.
+
+## What grows
+
+- etcd keeps one key for each channel name that has ever broadcast, as [storage](../docs/storage.md) says, and origins,
+  routers and control nodes cache it. It had 221 keys at the end. An hour is too short to show this in memory.
+- The edges' memory looked like a leak after 15 minutes: 230 MB, and then 273 MB. That was a wrong guess. The least heap
+  in each 5 minutes stayed between 131 and 144 MB from minute 5 to minute 50.
