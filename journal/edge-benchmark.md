@@ -17,7 +17,7 @@ host, so only interleaved ratios mean anything, and each peer must get its best 
 
 ## Result
 
-Ratios of the medians in `docs/benchmarks.md`:
+The first full comparison, at 2bd4608, as ratios of the medians of three rounds:
 
 | Edge over | HTTP/2 + TLS, hinted | Sequential | HTTP/1.1, hinted | Sequential | Target |
 |---|---|---|---|---|---|
@@ -27,9 +27,19 @@ Ratios of the medians in `docs/benchmarks.md`:
 | Roofline | 0.67 | 0.68 | 0.96 | 0.82 | 0.8: **missed** for HTTP/2, met for HTTP/1.1 |
 | `baseline` tag | 3.9 | 3.5 | 2.4 | 2.5 | |
 
-The roofline itself is only 5.5 to 5.7 times gohlslib, so 5 times needs about 90% of it. The edge's gap exists only with
-HTTP/2 over TLS, about 10 to 16 µs per viewer-part. There the roofline encrypts straight from the shared response and has no
-flow control, while the edge joins the frames and `crypto/tls` copies them again. The shares were not measured separately.
+The last comparison, at c71dac4, repeated HTTP/2 over TLS. Its viewer counts are in `docs/benchmarks.md`; these are the
+ratios round by round. It was limited to 560 s, which was too short for the third hinted round.
+
+| Edge over | Hinted | Sequential | Target |
+|---|---|---|---|
+| gohlslib | 6.1, 4.2 | 4.6, 4.3, 3.7 | 5: **missed** in four rounds of five |
+| nginx, static | 2.9, 2.3 | 2.1, 2.2, 2.3 | 2: met |
+| Roofline | 0.97, 0.53 | 0.76, 0.70, 0.72 | 0.8: **missed** in four rounds of five |
+| `baseline` tag | 5.7, 5.1 | 3.3, 4.2, 3.5 | |
+
+The edge's hinted median rose from 2,915 to 3,895, but the ranges overlap (2,345 to 3,591 before), so that is no proven
+gain. One of its trials, at 4,066 viewers, failed with `503 not-ready` responses and twice the usual CPU time; the cause
+was not found. `edge-server.md` divides the gap to the roofline by profile.
 
 Varnish's parameters were not searched again for one core. It is slower than gohlslib here over HTTP/1.1, so the ratio to
 gohlslib is the safer one.
@@ -41,8 +51,13 @@ gohlslib is the safer one.
 - The benchmark's own encoders could not publish to the baseline cluster, because the ingest protocol had changed. Each
   cluster now runs the encoders of its own binary.
 - With 200 channels, the window began while the edge was still filling 2.4 GB of media, and the viewers' loops had every
-  core and 256 events per poll. Both runs that measured anything were invalid, at 1.6 and 1.8 times one channel's CPU against
-  a target of 1.5. The warm-up now lasts a whole retention and the loops leave a core free, but **this has not been rerun**.
-  At 8,000 viewers the edge receives 2 Gbit/s to send 11, so some excess is expected.
-- A 5 s window holds five keyframe parts, which set the p99. `steady` alone ranges from 80 to 108 ms, so the 10% bound for
-  viewers that do not read (+12%, −18%, +3% by round) is within the noise.
+  core and 256 events per poll. Both runs that measured anything were invalid, at 1.6 and 1.8 times one channel's CPU.
+  A longer warm-up and one free core were not enough: three more rounds had timers 21 to 24 ms late, at 1.75, 1.54 and
+  1.67 times, with a p99 of up to 515 ms and, in one, 601 `503 not-ready` responses.
+- One free core suits 4 loops, not 15. Even on one channel, their timers were 16 to 56 ms late. Go's collector gives a quarter
+  of the processors to dedicated workers, so the loops now leave a quarter free. That change alone gave 3 to 9 ms, and 14 to
+  18 ms with 200 channels. The three valid rounds cost 1.50, 1.44 and 1.56 times one channel's CPU: **on the target of
+  1.5, not safely within it**. The excess is 0.8 to 1.0 cores, as 5 ms per channel and second predicts.
+- A 5 s window holds five keyframe parts, which set the p99, so three pairs (+12%, −18%, +3%) could not decide the 10% bound
+  for viewers that do not read. Windows of 20 s were no steadier (−30% to +44%), so more pairs were needed, not longer ones.
+  Twelve give −4%, with a 95% interval of −15% to +8%: met, if pairs that shared a machine count as independent.

@@ -57,6 +57,26 @@ is edge-triggered, and only input from connections that the burst has already se
 huge pages changed nothing. Prefetching lowered the user time outside AES by about 7% on average (the 42 µs run was a
 quiet moment of the machine), which does not justify assembly and unsafe pointers.
 
+## The gap to the roofline
+
+Microseconds per viewer-part from `perf` samples of the server's core: 2,000 hinted viewers over HTTP/2 with TLS, the mean
+of three alternating `edgebench trial` runs at 1d52d09. The totals ranged from 51 to 57 and from 36 to 46.
+
+| Code | Edge | Roofline | Difference |
+|---|---|---|---|
+| Kernel | 21.8 | 21.3 | 0.5 |
+| AES-GCM encryption | 13.1 | 13.8 | −0.7 |
+| This repository: streams, validation, waiters, scheduling | 6.9 | 0.8 | 6.1 |
+| `memmove` | 2.2 | 0.0 | 2.2 |
+| The rest of TLS | 4.5 | 2.5 | 2.0 |
+| Go runtime and other libraries | 3.7 | 1.9 | 1.8 |
+| `x/net/http2` and HPACK | 2.1 | 1.9 | 0.2 |
+| Total | 54.2 | 42.2 | 12.0 |
+
+The guess had been that `crypto/tls` is most of the gap. With every copy it is a third; half is our own code, spread
+over many small functions. Nothing was changed: the only copy that we can avoid while `crypto/tls` writes the records, the
+joining of frames, is worth about 0.7 µs (estimated), which is below the noise.
+
 ## Mistakes
 
 - Socket options were set on the listener, for accepted sockets to inherit. A test of `RST_STREAM` received 2 MB after
@@ -71,9 +91,7 @@ quiet moment of the machine), which does not justify assembly and unsafe pointer
 
 ## What is left
 
-- One search with `edgebench compare` gave 3,373 viewers per core against the bare loop's 4,519 over HTTP/2 with TLS,
-  which is 75% and misses the goal; HTTP/1.1 reached 85%. The gap is the copies and objects of `crypto/tls`, which the
-  bare loop bypasses, and the cache misses of real connection state.
+- HTTP/2 with TLS misses the goal in most rounds, and HTTP/1.1 meets it: see `edge-benchmark.md`.
 - Go's AES-GCM seals 2.9 GB/s here and does not use VAES. It is a quarter of the cost, for the roofline loop too.
 - Waking a request allocates nothing, but receiving one does: 6 allocations and 260 bytes per viewer-part, all inside
   `x/net/http2` (frames, decoded paths) and `crypto/tls`. Removing them needs our own parsers.
