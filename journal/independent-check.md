@@ -93,7 +93,7 @@ accepted that change.
 
 **The other three stand.** They were 503s from two different edges within 40 ms, at a load average of 150, which points
 to both being descheduled for longer than their 100 ms margin. The history cannot prove that, and the run was not
-repeated.
+repeated. The longest hold has since been cut from 500 to 450 ms; these runs precede that.
 
 The client passed its 41 checks at `638caf2`. They include the loss of all etcd and origin data under running edges.
 
