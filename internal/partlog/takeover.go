@@ -141,7 +141,8 @@ func (t *takeover) advance() {
 // usually overdue already, and the takeover starts at once.
 func (t *takeover) isQueryOverdue() bool {
 	askedAt := t.startedAt
-	if p := t.node.peersByName[t.channel.state.GetWriterName()]; p != nil && p.unansweredSince != 0 {
+	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
+	if p := t.node.peersByName[t.channel.state.GetWriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
 		askedAt = min(askedAt, p.unansweredSince)
 	}
 	// The query and its reply may each have to open a connection, which takes several round trips.
