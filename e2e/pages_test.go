@@ -158,8 +158,7 @@ func TestClusterPageLocatesAProblem(t *testing.T) {
 	waitForText(t, page, "login-error", "refused")
 	require.NoError(t, page.Navigate(t.Context(), cluster.AdminURL+"/#token="+cluster.AdminToken))
 	require.NoError(t, page.WaitUntil(t.Context(), `[...channels.rows].find((row) => row.innerText.includes("fashion"))?.click() ?? detail.innerText.includes("fashion")`, waitTimeout))
-	// An edge counts connections, and over HTTP/1.1 a browser requests playlists on up to six.
-	require.NoError(t, page.WaitUntil(t.Context(), `/\b[1-6] viewers?\b/.test(detail.innerText)`, waitTimeout))
+	waitForText(t, page, "detail", " 1 viewer")
 	waitForText(t, page, "detail", "Healthy")
 
 	for rungIndex := range rungNames {

@@ -14,7 +14,7 @@ import (
 type channel struct {
 	name          string
 	snapshot      atomic.Pointer[snapshot]
-	viewerCount   atomic.Int64
+	viewers       viewerCounter
 	playerReports playerReportCounter
 	cancelWatch   func()
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"hash/maphash"
 	"net/url"
 	"strconv"
 	"strings"
@@ -14,9 +15,12 @@ const playerReportPeriod = 5 * time.Second
 // notReported marks a number that a report lacks.
 const notReported = -1
 
-// playerReport holds the Common Media Client Data (CTA-5004) keys that become metrics. Session and content IDs are
-// dropped: as labels they would have unbounded cardinality.
+var viewerIDSeed = maphash.MakeSeed()
+
+// playerReport holds the Common Media Client Data (CTA-5004) keys that the edge uses. No ID becomes a metric
+// label, since its cardinality is unbounded.
 type playerReport struct {
+	viewerID           viewerID
 	bufferMilliseconds int
 	bitrateKbps        int
 	throughputKbps     int
@@ -36,6 +40,8 @@ func parsePlayerReport(text, escapedText string) playerReport {
 		member, text = cutMember(text)
 		key, value, _ := strings.Cut(strings.TrimSpace(member), "=")
 		switch key {
+		case "sid":
+			report.viewerID = viewerID(maphash.String(viewerIDSeed, value))
 		case "bl":
 			report.bufferMilliseconds = parseReportedNumber(value)
 		case "br":

@@ -134,7 +134,7 @@ func (e *Edge) FillReport(report *status.Report) {
 			continue
 		}
 		report.UpdateChannel(channel.name, func(entry *status.Channel) {
-			entry.ViewerCount = int(channel.viewerCount.Load())
+			entry.ViewerCount = channel.viewers.getCount()
 			entry.PlayerReportCount, entry.PlayerStallCount = channel.playerReports.getCounts(now)
 		})
 	}

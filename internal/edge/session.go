@@ -26,6 +26,7 @@ type session struct {
 	isAdmitted bool
 	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
 	viewedChannel *channel
+	viewerID      viewerID
 	// grant is the last token that was verified, so that a viewer's signature is checked once.
 	grant grant
 }
@@ -91,16 +92,17 @@ func (s *session) startPlaybackRequest(
 	if pending.isPlaylist() && acceptsGzip(request.AcceptEncoding) {
 		pending.variant = variantGzip
 	}
+	var report playerReport
+	if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
+		report = parsePlayerReport(request.CMCD, parsedQuery.escapedCMCD)
+		s.shard.edge.metrics.observePlayerReport(report)
+		list.channel.playerReports.add(report, now)
+	}
 	if resource.Kind == hls.ResourcePlaylist {
-		s.setViewedChannel(list.channel)
+		s.setViewedChannel(list.channel, report.viewerID)
 		if parsedQuery.isBlocking {
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
 		}
-	}
-	if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
-		report := parsePlayerReport(request.CMCD, parsedQuery.escapedCMCD)
-		s.shard.edge.metrics.observePlayerReport(report)
-		list.channel.playerReports.add(report, now)
 	}
 	pending.deadline = request.EarliestArrival.Add(pending.getHold(s.shard.getBlockingHold()))
 	list.add(&pending, now)
@@ -137,22 +139,22 @@ func (s *session) describeAuthorization(now time.Time) *httpserver.Response {
 	})
 }
 
-func (s *session) setViewedChannel(viewed *channel) {
-	if viewed == s.viewedChannel {
+func (s *session) setViewedChannel(viewed *channel, id viewerID) {
+	if viewed == s.viewedChannel && id == s.viewerID {
 		return
 	}
 	if s.viewedChannel != nil {
-		s.viewedChannel.viewerCount.Add(-1)
+		s.viewedChannel.viewers.add(s.viewerID, -1)
 	}
 	if viewed != nil {
-		viewed.viewerCount.Add(1)
+		viewed.viewers.add(id, 1)
 	}
-	s.viewedChannel = viewed
+	s.viewedChannel, s.viewerID = viewed, id
 }
 
 // Close implements httpserver.Session.
 func (s *session) Close() {
-	s.setViewedChannel(nil)
+	s.setViewedChannel(nil, anonymousViewer)
 	if s.isAdmitted {
 		s.shard.edge.admission.release(s.shard.load)
 	}

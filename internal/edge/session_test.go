@@ -109,6 +109,22 @@ func TestTokensGuardEveryResourceAndShareResponses(t *testing.T) {
 	})
 }
 
+func TestConnectionsOfOnePlaybackSessionCountAsOneViewer(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		var sessions []httpserver.Session
+		for _, report := range []string{`sid="a"`, `sid="a"`, `sid="b"`, "bl=100", ""} {
+			f.session = f.shard.OpenSession()
+			f.get(playlistPath, func(request *httpserver.Request) { request.CMCD = report })
+			sessions = append(sessions, f.session)
+		}
+		for index, expected := range []int{4, 4, 3, 2, 1} {
+			require.Equal(t, expected, f.getReport().Channels["shoes"].ViewerCount)
+			sessions[index].Close()
+		}
+		require.Zero(t, f.getReport().Channels["shoes"].ViewerCount)
+	})
+}
+
 func TestCMCDBecomesMetrics(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	runFixture(t, Config{Registerer: registry}, func(f *fixture) {

@@ -105,7 +105,7 @@ function renderChannels(channels) {
 function createBranch(tree, node) {
   const description = node.role === "edge" ? formatCount(node.viewer_count ?? 0, "viewer") : node.writer ? "writer" : node.role;
   const children = tree.filter((child) => child.parent === node.name).map((child) => createBranch(tree, child));
-  return createElement("li", "", node.name, createElement("small", "", node.stale ? `${description}, stale` : description),
+  return createElement("li", "", `${node.name} `, createElement("small", "", node.stale ? `${description}, stale` : description),
     createElement("ul", "", ...children));
 }
 

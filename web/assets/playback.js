@@ -15,7 +15,7 @@ const settings = {
   liveMaxLatencyDuration: 3,
   liveSyncOnStallIncrease: 0,
   errorPenaltyExpireMs: 3000,
-  cmcd: { includeKeys: ["bl", "br", "bs", "mtp", "su"] },
+  cmcd: { includeKeys: ["bl", "br", "bs", "mtp", "sid", "su"] },
 };
 
 const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500, backoff: "linear" };
