@@ -64,6 +64,7 @@ type fakeStream struct {
 func (s *fakeStream) Respond(source httpserver.ResponseSource, priority httpserver.Priority) {
 	s.source, s.priority, s.isEnded = source, priority, true
 }
+func (*fakeStream) MarkBounded()                          {}
 func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response }
 func (s *fakeStream) Append(chunk []byte)                 { s.chunks = append(s.chunks, chunk) }
 func (s *fakeStream) End()                                { s.isEnded = true }

@@ -101,6 +101,7 @@ func (s *session) startPlaybackRequest(
 	if resource.Kind == hls.ResourcePlaylist {
 		s.setViewedChannel(list.channel, report.viewerID)
 		if parsedQuery.isBlocking {
+			stream.MarkBounded()
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
 		}
 	}

@@ -135,10 +135,14 @@ func (c *connection) HandleWritable() {
 	if output.size > 0 {
 		c.conn.Write(output.finish()...)
 		c.worker.sentSize += output.size
+		c.worker.answers.recordAnswers(c.worker.metrics)
 	}
 	switch {
 	case c.conn.IsBlocked():
 		c.batchLimit = minBatchLimit
+		for _, s := range c.streams {
+			s.hasWaitedForClient = true
+		}
 	case output.isFull():
 		c.batchLimit = min(2*c.batchLimit, maxBatchLimit)
 		c.conn.ScheduleWrite()
@@ -170,6 +174,7 @@ func (c *connection) openStream(request *Request) *stream {
 	}
 	c.spareStreams = s.nextSpare
 	s.connection, s.start, s.isHead = c, request.EarliestArrival, request.Method == http.MethodHead
+	s.hasWaitedForClient = c.conn.IsBlocked()
 	c.streams = append(c.streams, s)
 	c.readStart = time.Time{}
 	return s
@@ -186,6 +191,9 @@ func (c *connection) removeStream(index int) {
 	s := c.streams[index]
 	c.streams = slices.Delete(c.streams, index, index+1)
 	c.idleStart = c.worker.loop.Now()
+	if !s.isHeadSent {
+		c.worker.answers.addAnswer(s)
+	}
 	if s.isEnded {
 		c.recycleStream(s)
 	} else {

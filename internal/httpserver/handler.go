@@ -67,6 +67,8 @@ const (
 // Stream is the exchange that one request started. Respond, End and Abort end it, after which the server may reuse
 // it. Its methods must be called on its worker.
 type Stream interface {
+	// MarkBounded declares that the answer is due within AnswerBound of the request's arrival.
+	MarkBounded()
 	// Respond sends a whole response.
 	Respond(source ResponseSource, priority Priority)
 	// Begin sends the head of a response from Head.NewStreamedResponse.

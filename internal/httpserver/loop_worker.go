@@ -32,6 +32,7 @@ type loopWorker struct {
 	headerBlock []byte
 	frames      *frameCodec
 	fields      fieldCollector
+	answers     answerTimer
 	// sentSize is the output since the last tick.
 	sentSize int
 
@@ -95,6 +96,8 @@ func (w *loopWorker) tick() {
 		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
 		w.connections[w.sweepIndex].checkTimeouts(now)
 	}
+	w.answers.recordAnswers(w.metrics)
+	w.answers.logLateAnswers(now, w.options.Logger)
 	if w.sentSize > 0 {
 		w.metrics.sentBytes.Add(float64(w.sentSize))
 		w.sentSize = 0

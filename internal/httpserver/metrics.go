@@ -22,11 +22,24 @@ type metrics struct {
 	sentBytes   prometheus.Counter
 	overloads   prometheus.Counter
 	closes      *prometheus.CounterVec
+
+	lateAnswers                           prometheus.Counter
+	slowAnswers, slowAnswersToFullSockets prometheus.Observer
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
 	factory := promauto.With(registerer)
+	slowAnswers := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "vaselka_http_slow_answer_seconds", Buckets: slowAnswerBuckets,
+		Help: "Time from arrival to answer of the blocking playlist requests that took at least 0.3 s.",
+	}, []string{"socket"})
 	return &metrics{
+		slowAnswers:              slowAnswers.WithLabelValues("writable"),
+		slowAnswersToFullSockets: slowAnswers.WithLabelValues("full"),
+		lateAnswers: factory.NewCounter(prometheus.CounterOpts{
+			Name: "vaselka_http_late_answers_total",
+			Help: "Blocking playlist requests that took more than 0.6 s although the client's socket was writable.",
+		}),
 		connections: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_http_connections", Help: "Open client connections.",
 		}),

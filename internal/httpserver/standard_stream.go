@@ -101,6 +101,8 @@ func writeChunks(writer http.ResponseWriter, chunks [][]byte) {
 	}
 }
 
+func (*standardStream) MarkBounded() {}
+
 func (s *standardStream) Respond(source ResponseSource, _ Priority) {
 	s.output.source = source
 	s.End()

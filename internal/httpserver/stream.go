@@ -24,6 +24,10 @@ type stream struct {
 	isHTTP10  bool
 	isChunked bool
 
+	isBounded bool
+	// hasWaitedForClient means that the socket has been full since start.
+	hasWaitedForClient bool
+
 	priority   Priority
 	isHead     bool
 	isHeadSent bool
@@ -31,6 +35,8 @@ type stream struct {
 	isAborted  bool
 	isRemoved  bool
 }
+
+func (s *stream) MarkBounded() { s.isBounded = true }
 
 func (s *stream) Respond(source ResponseSource, priority Priority) {
 	s.source, s.priority = source, priority
@@ -86,6 +92,7 @@ func (s *stream) scheduleWrite() {
 func (s *stream) takeResponse() *Response {
 	response := s.source.GetResponse()
 	s.source, s.isHeadSent = nil, true
+	s.connection.worker.answers.addAnswer(s)
 	if !s.isHead && response.bodySize > 0 {
 		s.chunks, s.unsentSize = response.body, response.bodySize
 	}

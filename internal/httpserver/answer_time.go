@@ -1,0 +1,66 @@
+package httpserver
+
+import (
+	"log/slog"
+	"time"
+)
+
+const (
+	// AnswerBound is the promised time from the arrival of a bounded request to its answer.
+	AnswerBound = 600 * time.Millisecond
+	// minRecordedAnswerTime spares the usual answer, which leaves within one part, the update of a shared histogram.
+	minRecordedAnswerTime = 300 * time.Millisecond
+	// lateAnswerLogInterval bounds the rate of a worker's warnings.
+	lateAnswerLogInterval = time.Second
+)
+
+var slowAnswerBuckets = []float64{0.4, 0.45, 0.475, 0.5, 0.525, 0.55, 0.575, AnswerBound.Seconds(), 0.65, 0.7, 0.8, 1, 2}
+
+// answerTimer measures a worker's answers to bounded requests, from the earliest time at which the request can have
+// arrived to the return of the write. It can overstate a time, but never misses a late answer.
+type answerTimer struct {
+	// unwritten holds the answers in the batch that is being filled.
+	unwritten []timedAnswer
+	// lateCount and longestLateTime cover the time since lastLog.
+	lateCount       int
+	longestLateTime time.Duration
+	lastLog         time.Time
+}
+
+type timedAnswer struct {
+	start time.Time
+	// hasWaitedForClient means that the client's socket was full at some time since start.
+	hasWaitedForClient bool
+}
+
+// addAnswer is called when the head of the response to s enters a batch, or when s is canceled before that.
+func (t *answerTimer) addAnswer(s *stream) {
+	if s.isBounded {
+		t.unwritten = append(t.unwritten, timedAnswer{s.start, s.hasWaitedForClient})
+	}
+}
+
+// recordAnswers is called after each write and each tick.
+func (t *answerTimer) recordAnswers(metrics *metrics) {
+	for _, answer := range t.unwritten {
+		switch elapsed := time.Since(answer.start); {
+		case elapsed < minRecordedAnswerTime:
+		case answer.hasWaitedForClient:
+			metrics.slowAnswersToFullSockets.Observe(elapsed.Seconds())
+		default:
+			metrics.slowAnswers.Observe(elapsed.Seconds())
+			if elapsed > AnswerBound {
+				metrics.lateAnswers.Inc()
+				t.lateCount, t.longestLateTime = t.lateCount+1, max(t.longestLateTime, elapsed)
+			}
+		}
+	}
+	t.unwritten = t.unwritten[:0]
+}
+
+func (t *answerTimer) logLateAnswers(now time.Time, logger *slog.Logger) {
+	if t.lateCount > 0 && now.Sub(t.lastLog) >= lateAnswerLogInterval {
+		logger.Warn("blocking requests were answered late", "count", t.lateCount, "longest", t.longestLateTime)
+		t.lateCount, t.longestLateTime, t.lastLog = 0, 0, now
+	}
+}
