@@ -88,7 +88,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.Var(&f.options.Shard, "shard", "this process's share of the viewers and channels, counted from 0")
 	flags.StringVar(&f.only, "only", "", `run only the "encoders" or only the "viewers"`)
 	flags.StringVar(&f.startTime, "start-time", "", "common start of all shards, in RFC 3339 or seconds since 1970")
-	flags.StringVar(&f.options.Location, "location", "", "location of the edges that the router should select")
+	flags.StringVar(&f.options.Location, "location", "", "location of the viewers' edges, or with --only encoders, of the origins to try first")
 }
 
 // resolve completes the scenario and the options.

@@ -131,7 +131,7 @@ func completeHostConfigs(ctx context.Context, client *admin.Client, configs []en
 	}
 	addresses := configs[0].Addresses
 	if len(addresses) == 0 {
-		if addresses, err = client.ListIngestAddresses(ctx); err != nil {
+		if addresses, err = client.ListIngestAddresses(ctx, ""); err != nil {
 			return revokeKeys, err
 		}
 	}

@@ -96,17 +96,21 @@ func (c *Client) ListNodes(ctx context.Context) (NodeList, error) {
 	return callAPI[NodeList](ctx, c, http.MethodGet, "/v1/nodes", nil)
 }
 
-// ListIngestAddresses returns the addresses at which the registered origins accept encoders. There is at least one.
-func (c *Client) ListIngestAddresses(ctx context.Context) ([]string, error) {
+// ListIngestAddresses returns the addresses at which the registered origins accept encoders. There is at least
+// one. A location other than "" selects the origins of that location.
+func (c *Client) ListIngestAddresses(ctx context.Context, location string) ([]string, error) {
 	list, err := c.ListNodes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var addresses []string
 	for _, node := range list.Nodes {
-		if node.IngestAddress != "" {
+		if node.IngestAddress != "" && (location == "" || node.Location == location) {
 			addresses = append(addresses, node.IngestAddress)
 		}
+	}
+	if len(addresses) == 0 && location != "" {
+		return nil, fmt.Errorf("the cluster has no origin in location %q", location)
 	}
 	if len(addresses) == 0 {
 		return nil, errors.New("the cluster has no origin")

@@ -40,6 +40,12 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 	if err != nil {
 		return nil, err
 	}
+	var nearbyAddresses []string
+	if r.options.Location != "" && !r.options.RunsViewers {
+		if nearbyAddresses, err = r.admin.ListIngestAddresses(ctx, r.options.Location); err != nil {
+			return nil, err
+		}
+	}
 	hosts := make([]*encoder.Host, len(r.channelNames))
 	return hosts, r.forEachChannel(ctx, func(ctx context.Context, index int, name string) error {
 		key, err := r.admin.ProvisionChannel(ctx, name, "")
@@ -47,7 +53,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 			return fmt.Errorf("create channel %s: %w", name, err)
 		}
 		config := encoder.HostConfig{
-			Channel: name, StreamKey: key.StreamKey, Addresses: addresses,
+			Channel: name, StreamKey: key.StreamKey, Addresses: addresses, NearbyAddresses: nearbyAddresses,
 			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
 		}
 		if !r.scenario.Channels.IsSynchronized {
@@ -64,7 +70,7 @@ func (r *run) listIngestAddresses(ctx context.Context) ([]string, error) {
 	if addresses := r.endpoints.IngestAddresses; len(addresses) > 0 {
 		return addresses, nil
 	}
-	return r.admin.ListIngestAddresses(ctx)
+	return r.admin.ListIngestAddresses(ctx, "")
 }
 
 // waitUntilLive returns once every channel of the shard has a healthy writer.

@@ -27,7 +27,8 @@ type Options struct {
 	RunsEncoders, RunsViewers bool
 	// StartTime is the scenario's time 0. If it is zero, the viewers start once the channels play.
 	StartTime time.Time
-	// Location is passed to the router, which then selects the edges of that location.
+	// Location is passed to the router, which then selects the edges of that location. In a process that runs only
+	// encoders, it selects the origins that they try first.
 	Location    string
 	WorkerCount int
 

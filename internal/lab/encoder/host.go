@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,8 @@ type HostConfig struct {
 	// reaches first becomes its writer, so each channel tries them in its own order.
 	Addresses []string
 	TLSConfig *tls.Config
+	// NearbyAddresses are tried before the other Addresses.
+	NearbyAddresses []string
 	// FrameRate is in frames/s. The default is DefaultFrameRate.
 	FrameRate float64
 	// AnnouncementInterval is the time between deal announcements, or 0 for none.
@@ -41,6 +44,11 @@ type HostConfig struct {
 	OnAcknowledgement func(ingest.Acknowledgement)
 	Recorder          *history.Recorder
 	Logger            *slog.Logger
+}
+
+func (c HostConfig) rankAddresses() []string {
+	distant := slices.DeleteFunc(slices.Clone(c.Addresses), func(address string) bool { return slices.Contains(c.NearbyAddresses, address) })
+	return append(topology.RankAddresses(c.Channel, c.NearbyAddresses), topology.RankAddresses(c.Channel, distant)...)
 }
 
 // Host publishes one channel's frames in real time, each IngestDelay after its capture. Its methods are safe for
@@ -97,7 +105,7 @@ func (h *Host) runSession(ctx context.Context) error {
 	}
 	publisherConfig := ingest.PublisherConfig{
 		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
-		Addresses: topology.RankAddresses(config.Channel, config.Addresses),
+		Addresses: config.rankAddresses(),
 		Format:    session.GetFormat(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
 	}
 	if config.HasUplinkFaults {
