@@ -153,6 +153,14 @@ func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multiv
 	p.act(now)
 }
 
+// HandleSendTime reports the result of ParseSendTime for a RequestPlaylist, before HandlePlaylist. Without it, the
+// player takes a late edge for a congested link, and lowers its bitrate. It causes no action.
+func (p *Player) HandleSendTime(request RequestID, sendTime time.Duration) {
+	if index := p.findReload(request); index >= 0 {
+		p.reloads[index].sendTime = sendTime
+	}
+}
+
 // HandlePlaylist completes a RequestPlaylist.
 func (p *Player) HandlePlaylist(now time.Duration, request RequestID, playlist *Playlist) {
 	now = p.advance(now)

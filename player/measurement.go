@@ -66,7 +66,7 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 		RequestTime:        transfer.requestTime.Seconds(),
 		FirstByteTime:      now.Seconds(),
 		EndTime:            now.Seconds(),
-		DueTime:            max(earliestArrival, transfer.requestTime+p.roundTrip.minimum).Seconds(),
+		DueTime:            max(earliestArrival+p.sendClock.serverDelay, transfer.requestTime+p.roundTrip.minimum).Seconds(),
 		PreviousEndTime:    p.arrivals.lastCompletionTime.Seconds(),
 		PathLag:            min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(),
 		PlaylistLag:        p.roundTrip.lastLag.Seconds(),

@@ -56,6 +56,7 @@ type Player struct {
 	playlist     *Playlist
 	playlistRung int
 	clock        liveClock
+	sendClock    sendClock
 	pendingCues  []Cue
 
 	queue  []entry

@@ -16,6 +16,8 @@ type reload struct {
 	connection  ConnectionID
 	rung        int
 	requestTime time.Duration
+	// sendTime is on the edge's clock, or 0.
+	sendTime time.Duration
 }
 
 func (p *Player) findReload(request RequestID) int {
@@ -148,8 +150,9 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 			p.activate(now, slot)
 		}
 		lag := p.clock.addSample(now, playlist)
+		linkLag := p.sendClock.measureLinkLag(now, answered, lag, now-p.arrivals.lastByteTime)
 		// On a long round trip the request comes after the part, which is no sign of a queue.
-		p.roundTrip.addLag(max(0, min(lag, now-answered.requestTime-p.roundTrip.minimum)))
+		p.roundTrip.addLag(max(0, min(linkLag, now-answered.requestTime-p.roundTrip.minimum)))
 		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
 		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
 	}

@@ -107,8 +107,8 @@ func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 	p.fetchState = abr.State{
 		Now: now.Seconds(), Bitrates: p.bitrates, Rung: p.rung,
 		Throughput: p.strategy.estimator.GetThroughput(), RoundTrip: p.roundTrip.get().Seconds(),
-		MinRoundTrip: p.roundTrip.minimum.Seconds(),
-		Buffer:       p.playback.Buffer, Latency: p.playback.Latency, Rate: p.playback.Rate, StallCount: p.stallCount,
+		MinRoundTrip: p.roundTrip.minimum.Seconds(), ServerDelay: p.sendClock.peakServerDelay.Seconds(),
+		Buffer: p.playback.Buffer, Latency: p.playback.Latency, Rate: p.playback.Rate, StallCount: p.stallCount,
 		PartDuration: p.playlist.getPartDuration().Seconds(), SegmentPartCount: p.playlist.segmentPartCount,
 		PartIndex: part.Position.Part, Lag: (now - p.clock.getEarliestArrival(part)).Seconds(),
 		MinLatency: (p.getPathDelay() + part.Duration).Seconds(), RecentThroughput: p.arrivals.recentThroughput,

@@ -20,6 +20,7 @@ type simulateFlags struct {
 	parameters                      map[string]string
 	seed                            uint64
 	listsViewers                    bool
+	jitter                          scenario.Jitter
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -41,6 +42,8 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().StringArrayVar(&flags.reportPaths, "report", nil, "write a JSON report, or a page if `file` ends with .html; repeatable")
 	command.Flags().Uint64Var(&flags.seed, "seed", 0, "seed of every random choice (default: the scenario's, or 1)")
 	command.Flags().BoolVar(&flags.listsViewers, "viewers", false, "list every viewer in the JSON report")
+	command.Flags().DurationVar(&flags.jitter.Edge, "edge-jitter", 0, "mean delay of parts at a busy edge (default: the scenario's)")
+	command.Flags().DurationVar(&flags.jitter.Client, "client-jitter", 0, "maximum delay at a busy client (default: the scenario's)")
 	return command
 }
 
@@ -82,6 +85,10 @@ func parseParameters(texts map[string]string) (map[string]float64, error) {
 }
 
 func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error) {
+	if min(f.jitter.Edge, f.jitter.Client) < 0 || max(f.jitter.Edge, f.jitter.Client) > scenario.MaxJitter {
+		return nil, fmt.Errorf("--edge-jitter is %v and --client-jitter is %v, expected 0s to %v",
+			f.jitter.Edge, f.jitter.Client, scenario.MaxJitter)
+	}
 	if len(arguments) == 1 {
 		description, err := scenario.Load(arguments[0])
 		if err != nil {
@@ -94,6 +101,8 @@ func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error
 			description.Traces.Directory, description.Traces.Steady = f.traceDirectory, nil
 		}
 		description.Seed, description.Traces.Half = cmp.Or(f.seed, description.Seed), cmp.Or(f.half, description.Traces.Half)
+		description.Jitter.Edge = cmp.Or(f.jitter.Edge, description.Jitter.Edge)
+		description.Jitter.Client = cmp.Or(f.jitter.Client, description.Jitter.Client)
 		return simulate.New(description)
 	}
 	if f.traceDirectory == "" {
@@ -107,6 +116,6 @@ func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error
 		return nil, err
 	}
 	description := scenario.NewDefault()
-	description.Seed = cmp.Or(f.seed, description.Seed)
+	description.Seed, description.Jitter = cmp.Or(f.seed, description.Seed), f.jitter
 	return simulate.NewReplay(description, sets)
 }

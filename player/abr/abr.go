@@ -34,6 +34,8 @@ type State struct {
 	Lag float64
 	// OldestLag is the lag of the oldest outstanding part, or 0.
 	OldestLag float64
+	// ServerDelay is the most lag that recent playlists had before they left the edge.
+	ServerDelay float64
 	// MinLatency is the age of a part's first frame at its earliest possible arrival.
 	MinLatency float64
 	// QueuedByteCount is the number of bytes that outstanding requests are still expected to bring.

@@ -71,7 +71,9 @@ func (d *Deadline) SelectRung(state *State) int {
 		maxLag = max(maxLag, d.MaxLimitedLag)
 	}
 	rung = min(rung, limit)
-	startLag := max(d.BacklogWeight*(state.OldestLag-state.MinRoundTrip), state.predictStartLag(state.Throughput))
+	// The edge may not have sent the outstanding parts yet.
+	startLag := max(0, d.BacklogWeight*(state.OldestLag-state.MinRoundTrip-state.ServerDelay),
+		state.predictStartLag(state.Throughput)-state.ServerDelay)
 	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > maxLag {
 		rung--
 	}

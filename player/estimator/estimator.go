@@ -11,7 +11,7 @@ type Sample struct {
 	DueTime float64
 	// PathLag is the recent lateness of small responses, which a longer round trip explains.
 	PathLag float64
-	// PlaylistLag is the lateness of the newest playlist.
+	// PlaylistLag is the lateness that the link added to the newest playlist.
 	PlaylistLag float64
 	// Lag is EndTime minus the part's earliest possible arrival.
 	Lag float64

@@ -28,6 +28,8 @@ type Target struct {
 	UsesHTTP2 bool
 	// AcceptsGzip adds an Accept-Encoding header. Bodies are passed on as they arrive, still compressed.
 	AcceptsGzip bool
+	// ReadsAllHeaders sets the text fields of Header for status 200 too, which allocates.
+	ReadsAllHeaders bool
 }
 
 // PrepareTLSConfig returns a copy of base that verifies serverName and offers only the selected protocol.
@@ -80,11 +82,12 @@ type SendObserver interface {
 }
 
 // Header is the part of a response's header section that benchmarks use. The text fields are set only if Status is
-// not 200, which keeps the decoding of other responses free of allocations.
+// not 200 or with Target.ReadsAllHeaders, which keeps the decoding of other responses free of allocations.
 type Header struct {
 	Status       int
 	RetryAfter   string
 	CacheControl string
+	ServerTiming string
 	// Reason is the Vaselka-Reason field of a retry-later response.
 	Reason string
 }
@@ -95,6 +98,8 @@ func (h *Header) setField(name, value string) {
 		h.RetryAfter = value
 	case "cache-control":
 		h.CacheControl = value
+	case "server-timing":
+		h.ServerTiming = value
 	case "vaselka-reason":
 		h.Reason = value
 	}

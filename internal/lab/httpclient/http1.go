@@ -81,7 +81,7 @@ func (p *http1Pool) Send(path []byte, receiver Receiver) {
 		conn.request = append(conn.request, "\r\nAccept-Encoding: gzip, deflate"...)
 	}
 	conn.request = append(conn.request, "\r\nUser-Agent: "+userAgent+"\r\n\r\n"...)
-	conn.receiver, conn.parser = receiver, responseParser{}
+	conn.receiver, conn.parser = receiver, responseParser{readsAllHeaders: p.target.ReadsAllHeaders}
 	if conn.isOpen {
 		conn.conn.ScheduleUrgentWrite()
 	}

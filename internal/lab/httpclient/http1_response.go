@@ -31,6 +31,7 @@ type responseParser struct {
 	// remainingSize counts the unread bytes of the body or of the current chunk.
 	remainingSize    uint64
 	closesConnection bool
+	readsAllHeaders  bool
 }
 
 // parse consumes one element of the response, with at most one call of receiver. It returns 0 if it needs more input.
@@ -99,7 +100,7 @@ func (p *responseParser) parseField(name, value []byte, header *Header) (err err
 		p.state = stateChunkSize
 	case isEqualFold(name, "connection"):
 		p.closesConnection = isEqualFold(value, "close")
-	case header.Status != http.StatusOK:
+	case header.Status != http.StatusOK || p.readsAllHeaders:
 		header.setField(string(name), string(value))
 	}
 	return nil

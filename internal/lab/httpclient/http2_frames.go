@@ -190,5 +190,5 @@ func (c *http2Conn) handleField(field hpack.HeaderField) {
 		return
 	}
 	c.header.Status, _ = strconv.Atoi(field.Value) // An invalid status is 0, which no caller accepts.
-	c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK)
+	c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.target.ReadsAllHeaders)
 }

@@ -25,6 +25,8 @@ type network struct {
 	loop      *eventloop.Loop
 	cache     *contentCache
 	usesHTTP2 bool
+	// readsSendTimes is off under the stream-level model, which supplies the send times of playlists itself.
+	readsSendTimes bool
 	// tlsConfig holds the trusted authorities for https servers.
 	tlsConfig *tls.Config
 
@@ -47,6 +49,7 @@ func (n *network) findTarget(server string) (*httpclient.Target, error) {
 		return nil, fmt.Errorf("resolve %s: %w", server, err)
 	}
 	target := &httpclient.Target{Address: address.AddrPort(), Authority: parsed.Host, UsesHTTP2: n.usesHTTP2, AcceptsGzip: true}
+	target.ReadsAllHeaders = n.readsSendTimes
 	if parsed.Scheme == "https" {
 		target.TLSConfig = httpclient.PrepareTLSConfig(cmp.Or(n.tlsConfig, new(tls.Config)), parsed.Hostname(), n.usesHTTP2)
 	}

@@ -77,7 +77,7 @@ func Play(ctx context.Context, config PlayConfig) error {
 		return err
 	}
 	w.transport = transport{
-		network: &network{loop: loop, cache: new(contentCache), usesHTTP2: config.UsesHTTP2, tlsConfig: config.TLSConfig},
+		network: &network{loop: loop, cache: new(contentCache), usesHTTP2: config.UsesHTTP2, tlsConfig: config.TLSConfig, readsSendTimes: true},
 		sink:    w, url: config.URL,
 		channel: encoder.HashChannel(path.Base(path.Dir(parsed.Path))), verifiesMedia: config.VerifiesMedia,
 	}
@@ -223,6 +223,7 @@ func (w *watcher) HandleEnd(id player.RequestID, document viewer.Document) {
 	case player.RequestMultivariant:
 		w.player.HandleMultivariant(w.getTime(), id, document.Multivariant)
 	case player.RequestPlaylist:
+		w.player.HandleSendTime(id, document.SendTime)
 		w.player.HandlePlaylist(w.getTime(), id, document.Playlist)
 	default:
 		w.player.HandleComplete(w.getTime(), id, request.byteCount)

@@ -49,6 +49,7 @@ func newWorker(number int, config *Config, cache *contentCache) (*worker, error)
 		number: number, config: config, result: NewResult(), links: make([]*shaper.SharedLink, len(config.Scenario.Links)),
 		network: network{loop: loop, cache: cache, usesHTTP2: config.Scenario.Protocol.UsesHTTP2(), tlsConfig: config.TLSConfig},
 	}
+	w.network.readsSendTimes = config.Scenario.Shaper != scenario.ShaperStream
 	loop.SetSchedule(w)
 	return w, nil
 }

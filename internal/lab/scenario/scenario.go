@@ -54,6 +54,7 @@ type Scenario struct {
 	Protocol Protocol      `yaml:"protocol"`
 	Shaper   ShaperMode    `yaml:"shaper"`
 	TCP      TCP           `yaml:"tcp"`
+	Jitter   Jitter        `yaml:"jitter"`
 	Channels Channels      `yaml:"channels"`
 	Traces   Traces        `yaml:"traces"`
 	// Audiences are the groups of viewers. A flash crowd is an audience with one channel and a late start.
@@ -136,6 +137,14 @@ type TCP struct {
 	CongestionControl shaper.CongestionControl `yaml:"congestion_control"`
 	// UnsentLimit is the edges' --unsent-limit, or 0 for no limit.
 	UnsentLimit int `yaml:"unsent_limit"`
+}
+
+// Jitter adds the delays of busy machines to a simulation. Real processes have their own, so a benchmark ignores it.
+type Jitter struct {
+	// Edge is the mean of the exponentially distributed delay with which a part and its playlist leave the edge.
+	Edge time.Duration `yaml:"edge"`
+	// Client is the maximum of a further, uniformly distributed delay that the edge's send time does not include.
+	Client time.Duration `yaml:"client"`
 }
 
 // History selects the viewers whose requests and responses are recorded for the checker.

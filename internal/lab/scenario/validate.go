@@ -26,6 +26,9 @@ const (
 	minMeanInterval = time.Second
 )
 
+// MaxJitter bounds each field of Jitter.
+const MaxJitter = time.Second
+
 var channelPrefixPattern = regexp.MustCompile(`^[a-z0-9][a-z0-9-]{0,39}$`)
 
 // validator collects one error per invalid field.
@@ -79,6 +82,8 @@ func (s *Scenario) validate(lines fieldLines) error {
 	requireOneOf(v, "tcp.congestion_control", s.TCP.CongestionControl,
 		shaper.CongestionControlBBR, shaper.CongestionControlCUBIC)
 	requireRange(v, "tcp.unsent_limit", s.TCP.UnsentLimit, 0, 1<<30)
+	requireRange(v, "jitter.edge", s.Jitter.Edge, 0, MaxJitter)
+	requireRange(v, "jitter.client", s.Jitter.Client, 0, MaxJitter)
 	requireRange(v, "probes", s.ProbeCount, 0, maxProbeCount)
 	requireRange(v, "history.viewers", s.History.ViewerCount, 0, maxViewerCount)
 	s.Cluster.validate(v)

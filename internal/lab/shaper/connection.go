@@ -54,6 +54,7 @@ type Connection struct {
 	output    output
 	// reportedOffset is the stream offset up to which HandleDelivery has been called.
 	reportedOffset                      int64
+	writeTime                           time.Duration
 	isInTLSHandshake, isRunning, isOpen bool
 }
 
@@ -71,6 +72,9 @@ func Connect(scheduler *Scheduler, path *Path, config TCPConfig, handler Handler
 // GetNextRequestTime returns a time before which no request that has been sent so far reaches the server.
 func (c *Connection) GetNextRequestTime() time.Duration { return c.uplink.getNextTime() }
 
+// GetWriteTime returns, during HandleDelivery, when the server's socket accepted the bytes that have just arrived.
+func (c *Connection) GetWriteTime() time.Duration { return c.writeTime }
+
 // SendRequest sends one small packet to the server. The connection must be established.
 func (c *Connection) SendRequest() {
 	c.uplink.send(c.scheduler.Now())
@@ -86,7 +90,7 @@ func (c *Connection) Write(stream uint32, size int, isUrgent bool) {
 	isSocketFull := len(c.output.pending) > 0
 	c.output.add(message{stream: stream, isUrgent: isUrgent, size: max(1, size)})
 	if !isSocketFull {
-		c.sender.fillSocket()
+		c.sender.fillSocket(c.scheduler.Now())
 		c.schedule()
 	}
 }
@@ -158,6 +162,7 @@ func (c *Connection) deliver() {
 		}
 		switch isComplete := isReceived && f.isLast; {
 		case !c.isInTLSHandshake:
+			c.writeTime = f.writeTime
 			c.handler.HandleDelivery(f.stream, f.priorSize+int(size), isComplete)
 		case isComplete:
 			c.isInTLSHandshake = false

@@ -3,6 +3,7 @@ package shaper
 import (
 	"math"
 	"slices"
+	"time"
 
 	"vaselka/internal/lab/ring"
 )
@@ -31,6 +32,8 @@ type fragment struct {
 	// priorSize is the size of the message's earlier fragments.
 	priorSize int
 	isLast    bool
+	// writeTime is when the socket accepted the fragment.
+	writeTime time.Duration
 }
 
 // output is a server's queue of responses in front of its socket. Until the socket accepts a byte, an urgent
@@ -71,12 +74,12 @@ func (o *output) isWritable(sentOffset int64) bool {
 }
 
 // fill moves pending bytes to the socket.
-func (o *output) fill(sentOffset int64) {
+func (o *output) fill(now time.Duration, sentOffset int64) {
 	for room := o.getRoom(sentOffset); room > 0 && len(o.pending) > 0; {
 		m := &o.pending[0]
 		size := min(room, m.size-m.acceptedSize)
 		isLast := m.acceptedSize+size == m.size
-		o.fragments.Push(fragment{byteRange{o.endOffset, o.endOffset + int64(size)}, m.stream, m.acceptedSize, isLast})
+		o.fragments.Push(fragment{byteRange{o.endOffset, o.endOffset + int64(size)}, m.stream, m.acceptedSize, isLast, now})
 		o.endOffset += int64(size)
 		room -= size
 		if m.acceptedSize += size; isLast {

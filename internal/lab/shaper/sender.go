@@ -77,11 +77,11 @@ func (s *sender) establish(now, rtt time.Duration) {
 	}
 }
 
-func (s *sender) fillSocket() {
+func (s *sender) fillSocket(now time.Duration) {
 	if s.output.endOffset-s.nextOffset < segmentSize && len(s.lostRanges) == 0 && s.inFlight < s.controller.getWindow() {
 		s.applicationLimitedTotal = max(1, s.delivery.total+s.inFlight)
 	}
-	s.output.fill(s.nextOffset)
+	s.output.fill(now, s.nextOffset)
 }
 
 func (s *sender) getNextTime() time.Duration {
@@ -203,6 +203,6 @@ func (s *sender) transmit(now time.Duration, data byteRange) {
 	s.nextArrivalTime = min(s.nextArrivalTime, arrivalTime)
 	s.uplink.observeDownlink(now, arrivalTime)
 	if s.output.isWritable(s.nextOffset) {
-		s.output.fill(s.nextOffset)
+		s.output.fill(now, s.nextOffset)
 	}
 }

@@ -23,10 +23,11 @@ type heldRequest struct {
 	kind       player.RequestKind
 	rungIndex  int
 	partIndex  int
-	deadline   time.Duration
+	// The edge does not know of the request before readTime.
+	readTime, deadline time.Duration
 }
 
-// virtualEdge is one viewer's transport. It stands for the router and the edges, which answer without delay.
+// virtualEdge is one viewer's transport. It stands for the router and the edges, which only jitter delays.
 type virtualEdge struct {
 	scheduler *shaper.Scheduler
 	catalog   *catalog
@@ -34,6 +35,9 @@ type virtualEdge struct {
 	viewer    *viewer.Viewer
 	held      []heldRequest
 	timer     shaper.Timer
+	jitter    *jitter
+	// newestIndex is the newest part that the edge has released to this viewer.
+	newestIndex int
 }
 
 func (e *virtualEdge) Connect(connection player.ConnectionID, _ string) {
@@ -52,7 +56,7 @@ func (e *virtualEdge) Send(request player.Request) {
 	now := e.scheduler.Now()
 	held := heldRequest{
 		id: request.ID, connection: request.Connection, kind: request.Kind, rungIndex: request.Rung,
-		partIndex: getPartIndex(request.Position), deadline: now + mediaHold,
+		partIndex: getPartIndex(request.Position), readTime: e.jitter.drawReadTime(now), deadline: now + mediaHold,
 	}
 	switch request.Kind {
 	case player.RequestMultivariant:
@@ -89,10 +93,17 @@ func (e *virtualEdge) respond(id player.RequestID, size int, document viewer.Doc
 // serve writes what exists of the response, and reports whether the request is finished.
 func (e *virtualEdge) serve(request *heldRequest) bool {
 	now := e.scheduler.Now()
-	for newestIndex := e.channel.findNewestPart(now); request.partIndex <= newestIndex; request.partIndex++ {
+	if now < request.readTime {
+		return false
+	}
+	for e.getReleaseTime(e.newestIndex+1) <= now {
+		e.newestIndex++
+	}
+	for ; request.partIndex <= e.newestIndex; request.partIndex++ {
 		if request.kind == player.RequestPlaylist {
-			playlist := e.catalog.playlists[newestIndex]()
-			e.respond(request.id, playlist.size, viewer.Document{Playlist: playlist.value})
+			playlist := e.catalog.playlists[e.newestIndex]()
+			_, clientDelay := e.jitter.getPartDelays(e.newestIndex)
+			e.respond(request.id, playlist.size, viewer.Document{Playlist: playlist.value, SendTime: -clientDelay})
 			return true
 		}
 		isPart := request.kind == player.RequestPart
@@ -113,6 +124,11 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 	return now >= request.deadline
 }
 
+func (e *virtualEdge) getReleaseTime(partIndex int) time.Duration {
+	edgeDelay, clientDelay := e.jitter.getPartDelays(partIndex)
+	return e.channel.getPublicationTime(partIndex) + edgeDelay + clientDelay
+}
+
 // serveHeld answers playlists before media, as the real edge does.
 func (e *virtualEdge) serveHeld() {
 	for _, isPlaylistPass := range [...]bool{true, false} {
@@ -131,7 +147,11 @@ func (e *virtualEdge) serveHeld() {
 func (e *virtualEdge) scheduleTimer() {
 	dueTime := shaper.Never
 	for _, request := range e.held {
-		dueTime = min(dueTime, request.deadline, e.channel.getPublicationTime(request.partIndex))
+		releaseTime := e.getReleaseTime(request.partIndex)
+		if request.partIndex > e.newestIndex {
+			releaseTime = max(releaseTime, e.getReleaseTime(e.newestIndex+1)) // Parts are released in order.
+		}
+		dueTime = min(dueTime, max(request.readTime, min(request.deadline, releaseTime)))
 	}
 	e.timer.Set(dueTime)
 }

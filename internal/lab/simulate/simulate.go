@@ -179,6 +179,8 @@ func (p *partition) run(ctx context.Context, scheduler *shaper.Scheduler, sessio
 
 func (p *partition) startViewer(scheduler *shaper.Scheduler, config viewer.Config, watched *channel) {
 	edge := &virtualEdge{scheduler: scheduler, catalog: p.simulation.catalog, channel: watched}
+	edge.jitter = newJitter(p.simulation.scenario.Jitter, config.Player.Seed)
+	edge.newestIndex = watched.findNewestPart(scheduler.Now()) - 1
 	edge.timer = scheduler.NewTimer(edge.serveHeld)
 	var err error
 	if edge.viewer, err = viewer.New(scheduler, config, edge, &p.result); err != nil {

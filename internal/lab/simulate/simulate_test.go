@@ -62,6 +62,22 @@ func TestViewerWithoutNetworkCountsAsMisses(t *testing.T) {
 	require.Equal(t, 1.0, outcome.MeanStallRatio)
 }
 
+func TestBusyEdgeDoesNotLowerTheBitrate(t *testing.T) {
+	run := func(jitter scenario.Jitter) *Outcome {
+		description := scenario.NewDefault()
+		description.Jitter = jitter
+		simulation, err := NewReplay(description, trace.GenerateSets(1, 10, 2*time.Minute))
+		require.NoError(t, err)
+		outcome, err := simulation.Run(t.Context(), Options{})
+		require.NoError(t, err)
+		return outcome
+	}
+	idle, busy := run(scenario.Jitter{}), run(scenario.Jitter{Edge: 50 * time.Millisecond})
+	require.Greater(t, busy.StartupP50Seconds, idle.StartupP50Seconds)
+	require.InEpsilon(t, idle.MeanBitrateKbps, busy.MeanBitrateKbps, 0.05)
+	require.InDelta(t, idle.DealReach, busy.DealReach, 0.005)
+}
+
 const crowdScenario = `
 duration: 40s
 channels: {count: 5}

@@ -15,6 +15,8 @@ const (
 	frameHeaderSize = 9
 	maxFrameSize    = 16384
 	headerBlockSize = 90
+	// serverTimingSize is the Server-Timing field of a playlist.
+	serverTimingSize = 26
 )
 
 // uplinkMessage is a request, or the cancel of the request with that ID.
@@ -150,6 +152,9 @@ func (d *delivery) getFramingSize() int {
 	if d.status != 0 {
 		size += frameHeaderSize + headerBlockSize
 	}
+	if d.document.Playlist != nil {
+		size += serverTimingSize
+	}
 	return size
 }
 
@@ -173,6 +178,7 @@ func (c *connection) HandleDelivery(stream uint32, byteCount int, isComplete boo
 		return
 	}
 	piece := c.deliveries[index]
+	piece.document.SendTime += c.model.GetWriteTime()
 	if c.deliveries = slices.Delete(c.deliveries, index, index+1); piece.endsConnection {
 		c.reportDisconnected()
 	} else {
@@ -214,6 +220,7 @@ func (v *Viewer) complete(now time.Duration, piece *delivery) {
 	case piece.kind == player.RequestMultivariant:
 		v.player.HandleMultivariant(now, piece.request, piece.document.Multivariant)
 	case piece.kind == player.RequestPlaylist:
+		v.player.HandleSendTime(piece.request, piece.document.SendTime)
 		v.player.HandlePlaylist(now, piece.request, piece.document.Playlist)
 	default:
 		v.player.HandleComplete(now, piece.request, piece.endCount)

@@ -12,6 +12,9 @@ import (
 type Document struct {
 	Multivariant *player.Multivariant
 	Playlist     *player.Playlist
+	// SendTime is the edge's Server-Timing value for Playlist, or 0. A network model stands for the edge's socket too,
+	// so it adds the time at which that socket accepts the response. Its transport sets 0 or a negative correction.
+	SendTime time.Duration
 }
 
 // delivery is a piece of a response on its way to the player.

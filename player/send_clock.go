@@ -1,0 +1,60 @@
+package player
+
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// ParseSendTime returns the time, on the edge's clock, that a playlist's Server-Timing field gives as "sent;dur=N" in
+// milliseconds. It returns 0 if there is none. Proxies may add other metrics to the field.
+func ParseSendTime(serverTiming string) time.Duration {
+	const bitCount = 42 // Differences of such values fit in a time.Duration.
+	for metric := range strings.SplitSeq(serverTiming, ",") {
+		if digits, isFound := strings.CutPrefix(strings.TrimSpace(metric), "sent;dur="); isFound {
+			if milliseconds, err := strconv.ParseUint(digits, 10, bitCount); err == nil {
+				return time.Duration(milliseconds) * time.Millisecond
+			}
+		}
+	}
+	return 0
+}
+
+const (
+	// peakDelayDecay is applied at each playlist, and halves the peak server delay in 14 s.
+	peakDelayDecay = 0.99
+	// A playlist that arrives within maxBackToBackTime of a media byte has waited behind that byte.
+	maxBackToBackTime = 10 * time.Millisecond
+)
+
+// sendClock divides a playlist's lag into the server delay, before the edge sent it, and the lag on the viewer's
+// link. Only the second can be a queue that a lower bitrate would shorten (journal/player-server-delay.md).
+type sendClock struct {
+	connection ConnectionID
+	// offset is the arrival time minus the send time of a playlist that meets no queue.
+	offset time.Duration
+	// serverDelay is that of the newest playlist, and peakServerDelay its decaying maximum.
+	serverDelay, peakServerDelay time.Duration
+}
+
+// measureLinkLag returns the link's share of lag, for a playlist that arrived at now, idleTime after a media byte.
+func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idleTime time.Duration) time.Duration {
+	linkLag := lag
+	if answered.sendTime != 0 {
+		sample := now - answered.sendTime
+		if answered.connection != c.connection {
+			c.connection, c.offset = answered.connection, sample-lag // Another edge has another clock.
+		}
+		// linkLag is between 0 and lag. Keeping it there also follows the drift and the steps of either clock.
+		c.offset = min(max(c.offset, sample-lag), sample)
+		linkLag = sample - c.offset
+	}
+	previousDelay := c.serverDelay
+	c.serverDelay = lag - linkLag
+	c.peakServerDelay = max(c.serverDelay, time.Duration(peakDelayDecay*float64(c.peakServerDelay)))
+	if idleTime <= maxBackToBackTime && previousDelay > c.serverDelay {
+		// The previous part left the edge later, so it occupied the link for that much longer.
+		return max(0, linkLag-(previousDelay-c.serverDelay))
+	}
+	return linkLag
+}
