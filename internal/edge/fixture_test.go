@@ -56,13 +56,12 @@ func (w *fakeWatcher) update(change func(view *fanout.View)) {
 // fakeStream records what the edge sends. Like a real stream, it resolves a source only when it is read.
 type fakeStream struct {
 	source                         httpserver.ResponseSource
-	priority                       httpserver.Priority
 	chunks                         [][]byte
 	isEnded, isAborted, isCanceled bool
 }
 
-func (s *fakeStream) Respond(source httpserver.ResponseSource, priority httpserver.Priority) {
-	s.source, s.priority, s.isEnded = source, priority, true
+func (s *fakeStream) Respond(source httpserver.ResponseSource, _ httpserver.Priority) {
+	s.source, s.isEnded = source, true
 }
 func (*fakeStream) MarkBounded()                          {}
 func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response }
@@ -104,6 +103,7 @@ func runFixture(t *testing.T, config Config, test func(f *fixture)) {
 		f.session = f.shard.OpenSession()
 		f.publishParts(37)
 		f.confirm()
+		defer f.edge.channels.close()
 		test(f)
 	})
 }
@@ -117,6 +117,12 @@ func (f *fixture) GetSpareDuration() (time.Duration, bool) { return 0, false }
 
 func (f *fixture) update(change func(view *fanout.View)) {
 	f.watcher.update(change)
+	f.runTasks()
+}
+
+// runTasks first lets the subscriptions' goroutines finish their work.
+func (f *fixture) runTasks() {
+	synctest.Wait()
 	for _, task := range f.tasks {
 		task()
 	}
@@ -143,6 +149,7 @@ func (f *fixture) advance(duration time.Duration) {
 	for range duration / httpserver.TickInterval {
 		time.Sleep(httpserver.TickInterval)
 		f.shard.Tick(time.Now())
+		f.runTasks()
 	}
 }
 
@@ -161,6 +168,7 @@ func (f *fixture) get(target string, changes ...func(*httpserver.Request)) *fake
 	}
 	stream := &fakeStream{}
 	f.session.ServeRequest(stream, &request)
+	f.runTasks()
 	return stream
 }
 

@@ -21,7 +21,7 @@ func (w *waiter) evaluatePart(current *snapshot) outcome {
 	case rungIndex < 0:
 		return w.fail(missingMediaResponse)
 	case !record.HasPayload():
-		current.RequestPayloads(record.Position)
+		current.channel.requestPayloads(record.Position)
 		return outcomeHeld
 	}
 	cached := &current.responses[index].parts[rungIndex]
@@ -61,7 +61,9 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 		return w.fail(unknownRungResponse)
 	}
 	if !isComplete || w.isStreaming {
-		current.RequestPayloads(w.resource.Position)
+		if next := index + len(records); next < len(current.Window) && !current.Window[next].HasPayload() {
+			current.channel.requestPayloads(current.Window[next].Position)
+		}
 		return w.streamSegment(records, isComplete, now)
 	}
 	cached := &current.responses[index].segments[rungIndex]

@@ -40,11 +40,7 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 		// ffmpeg and gohlslib fail on a first playlist that has only parts.
 		return outcomeHeld
 	}
-	priority := httpserver.PriorityHigh
-	if w.deadline.Sub(now) < urgentMargin {
-		priority = httpserver.PriorityUrgent
-	}
-	w.stream.Respond(&found.variants[w.variant], priority)
+	w.stream.Respond(&found.variants[w.variant], httpserver.PriorityHigh)
 	return outcomeServed
 }
 

@@ -46,7 +46,6 @@ func TestBlockingDeadlineCountsFromEarliestArrival(t *testing.T) {
 		f.requireHeld(prompt)
 		f.advanceConfirmed(100 * time.Millisecond)
 		f.requireResponse(prompt, notReadyResponse)
-		require.Equal(t, httpserver.PriorityUrgent, prompt.priority)
 	})
 }
 
@@ -62,17 +61,6 @@ func TestHoldShrinksAfterStallAndRecovers(t *testing.T) {
 		f.requireResponse(stream, notReadyResponse)
 		f.advance(30 * time.Second)
 		require.Equal(t, maxBlockingHold, f.shard.getBlockingHold())
-	})
-}
-
-func TestWaiterNearItsDeadlineIsUrgent(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
-		old := f.get(playlistPath + "?_HLS_msn=107&_HLS_part=2")
-		f.advanceConfirmed(400 * time.Millisecond)
-		recent := f.get(playlistPath + "?_HLS_msn=107&_HLS_part=2")
-		f.publishParts(1)
-		require.Equal(t, httpserver.PriorityUrgent, old.priority)
-		require.Equal(t, httpserver.PriorityHigh, recent.priority)
 	})
 }
 

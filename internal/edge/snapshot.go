@@ -16,6 +16,7 @@ const freshnessLimit = 580 * time.Millisecond
 // snapshot is a view of a channel together with the responses that have been built from it.
 type snapshot struct {
 	fanout.View
+	channel *channel
 	// playlists is nil while the window lacks a record that playlists list.
 	playlists *playlistSet
 	// responses is parallel to Window.
@@ -30,7 +31,7 @@ type recordResponses struct {
 
 // newSnapshot carries over the responses of previous that are still valid.
 func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot {
-	next := &snapshot{View: view, playlists: previous.playlists, responses: previous.responses}
+	next := &snapshot{View: view, channel: owner, playlists: previous.playlists, responses: previous.responses}
 	if isSameWindow(view.Window, previous.Window) {
 		return next
 	}

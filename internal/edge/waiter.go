@@ -22,9 +22,6 @@ const (
 	mediaHold = 4 * time.Second
 	// cancellationCheckAge spares the usual waiter, which leaves within one part, a cache miss at each barrier.
 	cancellationCheckAge = 300 * time.Millisecond
-	// urgentMargin is the time before its deadline from which a playlist overtakes the writes of other connections.
-	// It leaves time for the server to notice an overload and to promote the playlists that are still queued.
-	urgentMargin = 200 * time.Millisecond
 )
 
 // waiter is a parsed request that has not been answered.
@@ -99,12 +96,9 @@ func (w *waiter) isProvenAbsent(current *snapshot) bool {
 func (w *waiter) isExpired(now time.Time) bool { return !now.Before(w.deadline) }
 
 func (w *waiter) fail(response *httpserver.Response) outcome {
-	switch {
-	case w.isStreaming:
+	if w.isStreaming {
 		w.stream.Abort()
-	case w.isPlaylist():
-		w.stream.Respond(response, httpserver.PriorityUrgent)
-	default:
+	} else {
 		w.stream.Respond(response, httpserver.PriorityHigh)
 	}
 	return classifyResponse(response)

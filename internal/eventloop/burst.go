@@ -1,16 +1,23 @@
 package eventloop
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// This file decides the order of a loop's work. A burst is a period in which scheduled writes are waiting, as when one
-// part goes to thousands of viewers. Whatever is not urgent waits for its end, because the last write of the burst
-// sets the tail latency.
+// This file decides the order of a loop's work. All work waits in queues, and each queue gets one slice of time per
+// iteration, so timers and urgent writes never wait for long, however much else there is to do.
+//
+// A burst is a period in which scheduled writes are waiting, as when one part goes to thousands of viewers. Whatever
+// is not urgent waits for its end, because the last write of the burst sets the tail latency.
 
 const (
-	// minWorkSlice is the time spent on a queue before the loop polls and runs timers again.
-	minWorkSlice = time.Millisecond
-	// maxReadDeferral is the longest time for which a burst keeps input waiting.
-	maxReadDeferral = 200 * time.Millisecond
+	// workSlice is the time spent on a queue before the loop turns to the next one.
+	workSlice = time.Millisecond
+	// maxReadDeferral is the longest time for which a burst keeps input waiting. Older input may hold a request with
+	// a deadline, and gets overdueWorkSlice.
+	maxReadDeferral  = 200 * time.Millisecond
+	overdueWorkSlice = 5 * workSlice
 	// handshakeInterval is the longest time for which other work keeps all TLS handshakes waiting.
 	handshakeInterval = 10 * time.Millisecond
 )
@@ -21,18 +28,16 @@ type queuedConn struct {
 	start time.Time
 }
 
-// GetDelay returns the time for which the oldest scheduled write or unread input has waited.
+// GetDelay returns the time for which the oldest event, scheduled write or unread input has waited.
 func (l *Loop) GetDelay() time.Duration {
-	delay := time.Duration(0)
-	if l.isPollTruncated {
-		delay = l.now.Sub(l.lastFullPoll)
+	return max(l.getQueueDelay(&l.events), l.getQueueDelay(&l.scheduledWrites), l.getQueueDelay(&l.deferredReads))
+}
+
+func (l *Loop) getQueueDelay(waiting *queue[queuedConn]) time.Duration {
+	if waiting.getLength() == 0 {
+		return 0
 	}
-	for _, waiting := range [...]*queue[queuedConn]{&l.scheduledWrites, &l.deferredReads} {
-		if waiting.getLength() > 0 {
-			delay = max(delay, l.now.Sub(waiting.peek().start))
-		}
-	}
-	return delay
+	return l.now.Sub(waiting.peek().start)
 }
 
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
@@ -42,33 +47,56 @@ func (l *Loop) isReadDeferrable(conn *Conn) bool {
 }
 
 func (l *Loop) deferRead(conn *Conn) {
+	conn.hasUnreadInput = true
 	if !conn.isReadDeferred {
 		conn.isReadDeferred = true
-		l.deferredReads.push(queuedConn{conn, l.earliestArrival})
+		l.deferredReads.push(queuedConn{conn, conn.inputStart})
 	}
 }
 
-// runQueues gives each queue as much time as the iteration's events took, so that a flood of input cannot starve it.
 func (l *Loop) runQueues() {
-	if !l.hasQueuedWork() {
-		return
+	l.runUrgentWrites()
+	for _, listener := range l.listeners {
+		if listener.isReady() {
+			listener.acceptWaiting()
+		}
 	}
-	workSlice := max(time.Since(l.now), minWorkSlice)
-	l.runWrites(workSlice)
-	l.runDeferredReads(workSlice)
+	l.runEvents()
+	l.runUrgentWrites()
+	l.runScheduledWrites()
+	l.runDeferredReads()
 	l.runHandshake()
 }
 
-func (l *Loop) runWrites(workSlice time.Duration) {
+func (l *Loop) runEvents() {
+	if l.events.getLength() == 0 {
+		return
+	}
+	duration := workSlice
+	if l.getQueueDelay(&l.events) >= maxReadDeferral {
+		duration = overdueWorkSlice
+	}
+	start := time.Now()
+	for range min(l.events.getLength(), l.eventLimit) {
+		if l.events.pop().conn.handleEvent(); time.Since(start) >= duration {
+			return
+		}
+	}
+}
+
+func (l *Loop) runUrgentWrites() {
 	for range l.urgentWrites.getLength() {
 		conn := l.urgentWrites.pop()
 		conn.isWriteUrgent = false
 		conn.notifyWritable()
 	}
+}
+
+func (l *Loop) runScheduledWrites() {
 	if l.scheduledWrites.getLength() == 0 {
 		return
 	}
-	for start := time.Now(); l.scheduledWrites.getLength() > 0 && time.Since(start) < workSlice; {
+	for start := time.Now(); l.scheduledWrites.getLength() > 0; {
 		conn := l.scheduledWrites.pop().conn
 		conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
 		conn.notifyWritable()
@@ -76,34 +104,42 @@ func (l *Loop) runWrites(workSlice time.Duration) {
 			// It has more to send, so its input may be a cancellation or a window update.
 			conn.lastBurst = 0
 		}
+		if time.Since(start) >= workSlice {
+			break
+		}
 	}
 	if l.scheduledWrites.getLength() == 0 {
 		l.burstNumber++
 	}
 }
 
-// runDeferredReads exceeds workSlice for overdue input, which may hold a request with a deadline.
-func (l *Loop) runDeferredReads(workSlice time.Duration) {
+func (l *Loop) runDeferredReads() {
 	if l.deferredReads.getLength() == 0 {
 		return
 	}
 	isInBurst := l.scheduledWrites.getLength() > 0
 	start := time.Now()
 	for range l.deferredReads.getLength() {
-		isOverdue := start.Sub(l.deferredReads.peek().start) >= maxReadDeferral
-		if !isOverdue && (isInBurst || time.Since(start) >= workSlice) {
+		duration := workSlice
+		if l.getQueueDelay(&l.deferredReads) >= maxReadDeferral {
+			duration = overdueWorkSlice
+		} else if isInBurst {
 			return
 		}
-		next := l.deferredReads.pop()
-		next.conn.isReadDeferred, l.earliestArrival = false, next.start
-		next.conn.read()
+		conn := l.deferredReads.pop().conn
+		if conn.isReadDeferred = false; conn.hasUnreadInput {
+			conn.read()
+		}
+		if time.Since(start) >= duration {
+			return
+		}
 	}
 }
 
 // runHandshake advances at most one TLS handshake, whose public-key operations cost as much as writing to ten
 // connections.
 func (l *Loop) runHandshake() {
-	isBusy := l.scheduledWrites.getLength()+l.deferredReads.getLength() > 0
+	isBusy := l.events.getLength()+l.scheduledWrites.getLength()+l.deferredReads.getLength() > 0
 	if l.handshakes.getLength() == 0 || isBusy && l.now.Sub(l.lastHandshake) < handshakeInterval {
 		return
 	}
@@ -114,5 +150,6 @@ func (l *Loop) runHandshake() {
 }
 
 func (l *Loop) hasQueuedWork() bool {
-	return l.urgentWrites.getLength()+l.scheduledWrites.getLength()+l.deferredReads.getLength()+l.handshakes.getLength() > 0
+	return l.events.getLength()+l.urgentWrites.getLength()+l.scheduledWrites.getLength()+
+		l.deferredReads.getLength()+l.handshakes.getLength() > 0 || slices.ContainsFunc(l.listeners, (*Listener).isReady)
 }

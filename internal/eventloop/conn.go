@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -45,10 +46,15 @@ type Conn struct {
 	closeError      error
 	// lastBurst is the number of the last burst that finished writing to the connection.
 	lastBurst uint64
+	// inputStart is a lower bound of the arrival of the unread input.
+	inputStart time.Time
+	// conditions holds the events that are queued.
+	conditions conditions
 
 	state            connState
 	interest         interest
 	isReadingPaused  bool
+	hasUnreadInput   bool
 	isReadDeferred   bool
 	hasInputEnded    bool
 	isWriteScheduled bool
@@ -147,24 +153,27 @@ func (c *Conn) release() {
 	c.handler.HandleClose(c.closeError)
 }
 
-func (c *Conn) handleEvent(event event) {
+func (c *Conn) handleEvent() {
+	reported := c.conditions
+	c.conditions = 0
+	if c.state == stateConnecting {
+		c.finishConnect()
+	}
 	switch {
 	case c.state == stateClosed:
-	case c.state == stateConnecting:
-		c.finishConnect()
-	case event.isFailed && c.interest&interestRead == 0:
+	case reported&conditionFailed != 0 && c.interest&interestRead == 0:
 		c.fail(c.getSocketError(io.EOF))
 	default:
 		// Reading comes first, so that a cancellation takes effect before more is written.
-		c.hasInputEnded = c.hasInputEnded || event.hasInputEnded || event.isFailed
+		c.hasInputEnded = c.hasInputEnded || reported&(conditionInputEnded|conditionFailed) != 0
 		switch {
-		case !event.isReadable && !event.isFailed:
+		case reported&(conditionReadable|conditionFailed) == 0:
 		case c.loop.isReadDeferrable(c):
 			c.loop.deferRead(c)
 		default:
 			c.read()
 		}
-		if event.isWritable && c.state != stateClosed && c.IsBlocked() {
+		if reported&conditionWritable != 0 && c.state != stateClosed && c.IsBlocked() {
 			c.sendBacklog()
 		}
 	}
@@ -183,6 +192,7 @@ func (c *Conn) notifyWritable() {
 }
 
 func (c *Conn) read() {
+	c.hasUnreadInput, c.loop.earliestArrival = false, c.inputStart
 	switch {
 	case c.state == stateClosed || c.interest&interestRead == 0:
 	case c.state == stateHandshaking:

@@ -8,13 +8,13 @@ package eventloop
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 )
 
 const (
-	// maxEventCount bounds the work between two runs of the timers, and scheduleEventCount between two of a Schedule.
-	maxEventCount      = 256
+	// scheduleEventCount bounds the events that are handled between two runs of a Schedule.
 	scheduleEventCount = 32
 	// readSize is the most that one connection reads before the next one has its turn.
 	readSize = 256 << 10
@@ -35,10 +35,12 @@ type Loop struct {
 	// connections is indexed by file descriptor.
 	connections     []*Conn
 	connectionCount int
+	listeners       []*Listener
 	timers          timerHeap
 	schedule        Schedule
 	eventLimit      int
 
+	events          queue[queuedConn]
 	urgentWrites    queue[*Conn]
 	scheduledWrites queue[queuedConn]
 	deferredReads   queue[queuedConn]
@@ -47,12 +49,12 @@ type Loop struct {
 	// burstNumber identifies the current or next burst, and is never 0.
 	burstNumber uint64
 
-	now             time.Time
-	lastFullPoll    time.Time
+	now time.Time
+	// lastPoll is the start of the last poll that was not interrupted.
+	lastPoll        time.Time
 	earliestArrival time.Time
 	lastHandshake   time.Time
 	spareDuration   time.Duration
-	isPollTruncated bool
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
 	hasFrequentEvents bool
 
@@ -64,6 +66,10 @@ type Loop struct {
 	postedTasks []func()
 	isStopping  bool
 	spareTasks  []func()
+	// wakeMutex keeps the poller open during a wake-up. That system call often makes the kernel deschedule its caller,
+	// so the running loop must not need a lock that is held during it.
+	wakeMutex  sync.RWMutex
+	isReleased bool
 }
 
 // New returns a loop that does nothing until Run is called.
@@ -73,7 +79,7 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	now := time.Now()
-	return &Loop{poller: poller, eventLimit: maxEventCount, burstNumber: 1, now: now, lastFullPoll: now, earliestArrival: now}, nil
+	return &Loop{poller: poller, eventLimit: math.MaxInt, burstNumber: 1, now: now, lastPoll: now, earliestArrival: now}, nil
 }
 
 // Schedule is a source of timed work besides the loop's own timers.
@@ -104,23 +110,29 @@ func (l *Loop) GetSpareDuration() time.Duration { return l.spareDuration }
 // Callers bound the number of tasks that they have outstanding.
 func (l *Loop) Post(task func()) bool {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.isStopping {
-		return false
+	isAccepted, isFirst := !l.isStopping, len(l.postedTasks) == 0
+	if isAccepted {
+		l.postedTasks = append(l.postedTasks, task)
 	}
-	l.postedTasks = append(l.postedTasks, task)
-	if len(l.postedTasks) == 1 {
-		l.poller.wake()
+	l.mutex.Unlock()
+	if isAccepted && isFirst {
+		l.wake()
 	}
-	return true
+	return isAccepted
 }
 
 // Stop makes Run finish the posted tasks, close every connection and return.
 func (l *Loop) Stop() {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if !l.isStopping {
-		l.isStopping = true
+	l.isStopping = true
+	l.mutex.Unlock()
+	l.wake()
+}
+
+func (l *Loop) wake() {
+	l.wakeMutex.RLock()
+	defer l.wakeMutex.RUnlock()
+	if !l.isReleased {
 		l.poller.wake()
 	}
 }
@@ -129,7 +141,7 @@ func (l *Loop) Stop() {
 func (l *Loop) Run() error {
 	defer l.release()
 	for {
-		isWoken, err := l.handleEvents()
+		isWoken, err := l.poll()
 		if err != nil {
 			return fmt.Errorf("poll: %w", err)
 		}
@@ -142,7 +154,8 @@ func (l *Loop) Run() error {
 	}
 }
 
-func (l *Loop) handleEvents() (isWoken bool, err error) {
+// poll moves all events from the kernel to the queues, which bounds their arrival however long they then wait.
+func (l *Loop) poll() (isWoken bool, err error) {
 	start := time.Now()
 	timeout := l.getPollTimeout(start)
 	coalescingDelay := min(time.Duration(l.connectionCount)*coalescingDelayPerConn, maxCoalescingDelay)
@@ -150,9 +163,9 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 	var result pollResult
 	if isCoalescing {
 		sleep(min(timeout, coalescingDelay))
-		result, err = l.poller.wait(0, l.eventLimit)
+		result, err = l.poller.wait(0)
 	} else {
-		result, err = l.poller.wait(timeout, l.eventLimit)
+		result, err = l.poller.wait(timeout)
 	}
 	if err != nil {
 		return false, err
@@ -162,19 +175,36 @@ func (l *Loop) handleEvents() (isWoken bool, err error) {
 		l.spareDuration += waitTime
 		l.hasFrequentEvents = len(result.events) > 0 && (isCoalescing || waitTime < coalescingDelay)
 	}
-	// Data that had arrived when an earlier poll began was reported by that poll, unless its result was truncated.
-	l.earliestArrival = l.lastFullPoll
-	if l.isPollTruncated = result.isTruncated; !l.isPollTruncated {
-		l.lastFullPoll = start
+	// Data that had arrived when the last poll began was reported by that poll.
+	for _, event := range result.events {
+		l.queueEvent(event, l.lastPoll)
+	}
+	if !result.isInterrupted {
+		l.lastPoll = start
 	}
 	if l.schedule != nil {
 		l.schedule.RunUntil(l.now)
 	}
-	for _, event := range result.events {
-		// A connection that an earlier handler closed keeps its descriptor until reportClosedConns.
-		l.connections[event.descriptor].handleEvent(event)
-	}
 	return result.isWoken, nil
+}
+
+func (l *Loop) queueEvent(event event, earliestArrival time.Time) {
+	for _, listener := range l.listeners {
+		if listener.descriptor == event.descriptor {
+			if listener.backlogStart.IsZero() {
+				listener.backlogStart = earliestArrival
+			}
+			return
+		}
+	}
+	conn := l.connections[event.descriptor]
+	if conn.conditions == 0 {
+		l.events.push(queuedConn{conn, earliestArrival})
+	}
+	conn.conditions |= event.conditions
+	if event.conditions&(conditionReadable|conditionFailed) != 0 && !conn.hasUnreadInput {
+		conn.hasUnreadInput, conn.inputStart = true, earliestArrival
+	}
 }
 
 func (l *Loop) getPollTimeout(now time.Time) time.Duration {
@@ -219,5 +249,11 @@ func (l *Loop) release() {
 		}
 	}
 	l.reportClosedConns()
+	for len(l.listeners) > 0 {
+		l.listeners[0].Close()
+	}
+	l.wakeMutex.Lock()
+	defer l.wakeMutex.Unlock()
+	l.isReleased = true
 	l.poller.close()
 }

@@ -80,7 +80,7 @@ func adoptNext(t *testing.T, loop *Loop, listener *net.TCPListener, config *tls.
 	defer accepted.Close()
 	descriptor, err := DetachSocket(accepted)
 	require.NoError(t, err)
-	runOnLoop(t, loop, func() error { return loop.Adopt(new(Conn), descriptor, config, handler) })
+	runOnLoop(t, loop, func() error { return loop.Adopt(new(Conn), Socket{descriptor, time.Now()}, config, handler) })
 }
 
 func runOnLoop(t *testing.T, loop *Loop, task func() error) {

@@ -12,22 +12,36 @@ const (
 	interestWrite
 )
 
+// conditions is the non-empty set of facts that an event reports.
+type conditions uint8
+
+const (
+	conditionReadable conditions = 1 << iota
+	conditionWritable
+	// conditionInputEnded means that the end of input follows the readable data.
+	conditionInputEnded
+	// conditionFailed is reported whatever the interest.
+	conditionFailed
+)
+
 type event struct {
 	descriptor int
-	isReadable bool
-	isWritable bool
-	// hasInputEnded reports that the end of input follows the readable data.
-	hasInputEnded bool
-	// isFailed is reported whatever the interest.
-	isFailed bool
+	conditions conditions
+}
+
+// selectIf returns c if mask is not 0, and the empty set otherwise.
+func (c conditions) selectIf(mask uint32) conditions {
+	if mask == 0 {
+		return 0
+	}
+	return c
 }
 
 type pollResult struct {
-	// events is valid until the next poll.
-	events  []event
-	isWoken bool
-	// isTruncated reports that more sockets may be ready than events lists.
-	isTruncated bool
+	// events lists every ready socket unless isInterrupted, and is valid until the next poll.
+	events        []event
+	isWoken       bool
+	isInterrupted bool
 }
 
 func roundUpToMilliseconds(timeout time.Duration) int {

@@ -15,8 +15,9 @@ import (
 type poller struct {
 	epollDescriptor int
 	wakeDescriptor  int
-	kernelEvents    [maxEventCount]unix.EpollEvent
-	events          [maxEventCount]event
+	// kernelEvents has one element per registered descriptor.
+	kernelEvents []unix.EpollEvent
+	events       []event
 }
 
 func newPoller() (*poller, error) {
@@ -29,7 +30,7 @@ func newPoller() (*poller, error) {
 		_ = unix.Close(epollDescriptor)
 		return nil, os.NewSyscallError("eventfd", err)
 	}
-	p := &poller{epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor}
+	p := &poller{epollDescriptor: epollDescriptor, wakeDescriptor: wakeDescriptor, kernelEvents: make([]unix.EpollEvent, 1)}
 	// Edge triggering reports every write to the eventfd, so it never has to be read.
 	if err := p.callEpollControl(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN|unix.EPOLLET); err != nil {
 		p.close()
@@ -38,65 +39,71 @@ func newPoller() (*poller, error) {
 	return p, nil
 }
 
-func (p *poller) add(descriptor int, conditions interest) error {
-	return p.callEpollControl(unix.EPOLL_CTL_ADD, descriptor, getEventMask(conditions))
+func (p *poller) add(descriptor int, required interest) error {
+	err := p.callEpollControl(unix.EPOLL_CTL_ADD, descriptor, getEventMask(required))
+	if err == nil {
+		p.kernelEvents = append(p.kernelEvents, unix.EpollEvent{})
+	}
+	return err
 }
 
-func (p *poller) modify(descriptor int, conditions interest) error {
-	return p.callEpollControl(unix.EPOLL_CTL_MOD, descriptor, getEventMask(conditions))
+func (p *poller) modify(descriptor int, required interest) error {
+	return p.callEpollControl(unix.EPOLL_CTL_MOD, descriptor, getEventMask(required))
 }
 
 // remove must precede closing the socket: a child process between fork and exec would keep it registered.
-func (p *poller) remove(descriptor int) { _ = p.callEpollControl(unix.EPOLL_CTL_DEL, descriptor, 0) }
+func (p *poller) remove(descriptor int) {
+	_ = p.callEpollControl(unix.EPOLL_CTL_DEL, descriptor, 0)
+	p.kernelEvents = p.kernelEvents[:len(p.kernelEvents)-1]
+}
 
 func (p *poller) callEpollControl(operation, descriptor int, mask uint32) error {
 	kernelEvent := unix.EpollEvent{Events: mask, Fd: int32(descriptor)}
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &kernelEvent))
 }
 
-func getEventMask(conditions interest) uint32 {
+func getEventMask(required interest) uint32 {
 	mask := uint32(unix.EPOLLET)
-	if conditions&interestRead != 0 {
+	if required&interestRead != 0 {
 		mask |= unix.EPOLLIN | unix.EPOLLRDHUP
 	}
-	if conditions&interestWrite != 0 {
+	if required&interestWrite != 0 {
 		mask |= unix.EPOLLOUT
 	}
 	return mask
 }
 
-func (p *poller) wait(timeout time.Duration, eventLimit int) (pollResult, error) {
-	count, err := p.readKernelEvents(timeout, eventLimit)
+func (p *poller) wait(timeout time.Duration) (pollResult, error) {
+	count, err := p.readKernelEvents(timeout)
 	if errors.Is(err, unix.EINTR) {
-		return pollResult{isTruncated: true}, nil
+		return pollResult{isInterrupted: true}, nil
 	}
 	if err != nil {
 		return pollResult{}, os.NewSyscallError("epoll_wait", err)
 	}
-	result := pollResult{events: p.events[:0], isTruncated: count == eventLimit}
+	result := pollResult{events: p.events[:0]}
 	for _, kernelEvent := range p.kernelEvents[:count] {
 		if int(kernelEvent.Fd) == p.wakeDescriptor {
 			result.isWoken = true
 			continue
 		}
-		result.events = append(result.events, event{
-			descriptor:    int(kernelEvent.Fd),
-			isReadable:    kernelEvent.Events&unix.EPOLLIN != 0,
-			isWritable:    kernelEvent.Events&unix.EPOLLOUT != 0,
-			hasInputEnded: kernelEvent.Events&unix.EPOLLRDHUP != 0,
-			isFailed:      kernelEvent.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0,
+		mask := kernelEvent.Events
+		result.events = append(result.events, event{int(kernelEvent.Fd),
+			conditionReadable.selectIf(mask&unix.EPOLLIN) | conditionWritable.selectIf(mask&unix.EPOLLOUT) |
+				conditionInputEnded.selectIf(mask&unix.EPOLLRDHUP) | conditionFailed.selectIf(mask&(unix.EPOLLERR|unix.EPOLLHUP)),
 		})
 	}
+	p.events = result.events
 	return result, nil
 }
 
-func (p *poller) readKernelEvents(timeout time.Duration, eventLimit int) (int, error) {
+func (p *poller) readKernelEvents(timeout time.Duration) (int, error) {
 	if timeout > 0 {
-		return unix.EpollWait(p.epollDescriptor, p.kernelEvents[:eventLimit], roundUpToMilliseconds(timeout))
+		return unix.EpollWait(p.epollDescriptor, p.kernelEvents, roundUpToMilliseconds(timeout))
 	}
 	// This call does not block, so it bypasses the Go scheduler.
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-		uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.kernelEvents)), uintptr(eventLimit), 0, 0, 0)
+		uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.kernelEvents[0])), uintptr(len(p.kernelEvents)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

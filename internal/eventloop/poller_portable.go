@@ -24,45 +24,42 @@ func newPoller() (*poller, error) {
 	return &poller{wakeReader: wakeReader, wakeWriter: wakeWriter, interests: map[int]interest{}}, err
 }
 
-func (p *poller) add(descriptor int, conditions interest) error {
-	return p.modify(descriptor, conditions)
+func (p *poller) add(descriptor int, required interest) error {
+	return p.modify(descriptor, required)
 }
 
-func (p *poller) modify(descriptor int, conditions interest) error {
-	p.interests[descriptor] = conditions
+func (p *poller) modify(descriptor int, required interest) error {
+	p.interests[descriptor] = required
 	return nil
 }
 
 func (p *poller) remove(descriptor int) { delete(p.interests, descriptor) }
 
-// wait has no event limit, because a shorter result would not make the next call cheaper.
-func (p *poller) wait(timeout time.Duration, _ int) (pollResult, error) {
+func (p *poller) wait(timeout time.Duration) (pollResult, error) {
 	p.requests = append(p.requests[:0], unix.PollFd{Fd: int32(p.wakeReader.Fd()), Events: unix.POLLIN})
-	for descriptor, conditions := range p.interests {
+	for descriptor, required := range p.interests {
 		request := unix.PollFd{Fd: int32(descriptor)}
-		if conditions&interestRead != 0 {
+		if required&interestRead != 0 {
 			request.Events |= unix.POLLIN
 		}
-		if conditions&interestWrite != 0 {
+		if required&interestWrite != 0 {
 			request.Events |= unix.POLLOUT
 		}
 		p.requests = append(p.requests, request)
 	}
 	_, err := unix.Poll(p.requests, roundUpToMilliseconds(timeout))
 	if errors.Is(err, unix.EINTR) {
-		return pollResult{isTruncated: true}, nil
+		return pollResult{isInterrupted: true}, nil
 	}
 	if err != nil {
 		return pollResult{}, os.NewSyscallError("poll", err)
 	}
 	p.events = p.events[:0]
 	for _, request := range p.requests[1:] {
-		if request.Revents != 0 {
-			p.events = append(p.events, event{
-				descriptor: int(request.Fd),
-				isReadable: request.Revents&unix.POLLIN != 0,
-				isWritable: request.Revents&unix.POLLOUT != 0,
-				isFailed:   request.Revents&(unix.POLLERR|unix.POLLHUP) != 0,
+		if mask := uint32(request.Revents); mask != 0 {
+			p.events = append(p.events, event{int(request.Fd),
+				conditionReadable.selectIf(mask&unix.POLLIN) | conditionWritable.selectIf(mask&unix.POLLOUT) |
+					conditionFailed.selectIf(mask&(unix.POLLERR|unix.POLLHUP|unix.POLLNVAL)),
 			})
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// DetachSocket returns a duplicate of conn's socket for Loop.Adopt. The caller still closes conn.
+// DetachSocket returns a duplicate of conn's socket for Loop.Listen. The caller still closes conn.
 func DetachSocket(conn syscall.Conn) (descriptor int, err error) {
 	rawConn, err := conn.SyscallConn()
 	if err != nil {
@@ -23,15 +23,17 @@ func DetachSocket(conn syscall.Conn) (descriptor int, err error) {
 	return descriptor, errors.Join(controlError, os.NewSyscallError("fcntl", err))
 }
 
-// Adopt makes a zero conn, which may be a member of handler, the owner of an accepted, non-blocking socket. It closes
-// the socket if it fails. With a tlsConfig, the connection is the server side of a TLS session. The caller enforces a
-// handshake timeout.
-func (l *Loop) Adopt(conn *Conn, descriptor int, tlsConfig *tls.Config, handler Handler) error {
-	err := l.register(conn, descriptor, handler)
-	if err == nil && tlsConfig != nil {
+// Adopt makes a zero conn, which may be a member of handler, the owner of socket. It closes the socket if it fails.
+// With a tlsConfig, the connection is the server side of a TLS session. The caller enforces a handshake timeout.
+func (l *Loop) Adopt(conn *Conn, socket Socket, tlsConfig *tls.Config, handler Handler) error {
+	if err := l.register(conn, socket.Descriptor, interestRead, handler); err != nil {
+		return err
+	}
+	if tlsConfig != nil {
 		conn.tls = newTLSServer(conn, tlsConfig)
 	}
-	return err
+	l.queueEvent(event{socket.Descriptor, conditionReadable}, socket.EarliestArrival)
+	return nil
 }
 
 // DialOptions are the optional settings of an outbound connection.
@@ -50,7 +52,7 @@ func (l *Loop) Dial(address netip.AddrPort, options DialOptions, handler Handler
 		return nil, fmt.Errorf("dial %v: %w", address, err)
 	}
 	conn := new(Conn)
-	if err := l.register(conn, descriptor, handler); err != nil {
+	if err := l.register(conn, descriptor, interestWrite, handler); err != nil {
 		return nil, err
 	}
 	if options.TLSConfig != nil {
@@ -83,16 +85,16 @@ func startConnect(address netip.AddrPort, control func(descriptor int) error) (i
 	return descriptor, nil
 }
 
-// register adds a socket that opens when it first becomes writable, which an accepted socket already is.
-func (l *Loop) register(conn *Conn, descriptor int, handler Handler) error {
-	if err := l.poller.add(descriptor, interestWrite); err != nil {
+// register adds a socket that opens at its first event.
+func (l *Loop) register(conn *Conn, descriptor int, required interest, handler Handler) error {
+	if err := l.poller.add(descriptor, required); err != nil {
 		_ = unix.Close(descriptor)
 		return err
 	}
 	if missingCount := descriptor + 1 - len(l.connections); missingCount > 0 {
 		l.connections = append(l.connections, make([]*Conn, missingCount)...)
 	}
-	*conn = Conn{loop: l, handler: handler, descriptor: descriptor, interest: interestWrite}
+	*conn = Conn{loop: l, handler: handler, descriptor: descriptor, interest: required, inputStart: l.now}
 	l.connections[descriptor] = conn
 	l.connectionCount++
 	return nil

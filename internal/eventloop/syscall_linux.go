@@ -16,6 +16,15 @@ func createSocket(family int) (int, error) {
 	return unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 }
 
+func acceptSocket(listener int) (int, error) {
+	descriptor, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4,
+		uintptr(listener), 0, 0, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(descriptor), nil
+}
+
 // receive and send never block, so they bypass the Go scheduler. The socket calls also skip the file layer's
 // permission checks, which read and writev pay for.
 func receive(descriptor int, buffer []byte) (int, error) {

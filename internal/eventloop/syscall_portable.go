@@ -10,9 +10,21 @@ import (
 )
 
 func createSocket(family int) (int, error) {
+	return openSocket(func() (int, error) { return unix.Socket(family, unix.SOCK_STREAM, 0) })
+}
+
+func acceptSocket(listener int) (int, error) {
+	return openSocket(func() (int, error) {
+		descriptor, _, err := unix.Accept(listener)
+		return descriptor, err
+	})
+}
+
+// openSocket makes the result of open non-blocking and close-on-exec.
+func openSocket(open func() (int, error)) (int, error) {
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	descriptor, err := unix.Socket(family, unix.SOCK_STREAM, 0)
+	descriptor, err := open()
 	if err != nil {
 		return 0, err
 	}

@@ -50,7 +50,7 @@ type connection struct {
 
 	isTLS     bool
 	isParsing bool
-	// isUrgent means that the next write precedes those that other connections scheduled earlier.
+	// isUrgent means that the next write holds only high-priority responses, and precedes all scheduled writes.
 	isUrgent bool
 	// isClosing means that no further request is taken, and isLingering that the output has ended too.
 	isClosing   bool
@@ -97,9 +97,11 @@ func (c *connection) HandleData(data []byte) int {
 	case c.readStart.IsZero():
 		c.readStart = c.worker.loop.Now()
 	}
-	if c.worker.isOverloaded && !c.isUrgent {
+	switch {
+	case c.isUrgent:
+	case c.worker.isOverloaded:
 		c.conn.ScheduleWrite()
-	} else {
+	default:
 		c.HandleWritable()
 	}
 	return consumedSize
@@ -124,7 +126,7 @@ func (c *connection) selectProtocol(data []byte) bool {
 
 // HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
 func (c *connection) HandleWritable() {
-	isPriorityOnly := c.isUrgent && c.worker.isOverloaded
+	isPriorityOnly := c.isUrgent
 	c.isUrgent = false
 	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
 		return

@@ -58,16 +58,16 @@ type Priority uint8
 const (
 	// PriorityNormal responses leave in request order.
 	PriorityNormal Priority = iota
-	// PriorityHigh responses overtake the normal ones of their connection.
+	// PriorityHigh responses overtake the normal ones of their connection. Once their request is 330 ms old, they also
+	// overtake the pending writes of other connections.
 	PriorityHigh
-	// PriorityUrgent responses also overtake the pending writes of other connections.
-	PriorityUrgent
 )
 
 // Stream is the exchange that one request started. Respond, End and Abort end it, after which the server may reuse
 // it. Its methods must be called on its worker.
 type Stream interface {
-	// MarkBounded declares that the answer is due within AnswerBound of the request's arrival.
+	// MarkBounded declares that the answer is due within AnswerBound of the request's arrival. The server measures
+	// that time, and adds the time of sending to the answer.
 	MarkBounded()
 	// Respond sends a whole response.
 	Respond(source ResponseSource, priority Priority)

@@ -87,6 +87,9 @@ func (p http1Protocol) addHead(output *batch, s *stream) {
 	response := s.takeResponse()
 	output.addCopy(response.http1Head)
 	output.addCopy(p.worker.http1Date)
+	if s.isBounded {
+		output.addCopy(p.worker.timing.update().http1Field)
+	}
 	if response.contentLength != "" {
 		output.addText("Content-Length: ")
 		output.addText(response.contentLength)

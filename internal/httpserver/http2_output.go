@@ -8,8 +8,16 @@ const (
 	maxWindowUpdateCredit = 1 << 14
 )
 
-// contentLengthName starts a literal field, without indexing, whose name is entry 28 of the HPACK static table.
-const contentLengthName = "\x0f\x0d"
+// These start literal HPACK fields without indexing. Content-Length is entry 28 of the static table.
+const (
+	contentLengthName = "\x0f\x0d"
+	http2TimingName   = "\x00\x0dserver-timing"
+)
+
+// appendShortString appends an HPACK string literal of fewer than 127 bytes.
+func appendShortString(block []byte, text string) []byte {
+	return append(append(block, byte(len(text))), text...)
+}
 
 // fillBatch adds control frames, then high-priority responses, then the others in request order. Interleaving
 // equal streams would delay the part that a player needs first for the sake of one that it needs later.
@@ -74,7 +82,10 @@ func (p *http2Protocol) addHeadersFrame(output *batch, s *stream) (isFinished bo
 	}
 	block = append(append(block, response.http2Head...), p.worker.http2Date...)
 	if digits := response.contentLength; digits != "" {
-		block = append(append(append(block, contentLengthName...), byte(len(digits))), digits...)
+		block = appendShortString(append(block, contentLengthName...), digits)
+	}
+	if s.isBounded {
+		block = append(block, p.worker.timing.update().http2Field...)
 	}
 	p.worker.headerBlock = block
 	flags := http2.FlagHeadersEndHeaders | getEndStreamFlag(s.isSent())

@@ -9,19 +9,14 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
-	"time"
 
 	"vaselka/internal/eventloop"
 	"vaselka/internal/wait"
 )
 
-const (
-	// spareProcessorCount is the number of Go processors that the loops leave to other goroutines. Without them, a
-	// goroutine that receives the next part would wait for the runtime to preempt a busy loop.
-	spareProcessorCount = 2
-	// acceptRetryDelay is the pause after a failed accept, whose usual cause is a lack of file descriptors.
-	acceptRetryDelay = 50 * time.Millisecond
-)
+// spareProcessorCount is the number of Go processors that the loops leave to other goroutines. Without them, a
+// goroutine that receives the next part would wait for the runtime to preempt a busy loop.
+const spareProcessorCount = 2
 
 // LoopServer is a Server whose workers are event loops.
 type LoopServer struct {
@@ -58,45 +53,56 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 	return s, nil
 }
 
-// Serve implements Server.
+// Serve implements Server. The first worker accepts the connections of all workers.
 func (s *LoopServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
-	listener, err := s.options.Socket.wrapListener(listener)
-	if err != nil {
+	if err := s.options.Socket.checkListener(listener); err != nil {
 		return err
 	}
-	defer listener.Close()
-	defer context.AfterFunc(s.acceptContext, func() { listener.Close() })()
+	descriptor, err := eventloop.DetachSocket(listener.(syscall.Conn))
+	if err := errors.Join(err, listener.Close()); err != nil {
+		return err
+	}
 	if tlsConfig != nil {
 		tlsConfig = prepareTLSConfig(tlsConfig)
 	}
-	for {
-		err := s.acceptConnection(listener, tlsConfig)
-		switch {
-		case s.acceptContext.Err() != nil:
-			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
-		case err != nil:
-			s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
-			time.Sleep(acceptRetryDelay)
-		}
+	loop := s.workers[0].loop
+	var acceptor *eventloop.Listener
+	if !runOnLoop(loop, func() {
+		acceptor, err = loop.Listen(descriptor, func(socket eventloop.Socket, err error) {
+			if err != nil {
+				s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
+			} else if !s.assignSocket(socket, tlsConfig) {
+				_ = syscall.Close(socket.Descriptor)
+			}
+		})
+	}) {
+		return syscall.Close(descriptor)
 	}
+	if err == nil {
+		<-s.acceptContext.Done()
+		runOnLoop(loop, acceptor.Close)
+	}
+	return err
 }
 
-// acceptConnection hands the next connection to the worker that has the fewest.
-func (s *LoopServer) acceptConnection(listener net.Listener, tlsConfig *tls.Config) error {
-	accepted, err := listener.Accept()
-	if err != nil {
-		return err
+// runOnLoop waits for task, and returns false if the loop has stopped.
+func runOnLoop(loop *eventloop.Loop, task func()) bool {
+	done := make(chan struct{})
+	isPosted := loop.Post(func() {
+		task()
+		close(done)
+	})
+	if isPosted {
+		<-done
 	}
-	defer accepted.Close()
+	return isPosted
+}
+
+// assignSocket hands socket to the worker that has the fewest connections, and returns false if it cannot.
+func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config) bool {
 	if s.getConnectionCount() >= s.connectionLimit {
 		s.metrics.countClose(closeConnectionLimit)
-		return nil
-	}
-	descriptor, err := eventloop.DetachSocket(accepted.(syscall.Conn))
-	if err != nil {
-		return err
+		return false
 	}
 	worker := s.workers[0]
 	for _, other := range s.workers {
@@ -105,10 +111,7 @@ func (s *LoopServer) acceptConnection(listener net.Listener, tlsConfig *tls.Conf
 		}
 	}
 	worker.connectionCount.Add(1)
-	if !worker.Post(func() { worker.adopt(descriptor, tlsConfig) }) {
-		return syscall.Close(descriptor)
-	}
-	return nil
+	return worker.Post(func() { worker.adopt(socket, tlsConfig) })
 }
 
 func (s *LoopServer) getConnectionCount() int {

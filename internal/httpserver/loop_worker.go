@@ -26,6 +26,9 @@ type loopWorker struct {
 	isDraining      bool
 	isOverloaded    bool
 	lastPromotion   time.Time
+	// oldestAnswerStart is a lower bound of the start of the requests whose high-priority answers wait in the
+	// loop's queues, and is zero if there are none.
+	oldestAnswerStart time.Time
 
 	request     Request
 	batch       batch
@@ -38,6 +41,7 @@ type loopWorker struct {
 
 	dateSecond           int64
 	http1Date, http2Date []byte
+	timing               timingField
 }
 
 func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loopWorker {
@@ -54,9 +58,11 @@ func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
 
 func (w *loopWorker) GetSpareDuration() (time.Duration, bool) { return w.loop.GetSpareDuration(), true }
 
-func (w *loopWorker) adopt(descriptor int, tlsConfig *tls.Config) {
+func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config) {
+	// The options are valid, so this fails only if the client has already gone, which the first read reports.
+	_ = w.options.Socket.applyToDescriptor(socket.Descriptor)
 	c := newConnection(w, tlsConfig != nil)
-	if err := w.loop.Adopt(&c.conn, descriptor, tlsConfig, c); err != nil {
+	if err := w.loop.Adopt(&c.conn, socket, tlsConfig, c); err != nil {
 		w.connectionCount.Add(-1)
 		w.options.Logger.Warn("cannot register a connection", "error", err)
 		return

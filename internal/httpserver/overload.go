@@ -1,20 +1,16 @@
 package httpserver
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
-// A worker that falls behind must still send high-priority responses in time. Sending them separately costs a second
+// A worker that falls behind must still send high-priority answers in time. Sending one by itself costs a second
 // write per connection, which would keep a busy worker from ever catching up, so it is done as late as possible.
 const (
-	// overloadDelay is the worker's delay from which normal responses are written only in their turn.
+	// overloadDelay is the worker's delay from which responses are written only in their connection's turn.
 	overloadDelay = 220 * time.Millisecond
-	// From promotionDelay, a worker looks every promotionInterval for high-priority responses to requests older than
-	// promotionAge, and makes them urgent.
-	promotionDelay    = 150 * time.Millisecond
-	promotionInterval = 30 * time.Millisecond
-	promotionAge      = 350 * time.Millisecond
+	// promotionAge is the age of a request from which its high-priority answer is urgent: it leaves without media, and ahead
+	// of all other output. A worker looks for such answers at most once per promotionInterval.
+	promotionAge      = 330 * time.Millisecond
+	promotionInterval = 20 * time.Millisecond
 )
 
 func (w *loopWorker) checkOverload(now time.Time) {
@@ -23,14 +19,28 @@ func (w *loopWorker) checkOverload(now time.Time) {
 		w.metrics.overloads.Inc()
 	}
 	w.isOverloaded = delay > overloadDelay
-	if delay < promotionDelay || now.Sub(w.lastPromotion) < promotionInterval {
+	if delay == 0 {
+		w.oldestAnswerStart = time.Time{}
+	}
+	if w.oldestAnswerStart.IsZero() || now.Sub(w.oldestAnswerStart) < promotionAge || now.Sub(w.lastPromotion) < promotionInterval {
 		return
 	}
-	w.lastPromotion = now
-	isDue := func(s *stream) bool { return s.hasPriority() && now.Sub(s.start) > promotionAge }
+	w.lastPromotion, w.oldestAnswerStart = now, time.Time{}
 	for _, c := range w.connections {
-		if slices.ContainsFunc(c.streams, isDue) {
-			c.scheduleUrgentWrite()
+		for _, s := range c.streams {
+			if s.hasPriority() && s.source != nil {
+				w.trackAnswer(s)
+			}
 		}
+	}
+}
+
+// trackAnswer makes a ready high-priority answer urgent, now or when it reaches promotionAge.
+func (w *loopWorker) trackAnswer(s *stream) {
+	switch {
+	case w.loop.Now().Sub(s.start) >= promotionAge:
+		s.connection.scheduleUrgentWrite()
+	case w.oldestAnswerStart.IsZero() || s.start.Before(w.oldestAnswerStart):
+		w.oldestAnswerStart = s.start
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,8 +37,8 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 		conns, streams = append(conns, conn), append(streams, <-server.held)
 	}
 
-	const urgentIndex, highIndex = connectionCount - 1, connectionCount - 2
-	priorities := map[int]Priority{urgentIndex: PriorityUrgent, highIndex: PriorityHigh}
+	const highIndex = connectionCount - 1
+	priorities := map[int]Priority{highIndex: PriorityHigh}
 	var order []int
 	server.run(func() {
 		for index, stream := range streams {
@@ -62,6 +63,43 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 		readResponse(conn)
 	}
 	server.run(func() {})
-	require.Equal(t, urgentIndex, order[0])
 	require.Less(t, slices.Index(order, highIndex), connectionCount*3/4)
+}
+
+func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
+	const connectionCount = 5
+	server := startServer(t, true, Options{})
+	var playlists, parts []Stream
+	for range connectionCount {
+		_, err := io.WriteString(server.dial(), strings.Repeat("GET /hold HTTP/1.1\r\nHost: a\r\n\r\n", 2))
+		require.NoError(t, err)
+		playlists, parts = append(playlists, <-server.held), append(parts, <-server.held)
+	}
+	time.Sleep(promotionAge)
+	var order []int
+	server.run(func() {
+		for index := range connectionCount {
+			parts[index].Respond(slowSource{connectionCount + index, &order}, PriorityNormal)
+			playlists[index].Respond(slowSource{index, &order}, PriorityHigh)
+		}
+	})
+	server.waitUntil(func() (isDone bool) {
+		server.run(func() { isDone = len(order) == 2*connectionCount })
+		return isDone
+	})
+	require.True(t, slices.IsSorted(order), order)
+}
+
+func TestArrivalOfFirstRequestIncludesTheWaitForAccept(t *testing.T) {
+	server := startServer(t, true, Options{})
+	// This connection shows that the listener is registered.
+	server.dial()
+	server.waitUntil(func() bool { return server.sessionCount.Load() == 1 })
+	var sendEnd time.Time
+	server.run(func() {
+		_, _ = io.WriteString(server.dial(), "GET /hold HTTP/1.1\r\nHost: a\r\n\r\n")
+		sendEnd = time.Now()
+	})
+	held := (<-server.held).(*stream)
+	require.True(t, held.start.Before(sendEnd))
 }

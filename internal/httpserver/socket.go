@@ -16,21 +16,21 @@ type configuredListener struct {
 	options SocketOptions
 }
 
-// wrapListener first tries the options on listener itself, so that an invalid one is reported at start. It closes
+// checkListener tries the options on listener itself, so that an invalid one is reported at start. It closes
 // listener if it fails.
-func (o SocketOptions) wrapListener(listener net.Listener) (net.Listener, error) {
-	if o.UnsentLimit < 0 || o.SendBufferSize < 0 {
-		err := fmt.Errorf("unsent limit is %d and send buffer size is %d, expected no negative value", o.UnsentLimit, o.SendBufferSize)
-		return nil, errors.Join(err, listener.Close())
+func (o SocketOptions) checkListener(listener net.Listener) (err error) {
+	switch socket, isSocket := listener.(*net.TCPListener); {
+	case o.UnsentLimit < 0 || o.SendBufferSize < 0:
+		err = fmt.Errorf("unsent limit is %d and send buffer size is %d, expected no negative value", o.UnsentLimit, o.SendBufferSize)
+	case !isSocket:
+		err = fmt.Errorf("listener has type %T, expected *net.TCPListener", listener)
+	default:
+		err = o.apply(socket)
 	}
-	socket, isSocket := listener.(*net.TCPListener)
-	if !isSocket {
-		return nil, errors.Join(fmt.Errorf("listener has type %T, expected *net.TCPListener", listener), listener.Close())
+	if err != nil {
+		return errors.Join(err, listener.Close())
 	}
-	if err := o.apply(socket); err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
-	return configuredListener{listener, o}, nil
+	return nil
 }
 
 func (l configuredListener) Accept() (net.Conn, error) {
@@ -52,6 +52,9 @@ func (o SocketOptions) apply(socket syscall.Conn) error {
 }
 
 func (o SocketOptions) applyToDescriptor(descriptor int) error {
+	if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1); err != nil {
+		return fmt.Errorf("set TCP_NODELAY: %w", err)
+	}
 	if o.UnsentLimit > 0 {
 		if err := unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, o.UnsentLimit); err != nil {
 			return fmt.Errorf("set TCP_NOTSENT_LOWAT to %d: %w", o.UnsentLimit, err)

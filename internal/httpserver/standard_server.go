@@ -70,10 +70,10 @@ func NewStandardServer(options Options) *StandardServer {
 
 // Serve implements Server.
 func (s *StandardServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
-	listener, err := s.options.Socket.wrapListener(listener)
-	if err != nil {
+	if err := s.options.Socket.checkListener(listener); err != nil {
 		return err
 	}
+	listener = configuredListener{listener, s.options.Socket}
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, prepareTLSConfig(tlsConfig))
 	}

@@ -11,8 +11,9 @@ import (
 type standardStream struct {
 	ctx context.Context
 	// changed signals that output has changed. The worker's mutex guards output.
-	changed chan struct{}
-	output  standardOutput
+	changed   chan struct{}
+	output    standardOutput
+	isBounded bool
 }
 
 type standardOutput struct {
@@ -66,6 +67,9 @@ func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWor
 		}
 		// A failed write cancels ctx, or is reported by net/http when this function returns.
 		if response != nil {
+			if s.isBounded {
+				writer.Header().Set(timingFieldName, formatTimingValue(time.Since(timingEpoch).Milliseconds()))
+			}
 			writeStandardHead(writer, response)
 			writeChunks(writer, response.body)
 		}
@@ -101,7 +105,7 @@ func writeChunks(writer http.ResponseWriter, chunks [][]byte) {
 	}
 }
 
-func (*standardStream) MarkBounded() {}
+func (s *standardStream) MarkBounded() { s.isBounded = true }
 
 func (s *standardStream) Respond(source ResponseSource, _ Priority) {
 	s.output.source = source

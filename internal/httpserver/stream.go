@@ -78,12 +78,15 @@ func (s *stream) hasPriority() bool { return s.priority > PriorityNormal }
 func (s *stream) hasOutput() bool { return s.source != nil || s.unsentSize > 0 || s.isEnded }
 
 func (s *stream) scheduleWrite() {
-	switch c := s.connection; {
-	case s.isRemoved:
-	case s.priority == PriorityUrgent:
-		c.scheduleUrgentWrite()
-	case !c.isParsing:
-		// A connection that is parsing writes afterwards.
+	c := s.connection
+	if s.isRemoved {
+		return
+	}
+	if s.hasPriority() {
+		c.worker.trackAnswer(s)
+	}
+	// A connection that is parsing writes afterwards.
+	if !c.isParsing {
 		c.conn.ScheduleWrite()
 	}
 }
