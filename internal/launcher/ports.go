@@ -27,12 +27,7 @@ var listenerNames = map[topology.Role][]string{
 	topology.RoleRouter:  {"http", "https", "peer"},
 }
 
-// Free ranges are drawn below Linux's ephemeral ports, which outgoing connections could take before a node binds.
-const (
-	minFreePort           = 22000
-	maxFreePort           = 31000
-	freeRangeAttemptCount = 20
-)
+const freeRangeAttemptCount = 20
 
 // raftPortsFile pins each control node's Raft port. etcd stores these addresses in its data, so they cannot follow
 // a change of the base port.
@@ -91,8 +86,9 @@ func assignFreeRange(nodes []*Node, pinnedPorts map[string]int) (raftPorts map[s
 	for _, node := range nodes {
 		portCount += len(listenerNames[node.Role])
 	}
+	candidates := selectCandidatePorts(readEphemeralPorts())
 	for range freeRangeAttemptCount {
-		basePort := minFreePort + rand.IntN(maxFreePort-minFreePort)
+		basePort := candidates.first + rand.IntN(max(1, candidates.getCount()-portCount))
 		if reservation, err = reservePorts(basePort, portCount); err != nil {
 			continue
 		}

@@ -52,3 +52,14 @@ func TestClustersThatHaveNotStartedShareNoPort(t *testing.T) {
 		}
 	}
 }
+
+func TestCandidatePortsAreNotEphemeral(t *testing.T) {
+	for ephemeral, expected := range map[portRange]portRange{
+		{32768, 60999}: {23768, 32767},
+		{16384, 65535}: {10000, 16383},
+		{1024, 60999}:  {61000, 65535},
+		{1024, 65535}:  {10000, 65535},
+	} {
+		assert.Equal(t, expected, selectCandidatePorts(ephemeral), "ephemeral ports %v", ephemeral)
+	}
+}
