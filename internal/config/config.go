@@ -16,6 +16,9 @@ import (
 // VariablePrefix starts the name of every environment variable that sets a flag.
 const VariablePrefix = "VASELKA_"
 
+// FileFlagName is the flag that names the YAML file. A file cannot include another one.
+const FileFlagName = "config"
+
 // ApplyEnvironment sets each flag that is still unset from its variable in environment, which has the form of
 // os.Environ. A variable for which isKnownFlag is false is an error: a misspelled one would silently have no effect.
 func ApplyEnvironment(flags *pflag.FlagSet, environment []string, isKnownFlag func(name string) bool) error {
@@ -84,7 +87,7 @@ func readDocument(path string) (*yaml.Node, error) {
 
 func applyValue(flags *pflag.FlagSet, name string, value *yaml.Node) error {
 	flag := flags.Lookup(name)
-	if flag == nil {
+	if flag == nil || name == FileFlagName || name == "help" {
 		return fmt.Errorf(`unknown key; "vaselka %s --help" lists the keys`, flags.Name())
 	}
 	if flag.Changed {
