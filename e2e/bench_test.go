@@ -3,8 +3,6 @@
 package e2e
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -17,19 +15,6 @@ import (
 	"vaselka/internal/lab/bench"
 	"vaselka/internal/launcher"
 )
-
-func writeBenchScenario(t *testing.T, text string) string {
-	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	return path
-}
-
-func readJSONFile[T any](t *testing.T, path string) (value T) {
-	text, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(text, &value))
-	return value
-}
 
 func TestBenchOnItsOwnCluster(t *testing.T) {
 	scenarioPath := writeBenchScenario(t, `
@@ -99,12 +84,9 @@ func TestEdgeBenchmarkDrivesEveryServer(t *testing.T) {
 	}
 	directory := t.TempDir()
 	benchmarkPath, reportPath := filepath.Join(directory, "edgebench"), filepath.Join(directory, "report.json")
-	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", benchmarkPath, "../cmd/edgebench").CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	output, err = exec.CommandContext(t.Context(), benchmarkPath, "trial", "--vaselka", executablePath, "--cluster-cores", "1",
-		"--viewers", "20", "--rounds", "1", "--window", "1s", "--protocols", "http2-tls", "--styles", "hinted",
-		"--report", reportPath).CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	runProgram(t, "go", "build", "-o", benchmarkPath, "../cmd/edgebench")
+	runProgram(t, benchmarkPath, "trial", "--vaselka", executablePath, "--cluster-cores", "1",
+		"--viewers", "20", "--rounds", "1", "--window", "1s", "--protocols", "http2-tls", "--styles", "hinted", "--report", reportPath)
 
 	outcomes := readJSONFile[[]map[string]any](t, reportPath)
 	require.Len(t, outcomes, 6)

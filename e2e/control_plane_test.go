@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -87,8 +86,7 @@ func TestChannelOperations(t *testing.T) {
 		expectEvent(admin.EventEnded, channel)
 	}
 
-	backupPath := filepath.Join(t.TempDir(), "backup.json")
-	require.NoError(t, os.WriteFile(backupPath, []byte(runChannelCommand(t, cluster, "backup")), 0o600))
+	backupPath := writeTemporaryFile(t, "backup.json", runChannelCommand(t, cluster, "backup"))
 	before := runChannelCommand(t, cluster, "show", "shop-end")
 	runChannelCommand(t, cluster, "delete", "shop-end")
 	assert.Contains(t, runChannelCommand(t, cluster, "restore", backupPath), "1 channels restored; 2 already existed")

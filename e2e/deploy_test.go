@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"runtime"
@@ -21,13 +20,6 @@ import (
 	"vaselka/internal/launcher"
 	"vaselka/internal/topology"
 )
-
-func runProgram(t *testing.T, name string, arguments ...string) string {
-	t.Helper()
-	output, err := exec.CommandContext(t.Context(), name, arguments...).CombinedOutput()
-	require.NoError(t, err, "%s", output)
-	return string(output)
-}
 
 func TestAlertRules(t *testing.T) {
 	t.Parallel()
@@ -49,9 +41,7 @@ func TestAlertRules(t *testing.T) {
 		exported.WriteString(metrics)
 	}
 	for _, path := range []string{rulesPath, "../docs/monitoring.md"} {
-		text, err := os.ReadFile(path)
-		require.NoError(t, err)
-		for _, name := range regexp.MustCompile(`\b(vaselka|etcd)_[a-z_]*[a-z]\b`).FindAllString(string(text), -1) {
+		for _, name := range regexp.MustCompile(`\b(vaselka|etcd)_[a-z_]*[a-z]\b`).FindAllString(readTextFile(t, path), -1) {
 			assert.True(t, strings.Contains(exported.String(), " "+strings.TrimSuffix(name, "_bucket")+" "), "%s names %s", path, name)
 		}
 	}

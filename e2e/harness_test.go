@@ -119,27 +119,6 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	}
 }
 
-// runVaselka runs a command that must succeed, and returns its standard output.
-func runVaselka(t *testing.T, arguments ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), executablePath, arguments...)
-	var errorOutput strings.Builder
-	command.Stderr = &errorOutput
-	output, err := command.Output()
-	require.NoError(t, err, "vaselka %s\n%s%s", strings.Join(arguments, " "), output, &errorOutput)
-	return string(output)
-}
-
-// runFailingVaselka runs a command that must fail, and returns its output.
-func runFailingVaselka(t *testing.T, arguments ...string) string {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	output, err := exec.CommandContext(ctx, executablePath, arguments...).CombinedOutput()
-	require.EqualError(t, err, "exit status 1", "vaselka %s\n%s", strings.Join(arguments, " "), output)
-	return string(output)
-}
-
 // fetchURL returns the status code and the body of a GET request.
 func fetchURL(t testing.TB, url string) (statusCode int, body string) {
 	t.Helper()

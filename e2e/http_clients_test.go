@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -72,17 +71,6 @@ func TestEdgeServerWithOtherClients(t *testing.T) {
 		require.NoError(t, page.Navigate(t.Context(), edge.TLSURL+"/healthz"))
 		require.Equal(t, "h2", evaluateScript[string](t, page, `performance.getEntriesByType("navigation")[0].nextHopProtocol`))
 	})
-}
-
-func runClient(t *testing.T, name string, arguments ...string) string {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), name, arguments...)
-	var errorOutput strings.Builder
-	command.Stderr = &errorOutput
-	output, err := command.Output()
-	require.NoError(t, err, "%s %v: %s", name, arguments, &errorOutput)
-	require.Empty(t, errorOutput.String(), "%s %v", name, arguments)
-	return string(output)
 }
 
 // getPreloadHint returns the next 480p part of channel "shop".

@@ -4,10 +4,7 @@ package e2e
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -121,9 +118,7 @@ func buildFaultyExecutable(t *testing.T) string {
 		for _, edit := range bug.edits {
 			path := filepath.Join(root, edit.path)
 			if sources[path] == "" {
-				original, err := os.ReadFile(path)
-				require.NoError(t, err)
-				sources[path] = string(original)
+				sources[path] = readTextFile(t, path)
 			}
 			require.Equal(t, 1, strings.Count(sources[path], edit.oldText), "occurrences of %q in %s", edit.oldText, edit.path)
 			newText := strings.ReplaceAll(edit.newText, "BUG", fmt.Sprintf("(injectedBug == %q)", bug.name))
@@ -135,18 +130,7 @@ func choose[T any](isBug bool, wrong, right T) T { if isBug { return wrong }; re
 `, filepath.Base(filepath.Dir(path)), bugVariable)
 		}
 	}
-
-	directory := t.TempDir()
-	replacements := map[string]string{}
-	for path, source := range sources {
-		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(source), 0o600))
-	}
-	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
-	require.NoError(t, err)
-	overlayPath, executable := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "vaselka")
-	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.Command("go", "build", "-overlay", overlayPath, "-o", executable, "vaselka/cmd/vaselka").CombinedOutput()
-	require.NoError(t, err, "%s", output)
+	executable := filepath.Join(t.TempDir(), "vaselka")
+	runProgram(t, "go", "build", "-overlay", writeOverlay(t, sources), "-o", executable, "vaselka/cmd/vaselka")
 	return executable
 }

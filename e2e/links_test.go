@@ -20,12 +20,6 @@ var (
 	punctuationPattern = regexp.MustCompile(`[^\w -]`)
 )
 
-func readPage(t *testing.T, path string) string {
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return string(data)
-}
-
 // listAnchors returns the fragment that GitHub gives each heading of a page.
 func listAnchors(page string) (anchors []string) {
 	for _, heading := range headingPattern.FindAllStringSubmatch(page, -1) {
@@ -38,7 +32,7 @@ func TestDocumentationLinksResolve(t *testing.T) {
 	paths, err := filepath.Glob("../*/*.md")
 	require.NoError(t, err)
 	for _, path := range append(paths, "../README.md") {
-		for _, match := range linkPattern.FindAllStringSubmatch(readPage(t, path), -1) {
+		for _, match := range linkPattern.FindAllStringSubmatch(readTextFile(t, path), -1) {
 			link, err := url.Parse(match[1])
 			require.NoError(t, err, path)
 			if link.IsAbs() {
@@ -49,7 +43,7 @@ func TestDocumentationLinksResolve(t *testing.T) {
 				target = filepath.Join(filepath.Dir(path), link.Path)
 			}
 			if _, err := os.Stat(target); assert.NoError(t, err, path) && link.Fragment != "" {
-				assert.Contains(t, listAnchors(readPage(t, target)), link.Fragment, "%s links to %s", path, link)
+				assert.Contains(t, listAnchors(readTextFile(t, target)), link.Fragment, "%s links to %s", path, link)
 			}
 		}
 	}

@@ -3,8 +3,6 @@
 package e2e
 
 import (
-	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -66,16 +64,9 @@ func TestSimulationDetectsRemovedRules(t *testing.T) {
 		t.Run(mutation.name, func(t *testing.T) {
 			path, err := filepath.Abs(filepath.Join("..", "internal", mutation.file))
 			require.NoError(t, err)
-			source, err := os.ReadFile(path)
-			require.NoError(t, err)
-			require.Equal(t, 1, strings.Count(string(source), mutation.original), "the mutation must match once")
-
-			mutatedPath, overlayPath := filepath.Join(t.TempDir(), "mutated.go"), filepath.Join(t.TempDir(), "overlay.json")
-			mutated := strings.Replace(string(source), mutation.original, mutation.replacement, 1)
-			require.NoError(t, os.WriteFile(mutatedPath, []byte(mutated), 0o600))
-			overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{path: mutatedPath}})
-			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+			source := readTextFile(t, path)
+			require.Equal(t, 1, strings.Count(source, mutation.original), "the mutation must match once")
+			overlayPath := writeOverlay(t, map[string]string{path: strings.Replace(source, mutation.original, mutation.replacement, 1)})
 
 			output, _ := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlayPath, "-vet=off",
 				"vaselka/internal/partlog/simulation", "-run", "TestSeeds", "-seeds", "20000").CombinedOutput()

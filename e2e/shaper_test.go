@@ -3,8 +3,6 @@
 package e2e
 
 import (
-	"encoding/json"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -14,19 +12,16 @@ import (
 )
 
 // runForReport runs simulate or bench, and returns its report.
-func runForReport(t *testing.T, arguments ...string) (result report.Report) {
+func runForReport(t *testing.T, arguments ...string) report.Report {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "report.json")
 	runVaselka(t, append(arguments, "--report", path)...)
-	data, err := os.ReadFile(path)
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(data, &result))
-	return result
+	return readJSONFile[report.Report](t, path)
 }
 
 func TestImportedAndGeneratedTracesAreSimulated(t *testing.T) {
-	traces, recording := t.TempDir(), filepath.Join(t.TempDir(), "tram.json")
-	require.NoError(t, os.WriteFile(recording, []byte(`[{"duration_ms": 60000, "bandwidth_kbps": 9000, "latency_ms": 40}]`), 0o644))
+	traces := t.TempDir()
+	recording := writeTemporaryFile(t, "tram.json", `[{"duration_ms": 60000, "bandwidth_kbps": 9000, "latency_ms": 40}]`)
 	runVaselka(t, "trace", "import", recording, "--window", "30s", "--output-dir", filepath.Join(traces, "city"))
 	runVaselka(t, "trace", "generate", traces, "--count", "2", "--duration", "30s")
 	require.Contains(t, runVaselka(t, "trace", "describe", traces), "synthetic-4g")
@@ -34,7 +29,7 @@ func TestImportedAndGeneratedTracesAreSimulated(t *testing.T) {
 	result := runForReport(t, "simulate", "--traces", traces)
 	require.Equal(t, 8, result.ViewerCount)
 	require.InDelta(t, 1, result.Sets["city"].DealReach, 0.01)
-	require.Contains(t, runFailingVaselka(t, "simulate", "--traces", traces, "--abr", "magic"), "hlsjs")
+	require.Contains(t, runFailingVaselka(t, "simulate", "--traces", traces, "--abr", "unknown"), "hlsjs")
 }
 
 // The link gives each viewer 1.5 Mbit/s, which is less than any viewer's own.
@@ -49,9 +44,7 @@ audiences: [{viewers: 10, ramp: 2s, link: venue}]
 `
 
 func TestPacketShaperAppliesRTTAndSharedCapacity(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "packet.yaml")
-	require.NoError(t, os.WriteFile(path, []byte(packetScenario), 0o644))
-	result := runForReport(t, "bench", path, "--workers", "1")
+	result := runForReport(t, "bench", writeBenchScenario(t, packetScenario), "--workers", "1")
 	require.Zero(t, result.NeverStartedCount)
 	require.GreaterOrEqual(t, result.StartupP50Seconds, 1.0, "two handshakes, two playlists and a part are five round trips")
 	link := result.Links[0]

@@ -42,11 +42,7 @@ func installMachine(t *testing.T, zone, address, addressPrefix, secretDirectory 
 		"10.0.", addressPrefix, "a1.example.com", address, "live.example.com", address, "listen: :", "listen: HOST:",
 		"/etc/vaselka/public/fullchain.pem", secretDirectory+"/public/server.crt",
 		"/etc/vaselka/public/privkey.pem", secretDirectory+"/public/server.key", "/etc/vaselka", secretDirectory)
-	readFile := func(name string) string {
-		data, err := os.ReadFile(filepath.Join("../deploy/config", name))
-		require.NoError(t, err)
-		return replacer.Replace(string(data))
-	}
+	readFile := func(name string) string { return replacer.Replace(readTextFile(t, "../deploy/config/"+name)) }
 	machine.environment = regexp.MustCompile(`(?m)^VASELKA_.*`).FindAllString(readFile("environment"), -1)
 	for role := range metricsPorts {
 		require.NoError(t, os.WriteFile(filepath.Join(machine.directory, role+".yaml"), []byte(readFile(role+".yaml")), 0o600))

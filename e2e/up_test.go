@@ -44,19 +44,9 @@ func startUp(t *testing.T, executable, workingDirectory string) *upRun {
 	startProcess(t, run.command)
 	t.Cleanup(func() { t.Log(run.readOutput()) })
 	waitUntil(t, "the URLs", func() bool { return strings.Contains(run.readOutput(), "cluster.json") })
-	data, err := os.ReadFile(filepath.Join(workingDirectory, "vaselka-data", "cluster.json"))
-	require.NoError(t, err)
-	require.NoError(t, json.Unmarshal(data, run))
+	description := readTextFile(t, filepath.Join(workingDirectory, "vaselka-data", "cluster.json"))
+	require.NoError(t, json.Unmarshal([]byte(description), run))
 	return run
-}
-
-// startProcess starts command, and kills it when the test ends.
-func startProcess(t *testing.T, command *exec.Cmd) {
-	require.NoError(t, command.Start())
-	t.Cleanup(func() {
-		_ = command.Process.Kill()
-		_ = command.Wait()
-	})
 }
 
 func (r *upRun) readOutput() string {

@@ -7,9 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"os/exec"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -29,18 +27,14 @@ import (
 // startVarnish runs the shipped configuration in front of edge, and returns its base URL.
 func startVarnish(t *testing.T, edge *launcher.Node) string {
 	t.Helper()
-	configuration, err := os.ReadFile("../deploy/varnish/vaselka.vcl")
-	require.NoError(t, err)
-	directory := t.TempDir()
-	configurationPath := filepath.Join(directory, "vaselka.vcl")
-	text := strings.Replace(string(configuration), "127.0.0.1:8440", edge.GetAddress("http"), 1)
-	require.NoError(t, os.WriteFile(configurationPath, []byte(text), 0o600))
+	configuration := strings.Replace(readTextFile(t, "../deploy/varnish/vaselka.vcl"), "127.0.0.1:8440", edge.GetAddress("http"), 1)
+	configurationPath := writeTemporaryFile(t, "vaselka.vcl", configuration)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	address := listener.Addr().String()
 	require.NoError(t, listener.Close())
 
-	command := exec.Command("varnishd", "-F", "-j", "none", "-T", "none", "-n", directory, "-f", configurationPath,
+	command := exec.Command("varnishd", "-F", "-j", "none", "-T", "none", "-n", t.TempDir(), "-f", configurationPath,
 		"-a", address, "-s", "malloc,64m", "-l", "4m", "-p", "rush_exponent=10000")
 	command.Stderr = t.Output()
 	require.NoError(t, command.Start())
@@ -91,8 +85,7 @@ func TestVarnishCoalescesViewersWithTokens(t *testing.T) {
 	t.Parallel()
 	const viewerCount = 100
 	key := strings.Repeat("k", token.MinKeySize)
-	keyPath := filepath.Join(t.TempDir(), "playback.keys")
-	require.NoError(t, os.WriteFile(keyPath, []byte(key), 0o600))
+	keyPath := writeTemporaryFile(t, "playback.keys", key)
 	keys, err := token.ParseKeys(key)
 	require.NoError(t, err)
 	cluster := startCluster(t, launcher.Config{})
