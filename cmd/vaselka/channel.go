@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"vaselka/internal/admin"
+	"vaselka/internal/config"
 )
 
 func newChannelCommand() *cobra.Command {
@@ -115,12 +115,12 @@ func newRestoreCommand(options *adminOptions) *cobra.Command {
 	return adminCall[admin.RestoreResult]{
 		use: "restore FILE", summary: "Create the channels of a backup that do not exist", arguments: cobra.ExactArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.RestoreResult, error) {
-			data, err := os.ReadFile(arguments[0])
+			text, err := config.ReadText(arguments[0])
 			if err != nil {
 				return admin.RestoreResult{}, err
 			}
 			var backup admin.Backup
-			if err := json.Unmarshal([]byte(strings.TrimPrefix(string(data), "\uFEFF")), &backup); err != nil {
+			if err := json.Unmarshal([]byte(text), &backup); err != nil {
 				return admin.RestoreResult{}, fmt.Errorf("%s is not a backup: %w", arguments[0], err)
 			}
 			return client.RestoreBackup(ctx, backup)

@@ -111,16 +111,3 @@ func applyValue(flags *pflag.FlagSet, name string, value *yaml.Node) error {
 
 func normalizeName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "-")) }
 
-// ReadSecret returns the content of a file without surrounding white space, and checks its length.
-func ReadSecret(path string) (string, error) {
-	const minLength = 16
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return "", err
-	}
-	secret := strings.TrimSpace(strings.TrimPrefix(string(data), "\uFEFF"))
-	if len(secret) < minLength {
-		return "", fmt.Errorf("the secret in %s has %d characters, expected at least %d", path, len(secret), minLength)
-	}
-	return secret, nil
-}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 )
 
 type settings struct {
@@ -79,9 +80,14 @@ func TestBadEnvironmentNamesTheVariable(t *testing.T) {
 }
 
 func TestReadSecret(t *testing.T) {
-	secret, err := ReadSecret(writeFile(t, "\uFEFF0123456789abcdef\r\n"))
+	const expected = "0123456789abcdef"
+	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expected + "\r\n")
 	require.NoError(t, err)
-	assert.Equal(t, "0123456789abcdef", secret)
+	for _, text := range []string{expected, "\uFEFF" + expected + "\r\n", utf16Text} {
+		secret, err := ReadSecret(writeFile(t, text))
+		require.NoError(t, err)
+		assert.Equal(t, expected, secret)
+	}
 	_, err = ReadSecret(writeFile(t, "\n"))
 	assert.ErrorContains(t, err, "has 0 characters, expected at least 16")
 }

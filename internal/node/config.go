@@ -109,6 +109,7 @@ func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err er
 	if c.dataDirectory == "" {
 		c.dataDirectory = filepath.Join("vaselka-data", c.name)
 	}
+	c.logFormat = strings.ToLower(c.logFormat)
 	c.url, c.tlsURL = strings.TrimSuffix(c.url, "/"), strings.TrimSuffix(c.tlsURL, "/")
 	problems := []error{
 		validateLabel("name", c.name), validateLabel("zone", c.zone), validateLabel("machine", c.machine),

@@ -2,10 +2,10 @@ package node
 
 import (
 	"fmt"
-	"os"
 
 	"github.com/spf13/pflag"
 
+	"vaselka/internal/config"
 	"vaselka/internal/edge"
 	"vaselka/internal/fanout"
 	"vaselka/internal/token"
@@ -57,9 +57,9 @@ func (f *playbackKeyFile) load() (keys *token.Keys, err error) {
 	if f.path == "" {
 		return nil, nil
 	}
-	data, err := os.ReadFile(f.path)
+	text, err := config.ReadText(f.path)
 	if err == nil {
-		keys, err = token.ParseKeys(string(data))
+		keys, err = token.ParseKeys(text)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("--playback-key-file %s: %w", f.path, err)

@@ -31,7 +31,7 @@ type Keys struct {
 // ParseKeys reads keys that are separated by white space, such as a file with one key per line.
 func ParseKeys(text string) (*Keys, error) {
 	keys := &Keys{}
-	for index, key := range strings.Fields(strings.TrimPrefix(text, "\ufeff")) {
+	for index, key := range strings.Fields(text) {
 		if len(key) < MinKeySize {
 			return nil, fmt.Errorf("playback key %d has %d bytes, expected at least %d", index+1, len(key), MinKeySize)
 		}

@@ -24,7 +24,7 @@ func parseKeys(t *testing.T, text string) *Keys {
 func TestRotatedKeysStillVerify(t *testing.T) {
 	token, err := parseKeys(t, oldKey).Sign("shoes", now.Add(time.Hour))
 	require.NoError(t, err)
-	expiry, err := parseKeys(t, "\ufeff"+newKey+"\r\n\r\n"+oldKey+"\r\n").Verify(token, "shoes", now)
+	expiry, err := parseKeys(t, newKey+"\r\n\r\n"+oldKey+"\r\n").Verify(token, "shoes", now)
 	require.NoError(t, err)
 	require.WithinDuration(t, now.Add(time.Hour), expiry, 0)
 }
