@@ -21,12 +21,14 @@ func newRecordCommand() *cobra.Command {
 	var playlistURLs []string
 	var storeDirectories map[string]string
 	var duration time.Duration
+	var isAfterPowerLoss bool
 	command := &cobra.Command{
 		Use:   "record HISTORY",
 		Short: "Record what minimal clients receive from a running cluster, and what its stores hold",
 		Long: `Add a file to the history directory HISTORY, for "vaselka check". The channels must be synthetic.
 
-To verify two copies, record every origin's files with --store, on the machine where each one runs.`,
+To verify two copies, record every origin's files with --store, on the machine where each one runs. To verify
+fdatasync too, run it with --after-power-loss whenever such a machine has lost power, before its origin starts.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			locations, err := parsePlaylistURLs(playlistURLs)
@@ -41,6 +43,9 @@ To verify two copies, record every origin's files with --store, on the machine w
 			if len(locations)+len(storeDirectories) == 0 {
 				return errors.New("nothing to record: give --url or --store")
 			}
+			if isAfterPowerLoss && len(locations) > 0 {
+				return errors.New("--after-power-loss excludes --url: it reads the files of --store once and exits")
+			}
 			recorder, err := history.NewRecorder(arguments[0], "record")
 			if err != nil {
 				return err
@@ -54,7 +59,11 @@ To verify two copies, record every origin's files with --store, on the machine w
 				})
 			}
 			for name, directory := range storeDirectories {
-				observers.Go(func() { storeaudit.New(name, directory, recorder).Run(ctx) })
+				if auditor := storeaudit.New(name, directory, recorder); isAfterPowerLoss {
+					auditor.ScanAfterPowerLoss()
+				} else {
+					observers.Go(func() { auditor.Run(ctx) })
+				}
 			}
 			observers.Wait()
 			return recorder.Close()
@@ -64,6 +73,7 @@ To verify two copies, record every origin's files with --store, on the machine w
 	flags.StringSliceVar(&playlistURLs, "url", nil, "multivariant playlist `URL,...`, with one client for each")
 	flags.StringToStringVar(&storeDirectories, "store", nil, "an origin's name and data directory, as `NAME=DIRECTORY,...`")
 	flags.DurationVar(&duration, "duration", time.Minute, "time to record")
+	flags.BoolVar(&isAfterPowerLoss, "after-power-loss", false, "record which records of --store have survived a power loss, and exit")
 	return command
 }
 

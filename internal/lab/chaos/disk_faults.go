@@ -77,10 +77,20 @@ func (j *injection) saveOldDisks(ctx context.Context) error {
 	})
 }
 
-// damageDisks gives the killed origins the fault's disk state.
+// damageDisks gives the killed origins the fault's disk state. Killed control nodes lose their disks too, if that
+// state is empty and they are a minority: etcd survives nothing more.
 func (j *injection) damageDisks() error {
+	if j.fault.Disk == "" || j.fault.Disk == scenario.DiskIntact {
+		return nil
+	}
+	controls := filterRole(j.nodes, topology.RoleControl)
+	if j.fault.Disk == scenario.DiskEmpty && 2*len(controls) < len(j.Cluster.ListNodes(topology.RoleControl)) {
+		if err := forEachNode(controls, func(node *launcher.Node) error { return clearDirectory(node.DataDirectory) }); err != nil {
+			return err
+		}
+	}
 	for _, node := range filterRole(j.nodes, topology.RoleOrigin) {
-		err := j.replaceFiles(node, func() error {
+		err := j.auditors[node.Name].DamageFiles(func() error {
 			switch j.fault.Disk {
 			case scenario.DiskEmpty:
 				return clearDirectory(node.DataDirectory)
@@ -97,14 +107,6 @@ func (j *injection) damageDisks() error {
 		}
 	}
 	return nil
-}
-
-// replaceFiles calls replace in step with the node's auditor, if it has one.
-func (j *injection) replaceFiles(node *launcher.Node, replace func() error) error {
-	if auditor := j.auditors[node.Name]; auditor != nil {
-		return auditor.ReplaceFiles(replace)
-	}
-	return replace()
 }
 
 // clearDirectory keeps the directory itself, which may be a mount point.

@@ -10,9 +10,12 @@ import (
 	"math/rand/v2"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/admin"
 	"vaselka/internal/lab/encoder"
@@ -58,6 +61,7 @@ type Injector struct {
 	Testbed
 	auditors    map[string]*storeaudit.Auditor
 	background  sync.WaitGroup
+	churn       *errgroup.Group
 	lastFaultID atomic.Int64
 
 	mutex sync.Mutex
@@ -87,7 +91,7 @@ func (i *Injector) ConfigureNode(node *launcher.NodeConfig) {
 		i.setupErr = identifyNode(node, number)
 	}
 	if needsDisks(i.scenario.Faults) && (node.Role == topology.RoleOrigin || node.Role == topology.RoleControl) && i.setupErr == nil {
-		i.disks[node.Name], i.setupErr = createDisk(node.DataDirectory, i.scenario.Channels.Count)
+		i.disks[node.Name], i.setupErr = createDisk(node.DataDirectory, i.scenario.Channels.Count+churnLaneCount)
 	}
 }
 
@@ -112,15 +116,17 @@ func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer i.background.Wait()
 	defer cancel()
+	i.churn, ctx = errgroup.WithContext(ctx)
 	if err := i.startObservers(ctx); err != nil {
 		return err
 	}
-	if err := i.runFaults(ctx); err != nil {
-		return err
+	err := i.runFaults(ctx)
+	if err == nil {
+		i.Logger.Info("all faults were injected")
+		<-ctx.Done()
 	}
-	i.Logger.Info("all faults were injected")
-	<-ctx.Done()
-	return nil
+	cancel()
+	return errors.Join(i.churn.Wait(), err)
 }
 
 // runFaults injects the faults in order, and lets the cluster recover after each.
@@ -133,9 +139,12 @@ func (i *Injector) runFaults(ctx context.Context) error {
 				return fmt.Errorf("the run ended before repetition %d of faults[%d]; raise the scenario's duration", repetition+1, index)
 			}
 			var err error
-			if fault.Action == scenario.ActionRandom {
+			switch fault.Action {
+			case scenario.ActionRandom:
 				err = i.runRandomFaults(ctx, fault.Duration, random)
-			} else {
+			case scenario.ActionChurn:
+				i.startChurn(ctx, fault, random)
+			default:
 				err = i.newInjection(fault, random, false).run(ctx, repetition)
 			}
 			if err == nil {
@@ -168,6 +177,7 @@ func (i *Injector) startObservers(ctx context.Context) error {
 		i.auditors[origin.Name] = auditor
 		i.background.Go(func() { auditor.Run(ctx) })
 	}
+	i.background.Go(func() { i.recordLevels(ctx) })
 	baseURLs := slices.Repeat([]string{i.Cluster.PlaybackURL}, roamingClientCount)
 	for _, edge := range i.Cluster.ListNodes(topology.RoleEdge) {
 		baseURLs = append(baseURLs, edge.URL)
@@ -211,6 +221,9 @@ func (i *Injector) checkChannels(ctx context.Context) error {
 	}
 	storeCount := min(fullStoreCount, len(i.auditors))
 	for _, channel := range channels {
+		if strings.HasPrefix(channel.Name, i.getChurnPrefix()) {
+			continue
+		}
 		if !channel.IsLive || len(channel.Stores) < storeCount || channel.Health.State == admin.HealthCluster {
 			return fmt.Errorf("channel %s has not recovered after %v: live %t, stores %v, health %v",
 				channel.Name, recoveryTimeout, channel.IsLive, channel.Stores, channel.Health)

@@ -66,11 +66,15 @@ func (j *injection) killNode(node *launcher.Node) error {
 	if err := node.Signal(syscall.SIGSTOP); err != nil {
 		return err
 	}
-	return j.replaceFiles(node, func() error {
+	cutPower := func() error {
 		err := disk.cutPower()
 		node.Kill()
 		return errors.Join(err, disk.remount())
-	})
+	}
+	if auditor := j.auditors[node.Name]; auditor != nil {
+		return auditor.CutPower(cutPower)
+	}
+	return cutPower()
 }
 
 // listRetrievals notes what each edge advertises, so that it can be fetched once origins have lost their memory.

@@ -64,7 +64,10 @@ type checker struct {
 	// playlists caches parsed playlists by text. Those in it have already been compared with their channel.
 	playlists map[string]*m3u8.Playlist
 	faults    faultLog
-	audits    auditCoverage
+	audits    map[string]*nodeAudit
+	levels    levelSamples
+	// absences holds the 404 answers whose cause is not yet decided.
+	absences  []*exchange
 	deadlines deadlineState
 	quality   qualitySamples
 }
@@ -86,7 +89,8 @@ func newChecker(options Options) *checker {
 		channels:  map[string]*channelState{},
 		viewers:   map[viewerKey]*viewerState{},
 		playlists: map[string]*m3u8.Playlist{},
-		audits:    auditCoverage{},
+		audits:    map[string]*nodeAudit{},
+		levels:    levelSamples{},
 		deadlines: deadlineState{delays: map[loopKey][]period{}},
 	}
 }
@@ -106,7 +110,9 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	case event.Copy != nil:
 		c.addCopy(source, event.Copy)
 	case event.Audit != nil:
-		c.audits.extend(event.Audit)
+		c.addAudit(source, event.Audit)
+	case event.Level != nil:
+		c.levels.add(event.Level, event.Time)
 	case event.Fault != nil:
 		c.faults.add(event.Fault, event.Time)
 	case event.DelayStart != 0:
@@ -116,6 +122,7 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	if c.now >= c.nextSweep {
 		c.nextSweep = c.now.Add(sweepInterval)
 		c.judgeLateAnswers(c.now.Add(-sweepInterval))
+		c.explainAbsences(c.now.Add(-sweepInterval))
 		c.retireViewers(c.now.Add(-viewerLifetime))
 	}
 }
@@ -129,8 +136,14 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 		Response: response, resource: resource, source: source,
 		channel: c.getChannel(resource.channelName), viewer: c.getViewer(source, response.Viewer),
 	}
+	if e.Status == http.StatusNotFound {
+		c.absences = append(c.absences, e)
+	}
+	if e.kind == kindMultivariant {
+		return
+	}
 	e.channel.lastRequestTime = c.now
-	e.channel.isProbed = e.channel.isProbed || e.viewer.Client == history.ClientMinimal
+	e.channel.isProbed = e.channel.isProbed || e.viewer.Client == history.ClientMinimal && !e.viewer.IsTransient
 	switch {
 	case e.kind == kindPlaylist:
 		c.handlePlaylistResponse(e)
@@ -202,6 +215,7 @@ func (c *checker) handleDisplay(source int, display *history.Display) {
 
 func (c *checker) finish() *Report {
 	c.judgeLateAnswers(endOfTime)
+	c.explainAbsences(endOfTime)
 	c.retireViewers(endOfTime)
 	for _, name := range slices.Sorted(maps.Keys(c.channels)) {
 		channel := c.channels[name]
@@ -212,6 +226,9 @@ func (c *checker) finish() *Report {
 	}
 	c.judgeQuality()
 	c.report.Faults = c.faults.summarize()
+	c.report.AuditedNodes = slices.Sorted(maps.Keys(c.audits))
+	c.report.listUncheckedClauses()
+	c.report.Levels = c.levels.summarize()
 	return &c.report
 }
 

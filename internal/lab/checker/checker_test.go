@@ -1,7 +1,9 @@
 package checker
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -26,6 +28,15 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"second copy missing":     {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Node = "origin-0" }},
 		"second copy late":        {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].AbsentTime = getPartTime(12).Add(millisecond) }},
 		"second copy other bytes": {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Checksums["240p"]++ }},
+		"second copy late, and found again by another process": {ruleTooFewCopies, func(f *fixture) {
+			again := *f.copies[12][1]
+			f.copies[12][1].AbsentTime, again.AbsentTime = getPartTime(12).Add(millisecond), 0
+			f.add(getPartTime(20), history.Event{Copy: &again})
+		}},
+		"second copy not synced": {ruleTooFewCopies, func(f *fixture) { f.addPowerLoss(12, 0) }},
+		"404 before the listing": {ruleFalseAbsence, func(f *fixture) {
+			f.addResponse(formatPartName("240p", 12), getPartTime(11)).Status = http.StatusNotFound
+		}},
 		"part changed": {ruleChangedBytes, func(f *fixture) {
 			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
 			response.Media = newMedia("240p", 12, 1)
@@ -110,9 +121,11 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 
 func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
-		"unchanged":        func(*fixture) {},
-		"marked loss":      func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
-		"part not fetched": func(f *fixture) { f.parts[14].Status = 0 },
+		"unchanged":                             func(*fixture) {},
+		"marked loss":                           func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
+		"part not fetched":                      func(f *fixture) { f.parts[14].Status = 0 },
+		"power loss after the sync":             func(f *fixture) { f.addPowerLoss(13, 0) },
+		"power loss of a disk that was emptied": func(f *fixture) { f.addPowerLoss(0, getPartTime(12).Add(30*millisecond)) },
 		"whole segment": func(f *fixture) {
 			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
 		},
@@ -174,6 +187,60 @@ func TestStateDoesNotGrowWithTheHistory(t *testing.T) {
 	require.NoError(t, report.Err())
 	require.Equal(t, partCount, report.AuditedPartCount)
 	require.InDelta(t, 1.5, report.Quality.MedianLatencySeconds, 0.001)
+}
+
+func TestVerdictNamesWhatWasNotChecked(t *testing.T) {
+	f := newFixture(30)
+	f.addResponse(formatPartName("240p", 12), getPartTime(20)).Media = newMedia("240p", 12, 1)
+	require.Equal(t, []string{"fdatasync"}, f.check().Promises[P1].Unchecked)
+
+	f.addPowerLoss(13, 0)
+	report := f.check()
+	require.Empty(t, report.Promises[P1].Unchecked)
+	require.Equal(t, 13, report.PowerLossPartCount)
+	require.NotContains(t, describeReport(t, report), "NOT CHECKED")
+
+	f.events = slices.DeleteFunc(f.events, func(event *history.Event) bool {
+		return event.Copy != nil || event.Audit != nil || event.Sent != nil
+	})
+	text := describeReport(t, f.check())
+	require.Contains(t, text, "no violation; NOT CHECKED: two copies, fdatasync\n")
+	require.Contains(t, text, "NOT CHECKED: that an encoder sent the frames\n")
+	require.Contains(t, text, "0 of 30 advertised parts")
+}
+
+func TestPartIsUnauditedWhileOneOriginIsNotScanned(t *testing.T) {
+	f := newFixture(30)
+	f.events = slices.DeleteFunc(f.events, func(event *history.Event) bool {
+		isOfNode := event.Copy != nil && event.Copy.Node == "origin-1" || event.Audit != nil && event.Audit.Node == "origin-1"
+		return isOfNode && event.Time >= getPartTime(20)
+	})
+	report := f.check()
+	require.NoError(t, report.Err())
+	require.Equal(t, []int{20, 10}, []int{report.AuditedPartCount, report.UnauditedPartCount})
+}
+
+func TestEveryNotFoundHasACause(t *testing.T) {
+	f := newFixture(90)
+	for name, number := range map[string]int{
+		fixtureTimeline + "/240p/102.5.m4s": 20, fixtureTimeline + "/240p/900.0.m4s": 20, formatPartName("240p", 1): 80, "index.m3u8": 20,
+	} {
+		f.addResponse(name, getPartTime(number)).Status = http.StatusNotFound
+	}
+	f.addResponse("240p.m3u8", getPartTime(-1)).Status = http.StatusNotFound
+	report := f.check()
+	require.NoError(t, report.Err())
+	require.ElementsMatch(t, []string{causeSegmentEnded, causeNeverListed, causeExpired, causeUnknown, causeNotLive},
+		slices.Collect(maps.Keys(report.NotFound)))
+}
+
+func TestLevelsAreAveragedPerPeriod(t *testing.T) {
+	f := new(fixture)
+	for minute := range 30 {
+		level := &history.Level{Node: "edge-1", Role: "edge", Values: map[string]float64{"open files": float64(minute)}}
+		f.add(fixtureStart.Add(time.Duration(minute)*time.Minute), history.Event{Level: level})
+	}
+	require.Equal(t, []LevelTrend{{"edge", "open files", []float64{4.5, 14.5, 24.5}}}, f.check().Levels)
 }
 
 func TestHistoryWithoutResponsesIsAnError(t *testing.T) {

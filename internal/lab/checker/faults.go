@@ -17,11 +17,18 @@ type faultEntry struct {
 }
 
 // faultLog lists faults in the order in which they started. An effect belongs to the latest fault before its end.
-type faultLog struct{ entries []*faultEntry }
+type faultLog struct {
+	entries []*faultEntry
+	// causes omits the background faults.
+	causes []*faultEntry
+}
 
 func (l *faultLog) add(fault *history.Fault, at history.Time) {
 	if !fault.IsEnd {
-		l.entries = append(l.entries, &faultEntry{Fault: fault, period: period{at, endOfTime}})
+		entry := &faultEntry{Fault: fault, period: period{at, endOfTime}}
+		if l.entries = append(l.entries, entry); !fault.IsBackground {
+			l.causes = append(l.causes, entry)
+		}
 		return
 	}
 	for _, entry := range slices.Backward(l.entries) {
@@ -34,7 +41,7 @@ func (l *faultLog) add(fault *history.Fault, at history.Time) {
 
 // findLatest returns the last fault that started by the given time, or nil.
 func (l *faultLog) findLatest(at history.Time) *faultEntry {
-	for _, entry := range slices.Backward(l.entries) {
+	for _, entry := range slices.Backward(l.causes) {
 		if entry.start <= at {
 			return entry
 		}

@@ -126,6 +126,18 @@ func (f *fixture) addFault(start, end history.Time, fault history.Fault) {
 	f.add(end, history.Event{Fault: &history.Fault{ID: fault.ID, IsEnd: true}})
 }
 
+// addPowerLoss adds a scan of origin-1 just after part 12, which finds the parts below survivorCount.
+func (f *fixture) addPowerLoss(survivorCount int, damageTime history.Time) {
+	scanTime := getPartTime(12).Add(100 * time.Millisecond)
+	for _, copies := range f.copies[:survivorCount] {
+		survivor := *copies[1]
+		survivor.PowerLossScanTime = scanTime
+		f.add(scanTime.Add(time.Millisecond), history.Event{Copy: &survivor})
+	}
+	audit := &history.Audit{Node: "origin-1", ScanTime: scanTime, IsAfterPowerLoss: true, DamageTime: damageTime}
+	f.add(scanTime.Add(time.Millisecond), history.Event{Audit: audit})
+}
+
 // partAfterLoss starts the fourth segment.
 const partAfterLoss = 15
 

@@ -41,7 +41,9 @@ type loopKey struct{ source, loop int }
 
 func (c *checker) checkBlockingAnswer(e *exchange) {
 	c.report.countCheck(P3)
-	if elapsed := e.EndTime.Sub(e.SendTime); !e.HasLinkDelay && elapsed > answerDeadline {
+	if e.HasLinkDelay {
+		c.report.UntimedAnswerCount++
+	} else if c.report.TimedAnswerCount++; e.EndTime.Sub(e.SendTime) > answerDeadline {
 		c.deadlines.lateAnswers = append(c.deadlines.lateAnswers, e)
 	}
 	switch e.Status {
@@ -70,6 +72,7 @@ func (c *checker) judgeLateAnswers(limit history.Time) {
 		}
 		request := period{e.SendTime.Add(-c.options.ClockTolerance), e.EndTime.Add(c.options.ClockTolerance)}
 		if c.faults.isUnreachable(e.Server, request) {
+			c.report.UnreachableAnswerCount++
 			return true
 		}
 		if elapsed, delay := e.EndTime.Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {

@@ -42,6 +42,9 @@ type continuityState struct {
 // checkContent judges one body by itself.
 func (c *checker) checkContent(e *exchange) {
 	c.report.countCheck(P4)
+	if c.report.RecomputedBodyCount++; len(e.channel.sentFrameCounts) == 0 {
+		c.report.UnknownSenderBodyCount++
+	}
 	if e.Media.Error != "" {
 		c.reportExchange(ruleWrongContent, e, "%s", e.Media.Error)
 		return

@@ -43,12 +43,11 @@ type Report struct {
 	EventCount     int                        `json:"event_count"`
 	ViolationCount int                        `json:"violation_count"`
 	Promises       map[Promise]*PromiseResult `json:"promises"`
-	// AuditedPartCount counts the advertised parts whose copies were looked up in the stores' files.
-	AuditedPartCount int `json:"audited_part_count"`
-	RetryLaterCount  int `json:"retry_later_count"`
-	// UndecidedAnswerCount counts the blocking requests that exceeded the deadline by no more than the time for which
-	// the client was not running.
-	UndecidedAnswerCount int `json:"undecided_answer_count"`
+	Coverage
+	RetryLaterCount int `json:"retry_later_count"`
+	// NotFound explains every 404, and is keyed by cause.
+	NotFound map[string]*Absence `json:"not_found,omitempty"`
+	Levels   []LevelTrend        `json:"levels,omitempty"`
 	// LostFrameCount counts the frames that are missing between two received parts of one encoder session.
 	LostFrameCount int           `json:"lost_frame_count"`
 	Quality        *Quality      `json:"quality,omitempty"`
@@ -60,6 +59,8 @@ type Report struct {
 // PromiseResult is the verdict on one promise. With a CheckCount of 0, the history has no evidence about it.
 type PromiseResult struct {
 	CheckCount int `json:"check_count"`
+	// Unchecked lists the clauses of the promise about which the history has no evidence.
+	Unchecked []string `json:"unchecked,omitempty"`
 	// ViolationCounts is keyed by rule.
 	ViolationCounts map[string]int `json:"violation_counts,omitempty"`
 	Examples        []Violation    `json:"examples,omitempty"`
@@ -128,7 +129,7 @@ func (r *FaultResult) add(entry *faultEntry) {
 }
 
 func newReport() Report {
-	report := Report{Promises: map[Promise]*PromiseResult{}}
+	report := Report{Promises: map[Promise]*PromiseResult{}, NotFound: map[string]*Absence{}}
 	for promise := range promiseTitles {
 		report.Promises[promise] = &PromiseResult{ViolationCounts: map[string]int{}}
 	}
@@ -164,15 +165,20 @@ func (r *Report) WriteText(output io.Writer) error {
 	promises := slices.Sorted(maps.Keys(r.Promises))
 	for _, promise := range promises {
 		result := r.Promises[promise]
-		fmt.Fprintf(table, "%s\t%s\t%d checks\t%s\n", promise, promiseTitles[promise], result.CheckCount, result.describeVerdict())
+		fmt.Fprintf(table, "%s\t%s\t%d checks\t%s\n", promise, promiseTitles[promise], result.CheckCount, r.describeVerdict(promise))
 	}
-	fmt.Fprintf(table, "\n%d events; %d parts looked up in store files; %d retry-later answers; %d answers undecided; %d frames lost\n",
-		r.EventCount, r.AuditedPartCount, r.RetryLaterCount, r.UndecidedAnswerCount, r.LostFrameCount)
+	fmt.Fprintln(table)
+	r.writeCoverage(table)
+	fmt.Fprintf(table, "\n%d events; %d retry-later answers; %d frames lost\n", r.EventCount, r.RetryLaterCount, r.LostFrameCount)
+	for _, cause := range slices.Sorted(maps.Keys(r.NotFound)) {
+		fmt.Fprintf(table, "404, %s: %d, first %s\n", cause, r.NotFound[cause].Count, r.NotFound[cause].Examples[0])
+	}
 	if r.Quality != nil {
 		fmt.Fprintf(table, "median of %d recorded viewers: latency %.2f s, stall ratio %.2f%%\n",
 			r.Quality.ViewerCount, r.Quality.MedianLatencySeconds, 100*r.Quality.MedianStallRatio)
 	}
 	r.writeFaults(table)
+	writeLevels(table, r.Levels)
 	for _, promise := range promises {
 		for _, example := range r.Promises[promise].Examples {
 			fmt.Fprintf(table, "\n%v %s %s: %s\n", example.Time, promise, example.Rule, example.Message)
@@ -184,16 +190,19 @@ func (r *Report) WriteText(output io.Writer) error {
 	return table.Flush()
 }
 
-func (r *PromiseResult) describeVerdict() string {
+func (r *Report) describeVerdict(promise Promise) string {
+	result := r.Promises[promise]
 	var counts []string
-	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
-		counts = append(counts, fmt.Sprintf("%s (%d)", rule, r.ViolationCounts[rule]))
+	for _, rule := range slices.Sorted(maps.Keys(result.ViolationCounts)) {
+		counts = append(counts, fmt.Sprintf("%s (%d)", rule, result.ViolationCounts[rule]))
 	}
 	switch {
 	case len(counts) > 0:
 		return "VIOLATED: " + strings.Join(counts, ", ")
-	case r.CheckCount == 0:
+	case result.CheckCount == 0:
 		return "not judged"
+	case len(result.Unchecked) > 0:
+		return "no violation; NOT CHECKED: " + strings.Join(result.Unchecked, ", ")
 	}
 	return "holds"
 }

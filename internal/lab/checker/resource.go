@@ -12,6 +12,7 @@ type resourceKind int
 
 const (
 	kindPlaylist resourceKind = iota
+	kindMultivariant
 	kindInit
 	kindSegment
 	kindPart
@@ -35,7 +36,7 @@ type resource struct {
 	hasPart bool
 }
 
-// parseResource reports false for a multivariant playlist, and for a path outside the scheme.
+// parseResource reports false for a path outside the scheme.
 func parseResource(target string) (resource, bool) {
 	path, query, _ := strings.Cut(target, "?")
 	_, path, _ = strings.Cut(path, "/live/")
@@ -46,6 +47,9 @@ func parseResource(target string) (resource, bool) {
 		result.channelName = channelName
 		return result, isValid
 	}
+	if rung == "index" {
+		return resource{kind: kindMultivariant, channelName: channelName}, true
+	}
 	result := resource{kind: kindPlaylist, channelName: channelName, rung: rung}
 	values, _ := url.ParseQuery(query) // A request with a malformed directive is not a blocking request.
 	var err error
@@ -53,7 +57,7 @@ func parseResource(target string) (resource, bool) {
 	result.isBlocking = err == nil
 	result.position.Part, err = strconv.Atoi(values.Get("_HLS_part"))
 	result.hasPart = err == nil
-	return result, rung != "index"
+	return result, true
 }
 
 // parseMediaName reads the last three elements of a path.

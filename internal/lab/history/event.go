@@ -46,6 +46,7 @@ type Event struct {
 	Copy     *Copy     `json:"copy,omitempty"`
 	Audit    *Audit    `json:"audit,omitempty"`
 	Fault    *Fault    `json:"fault,omitempty"`
+	Level    *Level    `json:"level,omitempty"`
 	// DelayStart is set if the recording process did not run from then until Time or, with DelayLoop, if that event
 	// loop was behind with its timers.
 	DelayStart Time `json:"delay_start,omitempty"`
@@ -133,6 +134,8 @@ type Viewer struct {
 	LeaveTime Time `json:"leave_time,omitempty"`
 	// IsShaped reports that a trace or a shared link limits the viewer.
 	IsShaped bool `json:"shaped,omitempty"`
+	// IsTransient reports that the viewer follows one short broadcast, so that the channel's silence is no outage.
+	IsTransient bool `json:"transient,omitempty"`
 	// IsQualityPromised reports that P5 covers the viewer: the default player, unshaped or on the reference traces.
 	IsQualityPromised bool `json:"quality_promised,omitempty"`
 }
@@ -155,12 +158,26 @@ type Copy struct {
 	Checksums map[string]uint32 `json:"checksums,omitempty"`
 	// AbsentTime is the latest time at which the files were known not to hold the record, or 0.
 	AbsentTime Time `json:"absent_time,omitempty"`
+	// PowerLossScanTime is the ScanTime of the Audit with IsAfterPowerLoss that found the record, or 0.
+	PowerLossScanTime Time `json:"power_loss_scan_time,omitempty"`
 }
 
 // Audit reports that every record which a node's files held at ScanTime has been reported as a Copy.
 type Audit struct {
 	Node     string `json:"node"`
 	ScanTime Time   `json:"scan_time"`
+	// IsAfterPowerLoss reports a scan of all files after the loss of the page cache, and before the node's restart.
+	IsAfterPowerLoss bool `json:"after_power_loss,omitempty"`
+	// DamageTime is the last time at which a fault emptied, replaced or corrupted the files, or 0.
+	DamageTime Time `json:"damage_time,omitempty"`
+}
+
+// Level is one sample of the resources that a node holds.
+type Level struct {
+	Node string `json:"node"`
+	Role string `json:"role"`
+	// Values is keyed by the name of a quantity, such as "open files".
+	Values map[string]float64 `json:"values"`
 }
 
 // Fault reports the start of a fault, or its end.
@@ -175,6 +192,8 @@ type Fault struct {
 	UnreachableServers []string `json:"unreachable_servers,omitempty"`
 	// DeletedChannel names a channel that does not exist during the fault.
 	DeletedChannel string `json:"deleted_channel,omitempty"`
+	// IsBackground reports that the fault concerns only DeletedChannel, and that no effect is attributed to it.
+	IsBackground bool `json:"background,omitempty"`
 	// MayDestroyMedia reports that the fault can destroy every copy of a part, which is more than P1 covers.
 	MayDestroyMedia bool   `json:"may_destroy_media,omitempty"`
 	Limits          Limits `json:"limits,omitzero"`

@@ -34,8 +34,10 @@ type Config struct {
 	// edge, even while the edge fails.
 	URL       *url.URL
 	UsesHTTP2 bool
-	Seed      uint64
-	Recorder  *history.Recorder
+	// IsTransient is history.Viewer.IsTransient.
+	IsTransient bool
+	Seed        uint64
+	Recorder    *history.Recorder
 }
 
 type client struct {
@@ -55,7 +57,7 @@ type client struct {
 // Run watches a channel and records every request until ctx ends. It outlasts errors and the end of a broadcast.
 func Run(ctx context.Context, config Config) {
 	c := &client{
-		fetcher: newFetcher(config.Recorder, config.UsesHTTP2), config: config,
+		fetcher: newFetcher(config.Recorder, config.UsesHTTP2, config.IsTransient), config: config,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), mediaURLs: make(chan *url.URL, maxQueuedURLCount),
 	}
 	defer c.transport.CloseIdleConnections()

@@ -32,12 +32,12 @@ type fetcher struct {
 	recorder  *history.Recorder
 }
 
-func newFetcher(recorder *history.Recorder, usesHTTP2 bool) *fetcher {
+func newFetcher(recorder *history.Recorder, usesHTTP2, isTransient bool) *fetcher {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(!usesHTTP2)
 	transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
 	f := &fetcher{viewerID: lastViewerID.Add(1), transport: transport, recorder: recorder}
-	recorder.Record(history.Event{Viewer: &history.Viewer{ID: f.viewerID, Client: history.ClientMinimal}})
+	recorder.Record(history.Event{Viewer: &history.Viewer{ID: f.viewerID, Client: history.ClientMinimal, IsTransient: isTransient}})
 	return f
 }
 

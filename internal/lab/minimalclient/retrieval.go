@@ -24,7 +24,7 @@ type Retrieval struct {
 
 // NewRetrieval notes the newest names that the media playlist at playlistURL advertises now.
 func NewRetrieval(ctx context.Context, playlistURL *url.URL, recorder *history.Recorder) *Retrieval {
-	retrieval := &Retrieval{fetcher: newFetcher(recorder, false), deadline: time.Now().Add(retrievalPeriod)}
+	retrieval := &Retrieval{fetcher: newFetcher(recorder, false, false), deadline: time.Now().Add(retrievalPeriod)}
 	defer retrieval.fetcher.transport.CloseIdleConnections()
 	playlist, isLoaded := retrieval.fetcher.fetchPlaylist(ctx, playlistURL, requestTimeout)
 	if !isLoaded {

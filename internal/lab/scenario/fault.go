@@ -21,7 +21,8 @@ const (
 	ActionBacklog   Action = "backlog"
 )
 
-// Faults of a channel's host, and ActionRandom, which draws from all other faults.
+// Faults of a channel's host; ActionChurn, which runs short broadcasts on other channels; and ActionRandom, which
+// draws from the faults of nodes and hosts.
 const (
 	ActionStallUplink     Action = "stall_uplink"
 	ActionResetConnection Action = "reset_connection"
@@ -30,6 +31,7 @@ const (
 	ActionStopRung        Action = "stop_rung"
 	ActionOmitKeyframe    Action = "omit_keyframe"
 	ActionRecreateChannel Action = "recreate_channel"
+	ActionChurn           Action = "churn"
 	ActionRandom          Action = "random"
 )
 
@@ -39,7 +41,7 @@ var (
 	}
 	otherActions = []Action{
 		ActionStallUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
-		ActionOmitKeyframe, ActionRecreateChannel, ActionRandom,
+		ActionOmitKeyframe, ActionRecreateChannel, ActionChurn, ActionRandom,
 	}
 )
 
@@ -118,8 +120,8 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	if fault.Action.HasTargets() {
 		v.require(len(fault.Targets) > 0, path+"targets", "empty", "a list such as [writer]")
 	}
-	if fault.Action == ActionRandom {
-		v.require(fault.Duration > 0, path+"duration", fault.Duration, "the time for which faults are drawn")
+	if fault.Action == ActionRandom || fault.Action == ActionChurn {
+		v.require(fault.Duration > 0, path+"duration", fault.Duration, "the time for which the action goes on")
 	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,

@@ -40,7 +40,7 @@ func TestAuditorReportsEachIntactRecordOnce(t *testing.T) {
 	auditor := New("origin-1", dataDirectory, recorder)
 
 	writeRecord(t, records, 0)
-	auditor.scanFiles()
+	auditor.scanFiles(false)
 	firstScanTime := auditor.lastScanTime
 	writeRecord(t, records, 1)
 	writeRecord(t, records, 2)
@@ -49,8 +49,8 @@ func TestAuditorReportsEachIntactRecordOnce(t *testing.T) {
 	data, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(paths[0], bytes.Replace(data, []byte("moof\x02"), []byte("moof\x03"), 1), 0))
-	auditor.scanFiles()
-	auditor.scanFiles()
+	auditor.scanFiles(false)
+	auditor.scanFiles(false)
 	require.NoError(t, recorder.Close())
 
 	var copies []history.Copy

@@ -1,0 +1,57 @@
+package checker
+
+import (
+	"fmt"
+	"io"
+)
+
+// Coverage says how much evidence the history has for each clause of P1, P3 and P4.
+type Coverage struct {
+	// AuditedPartCount counts the advertised parts whose copies were looked up in the files of AuditedNodes, and
+	// UnauditedPartCount the others.
+	AuditedPartCount   int      `json:"audited_part_count"`
+	UnauditedPartCount int      `json:"unaudited_part_count"`
+	AuditedNodes       []string `json:"audited_nodes,omitempty"`
+	// PowerLossPartCount counts the audited parts of which a copy counted only if it survived a power loss.
+	PowerLossPartCount int `json:"power_loss_part_count"`
+	// ComparedBodyCount counts the bodies that were compared with an earlier one of the same name.
+	ComparedBodyCount int `json:"compared_body_count"`
+
+	// TimedAnswerCount counts the blocking requests whose duration measures the server, and UntimedAnswerCount those
+	// behind a packet-level shaper.
+	TimedAnswerCount   int `json:"timed_answer_count"`
+	UntimedAnswerCount int `json:"untimed_answer_count"`
+	// UndecidedAnswerCount counts the timed requests that exceeded the deadline by no more than the time for which
+	// the client was not running, and UnreachableAnswerCount those that did so while a fault had stopped their edge.
+	UndecidedAnswerCount   int `json:"undecided_answer_count"`
+	UnreachableAnswerCount int `json:"unreachable_answer_count"`
+
+	// RecomputedBodyCount counts the bodies whose frames were recomputed, and UnknownSenderBodyCount those among them
+	// whose encoder was not recorded.
+	RecomputedBodyCount    int `json:"recomputed_body_count"`
+	UnknownSenderBodyCount int `json:"unknown_sender_body_count"`
+}
+
+func (r *Report) listUncheckedClauses() {
+	requireEvidence := func(promise Promise, clause string, evidenceCount int) {
+		if result := r.Promises[promise]; evidenceCount == 0 {
+			result.Unchecked = append(result.Unchecked, clause)
+		}
+	}
+	requireEvidence(P1, "two copies", r.AuditedPartCount)
+	requireEvidence(P1, "fdatasync", r.PowerLossPartCount)
+	requireEvidence(P1, "unchanging bytes", r.ComparedBodyCount)
+	requireEvidence(P3, "the 600 ms bound", r.TimedAnswerCount)
+	requireEvidence(P4, "that an encoder sent the frames", r.RecomputedBodyCount-r.UnknownSenderBodyCount)
+}
+
+func (c *Coverage) writeCoverage(table io.Writer) {
+	fmt.Fprintf(table, "two copies\t%d of %d advertised parts were looked up in the files of %d origins\n",
+		c.AuditedPartCount, c.AuditedPartCount+c.UnauditedPartCount, len(c.AuditedNodes))
+	fmt.Fprintf(table, "fdatasync\t%d parts were looked up again after a power loss\n", c.PowerLossPartCount)
+	fmt.Fprintf(table, "unchanging bytes\t%d bodies were compared with an earlier one\n", c.ComparedBodyCount)
+	fmt.Fprintf(table, "600 ms bound\t%d of %d blocking requests were timed; late but not judged: %d at a stopped edge, %d undecided\n",
+		c.TimedAnswerCount, c.TimedAnswerCount+c.UntimedAnswerCount, c.UnreachableAnswerCount, c.UndecidedAnswerCount)
+	fmt.Fprintf(table, "content\t%d bodies were recomputed, %d of them without their encoder's record\n",
+		c.RecomputedBodyCount, c.UnknownSenderBodyCount)
+}

@@ -1,0 +1,18 @@
+# etcd has no quorum while viewers join, a crowd arrives, and channels try to start and end.
+duration: 4m
+seed: 6150347
+protocol: http1
+channels: {count: 4}
+cluster: {origins: 4, relays: 2, edges: 3, routers: 2}
+history: {viewers: 120}
+audiences:
+  - {viewers: 100, ramp: 3s, mean_stay: 10s, mean_swipe_interval: 10s}
+  - {name: crowd, viewers: 150, channel: 4, start: 30s, ramp: 20s, end: 2m}
+faults:
+  - {action: churn, duration: 3m30s}
+  - {action: kill, targets: [control, control], duration: 50s}
+  - {action: pause, targets: [control, control], duration: 30s}
+  - {action: partition, targets: [control, control, control], duration: 30s}
+  - {action: kill, targets: [control, control, edge, relay], duration: 20s}
+  - {action: power_loss, targets: [control, control, control], duration: 3s, repeat: 2}
+  - {action: kill, targets: [control], disk: empty, repeat: 3}
