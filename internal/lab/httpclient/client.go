@@ -49,9 +49,12 @@ type Conn interface {
 	Send(path []byte, receiver Receiver)
 	// SendLater is like Send, but may leave the request unwritten until the next write or Flush.
 	SendLater(path []byte, receiver Receiver)
+	// Flush writes at once, unless the socket is full.
 	Flush()
 	// Cancel abandons a request, whose receiver gets no further call.
 	Cancel(receiver Receiver)
+	// CancelLater is to Cancel as SendLater is to Send.
+	CancelLater(receiver Receiver)
 	// PauseReading stops reading responses permanently, as a frozen application does.
 	PauseReading()
 	// Close resets the connection. Its handler and receivers get no further call.
@@ -65,6 +68,11 @@ type ConnHandler interface {
 	HandleReadable()
 	// HandleDisconnected is the last call. The receivers of outstanding requests get none.
 	HandleDisconnected(err error)
+}
+
+// ReadObserver is a ConnHandler that learns when the receivers have had all bytes of an HTTP/2 read. It may use the Conn.
+type ReadObserver interface {
+	HandleReadEnd()
 }
 
 // Receiver receives one response.

@@ -94,6 +94,8 @@ func (p *http1Pool) Flush() {}
 
 func (p *http1Pool) Cancel(receiver Receiver) { p.removeConn(p.findConn(receiver)) }
 
+func (p *http1Pool) CancelLater(receiver Receiver) { p.Cancel(receiver) }
+
 func (p *http1Pool) PauseReading() {
 	p.isReadingPaused = true
 	for _, conn := range p.conns {

@@ -38,6 +38,8 @@ type http2Conn struct {
 	target *Target
 	// handler is nil after Close.
 	handler ConnHandler
+	// observer is the handler, or nil.
+	observer ReadObserver
 	// failure is the reason for which this side reset the connection.
 	failure error
 
@@ -54,6 +56,7 @@ type http2Conn struct {
 
 func dialHTTP2(loop *eventloop.Loop, target *Target, handler ConnHandler) *http2Conn {
 	c := &http2Conn{target: target, handler: handler, nextStreamID: 1}
+	c.observer, _ = handler.(ReadObserver)
 	c.decoder = hpack.NewDecoder(initialHeaderTableSize, c.handleField)
 	c.decoder.SetMaxStringLength(maxHeaderSize)
 	c.dial(loop, target, c)
@@ -78,10 +81,14 @@ func appendSetting(buffer []byte, id http2.SettingID, value uint32) []byte {
 
 func (c *http2Conn) Send(path []byte, receiver Receiver) {
 	c.SendLater(path, receiver)
-	c.Flush()
+	c.conn.ScheduleUrgentWrite()
 }
 
-func (c *http2Conn) Flush() { c.conn.ScheduleUrgentWrite() }
+func (c *http2Conn) Flush() {
+	if !c.conn.IsBlocked() {
+		c.HandleWritable()
+	}
+}
 
 func (c *http2Conn) SendLater(path []byte, receiver Receiver) {
 	if c.hasGoneAway {
@@ -102,9 +109,14 @@ func (c *http2Conn) SendLater(path []byte, receiver Receiver) {
 }
 
 func (c *http2Conn) Cancel(receiver Receiver) {
+	c.CancelLater(receiver)
+	c.conn.ScheduleUrgentWrite()
+}
+
+func (c *http2Conn) CancelLater(receiver Receiver) {
 	index := slices.IndexFunc(c.streams, func(s stream) bool { return s.receiver == receiver })
 	if index >= 0 {
-		c.writeUint32Frame(http2.FrameRSTStream, c.streams[index].id, uint32(http2.ErrCodeCancel))
+		c.appendUint32Frame(http2.FrameRSTStream, c.streams[index].id, uint32(http2.ErrCodeCancel))
 		c.streams = slices.Delete(c.streams, index, index+1)
 	}
 }
@@ -138,7 +150,7 @@ func (c *http2Conn) HandleWritable() {
 
 func (c *http2Conn) writeFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
 	c.appendFrame(frameType, flags, streamID, payload)
-	c.Flush()
+	c.conn.ScheduleUrgentWrite()
 }
 
 func (c *http2Conn) appendFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
@@ -149,9 +161,14 @@ func (c *http2Conn) appendFrame(frameType http2.FrameType, flags http2.Flags, st
 }
 
 func (c *http2Conn) writeUint32Frame(frameType http2.FrameType, streamID, value uint32) {
+	c.appendUint32Frame(frameType, streamID, value)
+	c.conn.ScheduleUrgentWrite()
+}
+
+func (c *http2Conn) appendUint32Frame(frameType http2.FrameType, streamID, value uint32) {
 	var payload [4]byte
 	binary.BigEndian.PutUint32(payload[:], value)
-	c.writeFrame(frameType, 0, streamID, payload[:])
+	c.appendFrame(frameType, 0, streamID, payload[:])
 }
 
 func (c *http2Conn) findStream(id uint32) int {

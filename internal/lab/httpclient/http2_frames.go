@@ -39,6 +39,9 @@ func (c *http2Conn) HandleData(data []byte) int {
 			size = c.readFrame(input)
 		}
 		if size == 0 {
+			if c.observer != nil {
+				c.observer.HandleReadEnd()
+			}
 			return len(data) - len(input)
 		}
 		input = input[size:]

@@ -188,6 +188,10 @@ func (w *watcher) Close(id player.ConnectionID) {
 // catchUp has nothing to do, because RunUntil precedes every event.
 func (w *watcher) catchUp() {}
 
+func (w *watcher) finishEvent() {}
+
+func (w *watcher) cancel(conn httpclient.Conn, d *download) { conn.Cancel(d) }
+
 func (w *watcher) send(conn httpclient.Conn, d *download) { conn.Send(d.name, d) }
 
 func (w *watcher) HandleConnected(id player.ConnectionID) { w.player.HandleConnected(w.getTime(), id) }

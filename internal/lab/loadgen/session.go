@@ -27,9 +27,10 @@ type session struct {
 	// on a shared link, whose events must stay in order with those of the others.
 	scheduler shaper.Scheduler
 	wakeTimer shaper.Timer
-	// coalescesRequests is off for a recorded session, whose send times must be those of the socket.
-	coalescesRequests bool
-	coalescer         coalescer
+	leaveTime time.Duration
+	// runsAhead is off for a recorded session, whose send times must be those of the socket.
+	runsAhead bool
+	lookahead lookahead
 	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
 	// due at the origin after measurementStart.
 	measuresDelay    bool
@@ -51,7 +52,7 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	channel := w.config.Scenario.Channels.FormatName(planned.Channel)
 	s := &session{
 		worker: w, measuresDelay: config.Path.Trace == nil,
-		measurementStart: config.Join + startupTime,
+		measurementStart: config.Join + startupTime, leaveTime: config.Leave,
 	}
 	s.transport = transport{
 		network: &w.network, sink: s, url: config.Player.URL, aliases: w.config.PlaybackURLs,
@@ -64,7 +65,7 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 		s.transport.recording = w.startRecording(planned, config)
 		config.OnInterval = s.transport.recording.addInterval
 	}
-	s.coalescesRequests = config.IsModelled && config.Path.SharedLink == nil && s.transport.recording == nil
+	s.runsAhead = config.IsModelled && w.network.usesHTTP2 && config.Path.SharedLink == nil && s.transport.recording == nil
 	scheduler := &s.scheduler
 	if config.Path.SharedLink != nil {
 		scheduler = &w.scheduler
@@ -79,13 +80,16 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 func (s *session) catchUp() {
 	s.worker.selectSession(s)
 	s.scheduler.RunUntil(s.worker.now)
-	if s.coalescer.getFlushTime() <= s.worker.now {
-		s.coalescer.flush()
-	}
 }
 
-func (s *session) scheduleWake() {
-	wakeTime := s.coalescer.getFlushTime()
+func (s *session) finishEvent() { s.worker.selectSession(nil) }
+
+// suspend follows the last of the events that the session handles together.
+func (s *session) suspend() {
+	if s.runsAhead {
+		s.runAhead()
+	}
+	wakeTime := s.lookahead.getFlushTime()
 	if s.scheduler.GetNextTime() != shaper.Never {
 		wakeTime = min(wakeTime, s.GetNextActionTime())
 	}
@@ -93,13 +97,26 @@ func (s *session) scheduleWake() {
 }
 
 func (s *session) send(conn httpclient.Conn, d *download) {
-	d.sendTime = s.worker.now
-	s.coalescer.send(conn, d)
+	if d.sendTime = max(s.worker.now, s.scheduler.Now()); s.runsAhead {
+		s.lookahead.selectConn(conn, d.sendTime, s.lookahead.isHeld(&d.request))
+		conn.SendLater(d.name, d)
+	} else {
+		conn.Send(d.name, d)
+	}
+}
+
+func (s *session) cancel(conn httpclient.Conn, d *download) {
+	if s.runsAhead {
+		s.lookahead.selectConn(conn, s.scheduler.Now(), false)
+		conn.CancelLater(d)
+	} else {
+		conn.Cancel(d)
+	}
 }
 
 func (s *session) HandleEnd(id player.RequestID, document viewer.Document) {
-	if s.coalescesRequests && document.Playlist != nil {
-		s.coalescer.observePlaylist(document.Playlist, s.worker.now, s.worker.config.StartTime)
+	if s.runsAhead && document.Playlist != nil {
+		s.lookahead.observePlaylist(document.Playlist, s.worker.now, s.worker.config.StartTime)
 	}
 	s.Viewer.HandleEnd(id, document)
 }

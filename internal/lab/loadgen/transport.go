@@ -16,14 +16,17 @@ import (
 type sink interface {
 	// catchUp precedes the other calls of each socket event. It may call the transport.
 	catchUp()
+	// finishEvent follows the calls for one read. It may call the transport.
+	finishEvent()
 	HandleConnected(player.ConnectionID)
 	HandleDisconnected(player.ConnectionID)
 	HandleHeaders(id player.RequestID, status int)
 	HandleBody(id player.RequestID, byteCount int)
 	HandleEnd(player.RequestID, viewer.Document)
 	HandleFailure(player.RequestID)
-	// send writes a request, now or later.
+	// send and cancel write a request or its cancel, now or later.
 	send(conn httpclient.Conn, d *download)
+	cancel(conn httpclient.Conn, d *download)
 	// handlePart reports the end of a part, which is nil if the transport does not verify media.
 	handlePart(d *download, part *history.Media)
 }
@@ -94,6 +97,8 @@ func (t *transport) findTarget(server string) (*httpclient.Target, error) {
 
 func (c *connection) HandleReadable() { c.transport.sink.catchUp() }
 
+func (c *connection) HandleReadEnd() { c.transport.sink.finishEvent() }
+
 func (c *connection) HandleConnected() {
 	c.fallbackCount = 0
 	c.transport.sink.catchUp()
@@ -157,7 +162,7 @@ func (t *transport) Send(request player.Request) {
 func (t *transport) Cancel(id player.RequestID) {
 	if index := slices.IndexFunc(t.downloads, func(d *download) bool { return d.request.ID == id }); index >= 0 {
 		d := t.downloads[index]
-		d.connection.conn.Cancel(d)
+		t.sink.cancel(d.connection.conn, d)
 		d.abandon()
 	}
 }

@@ -18,7 +18,7 @@ type worker struct {
 	scheduler shaper.Scheduler
 	// now is the time since the start at which the loop last polled.
 	now time.Duration
-	// selected is the session that was used last, whose wake timer has yet to be set.
+	// selected is the session that was used last, and has yet to be suspended.
 	selected *session
 	result   *Result
 	// runsProbes marks the worker that has only probes.
@@ -64,6 +64,7 @@ func (w *worker) RunUntil(now time.Time) {
 		w.scheduler.RunUntil(dueTime)
 	}
 	w.scheduler.RunUntil(w.now)
+	w.selectSession(nil)
 	if w.now >= w.config.Scenario.Duration {
 		w.stop()
 	}
@@ -75,10 +76,10 @@ func (w *worker) GetTimeout(now time.Time) time.Duration {
 	return min(w.scheduler.GetNextTime(), w.config.Scenario.Duration) - now.Sub(w.config.StartTime)
 }
 
-// selectSession sets the wake timer of the previous session, once all the events that concern it have been handled.
+// selectSession suspends the previous session, once all the events that concern it have been handled.
 func (w *worker) selectSession(next *session) {
 	if w.selected != nil && w.selected != next {
-		w.selected.scheduleWake()
+		w.selected.suspend()
 	}
 	w.selected = next
 }

@@ -6,6 +6,7 @@
 package viewer
 
 import (
+	"slices"
 	"time"
 
 	"vaselka/internal/lab/report"
@@ -146,6 +147,11 @@ func (v *Viewer) GetNextActionTime() time.Duration {
 		actionTime = min(actionTime, c.model.GetNextRequestTime())
 	}
 	return actionTime
+}
+
+// IsConnecting reports that a connection is in its modelled or its real handshake.
+func (v *Viewer) IsConnecting() bool {
+	return slices.ContainsFunc(v.connections, func(c *connection) bool { return c.state < stateConnected })
 }
 
 func (v *Viewer) wakePlayer() {
