@@ -9,6 +9,13 @@ import (
 	"vaselka/internal/lab/viewer"
 )
 
+const (
+	// A worker with at least minTickedSlotCount slots wakes for timers only at multiples of timerTick. In a virtual
+	// machine, one sleep costs as much as a viewer's part.
+	timerTick          = 2 * time.Millisecond
+	minTickedSlotCount = 100
+)
+
 // worker runs a share of the slots on one event loop.
 type worker struct {
 	// number counts the workers from 1.
@@ -73,7 +80,11 @@ func (w *worker) RunUntil(now time.Time) {
 // GetTimeout implements eventloop.Schedule.
 func (w *worker) GetTimeout(now time.Time) time.Duration {
 	w.selectSession(nil)
-	return min(w.scheduler.GetNextTime(), w.config.Scenario.Duration) - now.Sub(w.config.StartTime)
+	dueTime := min(w.scheduler.GetNextTime(), w.config.Scenario.Duration)
+	if len(w.slots) >= minTickedSlotCount {
+		dueTime = (dueTime + timerTick - 1).Truncate(timerTick)
+	}
+	return dueTime - now.Sub(w.config.StartTime)
 }
 
 // selectSession suspends the previous session, once all the events that concern it have been handled.
