@@ -39,8 +39,12 @@ var injectedBugs = []injectedBug{{
 	fault:   "{action: pause, targets: [store, store], duration: 2s}",
 	promise: checker.P1, rule: "advertised before two copies",
 }, {
-	name:  "skip the sync",
-	edits: []sourceEdit{{"internal/store/sync_linux.go", "Sync() error {", "Sync() error { if BUG { return nil }"}},
+	name: "skip the sync",
+	edits: []sourceEdit{
+		{"internal/store/sync_linux.go", "Sync() error {", "Sync() error { if BUG { return nil }"},
+		// A loop device has no volatile cache, so only the page cache can lose an unsynced write.
+		{"internal/store/sync_linux.go", "enableDirectIO(file *os.File) {", "enableDirectIO(file *os.File) { if BUG { return }"},
+	},
 	fault: "{action: power_loss, targets: [all]}", needsRoot: true, duration: 18 * time.Second,
 	promise: checker.P1, rule: "advertised name not retrievable",
 }, {

@@ -18,16 +18,20 @@ type FileSystem interface {
 	Create(name string) (File, error)
 	// Open returns an existing file and its size.
 	Open(name string) (File, int64, error)
+	// Rename changes the name of a file, which may be open. The new name survives a power loss.
+	Rename(oldName, newName string) error
 	Remove(name string) error
+	// GetBlockSize returns the number of bytes of which each write's offset and size must be a multiple.
+	GetBlockSize() int
 }
 
-// File is an append-only file. ReadAt may run concurrently with the other methods.
+// File is an open file. ReadAt may run concurrently with the other methods.
 type File interface {
 	io.ReaderAt
 	io.Closer
-	// Append writes the concatenation of slices at the end of the file.
-	Append(slices [][]byte) error
-	// Sync returns once everything appended survives a power loss.
+	// WriteSlices writes the concatenation of slices at offset. The files of a FileSystem take one write at a time.
+	WriteSlices(slices [][]byte, offset int64) error
+	// Sync returns once everything written survives a power loss.
 	Sync() error
 	// Truncate removes the bytes from size on.
 	Truncate(size int64) error
@@ -35,7 +39,8 @@ type File interface {
 
 // Directory is a FileSystem on the operating system's disk.
 type Directory struct {
-	handle *os.File
+	handle      *os.File
+	writeBuffer alignedBuffer
 }
 
 // OpenDirectory creates the directory if necessary, and locks it against other processes until Close.
@@ -94,7 +99,7 @@ func (d *Directory) Create(name string) (File, error) {
 	if err := d.handle.Sync(); err != nil {
 		return nil, errors.Join(err, file.Close(), d.Remove(name))
 	}
-	return diskFile{file}, nil
+	return d.wrapFile(file), nil
 }
 
 // Open implements FileSystem.
@@ -107,35 +112,29 @@ func (d *Directory) Open(name string) (File, int64, error) {
 	if err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
-	return diskFile{file}, info.Size(), nil
+	return d.wrapFile(file), info.Size(), nil
 }
+
+// Rename implements FileSystem.
+func (d *Directory) Rename(oldName, newName string) error {
+	if err := os.Rename(d.getPath(oldName), d.getPath(newName)); err != nil {
+		return err
+	}
+	if err := d.handle.Sync(); err != nil {
+		return errors.Join(err, d.Remove(newName))
+	}
+	return nil
+}
+
+// GetBlockSize implements FileSystem.
+func (*Directory) GetBlockSize() int { return directBlockSize }
 
 // Remove implements FileSystem.
 func (d *Directory) Remove(name string) error { return os.Remove(d.getPath(name)) }
 
 func (d *Directory) getPath(name string) string { return filepath.Join(d.handle.Name(), name) }
 
-type diskFile struct {
-	*os.File
-}
-
-// Append uses writev, so that payloads go from their network buffers to the page cache with no copy in between.
-func (f diskFile) Append(slices [][]byte) error {
-	const maxVectorLength = 1024
-	for len(slices) > 0 {
-		size, err := unix.Writev(int(f.Fd()), slices[:min(len(slices), maxVectorLength)])
-		if errors.Is(err, unix.EINTR) {
-			continue
-		}
-		if err != nil {
-			return &os.PathError{Op: "writev", Path: f.Name(), Err: err}
-		}
-		for len(slices) > 0 && size >= len(slices[0]) {
-			size, slices = size-len(slices[0]), slices[1:]
-		}
-		if size > 0 {
-			slices[0] = slices[0][size:]
-		}
-	}
-	return nil
+func (d *Directory) wrapFile(file *os.File) diskFile {
+	enableDirectIO(file)
+	return diskFile{File: file, writeBuffer: &d.writeBuffer}
 }

@@ -1,4 +1,4 @@
-// Package store keeps the records of all of a node's channels in append-only, checksummed files.
+// Package store keeps the records of all of a node's channels in sequentially written, checksummed files.
 //
 // It starts no goroutine and reads no clock. Times are durations on any one monotonic clock.
 package store
@@ -21,6 +21,9 @@ const (
 	fileRetention = media.Retention + 4*time.Second
 	// recoveredRetention runs from Open. After a power loss, etcd and the other stores may need this long to return.
 	recoveredRetention = time.Minute
+	// spareRetention is how long an expired file waits to be recycled. Overwriting changes no file system metadata, so
+	// its sync needs no journal commit.
+	spareRetention = 2 * fileInterval
 )
 
 // ErrNotFound is returned by ReadRecord for a record that was never stored here, or has expired.
@@ -50,10 +53,14 @@ type location struct {
 
 type logFile struct {
 	File
-	name      string
-	size      int64
-	createdAt time.Duration
-	expiresAt time.Duration
+	name         string
+	checksumSeed uint32
+	// size is the end of the last entry, or of the file if Open has recovered it.
+	size int64
+	// allocatedSize is the size on the disk. It is 0 for a file that must not be written again.
+	allocatedSize int64
+	createdAt     time.Duration
+	expiresAt     time.Duration
 }
 
 // Store is the set of files in one directory. It is safe for concurrent use.
@@ -64,11 +71,12 @@ type Store struct {
 	// writeMutex is held during a write and its sync. It is taken before mutex.
 	writeMutex sync.Mutex
 	active     *logFile
+	// spares holds the expired files that startFile may recycle, oldest first.
+	spares []*logFile
 	// File numbers count the milliseconds that the store has been open, across restarts. The difference of two is
 	// thus a lower bound on the older file's age that needs no wall clock. nextNumber is the count at numberedAt.
-	nextNumber  uint64
-	numberedAt  time.Duration
-	batchNumber uint32
+	nextNumber uint64
+	numberedAt time.Duration
 
 	mutex     sync.Mutex
 	files     []*logFile
@@ -109,7 +117,7 @@ func (s *Store) recoverFile(name string, now time.Duration) error {
 	}
 	file := &logFile{File: handle, name: name, size: size, expiresAt: now + recoveredRetention}
 	s.files = append(s.files, file)
-	// A killed process leaves its last batch in the page cache, and a listed entry counts as a durable copy.
+	// A killed process leaves its last batch unsynced, and a listed entry counts as a durable copy.
 	locations, isDamaged, err := scanFile(file, file.Sync() == nil)
 	if isDamaged {
 		s.damagedFileCount++
@@ -133,15 +141,16 @@ func (s *Store) WriteBatch(entries []Entry, now time.Duration) error {
 	}
 	file, syncedSize := s.active, s.active.size
 	buffers, locations := s.encodeBatch(file, entries)
-	err := file.Append(buffers)
+	err := file.WriteSlices(buffers, syncedSize)
 	if err == nil {
 		err = file.Sync()
 	}
 	if err != nil {
-		s.active = nil
-		// The batch may stay in the page cache, where the next process would read it and sync it without an error.
+		s.active, file.allocatedSize = nil, 0
+		// Without direct I/O the batch may stay in the page cache, where the next process would read it.
 		return errors.Join(fmt.Errorf("store %d records: %w", len(entries), err), file.Truncate(syncedSize))
 	}
+	file.allocatedSize = max(file.allocatedSize, file.size)
 	s.addLocations(locations)
 	return nil
 }
@@ -151,27 +160,42 @@ func (s *Store) startFile(now time.Duration) error {
 	number := s.nextNumber + uint64(elapsed.Milliseconds())
 	name := formatFileName(number)
 	s.active, s.nextNumber, s.numberedAt = nil, number+1, s.numberedAt+elapsed+time.Millisecond
-	handle, err := s.fileSystem.Create(name)
+	file, err := s.allocateFile(name)
 	if err != nil {
 		return fmt.Errorf("create record file: %w", err)
 	}
-	s.active = &logFile{File: handle, name: name, createdAt: now, expiresAt: now + fileInterval + fileRetention}
+	file.name, file.createdAt, file.expiresAt = name, now, now+fileInterval+fileRetention
+	s.active = file
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files = append(s.files, s.active)
 	return nil
 }
 
-// encodeBatch returns the slices to append and the entries' locations, and advances the file's size.
+// allocateFile recycles the oldest spare under name, or creates a file if there is none.
+func (s *Store) allocateFile(name string) (*logFile, error) {
+	if len(s.spares) == 0 {
+		handle, err := s.fileSystem.Create(name)
+		return &logFile{File: handle}, err
+	}
+	spare := s.spares[0]
+	s.spares = slices.Delete(s.spares, 0, 1)
+	if err := s.fileSystem.Rename(spare.name, name); err != nil {
+		return nil, errors.Join(err, s.removeFile(spare))
+	}
+	return &logFile{File: spare.File, allocatedSize: spare.allocatedSize}, nil
+}
+
+// encodeBatch returns the slices to write and the entries' locations, and advances the file's size.
 func (s *Store) encodeBatch(file *logFile, entries []Entry) (buffers [][]byte, locations []location) {
 	buffers, locations = make([][]byte, 0, 2*len(entries)+1), make([]location, len(entries))
 	if file.size == 0 {
-		buffers = append(buffers, []byte(fileHeader))
-		file.size = int64(len(fileHeader))
+		header := encodeFileHeader()
+		buffers = append(buffers, header)
+		file.size, file.checksumSeed = int64(len(header)), computeChecksumSeed(file.name, header)
 	}
-	s.batchNumber++
 	for index, entry := range entries {
-		head, payload := encodeEntryHead(entry, s.batchNumber), entry.Record.Payload
+		head, payload := encodeEntryHead(file, entry, len(entries)-1-index, s.fileSystem.GetBlockSize()), entry.Record.Payload
 		buffers = append(buffers, head, payload)
 		entry.Record = &media.Record{Header: entry.Record.Header}
 		locations[index] = location{Entry: entry, file: file, payloadOffset: file.size + int64(len(head))}
@@ -229,27 +253,35 @@ func (l location) readRecord() (*media.Record, error) {
 	return record, nil
 }
 
-// RemoveExpiredFiles deletes the files whose retention has passed.
+// RemoveExpiredFiles forgets the files whose retention has passed, and deletes those that will not be recycled.
 func (s *Store) RemoveExpiredFiles(now time.Duration) error {
 	var errs []error
-	for _, file := range s.detachExpiredFiles(now) {
-		errs = append(errs, file.Close(), s.fileSystem.Remove(file.name))
+	for _, file := range s.detachUnusedFiles(now) {
+		errs = append(errs, s.removeFile(file))
 	}
 	return errors.Join(errs...)
 }
 
-func (s *Store) detachExpiredFiles(now time.Duration) (expired []*logFile) {
+func (s *Store) removeFile(file *logFile) error {
+	return errors.Join(file.Close(), s.fileSystem.Remove(file.name))
+}
+
+// detachUnusedFiles turns expired files into spares, and returns the spares that are of no use.
+func (s *Store) detachUnusedFiles(now time.Duration) (unused []*logFile) {
 	// The write lock keeps a write that hangs for longer than the retention from losing its file.
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
+	s.spares, unused = splitFiles(append(s.spares, s.detachExpiredFiles(now)...), func(file *logFile) bool {
+		// A file that was less than half full is deleted, so that disk use follows a falling load.
+		return file.allocatedSize == 0 || file.allocatedSize > 2*file.size || file.expiresAt+spareRetention <= now
+	})
+	return unused
+}
+
+func (s *Store) detachExpiredFiles(now time.Duration) (expired []*logFile) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.files = slices.DeleteFunc(s.files, func(file *logFile) bool {
-		if file.expiresAt <= now {
-			expired = append(expired, file)
-		}
-		return file.expiresAt <= now
-	})
+	s.files, expired = splitFiles(s.files, func(file *logFile) bool { return file.expiresAt <= now })
 	if len(expired) == 0 {
 		return nil
 	}
@@ -265,10 +297,20 @@ func (s *Store) detachExpiredFiles(now time.Duration) (expired []*logFile) {
 	return expired
 }
 
+// splitFiles removes the selected files from files, in place, and returns them separately.
+func splitFiles(files []*logFile, isSelected func(*logFile) bool) (remaining, selected []*logFile) {
+	for _, file := range files {
+		if isSelected(file) {
+			selected = append(selected, file)
+		}
+	}
+	return slices.DeleteFunc(files, isSelected), selected
+}
+
 // Close closes the files. No other call may be in progress or follow.
 func (s *Store) Close() error {
 	var errs []error
-	for _, file := range s.files {
+	for _, file := range slices.Concat(s.files, s.spares) {
 		errs = append(errs, file.Close())
 	}
 	return errors.Join(errs...)

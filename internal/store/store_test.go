@@ -69,7 +69,7 @@ func TestRecordsSurviveARestartOnDisk(t *testing.T) {
 	require.ErrorContains(t, err, "another process")
 
 	s := openStore(t, directory)
-	require.NoError(t, s.WriteBatch(buildEntries(0, 600), 0)) // One writev takes at most 1,024 slices.
+	require.NoError(t, s.WriteBatch(buildEntries(0, 600), 0))
 	require.NoError(t, s.WriteBatch(buildEntries(600, 601), 3*time.Second))
 	require.NoError(t, s.Close())
 
@@ -146,6 +146,76 @@ func TestExpiryKeepsTheWindowAndBoundsTheFiles(t *testing.T) {
 	require.NoError(t, s.WriteBatch(buildEntries(0, 1), time.Hour))
 }
 
+// writeUntilRecycling fills 11 files with two batches of two records each, and expires the first file.
+func writeUntilRecycling(t *testing.T, s *store.Store) (nextIndex uint64, now time.Duration) {
+	t.Helper()
+	for ; now < 22*time.Second; now, nextIndex = now+2*time.Second, nextIndex+4 {
+		require.NoError(t, s.WriteBatch(buildEntries(nextIndex, nextIndex+2), now))
+		require.NoError(t, s.WriteBatch(buildEntries(nextIndex+2, nextIndex+4), now))
+	}
+	require.NoError(t, s.RemoveExpiredFiles(now))
+	return nextIndex, now
+}
+
+func TestRecycledFileListsNoStaleEntry(t *testing.T) {
+	directory, err := store.OpenDirectory(t.TempDir())
+	require.NoError(t, err)
+	defer directory.Close()
+	for _, fileSystem := range []store.FileSystem{directory, storetest.NewFileSystem()} {
+		s := openStore(t, fileSystem)
+		index, now := writeUntilRecycling(t, s)
+		// This batch is as long as the stale first one, so an intact stale entry follows it.
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+2), now))
+		names, _ := fileSystem.ListNames()
+		require.Len(t, names, 11)
+		require.NotContains(t, names, firstFileName)
+		expected := listReadableIndexes(t, s)
+		require.Len(t, expected, 42)
+		require.NoError(t, s.Close())
+
+		s = openStore(t, fileSystem)
+		require.Len(t, s.ListEntries(key), len(expected))
+		require.Equal(t, expected, listReadableIndexes(t, s))
+		require.Zero(t, s.GetDamagedFileCount())
+		require.NoError(t, s.Close())
+	}
+}
+
+func TestPowerLossInARecycledFileListsNoStaleOrTornEntry(t *testing.T) {
+	for seed := range uint64(300) {
+		fileSystem := storetest.NewFileSystem()
+		s := openStore(t, fileSystem)
+		index, now := writeUntilRecycling(t, s)
+		fileSystem.IsSyncSkipped = true
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+2), now))
+		fileSystem.LosePower(rand.New(rand.NewPCG(seed, 0)))
+
+		s = openStore(t, fileSystem)
+		indexes := listReadableIndexes(t, s)
+		require.EqualValues(t, 4, indexes[0], "seed %d", seed)
+		require.GreaterOrEqual(t, len(indexes), 40, "seed %d", seed)
+		require.Len(t, s.ListEntries(key), len(indexes), "seed %d", seed)
+	}
+}
+
+func TestDiskUseFollowsAFallingLoad(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	s := openStore(t, fileSystem)
+	index, now := writeUntilRecycling(t, s)
+	largeSize := len(fileSystem.GetContent(firstFileName))
+	for ; now < 70*time.Second; now, index = now+2*time.Second, index+1 {
+		require.NoError(t, s.RemoveExpiredFiles(now))
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+1), now))
+	}
+	names, _ := fileSystem.ListNames()
+	for _, name := range names {
+		require.Less(t, len(fileSystem.GetContent(name)), largeSize/2)
+	}
+	require.NoError(t, s.RemoveExpiredFiles(time.Hour))
+	names, _ = fileSystem.ListNames()
+	require.Empty(t, names)
+}
+
 func TestRepeatedRestartsKeepTheWindowAndNoMore(t *testing.T) {
 	for runTime, expectedCount := range map[time.Duration]int{100 * time.Millisecond: 100, 2 * time.Second: 11} {
 		fileSystem := storetest.NewFileSystem()
@@ -162,7 +232,7 @@ func TestFileOfALaterVersionIsRefused(t *testing.T) {
 	fileSystem := storetest.NewFileSystem()
 	file, err := fileSystem.Create(firstFileName)
 	require.NoError(t, err)
-	require.NoError(t, file.Append([][]byte{[]byte("VSLKLOG\x02 other entries")}))
+	require.NoError(t, file.WriteSlices([][]byte{[]byte("VSLKLOG\x02 entries, another format")}, 0))
 	_, err = store.Open(fileSystem, 0)
 	require.ErrorIs(t, err, store.ErrUnknownVersion)
 }

@@ -13,3 +13,8 @@ func (f diskFile) Sync() error {
 	}
 	return nil
 }
+
+// enableDirectIO sets O_DIRECT. A file system that refuses it works through the page cache.
+func enableDirectIO(file *os.File) {
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+}

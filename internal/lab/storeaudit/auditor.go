@@ -125,15 +125,13 @@ func (a *Auditor) scanFile(path string, offset int64, report func(*history.Copy)
 		return offset
 	}
 	defer file.Close()
-	if offset == 0 {
-		var header [len(fileHeader)]byte
-		if _, err := file.ReadAt(header[:], 0); err != nil || string(header[:]) != fileHeader {
-			return 0
-		}
-		offset = int64(len(header))
+	checksumSeed, hasHeader := readChecksumSeed(file, filepath.Base(path))
+	if !hasHeader {
+		return offset
 	}
+	offset = max(offset, int64(len(fileHeader)+saltSize))
 	for {
-		stored, size := readEntry(file, offset, &a.buffer)
+		stored, size := readEntry(file, offset, checksumSeed, &a.buffer)
 		if stored == nil {
 			return offset
 		}

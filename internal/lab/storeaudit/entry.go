@@ -14,14 +14,23 @@ import (
 
 const (
 	fileHeader      = "VSLKLOG\x01"
+	saltSize        = 4
 	entryHeaderSize = 16
 	maxEntrySize    = 64 << 20
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
+// readChecksumSeed returns the initial value of the entry checksums in the file with the given base name.
+func readChecksumSeed(file io.ReaderAt, name string) (seed uint32, hasHeader bool) {
+	var header [len(fileHeader) + saltSize]byte
+	_, err := file.ReadAt(header[:], 0)
+	seed = crc32.Checksum(append([]byte(name), header[len(fileHeader):]...), castagnoliTable)
+	return seed, err == nil && string(header[:len(fileHeader)]) == fileHeader
+}
+
 // readEntry reads the entry at offset into buffer. It returns nil unless the entry is complete and intact.
-func readEntry(file io.ReaderAt, offset int64, buffer *[]byte) (stored *history.Copy, size int64) {
+func readEntry(file io.ReaderAt, offset int64, checksumSeed uint32, buffer *[]byte) (stored *history.Copy, size int64) {
 	var header [entryHeaderSize]byte
 	if _, err := file.ReadAt(header[:], offset); err != nil {
 		return nil, 0
@@ -36,7 +45,7 @@ func readEntry(file io.ReaderAt, offset int64, buffer *[]byte) (stored *history.
 		return nil, 0
 	}
 	descriptor, payload := (*buffer)[:descriptorSize], (*buffer)[descriptorSize:]
-	if crc32.Update(crc32.Checksum(header[4:], castagnoliTable), castagnoliTable, descriptor) != binary.LittleEndian.Uint32(header[:]) {
+	if crc32.Update(crc32.Update(checksumSeed, castagnoliTable, header[4:]), castagnoliTable, descriptor) != binary.LittleEndian.Uint32(header[:]) {
 		return nil, 0
 	}
 	return parseDescriptor(&fieldReader{remaining: descriptor}, payload), int64(entryHeaderSize + bodySize)

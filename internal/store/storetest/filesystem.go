@@ -12,11 +12,14 @@ import (
 	"vaselka/internal/store"
 )
 
+// blockSize is small, so that padding does not dominate a simulation.
+const blockSize = 32
+
 // FileSystem is a directory in memory. It is not safe for concurrent use.
 type FileSystem struct {
-	// IsFull makes an append write half of its bytes and fail.
+	// IsFull makes a write store half of its bytes and fail.
 	IsFull bool
-	// IsSyncFailing makes a sync fail. As on ext4, the unsynced bytes then stay readable but never reach the disk,
+	// IsSyncFailing makes a sync fail. As on ext4 without direct I/O, the unsynced bytes then stay readable but never reach the disk,
 	// and the next sync succeeds.
 	IsSyncFailing bool
 	// IsSyncSkipped makes a sync return without effect, which models a crash that happens before it completes.
@@ -27,10 +30,10 @@ type FileSystem struct {
 
 type file struct {
 	fileSystem *FileSystem
-	data       []byte
-	syncedSize int
-	// droppedStart and droppedEnd bound the bytes of a failed sync, which only the page cache holds.
-	droppedStart, droppedEnd int
+	// data is what reads return, and durableData is what the disk holds.
+	data, durableData []byte
+	// dirtyStart and dirtyEnd bound the bytes written since the last sync.
+	dirtyStart, dirtyEnd int
 }
 
 // NewFileSystem returns an empty directory.
@@ -58,6 +61,15 @@ func (f *FileSystem) Open(name string) (store.File, int64, error) {
 	return f.files[name], int64(len(f.files[name].data)), nil
 }
 
+// Rename implements store.FileSystem.
+func (f *FileSystem) Rename(oldName, newName string) error {
+	f.files[newName] = f.files[oldName]
+	return f.Remove(oldName)
+}
+
+// GetBlockSize implements store.FileSystem.
+func (*FileSystem) GetBlockSize() int { return blockSize }
+
 // Remove implements store.FileSystem.
 func (f *FileSystem) Remove(name string) error {
 	delete(f.files, name)
@@ -67,25 +79,29 @@ func (f *FileSystem) Remove(name string) error {
 // GetContent returns a file's bytes, which the caller may modify in place.
 func (f *FileSystem) GetContent(name string) []byte { return f.files[name].data }
 
-// LosePower keeps a random prefix of each file's unsynced bytes, and may leave a hole of zeros in it.
+// LosePower keeps a random prefix of each file's unsynced bytes, and may leave a range in it unwritten.
 func (f *FileSystem) LosePower(random *rand.Rand) {
 	for _, name := range f.sortNames() {
 		damaged := f.files[name]
-		clear(damaged.data[damaged.droppedStart:damaged.droppedEnd])
-		damaged.data = damaged.data[:damaged.syncedSize+random.IntN(len(damaged.data)-damaged.syncedSize+1)]
-		if tail := damaged.data[damaged.syncedSize:]; len(tail) > 0 && random.IntN(2) == 0 {
-			start := random.IntN(len(tail))
-			clear(tail[start : start+random.IntN(len(tail)-start+1)])
+		end := damaged.dirtyStart + random.IntN(damaged.dirtyEnd-damaged.dirtyStart+1)
+		holeStart, holeEnd := end, end
+		if end > damaged.dirtyStart && random.IntN(2) == 0 {
+			holeStart = damaged.dirtyStart + random.IntN(end-damaged.dirtyStart)
+			holeEnd = holeStart + random.IntN(end-holeStart+1)
 		}
-		damaged.syncedSize = len(damaged.data)
+		damaged.persistRange(damaged.dirtyStart, holeStart)
+		damaged.persistRange(holeEnd, end)
+		damaged.data, damaged.dirtyStart, damaged.dirtyEnd = bytes.Clone(damaged.durableData), 0, 0
 	}
 }
 
 // FlipBits inverts one random bit of each file.
 func (f *FileSystem) FlipBits(random *rand.Rand) {
 	for _, name := range f.sortNames() {
-		if data := f.files[name].data; len(data) > 0 {
-			data[random.IntN(len(data))] ^= 1 << random.IntN(8)
+		if damaged := f.files[name]; len(damaged.data) > 0 {
+			offset := random.IntN(len(damaged.data))
+			damaged.data[offset] ^= 1 << random.IntN(8)
+			damaged.persistRange(offset, offset+1)
 		}
 	}
 }
@@ -94,9 +110,8 @@ func (f *FileSystem) FlipBits(random *rand.Rand) {
 func (f *FileSystem) Clone() *FileSystem {
 	clone := NewFileSystem()
 	for name, original := range f.files {
-		data := bytes.Clone(original.data[:original.syncedSize])
-		clear(data[original.droppedStart:original.droppedEnd])
-		clone.files[name] = &file{fileSystem: clone, data: data, syncedSize: len(data)}
+		data := original.durableData
+		clone.files[name] = &file{fileSystem: clone, data: bytes.Clone(data), durableData: bytes.Clone(data)}
 	}
 	return clone
 }
@@ -109,34 +124,51 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	return size, nil
 }
 
-func (f *file) Append(slices [][]byte) error {
-	start := len(f.data)
-	for _, slice := range slices {
-		f.data = append(f.data, slice...)
+func (f *file) WriteSlices(slices [][]byte, offset int64) (err error) {
+	data, start := bytes.Join(slices, nil), int(offset)
+	if start%blockSize != 0 || len(data)%blockSize != 0 {
+		return syscall.EINVAL
 	}
 	if f.fileSystem.IsFull {
-		f.data = f.data[:(start+len(f.data))/2]
-		return syscall.ENOSPC
+		data, err = data[:len(data)/2], syscall.ENOSPC
 	}
-	return nil
+	f.data = writeAt(f.data, data, start)
+	if f.dirtyStart == f.dirtyEnd {
+		f.dirtyStart = start
+	}
+	f.dirtyEnd = start + len(data)
+	return err
 }
 
 func (f *file) Sync() error {
-	if f.fileSystem.IsSyncSkipped {
+	if f.fileSystem.IsSyncSkipped || f.dirtyStart == f.dirtyEnd {
 		return nil
 	}
-	start := f.syncedSize
-	f.syncedSize = len(f.data)
-	if f.fileSystem.IsSyncFailing && start < len(f.data) {
-		f.droppedStart, f.droppedEnd = start, len(f.data)
+	start, end := f.dirtyStart, f.dirtyEnd
+	f.dirtyStart, f.dirtyEnd = 0, 0
+	if f.fileSystem.IsSyncFailing {
+		f.persistRange(end, end)
 		return syscall.EIO
 	}
+	f.persistRange(start, end)
 	return nil
 }
 
+func (f *file) persistRange(start, end int) {
+	f.durableData = writeAt(f.durableData, f.data[start:end], start)
+}
+
+// writeAt copies source into destination at offset, and first extends destination with zeros if it is too short.
+func writeAt(destination, source []byte, offset int) []byte {
+	destination = append(destination, make([]byte, max(offset+len(source)-len(destination), 0))...)
+	copy(destination[offset:], source)
+	return destination
+}
+
 func (f *file) Truncate(size int64) error {
-	f.data, f.syncedSize = f.data[:size], min(f.syncedSize, int(size))
-	f.droppedStart, f.droppedEnd = min(f.droppedStart, int(size)), min(f.droppedEnd, int(size))
+	end := int(size)
+	f.data, f.durableData = f.data[:end], f.durableData[:min(len(f.durableData), end)]
+	f.dirtyStart, f.dirtyEnd = min(f.dirtyStart, end), min(f.dirtyEnd, end)
 	return nil
 }
 

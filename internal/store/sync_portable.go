@@ -1,0 +1,8 @@
+//go:build !linux
+
+package store
+
+import "os"
+
+// enableDirectIO does nothing: only Linux is supported in production.
+func enableDirectIO(*os.File) {}
