@@ -70,7 +70,7 @@ type Conn struct {
 // NewConn runs the message protocol on an established connection, which it then owns.
 func NewConn(socket net.Conn, options Options) *Conn {
 	conn := newPendingConn(options)
-	conn.establish(&transport{stream: socket, socket: socket})
+	conn.establish(newTransport(socket))
 	return conn
 }
 
@@ -173,6 +173,14 @@ func (c *Conn) SetMaxMessageSize(size int) { c.options.MaxMessageSize = size }
 // SetSilenceTimeout changes a nonzero Options.SilenceTimeout. Only the goroutine that calls Receive may call it, and
 // only after a message has arrived.
 func (c *Conn) SetSilenceTimeout(timeout time.Duration) { c.transport.silenceTimeout = timeout }
+
+// TakeLongestSilence returns the longest wait for a byte since the previous call. It has the conditions of
+// SetSilenceTimeout.
+func (c *Conn) TakeLongestSilence() time.Duration {
+	silence := c.transport.longestSilence
+	c.transport.longestSilence = 0
+	return silence
+}
 
 // QueuedBytes returns the number of bytes that are sent but not yet written to the socket.
 func (c *Conn) QueuedBytes() int {

@@ -67,7 +67,7 @@ func AcceptSockets(ctx context.Context, listener net.Listener, logger *slog.Logg
 			logger.Warn("accept failed", "address", listener.Addr(), "error", err)
 			time.Sleep(acceptRetryDelay)
 		default:
-			handlers.Go(func() { handle(ctx, socket) })
+			handlers.Go(func() { handle(ctx, wrapRawSocket(socket)) })
 		}
 	}
 }

@@ -125,6 +125,36 @@ func TestHeartbeatsPreventTheSilenceTimeout(t *testing.T) {
 	}
 }
 
+// stallingConn delays the result of a timed-out read, as a stall of the reading process does.
+type stallingConn struct {
+	net.Conn
+	stallDuration time.Duration
+}
+
+func (c stallingConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if err != nil {
+		time.Sleep(c.stallDuration)
+	}
+	return size, err
+}
+
+func TestStalledReaderDoesNotTimeOutOnUnreadData(t *testing.T) {
+	for stallDuration, expectedError := range map[time.Duration]error{0: os.ErrDeadlineExceeded, 200 * time.Millisecond: nil} {
+		synctest.Test(t, func(t *testing.T) {
+			local, remote := net.Pipe()
+			sender := wire.NewConn(local, wire.Options{})
+			defer sender.Close()
+			receiver := wire.NewConn(stallingConn{remote, stallDuration}, wire.Options{SilenceTimeout: 300 * time.Millisecond})
+			defer time.Sleep(time.Second) // The sender's timer fires, and its goroutines end.
+			defer receiver.Close()
+			time.AfterFunc(350*time.Millisecond, func() { _ = sender.Send(typeEcho) })
+			_, err := receiver.Receive()
+			assert.ErrorIs(t, err, expectedError)
+		})
+	}
+}
+
 func BenchmarkRecordRoundTrip(b *testing.B) {
 	config := pkitest.NewNodeConfig(b)
 	conn := wire.Connect(startEchoServer(b, config), "echo/1", config, wire.Options{})
