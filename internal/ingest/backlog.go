@@ -4,8 +4,6 @@ import (
 	"slices"
 	"sort"
 	"time"
-
-	"vaselka/internal/wire"
 )
 
 const (
@@ -17,6 +15,10 @@ const (
 	maxReplayAge = 4 * time.Second
 	// maxReplayAgeAfterLoss applies when frames are lost already, so that only the live edge matters.
 	maxReplayAgeAfterLoss = 1500 * time.Millisecond
+	// A replay sends replayBurst of media at once, and the rest at replaySpeed times real time. All channels of a lost
+	// machine or zone replay together, and each byte is sent on to two stores and to every subscriber.
+	replayBurst = time.Second
+	replaySpeed = 2
 )
 
 type queuedBatch struct {
@@ -33,6 +35,11 @@ type backlog struct {
 	nextEntry           uint64
 	size                int
 	discardedEntryCount int
+	// unsentEntry is the first entry that the current connection has not been sent.
+	unsentEntry uint64
+	// A replay that starts at replayStartTime sends the batches written up to burstEndTime at once. Both are zero if the
+	// connection is not paced.
+	replayStartTime, burstEndTime time.Time
 }
 
 func (b *backlog) add(batch Batch, writeTime time.Time) {
@@ -44,13 +51,20 @@ func (b *backlog) add(batch Batch, writeTime time.Time) {
 	b.batches, b.nextEntry, b.size = append(b.batches, queued), batch.getEndEntry(), b.size+queued.size
 }
 
-// send sends the batches from the given index on.
-func (b *backlog) send(conn *wire.Conn, startIndex int, now time.Time) {
-	for index := startIndex; index < len(b.batches); index++ {
-		queued := &b.batches[index]
-		queued.Age, queued.sendTime = now.Sub(queued.writeTime), now
-		_ = conn.Send(typeBatch, queued.marshal()...) // The receiving goroutine handles a failure.
+// takeDueBatches returns the unsent batches that the replay's pace allows, and marks them as sent. delay is the time
+// until the next one is due, or 0 if none remains.
+func (b *backlog) takeDueBatches(now time.Time) (due []queuedBatch, delay time.Duration) {
+	unsent := b.batches[b.countBatchesBefore(b.unsentEntry):]
+	for index := range unsent {
+		queued := &unsent[index]
+		if !b.replayStartTime.IsZero() {
+			if delay := queued.writeTime.Sub(b.burstEndTime)/replaySpeed - now.Sub(b.replayStartTime); delay > 0 {
+				return unsent[:index], delay
+			}
+		}
+		queued.Age, queued.sendTime, b.unsentEntry = now.Sub(queued.writeTime), now, queued.getEndEntry()
 	}
+	return unsent, 0
 }
 
 // release removes the batches whose entries all precede nextEntry, and returns the send time of the last one.
@@ -67,16 +81,20 @@ func (b *backlog) countBatchesBefore(entry uint64) int {
 	return sort.Search(len(b.batches), func(index int) bool { return b.batches[index].getEndEntry() > entry })
 }
 
-// prepareReplay removes the batches that a new connection must not carry or that were written before oldestTime. It
-// returns the index of the first batch that the writer lacks.
-func (b *backlog) prepareReplay(acceptance Acceptance, oldestTime time.Time) (startIndex int) {
+// prepareReplay removes the batches that a new connection must not carry or that are older than maxAge, and marks
+// those that the writer lacks as unsent.
+func (b *backlog) prepareReplay(acceptance Acceptance, maxAge time.Duration, now time.Time) {
 	if acceptance.IsResumed {
 		b.release(acceptance.NextEntry)
 	} else {
 		b.discardWhile(func(queued *queuedBatch) bool { return !queued.sendTime.IsZero() })
 	}
-	b.discardOlderThan(oldestTime)
-	return b.countBatchesBefore(acceptance.ResumeEntry)
+	b.discardOlderThan(now.Add(-maxAge))
+	b.unsentEntry, b.replayStartTime, b.burstEndTime = acceptance.ResumeEntry, time.Time{}, time.Time{}
+	// A writer that has marked a loss drops the late frames, and an adapter's first backlog delays the start of playback.
+	if index := b.countBatchesBefore(b.unsentEntry); index < len(b.batches) && acceptance.IsResumed && !acceptance.IsLossMarked {
+		b.replayStartTime, b.burstEndTime = now, b.batches[index].writeTime.Add(replayBurst)
+	}
 }
 
 func (b *backlog) isOverLimit(now time.Time) bool {

@@ -55,6 +55,11 @@ func (c *connector) run(ctx context.Context) error {
 		case errors.Is(err, ErrClosed):
 			return err
 		case reason == ReasonUnavailable:
+		case reason == ReasonPending:
+			// Another origin would start a competing takeover, and add to the load that makes this one slow.
+			if c.retry.recordPendingTakeover() {
+				c.nextAddress.Store(new(address))
+			}
 		case reason == ReasonBusy && c.busySince.IsZero():
 			c.busySince = time.Now()
 		case reason != ReasonBusy || time.Since(c.busySince) > busyTimeout:
@@ -169,7 +174,7 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 		_ = tcpSocket.SetLinger(0)
 	}
 	if c.config.TLSConfig != nil {
-		socket = tls.Client(socket, getClientTLSConfig(c.config.TLSConfig, address))
+		socket = wire.NewTLSClient(socket, getClientTLSConfig(c.config.TLSConfig, address))
 	}
 	// The write runs the TLS handshake, which a paused origin does not answer.
 	defer time.AfterFunc(options.SilenceTimeout, func() { _ = socket.Close() }).Stop()
@@ -224,6 +229,7 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 		acknowledgement, err := unmarshalAcknowledgement(message.Body)
 		if err == nil {
 			c.retry.recordCommitDelay(c.publisher.handleAcknowledgement(acknowledgement))
+			c.retry.recordSilence(conn.TakeLongestSilence())
 			conn.SetSilenceTimeout(c.retry.getSilenceTimeout())
 		}
 		return err

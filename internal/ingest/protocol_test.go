@@ -88,10 +88,45 @@ func TestReplaySkipsWhatIsTooOldAndWhatTheWriterHolds(t *testing.T) {
 		queue.add(Batch{Frames: make([]media.Frame, 1)}, now.Add(-time.Duration(age)*time.Second))
 	}
 	require.True(t, queue.isOverLimit(now))
-	startIndex := queue.prepareReplay(Acceptance{IsResumed: true, NextEntry: 2, ResumeEntry: 8}, now.Add(-maxReplayAge))
+	queue.prepareReplay(Acceptance{IsResumed: true, NextEntry: 2, ResumeEntry: 8}, maxReplayAge, now)
 	require.Len(t, queue.batches, 4)
 	require.Equal(t, 4, queue.discardedEntryCount)
-	require.EqualValues(t, 8, queue.batches[startIndex].FirstEntry)
+	due, _ := queue.takeDueBatches(now)
+	require.EqualValues(t, 8, due[0].FirstEntry)
+}
+
+func TestReplayIsPacedAfterItsBurst(t *testing.T) {
+	const batchInterval, batchCount = 100 * time.Millisecond, 40
+	now := time.Now()
+	var queue backlog
+	for index := range batchCount {
+		queue.add(Batch{Frames: make([]media.Frame, 1)}, now.Add(time.Duration(index-batchCount)*batchInterval))
+	}
+	queue.prepareReplay(Acceptance{IsResumed: true}, maxReplayAge, now)
+	due, delay := queue.takeDueBatches(now)
+	require.Len(t, due, 11)
+	require.Equal(t, batchInterval/replaySpeed, delay)
+	due, _ = queue.takeDueBatches(now.Add(time.Second))
+	require.Len(t, due, 20)
+	due, delay = queue.takeDueBatches(now.Add(2 * time.Second))
+	require.Len(t, due, 9)
+	require.Zero(t, delay)
+
+	queue.prepareReplay(Acceptance{IsResumed: true, IsLossMarked: true}, maxReplayAge, now)
+	due, _ = queue.takeDueBatches(now)
+	require.Len(t, due, batchCount)
+}
+
+func TestRepeatedLongSilencesRaiseTheSilenceTimeout(t *testing.T) {
+	var retry retryPolicy
+	retry.recordSilence(290 * time.Millisecond)
+	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	retry.recordSilence(250 * time.Millisecond)
+	require.Equal(t, 500*time.Millisecond, retry.getSilenceTimeout())
+	for range silenceSampleCount {
+		retry.recordSilence(writerHeartbeatInterval)
+	}
+	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
 }
 
 func recordCommitDelays(retry *retryPolicy, delay, duration time.Duration) {

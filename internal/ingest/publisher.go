@@ -58,6 +58,8 @@ type PublisherStatistics struct {
 // acknowledged, and moves to another origin when its connection fails. Its methods are safe for concurrent use.
 type Publisher struct {
 	config PublisherConfig
+	// ctx ends with the session, and its cause is the Publisher's error.
+	ctx    context.Context
 	cancel context.CancelCauseFunc
 	// firstAcceptance is closed when a writer first accepts the session.
 	firstAcceptance chan struct{}
@@ -69,8 +71,11 @@ type Publisher struct {
 	conn *wire.Conn
 	// finishBody is the body of the finish message, once Close or End has been called.
 	finishBody []byte
-	statistics PublisherStatistics
-	err        error
+	// isFinishSent reports that conn has been sent the finish message.
+	isFinishSent bool
+	// replayTimer is set while batches wait for the replay's pace.
+	replayTimer *time.Timer
+	statistics  PublisherStatistics
 }
 
 // NewPublisher starts a session. It does not wait for a connection; see WaitUntilAccepted.
@@ -84,13 +89,12 @@ func NewPublisher(config PublisherConfig) (*Publisher, error) {
 	config.SessionID = cmp.Or(config.SessionID, rand.Uint64()|1)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)).With("channel", config.Channel)
 	ctx, cancel := context.WithCancelCause(context.Background())
-	publisher := &Publisher{config: config, cancel: cancel, firstAcceptance: make(chan struct{}), done: make(chan struct{})}
+	publisher := &Publisher{config: config, ctx: ctx, cancel: cancel, firstAcceptance: make(chan struct{}), done: make(chan struct{})}
 	go func() {
-		err := (&connector{publisher: publisher, config: &publisher.config}).run(ctx)
+		cancel((&connector{publisher: publisher, config: &publisher.config}).run(ctx))
 		publisher.mutex.Lock()
-		publisher.err, publisher.backlog.batches = err, nil
+		publisher.backlog.batches = nil
 		publisher.mutex.Unlock()
-		cancel(err)
 		close(publisher.done)
 	}()
 	return publisher, nil
@@ -142,8 +146,8 @@ func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.err != nil || p.finishBody != nil {
-		return cmp.Or(p.err, ErrClosed)
+	if p.ctx.Err() != nil || p.finishBody != nil {
+		return cmp.Or(p.Err(), ErrClosed)
 	}
 	now := time.Now()
 	p.backlog.add(batch, writeTime)
@@ -154,10 +158,35 @@ func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
 		if p.conn != nil {
 			p.conn.Close()
 		}
-	} else if p.conn != nil {
-		p.backlog.send(p.conn, len(p.backlog.batches)-1, now)
+	} else {
+		p.sendUnsent()
 	}
 	return nil
+}
+
+// sendUnsent sends the batches that are due, and after the last one the finish message. The caller holds the mutex.
+// The receiving goroutine handles a failure, and the next connection sends the messages again.
+func (p *Publisher) sendUnsent() {
+	if p.conn == nil || p.replayTimer != nil {
+		return
+	}
+	due, delay := p.backlog.takeDueBatches(time.Now())
+	for index := range due {
+		_ = p.conn.Send(typeBatch, due[index].marshal()...)
+	}
+	if delay > 0 {
+		p.replayTimer = time.AfterFunc(delay, p.continueReplay)
+	} else if p.finishBody != nil && !p.isFinishSent {
+		p.isFinishSent = true
+		_ = p.conn.Send(typeFinish, p.finishBody)
+	}
+}
+
+func (p *Publisher) continueReplay() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.replayTimer = nil
+	p.sendUnsent()
 }
 
 // Close waits until every entry is committed or dropped, and disconnects. The channel lists gaps until another
@@ -177,7 +206,7 @@ func (p *Publisher) finish(ctx context.Context, scope string) error {
 	p.mutex.Lock()
 	if p.finishBody == nil {
 		p.finishBody = []byte(scope)
-		p.sendFinish()
+		p.sendUnsent()
 	}
 	p.mutex.Unlock()
 	select {
@@ -198,12 +227,6 @@ func (p *Publisher) isFinishing() bool {
 	return p.finishBody != nil && p.statistics.ConnectionCount > 0
 }
 
-func (p *Publisher) sendFinish() {
-	if p.conn != nil && p.finishBody != nil {
-		_ = p.conn.Send(typeFinish, p.finishBody) // The next connection sends it again.
-	}
-}
-
 // Abort disconnects at once, as a crashed encoder would.
 func (p *Publisher) Abort() {
 	p.cancel(ErrClosed)
@@ -214,11 +237,7 @@ func (p *Publisher) Abort() {
 func (p *Publisher) Done() <-chan struct{} { return p.done }
 
 // Err returns nil while the session lasts, and then ErrClosed or a *Refusal.
-func (p *Publisher) Err() error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.err
-}
+func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 
 // GetStatistics returns the current counters.
 func (p *Publisher) GetStatistics() PublisherStatistics {
@@ -233,11 +252,9 @@ func (p *Publisher) GetStatistics() PublisherStatistics {
 func (p *Publisher) attachConnection(conn *wire.Conn, address string, acceptance Acceptance, replayAge time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	startIndex := p.backlog.prepareReplay(acceptance, now.Add(-replayAge))
-	p.conn, p.statistics.Address = conn, address
-	p.backlog.send(conn, startIndex, now)
-	p.sendFinish()
+	p.backlog.prepareReplay(acceptance, replayAge, time.Now())
+	p.conn, p.statistics.Address, p.isFinishSent = conn, address, false
+	p.sendUnsent()
 	if p.statistics.ConnectionCount++; p.statistics.ConnectionCount == 1 {
 		close(p.firstAcceptance)
 	}
@@ -247,6 +264,9 @@ func (p *Publisher) detachConnection() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.conn, p.statistics.Address = nil, ""
+	if p.replayTimer != nil && p.replayTimer.Stop() {
+		p.replayTimer = nil
+	}
 }
 
 // handleAcknowledgement returns the time since the newest acknowledged batch was sent, or 0 if there is none.

@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +56,31 @@ func TestPublisherLeavesASilentOrigin(t *testing.T) {
 	origin.accept(ingest.Acceptance{})
 	require.NoError(t, publisher.WaitUntilAccepted(t.Context()))
 	require.Equal(t, origin.address, publisher.GetStatistics().Address)
+}
+
+func TestPublisherWaitsForAPendingTakeoverAtTheSameOrigin(t *testing.T) {
+	slow, next := startOrigin(t), startOrigin(t)
+	startPublisher(t, ingest.PublisherConfig{Addresses: []string{slow.address, next.address}})
+	for range 4 {
+		receive(t, slow.encoders).Refuse(ingest.NewRefusal(ingest.ReasonPending, "the takeover continues"))
+	}
+	require.EqualValues(t, 5, receive(t, next.encoders).Hello.Attempt)
+}
+
+func TestFinishFollowsAPacedReplay(t *testing.T) {
+	t.Parallel()
+	origin := startOrigin(t)
+	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{origin.address}})
+	writeFrames(t, publisher, 0)
+	first := origin.accept(ingest.Acceptance{})
+	time.Sleep(1200 * time.Millisecond)
+	writeFrames(t, publisher, 1)
+	go func() { _ = publisher.Close(t.Context()) }()
+	first.Refuse(unavailable)
+
+	conn := origin.accept(ingest.Acceptance{IsResumed: true})
+	requireFrames(t, conn, 0, 1)
+	require.True(t, receiveInput(t, conn).IsFinish)
 }
 
 func TestFinishIsRepeatedAfterAReconnect(t *testing.T) {

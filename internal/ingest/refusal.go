@@ -11,9 +11,11 @@ import (
 type Reason string
 
 // The reasons for which an origin refuses or stops a session. A Publisher tries again after ReasonUnavailable, and
-// for a short time after ReasonBusy. The others are final.
+// for a short time after ReasonBusy. ReasonPending means that the origin's takeover is slow but continues, so a
+// Publisher asks the same origin again. The others are final.
 const (
 	ReasonUnavailable    Reason = "unavailable"
+	ReasonPending        Reason = "pending"
 	ReasonBusy           Reason = "busy"
 	ReasonUnknownChannel Reason = "unknown_channel"
 	ReasonUnauthorized   Reason = "unauthorized"

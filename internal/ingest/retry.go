@@ -14,6 +14,10 @@ const (
 	// The round-trip time is the least of delaySampleCount commit delays. They span more than the loss timeout, so the
 	// burst after one stall or pause does not raise it.
 	delaySampleCount = 10
+	// The silence timeout is at least silenceMargin times the second longest of the silences before silenceSampleCount
+	// acknowledgements, about 5 s. It thus rises before congestion causes a timeout, and one pause does not raise it.
+	silenceMargin      = 2
+	silenceSampleCount = 25
 	// A false timeout is a repeated one within falseTimeoutMemory acknowledgements, about 5 s, of the previous one.
 	falseTimeoutMemory = 25
 	// raisedTimeoutDecay is applied with each acknowledgement, so that a raised timeout is halved in about 7 s.
@@ -30,6 +34,9 @@ const (
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 320 * time.Millisecond
 
+	// maxPendingCount is how many consecutive attempts wait for one origin's takeover.
+	maxPendingCount = 4
+
 	// Accepted connections that keep failing within minStableDuration mean overload. Each of them can cost a takeover
 	// and a replay, so they back off further than failed attempts do.
 	minStableDuration = 4 * time.Second
@@ -43,21 +50,41 @@ const (
 type retryPolicy struct {
 	// recentDelays holds the times from sending a part's last frame to its acknowledgement, newest last.
 	recentDelays []time.Duration
+	// recentSilences holds the longest silence before each acknowledgement, newest last.
+	recentSilences []time.Duration
 	// raisedTimeout is the silence timeout that repeated false timeouts have set.
 	raisedTimeout time.Duration
 	// falseTimeoutCountdown is above 0 while the last false timeout is recent.
 	falseTimeoutCountdown int
 	// failureCount counts the attempts since the last accepted connection.
 	failureCount int
+	// pendingCount counts those that ended with ReasonPending.
+	pendingCount int
 	// unstableCount counts the consecutive accepted connections that ended within minStableDuration.
 	unstableCount int
 }
 
 // recordCommitDelay records the time from sending a part's last frame to its acknowledgement.
 func (r *retryPolicy) recordCommitDelay(delay time.Duration) {
-	r.recentDelays = append(r.recentDelays[max(len(r.recentDelays)+1-delaySampleCount, 0):], delay)
+	r.recentDelays = appendSample(r.recentDelays, delay, delaySampleCount)
 	r.raisedTimeout = time.Duration(float64(r.raisedTimeout) * raisedTimeoutDecay)
 	r.falseTimeoutCountdown = max(r.falseTimeoutCountdown-1, 0)
+}
+
+// recordSilence records the longest time without a byte from the writer since its previous acknowledgement.
+func (r *retryPolicy) recordSilence(silence time.Duration) {
+	r.recentSilences = appendSample(r.recentSilences, silence, silenceSampleCount)
+}
+
+// appendSample appends sample, and drops the oldest samples beyond maxCount.
+func appendSample(samples []time.Duration, sample time.Duration, maxCount int) []time.Duration {
+	return append(samples[max(len(samples)+1-maxCount, 0):], sample)
+}
+
+// recordPendingTakeover reports whether the next attempt goes to the same origin.
+func (r *retryPolicy) recordPendingTakeover() (isSameOrigin bool) {
+	r.pendingCount++
+	return r.pendingCount%maxPendingCount != 0
 }
 
 // recordFalseTimeout records that a silent writer has turned out to be alive. Only a repetition doubles the silence
@@ -71,7 +98,7 @@ func (r *retryPolicy) recordFalseTimeout() {
 
 // recordConnection records the end of an accepted connection.
 func (r *retryPolicy) recordConnection(duration time.Duration) {
-	r.failureCount = 0
+	r.failureCount, r.pendingCount = 0, 0
 	if r.unstableCount++; duration >= minStableDuration {
 		r.unstableCount = 0
 	}
@@ -80,7 +107,11 @@ func (r *retryPolicy) recordConnection(duration time.Duration) {
 func (r *retryPolicy) isOverloaded() bool { return r.unstableCount >= immediateAttemptCount }
 
 func (r *retryPolicy) getSilenceTimeout() time.Duration {
-	timeout := max(minSilenceTimeout, r.raisedTimeout)
+	var longest, secondLongest time.Duration
+	for _, silence := range r.recentSilences {
+		longest, secondLongest = max(longest, silence), max(secondLongest, min(longest, silence))
+	}
+	timeout := max(minSilenceTimeout, r.raisedTimeout, silenceMargin*secondLongest)
 	if len(r.recentDelays) == delaySampleCount {
 		timeout = max(timeout, silenceFactor*slices.Min(r.recentDelays))
 	}
