@@ -76,6 +76,9 @@ func getEventMask(required interest) uint32 {
 func (p *poller) wait(timeout time.Duration) (pollResult, error) {
 	count, err := p.readKernelEvents(timeout)
 	if errors.Is(err, unix.EINTR) {
+		count, err = p.readKernelEvents(0)
+	}
+	if errors.Is(err, unix.EINTR) {
 		return pollResult{isInterrupted: true}, nil
 	}
 	if err != nil {
@@ -97,13 +100,11 @@ func (p *poller) wait(timeout time.Duration) (pollResult, error) {
 	return result, nil
 }
 
+// readKernelEvents keeps its Go processor while it blocks, for the same reason as sleep.
 func (p *poller) readKernelEvents(timeout time.Duration) (int, error) {
-	if timeout > 0 {
-		return unix.EpollWait(p.epollDescriptor, p.kernelEvents, roundUpToMilliseconds(timeout))
-	}
-	// This call does not block, so it bypasses the Go scheduler.
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-		uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.kernelEvents[0])), uintptr(len(p.kernelEvents)), 0, 0, 0)
+		uintptr(p.epollDescriptor), uintptr(unsafe.Pointer(&p.kernelEvents[0])), uintptr(len(p.kernelEvents)),
+		uintptr(roundUpToMilliseconds(timeout)), 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
