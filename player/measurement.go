@@ -69,7 +69,7 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 		DueTime:            max(earliestArrival+p.sendClock.serverDelay, transfer.requestTime+p.roundTrip.minimum).Seconds(),
 		PreviousEndTime:    p.arrivals.lastCompletionTime.Seconds(),
 		PathLag:            min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(),
-		PlaylistLag:        p.roundTrip.lastLag.Seconds(),
+		PlaylistLag:        p.roundTrip.lastLinkLag.Seconds(),
 		Lag:                (now - earliestArrival).Seconds(),
 		ByteCount:          float64(transfer.byteCount),
 		FirstReadByteCount: float64(transfer.firstReadByteCount),
@@ -85,8 +85,9 @@ func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.
 // roundTripEstimator tracks the round-trip time. A held request does not measure it, so the current value is
 // inferred from the lag of playlists.
 type roundTripEstimator struct {
-	minimum          time.Duration
-	meanLag, lastLag time.Duration
+	minimum time.Duration
+	// meanLag and lastLag include the server delay, because requests wait at a busy edge too. lastLinkLag does not.
+	meanLag, lastLag, lastLinkLag time.Duration
 }
 
 // addResponseTime records the time from a request to its first byte, which is at least one round trip.
@@ -96,9 +97,9 @@ func (r *roundTripEstimator) addResponseTime(elapsed time.Duration) {
 	}
 }
 
-func (r *roundTripEstimator) addLag(lag time.Duration) {
+func (r *roundTripEstimator) addLag(lag, linkLag time.Duration) {
 	const maxLag = 250 * time.Millisecond // A longer one is an outage or a queue.
-	r.lastLag = lag
+	r.lastLag, r.lastLinkLag = lag, linkLag
 	r.meanLag += (min(lag, maxLag) - r.meanLag) / 8
 }
 

@@ -152,7 +152,8 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 		lag := p.clock.addSample(now, playlist)
 		linkLag := p.sendClock.measureLinkLag(now, answered, lag, now-p.arrivals.lastByteTime)
 		// On a long round trip the request comes after the part, which is no sign of a queue.
-		p.roundTrip.addLag(max(0, min(linkLag, now-answered.requestTime-p.roundTrip.minimum)))
+		waitTime := max(0, now-answered.requestTime-p.roundTrip.minimum)
+		p.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
 		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
 		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
 	}

@@ -21,6 +21,9 @@ func ParseSendTime(serverTiming string) time.Duration {
 }
 
 const (
+	// Server delay beyond maxServerDelay counts as congestion. The edge is then overloaded and not merely busy, and a
+	// lower bitrate relieves it.
+	maxServerDelay = 300 * time.Millisecond
 	// peakDelayDecay is applied at each playlist, and halves the peak server delay in 14 s.
 	peakDelayDecay = 0.99
 	// A playlist that arrives within maxBackToBackTime of a media byte has waited behind that byte.
@@ -47,7 +50,7 @@ func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idle
 		}
 		// linkLag is between 0 and lag. Keeping it there also follows the drift and the steps of either clock.
 		c.offset = min(max(c.offset, sample-lag), sample)
-		linkLag = sample - c.offset
+		linkLag = max(sample-c.offset, lag-maxServerDelay)
 	}
 	previousDelay := c.serverDelay
 	c.serverDelay = lag - linkLag

@@ -31,6 +31,7 @@ func TestSendClockSeparatesServerDelayFromLinkLag(t *testing.T) {
 		{"idle", 1, time.Hour, 0, 0, 0},
 		{"late edge", 1, time.Hour, 150 * ms, 0, 0},
 		{"late edge and a queue", 1, time.Hour, 100 * ms, 40 * ms, 40 * ms},
+		{"overloaded edge", 1, time.Hour, 500 * ms, 0, 200 * ms},
 		{"a new edge hides no queue", 2, 5 * time.Hour, 0, 80 * ms, 80 * ms},
 		{"the queue drains", 2, 5 * time.Hour, 30 * ms, 0, 0},
 		{"the edge's clock steps back", 2, time.Hour, 0, 0, 0},
