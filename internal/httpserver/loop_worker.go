@@ -31,6 +31,7 @@ type loopWorker struct {
 	oldestAnswerStart time.Time
 
 	request     Request
+pages eventloop.PageCache
 	batch       batch
 	headerBlock []byte
 	frames      *frameCodec
