@@ -12,27 +12,30 @@ import (
 
 const (
 	pageFileLifetime = time.Second
-	minUseCount = 3
+	minUseCount      = 3
 )
 
+var pipe [2]int
+var discard [1 << 20]byte
 var Off = os.Getenv("NOZC") != ""
 
 // FileRange says that a buffer's bytes are also in a file.
 type FileRange struct {
-	Index int
+	Index      int
 	Descriptor int
-	Offset int64
+	Offset     int64
 }
 
 type pageEntry struct {
 	useCount int
-	offset int64
+	offset   int64
 }
 
 type pageFile struct {
+	memory     []byte
 	descriptor int
-	size int64
-	entries map[*byte]*pageEntry
+	size       int64
+	entries    map[*byte]*pageEntry
 }
 
 type PageCache struct {
@@ -44,11 +47,12 @@ func (c *PageCache) Find(chunk []byte, now time.Time) (descriptor int, offset in
 	if now.Sub(c.start) > pageFileLifetime {
 		c.start = now
 		if c.files[1].entries != nil {
-			unix.Close(c.files[1].descriptor)
+			unix.Munmap(c.files[1].memory)
 		}
 		c.files[1] = c.files[0]
-		d, _ := unix.MemfdCreate("parts", unix.MFD_CLOEXEC)
-		c.files[0] = pageFile{descriptor: d, entries: map[*byte]*pageEntry{}}
+		m, _ := unix.Mmap(-1, 0, 256<<20, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+		unix.Madvise(m, unix.MADV_HUGEPAGE)
+		c.files[0] = pageFile{memory: m, entries: map[*byte]*pageEntry{}}
 	}
 	key := unsafe.SliceData(chunk)
 	if e := c.files[1].entries[key]; e != nil && e.useCount >= minUseCount {
@@ -61,8 +65,8 @@ func (c *PageCache) Find(chunk []byte, now time.Time) (descriptor int, offset in
 		f.entries[key] = e
 	}
 	if e.useCount++; e.useCount == minUseCount {
-		e.offset = f.size
-		unix.Pwrite(f.descriptor, chunk, f.size)
+		e.offset = int64(uintptr(unsafe.Pointer(&f.memory[f.size])))
+		copy(f.memory[f.size:], chunk)
 		f.size += int64(len(chunk)+4095) &^ 4095
 	}
 	return f.descriptor, e.offset, e.useCount >= minUseCount
@@ -80,7 +84,16 @@ func (c *Conn) WriteFiles(buffers [][]byte, ranges []FileRange) {
 		c.loop.writer.flags = 0
 		buffer := buffers[r.Index]
 		if !c.IsBlocked() {
-			size, _, errno := unix.RawSyscall6(unix.SYS_SENDFILE, uintptr(c.descriptor), uintptr(r.Descriptor), uintptr(unsafe.Pointer(&r.Offset)), uintptr(len(buffer)), 0, 0)
+			if pipe[0] == 0 {
+				unix.Pipe2(pipe[:], unix.O_NONBLOCK)
+				unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, 1<<20)
+			}
+			vector := [2]int64{r.Offset, int64(len(buffer))}
+			unix.RawSyscall6(unix.SYS_VMSPLICE, uintptr(pipe[1]), uintptr(unsafe.Pointer(&vector)), 1, 0, 0, 0)
+			size, _, errno := unix.RawSyscall6(unix.SYS_SPLICE, uintptr(pipe[0]), 0, uintptr(c.descriptor), 0, uintptr(len(buffer)), 0)
+			if errno != 0 || int(size) < len(buffer) {
+				unix.Read(pipe[0], discard[:])
+			}
 			if errno == 0 {
 				buffer = buffer[size:]
 			}

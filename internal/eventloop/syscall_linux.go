@@ -38,7 +38,7 @@ func receive(descriptor int, buffer []byte) (int, error) {
 
 type vectorWriter struct {
 	vectors []unix.Iovec
-	flags uintptr
+	flags   uintptr
 }
 
 func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {

@@ -1,4 +1,5 @@
 package httpserver
+
 import "vaselka/internal/eventloop"
 
 // maxCopiedSize is the size up to which copying a buffer costs less than passing it to the kernel separately.
@@ -12,7 +13,7 @@ type batch struct {
 	scratchStart int
 	size         int
 	limit        int
- ranges []eventloop.FileRange
+	ranges       []eventloop.FileRange
 	// isPriorityOnly keeps responses of PriorityNormal out of the batch.
 	isPriorityOnly bool
 }

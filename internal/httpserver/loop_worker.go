@@ -31,7 +31,7 @@ type loopWorker struct {
 	oldestAnswerStart time.Time
 
 	request     Request
-pages eventloop.PageCache
+	pages       eventloop.PageCache
 	batch       batch
 	headerBlock []byte
 	frames      *frameCodec

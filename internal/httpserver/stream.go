@@ -1,7 +1,9 @@
 package httpserver
 
-import ("time"
-"vaselka/internal/eventloop")
+import (
+	"time"
+	"vaselka/internal/eventloop"
+)
 
 // stream is the Stream of both protocols. The handler holds it until it ends it, and the connection until it is sent
 // or canceled; whichever lets go last recycles it.
@@ -110,7 +112,7 @@ func (s *stream) takeResponse() *Response {
 func (s *stream) moveBody(output *batch, size int) {
 	s.unsentSize -= size
 	for size > 0 {
-whole, start := s.chunks[0], s.chunkOffset
+		whole, start := s.chunks[0], s.chunkOffset
 		chunk := s.chunks[0][s.chunkOffset:]
 		if len(chunk) > size {
 			chunk = chunk[:size]
@@ -119,10 +121,11 @@ whole, start := s.chunks[0], s.chunkOffset
 			s.chunks, s.chunkOffset = s.chunks[1:], 0
 		}
 		output.addShared(chunk)
-if c := s.connection; len(chunk) > 20000 && !c.isTLS && !eventloop.Off {
-if d, offset, ok := c.worker.pages.Find(whole, c.worker.loop.Now()); ok {
-output.ranges = append(output.ranges, eventloop.FileRange{Index: len(output.buffers)-1, Descriptor: d, Offset: offset+int64(start)})
-}}
+		if c := s.connection; len(chunk) > 20000 && !c.isTLS && !eventloop.Off {
+			if d, offset, ok := c.worker.pages.Find(whole, c.worker.loop.Now()); ok {
+				output.ranges = append(output.ranges, eventloop.FileRange{Index: len(output.buffers) - 1, Descriptor: d, Offset: offset + int64(start)})
+			}
+		}
 		size -= len(chunk)
 	}
 }
