@@ -38,7 +38,6 @@ func receive(descriptor int, buffer []byte) (int, error) {
 
 type vectorWriter struct {
 	vectors []unix.Iovec
-	flags   uintptr
 }
 
 func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
@@ -52,7 +51,7 @@ func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
 	message := unix.Msghdr{Iov: unsafe.SliceData(vectors)}
 	message.SetIovlen(len(vectors))
 	size, _, errno := unix.RawSyscall(unix.SYS_SENDMSG,
-		uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL|w.flags)
+		uintptr(descriptor), uintptr(unsafe.Pointer(&message)), unix.MSG_NOSIGNAL)
 	if errno != 0 {
 		return 0, errno
 	}

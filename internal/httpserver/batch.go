@@ -1,7 +1,5 @@
 package httpserver
 
-import "vaselka/internal/eventloop"
-
 // maxCopiedSize is the size up to which copying a buffer costs less than passing it to the kernel separately.
 const maxCopiedSize = 1024
 
@@ -13,14 +11,13 @@ type batch struct {
 	scratchStart int
 	size         int
 	limit        int
-	ranges       []eventloop.FileRange
 	// isPriorityOnly keeps responses of PriorityNormal out of the batch.
 	isPriorityOnly bool
 }
 
 func (b *batch) reset(limit int, isPriorityOnly bool) {
 	clear(b.buffers)
-	*b = batch{buffers: b.buffers[:0], scratch: b.scratch[:0], limit: limit, ranges: b.ranges[:0], isPriorityOnly: isPriorityOnly}
+	*b = batch{buffers: b.buffers[:0], scratch: b.scratch[:0], limit: limit, isPriorityOnly: isPriorityOnly}
 }
 
 // getRoom returns the number of body bytes that still fit. Heads and framing may exceed the limit.

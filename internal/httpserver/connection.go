@@ -135,7 +135,7 @@ func (c *connection) HandleWritable() {
 	output.reset(c.batchLimit, isPriorityOnly)
 	c.protocol.fillBatch(output)
 	if output.size > 0 {
-		c.conn.WriteFiles(output.finish(), output.ranges)
+		c.conn.Write(output.finish()...)
 		c.worker.sentSize += output.size
 		c.worker.answers.recordAnswers(c.worker.metrics)
 	}

@@ -31,7 +31,6 @@ type loopWorker struct {
 	oldestAnswerStart time.Time
 
 	request     Request
-	pages       eventloop.PageCache
 	batch       batch
 	headerBlock []byte
 	frames      *frameCodec

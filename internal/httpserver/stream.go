@@ -1,9 +1,6 @@
 package httpserver
 
-import (
-	"time"
-	"vaselka/internal/eventloop"
-)
+import "time"
 
 // stream is the Stream of both protocols. The handler holds it until it ends it, and the connection until it is sent
 // or canceled; whichever lets go last recycles it.
@@ -112,7 +109,6 @@ func (s *stream) takeResponse() *Response {
 func (s *stream) moveBody(output *batch, size int) {
 	s.unsentSize -= size
 	for size > 0 {
-		whole, start := s.chunks[0], s.chunkOffset
 		chunk := s.chunks[0][s.chunkOffset:]
 		if len(chunk) > size {
 			chunk = chunk[:size]
@@ -121,11 +117,6 @@ func (s *stream) moveBody(output *batch, size int) {
 			s.chunks, s.chunkOffset = s.chunks[1:], 0
 		}
 		output.addShared(chunk)
-		if c := s.connection; len(chunk) > 20000 && !c.isTLS && !eventloop.Off {
-			if d, offset, ok := c.worker.pages.Find(whole, c.worker.loop.Now()); ok {
-				output.ranges = append(output.ranges, eventloop.FileRange{Index: len(output.buffers) - 1, Descriptor: d, Offset: offset + int64(start)})
-			}
-		}
 		size -= len(chunk)
 	}
 }

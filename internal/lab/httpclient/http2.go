@@ -70,7 +70,6 @@ func (c *http2Conn) HandleOpen(conn *eventloop.Conn) {
 	}
 	c.output = append(c.output, http2.ClientPreface...)
 	settings := appendSetting(appendSetting(nil, http2.SettingEnablePush, 0), http2.SettingInitialWindowSize, receiveWindow)
-	settings = appendSetting(settings, http2.SettingMaxFrameSize, 1<<20)
 	c.writeFrame(http2.FrameSettings, 0, 0, settings)
 	c.writeUint32Frame(http2.FrameWindowUpdate, 0, receiveWindow-initialWindow)
 	c.handler.HandleConnected()

@@ -85,7 +85,7 @@ func (c *http2Conn) readFrame(input []byte) int {
 	}
 	end := frameHeaderSize + int(frame.Length)
 	switch {
-	case frame.Length > 1<<20:
+	case frame.Length > maxFrameSize:
 		c.fail(fmt.Errorf("a frame has %d bytes, expected at most %d; is the server speaking HTTP/2?",
 			frame.Length, maxFrameSize))
 		return len(input)
