@@ -21,7 +21,6 @@ import (
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/launcher"
 	"vaselka/internal/metadata"
-	"vaselka/internal/partlog"
 	"vaselka/internal/pki"
 	"vaselka/internal/replication"
 	"vaselka/internal/status"
@@ -39,8 +38,8 @@ const (
 type lightNode struct {
 	role      topology.Role
 	directory *metadata.Directory
-	// states is nil unless the role watches log states.
-	states *replication.States
+	// broadcasts is nil unless the role watches them.
+	broadcasts *replication.Broadcasts
 }
 
 type fleet struct {
@@ -72,7 +71,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	}
 	runStep("create 2,000 channels", func() { f.createChannels(b, 0, scaleChannelCount/2) })
 	runStep("create 2,000 more", func() { f.createChannels(b, scaleChannelCount/2, scaleChannelCount) })
-	runStep("write 4,000 log states", func() { f.writeStates(b) })
+	runStep("start 4,000 broadcasts", func() { f.startBroadcasts(b) })
 	for _, control := range f.cluster.Nodes {
 		f.restartControlNode(b, control)
 	}
@@ -100,7 +99,7 @@ func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightN
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
 	node, server := &lightNode{role: role, directory: metadata.NewDirectory(client)}, wire.NewServer(f.tlsConfig, logger)
-	if role == topology.RoleEdge {
+	if node.watchesOnlyUpstream() {
 		node.directory = metadata.NewUpstreamDirectory(client)
 	}
 	reports := status.NewService(server, node)
@@ -119,8 +118,8 @@ func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightN
 		},
 	}
 	if role == topology.RoleOrigin || role == topology.RoleRouter {
-		node.states = replication.NewStates(client)
-		tasks = append(tasks, node.states.Run)
+		node.broadcasts = replication.NewBroadcasts(client)
+		tasks = append(tasks, node.broadcasts.Run)
 	}
 	if role == topology.RoleOrigin {
 		tasks = append(tasks, metadata.NewChannels(client).Run)
@@ -129,6 +128,10 @@ func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightN
 		f.tasks.Go(func() { task(b.Context()) })
 	}
 	return node
+}
+
+func (n *lightNode) watchesOnlyUpstream() bool {
+	return n.role == topology.RoleEdge || n.role == topology.RoleOrigin
 }
 
 func (n *lightNode) FillReport(report *status.Report) {
@@ -141,7 +144,7 @@ func (n *lightNode) FillReport(report *status.Report) {
 
 func (f *fleet) hasCompleteDirectory(node *lightNode) bool {
 	for role, count := range f.nodeCounts {
-		isWatched := node.role != topology.RoleEdge || role == topology.RoleOrigin || role == topology.RoleRelay
+		isWatched := !node.watchesOnlyUpstream() || role == topology.RoleOrigin || role == topology.RoleRelay
 		if isWatched && len(node.directory.ListNodes(role)) != count {
 			return false
 		}
@@ -167,21 +170,21 @@ func (f *fleet) createChannels(b *testing.B, start, end int) {
 	require.NoError(b, group.Wait())
 }
 
-// writeStates starts a broadcast on every channel at once, and returns when every origin and router has seen them all.
-func (f *fleet) writeStates(b *testing.B) {
+// startBroadcasts starts a broadcast on every channel at once, and returns when every origin and router has seen them all.
+func (f *fleet) startBroadcasts(b *testing.B) {
 	format := new(encoder.Session).GetFormat()
-	state := partlog.State{Ladder: format.GetLadder(), Members: []partlog.Member{{Name: "origin-1"}, {Name: "origin-2"}, {Name: "origin-3"}}}
+	broadcast := replication.Broadcast{Ladder: format.GetLadder()}
 	var group errgroup.Group
 	group.SetLimit(256)
 	for index := range scaleChannelCount {
 		group.Go(func() error {
-			_, _, err := f.nodes[index%20*50+1].states.CompareAndSwap(b.Context(), fmt.Sprint("channel-", index), 0, state)
+			_, _, err := f.nodes[index%20*50+1].broadcasts.CompareAndSwap(b.Context(), fmt.Sprint("channel-", index), 0, broadcast)
 			return err
 		})
 	}
 	require.NoError(b, group.Wait())
-	f.waitForAll(b, "all log states", func(node *lightNode) bool {
-		return node.states == nil || len(node.states.ListCached()) == scaleChannelCount
+	f.waitForAll(b, "all broadcasts", func(node *lightNode) bool {
+		return node.broadcasts == nil || len(node.broadcasts.ListCached()) == scaleChannelCount
 	})
 }
 

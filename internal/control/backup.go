@@ -52,7 +52,7 @@ func (a *API) createChannels(ctx context.Context, names []string, channels map[s
 	isCreated := make([]bool, len(names))
 	for index, name := range names {
 		group.Go(func() (err error) {
-			_, isCreated[index], err = a.Channels.CompareAndSwap(ctx, name, 0, channels[name])
+			isCreated[index], err = a.Channels.Create(ctx, name, channels[name])
 			return err
 		})
 	}

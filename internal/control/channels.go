@@ -84,7 +84,7 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 		return admin.IssuedKey{}, err
 	}
 	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
-	_, isCreated, err := a.Channels.CompareAndSwap(request.Context(), body.Name, 0, channel)
+	isCreated, err := a.Channels.Create(request.Context(), body.Name, channel)
 	if err == nil && !isCreated {
 		err = newError(http.StatusConflict, "channel %q already exists", body.Name)
 	}
@@ -94,18 +94,11 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 // deleteChannel leaves the end of the broadcast to its writer, which watches the table.
 func (a *API) deleteChannel(request *http.Request) error {
 	name := request.PathValue("name")
-	for {
-		entry, err := a.Channels.Get(request.Context(), name)
-		if err != nil {
-			return err
-		}
-		if !entry.Exists() {
-			return newUnknownChannelError(name)
-		}
-		if isAbsent, err := a.Channels.CompareAndDelete(request.Context(), name, entry.Revision); isAbsent || err != nil {
-			return err
-		}
+	isFound, err := a.Channels.Delete(request.Context(), name)
+	if err == nil && !isFound {
+		return newUnknownChannelError(name)
 	}
+	return err
 }
 
 func issueKey(channelName, secret string) (admin.IssuedKey, metadata.StreamKey, error) {

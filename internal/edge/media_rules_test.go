@@ -148,13 +148,12 @@ func TestCanceledRequestIsReleased(t *testing.T) {
 	})
 }
 
-func TestAbsenceProvesMediaMissingOnlyAfterItsLag(t *testing.T) {
+func TestAbsenceProvesMediaMissingOnlyAfterALaterBarrier(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.update(func(view *fanout.View) { view.IsAbsent, view.Window = true, nil })
 		stream := f.get(mediaPath + "107.1.m4s")
-		f.advanceConfirmed(2 * time.Second)
 		f.requireHeld(stream)
-		f.advanceConfirmed(time.Second)
+		f.advanceConfirmed(200 * time.Millisecond)
 		f.requireResponse(stream, absentChannelResponse)
 	})
 }

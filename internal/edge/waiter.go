@@ -3,7 +3,6 @@ package edge
 import (
 	"time"
 
-	"vaselka/internal/fanout"
 	"vaselka/internal/hls"
 	"vaselka/internal/httpserver"
 	"vaselka/internal/media"
@@ -61,7 +60,7 @@ func (w *waiter) getHold(blockingHold time.Duration) time.Duration {
 func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
 	var result outcome
 	switch {
-	case w.isProvenAbsent(current):
+	case current.IsAbsent && current.isConfirmedAfter(w.arrival):
 		result = w.fail(absentChannelResponse)
 	case w.isPlaylist():
 		result = w.evaluatePlaylist(current, now)
@@ -84,13 +83,6 @@ func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
 		return w.fail(notReadyResponse)
 	}
 	return w.fail(unconfirmedResponse)
-}
-
-// isProvenAbsent makes a request for media wait out the lag of an absence, because another edge may have listed that
-// media in the first seconds of a broadcast. A playlist request cannot be held for that long.
-func (w *waiter) isProvenAbsent(current *snapshot) bool {
-	return current.IsAbsent && current.isConfirmedAfter(w.arrival) &&
-		(w.isPlaylist() || current.isConfirmedAfter(w.arrival.Add(fanout.MaxAbsenceLag)))
 }
 
 func (w *waiter) isExpired(now time.Time) bool { return !now.Before(w.deadline) }

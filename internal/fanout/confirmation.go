@@ -1,13 +1,6 @@
 package fanout
 
-import (
-	"time"
-
-	"vaselka/internal/media"
-)
-
-// MaxAbsenceLag bounds the age of the knowledge behind StatusAbsent, which comes from an origin's cache of etcd.
-const MaxAbsenceLag = 2500 * time.Millisecond
+import "vaselka/internal/media"
 
 // Status is the outcome of a read barrier.
 type Status uint8
@@ -19,7 +12,7 @@ const (
 	StatusConfirmed
 	// StatusMoved means that the origin is not the channel's writer, and believes that Confirmation.Writer is.
 	StatusMoved
-	// StatusAbsent means that the channel did not exist or had no timeline, at most MaxAbsenceLag earlier.
+	// StatusAbsent means that the channel did not exist or had no timeline, at some time after the barrier started.
 	StatusAbsent
 )
 

@@ -3,6 +3,7 @@ package metadata
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -20,7 +21,8 @@ type Change[T any] struct {
 
 // cache is the local copy of a Table.
 type cache[T any] struct {
-	loaded chan struct{}
+	loaded               chan struct{}
+	confirmationRequests chan struct{}
 	// notifyMutex serializes changes with their callbacks. It is taken before mutex, which callbacks may take.
 	notifyMutex sync.Mutex
 	subscribers []func(Change[T])
@@ -29,6 +31,8 @@ type cache[T any] struct {
 	entries      map[string]Entry[T]
 	confirmedAt  time.Time
 	currentSince time.Time
+	// nextConfirmation is closed and replaced when confirmedAt advances.
+	nextConfirmation chan struct{}
 }
 
 // GetCached returns the cached entry of a key.
@@ -78,6 +82,29 @@ func (c *cache[T]) GetConfirmationTime() time.Time {
 	return c.confirmedAt
 }
 
+// RequestConfirmation makes the confirmation time pass the present soon. It does not block, and all requests together
+// cost at most ten small reads a second.
+func (c *cache[T]) RequestConfirmation() { signal(c.confirmationRequests) }
+
+// WaitUntilConfirmed returns once the cache reflects every write that completed before the call.
+func (c *cache[T]) WaitUntilConfirmed(ctx context.Context) error {
+	calledAt := time.Now()
+	c.RequestConfirmation()
+	for {
+		c.mutex.RLock()
+		confirmedAt, nextConfirmation := c.confirmedAt, c.nextConfirmation
+		c.mutex.RUnlock()
+		if !confirmedAt.Before(calledAt) {
+			return nil
+		}
+		select {
+		case <-nextConfirmation:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
 // IsCurrent reports whether the cache reflects every write that completed more than 3 s ago.
 func (c *cache[T]) IsCurrent() bool { return time.Since(c.GetConfirmationTime()) < stalenessLimit }
 
@@ -100,7 +127,10 @@ func (c *cache[T]) confirm(readStart time.Time) {
 	if time.Since(c.confirmedAt) >= stalenessLimit {
 		c.currentSince = time.Now()
 	}
-	c.confirmedAt = readStart
+	if readStart.After(c.confirmedAt) {
+		close(c.nextConfirmation)
+		c.confirmedAt, c.nextConfirmation = readStart, make(chan struct{})
+	}
 }
 
 // applyEntry stores entry, or removes its key if it does not exist.

@@ -92,13 +92,44 @@ func hashSecret(secret string) string {
 // Channels is the table of channels, keyed by name.
 type Channels struct {
 	*Table[Channel]
+	// tombstones has a key for each name that has been deleted.
+	tombstones *Table[struct{}]
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
 	readLimiter *rate.Limiter
 }
 
 // NewChannels returns the table of channels.
 func NewChannels(client *Client) *Channels {
-	return &Channels{Table: NewTable[Channel](client, "channels"), readLimiter: rate.NewLimiter(50, 500)}
+	return &Channels{
+		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
+		readLimiter: rate.NewLimiter(50, 500),
+	}
+}
+
+// Create adds a channel, unless its name exists at some time during the call. The write depends on the name's
+// tombstone, so a duplicate that a paused member applies after the channel's deletion does not create it again.
+func (c *Channels) Create(ctx context.Context, name string, channel Channel) (isCreated bool, err error) {
+	tombstone, err := c.tombstones.Get(ctx, name)
+	if err != nil {
+		return false, err
+	}
+	transaction := c.buildTransaction(name, 0, nil)
+	transaction.Compare = append(transaction.Compare, c.tombstones.buildComparison(name, tombstone.Revision))
+	_, isCreated, err = c.swapValue(ctx, name, channel, 0, transaction)
+	return isCreated, err
+}
+
+// Delete removes a channel, and reports whether it existed.
+func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err error) {
+	tombstone, err := c.tombstones.BuildPut(name, struct{}{})
+	for isAbsent := false; err == nil && !isAbsent; {
+		var entry Entry[Channel]
+		if entry, err = c.Get(ctx, name); err != nil || !entry.Exists() {
+			return false, err
+		}
+		isAbsent, err = c.CompareAndDelete(ctx, name, entry.Revision, tombstone)
+	}
+	return true, err
 }
 
 // Authenticate returns the named channel if secret is one of its stream keys. It accepts from the cache, so encoders

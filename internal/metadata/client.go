@@ -93,43 +93,90 @@ func (c *Client) Close() {
 	}
 }
 
+// attempt is the outcome of sending a request to one member.
+type attempt[R any] struct {
+	response    R
+	memberIndex int
+	err         error
+}
+
+// startAttempt sends request to one member, and its outcome to results unless ctx ends first.
+func startAttempt[R any](ctx context.Context, client *Client, memberIndex int, request func(context.Context, *member) (R, error), results chan<- attempt[R]) {
+	go func() {
+		sentAt := time.Now()
+		response, err := request(ctx, client.members[memberIndex])
+		select {
+		case results <- attempt[R]{response, memberIndex, err}:
+			if err == nil {
+				client.recordLatency(time.Since(sentAt))
+			}
+		case <-ctx.Done():
+		}
+	}()
+}
+
 // callMembers sends request to the preferred member, and to one more after each failure or hedge delay. It returns the
 // first success and the member that gave it. request must be safe to execute more than once.
-func callMembers[R any](ctx context.Context, client *Client, request func(context.Context, *member) (R, error)) (R, *member, error) {
-	type result struct {
-		response    R
-		memberIndex int
-		err         error
-	}
+func callMembers[R any](ctx context.Context, client *Client, request func(context.Context, *member) (R, error)) (response R, answerer *member, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	memberCount, firstIndex := len(client.members), int(client.preferredIndex.Load())
-	results := make(chan result, memberCount)
-	for sentCount, failureCount := 0, 0; ; {
+	results := make(chan attempt[R])
+	for sentCount, failureCount := 0, 0; failureCount < memberCount; {
 		var hedge <-chan time.Time
 		if sentCount < memberCount {
-			index := (firstIndex + sentCount) % memberCount
-			go func() {
-				sentAt := time.Now()
-				response, err := request(ctx, client.members[index])
-				if err == nil {
-					client.recordLatency(time.Since(sentAt))
-				}
-				results <- result{response, index, err}
-			}()
+			startAttempt(ctx, client, (firstIndex+sentCount)%memberCount, request, results)
 			sentCount++
 			hedge = time.After(client.getHedgeDelay())
 		}
 		select {
 		case <-hedge:
 		case result := <-results:
-			if result.err == nil {
+			if err = result.err; err == nil {
 				client.preferredIndex.Store(int32(result.memberIndex))
 				return result.response, client.members[result.memberIndex], nil
 			}
-			if failureCount++; failureCount == memberCount {
-				return result.response, nil, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
+			failureCount++
+		case <-ctx.Done():
+			err, failureCount = ctx.Err(), memberCount
+		}
+	}
+	return response, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// commitTransaction runs a transaction that writes, which must be safe to execute more than once.
+//
+// A write that a member has forwarded to a dead leader is lost without an error, and so is every duplicate until the
+// election ends. An overdue write is therefore repeated only after a linearizable read. The read ends with the
+// election, finds a member that works, and under overload waits behind the write, which is then not repeated at all.
+func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	results := make(chan attempt[*etcdserverpb.TxnResponse])
+	for memberIndex, failureCount, repeatCount := int(c.preferredIndex.Load()), 0, 0; ; {
+		startAttempt(ctx, c, memberIndex, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
+			return member.Txn(ctx, transaction)
+		}, results)
+		readEnded := make(chan struct{})
+		readTimer := time.AfterFunc(c.getHedgeDelay()<<repeatCount, func() {
+			defer close(readEnded)
+			// etcd fails the reads that wait when its leader changes, so an error is a reason to repeat too.
+			_, _, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix)})
+		})
+		select {
+		case <-readEnded:
+			memberIndex, repeatCount = int(c.preferredIndex.Load()), repeatCount+1
+		case result := <-results:
+			if readTimer.Stop(); result.err == nil {
+				c.preferredIndex.Store(int32(result.memberIndex))
+				return result.response, nil
 			}
+			if failureCount++; failureCount == len(c.members) {
+				return nil, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
+			}
+			memberIndex = (result.memberIndex + 1) % len(c.members)
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"vaselka/internal/topology"
 )
 
-// Registrations are in two key ranges of one table, so that an edge can watch only the nodes that it connects to.
+// Registrations are in two key ranges of one table, so that edges and origins watch only the nodes that they connect to.
 const (
 	nodeTableName     = "nodes"
 	upstreamTableName = nodeTableName + "/upstream"

@@ -114,7 +114,7 @@ func (r *Registration) writeNode(ctx context.Context) error {
 			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
 			return nil
 		}
-		entry, r.isWritten, err = table.swapWithLease(ctx, r.node.Name, entry.Revision, r.node, r.leaseID)
+		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, nil))
 	}
 	r.wasWritten.CompareAndSwap(false, r.isWritten)
 	return err

@@ -49,7 +49,10 @@ func NewTable[T any](client *Client, name string) *Table[T] {
 	return &Table[T]{
 		client: client,
 		prefix: keyPrefix + name + "/",
-		cache:  cache[T]{entries: make(map[string]Entry[T]), loaded: make(chan struct{})},
+		cache: cache[T]{
+			entries: make(map[string]Entry[T]), loaded: make(chan struct{}),
+			confirmationRequests: make(chan struct{}, 1), nextConfirmation: make(chan struct{}),
+		},
 	}
 }
 
@@ -77,23 +80,46 @@ func (t *Table[T]) List(ctx context.Context) ([]Entry[T], error) {
 	return entries, nil
 }
 
-// CompareAndSwap writes value if the key's revision is expectedRevision, where 0 means that it does not exist. It
-// returns the key's entry afterwards: the new one if isSwapped, and otherwise the one that prevented the write.
+// Write is a change of one key that is applied in the transaction of another.
+type Write struct {
+	operation *etcdserverpb.RequestOp
+}
+
+// BuildPut returns the Write that sets a key.
+func (t *Table[T]) BuildPut(key string, value T) (Write, error) {
+	data, err := encodeValue(value)
+	return Write{&etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(t.prefix + key), Value: data}},
+	}}, err
+}
+
+// BuildDeletion returns the Write that deletes a key.
+func (t *Table[T]) BuildDeletion(key string) Write {
+	return Write{&etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(t.prefix + key)}},
+	}}
+}
+
+// CompareAndSwap writes value, and applies others, if the key's revision is expectedRevision, where 0 means that it
+// does not exist. It returns the key's entry afterwards: the new one if isSwapped, and otherwise the one that prevented
+// the write.
 //
 // After an error the write may or may not have been applied. A hedged write that was applied and then replaced by
 // another client's is reported as not swapped.
-func (t *Table[T]) CompareAndSwap(ctx context.Context, key string, expectedRevision int64, value T) (current Entry[T], isSwapped bool, err error) {
-	return t.swapWithLease(ctx, key, expectedRevision, value, 0)
+func (t *Table[T]) CompareAndSwap(ctx context.Context, key string, expectedRevision int64, value T, others ...Write) (current Entry[T], isSwapped bool, err error) {
+	return t.swapValue(ctx, key, value, 0, t.buildTransaction(key, expectedRevision, others))
 }
 
-func (t *Table[T]) swapWithLease(ctx context.Context, key string, expectedRevision int64, value T, leaseID int64) (current Entry[T], isSwapped bool, err error) {
-	data, err := encodeValue(value)
+// swapValue adds the write of value to a transaction from buildTransaction, and runs it.
+func (t *Table[T]) swapValue(ctx context.Context, key string, value T, leaseID int64, transaction *etcdserverpb.TxnRequest) (current Entry[T], isSwapped bool, err error) {
+	write, err := t.BuildPut(key, value)
 	if err != nil {
 		return Entry[T]{}, false, err
 	}
-	response, err := t.runTransaction(ctx, key, expectedRevision, &etcdserverpb.RequestOp{
-		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(t.prefix + key), Value: data, Lease: leaseID}},
-	})
+	put := write.operation.GetRequestPut()
+	put.Lease = leaseID
+	transaction.Success = append(transaction.Success, write.operation)
+	response, err := t.client.commitTransaction(ctx, transaction)
 	if err != nil {
 		return Entry[T]{}, false, err
 	}
@@ -102,14 +128,13 @@ func (t *Table[T]) swapWithLease(ctx context.Context, key string, expectedRevisi
 	}
 	existing := response.Responses[0].GetResponseRange()
 	current, err = t.decodeResponse(key, existing)
-	return current, current.Exists() && bytes.Equal(existing.Kvs[0].Value, data), err
+	return current, current.Exists() && bytes.Equal(existing.Kvs[0].Value, put.Value), err
 }
 
-// CompareAndDelete deletes the key if its revision is expectedRevision, and reports whether it is now absent.
-func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRevision int64) (isAbsent bool, err error) {
-	response, err := t.runTransaction(ctx, key, expectedRevision, &etcdserverpb.RequestOp{
-		Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(t.prefix + key)}},
-	})
+// CompareAndDelete deletes the key, and applies others, if its revision is expectedRevision. It reports whether the key
+// is now absent.
+func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRevision int64, others ...Write) (isAbsent bool, err error) {
+	response, err := t.client.commitTransaction(ctx, t.buildTransaction(key, expectedRevision, append(others, t.BuildDeletion(key))))
 	if err != nil {
 		return false, err
 	}
@@ -129,24 +154,29 @@ func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T])
 	return entry, err
 }
 
-// runTransaction executes operation if the key has expectedRevision, and reads the key otherwise.
-func (t *Table[T]) runTransaction(ctx context.Context, key string, expectedRevision int64, operation *etcdserverpb.RequestOp) (*etcdserverpb.TxnResponse, error) {
-	request := &etcdserverpb.TxnRequest{
-		Compare: []*etcdserverpb.Compare{{
-			Key:         []byte(t.prefix + key),
-			Target:      etcdserverpb.Compare_MOD,
-			Result:      etcdserverpb.Compare_EQUAL,
-			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: expectedRevision},
-		}},
-		Success: []*etcdserverpb.RequestOp{operation},
-		Failure: []*etcdserverpb.RequestOp{{
-			Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: t.buildGetRequest(key)},
-		}},
+// buildTransaction applies writes if the key has expectedRevision, and reads the key otherwise.
+func (t *Table[T]) buildTransaction(key string, expectedRevision int64, writes []Write) *etcdserverpb.TxnRequest {
+	transaction := &etcdserverpb.TxnRequest{
+		Compare: []*etcdserverpb.Compare{t.buildComparison(key, expectedRevision)},
+		Failure: []*etcdserverpb.RequestOp{buildReadOperation(t.buildGetRequest(key))},
 	}
-	response, _, err := callMembers(ctx, t.client, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
-		return member.Txn(ctx, request)
-	})
-	return response, err
+	for _, write := range writes {
+		transaction.Success = append(transaction.Success, write.operation)
+	}
+	return transaction
+}
+
+func (t *Table[T]) buildComparison(key string, expectedRevision int64) *etcdserverpb.Compare {
+	return &etcdserverpb.Compare{
+		Key:         []byte(t.prefix + key),
+		Target:      etcdserverpb.Compare_MOD,
+		Result:      etcdserverpb.Compare_EQUAL,
+		TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: expectedRevision},
+	}
+}
+
+func buildReadOperation(request *etcdserverpb.RangeRequest) *etcdserverpb.RequestOp {
+	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: request}}
 }
 
 func (t *Table[T]) buildGetRequest(key string) *etcdserverpb.RangeRequest {

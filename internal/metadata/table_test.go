@@ -174,3 +174,17 @@ func TestEtcdRequiresAClientCertificate(t *testing.T) {
 	_, err = metadata.NewTable[int](client, "numbers").Get(t.Context(), "a")
 	assert.ErrorIs(t, err, metadata.ErrUnavailable)
 }
+
+func TestConfirmationCoversAWriteThatASilentMemberWithholds(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t)
+	members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
+	table, writer := startTable(t, newProxiedClient(t, etcd, members...)), metadata.NewTable[int](etcd.NewClient(t), "numbers")
+	for index, member := range members {
+		member.pause()
+		entry := writeValue(t, writer, "a", index)
+		require.NoError(t, table.WaitUntilConfirmed(t.Context()))
+		require.Equal(t, entry, table.GetCached("a"))
+		member.resume()
+	}
+}

@@ -4,127 +4,204 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 const (
 	probeInterval = time.Second
+	// minProbeInterval bounds the rate of requested probes, which viewers can cause by naming unknown channels.
+	minProbeInterval = 100 * time.Millisecond
 	// probeTimeout is how long a watch that is behind a probe's revision may stay silent.
 	probeTimeout = 2 * time.Second
 	retryDelay   = 200 * time.Millisecond
 )
 
-// errHistoryLost means that the watch cannot resume from the cache's revision, so the table must be read again.
-var errHistoryLost = errors.New("etcd has no history from the cached revision")
+var (
+	// errHistoryLost means that the watch cannot resume from the revision that it has reached.
+	errHistoryLost  = errors.New("etcd has no history from the cached revision")
+	errSilentMember = errors.New("the watch is behind and silent")
+)
 
-var errMemberChanged = errors.New("the watched etcd member is slower than another")
+// watchTarget is what a watcher keeps up to date: a whole Table, or a Selection of its keys.
+type watchTarget interface {
+	// discardHistory makes the target read all of its keys again.
+	discardHistory()
+	// startWatches creates the target's watches on a new stream, which ends with ctx.
+	startWatches(ctx context.Context, stream *watchStream) error
+	applyResponse(response *etcdserverpb.WatchResponse) error
+	// hasReached reports whether the target reflects every write up to the probe's revision.
+	hasReached(pending probe) bool
+	confirm(probeStart time.Time)
+}
 
-// watcher is the state of Table.Run.
-type watcher[T any] struct {
-	table *Table[T]
-	// revision is the revision that the cache has reached, or 0 if the table must be read.
+// watcher maintains one watch stream, and proves with probes that its target is current.
+type watcher struct {
+	client *Client
+	prefix string
+	target watchTarget
+	// probeRequests may be nil. A value on it starts the next probe early.
+	probeRequests <-chan struct{}
+
+	// revision is the highest that etcd has reported in the history historyID.
 	revision  int64
 	historyID string
 	loggedAt  time.Time
 }
 
-// Run maintains the cache until ctx ends. It must be called at most once.
-func (t *Table[T]) Run(ctx context.Context) {
-	watcher := watcher[T]{table: t}
+func (w *watcher) run(ctx context.Context) {
 	for {
-		err := watcher.synchronize(ctx)
-		if errors.Is(err, errMemberChanged) {
-			continue
-		}
+		err := w.synchronize(ctx)
 		if errors.Is(err, errHistoryLost) {
-			watcher.revision = 0
+			w.historyID = ""
 		}
-		if !sleepWithJitter(ctx, retryDelay) {
+		// A silent member has cost its timeout already.
+		if ctx.Err() != nil || !errors.Is(err, errSilentMember) && !sleepWithJitter(ctx, retryDelay) {
 			return
 		}
-		watcher.logInterruption(err)
+		w.logInterruption(err)
 	}
 }
 
-func (w *watcher[T]) logInterruption(err error) {
+func (w *watcher) logInterruption(err error) {
 	if time.Since(w.loggedAt) > 10*time.Second {
 		w.loggedAt = time.Now()
-		w.table.client.logger.Warn("etcd watch is interrupted; serving from the cache", "prefix", w.table.prefix, "error", err)
+		w.client.logger.Warn("etcd watch is interrupted; serving from the cache", "prefix", w.prefix, "error", err)
 	}
 }
 
-// synchronize reads the table if necessary, and then follows a watch until it fails.
-func (w *watcher[T]) synchronize(ctx context.Context) error {
+// synchronize follows one stream until it fails.
+func (w *watcher) synchronize(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	pending, err := w.table.client.sendProbe(ctx)
+	pending, err := w.client.sendProbe(ctx)
 	if err != nil {
 		return err
 	}
-	if w.revision == 0 || !w.sharesHistory(pending, w.revision) {
-		if err := w.loadEntries(ctx); err != nil {
-			return err
-		}
-		w.historyID = pending.historyID
+	if !w.sharesHistory(pending, w.revision) {
+		w.target.discardHistory()
+		w.historyID, w.revision = pending.historyID, pending.revision
 	}
-	deadline := time.AfterFunc(probeTimeout, func() { cancel(errors.New("the watch is behind and silent")) })
+	deadline := time.AfterFunc(probeTimeout, func() { cancel(errSilentMember) })
 	defer deadline.Stop()
-	stream, err := w.openStream(ctx, pending.member)
+	stream, err := openStream(ctx, pending.member)
+	if deadline.Stop(); err == nil {
+		err = w.target.startWatches(ctx, stream)
+	}
 	for err == nil {
-		if err = w.catchUp(stream, pending, deadline); err != nil {
-			break
-		}
-		deadline.Stop()
-		if pending, err = w.followUntilProbe(ctx, stream); err == nil {
-			deadline.Reset(probeTimeout)
+		if err = w.catchUp(stream, pending, deadline); err == nil {
+			pending, err = w.followUntilProbe(ctx, stream, pending.startedAt)
 		}
 	}
 	return errors.Join(context.Cause(ctx), err)
 }
 
-func (w *watcher[T]) loadEntries(ctx context.Context) error {
-	table, startedAt := w.table, time.Now()
-	response, _, err := table.client.readRange(ctx, table.buildListRequest())
-	if err != nil {
-		return err
+// sharesHistory reports whether a probe that started when knownRevision had been seen comes from the same etcd.
+func (w *watcher) sharesHistory(result probe, knownRevision int64) bool {
+	return result.historyID == w.historyID && result.revision >= knownRevision
+}
+
+// catchUp applies responses until the target has reached the probe's revision. The revision may belong to another
+// key, so the member is asked to report its progress; it ignores the request while it replays history.
+func (w *watcher) catchUp(stream *watchStream, pending probe, deadline *time.Timer) error {
+	timeout := probeTimeout
+	// Requests have left the watched member. It is replaced only if it is silent too, since that costs etcd a replay.
+	isSuspected := pending.member != stream.member && stream.respondedAt.Before(pending.startedAt)
+	if isSuspected {
+		timeout = w.client.getHedgeDelay()
 	}
-	isListed := make(map[string]bool, len(response.Kvs))
-	for _, pair := range response.Kvs {
-		isListed[string(pair.Key)] = true
-		w.applyWrite(pair)
-	}
-	for _, entry := range table.ListCached() {
-		if !isListed[table.prefix+entry.Key] {
-			table.applyEntry(Entry[T]{Key: entry.Key})
+	deadline.Reset(timeout)
+	defer deadline.Stop()
+	for progressTimer := time.After(0); isSuspected || !w.target.hasReached(pending); {
+		select {
+		case response := <-stream.responses:
+			if err := w.applyResponse(stream, response); err != nil {
+				return err
+			}
+			if len(response.Events) > 0 || response.Header.Revision >= pending.revision {
+				isSuspected = false
+				deadline.Reset(probeTimeout)
+			}
+		case <-progressTimer:
+			progressTimer = time.After(retryDelay)
+			err := stream.sendRequest(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{
+				ProgressRequest: &etcdserverpb.WatchProgressRequest{},
+			}})
+			if err != nil {
+				return err
+			}
 		}
 	}
-	w.revision = response.Header.Revision
-	table.confirm(startedAt)
+	w.target.confirm(pending.startedAt)
 	return nil
 }
 
-// sharesHistory reports whether a probe that started when the cache was at knownRevision comes from the same etcd.
-func (w *watcher[T]) sharesHistory(result probe, knownRevision int64) bool {
-	return result.historyID == w.historyID && result.revision >= knownRevision
+// followUntilProbe applies responses until the next probe has been answered.
+func (w *watcher) followUntilProbe(ctx context.Context, stream *watchStream, previousStart time.Time) (probe, error) {
+	var next probe
+	probeResult := make(chan error, 1)
+	knownRevision, requests := w.revision, w.probeRequests
+	for probeTimer := time.After(probeInterval); ; {
+		select {
+		case response := <-stream.responses:
+			if err := w.applyResponse(stream, response); err != nil {
+				return probe{}, err
+			}
+		case <-requests:
+			requests, probeTimer = nil, time.After(minProbeInterval-time.Since(previousStart))
+		case <-probeTimer:
+			requests = nil // A request from now on needs a later probe.
+			go func() {
+				var err error
+				next, err = w.client.sendProbe(ctx)
+				probeResult <- err
+			}()
+		case err := <-probeResult:
+			if err != nil {
+				// The stream is kept: it may still work, and opening another would add to an overload.
+				w.logInterruption(err)
+				probeTimer = time.After(retryDelay)
+				continue
+			}
+			if !w.sharesHistory(next, knownRevision) {
+				return probe{}, fmt.Errorf("%w: the cluster was rebuilt or restored", errHistoryLost)
+			}
+			w.revision = max(w.revision, next.revision)
+			return next, nil
+		}
+	}
+}
+
+func (w *watcher) applyResponse(stream *watchStream, response *etcdserverpb.WatchResponse) error {
+	if response == nil {
+		return stream.err
+	}
+	if response.CompactRevision != 0 {
+		return fmt.Errorf("%w: compacted at revision %d", errHistoryLost, response.CompactRevision)
+	}
+	stream.respondedAt, w.revision = time.Now(), max(w.revision, response.Header.Revision)
+	return w.target.applyResponse(response)
 }
 
 // watchStream adapts a gRPC watch to a channel, which is closed after err is set.
 type watchStream struct {
-	etcdserverpb.Watch_WatchClient
-	member    *member
-	responses chan *etcdserverpb.WatchResponse
-	err       error
+	member      *member
+	responses   chan *etcdserverpb.WatchResponse
+	err         error
+	respondedAt time.Time
+
+	sendMutex sync.Mutex
+	client    etcdserverpb.Watch_WatchClient
 }
 
-func (w *watcher[T]) openStream(ctx context.Context, member *member) (*watchStream, error) {
+func openStream(ctx context.Context, member *member) (*watchStream, error) {
 	client, err := member.Watch(ctx)
 	if err != nil {
 		return nil, err
 	}
-	stream := &watchStream{Watch_WatchClient: client, member: member, responses: make(chan *etcdserverpb.WatchResponse)}
+	stream := &watchStream{client: client, member: member, responses: make(chan *etcdserverpb.WatchResponse)}
 	go func() {
 		defer close(stream.responses)
 		for stream.err == nil {
@@ -138,106 +215,31 @@ func (w *watcher[T]) openStream(ctx context.Context, member *member) (*watchStre
 			}
 		}
 	}()
-	keys := w.table.buildListRequest()
-	// The watch starts at the cached revision, not after it: etcd answers no progress request for a watch whose
-	// start is in the future. Replaying that revision changes nothing in the cache.
-	return stream, client.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
-		CreateRequest: &etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: w.revision},
-	}})
+	return stream, nil
 }
 
-// catchUp applies responses until the cache has reached the probe's revision. The revision may belong to a key of
-// another table, so the member is asked to report its progress; it ignores the request while it replays history.
-func (w *watcher[T]) catchUp(stream *watchStream, pending probe, deadline *time.Timer) error {
-	for progressTimer := time.After(0); w.revision < pending.revision; {
-		select {
-		case response := <-stream.responses:
-			if err := w.applyResponse(stream, response); err != nil {
-				return err
-			}
-			if len(response.Events) > 0 {
-				deadline.Reset(probeTimeout)
-			}
-		case <-progressTimer:
-			progressTimer = time.After(retryDelay)
-			err := stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{
-				ProgressRequest: &etcdserverpb.WatchProgressRequest{},
-			}})
-			if err != nil {
-				return err
-			}
-		}
-	}
-	w.table.confirm(pending.startedAt)
-	return nil
+func (s *watchStream) sendRequest(request *etcdserverpb.WatchRequest) error {
+	s.sendMutex.Lock()
+	defer s.sendMutex.Unlock()
+	return s.client.Send(request)
 }
 
-// followUntilProbe applies responses until the next probe has been answered.
-func (w *watcher[T]) followUntilProbe(ctx context.Context, stream *watchStream) (probe, error) {
-	var next probe
-	probeResult := make(chan error, 1)
-	knownRevision := w.revision
-	timer := time.AfterFunc(probeInterval, func() {
-		var err error
-		next, err = w.table.client.sendProbe(ctx)
-		probeResult <- err
-	})
-	defer timer.Stop()
-	var respondedAt time.Time
-	for {
-		select {
-		case response := <-stream.responses:
-			if err := w.applyResponse(stream, response); err != nil {
-				return probe{}, err
-			}
-			respondedAt = time.Now()
-		case err := <-probeResult:
-			if err != nil {
-				// The stream is kept: it may still work, and opening another would add to an overload.
-				w.logInterruption(err)
-				timer.Reset(retryDelay)
-				continue
-			}
-			if !w.sharesHistory(next, knownRevision) {
-				return probe{}, fmt.Errorf("%w: the cluster was rebuilt or restored", errHistoryLost)
-			}
-			// Requests have left the watched member. Waiting for its timeout would delay the next change.
-			if next.member != stream.member && respondedAt.Before(next.startedAt) {
-				return probe{}, errMemberChanged
-			}
-			return next, nil
-		}
-	}
+func buildCreateRequest(request *etcdserverpb.WatchCreateRequest) *etcdserverpb.WatchRequest {
+	return &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{CreateRequest: request}}
 }
 
-func (w *watcher[T]) applyResponse(stream *watchStream, response *etcdserverpb.WatchResponse) error {
-	switch {
-	case response == nil:
-		return stream.err
-	case response.CompactRevision != 0:
-		return fmt.Errorf("%w: compacted at revision %d", errHistoryLost, response.CompactRevision)
-	case response.Canceled:
-		return fmt.Errorf("etcd canceled the watch: %s", response.CancelReason)
-	case len(response.Events) == 0 && !response.Created:
-		w.revision = max(w.revision, response.Header.Revision)
-	}
-	for _, event := range response.Events {
-		if event.Type == mvccpb.DELETE {
-			w.table.applyEntry(Entry[T]{Key: string(event.Kv.Key[len(w.table.prefix):])})
-		} else {
-			w.applyWrite(event.Kv)
-		}
-		w.revision = event.Kv.ModRevision
-	}
-	return nil
+func isProgressReport(response *etcdserverpb.WatchResponse) bool {
+	return len(response.Events) == 0 && !response.Created && !response.Canceled
 }
 
-// applyWrite skips a value that it cannot decode, so that one bad key does not stop the updates of all others.
-func (w *watcher[T]) applyWrite(pair *mvccpb.KeyValue) {
-	entry, err := w.table.decodeEntry(pair)
-	if err != nil {
-		w.table.client.logger.Error("ignoring an etcd value", "error", err)
-		return
+func newCancellationError(response *etcdserverpb.WatchResponse) error {
+	return fmt.Errorf("etcd canceled the watch: %s", response.CancelReason)
+}
+
+// signal makes a channel with a capacity of one ready, and never blocks.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
 	}
-	w.table.applyEntry(entry)
 }

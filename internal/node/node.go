@@ -146,7 +146,7 @@ func (n *Node) connectToEtcd() (err error) {
 		return fmt.Errorf("--etcd: %w", err)
 	}
 	n.closeSteps = append(n.closeSteps, n.etcd.Close)
-	if n.self.Role == topology.RoleEdge {
+	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin {
 		n.directory = metadata.NewUpstreamDirectory(n.etcd)
 	} else {
 		n.directory = metadata.NewDirectory(n.etcd)

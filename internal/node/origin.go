@@ -53,11 +53,12 @@ func (r *originRole) setUp(node *Node) error {
 		return err
 	}
 
-	channels, states := metadata.NewChannels(node.etcd), replication.NewStates(node.etcd)
+	channels, broadcastTable := metadata.NewChannels(node.etcd), replication.NewBroadcasts(node.etcd)
 	node.addCache(channels)
-	node.addCache(states)
+	node.addCache(broadcastTable)
 	logs, err := replication.New(replication.Config{
-		Self: node.self, Directory: node.directory, States: states, Channels: channels, TLSConfig: node.peerTLS,
+		Self: node.self, Directory: node.directory, TLSConfig: node.peerTLS,
+		States: replication.NewStates(node.etcd), Broadcasts: broadcastTable, Channels: channels,
 		DataDirectory: node.config.dataDirectory, Capacity: r.storeCapacity, Logger: node.logger, Registerer: node.registry,
 	})
 	if err != nil {

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"context"
+
 	"github.com/spf13/pflag"
 
 	"vaselka/internal/media"
@@ -22,26 +24,22 @@ func (r *routerRole) setUp(node *Node) error {
 	if err != nil {
 		return err
 	}
-	states := replication.NewStates(node.etcd)
-	node.addCache(states)
+	broadcasts := replication.NewBroadcasts(node.etcd)
+	node.addCache(broadcasts)
 	reports := node.addCollector(func() []topology.Node {
 		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
 	})
 	web.RegisterWatchPage(node.mux)
 	node.mux.Handle("/", router.New(router.Config{
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
-		IsCurrent: states.IsCurrent,
 		GetReport: func(nodeName string) (status.Report, bool) {
 			if report := reports.GetReport(nodeName); report != nil {
 				return *report, true
 			}
 			return status.Report{}, false
 		},
-		GetLadder: func(channel string) media.Ladder {
-			if state := states.GetCached(channel).Value; state.HasWriter() {
-				return state.Ladder
-			}
-			return nil
+		FindLadder: func(ctx context.Context, channel string) (media.Ladder, error) {
+			return replication.FindLadder(ctx, broadcasts, channel)
 		},
 	}))
 	return nil

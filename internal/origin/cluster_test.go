@@ -73,10 +73,10 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(),
 	}}
 	client, logger := c.etcd.NewClient(t), slog.New(slog.DiscardHandler)
-	directory, states, channels := metadata.NewDirectory(client), replication.NewStates(client), metadata.NewChannels(client)
+	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)
 	var err error
 	n.logs, err = replication.New(replication.Config{
-		Self: n.Node, Directory: directory, States: states, Channels: channels,
+		Self: n.Node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
 		TLSConfig: c.etcd.TLSConfig, DataDirectory: t.TempDir(), Logger: logger,
 	})
 	require.NoError(t, err)
@@ -89,7 +89,7 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 	n.service.RegisterServices(server)
 	n.stop = metadatatest.RunInBackground(t, func(ctx context.Context) {
 		var tasks sync.WaitGroup
-		for _, run := range []func(context.Context){directory.Run, states.Run, channels.Run, metadata.NewRegistration(client, n.Node).Run} {
+		for _, run := range []func(context.Context){directory.Run, broadcasts.Run, channels.Run, metadata.NewRegistration(client, n.Node).Run} {
 			tasks.Go(func() { run(ctx) })
 		}
 		tasks.Go(func() { server.Serve(ctx, peerListener) })

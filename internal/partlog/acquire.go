@@ -54,12 +54,17 @@ func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c := n.getChannel(request.Channel)
 	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock() + acquireTimeout, done})
 	c.activate()
+	c.watchState()
 	c.advance()
 }
 
 func (c *channel) answerAcquisitions() {
 	c.acquisitions = slices.DeleteFunc(c.acquisitions, c.tryToAnswer)
 	if len(c.acquisitions) == 0 || c.takeover != nil || c.isReleasing {
+		return
+	}
+	if !c.isLoaded {
+		c.locateWriter()
 		return
 	}
 	// A new timeline waits for the commit of the record that ends the old one.

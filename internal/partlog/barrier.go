@@ -43,15 +43,16 @@ type barrier struct {
 // Confirm runs a read barrier. reply is called once, possibly before Confirm returns, and must not call the Node.
 func (n *Node) Confirm(channelName string, reply func(fanout.Confirmation)) {
 	c := n.channelsByName[channelName]
-	hasWriter := c != nil && c.state.HasWriter()
 	switch {
 	case c != nil && c.writer != nil:
 		c.writer.startBarrier(reply)
-	case hasWriter && c.state.GetWriterName() != n.self.Name:
+	case c == nil || !c.mayHaveWriter():
+		n.startAbsenceCheck(channelName, reply)
+	case c.isLoaded && c.state.HasWriter() && c.state.GetWriterName() != n.self.Name:
+		c.watchState()
 		reply(fanout.Confirmation{Status: fanout.StatusMoved, Writer: c.state.GetWriterName()})
-	case !hasWriter && n.areStatesFresh() && (c == nil || c.replica == nil):
-		reply(fanout.Confirmation{Status: fanout.StatusAbsent})
 	default:
+		c.watchState()
 		reply(fanout.Confirmation{Status: fanout.StatusUnavailable})
 	}
 }
@@ -118,7 +119,7 @@ func (w *Writer) isAuthorized() bool {
 		return false
 	}
 	if !w.channel.state.IsClosing {
-		w.leaseStart = max(w.leaseStart, w.node.stateConfirmedAt)
+		w.leaseStart = max(w.leaseStart, w.channel.getConfirmationTime())
 	}
 	allConfirmedAt := w.followers[0].confirmed.SentAt
 	for _, f := range w.followers {

@@ -20,11 +20,15 @@ type channel struct {
 	// seed varies this node's placements and timeouts between channels.
 	seed     uint64
 	isActive bool
+	stateWatch
 
 	state      State
 	revision   int64
 	isSwapping bool
 	swapFailAt time.Duration
+	// proposedAt is the time of this node's first proposal of proposedGeneration, the highest that it has proposed.
+	proposedGeneration uint64
+	proposedAt         time.Duration
 	// writerSeenAt is the time of the last evidence that the state's writer is running.
 	writerSeenAt time.Duration
 
@@ -45,7 +49,12 @@ func (c *channel) activate() {
 }
 
 func (c *channel) receive(message *Message) {
+	c.watchState()
 	switch message.Type {
+	case TypeLocate:
+		c.handleLocate(message)
+	case TypeLocateReply:
+		c.handleLocateReply(message)
 	case TypeAppend:
 		c.handleAppend(message)
 	case TypeProbe, TypeLossProbe:
@@ -81,8 +90,8 @@ func (c *channel) observeState(state State, revision int64) {
 	previous := c.state
 	c.state, c.revision = state, revision
 	if state.Generation != previous.Generation {
-		c.node.addLoad(previous.Members, -1)
-		c.node.addLoad(state.Members, 1)
+		c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
+		c.node.addLoad(state.Members, 1, c.isNamedAsWriter())
 		c.enterGeneration()
 	}
 	c.advance()
@@ -139,7 +148,10 @@ func (c *channel) propose(state State) {
 	}
 	c.isSwapping = true
 	startedAt := c.node.readClock()
-	c.node.environment.SwapState(c.name, c.revision, state, func(current State, revision int64, err error) {
+	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
+		c.proposedGeneration, c.proposedAt = state.Generation, startedAt
+	}
+	c.node.environment.SwapState(c.name, c.revision, c.state, state, func(current State, revision int64, err error) {
 		c.isSwapping = false
 		if c.node.readClock()-startedAt > slowSwapThreshold {
 			c.node.delayChanges(slowSwapDelay)

@@ -21,9 +21,14 @@ type Environment interface {
 	ListEntries(key store.Key) []store.Entry
 	// ReadRecord passes nil to done if the record is missing or corrupt.
 	ReadRecord(key store.Key, index uint64, done func(*media.Record))
-	// SwapState writes state if the channel's key has expectedRevision. Whether or not it does, done receives the
-	// key's value afterwards. After an error the write may still take effect.
-	SwapState(channelName string, expectedRevision int64, state State, done func(current State, revision int64, err error))
+	// SwapState replaces previous with next if the channel's key has expectedRevision. Whether or not it does, done
+	// receives the key's value afterwards. After an error the write may still take effect.
+	SwapState(channelName string, expectedRevision int64, previous, next State, done func(current State, revision int64, err error))
+	// WatchState passes the channel's state, even if it has none, and its changes to Node.ObserveState until UnwatchState.
+	WatchState(channelName string)
+	UnwatchState(channelName string)
+	// RequestBroadcastConfirmation asks for a Node.ConfirmBroadcasts with a later time than the present.
+	RequestBroadcastConfirmation()
 }
 
 // Observer receives the events of a Node. Its methods must not call the Node or a Writer.

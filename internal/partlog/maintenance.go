@@ -3,6 +3,8 @@ package partlog
 import (
 	"slices"
 	"time"
+
+	"vaselka/internal/media"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 	// urgent. It exceeds pingTimeout, so that a member which was presumed dead is not chosen again at once.
 	settlingPeriod = time.Second
 	// maintenanceInterval limits a node to 10 changes per second that are not urgent, and clusterChangeInterval limits
-	// all origins together to about 20, because etcd sends each change to every origin and router.
+	// all origins together to about 20, so that the copies which a zone loss takes away are restored gradually.
 	maintenanceInterval   = 100 * time.Millisecond
 	clusterChangeInterval = 50 * time.Millisecond
 	// A change stops its channel for one write to etcd, so a slow write delays those that are not urgent.
@@ -92,19 +94,34 @@ func (w *Writer) hasBetterPlacement() bool {
 	return members != nil && (len(members) != len(w.followers) || slices.ContainsFunc(w.followers, isChanged))
 }
 
-// maintainOneWriter makes at most one change that is not urgent. A draining node hands over all of its channels.
+// maintainOneWriter makes at most one change that is not urgent. A draining node hands over all of its channels. A
+// drain has a timeout, so the cluster's rate does not apply to a channel with a draining member.
 func (n *Node) maintainOneWriter() {
-	if !n.areStatesFresh() || !n.isDraining && n.readClock() < n.nextChangeAt {
+	if !n.areStatesFresh() {
 		return
 	}
+	isChangeDue := n.readClock() >= n.nextChangeAt
 	for range n.activeChannels {
 		n.maintenanceIndex = (n.maintenanceIndex + 1) % len(n.activeChannels)
 		c := n.activeChannels[n.maintenanceIndex]
-		if c.writer != nil && c.takeover == nil && !c.state.IsClosing && c.writer.maintain() && !n.isDraining {
-			n.delayChanges(0)
+		if c.writer == nil || c.takeover != nil || c.state.IsClosing {
+			continue
+		}
+		if (isChangeDue || c.writer.hasDrainingMember()) && c.writer.maintain() && !n.isDraining {
+			if isChangeDue {
+				n.delayChanges(0)
+			}
 			return
 		}
 	}
+}
+
+// hasDrainingMember includes the writer's own node.
+func (w *Writer) hasDrainingMember() bool {
+	return w.node.isDraining || slices.ContainsFunc(w.followers, func(f *follower) bool {
+		p := w.node.peersByName[f.Name]
+		return p != nil && p.health == HealthDraining && w.node.isResponsive(p)
+	})
 }
 
 // delayChanges postpones changes that are not urgent by minDelay, or by this node's share of the cluster's rate.
@@ -118,7 +135,7 @@ func (w *Writer) maintain() bool {
 	if now-w.repairedAt < repairInterval || !w.node.isDraining && !w.isSettled() {
 		return false
 	}
-	isCostly := w.getUncommittedCount() > maxResendCount && !w.node.isDraining
+	isCostly := w.getUncommittedCount() > maxResendCount && !w.hasDrainingMember()
 	if isCostly && now-w.node.costlyChangeAt < costlyChangeInterval {
 		return false
 	}
@@ -146,9 +163,9 @@ func (w *Writer) isSettled() bool {
 }
 
 // chooseSuccessor returns the member that should become the writer, or nil if this node should remain it.
-func (w *Writer) chooseSuccessor() *follower {
+func (w *Writer) chooseSuccessor() (successor *follower) {
 	n := w.node
-	var successor *follower
+	var successorLoad Load
 	for _, f := range w.followers[1:] {
 		p := n.peersByName[f.Name]
 		if p == nil || !p.isRegistered || w.assessMember(f.Member) != HealthGood {
@@ -157,15 +174,16 @@ func (w *Writer) chooseSuccessor() *follower {
 		if isFit := p.health == HealthGood || p.health == HealthDegraded && n.isDraining; !isFit {
 			continue
 		}
-		if successor == nil || n.loads[f.Name].writerCount < n.loads[successor.Name].writerCount {
-			successor = f
+		if successor == nil || p.load.WriterCount < successorLoad.WriterCount {
+			successor, successorLoad = f, p.load
 		}
 	}
 	if successor == nil || n.isDraining || w.assessMember(n.self) != HealthGood {
 		return successor
 	}
-	// A handover makes the encoder reconnect, so it is worth only a large difference.
-	if own, other := n.loads[n.self.Name].writerCount, n.loads[successor.Name].writerCount; own > 2*other+16 && !n.isOverloaded() {
+	// A handover makes the encoder reconnect, so it is worth only a large difference. It waits until the successor has
+	// the whole window on its own disk.
+	if n.load.WriterCount > 2*successorLoad.WriterCount+16 && n.readClock()-w.openedAt > media.Retention && !n.isOverloaded() {
 		return successor
 	}
 	return nil
@@ -185,7 +203,7 @@ func (n *Node) adoptAbandonedChannels() {
 		return
 	}
 	for _, c := range n.channels {
-		if c.state.HasWriter() && c.writer == nil && c.takeover == nil && !c.isReleasing && c.isAbandoned() {
+		if c.isLoaded && c.state.HasWriter() && c.writer == nil && c.takeover == nil && !c.isReleasing && c.isAbandoned() {
 			c.startTakeover(CauseAbandoned)
 		}
 	}
@@ -226,6 +244,6 @@ func (n *Node) IsDrained() bool {
 		}
 	}
 	return len(machines) < copyCount || !slices.ContainsFunc(n.channels, func(c *channel) bool {
-		return slices.ContainsFunc(c.state.Members, n.self.isSameProcess)
+		return c.isMember() || c.replica != nil && c.replica.key.Generation > c.state.Generation
 	})
 }

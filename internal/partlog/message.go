@@ -16,7 +16,7 @@ type MessageType uint8
 
 // The types of message.
 const (
-	// TypePing asks for TypePong, which has Capacity and echoes Probe.SentAt. Neither has a Key.
+	// TypePing asks for TypePong, which has Capacity and Load, and echoes Probe.SentAt. Neither has a Key.
 	TypePing MessageType = iota + 1
 	TypePong
 
@@ -34,6 +34,10 @@ const (
 	TypeQueryReply
 	// TypeHandover asks a member to take the generation over from its writer.
 	TypeHandover
+
+	// TypeLocate asks a locator for a channel's writer, and TypeLocateReply has WriterName.
+	TypeLocate
+	TypeLocateReply
 
 	// TypeSeal seals a member: TargetBootID, FirstIndex.
 	TypeSeal
@@ -115,6 +119,8 @@ type Message struct {
 
 	Status         Status
 	Capacity       int
+	Load           Load
+	WriterName     string
 	TargetBootID   uint64
 	FirstIndex     uint64
 	Index          uint64
@@ -138,6 +144,13 @@ func (m *Message) Marshal() (fields, payload []byte) {
 	} {
 		encoder.Uint(value)
 	}
+	switch m.Type {
+	case TypePong:
+		encoder.Uint(uint64(m.Load.StoreCount))
+		encoder.Uint(uint64(m.Load.WriterCount))
+	case TypeLocateReply:
+		encoder.Text(m.WriterName)
+	}
 	codec.EncodeList(encoder, m.Headers, func(encoder *codec.Encoder, header *media.Header) { header.Encode(encoder) })
 	if m.Record == nil {
 		return encoder.Buffer, nil
@@ -157,6 +170,12 @@ func UnmarshalMessage(messageType MessageType, body []byte) (*Message, error) {
 	m.TargetBootID, m.FirstIndex, m.Index = decoder.Uint(), decoder.Uint(), decoder.Uint()
 	m.ReceivedCount, m.SyncedCount, m.CommittedCount = decoder.Uint(), decoder.Uint(), decoder.Uint()
 	m.Probe = Probe{Round: decoder.Uint(), SentAt: time.Duration(decoder.Uint()), SentCount: decoder.Uint()}
+	switch m.Type {
+	case TypePong:
+		m.Load = Load{StoreCount: decoder.Count(math.MaxInt32), WriterCount: decoder.Count(math.MaxInt32)}
+	case TypeLocateReply:
+		m.WriterName = decoder.Text()
+	}
 	m.Headers = codec.DecodeList(decoder, func(decoder *codec.Decoder) *media.Header {
 		return new(media.DecodeHeader(decoder))
 	})

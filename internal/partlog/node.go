@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/fanout"
 	"vaselka/internal/topology"
 )
 
@@ -21,18 +20,20 @@ const (
 	pauseThreshold = 200 * time.Millisecond
 	// clockOffset is added to the uptime, so that the zero value of a timestamp is older than every timeout.
 	clockOffset = time.Hour
-	// stateFreshness is the age up to which the cached states may show that a channel is absent or has no writer.
-	stateFreshness = fanout.MaxAbsenceLag
+	// stateFreshness is the age of the states' last confirmation from which etcd counts as unavailable.
+	stateFreshness = 2500 * time.Millisecond
 )
 
 // Config holds the dependencies of a Node.
 type Config struct {
 	Self topology.Node
 	// Capacity is the number of channels from which the node is no longer chosen as a third store.
-	Capacity    int
-	Environment Environment
-	Observer    Observer
-	Random      *rand.Rand
+	Capacity int
+	// LocatorCount is the number of origins that watch a channel without storing it. It must be equal on all nodes.
+	LocatorCount int
+	Environment  Environment
+	Observer     Observer
+	Random       *rand.Rand
 }
 
 // Node is one origin's share of every channel's log.
@@ -50,12 +51,16 @@ type Node struct {
 	peersByName    map[string]*peer
 	// peers is in the rendezvous order of this node's name, which gives each node other candidates.
 	peers []*peer
-	loads map[string]load
+	// origins are the registered ones, and load is this node's own.
+	origins []topology.Node
+	load    Load
+	// absenceChecks is in order of arrival.
+	absenceChecks []absenceCheck
 
 	disk       diskHealth
 	isDraining bool
 	congestion congestion
-	// stateConfirmedAt is a time such that the channels' states reflect every earlier write to etcd.
+	// stateConfirmedAt is a time such that the states that were watched before it reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
 	resumedAt time.Duration
@@ -80,7 +85,6 @@ func NewNode(config Config) *Node {
 		self:           Member{Name: config.Self.Name, BootID: config.Self.BootID},
 		channelsByName: map[string]*channel{},
 		peersByName:    map[string]*peer{},
-		loads:          map[string]load{},
 		congestion:     congestion{progressAt: map[string]time.Duration{}},
 	}
 }
@@ -96,7 +100,9 @@ func (n *Node) Tick() {
 		n.pingedAt = now
 		n.pingPeers()
 		n.adoptAbandonedChannels()
+		n.endUnusedWatches()
 	}
+	n.expireAbsenceChecks()
 	for _, c := range n.activeChannels {
 		if c.writer != nil {
 			c.writer.tick()
@@ -119,7 +125,7 @@ func (n *Node) Receive(message *Message) {
 	n.observeSender(message)
 	switch message.Type {
 	case TypePing:
-		n.reply(message, &Message{Type: TypePong, Capacity: n.config.Capacity, Probe: message.Probe})
+		n.reply(message, &Message{Type: TypePong, Capacity: n.config.Capacity, Load: n.load, Probe: message.Probe})
 	case TypePong:
 	case TypeCopy:
 		n.handleCopy(message)
@@ -132,19 +138,30 @@ func (n *Node) Receive(message *Message) {
 	}
 }
 
-// ObserveState passes a channel's value from etcd. Values may arrive more than once and out of order.
+// ObserveState passes a channel's value from etcd, with revision 0 if it has none. Values may arrive more than once
+// and out of order.
 func (n *Node) ObserveState(channelName string, state State, revision int64) {
-	n.getChannel(channelName).observeState(state, revision)
+	c := n.getChannel(channelName)
+	if !c.isWatched {
+		return
+	}
+	isFirst := !c.isLoaded
+	c.isLoaded = true
+	c.observeState(state, revision)
+	if isFirst {
+		c.advance()
+	}
 }
 
-// ConfirmStates reports that ObserveState has been called with every write that etcd completed before the given uptime.
+// ConfirmStates reports that, for the channels that were watched before the given uptime, ObserveState has been called
+// with every write that etcd completed before it.
 func (n *Node) ConfirmStates(uptime time.Duration) {
 	n.stateConfirmedAt = max(n.stateConfirmedAt, uptime+clockOffset)
 }
 
 // CountChannels returns the number of channels that name this node as a store, and how many of them as the writer.
 func (n *Node) CountChannels() (storeCount, writerCount int) {
-	return n.loads[n.self.Name].storeCount, n.loads[n.self.Name].writerCount
+	return n.load.StoreCount, n.load.WriterCount
 }
 
 func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt < stateFreshness }

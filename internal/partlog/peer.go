@@ -18,8 +18,6 @@ const (
 	// candidateCount is how many usable peers per zone a node monitors and places channels on, so that its
 	// connections do not grow with the cluster. As many again may be monitored while they are unusable.
 	candidateCount = 6
-	// underloadedCount is how many further peers it monitors because they have little load, such as new nodes.
-	underloadedCount = 2
 )
 
 // peer is another origin.
@@ -37,6 +35,7 @@ type peer struct {
 	roundTrip       time.Duration
 	health          Health
 	capacity        int
+	load            Load
 }
 
 func (p *peer) getMember() Member { return Member{Name: p.Name, BootID: p.BootID} }
@@ -68,7 +67,10 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 			ranked = append(ranked, p)
 		}
 	}
-	n.peers = ranked
+	n.peers, n.origins = ranked, origins
+	for _, c := range n.channels {
+		c.updateLocator()
+	}
 	n.selectMonitoredPeers()
 	for _, p := range n.peers {
 		if p.isMonitored && p.answeredAt == 0 && p.unansweredSince == 0 {
@@ -86,7 +88,7 @@ func (n *Node) selectMonitoredPeers() {
 			memberNames[member.Name] = true
 		}
 	}
-	usableCounts, totalCounts, extraCount := map[string]int{}, map[string]int{}, 0
+	usableCounts, totalCounts := map[string]int{}, map[string]int{}
 	for _, p := range n.peers {
 		isCandidate := usableCounts[p.Zone] < candidateCount && totalCounts[p.Zone] < 2*candidateCount
 		if isCandidate {
@@ -94,9 +96,6 @@ func (n *Node) selectMonitoredPeers() {
 			if p.health == HealthGood && (p.unansweredSince == 0 || n.measureSilence(p.unansweredSince) < pingTimeout) {
 				usableCounts[p.Zone]++
 			}
-		} else if extraCount < underloadedCount && 3*n.loads[p.Name].storeCount+6 < 2*n.loads[n.self.Name].storeCount {
-			isCandidate = true
-			extraCount++
 		}
 		if p.isMonitored = isCandidate || memberNames[p.Name]; !p.isMonitored {
 			p.unansweredSince, p.health = 0, HealthGood
@@ -162,7 +161,7 @@ func (n *Node) observeSender(message *Message) {
 	}
 	p.health = message.Health
 	if message.Type == TypePong {
-		p.answeredAt, p.isDisconnected, p.capacity = n.readClock(), false, message.Capacity
+		p.answeredAt, p.isDisconnected, p.capacity, p.load = n.readClock(), false, message.Capacity, message.Load
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
 	}
 }

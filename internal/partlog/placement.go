@@ -8,22 +8,25 @@ import (
 	"vaselka/internal/topology"
 )
 
-// load counts the open generations that name a node. It comes from the states in etcd, so a placement shows in every
-// node's counts within milliseconds, long before it would show in a measurement.
-type load struct {
-	storeCount  int
-	writerCount int
+// Load counts the open generations that name a node.
+type Load struct {
+	StoreCount  int
+	WriterCount int
 }
 
-func (n *Node) addLoad(members []Member, delta int) {
+// addLoad counts a generation's members. A peer's load comes with its pongs, and between them only this node's own
+// placements are added to it.
+func (n *Node) addLoad(members []Member, delta int, isOwnPlacement bool) {
 	for index, member := range members {
-		counts := n.loads[member.Name]
-		counts.storeCount += delta
-		if index == 0 {
-			counts.writerCount += delta
+		counts := &n.load
+		if p := n.peersByName[member.Name]; isOwnPlacement && p != nil && p.BootID == member.BootID {
+			counts = &p.load
+		} else if !member.isSameProcess(n.self) {
+			continue
 		}
-		if n.loads[member.Name] = counts; counts.storeCount == 0 {
-			delete(n.loads, member.Name)
+		counts.StoreCount += delta
+		if index == 0 {
+			counts.WriterCount += delta
 		}
 	}
 }
@@ -72,7 +75,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 	n := c.node
 	candidates := make([]candidate, 0, len(n.peers))
 	for _, p := range n.peers {
-		option := candidate{peer: p, health: max(p.health, assess(p.getMember())), otherStoreCount: n.loads[p.Name].storeCount}
+		option := candidate{peer: p, health: max(p.health, assess(p.getMember())), otherStoreCount: p.load.StoreCount}
 		if option.health == HealthFailed || !n.isResponsive(p) {
 			continue
 		}

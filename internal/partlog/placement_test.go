@@ -21,16 +21,22 @@ type stoppedEnvironment struct {
 func (stoppedEnvironment) GetUptime() time.Duration { return 0 }
 func (stoppedEnvironment) Send(string, *Message)    {}
 
-// buildNodes returns nodes in three zones whose pings have been answered, and that share one table of loads.
-func buildNodes(count, capacity int) []*Node {
-	origins, nodes, loads := make([]topology.Node, count), make([]*Node, count), map[string]load{}
+// buildOrigins returns origins in three zones.
+func buildOrigins(count int) []topology.Node {
+	origins := make([]topology.Node, count)
 	for index := range origins {
 		name := fmt.Sprint("origin-", index)
 		origins[index] = topology.Node{Name: name, BootID: uint64(index + 1), Machine: name, Zone: fmt.Sprint("zone-", index%3)}
 	}
+	return origins
+}
+
+// buildNodes returns nodes whose pings have been answered.
+func buildNodes(count, capacity int) []*Node {
+	origins, nodes := buildOrigins(count), make([]*Node, count)
 	for index := range nodes {
 		n := NewNode(Config{Self: origins[index], Environment: stoppedEnvironment{}, Random: rand.New(rand.NewPCG(uint64(index), 0))})
-		n.loads, nodes[index] = loads, n
+		nodes[index] = n
 		n.SetOrigins(origins)
 		for _, p := range n.peers {
 			if p.isMonitored {
@@ -50,7 +56,7 @@ func listNames(members []Member) []string { return State{Members: members}.ListS
 func TestPlacementSpreadsZonesAndBalancesLoad(t *testing.T) {
 	// Loads become visible only after each round, in which every node places one channel at the same instant.
 	const nodeCount, roundCount = 60, 33
-	nodes := buildNodes(nodeCount, 1000)
+	nodes, storeCounts := buildNodes(nodeCount, 1000), map[string]int{}
 	for round := range roundCount {
 		var placements [][]Member
 		for _, n := range nodes {
@@ -60,14 +66,19 @@ func TestPlacementSpreadsZonesAndBalancesLoad(t *testing.T) {
 			require.ElementsMatch(t, []string{"zone-0", "zone-1", "zone-2"}, zones)
 			placements = append(placements, members)
 		}
-		for _, members := range placements {
-			nodes[0].addLoad(members, 1)
+		for _, member := range slices.Concat(placements...) {
+			storeCounts[member.Name]++
+		}
+		for _, n := range nodes {
+			for _, p := range n.peers {
+				p.load.StoreCount = storeCounts[p.Name]
+			}
 		}
 	}
-	loads := slices.SortedFunc(maps.Values(nodes[0].loads), func(a, b load) int { return a.storeCount - b.storeCount })
-	t.Logf("channels per node: %d to %d", loads[0].storeCount, loads[nodeCount-1].storeCount)
-	require.InEpsilon(t, 3*roundCount, loads[0].storeCount, 0.1)
-	require.InEpsilon(t, 3*roundCount, loads[nodeCount-1].storeCount, 0.1)
+	counts := slices.Sorted(maps.Values(storeCounts))
+	t.Logf("channels per node: %d to %d", counts[0], counts[nodeCount-1])
+	require.InEpsilon(t, 3*roundCount, counts[0], 0.1)
+	require.InEpsilon(t, 3*roundCount, counts[nodeCount-1], 0.1)
 }
 
 func TestMonitoredPeersDoNotGrowWithTheCluster(t *testing.T) {
@@ -77,9 +88,9 @@ func TestMonitoredPeersDoNotGrowWithTheCluster(t *testing.T) {
 	}
 	require.Equal(t, 3*candidateCount, countMonitored())
 
-	n.peers[0].health, n.loads[n.self.Name] = HealthDraining, load{storeCount: 30}
+	n.peers[0].health = HealthDraining
 	n.selectMonitoredPeers()
-	require.Equal(t, 3*candidateCount+1+underloadedCount, countMonitored())
+	require.Equal(t, 3*candidateCount+1, countMonitored())
 }
 
 func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
@@ -91,11 +102,11 @@ func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
 			func(n *Node, second, _ *peer) { second.Machine = n.config.Self.Machine }, []string{"origin-0", "origin-2"},
 		},
 		"a full peer is not a third store": {
-			func(n *Node, _, third *peer) { n.loads[third.Name] = load{storeCount: 10} }, []string{"origin-0", "origin-1"},
+			func(_ *Node, _, third *peer) { third.load.StoreCount = 10 }, []string{"origin-0", "origin-1"},
 		},
 		"a full peer is a second store if no other is left": {
-			func(n *Node, second, third *peer) {
-				second.isDisconnected, n.loads[third.Name] = true, load{storeCount: 10}
+			func(_ *Node, second, third *peer) {
+				second.isDisconnected, third.load.StoreCount = true, 10
 			}, []string{"origin-0", "origin-2"},
 		},
 		"a slow disk is preferred to a draining node": {
@@ -117,9 +128,9 @@ func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
 func TestMemberKeepsAChannelUnlessAPeerHasClearlyLessLoad(t *testing.T) {
 	n := buildNodes(5, 1000)[0]
 	n.getChannel("shop").state.Members = []Member{n.self, n.peersByName["origin-1"].getMember(), n.peersByName["origin-2"].getMember()}
-	n.loads["origin-1"], n.loads["origin-2"] = load{storeCount: 100}, load{storeCount: 100}
-	n.loads["origin-4"] = load{storeCount: 90}
+	n.peersByName["origin-1"].load.StoreCount, n.peersByName["origin-2"].load.StoreCount = 100, 100
+	n.peersByName["origin-4"].load.StoreCount = 90
 	require.ElementsMatch(t, []string{"origin-0", "origin-1", "origin-2"}, listNames(place(n, "shop")))
-	n.loads["origin-4"] = load{storeCount: 75}
+	n.peersByName["origin-4"].load.StoreCount = 75
 	require.ElementsMatch(t, []string{"origin-0", "origin-4", "origin-2"}, listNames(place(n, "shop")))
 }

@@ -31,7 +31,7 @@ func (s State) closeAt(last *media.Header, copyHolders []string) State {
 		closed.SegmentCount = last.Sequence - previous.Sequence
 	}
 	s.History = s.extendHistory(closed, copyHolders)
-	// Init sections are most of a header's bytes, etcd sends the state to every watcher, and a successor reads none.
+	// Init sections are most of a header's bytes, etcd sends the state to each watcher, and a successor reads none.
 	previous := *last
 	previous.InitSections = nil
 	s.FirstIndex, s.PreviousHeader, s.IsEnded = closed.EndIndex, previous.MarshalHeader(), last.Kind == media.KindEnd

@@ -106,6 +106,10 @@ func (c *channel) startWriter() {
 func (w *Writer) openGeneration() {
 	state := w.channel.state
 	w.key, w.firstIndex, w.openedAt, w.closingAt = state.getKey(w.Channel), state.FirstIndex, w.node.readClock(), 0
+	// No takeover of a generation can precede its proposal.
+	if c := w.channel; c.proposedGeneration == state.Generation {
+		w.leaseStart = max(w.leaseStart, c.proposedAt)
+	}
 	w.followers = make([]*follower, len(state.Members))
 	for index, member := range state.Members {
 		w.followers[index] = &follower{Member: member, sentCount: w.firstIndex, syncedCount: w.firstIndex}

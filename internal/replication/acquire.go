@@ -32,9 +32,6 @@ func (s *Service) Reacquire(ctx context.Context, channel string, channelID uint6
 }
 
 func (s *Service) acquire(ctx context.Context, request partlog.AcquireRequest) (*Writer, error) {
-	if err := s.config.States.WaitUntilLoaded(ctx); err != nil {
-		return nil, err
-	}
 	channel, channelID := request.Channel, request.ChannelID
 	writer, err := s.requestWriter(ctx, request)
 	mismatch, isMismatch := errors.AsType[*partlog.ChannelMismatchError](err)

@@ -80,9 +80,9 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 	require.NoError(c.t, err)
 	node.PeerAddress, node.BootID = listener.Addr().String(), rand.Uint64()
 	client, logger := c.etcd.NewClient(c.t), slog.New(slog.DiscardHandler)
-	directory, states := metadata.NewDirectory(client), replication.NewStates(client)
+	directory, broadcasts := metadata.NewDirectory(client), replication.NewBroadcasts(client)
 	service, err := replication.New(replication.Config{
-		Self: node, Directory: directory, States: states, Channels: metadata.NewChannels(client),
+		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: metadata.NewChannels(client),
 		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
 	})
 	require.NoError(c.t, err)
@@ -96,7 +96,7 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 		var tasks sync.WaitGroup
 		tasks.Go(func() { server.Serve(ctx, listener) })
 		tasks.Go(func() { directory.Run(ctx) })
-		tasks.Go(func() { states.Run(ctx) })
+		tasks.Go(func() { broadcasts.Run(ctx) })
 		tasks.Go(func() { metadata.NewRegistration(client, node).Run(ctx) })
 		service.Run(ctx, o, func(*replication.Writer) {})
 		tasks.Wait()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/metadata"
 	"vaselka/internal/partlog"
 	"vaselka/internal/store"
 )
@@ -43,18 +44,28 @@ func (e environment) ReadRecord(key store.Key, index uint64, done func(*media.Re
 	e.disk.queueRead(key, index, done)
 }
 
-func (e environment) SwapState(channelName string, expectedRevision int64, state partlog.State, done func(partlog.State, int64, error)) {
+func (e environment) SwapState(channelName string, expectedRevision int64, previous, next partlog.State, done func(partlog.State, int64, error)) {
 	e.metrics.stateWrites.Inc()
 	go func() {
 		ctx, cancel := context.WithTimeout(e.ctx, swapTimeout)
 		defer cancel()
-		current, _, err := e.config.States.CompareAndSwap(ctx, channelName, expectedRevision, state)
+		var current metadata.Entry[partlog.State]
+		writes, err := buildBroadcastWrites(e.config.Broadcasts, channelName, previous, next)
+		if err == nil {
+			current, _, err = e.config.States.CompareAndSwap(ctx, channelName, expectedRevision, next, writes...)
+		}
 		if err != nil {
 			e.config.Logger.Debug("log state was not written", "channel", channelName, "error", err)
 		}
 		e.post(func() { done(current.Value, current.Revision, err) })
 	}()
 }
+
+func (e environment) WatchState(channelName string) { e.watchedStates.AddKey(channelName) }
+
+func (e environment) UnwatchState(channelName string) { e.watchedStates.RemoveKey(channelName) }
+
+func (e environment) RequestBroadcastConfirmation() { e.config.Broadcasts.RequestConfirmation() }
 
 // observer implements partlog.Observer.
 type observer struct {

@@ -34,13 +34,14 @@ const (
 // ErrStopped is the reason of writers and requests that end because Run has returned.
 var ErrStopped = errors.New("the replication service has stopped")
 
-// Config holds the dependencies of a Service. The caller runs Directory, States and Channels.
+// Config holds the dependencies of a Service. The caller runs Directory and Broadcasts.
 type Config struct {
-	Self      topology.Node
-	Directory topology.Directory
-	States    *States
-	Channels  *metadata.Channels
-	TLSConfig *tls.Config
+	Self       topology.Node
+	Directory  topology.Directory
+	States     *States
+	Broadcasts *Broadcasts
+	Channels   *metadata.Channels
+	TLSConfig  *tls.Config
 	// DataDirectory receives the subdirectory "records".
 	DataDirectory string
 	// Capacity is the number of channels from which this node is no longer chosen as a third store. The default is
@@ -59,17 +60,19 @@ type Sink interface {
 
 // Service is an origin's share of every channel's log.
 type Service struct {
-	config    Config
-	startedAt time.Time
-	metrics   *metrics
-	disk      *disk
-	tasks     chan func()
-	stopped   chan struct{}
+	config        Config
+	startedAt     time.Time
+	metrics       *metrics
+	disk          *disk
+	tasks         chan func()
+	stopped       chan struct{}
+	watchedStates *metadata.Selection[partlog.State]
 
 	changesMutex sync.Mutex
-	// changes holds the newest unobserved entry of each channel, so the number of channels bounds it.
-	changes    map[string]metadata.Entry[partlog.State]
-	hasChanges chan struct{}
+	// These hold the newest unobserved value of each channel, so the number of channels bounds them.
+	stateChanges     map[string]metadata.Entry[partlog.State]
+	broadcastChanges map[string]bool
+	hasChanges       chan struct{}
 
 	// The loop owns the remaining fields.
 	ctx      context.Context
@@ -86,28 +89,31 @@ type Service struct {
 // New opens the store. Run must follow, and closes it.
 func New(config Config) (*Service, error) {
 	s := &Service{
-		config:     config,
-		startedAt:  time.Now(),
-		metrics:    newMetrics(config.Registerer),
-		tasks:      make(chan func(), maxTaskCount),
-		stopped:    make(chan struct{}),
-		changes:    map[string]metadata.Entry[partlog.State]{},
-		hasChanges: make(chan struct{}, 1),
-		writers:    map[*partlog.Writer]*Writer{},
-		links:      map[string]*peerLinks{},
+		config:           config,
+		startedAt:        time.Now(),
+		metrics:          newMetrics(config.Registerer),
+		tasks:            make(chan func(), maxTaskCount),
+		stopped:          make(chan struct{}),
+		stateChanges:     map[string]metadata.Entry[partlog.State]{},
+		broadcastChanges: map[string]bool{},
+		hasChanges:       make(chan struct{}, 1),
+		writers:          map[*partlog.Writer]*Writer{},
+		links:            map[string]*peerLinks{},
 	}
 	var err error
 	if s.disk, err = openDisk(s); err != nil {
 		return nil, fmt.Errorf("open the store in %s: %w", config.DataDirectory, err)
 	}
 	s.node = partlog.NewNode(partlog.Config{
-		Self:        config.Self,
-		Capacity:    cmp.Or(config.Capacity, DefaultCapacity),
-		Environment: environment{s},
-		Observer:    observer{s},
-		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Self:         config.Self,
+		Capacity:     cmp.Or(config.Capacity, DefaultCapacity),
+		LocatorCount: partlog.DefaultLocatorCount,
+		Environment:  environment{s},
+		Observer:     observer{s},
+		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
-	config.States.Subscribe(s.queueChange)
+	s.watchedStates = metadata.NewSelection(config.States, s.queueState)
+	config.Broadcasts.Subscribe(s.queueBroadcast)
 	return s, nil
 }
 
@@ -115,8 +121,9 @@ func New(config Config) (*Service, error) {
 // That includes the channels that this node takes over without an encoder.
 func (s *Service) Run(ctx context.Context, sink Sink, onWriter func(*Writer)) {
 	s.ctx, s.sink, s.onWriter = ctx, sink, onWriter
-	var diskTask sync.WaitGroup
-	diskTask.Go(func() { s.disk.run(ctx) })
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.disk.run(ctx) })
+	tasks.Go(func() { s.watchedStates.Run(ctx) })
 	s.runLoop(ctx)
 	close(s.stopped)
 	for log := range s.writers {
@@ -125,7 +132,7 @@ func (s *Service) Run(ctx context.Context, sink Sink, onWriter func(*Writer)) {
 	for _, links := range s.links {
 		links.close()
 	}
-	diskTask.Wait()
+	tasks.Wait()
 }
 
 func (s *Service) runLoop(ctx context.Context) {
@@ -155,13 +162,16 @@ func (s *Service) runLoop(ctx context.Context) {
 }
 
 func (s *Service) tick() {
-	// The time is read first: it covers the changes that were queued before it.
-	confirmedAt := s.config.States.GetConfirmationTime()
-	s.observeChanges()
-	if !confirmedAt.IsZero() {
-		s.node.ConfirmStates(confirmedAt.Sub(s.startedAt))
-	}
+	// The times are read first: they cover the changes that were queued before them.
+	statesConfirmedAt, broadcastsConfirmedAt := s.watchedStates.GetConfirmationTime(), s.config.Broadcasts.GetConfirmationTime()
 	s.refreshOrigins()
+	s.observeChanges()
+	if !statesConfirmedAt.IsZero() {
+		s.node.ConfirmStates(statesConfirmedAt.Sub(s.startedAt))
+	}
+	if !broadcastsConfirmedAt.IsZero() {
+		s.node.ConfirmBroadcasts(broadcastsConfirmedAt.Sub(s.startedAt))
+	}
 	s.node.Tick()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 }
@@ -188,10 +198,22 @@ func callInLoop[T any](ctx context.Context, s *Service, start func(deliver func(
 	}
 }
 
-func (s *Service) queueChange(change metadata.Change[partlog.State]) {
+func (s *Service) queueState(entry metadata.Entry[partlog.State]) {
+	s.queueChange(func() {
+		if entry.Revision >= s.stateChanges[entry.Key].Revision {
+			s.stateChanges[entry.Key] = entry
+		}
+	})
+}
+
+func (s *Service) queueBroadcast(change metadata.Change[Broadcast]) {
+	s.queueChange(func() { s.broadcastChanges[change.Current.Key] = change.Current.Exists() })
+}
+
+func (s *Service) queueChange(record func()) {
 	s.changesMutex.Lock()
 	defer s.changesMutex.Unlock()
-	s.changes[change.Current.Key] = change.Current
+	record()
 	select {
 	case s.hasChanges <- struct{}{}:
 	default:
@@ -200,10 +222,13 @@ func (s *Service) queueChange(change metadata.Change[partlog.State]) {
 
 func (s *Service) observeChanges() {
 	s.changesMutex.Lock()
-	changes := s.changes
-	s.changes = map[string]metadata.Entry[partlog.State]{}
+	states, broadcasts := s.stateChanges, s.broadcastChanges
+	s.stateChanges, s.broadcastChanges = map[string]metadata.Entry[partlog.State]{}, map[string]bool{}
 	s.changesMutex.Unlock()
-	for name, entry := range changes {
+	for name, isListed := range broadcasts {
+		s.node.ObserveBroadcast(name, isListed)
+	}
+	for name, entry := range states {
 		s.node.ObserveState(name, entry.Value, entry.Revision)
 	}
 }

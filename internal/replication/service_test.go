@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/metadata"
+	"vaselka/internal/metadata/metadatatest"
 	"vaselka/internal/partlog"
 	"vaselka/internal/replication"
 )
@@ -171,4 +172,44 @@ func TestRecordOutOfOrderStopsTheWriter(t *testing.T) {
 	require.NoError(t, writer.Append(buildRecord(records[3].Position, []byte("again"))))
 	<-writer.Done()
 	require.ErrorIs(t, writer.Err(), partlog.ErrInvalidRecord)
+}
+
+func TestBroadcastChangesOnlyWithItsStartLadderAndEnd(t *testing.T) {
+	c, _, records := startBroadcast(t, 4)
+	c.waitForState(partlog.State.IsLive)
+	broadcasts := replication.NewBroadcasts(c.etcd.NewClient(t))
+	before, err := broadcasts.Get(t.Context(), channel)
+	require.NoError(t, err)
+	require.Equal(t, records[0].Ladder, before.Value.Ladder)
+
+	c.origins[0].stop()
+	successor := c.acquire(3, channel)
+	after, err := broadcasts.Get(t.Context(), channel)
+	require.NoError(t, err)
+	require.Equal(t, before, after)
+
+	successor.Release()
+	c.waitForState(func(state partlog.State) bool { return !state.HasWriter() })
+	after, err = broadcasts.Get(t.Context(), channel)
+	require.NoError(t, err)
+	require.False(t, after.Exists())
+}
+
+func TestCacheThatIsBehindDeniesNoBroadcast(t *testing.T) {
+	c, _, records := startBroadcast(t, 3)
+	c.waitForState(partlog.State.IsLive)
+	broadcasts := replication.NewBroadcasts(c.etcd.NewClient(t))
+	stopWatch := metadatatest.RunInBackground(t, broadcasts.Run)
+	require.Eventually(t, func() bool {
+		ladder, err := replication.FindLadder(t.Context(), broadcasts, "other")
+		return err == nil && ladder == nil
+	}, waitTimeout, pollInterval)
+
+	stopWatch()
+	c.acquire(0, "other")
+	_, err := replication.FindLadder(t.Context(), broadcasts, "other")
+	require.ErrorIs(t, err, metadata.ErrUnavailable)
+	ladder, err := replication.FindLadder(t.Context(), broadcasts, channel)
+	require.NoError(t, err)
+	require.Equal(t, records[0].Ladder, ladder)
 }

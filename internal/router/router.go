@@ -4,6 +4,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,17 +23,15 @@ import (
 	"vaselka/internal/topology"
 )
 
-// Config holds the dependencies of a Router. Its functions must not block.
+// Config holds the dependencies of a Router. Only FindLadder may block.
 type Config struct {
 	// Location is this router's own, which applies to all of its viewers. If it is empty, viewers may name one.
 	Location  string
 	Directory topology.Directory
 	// GetReport returns an edge's newest load report, and false if the edge has stopped reporting.
 	GetReport func(nodeName string) (status.Report, bool)
-	// GetLadder returns a channel's rungs, or none if it has no playlist.
-	GetLadder func(channel string) media.Ladder
-	// IsCurrent reports whether etcd has recently confirmed what GetLadder knows.
-	IsCurrent func() bool
+	// FindLadder returns a channel's rungs, or none if it is proven to have no playlist. An error is temporary.
+	FindLadder func(ctx context.Context, channel string) (media.Ladder, error)
 	// TokenKeys, if set, makes every request require a playback token, which the edges' URLs then carry.
 	TokenKeys  *token.Keys
 	Registerer prometheus.Registerer
@@ -102,9 +101,9 @@ func (r *Router) answer(request *http.Request) (code int, body []byte) {
 		}
 		channelPath = token.FormatPathPrefix(tokenText) + channelPath
 	}
-	isCurrent, ladder := r.config.IsCurrent(), r.config.GetLadder(channel)
-	if len(ladder) == 0 && !isCurrent {
-		return http.StatusServiceUnavailable, fmt.Appendf(nil, "this router cannot reach etcd, and does not know channel %.80q", channel)
+	ladder, err := r.config.FindLadder(request.Context(), channel)
+	if err != nil {
+		return http.StatusServiceUnavailable, fmt.Appendf(nil, "this router does not know the rungs of channel %.80q: %v", channel, err)
 	}
 	if len(ladder) == 0 {
 		return http.StatusNotFound, fmt.Appendf(nil, "channel %.80q does not exist or is not broadcasting", channel)

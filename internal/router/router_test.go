@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -66,13 +67,12 @@ func (f *testFleet) publishReports() {
 func (f *testFleet) buildConfig() Config {
 	return Config{
 		Directory: f,
-		IsCurrent: func() bool { return true },
 		GetReport: func(name string) (status.Report, bool) {
 			report, isFound := f.reports[name]
 			return report, isFound
 		},
-		GetLadder: func(channel string) media.Ladder {
-			return map[string]media.Ladder{"deals": mediatest.Ladder}[channel]
+		FindLadder: func(_ context.Context, channel string) (media.Ladder, error) {
+			return map[string]media.Ladder{"deals": mediatest.Ladder}[channel], nil
 		},
 	}
 }
@@ -203,12 +203,10 @@ func TestResponses(t *testing.T) {
 	assert.Equal(t, "1", unavailable.Header().Get("Retry-After"))
 }
 
-func TestRouterWithoutEtcdServesKnownChannelsAndDeniesNone(t *testing.T) {
+func TestUnprovenAbsenceIsRetryLater(t *testing.T) {
 	config := newTestFleet(2).buildConfig()
-	config.IsCurrent = func() bool { return false }
-	for channel, expected := range map[string]int{"deals": http.StatusOK, "other": http.StatusServiceUnavailable} {
-		assert.HTTPStatusCode(t, New(config).ServeHTTP, "GET", "/live/"+channel+"/index.m3u8", nil, expected)
-	}
+	config.FindLadder = func(context.Context, string) (media.Ladder, error) { return nil, context.DeadlineExceeded }
+	assert.HTTPStatusCode(t, New(config).ServeHTTP, "GET", "/live/other/index.m3u8", nil, http.StatusServiceUnavailable)
 }
 
 func BenchmarkSessionStart(b *testing.B) {

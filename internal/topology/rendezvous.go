@@ -11,6 +11,18 @@ func RankNodes(key string, nodes []Node) []Node {
 	return rankItems(key, nodes, func(node *Node) string { return node.Name })
 }
 
+// IsRankedFirst reports whether fewer than count of nodes precede the named node in the rendezvous order of key.
+func IsRankedFirst(key, name string, nodes []Node, count int) bool {
+	keyHash := hashText(key)
+	score := computeScore(keyHash, name)
+	for index := 0; index < len(nodes) && count > 0; index++ {
+		if computeScore(keyHash, nodes[index].Name) > score {
+			count--
+		}
+	}
+	return count > 0
+}
+
 // RankAddresses is RankNodes for a client that knows only addresses.
 func RankAddresses(key string, addresses []string) []string {
 	return rankItems(key, addresses, func(address *string) string { return *address })
@@ -24,7 +36,7 @@ func rankItems[T any](key string, items []T, getName func(*T) string) []T {
 	keyHash := hashText(key)
 	scores := make([]scoredIndex, len(items))
 	for index := range items {
-		scores[index] = scoredIndex{mixBits(keyHash ^ mixBits(hashText(getName(&items[index])))), index}
+		scores[index] = scoredIndex{computeScore(keyHash, getName(&items[index])), index}
 	}
 	slices.SortFunc(scores, func(a, b scoredIndex) int { return cmp.Compare(b.score, a.score) })
 	ranked := make([]T, len(items))
@@ -32,6 +44,10 @@ func rankItems[T any](key string, items []T, getName func(*T) string) []T {
 		ranked[rank] = items[scored.index]
 	}
 	return ranked
+}
+
+func computeScore(keyHash uint64, name string) uint64 {
+	return mixBits(keyHash ^ mixBits(hashText(name)))
 }
 
 // hashText is 64-bit FNV-1a. The hash must be equal in every process, which rules out hash/maphash.

@@ -13,9 +13,6 @@ import (
 	"vaselka/internal/partlog"
 )
 
-// absenceTolerance is how stale a barrier's claim that a channel is absent may be, with the clocks' rates.
-const absenceTolerance = 3 * time.Second
-
 // channel holds the truth about one channel name, and checks the nodes' behaviour against it.
 type channel struct {
 	world *world
@@ -23,8 +20,9 @@ type channel struct {
 	id    uint64
 
 	// state and revision are the value in etcd.
-	state          partlog.State
-	revision       int64
+	state    partlog.State
+	revision int64
+	// hasWriterSince is the start of the newest period with a writer.
 	hasWriterSince time.Duration
 
 	isEncoderIdle    bool
@@ -170,9 +168,12 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 // startBarrierCheck returns the function that checks the result of a barrier which starts now.
 func (c *channel) startBarrierCheck() func(fanout.Confirmation) {
 	w, newestAtStart := c.world, c.newest
-	canBeAbsent := !c.state.HasWriter() || w.now-c.hasWriterSince < absenceTolerance
+	startedAt := w.now
 	return func(result fanout.Confirmation) {
-		w.require(result.Status != fanout.StatusAbsent || canBeAbsent, "fresh barriers: a live channel was reported absent")
+		if result.Status == fanout.StatusAbsent {
+			w.outcomes["proven absence"]++
+			w.require(!c.state.HasWriter() || c.hasWriterSince >= startedAt, "fresh barriers: a live channel was reported absent")
+		}
 		if result.Status != fanout.StatusConfirmed {
 			return
 		}

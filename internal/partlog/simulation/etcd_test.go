@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"errors"
+	"maps"
+	"reflect"
 	"time"
 
 	"vaselka/internal/partlog"
@@ -32,10 +34,11 @@ type registration struct {
 
 func (h *host) canReachEtcd() bool { return h.world.now >= h.world.etcd.unreachableUntil[h.index] }
 
-func (p *process) SwapState(name string, expectedRevision int64, state partlog.State, done func(partlog.State, int64, error)) {
+func (p *process) SwapState(name string, expectedRevision int64, previous, state partlog.State, done func(partlog.State, int64, error)) {
 	w, c := p.world, p.world.findChannel(name)
 	apply := func() (isSwapped bool) {
 		if isSwapped = c.revision == expectedRevision; isSwapped {
+			w.require(reflect.DeepEqual(previous, c.state), "a swap named another previous state than its revision has")
 			w.writeState(c, state)
 			w.injectFaultAfterSwap(p.host)
 		}
@@ -72,7 +75,47 @@ func (w *world) writeState(c *channel, state partlog.State) {
 	w.etcd.revision++
 	c.state, c.revision = state, w.etcd.revision
 	revision := c.revision
-	w.notifyWatchers(func(p *process) { p.node.ObserveState(c.name, state, revision) })
+	w.notifyWatchers(func(p *process) {
+		p.observeBroadcast(c, state, revision)
+		if p.isWatching[c.name] {
+			p.node.ObserveState(c.name, state, revision)
+		}
+	})
+}
+
+// observeBroadcast keeps the order of a channel's writes, as the real watch does.
+func (p *process) observeBroadcast(c *channel, state partlog.State, revision int64) {
+	if revision > p.broadcastRevisions[c.name] {
+		p.broadcastRevisions[c.name] = revision
+		p.node.ObserveBroadcast(c.name, state.HasWriter())
+	}
+}
+
+func (p *process) WatchState(name string) {
+	w, c := p.world, p.world.findChannel(name)
+	w.require(!p.isWatching[name], "a channel was watched twice")
+	p.isWatching[name] = true
+	w.schedule(w.drawLatency(), func() {
+		if state, revision := c.state, c.revision; p.canReachEtcd() {
+			p.executeAfter(w.drawLatency(), func() { p.node.ObserveState(name, state, revision) })
+		}
+	})
+}
+
+func (p *process) UnwatchState(name string) {
+	p.world.require(p.isWatching[name], "a watch was ended twice")
+	p.world.outcomes["ended watch"]++
+	delete(p.isWatching, name)
+}
+
+func (p *process) RequestBroadcastConfirmation() {
+	if !p.isPollRequested {
+		p.isPollRequested = true
+		p.executeAfter(p.world.drawDuration(time.Millisecond, 100*time.Millisecond), func() {
+			p.isPollRequested = false
+			p.pollEtcd()
+		})
+	}
 }
 
 func (w *world) notifyWatchers(notify func(*process)) {
@@ -105,11 +148,16 @@ func (p *process) pollEtcd() {
 	for index, c := range w.channels {
 		states[index], revisions[index] = c.state, c.revision
 	}
+	wasWatching := maps.Clone(p.isWatching)
 	p.executeAfter(2*w.latency+w.etcd.watchDelay, func() {
 		p.node.SetOrigins(origins)
 		for index, c := range w.channels {
-			p.node.ObserveState(c.name, states[index], revisions[index])
+			p.observeBroadcast(c, states[index], revisions[index])
+			if wasWatching[c.name] {
+				p.node.ObserveState(c.name, states[index], revisions[index])
+			}
 		}
+		p.node.ConfirmBroadcasts(startedAt)
 		p.node.ConfirmStates(startedAt)
 	})
 }

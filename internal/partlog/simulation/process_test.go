@@ -39,6 +39,10 @@ type process struct {
 	// backlog holds the events that arrived during a pause.
 	backlog []func()
 
+	isWatching         map[string]bool
+	broadcastRevisions map[string]int64
+	isPollRequested    bool
+
 	store   *store.Store
 	queued  []pendingWrite
 	syncing []pendingWrite
@@ -57,6 +61,7 @@ func (h *host) start() {
 	}
 	p := &process{
 		host: h, bootID: w.random.Uint64(), startedAt: w.now, writers: map[*partlog.Writer]*broadcast{},
+		isWatching: map[string]bool{}, broadcastRevisions: map[string]int64{},
 		clockRate: 0.9 + 0.2*w.random.Float64(), wallOffset: time.Duration(w.random.IntN(2000)-1000) * time.Second,
 	}
 	var err error
@@ -71,7 +76,7 @@ func (h *host) start() {
 	h.process, h.identity.BootID = p, p.bootID
 	p.node = partlog.NewNode(partlog.Config{
 		Self: h.identity, Capacity: choose(w, []int{1, 100, 100, 100}), Environment: p, Observer: p,
-		Random: rand.New(rand.NewPCG(p.bootID, 0)),
+		LocatorCount: w.locatorCount, Random: rand.New(rand.NewPCG(p.bootID, 0)),
 	})
 	w.printEvent("%s starts", h.identity.Name)
 	p.repeat(partlog.TickInterval, p.node.Tick)

@@ -30,6 +30,8 @@ type world struct {
 	network  network
 	etcd     etcd
 	channels []*channel
+	// locatorCount is usually below the number of hosts, so that some nodes watch a channel only on demand.
+	locatorCount int
 
 	// latency scales the network, the disks and etcd. Long ones widen the windows in which a fault can strike.
 	latency    time.Duration
@@ -53,6 +55,7 @@ func (e *event) isBefore(other *event) bool {
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), outcomes: map[string]int{}}
 	w.latency = choose(w, []time.Duration{time.Millisecond, 4 * time.Millisecond, 15 * time.Millisecond})
+	w.locatorCount = choose(w, []int{1, 1, 2, maxHostCount})
 	w.faultsEndedAt = w.drawDuration(time.Second, 5*time.Second)
 	if w.drawEvent(0.12) {
 		w.faultsEndedAt = w.drawDuration(12*time.Second, 25*time.Second)

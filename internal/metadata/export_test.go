@@ -1,0 +1,27 @@
+package metadata
+
+import (
+	"context"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+)
+
+// TransactionHook decides whether and when a transaction reaches its member, which send makes it do.
+type TransactionHook func(ctx context.Context, send func(context.Context) (*etcdserverpb.TxnResponse, error)) (*etcdserverpb.TxnResponse, error)
+
+type hookedKVClient struct {
+	etcdserverpb.KVClient
+	hook TransactionHook
+}
+
+func (c hookedKVClient) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, _ ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	return c.hook(ctx, func(ctx context.Context) (*etcdserverpb.TxnResponse, error) { return c.KVClient.Txn(ctx, request) })
+}
+
+// SetTransactionHook must precede the client's first request.
+func (c *Client) SetTransactionHook(hook TransactionHook) {
+	for _, member := range c.members {
+		member.KVClient = hookedKVClient{member.KVClient, hook}
+	}
+}

@@ -1,0 +1,181 @@
+package partlog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/store"
+	"vaselka/internal/topology"
+)
+
+// largeCluster runs many nodes in virtual time, with no records and no delay that a test has not set. It covers the
+// rules that depend on the number of nodes, which the simulation keeps at five.
+type largeCluster struct {
+	t     *testing.T
+	now   time.Duration
+	nodes map[string]*testNode
+	// origins is in the order of the nodes' indexes.
+	origins []topology.Node
+	// events holds the work that is due in each tick, by its time.
+	events map[time.Duration][]func()
+	// getDelay returns the latency of a message, a multiple of TickInterval.
+	getDelay func(to string, message *Message) time.Duration
+
+	states     map[string]State
+	revisions  map[string]int64
+	isEtcdDown bool
+	// writeCount counts the writes of states, and eventCount their deliveries to watchers.
+	writeCount, eventCount int
+}
+
+type testNode struct {
+	*Node
+	Environment
+	Observer
+	cluster    *largeCluster
+	isDown     bool
+	isWatching map[string]bool
+}
+
+// startLargeCluster gives each origin channelsPerOrigin channels to write.
+func startLargeCluster(t *testing.T, originCount, channelsPerOrigin int) *largeCluster {
+	c := &largeCluster{
+		t: t, nodes: map[string]*testNode{}, origins: buildOrigins(originCount), events: map[time.Duration][]func(){},
+		getDelay: func(string, *Message) time.Duration { return 0 }, states: map[string]State{}, revisions: map[string]int64{},
+	}
+	for index, origin := range c.origins {
+		n := &testNode{cluster: c, isWatching: map[string]bool{}}
+		n.Node = NewNode(Config{
+			Self: origin, Capacity: 1000, LocatorCount: DefaultLocatorCount, Environment: n, Observer: n,
+			Random: rand.New(rand.NewPCG(uint64(index), 0)),
+		})
+		c.nodes[origin.Name] = n
+	}
+	for _, origin := range c.origins {
+		c.nodes[origin.Name].SetOrigins(c.origins)
+	}
+	c.runFor(time.Second)
+	for index := range originCount * channelsPerOrigin {
+		c.getNode(index%originCount).Acquire(buildRequest(index), func(_ *Writer, err error) { require.NoError(t, err) })
+	}
+	c.runFor(2 * time.Second)
+	return c
+}
+
+func buildRequest(channelIndex int) AcquireRequest {
+	return AcquireRequest{Channel: fmt.Sprint("channel-", channelIndex), ChannelID: 1}
+}
+
+func (c *largeCluster) getNode(index int) *testNode { return c.nodes[c.origins[index].Name] }
+
+// findUnrelatedNode returns a node that is up, does not watch the channel, and does not monitor its writer.
+func (c *largeCluster) findUnrelatedNode(channelName string) *testNode {
+	return c.getNode(slices.IndexFunc(c.origins, func(origin topology.Node) bool {
+		n := c.nodes[origin.Name]
+		return !n.isDown && !n.isWatching[channelName] && !n.peersByName[c.states[channelName].GetWriterName()].isMonitored
+	}))
+}
+
+func (c *largeCluster) runFor(duration time.Duration) {
+	for end := c.now + duration; c.now < end; c.now += TickInterval {
+		for index := range c.origins {
+			n := c.getNode(index)
+			n.schedule(0, func() {
+				if !c.isEtcdDown {
+					n.ConfirmStates(c.now - TickInterval)
+					n.ConfirmBroadcasts(c.now - TickInterval)
+				}
+				n.Tick()
+			})
+		}
+		for index := 0; index < len(c.events[c.now]); index++ {
+			c.events[c.now][index]()
+		}
+		delete(c.events, c.now)
+	}
+}
+
+func (n *testNode) schedule(delay time.Duration, run func()) {
+	events, dueAt := n.cluster.events, n.cluster.now+delay
+	events[dueAt] = append(events[dueAt], func() {
+		if !n.isDown {
+			run()
+		}
+	})
+}
+
+func (n *testNode) GetUptime() time.Duration { return n.cluster.now }
+func (n *testNode) GetWallTime() time.Time   { return sequenceEpoch }
+
+func (n *testNode) Send(nodeName string, message *Message) {
+	target := n.cluster.nodes[nodeName]
+	target.schedule(n.cluster.getDelay(nodeName, message), func() { target.Receive(message) })
+}
+
+func (n *testNode) SwapState(name string, expectedRevision int64, _, next State, done func(State, int64, error)) {
+	c := n.cluster
+	if c.isEtcdDown {
+		n.schedule(time.Second, func() { done(State{}, 0, ErrUnavailable) })
+		return
+	}
+	if c.revisions[name] == expectedRevision {
+		c.writeCount++
+		c.states[name], c.revisions[name] = next, expectedRevision+1
+		for index := range c.origins {
+			c.getNode(index).notifyOfWrite(name)
+		}
+	}
+	n.schedule(0, func() { done(c.states[name], c.revisions[name], nil) })
+}
+
+func (n *testNode) notifyOfWrite(name string) {
+	state, revision := n.cluster.states[name], n.cluster.revisions[name]
+	if n.isWatching[name] {
+		n.cluster.eventCount++
+	}
+	n.schedule(0, func() {
+		n.ObserveBroadcast(name, state.HasWriter())
+		n.ObserveState(name, state, revision)
+	})
+}
+
+func (n *testNode) WatchState(name string) {
+	if n.isWatching[name] = true; !n.cluster.isEtcdDown {
+		n.schedule(0, func() { n.ObserveState(name, n.cluster.states[name], n.cluster.revisions[name]) })
+	}
+}
+
+func (n *testNode) UnwatchState(name string)                              { delete(n.isWatching, name) }
+func (*testNode) RequestBroadcastConfirmation()                           {}
+func (*testNode) ListEntries(store.Key) []store.Entry                     { return nil }
+func (*testNode) OnWriterStarted(*Writer)                                 {}
+func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}
+func (*testNode) OnWriterStalled(*Writer)                                 {}
+func (*testNode) OnWriterStopped(*Writer, error)                          {}
+func (*testNode) OnGenerationOpened(string, State, Cause, TakeoverTiming) {}
+
+// acquire runs the cluster until the node has answered an Acquire.
+func (n *testNode) acquire(request AcquireRequest) (err error) {
+	isDone := false
+	n.Acquire(request, func(_ *Writer, result error) { isDone, err = true, result })
+	for !isDone {
+		n.cluster.runFor(TickInterval)
+	}
+	return err
+}
+
+func (n *testNode) runBarrier(channelName string) fanout.Confirmation {
+	var result *fanout.Confirmation
+	n.Confirm(channelName, func(confirmation fanout.Confirmation) { result = &confirmation })
+	for result == nil {
+		n.cluster.runFor(TickInterval)
+	}
+	return *result
+}

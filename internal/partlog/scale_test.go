@@ -1,0 +1,67 @@
+package partlog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/fanout"
+	"vaselka/internal/topology"
+)
+
+func (c *largeCluster) stopZone(zone string) {
+	for _, n := range c.nodes {
+		n.isDown = n.config.Self.Zone == zone
+	}
+}
+
+func TestZoneLossSendsEachWriteToAFewOrigins(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 60, 4)
+	c.writeCount, c.eventCount = 0, 0
+	c.stopZone("zone-0")
+	c.runFor(3 * time.Second)
+	for name, state := range c.states {
+		require.False(t, c.nodes[state.GetWriterName()].isDown, "channel %s: %+v", name, state)
+	}
+	require.LessOrEqual(t, c.eventCount, c.writeCount*(DefaultLocatorCount+storeCount+2))
+}
+
+func TestWriterIsFoundWhileEtcdIsDown(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 60, 1), buildRequest(7)
+	c.isEtcdDown = true
+	c.runFor(3 * time.Second)
+	for _, origin := range topology.RankNodes(request.Channel, c.origins)[:DefaultLocatorCount] {
+		if origin.Name != "origin-7" {
+			require.Equal(t, fanout.Confirmation{Status: fanout.StatusMoved, Writer: "origin-7"}, c.nodes[origin.Name].runBarrier(request.Channel))
+		}
+	}
+	n := c.findUnrelatedNode(request.Channel)
+	require.Equal(t, &RemoteWriterError{NodeName: "origin-7"}, n.acquire(request))
+	require.Equal(t, fanout.StatusUnavailable, n.runBarrier("unknown").Status)
+}
+
+func TestWatchOnDemandNamesTheWriterAndEnds(t *testing.T) {
+	t.Parallel()
+	c, name := startLargeCluster(t, 60, 1), buildRequest(7).Channel
+	n := c.findUnrelatedNode(name)
+	require.Equal(t, fanout.StatusUnavailable, n.runBarrier(name).Status)
+	c.runFor(TickInterval)
+	require.Equal(t, fanout.Confirmation{Status: fanout.StatusMoved, Writer: "origin-7"}, n.runBarrier(name))
+	c.runFor(watchRetention + time.Second)
+	require.False(t, n.isWatching[name])
+
+	require.Equal(t, fanout.StatusAbsent, n.runBarrier("unknown").Status)
+	require.NotContains(t, n.channelsByName, "unknown")
+}
+
+func TestDrainOfAStoreDoesNotWaitForTheClusterRate(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 120, 8)
+	n := c.getNode(0)
+	n.StartDrain()
+	c.runFor(2 * time.Second)
+	require.True(t, n.IsDrained(), "load: %+v", n.load)
+}
