@@ -74,6 +74,19 @@ func TestPartsAndViewersCauseNoEtcdTraffic(t *testing.T) {
 	idle := measureEtcdLoad(t, cluster, duration)
 
 	startChannel(t, cluster, "shop")
+	known := measureEtcdLoadOfJoins(t, cluster, duration, func(int) string { return "shop" })
+	unknown := measureEtcdLoadOfJoins(t, cluster, duration, func(index int) string { return fmt.Sprint("unknown-", index) })
+	t.Logf("idle %v; with viewers %v; with viewers of unknown channels %v", idle, known, unknown)
+	assert.Zero(t, known.Writes+unknown.Writes)
+	// Each cache probes once a second, and the two intervals need not contain equally many probes.
+	assert.Less(t, known.Reads, 1.5*idle.Reads)
+	// A router or an origin proves all absences together with at most ten reads a second.
+	proverCount := len(cluster.ListNodes(topology.RoleRouter)) + len(cluster.ListNodes(topology.RoleOrigin))
+	assert.Less(t, unknown.Reads, 1.5*idle.Reads+10*float64(proverCount))
+}
+
+// measureEtcdLoadOfJoins has 200 viewers ask the router and an edge for a channel's playlist five times a second.
+func measureEtcdLoadOfJoins(t *testing.T, cluster *launcher.Cluster, duration time.Duration, getChannel func(viewerIndex int) string) etcdLoad {
 	ctx, cancel := context.WithCancel(t.Context())
 	var viewers sync.WaitGroup
 	defer viewers.Wait()
@@ -84,11 +97,7 @@ func TestPartsAndViewersCauseNoEtcdTraffic(t *testing.T) {
 		viewers.Go(func() {
 			client := &http.Client{Transport: &http.Transport{}}
 			defer client.CloseIdleConnections()
-			// Every fourth viewer asks for a channel that does not exist.
-			channel := "shop"
-			if index%4 == 0 {
-				channel = fmt.Sprint("unknown-", index)
-			}
+			channel := getChannel(index)
 			for ; ctx.Err() == nil; time.Sleep(200 * time.Millisecond) {
 				for _, url := range []string{cluster.PlaybackURL + "/live/" + channel + "/index.m3u8", edgeURL + "/live/" + channel + "/240p.m3u8"} {
 					if response, err := client.Get(url); assert.NoError(t, err) {
@@ -101,9 +110,6 @@ func TestPartsAndViewersCauseNoEtcdTraffic(t *testing.T) {
 		})
 	}
 	loaded := measureEtcdLoad(t, cluster, duration)
-	t.Logf("idle %v; with %d joins %v", idle, joinCount.Load(), loaded)
 	assert.Greater(t, joinCount.Load(), int64(200))
-	assert.Zero(t, loaded.Writes)
-	// Each cache probes once a second, and the two intervals need not contain equally many probes.
-	assert.Less(t, loaded.Reads, 1.5*idle.Reads)
+	return loaded
 }
