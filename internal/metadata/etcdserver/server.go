@@ -21,6 +21,9 @@ import (
 
 const raftScheme = "https://"
 
+// AnyLoopbackPort is the address that makes the kernel choose a port.
+const AnyLoopbackPort = "127.0.0.1:0"
+
 // Config describes one member. Addresses are host:port.
 type Config struct {
 	Name          string
@@ -78,6 +81,10 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.Dir = config.DataDirectory
 	etcdConfig.ListenClientUrls = buildURLs(config.ClientListen)
 	etcdConfig.AdvertiseClientUrls = buildURLs(config.ClientListen)
+	// While one port serves both protocols, etcd runs gRPC inside net/http, which is slower and starves watches.
+	if config.ClientListen != AnyLoopbackPort {
+		etcdConfig.ListenClientHttpUrls = buildURLs(AnyLoopbackPort)
+	}
 	etcdConfig.ListenPeerUrls = buildURLs(config.RaftListen)
 	etcdConfig.AdvertisePeerUrls = buildURLs(config.Members[config.Name])
 	var members []string

@@ -39,7 +39,7 @@ func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
 	t.Helper()
 	tlsConfig, err := pki.LoadNodeConfig(certificate)
 	require.NoError(t, err)
-	const anyPort = "127.0.0.1:0"
+	const anyPort = etcdserver.AnyLoopbackPort
 	server, err := etcdserver.Start(etcdserver.Config{
 		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort},
 		ClientListen: anyPort, RaftListen: anyPort,
