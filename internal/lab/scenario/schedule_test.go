@@ -74,11 +74,32 @@ func TestShardsWatchFewChannelsAndSumToZipf(t *testing.T) {
 			channels[session.Channel] = true
 			viewerCountByChannel[session.Channel]++
 		}
-		require.LessOrEqual(t, len(channels), 20)
+		require.InDelta(t, 2000/shardCount+1, len(channels), 2)
 	}
 	require.InEpsilon(t, 150_000, viewerCountByChannel[1], 0.02)
 	for channel := 2; channel <= 2000; channel++ {
 		expected := viewerCountByChannel[1] * math.Pow(float64(channel), -0.78)
 		require.InDelta(t, expected, viewerCountByChannel[channel], 6*math.Sqrt(expected), "channel %d", channel)
+	}
+}
+
+func TestShardsDivideFewChannelsAndPreserveEachProbability(t *testing.T) {
+	for _, channels := range []Channels{
+		{Count: 1, ZipfExponent: 0.78}, {Count: 7}, {Count: 200, ZipfExponent: 3}, {Count: 2000, ZipfExponent: 0.78},
+	} {
+		for _, shardCount := range []int{1, 2, 7, 12, 125} {
+			sums, pairCount := make([]float64, channels.Count), 0
+			for shardIndex := range shardCount {
+				drawn, previous := newPopularity(channels, Shard{shardIndex, shardCount}), 0.0
+				for index, number := range drawn.channelNumbers {
+					sums[number-1] += (drawn.cumulative[index] - previous) / float64(shardCount)
+					previous = drawn.cumulative[index]
+				}
+				require.InDelta(t, 1, previous, 1e-9)
+				pairCount += len(drawn.channelNumbers)
+			}
+			require.InDeltaSlice(t, computeZipfProbabilities(channels), sums, 1e-9)
+			require.Less(t, pairCount, channels.Count+shardCount)
+		}
 	}
 }
