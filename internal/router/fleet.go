@@ -39,8 +39,27 @@ type edgeLoad struct {
 
 func (e *edgeLoad) isUsable() bool { return e.isReporting && !e.node.IsDraining }
 
+// isInLocation treats an empty location as one that contains every edge.
+func (e *edgeLoad) isInLocation(location string) bool {
+	return location == "" || e.node.Location == location
+}
+
+func (e *edgeLoad) hasSpareCapacity() bool { return e.isUsable() && e.getSpareCapacity() > 0 }
+
 func (e *edgeLoad) getSpareCapacity() int {
 	return max(0, e.report.ViewerCapacity-e.report.ViewerCount)
+}
+
+// getSpareShare returns the unused fraction of the edge's capacity.
+func (e *edgeLoad) getSpareShare() float64 {
+	return float64(e.getSpareCapacity()) / float64(max(e.report.ViewerCapacity, 1))
+}
+
+// subscriber is an edge that reports a channel, with its entry for that channel.
+type subscriber struct {
+	edge        *edgeLoad
+	viewerCount int
+	isStale     bool
 }
 
 // fleet is the router's view of the edges. Its slices are replaced when the membership changes, and the loads in
@@ -50,7 +69,9 @@ type fleet struct {
 	registered, nodes []topology.Node
 	byName            map[string]*edgeLoad
 	locations         map[string]bool
-	routerCount       int
+	// subscribersByChannel lists the usable edges that report each channel.
+	subscribersByChannel map[string][]subscriber
+	routerCount          int
 	// version counts membership changes, which invalidate each channel's order of edges.
 	version int
 }
@@ -77,6 +98,7 @@ func (f *fleet) update(config *Config) {
 			edge.isReporting = true
 		}
 	}
+	f.indexSubscribers()
 	// Routers of one location are assumed to share its viewers equally.
 	f.routerCount = 0
 	for _, node := range config.Directory.ListNodes(topology.RoleRouter) {
@@ -87,14 +109,29 @@ func (f *fleet) update(config *Config) {
 	f.routerCount = max(f.routerCount, 1)
 }
 
-// rankEdges returns the channel's order of edges, split into those in the location and the others. An empty location
-// contains every edge.
+// indexSubscribers rebuilds subscribersByChannel, so that the cost of resizing a set depends on its size and not on
+// the number of edges.
+func (f *fleet) indexSubscribers() {
+	previous := f.subscribersByChannel
+	f.subscribersByChannel = make(map[string][]subscriber, len(previous))
+	for _, node := range f.nodes {
+		edge := f.byName[node.Name]
+		if !edge.isUsable() {
+			continue
+		}
+		for channel, entry := range edge.report.Channels {
+			f.subscribersByChannel[channel] = append(f.subscribersByChannel[channel], subscriber{edge, entry.ViewerCount, entry.IsStale})
+		}
+	}
+}
+
+// rankEdges returns the channel's order of edges, split into those in the location and the others.
 func (f *fleet) rankEdges(channel, location string) (local, remote []*edgeLoad) {
 	for _, node := range topology.RankNodes(channel, f.nodes) {
-		if location == "" || node.Location == location {
-			local = append(local, f.byName[node.Name])
+		if edge := f.byName[node.Name]; edge.isInLocation(location) {
+			local = append(local, edge)
 		} else {
-			remote = append(remote, f.byName[node.Name])
+			remote = append(remote, edge)
 		}
 	}
 	return interleaveZones(local), interleaveZones(remote)

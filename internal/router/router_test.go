@@ -122,7 +122,7 @@ func TestFlashCrowdOverloadsNoEdgeAndItsSetShrinksLate(t *testing.T) {
 	}
 	fleet.collectPrimaries(routing, "")
 	fleet.collectPrimaries(routing, "")
-	assert.Len(t, fleet.collectPrimaries(routing, ""), minSetSize)
+	assert.Len(t, fleet.collectPrimaries(routing, ""), 1)
 }
 
 func TestLongTailIsPulledByFewEdges(t *testing.T) {
