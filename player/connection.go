@@ -41,6 +41,7 @@ func (p *Player) activate(now time.Duration, slot *connection) {
 	grace := min(now-slot.openTime, maxHandshakeGrace)
 	p.failover.receiveTime, p.failover.progressTime = now+grace, now+grace
 	p.fetchResumeTime = 0
+	p.scheduleFailback(now, slot)
 }
 
 func (p *Player) closeOthers(kept ConnectionID) {

@@ -23,9 +23,13 @@ func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {
 	now = p.advance(now)
 	if slot := p.findConnection(connection); slot != nil {
 		slot.isConnected = true
-		p.failover.contactCount++
+		if !p.isDelayedBackup(slot.edgeIndex) {
+			p.failover.contactCount++ // A pair of attempts counts once.
+		}
 		p.scheduleAttempt(now, p.strategy.silenceTimeout+p.roundTrip.minimum)
-		if slot.edgeIndex != routerIndex && p.failover.active == 0 {
+		if p.isDelayedBackup(slot.edgeIndex) {
+			slot.retryTime = now + (now - slot.openTime) + backupDelay
+		} else if slot.edgeIndex != routerIndex && p.failover.active == 0 {
 			p.activate(now, slot)
 		}
 	}
@@ -38,6 +42,14 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 	if slot := p.findConnection(connection); slot != nil {
 		if !slot.isConnected {
 			p.failover.contactCount++
+		}
+		if slot.id == p.failback.connection {
+			p.failback = failback{}
+		}
+		// An edge also closes a connection whose link has been down for long.
+		isAfterSilence := slot.id == p.failover.active && now >= p.getSilenceDeadline()
+		if slot.edgeIndex == p.failover.firstEdgeIndex && !isAfterSilence {
+			p.recordEdgeFailure()
 		}
 		p.releaseConnection(slot)
 		p.scheduleRetry(now)
@@ -79,6 +91,9 @@ func (p *Player) handlePlaylistRefusal(now time.Duration, slot *connection, stat
 		p.recordReceipt(now, slot)
 		p.canPredict = false
 		return
+	}
+	if slot.edgeIndex == p.failover.firstEdgeIndex {
+		p.recordEdgeFailure()
 	}
 	if status == statusNotFound {
 		p.failover.rotation = routerAttemptPeriod - 1 // The ladder may have changed.

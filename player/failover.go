@@ -13,6 +13,9 @@ const (
 	handshakeTimeout = 4 * time.Second
 	// maxHandshakeGrace bounds the extra silence that a connection is allowed after a slow handshake.
 	maxHandshakeGrace = 500 * time.Millisecond
+	// backupDelay, plus the duration of its handshake, is how long a connection to the backup stays unused while the
+	// current edge may still answer. One request makes the backup subscribe to the channel.
+	backupDelay = 250 * time.Millisecond
 	// Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them.
 	fastAttemptCount    = 120
 	slowAttemptInterval = 2 * time.Second
@@ -28,6 +31,9 @@ type failover struct {
 	// Attempts go through the servers in rotation, from the edge that delivered the newest part.
 	firstEdgeIndex int
 	rotation       int
+	// hasEdgeFailed reports a refusal, a reset or a stale answer from that edge. Silence alone does not set it,
+	// because its usual cause is the viewer's own link.
+	hasEdgeFailed bool
 	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
 	// of media bytes.
 	receiveTime  time.Duration
@@ -57,11 +63,11 @@ func (p *Player) getFailureDeadline() time.Duration {
 // failing one stays open, because it is often the first to recover.
 func (p *Player) maintainConnections(now time.Duration) {
 	if deadline := p.getFailureDeadline(); p.failover.active != 0 && now < deadline {
-		p.closeOthers(p.failover.active)
+		p.maintainFailback(now)
 		p.wakeAt(deadline)
 		return
 	}
-	if p.failover.active != 0 && now >= p.getSilenceDeadline() {
+	if p.failover.active != 0 && p.failover.hasEdgeFailed && now >= p.getSilenceDeadline() {
 		for index := range p.connections {
 			if candidate := &p.connections[index]; candidate.isEdge() && candidate.id != p.failover.active {
 				p.activate(now, candidate)
@@ -78,9 +84,13 @@ func (p *Player) maintainConnections(now time.Duration) {
 
 // startAttempt connects to the next server in the order backup, primary, backup, router. A new handshake finds the
 // end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
+// Until the current edge is known to have failed, each attempt on the backup races one on the current edge.
 func (p *Player) startAttempt(now time.Duration) {
 	p.failover.attemptCount++
 	p.failover.rotation = (p.failover.rotation + 1) % routerAttemptPeriod
+	if p.isStale(now) || p.failover.contactCount >= routerAttemptPeriod {
+		p.recordEdgeFailure()
+	}
 	if p.failover.rotation > 1 && p.isStale(now) {
 		p.failover.rotation = 0 // The backup is no better than the primary, which still answers.
 	}
@@ -88,7 +98,25 @@ func (p *Player) startAttempt(now time.Duration) {
 	if p.multivariant != nil && p.failover.rotation != 0 {
 		edgeIndex = (p.failover.firstEdgeIndex + p.failover.rotation) % len(p.multivariant.Rungs[0].Sources)
 	}
+	if p.isDelayedBackup(edgeIndex) {
+		p.connect(now, p.failover.firstEdgeIndex)
+	}
 	p.connect(now, edgeIndex)
+}
+
+// isDelayedBackup reports whether a new connection to edgeIndex must wait for backupDelay.
+func (p *Player) isDelayedBackup(edgeIndex int) bool {
+	return !p.failover.hasEdgeFailed && edgeIndex != routerIndex && edgeIndex != p.failover.firstEdgeIndex
+}
+
+// recordEdgeFailure ends the preference for the current edge, and the delay of any connection to the backup.
+func (p *Player) recordEdgeFailure() {
+	for index := range p.connections {
+		if slot := &p.connections[index]; p.isDelayedBackup(slot.edgeIndex) {
+			slot.retryTime = 0
+		}
+	}
+	p.failover.hasEdgeFailed = true
 }
 
 // isStale reports, for a failing connection, that its edge answers but has no new part.

@@ -43,6 +43,7 @@ type Player struct {
 
 	connections      [MaxConnectionCount]connection
 	failover         failover
+	failback         failback
 	reloads          []reload
 	lastConnectionID ConnectionID
 	lastRequestID    RequestID

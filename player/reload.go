@@ -141,6 +141,9 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 	if !isFirst {
 		order = playlist.getLastPart().Position.Compare(p.playlist.getLastPart().Position)
 	}
+	if order == 0 && slot.id == p.failback.connection {
+		p.activate(now, slot)
+	}
 	if order < 0 || (order == 0 && !playlist.HasEnded && answered.rung == p.playlistRung) {
 		slot.retryTime = answered.requestTime + refusalDelay/4 // A stale cache must not cause a busy loop.
 		return

@@ -1,0 +1,51 @@
+package player_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vaselka/player"
+)
+
+func TestLinkOutageSendsNoRequestToTheBackup(t *testing.T) {
+	for outage := 100 * time.Millisecond; outage < 8*time.Second; outage += 350 * time.Millisecond {
+		s := startSteadySession(t)
+		s.silenceConnections()
+		s.isOffline, s.requests = true, nil
+		s.runFor(outage)
+		s.isOffline = false
+		s.runFor(5 * time.Second)
+		assert.Equal(t, primary, s.getStatus().Server, "outage %v", outage)
+		assert.False(t, slices.ContainsFunc(s.requests, func(request player.Request) bool {
+			return request.Source.Server == backup
+		}), "outage %v", outage)
+	}
+}
+
+func TestPlayerReturnsToARecoveredPrimary(t *testing.T) {
+	for _, fault := range []serverFault{faultKilled, faultPaused, faultCutOff} {
+		s := startSteadySession(t)
+		s.setFault(primary, fault)
+		s.runAt(s.now+1400*time.Millisecond, func() {
+			assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault)
+			s.setFault(primary, faultNone)
+		})
+		s.requireReach(6*time.Second, 0)
+		assert.Equal(t, primary, s.getStatus().Server, "fault %d", fault)
+	}
+}
+
+func TestAttemptsOnAFailedPrimaryAreBounded(t *testing.T) {
+	for fault, expectedCount := range map[serverFault]int{faultKilled: 1, faultPaused: 3, faultCutOff: 3} {
+		s := startSteadySession(t)
+		s.setFault(primary, fault)
+		s.runFor(1400 * time.Millisecond)
+		s.connectCount = 0
+		s.requireReach(30*time.Second, 0)
+		assert.Equal(t, expectedCount, s.connectCount, "fault %d", fault)
+		assert.Len(t, s.connections, 1, "fault %d", fault)
+	}
+}
