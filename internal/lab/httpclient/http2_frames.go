@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+
+	"vaselka/internal/lab/prefetch"
 )
 
 const streamIDMask = 1<<31 - 1
@@ -29,6 +31,10 @@ type frameReader struct {
 }
 
 func (c *http2Conn) HandleData(data []byte) int {
+	prefetch.LoadValue(c)
+	prefetch.LoadSlice(c.streams)
+	prefetch.LoadSlice(c.output[:cap(c.output)])
+	prefetch.LoadValue(c.decoder)
 	c.handler.HandleReadable()
 	input := data
 	for !c.conn.IsClosed() {

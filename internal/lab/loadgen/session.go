@@ -9,6 +9,7 @@ import (
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/lab/httpclient"
+	"vaselka/internal/lab/prefetch"
 	"vaselka/internal/lab/scenario"
 	"vaselka/internal/lab/shaper"
 	"vaselka/internal/lab/viewer"
@@ -80,6 +81,21 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 func (s *session) catchUp() {
 	s.worker.selectSession(s)
 	s.scheduler.RunUntil(s.worker.now)
+}
+
+func (s *session) prefetch() {
+	prefetch.LoadValue(s)
+	prefetch.LoadSlice(s.transport.downloads)
+	prefetch.LoadSlice(s.transport.connections)
+	s.scheduler.Prefetch()
+	s.Prefetch()
+	for _, d := range s.transport.downloads {
+		prefetch.LoadValue(d)
+	}
+	for _, d := range s.transport.downloads {
+		prefetch.LoadSlice(d.name)
+		prefetch.LoadSlice(d.text[:cap(d.text)])
+	}
 }
 
 func (s *session) finishEvent() { s.worker.selectSession(nil) }

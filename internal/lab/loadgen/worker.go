@@ -92,6 +92,9 @@ func (w *worker) selectSession(next *session) {
 	if w.selected != nil && w.selected != next {
 		w.selected.suspend()
 	}
+	if next != nil && next != w.selected {
+		next.prefetch()
+	}
 	w.selected = next
 }
 

@@ -1,6 +1,8 @@
 // Package ring provides a first-in, first-out queue that does not allocate once it has reached its working size.
 package ring
 
+import "vaselka/internal/lab/prefetch"
+
 // Queue is a ring buffer that grows on demand; its owner bounds it. The zero value is empty.
 type Queue[T any] struct {
 	// The length of items is zero or a power of two.
@@ -32,6 +34,16 @@ func (q *Queue[T]) Pop() T {
 		q.head = 0 // A queue that is often empty then keeps to the same few cache lines.
 	}
 	return item
+}
+
+// Prefetch starts to load the items, and the room for a few more, into the processor's cache.
+func (q *Queue[T]) Prefetch() {
+	const spareCount = 4
+	end := q.head + min(q.count+spareCount, len(q.items))
+	prefetch.LoadSlice(q.items[q.head:min(end, len(q.items))])
+	if end > len(q.items) {
+		prefetch.LoadSlice(q.items[:end-len(q.items)])
+	}
 }
 
 func (q *Queue[T]) grow() {

@@ -38,6 +38,7 @@ func (m *meter) initialize(config *Config, result *report.Result) {
 	if config.Path.SharedLink != nil {
 		key.Link = config.Path.SharedLink.Config().Name
 	}
+	m.latencies = new(latencyHistogram)
 	m.group, m.result.GroupKey, m.session = result.GetGroup(key), key, span{config.Join, config.Leave}
 }
 

@@ -52,7 +52,7 @@ type meter struct {
 	displayEnd, captureEnd time.Duration
 	bitrate                int
 	stallSeconds           float64
-	latencies              latencyHistogram
+	latencies              *latencyHistogram
 	// kilobits is what has been displayed in the second with index secondIndex.
 	secondIndex     int
 	kilobits        float64

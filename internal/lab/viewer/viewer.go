@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/lab/prefetch"
 	"vaselka/internal/lab/report"
 	"vaselka/internal/lab/ring"
 	"vaselka/internal/lab/shaper"
@@ -152,6 +153,31 @@ func (v *Viewer) GetNextActionTime() time.Duration {
 // IsConnecting reports that a connection is in its modelled or its real handshake.
 func (v *Viewer) IsConnecting() bool {
 	return slices.ContainsFunc(v.connections, func(c *connection) bool { return c.state < stateConnected })
+}
+
+var playerMembers = prefetch.FindMembers[player.Player]()
+
+// Prefetch starts to load the viewer's state into the processor's cache, in breadth-first order.
+func (v *Viewer) Prefetch() {
+	prefetch.LoadValue(v)
+	prefetch.LoadSlice(v.connections)
+	prefetch.LoadValue(v.player)
+	prefetch.LoadValue(v.path)
+	prefetch.LoadSlice(v.responses)
+	v.receivedParts.Prefetch()
+	for _, c := range v.connections {
+		prefetch.LoadValue(c)
+		prefetch.LoadValue(c.model)
+		prefetch.LoadSlice(c.deliveries)
+		c.uplinkMessages.Prefetch()
+	}
+	playerMembers.Load(v.player)
+	if v.path != nil {
+		v.path.Prefetch()
+		for _, c := range v.connections {
+			c.model.Prefetch()
+		}
+	}
 }
 
 func (v *Viewer) wakePlayer() {
