@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -51,7 +52,11 @@ type Conn struct {
 	// conditions holds the events that are queued.
 	conditions conditions
 
+	// readLimit is 0 for readSize.
+	readLimit int32
+
 	state            connState
+	hasArrivalTimes  bool
 	interest         interest
 	isReadingPaused  bool
 	hasUnreadInput   bool
@@ -200,10 +205,15 @@ func (c *Conn) read() {
 	case c.tls != nil:
 		c.readEncrypted()
 	default:
-		input := c.prepareInput()
-		if size := c.readSocket(input[len(input) : len(input)+readSize]); size > 0 {
-			c.deliver(input[:len(input)+size])
-		}
+		c.readCleartext()
+		c.continueLimitedRead()
+	}
+}
+
+func (c *Conn) readCleartext() {
+	input := c.prepareInput()
+	if size := c.readSocket(input[len(input) : len(input)+cmp.Or(int(c.readLimit), readSize)]); size > 0 {
+		c.deliver(input[:len(input)+size])
 	}
 }
 
@@ -223,7 +233,7 @@ func (c *Conn) deliver(input []byte) {
 
 // readSocket returns 0 if no data is available or the connection has failed.
 func (c *Conn) readSocket(buffer []byte) int {
-	size, err := receive(c.descriptor, buffer)
+	size, err := c.receiveInput(buffer)
 	switch {
 	case err == nil && size > 0:
 		// No new event will report the input that did not fit, or an end of input that has been reported once.

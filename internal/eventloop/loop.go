@@ -53,6 +53,7 @@ type Loop struct {
 	// lastPoll is the start of the last poll that was not interrupted.
 	lastPoll        time.Time
 	earliestArrival time.Time
+	latestArrival   time.Time
 	lastHandshake   time.Time
 	spareDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.

@@ -56,6 +56,10 @@ func (r *Report) writeTraffic(output io.Writer) {
 	fmt.Fprintf(output, "\nverified: %d parts, %.2f GB (%.2f Gbit/s) over %s, in %d requests on %d connections\n",
 		r.Traffic.PartCount, float64(r.Traffic.BodyBytes)/1e9, r.convertToGigabitRate(float64(r.Traffic.BodyBytes)),
 		r.Protocol, r.Traffic.RequestCount, r.Traffic.ConnectionCount)
+	if r.Traffic.DiscardedPartCount > 0 {
+		fmt.Fprintf(output, "  of %d parts (%.1f%%), only the size and the first bytes were checked, in frames of up to 1 MiB\n",
+			r.Traffic.DiscardedPartCount, 100*float64(r.Traffic.DiscardedPartCount)/float64(r.Traffic.PartCount))
+	}
 	r.DeliveryDelay.write(output, "delivery delay")
 	r.SocketDelay.write(output, "socket delay")
 	fmt.Fprintf(output, "timer delay: %v; %d shards above the limit\n", r.TimerDelay, r.LateShardCount)

@@ -55,6 +55,27 @@ func TestVerifierChecksFirstAndLaterBodies(t *testing.T) {
 	require.Contains(t, verify(table, buildPart(6), expectedRung).Error, "an earlier one")
 }
 
+func TestVerifierChecksSizeAndHeadOfADiscardedBody(t *testing.T) {
+	part, name, table := buildPart(0), []byte("1.0.m4s"), new(MediaTable)
+	start := func(body []byte) *MediaVerifier {
+		verifier := new(MediaVerifier)
+		verifier.Write(table, name, body[:100])
+		require.False(t, verifier.CanDiscard())
+		verifier.Write(table, name, body[100:1000])
+		return verifier
+	}
+	require.False(t, start(part).CanDiscard(), "the name is unknown")
+	first := verify(table, part, expectedRung)
+	require.False(t, start(buildPart(30)).CanDiscard(), "the body is another part")
+
+	complete, truncated := start(part), start(part)
+	require.True(t, complete.CanDiscard())
+	complete.Discard(len(part) - 1000)
+	require.Same(t, first, complete.Finish(table, name, expectedRung))
+	truncated.Discard(len(part) - 1001)
+	require.Contains(t, truncated.Finish(table, name, expectedRung).Error, "an earlier one")
+}
+
 func TestSplitterFindsPartEndsAtAnyReadSize(t *testing.T) {
 	first, second := buildPart(0), buildPart(6)
 	for _, readSize := range []int{1, 7, 4096, 1 << 20} {

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"sync"
@@ -19,8 +20,16 @@ var (
 	mediaBuffers    = sync.Pool{New: func() any { return new([]byte) }}
 )
 
+// headSize covers a part's moof box and the identity of its first frame.
+const headSize = 320
+
 // MediaTable holds the description of the verified bytes under each name.
-type MediaTable = Table[history.Media]
+type MediaTable = Table[verifiedMedia]
+
+type verifiedMedia struct {
+	history.Media
+	head [headSize]byte
+}
 
 // Expectation is what a request for media asked for.
 type Expectation struct {
@@ -33,10 +42,13 @@ type Expectation struct {
 // synthetic encoder's frames, byte by byte. Later ones are not copied: they must have the same size and CRC-32C.
 type MediaVerifier struct {
 	// reference is nil if the name was unknown when the first byte arrived; buffer then holds the body.
-	reference *history.Media
+	reference *verifiedMedia
 	buffer    *[]byte
 	size      int
 	checksum  uint32
+	// hasWrongHead reports that the first bytes differ from those of reference.
+	hasWrongHead bool
+	hasDiscarded bool
 }
 
 // Write passes the next bytes of the body that name identifies.
@@ -46,12 +58,26 @@ func (v *MediaVerifier) Write(table *MediaTable, name, data []byte) {
 			v.buffer = mediaBuffers.Get().(*[]byte)
 		}
 	}
+	if v.reference != nil && v.size < headSize {
+		v.hasWrongHead = v.hasWrongHead || !bytes.HasPrefix(v.reference.head[v.size:], data[:min(len(data), headSize-v.size)])
+	}
 	v.size += len(data)
 	v.checksum = crc32.Update(v.checksum, castagnoliTable, data)
 	if v.buffer != nil && v.size <= maxMediaSize {
 		*v.buffer = append(*v.buffer, data...)
 	}
 }
+
+// CanDiscard reports that the name is known, and that the body has begun as the verified one does.
+func (v *MediaVerifier) CanDiscard() bool {
+	return v.reference != nil && v.size >= headSize && !v.hasWrongHead
+}
+
+// Discard stands for a Write of size unread bytes, after CanDiscard. Finish then checks only the body's size.
+func (v *MediaVerifier) Discard(size int) { v.size, v.hasDiscarded = v.size+size, true }
+
+// HasDiscarded reports that Finish will not check every byte.
+func (v *MediaVerifier) HasDiscarded() bool { return v.hasDiscarded }
 
 // Finish returns the description of the body, whose Error is set if the body is wrong, and resets the verifier.
 func (v *MediaVerifier) Finish(table *MediaTable, name []byte, expected Expectation) *history.Media {
@@ -68,14 +94,16 @@ func (v *MediaVerifier) Finish(table *MediaTable, name []byte, expected Expectat
 		if description.Error != "" {
 			return description
 		}
-		reference = table.Insert(name, description)
+		verified := &verifiedMedia{Media: *description}
+		copy(verified.head[:], *v.buffer)
+		reference = table.Insert(name, verified)
 	}
-	if reference.Size != v.size || reference.Checksum != v.checksum {
+	if reference.Size != v.size || reference.Checksum != v.checksum && !v.hasDiscarded {
 		return &history.Media{Size: v.size, Checksum: v.checksum, Error: fmt.Sprintf(
 			"the body has %d bytes and CRC-32C %08x, but an earlier one had %d bytes and CRC-32C %08x",
 			v.size, v.checksum, reference.Size, reference.Checksum)}
 	}
-	return reference
+	return &reference.Media
 }
 
 // Reset abandons the body.

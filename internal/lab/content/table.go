@@ -2,6 +2,7 @@
 package content
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 )
 
 // Table is a cache that is safe for concurrent use, and whose zero value is empty. It keeps an entry for at least
-// media.Retention, so its size is proportional to the rate of distinct keys. A lookup does not allocate.
+// Retention, so its size is proportional to the rate of distinct keys. A lookup does not allocate.
 type Table[V any] struct {
+	// Retention is media.Retention by default.
+	Retention time.Duration
+
 	mutex             sync.RWMutex
 	current, previous map[string]*V
 	rotationTime      time.Time
@@ -38,7 +42,7 @@ func (t *Table[V]) Insert(key []byte, value *V) *V {
 		return existing
 	}
 	if now := time.Now(); now.After(t.rotationTime) {
-		t.current, t.previous, t.rotationTime = map[string]*V{}, t.current, now.Add(media.Retention)
+		t.current, t.previous, t.rotationTime = map[string]*V{}, t.current, now.Add(cmp.Or(t.Retention, media.Retention))
 	}
 	t.current[string(key)] = value
 	return value

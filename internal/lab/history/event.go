@@ -64,6 +64,9 @@ type Response struct {
 	// from the socket, before any modelled link, or when the client gave up.
 	SendTime Time `json:"send_time"`
 	EndTime  Time `json:"end_time"`
+	// ArrivalTime, unless it is 0, is a time by which the last byte had reached the client's kernel. Unlike EndTime, it
+	// does not depend on when the client ran.
+	ArrivalTime Time `json:"arrival_time,omitempty"`
 	// HasLinkDelay reports that a shaper delayed the real packets, so that the times do not measure the server.
 	HasLinkDelay bool `json:"link_delay,omitempty"`
 	// Status is 0 unless a complete response was received.

@@ -30,6 +30,10 @@ type Target struct {
 	AcceptsGzip bool
 	// ReadsAllHeaders sets the text fields of Header for status 200 too, which allocates.
 	ReadsAllHeaders bool
+	// DiscardsBodies accepts large frames on a cleartext HTTP/2 connection, and lets a Discarder drop their bytes.
+	DiscardsBodies bool
+	// ReadsArrivalTimes makes Loop.GetLatestArrival valid during the calls of a Receiver.
+	ReadsArrivalTimes bool
 }
 
 // PrepareTLSConfig returns a copy of base that verifies serverName and offers only the selected protocol.
@@ -84,6 +88,13 @@ type Receiver interface {
 	HandleEnd(err error)
 }
 
+// Discarder is a Receiver that may not need the rest of a body; see Target.DiscardsBodies.
+type Discarder interface {
+	CanDiscard() bool
+	// HandleDiscarded stands for HandleBody with size bytes.
+	HandleDiscarded(size int)
+}
+
 // SendObserver is a Receiver that learns when an HTTP/1.1 request is written, which may follow a new handshake.
 type SendObserver interface {
 	HandleSent()
@@ -132,7 +143,9 @@ func (s *socket) dial(loop *eventloop.Loop, target *Target, handler eventloop.Ha
 	if err != nil {
 		loop.NewTimer(func() { handler.HandleClose(err) }).Reset(loop.Now())
 	}
-	s.conn = conn
+	if s.conn = conn; err == nil && target.ReadsArrivalTimes {
+		conn.EnableArrivalTimes()
+	}
 }
 
 // reset leaves no TIME-WAIT state, which would exhaust the source ports under churn.

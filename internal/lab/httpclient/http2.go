@@ -22,6 +22,10 @@ const (
 	initialHeaderTableSize = 4096
 	maxFrameSize           = 16384
 	frameHeaderSize        = 9
+	// With Target.DiscardsBodies, a part fits in one frame, and a read that starts between bodies takes in a playlist
+	// and the first bytes of a part.
+	largeFrameSize = 1 << 20
+	headReadSize   = 2048
 )
 
 // ErrGoAway reports a request on a connection that the server is shutting down.
@@ -35,7 +39,8 @@ type stream struct {
 // http2Conn writes requests; http2_frames.go reads what the server sends.
 type http2Conn struct {
 	socket
-	target *Target
+	// target is a copy, which shares the connection's cache lines.
+	target Target
 	// handler is nil after Close.
 	handler ConnHandler
 	// observer is the handler, or nil.
@@ -55,7 +60,7 @@ type http2Conn struct {
 }
 
 func dialHTTP2(loop *eventloop.Loop, target *Target, handler ConnHandler) *http2Conn {
-	c := &http2Conn{target: target, handler: handler, nextStreamID: 1}
+	c := &http2Conn{target: *target, handler: handler, nextStreamID: 1}
 	c.observer, _ = handler.(ReadObserver)
 	c.decoder = hpack.NewDecoder(initialHeaderTableSize, c.handleField)
 	c.decoder.SetMaxStringLength(maxHeaderSize)
@@ -70,6 +75,10 @@ func (c *http2Conn) HandleOpen(conn *eventloop.Conn) {
 	}
 	c.output = append(c.output, http2.ClientPreface...)
 	settings := appendSetting(appendSetting(nil, http2.SettingEnablePush, 0), http2.SettingInitialWindowSize, receiveWindow)
+	if c.frameSizeLimit = maxFrameSize; c.target.DiscardsBodies {
+		c.frameSizeLimit = largeFrameSize
+		settings = appendSetting(settings, http2.SettingMaxFrameSize, largeFrameSize)
+	}
 	c.writeFrame(http2.FrameSettings, 0, 0, settings)
 	c.writeUint32Frame(http2.FrameWindowUpdate, 0, receiveWindow-initialWindow)
 	c.handler.HandleConnected()
@@ -99,7 +108,7 @@ func (c *http2Conn) SendLater(path []byte, receiver Receiver) {
 	start := len(c.output)
 	c.appendFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, c.nextStreamID, nil)
 	c.nextStreamID += 2
-	c.output = c.encoder.appendRequest(c.output, c.target, path)
+	c.output = c.encoder.appendRequest(c.output, &c.target, path)
 	frame := c.output[start:]
 	if len(frame) > maxFrameSize {
 		c.fail(fmt.Errorf("a path of %d bytes does not fit in one frame", len(path)))

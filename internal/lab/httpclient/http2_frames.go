@@ -23,6 +23,7 @@ type frameReader struct {
 	remainingSize int
 	// consumedWindow is the part of the connection's receive window that has not been replenished.
 	consumedWindow uint32
+	frameSizeLimit uint32
 
 	decoder *hpack.Decoder
 	// header and endsStream describe the header block that is being decoded.
@@ -45,7 +46,10 @@ func (c *http2Conn) HandleData(data []byte) int {
 			size = c.readFrame(input)
 		}
 		if size == 0 {
-			if c.observer != nil {
+			if c.target.DiscardsBodies {
+				c.discardData()
+			}
+			if c.observer != nil && !c.conn.IsClosed() {
 				c.observer.HandleReadEnd()
 			}
 			return len(data) - len(input)
@@ -53,6 +57,26 @@ func (c *http2Conn) HandleData(data []byte) int {
 		input = input[size:]
 	}
 	return len(data)
+}
+
+// discardData drops what has arrived of the current DATA frame if nothing needs it, and sizes the next read.
+func (c *http2Conn) discardData() {
+	c.conn.SetReadLimit(headReadSize)
+	if c.remainingSize == 0 {
+		return
+	}
+	var discarder Discarder
+	if index := c.findStream(c.dataFrame.StreamID); index >= 0 {
+		if discarder, _ = c.streams[index].receiver.(Discarder); discarder == nil || !discarder.CanDiscard() {
+			c.conn.SetReadLimit(c.remainingSize + headReadSize)
+			return
+		}
+	}
+	size := c.conn.Discard(c.remainingSize)
+	if c.remainingSize -= size; discarder != nil && size > 0 {
+		discarder.HandleDiscarded(size)
+	}
+	c.deliverData(c.dataFrame, nil, c.remainingSize == 0)
 }
 
 func (c *http2Conn) readData(input []byte) int {
@@ -91,9 +115,9 @@ func (c *http2Conn) readFrame(input []byte) int {
 	}
 	end := frameHeaderSize + int(frame.Length)
 	switch {
-	case frame.Length > maxFrameSize:
+	case frame.Length > c.frameSizeLimit:
 		c.fail(fmt.Errorf("a frame has %d bytes, expected at most %d; is the server speaking HTTP/2?",
-			frame.Length, maxFrameSize))
+			frame.Length, c.frameSizeLimit))
 		return len(input)
 	case frame.Type == http2.FrameData && frame.Length > 0 && !frame.Flags.Has(http2.FlagDataPadded):
 		c.dataFrame, c.remainingSize = frame, int(frame.Length)

@@ -17,7 +17,7 @@ const (
 
 // createWorkers returns the workers with their slots.
 func createWorkers(config *Config) ([]*worker, error) {
-	cache := new(contentCache)
+	cache := newContentCache()
 	workers := make([]*worker, config.WorkerCount+observerCount)
 	for index := range workers {
 		var err error

@@ -32,6 +32,8 @@ type download struct {
 	splitter content.PartSplitter
 	// hasPartialPart reports that the body so far ends within a part of a segment.
 	hasPartialPart bool
+	// isSampled reports that every byte is verified even if the transport discards bodies.
+	isSampled bool
 	// record is nil unless the session is in the history.
 	record *responseRecord
 }
@@ -69,6 +71,17 @@ func (d *download) HandleBody(data []byte) {
 		d.verifier.Write(&t.network.cache.media, d.name, data)
 	}
 	t.sink.HandleBody(d.request.ID, len(data))
+}
+
+// CanDiscard implements httpclient.Discarder.
+func (d *download) CanDiscard() bool {
+	return d.request.Kind == player.RequestPart && !d.isSampled && d.verifier.CanDiscard()
+}
+
+func (d *download) HandleDiscarded(size int) {
+	d.transport.network.traffic.BodyBytes += int64(size)
+	d.verifier.Discard(size)
+	d.transport.sink.HandleBody(d.request.ID, size)
 }
 
 func (d *download) readSegment(data []byte) {
@@ -149,6 +162,9 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 		}
 		return document, err
 	}
+	if d.verifier.HasDiscarded() {
+		t.network.traffic.DiscardedPartCount++
+	}
 	part, err := d.finishMedia()
 	d.record.setMedia(part)
 	if err == nil && d.request.Kind == player.RequestPart {
@@ -188,7 +204,7 @@ func (d *download) abandon() {
 
 func (d *download) finish() {
 	t := d.transport
-	d.record.finish(d.header)
+	d.record.finish(d.header, t.network.loop)
 	index := slices.Index(t.downloads, d)
 	t.downloads = slices.Delete(t.downloads, index, index+1)
 	t.network.releaseDownload(d)

@@ -85,6 +85,23 @@ func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {
 	require.Equal(t, 2, report.Build(result.Viewers, nil).NeverStartedCount)
 }
 
+func TestRepeatedPartsAreDiscardedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	for share, isDiscarded := range map[string]bool{"1": false, "0": true} {
+		config := newConfig(t, livetest.StartEdge(t, nil), "verified_share: "+share+`
+duration: 4s
+probes: 0
+traces: {steady: {min_mbps: 5, max_mbps: 5, min_rtt: 40ms, max_rtt: 40ms}}
+audiences: [{viewers: 6}]`)
+		result, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		require.Equal(t, isDiscarded, result.Traffic.DiscardedPartCount > 0)
+		require.Less(t, result.Traffic.DiscardedPartCount, result.Traffic.PartCount)
+		require.Empty(t, result.Traffic.InvalidBodies)
+		require.Zero(t, report.Build(result.Viewers, nil).NeverStartedCount)
+	}
+}
+
 func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(nil)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"time"
 
 	"vaselka/internal/eventloop"
 	"vaselka/internal/lab/content"
@@ -18,6 +19,15 @@ type contentCache struct {
 	multivariants content.Table[content.Document[*player.Multivariant]]
 	playlists     content.Table[content.Document[*player.Playlist]]
 	media         content.MediaTable
+}
+
+// playlistRetention is the time in which the viewers of a channel receive the same playlist.
+const playlistRetention = time.Second
+
+func newContentCache() *contentCache {
+	cache := new(contentCache)
+	cache.playlists.Retention = playlistRetention
+	return cache
 }
 
 // network is what the transports of one loop share.

@@ -77,7 +77,7 @@ func Play(ctx context.Context, config PlayConfig) error {
 		return err
 	}
 	w.transport = transport{
-		network: &network{loop: loop, cache: new(contentCache), usesHTTP2: config.UsesHTTP2, tlsConfig: config.TLSConfig, readsSendTimes: true},
+		network: &network{loop: loop, cache: newContentCache(), usesHTTP2: config.UsesHTTP2, tlsConfig: config.TLSConfig, readsSendTimes: true},
 		sink:    w, url: config.URL,
 		channel: encoder.HashChannel(path.Base(path.Dir(parsed.Path))), verifiesMedia: config.VerifiesMedia,
 	}

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"vaselka/internal/eventloop"
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/lab/httpclient"
@@ -58,13 +59,16 @@ func (r *responseRecord) appendSegmentBytes(data []byte) {
 }
 
 // finish records the response. header is zero if the response is incomplete.
-func (r *responseRecord) finish(header httpclient.Header) {
+func (r *responseRecord) finish(header httpclient.Header, loop *eventloop.Loop) {
 	if r == nil {
 		return
 	}
 	response := r.response
 	response.EndTime, response.Status = history.Now(), header.Status
 	response.RetryAfter, response.CacheControl = header.RetryAfter, header.CacheControl
+	if arrival := loop.GetLatestArrival(); header.Status != 0 && !arrival.IsZero() {
+		response.ArrivalTime = max(response.SendTime, history.ConvertTime(arrival))
+	}
 	if header.Status != 0 && r.segment != nil {
 		response.Media = encoder.DescribeMedia(r.segment)
 	}

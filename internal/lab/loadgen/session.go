@@ -66,6 +66,9 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 		s.transport.recording = w.startRecording(planned, config)
 		config.OnInterval = s.transport.recording.addInterval
 	}
+	if s.transport.isObserver = w.runsProbes || s.transport.recording != nil; !s.transport.isObserver {
+		s.transport.discardedShare = 1 - w.config.Scenario.VerifiedShare
+	}
 	s.runsAhead = config.IsModelled && w.network.usesHTTP2 && config.Path.SharedLink == nil && s.transport.recording == nil
 	scheduler := &s.scheduler
 	if config.Path.SharedLink != nil {
@@ -113,10 +116,14 @@ func (s *session) suspend() {
 }
 
 func (s *session) send(conn httpclient.Conn, d *download) {
-	if d.sendTime = max(s.worker.now, s.scheduler.Now()); s.runsAhead {
+	switch d.sendTime = max(s.worker.now, s.scheduler.Now()); {
+	case s.runsAhead:
 		s.lookahead.selectConn(conn, d.sendTime, s.lookahead.isHeld(&d.request))
 		conn.SendLater(d.name, d)
-	} else {
+	case d.record != nil:
+		conn.SendLater(d.name, d)
+		conn.Flush()
+	default:
 		conn.Send(d.name, d)
 	}
 }
@@ -163,7 +170,11 @@ func (s *session) handlePart(d *download, part *history.Media) {
 	}
 	if s.measuresDelay && !position.IsBefore(s.nextPosition) && ingestTime > s.measurementStart {
 		s.nextPosition = player.Position{Sequence: position.Sequence, Part: position.Part + 1}
-		w.result.DeliveryDelays.add(ingestTime, time.Since(w.config.StartTime), delayResolution)
+		arrival := w.network.loop.GetLatestArrival()
+		if arrival.IsZero() {
+			arrival = time.Now()
+		}
+		w.result.DeliveryDelays.add(ingestTime, arrival.Sub(w.config.StartTime), delayResolution)
 	}
 	s.HandlePartEnd(d.request.ID, content.GetCaptureTime(part).Sub(w.config.StartTime))
 }

@@ -13,6 +13,8 @@ type Traffic struct {
 	ConnectionCount int64 `json:"connection_count"`
 	RequestCount    int64 `json:"request_count"`
 	PartCount       int64 `json:"part_count"`
+	// DiscardedPartCount counts the parts of which only the size and the first bytes were checked.
+	DiscardedPartCount int64 `json:"discarded_part_count"`
 	// BodyBytes excludes headers and framing.
 	BodyBytes int64 `json:"body_bytes"`
 	// Failures counts lost connections and unsuccessful requests by cause. Players recover from them.
@@ -55,6 +57,7 @@ func (t *Traffic) merge(other *Traffic) {
 	t.ConnectionCount += other.ConnectionCount
 	t.RequestCount += other.RequestCount
 	t.PartCount += other.PartCount
+	t.DiscardedPartCount += other.DiscardedPartCount
 	t.BodyBytes += other.BodyBytes
 	for message, count := range other.Failures {
 		t.Failures.add(message, count)

@@ -1,6 +1,7 @@
 package loadgen
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -44,6 +45,10 @@ type transport struct {
 	// channel is that of the synthetic frames which media must consist of, if verifiesMedia is set.
 	channel       encoder.ChannelID
 	verifiesMedia bool
+	// discardedShare is the share of the repeated parts of which only the size and the first bytes are checked.
+	discardedShare float64
+	// isObserver marks a probe or a recorded viewer, whose times must be the server's.
+	isObserver bool
 	// recording is nil unless the session is in the history.
 	recording *recording
 	// attachment is nil unless the packet-level shaper carries the connections.
@@ -87,12 +92,15 @@ func (c *connection) dial() {
 
 func (t *transport) findTarget(server string) (*httpclient.Target, error) {
 	target, err := t.network.findTarget(server)
-	if err != nil || t.attachment == nil {
-		return target, err
+	if err != nil {
+		return nil, err
 	}
-	translated := *target
-	translated.Address, err = t.attachment.Translate(target.Address)
-	return &translated, err
+	own := *target
+	own.DiscardsBodies, own.ReadsArrivalTimes = t.discardedShare > 0 && target.TLSConfig == nil, t.isObserver
+	if t.attachment != nil {
+		own.Address, err = t.attachment.Translate(target.Address)
+	}
+	return &own, err
 }
 
 func (c *connection) HandleReadable() { c.transport.sink.catchUp() }
@@ -150,7 +158,7 @@ func (t *transport) Send(request player.Request) {
 	if request.Kind == player.RequestSegment {
 		d.request.Position.Part = 0
 	}
-	d.pathSize = len(d.name)
+	d.pathSize, d.isSampled = len(d.name), rand.Float64() >= t.discardedShare
 	t.downloads = append(t.downloads, d)
 	t.network.traffic.RequestCount++
 	if t.recording != nil {

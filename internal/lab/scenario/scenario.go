@@ -60,6 +60,12 @@ type Scenario struct {
 	// Audiences are the groups of viewers. A flash crowd is an audience with one channel and a late start.
 	Audiences []Audience   `yaml:"audiences"`
 	Links     []SharedLink `yaml:"links"`
+	// VerifiedShare is the share of the repeated copies of a part whose every byte is checked. Below 1, cleartext HTTP/2
+	// viewers accept frames of 1 MiB, check only the size and the first bytes of the other copies, and leave the rest
+	// to the kernel to drop. That saves about a fifth of the load generator's CPU time, but can miss a rare corruption
+	// and gives the edge fewer frames to write than a browser does. Lower it only when the load generator limits a run
+	// (journal/load-generator.md). Probes and recorded viewers always check every byte.
+	VerifiedShare float64 `yaml:"verified_share"`
 	// ProbeCount is the number of unshaped clients in each shard that measure delivery delay.
 	ProbeCount int     `yaml:"probes"`
 	History    History `yaml:"history"`
@@ -167,14 +173,15 @@ type Cluster struct {
 // NewDefault returns the values of the keys that a file omits.
 func NewDefault() *Scenario {
 	return &Scenario{
-		Seed:       1,
-		Protocol:   ProtocolHTTP2,
-		Shaper:     ShaperStream,
-		TCP:        TCP{CongestionControl: shaper.CongestionControlBBR, UnsentLimit: edge.DefaultUnsentLimit},
-		Channels:   Channels{Count: 1, Prefix: "bench", ZipfExponent: 0.78},
-		ProbeCount: 20,
-		History:    History{ViewerCount: 100, HasProbes: true},
-		Cluster:    Cluster{ControlCount: 3, OriginCount: 4, RelayCount: 2, EdgeCount: 2, RouterCount: 1},
+		Seed:          1,
+		Protocol:      ProtocolHTTP2,
+		Shaper:        ShaperStream,
+		TCP:           TCP{CongestionControl: shaper.CongestionControlBBR, UnsentLimit: edge.DefaultUnsentLimit},
+		Channels:      Channels{Count: 1, Prefix: "bench", ZipfExponent: 0.78},
+		ProbeCount:    20,
+		VerifiedShare: 1,
+		History:       History{ViewerCount: 100, HasProbes: true},
+		Cluster:       Cluster{ControlCount: 3, OriginCount: 4, RelayCount: 2, EdgeCount: 2, RouterCount: 1},
 	}
 }
 

@@ -84,6 +84,7 @@ func (s *Scenario) validate(lines fieldLines) error {
 	requireRange(v, "tcp.unsent_limit", s.TCP.UnsentLimit, 0, 1<<30)
 	requireRange(v, "jitter.edge", s.Jitter.Edge, 0, MaxJitter)
 	requireRange(v, "jitter.client", s.Jitter.Client, 0, MaxJitter)
+	requireRange(v, "verified_share", s.VerifiedShare, 0, 1)
 	requireRange(v, "probes", s.ProbeCount, 0, maxProbeCount)
 	requireRange(v, "history.viewers", s.History.ViewerCount, 0, maxViewerCount)
 	s.Cluster.validate(v)

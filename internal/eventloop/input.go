@@ -1,0 +1,56 @@
+package eventloop
+
+import (
+	"os"
+	"time"
+)
+
+// This file has the ways in which a load generator changes how a connection is read.
+
+// maxLimitedReadCount is the number of further reads that a connection with a read limit makes in one turn.
+const maxLimitedReadCount = 8
+
+// SetReadLimit bounds each read of a cleartext connection to size bytes, or restores the default if size is 0.
+func (c *Conn) SetReadLimit(size int) { c.readLimit = int32(min(size, readSize)) }
+
+func (c *Conn) continueLimitedRead() {
+	for range maxLimitedReadCount {
+		if c.readLimit == 0 || !c.hasUnreadInput || c.state != stateOpen || c.isReadingPaused {
+			return
+		}
+		c.hasUnreadInput = false
+		c.readCleartext()
+	}
+}
+
+// Discard drops up to size bytes of a cleartext connection's input, on Linux without copying them, and returns their
+// number. Only HandleData may call it, and must then consume all of its data.
+func (c *Conn) Discard(size int) int {
+	discardedSize, err := discard(c.descriptor, size)
+	if err != nil {
+		if !isTransient(err) {
+			c.fail(os.NewSyscallError("read", err))
+		}
+		return 0
+	}
+	if discardedSize == size {
+		c.loop.deferRead(c)
+	}
+	return discardedSize
+}
+
+// EnableArrivalTimes asks the kernel for the time at which each read's input arrived, where it can tell.
+func (c *Conn) EnableArrivalTimes() { c.hasArrivalTimes = enableArrivalTimes(c.descriptor) }
+
+// GetLatestArrival returns a time by which the data being handled had reached the kernel, however late it was read.
+// It is zero without EnableArrivalTimes, or if the kernel did not tell.
+func (l *Loop) GetLatestArrival() time.Time { return l.latestArrival }
+
+func (c *Conn) receiveInput(buffer []byte) (size int, err error) {
+	if !c.hasArrivalTimes {
+		c.loop.latestArrival = time.Time{}
+		return receive(c.descriptor, buffer)
+	}
+	size, c.loop.latestArrival, err = receiveWithArrivalTime(c.descriptor, buffer)
+	return size, err
+}
