@@ -3,9 +3,7 @@ package launcher
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
-	"time"
 
 	"vaselka/internal/admin"
 	"vaselka/internal/fetch"
@@ -82,5 +80,3 @@ func checkMediaPlaylist(ctx context.Context, url string) error {
 	}
 	return nil
 }
-
-var probeClient = &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"text/tabwriter"
@@ -105,11 +104,8 @@ func NewHost(ctx context.Context, cluster *launcher.Cluster, channel string, sta
 	if err != nil {
 		return nil, fmt.Errorf("create channel %s: %w", channel, err)
 	}
-	// An encoder starts with its first address, so equal lists would load one origin with every channel.
-	addresses := cluster.ListIngestAddresses()
-	rand.Shuffle(len(addresses), func(a, b int) { addresses[a], addresses[b] = addresses[b], addresses[a] })
 	return encoder.NewHost(encoder.HostConfig{
-		Channel: channel, StreamKey: key.StreamKey, Addresses: addresses,
+		Channel: channel, StreamKey: key.StreamKey, Addresses: cluster.ListIngestAddresses(),
 		AnnouncementInterval: announcementInterval, StartDelay: startDelay, Logger: slog.New(slog.DiscardHandler),
 	}), nil
 }
