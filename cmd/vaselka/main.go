@@ -33,25 +33,25 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newUpCommand(),
+	addCommandGroup(root, "Operate a cluster:", newUpCommand(), newChannelCommand(), newNodeCommand(), newCertificateCommand())
+	addCommandGroup(root, "Run one node:",
 		newRoleCommand(topology.RoleControl, "Run a control node: an etcd member, the admin API and the cluster page"),
 		newRoleCommand(topology.RoleOrigin, "Run an origin, which packages and stores channels"),
 		newRoleCommand(topology.RoleRelay, "Run a relay, which passes channels from origins to edges"),
 		newRoleCommand(topology.RoleEdge, "Run an edge, which serves playlists and parts to viewers"),
 		newRoleCommand(topology.RoleRouter, "Run a router, which sends each viewer to edges and serves the watch page"),
-		newChannelCommand(),
-		newNodeCommand(),
-		newCertificateCommand(),
-		newBenchCommand(),
-		newEncodeCommand(),
-		newCheckCommand(),
-		newRecordCommand(),
-		newPlayCommand(),
-		newSimulateCommand(),
-		newTraceCommand(),
-		newTuneCommand(),
 	)
+	addCommandGroup(root, "Test a cluster:", newEncodeCommand(), newPlayCommand(), newBenchCommand(), newRecordCommand(), newCheckCommand())
+	addCommandGroup(root, "Study players in virtual time:", newSimulateCommand(), newTraceCommand(), newTuneCommand())
 	improveUsageErrors(root)
 	return root
+}
+
+// addCommandGroup adds commands to root, under a title in its help text.
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+		root.AddCommand(command)
+	}
 }
