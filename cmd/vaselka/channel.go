@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -13,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"vaselka/internal/admin"
-	"vaselka/internal/config"
 )
 
 func newChannelCommand() *cobra.Command {
@@ -57,12 +55,7 @@ func newChannelCommand() *cobra.Command {
 			}),
 		newCueCommand(options),
 		newTokenCommand(options),
-		adminCall[admin.Backup]{
-			use: "backup", summary: "Print all channels and their hashed keys as JSON", arguments: cobra.NoArgs,
-			call: func(ctx context.Context, client *admin.Client, _ []string) (admin.Backup, error) {
-				return client.GetBackup(ctx)
-			},
-		}.buildCommand(options),
+		newBackupCommand(options),
 		newRestoreCommand(options),
 	)
 	return command
@@ -76,23 +69,6 @@ func newKeyCall(use, summary string, revokesOthers bool) adminCall[admin.IssuedK
 		},
 		print: printStreamKey,
 	}
-}
-
-func newCueCommand(options *adminOptions) *cobra.Command {
-	command := newAdminAction(options, "cue NAME CUE_ID [ATTRIBUTE=VALUE...]", "Mark the next frame of a broadcast, such as the start of a deal", cobra.MinimumNArgs(2),
-		func(ctx context.Context, client *admin.Client, arguments []string) error {
-			cue := admin.Cue{ID: arguments[1], Attributes: make(map[string]string)}
-			for _, argument := range arguments[2:] {
-				name, value, isAssignment := strings.Cut(argument, "=")
-				if !isAssignment {
-					return fmt.Errorf("argument %q is not of the form ATTRIBUTE=VALUE", argument)
-				}
-				cue.Attributes[name] = value
-			}
-			return client.CreateCue(ctx, arguments[0], cue)
-		})
-	command.Example = `  vaselka channel cue demo-1 deal-7 title="Linen shirt" price='$19' duration=20`
-	return command
 }
 
 func newTokenCommand(options *adminOptions) *cobra.Command {
@@ -109,26 +85,6 @@ func newTokenCommand(options *adminOptions) *cobra.Command {
 	}.buildCommand(options)
 	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "time until the token expires")
 	return command
-}
-
-func newRestoreCommand(options *adminOptions) *cobra.Command {
-	return adminCall[admin.RestoreResult]{
-		use: "restore FILE", summary: "Create the channels of a backup that do not exist", arguments: cobra.ExactArgs(1),
-		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.RestoreResult, error) {
-			text, err := config.ReadText(arguments[0])
-			if err != nil {
-				return admin.RestoreResult{}, err
-			}
-			var backup admin.Backup
-			if err := json.Unmarshal([]byte(text), &backup); err != nil {
-				return admin.RestoreResult{}, fmt.Errorf("%s is not a backup: %w", arguments[0], err)
-			}
-			return client.RestoreBackup(ctx, backup)
-		},
-		print: func(output io.Writer, result admin.RestoreResult) {
-			fmt.Fprintf(output, "%d channels restored; %d already existed and were not changed\n", result.RestoredCount, len(result.ExistingNames))
-		},
-	}.buildCommand(options)
 }
 
 // printStreamKey prints nothing but the key, so that a script can capture it.

@@ -6,14 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"os"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/admin"
+	"vaselka/internal/ingest"
 	"vaselka/internal/lab/encoder"
 	"vaselka/internal/lab/history"
 	"vaselka/internal/pki"
@@ -91,9 +95,19 @@ func (o *encodeOptions) run(ctx context.Context, name string) (err error) {
 	o.host.Logger.Info("publishing", "first_channel", configs[0].Channel, "channel_count", len(configs), "origins", configs[0].Addresses)
 	hosts, ctx := errgroup.WithContext(ctx)
 	for _, config := range configs {
-		hosts.Go(func() error { return encoder.NewHost(config).Run(ctx) })
+		hosts.Go(func() error { return publishChannel(ctx, config) })
 	}
 	return hosts.Wait()
+}
+
+// publishChannel fails if nothing was committed, because a host retries unreachable origins until ctx ends.
+func publishChannel(ctx context.Context, config encoder.HostConfig) error {
+	var isAcknowledged atomic.Bool
+	config.OnAcknowledgement = func(ingest.Acknowledgement) { isAcknowledged.Store(true) }
+	if err := encoder.NewHost(config).Run(ctx); err != nil || isAcknowledged.Load() {
+		return err
+	}
+	return fmt.Errorf("no origin has acknowledged a frame of channel %s", config.Channel)
 }
 
 func (o *encodeOptions) prepare() (err error) {
@@ -104,6 +118,13 @@ func (o *encodeOptions) prepare() (err error) {
 		return fmt.Errorf("--channels is %d, expected at least 0", o.channelCount)
 	case o.host.AnnouncementInterval < 0:
 		return fmt.Errorf("--announcement-interval is %v, expected at least 0", o.host.AnnouncementInterval)
+	case o.duration < 0:
+		return fmt.Errorf("--duration is %v, expected at least 0", o.duration)
+	}
+	for _, address := range o.host.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") {
+			return fmt.Errorf("--ingest has %q, expected host:port", address)
+		}
 	}
 	if o.authorityPath != "" {
 		o.host.TLSConfig = new(tls.Config)

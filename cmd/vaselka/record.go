@@ -31,9 +31,16 @@ To verify two copies, record every origin's files with --store, on the machine w
 fdatasync too, run it with --after-power-loss whenever such a machine has lost power, before its origin starts.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			locations, err := parsePlaylistURLs(playlistURLs)
-			if err != nil {
-				return err
+			if duration <= 0 {
+				return fmt.Errorf("--duration is %v, expected above 0", duration)
+			}
+			var locations []*url.URL
+			for _, text := range playlistURLs {
+				location, err := parsePlaylistURL("--url", text)
+				if err != nil {
+					return err
+				}
+				locations = append(locations, location)
 			}
 			for name, directory := range storeDirectories {
 				if _, err := os.Stat(directory); err != nil {
@@ -75,16 +82,4 @@ fdatasync too, run it with --after-power-loss whenever such a machine has lost p
 	flags.DurationVar(&duration, "duration", time.Minute, "time to record")
 	flags.BoolVar(&isAfterPowerLoss, "after-power-loss", false, "record which records of --store have survived a power loss, and exit")
 	return command
-}
-
-func parsePlaylistURLs(texts []string) ([]*url.URL, error) {
-	locations := make([]*url.URL, len(texts))
-	for index, text := range texts {
-		location, err := url.Parse(text)
-		if err != nil || location.Host == "" || location.Scheme != "http" && location.Scheme != "https" {
-			return nil, fmt.Errorf("--url is %q, expected http://host:port/live/CHANNEL/index.m3u8", text)
-		}
-		locations[index] = location
-	}
-	return locations, nil
 }
