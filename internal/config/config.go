@@ -110,4 +110,3 @@ func applyValue(flags *pflag.FlagSet, name string, value *yaml.Node) error {
 }
 
 func normalizeName(name string) string { return strings.ToLower(strings.ReplaceAll(name, "_", "-")) }
-
