@@ -48,3 +48,11 @@ func TestDocumentationLinksResolve(t *testing.T) {
 		}
 	}
 }
+
+func TestCommentsNameExistingPages(t *testing.T) {
+	// Each line is FILE:PAGE.
+	for line := range strings.Lines(runProgram(t, "git", "-C", "..", "grep", "-oE", `(docs|journal)/[a-z0-9-]+\.md`, "--", ":!*.md")) {
+		path, page, _ := strings.Cut(strings.TrimSpace(line), ":")
+		assert.FileExists(t, filepath.Join("..", page), "%s names it", path)
+	}
+}

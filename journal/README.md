@@ -1,0 +1,40 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their figures, the choice, and the wrong guesses. An
+entry's figures belong to the commits that it names. [`docs/`](../docs) has the current ones.
+
+| Subject | Entry | Question |
+|---|---|---|
+| Whole system | [Baseline](baseline.md) | What did the first complete pipeline achieve? |
+| | [Peak load](peak-load.md) | What did each large run break? |
+| Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
+| | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
+| | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
+| | [Loss marking](loss-marking.md) | When is media lost, and how are frames dated? |
+| Storage | [Replication](replication.md) | Why generations and seals, and not Raft? |
+| | [Store format](store-format.md) | How are records laid out on disk? |
+| | [Placement](placement.md) | Who chooses a channel's stores? |
+| Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
+| | [Routing](routing.md) | Which edges serve a channel? |
+| | [Playlist shape](playlist-shape.md) | What does a playlist list? |
+| Edge | [Requests](edge-requests.md) | How is a held request answered? |
+| | [Server](edge-server.md) | Why an event loop, and not `net/http`? |
+| | [Overload](edge-overload.md) | What does a full edge refuse, and what does it send first? |
+| | [TLS records](tls-records.md) | Why does each response end its record? |
+| | [Benchmark](edge-benchmark.md) | How is the edge compared with other servers? |
+| Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |
+| | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
+| | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |
+| Players | [Fetching](player-fetching.md) | What is requested, and when? |
+| | [Deal reach](player-deal-reach.md) | Where do missed frames come from? |
+| | [Crowds](player-crowd.md) | How do thousands of players share one link? |
+| | [Baselines](player-baselines.md) | How are other players compared fairly? |
+| | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
+| Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
+| | [Load generator](load-generator.md) | How does one machine run thousands of players? |
+| | [TCP model](tcp-model.md) | How cheap can a faithful model of TCP be? |
+| | [Packet shaper](packet-shaper.md) | How is the kernel's TCP shaped? |
+| | [History checker](history-checker.md) | How are the promises checked from outside? |
+| Verification | [Fault testing](fault-testing.md) | How are faults injected, and what did they find? |
+| | [Independent check](independent-check.md) | What did a check that started from the documents find? |
+| | [Soak](soak.md) | What grows in an hour of channel churn? |
