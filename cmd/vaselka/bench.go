@@ -30,6 +30,7 @@ type benchFlags struct {
 // benchOutputFlags are shared by `vaselka bench` and `vaselka bench merge`.
 type benchOutputFlags struct {
 	reportPaths, windowTexts []string
+	printsSeconds            bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -59,7 +60,8 @@ func newBenchCommand() *cobra.Command {
 	}
 	input.register(command.Flags())
 	command.PersistentFlags().StringArrayVar(&output.reportPaths, "report", nil, "write the report to this .json or .html file; may be repeated")
-	command.PersistentFlags().StringSliceVar(&output.windowTexts, "window", nil, "report the delivery delay of this time, such as 60s-70s, separately")
+	command.PersistentFlags().StringSliceVar(&output.windowTexts, "window", nil, "also summarize this time, such as 60s-70s; may be repeated")
+	command.PersistentFlags().BoolVar(&output.printsSeconds, "by-second", false, "also print one row per second")
 	command.AddCommand(&cobra.Command{
 		Use:   "merge DIRECTORY",
 		Short: "Combine the results of all shards below a directory, and check their histories",
@@ -142,13 +144,16 @@ func (f *benchOutputFlags) publish(command *cobra.Command, build func() (*bench.
 	if err != nil {
 		return err
 	}
-	report.SplitDelays(windows)
+	report.AddWindows(windows)
 	err = report.WriteSummary(command.OutOrStdout())
+	if f.printsSeconds {
+		err = errors.Join(err, report.WriteSeconds(command.OutOrStdout()))
+	}
 	for _, path := range f.reportPaths {
 		err = errors.Join(err, report.WriteFile(path, report.Scenario, report))
 	}
 	if report.FailureCount > 0 {
-		err = errors.Join(err, fmt.Errorf("%d encoders or faults failed", report.FailureCount))
+		err = errors.Join(err, fmt.Errorf("%d errors occurred during the run", report.FailureCount))
 	}
 	if report.ViolationCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations", report.ViolationCount))

@@ -2,8 +2,10 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
+	"net/http"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -15,7 +17,9 @@ import (
 
 const (
 	// maxAdminCallCount bounds one process's concurrent calls of the admin API.
-	maxAdminCallCount = 8
+	maxAdminCallCount    = 8
+	maxAdminAttemptCount = 5
+	adminRetryDelay      = 500 * time.Millisecond
 	// channelStartTimeout bounds the wait for every channel's first commit.
 	channelStartTimeout = time.Minute
 	// prerollTime gives a new channel more media than a joining player is behind live.
@@ -34,21 +38,34 @@ func (r *run) forEachChannel(ctx context.Context, task func(ctx context.Context,
 	return group.Wait()
 }
 
+// retryAdminCall repeats a call that timed out or met a server error, as when all shards start at once.
+func retryAdminCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := call()
+		refusal, isRefusal := errors.AsType[*admin.Error](err)
+		isTransient := isRefusal && refusal.StatusCode >= http.StatusInternalServerError || errors.Is(err, context.DeadlineExceeded)
+		if !isTransient || attemptCount == maxAdminAttemptCount || !wait.Sleep(ctx, time.Duration(attemptCount)*adminRetryDelay) {
+			return result, err
+		}
+	}
+}
+
 // createHosts creates the shard's channels, or replaces their keys, and returns their encoders.
 func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
-	addresses, err := r.listIngestAddresses(ctx)
+	addresses, err := retryAdminCall(ctx, func() ([]string, error) { return r.listIngestAddresses(ctx) })
 	if err != nil {
 		return nil, err
 	}
 	var nearbyAddresses []string
 	if r.options.Location != "" && !r.options.RunsViewers {
-		if nearbyAddresses, err = r.admin.ListIngestAddresses(ctx, r.options.Location); err != nil {
+		nearbyAddresses, err = retryAdminCall(ctx, func() ([]string, error) { return r.admin.ListIngestAddresses(ctx, r.options.Location) })
+		if err != nil {
 			return nil, err
 		}
 	}
 	hosts := make([]*encoder.Host, len(r.channelNames))
 	return hosts, r.forEachChannel(ctx, func(ctx context.Context, index int, name string) error {
-		key, err := r.admin.ProvisionChannel(ctx, name, "")
+		key, err := retryAdminCall(ctx, func() (admin.IssuedKey, error) { return r.admin.ProvisionChannel(ctx, name, "") })
 		if err != nil {
 			return fmt.Errorf("create channel %s: %w", name, err)
 		}

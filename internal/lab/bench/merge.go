@@ -1,22 +1,25 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
 )
 
-// Merge combines the results at or below directory, and checks their histories together. A run with a missing shard
-// is reported, and marked as invalid.
+// Merge combines the results at or below directory, and checks their histories together. A run with a missing or
+// unreadable shard is reported, and marked as invalid.
 func Merge(directory string) (*Report, error) {
 	var results []*ShardResult
+	var readErrors []error
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.Name() != resultFileName {
 			return err
 		}
 		result, err := readShardResult(path)
 		if err != nil {
-			return err
+			readErrors = append(readErrors, err)
+			return nil
 		}
 		if results = append(results, result); result.RunIdentity != results[0].RunIdentity {
 			return fmt.Errorf("%s belongs to the run %+v, and an earlier file to %+v", path, result.RunIdentity, results[0].RunIdentity)
@@ -27,7 +30,7 @@ func Merge(directory string) (*Report, error) {
 		return nil, err
 	}
 	if len(results) == 0 {
-		return nil, fmt.Errorf("%s has no %s", directory, resultFileName)
+		return nil, errors.Join(append(readErrors, fmt.Errorf("%s has no readable %s", directory, resultFileName))...)
 	}
 	missingViewers, err := listMissingShards("viewer", results, func(result *ShardResult) bool { return result.Load != nil })
 	if err != nil {
@@ -43,7 +46,11 @@ func Merge(directory string) (*Report, error) {
 			built.invalidate(reason)
 		}
 	}
-	return built, built.checkHistory(directory)
+	for _, err := range readErrors {
+		built.addFailure(err.Error())
+	}
+	built.checkHistory(directory)
+	return built, nil
 }
 
 // listMissingShards describes the shards of one kind that have no result, or returns "".

@@ -3,6 +3,7 @@ package bench
 import (
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -25,11 +26,14 @@ func newResult(index, count int, delay time.Duration) *ShardResult {
 	load.TimerDelays.Add(delay.Seconds())
 	load.DeliveryDelays = make([]report.Histogram, index+1)
 	load.DeliveryDelays[index] = load.TimerDelays
-	load.Traffic.BodyBytes = 1000
+	load.Traffic.BodyBytes, load.SessionStarts = 1000, []int{9, 2, 3}
 	return &ShardResult{
 		Version: resultFormatVersion, RunIdentity: testIdentity, Shard: scenario.Shard{Index: index, Count: count},
 		RunsEncoders: true, ElapsedSeconds: 10, Load: load,
-		Nodes: map[string]NodeUsage{"edge": {Role: "edge", Usage: usage.Usage{CPUSeconds: 5, ReceivedBytes: 40}}},
+		Nodes: map[string]NodeUsage{"edge": {Role: "edge", Measurement: usage.Measurement{
+			Usage:  usage.Usage{CPUSeconds: 5, ReceivedBytes: 40},
+			Series: usage.Series{usage.MetricCPUSeconds: {1, 2}, usage.MetricChannels: {4, 4, 4, 4, 4}},
+		}}},
 	}
 }
 
@@ -50,15 +54,34 @@ func TestMergeSumsShards(t *testing.T) {
 	merged, err := mergeResults(t, newResult(0, 2, 3*time.Millisecond), newResult(1, 2, 20*time.Millisecond))
 	require.NoError(t, err)
 	require.True(t, merged.IsValid)
-	require.Equal(t, Delay{Count: 2, P50: 3, P99: 20, Max: 20}, merged.DeliveryDelay.Delay)
+	require.Equal(t, Delay{Count: 2, P50: 3, P99: 20, Max: 20}, merged.DeliveryDelay)
 	require.Equal(t, 2, merged.Roles["edge"].ProcessCount)
 	require.InDelta(t, 1, merged.Roles["edge"].Cores, 1e-9)
 	require.InDelta(t, 0.04, merged.EdgeIngressRatio, 1e-9)
 
 	window, err := ParseWindow("1s-5s")
 	require.NoError(t, err)
-	merged.SplitDelays([]Window{window})
-	require.Equal(t, []WindowDelay{{"1s-5s", Delay{1, 20, 20, 20}}, {"other", Delay{1, 3, 3, 3}}}, merged.DeliveryDelay.Windows)
+	merged.AddWindows([]Window{window})
+	inside, outside := merged.Windows[1], merged.Windows[2]
+	require.Equal(t, Delay{1, 20, 20, 20}, inside.DeliveryDelay)
+	require.Equal(t, Delay{1, 3, 3, 3}, outside.DeliveryDelay)
+	require.Equal(t, 6, inside.PeakSessionStartRate)
+	require.Equal(t, 8, inside.SubscriptionCount)
+	require.InDelta(t, 1, inside.Roles["edge"].Cores, 1e-9)
+	require.Len(t, merged.Seconds, 10)
+	require.Equal(t, 18, merged.Seconds[0].PeakSessionStartRate)
+}
+
+func TestMergeReportsTheShardsThatItCanRead(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, newResult(0, 2, 0).writeFile(root))
+	require.NoError(t, os.Mkdir(filepath.Join(root, "truncated"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "truncated", resultFileName), nil, 0o644))
+	merged, err := Merge(root)
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, merged.Traffic.BodyBytes)
+	require.Positive(t, merged.FailureCount)
+	require.Contains(t, strings.Join(merged.InvalidReasons, "\n"), "truncated")
 }
 
 func TestMergeMarksRunsThatDoNotDescribeTheScenario(t *testing.T) {
@@ -123,6 +146,7 @@ func TestViewerShardsOfOneRunMerge(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 5, merged.ViewerCount)
 	require.Positive(t, merged.Traffic.PartCount)
+	require.Equal(t, 5, merged.Seconds[2].ViewerCount)
 	require.Contains(t, merged.InvalidReasons, "no encoder shard has a result")
 	var summary strings.Builder
 	require.NoError(t, merged.WriteSummary(&summary))

@@ -11,14 +11,14 @@ import (
 
 // measureUsage measures this process from the start until ctx ends. A process that runs encoders has access to the
 // admin API, and also measures its share of the nodes.
-func (r *run) measureUsage(ctx context.Context) (own usage.Usage, nodes map[string]NodeUsage) {
+func (r *run) measureUsage(ctx context.Context) (own usage.Measurement, nodes map[string]NodeUsage) {
 	nodes = map[string]NodeUsage{}
 	if !wait.SleepUntil(ctx, r.startTime) {
 		return own, nodes
 	}
-	first := usage.ReadOwnProcess()
 	var mutex sync.Mutex
 	var meters sync.WaitGroup
+	meters.Go(func() { own = usage.MeasureOwnProcess(ctx, r.startTime) })
 	if r.options.RunsEncoders {
 		list, err := r.admin.ListNodes(ctx)
 		if err != nil {
@@ -29,16 +29,14 @@ func (r *run) measureUsage(ctx context.Context) (own usage.Usage, nodes map[stri
 				continue
 			}
 			meters.Go(func() {
-				if measured, hasAnswered := usage.MeasureNode(ctx, node.URL); hasAnswered {
+				if measured, hasAnswered := usage.MeasureNode(ctx, r.startTime, node.URL); hasAnswered {
 					mutex.Lock()
 					defer mutex.Unlock()
-					nodes[node.Name] = NodeUsage{Role: node.Role, Usage: measured}
+					nodes[node.Name] = NodeUsage{Role: node.Role, Measurement: measured}
 				}
 			})
 		}
 	}
-	<-ctx.Done()
-	own = usage.ReadOwnProcess().Since(first)
 	meters.Wait()
 	return own, nodes
 }

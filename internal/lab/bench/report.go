@@ -22,14 +22,14 @@ type Report struct {
 	// IsValid is false if the figures do not describe the scenario, for the InvalidReasons.
 	IsValid        bool     `json:"valid"`
 	InvalidReasons []string `json:"invalid_reasons,omitempty"`
-	// FailureCount counts those reasons that are errors: encoders that stopped, and faults that were not injected.
+	// FailureCount counts those reasons that are errors, such as an encoder that stopped.
 	FailureCount int `json:"failure_count"`
 	*report.Report
 
 	// DeliveryDelay is measured at unshaped viewers, and SocketDelay at all sockets; see loadgen.Result.
-	DeliveryDelay PartDelay `json:"delivery_delay"`
-	SocketDelay   PartDelay `json:"socket_delay"`
-	TimerDelay    Delay     `json:"timer_delay"`
+	DeliveryDelay Delay `json:"delivery_delay"`
+	SocketDelay   Delay `json:"socket_delay"`
+	TimerDelay    Delay `json:"timer_delay"`
 	// LateShardCount counts the shards whose own p99 timer delay is above the limit.
 	LateShardCount int `json:"late_shard_count"`
 
@@ -40,8 +40,14 @@ type Report struct {
 	// EdgeIngressRatio is the bytes that edges received from their parents over those that viewers received.
 	EdgeIngressRatio float64         `json:"edge_ingress_ratio"`
 	Check            *checker.Report `json:"check,omitempty"`
+	// Windows starts with the whole run; see AddWindows.
+	Windows []Period `json:"windows"`
+	Seconds []Period `json:"seconds"`
 
+	// elapsedSeconds is that of the shard that ran longest.
 	elapsedSeconds float64
+	load           *loadgen.Result
+	roleSeries     map[string]usage.Series
 }
 
 // RoleUsage is the sum over the processes of one role.
@@ -58,16 +64,15 @@ func (d Delay) exceedsTimerLimit() bool { return d.P99 > float64(timerDelayLimit
 // buildReport combines the results of one run.
 func buildReport(results []*ShardResult) *Report {
 	built := &Report{RunIdentity: results[0].RunIdentity, IsValid: true, Roles: map[string]RoleUsage{}}
-	built.elapsedSeconds = built.DurationSeconds
-	load := loadgen.NewResult()
+	load, shortestSeconds := loadgen.NewResult(), built.DurationSeconds
+	built.load, built.roleSeries = load, map[string]usage.Series{}
 	var weights map[string]float64
 	for _, result := range results {
 		built.addUsage(result)
 		for _, failure := range result.Failures {
-			built.invalidate(failure)
-			built.FailureCount++
+			built.addFailure(failure)
 		}
-		built.elapsedSeconds = min(built.elapsedSeconds, result.ElapsedSeconds)
+		built.elapsedSeconds, shortestSeconds = max(built.elapsedSeconds, result.ElapsedSeconds), min(shortestSeconds, result.ElapsedSeconds)
 		if result.Load != nil {
 			load.Merge(result.Load)
 			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays).exceedsTimerLimit() {
@@ -78,7 +83,8 @@ func buildReport(results []*ShardResult) *Report {
 	built.Report, built.Traffic = report.Build(load.Viewers, weights), load.Traffic
 	built.ViolationCount += load.Traffic.InvalidBodies.Count()
 	built.TimerDelay = summarizeDelays(load.TimerDelays)
-	built.DeliveryDelay, built.SocketDelay = summarizeSeries(load.DeliveryDelays), summarizeSeries(load.SocketDelays)
+	built.addPeriods()
+	built.DeliveryDelay, built.SocketDelay = built.Windows[0].DeliveryDelay, built.Windows[0].SocketDelay
 	if load.Traffic.BodyBytes > 0 {
 		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
 	}
@@ -89,8 +95,8 @@ func buildReport(results []*ShardResult) *Report {
 		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",
 			load.Packets.PacketCount, load.Packets.LatePacketCount, tun.LateThreshold, load.Packets.OverrunCount))
 	}
-	if built.elapsedSeconds < built.DurationSeconds {
-		built.invalidate(fmt.Sprintf("the run was interrupted after %.0f s", built.elapsedSeconds))
+	if shortestSeconds < built.DurationSeconds {
+		built.invalidate(fmt.Sprintf("the run was interrupted after %.0f s", shortestSeconds))
 	}
 	return built
 }
@@ -99,16 +105,25 @@ func (r *Report) invalidate(reason string) {
 	r.IsValid, r.InvalidReasons = false, append(r.InvalidReasons, reason)
 }
 
+func (r *Report) addFailure(reason string) {
+	r.invalidate(reason)
+	r.FailureCount++
+}
+
 func (r *Report) addUsage(result *ShardResult) {
-	add := func(role string, measured usage.Usage) {
+	add := func(role string, measured usage.Measurement) {
+		if r.roleSeries[role] == nil {
+			r.roleSeries[role] = usage.Series{}
+		}
+		r.roleSeries[role].Merge(measured.Series)
 		sum, cores := r.Roles[role], measured.CPUSeconds/result.ElapsedSeconds
 		r.Roles[role] = RoleUsage{
 			ProcessCount: sum.ProcessCount + 1, Cores: sum.Cores + cores, MaxCores: max(sum.MaxCores, cores),
-			Usage: sum.Add(measured),
+			Usage: sum.Add(measured.Usage),
 		}
 	}
 	for _, node := range result.Nodes {
-		add(string(node.Role), node.Usage)
+		add(string(node.Role), node.Measurement)
 	}
 	switch {
 	case result.Load == nil:
@@ -120,16 +135,18 @@ func (r *Report) addUsage(result *ShardResult) {
 	}
 }
 
-func (r *Report) checkHistory(directory string) (err error) {
+func (r *Report) checkHistory(directory string) {
 	var options checker.Options
 	if metrics, isPresent := r.Algorithms[player.AlgorithmNames()[0]]; isPresent && len(r.Links) == 0 {
 		options.Audience = &checker.Quality{
 			ViewerCount: metrics.ViewerCount, MedianLatencySeconds: metrics.MedianLatencySeconds, MedianStallRatio: metrics.MedianStallRatio,
 		}
 	}
-	if r.Check, err = checker.Check(directory, options); err != nil {
-		return err
+	verdict, err := checker.Check(directory, options)
+	if err != nil {
+		r.addFailure("the history was not checked: " + err.Error())
+		return
 	}
-	r.ViolationCount += r.Check.ViolationCount
-	return nil
+	r.Check = verdict
+	r.ViolationCount += verdict.ViolationCount
 }

@@ -37,7 +37,7 @@ type RunIdentity struct {
 // NodeUsage is the consumption of one node during the run.
 type NodeUsage struct {
 	Role topology.Role `json:"role"`
-	usage.Usage
+	usage.Measurement
 }
 
 // ShardResult is what one process has measured.
@@ -48,12 +48,12 @@ type ShardResult struct {
 	RunsEncoders bool           `json:"runs_encoders"`
 	// ElapsedSeconds is less than DurationSeconds if the process was interrupted.
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
-	// Failures describes the encoders that stopped, and a fault that could not be injected.
+	// Failures describes the encoders or viewers that stopped, a fault that was not injected, and a lost history.
 	Failures []string `json:"failures,omitempty"`
 	// Load and Weights are nil in a process without viewers.
 	Load      *loadgen.Result      `json:"load,omitempty"`
 	Weights   map[string]float64   `json:"weights,omitempty"`
-	Generator usage.Usage          `json:"generator"`
+	Generator usage.Measurement    `json:"generator"`
 	Nodes     map[string]NodeUsage `json:"nodes,omitempty"`
 }
 
@@ -91,9 +91,11 @@ func (s *ShardResult) roundSeconds() {
 	}
 }
 
+// writeFile replaces an earlier result atomically.
 func (s *ShardResult) writeFile(directory string) error {
 	s.roundSeconds()
-	file, err := os.Create(filepath.Join(directory, resultFileName))
+	path := filepath.Join(directory, resultFileName)
+	file, err := os.Create(path + ".new")
 	if err != nil {
 		return err
 	}
@@ -101,7 +103,10 @@ func (s *ShardResult) writeFile(directory string) error {
 	if err == nil {
 		err = errors.Join(json.NewEncoder(compressor).Encode(s), compressor.Close())
 	}
-	return errors.Join(err, file.Close())
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
 }
 
 func readShardResult(path string) (*ShardResult, error) {

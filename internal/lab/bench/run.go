@@ -68,7 +68,7 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) (
 	if options.DataDirectory != "" {
 		return built, err
 	}
-	hasFailed := ctx.Err() == nil && (err != nil || built.ViolationCount > 0 || len(r.failures) > 0)
+	hasFailed := ctx.Err() == nil && (err != nil || built.ViolationCount > 0 || built.FailureCount > 0)
 	if hasEvidence := r.cluster != nil || options.OutputDirectory == "" && result != nil; hasFailed && hasEvidence {
 		fmt.Fprintf(options.Progress, "the run's files are kept in %s\n", r.directory)
 		return built, err
@@ -122,7 +122,7 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	if r.recorder, err = history.NewRecorder(r.historyDirectory, "bench"); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.recorder.Close()) }()
+	defer func() { r.addFailure(r.recorder.Close()) }()
 	if len(r.scenario.Faults) > 0 {
 		r.injector = chaos.NewInjector(r.scenario)
 		defer func() { err = errors.Join(err, r.injector.Close()) }()
@@ -153,6 +153,8 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	}
 	result, err = r.measure(ctx)
 	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {
+		// The clean-up can take a minute on an overloaded cluster, and the process may be killed during it.
+		r.addFailure(r.writeResult(result))
 		wait.Sleep(ctx, encoderOverrun)
 	}
 	return result, err
@@ -208,7 +210,11 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	if result.ElapsedSeconds = min(time.Since(r.startTime), r.scenario.Duration).Seconds(); result.ElapsedSeconds <= 0 {
 		return nil, cmp.Or(err, errors.New("interrupted before the start"))
 	}
-	return result, err
+	if result.Load == nil {
+		return result, err
+	}
+	r.addFailure(err)
+	return result, nil
 }
 
 func (r *run) injectFaults(ctx context.Context) {
@@ -217,14 +223,20 @@ func (r *run) injectFaults(ctx context.Context) {
 	r.addFailure(r.injector.Run(ctx, chaos.Testbed{Cluster: r.cluster, Hosts: r.hosts, Recorder: r.recorder, Logger: logger}))
 }
 
-func (r *run) buildReport(result *ShardResult) (*Report, error) {
+func (r *run) writeResult(result *ShardResult) error {
+	r.failureMutex.Lock()
+	defer r.failureMutex.Unlock()
 	result.Failures = r.failures
-	if err := result.writeFile(r.historyDirectory); err != nil {
+	return result.writeFile(r.historyDirectory)
+}
+
+func (r *run) buildReport(result *ShardResult) (*Report, error) {
+	if err := r.writeResult(result); err != nil {
 		return nil, err
 	}
 	built := buildReport([]*ShardResult{result})
-	if !r.options.isWholeRun() {
-		return built, nil
+	if r.options.isWholeRun() {
+		built.checkHistory(r.historyDirectory)
 	}
-	return built, built.checkHistory(r.historyDirectory)
+	return built, nil
 }

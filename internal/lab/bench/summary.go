@@ -26,6 +26,14 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if err := r.writeRoles(output); err != nil {
 		return err
 	}
+	if err := writePeriods(output, r.Windows); err != nil {
+		return err
+	}
+	if len(r.Windows) > 1 {
+		if err := writePeriodRoles(output, r.Windows); err != nil {
+			return err
+		}
+	}
 	if r.Check != nil {
 		fmt.Fprintln(output)
 		if err := r.Check.WriteText(output); err != nil {
@@ -42,13 +50,9 @@ func (d Delay) String() string {
 	return fmt.Sprintf("p50 %.0f ms, p99 %.0f ms, max %.0f ms (%d samples)", d.P50, d.P99, d.Max, d.Count)
 }
 
-func (d *PartDelay) write(output io.Writer, title string) {
-	if d.Count == 0 {
-		return
-	}
-	fmt.Fprintf(output, "%s: %v\n", title, d.Delay)
-	for _, window := range d.Windows {
-		fmt.Fprintf(output, "  %s: %v\n", window.Window, window.Delay)
+func (d Delay) write(output io.Writer, title string) {
+	if d.Count > 0 {
+		fmt.Fprintf(output, "%s: %v\n", title, d)
 	}
 }
 

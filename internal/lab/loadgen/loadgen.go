@@ -123,7 +123,7 @@ func mergeResults(workers []*worker) *Result {
 	for _, w := range workers {
 		w.result.Traffic = w.network.traffic
 		if w.runsProbes {
-			w.result.Viewers = NewResult().Viewers
+			w.result.Viewers, w.result.SessionStarts = NewResult().Viewers, nil
 		}
 		ownLinks := slices.DeleteFunc(w.links, func(link *shaper.SharedLink) bool { return link == nil })
 		w.config.Population.AddLinkResults(w.result.Viewers, ownLinks)

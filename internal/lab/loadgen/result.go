@@ -14,6 +14,8 @@ type Result struct {
 	Traffic Traffic        `json:"traffic"`
 	// Packets is zero without the packet-level shaper.
 	Packets tun.Statistics `json:"packets,omitzero"`
+	// SessionStarts counts the joins and swipes by the second in which they really started.
+	SessionStarts []int `json:"session_starts"`
 	// TimerDelays has one value, in seconds, for each time that a viewer was due to run.
 	TimerDelays report.Histogram `json:"timer_delays"`
 	// DeliveryDelays has one value per part at an unshaped viewer. SocketDelays has one per part that any viewer had
@@ -57,11 +59,19 @@ func (s *DelaySeries) merge(other DelaySeries) {
 	}
 }
 
+func (r *Result) addSessionStarts(second, count int) {
+	r.SessionStarts = append(r.SessionStarts, make([]int, max(0, second+1-len(r.SessionStarts)))...)
+	r.SessionStarts[second] += count
+}
+
 // Merge adds other to r.
 func (r *Result) Merge(other *Result) {
 	r.Viewers.Merge(other.Viewers)
 	r.Traffic.merge(&other.Traffic)
 	r.Packets.Add(other.Packets)
+	for second, count := range other.SessionStarts {
+		r.addSessionStarts(second, count)
+	}
 	r.TimerDelays.Merge(other.TimerDelays, 1)
 	r.DeliveryDelays.merge(other.DeliveryDelays)
 	r.SocketDelays.merge(other.SocketDelays)

@@ -151,6 +151,7 @@ func (s *slot) advance() {
 		return
 	}
 	s.running = joined
+	w.result.addSessionStarts(int(w.now/time.Second), 1)
 	s.timer.Set(config.Leave)
 	joined.catchUp()
 	joined.Start()

@@ -41,7 +41,8 @@ type Report struct {
 	// DealReachBySecond is indexed by the second of capture. It is null while there is no audience.
 	DealReachBySecond []*float64 `json:"deal_reach_by_second"`
 
-	result *Result
+	result                      *Result
+	weightedSeconds, allSeconds []Second
 }
 
 // Build summarizes result. weights holds each trace set's share of the audience; if it is nil, every viewer
@@ -51,7 +52,7 @@ func Build(result *Result, weights map[string]float64) *Report {
 	report := &Report{
 		Metrics: computeMetrics(weighted, all), ViolationCount: int(all.Totals.ViolationCount), Weights: weights,
 		EqualWeights: computeMetrics(all, all), Sets: map[string]Metrics{}, Algorithms: map[string]Metrics{},
-		result: result,
+		result: result, weightedSeconds: weighted.Seconds, allSeconds: all.Seconds,
 	}
 	for name, groups := range partitionGroups(result.Groups, getSet) {
 		sum := sumGroups(groups, nil)

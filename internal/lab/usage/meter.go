@@ -5,32 +5,53 @@ import (
 	"time"
 )
 
-// sampleInterval bounds the consumption that is missed when a node is killed.
-const sampleInterval = 2 * time.Second
+// sampleSeconds bounds the consumption that is missed when a node is killed.
+const sampleSeconds = 2
 
-// MeasureNode samples the node at baseURL until ctx ends. It returns the consumption of all the node's processes in
-// that time with the largest resident size, or false if the node never answered.
-func MeasureNode(ctx context.Context, baseURL string) (total Usage, hasAnswered bool) {
-	ticker := time.NewTicker(sampleInterval)
-	defer ticker.Stop()
+// Measurement is the consumption of all processes of a node during a run, with the largest resident size.
+type Measurement struct {
+	Usage
+	Series Series `json:"series,omitempty"`
+}
+
+// MeasureNode samples the node at baseURL from startTime, which has passed, until ctx ends. It returns false if the
+// node never answered.
+func MeasureNode(ctx context.Context, startTime time.Time, baseURL string) (_ Measurement, hasAnswered bool) {
+	return measure(ctx, startTime, func() (Reading, error) { return Read(context.WithoutCancel(ctx), baseURL) })
+}
+
+// MeasureOwnProcess is like MeasureNode for the calling process.
+func MeasureOwnProcess(ctx context.Context, startTime time.Time) Measurement {
+	measured, _ := measure(ctx, startTime, func() (Reading, error) {
+		own := ReadOwnProcess()
+		return Reading{Usage: own, values: map[string]float64{MetricCPUSeconds: own.CPUSeconds}}, nil
+	})
+	return measured
+}
+
+func measure(ctx context.Context, startTime time.Time, read func() (Reading, error)) (total Measurement, hasAnswered bool) {
+	total.Series = Series{}
 	var previous Reading
-	for {
+	for previousSecond := 0; ; {
 		isLast := ctx.Err() != nil
-		if reading, err := Read(context.WithoutCancel(ctx), baseURL); err == nil {
+		reading, err := read()
+		second := int(time.Since(startTime).Round(time.Second) / time.Second)
+		if err == nil {
 			if !hasAnswered {
-				previous = reading
+				previous, previousSecond = reading, second
 			} else if reading.StartTimeSeconds != previous.StartTimeSeconds {
-				previous = Reading{}
+				previous, previousSecond = Reading{}, max(previousSecond, second-sampleSeconds)
 			}
 			peakResidentBytes := max(total.ResidentBytes, reading.ResidentBytes)
-			total = total.Add(reading.Since(previous.Usage))
-			total.ResidentBytes, previous, hasAnswered = peakResidentBytes, reading, true
+			total.Usage = total.Add(reading.Since(previous.Usage))
+			total.Series.addInterval(previousSecond, second, previous.values, reading.values)
+			total.ResidentBytes, previous, previousSecond, hasAnswered = peakResidentBytes, reading, second, true
 		}
 		if isLast {
 			return total, hasAnswered
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(time.Until(startTime.Add(time.Duration(second+sampleSeconds) * time.Second))):
 		case <-ctx.Done():
 		}
 	}

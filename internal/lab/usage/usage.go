@@ -50,6 +50,8 @@ type Reading struct {
 	Usage
 	// StartTimeSeconds distinguishes the processes of a node that was restarted.
 	StartTimeSeconds float64
+	// values holds the metrics of a Series.
+	values map[string]float64
 }
 
 var metricsClient = &http.Client{Timeout: 2 * time.Second}
@@ -60,21 +62,30 @@ func Read(ctx context.Context, baseURL string) (Reading, error) {
 	if err != nil {
 		return Reading{}, err
 	}
-	var reading Reading
+	reading := Reading{values: map[string]float64{}}
 	fields := map[string]*float64{
 		"process_start_time_seconds":            &reading.StartTimeSeconds,
-		"process_cpu_seconds_total":             &reading.CPUSeconds,
+		MetricCPUSeconds:                        &reading.CPUSeconds,
 		"process_resident_memory_bytes":         &reading.ResidentBytes,
-		"vaselka_fanout_received_bytes_total":   &reading.ReceivedBytes,
-		"vaselka_fanout_sent_bytes_total":       &reading.SentBytes,
+		MetricReceivedBytes:                     &reading.ReceivedBytes,
+		MetricSentBytes:                         &reading.SentBytes,
 		"vaselka_fanout_received_records_total": &reading.ReceivedRecordCount,
 	}
 	for line := range strings.SplitSeq(string(metrics), "\n") {
-		name, value, _ := strings.Cut(line, " ")
-		if field := fields[name]; field != nil {
-			if *field, err = strconv.ParseFloat(value, 64); err != nil {
-				return Reading{}, fmt.Errorf("metric %s of %s: %w", name, baseURL, err)
-			}
+		name, text, _ := strings.Cut(line, " ")
+		field, isFollowed := fields[name], isInSeries(name)
+		if field == nil && !isFollowed {
+			continue
+		}
+		value, err := strconv.ParseFloat(text, 64)
+		if err != nil {
+			return Reading{}, fmt.Errorf("metric %s of %s: %w", name, baseURL, err)
+		}
+		if field != nil {
+			*field = value
+		}
+		if isFollowed {
+			reading.values[name] = value
 		}
 	}
 	return reading, nil

@@ -1,0 +1,36 @@
+package usage
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSeriesSpreadsCountersAndRepeatsGauges(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `# TYPE process_cpu_seconds_total counter
+process_cpu_seconds_total 5
+vaselka_fanout_channels 7
+vaselka_origin_commit_delay_seconds_bucket{le="0.01"} 60
+vaselka_origin_commit_delay_seconds_bucket{le="0.03"} 98
+vaselka_origin_commit_delay_seconds_bucket{le="+Inf"} 100
+`)
+	}))
+	defer server.Close()
+	reading, err := Read(t.Context(), server.URL)
+	require.NoError(t, err)
+	series := Series{}
+	series.addInterval(1, 3, map[string]float64{MetricCPUSeconds: 4, MetricChannels: 2}, reading.values)
+	require.Equal(t, []float64{0, 0.5, 0.5}, series[MetricCPUSeconds])
+	require.Equal(t, []float64{0, 7, 7}, series[MetricChannels])
+
+	seconds := []int{2, 3}
+	require.Equal(t, 0.01, series.GetCommitDelayBound(0.5, seconds))
+	require.Equal(t, 0.03, series.GetCommitDelayBound(0.9, seconds))
+	require.Equal(t, math.Inf(1), series.GetCommitDelayBound(0.99, seconds))
+	require.Zero(t, series.GetCommitDelayBound(0.5, []int{0}))
+}
