@@ -28,7 +28,7 @@ const (
 // http2Protocol serves HTTP/2. This file handles the frames that it receives.
 type http2Protocol struct {
 	*connection
-	decoder *hpack.Decoder
+	headers headerDecoder
 	// control holds encoded control frames, which precede all other output.
 	control []byte
 
@@ -51,7 +51,7 @@ type http2Protocol struct {
 func (p *http2Protocol) initialize(c *connection) {
 	*p = http2Protocol{
 		connection:        c,
-		decoder:           hpack.NewDecoder(headerTableSize, c.worker.fields.addField),
+		headers:           headerDecoder{decoder: hpack.NewDecoder(headerTableSize, c.worker.fields.addField)},
 		sendWindow:        initialWindowSize,
 		initialSendWindow: initialWindowSize,
 		maxFrameSize:      initialMaxFrameSize,

@@ -47,7 +47,7 @@ func (p *http2Protocol) handleContinuation(frame *http2.ContinuationFrame) error
 func (p *http2Protocol) handleHeaderBlock(block headerBlock) error {
 	request, fields := p.worker.resetRequest(), &p.worker.fields
 	*fields = fieldCollector{request: request}
-	if _, err := p.decoder.Write(block.data); err != nil || p.decoder.Close() != nil {
+	if p.headers.decodeBlock(block.data, fields, &p.worker.paths) != nil {
 		return http2.ConnectionError(http2.ErrCodeCompression)
 	}
 	if block.streamID <= p.lastStreamID || block.streamID%2 == 0 {
@@ -96,6 +96,7 @@ type fieldCollector struct {
 	request *Request
 	// size is the header list size as HPACK defines it.
 	size                         int
+	pathSize                     int
 	hasMethod, hasPath           bool
 	hasScheme, hasAuthority      bool
 	hasRegularField, isMalformed bool
@@ -130,6 +131,7 @@ func (c *fieldCollector) addPseudoField(field hpack.HeaderField) (isValid bool) 
 		c.request.Method = field.Value
 		return setOnce(&c.hasMethod) && httpguts.ValidHeaderFieldName(field.Value)
 	case ":path":
+		c.pathSize = len(field.Value)
 		return setOnce(&c.hasPath) && (strings.HasPrefix(field.Value, "/") || field.Value == "*") &&
 			c.request.setTarget(field.Value)
 	case ":scheme":

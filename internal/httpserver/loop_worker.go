@@ -41,6 +41,7 @@ type loopWorker struct {
 
 	dateSecond           int64
 	http1Date, http2Date []byte
+	paths                pathCache
 	timing               timingField
 }
 
