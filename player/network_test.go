@@ -19,7 +19,7 @@ const (
 	backup    = "http://edge-2:80"
 	spare     = "http://edge-3:80"
 
-	playlistHold = 450 * time.Millisecond
+	playlistHold = 400 * time.Millisecond
 )
 
 type serverFault int

@@ -67,6 +67,7 @@ func classifyResponse(response *httpserver.Response) outcome {
 
 type metrics struct {
 	requests *prometheus.CounterVec
+	stalls   prometheus.Histogram
 
 	playerReports, playerStalls, playerStartups   prometheus.Counter
 	playerBuffer, playerBitrate, playerThroughput prometheus.Histogram
@@ -91,6 +92,8 @@ func newMetrics(registerer prometheus.Registerer, admission *admission, channels
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_edge_requests_total", Help: "Playback requests.",
 		}, []string{"resource", "outcome"}),
+		stalls: newHistogram("vaselka_edge_stall_seconds",
+			"Times of at least 0.02 s for which a worker could not check its deadlines.", 0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.6),
 		playerReports:  newCounter("vaselka_player_reports_total", "Requests that carried CMCD."),
 		playerStalls:   newCounter("vaselka_player_stalls_total", "CMCD reports of buffer starvation."),
 		playerStartups: newCounter("vaselka_player_startups_total", "CMCD reports sent during startup or recovery."),

@@ -42,7 +42,7 @@ func TestBlockingDeadlineCountsFromEarliestArrival(t *testing.T) {
 		})
 		f.advanceConfirmed(200 * time.Millisecond)
 		f.requireResponse(delayed, notReadyResponse)
-		f.advanceConfirmed(200 * time.Millisecond)
+		f.advanceConfirmed(100 * time.Millisecond)
 		f.requireHeld(prompt)
 		f.advanceConfirmed(100 * time.Millisecond)
 		f.requireResponse(prompt, notReadyResponse)

@@ -16,8 +16,11 @@ const (
 	maxEmptyChannelCount = 1024
 	// stallDecay is applied at each tick, and halves the remembered stall in about 7 s.
 	stallDecay = 0.999
-	// harmlessStall fits into the margin of maxBlockingHold.
-	harmlessStall = 20 * time.Millisecond
+	// harmlessStall fits four times into the margin of maxBlockingHold.
+	harmlessStall      = 50 * time.Millisecond
+	maxRememberedStall = 200 * time.Millisecond
+	// minRecordedStall exceeds the scheduling delays of an idle machine.
+	minRecordedStall = 20 * time.Millisecond
 	// reportInterval is the period at which a shard publishes its counters and its load.
 	reportInterval = 200 * time.Millisecond
 )
@@ -74,9 +77,12 @@ func (s *shard) Tick(now time.Time) {
 
 func (s *shard) recordStall(now time.Time) {
 	if !s.lastTick.IsZero() {
+		stall := now.Sub(s.lastTick) - httpserver.TickInterval
+		if stall >= minRecordedStall {
+			s.edge.metrics.stalls.Observe(stall.Seconds())
+		}
 		// The cap keeps one long pause from shortening the hold for minutes.
-		stall := min(now.Sub(s.lastTick)-httpserver.TickInterval, maxBlockingHold-minBlockingHold)
-		s.recentStall = max(stall, time.Duration(stallDecay*float64(s.recentStall)))
+		s.recentStall = max(min(stall, maxRememberedStall), time.Duration(stallDecay*float64(s.recentStall)))
 	}
 	s.lastTick = now
 }

@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// maxBlockingHold leaves 150 ms of the promised 600 ms for the tick and the write. A worker that has stalled
-	// lately leaves more, but minBlockingHold still covers the wait for one part.
-	maxBlockingHold = 450 * time.Millisecond
-	minBlockingHold = 260 * time.Millisecond
+	// maxBlockingHold outlasts the takeover from a killed writer, and leaves 200 ms of the promised 600 ms for a
+	// stall. A worker that has stalled lately leaves more, but minBlockingHold still covers a part that is 100 ms late.
+	maxBlockingHold = 400 * time.Millisecond
+	minBlockingHold = 300 * time.Millisecond
 	// plainHold outlasts a takeover, during which a 503 would end ffmpeg's input, and stays below the 2 s in which
 	// hls.js expects a first byte.
 	plainHold = 1800 * time.Millisecond

@@ -12,7 +12,7 @@ import (
 
 // How long the real edge holds a request for a part that does not exist yet.
 const (
-	playlistHold = 450 * time.Millisecond
+	playlistHold = 400 * time.Millisecond
 	mediaHold    = 4 * time.Second
 )
 
