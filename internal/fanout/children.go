@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -10,8 +11,10 @@ import (
 
 const (
 	// minRelayDegree is the number of edges that a relay serves with one channel before it refuses more. At the full
-	// ladder's 10.2 Mbit/s that is 330 Mbit/s.
-	minRelayDegree = 32
+	// ladder's 10.2 Mbit/s that is 200 Mbit/s.
+	minRelayDegree = 20
+	// refusalCountDuration is how long a relay counts refusals as one crowd.
+	refusalCountDuration = time.Minute
 	// maxFallbackEdgeCount is the number of further edges that a writer serves when relays fail them.
 	maxFallbackEdgeCount = 16
 	// maxDeferredFetchCount bounds the fetches that a parent remembers per subscription. It exceeds a window's length.
@@ -29,7 +32,7 @@ type subscription struct {
 func (t *tree) handleChildMessage(now time.Duration, child link, received message) {
 	switch received.messageType {
 	case typeSubscribe:
-		t.subscribeChild(t.useChannel(now, received.channel), child, received.request)
+		t.subscribeChild(now, t.useChannel(now, received.channel), child, received.request)
 	case typeUnsubscribe:
 		if state := t.channels[received.channel]; state != nil {
 			state.removeSubscription(child)
@@ -51,10 +54,10 @@ func (c *channel) removeSubscription(child link) {
 	c.subscriptions = slices.DeleteFunc(c.subscriptions, func(other *subscription) bool { return other.child == child })
 }
 
-func (t *tree) subscribeChild(state *channel, child link, request subscriptionRequest) {
+func (t *tree) subscribeChild(now time.Duration, state *channel, child link, request subscriptionRequest) {
 	state.removeSubscription(child)
 	if request.isEdge && !t.hasRoomForEdge(state.name, request.isFallback) {
-		child.send(message{messageType: typeRefused, channel: state.name})
+		child.send(message{messageType: typeRefused, channel: state.name, skipCount: t.countRefusal(now, state)})
 		return
 	}
 	added := &subscription{child: child, isEdge: request.isEdge}
@@ -65,16 +68,31 @@ func (t *tree) subscribeChild(state *channel, child link, request subscriptionRe
 	t.subscribeUpstream(state)
 }
 
+// countRefusal returns the number of relays that a refused edge should skip. A crowd of edges, which all ask the same
+// relay first, thereby fills the next relays in one step. Each is left a fifth of its degree for edges that collide.
+func (t *tree) countRefusal(now time.Duration, state *channel) (skipCount int) {
+	if now-state.firstRefusalAt > refusalCountDuration {
+		state.firstRefusalAt, state.refusalCount = now, 0
+	}
+	state.refusalCount++
+	return (state.refusalCount - 1) / (t.getRelayDegree() * 4 / 5)
+}
+
+// getRelayDegree returns the number of edges that a relay serves with one channel. It grows with the cluster: so that
+// some relay always has room, and so that a writer has about as many relays as a relay has edges, at most.
+func (t *tree) getRelayDegree() int {
+	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
+	return max(minRelayDegree, int(math.Sqrt(float64(edgeCount))), 2*edgeCount/max(relayCount, 1))
+}
+
 // hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay.
-// A relay's bound grows with the cluster, so that some relay always has room.
 // Edges that found no relay may exceed the writer's bound, but must not overload it while there are relays.
 func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
-	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
 	limit := t.directEdgeLimit
 	switch {
 	case !t.isRoot():
-		limit = max(minRelayDegree, 2*edgeCount/max(relayCount, 1))
-	case isFallback && relayCount == 0:
+		limit = t.getRelayDegree()
+	case isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
 		return true
 	case isFallback:
 		limit += maxFallbackEdgeCount

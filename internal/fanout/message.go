@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"vaselka/internal/codec"
@@ -48,6 +49,8 @@ type message struct {
 	request subscriptionRequest
 	// position is set in typeFetch.
 	position media.Position
+	// skipCount is set in typeRefused. It is the number of further relays that earlier refused edges will fill.
+	skipCount int
 	// records is set in typeHeaders, and has one element in typeRecord.
 	records []*media.Record
 	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
@@ -79,6 +82,8 @@ func (m *message) encode() [][]byte {
 		encoder.Bool(m.request.isEdge)
 	case typeFetch:
 		m.position.Encode(encoder)
+	case typeRefused:
+		encoder.Uint(uint64(m.skipCount))
 	case typeHeaders:
 		codec.EncodeList(encoder, m.records, func(encoder *codec.Encoder, record *media.Record) { record.Encode(encoder) })
 	case typeRecord:
@@ -100,7 +105,9 @@ func decodeMessage(received wire.Message) (message, error) {
 	decoder := codec.NewDecoder(received.Body)
 	decoded := message{messageType: received.Type, channel: decoder.Text()}
 	switch received.Type {
-	case typeUnsubscribe, typeFetchDone, typeRefused, typeWithdrawn:
+	case typeUnsubscribe, typeFetchDone, typeWithdrawn:
+	case typeRefused:
+		decoded.skipCount = decoder.Count(math.MaxInt32)
 	case typeSubscribe:
 		decoded.request = subscriptionRequest{
 			knownStart: media.DecodePosition(decoder),

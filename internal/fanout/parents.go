@@ -124,7 +124,7 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	case typeRecord:
 		t.addRecords(state, received.records, true)
 	case typeRefused:
-		t.handleRefusal(now, state)
+		t.handleRefusal(now, state, received.skipCount)
 	case typeWithdrawn:
 		t.dropParent(now, state)
 	}

@@ -60,6 +60,7 @@ type route struct {
 	nextProbeAt, nextRelocationAt time.Duration
 	// skippedRelayCount is how far refusals have moved the start of the channel's order of relays.
 	skippedRelayCount int
+	refusalCount      int
 	relayCursor       int
 	originCursor      int
 	lastProbed        *parent
@@ -123,8 +124,8 @@ func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.
 // selectRelocationTargets returns a parent that would be better than the channel's own, which works, or none.
 func (t *tree) selectRelocationTargets(now time.Duration, state *channel) []topology.Node {
 	route := &state.route
-	if !route.needsAnotherRelay() {
-		route.relayCursor, route.skippedRelayCount = 0, 0
+	if !route.needsAnotherRelay() && route.healthyAt >= route.changedAt {
+		route.relayCursor, route.skippedRelayCount, route.refusalCount = 0, 0, 0
 	}
 	if now < route.nextRelocationAt {
 		return nil
@@ -248,7 +249,7 @@ func (t *tree) adoptParent(now time.Duration, state *channel, adopted *parent, w
 }
 
 // handleRefusal looks for a parent with room.
-func (t *tree) handleRefusal(now time.Duration, state *channel) {
+func (t *tree) handleRefusal(now time.Duration, state *channel, skipCount int) {
 	route := &state.route
 	isFallback, isRelay := route.isFallback, route.hasParentWithRole(topology.RoleRelay)
 	t.abandonParent(now, state)
@@ -256,10 +257,11 @@ func (t *tree) handleRefusal(now time.Duration, state *channel) {
 	case isFallback:
 		route.nextProbeAt = now + maxRelayProbeInterval
 	case isRelay:
-		// Jumping ahead at random spreads a crowd of refused edges over the next relays in few steps.
+		// A relay does not know how many later ones are full, so each further refusal also adds a growing random jump.
 		relayCount := len(t.directory.ListNodes(topology.RoleRelay))
 		route.relayCursor = 0
-		route.skippedRelayCount = min(route.skippedRelayCount+t.random.IntN(route.skippedRelayCount+2), relayCount)
+		route.skippedRelayCount = min(route.skippedRelayCount+skipCount+t.random.IntN(1<<min(route.refusalCount, 8)), relayCount)
+		route.refusalCount++
 	}
 }
 

@@ -45,6 +45,11 @@ type simulator struct {
 	writer     *simulatedNode
 	writerName string
 	isAbsent   bool
+
+	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
+	// occupies its sender's link, which all of that node's messages share.
+	handshakeDuration, recordSendDuration time.Duration
+	connectionCount                       int
 }
 
 type simulatedNode struct {
@@ -55,6 +60,8 @@ type simulatedNode struct {
 	isDead                                bool
 	connections                           []*simulatedConnection
 	timerAt                               time.Duration
+	// linkIdleAt is the time at which the node's link has sent all queued records.
+	linkIdleAt, longestQueueDelay time.Duration
 
 	receivedRecordCount  map[media.Position]int
 	receivedBarrierCount int
@@ -246,6 +253,8 @@ func (n *simulatedNode) connect(target *parent) link {
 	s := n.simulator
 	connection := &simulatedConnection{child: n, parent: s.nodes[target.node.Name], entry: target}
 	connection.toChild = childEnd{connection}
+	connection.establishedAt = s.now + s.handshakeDuration
+	s.connectionCount++
 	n.connections = append(n.connections, connection)
 	connection.parent.connections = append(connection.parent.connections, connection)
 	if connection.parent.isDead {
@@ -260,6 +269,7 @@ type simulatedConnection struct {
 	entry         *parent
 	toChild       childEnd
 	lastArrivalAt [2][2]time.Duration
+	establishedAt time.Duration
 	isClosed      bool
 }
 
@@ -295,8 +305,13 @@ func (c *simulatedConnection) transmit(direction int, sender, receiver *simulate
 		stream, delay = 1, sender.mediaDelay
 	}
 	delay += time.Millisecond + s.drawDuration(2*time.Millisecond)
+	sender.linkIdleAt = max(sender.linkIdleAt, s.now)
+	if sent.messageType == typeRecord {
+		sender.linkIdleAt += s.recordSendDuration
+	}
+	sender.longestQueueDelay = max(sender.longestQueueDelay, sender.linkIdleAt-s.now)
 	arrivalAt := &c.lastArrivalAt[direction][stream]
-	*arrivalAt = max(*arrivalAt, s.now+delay, receiver.pausedUntil+time.Microsecond)
+	*arrivalAt = max(*arrivalAt, max(sender.linkIdleAt, c.establishedAt)+delay, receiver.pausedUntil+time.Microsecond)
 	receiver.schedule(*arrivalAt, func() {
 		if !c.isClosed {
 			deliver(received)

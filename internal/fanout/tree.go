@@ -63,6 +63,9 @@ type channel struct {
 
 	watchers      []*watcher
 	subscriptions []*subscription
+	// refusalCount is the number of subscriptions refused since firstRefusalAt.
+	refusalCount   int
+	firstRefusalAt time.Duration
 	// barrierWaiters are the children's barriers that a relay has not answered.
 	barrierWaiters []barrierWaiter
 	route          route

@@ -131,7 +131,7 @@ func TestDegreeIsBounded(t *testing.T) {
 	s := startCluster(t, 1, 2, 10, 120)
 	for _, relay := range s.listNodes(topology.RoleRelay) {
 		if state := relay.getChannel(); state != nil {
-			assert.LessOrEqual(t, len(state.subscriptions), minRelayDegree)
+			assert.LessOrEqual(t, len(state.subscriptions), 2*120/10)
 		}
 	}
 	assert.LessOrEqual(t, len(s.writer.getChannel().subscriptions), 2+10)
