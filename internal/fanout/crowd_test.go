@@ -76,3 +76,46 @@ func TestCrowdOfEdgesSubscribesThroughFewRelays(t *testing.T) {
 		})
 	}
 }
+
+// The lost zone holds the writer, and the first two origins and relays of the channel's rendezvous order.
+func TestEdgeFindsTheNextWriterAfterAZoneLoss(t *testing.T) {
+	faults := map[string]func(node *simulatedNode){
+		"kill":  (*simulatedNode).kill,
+		"pause": func(node *simulatedNode) { node.pausedUntil = time.Hour },
+	}
+	for name, injectFault := range faults {
+		for _, takeoverDuration := range []time.Duration{400 * time.Millisecond, 3 * time.Second} {
+			t.Run(fmt.Sprintf("%s/takeover=%v", name, takeoverDuration), func(t *testing.T) {
+				forEachSeed(t, 4, func(t *testing.T, seed uint64) {
+					s := startLargeCluster(t, seed)
+					lostZone := s.writer.tree.self.Zone
+					var lostNodes []*simulatedNode
+					for _, role := range []topology.Role{topology.RoleOrigin, topology.RoleRelay} {
+						firstNodes := topology.RankNodes(simulatedChannel, s.directory[role])[:2]
+						for index, node := range s.directory[role] {
+							if node.Zone == lostZone || slices.Contains(firstNodes, node) {
+								s.directory[role][index].Zone = lostZone
+								lostNodes = append(lostNodes, s.nodes[node.Name])
+							}
+						}
+					}
+					measureSubscriptionTimes(s, s.directory[topology.RoleEdge][:1])
+					s.runFor(2 * idleParentTimeout)
+					for _, node := range lostNodes {
+						injectFault(node)
+					}
+					s.writer, s.connectionCount = nil, 0
+					s.runFor(takeoverDuration)
+					s.electWriter(s.nodes["origin-001"])
+					electedAt := s.now
+					for s.nodes["edge-000"].confirmedAt < electedAt-barrierTimeout/4 && s.now < electedAt+20*time.Second {
+						s.runFor(5 * time.Millisecond)
+					}
+					assert.Less(t, s.now-electedAt, time.Second)
+					// Most of these are attempts to connect to killed nodes, which cost no handshake.
+					assert.Less(t, s.connectionCount, 150)
+				})
+			})
+		}
+	}
+}

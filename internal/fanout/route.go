@@ -151,9 +151,12 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 }
 
 // selectCandidate returns the next of the first few usable nodes of a role in the channel's rendezvous order, or none.
+// The order alternates zones, because a zone that is cut off would otherwise hold all candidates of some channels.
 func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
 	route := &state.route
-	candidates := slices.DeleteFunc(topology.RankNodes(state.name, t.directory.ListNodes(role)), func(node topology.Node) bool {
+	ranked := topology.RankNodes(state.name, t.directory.ListNodes(role))
+	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
+	candidates := slices.DeleteFunc(ranked, func(node topology.Node) bool {
 		isParent := route.parent != nil && route.parent.node.Name == node.Name
 		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < route.avoidUntil[node.Name])
 		return isParent || isUnsuitableRelay || !t.isReachable(now, node.Name)

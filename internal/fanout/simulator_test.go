@@ -76,7 +76,7 @@ func newSimulator(t *testing.T, seed uint64, directEdgeLimit int, countByRole ma
 	}
 	for _, role := range []topology.Role{topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge} {
 		for index := range countByRole[role] {
-			node := topology.Node{Name: fmt.Sprintf("%s-%03d", role, index), Role: role}
+			node := topology.Node{Name: fmt.Sprintf("%s-%03d", role, index), Role: role, Zone: fmt.Sprint(index % 3)}
 			s.directory[role] = append(s.directory[role], node)
 			s.startNode(node, directEdgeLimit)
 		}
