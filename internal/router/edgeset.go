@@ -81,14 +81,17 @@ func (s *edgeSet) resize(now time.Time, edges *fleet) {
 }
 
 // selectCandidates sets candidates, and returns their viewers of the channel. Other locations count only when this
-// one has no spare capacity. Edges that cannot confirm the channel count only when no other is usable, and full edges
-// that do not subscribe only when no edge has spare capacity.
+// one has no spare capacity. Edges that cannot confirm the channel count when the fault is probably its writer's or no
+// other is usable, and full edges that do not subscribe only when no edge has spare capacity.
 func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
 	isOverflowing := !slices.ContainsFunc(s.local, (*edgeLoad).hasSpareCapacity)
 	slices.SortStableFunc(subscribers, func(a, b subscriber) int { return cmp.Compare(b.viewerCount, a.viewerCount) })
+	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
+	isConfirmed := slices.ContainsFunc(subscribers, func(other subscriber) bool { return !other.isStale })
 	var candidates []*edgeLoad
 	for _, subscriber := range subscribers {
-		if !subscriber.isStale && (isOverflowing || subscriber.edge.isInLocation(s.location)) {
+		isHealthy := !subscriber.isStale || !isConfirmed && subscriber.edge.hasCurrentChannel
+		if isHealthy && (isOverflowing || subscriber.edge.isInLocation(s.location)) {
 			candidates, viewerCount = append(candidates, subscriber.edge), viewerCount+subscriber.viewerCount
 		}
 	}

@@ -35,6 +35,8 @@ type edgeLoad struct {
 	report status.Report
 	// isReporting is false for an edge that is dead, paused or cut off from this router.
 	isReporting bool
+	// hasCurrentChannel reports that the edge confirms some channel, and so is not cut off from the cluster.
+	hasCurrentChannel bool
 }
 
 func (e *edgeLoad) isUsable() bool { return e.isReporting && !e.node.IsDraining }
@@ -119,7 +121,9 @@ func (f *fleet) indexSubscribers() {
 		if !edge.isUsable() {
 			continue
 		}
+		edge.hasCurrentChannel = false
 		for channel, entry := range edge.report.Channels {
+			edge.hasCurrentChannel = edge.hasCurrentChannel || !entry.IsStale
 			f.subscribersByChannel[channel] = append(f.subscribersByChannel[channel], subscriber{edge, entry.ViewerCount, entry.IsStale})
 		}
 	}
@@ -137,17 +141,6 @@ func (f *fleet) rankEdges(channel, location string) (local, remote []*edgeLoad) 
 	return interleaveZones(local), interleaveZones(remote)
 }
 
-// interleaveZones reorders edges so that every prefix is spread evenly over zones, and keeps each zone's order.
 func interleaveZones(edges []*edgeLoad) []*edgeLoad {
-	var rounds [][]*edgeLoad
-	countByZone := map[string]int{}
-	for _, edge := range edges {
-		round := countByZone[edge.node.Zone]
-		countByZone[edge.node.Zone]++
-		if round == len(rounds) {
-			rounds = append(rounds, nil)
-		}
-		rounds[round] = append(rounds[round], edge)
-	}
-	return slices.Concat(rounds...)
+	return topology.InterleaveZones(edges, func(edge *edgeLoad) string { return edge.node.Zone })
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/lab/scenario"
+	"vaselka/internal/status"
 )
 
 // locationSimulation plays one shard of a scenario on the three edges of one location.
@@ -125,5 +126,18 @@ func TestSmallChannelLeavesAFullEdge(t *testing.T) {
 	edges := routing.selectEdges(fleet.now, "deals", "")
 	fleet.viewers[edges[0].Name] = map[string]int{"deals": 50, "other": fleet.capacity - 50}
 	fleet.publishReports()
+	assert.Equal(t, map[string]int{edges[1].Name: 100}, fleet.collectPrimaries(routing, ""))
+}
+
+func TestStaleChannelLeavesItsEdgeOnlyIfAnotherConfirmsIt(t *testing.T) {
+	fleet := newTestFleet(3)
+	routing := fleet.newSelector()
+	edges := routing.selectEdges(fleet.now, "deals", "")
+	fleet.viewers[edges[0].Name]["other"] = 50
+	fleet.viewers[edges[1].Name]["other"] = 50
+	fleet.publishReports()
+	fleet.reports[edges[0].Name].Channels["deals"] = status.Channel{ViewerCount: 50, IsStale: true}
+	assert.Equal(t, map[string]int{edges[0].Name: 100}, fleet.collectPrimaries(routing, ""))
+	fleet.reports[edges[1].Name].Channels["deals"] = status.Channel{ViewerCount: 1}
 	assert.Equal(t, map[string]int{edges[1].Name: 100}, fleet.collectPrimaries(routing, ""))
 }
