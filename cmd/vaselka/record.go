@@ -28,7 +28,7 @@ func newRecordCommand() *cobra.Command {
 		Long: `Add a file to the history directory HISTORY, for "vaselka check". The channels must be synthetic.
 
 To verify two copies, record every origin's files with --store, on the machine where each one runs. To verify
-fdatasync too, run it with --after-power-loss whenever such a machine has lost power, before its origin starts.`,
+that they survive a power loss, run it with --after-power-loss on a machine that has had one, before its origin starts.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if duration <= 0 {

@@ -186,6 +186,9 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 
 func (c *checker) handleMedia(e *exchange) {
 	c.checkContent(e)
+	if listing := findRendition(e); listing != nil && listing.isListed {
+		c.report.RetrievedNameCount++
+	}
 	if e.kind == kindInit {
 		c.checkUnchanged(e, &e.channel.getInit(e.name).media)
 		return

@@ -192,7 +192,7 @@ func TestStateDoesNotGrowWithTheHistory(t *testing.T) {
 func TestVerdictNamesWhatWasNotChecked(t *testing.T) {
 	f := newFixture(30)
 	f.addResponse(formatPartName("240p", 12), getPartTime(20)).Media = newMedia("240p", 12, 1)
-	require.Equal(t, []string{"fdatasync"}, f.check().Promises[P1].Unchecked)
+	require.Equal(t, []string{"survival of a power loss"}, f.check().Promises[P1].Unchecked)
 
 	f.addPowerLoss(13, 0)
 	report := f.check()
@@ -204,7 +204,7 @@ func TestVerdictNamesWhatWasNotChecked(t *testing.T) {
 		return event.Copy != nil || event.Audit != nil || event.Sent != nil
 	})
 	text := describeReport(t, f.check())
-	require.Contains(t, text, "no violation; NOT CHECKED: two copies, fdatasync\n")
+	require.Contains(t, text, "no violation; NOT CHECKED: two copies, survival of a power loss\n")
 	require.Contains(t, text, "NOT CHECKED: that an encoder sent the frames\n")
 	require.Contains(t, text, "0 of 30 advertised parts")
 }

@@ -16,6 +16,8 @@ type Coverage struct {
 	PowerLossPartCount int `json:"power_loss_part_count"`
 	// ComparedBodyCount counts the bodies that were compared with an earlier one of the same name.
 	ComparedBodyCount int `json:"compared_body_count"`
+	// RetrievedNameCount counts the bodies that were received for a name that a playlist had listed.
+	RetrievedNameCount int `json:"retrieved_name_count"`
 
 	// TimedAnswerCount counts the blocking requests whose duration measures the server, and UntimedAnswerCount those
 	// behind a packet-level shaper.
@@ -39,8 +41,9 @@ func (r *Report) listUncheckedClauses() {
 		}
 	}
 	requireEvidence(P1, "two copies", r.AuditedPartCount)
-	requireEvidence(P1, "fdatasync", r.PowerLossPartCount)
+	requireEvidence(P1, "survival of a power loss", r.PowerLossPartCount)
 	requireEvidence(P1, "unchanging bytes", r.ComparedBodyCount)
+	requireEvidence(P1, "retrievability", r.RetrievedNameCount)
 	requireEvidence(P3, "the 600 ms bound", r.TimedAnswerCount)
 	requireEvidence(P4, "that an encoder sent the frames", r.RecomputedBodyCount-r.UnknownSenderBodyCount)
 }
@@ -48,8 +51,9 @@ func (r *Report) listUncheckedClauses() {
 func (c *Coverage) writeCoverage(table io.Writer) {
 	fmt.Fprintf(table, "two copies\t%d of %d advertised parts were looked up in the files of %d origins\n",
 		c.AuditedPartCount, c.AuditedPartCount+c.UnauditedPartCount, len(c.AuditedNodes))
-	fmt.Fprintf(table, "fdatasync\t%d parts were looked up again after a power loss\n", c.PowerLossPartCount)
+	fmt.Fprintf(table, "power loss\t%d parts were looked up again after one\n", c.PowerLossPartCount)
 	fmt.Fprintf(table, "unchanging bytes\t%d bodies were compared with an earlier one\n", c.ComparedBodyCount)
+	fmt.Fprintf(table, "retrievability\t%d bodies were received after their names had been listed\n", c.RetrievedNameCount)
 	fmt.Fprintf(table, "600 ms bound\t%d of %d blocking requests were timed; late but not judged: %d at a stopped edge, %d undecided\n",
 		c.TimedAnswerCount, c.TimedAnswerCount+c.UntimedAnswerCount, c.UnreachableAnswerCount, c.UndecidedAnswerCount)
 	fmt.Fprintf(table, "content\t%d bodies were recomputed, %d of them without their encoder's record\n",
