@@ -43,8 +43,8 @@ that they survive a power loss, run it with --after-power-loss on a machine that
 				locations = append(locations, location)
 			}
 			for name, directory := range storeDirectories {
-				if _, err := os.Stat(directory); err != nil {
-					return fmt.Errorf("--store %s: %w", name, err)
+				if _, err := os.Stat(storeaudit.GetRecordDirectory(directory)); err != nil {
+					return fmt.Errorf("--store %s is %q, expected the data directory of an origin that has started: %w", name, directory, err)
 				}
 			}
 			if len(locations)+len(storeDirectories) == 0 {

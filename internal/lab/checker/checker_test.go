@@ -70,7 +70,11 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		}},
 
 		"late retry-later": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 601*millisecond) }},
-		"no answer":        {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(0, time.Second) }},
+		"late arrival": {ruleLateAnswer, func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			response.ArrivalTime = response.SendTime.Add(601 * millisecond)
+		}},
+		"no answer": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(0, time.Second) }},
 		"late despite an unrelated client delay": {ruleLateAnswer, func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			f.add(getPartTime(15).Add(10*millisecond), history.Event{DelayStart: getPartTime(13)})
@@ -142,6 +146,10 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 		"client not running at the deadline": func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(500 * millisecond)})
+		},
+		"timely arrival that is read late": func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			response.ArrivalTime = response.SendTime.Add(450 * millisecond)
 		},
 		"edge paused": func(f *fixture) {
 			f.addBlockingResponse(0, time.Second)
@@ -244,7 +252,11 @@ func TestLevelsAreAveragedPerPeriod(t *testing.T) {
 }
 
 func TestHistoryWithoutResponsesIsAnError(t *testing.T) {
-	require.ErrorContains(t, new(fixture).check().Err(), "no response")
+	require.ErrorContains(t, new(fixture).check().Err(), "no playlist or media")
+
+	f := new(fixture)
+	f.addResponse("240p.m3u8?_HLS_msn=1", fixtureStart).Status = http.StatusNotFound
+	require.ErrorContains(t, f.check().Err(), "no playlist or media")
 }
 
 func describeReport(t *testing.T, report *Report) string {

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -39,11 +40,13 @@ type deadlineState struct {
 // loopKey identifies an event loop of one recording process. Loop 0 is the process's goroutines.
 type loopKey struct{ source, loop int }
 
+func (e *exchange) getArrivalTime() history.Time { return cmp.Or(e.ArrivalTime, e.EndTime) }
+
 func (c *checker) checkBlockingAnswer(e *exchange) {
 	c.report.countCheck(P3)
 	if e.HasLinkDelay {
 		c.report.UntimedAnswerCount++
-	} else if c.report.TimedAnswerCount++; e.EndTime.Sub(e.SendTime) > answerDeadline {
+	} else if c.report.TimedAnswerCount++; e.getArrivalTime().Sub(e.SendTime) > answerDeadline {
 		c.deadlines.lateAnswers = append(c.deadlines.lateAnswers, e)
 	}
 	switch e.Status {
@@ -75,7 +78,7 @@ func (c *checker) judgeLateAnswers(limit history.Time) {
 			c.report.UnreachableAnswerCount++
 			return true
 		}
-		if elapsed, delay := e.EndTime.Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {
+		if elapsed, delay := e.getArrivalTime().Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {
 			c.reportExchange(ruleLateAnswer, e, "status %d after %v, of which the client was not running for %v", e.Status, elapsed, delay)
 		} else {
 			c.report.UndecidedAnswerCount++
@@ -88,12 +91,13 @@ func (c *checker) judgeLateAnswers(limit history.Time) {
 }
 
 // sumObserverDelay returns how much of a request's measured time the client itself can have caused: a delay at the
-// moment of sending, or one that lasted until the answer was read. Any other only overlaps the server's wait.
+// moment of sending, or one that lasted until the answer was read. Any other only overlaps the server's wait. The
+// second kind matters with a kernel timestamp too, which belongs to the last packet of a read, however late that is.
 func (c *checker) sumObserverDelay(e *exchange) time.Duration {
 	var total time.Duration
 	for _, delay := range c.deadlines.delays[loopKey{e.source, e.viewer.Loop}] {
 		if delay.start <= e.SendTime || delay.end >= e.EndTime.Add(-readBacklog) {
-			total += delay.getOverlap(period{e.SendTime, e.EndTime})
+			total += delay.getOverlap(period{e.SendTime, e.getArrivalTime()})
 		}
 	}
 	return total

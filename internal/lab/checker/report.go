@@ -146,17 +146,15 @@ func (r *Report) addViolation(promise Promise, violation Violation) {
 	}
 }
 
-// Err returns an error if the history has a violation, or no evidence about any promise.
+// Err returns an error if the history has a violation, or only failed requests.
 func (r *Report) Err() error {
 	if r.ViolationCount > 0 {
 		return fmt.Errorf("the history has %d violations", r.ViolationCount)
 	}
-	for _, result := range r.Promises {
-		if result.CheckCount > 0 {
-			return nil
-		}
+	if r.Promises[P1].CheckCount+r.Promises[P2].CheckCount+r.Promises[P5].CheckCount == 0 {
+		return errors.New("the history has no playlist or media to judge")
 	}
-	return errors.New("the history has no response to judge")
+	return nil
 }
 
 // WriteText writes the report for a terminal.

@@ -38,8 +38,11 @@ type Auditor struct {
 
 // New returns an Auditor of the origin with the given name and data directory.
 func New(node, dataDirectory string, recorder *history.Recorder) *Auditor {
-	return &Auditor{node: node, directory: filepath.Join(dataDirectory, "records"), recorder: recorder}
+	return &Auditor{node: node, directory: GetRecordDirectory(dataDirectory), recorder: recorder}
 }
+
+// GetRecordDirectory returns the directory that holds an origin's record files.
+func GetRecordDirectory(dataDirectory string) string { return filepath.Join(dataDirectory, "records") }
 
 // Run scans the files until ctx ends.
 func (a *Auditor) Run(ctx context.Context) {
