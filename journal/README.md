@@ -28,6 +28,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Players | [Fetching](player-fetching.md) | What is requested, and when? |
 | | [Deal reach](player-deal-reach.md) | Where do missed frames come from? |
 | | [Crowds](player-crowd.md) | How do thousands of players share one link? |
+| | [Server delay](player-server-delay.md) | How does a player tell a late edge from a congested link? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
