@@ -1,5 +1,5 @@
-# 1,000,000 viewers from 40 s on. Each second, 1% of them swipe or are replaced by a new viewer.
-duration: 130s
+# 1,000,000 viewers from 30 s on. Each second, 1% of them swipe or are replaced by a new viewer.
+duration: 75s
 channels: {count: 2000}
 traces:
   # An audience that is half 4G, 40% 5G and 10% 3G. Pass the directory of these sets with --traces.
@@ -7,4 +7,4 @@ traces:
 probes: 2
 history: {viewers: 200, probes: false}
 audiences:
-  - {viewers: 1000000, ramp: 40s, mean_stay: 300s, mean_swipe_interval: 150s}
+  - {viewers: 1000000, ramp: 30s, mean_stay: 300s, mean_swipe_interval: 150s}
