@@ -9,7 +9,7 @@ import (
 const (
 	// idleChannelTimeout keeps a subscription for viewers who swipe back, and absentChannelTimeout for those who
 	// poll a channel that has not started.
-	idleChannelTimeout   = 10 * time.Second
+	idleChannelTimeout   = 4 * time.Second
 	absentChannelTimeout = time.Second
 	// maxEmptyChannelCount bounds a shard's channels that have no media, and so the memory and the barriers that
 	// requests for unknown names can cause. From half of it, absent channels are dropped as soon as possible.
