@@ -30,12 +30,15 @@ type LoopServer struct {
 	stopAccepting context.CancelFunc
 }
 
-// NewLoopServer starts the workers, and raises GOMAXPROCS above their number.
+// NewLoopServer starts the workers, raises GOMAXPROCS above their number, and shortens the process's time slices.
 func NewLoopServer(options Options) (*LoopServer, error) {
 	options = options.applyDefaults()
 	s := &LoopServer{options: options, metrics: newMetrics(options.Registerer), connectionLimit: GetConnectionLimit()}
 	s.acceptContext, s.stopAccepting = context.WithCancel(context.Background())
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), options.WorkerCount+spareProcessorCount))
+	if err := requestShortTimeSlices(); err != nil {
+		options.Logger.Warn("cannot request short time slices", "error", err)
+	}
 	for range options.WorkerCount {
 		loop, err := eventloop.New()
 		if err != nil {
