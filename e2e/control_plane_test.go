@@ -129,3 +129,27 @@ func TestControlNodeFaults(t *testing.T) {
 	startChannel(t, cluster, "second")
 	assert.Regexp(t, `(?s)second .* ok\n.*shop `, runChannelCommand(t, cluster, "list"))
 }
+
+func TestTwoControlNodesWithEmptyDisksRejoinAtOnce(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(5)})
+	replaced := cluster.Nodes[:2]
+	for range 3 {
+		for _, control := range replaced {
+			control.Kill()
+			require.NoError(t, os.RemoveAll(control.DataDirectory))
+		}
+		for _, control := range replaced {
+			require.NoError(t, control.Start())
+		}
+		for _, control := range replaced {
+			require.NoError(t, control.WaitUntilHealthy(t.Context()))
+		}
+	}
+}
+
+func buildControlOnlyCounts(controlCount int) map[topology.Role]int {
+	return map[topology.Role]int{
+		topology.RoleControl: controlCount, topology.RoleOrigin: 0, topology.RoleRelay: 0, topology.RoleEdge: 0, topology.RoleRouter: 0,
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -138,7 +139,8 @@ func (c *cache[T]) applyEntry(entry Entry[T]) {
 	c.notifyMutex.Lock()
 	defer c.notifyMutex.Unlock()
 	previous := c.GetCached(entry.Key)
-	if previous.Revision == entry.Revision {
+	// After etcd has been rebuilt, the same revision can have another value.
+	if previous.Revision == entry.Revision && reflect.DeepEqual(previous.Value, entry.Value) {
 		return
 	}
 	c.mutex.Lock()

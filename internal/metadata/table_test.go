@@ -142,7 +142,8 @@ func TestWatchRecoversWhenEtcdIsReplaced(t *testing.T) {
 	replacement := metadatatest.StartEtcdWithCertificate(t, original.Certificate)
 	writer := metadata.NewTable[int](replacement.NewClient(t), "numbers")
 	expected := []metadata.Entry[int]{writeValue(t, writer, "a", 1), writeValue(t, writer, "b", 2), writeValue(t, writer, "c", 3)}
-	writeValue(t, table, "a", 7)
+	writeValue(t, table, "b", 7)
+	require.Equal(t, expected[2].Revision, writeValue(t, table, "c", 9).Revision, "one key has an equal revision in both")
 	old := writeValue(t, table, "old", 8)
 	waitUntil(t, "the old key", func() bool { return table.GetCached("old") == old })
 

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"vaselka/internal/metadata"
@@ -24,9 +25,26 @@ import (
 
 const (
 	// membersPath is where etcd's Raft listener lists the members, with or without a quorum.
-	membersPath    = "/members"
-	joinRetryDelay = 100 * time.Millisecond
+	membersPath         = "/members"
+	joinRetryDelay      = 100 * time.Millisecond
+	maxJoinAttemptCount = 20
 )
+
+// startOrJoin repeats a failed join. etcd refuses to start with a list of members that has changed meanwhile, which
+// happens when two members replace themselves at once.
+func startOrJoin(ctx context.Context, config Config, client *metadata.Client) (*embed.Etcd, error) {
+	for attempt := 1; ; attempt++ {
+		prepared, err := prepareStart(ctx, config, client)
+		if err != nil {
+			return nil, err
+		}
+		server, err := Start(prepared)
+		if err == nil || !prepared.isJoining || attempt == maxJoinAttemptCount || !wait.Sleep(ctx, joinRetryDelay) {
+			return server, err
+		}
+		config.Logger.Warn("joining the etcd cluster failed; trying again", "attempt", attempt, "error", err)
+	}
+}
 
 // prepareStart waits until a member without data can start safely, and returns the configuration to start it with.
 //

@@ -42,14 +42,10 @@ type Config struct {
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
 // It closes joined when the member has caught up with a quorum.
 func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
-	config, err := prepareStart(ctx, config, client)
-	if ctx.Err() != nil {
+	server, err := startOrJoin(ctx, config, client)
+	if err != nil && ctx.Err() != nil {
 		return nil // The node is exiting, and the member has not started.
 	}
-	if err != nil {
-		return err
-	}
-	server, err := Start(config)
 	if err != nil {
 		return err
 	}
