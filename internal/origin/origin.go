@@ -19,6 +19,7 @@ import (
 	"vaselka/internal/ingest"
 	"vaselka/internal/metadata"
 	"vaselka/internal/packager"
+	"vaselka/internal/partlog"
 	"vaselka/internal/replication"
 	"vaselka/internal/status"
 	"vaselka/internal/topology"
@@ -193,6 +194,9 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *ingest.EncoderConn)
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()
 		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerTLSConfig)
+	}
+	if errors.Is(err, partlog.ErrPending) {
+		return ingest.NewRefusal(ingest.ReasonPending, "%v", err)
 	}
 	if err != nil {
 		return err

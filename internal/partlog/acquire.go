@@ -13,6 +13,10 @@ const acquireTimeout = time.Second
 // ErrUnavailable is wrapped by the error of an Acquire that may succeed later or on another origin.
 var ErrUnavailable = errors.New("the channel log is unavailable")
 
+// ErrPending is wrapped by the error of an Acquire that waits only for etcd, which has answered lately. Another origin
+// would wait too, and its takeover would compete.
+var ErrPending = fmt.Errorf("%w: etcd is slow", ErrUnavailable)
+
 // RemoteWriterError is the result of an Acquire when another origin is the writer and can commit.
 type RemoteWriterError struct {
 	NodeName string
@@ -84,7 +88,11 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	case isWritable:
 		request.done(w, nil)
 	case c.node.readClock() >= request.deadline:
-		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", ErrUnavailable, c.name, acquireTimeout))
+		reason := ErrUnavailable
+		if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose()) {
+			reason = ErrPending
+		}
+		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, acquireTimeout))
 	default:
 		return false
 	}

@@ -70,7 +70,7 @@ func (w *Writer) startRound() {
 	w.round++
 	w.probedAt = w.node.readClock()
 	for _, f := range w.followers {
-		w.sendToFollower(f, &Message{Type: TypeProbe, Probe: Probe{Round: w.round, SentAt: w.probedAt}})
+		w.sendToFollower(f, &Message{Type: TypeProbe, Status: w.getProbeStatus(), Probe: Probe{Round: w.round, SentAt: w.probedAt}})
 	}
 }
 

@@ -65,6 +65,8 @@ func (c *channel) receive(message *Message) {
 		c.handleFetchTail(message)
 	case TypeQuery:
 		c.handleQuery(message)
+	case TypeWitnessQuery:
+		c.handleWitnessQuery(message)
 	case TypeHandover:
 		c.handleHandover(message)
 	case TypeAcknowledge:
@@ -75,7 +77,7 @@ func (c *channel) receive(message *Message) {
 		if c.writer != nil && c.writer.history != nil {
 			c.writer.history.receive(message)
 		}
-	case TypeQueryReply, TypeReport, TypeFetchTailReply, TypeCopyReply:
+	case TypeQueryReply, TypeWitnessReply, TypeReport, TypeFetchTailReply, TypeCopyReply:
 		if c.takeover != nil && message.Key == c.takeover.key {
 			c.takeover.receive(message)
 			c.advance()

@@ -23,8 +23,9 @@ const (
 	// TypeAppend carries a writer's Record to a member: TargetBootID, FirstIndex, CommittedCount.
 	TypeAppend
 	// TypeProbe asks a member to confirm that it is unsealed: TargetBootID, FirstIndex, CommittedCount, Probe.
+	// Its Status is StatusOK if a quorum has just confirmed the writer.
 	TypeProbe
-	// TypeLossProbe is a TypeProbe with no round. It follows the records on their lane, so it shows whether any were lost.
+	// TypeLossProbe is a TypeProbe with no round or Status. It follows the records on their lane, so it shows whether any were lost.
 	TypeLossProbe
 	// TypeAcknowledge answers these three: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
 	TypeAcknowledge
@@ -32,6 +33,9 @@ const (
 	// TypeQuery asks a writer whether it can commit, and TypeQueryReply has StatusOK if so.
 	TypeQuery
 	TypeQueryReply
+	// TypeWitnessQuery asks a member about its writer, and TypeWitnessReply has StatusOK if that has just had a quorum.
+	TypeWitnessQuery
+	TypeWitnessReply
 	// TypeHandover asks a member to take the generation over from its writer.
 	TypeHandover
 

@@ -2,6 +2,7 @@ package partlog
 
 import (
 	"slices"
+	"time"
 
 	"vaselka/internal/media"
 	"vaselka/internal/store"
@@ -17,9 +18,11 @@ type replica struct {
 	committedCount uint64
 	lastSynced     *media.Header
 	// tail holds the records from committedCount on, which a takeover may have to copy after their file has expired.
-	tail     []*media.Record
-	isSealed bool
-	isFailed bool
+	tail []*media.Record
+	// writerWorkedAt is the arrival of the last probe of a writer that had a quorum.
+	writerWorkedAt time.Duration
+	isSealed       bool
+	isFailed       bool
 }
 
 // report is what a takeover learns from a sealed member.
@@ -85,6 +88,9 @@ func (c *channel) handleAppend(request *Message) {
 
 func (c *channel) handleProbe(request *Message) {
 	if r := c.admitWriterRequest(request); r != nil {
+		if request.Type == TypeProbe && request.Status == StatusOK {
+			r.writerWorkedAt = c.node.readClock()
+		}
 		c.node.reply(request, r.buildAcknowledgement(request.Probe))
 	}
 }

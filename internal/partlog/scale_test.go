@@ -65,3 +65,38 @@ func TestDrainOfAStoreDoesNotWaitForTheClusterRate(t *testing.T) {
 	c.runFor(2 * time.Second)
 	require.True(t, n.IsDrained(), "load: %+v", n.load)
 }
+
+func TestWriterThatAnswersLateKeepsItsChannelWhileMembersHearIt(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 60, 1), buildRequest(7)
+	n := c.findUnrelatedNode(request.Channel)
+	c.getDelay = func(to string, message *Message) time.Duration {
+		if to == n.self.Name && message.Sender.Name == "origin-7" {
+			return 500 * time.Millisecond
+		}
+		return 0
+	}
+	require.Equal(t, &RemoteWriterError{NodeName: "origin-7"}, n.acquire(request))
+}
+
+func TestWitnessesDoNotDelayTheTakeoverOfASilentWriter(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 60, 1), buildRequest(7)
+	n := c.findUnrelatedNode(request.Channel)
+	c.getNode(7).isDown = true
+	c.runFor(300 * time.Millisecond)
+	startedAt := c.now
+	require.NoError(t, n.acquire(request))
+	require.LessOrEqual(t, c.now-startedAt, queryTimeout+2*TickInterval)
+}
+
+func TestEncoderStaysWhileEtcdIsSlowAndLeavesWhenItIsDown(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 60, 1), buildRequest(1000)
+	c.isEtcdDown = true
+	require.ErrorIs(t, c.getNode(0).acquire(request), ErrPending)
+	c.runFor(stateFreshness)
+	err := c.getNode(0).acquire(request)
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.NotErrorIs(t, err, ErrPending)
+}

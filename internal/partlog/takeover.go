@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// queryTimeout is how long a writer has to say that it can commit.
-	queryTimeout = 120 * time.Millisecond
 	// sealRetryInterval is the interval between seals of a member that has not answered.
 	sealRetryInterval = 100 * time.Millisecond
 	// reportTimeout is how long a silent member may take to save the timeline, once the old writer is fenced.
@@ -43,7 +41,7 @@ type takeover struct {
 	startedAt time.Duration
 	timing    TakeoverTiming
 
-	isWriterUnavailable bool
+	writerQuery
 	// reports has one entry per member, which is nil until it answers.
 	reports    []*report
 	sealSentAt time.Duration
@@ -67,23 +65,14 @@ func (c *channel) startTakeover(cause Cause) {
 			c.node.sendPing(p)
 		}
 	}
-	t.isWriterUnavailable = !state.HasWriter() || state.GetWriterName() == c.node.self.Name || cause == CauseHandover ||
-		c.getRequestedChannelID() != state.ChannelID
-	if !t.isWriterUnavailable {
-		c.node.send(state.GetWriterName(), &Message{Type: TypeQuery, Key: t.key, TargetBootID: state.Members[0].BootID})
-	}
+	t.startQuery()
 }
 
 func (t *takeover) receive(message *Message) {
 	c := t.channel
 	switch message.Type {
-	case TypeQueryReply:
-		if message.Status != StatusOK {
-			t.isWriterUnavailable = true
-		} else if !t.isWriterUnavailable && c.getRequestedChannelID() == c.state.ChannelID {
-			c.writerSeenAt = t.node.readClock()
-			c.cancelTakeover(&RemoteWriterError{NodeName: message.Sender.Name})
-		}
+	case TypeQueryReply, TypeWitnessReply:
+		t.handleQueryReply(message)
 	case TypeReport:
 		// A refusal comes from a member that knows a later generation, which this node is about to observe.
 		if index := c.state.findMember(message.Sender.Name); index >= 0 && message.Status != StatusRefused {
@@ -113,8 +102,7 @@ func (t *takeover) addReport(memberIndex int, result *report) {
 
 func (t *takeover) advance() {
 	c, age := t.channel, t.node.readClock()-t.startedAt
-	t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue()
-	if !t.isWriterUnavailable {
+	if t.advanceQuery(); !t.isWriterUnavailable {
 		return
 	}
 	t.endStep(&t.timing.Query)
@@ -135,18 +123,6 @@ func (t *takeover) advance() {
 		state.IsClosing = true
 		c.propose(state)
 	}
-}
-
-// isQueryOverdue counts an unanswered ping as a query. By the time that an encoder has given its writer up, one is
-// usually overdue already, and the takeover starts at once.
-func (t *takeover) isQueryOverdue() bool {
-	askedAt := t.startedAt
-	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
-	if p := t.node.peersByName[t.channel.state.GetWriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
-		askedAt = min(askedAt, p.unansweredSince)
-	}
-	// The query and its reply may each have to open a connection, which takes several round trips.
-	return t.node.measureSilence(askedAt) >= queryTimeout+2*t.node.commonDelay
 }
 
 func (t *takeover) sealMembers() {

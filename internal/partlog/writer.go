@@ -246,16 +246,6 @@ func (w *Writer) isStalled() bool {
 		w.node.measureSilence(max(w.node.congestion.committedAt, w.getQueuedRecord(w.committedCount).appendedAt)) > commitTimeout
 }
 
-func (c *channel) handleQuery(request *Message) {
-	response := &Message{Type: TypeQueryReply, Status: StatusRefused}
-	// A query can overtake the state that makes this node the writer.
-	isStarting := request.TargetBootID == c.node.self.BootID && request.Key.Generation > c.state.Generation
-	if w := c.writer; isStarting || w != nil && !w.isStalled() {
-		response.Status = StatusOK
-	}
-	c.node.reply(request, response)
-}
-
 func (w *Writer) isStopped() bool      { return w.channel.writer != w }
 func (w *Writer) isEndAppended() bool  { return isEnd(w.lastAppended) }
 func (w *Writer) isEndCommitted() bool { return isEnd(w.lastCommitted) }

@@ -1,0 +1,100 @@
+package partlog
+
+import "time"
+
+const (
+	// queryTimeout is how long a writer has to say that it can commit.
+	queryTimeout = 120 * time.Millisecond
+	// witnessTimeout replaces it until another member has answered, since the delay may be this node's own.
+	witnessTimeout = 400 * time.Millisecond
+	// maxQueryDuration replaces it while members report that the writer works. This node may be cut off from it.
+	maxQueryDuration = 700 * time.Millisecond
+	// witnessedAge is the age up to which a writer's last confirmed round, and then its probe, shows that it works.
+	witnessedAge = probeInterval * 3 / 2
+)
+
+// writerQuery decides whether a takeover is needed. On a loaded machine the connections for a query can take longer
+// than queryTimeout, and a needless takeover adds to the load. So the other members, which are already connected to
+// the writer, are asked as witnesses.
+type writerQuery struct {
+	isWriterUnavailable bool
+	witnessesAskedAt    time.Duration
+	hasWitness          bool
+	// witnessedAt is when a member last reported that the writer works.
+	witnessedAt time.Duration
+}
+
+func (t *takeover) startQuery() {
+	state := t.channel.state
+	t.isWriterUnavailable = !state.HasWriter() || state.GetWriterName() == t.node.self.Name || t.cause == CauseHandover ||
+		t.channel.getRequestedChannelID() != state.ChannelID
+	if !t.isWriterUnavailable {
+		t.node.send(state.GetWriterName(), &Message{Type: TypeQuery, Key: t.key, TargetBootID: state.Members[0].BootID})
+	}
+}
+
+func (t *takeover) advanceQuery() {
+	now := t.node.readClock()
+	if t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue(); t.isWriterUnavailable || now-t.witnessesAskedAt < probeInterval {
+		return
+	}
+	t.witnessesAskedAt = now
+	for _, member := range t.channel.state.Members[1:] {
+		t.node.send(member.Name, &Message{Type: TypeWitnessQuery, Key: t.key})
+	}
+}
+
+// isQueryOverdue counts an unanswered ping as a query. By the time that an encoder has given its writer up, one is
+// usually overdue already, and the takeover starts as soon as a witness has answered.
+func (t *takeover) isQueryOverdue() bool {
+	n, askedAt := t.node, t.startedAt
+	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
+	if p := n.peersByName[t.channel.state.GetWriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
+		askedAt = min(askedAt, p.unansweredSince)
+	}
+	age := n.readClock() - t.startedAt
+	isUndecided := !t.hasWitness && age < witnessTimeout || n.measureSilence(t.witnessedAt) < queryTimeout && t.witnessedAt != 0
+	// The query and its reply may each have to open a connection, which takes several round trips.
+	return n.measureSilence(askedAt) >= queryTimeout+2*n.commonDelay && (!isUndecided || age >= maxQueryDuration)
+}
+
+func (t *takeover) handleQueryReply(message *Message) {
+	c := t.channel
+	switch {
+	case message.Type == TypeWitnessReply:
+		if t.hasWitness = true; message.Status == StatusOK {
+			t.witnessedAt = t.node.readClock()
+		}
+	case message.Status != StatusOK:
+		t.isWriterUnavailable = true
+	case !t.isWriterUnavailable && c.getRequestedChannelID() == c.state.ChannelID:
+		c.writerSeenAt = t.node.readClock()
+		c.cancelTakeover(&RemoteWriterError{NodeName: message.Sender.Name})
+	}
+}
+
+func (c *channel) handleQuery(request *Message) {
+	response := &Message{Type: TypeQueryReply, Status: StatusRefused}
+	// A query can overtake the state that makes this node the writer.
+	isStarting := request.TargetBootID == c.node.self.BootID && request.Key.Generation > c.state.Generation
+	if w := c.writer; isStarting || w != nil && !w.isStalled() {
+		response.Status = StatusOK
+	}
+	c.node.reply(request, response)
+}
+
+func (c *channel) handleWitnessQuery(request *Message) {
+	response := &Message{Type: TypeWitnessReply, Status: StatusRefused}
+	if r := c.replica; r != nil && !r.isSealed && c.node.readClock()-r.writerWorkedAt < witnessedAge+c.node.commonDelay {
+		response.Status = StatusOK
+	}
+	c.node.reply(request, response)
+}
+
+// getProbeStatus tells the members whether to report, as witnesses, that the writer works.
+func (w *Writer) getProbeStatus() Status {
+	if w.node.readClock()-w.confirmedAt < witnessedAge+w.node.commonDelay && !w.isStalled() {
+		return StatusOK
+	}
+	return StatusRefused
+}
