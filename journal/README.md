@@ -13,6 +13,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Loss marking](loss-marking.md) | When is media lost, and how are frames dated? |
 | Storage | [Replication](replication.md) | Why generations and seals, and not Raft? |
 | | [Store format](store-format.md) | How are records laid out on disk? |
+| | [Data path](origin-data-path.md) | Where do a commit's time and an origin's CPU go? |
 | | [Placement](placement.md) | Who chooses a channel's stores? |
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
 | | [Routing](routing.md) | Which edges serve a channel? |

@@ -93,6 +93,7 @@ func (o *encodeOptions) run(ctx context.Context, name string) (err error) {
 		defer cancel()
 	}
 	o.host.Logger.Info("publishing", "first_channel", configs[0].Channel, "channel_count", len(configs), "origins", configs[0].Addresses)
+	defer encoder.LimitProcessors(len(configs))()
 	hosts, ctx := errgroup.WithContext(ctx)
 	for _, config := range configs {
 		hosts.Go(func() error { return publishChannel(ctx, config) })

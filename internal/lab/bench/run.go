@@ -144,6 +144,10 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 			defer r.deleteChannels(ctx)
 		}
 	}
+	// Synchronized channels keep every processor, so that their frames leave as close together as they can.
+	if !r.options.RunsViewers && !r.scenario.Channels.IsSynchronized {
+		defer encoder.LimitProcessors(len(r.hosts))()
+	}
 	ctx, stopEncoders := context.WithCancel(ctx)
 	var encoders sync.WaitGroup
 	defer encoders.Wait()
