@@ -13,7 +13,11 @@ import (
 	"vaselka/internal/lab/prefetch"
 )
 
-const streamIDMask = 1<<31 - 1
+const (
+	streamIDMask = 1<<31 - 1
+	// typicalOutputSize holds a playlist request and a part request.
+	typicalOutputSize = 128
+)
 
 // frameReader is the state of an http2Conn's input. http2.Framer is not used, because it would copy every DATA
 // frame once more and cannot pass on a frame before its end has arrived.
@@ -34,7 +38,7 @@ type frameReader struct {
 func (c *http2Conn) HandleData(data []byte) int {
 	prefetch.LoadValue(c)
 	prefetch.LoadSlice(c.streams)
-	prefetch.LoadSlice(c.output[:cap(c.output)])
+	prefetch.LoadSlice(c.output[:min(cap(c.output), typicalOutputSize)])
 	prefetch.LoadValue(c.decoder)
 	c.handler.HandleReadable()
 	input := data

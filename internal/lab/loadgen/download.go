@@ -61,6 +61,9 @@ func (d *download) HandleBody(data []byte) {
 	t.network.traffic.BodyBytes += int64(len(data))
 	switch {
 	case d.isText():
+		if d.text == nil {
+			d.text = t.network.takeTextBuffer()
+		}
 		if d.text = content.AppendText(d.text, data); d.header.Status != http.StatusOK {
 			return
 		}

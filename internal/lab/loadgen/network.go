@@ -42,7 +42,9 @@ type network struct {
 
 	targets       map[string]*httpclient.Target
 	idleDownloads []*download
-	traffic       Traffic
+	// idleTexts lends a buffer only while a body arrives, so nearly every playlist uses the same, cached one.
+	idleTexts [][]byte
+	traffic   Traffic
 }
 
 // findTarget resolves a server once per loop. The lookup blocks the loop, which the timer delay would show.
@@ -81,8 +83,18 @@ func (n *network) takeDownload() *download {
 	return taken
 }
 
+func (n *network) takeTextBuffer() (buffer []byte) {
+	if last := len(n.idleTexts) - 1; last >= 0 {
+		buffer, n.idleTexts = n.idleTexts[last], n.idleTexts[:last]
+	}
+	return buffer
+}
+
 func (n *network) releaseDownload(released *download) {
 	released.verifier.Reset()
-	*released = download{name: released.name[:0], text: released.text[:0]}
+	if released.text != nil {
+		n.idleTexts = append(n.idleTexts, released.text[:0])
+	}
+	*released = download{name: released.name[:0]}
 	n.idleDownloads = append(n.idleDownloads, released)
 }

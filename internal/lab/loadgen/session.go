@@ -97,7 +97,6 @@ func (s *session) prefetch() {
 	}
 	for _, d := range s.transport.downloads {
 		prefetch.LoadSlice(d.name)
-		prefetch.LoadSlice(d.text[:cap(d.text)])
 	}
 }
 
