@@ -133,7 +133,7 @@ func fetchURL(t testing.TB, url string) (statusCode int, body string) {
 // openPage loads url in a new browser, which is closed when the test ends.
 func openPage(t *testing.T, url string) *browser.Browser {
 	t.Helper()
-	page, err := browser.Start(t.Context(), browser.Options{})
+	page, err := browser.Start(t.Context())
 	require.NoError(t, err)
 	t.Cleanup(page.Close)
 	require.NoError(t, page.Navigate(t.Context(), url))

@@ -219,8 +219,8 @@ func testEncoderReconnect(t *testing.T, cluster *launcher.Cluster) {
 	waitUntil(t, "the exit of ffmpeg", second.hasExited)
 }
 
-// TestRealEncodersSurviveTheDeathOfTheWriter connects ffmpeg to one origin while another one writes its channel.
-func TestRealEncodersSurviveTheDeathOfTheWriter(t *testing.T) {
+// TestRealEncodersSurviveAWriterCrash connects ffmpeg to one origin while another one writes its channel.
+func TestRealEncodersSurviveAWriterCrash(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
 	origins := cluster.ListNodes(topology.RoleOrigin)

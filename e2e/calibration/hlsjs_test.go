@@ -128,7 +128,7 @@ func openRecorder(t *testing.T) *browser.Browser {
 	}))
 	t.Cleanup(server.Close)
 	// The edge's certificate does not name the shaper's virtual addresses.
-	page, err := browser.Start(t.Context(), browser.Options{ExtraArguments: []string{"--ignore-certificate-errors"}})
+	page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
 	require.NoError(t, err)
 	t.Cleanup(page.Close)
 	require.NoError(t, page.Navigate(t.Context(), server.URL))

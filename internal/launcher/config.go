@@ -3,7 +3,6 @@
 package launcher
 
 import (
-	"cmp"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -21,8 +20,6 @@ type Config struct {
 	BasePort int
 	// NodeCounts overrides the default count of a role: 3 control nodes, 4 origins, 2 relays, 2 edges and 1 router.
 	NodeCounts map[topology.Role]int
-	// ZoneCount is the number of zones that each role's nodes are spread over. The default is 3.
-	ZoneCount int
 	// ConfigureNode may change each node's defaults before any node starts.
 	ConfigureNode func(*NodeConfig)
 }
@@ -47,7 +44,11 @@ type NodeConfig struct {
 	ConfigureCommand func(*exec.Cmd) `json:"-"`
 }
 
-const loopbackHost = "127.0.0.1"
+const (
+	loopbackHost = "127.0.0.1"
+	// zoneCount is the number of zones that each role's nodes are spread over.
+	zoneCount = 3
+)
 
 // defaultNodeCounts is in the order in which ports are assigned, so that the router has the base port.
 var defaultNodeCounts = []struct {
@@ -72,7 +73,7 @@ func (c Config) buildNodes() []*Node {
 			name := fmt.Sprintf("%s-%d", group.role, index+1)
 			config := NodeConfig{
 				Name: name, Role: group.role, Host: loopbackHost, Machine: name,
-				Zone:          fmt.Sprintf("zone-%d", index%cmp.Or(c.ZoneCount, 3)+1),
+				Zone:          fmt.Sprintf("zone-%d", index%zoneCount+1),
 				DataDirectory: filepath.Join(c.DataDirectory, name),
 			}
 			if c.ConfigureNode != nil {

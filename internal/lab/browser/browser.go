@@ -21,13 +21,6 @@ const callTimeout = 30 * time.Second
 
 var executableNames = []string{"chromium", "chromium-browser", "google-chrome"}
 
-// Options configures a browser.
-type Options struct {
-	// CommandPrefix, such as {"ip", "netns", "exec", "viewer"}, must replace itself with the command that follows it.
-	CommandPrefix  []string
-	ExtraArguments []string
-}
-
 // Browser is a Chromium process with one page. Its methods are safe for concurrent use.
 type Browser struct {
 	command          *exec.Cmd
@@ -41,10 +34,10 @@ type Browser struct {
 	lastRequestID int
 }
 
-// Start starts the Chromium on PATH with an empty profile.
-func Start(ctx context.Context, options Options) (*Browser, error) {
+// Start starts the Chromium on PATH with an empty profile. extraArguments follow its default flags.
+func Start(ctx context.Context, extraArguments ...string) (*Browser, error) {
 	browser := new(Browser)
-	err := browser.startProcess(options)
+	err := browser.startProcess(extraArguments)
 	if err == nil {
 		err = browser.openPage(ctx)
 	}
@@ -55,7 +48,7 @@ func Start(ctx context.Context, options Options) (*Browser, error) {
 	return browser, nil
 }
 
-func (b *Browser) startProcess(options Options) (err error) {
+func (b *Browser) startProcess(extraArguments []string) (err error) {
 	index := slices.IndexFunc(executableNames, func(name string) bool {
 		_, err := exec.LookPath(name)
 		return err == nil
@@ -66,11 +59,11 @@ func (b *Browser) startProcess(options Options) (err error) {
 	if b.profileDirectory, err = os.MkdirTemp("", "vaselka-browser-"); err != nil {
 		return err
 	}
-	arguments := slices.Concat(options.CommandPrefix, []string{
+	arguments := append([]string{
 		executableNames[index], "--headless", "--remote-debugging-pipe", "--user-data-dir=" + b.profileDirectory,
 		"--autoplay-policy=no-user-gesture-required", "--mute-audio", "--hide-scrollbars", "--no-first-run", "--disable-gpu",
 		"--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync",
-	}, options.ExtraArguments)
+	}, extraArguments...)
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox") // Chromium refuses to start as root with its sandbox.
 	}
