@@ -109,7 +109,10 @@ func (w *Writer) trimQueue() {
 	start := w.committedCount
 	for _, f := range w.followers {
 		if !f.isLost && f.syncedCount+maxLagCount < w.committedCount {
-			f.isLost, w.node.congestion.overloadedAt = true, w.node.readClock()
+			if w.assessMember(f.Member) == HealthGood { // A dead member is no sign of overload.
+				w.node.congestion.overloadedAt = w.node.readClock()
+			}
+			f.isLost = true
 		}
 		if !f.isLost {
 			start = min(start, f.syncedCount)

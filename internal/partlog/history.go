@@ -17,6 +17,8 @@ const (
 	maxFetchCount = 4
 	// urgentRecordCount is how many payloads a channel loads while live records are backlogged: the 3 s that players buffer.
 	urgentRecordCount = 15
+	// historyBytesPerSecond limits a node's other payloads to 320 Mbit/s. After a zone loss it loads many windows at once.
+	historyBytesPerSecond = 40_000_000
 )
 
 // historyLoader reads the window that preceded a writer from the nodes that hold it. Commits do not wait for it.
@@ -191,10 +193,17 @@ func (n *Node) fetchHistory() {
 				next, nextRank = record, rank
 			}
 		}
-		if next == nil || inFlightCount >= maxFetchCount || nextRank >= urgentRecordCount && n.congestion.isBacklogged() {
+		now := n.readClock()
+		if next == nil || inFlightCount >= maxFetchCount {
 			return
 		}
-		next.requestedAt = n.readClock()
+		if nextRank >= urgentRecordCount {
+			if n.congestion.isBacklogged() || now < n.historyPacedAt {
+				return
+			}
+			n.historyPacedAt = max(n.historyPacedAt, now-TickInterval) + time.Duration(next.header.PayloadSize())*time.Second/historyBytesPerSecond
+		}
+		next.requestedAt = now
 		next.requestCount++
 		n.send(next.holders[0], &Message{Type: TypeFetch, Key: next.key, Index: next.header.Index})
 	}

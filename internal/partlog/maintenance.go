@@ -17,10 +17,15 @@ const (
 	// settlingPeriod is how long a generation, and a fault of its spare member, must last before a change that is not
 	// urgent. It exceeds pingTimeout, so that a member which was presumed dead is not chosen again at once.
 	settlingPeriod = time.Second
-	// maintenanceInterval limits a node to 10 changes per second that are not urgent, and clusterChangeInterval limits
-	// all origins together to about 20, so that the copies which a zone loss takes away are restored gradually.
+	// maintenanceInterval limits a node to 10 changes per second that are not urgent. clusterChangeInterval limits all
+	// origins together to about 50, so that loads are known between placements and new copies are added gradually.
 	maintenanceInterval   = 100 * time.Millisecond
-	clusterChangeInterval = 50 * time.Millisecond
+	clusterChangeInterval = 20 * time.Millisecond
+	// maxRemovalInterval bounds a node's wait before it removes the next failed member, whatever the cluster's size.
+	// Until then, the loss of the writer would end the channel's timeline.
+	maxRemovalInterval = 400 * time.Millisecond
+	// massFailureDelay leaves etcd and the network to the channels without a writer after many peers have failed.
+	massFailureDelay = 4 * time.Second
 	// A change stops its channel for one write to etcd, so a slow write delays those that are not urgent.
 	slowSwapThreshold = 100 * time.Millisecond
 	slowSwapDelay     = 2 * time.Second
@@ -94,26 +99,29 @@ func (w *Writer) hasBetterPlacement() bool {
 	return members != nil && (len(members) != len(w.followers) || slices.ContainsFunc(w.followers, isChanged))
 }
 
-// maintainOneWriter makes at most one change that is not urgent. A draining node hands over all of its channels. A
-// drain has a timeout, so the cluster's rate does not apply to a channel with a draining member.
+// maintainOneWriter makes at most one change that is not urgent. A draining node hands over all of its channels.
 func (n *Node) maintainOneWriter() {
 	if !n.areStatesFresh() {
 		return
 	}
-	isChangeDue := n.readClock() >= n.nextChangeAt
 	for range n.activeChannels {
 		n.maintenanceIndex = (n.maintenanceIndex + 1) % len(n.activeChannels)
 		c := n.activeChannels[n.maintenanceIndex]
-		if c.writer == nil || c.takeover != nil || c.state.IsClosing {
-			continue
-		}
-		if (isChangeDue || c.writer.hasDrainingMember()) && c.writer.maintain() && !n.isDraining {
-			if isChangeDue {
-				n.delayChanges(0)
-			}
+		if c.writer != nil && c.takeover == nil && !c.state.IsClosing && c.writer.isChangeDue() && c.writer.maintain() && !n.isDraining {
+			n.changedAt = n.readClock()
 			return
 		}
 	}
+}
+
+// isChangeDue applies the rate limits. A drain has a timeout, so none applies to it.
+func (w *Writer) isChangeDue() bool {
+	n, now := w.node, w.node.readClock()
+	interval := time.Duration(len(n.peers)) * clusterChangeInterval
+	if slices.ContainsFunc(w.followers, func(f *follower) bool { return w.assessMember(f.Member) != HealthGood }) {
+		interval = min(interval, maxRemovalInterval)
+	}
+	return w.hasDrainingMember() || now >= n.nextChangeAt && now-n.changedAt >= interval
 }
 
 // hasDrainingMember includes the writer's own node.
@@ -124,9 +132,9 @@ func (w *Writer) hasDrainingMember() bool {
 	})
 }
 
-// delayChanges postpones changes that are not urgent by minDelay, or by this node's share of the cluster's rate.
-func (n *Node) delayChanges(minDelay time.Duration) {
-	n.nextChangeAt = max(n.nextChangeAt, n.readClock()+max(minDelay, time.Duration(len(n.peers))*clusterChangeInterval))
+// delayChanges postpones the changes that are not urgent.
+func (n *Node) delayChanges(delay time.Duration) {
+	n.nextChangeAt = max(n.nextChangeAt, n.readClock()+delay)
 }
 
 // maintain hands the channel over or replaces a store if that is due, and reports whether it did.

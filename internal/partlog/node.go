@@ -70,7 +70,12 @@ type Node struct {
 	tickedAt       time.Duration
 	pingedAt       time.Duration
 	costlyChangeAt time.Duration
-	// nextChangeAt is the earliest time of the next change that is not urgent.
+	// massFailureAt is when many peers were last seen to fail together.
+	massFailureAt time.Duration
+	// historyPacedAt is the time from which the next payload that is not urgent may be requested.
+	historyPacedAt time.Duration
+	// changedAt is the time of the last change that was not urgent, and nextChangeAt the earliest of the next.
+	changedAt        time.Duration
 	nextChangeAt     time.Duration
 	maintainedAt     time.Duration
 	maintenanceIndex int

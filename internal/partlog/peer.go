@@ -15,6 +15,10 @@ const (
 	// maxCommonDelay bounds how far overload extends the timeouts.
 	maxCommonDelay = 2 * time.Second
 
+	// massFailureCount peers that fail within massFailureWindow suggest the loss of a zone.
+	massFailureCount  = 4
+	massFailureWindow = 2 * time.Second
+
 	// candidateCount is how many usable peers per zone a node monitors and places channels on, so that its
 	// connections do not grow with the cluster. As many again may be monitored while they are unusable.
 	candidateCount = 6
@@ -108,6 +112,7 @@ func (n *Node) ObserveDisconnection(nodeName string) {
 	if p := n.peersByName[nodeName]; p != nil && !p.isDisconnected {
 		p.isDisconnected = true
 		n.sendPing(p)
+		n.detectMassFailure()
 	}
 	for _, c := range n.activeChannels {
 		if c.takeover != nil && c.state.GetWriterName() == nodeName {
@@ -132,6 +137,7 @@ func (n *Node) pingPeers() {
 		return isGone
 	})
 	n.selectMonitoredPeers()
+	n.detectMassFailure()
 	var roundTrips []time.Duration
 	for _, p := range n.peers {
 		if !p.isMonitored {
@@ -145,6 +151,20 @@ func (n *Node) pingPeers() {
 	if n.commonDelay = 0; len(roundTrips) > 0 {
 		slices.Sort(roundTrips)
 		n.commonDelay = min(2*roundTrips[(len(roundTrips)-1)/2], maxCommonDelay)
+	}
+}
+
+func (n *Node) detectMassFailure() {
+	now, failedCount := n.readClock(), 0
+	for _, p := range n.peers {
+		isFailed := p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > followerTimeout
+		if isFailed && now-p.answeredAt < massFailureWindow {
+			failedCount++
+		}
+	}
+	if failedCount >= massFailureCount && now-n.massFailureAt > massFailureWindow {
+		n.massFailureAt = now
+		n.delayChanges(massFailureDelay)
 	}
 }
 

@@ -4,9 +4,14 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"vaselka/internal/topology"
 )
+
+// zoneReturnTimeout is how long after a mass failure a new third store must add a zone. Third copies in the remaining
+// zones add half to their traffic when they can least carry it, and have to move again if the lost zone returns.
+const zoneReturnTimeout = time.Minute
 
 // Load counts the open generations that name a node.
 type Load struct {
@@ -37,7 +42,9 @@ type candidate struct {
 	health Health
 	// otherStoreCount excludes the channel that is being placed.
 	otherStoreCount int
-	cost            float64
+	// moveCount is 1 for a peer that is no member while a zone is missing, when no store moves for balance alone.
+	moveCount int
+	cost      float64
 }
 
 // placeMembers returns this node followed by the best one or two peers, or nil if no peer can be the second store.
@@ -50,8 +57,9 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	members, chosen := []Member{c.node.self}, []topology.Node{c.node.config.Self}
 	for len(members) < storeCount {
 		candidates = slices.DeleteFunc(candidates, func(option candidate) bool {
+			isAvoided := c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
 			isUnfitAsThird := option.health != HealthGood || option.otherStoreCount >= option.capacity ||
-				c.node.isOverloaded() && c.state.findMember(option.Name) < 0
+				isAvoided && c.state.findMember(option.Name) < 0
 			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isUnfitAsThird
 		})
 		if len(candidates) == 0 {
@@ -61,6 +69,7 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 			return cmp.Or(
 				cmp.Compare(a.health, b.health),
 				cmp.Compare(countInZone(chosen, a.Zone), countInZone(chosen, b.Zone)),
+				cmp.Compare(a.moveCount, b.moveCount),
 				cmp.Compare(a.cost, b.cost))
 		})
 		members, chosen = append(members, best.getMember()), append(chosen, best.Node)
@@ -88,11 +97,16 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 			// The term grows with the number of nodes that have this peer as a candidate.
 			random := float64(rand.NewPCG(c.seed, p.BootID).Uint64()>>11) / (1 << 53)
 			option.cost = float64(option.otherStoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
+			if n.isZoneMissing() {
+				option.moveCount = 1
+			}
 		}
 		candidates = append(candidates, option)
 	}
 	return candidates
 }
+
+func (n *Node) isZoneMissing() bool { return n.readClock()-n.massFailureAt < zoneReturnTimeout }
 
 func countInZone(nodes []topology.Node, zone string) int {
 	count := 0

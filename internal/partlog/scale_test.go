@@ -100,3 +100,21 @@ func TestEncoderStaysWhileEtcdIsSlowAndLeavesWhenItIsDown(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrPending)
 }
+
+func TestLostZoneIsRemovedAtOnceAndReplacedLater(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 18, 4)
+	requireLiveStoreCount := func(expected int) {
+		for name, state := range c.states {
+			require.Len(t, state.Members, expected, name)
+			for _, member := range state.Members {
+				require.False(t, c.nodes[member.Name].isDown, name)
+			}
+		}
+	}
+	c.stopZone("zone-0")
+	c.runFor(massFailureDelay + 5*time.Second)
+	requireLiveStoreCount(copyCount)
+	c.runFor(zoneReturnTimeout)
+	requireLiveStoreCount(storeCount)
+}
