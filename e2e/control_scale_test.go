@@ -88,14 +88,19 @@ func (f *fleet) addNodes(b *testing.B, nodeCount int) {
 	f.waitForAll(b, "complete directories", f.hasCompleteDirectory)
 }
 
-func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightNode {
+func newEtcdClient(b *testing.B, cluster *launcher.Cluster, tlsConfig *tls.Config) *metadata.Client {
 	var addresses []string
-	for _, control := range f.cluster.Nodes {
+	for _, control := range cluster.Nodes {
 		addresses = append(addresses, control.GetAddress("etcd"))
 	}
-	logger := slog.New(slog.DiscardHandler)
-	client, err := metadata.NewClient(addresses, f.tlsConfig, logger)
+	client, err := metadata.NewClient(addresses, tlsConfig, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
+	b.Cleanup(client.Close)
+	return client
+}
+
+func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightNode {
+	client, logger := newEtcdClient(b, f.cluster, f.tlsConfig), slog.New(slog.DiscardHandler)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
 	node, server := &lightNode{role: role, directory: metadata.NewDirectory(client)}, wire.NewServer(f.tlsConfig, logger)

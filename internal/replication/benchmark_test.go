@@ -2,13 +2,11 @@ package replication_test
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -68,105 +66,6 @@ func measureCommits(b *testing.B, phaseRange time.Duration) {
 	b.ReportMetric(100*float64(len(all))/float64(len(writers)*partCount), "committed-%")
 	b.ReportMetric(float64(readRevision(c)-startRevision), "etcd-writes")
 	reportQuantiles(b, all)
-}
-
-// BenchmarkZoneLoss stops a third of the origins, and measures the time until each of their channels commits again.
-// Records are small, so the figures are those of etcd and the protocol.
-func BenchmarkZoneLoss(b *testing.B) {
-	c := startCluster(b, *originCount)
-	var survivors, lost []*origin
-	for _, o := range c.origins {
-		if o.node.Zone == "zone-0" {
-			lost = append(lost, o)
-		} else {
-			survivors = append(survivors, o)
-		}
-	}
-	ctx, cancel := context.WithCancel(b.Context())
-	var encoders, stops sync.WaitGroup
-	var lossTime atomic.Pointer[time.Time]
-	recoveries := make(chan time.Duration, *channelCount)
-	affectedCount := 0
-	for index, writer := range acquireChannels(c, *channelCount) {
-		isAffected := c.origins[index%len(c.origins)].node.Zone == "zone-0"
-		if isAffected {
-			affectedCount++
-		}
-		encoders.Go(func() {
-			runEncoder(ctx, writer, survivors, func(current *replication.Writer) {
-				if lostAt := lossTime.Load(); isAffected && lostAt != nil && current != writer {
-					recoveries <- time.Since(*lostAt)
-					isAffected = false
-				}
-			})
-		})
-	}
-	time.Sleep(2 * time.Second)
-	idleRevision, startCPU := readRevision(c), readCPUTime()
-	time.Sleep(3 * time.Second)
-	b.ReportMetric((readCPUTime()-startCPU).Seconds()/3, "cores")
-	lossRevision := readRevision(c)
-	b.ReportMetric(float64(lossRevision-idleRevision), "steady-etcd-writes")
-
-	b.ReportMetric(float64(idleRevision), "setup-etcd-writes")
-
-	lossTime.Store(new(time.Now()))
-	for _, o := range lost {
-		stops.Go(o.stop)
-	}
-	durations := make([]time.Duration, affectedCount)
-	for index := range durations {
-		durations[index] = <-recoveries
-	}
-	b.ReportMetric(float64(affectedCount), "takeovers")
-	b.ReportMetric(float64(readRevision(c)-lossRevision), "etcd-writes")
-	reportQuantiles(b, durations)
-	cancel()
-	encoders.Wait()
-	stops.Wait()
-}
-
-// runEncoder commits a record every 200 ms. When its writer stops, it moves to a random one of origins.
-func runEncoder(ctx context.Context, writer *replication.Writer, origins []*origin, onCommit func(*replication.Writer)) {
-	name, position := writer.Channel, getFirstPosition(writer)
-	for delay := rand.N(media.PartTarget); ctx.Err() == nil; delay = media.PartTarget {
-		select {
-		case <-time.After(delay):
-		case <-writer.Done():
-		}
-		for writer.Err() != nil && ctx.Err() == nil {
-			if next := acquireAnywhere(ctx, name, origins); next != nil {
-				writer, position = next, getFirstPosition(next)
-			}
-		}
-		record := buildRecord(position, []byte("part"))
-		if position = record.NextPosition(); appendAndWait(writer, record) {
-			onCommit(writer)
-		}
-	}
-}
-
-// acquireAnywhere asks a random origin for the writer, and follows its answer as a forwarded encoder does.
-func acquireAnywhere(ctx context.Context, name string, origins []*origin) *replication.Writer {
-	writer, err := origins[rand.IntN(len(origins))].Acquire(ctx, name, channelID)
-	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote {
-		if index := slices.IndexFunc(origins, func(o *origin) bool { return o.node.Name == remote.Node.Name }); index >= 0 {
-			writer, _ = origins[index].Acquire(ctx, name, channelID)
-		}
-	}
-	return writer
-}
-
-func appendAndWait(writer *replication.Writer, record *media.Record) (isCommitted bool) {
-	if writer.Append(record) != nil {
-		return false
-	}
-	select {
-	case <-writer.Committed():
-		return true
-	case <-writer.Done():
-		return false
-	}
 }
 
 // acquireChannels spreads the writers evenly, after the origins have found each other.
