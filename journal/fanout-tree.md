@@ -92,3 +92,56 @@ to the writer together and saturated its machine; the other channels on that mac
 opened two TLS connections to another relay on every probe, and each probed relay did the same to origins; that made
 more machines late. Now probes rotate among two candidates, plus one for each 4 s of trouble, an edge's probes slow down
 to one a second, fallback starts after 1.5 s, and a writer accepts at most 16 fallback edges while relays are registered.
+
+### A crowd of edges
+
+When a cold channel gained 150,000 viewers, deal reach fell to 86.5% for a second. A player's own start does not explain
+that: on a local cluster, 60 viewers with a 60 ms RTT started in 0.31 to 0.39 s (median) on a cold channel, and in 0.32 to
+0.34 s on a warm one. So the simulation was given a 15 ms handshake and 1 Gbit/s of spare link per node, with 125 origins
+and 125 relays. An edge is ready when it is confirmed and has 12 payloads, which takes 0.11 s if it is alone. Edges
+arrive within 200 ms. A cell is the median and the worst time, from the worst of three seeds.
+
+| Change, cumulative | 125 edges | 375 edges | Queue on a relay's link | Writer's children at 375 |
+|---|---|---|---|---|
+| Degree 32 | 1.04, 1.77 s | 1.87, 4.26 s | 380 ms | 17 |
+| Degree 20 | 0.69, 1.54 s | 1.76, 3.96 s | 195 ms | 23 |
+| The random jump is kept until a parent has delivered | 0.78, 1.43 s | 1.26, 2.35 s | 195 ms | 26 |
+| **The refusal says how many relays to skip** (chosen) | 0.68, 1.37 s | 0.82, 1.50 s | 195 ms | 28 |
+| Two outstanding fetches per parent, not four | 0.65, 1.05 s | 0.73, 1.57 s | 117 ms | 34 |
+
+- The random jump after a refusal never grew. It was reset as soon as the edge had a parent, which is before the
+  refusal arrives, so edges walked the relays one at a time, and each step waited behind that relay's backfill.
+- Two fetches would halve the rate of backfill on a long path, for little gain.
+- A relay first counted refusals for 5 s. Edges that came five at a time then jumped at random, and gave the writer 35
+  children. Counting for a minute gives 26.
+- What remains is bytes: 20 edges need 0.48 s of a relay's link for 12 records each. A new viewer needs only the lowest
+  rung, 3% of those bytes, so fetching by rung would be the next step.
+
+These are simulated figures. The dip on real machines was not traced to these causes.
+
+### Candidates in different zones
+
+Probes rotate among two candidates. In one channel of nine, both were in the zone that was lost. Killed processes refuse
+connections and are skipped, but a zone that is cut off is silent, so the search waited for its third candidate. The
+order now alternates zones. Simulated for such a channel, from the election of the next writer to the edge's confirmation:
+
+| Fault, and duration of the takeover | Rendezvous order | Zones alternate | New links, with zones alternating |
+|---|---|---|---|
+| Killed, 0.4 s | 30 to 45 ms | 30 to 45 ms | 26 |
+| Killed, 3 s | 90 to 970 ms | 40 to 100 ms | 109 |
+| Silent, 0.4 s | 5.7 to 6.0 s | 55 to 85 ms | 6 |
+| Silent, 3 s | 3.1 to 3.4 s | 295 to 495 ms | 9 |
+
+The links beyond those of the silent case are attempts on killed nodes, which cost no handshake. A link is two connections.
+
+### Small packets
+
+Calculated for a machine with 22 subscriptions, each to a different parent, and as many children: barriers, their results
+and heartbeats are 260 messages/s sent, and the writers' confirmations with their stores at most 440 more. With TCP
+acknowledgements that is of the order of 1,000 packets/s, against a limit of 25,000, so they were left as they are.
+
+### Memory
+
+An edge allocates each record afresh. With five channels it took 200 to 550 page faults a second, and 200 to 300 with
+`GODEBUG=madvdontneed=0` (one run each). Reusing payloads would need reference counts across windows, responses and
+socket queues, where a mistake serves wrong bytes, so it was not built.
