@@ -50,6 +50,7 @@ type member struct {
 	etcdserverpb.WatchClient
 	etcdserverpb.LeaseClient
 	etcdserverpb.ClusterClient
+	etcdserverpb.MaintenanceClient
 	connection *grpc.ClientConn
 }
 
@@ -76,11 +77,12 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 			return nil, fmt.Errorf("etcd address %q: %w", address, err)
 		}
 		client.members = append(client.members, &member{
-			KVClient:      etcdserverpb.NewKVClient(connection),
-			WatchClient:   etcdserverpb.NewWatchClient(connection),
-			LeaseClient:   etcdserverpb.NewLeaseClient(connection),
-			ClusterClient: etcdserverpb.NewClusterClient(connection),
-			connection:    connection,
+			KVClient:          etcdserverpb.NewKVClient(connection),
+			WatchClient:       etcdserverpb.NewWatchClient(connection),
+			LeaseClient:       etcdserverpb.NewLeaseClient(connection),
+			ClusterClient:     etcdserverpb.NewClusterClient(connection),
+			MaintenanceClient: etcdserverpb.NewMaintenanceClient(connection),
+			connection:        connection,
 		})
 	}
 	return client, nil

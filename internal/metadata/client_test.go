@@ -79,3 +79,10 @@ func TestLateDuplicateOfACreationDoesNotUndoTheDeletion(t *testing.T) {
 	require.NoError(t, err)
 	assert.False(t, entry.Exists())
 }
+
+func TestOldEtcdIsRefused(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, metadatatest.StartEtcd(t).NewClient(t).CheckVersion(t.Context()))
+	require.NoError(t, metadata.ValidateVersion("3.10.0"))
+	assert.EqualError(t, metadata.ValidateVersion("3.4.16"), `etcd has version "3.4.16", expected 3.6 or later`)
+}

@@ -25,3 +25,5 @@ func (c *Client) SetTransactionHook(hook TransactionHook) {
 		member.KVClient = hookedKVClient{member.KVClient, hook}
 	}
 }
+
+var ValidateVersion = validateVersion

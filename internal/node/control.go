@@ -91,6 +91,7 @@ func (r *controlRole) setUpWebhooks(node *Node, states *replication.States) (err
 
 func (r *controlRole) setUpEtcd(node *Node) error {
 	if r.isEtcdExternal {
+		node.tasks = append(node.tasks, node.etcd.CheckVersion)
 		return nil
 	}
 	members, err := r.parseMembers(node.self.Name)
