@@ -33,6 +33,9 @@ func (l *Loop) GetDelay() time.Duration {
 	return max(l.getQueueDelay(&l.events), l.getQueueDelay(&l.scheduledWrites), l.getQueueDelay(&l.deferredReads))
 }
 
+// HasScheduledWrites reports whether a call of ScheduleWrite still awaits its turn.
+func (l *Loop) HasScheduledWrites() bool { return l.scheduledWrites.getLength() > 0 }
+
 func (l *Loop) getQueueDelay(waiting *queue[queuedConn]) time.Duration {
 	if waiting.getLength() == 0 {
 		return 0
@@ -46,12 +49,18 @@ func (l *Loop) isReadDeferrable(conn *Conn) bool {
 	return conn.lastBurst == l.burstNumber && conn.state == stateOpen
 }
 
-func (l *Loop) deferRead(conn *Conn) {
-	conn.hasUnreadInput = true
+// deferRead queues the unread input of conn. start is that of its event, so that no entry is younger than a later one.
+func (l *Loop) deferRead(conn *Conn, start time.Time) {
 	if !conn.isReadDeferred {
 		conn.isReadDeferred = true
-		l.deferredReads.push(queuedConn{conn, conn.inputStart})
+		l.deferredReads.push(queuedConn{conn, start})
 	}
+}
+
+// continueRead queues the input that a read has left in the socket, which no new event will report.
+func (l *Loop) continueRead(conn *Conn) {
+	conn.hasUnreadInput = true
+	l.deferRead(conn, conn.inputStart)
 }
 
 func (l *Loop) runQueues() {
@@ -78,7 +87,8 @@ func (l *Loop) runEvents() {
 	}
 	start := time.Now()
 	for range min(l.events.getLength(), l.eventLimit) {
-		if l.events.pop().conn.handleEvent(); time.Since(start) >= duration {
+		next := l.events.pop()
+		if next.conn.handleEvent(next.start); time.Since(start) >= duration {
 			return
 		}
 	}

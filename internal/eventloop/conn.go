@@ -158,7 +158,7 @@ func (c *Conn) release() {
 	c.handler.HandleClose(c.closeError)
 }
 
-func (c *Conn) handleEvent() {
+func (c *Conn) handleEvent(start time.Time) {
 	reported := c.conditions
 	c.conditions = 0
 	if c.state == stateConnecting {
@@ -170,11 +170,10 @@ func (c *Conn) handleEvent() {
 		c.fail(c.getSocketError(io.EOF))
 	default:
 		// Reading comes first, so that a cancellation takes effect before more is written.
-		c.hasInputEnded = c.hasInputEnded || reported&(conditionInputEnded|conditionFailed) != 0
 		switch {
-		case reported&(conditionReadable|conditionFailed) == 0:
+		case !c.hasUnreadInput:
 		case c.loop.isReadDeferrable(c):
-			c.loop.deferRead(c)
+			c.loop.deferRead(c, start)
 		default:
 			c.read()
 		}
@@ -238,7 +237,7 @@ func (c *Conn) readSocket(buffer []byte) int {
 	case err == nil && size > 0:
 		// No new event will report the input that did not fit, or an end of input that has been reported once.
 		if c.state == stateOpen && (size == len(buffer) || c.hasInputEnded) {
-			c.loop.deferRead(c)
+			c.loop.continueRead(c)
 		}
 		return size
 	case err == nil:

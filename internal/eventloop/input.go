@@ -34,7 +34,7 @@ func (c *Conn) Discard(size int) int {
 		return 0
 	}
 	if discardedSize == size {
-		c.loop.deferRead(c)
+		c.loop.continueRead(c)
 	}
 	return discardedSize
 }

@@ -203,6 +203,7 @@ func (l *Loop) queueEvent(event event, earliestArrival time.Time) {
 		l.events.push(queuedConn{conn, earliestArrival})
 	}
 	conn.conditions |= event.conditions
+	conn.hasInputEnded = conn.hasInputEnded || event.conditions&(conditionInputEnded|conditionFailed) != 0
 	if event.conditions&(conditionReadable|conditionFailed) != 0 && !conn.hasUnreadInput {
 		conn.hasUnreadInput, conn.inputStart = true, earliestArrival
 	}

@@ -19,7 +19,7 @@ func (w *loopWorker) checkOverload(now time.Time) {
 		w.metrics.overloads.Inc()
 	}
 	w.isOverloaded = delay > overloadDelay
-	if delay == 0 {
+	if !w.loop.HasScheduledWrites() {
 		w.oldestAnswerStart = time.Time{}
 	}
 	if w.oldestAnswerStart.IsZero() || now.Sub(w.oldestAnswerStart) < promotionAge || now.Sub(w.lastPromotion) < promotionInterval {
