@@ -95,6 +95,11 @@ backup subscribed with the probability in the last column (calculated).
 Deal reach was 94.76% before and 94.75% after, within the noise. What remains is a lost SYN or a lost first response on
 the attempt at the viewer's own edge. The edge's idle timeout is now 4 s, which shortens each such subscription.
 
+A first version kept the router's primary as the edge to return to for the whole session. On six virtual machines, an
+edge that came back empty then carried 6 to 10 channels for 210 to 300 viewers. The likely cause, which a unit test
+reproduces, is that viewers who had failed over returned at their next link outage. A refused or third attempt now makes
+the backup the primary.
+
 ### On real processes
 
 With 12 channels, 900 shaped viewers and three edges on one machine, edges received 255 Mbit/s at commit 01071b4, and 148

@@ -44,7 +44,7 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 			p.failover.contactCount++
 		}
 		if slot.id == p.failback.connection {
-			p.failback = failback{}
+			p.abandonPrimary()
 		}
 		// An edge also closes a connection whose link has been down for long.
 		isAfterSilence := slot.id == p.failover.active && now >= p.getSilenceDeadline()

@@ -13,6 +13,9 @@ const (
 
 // failback is the state of the return from the backup to the primary.
 type failback struct {
+	// primaryIndex is the edge to return to. It is the router's first, until that refuses a connection or the
+	// attempts are used up. The router has then moved the channel to the backup.
+	primaryIndex int
 	// startTime is 0 unless an attempt is scheduled.
 	startTime    time.Duration
 	connection   ConnectionID
@@ -21,10 +24,18 @@ type failback struct {
 
 // scheduleFailback is called when a connection becomes the active one.
 func (p *Player) scheduleFailback(now time.Duration, active *connection) {
-	p.failback = failback{}
-	if active.edgeIndex != 0 {
+	if active.id == p.failback.connection {
+		p.failback.primaryIndex = active.edgeIndex
+	}
+	p.failback = failback{primaryIndex: p.failback.primaryIndex}
+	if active.edgeIndex != p.failback.primaryIndex {
 		p.failback.startTime = now + p.addJitter(failbackDelay)
 	}
+}
+
+// abandonPrimary schedules no further attempt, and makes the current edge the primary.
+func (p *Player) abandonPrimary() {
+	p.failback.primaryIndex, p.failback.startTime = p.failover.firstEdgeIndex, 0
 }
 
 // maintainFailback runs while the active connection works. It closes every attempt but that on the primary, which
@@ -44,10 +55,12 @@ func (p *Player) maintainFailback(now time.Duration) {
 	case now < p.failback.startTime:
 		p.wakeAt(p.failback.startTime)
 	default:
-		p.connect(now, 0)
-		p.failback = failback{connection: p.lastConnectionID, attemptCount: p.failback.attemptCount + 1}
-		if p.failback.attemptCount < maxFailbackAttemptCount {
-			p.failback.startTime = now + p.addJitter(failbackDelay<<p.failback.attemptCount)
+		p.connect(now, p.failback.primaryIndex)
+		p.failback.connection = p.lastConnectionID
+		p.failback.attemptCount++
+		p.failback.startTime = now + p.addJitter(failbackDelay<<p.failback.attemptCount)
+		if p.failback.attemptCount == maxFailbackAttemptCount {
+			p.abandonPrimary()
 		}
 	}
 }

@@ -49,3 +49,15 @@ func TestAttemptsOnAFailedPrimaryAreBounded(t *testing.T) {
 		assert.Len(t, s.connections, 1, "fault %d", fault)
 	}
 }
+
+func TestPlayerStaysOnTheBackupAfterALongFailureOfThePrimary(t *testing.T) {
+	for _, fault := range []serverFault{faultKilled, faultPaused} {
+		s := startSteadySession(t)
+		s.setFault(primary, fault)
+		s.runFor(25 * time.Second)
+		s.setFault(primary, faultNone)
+		s.silenceConnections()
+		s.runFor(20 * time.Second)
+		assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault)
+	}
+}

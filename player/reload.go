@@ -97,6 +97,7 @@ func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivar
 	}
 	p.renumberEdges(multivariant.Rungs[0].Sources)
 	p.multivariant, p.failover.firstEdgeIndex, p.failover.rotation = multivariant, 0, 0
+	p.failback = failback{}
 	if p.getSource(0, 0).Server == p.source.Server {
 		slot.edgeIndex = 0
 		p.activate(now, slot)
