@@ -4,43 +4,38 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"vaselka/internal/media"
 	"vaselka/internal/store"
 )
 
+const firstRecordFileName = "0000000000000000.log"
+
 // After a failed sync and a crash, the page cache holds a batch that the disk lacks, and a second sync succeeds.
 // The test produces that state by erasing the payload from the image below a mounted file system.
 func TestRestartedStoreListsNoBatchThatOnlyThePageCacheHolds(t *testing.T) {
-	skipUnlessRoot(t)
-	imagePath, mountPath := filepath.Join(t.TempDir(), "disk.img"), t.TempDir()
-	runDiskCommand(t, "mkfs.ext4", "-qF", imagePath, "16m")
-	runDiskCommand(t, "mount", "-o", "loop", imagePath, mountPath)
-	t.Cleanup(func() { runDiskCommand(t, "umount", "--lazy", mountPath) })
-	directory, err := store.OpenDirectory(mountPath)
-	require.NoError(t, err)
-	defer directory.Close()
-
-	key := store.Key{Channel: "shop", Timeline: 1}
-	payload := bytes.Repeat([]byte("payload "), 64)
+	imagePath, mountPath, directory := mountStoreDisk(t)
+	entry := buildStoreEntry()
 	records, err := store.Open(directory, 0)
 	require.NoError(t, err)
-	require.NoError(t, records.WriteBatch([]store.Entry{{Key: key, Record: &media.Record{Payload: payload, Header: media.Header{
-		Timeline: key.Timeline, Ladder: media.Ladder{{Name: "240p"}},
-		Parts: []media.RungPart{{Size: len(payload), Checksum: media.Checksum(payload)}},
-	}}}}, 0))
+	require.NoError(t, records.WriteBatch([]store.Entry{entry}, 0))
 	require.NoError(t, records.Close())
 
-	recordPath := filepath.Join(mountPath, "0000000000000000.log")
+	recordPath := filepath.Join(mountPath, firstRecordFileName)
 	cached, err := os.ReadFile(recordPath)
 	require.NoError(t, err)
-	eraseFromImage(t, imagePath, payload)
+	eraseFromImage(t, imagePath, entry.Record.Payload)
 	reread, err := os.ReadFile(recordPath)
 	require.NoError(t, err)
 	if !bytes.Equal(cached, reread) {
@@ -50,7 +45,65 @@ func TestRestartedStoreListsNoBatchThatOnlyThePageCacheHolds(t *testing.T) {
 	records, err = store.Open(directory, 0)
 	require.NoError(t, err)
 	defer records.Close()
-	require.Empty(t, records.ListEntries(key))
+	require.Empty(t, records.ListEntries(entry.Key))
+}
+
+// A direct overwrite survives a loop device's power loss without a sync, so only the device's counter shows the flush
+// that a disk with a volatile cache needs.
+func TestWriteToARecycledFileFlushesTheDisk(t *testing.T) {
+	_, mountPath, directory := mountStoreDisk(t)
+	records, err := store.Open(directory, 0)
+	require.NoError(t, err)
+	defer records.Close()
+	const batchCount = 20
+	writeBatches := func(now time.Duration) {
+		for range batchCount {
+			require.NoError(t, records.WriteBatch([]store.Entry{buildStoreEntry()}, now))
+		}
+	}
+	writeBatches(0)
+	require.NoError(t, records.RemoveExpiredFiles(22*time.Second))
+	require.FileExists(t, filepath.Join(mountPath, firstRecordFileName))
+
+	initialCount := readFlushCount(t, mountPath)
+	writeBatches(22 * time.Second)
+	require.NoFileExists(t, filepath.Join(mountPath, firstRecordFileName))
+	require.GreaterOrEqual(t, readFlushCount(t, mountPath)-initialCount, batchCount)
+}
+
+// mountStoreDisk mounts a new ext4 image, and opens its root directory.
+func mountStoreDisk(t *testing.T) (imagePath, mountPath string, directory *store.Directory) {
+	t.Helper()
+	skipUnlessRoot(t)
+	imagePath, mountPath = filepath.Join(t.TempDir(), "disk.img"), t.TempDir()
+	runDiskCommand(t, "mkfs.ext4", "-qF", imagePath, "16m")
+	runDiskCommand(t, "mount", "-o", "loop", imagePath, mountPath)
+	t.Cleanup(func() { runDiskCommand(t, "umount", "--lazy", mountPath) })
+	directory, err := store.OpenDirectory(mountPath)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = directory.Close() })
+	return imagePath, mountPath, directory
+}
+
+func buildStoreEntry() store.Entry {
+	payload := bytes.Repeat([]byte("payload "), 64)
+	return store.Entry{Key: store.Key{Channel: "shop", Timeline: 1}, Record: &media.Record{Payload: payload, Header: media.Header{
+		Timeline: 1, Ladder: media.Ladder{{Name: "240p"}},
+		Parts: []media.RungPart{{Size: len(payload), Checksum: media.Checksum(payload)}},
+	}}}
+}
+
+// readFlushCount returns the number of flushes that the block device under path has completed.
+func readFlushCount(t *testing.T, path string) int {
+	t.Helper()
+	var status unix.Stat_t
+	require.NoError(t, unix.Stat(path, &status))
+	const flushFieldIndex = 15
+	device := uint64(status.Dev) //nolint:unconvert // Its type differs between systems.
+	fields := strings.Fields(readTextFile(t, fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(device), unix.Minor(device))))
+	count, err := strconv.Atoi(fields[flushFieldIndex])
+	require.NoError(t, err)
+	return count
 }
 
 func runDiskCommand(t *testing.T, name string, arguments ...string) {

@@ -49,7 +49,7 @@ and 6, which was seen on a running cluster.
 | 5 | An origin reports absence from a cache that may be 2.5 s old. | 404 for a part that another edge had listed | A request for media waits out that lag. |
 | 6 | A control node was healthy once the other members had filled its caches. | With an empty disk it passed `/healthz` before it had an etcd member, so the next restart would lose the quorum. | It registers when its own member has caught up. |
 | 7 | After a session added a rung, that rung's older segments named an init section that did not exist. | 404 for an advertised name | They name the rung's first one. |
-| 8 | ext4 keeps the pages of a failed sync readable, and reports the error once. The test file system zeroed them at once. | A restarted store listed the batch as a durable copy. | The batch is truncated. |
+| 8 | ext4 keeps the pages of a failed sync readable, and reports the error once. The test file system zeroed them at once. | A restarted store listed the batch as a durable copy. | The batch is truncated. A crash could still precede that, so the store now [bypasses the page cache](store-format.md#failures). |
 | 9 | A second process under a node's name deleted its registration when it exited. | The first stayed out of the directory for good. | A node reads its own key every 10 s. |
 | 10 | The end record took the ladder of a session that had no media. | A removed rung got 404 instead of its end. | It keeps the last record's ladder. |
 | 11 | The router's backup could be an edge that cannot confirm the channel. | A useless failover | Current edges come first. |
@@ -105,4 +105,3 @@ The client passed its 41 checks at `638caf2`. They include the loss of all etcd 
 | Three differences from the HLS specification | Listed in [playback](../docs/playback.md#differences-from-the-hls-specification). |
 | After `channel end`, an encoder that reconnects by itself starts a new broadcast. | RTMP cannot tell it from the next show, and a timed ban would surprise a host who restarts. `rotate-key` keeps it off, and the help now says so. |
 | The hedged duplicate of a channel's creation could be applied after its deletion, if an etcd member was paused across both. | Seen only by reading. A fix needs tombstones. |
-| A failed sync followed by a crash before the truncation still leaves its batch readable. | It counts only in an abandoned generation, as one of two copies. |

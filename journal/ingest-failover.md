@@ -58,3 +58,29 @@ address was that writer, so it waited 300 ms twice. It now returns to its forwar
 
 A redirect to the writer would save the forwarded traffic, but fails when only the encoder cannot reach the writer.
 So an origin forwards, and the encoder dials the writer after 5 s and moves only if that succeeds.
+
+## Failover during an overload
+
+After a zone loss with 2,000 channels, encoders made 6 to 8 attempts each, and caused 100 to 270 needless takeovers per
+10 s for a minute. Reading the code gave four causes. Only the first was reproduced.
+
+**The encoder timed out on its own stall.** When a process resumes, Go can run an expired deadline before it polls the
+socket, so the read fails although heartbeats are waiting. A deadline that fires over 20 ms late now gives the read
+another 100 ms, on every `wire` connection. 16 channels were stopped four times for 400 ms, in three alternating runs.
+The later version has all four changes, and the second can have raised its timeout:
+
+| Stopped | Reconnections before | After | Takeovers before | After |
+|---|---|---|---|---|
+| The encoders | 27, 9, 7 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| The encoders and all origins, as when a host withholds the CPU | 44, 41, 50 | 3, 3, 4 | 2, 1, 2 | 0, 0, 1 |
+
+**A needless takeover hid its false timeout.** The timeout doubled only if the same writer answered afterwards, so it
+never grew while takeovers succeeded. It now also follows the silences that did not reach it: twice the second longest
+in 5 s. The longest alone would repeat the second version's failure after a single pause.
+
+**A slow takeover recruited competitors.** An origin refused after 1 s, and the encoder's next origin started another
+takeover, with its own etcd writes. The refusal `pending` keeps the encoder at the first one.
+
+**Every channel replayed its backlog at line rate.** 4 s are 5 MB, which the writer sends to two stores and each
+subscriber. A replay now sends 1 s at once, which covers any normal takeover, and the rest at twice real time. A 4 s
+backlog thus takes 3 s to reach the live edge. Discarding it would be faster, but loses frames that a host has delivered.

@@ -13,15 +13,18 @@ deleted 20 s later. Records are read only after a takeover.
 | An embedded key-value store | Compaction rewrites data that lives for 20 s, on a disk that is already half busy. |
 | **One append-only file for all channels, replaced every 2 s** (chosen) | One sync per batch, and expiry is an unlink. The index, headers included, stays in memory, so listing a window does no I/O. |
 
-Payloads go from their network buffers to `writev` with no copy, and keep the checksums that the packager computed.
+Payloads keep the checksums that the packager computed.
 
 ## Write method
+
+The store now overwrites recycled files with `O_DIRECT`. This section is the first decision, which
+[later measurements](origin-data-path.md#the-disk) reversed.
 
 A throwaway program wrote and synced on ext4, on a busy shared virtual machine. Medians of three alternating runs:
 
 | Method | 256 KiB | 4 MiB |
 |---|---|---|
-| **Append** (chosen) | 1.4 to 1.7 ms | 5.5 to 22 ms |
+| Append (chosen then) | 1.4 to 1.7 ms | 5.5 to 22 ms |
 | After `fallocate` | 1.4 to 2.1 ms | 5.1 to 20 ms |
 | Overwriting a recycled file | 0.9 to 1.4 ms | 4.2 to 5.3 ms |
 | Append with `O_DIRECT` | 1.4 ms | 5.2 to 8.0 ms |
@@ -34,7 +37,7 @@ second program replayed 80 channels for 12 s:
 
 | Method | p99 of three runs | Cores |
 |---|---|---|
-| **Buffered** (chosen) | 15.4, 10.0, 5.4 ms | 0.29 to 0.39 |
+| Buffered (chosen then) | 15.4, 10.0, 5.4 ms | 0.29 to 0.39 |
 | Buffered, then `POSIX_FADV_DONTNEED` | 8.6, 3.5, 6.5 ms | 0.30 to 0.33 |
 | `O_DIRECT` from a staging buffer | 7.4, 2.9, 5.7 ms | 0.22 to 0.24 |
 
@@ -46,9 +49,18 @@ separate virtual machines, a batch took 6 to 9 ms on average and a commit 22 to 
 
 - **A failed sync ends the file.** Linux marks the pages clean, so a second sync would succeed without them. The
   replicas in that batch acknowledge nothing more in their generation.
+- **Reads bypass the page cache.** It keeps returning the pages of a failed sync. Truncating the batch left a window: after
+  a crash between the two calls, the next process synced without an error and listed the batch. An abandoned generation
+  serves every record that two nodes list, so a part with one durable copy could be advertised, against P1. Dropping
+  the cache at start-up is only advice to the kernel, and rewriting the last batch needs free space. A direct read
+  returns what the disk holds. The test erases a payload in the image below a mounted file system, and fails without
+  `O_DIRECT`.
+- **A recycled file holds stale entries.** Each checksum covers the file's name, which invalidates them at the rename,
+  and a random salt, because an encoder could put a forged entry in a payload. The price: a corrupt head at the start of a
+  batch looks like the end of the file, so it is skipped as before, but no longer logged.
 - **Start-up reads payloads only in each file's last batch.** A batch is written after the previous one was synced, so
   no other can be torn. Verifying all 2.2 GB would take 11 s at 200 MB/s. Every read verifies its own payload.
-- **Start-up syncs each file.** A killed process leaves its last batch in the page cache, and a listed record counts as
+- **Start-up syncs each file.** A killed process leaves its last batch unsynced, and a listed record counts as
   a copy. The first version skipped the whole file if that sync failed, and the simulation lost a record to it.
 - **Expiry uses the monotonic clock only.** A wall clock step must not delete a window, so recovered files get 60 s from
   the start. That alone let a node that kept restarting keep every file; keeping only the newest 24 (d8c5bb6)
