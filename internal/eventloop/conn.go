@@ -49,6 +49,8 @@ type Conn struct {
 	lastBurst uint64
 	// inputStart is a lower bound of the arrival of the unread input.
 	inputStart time.Time
+	// lastEventTime is the end of the last poll that reported the connection.
+	lastEventTime time.Time
 	// conditions holds the events that are queued.
 	conditions conditions
 
@@ -196,7 +198,7 @@ func (c *Conn) notifyWritable() {
 }
 
 func (c *Conn) read() {
-	c.hasUnreadInput, c.loop.earliestArrival = false, c.inputStart
+	c.hasUnreadInput, c.loop.earliestArrival, c.loop.eventTime = false, c.inputStart, c.lastEventTime
 	switch {
 	case c.state == stateClosed || c.interest&interestRead == 0:
 	case c.state == stateHandshaking:

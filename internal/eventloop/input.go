@@ -39,6 +39,17 @@ func (c *Conn) Discard(size int) int {
 	return discardedSize
 }
 
+// HandleQueuedInput reads the input that a poll has reported ahead of its turn. Only a Schedule may call it.
+func (c *Conn) HandleQueuedInput() {
+	if c.state == stateOpen && c.hasUnreadInput {
+		c.read()
+	}
+}
+
+// GetEventTime returns, during HandleData, when a poll last reported the connection. The data had arrived by then,
+// except for any that arrived after the current iteration's poll.
+func (l *Loop) GetEventTime() time.Time { return l.eventTime }
+
 // EnableArrivalTimes asks the kernel for the time at which each read's input arrived, where it can tell.
 func (c *Conn) EnableArrivalTimes() { c.hasArrivalTimes = enableArrivalTimes(c.descriptor) }
 

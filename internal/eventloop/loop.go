@@ -54,6 +54,7 @@ type Loop struct {
 	lastPoll        time.Time
 	earliestArrival time.Time
 	latestArrival   time.Time
+	eventTime time.Time
 	lastHandshake   time.Time
 	spareDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
@@ -202,7 +203,7 @@ func (l *Loop) queueEvent(event event, earliestArrival time.Time) {
 	if conn.conditions == 0 {
 		l.events.push(queuedConn{conn, earliestArrival})
 	}
-	conn.conditions |= event.conditions
+	conn.conditions, conn.lastEventTime = conn.conditions|event.conditions, l.now
 	conn.hasInputEnded = conn.hasInputEnded || event.conditions&(conditionInputEnded|conditionFailed) != 0
 	if event.conditions&(conditionReadable|conditionFailed) != 0 && !conn.hasUnreadInput {
 		conn.hasUnreadInput, conn.inputStart = true, earliestArrival

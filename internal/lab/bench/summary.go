@@ -67,6 +67,9 @@ func (r *Report) writeTraffic(output io.Writer) {
 	r.DeliveryDelay.write(output, "delivery delay")
 	r.SocketDelay.write(output, "socket delay")
 	fmt.Fprintf(output, "timer delay: %v; %d shards above the limit\n", r.TimerDelay, r.LateShardCount)
+	if count := r.Traffic.PostponedConnectionCount; count > 0 {
+		fmt.Fprintf(output, "racing connection attempts that an overloaded load generator postponed: %d\n", count)
+	}
 	writeMessages(output, "failures", r.Traffic.Failures)
 	writeMessages(output, "INVALID BODIES", r.Traffic.InvalidBodies)
 }

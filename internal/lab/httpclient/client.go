@@ -1,7 +1,8 @@
 // Package httpclient is an HTTP/1.1 and HTTP/2 client for GET requests on an event loop. It passes response bodies on
 // from the loop's read buffer, and does not allocate for a request that succeeds on an open connection.
 //
-// Every method must be called on the loop. No method calls a ConnHandler or a Receiver before it returns.
+// Every method must be called on the loop. No method but HandleQueuedInput calls a
+// ConnHandler or a Receiver before it returns.
 package httpclient
 
 import (
@@ -59,6 +60,8 @@ type Conn interface {
 	Cancel(receiver Receiver)
 	// CancelLater is to Cancel as SendLater is to Send.
 	CancelLater(receiver Receiver)
+	// HandleQueuedInput makes the calls that are waiting for their turn in the loop. Only an eventloop.Schedule may use it.
+	HandleQueuedInput()
 	// PauseReading stops reading responses permanently, as a frozen application does.
 	PauseReading()
 	// Close resets the connection. Its handler and receivers get no further call.
@@ -152,6 +155,12 @@ func (s *socket) dial(loop *eventloop.Loop, target *Target, handler eventloop.Ha
 func (s *socket) reset() {
 	if s.conn != nil {
 		s.conn.Reset()
+	}
+}
+
+func (s *socket) HandleQueuedInput() {
+	if s.conn != nil {
+		s.conn.HandleQueuedInput()
 	}
 }
 

@@ -96,6 +96,13 @@ func (p *http1Pool) Cancel(receiver Receiver) { p.removeConn(p.findConn(receiver
 
 func (p *http1Pool) CancelLater(receiver Receiver) { p.Cancel(receiver) }
 
+func (p *http1Pool) HandleQueuedInput() {
+	// A receiver may remove connections, and any that this skips is handled in its turn.
+	for index := 0; index < len(p.conns); index++ {
+		p.conns[index].HandleQueuedInput()
+	}
+}
+
 func (p *http1Pool) PauseReading() {
 	p.isReadingPaused = true
 	for _, conn := range p.conns {

@@ -127,6 +127,23 @@ func TestViewersMoveOnFromADeadRouter(t *testing.T) {
 	require.Zero(t, report.Build(result.Viewers, nil).NeverStartedCount)
 }
 
+func TestOverloadedLoopPostponesOnlyRacingAttempts(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, "http://127.0.0.1:1", "{duration: 1s, audiences: [{viewers: 1}]}")
+	w, err := newWorker(1, &config, newContentCache())
+	require.NoError(t, err)
+	w.scheduler.RunAt(0, func() {})
+	w.RunUntil(config.StartTime.Add(900 * time.Millisecond))
+	racing := transport{network: &w.network, connections: []*connection{{id: 1, isOpen: true}}}
+	racing.Connect(2, config.PlaybackURLs[0])
+	require.Equal(t, Traffic{PostponedConnectionCount: 1}, w.network.traffic)
+
+	racing.Close(1)
+	require.False(t, racing.mustPostponeDial())
+	w.network.loop.Stop()
+	require.NoError(t, w.network.loop.Run())
+}
+
 func TestPlay(t *testing.T) {
 	t.Parallel()
 	play := func(url string, verifiesMedia bool) (string, error) {

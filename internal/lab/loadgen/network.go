@@ -40,6 +40,9 @@ type network struct {
 	// tlsConfig holds the trusted authorities for https servers.
 	tlsConfig *tls.Config
 
+	// overloadEnd is the time until which the loop counts as overloaded.
+	overloadEnd time.Time
+
 	targets       map[string]*httpclient.Target
 	idleDownloads []*download
 	// idleTexts lends a buffer only while a body arrives, so nearly every playlist uses the same, cached one.

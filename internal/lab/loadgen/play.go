@@ -188,6 +188,8 @@ func (w *watcher) Close(id player.ConnectionID) {
 // catchUp has nothing to do, because RunUntil precedes every event.
 func (w *watcher) catchUp() {}
 
+func (w *watcher) startRead() {}
+
 func (w *watcher) finishEvent() {}
 
 func (w *watcher) cancel(conn httpclient.Conn, d *download) { conn.Cancel(d) }

@@ -74,10 +74,30 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	if config.Path.SharedLink != nil {
 		scheduler = &w.scheduler
 	}
-	s.wakeTimer = w.scheduler.NewTimer(s.catchUp)
+	s.wakeTimer = w.scheduler.NewTimer(s.wake)
 	var err error
 	s.Viewer, err = viewer.New(scheduler, config, &s.transport, w.result.Viewers)
 	return s, err
+}
+
+// wake reads first if the loop has a long backlog, which the player would take for silence. In an ordinary burst, that
+// would only delay the other timers.
+func (s *session) wake() {
+	s.worker.selectSession(s)
+	if s.runsAhead && s.worker.hasBacklog {
+		s.transport.handleQueuedInput()
+	}
+	s.catchUp()
+}
+
+// startRead gives the model its input at the time that it arrived, however long it has waited for the loop.
+func (s *session) startRead() {
+	if !s.runsAhead {
+		s.catchUp()
+		return
+	}
+	s.worker.selectSession(s)
+	s.scheduler.RunUntil(s.worker.network.loop.GetEventTime().Sub(s.worker.config.StartTime))
 }
 
 // catchUp must precede every use of the viewer.
@@ -105,6 +125,7 @@ func (s *session) finishEvent() { s.worker.selectSession(nil) }
 // suspend follows the last of the events that the session handles together.
 func (s *session) suspend() {
 	if s.runsAhead {
+		s.scheduler.RunUntil(s.worker.now)
 		s.runAhead()
 	}
 	wakeTime := s.lookahead.getFlushTime()

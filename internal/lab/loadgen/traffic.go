@@ -11,8 +11,10 @@ const (
 // Traffic counts what viewers did on their sockets.
 type Traffic struct {
 	ConnectionCount int64 `json:"connection_count"`
-	RequestCount    int64 `json:"request_count"`
-	PartCount       int64 `json:"part_count"`
+	// PostponedConnectionCount counts the racing attempts that an overloaded load generator made late or never.
+	PostponedConnectionCount int64 `json:"postponed_connection_count"`
+	RequestCount             int64 `json:"request_count"`
+	PartCount                int64 `json:"part_count"`
 	// DiscardedPartCount counts the parts of which only the size and the first bytes were checked.
 	DiscardedPartCount int64 `json:"discarded_part_count"`
 	// BodyBytes excludes headers and framing.
@@ -55,6 +57,7 @@ func (t *Traffic) addStatus(status int, reason string) {
 
 func (t *Traffic) merge(other *Traffic) {
 	t.ConnectionCount += other.ConnectionCount
+	t.PostponedConnectionCount += other.PostponedConnectionCount
 	t.RequestCount += other.RequestCount
 	t.PartCount += other.PartCount
 	t.DiscardedPartCount += other.DiscardedPartCount

@@ -17,6 +17,8 @@ import (
 type sink interface {
 	// catchUp precedes the other calls of each socket event. It may call the transport.
 	catchUp()
+	// startRead replaces catchUp before the calls for one read.
+	startRead()
 	// finishEvent follows the calls for one read. It may call the transport.
 	finishEvent()
 	HandleConnected(player.ConnectionID)
@@ -65,8 +67,9 @@ type connection struct {
 	// fallbackCount is the number of aliases that remain to be tried.
 	fallbackCount int
 	target        *httpclient.Target
-	// conn is nil if the server's name could not be resolved.
-	conn httpclient.Conn
+	// conn is nil if the server's name could not be resolved, or the attempt is postponed.
+	conn   httpclient.Conn
+	isOpen bool
 }
 
 func (t *transport) Connect(id player.ConnectionID, server string) {
@@ -76,7 +79,37 @@ func (t *transport) Connect(id player.ConnectionID, server string) {
 		c.server, c.fallbackCount = t.aliases[(index+t.aliasDialCount)%len(t.aliases)], len(t.aliases)-1
 		t.aliasDialCount++
 	}
-	c.dial()
+	if t.mustPostponeDial() {
+		t.network.traffic.PostponedConnectionCount++
+	}
+	c.dialOrPostpone()
+}
+
+// mustPostponeDial reports that an attempt would race an open connection while the loop is overloaded. The silence that
+// the player reacts to is then probably the loop's own, and thousands of handshakes would prolong it without end.
+func (t *transport) mustPostponeDial() bool {
+	return t.network.loop.Now().Before(t.network.overloadEnd) &&
+		slices.ContainsFunc(t.connections, func(c *connection) bool { return c.isOpen })
+}
+
+func (c *connection) dialOrPostpone() {
+	switch t := c.transport; {
+	case t.findConnection(c.id) < 0:
+	case t.mustPostponeDial():
+		t.network.loop.NewTimer(c.dialOrPostpone).Reset(t.network.overloadEnd)
+	default:
+		c.dial()
+	}
+}
+
+// handleQueuedInput makes the sink's calls that are waiting for their turn in the loop.
+func (t *transport) handleQueuedInput() {
+	// The sink may remove connections, and any that this skips is handled in its turn.
+	for index := 0; index < len(t.connections); index++ {
+		if conn := t.connections[index].conn; conn != nil {
+			conn.HandleQueuedInput()
+		}
+	}
 }
 
 func (c *connection) dial() {
@@ -103,12 +136,12 @@ func (t *transport) findTarget(server string) (*httpclient.Target, error) {
 	return &own, err
 }
 
-func (c *connection) HandleReadable() { c.transport.sink.catchUp() }
+func (c *connection) HandleReadable() { c.transport.sink.startRead() }
 
 func (c *connection) HandleReadEnd() { c.transport.sink.finishEvent() }
 
 func (c *connection) HandleConnected() {
-	c.fallbackCount = 0
+	c.fallbackCount, c.isOpen = 0, true
 	c.transport.sink.catchUp()
 	c.transport.sink.HandleConnected(c.id)
 }

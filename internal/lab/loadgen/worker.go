@@ -14,6 +14,10 @@ const (
 	// machine, one sleep costs as much as a viewer's part.
 	timerTick          = 2 * time.Millisecond
 	minTickedSlotCount = 100
+	// A timer that is late by overloadDelay marks the loop as overloaded for overloadDuration.
+	overloadDelay    = 50 * time.Millisecond
+	overloadDuration = 300 * time.Millisecond
+	backlogDelay     = 200 * time.Millisecond
 )
 
 // worker runs a share of the slots on one event loop.
@@ -28,6 +32,8 @@ type worker struct {
 	// selected is the session that was used last, and has yet to be suspended.
 	selected *session
 	result   *Result
+	// hasBacklog reports that input has been waiting for backlogDelay.
+	hasBacklog bool
 	// runsProbes marks the worker that has only probes.
 	runsProbes bool
 
@@ -65,7 +71,12 @@ func newWorker(number int, config *Config, cache *contentCache) (*worker, error)
 func (w *worker) RunUntil(now time.Time) {
 	w.selectSession(nil)
 	w.now = now.Sub(w.config.StartTime)
-	w.config.Recorder.RecordDelay(w.number, w.now-min(w.scheduler.GetNextTime(), w.now))
+	delay := w.now - min(w.scheduler.GetNextTime(), w.now)
+	w.config.Recorder.RecordDelay(w.number, delay)
+	if delay >= overloadDelay {
+		w.network.overloadEnd = now.Add(overloadDuration)
+	}
+	w.hasBacklog = w.network.loop.GetDelay() >= backlogDelay
 	for dueTime := w.scheduler.GetNextTime(); dueTime <= w.now; dueTime = w.scheduler.GetNextTime() {
 		addDelay(w.result.TimerDelays, w.now-dueTime, delayResolution)
 		w.scheduler.RunUntil(dueTime)
