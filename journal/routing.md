@@ -96,9 +96,9 @@ Deal reach was 94.76% before and 94.75% after, within the noise. What remains is
 the attempt at the viewer's own edge. The edge's idle timeout is now 4 s, which shortens each such subscription.
 
 A first version kept the router's primary as the edge to return to for the whole session. On six virtual machines, an
-edge that came back empty then carried 6 to 10 channels for 210 to 300 viewers. The likely cause, which a unit test
-reproduces, is that viewers who had failed over returned at their next link outage. A refused or third attempt now makes
-the backup the primary.
+edge that came back empty then carried 6 to 10 channels for 210 to 300 viewers. Viewers who had failed over returned
+at their next link outage. A refused or third attempt now makes the backup the primary. On a local cluster with 12 small
+channels, the returned edge had 9 subscriptions for 15 viewers at commit 65b1439, and none at 2da4646 (one run each).
 
 ### On real processes
 
