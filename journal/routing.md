@@ -51,7 +51,7 @@ spread over locations needs a subscription in each, unless routers run without `
 
 ### The router
 
-`TestSubscriptionsStayFewThroughFlashCrowdAndZoneLoss` plays `flash-crowd.yaml` through the real selector. These figures
+`TestSubscriptionsStayFewThroughFlashCrowdAndZoneLoss` plays a 500,000-viewer flash crowd through the real selector. These figures
 are for all 125 locations, each with three edges of 2,400 viewers. One zone is lost from 80 to 105 s. A cell is the
 number of subscriptions, and the viewers of the least and the most loaded edge.
 

@@ -68,7 +68,12 @@ func (l *locationSimulation) runUntil(end time.Duration) {
 func TestSubscriptionsStayFewThroughFlashCrowdAndZoneLoss(t *testing.T) {
 	// Each location has 4,000 viewers on 18 channels. maxSubscriptionCount is the mean per location.
 	const shardCount, shardStride = 125, 12
-	plan, err := scenario.Load("../../scenarios/flash-crowd.yaml")
+	plan, err := scenario.Parse([]byte(`
+duration: 150s
+channels: {count: 2000}
+audiences:
+  - {viewers: 350000, ramp: 25s, mean_stay: 300s, mean_swipe_interval: 150s}
+  - {viewers: 150000, channel: 2000, start: 30s, ramp: 30s}`))
 	require.NoError(t, err)
 	var locations []*locationSimulation
 	for index := 0; index < shardCount; index += shardStride {
