@@ -31,6 +31,7 @@ type largeCluster struct {
 	states     map[string]State
 	revisions  map[string]int64
 	isEtcdDown bool
+	swapDelay  time.Duration
 	// writeCount counts the writes of states, and eventCount their deliveries to watchers.
 	writeCount, eventCount int
 }
@@ -41,6 +42,7 @@ type testNode struct {
 	Observer
 	cluster    *largeCluster
 	isDown     bool
+	hasStalled bool
 	isWatching map[string]bool
 }
 
@@ -125,6 +127,11 @@ func (n *testNode) SwapState(name string, expectedRevision int64, _, next State,
 		n.schedule(time.Second, func() { done(State{}, 0, ErrUnavailable) })
 		return
 	}
+	n.schedule(c.swapDelay, func() { n.applySwap(name, expectedRevision, next, done) })
+}
+
+func (n *testNode) applySwap(name string, expectedRevision int64, next State, done func(State, int64, error)) {
+	c := n.cluster
 	if c.revisions[name] == expectedRevision {
 		c.writeCount++
 		c.states[name], c.revisions[name] = next, expectedRevision+1
@@ -157,7 +164,7 @@ func (*testNode) RequestBroadcastConfirmation()                           {}
 func (*testNode) ListEntries(store.Key) []store.Entry                     { return nil }
 func (*testNode) OnWriterStarted(*Writer)                                 {}
 func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}
-func (*testNode) OnWriterStalled(*Writer)                                 {}
+func (n *testNode) OnWriterStalled(*Writer)                               { n.hasStalled = true }
 func (*testNode) OnWriterStopped(*Writer, error)                          {}
 func (*testNode) OnGenerationOpened(string, State, Cause, TakeoverTiming) {}
 

@@ -70,6 +70,8 @@ type Node struct {
 	tickedAt       time.Duration
 	pingedAt       time.Duration
 	costlyChangeAt time.Duration
+	// answeredPingAt is when the newest ping that any peer has answered was sent.
+	answeredPingAt time.Duration
 	// massFailureAt is when many peers were last seen to fail together.
 	massFailureAt time.Duration
 	// historyPacedAt is the time from which the next payload that is not urgent may be requested.

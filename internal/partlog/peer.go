@@ -183,5 +183,6 @@ func (n *Node) observeSender(message *Message) {
 	if message.Type == TypePong {
 		p.answeredAt, p.isDisconnected, p.capacity, p.load = n.readClock(), false, message.Capacity, message.Load
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
+		n.answeredPingAt = max(n.answeredPingAt, message.Probe.SentAt)
 	}
 }

@@ -118,3 +118,29 @@ func TestLostZoneIsRemovedAtOnceAndReplacedLater(t *testing.T) {
 	c.runFor(zoneReturnTimeout)
 	requireLiveStoreCount(storeCount)
 }
+
+func TestWriterKeepsItsEncoderWhileItReplacesItsStores(t *testing.T) {
+	t.Parallel()
+	c, name := startLargeCluster(t, 18, 1), buildRequest(7).Channel
+	previous := c.states[name]
+	c.swapDelay = 200 * time.Millisecond
+	for _, member := range previous.Members[1:] {
+		c.nodes[member.Name].isDown = true
+	}
+	c.runFor(replacementTimeout)
+	require.Greater(t, c.states[name].Generation, previous.Generation)
+	require.False(t, c.getNode(7).hasStalled)
+}
+
+func TestWriterThatIsCutOffLetsItsEncoderGo(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 18, 1)
+	c.getDelay = func(to string, message *Message) time.Duration {
+		if to == "origin-7" && message.Sender.Name != to {
+			return time.Hour
+		}
+		return 0
+	}
+	c.runFor(stallTimeout + TickInterval)
+	require.True(t, c.getNode(7).hasStalled)
+}

@@ -16,9 +16,11 @@ const (
 	copyCount  = 2
 	storeCount = 3
 
-	// stallTimeout is the time without a confirmed probe after which a writer lets its encoder go. It exceeds
-	// followerTimeout, so that a writer which can replace its stores does that first.
+	// stallTimeout is the time without a confirmed probe after which a writer lets its encoder go.
 	stallTimeout = 350 * time.Millisecond
+	// replacementTimeout applies instead to a writer that still reaches other peers. It replaces its stores after
+	// followerTimeout, and another writer would need the same writes to etcd, and the whole window besides.
+	replacementTimeout = time.Second
 	// commitTimeout does the same when the stores answer, but no channel of the node commits. A node that commits
 	// slowly keeps its encoders, because moving them adds to the load.
 	commitTimeout = 2 * time.Second
@@ -239,11 +241,17 @@ func (w *Writer) updateState() {
 
 // isStalled reports whether another origin would be a better writer.
 func (w *Writer) isStalled() bool {
-	if w.node.measureSilence(w.confirmedAt) > stallTimeout {
+	if silence := w.node.measureSilence(w.confirmedAt); silence > replacementTimeout || silence > stallTimeout && !w.canReplaceStores() {
 		return true
 	}
 	return w.getUncommittedCount() > 0 &&
 		w.node.measureSilence(max(w.node.congestion.committedAt, w.getQueuedRecord(w.committedCount).appendedAt)) > commitTimeout
+}
+
+// canReplaceStores reports whether the writer reaches peers and etcd, and no other node has begun to take over.
+func (w *Writer) canReplaceStores() bool {
+	n, c := w.node, w.channel
+	return n.measureSilence(n.answeredPingAt) < followerTimeout && n.areStatesFresh() && (c.takeover != nil || !c.state.IsClosing)
 }
 
 func (w *Writer) isStopped() bool      { return w.channel.writer != w }
