@@ -2,4 +2,6 @@
 
 package loadgen
 
-func reserveHugePages(int) {}
+import "time"
+
+func prepareHeap(int, time.Time) []byte { return nil }
