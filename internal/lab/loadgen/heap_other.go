@@ -2,6 +2,4 @@
 
 package loadgen
 
-import "time"
-
-func prepareHeap(int, time.Time) []byte { return nil }
+func reserveHugePages(int) {}

@@ -27,10 +27,8 @@ import (
 const (
 	progressInterval = 5 * time.Second
 	// heapSizePerViewer includes the garbage collector's headroom.
-	heapSizePerViewer = 80 << 10
+	heapSizePerViewer = 128 << 10
 	maxHugePageSize   = 2 << 30
-	// preparationMargin is the time before the start that is left for creating the workers.
-	preparationMargin = time.Second
 )
 
 // Config describes the viewers of one shard.
@@ -73,8 +71,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	// A busy loop does not yield, and must not delay the process's encoders.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
-	heapSize := min(config.Scenario.CountViewers()/config.Shard.Count*heapSizePerViewer, maxHugePageSize)
-	defer runtime.KeepAlive(prepareHeap(heapSize, config.StartTime.Add(-preparationMargin)))
+	reserveHugePages(min(config.Scenario.CountViewers()/config.Shard.Count*heapSizePerViewer, maxHugePageSize))
 	workers, err := createWorkers(&config)
 	if err == nil {
 		err = runWorkers(ctx, &config, workers)
