@@ -60,7 +60,8 @@ func (t *answerTimer) recordAnswers(metrics *metrics) {
 
 func (t *answerTimer) logLateAnswers(now time.Time, logger *slog.Logger) {
 	if t.lateCount > 0 && now.Sub(t.lastLog) >= lateAnswerLogInterval {
-		logger.Warn("blocking requests were answered late", "count", t.lateCount, "longest", t.longestLateTime)
+		// A log write can block, and would then make more answers late.
+		go logger.Warn("blocking requests were answered late", "count", t.lateCount, "longest", t.longestLateTime)
 		t.lateCount, t.longestLateTime, t.lastLog = 0, 0, now
 	}
 }

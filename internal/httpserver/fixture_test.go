@@ -95,6 +95,9 @@ func (s testSession) ServeRequest(stream Stream, request *Request) {
 		stream.Respond(response.SelectRange(request.Range), PriorityNormal)
 	case "/playlist":
 		stream.Respond(NewResponse(http.StatusOK, testFields, data), PriorityHigh)
+	case "/bounded":
+		stream.MarkBounded()
+		stream.Respond(NewResponse(http.StatusOK, testFields, data), PriorityHigh)
 	case "/streamed":
 		stream.Begin(NewHead(http.StatusOK, testFields).NewStreamedResponse())
 		stream.Append([]byte("start"))
