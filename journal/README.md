@@ -21,6 +21,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Edge | [Requests](edge-requests.md) | How is a held request answered? |
 | | [Server](edge-server.md) | Why an event loop, and not `net/http`? |
 | | [Overload](edge-overload.md) | What does a full edge refuse, and what does it send first? |
+| | [Deadlines](edge-deadlines.md) | Why were answers late on busy machines? |
 | | [TLS records](tls-records.md) | Why does each response end its record? |
 | | [Benchmark](edge-benchmark.md) | How is the edge compared with other servers? |
 | Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |

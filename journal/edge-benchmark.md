@@ -38,8 +38,8 @@ ratios round by round. It was limited to 560 s, which was too short for the thir
 | `baseline` tag | 5.7, 5.1 | 3.3, 4.2, 3.5 | |
 
 The edge's hinted median rose from 2,915 to 3,895, but the ranges overlap (2,345 to 3,591 before), so that is no proven
-gain. One of its trials, at 4,066 viewers, failed with `503 not-ready` responses and twice the usual CPU time; the cause
-was not found. `edge-server.md` divides the gap to the roofline by profile.
+gain. One of its trials, at 4,066 viewers, failed with `503 not-ready` responses and twice the usual CPU time; `edge-deadlines.md`
+has the likely cause. `edge-server.md` divides the gap to the roofline by profile.
 
 Varnish's parameters were not searched again for one core. It is slower than gohlslib here over HTTP/1.1, so the ratio to
 gohlslib is the safer one.

@@ -40,7 +40,7 @@ hiccup tipped a worker into a state that it could never leave. It showed as occa
 300 ms instead of 70. With 3,600 viewers of 480p it failed both trials (p50 288 and 358 ms), and the chosen design passed
 both (p99 164 and 192 ms).
 
-"Old" was 400 ms in that run, and is now 350 ms. With 8,000 viewers of 480p, more than admission allows by default, the
+"Old" was 400 ms in that run, then 350 ms, and is [now](edge-deadlines.md) 330 ms. With 8,000 viewers of 480p, more than admission allows by default, the
 longest request took 514 to 1,079 ms, because deferred reads shared their time with media. Letting overdue reads go first
 gave 496 and 601 ms. At four times the capacity (6,000 viewers of 125 kB parts) it was 743 ms: the playlists alone then
 fill the core, and only admission keeps P3.

@@ -35,7 +35,7 @@ can be written. It then checks the barrier again and returns the newest playlist
 The 600 ms count from arrival, which user space does not see. A request may have been in a socket buffer while the loop
 was busy or stopped. The two rules need opposite bounds:
 
-- The deadline counts from a **lower** bound: the start of the last poll that was not truncated. After a pause, a
+- The deadline counts from a **lower** bound: the start of the last poll that did not report it. After a pause, a
   waiting request is already expired and is answered at once.
 - "A barrier that started after the request" uses an **upper** bound: the clock after the read.
 
@@ -70,7 +70,8 @@ deadline; only CPU headroom prevents that.
 
 Seven late answers remained after that: five on 256 virtual machines (620 to 776 ms) and two in a test on oversubscribed
 cores (610 and 637 ms). Five of the seven were under 650 ms, so the longest hold is now 450 ms. That still outlasts the
-takeover after a kill (278 ms at worst). The large runs have not been repeated with it.
+takeover after a kill (278 ms at worst). [The real causes](edge-deadlines.md) were found later, and the hold is now
+300 to 400 ms.
 
 ### Tokens in the path
 

@@ -77,6 +77,36 @@ The guess had been that `crypto/tls` is most of the gap. With every copy it is a
 over many small functions. Nothing was changed: the only copy that we can avoid while `crypto/tls` writes the records, the
 joining of frames, is worth about 0.7 µs (estimated), which is below the noise.
 
+## Second pass: requests, copies and cache misses
+
+The two versions ran at the same time, with both edges on one core, so that they shared the machine's noise. *Shaped* is
+`vaselka bench` with 900 to 1,000 cleartext HTTP/2 viewers and parts of about 88 kB. *TLS* is `edgebench trial` with 1,300
+hinted viewers. A cell lists the edge's µs per viewer-part, round by round.
+
+| Change | Load | Without | With | Kept |
+|---|---|---|---|---|
+| Reuse a connection's constant fields, and decode each path once per worker | Shaped | 76.3, 75.4, 73.0 | 69.2, 68.1, 68.5 | Yes |
+| | TLS | 60.4, 60.4, 57.5 | 59.4, 58.5, 53.7 | |
+| `sendfile` from a memfd, with frames of up to 1 MiB | Shaped | 75.1, 78.0, 67.1 | 80.9, 80.9, 77.4 | No; commit 717ee63 |
+| `vmsplice` and `splice` from huge pages, with the same frames | Shaped | 83.8, 76.4, 86.6 | 82.3, 76.8, 81.8 | No; commit 5814db9 |
+| Prefetch the next three connections, with their TLS state | Shaped | 73.1, 69.3 | 72.7, 70.5 | No; like commit c465348 |
+| | TLS | 55.2, 51.3, 48.1, 56.9 | 52.7, 49.6, 49.0, 55.8 | |
+
+**HPACK was 7% of the shaped profile**, mostly cache misses on each connection's table. A block that holds only table
+indexes and a literal path cannot change that table, so if the rest of it equals the previous block, so does its meaning.
+Any other block goes to `x/net/http2/hpack`, and a fuzz test compares the two routes. A client that indexes its paths, as
+Go's does, or sends changing CMCD header fields, gains nothing.
+
+**Zero-copy removed a quarter of the profile and added as much.** Allocating, zeroing, filling and freeing socket pages
+was 20 to 25%. But a part is 22 pages of 4 KiB, each of which needs a lookup, a pipe slot and reference counts, and the frame
+header needs a system call of its own. The viewers saved 0 to 6%. It would also serve only cleartext clients that accept
+large frames. `MSG_ZEROCOPY` was not tried, because the kernel copies on loopback, and `io_uring` neither: the entry into
+the kernel and the descriptor lookup are about 2% of the profile.
+
+After this pass, the edge used 54.0 and 55.8 µs over TLS where the roofline, beside it, used 42.5 and 45.0: **79 and 81% by
+CPU time**. A shaped profile with 10 channels has 62% in system calls, 9% in receiving the channels, and 5% in rendering
+and compressing their playlists.
+
 ## Mistakes
 
 - Socket options were set on the listener, for accepted sockets to inherit. A test of `RST_STREAM` received 2 MB after
@@ -93,9 +123,9 @@ joining of frames, is worth about 0.7 µs (estimated), which is below the noise.
 
 - HTTP/2 with TLS misses the goal in most rounds, and HTTP/1.1 meets it: see `edge-benchmark.md`.
 - Go's AES-GCM seals 2.9 GB/s here and does not use VAES. It is a quarter of the cost, for the roofline loop too.
-- Waking a request allocates nothing, but receiving one does: 6 allocations and 260 bytes per viewer-part, all inside
-  `x/net/http2` (frames, decoded paths) and `crypto/tls`. Removing them needs our own parsers.
+- Waking a request allocates nothing, but receiving one does, inside `x/net/http2` (frames) and `crypto/tls`. Before paths
+  were cached, that was 6 allocations and 260 bytes per viewer-part.
 - Each channel costs about 5 ms of CPU per second, for receiving five rungs and rendering their playlists: 1,500 viewers
   took 48 µs per viewer-part on one channel, and 68 to 69 µs on 30 channels with churn. So many channels stay within 1.5
   times the cost of one only from about 42 viewers per channel. Subscribing to single rungs would lower that.
-- Zero-copy sends and a real network card were not measured.
+- A real network card was not measured.

@@ -42,7 +42,7 @@ The delivery delay fell with the machine's load, so it shows only that nothing m
 `vaselka check` found no violation of P1 to P4, in 1.6 million checks on the permanent channels and 448,000 on the short
 ones. No frame was lost, and no recorded blocking request was late, although the machine was overloaded. Copies in the
 stores' files were looked up for the short channels only. The viewers had 31 failures in 9.3 million requests, all 404s,
-whose cause was not examined.
+which a [later run](edge-deadlines.md#unexplained-answers) attributes to requests for expired parts.
 
 A minute after the load ended, no origin, relay or edge held a channel or a viewer, and the origins' directories were
 empty.

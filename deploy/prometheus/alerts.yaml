@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so it is not registered and gets no new work."
 
+      - alert: VaselkaEdgeAnswersLate
+        expr: increase(vaselka_http_late_answers_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has answered blocking requests after 600 ms. Check its stalls and its machine's CPU."
+
       - alert: VaselkaEdgeCapacityLow
         expr: max(vaselka_cluster_viewers) / max(vaselka_cluster_viewer_capacity) > 2 / 3
         for: 5m
