@@ -54,7 +54,7 @@ type Loop struct {
 	lastPoll        time.Time
 	earliestArrival time.Time
 	latestArrival   time.Time
-	eventTime time.Time
+	eventTime       time.Time
 	lastHandshake   time.Time
 	spareDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
