@@ -76,6 +76,7 @@ type Loop struct {
 
 // New returns a loop that does nothing until Run is called.
 func New() (*Loop, error) {
+	reserveDescriptors()
 	poller, err := newPoller()
 	if err != nil {
 		return nil, fmt.Errorf("create poller: %w", err)

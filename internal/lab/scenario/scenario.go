@@ -62,7 +62,7 @@ type Scenario struct {
 	Links     []SharedLink `yaml:"links"`
 	// VerifiedShare is the share of the repeated copies of a part whose every byte is checked. Below 1, cleartext HTTP/2
 	// viewers accept frames of 1 MiB, check only the size and the first bytes of the other copies, and leave the rest
-	// to the kernel to drop. That saves about a fifth of the load generator's CPU time, but can miss a rare corruption
+	// to the kernel to drop. That saves about 13% of the load generator's CPU time, but can miss a rare corruption
 	// and gives the edge fewer frames to write than a browser does. Lower it only when the load generator limits a run
 	// (journal/load-generator.md). Probes and recorded viewers always check every byte.
 	VerifiedShare float64 `yaml:"verified_share"`
