@@ -4,7 +4,8 @@
 
 A simulated viewer costs as much as the edge that serves it, and both share a machine in the large runs. 3,000,000 viewers
 on 2,000 cores leave about 95 µs per viewer-part for the two together. The goal was 15,000 shaped viewers on 4 cores.
-**It was missed: 4 workers hold 8,000 at full quality, and saturate near 10,000.**
+It was missed: the first design held 8,000 on 4 workers, and cost 103 µs per part on the large runs' machines. The second
+goal was to halve that. **It now costs 75 µs there, and 54 µs at twice the density with sampled verification.**
 
 ## Design
 
@@ -16,7 +17,7 @@ on 2,000 cores leave about 95 µs per viewer-part for the two together. The goal
   One contiguous slice per shard would leave the first shards nothing to swipe to. Eight slices per shard, in alternating
   order, give at most 20 of 2,000 channels on each of 250 shards, and the sum is still Zipf.
 
-## Changes, one at a time
+## The first changes, one at a time
 
 Six binaries ran at once as shards of one run, 1,000 viewers and one core each, three times in different orders. The
 machine was heavily loaded and the loops were half idle, so the figures are high and only their order matters.
@@ -42,14 +43,82 @@ against last, the viewers cost 80–88 against 80–82 µs. The first was satura
 | Edge and viewers on one core keep the bytes in its cache | 89 + 59 µs at 1,000 viewers, against 79 + 50 at 2,000 on two cores (one run) |
 | Batching timers would remove most of the model's cost | It cut timer runs by three quarters, and CPU by under a tenth |
 
-What remains is about 36 µs per part and 0.6 µs per kB. Nearly half of a profile is the kernel, and the rest is flat: each
-viewer's state is cold after 200 ms. Discarding bodies with `MSG_TRUNC` would save the copy, and give up verification.
+That left about 36 µs per part and 0.6 µs per kB.
+
+## One visit per part
+
+A profile with the kernel had no hot function. A third of it was the model and the player, which take a few microseconds
+in `simulate`: a viewer ran five times per part, once for its socket and four times for timers, and missed the cache on
+most of its state each time. An eighth was going to sleep and waking.
+
+After a part has arrived, nothing can reach a viewer until the next one exists, and the playlist's dates say when that
+is. So the viewer runs ahead to that time, as in conservative parallel simulation, and writes its held requests in the
+same visit. It stops at any request that the edge could answer sooner, and writes that one on time.
+
+Each pair below ran at once on two shared cores, with 1,300 viewers and one worker each, on 20 channels of one edge. The
+host was oversubscribed, so the figures are high, and only those within a pair compare. Parts averaged 75 kB.
+
+| Commit | Change | µs per viewer-part, without → with | Gain |
+|---|---|---|---|
+| `28c24c5` | Run ahead: 3.4–3.8 timer runs per part become 0.6–1.1 | 117 → 100, 126 → 118, 125 → 112 | 7–14%, with up to 18% more bytes |
+| `34d56b8` | Wake for timers only every 2 ms | 89 → 88, 98 → 95, 89 → 89 | 1–3% |
+| `90c5e5e` | Block in `epoll_pwait` without telling the Go scheduler | 106 → 91, 117 → 100, 103 → 88 | 14–15% |
+| `e0e6f21` | Prefetch the viewer's state | 99 → 92, 97 → 93, 89 → 84 | 4–7% |
+| `d162921` | Share playlist buffers | 92 → 91 (one pair) | 1% |
+| | All of these | 121 → 83, 127 → 90; with the old one saturated, 124 → 103 and 106 → 88 | 29–32% |
+| `17e68bf` | `verified_share: 0.02`, on top | 84 → 73, 91 → 78, 91 → 79 | 13–14% |
+
+Running ahead does not flatter the player: in the first pair, deal reach was 94.47% for both, at 2,702 and 2,718 kbit/s.
+
+The largest gain was unexpected. Whenever a system call blocks for 10 ms, the runtime's monitor thread takes its
+processor, and then polls every 20 µs again. The nearly idle loops of the probes and the recorded viewers kept it doing so:
+7,000 context switches a second against 1,800, each with a timer that the hypervisor must program.
+
+Discarding needs frames as large as a part, because a frame header cannot be skipped. It takes three reads in place of
+one. The first version left the later reads to the loop's queue, so many viewers began a part before its first copy was
+complete, and each buffered it: only 64% of parts were discarded, and it gained 4%.
+
+| Also tried | Result |
+|---|---|
+| Touch the heap before the start, and keep it with a ballast (`0c15a55`) | No gain; the heap outgrew its huge pages, and page faults rose from 11 to 1,000 a second |
+| Do not wake for a model that awaits only acknowledgements | 10% fewer timer runs, and under 1% of CPU |
+| A fixed receive buffer of 1 MiB, and Reno on the client | 2–3%; the loss probes that follow a late read were as frequent |
+
+What remains, with discarding: 26% is the request's write, which on loopback includes the edge's receive path; 17% the
+reads and their acknowledgement; 9% prefetching; about 20% the model and the player. A part takes 4.6 packets.
+
+## Overload
+
+At 7,400 viewers per machine, with the edges at a higher priority, one generator fell behind and never recovered: it opened
+423,000 connections and ran out of descriptors. Timers had priority over reads, so players saw silence while their parts
+lay in the sockets. They raced new connections, and the handshakes prolonged the backlog.
+
+Now input enters the model at the poll that reported it, a viewer reads before its timer once the backlog is 200 ms, and
+racing attempts wait while timers are 50 ms late. One loop with 3,200 viewers, in two pairs of runs:
+
+| | Deal reach | kbit/s | Connections | p99 timer delay |
+|---|---|---|---|---|
+| Before | 85.9% | 854 | 16,100 | 33 ms |
+| Always read before a timer | 93.5%, 93.4% | 1,912, 1,685 | 4,600, 4,900 | 220, 268 ms |
+| **Only with a backlog** | 93.2% | 1,748 | 5,500 | 236 ms |
+
+The timer delay now shows the overload that it used to hide. Always reading first was also 4% cheaper, but in ordinary
+bursts it raised the p99 timer delay from 13–20 ms to 23–24 ms, which is invalid.
+
+We did not hide the lateness of a viewer's own requests by back-dating their responses: a part could then arrive before it
+existed.
+
+Linux waits for an RCU grace period whenever it doubles a threaded process's descriptor table: 28 to 40 ms here, for every
+thread that opens a socket. A zone loss takes 3,700 viewers towards the step at 4,096, and in one rehearsal the p99 timer
+delay of three shards rose from 5–8 ms to over 20 ms at that moment. Event loops now grow the table at their start. We have not
+shown that this was the whole cause.
 
 ## Measuring the generator itself
 
 - With 256 reads between timer runs, p99 timer delay was 22–44 ms at 8,000 viewers, which is invalid. With 32 it was 6–16 ms
   in later, less crowded runs. That hides a backlog in the sockets, so the report gained `socket_delay`: at 10,000 viewers
   its p99 is 330 ms while the timers are 13 ms late and the probes see 122 ms.
-- The checker would charge that backlog to the edge, so probes and recorded viewers have their own loops.
+- The checker would charge that backlog to the edge, so probes and recorded viewers have their own loops. They also take
+  the kernel's arrival time (`SO_TIMESTAMPNS`), which does not depend on when their loop ran.
 - P5 on the recorded sample gave a false violation (2 viewers, median stall ratio 36%). It is judged on all viewers.
 - Viewers bound to one router never started after it was killed. Playback URLs now rotate like DNS addresses.
