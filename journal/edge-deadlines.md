@@ -85,6 +85,8 @@ killed (309 ms at worst). The shortest rose from 260 to 300 ms, because at 260 m
 503. A shorter hold for an unconfirmed channel was not built: that is the state of every new subscription, and its 503
 sends the viewer to yet another edge.
 
+With all of these changes, three more runs of the reproduction had no answer above 450 ms, and no stall above 150 ms.
+
 ## Unexplained answers
 
 - **`503 not-ready` in loaded benchmarks** fits the first cause, and the loop's long iterations also counted as stalls,
