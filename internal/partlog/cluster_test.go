@@ -52,23 +52,33 @@ func startLargeCluster(t *testing.T, originCount, channelsPerOrigin int) *largeC
 		t: t, nodes: map[string]*testNode{}, origins: buildOrigins(originCount), events: map[time.Duration][]func(){},
 		getDelay: func(string, *Message) time.Duration { return 0 }, states: map[string]State{}, revisions: map[string]int64{},
 	}
-	for index, origin := range c.origins {
-		n := &testNode{cluster: c, isWatching: map[string]bool{}}
-		n.Node = NewNode(Config{
-			Self: origin, Capacity: 1000, LocatorCount: DefaultLocatorCount, Environment: n, Observer: n,
-			Random: rand.New(rand.NewPCG(uint64(index), 0)),
-		})
-		c.nodes[origin.Name] = n
-	}
-	for _, origin := range c.origins {
-		c.nodes[origin.Name].SetOrigins(c.origins)
-	}
+	c.startStoppedNodes()
 	c.runFor(time.Second)
 	for index := range originCount * channelsPerOrigin {
 		c.getNode(index%originCount).Acquire(buildRequest(index), func(_ *Writer, err error) { require.NoError(t, err) })
 	}
 	c.runFor(2 * time.Second)
 	return c
+}
+
+// startStoppedNodes starts a new process for each origin that is not running.
+func (c *largeCluster) startStoppedNodes() {
+	c.origins = slices.Clone(c.origins)
+	for index := range c.origins {
+		if n := c.getNode(index); n != nil && !n.isDown {
+			continue
+		}
+		origin, n := &c.origins[index], &testNode{cluster: c, isWatching: map[string]bool{}}
+		origin.BootID += uint64(c.now)
+		n.Node = NewNode(Config{
+			Self: *origin, Capacity: 1000, LocatorCount: DefaultLocatorCount, Environment: n, Observer: n,
+			Random: rand.New(rand.NewPCG(uint64(index), 0)),
+		})
+		c.nodes[origin.Name] = n
+	}
+	for index := range c.origins {
+		c.getNode(index).SetOrigins(c.origins)
+	}
 }
 
 func buildRequest(channelIndex int) AcquireRequest {

@@ -26,6 +26,8 @@ const (
 	maxRemovalInterval = 400 * time.Millisecond
 	// massFailureDelay leaves etcd and the network to the channels without a writer after many peers have failed.
 	massFailureDelay = 4 * time.Second
+	// zoneReturnDelay lets a lost zone's etcd members rejoin, and its other nodes start, before it receives stores.
+	zoneReturnDelay = 10 * time.Second
 	// A change stops its channel for one write to etcd, so a slow write delays those that are not urgent.
 	slowSwapThreshold = 100 * time.Millisecond
 	slowSwapDelay     = 2 * time.Second

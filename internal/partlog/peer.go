@@ -62,6 +62,9 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 		if p == nil || p.BootID != origin.BootID {
 			p = new(peer)
 			n.peersByName[origin.Name] = p
+			if n.isZoneMissing() {
+				n.delayChanges(zoneReturnDelay)
+			}
 		}
 		p.Node, p.isRegistered = origin, true
 		ranked = append(ranked, p)

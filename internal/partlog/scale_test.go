@@ -101,22 +101,35 @@ func TestEncoderStaysWhileEtcdIsSlowAndLeavesWhenItIsDown(t *testing.T) {
 	require.NotErrorIs(t, err, ErrPending)
 }
 
+func (c *largeCluster) requireLiveStoreCount(expected int) {
+	for name, state := range c.states {
+		require.Len(c.t, state.Members, expected, name)
+		for _, member := range state.Members {
+			require.False(c.t, c.nodes[member.Name].isDown, name)
+		}
+	}
+}
+
 func TestLostZoneIsRemovedAtOnceAndReplacedLater(t *testing.T) {
 	t.Parallel()
 	c := startLargeCluster(t, 18, 4)
-	requireLiveStoreCount := func(expected int) {
-		for name, state := range c.states {
-			require.Len(t, state.Members, expected, name)
-			for _, member := range state.Members {
-				require.False(t, c.nodes[member.Name].isDown, name)
-			}
-		}
-	}
 	c.stopZone("zone-0")
 	c.runFor(massFailureDelay + 5*time.Second)
-	requireLiveStoreCount(copyCount)
+	c.requireLiveStoreCount(copyCount)
 	c.runFor(zoneReturnTimeout)
-	requireLiveStoreCount(storeCount)
+	c.requireLiveStoreCount(storeCount)
+}
+
+func TestReturningZoneReceivesStoresAfterADelay(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 18, 4)
+	c.stopZone("zone-0")
+	c.runFor(massFailureDelay + 5*time.Second)
+	c.startStoppedNodes()
+	c.runFor(zoneReturnDelay - time.Second)
+	c.requireLiveStoreCount(copyCount)
+	c.runFor(6 * time.Second)
+	c.requireLiveStoreCount(storeCount)
 }
 
 func TestWriterKeepsItsEncoderWhileItReplacesItsStores(t *testing.T) {
