@@ -12,10 +12,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 
 	"vaselka/internal/launcher"
 	"vaselka/internal/pki"
@@ -69,9 +68,8 @@ func TestExternalEtcd(t *testing.T) {
 	for _, control := range cluster.ListNodes(topology.RoleControl) {
 		assert.NoDirExists(t, filepath.Join(control.DataDirectory, "etcd"))
 	}
-	client := v3client.New(etcd.Server)
-	defer client.Close()
-	stored, err := client.Get(t.Context(), "", clientv3.WithFromKey(), clientv3.WithKeysOnly())
+	allKeys := &etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, KeysOnly: true}
+	stored, err := etcd.Server.Range(t.Context(), allKeys)
 	require.NoError(t, err)
 	require.NotEmpty(t, stored.Kvs)
 	for _, entry := range stored.Kvs {
