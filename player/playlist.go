@@ -3,7 +3,6 @@ package player
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -118,13 +117,12 @@ func (p *Playlist) measureSegments(parsed *hls.MediaPlaylist) {
 
 func (p *Playlist) getLastPart() *Part { return &p.Parts[len(p.Parts)-1] }
 
-// findPart returns the first listed part at or after position, or nil.
+// findPart returns the first listed part at or after position, which must not follow the last one. It searches
+// backwards, because steady playback needs only the newest part.
 func (p *Playlist) findPart(position Position) *Part {
-	index, _ := slices.BinarySearchFunc(p.Parts, position, func(part Part, position Position) int {
-		return part.Position.Compare(position)
-	})
-	if index == len(p.Parts) {
-		return nil
+	index := len(p.Parts) - 1
+	for index > 0 && !p.Parts[index-1].Position.IsBefore(position) {
+		index--
 	}
 	return &p.Parts[index]
 }
