@@ -63,6 +63,8 @@ func TestDeadlineAbandonsOnlyWhenARefetchIsSooner(t *testing.T) {
 	}
 	assert.Equal(t, 0, selector.ReviseRung(newLateState(1, 30e3)))
 	assert.Equal(t, 4, selector.ReviseRung(newLateState(4, 100e3)), "the last part has almost arrived")
+	selector.AbandonLag = 1
+	assert.Equal(t, 4, selector.ReviseRung(newLateState(1, 30e3)), "the lag is under AbandonLag")
 }
 
 func TestDeadlineBeginsOnlyASegmentThatCanFinish(t *testing.T) {
@@ -99,6 +101,22 @@ func TestCongestionLimitsConvergeOnTwoAdjacentRungs(t *testing.T) {
 	}
 	assert.Equal(t, []int{2, 3}, []int{slices.Min(rungs), slices.Max(rungs)})
 	assert.InEpsilon(t, fairShare, load, 0.1)
+}
+
+func TestOnlyCongestionPullsTheLimitTowardsTheRungInUse(t *testing.T) {
+	for lag, expectedLimit := range map[float64]int{0: 3, 0.3: 1} {
+		limit := CongestionLimit{CongestionSettings: CongestionSettings{
+			StandingSpan: 0.1, MeanSpan: 0.1, StartLevel: 3, SlackWeight: 1, Pull: 0.2,
+		}}
+		state := newState(1, 0)
+		limit.start(state.Now, 0.5)
+		for range 20 {
+			state.Now++
+			limit.addLag(lag)
+			limit.update(state)
+		}
+		assert.Equal(t, expectedLimit, limit.update(state), "lag %v", lag)
+	}
 }
 
 func TestRungSetFindsTheNearestOtherRung(t *testing.T) {

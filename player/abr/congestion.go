@@ -4,7 +4,7 @@ import "math"
 
 const (
 	// maxSampleLag keeps an outage from outweighing the other samples of its segment.
-	maxSampleLag = 1.5
+	maxSampleLag = 0.4
 	// maxStepTime keeps the time without decisions, in an outage, from moving the level.
 	maxStepTime = 1.5
 	// A probe has failed if congestion returns after at least minProbeTime without it.
@@ -12,6 +12,8 @@ const (
 	// The memory of failed probes and of congestion fades with these time constants.
 	failureMemory    = 60.0
 	congestionMemory = 15.0
+	// persistenceTime is the time constant of the recent congestion.
+	persistenceTime = 3.5
 )
 
 // CongestionSettings tunes a CongestionLimit. Levels are in rungs, and their rates in rungs per second.
@@ -30,8 +32,14 @@ type CongestionSettings struct {
 	// Full congestion lowers it by Fall at the top rung, and 2^FallExponent times less for each rung below. This
 	// makes the levels of different players converge.
 	Fall, FallExponent float64
+	// Recent congestion multiplies the fall by up to 1 + Persistence. A shared link stays congested until the crowd
+	// has yielded, whereas a dip of the player's own link usually ends by itself.
+	Persistence float64
 	// SlackWeight scales the fall while another rule keeps the player below the limit, as on a slow link of its own.
 	SlackWeight float64
+	// Pull is the rate, per second, at which congestion moves the level towards a lower rung in use. A level above the
+	// rungs of a crowd controls nothing.
+	Pull float64
 	// Headroom is how far the level may exceed the top rung, so that an isolated delay causes no switch.
 	Headroom   float64
 	Hysteresis float64
@@ -51,8 +59,8 @@ type CongestionLimit struct {
 	hasCongested  bool
 	updateTime    float64
 	congestedTime float64
-	// meanCongestion and failureCount are decaying sums.
-	meanCongestion, failureCount float64
+	// meanCongestion, recentCongestion and failureCount are decaying sums.
+	meanCongestion, recentCongestion, failureCount float64
 
 	minLag, previousMinLag, lagSum float64
 	sampleCount                    int
@@ -101,9 +109,10 @@ func (c *CongestionLimit) update(state *State) int {
 		c.hasCongested, c.congestedTime = true, state.Now
 	}
 
-	fall := c.Fall * math.Exp2(c.FallExponent*(c.level-float64(topRung)))
+	fall := c.Fall * math.Exp2(c.FallExponent*(c.level-float64(topRung))) * (1 + c.Persistence*c.recentCongestion)
+	c.recentCongestion += (congestion - c.recentCongestion) * elapsed / persistenceTime
 	if !isLimiting {
-		fall *= c.SlackWeight
+		fall = c.SlackWeight * (fall + c.Pull*c.recentCongestion*max(0, c.level-float64(state.Rung)))
 	}
 	c.level += elapsed * ((1-congestion)*c.getRise(state) - congestion*fall)
 	c.level = min(max(c.level, 0), float64(topRung)+c.Headroom)

@@ -33,6 +33,9 @@ type Deadline struct {
 	// MaxLimitedLag replaces MaxLag while Limit determines the rung. The lag is then a shared queue's, and if all
 	// players reacted to it at once they would also return at once.
 	MaxLimitedLag float64
+	// A part that lags by less than AbandonLag is not abandoned. Most such delays are one retransmission or a short
+	// dip, after which the part arrives sooner than a refetch would.
+	AbandonLag float64
 	// AbandonMargin is the predicted time to spare below which a segment is refetched on the lowest rung.
 	AbandonMargin float64
 	// SkipMargin is the predicted time to spare below which a segment is not begun.
@@ -93,6 +96,9 @@ func (d *Deadline) ShouldSkip(state *State) bool {
 
 // ReviseRung implements Selector.
 func (d *Deadline) ReviseRung(state *State) int {
+	if state.Lag < d.AbandonLag {
+		return state.Rung
+	}
 	throughput, startLag := state.Throughput, state.Lag+state.RoundTrip
 	if isRequested := state.Transfer.EndTime > 0; isRequested {
 		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > minMeasuredTime {

@@ -66,7 +66,8 @@ func TestBusyEdgeDoesNotLowerTheBitrate(t *testing.T) {
 	run := func(jitter scenario.Jitter) *Outcome {
 		description := scenario.NewDefault()
 		description.Jitter = jitter
-		simulation, err := NewReplay(description, trace.GenerateSets(1, 10, 2*time.Minute))
+		// With 10 traces per set, one viewer's slow recovery from an outage moves deal reach by half a point.
+		simulation, err := NewReplay(description, trace.GenerateSets(1, 50, 2*time.Minute))
 		require.NoError(t, err)
 		outcome, err := simulation.Run(t.Context(), Options{})
 		require.NoError(t, err)
