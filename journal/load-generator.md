@@ -14,8 +14,7 @@ goal was to halve that. **It now costs 75 µs there, and 54 µs at twice the den
 - **Verify once.** The first body under a name is compared with the encoder's frames, and later ones by CRC-32C straight
   from the read buffer. Playlists are cached by their whole body: a 32-bit key would collide several times in a large run.
 - **Channels per shard.** With every shard drawing from the whole Zipf distribution, every edge pulls nearly every channel.
-  One contiguous slice per shard would leave the first shards nothing to swipe to. Eight slices per shard, in alternating
-  order, give at most 20 of 2,000 channels on each of 250 shards, and the sum is still Zipf.
+  Each shard therefore watches a few channels, and the sum is still Zipf. `routing.md` compares the ways to divide them.
 
 ## The first changes, one at a time
 
@@ -110,7 +109,8 @@ existed.
 
 Linux waits for an RCU grace period whenever it doubles a threaded process's descriptor table: 28 to 40 ms here, for every
 thread that opens a socket. A zone loss takes 3,700 viewers towards the step at 4,096, and in one rehearsal the p99 timer
-delay of three shards rose from 5–8 ms to over 20 ms at that moment. Event loops now grow the table at their start. We have not
+delay of three shards rose from 5–8 ms to over 20 ms at that moment. Event loops now grow the table at their start. When one of two local
+edges with 2,000 viewers was killed, the longest timer delay was 48 ms before and 31 ms after (one run each). We have not
 shown that this was the whole cause.
 
 ## Measuring the generator itself
