@@ -15,7 +15,7 @@ const (
 
 // HandleTimer lets time pass. The driver first reports the progress of responses that are partly received.
 func (p *Player) HandleTimer(now time.Duration) {
-	p.act(p.advance(now))
+	p.finishEvent(p.advance(now))
 }
 
 // HandleConnected reports that a connection's handshakes have finished.
@@ -33,7 +33,7 @@ func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {
 			p.activate(now, slot)
 		}
 	}
-	p.act(now)
+	p.finishEvent(now)
 }
 
 // HandleDisconnected reports that a connection failed or was closed by the server, which ends its requests.
@@ -54,7 +54,7 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 		p.releaseConnection(slot)
 		p.scheduleRetry(now)
 	}
-	p.act(now)
+	p.finishEvent(now)
 }
 
 // HandleHeaders reports a response's status, when its first bytes arrive. A status other than 200 ends the request.
@@ -82,7 +82,7 @@ func (p *Player) handleRefusal(now time.Duration, request RequestID, status int)
 	} else if index := p.findEntry(request); index >= 0 {
 		p.handleMediaRefusal(now, index, status)
 	}
-	p.act(now)
+	p.finishEvent(now)
 }
 
 func (p *Player) handlePlaylistRefusal(now time.Duration, slot *connection, status int) {
@@ -143,7 +143,7 @@ func (p *Player) HandleChunk(now time.Duration, request RequestID, byteCount int
 		p.completeEntry(now, &p.queue[index], byteCount)
 		p.continueSegment(now, index)
 	}
-	p.act(now)
+	p.finishEvent(now)
 }
 
 // HandleComplete reports that a media response has ended after byteCount body bytes.
@@ -156,7 +156,7 @@ func (p *Player) HandleComplete(now time.Duration, request RequestID, byteCount 
 	default:
 		p.completeEntry(now, &p.queue[index], byteCount)
 	}
-	p.act(now)
+	p.finishEvent(now)
 }
 
 // HandleMultivariant completes a RequestMultivariant.
@@ -165,7 +165,7 @@ func (p *Player) HandleMultivariant(now time.Duration, request RequestID, multiv
 	if _, slot := p.takeReload(request); slot != nil {
 		p.adoptMultivariant(now, slot, multivariant)
 	}
-	p.act(now)
+	p.finishEvent(now)
 }
 
 // HandleSendTime reports the result of ParseSendTime for a RequestPlaylist, before HandlePlaylist. Without it, the
@@ -183,5 +183,5 @@ func (p *Player) HandlePlaylist(now time.Duration, request RequestID, playlist *
 		p.recordReceipt(now, slot)
 		p.adoptPlaylist(now, slot, answered, playlist)
 	}
-	p.act(now)
+	p.finishEvent(now)
 }

@@ -96,7 +96,7 @@ func New(config Config, driver Driver) (*Player, error) {
 // Start joins the channel.
 func (p *Player) Start(now time.Duration) {
 	p.now, p.failover.nextAttemptTime = now, now
-	p.act(now)
+	p.finishEvent(now)
 }
 
 // Stop reports the last interval and closes every connection.
@@ -135,8 +135,8 @@ func (p *Player) advance(now time.Duration) time.Duration {
 	return p.now
 }
 
-// act ends every event: it takes the actions that the new state calls for, and computes the wake time.
-func (p *Player) act(now time.Duration) {
+// finishEvent ends every event handler: it takes the actions that the new state calls for, and computes the wake time.
+func (p *Player) finishEvent(now time.Duration) {
 	if p.state == StateEnded {
 		return
 	}

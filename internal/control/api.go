@@ -75,8 +75,8 @@ func newRoute[Request, Response any](pattern string, statusCode int, handle func
 }
 
 // newActionRoute returns an operation that has neither a request body nor a response body.
-func newActionRoute(pattern string, act func(*http.Request) error) route {
-	return newRoute(pattern, http.StatusNoContent, func(request *http.Request, _ noBody) (noBody, error) { return noBody{}, act(request) })
+func newActionRoute(pattern string, handle func(*http.Request) error) route {
+	return newRoute(pattern, http.StatusNoContent, func(request *http.Request, _ noBody) (noBody, error) { return noBody{}, handle(request) })
 }
 
 func (a *API) listRoutes() []route {

@@ -89,7 +89,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel) {
 		}
 		if isDue {
 			state.lastBarrierAt = now
-			state.noteWindowEnd(now)
+			state.recordWindowEnd(now)
 		}
 		if hasNewWaiters {
 			if isForwardingDue {
@@ -134,7 +134,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 func (t *tree) applyResult(state *channel, passed checkpoint) {
 	// Records that are late from the writer itself would be later still through a relay, at a cost to the writer.
 	if !state.route.isBroadcasting || !state.needsMedia() || state.route.hasParentWithRole(topology.RoleOrigin) {
-		state.route.noteHealth(passed)
+		state.route.recordHealth(passed)
 	}
 	switch {
 	case !state.route.isBroadcasting:
@@ -162,13 +162,13 @@ func (t *tree) discardWindow(state *channel) {
 	state.window, state.checkpoints, state.windowEnd = nil, nil, media.Position{}
 }
 
-func (c *channel) noteWindowEnd(barrierStart time.Duration) {
+func (c *channel) recordWindowEnd(barrierStart time.Duration) {
 	if last := c.window.GetLast(); last != nil && last.Position != c.windowEnd {
 		c.windowEnd, c.windowEndAt = last.Position, barrierStart
 	}
 }
 
-func (r *route) noteHealth(satisfied checkpoint) {
+func (r *route) recordHealth(satisfied checkpoint) {
 	if satisfied.isFromParent {
 		r.healthyAt = max(r.healthyAt, satisfied.start)
 	}
@@ -197,7 +197,7 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 		if !c.window.hasReached(passed.position) {
 			return false
 		}
-		c.route.noteHealth(passed)
+		c.route.recordHealth(passed)
 		if passed.start > c.confirmedAt {
 			c.confirmedAt, c.isAbsent, isAdvanced = passed.start, false, true
 		}

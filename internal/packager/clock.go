@@ -47,7 +47,7 @@ func (c *captureClock) observeFrame(frame *media.Frame, arrivalTime time.Time) {
 	switch {
 	case c.windowStart.IsZero():
 		c.windowStart = arrivalTime
-		c.forgetHistory()
+		c.resetHistory()
 	case arrivalTime.Sub(c.windowStart) >= delayWindow:
 		c.windowStart, c.previousDelay, c.currentDelay = arrivalTime, c.currentDelay, c.latestDelay
 	default:
@@ -55,8 +55,8 @@ func (c *captureClock) observeFrame(frame *media.Frame, arrivalTime time.Time) {
 	}
 }
 
-// forgetHistory keeps only the latest frame's delay. It follows a pause or a backward jump of the encoder's clock.
-func (c *captureClock) forgetHistory() {
+// resetHistory keeps only the latest frame's delay. It follows a pause or a backward jump of the encoder's clock.
+func (c *captureClock) resetHistory() {
 	c.currentDelay, c.previousDelay = c.latestDelay, c.latestDelay
 }
 

@@ -68,8 +68,8 @@ func (p *Packager) startEmptySegment(kind media.Kind) media.Header {
 	return header
 }
 
-// noteArrival records the arrival of a video frame.
-func (s *session) noteArrival(now time.Time) {
+// recordArrival records the arrival of a video frame.
+func (s *session) recordArrival(now time.Time) {
 	if !s.isAnchored() && (s.resumptionTime.IsZero() || now.Sub(s.lastArrivalTime) >= gapDuration) {
 		s.resumptionTime = now
 	}
@@ -91,7 +91,7 @@ func (s *session) findAnchor(now time.Time) {
 		if now.Sub(s.resumptionTime) < catchUpTimeout {
 			return
 		}
-		s.clock.forgetHistory()
+		s.clock.resetHistory()
 	}
 	s.hasStarted, s.isAtAnchor = true, true
 	s.cutTime, s.audioStartTime = keyframe.DecodeTime, keyframe.DecodeTime

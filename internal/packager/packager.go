@@ -132,7 +132,7 @@ func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration,
 		return nil
 	}
 	s.clock.observeFrame(frame, now.Add(-age))
-	s.noteArrival(now)
+	s.recordArrival(now)
 	s.markStalledRungs()
 	if !s.isAnchored() {
 		s.findAnchor(now)

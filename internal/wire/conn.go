@@ -182,13 +182,6 @@ func (c *Conn) TakeLongestSilence() time.Duration {
 	return silence
 }
 
-// QueuedBytes returns the number of bytes that are sent but not yet written to the socket.
-func (c *Conn) QueuedBytes() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.queuedBytes
-}
-
 // Done is closed when the connection closes.
 func (c *Conn) Done() <-chan struct{} { return c.done }
 

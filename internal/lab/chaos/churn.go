@@ -97,10 +97,10 @@ func (b *shortBroadcast) run(ctx context.Context) error {
 	encoding, stopEncoder := context.WithCancel(ctx)
 	defer stopEncoder()
 	committed, exited := make(chan struct{}), make(chan error, 1)
-	noteCommit := sync.OnceFunc(func() { close(committed) })
+	signalCommit := sync.OnceFunc(func() { close(committed) })
 	host := encoder.NewHost(encoder.HostConfig{
 		Channel: b.name, StreamKey: key.StreamKey, Addresses: b.Cluster.ListIngestAddresses(), Recorder: b.Recorder,
-		OnAcknowledgement: func(ingest.Acknowledgement) { noteCommit() },
+		OnAcknowledgement: func(ingest.Acknowledgement) { signalCommit() },
 	})
 	clients.Go(func() { exited <- host.Run(encoding) })
 	select {

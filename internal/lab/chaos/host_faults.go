@@ -14,7 +14,7 @@ import (
 func (j *injection) stallUplink(ctx context.Context) error {
 	j.begin(ctx)
 	j.host.SetUplinkStalled(true)
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	j.host.SetUplinkStalled(false)
 	return nil
 }
@@ -31,7 +31,7 @@ func (j *injection) restartEncoder(ctx context.Context) error {
 	config.FrameRate, config.ClockOffset, config.DriftPPM = j.fault.FrameRate, j.fault.ClockOffset, j.fault.DriftPPM
 	j.begin(ctx)
 	j.host.SetUplinkStalled(true)
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	j.host.RestartSession(config)
 	return nil
 }
@@ -61,7 +61,7 @@ func (j *injection) stopRung(ctx context.Context) error {
 	rungIndex := j.random.IntN(encoder.RungCount)
 	j.begin(ctx)
 	j.host.SetRungStopped(rungIndex, true)
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	j.host.SetRungStopped(rungIndex, false)
 	return nil
 }
@@ -82,7 +82,7 @@ func (j *injection) recreateChannel(ctx context.Context) error {
 	if err := j.Cluster.Admin.DeleteChannel(ctx, j.channel); err != nil && !j.isOverlapping {
 		return fmt.Errorf("delete channel %s: %w", j.channel, err)
 	}
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	key, err := j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
 	for err != nil && j.isOverlapping && ctx.Err() == nil { // etcd may be without a quorum.
 		wait.Sleep(ctx, pollInterval)

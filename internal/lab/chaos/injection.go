@@ -86,7 +86,7 @@ func (j *injection) begin(ctx context.Context) {
 		ID: j.id, Label: describeFault(j.fault),
 		Detail:             strings.TrimSpace(fmt.Sprintf("%s at part %d of %s", strings.Join(names, ", "), j.partIndex, j.channel)),
 		UnreachableServers: j.listUnreachableServers(),
-		MayDestroyMedia:    j.noteDiskLoss(),
+		MayDestroyMedia:    j.recordDiskLoss(),
 	}
 	if j.fault.Action == scenario.ActionRecreateChannel {
 		event.DeletedChannel = j.channel
@@ -125,8 +125,8 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
 
-// hold keeps the fault in force for its duration.
-func (j *injection) hold(ctx context.Context) { wait.Sleep(ctx, j.fault.Duration) }
+// waitForDuration keeps the fault in force for its duration.
+func (j *injection) waitForDuration(ctx context.Context) { wait.Sleep(ctx, j.fault.Duration) }
 
 func describeFault(fault scenario.Fault) string {
 	words := []string{string(fault.Action)}

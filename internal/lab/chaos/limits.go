@@ -60,8 +60,8 @@ func (j *injection) listUnreachableServers() []string {
 	return servers
 }
 
-// noteDiskLoss reports whether the fault destroys a second disk within the time for which parts are kept.
-func (j *injection) noteDiskLoss() bool {
+// recordDiskLoss reports whether the fault destroys a second disk within the time for which parts are kept.
+func (j *injection) recordDiskLoss() bool {
 	const retention = 20 * time.Second
 	if j.fault.Disk == "" || j.fault.Disk == scenario.DiskIntact {
 		return false

@@ -85,7 +85,7 @@ func (j *injection) applyRules(ctx context.Context, hook string, rules ...string
 	if err := addTable(table, hook, rules...); err != nil {
 		return err
 	}
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	return namespace.RunCommand("", "nft", "delete", "table", "ip", table)
 }
 

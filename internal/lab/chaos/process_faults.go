@@ -43,7 +43,7 @@ func (j *injection) killNodes(ctx context.Context) error {
 	if err := j.damageDisks(); err != nil {
 		return err
 	}
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	if err := restartNodes(ctx, j.nodes); err != nil {
 		return err
 	}
@@ -96,7 +96,7 @@ func (j *injection) listRetrievals(ctx context.Context) []*minimalclient.Retriev
 func (j *injection) pauseNodes(ctx context.Context) error {
 	j.begin(ctx)
 	err := signalNodes(j.nodes, syscall.SIGSTOP)
-	j.hold(ctx)
+	j.waitForDuration(ctx)
 	return errors.Join(err, signalNodes(j.nodes, syscall.SIGCONT))
 }
 
@@ -111,7 +111,7 @@ func (j *injection) drainNodes(ctx context.Context) error {
 		if err := restartNodes(ctx, []*launcher.Node{node}); err != nil {
 			return err
 		}
-		j.hold(ctx)
+		j.waitForDuration(ctx)
 	}
 	return nil
 }

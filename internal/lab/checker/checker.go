@@ -121,7 +121,7 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	}
 	if c.now >= c.nextSweep {
 		c.nextSweep = c.now.Add(sweepInterval)
-		c.judgeLateAnswers(c.now.Add(-sweepInterval))
+		c.checkLateAnswers(c.now.Add(-sweepInterval))
 		c.explainAbsences(c.now.Add(-sweepInterval))
 		c.retireViewers(c.now.Add(-viewerLifetime))
 	}
@@ -217,7 +217,7 @@ func (c *checker) handleDisplay(source int, display *history.Display) {
 }
 
 func (c *checker) finish() *Report {
-	c.judgeLateAnswers(endOfTime)
+	c.checkLateAnswers(endOfTime)
 	c.explainAbsences(endOfTime)
 	c.retireViewers(endOfTime)
 	for _, name := range slices.Sorted(maps.Keys(c.channels)) {
@@ -227,7 +227,7 @@ func (c *checker) finish() *Report {
 		}
 		c.measureFinalOutage(channel)
 	}
-	c.judgeQuality()
+	c.checkQuality()
 	c.report.Faults = c.faults.summarize()
 	c.report.AuditedNodes = slices.Sorted(maps.Keys(c.audits))
 	c.report.listUncheckedClauses()

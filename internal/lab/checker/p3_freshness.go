@@ -67,8 +67,8 @@ func (c *checker) checkBlockingAnswer(e *exchange) {
 	}
 }
 
-// judgeLateAnswers judges the slow requests that ended before limit.
-func (c *checker) judgeLateAnswers(limit history.Time) {
+// checkLateAnswers judges the slow requests that ended before limit.
+func (c *checker) checkLateAnswers(limit history.Time) {
 	c.deadlines.lateAnswers = slices.DeleteFunc(c.deadlines.lateAnswers, func(e *exchange) bool {
 		if e.EndTime >= limit {
 			return false

@@ -106,8 +106,8 @@ func findWeightedMedian(durationByLatency map[time.Duration]time.Duration) time.
 	return unknownLatency
 }
 
-// judgeQuality reports the medians. It judges them only in a run without faults, which is what P5 covers.
-func (c *checker) judgeQuality() {
+// checkQuality reports the medians. It judges them only in a run without faults, which is what P5 covers.
+func (c *checker) checkQuality() {
 	viewerCount := len(c.quality.latencies)
 	if viewerCount == 0 {
 		return

@@ -66,7 +66,7 @@ func prepareStart(ctx context.Context, config Config, client *metadata.Client) (
 	defer server.Close()
 	peers := &http.Client{Timeout: time.Second, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true}}
 	for loggedAt := time.Now(); ; {
-		emptyCount, hasCluster := surveyMembers(ctx, config, peers)
+		emptyCount, hasCluster := countEmptyMembers(ctx, config, peers)
 		if !hasCluster && emptyCount > len(config.Members)/2 {
 			return config, nil
 		}
@@ -102,8 +102,8 @@ func serveEmptyMemberList(config Config, tlsConfig *tls.Config) (io.Closer, erro
 	return listener, nil
 }
 
-// surveyMembers counts the reachable members, this one included, that know of no cluster that has ever had a quorum.
-func surveyMembers(ctx context.Context, config Config, peers *http.Client) (emptyCount int, hasCluster bool) {
+// countEmptyMembers counts the reachable members, this one included, that know of no cluster that has ever had a quorum.
+func countEmptyMembers(ctx context.Context, config Config, peers *http.Client) (emptyCount int, hasCluster bool) {
 	for _, address := range config.Members {
 		switch hasRun, err := hasClusterRun(ctx, address, peers); {
 		case err != nil:
