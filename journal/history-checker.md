@@ -50,7 +50,7 @@ those runs, because the edges were starved as well. On otherwise idle machines, 
 ## Proof that it can fail
 
 Unit tests damage a correct history in 32 ways, and require exactly the expected rule. That shows only that the rules
-match their author's idea of a bug, so `e2e/injected_bugs_test.go` also edits the real server through a build overlay.
+find the bugs that they were written for, so `e2e/injected_bugs_test.go` also edits the real server through a build overlay.
 
 | Bug | Fault that exposes it | Reported as |
 |---|---|---|

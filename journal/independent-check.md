@@ -88,8 +88,8 @@ The last four runs follow all twelve fixes.
 
 **The first seven late answers came from the recorder.** An HTTP/1.1 request that needed a new socket had its send time
 taken before the TLS handshake. One such viewer's open sockets were answered in 9 ms during the same second. The send
-time is now the write, as the history defines it (`abcabda`); the authors of the load generator and of the checker both
-accepted that change.
+time is now the write, as the history defines it (`abcabda`); the models that had written the load generator and the checker
+both accepted that change.
 
 **The other three stand.** They were 503s from two different edges within 40 ms, at a load average of 150, which points
 to both being descheduled for longer than their 100 ms margin. The history cannot prove that, and the run was not
