@@ -1,9 +1,10 @@
 # etcd has no quorum while viewers join, a crowd arrives, and channels try to start and end.
-duration: 4m
+# Some origins neither store nor locate a given channel, and so do not know its writer.
+duration: 4m15s
 seed: 6150347
 protocol: http1
 channels: {count: 4}
-cluster: {origins: 4, relays: 2, edges: 3, routers: 2}
+cluster: {origins: 10, relays: 2, edges: 3, routers: 2}
 history: {viewers: 120}
 audiences:
   - {viewers: 100, ramp: 3s, mean_stay: 10s, mean_swipe_interval: 10s}
@@ -14,5 +15,6 @@ faults:
   - {action: pause, targets: [control, control], duration: 30s}
   - {action: partition, targets: [control, control, control], duration: 30s}
   - {action: kill, targets: [control, control, edge, relay], duration: 20s}
+  - {action: pause, targets: [control, control, relay, relay], duration: 10s}
   - {action: power_loss, targets: [control, control, control], duration: 3s, repeat: 2}
   - {action: kill, targets: [control], disk: empty, repeat: 3}
