@@ -21,9 +21,12 @@ func ParseSendTime(serverTiming string) time.Duration {
 }
 
 const (
-	// Server delay beyond maxServerDelay counts as congestion. The edge is then overloaded and not merely busy, and a
-	// lower bitrate relieves it.
-	maxServerDelay = 300 * time.Millisecond
+	// Server delay counts as congestion beyond maxServerDelay, or when its mean exceeds maxMeanServerDelay. The edge
+	// is then overloaded and not merely busy, and a lower bitrate relieves it.
+	maxServerDelay     = 300 * time.Millisecond
+	maxMeanServerDelay = 90 * time.Millisecond
+	// meanSampleCount is the number of playlists over which that mean decays.
+	meanSampleCount = 16
 	// peakDelayDecay is applied at each playlist, and halves the peak server delay in 14 s.
 	peakDelayDecay = 0.99
 	// A playlist that arrives within maxBackToBackTime of a media byte has waited behind that byte.
@@ -37,10 +40,11 @@ type sendClock struct {
 	// offset is the arrival time minus the send time of a playlist that meets no queue.
 	offset time.Duration
 	// serverDelay is that of the newest playlist, and peakServerDelay its decaying maximum.
-	serverDelay, peakServerDelay time.Duration
+	serverDelay, peakServerDelay, meanServerDelay time.Duration
 }
 
-// measureLinkLag returns the link's share of lag, for a playlist that arrived at now, idleTime after a media byte.
+// measureLinkLag returns the share of lag that is due to the link or to an overload, for a playlist that arrived at
+// now, idleTime after a media byte.
 func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idleTime time.Duration) time.Duration {
 	linkLag := lag
 	if answered.sendTime != 0 {
@@ -55,9 +59,10 @@ func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idle
 	previousDelay := c.serverDelay
 	c.serverDelay = lag - linkLag
 	c.peakServerDelay = max(c.serverDelay, time.Duration(peakDelayDecay*float64(c.peakServerDelay)))
+	c.meanServerDelay += (c.serverDelay - c.meanServerDelay) / meanSampleCount
 	if idleTime <= maxBackToBackTime && previousDelay > c.serverDelay {
 		// The previous part left the edge later, so it occupied the link for that much longer.
-		return max(0, linkLag-(previousDelay-c.serverDelay))
+		linkLag = max(0, linkLag-(previousDelay-c.serverDelay))
 	}
-	return linkLag
+	return linkLag + max(0, c.meanServerDelay-maxMeanServerDelay)
 }
