@@ -152,8 +152,9 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	var encoders sync.WaitGroup
 	defer encoders.Wait()
 	defer stopEncoders()
+	hostStartTime := time.Now()
 	for _, host := range r.hosts {
-		encoders.Go(func() { r.addFailure(host.Run(ctx)) })
+		encoders.Go(func() { r.addFailure(host.RunFrom(ctx, hostStartTime)) })
 	}
 	result, err = r.measure(ctx)
 	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {

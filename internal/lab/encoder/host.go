@@ -76,11 +76,16 @@ func NewHost(config HostConfig) *Host {
 
 // Run publishes until ctx ends, and then returns nil. It returns an error if the cluster refuses the channel or ends
 // its broadcast. It leaves the broadcast open, as a host who loses power would.
-func (h *Host) Run(ctx context.Context) error {
+func (h *Host) Run(ctx context.Context) error { return h.RunFrom(ctx, time.Now()) }
+
+// RunFrom is Run with StartDelay counted from startTime. Hosts with one startTime keep their relative phases, however
+// late their goroutines start.
+func (h *Host) RunFrom(ctx context.Context, startTime time.Time) error {
 	config := h.GetConfig()
-	wait.Sleep(ctx, config.StartDelay)
-	for ctx.Err() == nil {
-		err := h.runSession(ctx)
+	startTime = startTime.Add(config.StartDelay)
+	wait.SleepUntil(ctx, startTime)
+	for ; ctx.Err() == nil; startTime = time.Now() {
+		err := h.runSession(ctx, startTime)
 		if errors.Is(err, errRestarted) || ctx.Err() != nil {
 			continue
 		}
@@ -98,8 +103,9 @@ func (h *Host) Run(ctx context.Context) error {
 	return nil
 }
 
-func (h *Host) runSession(ctx context.Context) error {
-	config, session, uplink := h.startSession()
+// runSession sends frame 0 at startTime. Pacing uses its monotonic reading, which Session.StartTime does not carry.
+func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
+	config, session, uplink := h.startSession(startTime)
 	if err := session.validate(); err != nil {
 		return err
 	}
@@ -117,8 +123,6 @@ func (h *Host) runSession(ctx context.Context) error {
 	}
 	defer publisher.Abort()
 
-	// Pacing uses the monotonic clock, which StartTime does not carry.
-	startTime := time.Now()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for index := 0; ; index++ {
@@ -141,11 +145,12 @@ func (h *Host) runSession(ctx context.Context) error {
 	}
 }
 
-func (h *Host) startSession() (HostConfig, Session, *uplink) {
+func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	frameRate := cmp.Or(h.config.FrameRate, DefaultFrameRate)
-	h.session = NewSession(h.config.Channel, rand.Uint64()|1, time.UnixMicro(int64(history.Now().Add(-IngestDelay))))
+	captureTime := history.Now().Add(-IngestDelay - time.Since(startTime))
+	h.session = NewSession(h.config.Channel, rand.Uint64()|1, time.UnixMicro(int64(captureTime)))
 	h.session.SetFrameRate(frameRate)
 	h.session.AnnouncementInterval = int(h.config.AnnouncementInterval.Seconds() * frameRate)
 	h.session.DriftPPM = h.config.DriftPPM
