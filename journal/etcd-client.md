@@ -56,3 +56,11 @@ cluster again under its old ID, and may later vote for a member that lacks commi
 would prevent that, but a restart repeats the same command line. So an empty member first asks the others: it founds a
 cluster only if a majority have no data, and otherwise removes its old ID and joins under a new one. An old copy of a
 data directory is not detected.
+
+Two such members at once change the member list under each other, and etcd then refuses to start one of them. A failed
+join is therefore repeated from the survey on.
+
+## Writes
+
+An overdue write is repeated only after a read has ended, not by time alone;
+[zone loss](zone-loss.md#a-write-that-the-leader-took-with-it) has the comparison.

@@ -101,7 +101,7 @@ The client passed its 41 checks at `638caf2`. They include the loss of all etcd 
 
 | Observation | Reason |
 |---|---|
-| A playlist request in a broadcast's first 2.5 s can get a wrong 404, if an etcd member has just failed. | A proof costs an etcd read per barrier, or a hold beyond 600 ms. Documented. |
+| A playlist request in a broadcast's first 2.5 s can get a wrong 404, if an etcd member has just failed. | A proof seemed to cost an etcd read per barrier. [Fixed later](zone-loss.md#three-wrong-results) with a shared read. |
 | Three differences from the HLS specification | Listed in [playback](../docs/playback.md#differences-from-the-hls-specification). |
 | After `channel end`, an encoder that reconnects by itself starts a new broadcast. | RTMP cannot tell it from the next show, and a timed ban would surprise a host who restarts. `rotate-key` keeps it off, and the help now says so. |
-| The hedged duplicate of a channel's creation could be applied after its deletion, if an etcd member was paused across both. | Seen only by reading. A fix needs tombstones. |
+| The hedged duplicate of a channel's creation could be applied after its deletion, if an etcd member was paused across both. | Seen only by reading. [Fixed later](zone-loss.md#three-wrong-results) with tombstones. |

@@ -55,3 +55,10 @@ channels, the loss of a zone then caused about 55 new generations per second for
 to all 120 watchers. The two surviving 2-core control machines ran at 80 to 96% CPU, etcd writes took 300 to 600 ms, and
 each change stopped its channel for that long, so the repair hurt viewers more than the fault. A node now waits 50 ms
 per origin in the cluster after each such change, and at least 2 s after an etcd write that took over 100 ms.
+
+## Loads from pongs
+
+Origins [no longer watch every log state](zone-loss.md), so a peer's load now comes with its pongs, up to 250 ms late, and
+a node adds its own placements in between. The two extra peers with little load are gone, since nothing is known about a
+peer that is not pinged. A new origin is among the six candidates of about 18 others, which fill it. The cluster's rate
+went from 20 to 50 changes a second, and neither a drain nor the removal of a dead store waits for it.
