@@ -77,6 +77,9 @@ The later version has all four changes, and the second can have raised its timeo
 **A needless takeover hid its false timeout.** The timeout doubled only if the same writer answered afterwards, so it
 never grew while takeovers succeeded. It now also follows the silences that did not reach it: twice the second longest
 in 5 s. The longest alone would repeat the second version's failure after a single pause.
+That term was at first unbounded. In `origin-pause.yaml`, three short pauses raised a timeout to about 0.9 s, and the next
+long pause then left 1,124 ms between parts, against a target of 800. The term now ends at 450 ms, and false timeouts no
+longer double it.
 
 **A slow takeover recruited competitors.** An origin refused after 1 s, and the encoder's next origin started another
 takeover, with its own etcd writes. The refusal `pending` keeps the encoder at the first one.

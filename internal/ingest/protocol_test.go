@@ -121,8 +121,10 @@ func TestRepeatedLongSilencesRaiseTheSilenceTimeout(t *testing.T) {
 	var retry retryPolicy
 	retry.recordSilence(290 * time.Millisecond)
 	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
-	retry.recordSilence(250 * time.Millisecond)
-	require.Equal(t, 500*time.Millisecond, retry.getSilenceTimeout())
+	retry.recordSilence(200 * time.Millisecond)
+	require.Equal(t, 400*time.Millisecond, retry.getSilenceTimeout())
+	retry.recordSilence(390 * time.Millisecond)
+	require.Equal(t, maxAnticipatedTimeout, retry.getSilenceTimeout())
 	for range silenceSampleCount {
 		retry.recordSilence(writerHeartbeatInterval)
 	}

@@ -16,8 +16,10 @@ const (
 	delaySampleCount = 10
 	// The silence timeout is at least silenceMargin times the second longest of the silences before silenceSampleCount
 	// acknowledgements, about 5 s. It thus rises before congestion causes a timeout, and one pause does not raise it.
-	silenceMargin      = 2
-	silenceSampleCount = 25
+	// Up to maxAnticipatedTimeout, a takeover from a paused writer still keeps the interval between parts under 800 ms.
+	silenceMargin         = 2
+	silenceSampleCount    = 25
+	maxAnticipatedTimeout = 450 * time.Millisecond
 	// A false timeout is a repeated one within falseTimeoutMemory acknowledgements, about 5 s, of the previous one.
 	falseTimeoutMemory = 25
 	// raisedTimeoutDecay is applied with each acknowledgement, so that a raised timeout is halved in about 7 s.
@@ -91,7 +93,7 @@ func (r *retryPolicy) recordPendingTakeover() (isSameOrigin bool) {
 // timeout, because congestion recurs and a pause of the writer's process does not.
 func (r *retryPolicy) recordFalseTimeout() {
 	if r.falseTimeoutCountdown > 0 || r.raisedTimeout > minSilenceTimeout {
-		r.raisedTimeout = min(2*r.getSilenceTimeout(), maxSilenceTimeout)
+		r.raisedTimeout = min(2*max(r.raisedTimeout, minSilenceTimeout), maxSilenceTimeout)
 	}
 	r.falseTimeoutCountdown = falseTimeoutMemory
 }
@@ -111,7 +113,7 @@ func (r *retryPolicy) getSilenceTimeout() time.Duration {
 	for _, silence := range r.recentSilences {
 		longest, secondLongest = max(longest, silence), max(secondLongest, min(longest, silence))
 	}
-	timeout := max(minSilenceTimeout, r.raisedTimeout, silenceMargin*secondLongest)
+	timeout := max(minSilenceTimeout, r.raisedTimeout, min(silenceMargin*secondLongest, maxAnticipatedTimeout))
 	if len(r.recentDelays) == delaySampleCount {
 		timeout = max(timeout, silenceFactor*slices.Min(r.recentDelays))
 	}
