@@ -32,3 +32,22 @@ and 70 ms at p99. The player opened 26 connections per viewer.
 |---|---|---|
 | HTTP/2 over TLS | 747 (654) | 668 (660) |
 | HTTP/1.1 | 2,000 (1,747) | 1,643 (1,560) |
+
+## Playback at c0bf53a against the baseline
+
+Three alternating runs of each on a quiet machine; `docs/benchmarks.md` has the totals. Deal reach rose by 1.05 points, which
+is 46% of the distance to the ceiling, and bitrate by 1.3%. The ranges over the three runs, by set:
+
+| Set | Deal reach, baseline | c0bf53a | kbit/s, baseline | c0bf53a |
+|---|---|---|---|---|
+| `ghent-4g` | 98.06–98.12% | 98.27–98.31% | 4,399–4,411 | 4,266–4,294 |
+| `lumos-5g` | 97.67–97.73% | 97.89–97.91% | 4,413–4,425 | 4,303–4,314 |
+| `mahimahi-3g-4g` | 95.45–95.67% | 96.01–96.19% | 2,113–2,132 | 2,284–2,304 |
+| `norway-3g` | 65.65–66.16% | 70.86–71.37% | 419–420 | 530–531 |
+| `nyu-mets-4g` | 95.48–95.78% | 96.84–96.89% | 2,146–2,155 | 2,358–2,367 |
+| `ucc-5g` | 94.67–94.75% | 95.12–95.29% | 3,636–3,653 | 3,686–3,691 |
+
+Half of the gain in reach is from `norway-3g`, a tenth of the audience. The two fastest sets lost 2.5 to 3% of their
+bitrate, and skips, switches and the median latency are slightly worse. Each commit used its own shaper, so these runs do
+not separate the player's gain from changes to the model. The p99 delivery delay of 70 ms above was the busy machine's:
+on a quiet one the baseline has 13 to 17 ms.
