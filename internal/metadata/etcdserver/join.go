@@ -5,10 +5,12 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -39,11 +41,23 @@ func startOrJoin(ctx context.Context, config Config, client *metadata.Client) (*
 			return nil, err
 		}
 		server, err := Start(prepared)
+		if err == nil && prepared.isJoining && uint64(server.Server.MemberID()) != prepared.memberID {
+			server, err = nil, discardMember(server, prepared)
+		}
 		if err == nil || !prepared.isJoining || attempt == maxJoinAttemptCount || !wait.Sleep(ctx, joinRetryDelay) {
 			return server, err
 		}
 		config.Logger.Warn("joining the etcd cluster failed; trying again", "attempt", attempt, "error", err)
 	}
+}
+
+// discardMember stops a joining member that has taken a predecessor's ID, and deletes the data that it has just created.
+// etcd reads the ID from any peer's member list, which is old if that peer is itself replaying the log.
+func discardMember(server *embed.Etcd, config Config) error {
+	err := fmt.Errorf("a peer assigned the member ID %s, expected %x", server.Server.MemberID(), config.memberID)
+	server.Server.HardStop() // Close would wait for the member to become ready.
+	server.Close()
+	return errors.Join(err, os.RemoveAll(filepath.Join(config.DataDirectory, "member")))
 }
 
 // prepareStart waits until a member without data can start safely, and returns the configuration to start it with.
@@ -140,6 +154,8 @@ func (c Config) withMembers(members []*etcdserverpb.Member) Config {
 	for _, member := range members {
 		if address := strings.TrimPrefix(member.PeerURLs[0], raftScheme); address != ownAddress {
 			c.Members[cmp.Or(member.Name, fmt.Sprintf("%x", member.ID))] = address
+		} else {
+			c.memberID = member.ID
 		}
 	}
 	return c

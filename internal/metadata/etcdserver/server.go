@@ -35,8 +35,9 @@ type Config struct {
 	Certificate pki.Files
 	Logger      *slog.Logger
 
-	// isJoining makes a member without data join a running cluster, to which it has been added.
+	// isJoining makes a member without data join a running cluster, to which it has been added as memberID.
 	isJoining bool
+	memberID  uint64
 }
 
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
