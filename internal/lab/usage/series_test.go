@@ -15,6 +15,8 @@ func TestSeriesSpreadsCountersAndRepeatsGauges(t *testing.T) {
 		fmt.Fprint(writer, `# TYPE process_cpu_seconds_total counter
 process_cpu_seconds_total 5
 vaselka_fanout_channels 7
+vaselka_log_takeover_seconds_count{cause="encoder"} 2
+vaselka_log_takeover_seconds_count{cause="stores"} 4
 vaselka_origin_commit_delay_seconds_bucket{le="0.01"} 60
 vaselka_origin_commit_delay_seconds_bucket{le="0.03"} 98
 vaselka_origin_commit_delay_seconds_bucket{le="+Inf"} 100
@@ -27,6 +29,7 @@ vaselka_origin_commit_delay_seconds_bucket{le="+Inf"} 100
 	series.addInterval(1, 3, map[string]float64{MetricCPUSeconds: 4, MetricChannels: 2}, reading.values)
 	require.Equal(t, []float64{0, 0.5, 0.5}, series[MetricCPUSeconds])
 	require.Equal(t, []float64{0, 7, 7}, series[MetricChannels])
+	require.Equal(t, []float64{0, 3, 3}, series[MetricTakeovers])
 
 	seconds := []int{2, 3}
 	require.Equal(t, 0.01, series.GetCommitDelayBound(0.5, seconds))

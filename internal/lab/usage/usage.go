@@ -73,6 +73,9 @@ func Read(ctx context.Context, baseURL string) (Reading, error) {
 	}
 	for line := range strings.SplitSeq(string(metrics), "\n") {
 		name, text, _ := strings.Cut(line, " ")
+		if strings.HasPrefix(name, MetricTakeovers+"{") {
+			name = MetricTakeovers // The sum over all causes.
+		}
 		field, isFollowed := fields[name], isInSeries(name)
 		if field == nil && !isFollowed {
 			continue
@@ -85,7 +88,7 @@ func Read(ctx context.Context, baseURL string) (Reading, error) {
 			*field = value
 		}
 		if isFollowed {
-			reading.values[name] = value
+			reading.values[name] += value
 		}
 	}
 	return reading, nil
