@@ -24,11 +24,17 @@ traffic passes through two single-threaded tunnel processes, so packets are a li
 | Hot channel, 150,000 | 60 machines with all roles | Held, through both kills | |
 | 2,000 channels, 500,000 | 240 machines; 120 origins; 11 relays | Failed during the ramp. The origins' tunnels were at 81 to 92%, and three relay machines stopped answering. | An origin and a relay on every machine |
 | The same | 240 origins; 251 relays | Normal at 350,000. The flash crowd stopped every channel within 20 s. | Bounded probes and fallback (`fanout-tree.md`) |
-| The same | The same | Survived the crowd, but not the zone loss | Open; see below |
+| The same | The same | Survived the crowd, but not the zone loss | See below |
 | 2,000 channels, 1,000,000 | The same | 94.5%, with one late answer | |
 | Ramp to 3,000,000 | The same | See below | |
+| 89 channels, 22,000, zone loss (`fdb4d68`) | 6 machines at the next run's density | 94.6% at 2,384 kbit/s. The checker saw one late answer; a new counter at the edges saw about 100,000, most of them overstated by a stale arrival bound. Surviving machines sent up to 1.35 Gbit/s. | `edge-deadlines.md`, `player-server-delay.md`, `routing.md`, `zone-loss.md` |
+| The same (`50d1b88`) | The same | 94.5% at 2,872 kbit/s, two late answers, half the network traffic | Two bugs in the arrival bound |
+| 7,400 viewers per machine | The same | 85%. One load generator never recovered from a connection storm. | Equal priorities; `load-generator.md` |
+| 163 channels, 20,000, zone loss (`a4bccea`) | 12 machines with 4 cores | 94.5% at 3,038 kbit/s, no late answer. Invalid: a single generator loop fell behind while viewers caught up. | Four loops |
+| 2,000 channels, 500,000, zone loss (`77db2d4`) | 147 machines with all roles | Recovered at once; late answers on two machines | See "The second attempt" |
+| 2,000 channels, 1,000,000 | The same | 93.4%, invalid | |
 
-The last three runs used the code of commit f7a8fe5 without its change to `hasReached`.
+The three runs up to the ramp to 3,000,000 used the code of commit f7a8fe5 without its change to `hasReached`.
 
 ## Wrong guesses
 
@@ -39,6 +45,13 @@ The last three runs used the code of commit f7a8fe5 without its change to `hasRe
   Edges used 5.73 cores with it and 5.62 without.
 - **Priority for servers.** With `nice -10` on servers, no answer was late at 4,200 viewers per machine, but 47 of 60
   load generators exceeded their timer limit, and the players answered that delay by halving their bitrate.
+- **Priority for servers, again.** With servers at `nice -5` and 7,400 viewers, the edges jumped from 2 to 3.5 cores and
+  the generator fell to 1.4. The suspects were ephemeral ports, BBR and idle GC workers. Six machines then ran one variant
+  each: `tcp_tw_reuse`, cubic without an unsent limit, one edge worker and `GOMAXPROCS=3` made no clear difference, and
+  equal priorities cut the timer delay from 135 ms to between 4 and 8. The edge's time was in `send`: when clients read
+  late, socket buffers grow, and the kernel sent 37,000 loss probes.
+- **The sample of histories shows how often P3 fails.** It holds one request in several thousand, and late answers come in
+  bursts on single edges. It reported "1 late answer" and "holds" for runs in which the edges counted thousands.
 - **Relays scale with the other roles.** Three were enough for a quarter of the load, so eleven were given the whole.
   But a channel needs a relay once it spans more than two machines, and that number grows faster than the load.
 
@@ -60,7 +73,7 @@ ladder, and the three surviving members could not keep up. Two thirds of the ori
 fan-out, while every machine's third edge starts to subscribe. A returning edge is empty, so the routers prefer it for
 every channel, and it subscribes to them all.
 
-Next steps, in the order of their expected effect:
+The next steps were, in the order of their expected effect (the first two were taken):
 
 1. Take the watch fan-out off the takeover's path: give routers a table that changes only when a broadcast starts or
    ends, and let an origin watch only the channels that it stores. The cluster that `docs/capacity.md` sizes has 87 watchers, not 480, but the
@@ -89,7 +102,38 @@ generator is the larger half; the edge alone would fit.
 
 ## The late answers
 
-The five late answers at scale were 20 to 176 ms over the bound. The edge then held a request for at most 500 ms, and less
-after it had seen its own loop stall, so a first stall of over 100 ms made an answer late. Machines at 60 to 80% CPU with
-up to 28% stolen time can stall that long, but the cause of these five was not traced. The hold is now 450 ms
-(`edge-requests.md`), which would have covered three of them at best.
+The five late answers that the checker saw on 256 machines were 20 to 176 ms over the bound. They were blamed on the hosts,
+and the hold was cut from 500 to 450 ms. Most were probably the edge's own queues (`edge-deadlines.md`).
+
+## The second attempt
+
+The remaining machine time allowed 1,216 cores for 400 s, of which the start took 120. So both steps ran once on 147
+machines, not 240, with shorter scenarios. They had to be cheaper and need less network:
+
+| Per machine with 3,700 viewers, in the rehearsals | Before | After | Entry |
+|---|---|---|---|
+| Load generator, cores | 1.95 | 1.39 | `load-generator.md` |
+| Edges, cores, at a bitrate that rose by a fifth | 1.27 | 1.26 | `edge-server.md` |
+| Origin and encoders, cores | 0.86 | 0.76 | `origin-data-path.md` |
+| Sent, Mbit/s | 709 | 361 | `routing.md`; about 150 of the gain is ingest, which moved to loopback |
+
+| 500,000 viewers | 240 machines | 147 machines |
+|---|---|---|
+| Worst second of the flash crowd | 86.5% | 94.5% |
+| Median takeover | 3.0 to 4.3 s | 141 ms |
+| Deal reach in the 20 s after the loss | 72 to 80% | 93.9 to 94.6% |
+| Subscriptions | 8,500 | 3,100 |
+| Mean bitrate | 1,715 kbit/s | 3,061 kbit/s |
+
+The changes were made together, so these runs do not separate them. The entries above give each one's own gain.
+
+**Two machines decided what is left.** Their hosts took 34% and 38% of their CPU time, and up to 65% in single seconds. Their
+viewers had 90% and 60% deal reach, and their edges gave all 1,852 late answers. The other 145 had 94.6% in every window and
+no late answer, and no stall of 150 ms. In production a viewer would move to an edge on another machine; here all of its
+edges, and the viewer itself, were on the starved one. Of the 19 changes of writer after the first 5 s, 14 were for channels
+whose encoders ran there.
+
+**1,000,000 viewers did not fit.** 6,800 per machine left 30% idle on average, but the slower machines had 15%, and there
+the generators' timers ran 100 to 200 ms late. Without the two starved machines the run still has only 94.0%. The 290 late
+answers were all on the one of them that returned its files. About 200 machines should hold it, by the median machine's
+figures; that has not been run.
