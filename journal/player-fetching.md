@@ -110,3 +110,9 @@ That change exposed a livelock, which the property test found within 1,500 cases
 player abandoned a late part for a lower rung, was sent back to the same rung, and requested no playlist because a listed
 part was outstanding. A request is now abandoned only for a rung that is not absent, and a gap part does not hold back
 playlists. 25,000 further cases pass.
+
+## CPU per part
+
+The player is about 6% of a load generator's profile, and no function of it is over 0.5%. The second largest was the binary
+search of the playlist, which now runs backwards from the newest part. With that and the send time, `BenchmarkPart` took 1.38,
+1.83 and 1.18 µs, against 1.79, 1.71 and 1.71 µs before, in alternate runs on a busy machine.

@@ -45,9 +45,45 @@ not depend on the load.
 Since `a4676f1` the request timing includes the server delay again, and delay beyond 300 ms counts as congestion. A
 bound of 200 ms cost a fifth of the bitrate at 100 ms of jitter.
 
+That was not enough at 6,000 viewers on the same cores. The crowd then held the delay at the bound, and viewers who joined
+late waited behind those who played. Since `c0bf53a` the mean server delay above 90 ms counts as lag too. One run each, and
+two without a bound; all are invalid as measurements, because the generator was overloaded:
+
+| Player | Deal reach | kbit/s | 94% play from | Simulated, edge 50 ms | Edge 100 ms |
+|---|--:|--:|--:|--:|--:|
+| Old | 90.4% | 1,192 | 20 s | | |
+| No bound on the mean | 75.5%, 79.3% | 1,689, 1,890 | never in 45 s | 2,963 | 2,784 |
+| 70 ms | 80.3% | 1,379 | 30 s | 2,906 | 1,641 |
+| **90 ms** | 79.2% | 1,441 | 35 s | 2,941 | 2,331 |
+
+The old player is still the better one on a saturated machine. Bitrate is no longer a cheap form of admission control,
+so an edge's viewer limit has to be set below saturation.
+
+## A late client
+
+The send time does not cover a client that reads late. With 50 ms at the edge and up to 50 ms more at the client,
+`b0979c4` reached only 2,117 kbit/s. Subtracting a noise floor from each sample was no better than raising the
+threshold of the mean lag from 21 to 42 ms, which gave 2,813. Crowds tolerate that threshold because the limit now falls
+faster under lasting congestion ([player-crowd.md](player-crowd.md)).
+
 ## The load generator's lateness
 
 The stream-level shaper starts a response's modelled journey when the generator reads it, so a late read looked like
 a slow link. The model stands for the edge's socket, so it now also supplies the send time: when that socket accepts the
 playlist. The generator's lateness thus counts as server delay. It is still charged to latency and deal reach, and no
 header is decoded. `vaselka play` and the packet-level shaper read the real header.
+
+## Result on real sockets
+
+3,000 viewers of the reference mix on four channels, for 46 s, with the cluster on the same four cores of a shared AMD
+EPYC virtual machine. Both players ran alternately on the same servers and load generator. `simulate` gives 94.59% at
+3,102 kbit/s for this scenario. Four of the six runs exceed the 20 ms bound on the generator's timer delay, which is the
+condition under test.
+
+| Player | CPU | Socket delay p99 | Timer delay p99 | Deal reach | kbit/s |
+|---|--:|--:|--:|--:|--:|
+| Old | 59%, 61%, 66% | 140, 150, 140 ms | 19, 22, 21 ms | 94.58%, 94.63%, 94.62% | 2,868, 2,805, 2,800 |
+| `c0bf53a` | 72%, 76%, 58% | 190, 160, 120 ms | 26, 22, 18 ms | 94.54%, 94.50%, 94.58% | 3,095, 3,095, 3,094 |
+
+With 4,000 viewers, at 90% CPU and a p99 of 440 ms, `c0bf53a` gave 93.4% at 2,728 kbit/s. The old player gave 94.6% at
+2,233 kbit/s and 79% CPU.
