@@ -27,8 +27,8 @@ The first full comparison, at 2bd4608, as ratios of the medians of three rounds:
 | Roofline | 0.67 | 0.68 | 0.96 | 0.82 | 0.8: **missed** for HTTP/2, met for HTTP/1.1 |
 | `baseline` tag | 3.9 | 3.5 | 2.4 | 2.5 | |
 
-The last comparison, at c71dac4, repeated HTTP/2 over TLS. Its viewer counts are in `docs/benchmarks.md`; these are the
-ratios round by round. It was limited to 560 s, which was too short for the third hinted round.
+The second comparison, at c71dac4, repeated HTTP/2 over TLS. The edge held 4,239, 2,889 and 3,895 hinted viewers, and 2,559
+sequential ones each time; these are the ratios round by round. It was limited to 560 s, which was too short for the third hinted round.
 
 | Edge over | Hinted | Sequential | Target |
 |---|---|---|---|
@@ -40,6 +40,34 @@ ratios round by round. It was limited to 560 s, which was too short for the thir
 The edge's hinted median rose from 2,915 to 3,895, but the ranges overlap (2,345 to 3,591 before), so that is no proven
 gain. One of its trials, at 4,066 viewers, failed with `503 not-ready` responses and twice the usual CPU time; `edge-deadlines.md`
 has the likely cause. `edge-server.md` divides the gap to the roofline by profile.
+
+Six rounds at aa77b44 measured only three servers, over HTTP/2 and TLS:
+
+| Viewers per core | Hinted | Sequential |
+|---|---|---|
+| Edge | 2,992 2,847 4,136 4,667 4,337 3,859 | 2,183 2,812 2,875 3,160 2,637 3,330 |
+| Roofline | 5,146 4,314 3,553 5,552 4,546 5,166 | 3,790 3,489 4,155 4,750 4,229 3,982 |
+| gohlslib | 741 760 694 824 597 778 | 653 476 615 676 584 566 |
+| Geometric mean of the edge over gohlslib, and over the roofline | 5.1, 0.80 | 4.8, 0.69 |
+
+The last comparison, at c0bf53a, has its viewer counts in `docs/benchmarks.md`. These are the ratios round by round, with
+their geometric mean in brackets:
+
+| Edge over | HTTP/2 + TLS, hinted | Sequential | HTTP/1.1, hinted | Sequential |
+|---|---|---|---|---|
+| gohlslib | 5.3, 6.2, 4.8 (5.4) | 5.1, 4.3, 3.7 (4.3) | 4.0, 2.8, 3.7 (3.4) | 3.1, 3.6, 3.5 (3.4) |
+| Varnish | 5.3, 7.2, 5.2 (5.9) | 5.2, 5.2, 4.6 (5.0) | 7.9, 3.9, 4.5 (5.1) | 4.1, 4.0, 4.0 (4.0) |
+| nginx, static | 2.4, 3.4, 2.3 (2.7) | 2.5, 2.3, 1.97 (2.2) | at most 2.3, 1.7, 1.8 (1.9) | 1.2, 1.7, 1.3 (1.4) |
+| Roofline | 0.69, 0.94, 0.77 (0.79) | 0.797, 0.84, 0.74 (0.79) | 0.99, 0.72, 0.78 (0.82) | 0.75, 0.74, 0.66 (0.72) |
+| `baseline` tag | 4.4, 4.9, 4.1 (4.4) | 4.5, 4.0, 4.5 (4.3) | 3.6, 2.4, 3.1 (3.0) | 2.3, 3.1, 2.6 (2.7) |
+
+Five times gohlslib is met on average with hints, and **missed** without. Twice nginx holds in five rounds of six, and 2.5
+times Varnish in all. 80% of the roofline is **missed** in nine rounds of twelve. Over HTTP/1.1 the edge is no slower than at
+2bd4608, where it met that target; the roofline measured 5,650 to 7,171 this time, and 4,714 to 5,093 then.
+
+The stress experiments at c0bf53a were worse than the earlier ones in two results. 200 channels cost 1.86, 1.46 and 1.75
+times one channel's CPU, which **misses** the target of 1.5, at a p99 of 230 to 362 ms (46 to 157 ms at c71dac4). At twice
+the capacity, adaptive admission kept P3 but gave a p99 of 184 to 283 ms (159 to 165 ms at 00d776c).
 
 Varnish's parameters were not searched again for one core. It is slower than gohlslib here over HTTP/1.1, so the ratio to
 gohlslib is the safer one.
