@@ -87,6 +87,39 @@ sends the viewer to yet another edge.
 
 With all of these changes, three more runs of the reproduction had no answer above 450 ms, and no stall above 150 ms.
 
+## A starved worker
+
+A run on 147 virtual machines had 1,852 late answers, of up to 978 ms. All were on the two machines whose hosts withheld
+34 to 38% of their CPU time, and up to 65% in some seconds. Their edges had hundreds of stalls of 30 to 150 ms, and a few
+dozen longer ones, in clusters. A hold of 300 ms does not survive two or three of those in a row.
+
+The reproduction has 2,000 shaped viewers on two edges of one worker, with a fixed viewer limit, and kills writers. For
+13 of its 23 s, both edges get `SIGSTOP` and `SIGCONT` in a seeded pattern: clusters of stalls (72% of 30 to 75 ms, 20% up
+to 150 ms, 8% up to 300 ms), with half of the time between them stopped too, in slices of 5 ms. That stops them for 62 to
+65% of the time. The checker sees 100 of the viewers. Each cell gives seeds 1, 2 and 3:
+
+| Version | Late, by the edge's bound | Late, by the checker | `503 not-ready` | Deal reach, % | Bitrate, kbit/s |
+|---|---|---|---|---|---|
+| Before | 2,048, 482, 288 | 52, 7, 22 | 1,887, 564, 304 | 94.2, 94.2, 94.3 | 1,910, 1,740, 2,121 |
+| **[Starvation](../docs/edge.md#starvation) from a sum of 130 ms** (chosen) | 0, 0, 0 | 0, 0, 0 | 24,351, 24,020, 22,797 | 94.0, 93.8, 93.3 | 1,518, 1,316, 1,567 |
+| From 220 ms, counting 200 ms of a stall (seed 1) | 966 | 20 | 20,113 | 93.7 | 1,125 |
+| The same, with a hold down to 0 (seed 1) | 758 | 19 | 35,385 | 93.9 | 1,256 |
+
+**The first guess, that the hold only had to go lower, was wrong: it has to go lower earlier.** In seed 1, stalls of 43,
+127 and 296 ms are 5 ms of running apart. A worker that reacts after the second cannot write a thousand answers before
+the third. The three stalls of about 60 ms before them are the only warning.
+
+The promise costs 20 to 26% of the bitrate and up to 1 point of deal reach in these runs, where no healthy edge exists.
+The reference player does not leave an edge for a 503: it asks again 400 ms after its request. So only new viewers avoid
+a starved edge, through the router.
+
+The shorter hold and the order of work were not measured separately. The chosen version also divides a starved worker's
+urgent writes into slices. Otherwise a hot channel's answers would delay the ticks, count as stalls, and keep the worker
+starved for ever; this was reasoned, not observed.
+
+A harsher pattern, in which 18% of the stalls last 150 to 300 ms, still gives late answers: 576 in one run, against 1,081
+before (with the default viewer limit). It has 670 ms of stalls with 15 ms of running in between, which no hold survives.
+
 ## Unexplained answers
 
 - **`503 not-ready` in loaded benchmarks** fits the first cause, and the loop's long iterations also counted as stalls,

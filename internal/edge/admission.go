@@ -38,9 +38,10 @@ type admission struct {
 	shardCount      int
 }
 
-// shardLoad estimates the capacity of one worker. Only capacity is read by other goroutines.
+// shardLoad estimates the capacity of one worker. Only capacity and isStarved are read by other goroutines.
 type shardLoad struct {
 	capacity    atomic.Int64
+	isStarved   atomic.Bool
 	viewerCount int
 
 	lastSample        time.Time
@@ -80,6 +81,17 @@ func (a *admission) getCapacity() int {
 		capacity += a.shards[index].capacity.Load()
 	}
 	return min(int(capacity), a.descriptorLimit)
+}
+
+// getReportedCapacity leaves no spare capacity while a worker is starved, so that routers prefer other edges. Viewers
+// that arrive anyway are admitted, because the other edges may be starved too.
+func (a *admission) getReportedCapacity() int {
+	for index := range a.shards {
+		if a.shards[index].isStarved.Load() {
+			return min(a.getCapacity(), a.getViewerCount())
+		}
+	}
+	return a.getCapacity()
 }
 
 func (a *admission) admit(load *shardLoad) bool {

@@ -126,7 +126,7 @@ func (e *Edge) Close() {
 
 // FillReport implements status.Source.
 func (e *Edge) FillReport(report *status.Report) {
-	report.ViewerCapacity = e.admission.getCapacity()
+	report.ViewerCapacity = e.admission.getReportedCapacity()
 	report.ViewerCount = e.admission.getViewerCount()
 	now := time.Now()
 	for _, channel := range e.channels.list() {

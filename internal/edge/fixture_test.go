@@ -85,12 +85,13 @@ func (s *fakeStream) getBody() string {
 // fixture is one shard in virtual time. Its channel starts with parts 100.0 to 107.1, just confirmed.
 type fixture struct {
 	*testing.T
-	edge    *Edge
-	shard   *shard
-	session httpserver.Session
-	watcher *fakeWatcher
-	log     *mediatest.Log
-	tasks   []func()
+	edge      *Edge
+	shard     *shard
+	session   httpserver.Session
+	watcher   *fakeWatcher
+	log       *mediatest.Log
+	tasks     []func()
+	isStarved bool
 }
 
 func runFixture(t *testing.T, config Config, test func(f *fixture)) {
@@ -114,6 +115,8 @@ func (f *fixture) Post(task func()) bool {
 }
 
 func (f *fixture) GetSpareDuration() (time.Duration, bool) { return 0, false }
+
+func (f *fixture) SetStarved(isStarved bool) { f.isStarved = isStarved }
 
 func (f *fixture) update(change func(view *fanout.View)) {
 	f.watcher.update(change)

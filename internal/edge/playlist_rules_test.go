@@ -60,7 +60,7 @@ func TestHoldShrinksAfterStallAndRecovers(t *testing.T) {
 		f.advanceConfirmed(100 * time.Millisecond)
 		f.requireResponse(stream, notReadyResponse)
 		f.advance(30 * time.Second)
-		require.Equal(t, maxBlockingHold, f.shard.getBlockingHold())
+		require.Equal(t, maxBlockingHold, f.shard.stalls.getBlockingHold())
 	})
 }
 

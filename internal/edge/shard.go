@@ -14,11 +14,6 @@ const (
 	// maxEmptyChannelCount bounds a shard's channels that have no media, and so the memory and the barriers that
 	// requests for unknown names can cause. From half of it, absent channels are dropped as soon as possible.
 	maxEmptyChannelCount = 1024
-	// stallDecay is applied at each tick, and halves the remembered stall in about 7 s.
-	stallDecay = 0.999
-	// harmlessStall fits four times into the margin of maxBlockingHold.
-	harmlessStall      = 50 * time.Millisecond
-	maxRememberedStall = 200 * time.Millisecond
 	// minRecordedStall exceeds the scheduling delays of an idle machine.
 	minRecordedStall = 20 * time.Millisecond
 	// reportInterval is the period at which a shard publishes its counters and its load.
@@ -36,8 +31,7 @@ type shard struct {
 	requestCounts     requestCounts
 	lastReport        time.Time
 	lastTick          time.Time
-	// recentStall is the decaying maximum of the lateness of ticks.
-	recentStall time.Duration
+	stalls            stallHistory
 }
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
@@ -77,20 +71,22 @@ func (s *shard) Tick(now time.Time) {
 
 func (s *shard) recordStall(now time.Time) {
 	if !s.lastTick.IsZero() {
-		stall := now.Sub(s.lastTick) - httpserver.TickInterval
+		elapsed := now.Sub(s.lastTick)
+		stall := elapsed - httpserver.TickInterval
 		if stall >= minRecordedStall {
 			s.edge.metrics.stalls.Observe(stall.Seconds())
 		}
-		// The cap keeps one long pause from shortening the hold for minutes.
-		s.recentStall = max(min(stall, maxRememberedStall), time.Duration(stallDecay*float64(s.recentStall)))
+		previousHold := s.stalls.getBlockingHold()
+		s.stalls.record(elapsed, stall)
+		if reduction := previousHold - s.stalls.getBlockingHold(); reduction > 0 && s.stalls.isStarved() {
+			for _, list := range s.waitLists {
+				list.shortenBlockingHolds(reduction)
+			}
+		}
+		s.worker.SetStarved(s.stalls.isStarved())
+		s.load.isStarved.Store(s.stalls.isStarved())
 	}
 	s.lastTick = now
-}
-
-// getBlockingHold leaves room for a stall twice as long as the recent ones. Stalls come in series, from a growing
-// heap or a busy machine, and one that spans a deadline delays the answer by its length.
-func (s *shard) getBlockingHold() time.Duration {
-	return max(maxBlockingHold-2*max(s.recentStall-harmlessStall, 0), minBlockingHold)
 }
 
 // openWaitList subscribes to a channel that has no list yet. It returns nil if too many channels have no media.

@@ -11,7 +11,7 @@ type waitList struct {
 	shard   *shard
 	channel *channel
 	waiters []waiter
-	// earliestDeadline is that of all waiters, so a tick costs one comparison per channel.
+	// earliestDeadline is a lower bound for all waiters, so a tick costs one comparison per channel.
 	earliestDeadline time.Time
 	lastRequest      time.Time
 
@@ -43,6 +43,16 @@ func (l *waitList) scheduleEvaluation() {
 	if !l.isScheduled.Swap(true) {
 		l.shard.worker.Post(l.runScheduled)
 	}
+}
+
+// shortenBlockingHolds applies a reduction of the blocking hold to the requests that are already held.
+func (l *waitList) shortenBlockingHolds(reduction time.Duration) {
+	for index := range l.waiters {
+		if request := &l.waiters[index]; request.variant&variantBlocking != 0 {
+			request.deadline = request.deadline.Add(-reduction)
+		}
+	}
+	l.earliestDeadline = l.earliestDeadline.Add(-reduction)
 }
 
 func (l *waitList) evaluateAll(now time.Time) {

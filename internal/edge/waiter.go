@@ -13,6 +13,9 @@ const (
 	// stall. A worker that has stalled lately leaves more, but minBlockingHold still covers a part that is 100 ms late.
 	maxBlockingHold = 400 * time.Millisecond
 	minBlockingHold = 300 * time.Millisecond
+	// minStarvedHold is the shortest hold of a worker that stalls repeatedly. An immediate retry-later prevents few
+	// more late answers, and causes 75% more 503s (journal/edge-deadlines.md).
+	minStarvedHold = 100 * time.Millisecond
 	// plainHold outlasts a takeover, during which a 503 would end ffmpeg's input, and stays below the 2 s in which
 	// hls.js expects a first byte.
 	plainHold = 1800 * time.Millisecond

@@ -43,6 +43,14 @@ func (l *Loop) getQueueDelay(waiting *queue[queuedConn]) time.Duration {
 	return l.now.Sub(waiting.peek().start)
 }
 
+// SetStarved makes all input overdue, whatever its age. It also divides urgent writes into slices: a starved server has
+// so many that they would delay its timers, which it could not tell from further starvation.
+func (l *Loop) SetStarved(isStarved bool) { l.isStarved = isStarved }
+
+func (l *Loop) isOverdue(input *queue[queuedConn]) bool {
+	return l.isStarved || l.getQueueDelay(input) >= maxReadDeferral
+}
+
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
 // request for the next burst. Other input, such as a new viewer's, is read at once.
 func (l *Loop) isReadDeferrable(conn *Conn) bool {
@@ -82,7 +90,7 @@ func (l *Loop) runEvents() {
 		return
 	}
 	duration := workSlice
-	if l.getQueueDelay(&l.events) >= maxReadDeferral {
+	if l.isOverdue(&l.events) {
 		duration = overdueWorkSlice
 	}
 	start := time.Now()
@@ -95,15 +103,21 @@ func (l *Loop) runEvents() {
 }
 
 func (l *Loop) runUrgentWrites() {
+	if l.urgentWrites.getLength() == 0 {
+		return
+	}
+	start := time.Now()
 	for range l.urgentWrites.getLength() {
 		conn := l.urgentWrites.pop()
 		conn.isWriteUrgent = false
-		conn.notifyWritable()
+		if conn.notifyWritable(); l.isStarved && time.Since(start) >= overdueWorkSlice {
+			return
+		}
 	}
 }
 
 func (l *Loop) runScheduledWrites() {
-	if l.scheduledWrites.getLength() == 0 {
+	if l.scheduledWrites.getLength() == 0 || l.isStarved && l.urgentWrites.getLength() > 0 {
 		return
 	}
 	for start := time.Now(); l.scheduledWrites.getLength() > 0; {
@@ -131,7 +145,7 @@ func (l *Loop) runDeferredReads() {
 	start := time.Now()
 	for range l.deferredReads.getLength() {
 		duration := workSlice
-		if l.getQueueDelay(&l.deferredReads) >= maxReadDeferral {
+		if l.isOverdue(&l.deferredReads) {
 			duration = overdueWorkSlice
 		} else if isInBurst {
 			return

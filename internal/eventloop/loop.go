@@ -59,6 +59,7 @@ type Loop struct {
 	spareDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
 	hasFrequentEvents bool
+	isStarved         bool
 
 	// These buffers are shared by all connections, which keeps them in the processor's cache.
 	input, encryptedInput, output, encryptedOutput []byte

@@ -99,7 +99,7 @@ func (c *connection) HandleData(data []byte) int {
 	}
 	switch {
 	case c.isUrgent:
-	case c.worker.isOverloaded:
+	case c.worker.isOverloaded || c.worker.isStarved:
 		c.conn.ScheduleWrite()
 	default:
 		c.HandleWritable()

@@ -34,6 +34,9 @@ type Worker interface {
 	Post(task func()) bool
 	// GetSpareDuration returns the total time that open connections have left unused, and false if it is unknown.
 	GetSpareDuration() (time.Duration, bool)
+	// SetStarved declares whether the worker may lose its processor at any moment. It then reads requests and sends
+	// high-priority responses before any other output, at the cost of more writes.
+	SetStarved(isStarved bool)
 }
 
 // Handler is the application's state on one worker. No method of it, or of its sessions, may block.
@@ -58,8 +61,8 @@ type Priority uint8
 const (
 	// PriorityNormal responses leave in request order.
 	PriorityNormal Priority = iota
-	// PriorityHigh responses overtake the normal ones of their connection. Once their request is 330 ms old, they also
-	// overtake the pending writes of other connections.
+	// PriorityHigh responses overtake the normal ones of their connection. Once their request is 330 ms old, or on a
+	// starved worker, they also overtake the pending writes of other connections.
 	PriorityHigh
 )
 

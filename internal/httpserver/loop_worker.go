@@ -25,6 +25,7 @@ type loopWorker struct {
 	sweepIndex      int
 	isDraining      bool
 	isOverloaded    bool
+	isStarved       bool
 	lastPromotion   time.Time
 	// oldestAnswerStart is a lower bound of the start of the requests whose high-priority answers wait in the
 	// loop's queues, and is zero if there are none.

@@ -13,6 +13,15 @@ const (
 	promotionInterval = 20 * time.Millisecond
 )
 
+func (w *loopWorker) SetStarved(isStarved bool) {
+	w.isStarved = isStarved
+	w.loop.SetStarved(isStarved)
+}
+
+func (w *loopWorker) isPromotable(start, now time.Time) bool {
+	return w.isStarved || now.Sub(start) >= promotionAge
+}
+
 func (w *loopWorker) checkOverload(now time.Time) {
 	delay := w.loop.GetDelay()
 	if delay > overloadDelay && !w.isOverloaded {
@@ -22,7 +31,7 @@ func (w *loopWorker) checkOverload(now time.Time) {
 	if !w.loop.HasScheduledWrites() {
 		w.oldestAnswerStart = time.Time{}
 	}
-	if w.oldestAnswerStart.IsZero() || now.Sub(w.oldestAnswerStart) < promotionAge || now.Sub(w.lastPromotion) < promotionInterval {
+	if w.oldestAnswerStart.IsZero() || !w.isPromotable(w.oldestAnswerStart, now) || now.Sub(w.lastPromotion) < promotionInterval {
 		return
 	}
 	w.lastPromotion, w.oldestAnswerStart = now, time.Time{}
@@ -38,7 +47,7 @@ func (w *loopWorker) checkOverload(now time.Time) {
 // trackAnswer makes a ready high-priority answer urgent, now or when it reaches promotionAge.
 func (w *loopWorker) trackAnswer(s *stream) {
 	switch {
-	case w.loop.Now().Sub(s.start) >= promotionAge:
+	case w.isPromotable(s.start, w.loop.Now()):
 		s.connection.scheduleUrgentWrite()
 	case w.oldestAnswerStart.IsZero() || s.start.Before(w.oldestAnswerStart):
 		w.oldestAnswerStart = s.start

@@ -67,6 +67,15 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 }
 
 func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
+	requirePlaylistsBeforeMedia(t, func(*testServer) { time.Sleep(promotionAge) })
+}
+
+func TestStarvedWorkerAnswersNewRequestsBeforeAnyMedia(t *testing.T) {
+	requirePlaylistsBeforeMedia(t, func(server *testServer) { server.run(func() { server.worker.SetStarved(true) }) })
+}
+
+// requirePlaylistsBeforeMedia calls prepare while the requests are held.
+func requirePlaylistsBeforeMedia(t *testing.T, prepare func(*testServer)) {
 	const connectionCount = 5
 	server := startServer(t, true, Options{})
 	var playlists, parts []Stream
@@ -75,7 +84,7 @@ func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
 		require.NoError(t, err)
 		playlists, parts = append(playlists, <-server.held), append(parts, <-server.held)
 	}
-	time.Sleep(promotionAge)
+	prepare(server)
 	var order []int
 	server.run(func() {
 		for index := range connectionCount {

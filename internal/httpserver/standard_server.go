@@ -128,6 +128,9 @@ func (w *standardWorker) Post(task func()) bool {
 	return true
 }
 
+// SetStarved has no effect, because net/http does not order responses.
+func (w *standardWorker) SetStarved(bool) {}
+
 func (w *standardWorker) GetSpareDuration() (time.Duration, bool) { return 0, false }
 
 func (w *standardWorker) runTicker() {
