@@ -67,7 +67,20 @@ times Varnish in all. 80% of the roofline is **missed** in nine rounds of twelve
 
 The stress experiments at c0bf53a were worse than the earlier ones in two results. 200 channels cost 1.86, 1.46 and 1.75
 times one channel's CPU, which **misses** the target of 1.5, at a p99 of 230 to 362 ms (46 to 157 ms at c71dac4). At twice
-the capacity, adaptive admission kept P3 but gave a p99 of 184 to 283 ms (159 to 165 ms at 00d776c).
+the capacity, adaptive admission kept P3 but gave a p99 of 184 to 283 ms (159 to 165 ms at 00d776c). That looked
+like a regression, so c71dac4 and c0bf53a then ran alternately, under c0bf53a's viewers:
+
+| | c71dac4 | c0bf53a |
+|---|---|---|
+| 200 channels over one, CPU | 1.80, 1.78, 1.41 | 2.07, 1.37, 1.65 |
+| 200 channels, p99 ms | 372, 700, 35 | 1,036, 34, 132 |
+| 200 channels, errors (the first was `503 not-ready`) | 1,198, 96, 0 | 0, 0, 0 |
+| One channel on four cores, p99 ms | 124, 125, 124 | 124, 206, 170 |
+| Overload: admitted, p99 ms | 3,939–4,188; 141, 155, 171 | 3,971–4,947; 167, 272, 164 |
+
+With 200 channels both commits vary as widely, so c71dac4's earlier 1.44 to 1.56 were three good rounds. On both fresh
+machines the first round was the most expensive. Slow first touches of the edge's 6 GiB are a guess at the cause, which
+was not profiled. Under overload, and on one channel with four cores, c0bf53a's tail may be longer; three pairs do not decide it.
 
 Varnish's parameters were not searched again for one core. It is slower than gohlslib here over HTTP/1.1, so the ratio to
 gohlslib is the safer one.
@@ -84,8 +97,8 @@ gohlslib is the safer one.
   1.67 times, with a p99 of up to 515 ms and, in one, 601 `503 not-ready` responses.
 - One free core suits 4 loops, not 15. Even on one channel, their timers were 16 to 56 ms late. Go's collector gives a quarter
   of the processors to dedicated workers, so the loops now leave a quarter free. That change alone gave 3 to 9 ms, and 14 to
-  18 ms with 200 channels. The three valid rounds cost 1.50, 1.44 and 1.56 times one channel's CPU: **on the target of
-  1.5, not safely within it**. The excess is 0.8 to 1.0 cores, as 5 ms per channel and second predicts.
+  18 ms with 200 channels. The three valid rounds cost 1.50, 1.44 and 1.56 times one channel's CPU, but
+  later rounds missed the target of 1.5 (see above). The excess was 0.8 to 1.0 cores, as 5 ms per channel and second predicts.
 - A 5 s window holds five keyframe parts, which set the p99, so three pairs (+12%, −18%, +3%) could not decide the 10% bound
   for viewers that do not read. Windows of 20 s were no steadier (−30% to +44%), so more pairs were needed, not longer ones.
   Twelve give −4%, with a 95% interval of −15% to +8%: met, if pairs that shared a machine count as independent.
