@@ -14,6 +14,7 @@ const (
 	causeGap          = "name listed as a gap"
 	causeSegmentEnded = "part beyond the end of its segment"
 	causeNeverListed  = "name never listed"
+	causeOtherRungs   = "part listed only on other rungs"
 	causeExpired      = "name listed more than 12 s before"
 	causeDestroyed    = "disks destroyed"
 	causeViolation    = "WRONG"
@@ -65,12 +66,7 @@ func (c *checker) explainPlaylistAbsence(e *exchange) string {
 func (c *checker) explainMediaAbsence(e *exchange) string {
 	listing := findRendition(e)
 	if listing == nil || !listing.isListed {
-		if index, isFound := e.channel.searchSegment(e.position.Sequence); isFound && e.kind == kindPart {
-			if segment := e.channel.segments[index]; segment.timeline == e.timeline && segment.duration > 0 {
-				return causeSegmentEnded
-			}
-		}
-		return causeNeverListed
+		return explainUnlistedName(e)
 	}
 	span := period{min(listing.listInstant.time, e.SendTime), max(listing.listInstant.time, e.EndTime)}
 	switch {
@@ -89,4 +85,22 @@ func (c *checker) explainMediaAbsence(e *exchange) string {
 	}
 	c.reportExchange(ruleFalseAbsence, e, "%q, but it was listed at %v", e.Text, listing.listInstant.time)
 	return causeViolation
+}
+
+// explainUnlistedName decides from the other rungs, because no recorded playlist has listed the name.
+func explainUnlistedName(e *exchange) string {
+	index, isFound := e.channel.searchSegment(e.position.Sequence)
+	if !isFound || e.kind != kindPart || e.channel.segments[index].timeline != e.timeline {
+		return causeNeverListed
+	}
+	part := e.channel.findPart(e.position)
+	switch isListed := part != nil && part.duration > 0; {
+	case isListed && part.advertised.time == 0:
+		return causeGap
+	case isListed:
+		return causeOtherRungs
+	case e.channel.segments[index].duration > 0:
+		return causeSegmentEnded
+	}
+	return causeNeverListed
 }

@@ -232,13 +232,14 @@ func TestEveryNotFoundHasACause(t *testing.T) {
 	f := newFixture(90)
 	for name, number := range map[string]int{
 		fixtureTimeline + "/240p/102.5.m4s": 20, fixtureTimeline + "/240p/900.0.m4s": 20, formatPartName("240p", 1): 80, "index.m3u8": 20,
+		formatPartName("360p", 12): 20,
 	} {
 		f.addResponse(name, getPartTime(number)).Status = http.StatusNotFound
 	}
 	f.addResponse("240p.m3u8", getPartTime(-1)).Status = http.StatusNotFound
 	report := f.check()
 	require.NoError(t, report.Err())
-	require.ElementsMatch(t, []string{causeSegmentEnded, causeNeverListed, causeExpired, causeUnknown, causeNotLive},
+	require.ElementsMatch(t, []string{causeSegmentEnded, causeNeverListed, causeExpired, causeUnknown, causeNotLive, causeOtherRungs},
 		slices.Collect(maps.Keys(report.NotFound)))
 }
 
