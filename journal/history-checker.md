@@ -33,6 +33,28 @@ A scan reads the page cache, and so cannot see a missing `fdatasync`. Two other 
 node, a client fetches the names that were listed just before it. And an audit that *starts* after a power loss covers
 the 12 s before its first scan, so on separate machines the files were read before any origin was started again.
 
+### A verdict that names its gaps
+
+The first verdict said "P1 holds" whenever no rule fired. In a large run without store audits, that meant only
+unchanging bytes and retrievability. The report now counts the evidence per clause, and says `holds` only if each has
+some.
+
+Collecting the files of separate machines was never an option, since they expire. Each origin's machine records a digest
+instead: positions and checksums, about 2 kB/s for four channels. That exposed a hole. A record that the scan had seen
+in the page cache before a power loss still counted after the loss had dropped it, as soon as both scans were in one
+history. Likewise, a restarted auditor reported a late copy again, without the time at which it had been absent. Now a
+copy counts only if the scan after a power loss finds it too, and a node's first report decides whether it was in time.
+
+The clause is called "survival of a power loss", not `fdatasync`. Since the store overwrites recycled files with direct
+I/O, and neither loop devices nor the virtual disks have a volatile cache, a write survives there without the call.
+
+### A cause for every 404
+
+Each 404 is classified 5 s later, when the playlists that followed it are known: a gap, a part beyond the end of a
+shortened segment, an expired name, a channel that is not broadcasting, and so on. One for a name that is listed
+afterwards is a violation, because a 404 claims that the name will never exist. In the fault runs, nearly all are
+requests that players had sent ahead for parts that became gaps.
+
 ### Clocks
 
 Each process records on its own monotonic clock, anchored to the wall clock once. Comparisons within a file are exact.
@@ -46,6 +68,9 @@ same second, so the cause was the machine. The recorder now notes every period o
 did not run. Such a period is subtracted only if it covers the moment of sending or lasts until the answer is read; one in the
 middle of a wait proves nothing. Answers that this excuses are counted as undecided and printed. It did not rescue
 those runs, because the edges were starved as well. On otherwise idle machines, the same scenarios had no late answer.
+
+The load generator's players now also record the kernel's receive time, and an answer is timed by that. It belongs to
+the last packet of a read, so it is still only an upper bound, and the subtraction remains.
 
 ## Proof that it can fail
 

@@ -105,3 +105,96 @@ The client passed its 41 checks at `638caf2`. They include the loss of all etcd 
 | Three differences from the HLS specification | Listed in [playback](../docs/playback.md#differences-from-the-hls-specification). |
 | After `channel end`, an encoder that reconnects by itself starts a new broadcast. | RTMP cannot tell it from the next show, and a timed ban would surprise a host who restarts. `rotate-key` keeps it off, and the help now says so. |
 | The hedged duplicate of a channel's creation could be applied after its deletion, if an etcd member was paused across both. | Seen only by reading. [Fixed later](zone-loss.md#three-wrong-results) with tombstones. |
+
+## The second check
+
+The control plane, the store's files, the router, the edge and the player then changed for peak load. A model that had
+written none of the product reviewed those commits as they landed, added five scenarios, and repeated the check.
+
+### What is promised, and what checks it
+
+| Promise | Source | Checked by |
+|---|---|---|
+| P1: two copies before a listing | [promises](../docs/promises.md) | Scans of the origins' files in every fault run; the simulation |
+| P1: a synced copy | promises | Scans after each power loss; the simulation's disks; `TestWriteToARecycledFileFlushesTheDisk` |
+| P1: unchanging bytes, retrievable for the window | promises | Every body's checksum; fetches after a loss; `cold-start.yaml` |
+| P2, P3, P4 | promises | The checker's rules, in every fault run; `TestPromisesHoldThroughVarnish` |
+| P5 | promises | `simulate` on the reference traces |
+| Failover times; resumption without an operator | promises | The limits of each fault |
+| A 404 is proven | [playback](../docs/playback.md) | The cause of each recorded 404; the simulation's absence rule |
+| Channels play and accept viewers without etcd | [deployment](../docs/deployment.md) | `etcd-outage.yaml` |
+| A rolling restart loses nothing; an empty control node rejoins | deployment | `redeploy.yaml`, `zone-loss.yaml` |
+| Memory, files and disk stay bounded | [storage](../docs/storage.md), [edge](../docs/edge.md) | `soak.yaml` |
+| Stock players and real encoders work, also through faults | README, [ingest](../docs/ingest.md) | `TestStockClients*`, `TestRealEncoders*` |
+| Statuses, headers, ranges, tokens and flood limits | playback, edge | The tests of `edge`, `httpserver` and `token` |
+| Keys, cues, webhooks and backups | [admin API](../docs/admin-api.md) | `TestChannelOperations`, and the tests of `control` |
+| The quick start, the deployment guide and the alerts | README, deployment, [monitoring](../docs/monitoring.md) | `TestUpFromAClone`, `TestDeploymentGuide`, `TestAlertRules` |
+
+The rows that name Go tests rely on those tests: this check did not run them, or repeat the first check's client.
+
+### Findings
+
+| | Fault | Found by | Outcome |
+|---|---|---|---|
+| 13 | Two of five control nodes returned with empty disks at once. One exited, because the other had changed the member list during its start. | `zone-loss.yaml`, in both early runs | The join is repeated (`7d45ce5`). |
+| 14 | After a rebuild of etcd, a cache kept a value whose revision was equal in both histories. | Reading | Values are compared (`7d45ce5`). |
+| 15 | The writer's lease and the proof of a 404 trust etcd's progress reports. Old releases do not order these with the events, and the guide named 3.4.16 as usable. | Reading | A release before 3.6 is refused (`27f70ed`). |
+| 16 | 16 s of retention is less than HLS requires for some keyframe intervals: 18.8 s at 1.9 s. | Reading | Listed among the differences. |
+| 17 | Three pauses of 300 ms raised an encoder's silence timeout, and the next real pause cost 1,124 ms. | `origin-pause.yaml` | The rise is bounded (`77db2d4`). The same seed then gave 608 ms there. |
+| 18 | A router that had just started listed no backup edge, and viewers stalled for 13 s. | `zone-loss.yaml`, repeated | **Open.** A registered edge that has not reported would do as a last resort. |
+| 19 | The checker overstated P1, and passed a history of nothing but 404s. | Reading, use | [Fixed](history-checker.md#a-verdict-that-names-its-gaps) |
+
+The watch of single keys was read against etcd 3.7.5's source. It is right because etcd takes the revision of a watch's
+creation after registering the watch, and sends a progress report only when all watches of the stream are in step.
+Reading found no mismatch in the HPACK shortcut, the direct I/O or the barrier.
+
+With at most six origins, every origin is a locator of every channel, so the old scenarios never exercised an origin
+that does not know a channel. `etcd-outage.yaml` and `random-churn.yaml` have ten.
+
+### Runs
+
+While the code changed, 13 runs shared 4 cores at load averages of up to 93. P1, P2 and P4 held in all of them. Six were
+invalid by the load generator's timer delay (23 to 51 ms), and three of those had late answers: 1, 11 and 2. Two of the
+six also ended early, by finding 13.
+
+The runs below follow the last planned change, and none was repeated to get another result. All were valid.
+
+| Scenario | Commit | Seed | Faults | Violations | Missed targets |
+|---|---|---|---|---|---|
+| `origin-crash` | `c0bf53a` | 189938020 | 30 | 0 | |
+| `origin-pause` | `c0bf53a` | 2829814150 | 31 | 0 | 1,124 ms > 800 ms |
+| `writer-partition` | `c0bf53a` | 149139555 | 35 | 0 | 813 ms > 800 ms |
+| `cluster` | `77db2d4` | 385916845 | 12 | 0 | |
+| `cold-start` | `77db2d4` | 2227627505 | 18 | 0 | |
+| `edge` | `77db2d4` | 71925978 | 30 | 0 | |
+| `etcd-outage` | `77db2d4` | 2396518399 | 10 | 0 | |
+| `host` | `77db2d4` | 230989658 | 34 | 0 | |
+| `origin-crash` | `77db2d4` | 264030930 | 30 | 0 | |
+| `origin-pause` | `77db2d4` | 2829814150 | 31 | 0 | 899 ms > 800 ms; 861 ms > 800 ms |
+| `quorum` | `77db2d4` | 140596588 | 21 | 0 | |
+| `random` | `77db2d4` | 308687943 | 635 | 1 late answer | |
+| `random-churn` | `77db2d4` | 275276624 | 137 | 0 | |
+| `redeploy` | `77db2d4` | 3036924123 | 8 | 0 | 503 ms > 400 ms |
+| `relay` | `77db2d4` | 885228463 | 33 | 0 | |
+| `split-brain` | `77db2d4` | 1095824011 | 13 | 0 | |
+| `storage` | `77db2d4` | 2620214609 | 31 | 0 | |
+| `writer-partition` | `77db2d4` | 149139555 | 35 | 0 | 855 ms > 800 ms; 803 ms > 800 ms |
+| `zone-loss` | `77db2d4` | 2880931056 | 12 | 0 | |
+| `zone-loss` | `6addfb8` | 2073228335 | 12 | 0 | None, but finding 18 |
+| `edge` | `ed8cc3b` | 1092730808 | 30 | 0 | |
+| `quorum` | `ed8cc3b` | 173428552 | 21 | 0 | |
+| `relay` | `ed8cc3b` | 1520815274 | 33 | 0 | |
+
+`origin-pause` and `writer-partition` ran twice with one seed, before and after the fix of 17. The two slow pauses of
+the second run came in its first 40 s, when the generator's timers were 60 ms late.
+
+A writer that can send but not receive is left by its encoder after about 520 ms, and the takeover then takes 5 to 20 ms.
+With the part in progress and the edges' change of parent, 3 of 10 repetitions exceeded 800 ms. The earlier figure of
+753 ms, from an idle machine, was already close to that.
+
+The violation in `random` was a request on a connection that had lived through its edge's partition. Two requests from
+the start of the partition were still unanswered on it, 1.8 s after the end. The edge cannot overtake its own TCP's
+retransmission timer, but the history does not show when the bytes left, so the rule was not changed.
+
+A wrong guess was that recycled files, whose overwrites need no free space, would make `full_disk` harmless. Both of its
+injections still failed a write, within 1.3 s.
