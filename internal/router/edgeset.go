@@ -191,6 +191,12 @@ func (s *edgeSet) drawEdges(random *rand.Rand) []*edgeLoad {
 	if index := slices.IndexFunc(s.remote, isOther); index >= 0 {
 		return []*edgeLoad{primary, s.remote[index]}
 	}
+	// A player keeps its list, and an edge without a report may only be unknown to a router that has just started.
+	for _, edge := range slices.Concat(s.local, s.remote) {
+		if edge != primary && !edge.node.IsDraining {
+			return []*edgeLoad{primary, edge}
+		}
+	}
 	return []*edgeLoad{primary}
 }
 

@@ -231,3 +231,11 @@ func TestBackupIsNotAStaleEdgeWhileAnotherIsCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestEdgeWithoutAReportIsTheBackupOfLastResort(t *testing.T) {
+	fleet := newTestFleet(3)
+	delete(fleet.reports, "edge-001")
+	fleet.edges[2].IsDraining = true
+	selected := fleet.newSelector().selectEdges(fleet.now, "deals", "")
+	require.Equal(t, fleet.edges[:2], selected)
+}
