@@ -141,7 +141,7 @@ The rows that name Go tests rely on those tests: this check did not run them, or
 | 15 | The writer's lease and the proof of a 404 trust etcd's progress reports. Old releases do not order these with the events, and the guide named 3.4.16 as usable. | Reading | A release before 3.6 is refused (`27f70ed`). |
 | 16 | 16 s of retention is less than HLS requires for some keyframe intervals: 18.8 s at 1.9 s. | Reading | Listed among the differences. |
 | 17 | Three pauses of 300 ms raised an encoder's silence timeout, and the next real pause cost 1,124 ms. | `origin-pause.yaml` | The rise is bounded (`77db2d4`). The same seed then gave 608 ms there. |
-| 18 | A router that had just started listed no backup edge, and viewers stalled for 13 s. | `zone-loss.yaml`, repeated | **Open.** A registered edge that has not reported would do as a last resort. |
+| 18 | A router that had just started listed no backup edge, and viewers stalled for 13 s. | `zone-loss.yaml`, repeated | An edge without a report is the last resort (`eaab893`). A unit test covers it; the scenario was not run again. |
 | 19 | The checker overstated P1, and passed a history of nothing but 404s. | Reading, use | [Fixed](history-checker.md#a-verdict-that-names-its-gaps) |
 
 The watch of single keys was read against etcd 3.7.5's source. It is right because etcd takes the revision of a watch's
@@ -195,6 +195,9 @@ With the part in progress and the edges' change of parent, 3 of 10 repetitions e
 The violation in `random` was a request on a connection that had lived through its edge's partition. Two requests from
 the start of the partition were still unanswered on it, 1.8 s after the end. The edge cannot overtake its own TCP's
 retransmission timer, but the history does not show when the bytes left, so the rule was not changed.
+
+The second run of `zone-loss` also had stalls of up to 1.2 s when a zone was cut off from the cluster. During the
+takeover, players got 503 from edge after edge, and one reached a working edge after 3.6 s.
 
 A wrong guess was that recycled files, whose overwrites need no free space, would make `full_disk` harmless. Both of its
 injections still failed a write, within 1.3 s.

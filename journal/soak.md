@@ -53,3 +53,28 @@ empty.
   routers and control nodes cache it. It had 221 keys at the end. An hour is too short to show this in memory.
 - The edges' memory looked like a leak after 15 minutes: 230 MB, and then 273 MB. That was a wrong guess. The least heap
   in each 5 minutes stayed between 131 and 144 MB from minute 5 to minute 50.
+
+## The second soak
+
+The first soak was a script outside the repository, and recorded too few viewers to explain its 404s. The second is
+`scenarios/faults/soak.yaml`: the `churn` action runs the short broadcasts, every viewer is recorded, and the checker
+reports each role's resources and the cause of each 404. It ran at `c0bf53a` with seed 7730021, on 2 cores of the shared
+machine, and used 1.2 of them. The run was valid, with a p99 timer delay of 8 ms.
+[Promises](../docs/promises.md#one-hour-of-channel-churn) has the result.
+
+| Minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
+|---|---|---|---|---|---|---|
+| Control: heap, MB | 23.4 | 24.1 | 25.4 | 25.5 | 26.3 | 27.0 |
+| Control: resident, MB | 64.9 | 67.8 | 70.0 | 70.9 | 72.3 | 73.0 |
+| Origin: resident, MB | 74.9 | 76.7 | 77.5 | 77.2 | 78.1 | 78.4 |
+| Relay: resident, MB | 115 | 121 | 120 | 122 | 126 | 124 |
+| Edge: resident, MB | 171 | 178 | 176 | 182 | 184 | 181 |
+| Origin: disk, MB | 101 | 105 | 106 | 107 | 107 | 107 |
+| Delivery delay, p99 in ms | 38 | 37 | 34 | 38 | 31 | 26 |
+
+- **The control nodes' heap is not flat.** It grew by 3.6 MB in the hour, and by 14 MB in the 30 minutes of
+  `random.yaml`. etcd's in-memory Raft log and the keys of deleted names are the likely causes; no profile was taken.
+- The other roles' memory rose by 3 to 8%, most of it in the first 40 minutes.
+- Goroutines and open files fell once, after 30 minutes, in every role.
+- Its 80 players had no 404 at all, so it neither confirms nor contradicts the explanation of the first soak's 31. The
+  233 of the minimal clients were for channels that were not broadcasting.
