@@ -141,7 +141,7 @@ The rows that name Go tests rely on those tests: this check did not run them, or
 | 15 | The writer's lease and the proof of a 404 trust etcd's progress reports. Old releases do not order these with the events, and the guide named 3.4.16 as usable. | Reading | A release before 3.6 is refused (`27f70ed`). |
 | 16 | 16 s of retention is less than HLS requires for some keyframe intervals: 18.8 s at 1.9 s. | Reading | Listed among the differences. |
 | 17 | Three pauses of 300 ms raised an encoder's silence timeout, and the next real pause cost 1,124 ms. | `origin-pause.yaml` | The rise is bounded (`77db2d4`). The same seed then gave 608 ms there. |
-| 18 | A router that had just started listed no backup edge, and viewers stalled for 13 s. | `zone-loss.yaml`, repeated | An edge without a report is the last resort (`eaab893`). A unit test covers it; the scenario was not run again. |
+| 18 | A router that had just started listed no backup edge, and viewers stalled for 13 s. | `zone-loss.yaml`, repeated | An edge without a report is the last resort (`eaab893`). The same seed then had no stall. |
 | 19 | The checker overstated P1, and passed a history of nothing but 404s. | Reading, use | [Fixed](history-checker.md#a-verdict-that-names-its-gaps) |
 
 The watch of single keys was read against etcd 3.7.5's source. It is right because etcd takes the revision of a watch's
@@ -192,12 +192,21 @@ A writer that can send but not receive is left by its encoder after about 520 ms
 With the part in progress and the edges' change of parent, 3 of 10 repetitions exceeded 800 ms. The earlier figure of
 753 ms, from an idle machine, was already close to that.
 
-The violation in `random` was a request on a connection that had lived through its edge's partition. Two requests from
-the start of the partition were still unanswered on it, 1.8 s after the end. The edge cannot overtake its own TCP's
-retransmission timer, but the history does not show when the bytes left, so the rule was not changed.
-
 The second run of `zone-loss` also had stalls of up to 1.2 s when a zone was cut off from the cluster. During the
 takeover, players got 503 from edge after edge, and one reached a working edge after 3.6 s.
 
 A wrong guess was that recycled files, whose overwrites need no free space, would make `full_disk` harmless. Both of its
 injections still failed a write, within 1.3 s.
+
+### A report that TCP caused
+
+The late answer in `random` was a request that the viewer abandoned after 962 ms. Its edge's outbound packets had been
+dropped for 4.6 s, until 0.8 s before it. Two requests from the start of the partition were still unanswered on the same
+connection, whose next retransmission was due at about the time of the abandonment (calculated). The edge counts every late
+answer itself, those to cancelled requests included, and had none. P3 times the edge, which cannot
+overtake its TCP's timer.
+
+Two replacements of the rule were written, and a model that had not written them rejected each with a history that it would
+wrongly pass. The first exempted any request that was abandoned together with one that a fault had cut off. The second also
+needed a partition, and ended after its duration plus 200 ms. Both hide an edge that answers on a recovered connection and then
+hangs. An exact rule needs each request's connection, which histories lack. **The rule is unchanged, and the report stands.**

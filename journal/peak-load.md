@@ -131,7 +131,8 @@ The changes were made together, so these runs do not separate them. The entries 
 viewers had 90% and 60% deal reach, and their edges gave all 1,852 late answers. The other 145 had 94.6% in every window and
 no late answer, and no stall of 150 ms. In production a viewer would move to an edge on another machine; here all of its
 edges, and the viewer itself, were on the starved one. Of the 19 changes of writer after the first 5 s, 14 were for channels
-whose encoders ran there.
+whose encoders ran there. The edge's hold then went no lower than 300 ms; `edge-deadlines.md` has the change that followed,
+for which no machine time was left at this size.
 
 **1,000,000 viewers did not fit.** 6,800 per machine left 30% idle on average, but the slower machines had 15%, and there
 the generators' timers ran 100 to 200 ms late. Without the two starved machines the run still has only 94.0%. The 290 late
