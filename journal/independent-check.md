@@ -184,6 +184,18 @@ The runs below follow the last planned change, and none was repeated to get anot
 | `edge` | `ed8cc3b` | 1092730808 | 30 | 0 | |
 | `quorum` | `ed8cc3b` | 173428552 | 21 | 0 | |
 | `relay` | `ed8cc3b` | 1520815274 | 33 | 0 | |
+| `cluster` | `eaab893` | 1030966175 | 12 | 0 | 616 ms > 400 ms |
+| `cold-start` | `eaab893` | 234516492 | 18 | 0 | |
+| `edge` | `eaab893` | 112909866 | 30 | 0 | |
+| `etcd-outage` | `eaab893` | 241582875 | 10 | 0 | 3.6 s > 3 s |
+| `host` | `eaab893` | 15983580 | 34 | 0 | |
+| `origin-crash` | `eaab893` | 460027440 | 30 | 0 | |
+| `origin-pause` | `eaab893` | 616916461 | 31 | 0 | |
+| `redeploy` | `eaab893` | 290133803 | 8 | 0 | |
+| `split-brain` | `eaab893` | 70484725 | 13 | 0 | |
+| `storage` | `eaab893` | 74082940 | 31 | 0 | |
+| `writer-partition` | `eaab893` | 150116457 | 35 | 0 | |
+| `zone-loss` | `eaab893` | 2073228335 | 12 | 0 | |
 
 `origin-pause` and `writer-partition` ran twice with one seed, before and after the fix of 17. The two slow pauses of
 the second run came in its first 40 s, when the generator's timers were 60 ms late.

@@ -73,7 +73,10 @@ machine, and used 1.2 of them. The run was valid, with a p99 timer delay of 8 ms
 | Delivery delay, p99 in ms | 38 | 37 | 34 | 38 | 31 | 26 |
 
 - **The control nodes' heap is not flat.** It grew by 3.6 MB in the hour, and by 14 MB in the 30 minutes of
-  `random.yaml`. etcd's in-memory Raft log and the keys of deleted names are the likely causes; no profile was taken.
+  `random.yaml`. etcd's in-memory Raft log and the keys of deleted names are the likely causes. In a separate test, one
+  control node created and deleted 200 names for 50,000 writes in 93 s. Its live heap grew by 3.4 MB in the first 5,000
+  writes, and by 2.7 MB in the other 45,000. A profile put 3 MB in copied protobuf messages, which fits the retained Raft
+  entries, and 3 MB in etcd's index of revisions, which is compacted every 5 minutes. The soak's heap was not profiled.
 - The other roles' memory rose by 3 to 8%, most of it in the first 40 minutes.
 - Goroutines and open files fell once, after 30 minutes, in every role.
 - Its 80 players had no 404 at all, so it neither confirms nor contradicts the explanation of the first soak's 31. The
