@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/bench"
-	"vaselka/internal/launcher"
+	"vaselka/internal/lab/experiment/bench"
+	"vaselka/internal/node/launcher"
 )
 
 func TestBenchOnItsOwnCluster(t *testing.T) {

@@ -16,9 +16,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/launcher"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
 )
 
 // runChannelCommand runs `vaselka channel` against any of the cluster's control nodes.

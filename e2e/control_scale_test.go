@@ -18,14 +18,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/lab/encoder"
-	"vaselka/internal/launcher"
-	"vaselka/internal/metadata"
-	"vaselka/internal/pki"
-	"vaselka/internal/replication"
-	"vaselka/internal/status"
-	"vaselka/internal/topology"
-	"vaselka/internal/wire"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wire"
 )
 
 const (

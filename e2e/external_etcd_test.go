@@ -16,9 +16,9 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"vaselka/internal/launcher"
-	"vaselka/internal/pki"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/node/launcher"
 )
 
 // startExternalEtcd runs etcd with its default settings. Unlike an embedded member's, its certificate names its

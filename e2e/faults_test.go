@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/checker"
-	"vaselka/internal/launcher"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/checker"
+	"vaselka/internal/node/launcher"
 )
 
 // faultRun is the part of a bench report that the fault tests read.

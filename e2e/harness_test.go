@@ -21,10 +21,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/browser"
-	"vaselka/internal/lab/demo"
-	"vaselka/internal/lab/encoder"
-	"vaselka/internal/launcher"
+	"vaselka/internal/lab/experiment/demo"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/node/launcher"
 )
 
 // waitTimeout bounds a wait for something that must happen, and is no speed target.

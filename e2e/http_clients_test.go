@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/hls"
-	"vaselka/internal/launcher"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/node/launcher"
 )
 
 // TestEdgeServerWithOtherClients checks the event-loop server against three other HTTP implementations.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/checker"
+	"vaselka/internal/lab/check/checker"
 )
 
 const bugVariable = "INJECTED_BUG"
@@ -41,9 +41,9 @@ var injectedBugs = []injectedBug{{
 }, {
 	name: "skip the sync",
 	edits: []sourceEdit{
-		{"internal/store/sync_linux.go", "Sync() error {", "Sync() error { if BUG { return nil }"},
+		{"internal/partlog/store/sync_linux.go", "Sync() error {", "Sync() error { if BUG { return nil }"},
 		// A loop device has no volatile cache, so only the page cache can lose an unsynced write.
-		{"internal/store/sync_linux.go", "enableDirectIO(file *os.File) {", "enableDirectIO(file *os.File) { if BUG { return }"},
+		{"internal/partlog/store/sync_linux.go", "enableDirectIO(file *os.File) {", "enableDirectIO(file *os.File) { if BUG { return }"},
 	},
 	fault: "{action: power_loss, targets: [all]}", needsRoot: true, duration: 18 * time.Second,
 	promise: checker.P1, rule: "advertised name not retrievable",
@@ -63,28 +63,28 @@ var injectedBugs = []injectedBug{{
 }, {
 	name: "skip the barrier",
 	edits: []sourceEdit{
-		{"internal/edge/snapshot.go", "return !s.ConfirmedAt.IsZero() &&", "return BUG || !s.ConfirmedAt.IsZero() &&"},
-		{"internal/edge/snapshot.go", "return s.ConfirmedAt.After(arrival)", "return BUG || s.ConfirmedAt.After(arrival)"},
+		{"internal/delivery/edge/snapshot.go", "return !s.ConfirmedAt.IsZero() &&", "return BUG || !s.ConfirmedAt.IsZero() &&"},
+		{"internal/delivery/edge/snapshot.go", "return s.ConfirmedAt.After(arrival)", "return BUG || s.ConfirmedAt.After(arrival)"},
 	},
 	fault: "{action: partition, targets: [edge], direction: cluster, duration: 3s}", needsRoot: true,
 	promise: checker.P3, rule: "stale playlist",
 }, {
 	name:    "answer late",
-	edits:   []sourceEdit{{"internal/edge/waiter.go", "return blockingHold", "return choose(BUG, time.Second, blockingHold)"}},
+	edits:   []sourceEdit{{"internal/delivery/edge/waiter.go", "return blockingHold", "return choose(BUG, time.Second, blockingHold)"}},
 	fault:   "{action: stall_uplink, duration: 3s}",
 	promise: checker.P3, rule: "answered late",
 }, {
 	name: "drop the marks of a loss",
 	edits: []sourceEdit{
-		{"internal/packager/loss.go", "p.emitRecord(&media.Record{Header: header}, Progress{})",
+		{"internal/origin/packager/loss.go", "p.emitRecord(&media.Record{Header: header}, Progress{})",
 			"if !BUG { p.emitRecord(&media.Record{Header: header}, Progress{}) }"},
-		{"internal/packager/part.go", "header.DiscontinuityCount++", "if !BUG { header.DiscontinuityCount++ }"},
+		{"internal/origin/packager/part.go", "header.DiscontinuityCount++", "if !BUG { header.DiscontinuityCount++ }"},
 	},
 	fault:   "{action: stall_uplink, duration: 3s}",
 	promise: checker.P4, rule: "unmarked loss or session change",
 }, {
 	name: "hold frames back",
-	edits: []sourceEdit{{"internal/packager/part.go", "slowest < cut.endTime-alignmentTolerance",
+	edits: []sourceEdit{{"internal/origin/packager/part.go", "slowest < cut.endTime-alignmentTolerance",
 		"slowest < cut.endTime-alignmentTolerance+choose[int64](BUG, 3*media.Timescale, 0)"}},
 	promise: checker.P5, rule: "median latency too high",
 }}

@@ -54,7 +54,7 @@ var logMutations = []struct {
 		"len(r.holders) >= copyCount", "true", "two copies"},
 	{"share a machine", "partlog/placement.go",
 		"option.Machine == chosen[len(chosen)-1].Machine", "option.Name == chosen[len(chosen)-1].Name", "placement"},
-	{"skip the sync", "store/store.go",
+	{"skip the sync", "partlog/store/store.go",
 		"err = file.Sync()", "err = nil", "does not serve"},
 }
 

@@ -22,9 +22,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/browser"
-	"vaselka/internal/launcher"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
 )
 
 // checkLayouts fails if the page is wider than a phone or a desktop. `go test -artifacts` keeps the screenshots.

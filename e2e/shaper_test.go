@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/report"
+	"vaselka/internal/lab/experiment/report"
 )
 
 // runForReport runs simulate or bench, and returns its report.

@@ -17,10 +17,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/browser"
-	"vaselka/internal/lab/encoder"
-	"vaselka/internal/launcher"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/node/launcher"
 )
 
 func TestStockClientsPlayThroughFaults(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/launcher"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
 )
 
 var rungNames = []string{"240p", "360p", "480p", "720p", "1080p"}

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/partlog/store"
 )
 
 const firstRecordFileName = "0000000000000000.log"

@@ -20,7 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/pki"
+	"vaselka/internal/cluster/pki"
 )
 
 // metricsPorts are those of deploy/config, by role.

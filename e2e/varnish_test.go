@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/launcher"
-	"vaselka/internal/token"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/node/launcher"
 )
 
 // startVarnish runs the shipped configuration in front of edge, and returns its base URL.

@@ -23,17 +23,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/encoder"
-	"vaselka/internal/launcher"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
-	"vaselka/internal/metadata"
+	"vaselka/internal/node/launcher"
 	"vaselka/internal/partlog"
-	"vaselka/internal/pki"
-	"vaselka/internal/replication"
-	"vaselka/internal/status"
-	"vaselka/internal/topology"
-	"vaselka/internal/wait"
-	"vaselka/internal/wire"
+	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 var (

@@ -45,7 +45,7 @@ The hold is 500 ms, not 550. hls.js aborts at 800 ms including the round trip, a
 
 ### Cases that the plain rules get wrong
 
-Each has a test in `internal/edge`.
+Each has a test in `internal/delivery/edge`.
 
 | Case | Naive result | Rule |
 |---|---|---|

@@ -38,7 +38,7 @@ decode with `ffmpeg -err_detect explode -xerror`, also with a keyframe omitted.
 
 ## Cost
 
-`go test ./internal/lab/encoder -bench .`, one core of a shared AMD EPYC virtual machine, three runs:
+`go test ./internal/lab/load/encoder -bench .`, one core of a shared AMD EPYC virtual machine, three runs:
 
 | | GB/s |
 |---|---|

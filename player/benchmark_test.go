@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/hls"
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 	"vaselka/player"
 )
 

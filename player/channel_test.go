@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/hls"
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 )
 
 const (

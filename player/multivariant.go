@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"vaselka/internal/hls"
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 )
 
 // Source is the location of a playlist: Server + Directory + Name + ".m3u8?" + Query.

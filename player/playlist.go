@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/hls"
+	"vaselka/internal/media/hls"
 )
 
 // Playlist is a media playlist reduced to what playback needs. It is immutable, so players may share it.

@@ -3,7 +3,7 @@ package player
 import (
 	"strconv"
 
-	"vaselka/internal/hls"
+	"vaselka/internal/media/hls"
 )
 
 // RequestKind is the type of resource that a request names.

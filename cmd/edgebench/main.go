@@ -17,8 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/edgebench"
-	"vaselka/internal/lab/scenario"
+	"vaselka/internal/lab/experiment/edgebench"
+	"vaselka/internal/lab/experiment/scenario"
 )
 
 func main() {

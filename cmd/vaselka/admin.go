@@ -14,10 +14,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/config"
-	"vaselka/internal/launcher"
-	"vaselka/internal/pki"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/config"
+	"vaselka/internal/node/launcher"
 )
 
 // adminOptions are the flags of the commands that call the admin API.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/config"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/config"
 )
 
 func newBackupCommand(options *adminOptions) *cobra.Command {

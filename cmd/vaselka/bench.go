@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"vaselka/internal/config"
-	"vaselka/internal/lab/bench"
-	"vaselka/internal/lab/namespace"
-	"vaselka/internal/lab/scenario"
-	"vaselka/internal/launcher"
+	"vaselka/internal/lab/experiment/bench"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/faults/namespace"
+	"vaselka/internal/node/config"
+	"vaselka/internal/node/launcher"
 )
 
 // benchFlags holds the flags of `vaselka bench` that are not bench.Options as they stand.

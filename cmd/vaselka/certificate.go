@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/pki"
+	"vaselka/internal/cluster/pki"
 )
 
 func newCertificateCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/control/admin"
 )
 
 func newChannelCommand() *cobra.Command {

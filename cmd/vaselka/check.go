@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/checker"
+	"vaselka/internal/lab/check/checker"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/control/admin"
 )
 
 func newCueCommand(options *adminOptions) *cobra.Command {

@@ -16,11 +16,11 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/ingest"
-	"vaselka/internal/lab/encoder"
-	"vaselka/internal/lab/history"
-	"vaselka/internal/pki"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/load/encoder"
 )
 
 type encodeOptions struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/config"
+	"vaselka/internal/node/config"
 )
 
 // applyEnvironment sets command's unset flags from VASELKA_* variables. A variable may belong to another command,

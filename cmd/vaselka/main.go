@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/version"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/loadgen"
-	"vaselka/internal/pki"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/lab/load/loadgen"
 	"vaselka/player"
 )
 

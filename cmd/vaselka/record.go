@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/history"
-	"vaselka/internal/lab/minimalclient"
-	"vaselka/internal/lab/storeaudit"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/check/minimalclient"
+	"vaselka/internal/lab/check/storeaudit"
 )
 
 func newRecordCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/config"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node"
-	"vaselka/internal/topology"
+	"vaselka/internal/node/config"
 )
 
 func newRoleCommand(role topology.Role, summary string) *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 )
 
 func TestEveryRoleRefusesUnknownSettings(t *testing.T) {

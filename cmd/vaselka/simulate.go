@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/scenario"
-	"vaselka/internal/lab/simulate"
-	"vaselka/internal/lab/trace"
-	"vaselka/internal/lab/viewer"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/experiment/simulate"
+	"vaselka/internal/lab/load/viewer"
+	"vaselka/internal/lab/network/trace"
 )
 
 type simulateFlags struct {

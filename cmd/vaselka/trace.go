@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/trace"
+	"vaselka/internal/lab/network/trace"
 )
 
 func newTraceCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/scenario"
-	"vaselka/internal/lab/trace"
-	"vaselka/internal/lab/tune"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/experiment/tune"
+	"vaselka/internal/lab/network/trace"
 )
 
 func newTuneCommand() *cobra.Command {

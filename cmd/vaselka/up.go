@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"vaselka/internal/lab/demo"
+	"vaselka/internal/lab/experiment/demo"
 )
 
 const defaultDataDirectory = "vaselka-data"

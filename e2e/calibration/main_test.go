@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/namespace"
-	"vaselka/internal/lab/trace"
+	"vaselka/internal/lab/faults/namespace"
+	"vaselka/internal/lab/network/trace"
 )
 
 var (

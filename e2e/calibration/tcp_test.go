@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/lab/report"
-	"vaselka/internal/lab/shaper"
-	"vaselka/internal/lab/shaper/tun"
-	"vaselka/internal/lab/trace"
+	"vaselka/internal/lab/experiment/report"
+	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/lab/network/shaper/tun"
+	"vaselka/internal/lab/network/trace"
 )
 
 const (

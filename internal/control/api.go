@@ -15,11 +15,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/metadata"
-	"vaselka/internal/replication"
-	"vaselka/internal/status"
-	"vaselka/internal/token"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/partlog/replication"
 )
 
 const (

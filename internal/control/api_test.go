@@ -15,16 +15,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
-	"vaselka/internal/metadata"
-	"vaselka/internal/metadata/metadatatest"
 	"vaselka/internal/origin"
 	"vaselka/internal/partlog"
-	"vaselka/internal/replication"
-	"vaselka/internal/status"
-	"vaselka/internal/token"
-	"vaselka/internal/topology"
+	"vaselka/internal/partlog/replication"
 )
 
 const testToken = "admin-token-for-tests"

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/metadata"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
 )
 
 const (

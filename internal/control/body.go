@@ -10,7 +10,7 @@ import (
 	"reflect"
 	"strings"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/control/admin"
 )
 
 // decodeBody decodes one JSON value with no unknown field. An empty body gives the zero value.

@@ -11,11 +11,11 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
-	"vaselka/internal/topology"
-	"vaselka/internal/wait"
+	"vaselka/internal/transport/wait"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/metadata"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
-	"vaselka/internal/topology"
 )
 
 // Thresholds of diagnoseChannel.

@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
-	"vaselka/internal/status"
 )
 
 func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {

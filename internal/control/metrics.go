@@ -3,7 +3,7 @@ package control
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/control/admin"
 )
 
 var (

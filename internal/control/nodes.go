@@ -3,9 +3,9 @@ package control
 import (
 	"net/http"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/replication"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog/replication"
 )
 
 func (a *API) listNodes(*http.Request, noBody) (admin.NodeList, error) { return a.describeNodes(), nil }

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/control/admin"
 )
 
 type schema struct {

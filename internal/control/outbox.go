@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/metadata"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
 )
 

@@ -17,11 +17,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/admin"
-	"vaselka/internal/metadata"
-	"vaselka/internal/replication"
-	"vaselka/internal/topology"
-	"vaselka/internal/wait"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wait"
 )
 
 const (

@@ -14,11 +14,11 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"vaselka/internal/admin"
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
-	"vaselka/internal/metadata/metadatatest"
 	"vaselka/internal/partlog"
-	"vaselka/internal/topology"
 )
 
 func buildLiveState(timeline media.TimelineID, writerName string) partlog.State {

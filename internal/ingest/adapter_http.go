@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/fmp4"
 	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
 )
 
 const (

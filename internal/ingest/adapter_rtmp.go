@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"vaselka/internal/rtmp"
+	"vaselka/internal/ingest/rtmp"
 )
 
 func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) error {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/fmp4"
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
 )
 
 // buildStream returns the 480p rung as a fragmented MP4 stream.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"time"
 
-	"vaselka/internal/codec"
 	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
 )
 
 // Batch holds consecutive entries: its frames, and then its cue marks.

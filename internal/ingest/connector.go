@@ -12,8 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vaselka/internal/wait"
-	"vaselka/internal/wire"
+	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 const (

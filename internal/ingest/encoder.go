@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"vaselka/internal/wire"
+	"vaselka/internal/transport/wire"
 )
 
 const (

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/pki/pkitest"
 	"vaselka/internal/ingest"
-	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
-	"vaselka/internal/pki/pkitest"
-	"vaselka/internal/wire"
+	"vaselka/internal/transport/wire"
 )
 
 const (

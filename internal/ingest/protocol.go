@@ -10,9 +10,9 @@ import (
 	"errors"
 	"time"
 
-	"vaselka/internal/codec"
 	"vaselka/internal/media"
-	"vaselka/internal/wire"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/transport/wire"
 )
 
 // preface starts a connection to the ingest port. Its last byte is the protocol version.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
-	"vaselka/internal/packager"
-	"vaselka/internal/wire"
+	"vaselka/internal/origin/packager"
+	"vaselka/internal/transport/wire"
 )
 
 // The SPS is that of a 426x240 Baseline stream.

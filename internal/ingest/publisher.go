@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/wire"
+	"vaselka/internal/transport/wire"
 )
 
 // ErrClosed is the error of a Publisher that was closed, ended or aborted.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/pki/pkitest"
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
-	"vaselka/internal/pki/pkitest"
 )
 
 var unavailable = ingest.NewRefusal(ingest.ReasonUnavailable, "try another origin")

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"vaselka/internal/codec"
+	"vaselka/internal/media/codec"
 )
 
 // Reason classifies a Refusal. Its values are part of the protocol, and are metric labels.

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"vaselka/internal/wire"
+	"vaselka/internal/transport/wire"
 )
 
 const (

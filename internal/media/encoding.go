@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"vaselka/internal/codec"
+	"vaselka/internal/media/codec"
 )
 
 // headerFormatVersion is the first field of an encoded header. Headers are stored on disk and in etcd, so a

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"vaselka/internal/codec"
+	"vaselka/internal/media/codec"
 )
 
 // GetLadder returns the rungs of the video tracks.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/codec"
 	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
 	"vaselka/internal/media/mediatest"
 )
 

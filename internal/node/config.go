@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 )
 
 // commonConfig holds the settings of every role.

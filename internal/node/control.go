@@ -10,14 +10,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 
-	"vaselka/internal/config"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control"
-	"vaselka/internal/metadata"
-	"vaselka/internal/metadata/etcdserver"
+	"vaselka/internal/node/config"
 	"vaselka/internal/origin"
-	"vaselka/internal/pki"
-	"vaselka/internal/replication"
-	"vaselka/internal/topology"
+	"vaselka/internal/partlog/replication"
 	"vaselka/web"
 )
 

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"vaselka/internal/config"
-	"vaselka/internal/edge"
-	"vaselka/internal/fanout"
-	"vaselka/internal/token"
+	"vaselka/internal/delivery/edge"
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/node/config"
 )
 
 type edgeRole struct {

@@ -11,10 +11,10 @@ import (
 	"net/http"
 	"time"
 
-	"vaselka/internal/httpserver"
-	"vaselka/internal/pki"
-	"vaselka/internal/topology"
-	"vaselka/internal/wire"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/wire"
 )
 
 // listen opens a listener that is closed when the node exits.

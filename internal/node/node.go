@@ -18,13 +18,13 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/httpserver"
-	"vaselka/internal/metadata"
-	"vaselka/internal/pki"
-	"vaselka/internal/status"
-	"vaselka/internal/topology"
-	"vaselka/internal/wait"
-	"vaselka/internal/wire"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/wait"
+	"vaselka/internal/transport/wire"
 )
 
 // role is the part of a node that differs between roles.

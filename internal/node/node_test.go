@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/config"
-	"vaselka/internal/metadata"
-	"vaselka/internal/metadata/metadatatest"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/node/config"
 )
 
 // newTestNode returns a node of etcd's cluster that listens on free ports.

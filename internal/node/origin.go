@@ -9,12 +9,12 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"vaselka/internal/fanout"
-	"vaselka/internal/metadata"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/origin"
-	"vaselka/internal/packager"
-	"vaselka/internal/replication"
-	"vaselka/internal/topology"
+	"vaselka/internal/origin/packager"
+	"vaselka/internal/partlog/replication"
 )
 
 type originRole struct {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"vaselka/internal/fanout"
-	"vaselka/internal/status"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/delivery/fanout"
 )
 
 type relayRole struct{}

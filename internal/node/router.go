@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/router"
 	"vaselka/internal/media"
-	"vaselka/internal/replication"
-	"vaselka/internal/router"
-	"vaselka/internal/status"
-	"vaselka/internal/topology"
+	"vaselka/internal/partlog/replication"
 	"vaselka/web"
 )
 

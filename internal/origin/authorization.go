@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/ingest"
-	"vaselka/internal/metadata"
 )
 
 // authorizationTimeout bounds a read of etcd, and is the delay before a failed one is repeated.

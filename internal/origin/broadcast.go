@@ -10,8 +10,8 @@ import (
 
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
-	"vaselka/internal/packager"
-	"vaselka/internal/replication"
+	"vaselka/internal/origin/packager"
+	"vaselka/internal/partlog/replication"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 
-	"vaselka/internal/codec"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/topology"
-	"vaselka/internal/wire"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/transport/wire"
 )
 
 // Client sends commands to the writers of channels. Commands are idempotent: after any error but ErrNotLive and

@@ -13,15 +13,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/ingest"
-	"vaselka/internal/lab/encoder"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
-	"vaselka/internal/metadata"
-	"vaselka/internal/metadata/metadatatest"
 	"vaselka/internal/origin"
-	"vaselka/internal/replication"
-	"vaselka/internal/topology"
-	"vaselka/internal/wire"
+	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wire"
 )
 
 const (

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"time"
 
-	"vaselka/internal/codec"
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
-	"vaselka/internal/packager"
-	"vaselka/internal/wire"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/origin/packager"
+	"vaselka/internal/transport/wire"
 )
 
 // commandService carries one command of a Client and its reply per connection.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
-	"vaselka/internal/replication"
+	"vaselka/internal/partlog/replication"
 )
 
 // mutedConn receives nothing once isMuted is set, and fails when closed is.

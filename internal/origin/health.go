@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/media"
-	"vaselka/internal/status"
 )
 
 // healthWindow is the period over which the ingest bitrate and the longest frame interval are measured.

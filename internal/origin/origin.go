@@ -16,14 +16,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/ingest"
-	"vaselka/internal/metadata"
-	"vaselka/internal/packager"
+	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
-	"vaselka/internal/replication"
-	"vaselka/internal/status"
-	"vaselka/internal/topology"
-	"vaselka/internal/wire"
+	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wire"
 )
 
 // Config holds the dependencies and settings of a Service. The caller runs the dependencies.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
-	"vaselka/internal/metadata"
 	"vaselka/internal/origin"
-	"vaselka/internal/status"
 )
 
 // requireUnbroken checks that the log holds exactly the first frameCount frames, with no loss marked.

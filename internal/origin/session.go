@@ -9,7 +9,7 @@ import (
 
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
-	"vaselka/internal/packager"
+	"vaselka/internal/origin/packager"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/fanout"
+	"vaselka/internal/delivery/fanout"
 )
 
 const (

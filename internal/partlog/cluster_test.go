@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/fanout"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
-	"vaselka/internal/store"
-	"vaselka/internal/topology"
+	"vaselka/internal/partlog/store"
 )
 
 // largeCluster runs many nodes in virtual time, with no records and no delay that a test has not set. It covers the

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/topology"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/partlog/store"
 )
 
 // Environment is the clock, network, disk and etcd of a Node. No method blocks. A callback runs later, never

@@ -3,7 +3,7 @@ package partlog
 import (
 	"time"
 
-	"vaselka/internal/store"
+	"vaselka/internal/partlog/store"
 )
 
 const (

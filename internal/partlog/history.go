@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/partlog/store"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"math"
 	"time"
 
-	"vaselka/internal/codec"
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/partlog/store"
 )
 
 // MessageType selects the meaning of a Message. Each comment lists the fields that are set, besides Sender, Health

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/partlog/store"
 )
 
 func buildFullMessage() *Message {

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 )
 
 const (

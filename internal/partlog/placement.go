@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 )
 
 // zoneReturnTimeout is how long after a mass failure a new third store must add a zone. Third copies in the remaining

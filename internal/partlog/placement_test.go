@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
 )
 
 // stoppedEnvironment has a clock that stands still and a network that loses everything.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/partlog/store"
 )
 
 // replica is a node's membership in one generation. It lives only in memory, seal included: a restarted process has

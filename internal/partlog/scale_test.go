@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/fanout"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
 )
 
 func (c *largeCluster) stopZone(zone string) {

@@ -3,9 +3,9 @@ package partlog
 import (
 	"slices"
 
-	"vaselka/internal/codec"
 	"vaselka/internal/media"
-	"vaselka/internal/store"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/partlog/store"
 )
 
 // State is the etcd value of one channel name. It outlives the channel, because the sequence limit and the

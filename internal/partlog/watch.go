@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/fanout"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
 )
 
 const (

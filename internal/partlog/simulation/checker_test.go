@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/codec"
-	"vaselka/internal/fanout"
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
 	"vaselka/internal/partlog"
 )
 

@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/partlog"
-	"vaselka/internal/topology"
 )
 
 const (

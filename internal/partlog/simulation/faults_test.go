@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/partlog"
-	"vaselka/internal/store/storetest"
+	"vaselka/internal/partlog/store/storetest"
 )
 
 // faultKind starts a fault that concerns target and lasts for duration.

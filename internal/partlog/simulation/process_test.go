@@ -4,11 +4,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
-	"vaselka/internal/store"
-	"vaselka/internal/store/storetest"
-	"vaselka/internal/topology"
+	"vaselka/internal/partlog/store"
+	"vaselka/internal/partlog/store/storetest"
 )
 
 // host is what outlives a process: a node's name and its disk.

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/store/storetest"
-	"vaselka/internal/topology"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/partlog/store/storetest"
 )
 
 const (

@@ -1,0 +1,52 @@
+package metadata_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+)
+
+func TestValidateChannelName(t *testing.T) {
+	for _, name := range []string{"a", "demo-1", "9_lives", strings.Repeat("a", 64)} {
+		assert.NoError(t, metadata.ValidateChannelName(name))
+	}
+	for _, name := range []string{"", "-a", "..", "a/b", "a b", "Demo", "a\n", strings.Repeat("a", 65)} {
+		assert.Error(t, metadata.ValidateChannelName(name), "name %q", name)
+	}
+}
+
+func TestAuthenticate(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t)
+	link := startProxy(t, etcd.Address)
+	channels := metadata.NewChannels(newProxiedClient(t, etcd, link))
+	secret := metadata.GenerateSecret()
+	_, _, err := channels.CompareAndSwap(t.Context(), "shop", 0, metadata.Channel{ID: 7, StreamKeys: []metadata.StreamKey{metadata.NewStreamKey(secret)}})
+	require.NoError(t, err)
+
+	stored, err := etcd.Server.Server.Range(t.Context(), &etcdserverpb.RangeRequest{Key: []byte("/vaselka/v1/channels/shop")})
+	require.NoError(t, err)
+	assert.NotContains(t, string(stored.Kvs[0].Value), secret)
+
+	channel, err := channels.Authenticate(t.Context(), "shop", secret)
+	require.NoError(t, err, "a key works before the cache has it")
+	assert.Equal(t, uint64(7), channel.ID)
+	_, err = channels.Authenticate(t.Context(), "shop", "")
+	assert.ErrorIs(t, err, metadata.ErrWrongStreamKey)
+	_, err = channels.Authenticate(t.Context(), "other", secret)
+	assert.ErrorIs(t, err, metadata.ErrUnknownChannel)
+
+	metadatatest.RunInBackground(t, channels.Run)
+	require.NoError(t, channels.WaitUntilLoaded(t.Context()))
+	link.setTarget("")
+	_, err = channels.Authenticate(t.Context(), "shop", secret)
+	assert.NoError(t, err, "a cached key works while etcd is down")
+	_, err = channels.Authenticate(t.Context(), "shop", "unknown")
+	assert.ErrorIs(t, err, metadata.ErrUnavailable)
+}

@@ -1,0 +1,205 @@
+// Package metadata keeps the cluster's small, durable state in etcd: node registrations, channels, and any other
+// Table. Every reader works from a local cache, which keeps answering while etcd is unavailable.
+package metadata
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	// minHedgeDelay is the least time that a request waits for one member before it is also sent to the next.
+	minHedgeDelay = 200 * time.Millisecond
+	// requestTimeout bounds a request whose context has no earlier deadline.
+	requestTimeout = 3 * time.Second
+)
+
+// ErrUnavailable is wrapped by the error of a request that no etcd member answered. A write may have been applied.
+var ErrUnavailable = errors.New("etcd is unavailable")
+
+// Client is a connection to an etcd cluster.
+//
+// It uses etcd's gRPC API directly. The stock client balances round-robin over every member with an open connection,
+// so one paused or partitioned member stalls a third of all requests. This one stays with the member that answered
+// last, and hedges. See journal/etcd-client.md.
+type Client struct {
+	members        []*member
+	preferredIndex atomic.Int32
+	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
+	smoothedLatency atomic.Int64
+	logger          *slog.Logger
+}
+
+type member struct {
+	etcdserverpb.KVClient
+	etcdserverpb.WatchClient
+	etcdserverpb.LeaseClient
+	etcdserverpb.ClusterClient
+	etcdserverpb.MaintenanceClient
+	connection *grpc.ClientConn
+}
+
+// NewClient returns a client of the members at the given host:port addresses. It connects on first use.
+func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (*Client, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("the list of etcd addresses is empty")
+	}
+	client := &Client{logger: logger}
+	client.preferredIndex.Store(rand.Int32N(int32(len(addresses))))
+	for _, address := range addresses {
+		connection, err := grpc.NewClient("passthrough:///"+address,
+			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+			grpc.WithNoProxy(),
+			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: requestTimeout}),
+			// gRPC's default backoff grows to 2 minutes, which would outlast the outage that caused it.
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+				MinConnectTimeout: requestTimeout,
+			}))
+		if err != nil {
+			client.Close()
+			return nil, fmt.Errorf("etcd address %q: %w", address, err)
+		}
+		client.members = append(client.members, &member{
+			KVClient:          etcdserverpb.NewKVClient(connection),
+			WatchClient:       etcdserverpb.NewWatchClient(connection),
+			LeaseClient:       etcdserverpb.NewLeaseClient(connection),
+			ClusterClient:     etcdserverpb.NewClusterClient(connection),
+			MaintenanceClient: etcdserverpb.NewMaintenanceClient(connection),
+			connection:        connection,
+		})
+	}
+	return client, nil
+}
+
+// Close closes the connections.
+func (c *Client) Close() {
+	for _, member := range c.members {
+		member.connection.Close()
+	}
+}
+
+// attempt is the outcome of sending a request to one member.
+type attempt[R any] struct {
+	response    R
+	memberIndex int
+	err         error
+}
+
+// startAttempt sends request to one member, and its outcome to results unless ctx ends first.
+func startAttempt[R any](ctx context.Context, client *Client, memberIndex int, request func(context.Context, *member) (R, error), results chan<- attempt[R]) {
+	go func() {
+		sentAt := time.Now()
+		response, err := request(ctx, client.members[memberIndex])
+		select {
+		case results <- attempt[R]{response, memberIndex, err}:
+			if err == nil {
+				client.recordLatency(time.Since(sentAt))
+			}
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// callMembers sends request to the preferred member, and to one more after each failure or hedge delay. It returns the
+// first success and the member that gave it. request must be safe to execute more than once.
+func callMembers[R any](ctx context.Context, client *Client, request func(context.Context, *member) (R, error)) (response R, answerer *member, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	memberCount, firstIndex := len(client.members), int(client.preferredIndex.Load())
+	results := make(chan attempt[R])
+	for sentCount, failureCount := 0, 0; failureCount < memberCount; {
+		var hedge <-chan time.Time
+		if sentCount < memberCount {
+			startAttempt(ctx, client, (firstIndex+sentCount)%memberCount, request, results)
+			sentCount++
+			hedge = time.After(client.getHedgeDelay())
+		}
+		select {
+		case <-hedge:
+		case result := <-results:
+			if err = result.err; err == nil {
+				client.preferredIndex.Store(int32(result.memberIndex))
+				return result.response, client.members[result.memberIndex], nil
+			}
+			failureCount++
+		case <-ctx.Done():
+			err, failureCount = ctx.Err(), memberCount
+		}
+	}
+	return response, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// commitTransaction runs a transaction that writes, which must be safe to execute more than once.
+//
+// A write that a member has forwarded to a dead leader is lost without an error, and so is every duplicate until the
+// election ends. An overdue write is therefore repeated only after a linearizable read. The read ends with the
+// election, finds a member that works, and under overload waits behind the write, which is then not repeated at all.
+func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (*etcdserverpb.TxnResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	results := make(chan attempt[*etcdserverpb.TxnResponse])
+	for memberIndex, failureCount, repeatCount := int(c.preferredIndex.Load()), 0, 0; ; {
+		startAttempt(ctx, c, memberIndex, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
+			return member.Txn(ctx, transaction)
+		}, results)
+		readEnded := make(chan struct{})
+		readTimer := time.AfterFunc(c.getHedgeDelay()<<repeatCount, func() {
+			defer close(readEnded)
+			// etcd fails the reads that wait when its leader changes, so an error is a reason to repeat too.
+			_, _, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix)})
+		})
+		select {
+		case <-readEnded:
+			memberIndex, repeatCount = int(c.preferredIndex.Load()), repeatCount+1
+		case result := <-results:
+			if readTimer.Stop(); result.err == nil {
+				c.preferredIndex.Store(int32(result.memberIndex))
+				return result.response, nil
+			}
+			if failureCount++; failureCount == len(c.members) {
+				return nil, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
+			}
+			memberIndex = (result.memberIndex + 1) % len(c.members)
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+		}
+	}
+}
+
+// getHedgeDelay grows when all members are slow, because duplicates would then only add to their load.
+func (c *Client) getHedgeDelay() time.Duration {
+	return min(max(minHedgeDelay, 4*time.Duration(c.smoothedLatency.Load())), requestTimeout/2)
+}
+
+func (c *Client) recordLatency(latency time.Duration) {
+	c.smoothedLatency.Store((3*c.smoothedLatency.Load() + int64(latency)) / 4)
+}
+
+// readRange is a linearizable read.
+func (c *Client) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, *member, error) {
+	return callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.RangeResponse, error) {
+		return member.Range(ctx, request)
+	})
+}
+
+// sleepWithJitter waits for 0.5 to 1.5 times delay, and reports whether ctx is still active.
+func sleepWithJitter(ctx context.Context, delay time.Duration) bool {
+	return wait.Sleep(ctx, delay/2+rand.N(delay))
+}

@@ -1,0 +1,122 @@
+// Package etcdserver runs one etcd member inside the process, with mutual TLS on its client and Raft listeners.
+package etcdserver
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+)
+
+const raftScheme = "https://"
+
+// AnyLoopbackPort is the address that makes the kernel choose a port.
+const AnyLoopbackPort = "127.0.0.1:0"
+
+// Config describes one member. Addresses are host:port.
+type Config struct {
+	Name          string
+	DataDirectory string
+	ClientListen  string
+	RaftListen    string
+	// Members maps the name of every member, which must include this one, to its Raft address.
+	Members     map[string]string
+	Certificate pki.Files
+	Logger      *slog.Logger
+
+	// isJoining makes a member without data join a running cluster, to which it has been added as memberID.
+	isJoining bool
+	memberID  uint64
+}
+
+// Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
+// It closes joined when the member has caught up with a quorum.
+func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
+	server, err := startOrJoin(ctx, config, client)
+	if err != nil && ctx.Err() != nil {
+		return nil // The node is exiting, and the member has not started.
+	}
+	if err != nil {
+		return err
+	}
+	defer server.Close() // It passes the leadership to another member first.
+	for ready := server.Server.ReadyNotify(); ; ready = nil {
+		select {
+		case <-ready:
+			close(joined)
+		case <-ctx.Done():
+			return nil
+		case err := <-server.Err():
+			return fmt.Errorf("etcd failed: %w", err)
+		case <-server.Server.StopNotify():
+			return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
+		}
+	}
+}
+
+// GatherMetrics returns etcd's own metrics.
+func GatherMetrics() ([]*dto.MetricFamily, error) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool { return !strings.HasPrefix(family.GetName(), "etcd_") }), err
+}
+
+// Start starts the member. It does not wait for a quorum.
+func Start(config Config) (*embed.Etcd, error) {
+	etcdConfig := embed.NewConfig()
+	etcdConfig.Name = config.Name
+	etcdConfig.Dir = config.DataDirectory
+	etcdConfig.ListenClientUrls = buildURLs(config.ClientListen)
+	etcdConfig.AdvertiseClientUrls = buildURLs(config.ClientListen)
+	// While one port serves both protocols, etcd runs gRPC inside net/http, which is slower and starves watches.
+	if config.ClientListen != AnyLoopbackPort {
+		etcdConfig.ListenClientHttpUrls = buildURLs(AnyLoopbackPort)
+	}
+	etcdConfig.ListenPeerUrls = buildURLs(config.RaftListen)
+	etcdConfig.AdvertisePeerUrls = buildURLs(config.Members[config.Name])
+	var members []string
+	for name, address := range config.Members {
+		members = append(members, name+"="+raftScheme+address)
+	}
+	etcdConfig.InitialCluster = strings.Join(members, ",")
+	etcdConfig.InitialClusterToken = "vaselka"
+	if config.isJoining {
+		etcdConfig.ClusterState = embed.ClusterStateFlagExisting
+	}
+
+	etcdConfig.ClientTLSInfo = transport.TLSInfo{
+		CertFile:       config.Certificate.Certificate,
+		KeyFile:        config.Certificate.Key,
+		TrustedCAFile:  config.Certificate.Authority,
+		ClientCertAuth: true,
+		ServerName:     pki.NodeName,
+		// A node certificate names no address, so there is none to compare with the connection's source.
+		SkipClientSANVerify: true,
+	}
+	etcdConfig.PeerTLSInfo = etcdConfig.ClientTLSInfo
+	etcdConfig.EnableGRPCGateway = false
+
+	// Takeovers need etcd, so its own failover is twice as fast as the default. It suits an RTT of up to 50 ms.
+	etcdConfig.TickMs, etcdConfig.ElectionMs = 50, 500
+	etcdConfig.AutoCompactionMode = embed.CompactorModePeriodic
+	etcdConfig.AutoCompactionRetention = (5 * time.Minute).String()
+	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger))
+
+	server, err := embed.StartEtcd(etcdConfig)
+	if err != nil {
+		return nil, fmt.Errorf("start etcd in %s: %w", config.DataDirectory, err)
+	}
+	return server, nil
+}
+
+func buildURLs(address string) []url.URL { return []url.URL{{Scheme: "https", Host: address}} }

@@ -1,0 +1,75 @@
+// Package metadatatest starts a real etcd for tests.
+package metadatatest
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/server/v3/embed"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/pki"
+)
+
+// Etcd is a cluster of one member, which stops when the test ends.
+type Etcd struct {
+	Server  *embed.Etcd
+	Stop    func()
+	Address string
+	// Certificate is the node certificate of the member and its clients, and TLSConfig is its loaded form.
+	Certificate pki.Files
+	TLSConfig   *tls.Config
+}
+
+// StartEtcd starts a member on a free loopback port and waits until it serves requests.
+func StartEtcd(t testing.TB) *Etcd {
+	t.Helper()
+	directory := t.TempDir()
+	require.NoError(t, pki.WriteDirectory(directory, nil))
+	return StartEtcdWithCertificate(t, pki.GetNodeFiles(directory))
+}
+
+// StartEtcdWithCertificate is StartEtcd for a member that the clients of another one trust.
+func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
+	t.Helper()
+	tlsConfig, err := pki.LoadNodeConfig(certificate)
+	require.NoError(t, err)
+	const anyPort = etcdserver.AnyLoopbackPort
+	server, err := etcdserver.Start(etcdserver.Config{
+		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort},
+		ClientListen: anyPort, RaftListen: anyPort,
+		Certificate: certificate, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	stop := sync.OnceFunc(server.Close)
+	t.Cleanup(stop)
+	<-server.Server.ReadyNotify()
+	return &Etcd{Server: server, Stop: stop, Address: server.Clients[0].Addr().String(), Certificate: certificate, TLSConfig: tlsConfig}
+}
+
+// NewClient returns a client of the member, which is closed when the test ends.
+func (e *Etcd) NewClient(t testing.TB) *metadata.Client {
+	t.Helper()
+	client, err := metadata.NewClient([]string{e.Address}, e.TLSConfig, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// RunInBackground calls run, such as Table.Run, in a goroutine until stop is called or the test ends.
+func RunInBackground(t testing.TB, run func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var task sync.WaitGroup
+	task.Go(func() { run(ctx) })
+	stop = func() {
+		cancel()
+		task.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}

@@ -1,0 +1,98 @@
+package metadata_test
+
+import (
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+)
+
+// proxy forwards TCP connections to etcd. While paused it keeps them open and silent, as a paused member does.
+type proxy struct {
+	listener net.Listener
+	// gate is held for writing while the proxy is paused.
+	gate sync.RWMutex
+
+	mutex       sync.Mutex
+	target      string
+	connections []net.Conn
+}
+
+func startProxy(t *testing.T, target string) *proxy {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	result := &proxy{listener: listener, target: target}
+	t.Cleanup(func() {
+		listener.Close()
+		result.setTarget("")
+	})
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			result.forward(client)
+		}
+	}()
+	return result
+}
+
+func (p *proxy) forward(client net.Conn) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.target == "" {
+		client.Close()
+		return
+	}
+	server, err := net.Dial("tcp", p.target)
+	if err != nil {
+		client.Close()
+		return
+	}
+	p.connections = append(p.connections, client, server)
+	go func() { _, _ = io.Copy(gatedWriter{server, &p.gate}, client) }()
+	go func() { _, _ = io.Copy(gatedWriter{client, &p.gate}, server) }()
+}
+
+// setTarget closes all connections. With an empty target, new ones are closed too.
+func (p *proxy) setTarget(target string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, connection := range p.connections {
+		connection.Close()
+	}
+	p.target, p.connections = target, nil
+}
+
+func (p *proxy) pause()  { p.gate.Lock() }
+func (p *proxy) resume() { p.gate.Unlock() }
+
+type gatedWriter struct {
+	destination io.Writer
+	gate        *sync.RWMutex
+}
+
+func (w gatedWriter) Write(data []byte) (int, error) {
+	w.gate.RLock()
+	defer w.gate.RUnlock()
+	return w.destination.Write(data)
+}
+
+// newProxiedClient returns a client for which each proxy is one member.
+func newProxiedClient(t *testing.T, etcd *metadatatest.Etcd, proxies ...*proxy) *metadata.Client {
+	var addresses []string
+	for _, proxy := range proxies {
+		addresses = append(addresses, proxy.listener.Addr().String())
+	}
+	client, err := metadata.NewClient(addresses, etcd.TLSConfig, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}

@@ -1,0 +1,138 @@
+package metadata
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"vaselka/internal/cluster/topology"
+)
+
+const (
+	// leaseDuration is how long a dead node stays registered. No failover waits for it: peers detect a failure by
+	// their own heartbeats.
+	leaseDuration   = 6 * time.Second
+	renewalInterval = time.Second
+	// verificationInterval separates the reads of the node's own key. A second process under the same name takes the
+	// key with it when it exits, while this one's lease stays alive.
+	verificationInterval = 10 * time.Second
+)
+
+// Registration keeps one node listed in the Directory, by a lease that it replaces whenever it has expired.
+type Registration struct {
+	client *Client
+
+	// mutex is held across requests, so that writes of the node's key are ordered.
+	mutex   sync.Mutex
+	node    topology.Node
+	leaseID int64
+	// isWritten reports that etcd has the current node and lease, and wasWritten that it ever had.
+	isWritten  bool
+	wasWritten atomic.Bool
+	verifiedAt time.Time
+}
+
+// NewRegistration returns the registration of node. It takes effect in Run, and replaces any of the same name.
+func NewRegistration(client *Client, node topology.Node) *Registration {
+	return &Registration{client: client, node: node}
+}
+
+// Run keeps the node registered until ctx ends, and then removes it.
+func (r *Registration) Run(ctx context.Context) {
+	for {
+		delay := renewalInterval
+		if r.refresh(ctx) != nil {
+			delay = retryDelay // The directory's watch logs the outage.
+		}
+		if !sleepWithJitter(ctx, delay) {
+			break
+		}
+	}
+	// If this fails, the lease expires by itself.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*minHedgeDelay)
+	defer cancel()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request := &etcdserverpb.LeaseRevokeRequest{ID: r.leaseID}
+	_, _, _ = callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseRevokeResponse, error) {
+		return member.LeaseRevoke(ctx, request)
+	})
+}
+
+// HasRegistered reports whether the node has been written to etcd.
+func (r *Registration) HasRegistered() bool { return r.wasWritten.Load() }
+
+// MarkDraining publishes that the node must receive no more work. After an error, Run keeps trying.
+func (r *Registration) MarkDraining(ctx context.Context) error {
+	r.mutex.Lock()
+	r.node.IsDraining, r.isWritten = true, false
+	r.mutex.Unlock()
+	return r.refresh(ctx)
+}
+
+func (r *Registration) refresh(ctx context.Context) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.leaseID != 0 {
+		isAlive, err := r.client.renewLease(ctx, r.leaseID)
+		if err != nil {
+			return err
+		}
+		if !isAlive {
+			r.client.logger.Warn("the node's lease expired; registering again")
+			r.leaseID = 0
+		}
+	}
+	if r.leaseID == 0 {
+		response, _, err := callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseGrantResponse, error) {
+			return member.LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64(leaseDuration.Seconds())})
+		})
+		if err != nil {
+			return err
+		}
+		r.leaseID, r.isWritten = response.ID, false
+	}
+	if r.isWritten && time.Since(r.verifiedAt) < verificationInterval {
+		return nil
+	}
+	return r.writeNode(ctx)
+}
+
+// writeNode replaces another process of the same name only at the first write. Otherwise a process that drains, or
+// resumes from a pause, would displace its successor.
+func (r *Registration) writeNode(ctx context.Context) error {
+	table := NewTable[topology.Node](r.client, selectNodeTable(r.node.Role))
+	entry, err := table.Get(ctx, r.node.Name)
+	if err == nil {
+		r.isWritten, r.verifiedAt = r.isWritten && entry.Exists() && entry.Value.BootID == r.node.BootID, time.Now()
+	}
+	for err == nil && !r.isWritten {
+		if r.wasWritten.Load() && entry.Exists() && entry.Value.BootID != r.node.BootID {
+			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
+			return nil
+		}
+		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, nil))
+	}
+	r.wasWritten.CompareAndSwap(false, r.isWritten)
+	return err
+}
+
+func (c *Client) renewLease(ctx context.Context, leaseID int64) (isAlive bool, err error) {
+	response, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.LeaseKeepAliveResponse, error) {
+		stream, err := member.LeaseKeepAlive(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := stream.Send(&etcdserverpb.LeaseKeepAliveRequest{ID: leaseID}); err != nil {
+			return nil, err
+		}
+		if err := stream.CloseSend(); err != nil {
+			return nil, err
+		}
+		return stream.Recv()
+	})
+	return response.GetTTL() > 0, err
+}

@@ -1,0 +1,113 @@
+package status
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wire"
+)
+
+const (
+	// reconcileInterval is how soon a collector subscribes to a new node.
+	reconcileInterval = 250 * time.Millisecond
+	// A late report is usually a sign of overload, which a TLS handshake with every node would make worse. So a
+	// connection outlives its last report, and a failed one is not replaced at once.
+	silenceTimeout       = 5 * time.Second
+	minReconnectInterval = time.Second
+)
+
+// Collector subscribes to a changing set of nodes, and keeps the newest report of each.
+type Collector struct {
+	listNodes func() []topology.Node
+	tlsConfig *tls.Config
+
+	mutex         sync.RWMutex
+	subscriptions map[string]*subscription
+}
+
+type subscription struct {
+	bootID    uint64
+	conn      *wire.Conn
+	startedAt time.Time
+	// getReport decodes the newest report on its first call. Most reports that reach a control node are never read.
+	getReport  func() *Report
+	receivedAt time.Time
+}
+
+// NewCollector returns a collector of the reports of the nodes that listNodes returns.
+func NewCollector(listNodes func() []topology.Node, tlsConfig *tls.Config) *Collector {
+	return &Collector{listNodes: listNodes, tlsConfig: tlsConfig, subscriptions: make(map[string]*subscription)}
+}
+
+// GetReport returns the named node's newest report, which the caller must not modify. It returns nil if the
+// connection to the node has failed, or if it has been silent for over a second.
+func (c *Collector) GetReport(nodeName string) *Report {
+	c.mutex.RLock()
+	var current subscription
+	if found := c.subscriptions[nodeName]; found != nil {
+		current = *found
+	}
+	c.mutex.RUnlock()
+	if time.Since(current.receivedAt) > maxReportAge || current.conn.Err() != nil {
+		return nil
+	}
+	return current.getReport()
+}
+
+// Run follows the set of nodes until ctx ends.
+func (c *Collector) Run(ctx context.Context) {
+	ticker := time.NewTicker(reconcileInterval)
+	defer ticker.Stop()
+	for {
+		c.reconcileSubscriptions(c.listNodes())
+		select {
+		case <-ctx.Done():
+			c.reconcileSubscriptions(nil)
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	next := make(map[string]*subscription, len(nodes))
+	for _, node := range nodes {
+		current := c.subscriptions[node.Name]
+		if current == nil || current.bootID != node.BootID || current.conn.Err() != nil && time.Since(current.startedAt) > minReconnectInterval {
+			current = c.subscribe(node)
+		}
+		next[node.Name] = current
+	}
+	for name, previous := range c.subscriptions {
+		if next[name] != previous {
+			previous.conn.Close()
+		}
+	}
+	c.subscriptions = next
+}
+
+func (c *Collector) subscribe(node topology.Node) *subscription {
+	conn := wire.Connect(node.PeerAddress, serviceName, c.tlsConfig, wire.Options{SilenceTimeout: silenceTimeout})
+	result := &subscription{bootID: node.BootID, conn: conn, startedAt: time.Now()}
+	go func() {
+		_ = conn.ReceiveAll(func(message wire.Message) error { // reconcileSubscriptions replaces a failed connection.
+			getReport := sync.OnceValue(func() (report *Report) {
+				if json.Unmarshal(message.Body, &report) != nil {
+					return nil
+				}
+				return report
+			})
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			result.getReport, result.receivedAt = getReport, time.Now()
+			return nil
+		})
+	}()
+	return result
+}

@@ -1,0 +1,72 @@
+package status
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/pki/pkitest"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wire"
+)
+
+type sourceFunc func(*Report)
+
+func (f sourceFunc) FillReport(report *Report) { f(report) }
+
+type testDirectory struct {
+	mutex sync.Mutex
+	nodes []topology.Node
+}
+
+func (d *testDirectory) ListNodes(topology.Role) []topology.Node {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.nodes
+}
+
+// startEdge replaces the directory's only node with a new process that reports viewerCount.
+func (d *testDirectory) startEdge(t *testing.T, tlsConfig *tls.Config, viewerCount int) (stop func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := wire.NewServer(tlsConfig, slog.New(slog.DiscardHandler))
+	service := NewService(server,
+		sourceFunc(func(report *Report) {
+			report.UpdateChannel("shop", func(channel *Channel) { channel.ViewerCount = viewerCount })
+		}),
+		sourceFunc(func(report *Report) {
+			report.UpdateChannel("shop", func(channel *Channel) { channel.Parent = "relay-1" })
+		}))
+	ctx, stop := context.WithCancel(t.Context())
+	go server.Serve(ctx, listener)
+	go func() { assert.NoError(t, service.Run(ctx)) }()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.nodes = []topology.Node{{Name: "edge-1", BootID: uint64(viewerCount), PeerAddress: listener.Addr().String()}}
+	return stop
+}
+
+func TestCollectorFollowsANodeThroughRestartAndExit(t *testing.T) {
+	tlsConfig := pkitest.NewNodeConfig(t)
+	directory := new(testDirectory)
+	collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, tlsConfig)
+	go collector.Run(t.Context())
+
+	var stop func()
+	for _, viewerCount := range []int{10, 20} {
+		stop = directory.startEdge(t, tlsConfig, viewerCount)
+		require.Eventually(t, func() bool {
+			report := collector.GetReport("edge-1")
+			return report != nil && report.Channels["shop"] == Channel{ViewerCount: viewerCount, Parent: "relay-1"}
+		}, 20*time.Second, 5*time.Millisecond)
+	}
+	stop()
+	require.Eventually(t, func() bool { return collector.GetReport("edge-1") == nil }, 20*time.Second, 5*time.Millisecond)
+}

@@ -1,0 +1,161 @@
+// Package admin defines the messages of the admin API, and its client. docs/openapi.yaml is the reference.
+package admin
+
+import (
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+)
+
+// Channel is the configuration and the current state of a channel.
+type Channel struct {
+	Name       string      `json:"name"`
+	CreatedAt  time.Time   `json:"created_at"`
+	StreamKeys []StreamKey `json:"stream_keys"`
+	// IsLive reports that the channel has a broadcast that has not ended.
+	IsLive bool `json:"live"`
+	// Writer and Stores are node names. They are empty while the channel has no broadcast.
+	Writer      string       `json:"writer"`
+	Stores      []string     `json:"stores"`
+	Ladder      media.Ladder `json:"ladder,omitempty"`
+	ViewerCount int          `json:"viewer_count"`
+	Health      Health       `json:"health"`
+	// Tree lists the nodes that carry the channel. Only the request for a single channel fills it.
+	Tree []TreeNode `json:"tree,omitempty"`
+}
+
+// Health says whether a channel has a problem, and whose it is.
+type Health struct {
+	State  HealthState `json:"state"`
+	Reason string      `json:"reason,omitempty"`
+}
+
+// HealthState locates a problem at the first stage of the pipeline that shows it.
+type HealthState string
+
+// The health states.
+const (
+	HealthOffline HealthState = "offline"
+	HealthOK      HealthState = "ok"
+	HealthHost    HealthState = "host"
+	HealthCluster HealthState = "cluster"
+	HealthNetwork HealthState = "network"
+)
+
+// TreeNode is one node of a channel's fan-out tree.
+type TreeNode struct {
+	Name string        `json:"name"`
+	Role topology.Role `json:"role"`
+	status.Channel
+}
+
+// ChannelList is the response of GET /v1/channels.
+type ChannelList struct {
+	Channels []Channel `json:"channels"`
+}
+
+// CreateChannelRequest is the body of POST /v1/channels.
+type CreateChannelRequest struct {
+	Name string `json:"name"`
+	// StreamKey is generated if it is empty.
+	StreamKey string `json:"stream_key,omitempty"`
+}
+
+// StreamKey identifies one of a channel's stream keys.
+type StreamKey struct {
+	ID        string    `json:"id"`
+	CreatedAt time.Time `json:"created_at"`
+}
+
+// CreateKeyRequest is the body of POST /v1/channels/{name}/keys.
+type CreateKeyRequest struct {
+	// StreamKey is generated if it is empty.
+	StreamKey string `json:"stream_key,omitempty"`
+	// RevokesOthers makes the new key the channel's only one.
+	RevokesOthers bool `json:"revoke_others,omitempty"`
+}
+
+// IssuedKey is the only message that contains a stream key itself.
+type IssuedKey struct {
+	ChannelName string `json:"name"`
+	KeyID       string `json:"key_id"`
+	StreamKey   string `json:"stream_key"`
+}
+
+// Cue is the body of POST /v1/channels/{name}/cues.
+type Cue struct {
+	ID         string            `json:"id"`
+	Attributes map[string]string `json:"attributes,omitempty"`
+}
+
+// TokenRequest is the body of POST /v1/channels/{name}/tokens.
+type TokenRequest struct {
+	// LifetimeSeconds is 3,600 if it is 0.
+	LifetimeSeconds int `json:"lifetime_seconds,omitempty"`
+}
+
+// Token is a signed playback token.
+type Token struct {
+	Token     string    `json:"token"`
+	ExpiresAt time.Time `json:"expires_at"`
+}
+
+// Node is the registration and the load of a node.
+type Node struct {
+	topology.Node
+	// IsReporting is false if this control node receives no status reports from the node.
+	IsReporting    bool    `json:"reporting"`
+	CPUCores       float64 `json:"cpu_cores"`
+	ChannelCount   int     `json:"channel_count"`
+	ViewerCount    int     `json:"viewer_count"`
+	ViewerCapacity int     `json:"viewer_capacity"`
+}
+
+// NodeList is the response of GET /v1/nodes.
+type NodeList struct {
+	Nodes []Node `json:"nodes"`
+	// IsCurrent is false while etcd is unavailable, when the list is the last one known.
+	IsCurrent bool `json:"current"`
+}
+
+// Backup holds the state that cannot be recomputed.
+type Backup struct {
+	Version  int                         `json:"version"`
+	Channels map[string]metadata.Channel `json:"channels"`
+}
+
+// RestoreResult is the response of POST /v1/restore.
+type RestoreResult struct {
+	RestoredCount int `json:"restored_count"`
+	// ExistingNames lists the channels that were left unchanged because they exist.
+	ExistingNames []string `json:"existing_names"`
+}
+
+// Event is the body of a webhook.
+type Event struct {
+	// ID is the same in every repetition of the event.
+	ID          string `json:"id"`
+	Type        string `json:"type"`
+	ChannelName string `json:"channel"`
+	// BroadcastID is the same in a broadcast's start and end.
+	BroadcastID string    `json:"broadcast_id"`
+	Time        time.Time `json:"time"`
+}
+
+// The values of Event.Type.
+const (
+	EventStarted = "broadcast.started"
+	EventEnded   = "broadcast.ended"
+)
+
+// Error is the body of every response with a status of 400 or above.
+type Error struct {
+	StatusCode int    `json:"-"`
+	Message    string `json:"error"`
+}
+
+// Error returns the message.
+func (e *Error) Error() string { return e.Message }

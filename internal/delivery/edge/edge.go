@@ -1,0 +1,141 @@
+// Package edge answers Low-Latency HLS requests from the windows that the fan-out tree delivers.
+//
+// Each update of a channel becomes an immutable snapshot, whose responses are built once and shared by all viewers.
+// Each worker of the HTTP server has a shard, which holds that worker's unanswered requests. A request is evaluated
+// by the same rules when it arrives, whenever its channel changes, and at its deadline.
+package edge
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/transport/httpserver"
+)
+
+// Watcher delivers the views of a channel. *fanout.Node implements it.
+type Watcher interface {
+	Watch(channel string, onChange func(fanout.View)) (cancel func())
+}
+
+// The values of Config.Server.
+const (
+	// ServerStandard is net/http.
+	ServerStandard = "standard"
+	// ServerEventLoop is an event loop per worker.
+	ServerEventLoop = "event-loop"
+)
+
+// DefaultUnsentLimit is the advised Config.Socket.UnsentLimit.
+const DefaultUnsentLimit = 16 << 10
+
+// GetDefaultServer returns the event loop where it can use epoll, and net/http elsewhere.
+func GetDefaultServer() string {
+	if runtime.GOOS == "linux" {
+		return ServerEventLoop
+	}
+	return ServerStandard
+}
+
+// Config configures an Edge. Only Watcher is required.
+type Config struct {
+	Watcher Watcher
+	// Server defaults to GetDefaultServer.
+	Server string
+	// WorkerCount defaults to the number of usable cores.
+	WorkerCount int
+	// MaxViewerCount is a fixed limit of admitted connections. By default the limit follows the measured load.
+	MaxViewerCount int
+	// TokenKeys, if set, makes every playback request require a token.
+	TokenKeys *token.Keys
+	Socket    httpserver.SocketOptions
+	// Fallback serves GET and HEAD requests for other paths, such as /healthz and /metrics. Its responses are
+	// buffered, and it receives no header fields.
+	Fallback   http.Handler
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Edge is an HTTP server for playback.
+type Edge struct {
+	httpserver.Server
+	tokenKeys *token.Keys
+	channels  *channelRegistry
+	admission *admission
+	fallback  *fallback
+	metrics   *metrics
+}
+
+// coreCount is read before an event loop server raises GOMAXPROCS.
+var coreCount = runtime.GOMAXPROCS(0)
+
+// New returns an edge whose workers are running. Serve adds a listener to it, and Close stops it.
+func New(config Config) (*Edge, error) {
+	workerCount := cmp.Or(config.WorkerCount, coreCount)
+	if workerCount < 0 || config.MaxViewerCount < 0 {
+		return nil, fmt.Errorf("worker count is %d and viewer limit is %d, expected no negative value",
+			config.WorkerCount, config.MaxViewerCount)
+	}
+	edge := newEdge(config, workerCount)
+	options := httpserver.Options{
+		NewHandler:  func(worker httpserver.Worker) httpserver.Handler { return newShard(edge, worker) },
+		WorkerCount: workerCount,
+		Socket:      config.Socket,
+		Logger:      config.Logger,
+		Registerer:  config.Registerer,
+	}
+	switch cmp.Or(config.Server, GetDefaultServer()) {
+	case ServerStandard:
+		edge.Server = httpserver.NewStandardServer(options)
+	case ServerEventLoop:
+		server, err := httpserver.NewLoopServer(options)
+		if err != nil {
+			return nil, err
+		}
+		edge.Server = server
+	default:
+		return nil, fmt.Errorf("HTTP server is %q, expected %q or %q", config.Server, ServerEventLoop, ServerStandard)
+	}
+	return edge, nil
+}
+
+func newEdge(config Config, workerCount int) *Edge {
+	edge := &Edge{
+		tokenKeys: config.TokenKeys,
+		channels:  newChannelRegistry(config.Watcher),
+		admission: newAdmission(config.MaxViewerCount, workerCount),
+		fallback:  newFallback(config.Fallback),
+	}
+	edge.metrics = newMetrics(config.Registerer, edge.admission, edge.channels)
+	return edge
+}
+
+// Close closes all connections and ends all subscriptions.
+func (e *Edge) Close() {
+	e.Server.Close()
+	e.channels.close()
+}
+
+// FillReport implements status.Source.
+func (e *Edge) FillReport(report *status.Report) {
+	report.ViewerCapacity = e.admission.getReportedCapacity()
+	report.ViewerCount = e.admission.getViewerCount()
+	now := time.Now()
+	for _, channel := range e.channels.list() {
+		if len(channel.snapshot.Load().Window) == 0 {
+			continue
+		}
+		report.UpdateChannel(channel.name, func(entry *status.Channel) {
+			entry.ViewerCount = channel.viewers.getCount()
+			entry.PlayerReportCount, entry.PlayerStallCount = channel.playerReports.getCounts(now)
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package edge
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/media/mediatest"
+)
+
+// startEdge serves a channel that ends with part 107.1, and confirms it until the test ends.
+func startEdge(t *testing.T, config Config) (baseURL string) {
+	log := mediatest.NewLog(testTimeline, 100)
+	log.AppendParts(37)
+	watcher := &fakeWatcher{callbacks: map[string]func(fanout.View){}, view: fanout.View{Window: slices.Clone(log.Records)}}
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			watcher.update(func(view *fanout.View) { view.ConfirmedAt = time.Now() })
+		}
+	}()
+	config.Watcher, config.WorkerCount = watcher, 2
+	edge, err := New(config)
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	result := make(chan error)
+	go func() { result <- edge.Serve(listener, nil) }()
+	t.Cleanup(func() {
+		require.NoError(t, edge.Drain(context.Background()))
+		edge.Close()
+		require.NoError(t, <-result)
+		require.Empty(t, watcher.callbacks)
+	})
+	return "http://" + listener.Addr().String()
+}
+
+func fetch(t *testing.T, method, url string) (response http.Response, body string) {
+	request, err := http.NewRequest(method, url, nil)
+	require.NoError(t, err)
+	received, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer received.Body.Close()
+	data, err := io.ReadAll(received.Body)
+	require.NoError(t, err)
+	return *received, string(data)
+}
+
+func TestHeadersOnBothServers(t *testing.T) {
+	for _, server := range []string{ServerStandard, ServerEventLoop} {
+		t.Run(server, func(t *testing.T) {
+			mux := http.NewServeMux()
+			mux.HandleFunc("/healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok") })
+			baseURL := startEdge(t, Config{Server: server, Fallback: mux})
+			for _, expected := range []struct {
+				method, target string
+				status         int
+				cacheControl   string
+			}{
+				{http.MethodGet, "/live/shoes/index.m3u8", 200, "no-store"},
+				{http.MethodGet, playlistPath, 200, "no-store"},
+				{http.MethodGet, playlistPath + "?_HLS_msn=106", 200, "max-age=1"},
+				{http.MethodHead, mediaPath + "107.m4s", 200, "max-age=60, immutable"},
+				{http.MethodGet, mediaPath + "106.1.m4s", 200, "max-age=60, immutable"},
+				{http.MethodGet, mediaPath + "106.5.m4s", 404, "no-store"},
+				{http.MethodGet, "/live/shoes/authorize", 204, "max-age=60"},
+				{http.MethodGet, "/live/shoes/", 404, "no-store"},
+				{http.MethodPost, playlistPath, 405, "no-store"},
+				{http.MethodOptions, playlistPath, 204, ""},
+			} {
+				response, _ := fetch(t, expected.method, baseURL+expected.target)
+				require.Equal(t, expected.status, response.StatusCode, expected)
+				require.Equal(t, expected.cacheControl, response.Header.Get("Cache-Control"), expected)
+				require.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"), expected)
+			}
+
+			response, body := fetch(t, http.MethodGet, baseURL+playlistPath)
+			require.True(t, response.Uncompressed)
+			require.Equal(t, hls.ContentType, response.Header.Get("Content-Type"))
+			require.Contains(t, body, "107.2.m4s")
+
+			response, _ = fetch(t, http.MethodGet, baseURL+playlistPath+"?_HLS_msn=107")
+			require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+			require.Equal(t, []string{"1", "no-store", ReasonNotReady}, []string{
+				response.Header.Get("Retry-After"), response.Header.Get("Cache-Control"), response.Header.Get(ReasonHeader),
+			})
+
+			_, body = fetch(t, http.MethodGet, baseURL+"/healthz")
+			require.Equal(t, "ok", body)
+		})
+	}
+}

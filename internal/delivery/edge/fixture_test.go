@@ -1,0 +1,214 @@
+package edge
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/media/mediatest"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	testTimeline = media.TimelineID(0xa1)
+	// mediaPath precedes the file name of the 480p media in testTimeline.
+	mediaPath = "/live/shoes/00000000000000a1/480p/"
+)
+
+// fakeWatcher gives every subscriber the same view.
+type fakeWatcher struct {
+	mutex     sync.Mutex
+	view      fanout.View
+	callbacks map[string]func(fanout.View)
+}
+
+func (w *fakeWatcher) Watch(channel string, onChange func(fanout.View)) func() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.callbacks[channel] = onChange
+	onChange(w.view)
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		delete(w.callbacks, channel)
+	}
+}
+
+func (w *fakeWatcher) update(change func(view *fanout.View)) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	change(&w.view)
+	for _, callback := range w.callbacks {
+		callback(w.view)
+	}
+}
+
+// fakeStream records what the edge sends. Like a real stream, it resolves a source only when it is read.
+type fakeStream struct {
+	source                         httpserver.ResponseSource
+	chunks                         [][]byte
+	isEnded, isAborted, isCanceled bool
+}
+
+func (s *fakeStream) Respond(source httpserver.ResponseSource, _ httpserver.Priority) {
+	s.source, s.isEnded = source, true
+}
+func (*fakeStream) MarkBounded()                          {}
+func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response }
+func (s *fakeStream) Append(chunk []byte)                 { s.chunks = append(s.chunks, chunk) }
+func (s *fakeStream) End()                                { s.isEnded = true }
+func (s *fakeStream) Abort()                              { s.isEnded, s.isAborted = true, true }
+func (s *fakeStream) IsCanceled() bool                    { return s.isCanceled }
+
+// getResponse returns nil while the request is held.
+func (s *fakeStream) getResponse() *httpserver.Response {
+	if s.source == nil {
+		return nil
+	}
+	return s.source.GetResponse()
+}
+
+func (s *fakeStream) getBody() string {
+	return string(bytes.Join(append(slices.Clone(s.getResponse().GetBody()), s.chunks...), nil))
+}
+
+// fixture is one shard in virtual time. Its channel starts with parts 100.0 to 107.1, just confirmed.
+type fixture struct {
+	*testing.T
+	edge      *Edge
+	shard     *shard
+	session   httpserver.Session
+	watcher   *fakeWatcher
+	log       *mediatest.Log
+	tasks     []func()
+	isStarved bool
+}
+
+func runFixture(t *testing.T, config Config, test func(f *fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{T: t, log: mediatest.NewLog(testTimeline, 100)}
+		f.watcher = &fakeWatcher{callbacks: map[string]func(fanout.View){}}
+		config.Watcher = f.watcher
+		f.edge = newEdge(config, 1)
+		f.shard = newShard(f.edge, f)
+		f.session = f.shard.OpenSession()
+		f.publishParts(37)
+		f.confirm()
+		defer f.edge.channels.close()
+		test(f)
+	})
+}
+
+func (f *fixture) Post(task func()) bool {
+	f.tasks = append(f.tasks, task)
+	return true
+}
+
+func (f *fixture) GetSpareDuration() (time.Duration, bool) { return 0, false }
+
+func (f *fixture) SetStarved(isStarved bool) { f.isStarved = isStarved }
+
+func (f *fixture) update(change func(view *fanout.View)) {
+	f.watcher.update(change)
+	f.runTasks()
+}
+
+// runTasks first lets the subscriptions' goroutines finish their work.
+func (f *fixture) runTasks() {
+	synctest.Wait()
+	for _, task := range f.tasks {
+		task()
+	}
+	f.tasks = f.tasks[:0]
+}
+
+func (f *fixture) setWindow(records ...[]*media.Record) {
+	f.update(func(view *fanout.View) { view.Window = slices.Concat(records...) })
+}
+
+func (f *fixture) publishParts(count int) {
+	f.log.AppendParts(count)
+	f.setWindow(f.log.Records)
+}
+
+// confirm completes a barrier that starts after all requests so far.
+func (f *fixture) confirm() {
+	time.Sleep(time.Microsecond)
+	f.update(func(view *fanout.View) { view.ConfirmedAt = time.Now() })
+}
+
+// advance passes time without barriers.
+func (f *fixture) advance(duration time.Duration) {
+	for range duration / httpserver.TickInterval {
+		time.Sleep(httpserver.TickInterval)
+		f.shard.Tick(time.Now())
+		f.runTasks()
+	}
+}
+
+func (f *fixture) advanceConfirmed(duration time.Duration) {
+	for range duration / (100 * time.Millisecond) {
+		f.confirm()
+		f.advance(100 * time.Millisecond)
+	}
+}
+
+func (f *fixture) get(target string, changes ...func(*httpserver.Request)) *fakeStream {
+	request := httpserver.Request{Method: http.MethodGet, EarliestArrival: time.Now(), LatestArrival: time.Now()}
+	request.Path, request.Query, _ = strings.Cut(target, "?")
+	for _, change := range changes {
+		change(&request)
+	}
+	stream := &fakeStream{}
+	f.session.ServeRequest(stream, &request)
+	f.runTasks()
+	return stream
+}
+
+func (f *fixture) requireHeld(stream *fakeStream) {
+	f.Helper()
+	require.False(f, stream.isEnded)
+	require.Nil(f, stream.source)
+}
+
+func (f *fixture) requireResponse(stream *fakeStream, expected *httpserver.Response) {
+	f.Helper()
+	require.True(f, stream.isEnded)
+	require.Same(f, expected, stream.getResponse(), stream.getBody())
+}
+
+func (f *fixture) requireBody(stream *fakeStream, expectedStatus int, expectedBody string) {
+	f.Helper()
+	require.True(f, stream.isEnded)
+	require.Equal(f, expectedBody, stream.getBody())
+	require.Equal(f, expectedStatus, stream.getResponse().GetStatus())
+}
+
+func (f *fixture) requirePlaylist(stream *fakeStream, expectedLastPart string) *hls.MediaPlaylist {
+	f.Helper()
+	require.True(f, stream.isEnded)
+	require.Equal(f, http.StatusOK, stream.getResponse().GetStatus(), stream.getBody())
+	playlist, err := hls.ParseMediaPlaylist([]byte(stream.getBody()))
+	require.NoError(f, err)
+	lastPart, _ := playlist.FindLastPart()
+	require.Equal(f, expectedLastPart, lastPart.String())
+	return playlist
+}
+
+// formatParts returns the bytes of the 480p parts at the given positions.
+func formatParts(positions ...string) (text string) {
+	for _, position := range positions {
+		text += testTimeline.String() + "/480p/" + position
+	}
+	return text
+}

@@ -1,0 +1,199 @@
+package edge
+
+import (
+	"time"
+
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/transport/httpserver"
+)
+
+// Media is immutable, so it is served whether or not the snapshot is fresh. Only a 404 needs evidence.
+
+func (w *waiter) evaluatePart(current *snapshot) outcome {
+	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
+	if !isFound {
+		return w.evaluateMissingRecord(current, index)
+	}
+	record := current.Window[index]
+	rungIndex := findPresentRung(record, w.resource.Rung)
+	switch {
+	case rungIndex < 0:
+		return w.fail(missingMediaResponse)
+	case !record.HasPayload():
+		current.channel.requestPayloads(record.Position)
+		return outcomeHeld
+	}
+	cached := &current.responses[index].parts[rungIndex]
+	if cached.Load() == nil {
+		cached.Store(mediaHead.NewResponse(record.GetPart(rungIndex)))
+	}
+	return w.serveMedia(cached.Load())
+}
+
+func (w *waiter) evaluateInitSection(current *snapshot) outcome {
+	for index := len(current.Window) - 1; index >= 0; index-- {
+		record := current.Window[index]
+		if record.Timeline != w.resource.Timeline || record.InitID != w.resource.InitID || len(record.InitSections) == 0 {
+			continue
+		}
+		rungIndex := record.Ladder.FindRung(w.resource.Rung)
+		if rungIndex < 0 || rungIndex >= len(record.InitSections) {
+			return w.fail(unknownRungResponse)
+		}
+		cached := &current.responses[index].initSections[rungIndex]
+		if cached.Load() == nil {
+			cached.Store(mediaHead.NewResponse(record.InitSections[rungIndex]))
+		}
+		return w.serveMedia(cached.Load())
+	}
+	return w.evaluateMissingHistory(current)
+}
+
+func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
+	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
+	if !isFound {
+		return w.evaluateMissingRecord(current, index)
+	}
+	records, isComplete := takeSegment(current.Window[index:])
+	rungIndex := current.Window[index].Ladder.FindRung(w.resource.Rung)
+	if rungIndex < 0 {
+		return w.fail(unknownRungResponse)
+	}
+	if !isComplete || w.isStreaming {
+		if next := index + len(records); next < len(current.Window) && !current.Window[next].HasPayload() {
+			current.channel.requestPayloads(current.Window[next].Position)
+		}
+		return w.streamSegment(records, isComplete, now)
+	}
+	cached := &current.responses[index].segments[rungIndex]
+	if cached.Load() == nil {
+		var body [][]byte
+		for _, record := range records {
+			body = append(body, getRungPart(record, w.resource.Rung))
+		}
+		cached.Store(mediaHead.NewResponse(body...))
+	}
+	if len(cached.Load().GetBody()) == 0 {
+		return w.fail(missingMediaResponse)
+	}
+	return w.serveMedia(cached.Load())
+}
+
+// streamSegment sends the parts that the client does not have yet. The head waits for the first of them, so that a
+// segment without media can still be a 404.
+func (w *waiter) streamSegment(records []*media.Record, isComplete bool, now time.Time) outcome {
+	for ; w.nextPart < len(records); w.nextPart++ {
+		w.deadline = now.Add(mediaHold)
+		part := getRungPart(records[w.nextPart], w.resource.Rung)
+		if len(part) == 0 {
+			continue
+		}
+		if !w.isStreaming {
+			w.stream.Begin(streamedSegmentResponse)
+			w.isStreaming = true
+		}
+		w.stream.Append(part)
+	}
+	if !isComplete {
+		return outcomeHeld
+	}
+	w.stream.End()
+	return outcomeServed
+}
+
+// evaluateMissingRecord decides on a position that the window lacks. index is where it would be inserted.
+func (w *waiter) evaluateMissingRecord(current *snapshot, index int) outcome {
+	window, timeline := current.Window, w.resource.Timeline
+	switch {
+	case isExcluded(window, index, timeline, w.resource.Position):
+		return w.fail(missingMediaResponse)
+	case index < len(window):
+		return w.evaluateMissingHistory(current)
+	case index > 0 && window[index-1].Timeline != timeline && current.isConfirmedAfter(w.arrival):
+		// A client can only know a timeline that had begun, and this one is not current, so it will never grow.
+		return w.fail(missingMediaResponse)
+	}
+	return outcomeHeld
+}
+
+// evaluateMissingHistory decides on media that is not ahead of the window, and that backfill may still deliver.
+func (w *waiter) evaluateMissingHistory(current *snapshot) outcome {
+	if current.isConfirmedAfter(w.arrival) && current.isFull() {
+		return w.fail(missingMediaResponse)
+	}
+	return outcomeHeld
+}
+
+// isExcluded reports whether the committed records next to index prove that timeline has no such position.
+func isExcluded(window fanout.Window, index int, timeline media.TimelineID, position media.Position) bool {
+	if index < len(window) {
+		next := window[index]
+		if next.Position == position || next.Timeline == timeline && next.Index == 0 {
+			return true
+		}
+		if index > 0 && isSuccessor(window[index-1], next) {
+			return true
+		}
+	}
+	if index == 0 || window[index-1].Timeline != timeline {
+		return false
+	}
+	previous := window[index-1]
+	return previous.Kind == media.KindEnd || position.IsBefore(previous.NextPosition())
+}
+
+func (w *waiter) serveMedia(response *httpserver.Response) outcome {
+	if w.rangeValue != "" {
+		response = response.SelectRange(w.rangeValue)
+	}
+	w.stream.Respond(response, httpserver.PriorityNormal)
+	return classifyResponse(response)
+}
+
+// findRecord returns the index of the first record at or after position, and whether it is the requested one.
+func (s *snapshot) findRecord(timeline media.TimelineID, position media.Position) (index int, isFound bool) {
+	// Nearly every request is for the newest part or a later one.
+	switch last := s.Window.GetLast(); {
+	case last == nil || last.IsBefore(position):
+		return len(s.Window), false
+	case last.Position == position:
+		return len(s.Window) - 1, last.Timeline == timeline
+	}
+	index, isFound = s.Window.Search(position)
+	return index, isFound && s.Window[index].Timeline == timeline
+}
+
+// takeSegment returns the consecutive records with payloads that start window and share a segment, and whether they
+// are all of it. A segment that a new timeline interrupted is never complete: another edge may hold more of it.
+func takeSegment(window fanout.Window) (records []*media.Record, isComplete bool) {
+	for index, record := range window {
+		switch {
+		case index > 0 && !isSuccessor(window[index-1], record):
+			return window[:index], false
+		case record.Sequence != window[0].Sequence:
+			return window[:index], true
+		case !record.HasPayload():
+			return window[:index], false
+		case record.NextPosition().Sequence != record.Sequence:
+			return window[:index+1], true
+		}
+	}
+	return window, false
+}
+
+// findPresentRung returns the index of a rung for which record has media, or -1.
+func findPresentRung(record *media.Record, rung string) int {
+	index := record.Ladder.FindRung(rung)
+	if index < 0 || record.Kind != media.KindPart || record.Parts[index].Size == 0 {
+		return -1
+	}
+	return index
+}
+
+func getRungPart(record *media.Record, rung string) []byte {
+	if index := findPresentRung(record, rung); index >= 0 {
+		return record.GetPart(index)
+	}
+	return nil
+}

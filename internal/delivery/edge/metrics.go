@@ -1,0 +1,137 @@
+package edge
+
+import (
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+// outcome is the result of evaluating a request.
+type outcome uint8
+
+const (
+	outcomeHeld outcome = iota
+	outcomeServed
+	outcomeNotReady
+	outcomeUnconfirmed
+	outcomeOverloaded
+	outcomeNotFound
+	outcomeRejected
+	outcomeCanceled
+)
+
+var outcomeLabels = [...]string{
+	outcomeServed:      "served",
+	outcomeNotReady:    "not_ready",
+	outcomeUnconfirmed: "unconfirmed",
+	outcomeOverloaded:  "overloaded",
+	outcomeNotFound:    "not_found",
+	outcomeRejected:    "rejected",
+	outcomeCanceled:    "canceled",
+}
+
+// otherResource counts the requests that were answered before they reached a channel.
+const otherResource = hls.ResourcePart + 1
+
+var resourceLabels = [...]string{
+	hls.ResourceMultivariant: "multivariant",
+	hls.ResourcePlaylist:     "playlist",
+	hls.ResourceInit:         "init",
+	hls.ResourceSegment:      "segment",
+	hls.ResourcePart:         "part",
+	otherResource:            "other",
+}
+
+// requestCounts is kept by each shard, because a counter that all cores increment costs a cache miss per request.
+type requestCounts [len(resourceLabels)][len(outcomeLabels)]int
+
+func classifyResponse(response *httpserver.Response) outcome {
+	switch status := response.GetStatus(); {
+	case status < http.StatusBadRequest:
+		return outcomeServed
+	case status == http.StatusNotFound:
+		return outcomeNotFound
+	case status != http.StatusServiceUnavailable:
+		return outcomeRejected
+	case response == notReadyResponse:
+		return outcomeNotReady
+	case response == unconfirmedResponse:
+		return outcomeUnconfirmed
+	}
+	return outcomeOverloaded
+}
+
+type metrics struct {
+	requests *prometheus.CounterVec
+	stalls   prometheus.Histogram
+
+	playerReports, playerStalls, playerStartups   prometheus.Counter
+	playerBuffer, playerBitrate, playerThroughput prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer, admission *admission, channels *channelRegistry) *metrics {
+	factory := promauto.With(registerer)
+	newGauge := func(name, help string, getValue func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	newHistogram := func(name, help string, buckets ...float64) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
+	}
+	newGauge("vaselka_edge_viewers", "Admitted connections.", admission.getViewerCount)
+	newGauge("vaselka_edge_viewer_capacity", "Connections that the edge admits.", admission.getCapacity)
+	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(channels.list()) })
+	rateBuckets := prometheus.ExponentialBuckets(32_000, 2, 8)
+	return &metrics{
+		requests: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "vaselka_edge_requests_total", Help: "Playback requests.",
+		}, []string{"resource", "outcome"}),
+		stalls: newHistogram("vaselka_edge_stall_seconds",
+			"Times of at least 0.02 s for which a worker could not check its deadlines.", 0.03, 0.05, 0.075, 0.1, 0.15, 0.2, 0.3, 0.6),
+		playerReports:  newCounter("vaselka_player_reports_total", "Requests that carried CMCD."),
+		playerStalls:   newCounter("vaselka_player_stalls_total", "CMCD reports of buffer starvation."),
+		playerStartups: newCounter("vaselka_player_startups_total", "CMCD reports sent during startup or recovery."),
+		playerBuffer:   newHistogram("vaselka_player_buffer_seconds", "CMCD buffer length.", 0.2, 0.5, 1, 1.5, 2, 3, 6),
+		playerBitrate: newHistogram("vaselka_player_bitrate_bytes_per_second",
+			"CMCD bitrate of the requested rung.", rateBuckets...),
+		playerThroughput: newHistogram("vaselka_player_throughput_bytes_per_second",
+			"CMCD measured throughput.", rateBuckets...),
+	}
+}
+
+// addRequestCounts moves a shard's counts into the shared counters.
+func (m *metrics) addRequestCounts(counts *requestCounts) {
+	for resource := range counts {
+		for result, count := range counts[resource] {
+			if count > 0 {
+				m.requests.WithLabelValues(resourceLabels[resource], outcomeLabels[result]).Add(float64(count))
+			}
+		}
+	}
+	*counts = requestCounts{}
+}
+
+func (m *metrics) observePlayerReport(report playerReport) {
+	const bytesPerKilobit = 125
+	observe := func(histogram prometheus.Histogram, value int, scale float64) {
+		if value != notReported {
+			histogram.Observe(float64(value) * scale)
+		}
+	}
+	m.playerReports.Inc()
+	observe(m.playerBuffer, report.bufferMilliseconds, 0.001)
+	observe(m.playerBitrate, report.bitrateKbps, bytesPerKilobit)
+	observe(m.playerThroughput, report.throughputKbps, bytesPerKilobit)
+	if report.hasStalled {
+		m.playerStalls.Inc()
+	}
+	if report.isStarting {
+		m.playerStartups.Inc()
+	}
+}

@@ -1,0 +1,65 @@
+package edge
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// HLS advises a 400 for a blocking request that exceeds either of these distances from the live edge.
+	advanceSegmentLimit = 2
+	advancePartLimit    = int(3 * time.Second / media.PartTarget)
+)
+
+// evaluatePlaylist holds the rules behind two promises. A playlist needs a recent barrier, so it is never stale. It
+// also must not be older than one that the client has seen at another edge: a blocking request says what that is,
+// and any other request waits for a barrier that started after it arrived.
+func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
+	set := current.playlists
+	if set == nil || !current.isFresh(now) {
+		return outcomeHeld
+	}
+	isBlocking := w.variant&variantBlocking != 0
+	isSatisfied := w.resource.Kind == hls.ResourceMultivariant || isBlocking && set.listsPosition(w.target)
+	// An ended playlist answers any directive, but the target may be in a later timeline that has not arrived yet.
+	isWaitingForPart := isBlocking && !isSatisfied && set.last.Kind != media.KindEnd
+	found := set.findPlaylist(w.resource.Rung)
+	switch {
+	case (found == nil || !isSatisfied) && !current.isConfirmedAfter(w.arrival):
+		return outcomeHeld
+	case found == nil:
+		return w.fail(unknownRungResponse)
+	case isWaitingForPart && set.isTooFarAhead(w.target):
+		return w.fail(tooFarAheadResponse)
+	case isWaitingForPart:
+		return outcomeHeld
+	case !isSatisfied && !set.hasCompleteSegment() && !w.isExpired(now):
+		// ffmpeg and gohlslib fail on a first playlist that has only parts.
+		return outcomeHeld
+	}
+	w.stream.Respond(&found.variants[w.variant], httpserver.PriorityHigh)
+	return outcomeServed
+}
+
+// listsPosition reports whether the playlists list target or something later.
+func (s *playlistSet) listsPosition(target media.Position) bool {
+	if target.Part == wholeSegment {
+		return target.Sequence < s.last.NextPosition().Sequence
+	}
+	return !s.lastPart.IsBefore(target)
+}
+
+func (s *playlistSet) hasCompleteSegment() bool {
+	return s.listsPosition(media.Position{Sequence: s.records[0].Sequence, Part: wholeSegment})
+}
+
+// isTooFarAhead expects a target that the playlists do not list.
+func (s *playlistSet) isTooFarAhead(target media.Position) bool {
+	if target.Sequence == s.lastPart.Sequence {
+		return target.Part-s.lastPart.Part > advancePartLimit
+	}
+	return target.Sequence-s.lastPart.Sequence > advanceSegmentLimit
+}

@@ -1,0 +1,162 @@
+package edge
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// authorizationName is the resource with which a cache checks a token, so that it can leave tokens out of the
+	// keys of everything else.
+	authorizationName = "authorize"
+	// maxAuthorizationLifetime bounds the time for which a cache honors a key that has been removed.
+	maxAuthorizationLifetime = time.Minute
+)
+
+// session is the state of one connection.
+type session struct {
+	shard      *shard
+	isAdmitted bool
+	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
+	viewedChannel *channel
+	viewerID      viewerID
+	// grant is the last token that was verified, so that a viewer's signature is checked once.
+	grant grant
+}
+
+type grant struct {
+	token   string
+	channel string
+	expiry  time.Time
+}
+
+// ServeRequest implements httpserver.Session.
+func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
+	tokenText, path := token.CutPathPrefix(request.Path)
+	remainder, isPlayback := strings.CutPrefix(path, hls.PathPrefix)
+	var response *httpserver.Response
+	switch {
+	case request.Method == http.MethodOptions:
+		response = preflightResponse
+	case request.Method != http.MethodGet && request.Method != http.MethodHead:
+		response = unknownMethodResponse
+	case !isPlayback:
+		response = s.shard.edge.fallback.start(stream, request, s.shard.worker)
+	case !s.admit():
+		response = refusedResponse
+	default:
+		channelName, resourceName, _ := strings.Cut(remainder, "/")
+		if response = s.authorize(tokenText, channelName, request.LatestArrival); response == nil {
+			response = s.startPlaybackRequest(stream, request, channelName, resourceName)
+		}
+	}
+	if response != nil {
+		s.shard.requestCounts[otherResource][classifyResponse(response)]++
+		stream.Respond(response, httpserver.PriorityHigh)
+	}
+}
+
+// startPlaybackRequest returns an immediate response, or nil once a wait list has taken over the stream.
+func (s *session) startPlaybackRequest(
+	stream httpserver.Stream, request *httpserver.Request, channelName, resourceName string,
+) *httpserver.Response {
+	if resourceName == authorizationName {
+		return s.describeAuthorization(request.LatestArrival)
+	}
+	resource, isValid := hls.ParseResource(resourceName)
+	if !isValid {
+		return unknownPathResponse
+	}
+	parsedQuery, err := parseQuery(request.Query)
+	if err != nil {
+		return newError(http.StatusBadRequest, err.Error())
+	}
+	list := s.shard.waitLists[channelName]
+	if list == nil {
+		if err := metadata.ValidateChannelName(channelName); err != nil {
+			return newError(http.StatusNotFound, err.Error())
+		}
+		if list = s.shard.openWaitList(channelName); list == nil {
+			return overloadedResponse
+		}
+	}
+	now := request.LatestArrival
+	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range}
+	if pending.isPlaylist() && acceptsGzip(request.AcceptEncoding) {
+		pending.variant = variantGzip
+	}
+	var report playerReport
+	if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
+		report = parsePlayerReport(request.CMCD, parsedQuery.escapedCMCD)
+		s.shard.edge.metrics.observePlayerReport(report)
+		list.channel.playerReports.add(report, now)
+	}
+	if resource.Kind == hls.ResourcePlaylist {
+		s.setViewedChannel(list.channel, report.viewerID)
+		if parsedQuery.isBlocking {
+			stream.MarkBounded()
+			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
+		}
+	}
+	pending.deadline = request.EarliestArrival.Add(pending.getHold(s.shard.stalls.getBlockingHold()))
+	list.add(&pending, now)
+	return nil
+}
+
+func (s *session) admit() bool {
+	s.isAdmitted = s.isAdmitted || s.shard.edge.admission.admit(s.shard.load)
+	return s.isAdmitted
+}
+
+// authorize returns an error response, or nil if the request may play the channel.
+func (s *session) authorize(tokenText, channelName string, now time.Time) *httpserver.Response {
+	keys := s.shard.edge.tokenKeys
+	if keys == nil || tokenText == s.grant.token && channelName == s.grant.channel && now.Before(s.grant.expiry) {
+		return nil
+	}
+	expiry, err := keys.Verify(tokenText, channelName, now)
+	if err != nil {
+		return newError(http.StatusForbidden, err.Error())
+	}
+	s.grant = grant{token: tokenText, channel: channelName, expiry: expiry}
+	return nil
+}
+
+// describeAuthorization answers a request that authorize has accepted. The answer expires with the token.
+func (s *session) describeAuthorization(now time.Time) *httpserver.Response {
+	lifetime := maxAuthorizationLifetime
+	if s.shard.edge.tokenKeys != nil {
+		lifetime = min(lifetime, s.grant.expiry.Sub(now))
+	}
+	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
+		allowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
+	})
+}
+
+func (s *session) setViewedChannel(viewed *channel, id viewerID) {
+	if viewed == s.viewedChannel && id == s.viewerID {
+		return
+	}
+	if s.viewedChannel != nil {
+		s.viewedChannel.viewers.add(s.viewerID, -1)
+	}
+	if viewed != nil {
+		viewed.viewers.add(id, 1)
+	}
+	s.viewedChannel, s.viewerID = viewed, id
+}
+
+// Close implements httpserver.Session.
+func (s *session) Close() {
+	s.setViewedChannel(nil, anonymousViewer)
+	if s.isAdmitted {
+		s.shard.edge.admission.release(s.shard.load)
+	}
+}

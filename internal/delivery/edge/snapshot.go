@@ -1,0 +1,86 @@
+package edge
+
+import (
+	"sync/atomic"
+	"time"
+
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/transport/httpserver"
+)
+
+// freshnessLimit is the age at which a read barrier stops justifying a playlist. The promised bound is 600 ms; the
+// margin covers the time from the check to the write.
+const freshnessLimit = 580 * time.Millisecond
+
+// snapshot is a view of a channel together with the responses that have been built from it.
+type snapshot struct {
+	fanout.View
+	channel *channel
+	// playlists is nil while the window lacks a record that playlists list.
+	playlists *playlistSet
+	// responses is parallel to Window.
+	responses []*recordResponses
+}
+
+// recordResponses holds a record's responses, by rung index. A response is built on first use; two shards may both
+// do so, which is cheaper than a lock. Only part 0 of a segment uses segments and initSections.
+type recordResponses struct {
+	parts, segments, initSections [media.MaxRungCount]atomic.Pointer[httpserver.Response]
+}
+
+// newSnapshot carries over the responses of previous that are still valid.
+func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot {
+	next := &snapshot{View: view, channel: owner, playlists: previous.playlists, responses: previous.responses}
+	if isSameWindow(view.Window, previous.Window) {
+		return next
+	}
+	if last := view.Window.GetLast(); last == nil || next.playlists == nil || next.playlists.last.Position != last.Position {
+		next.playlists = newPlaylistSet(owner, view.Window)
+	}
+	next.responses = make([]*recordResponses, len(view.Window))
+	previousIndex := 0
+	for index, record := range view.Window {
+		for previousIndex < len(previous.Window) && previous.Window[previousIndex].IsBefore(record.Position) {
+			previousIndex++
+		}
+		if previousIndex < len(previous.Window) && previous.Window[previousIndex] == record {
+			next.responses[index] = previous.responses[previousIndex]
+		} else {
+			next.responses[index] = new(recordResponses)
+		}
+	}
+	return next
+}
+
+// isSameWindow compares identity, which suffices because windows are immutable.
+func isSameWindow(a, b fanout.Window) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0])
+}
+
+// isFresh reports whether a barrier that the snapshot satisfies started recently enough.
+func (s *snapshot) isFresh(now time.Time) bool {
+	return !s.ConfirmedAt.IsZero() && now.Sub(s.ConfirmedAt) <= freshnessLimit
+}
+
+// isConfirmedAfter reports whether the snapshot holds everything that was committed at the given time, and so
+// everything that a client could have seen at another edge by then.
+func (s *snapshot) isConfirmedAfter(arrival time.Time) bool { return s.ConfirmedAt.After(arrival) }
+
+// isFull reports whether the window is one unbroken run of records as long as the retention, so that whatever it
+// lacks has expired or never existed. Nothing shows where an interrupted timeline ended, or whether another one
+// preceded the current one: the nodes that hold those records may be unreachable for now.
+func (s *snapshot) isFull() bool {
+	var duration int64
+	for index, record := range s.Window {
+		if index > 0 && !isSuccessor(s.Window[index-1], record) {
+			return false
+		}
+		duration += record.Duration
+	}
+	return media.TicksToDuration(duration) >= media.Retention
+}
+
+func isSuccessor(record, next *media.Record) bool {
+	return next.Timeline == record.Timeline && next.Index == record.Index+1
+}

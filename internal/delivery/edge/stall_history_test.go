@@ -1,0 +1,88 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/transport/httpserver"
+)
+
+const nextPartPath = playlistPath + "?_HLS_msn=107&_HLS_part=2"
+
+// stall passes duration without a tick, and then runs one.
+func (f *fixture) stall(duration time.Duration) {
+	time.Sleep(duration)
+	f.confirm()
+	f.advance(httpserver.TickInterval)
+}
+
+func (f *fixture) stallRepeatedly() {
+	for range 8 {
+		f.advance(5 * httpserver.TickInterval)
+		f.stall(60 * time.Millisecond)
+	}
+}
+
+func TestStarvedWorkerAnswersInTimeDespiteLongStall(t *testing.T) {
+	const longStall = 480 * time.Millisecond
+	for offset := time.Duration(0); offset < maxBlockingHold; offset += httpserver.TickInterval {
+		runFixture(t, Config{}, func(f *fixture) {
+			f.stallRepeatedly()
+			arrival, stream := time.Now(), f.get(nextPartPath)
+			for !stream.isEnded {
+				if time.Since(arrival) >= offset {
+					f.stall(longStall)
+				} else {
+					f.advance(httpserver.TickInterval)
+				}
+			}
+			f.requireResponse(stream, notReadyResponse)
+			require.LessOrEqual(t, time.Since(arrival), httpserver.AnswerBound, "stall at %v", offset)
+		})
+	}
+}
+
+func TestStarvationShortensHoldOfEarlierBlockingRequests(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.advance(httpserver.TickInterval)
+		f.stall(60 * time.Millisecond)
+		f.stall(60 * time.Millisecond)
+		blocking, part := f.get(nextPartPath), f.get(mediaPath+"107.2.m4s")
+		f.stall(100 * time.Millisecond)
+		f.requireResponse(blocking, notReadyResponse)
+		f.advanceConfirmed(mediaHold - 200*time.Millisecond)
+		f.requireHeld(part)
+	})
+}
+
+func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.get(nextPartPath)
+		f.stallRepeatedly()
+		require.True(t, f.isStarved)
+		require.Equal(t, 1, f.getReport().ViewerCapacity)
+		require.True(t, f.edge.admission.admit(f.shard.load))
+
+		f.advance(5 * time.Second)
+		require.False(t, f.isStarved)
+		require.Equal(t, standardViewersPerWorker, f.getReport().ViewerCapacity)
+		require.GreaterOrEqual(t, f.shard.stalls.getBlockingHold(), minBlockingHold)
+	})
+}
+
+func TestIsolatedPauseAndLateTicksAreNotStarvation(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		for range 500 {
+			f.stall(minRecordedStall - time.Millisecond)
+			require.Equal(t, maxBlockingHold, f.shard.stalls.getBlockingHold())
+		}
+		// The backlog of a pause causes a second, short stall.
+		for _, duration := range []time.Duration{3 * time.Second, 40 * time.Millisecond} {
+			f.stall(duration)
+			require.False(t, f.isStarved)
+			require.Equal(t, minBlockingHold, f.shard.stalls.getBlockingHold())
+		}
+	})
+}

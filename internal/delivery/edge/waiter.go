@@ -1,0 +1,100 @@
+package edge
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// maxBlockingHold outlasts the takeover from a killed writer, and leaves 200 ms of the promised 600 ms for a
+	// stall. A worker that has stalled lately leaves more, but minBlockingHold still covers a part that is 100 ms late.
+	maxBlockingHold = 400 * time.Millisecond
+	minBlockingHold = 300 * time.Millisecond
+	// minStarvedHold is the shortest hold of a worker that stalls repeatedly. An immediate retry-later prevents few
+	// more late answers, and causes 75% more 503s (journal/edge-deadlines.md).
+	minStarvedHold = 100 * time.Millisecond
+	// plainHold outlasts a takeover, during which a 503 would end ffmpeg's input, and stays below the 2 s in which
+	// hls.js expects a first byte.
+	plainHold = 1800 * time.Millisecond
+	// mediaHold lets a request that runs ahead of the preload hint outlast a takeover or the marking of a loss.
+	// ExoPlayer abandons a rung for 60 s after a 503 for a hinted part.
+	mediaHold = 4 * time.Second
+	// cancellationCheckAge spares the usual waiter, which leaves within one part, a cache miss at each barrier.
+	cancellationCheckAge = 300 * time.Millisecond
+)
+
+// waiter is a parsed request that has not been answered.
+type waiter struct {
+	stream   httpserver.Stream
+	resource hls.Resource
+	// arrival is an upper bound, so that a barrier after it is a barrier after the request. deadline counts from a
+	// lower bound.
+	arrival  time.Time
+	deadline time.Time
+
+	// target is the part that a blocking playlist request names.
+	target  media.Position
+	variant playlistVariant
+
+	rangeValue string
+	// nextPart is the first part of an in-progress segment that has not been streamed.
+	nextPart    int
+	isStreaming bool
+}
+
+func (w *waiter) isPlaylist() bool {
+	return w.resource.Kind == hls.ResourcePlaylist || w.resource.Kind == hls.ResourceMultivariant
+}
+
+func (w *waiter) getHold(blockingHold time.Duration) time.Duration {
+	switch {
+	case !w.isPlaylist():
+		return mediaHold
+	case w.variant&variantBlocking != 0:
+		return blockingHold
+	}
+	return plainHold
+}
+
+// evaluate answers the request if current or the deadline allows it, and returns outcomeHeld otherwise.
+func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
+	var result outcome
+	switch {
+	case current.IsAbsent && current.isConfirmedAfter(w.arrival):
+		result = w.fail(absentChannelResponse)
+	case w.isPlaylist():
+		result = w.evaluatePlaylist(current, now)
+	case w.resource.Kind == hls.ResourcePart:
+		result = w.evaluatePart(current)
+	case w.resource.Kind == hls.ResourceSegment:
+		result = w.evaluateSegment(current, now)
+	default:
+		result = w.evaluateInitSection(current)
+	}
+	switch {
+	case result != outcomeHeld:
+		return result
+	case now.Sub(w.arrival) > cancellationCheckAge && w.stream.IsCanceled():
+		w.stream.Abort()
+		return outcomeCanceled
+	case !w.isExpired(now):
+		return outcomeHeld
+	case current.isFresh(now):
+		return w.fail(notReadyResponse)
+	}
+	return w.fail(unconfirmedResponse)
+}
+
+func (w *waiter) isExpired(now time.Time) bool { return !now.Before(w.deadline) }
+
+func (w *waiter) fail(response *httpserver.Response) outcome {
+	if w.isStreaming {
+		w.stream.Abort()
+	} else {
+		w.stream.Respond(response, httpserver.PriorityHigh)
+	}
+	return classifyResponse(response)
+}

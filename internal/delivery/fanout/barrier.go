@@ -1,0 +1,225 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+)
+
+const (
+	// barrierInterval separates the periodic barriers of a node. Their rate does not depend on its viewers.
+	barrierInterval = 200 * time.Millisecond
+	// forwardingInterval is the least time between the barriers that a relay sends for its children, which bounds
+	// the load on an origin whatever the number of edges.
+	forwardingInterval = 50 * time.Millisecond
+	// barrierTimeout is how long a relay holds a child's barrier. The child has sent newer ones by then.
+	barrierTimeout = time.Second
+	// maxCheckpointCount bounds the passed barriers that wait for the window. The oldest is dropped.
+	maxCheckpointCount = 32
+	// maxOfferedEdgeCount is the number of edges up to which a relay passes on the writer's offer of a direct
+	// subscription. Above it, the channel needs the relay anyway, and a crowd would race for one place.
+	maxOfferedEdgeCount = 4
+)
+
+// barrierSchedule aligns the barriers of all channels, so that each parent receives one batch.
+type barrierSchedule struct {
+	nextPeriodicAt   time.Duration
+	nextForwardingAt time.Duration
+}
+
+// checkpoint is a passed barrier. It confirms the channel once the window has reached position.
+type checkpoint struct {
+	start        time.Duration
+	position     media.Position
+	isFromParent bool
+}
+
+// barrierWaiter is a child's barrier at a relay. Only a barrier that the relay starts after arrivedAt can answer it.
+type barrierWaiter struct {
+	child      link
+	childStart time.Duration
+	arrivedAt  time.Duration
+}
+
+// barrierBatches collects one request per parent, in order of first use.
+type barrierBatches struct {
+	parents  []*parent
+	channels map[*parent][]string
+}
+
+func (b *barrierBatches) add(target *parent, channel string) {
+	channels := b.channels[target]
+	if len(channels) == 0 {
+		b.parents = append(b.parents, target)
+	}
+	if len(channels) == 0 || channels[len(channels)-1] != channel {
+		b.channels[target] = append(channels, channel)
+	}
+}
+
+func (t *tree) addBarrierWaiters(now time.Duration, child link, request message) {
+	for _, name := range request.channels {
+		state := t.useChannel(now, name)
+		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{child, request.barrierStart, now})
+	}
+	t.wakeAt(t.schedule.nextForwardingAt)
+}
+
+// sendBarriers sends the periodic barriers, the children's barriers and the probes that are due.
+func (t *tree) sendBarriers(now time.Duration, channels []*channel) {
+	isPeriodicDue, isForwardingDue := now >= t.schedule.nextPeriodicAt, now >= t.schedule.nextForwardingAt
+	if isPeriodicDue {
+		t.schedule.nextPeriodicAt = now + barrierInterval
+	}
+	t.wakeAt(t.schedule.nextPeriodicAt)
+	batches := barrierBatches{channels: map[*parent][]string{}}
+	for _, state := range channels {
+		t.promoteChallenger(now, state)
+		probeTargets := t.selectProbeTargets(now, state)
+		for _, node := range probeTargets {
+			state.route.lastProbed = t.useParent(now, node)
+			batches.add(state.route.lastProbed, state.name)
+		}
+		hasNewWaiters := state.updateBarrierWaiters(now)
+		isDue := isPeriodicDue || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
+		if isDue && state.route.parent != nil {
+			batches.add(state.route.parent, state.name)
+		}
+		if isDue {
+			state.lastBarrierAt = now
+			state.recordWindowEnd(now)
+		}
+		if hasNewWaiters {
+			if isForwardingDue {
+				t.schedule.nextForwardingAt = now + forwardingInterval
+			}
+			t.wakeAt(t.schedule.nextForwardingAt)
+		}
+	}
+	for _, target := range batches.parents {
+		target.lastUsedAt = now
+		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, channels: batches.channels[target]})
+	}
+}
+
+// updateBarrierWaiters drops the waiters that timed out, and reports whether one arrived after the last barrier.
+func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
+	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
+		return now-waiter.arrivedAt > barrierTimeout
+	})
+	return len(c.barrierWaiters) > 0 && c.barrierWaiters[len(c.barrierWaiters)-1].arrivedAt >= c.lastBarrierAt
+}
+
+func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, result message) {
+	confirmation := result.confirmation
+	switch confirmation.Status {
+	case StatusUnavailable:
+		return
+	case StatusMoved:
+		t.handleMoved(now, state, sender, result)
+		return
+	}
+	state.answerBarrierWaiters(result.barrierStart, confirmation)
+	if result.barrierStart >= state.route.resultStart {
+		state.route.resultStart = result.barrierStart
+		state.route.isBroadcasting = confirmation.Status == StatusConfirmed
+		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent})
+	}
+	t.considerParent(now, state, sender, result.barrierStart, confirmation.Writer)
+}
+
+// applyResult updates a channel with the newest barrier that passed, from whichever parent.
+func (t *tree) applyResult(state *channel, passed checkpoint) {
+	// Records that are late from the writer itself would be later still through a relay, at a cost to the writer.
+	if !state.route.isBroadcasting || !state.needsMedia() || state.route.hasParentWithRole(topology.RoleOrigin) {
+		state.route.recordHealth(passed)
+	}
+	switch {
+	case !state.route.isBroadcasting:
+		t.discardWindow(state)
+		state.isAbsent, state.confirmedAt = true, passed.start
+		state.notifyWatchers()
+	case state.needsMedia():
+		if passed.start >= state.windowEndAt && passed.position.IsBefore(state.windowEnd) {
+			// The log is behind what it had committed before this barrier, so etcd was restored or rebuilt. The window
+			// would satisfy every barrier, and its retention would drop the new records.
+			t.discardWindow(state)
+			state.notifyWatchers()
+		}
+		state.checkpoints = appendBounded(state.checkpoints, passed, maxCheckpointCount)
+		t.subscribeUpstream(state)
+		if state.applyCheckpoints() {
+			state.notifyWatchers()
+		}
+	}
+}
+
+// discardWindow also ends the subscription. The next one delivers the whole window again, so no hole can remain.
+func (t *tree) discardWindow(state *channel) {
+	t.unsubscribeUpstream(state)
+	state.window, state.checkpoints, state.windowEnd = nil, nil, media.Position{}
+}
+
+func (c *channel) recordWindowEnd(barrierStart time.Duration) {
+	if last := c.window.GetLast(); last != nil && last.Position != c.windowEnd {
+		c.windowEnd, c.windowEndAt = last.Position, barrierStart
+	}
+}
+
+func (r *route) recordHealth(satisfied checkpoint) {
+	if satisfied.isFromParent {
+		r.healthyAt = max(r.healthyAt, satisfied.start)
+	}
+}
+
+func (c *channel) answerBarrierWaiters(start time.Duration, confirmation Confirmation) {
+	if len(c.subscriptions) > maxOfferedEdgeCount {
+		confirmation.Writer = ""
+	}
+	c.barrierWaiters = slices.DeleteFunc(c.barrierWaiters, func(waiter barrierWaiter) bool {
+		if waiter.arrivedAt >= start {
+			return false
+		}
+		waiter.child.send(newBarrierResult(c.name, waiter.childStart, confirmation))
+		return true
+	})
+}
+
+func newBarrierResult(channel string, start time.Duration, confirmation Confirmation) message {
+	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation}
+}
+
+// applyCheckpoints removes the checkpoints that the window has reached, and reports whether confirmedAt advanced.
+func (c *channel) applyCheckpoints() (isAdvanced bool) {
+	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(passed checkpoint) bool {
+		if !c.window.hasReached(passed.position) {
+			return false
+		}
+		c.route.recordHealth(passed)
+		if passed.start > c.confirmedAt {
+			c.confirmedAt, c.isAbsent, isAdvanced = passed.start, false, true
+		}
+		return true
+	})
+	return isAdvanced
+}
+
+// startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The
+// function may be called from any goroutine.
+func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation Confirmation) {
+	hasRoom := make(map[string]bool, len(request.channels))
+	for _, name := range request.channels {
+		hasRoom[name] = t.hasRoomForEdge(name, false)
+	}
+	return func(channel string, confirmation Confirmation) {
+		if confirmation.Status != StatusMoved {
+			confirmation.Writer = ""
+			if hasRoom[channel] {
+				confirmation.Writer = t.self.Name
+			}
+		}
+		child.send(newBarrierResult(channel, request.barrierStart, confirmation))
+	}
+}

@@ -1,0 +1,146 @@
+package fanout
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+)
+
+const (
+	// minRelayDegree is the number of edges that a relay serves with one channel before it refuses more. At the full
+	// ladder's 10.2 Mbit/s that is 200 Mbit/s.
+	minRelayDegree = 20
+	// refusalCountDuration is how long a relay counts refusals as one crowd.
+	refusalCountDuration = time.Minute
+	// maxFallbackEdgeCount is the number of further edges that a writer serves when relays fail them.
+	maxFallbackEdgeCount = 16
+	// maxDeferredFetchCount bounds the fetches that a parent remembers per subscription. It exceeds a window's length.
+	maxDeferredFetchCount = 512
+)
+
+// subscription is one child's interest in one channel.
+type subscription struct {
+	child  link
+	isEdge bool
+	// deferredFetches are the positions that the child asked for before this node had their payloads.
+	deferredFetches []media.Position
+}
+
+func (t *tree) handleChildMessage(now time.Duration, child link, received message) {
+	switch received.messageType {
+	case typeSubscribe:
+		t.subscribeChild(now, t.useChannel(now, received.channel), child, received.request)
+	case typeUnsubscribe:
+		if state := t.channels[received.channel]; state != nil {
+			state.removeSubscription(child)
+		}
+	case typeFetch:
+		t.answerFetch(child, received.channel, received.position)
+	case typeBarrierRequest:
+		t.addBarrierWaiters(now, child, received)
+	}
+}
+
+func (t *tree) handleChildFailure(child link) {
+	for _, state := range t.channels {
+		state.removeSubscription(child)
+	}
+}
+
+func (c *channel) removeSubscription(child link) {
+	c.subscriptions = slices.DeleteFunc(c.subscriptions, func(other *subscription) bool { return other.child == child })
+}
+
+func (t *tree) subscribeChild(now time.Duration, state *channel, child link, request subscriptionRequest) {
+	state.removeSubscription(child)
+	if request.isEdge && !t.hasRoomForEdge(state.name, request.isFallback) {
+		child.send(message{messageType: typeRefused, channel: state.name, skipCount: t.countRefusal(now, state)})
+		return
+	}
+	added := &subscription{child: child, isEdge: request.isEdge}
+	state.subscriptions = append(state.subscriptions, added)
+	startIndex, _ := state.window.Search(request.knownStart)
+	endIndex, _ := state.window.Search(request.knownEnd)
+	added.forward(state, slices.Concat(state.window[:startIndex], state.window[endIndex:]), false)
+	t.subscribeUpstream(state)
+}
+
+// countRefusal returns the number of relays that a refused edge should skip. A crowd of edges, which all ask the same
+// relay first, thereby fills the next relays in one step. Each is left a fifth of its degree for edges that collide.
+func (t *tree) countRefusal(now time.Duration, state *channel) (skipCount int) {
+	if now-state.firstRefusalAt > refusalCountDuration {
+		state.firstRefusalAt, state.refusalCount = now, 0
+	}
+	state.refusalCount++
+	return (state.refusalCount - 1) / (t.getRelayDegree() * 4 / 5)
+}
+
+// getRelayDegree returns the number of edges that a relay serves with one channel. It grows with the cluster: so that
+// some relay always has room, and so that a writer has about as many relays as a relay has edges, at most.
+func (t *tree) getRelayDegree() int {
+	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
+	return max(minRelayDegree, int(math.Sqrt(float64(edgeCount))), 2*edgeCount/max(relayCount, 1))
+}
+
+// hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay.
+// Edges that found no relay may exceed the writer's bound, but must not overload it while there are relays.
+func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
+	limit := t.directEdgeLimit
+	switch {
+	case !t.isRoot():
+		limit = t.getRelayDegree()
+	case isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
+		return true
+	case isFallback:
+		limit += maxFallbackEdgeCount
+	}
+	if state := t.channels[channelName]; state != nil {
+		for _, subscription := range state.subscriptions {
+			if subscription.isEdge {
+				limit--
+			}
+		}
+	}
+	return limit > 0
+}
+
+// forward sends newly added records to the child, and the payloads of its deferred fetches that have arrived.
+func (s *subscription) forward(state *channel, added []*media.Record, isLive bool) {
+	switch {
+	case isLive:
+		for _, record := range added {
+			s.sendRecord(state, record)
+		}
+	case len(added) > 0:
+		s.child.send(message{messageType: typeHeaders, channel: state.name, records: added})
+	}
+	s.deferredFetches = slices.DeleteFunc(s.deferredFetches, func(position media.Position) bool {
+		if record := state.window.FindRecord(position); record != nil && record.HasPayload() {
+			if !isLive || !slices.Contains(added, record) {
+				s.sendRecord(state, record)
+			}
+			return true
+		}
+		return false
+	})
+}
+
+func (s *subscription) sendRecord(state *channel, record *media.Record) {
+	s.child.send(message{messageType: typeRecord, channel: state.name, records: []*media.Record{record}})
+}
+
+func (t *tree) answerFetch(child link, name string, position media.Position) {
+	if state := t.channels[name]; state != nil {
+		for _, subscription := range state.subscriptions {
+			if subscription.child == child {
+				subscription.deferredFetches = appendBounded(subscription.deferredFetches, position, maxDeferredFetchCount)
+				subscription.forward(state, nil, false)
+				state.requestPayloads(position)
+			}
+		}
+	}
+	child.send(message{messageType: typeFetchDone, channel: name})
+}

@@ -1,0 +1,119 @@
+package fanout
+
+import (
+	"errors"
+	"time"
+
+	"vaselka/internal/transport/wire"
+)
+
+// linkOptions applies to both ends of both connections. Barriers detect a failed parent, so heartbeats only have to
+// remove dead connections. The queue holds one record of each of 1,000 channels; its payloads are shared with windows.
+var linkOptions = wire.Options{
+	HeartbeatInterval: 500 * time.Millisecond,
+	SilenceTimeout:    2 * time.Second,
+	MaxQueuedBytes:    256 << 20,
+}
+
+// parentLink is a child's two connections to a parent. The failure of either closes both.
+type parentLink struct {
+	mediaConn, barrierConn *wire.Conn
+}
+
+func (l *parentLink) send(sent message) {
+	conn := l.mediaConn
+	if sent.messageType == typeBarrierRequest {
+		conn = l.barrierConn
+	}
+	_ = conn.Send(sent.messageType, sent.encode()...) // The receiving goroutine reports the error.
+}
+
+func (l *parentLink) close() {
+	l.mediaConn.Close()
+	l.barrierConn.Close()
+}
+
+func (n *Node) connect(target *parent) link {
+	node := target.node
+	connectService := func(service string) *wire.Conn {
+		conn := wire.Connect(node.PeerAddress, service, n.config.TLSConfig, linkOptions)
+		go func() {
+			err := n.receiveFromParent(conn, target)
+			n.config.Logger.Debug("parent connection closed", "parent", node.Name, "service", service, "error", err)
+			n.update(func(tree *tree, now time.Duration) { tree.handleParentFailure(now, target) })
+		}()
+		return conn
+	}
+	return &parentLink{mediaConn: connectService(mediaService), barrierConn: connectService(barrierService)}
+}
+
+func (n *Node) receiveFromParent(conn *wire.Conn, sender *parent) error {
+	metrics := n.tree.metrics
+	return conn.ReceiveAll(func(received wire.Message) error {
+		decoded, err := decodeMessage(received)
+		if err != nil {
+			n.config.Logger.Error("invalid message from a parent", "error", err)
+			return err
+		}
+		metrics.receivedBytes.Add(float64(len(received.Body)))
+		if decoded.messageType == typeRecord {
+			metrics.receivedRecordCount.Inc()
+		}
+		n.update(func(tree *tree, now time.Duration) { tree.handleParentMessage(now, sender, decoded) })
+		return nil
+	})
+}
+
+// childLink is one of a child's two connections. The parent does not need to pair them.
+type childLink struct {
+	conn    *wire.Conn
+	metrics *metrics
+}
+
+func (l *childLink) send(sent message) {
+	body := sent.encode()
+	if l.conn.Send(sent.messageType, body...) != nil {
+		return // serveChild reports the error.
+	}
+	for _, slice := range body {
+		l.metrics.sentBytes.Add(float64(len(slice)))
+	}
+	if sent.messageType == typeRecord {
+		l.metrics.sentRecordCount.Inc()
+	}
+}
+
+func (l *childLink) close() { l.conn.Close() }
+
+// RegisterServices lets children connect to an origin or a relay through server.
+func (n *Node) RegisterServices(server *wire.Server) {
+	server.Handle(mediaService, linkOptions, n.serveChild)
+	server.Handle(barrierService, linkOptions, n.serveChild)
+}
+
+func (n *Node) serveChild(conn *wire.Conn) {
+	child := &childLink{conn: conn, metrics: n.tree.metrics}
+	err := conn.ReceiveAll(func(received wire.Message) error {
+		decoded, err := decodeMessage(received)
+		if err == nil {
+			n.handleChildMessage(child, decoded)
+		}
+		return err
+	})
+	if errors.Is(err, wire.ErrQueueOverflow) {
+		child.metrics.droppedChildCount.Inc()
+		n.config.Logger.Warn("dropped a slow child", "error", err)
+	}
+	n.update(func(tree *tree, _ time.Duration) { tree.handleChildFailure(child) })
+}
+
+func (n *Node) handleChildMessage(child link, received message) {
+	if received.messageType != typeBarrierRequest || n.config.Source == nil {
+		n.update(func(tree *tree, now time.Duration) { tree.handleChildMessage(now, child, received) })
+		return
+	}
+	// The source is called without the lock, because it may hold its own while it calls Publish.
+	var reply func(string, Confirmation)
+	n.update(func(tree *tree, _ time.Duration) { reply = tree.startRootBarrier(child, received) })
+	n.config.Source.Confirm(received.channels, reply)
+}

@@ -1,0 +1,144 @@
+package fanout
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
+	"vaselka/internal/transport/wire"
+)
+
+// A child has two connections to a parent, so that a barrier never waits behind media.
+const (
+	mediaService   = "fanout-media/1"
+	barrierService = "fanout-barrier/1"
+)
+
+// Messages from a child to its parent.
+const (
+	typeSubscribe wire.MessageType = iota + 1
+	typeUnsubscribe
+	// typeFetch asks for the payload of a record whose header the child has.
+	typeFetch
+	typeBarrierRequest
+)
+
+// Messages from a parent to its child.
+const (
+	// typeHeaders carries records without their payloads.
+	typeHeaders wire.MessageType = iota + 16
+	typeRecord
+	// typeFetchDone follows the record that answers a fetch. If the parent lacks that record, it sends typeFetchDone
+	// alone, and the record when it arrives.
+	typeFetchDone
+	// typeRefused answers a subscription that exceeds the parent's degree bound.
+	typeRefused
+	// typeWithdrawn ends the subscriptions at an origin that is no longer the channel's writer.
+	typeWithdrawn
+	typeBarrierResult
+)
+
+// message is the union of the protocol's messages. Each field names the types that use it.
+type message struct {
+	messageType wire.MessageType
+	// channel is set in every type except typeBarrierRequest.
+	channel string
+	// request is set in typeSubscribe.
+	request subscriptionRequest
+	// position is set in typeFetch.
+	position media.Position
+	// skipCount is set in typeRefused. It is the number of further relays that earlier refused edges will fill.
+	skipCount int
+	// records is set in typeHeaders, and has one element in typeRecord.
+	records []*media.Record
+	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
+	// monotonic clock, so the child keeps no state per barrier.
+	barrierStart time.Duration
+	// channels is set in typeBarrierRequest.
+	channels []string
+	// confirmation is set in typeBarrierResult.
+	confirmation Confirmation
+}
+
+type subscriptionRequest struct {
+	// knownStart and knownEnd are the half-open range of positions whose headers the child already has.
+	knownStart, knownEnd media.Position
+	// isFallback is set by an edge that turns to an origin because no relay passed its barriers.
+	isFallback bool
+	isEdge     bool
+}
+
+// encode returns the slices of the message's body. A record's payload is not copied.
+func (m *message) encode() [][]byte {
+	encoder := &codec.Encoder{Buffer: make([]byte, 0, 64)}
+	encoder.Text(m.channel)
+	switch m.messageType {
+	case typeSubscribe:
+		m.request.knownStart.Encode(encoder)
+		m.request.knownEnd.Encode(encoder)
+		encoder.Bool(m.request.isFallback)
+		encoder.Bool(m.request.isEdge)
+	case typeFetch:
+		m.position.Encode(encoder)
+	case typeRefused:
+		encoder.Uint(uint64(m.skipCount))
+	case typeHeaders:
+		codec.EncodeList(encoder, m.records, func(encoder *codec.Encoder, record *media.Record) { record.Encode(encoder) })
+	case typeRecord:
+		return [][]byte{encoder.Buffer, m.records[0].MarshalHeader(), m.records[0].Payload}
+	case typeBarrierRequest:
+		encoder.Int(int64(m.barrierStart))
+		codec.EncodeList(encoder, m.channels, (*codec.Encoder).Text)
+	case typeBarrierResult:
+		encoder.Int(int64(m.barrierStart))
+		encoder.Uint(uint64(m.confirmation.Status))
+		m.confirmation.Position.Encode(encoder)
+		encoder.Text(m.confirmation.Writer)
+	}
+	return [][]byte{encoder.Buffer}
+}
+
+// decodeMessage also verifies the checksums of a record's payload, which aliases the received body.
+func decodeMessage(received wire.Message) (message, error) {
+	decoder := codec.NewDecoder(received.Body)
+	decoded := message{messageType: received.Type, channel: decoder.Text()}
+	switch received.Type {
+	case typeUnsubscribe, typeFetchDone, typeWithdrawn:
+	case typeRefused:
+		decoded.skipCount = decoder.Count(math.MaxInt32)
+	case typeSubscribe:
+		decoded.request = subscriptionRequest{
+			knownStart: media.DecodePosition(decoder),
+			knownEnd:   media.DecodePosition(decoder),
+			isFallback: decoder.Bool(),
+			isEdge:     decoder.Bool(),
+		}
+	case typeFetch:
+		decoded.position = media.DecodePosition(decoder)
+	case typeHeaders:
+		decoded.records = codec.DecodeList(decoder, func(decoder *codec.Decoder) *media.Record {
+			return &media.Record{Header: media.DecodeHeader(decoder)}
+		})
+	case typeRecord:
+		record, err := media.UnmarshalRecord(decoder.Rest())
+		if err != nil {
+			return message{}, fmt.Errorf("channel %q: %w", decoded.channel, err)
+		}
+		decoded.records = []*media.Record{record}
+	case typeBarrierRequest:
+		decoded.barrierStart = time.Duration(decoder.Int())
+		decoded.channels = codec.DecodeList(decoder, (*codec.Decoder).Text)
+	case typeBarrierResult:
+		decoded.barrierStart = time.Duration(decoder.Int())
+		decoded.confirmation = Confirmation{
+			Status:   Status(decoder.Count(int(StatusAbsent))),
+			Position: media.DecodePosition(decoder),
+			Writer:   decoder.Text(),
+		}
+	default:
+		decoder.Fail("unknown fan-out message type %d", received.Type)
+	}
+	return decoded, decoder.Err()
+}

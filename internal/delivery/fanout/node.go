@@ -1,0 +1,193 @@
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+)
+
+// minAdvanceInterval bounds the rate of timer passes, each of which visits every channel.
+const minAdvanceInterval = 5 * time.Millisecond
+
+// Config holds the dependencies of a Node.
+type Config struct {
+	// Self is this node's registration. Its role decides whether the node is a root, a relay or a leaf.
+	Self      topology.Node
+	Directory topology.Directory
+	TLSConfig *tls.Config
+	// Source answers barriers. Only an origin has one.
+	Source Source
+	// DirectEdgeLimit is the number of edges that an origin serves with one channel before relays take over.
+	DirectEdgeLimit int
+	// Logger defaults to slog.Default, and a nil Registerer registers no metrics.
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Node runs the fan-out protocol of an origin, a relay or an edge on sockets.
+type Node struct {
+	config Config
+	epoch  time.Time
+	wake   chan struct{}
+
+	mutex sync.Mutex
+	tree  tree
+}
+
+// ChannelStatus describes a node's place in the tree of one channel.
+type ChannelStatus struct {
+	Name string
+	// Parent is a node name. It is empty at an origin, and while the node looks for a parent.
+	Parent     string
+	ChildCount int
+	View       View
+}
+
+// NewNode returns a node that is idle until Run is called.
+func NewNode(config Config) *Node {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	node := &Node{config: config, epoch: time.Now().Add(-time.Minute), wake: make(chan struct{}, 1)}
+	node.tree = newTree(config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), node.connect)
+	return node
+}
+
+func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree {
+	return tree{
+		self:            config.Self,
+		directory:       config.Directory,
+		directEdgeLimit: config.DirectEdgeLimit,
+		random:          random,
+		metrics:         newMetrics(config.Registerer),
+		connect:         connect,
+		channels:        map[string]*channel{},
+		parents:         map[string]*parent{},
+	}
+}
+
+// update runs one step of the protocol, and wakes Run if the step made a timer due earlier.
+func (n *Node) update(step func(tree *tree, now time.Duration)) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	previousWake := n.tree.nextWake
+	step(&n.tree, time.Since(n.epoch))
+	if n.tree.nextWake < previousWake {
+		select {
+		case n.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Run drives the node's timers until ctx ends, and then closes its links to parents.
+func (n *Node) Run(ctx context.Context) {
+	defer n.update(func(tree *tree, now time.Duration) {
+		for _, known := range tree.parents {
+			tree.handleParentFailure(now, known)
+		}
+	})
+	timer := time.NewTimer(math.MaxInt64)
+	defer timer.Stop()
+	var lastAdvanceAt time.Duration
+	for {
+		n.update(func(tree *tree, now time.Duration) {
+			if now >= max(tree.nextWake, lastAdvanceAt+minAdvanceInterval) {
+				tree.advance(now)
+				lastAdvanceAt = now
+			}
+			timer.Reset(max(tree.nextWake, lastAdvanceAt+minAdvanceInterval) - now)
+		})
+		select {
+		case <-ctx.Done():
+			return
+		case <-n.wake:
+		case <-timer.C:
+		}
+	}
+}
+
+// Drain returns when no child subscribes to this node, or when ctx ends. Edges leave a relay once the directory
+// lists it as draining.
+func (n *Node) Drain(ctx context.Context) {
+	ticker := time.NewTicker(barrierInterval)
+	defer ticker.Stop()
+	for {
+		childCount := 0
+		for _, status := range n.ListChannels() {
+			childCount += status.ChildCount
+		}
+		if childCount == 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// Watch subscribes to a channel until cancel is called. It calls onChange at once and after each change, with the
+// node's lock held: onChange must not block or call the node.
+func (n *Node) Watch(name string, onChange func(View)) (cancel func()) {
+	added := &watcher{notify: func(state *channel) { onChange(n.buildView(state)) }}
+	n.update(func(tree *tree, now time.Duration) { tree.addWatcher(now, name, added) })
+	return func() {
+		n.update(func(tree *tree, _ time.Duration) { tree.removeWatcher(name, added) })
+	}
+}
+
+func (n *Node) buildView(state *channel) View {
+	view := View{IsAbsent: state.isAbsent, requestPayloads: func(start media.Position) {
+		n.update(func(*tree, time.Duration) { state.requestPayloads(start) })
+	}}
+	if !state.isAbsent {
+		view.Window = state.window
+	}
+	if state.confirmedAt > 0 {
+		view.ConfirmedAt = n.epoch.Add(state.confirmedAt)
+	}
+	return view
+}
+
+// Publish pushes a committed record down the tree. The writer calls it for each record, in order.
+func (n *Node) Publish(channel string, record *media.Record) {
+	n.update(func(tree *tree, now time.Duration) {
+		tree.addRecords(tree.useChannel(now, channel), []*media.Record{record}, true)
+	})
+}
+
+// Backfill adds older records to a writer's window, in any order. A record may lack its payload, which a later call
+// then supplies. A record that may not have been committed must be older than one that was published.
+func (n *Node) Backfill(channel string, records []*media.Record) {
+	n.update(func(tree *tree, now time.Duration) { tree.addRecords(tree.useChannel(now, channel), records, false) })
+}
+
+// Withdraw drops the window of a channel that this origin no longer writes.
+func (n *Node) Withdraw(channel string) {
+	n.update(func(tree *tree, _ time.Duration) { tree.withdraw(channel) })
+}
+
+// ListChannels returns the status of each channel, sorted by name.
+func (n *Node) ListChannels() []ChannelStatus {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	statuses := make([]ChannelStatus, 0, len(n.tree.channels))
+	for _, state := range n.tree.listChannels() {
+		status := ChannelStatus{Name: state.name, ChildCount: len(state.subscriptions), View: n.buildView(state)}
+		if state.route.parent != nil {
+			status.Parent = state.route.parent.node.Name
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}

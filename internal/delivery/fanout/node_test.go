@@ -1,0 +1,95 @@
+package fanout
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/pki/pkitest"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
+	"vaselka/internal/transport/wire"
+)
+
+// fixedSource confirms one channel at its last published record.
+type fixedSource struct{ last atomic.Pointer[media.Record] }
+
+func (s *fixedSource) Confirm(channels []string, reply func(string, Confirmation)) {
+	for _, channel := range channels {
+		if channel == simulatedChannel {
+			reply(channel, Confirmation{Status: StatusConfirmed, Position: s.last.Load().Position})
+		} else {
+			reply(channel, Confirmation{Status: StatusAbsent})
+		}
+	}
+}
+
+// startNodes runs one node per role on loopback, and returns them with the functions that stop them.
+func startNodes(t *testing.T, source Source, roleByName map[string]topology.Role, names ...string) (map[string]*Node, map[string]func()) {
+	tlsConfig := pkitest.NewNodeConfig(t)
+	directory, listeners := staticDirectory{}, map[string]net.Listener{}
+	registrations := map[string]topology.Node{}
+	for _, name := range names {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		listeners[name] = listener
+		node := topology.Node{Name: name, Role: roleByName[name], PeerAddress: listeners[name].Addr().String()}
+		registrations[name], directory[node.Role] = node, append(directory[node.Role], node)
+	}
+	nodes, stopFunctions := map[string]*Node{}, map[string]func(){}
+	for _, name := range names {
+		config := Config{Self: registrations[name], Directory: directory, TLSConfig: tlsConfig}
+		if config.Self.Role == topology.RoleOrigin {
+			config.Source = source
+		}
+		node, server := NewNode(config), wire.NewServer(tlsConfig, slog.Default())
+		node.RegisterServices(server)
+		ctx, cancel := context.WithCancel(t.Context())
+		var tasks sync.WaitGroup
+		tasks.Go(func() { node.Run(ctx) })
+		tasks.Go(func() { server.Serve(ctx, listeners[name]) })
+		nodes[name], stopFunctions[name] = node, func() { cancel(); tasks.Wait() }
+		t.Cleanup(stopFunctions[name])
+	}
+	return nodes, stopFunctions
+}
+
+func TestRecordsReachAnEdgeOverSockets(t *testing.T) {
+	source, log := &fixedSource{}, mediatest.NewLog(7, 1000)
+	source.last.Store(log.AppendParts(40))
+	nodes, stopFunctions := startNodes(t, source, map[string]topology.Role{
+		"origin": topology.RoleOrigin, "relay-1": topology.RoleRelay, "relay-2": topology.RoleRelay, "edge": topology.RoleEdge,
+	}, "origin", "relay-1", "relay-2", "edge")
+	nodes["origin"].Backfill(simulatedChannel, log.Records)
+
+	var view, absentView atomic.Pointer[View]
+	defer nodes["edge"].Watch(simulatedChannel, func(changed View) { view.Store(&changed) })()
+	publishAndAwaitPart := func() {
+		publishedAt := time.Now()
+		source.last.Store(log.AppendParts(1))
+		nodes["origin"].Publish(simulatedChannel, source.last.Load())
+		require.EventuallyWithT(t, func(t *assert.CollectT) {
+			view.Load().RequestPayloads(media.Position{})
+			assert.True(t, view.Load().ConfirmedAt.After(publishedAt))
+			assert.Equal(t, Window(log.Records), view.Load().Window)
+		}, 20*time.Second, 10*time.Millisecond)
+	}
+	publishAndAwaitPart()
+	publishAndAwaitPart()
+
+	firstRelay := nodes["edge"].ListChannels()[0].Parent
+	stopFunctions[firstRelay]()
+	publishAndAwaitPart()
+	assert.NotEqual(t, firstRelay, nodes["edge"].ListChannels()[0].Parent)
+
+	defer nodes["edge"].Watch("unknown", func(changed View) { absentView.Store(&changed) })()
+	require.Eventually(t, func() bool { return absentView.Load().IsAbsent }, 20*time.Second, 10*time.Millisecond)
+}

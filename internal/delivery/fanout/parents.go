@@ -1,0 +1,209 @@
+package fanout
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+)
+
+const (
+	// reconnectDelay is the pause before a node dials a parent whose connection failed.
+	reconnectDelay = 100 * time.Millisecond
+	// idleParentTimeout closes the link to a parent that has been sent no barrier.
+	idleParentTimeout = 10 * time.Second
+	// maxFetchCount bounds the unanswered fetches per parent. It limits the rate of backfill, and the bytes that can
+	// be queued ahead of a live record to about 1 MB.
+	maxFetchCount = 4
+	// eagerBackfillDuration is how much of a window a new subscriber fetches unasked. It reaches the keyframe at which
+	// a low-latency player starts. Fetching the rest too would quadruple the traffic that follows a zone loss.
+	eagerBackfillDuration = 3 * media.Timescale
+)
+
+// parent is a node that this one sends barriers or subscriptions to.
+type parent struct {
+	node topology.Node
+	// link is nil after a failure. The entry then only delays the next attempt.
+	link       link
+	lastUsedAt time.Duration
+	fetchCount int
+	// backfillQueue holds the channels that may lack payloads, which take turns.
+	backfillQueue []*channel
+}
+
+// findNode looks a name up among the roles that can be a parent.
+func (t *tree) findNode(name string) (topology.Node, bool) {
+	for _, role := range []topology.Role{topology.RoleRelay, topology.RoleOrigin} {
+		nodes := t.directory.ListNodes(role)
+		index, isFound := slices.BinarySearchFunc(nodes, name, func(node topology.Node, name string) int {
+			return strings.Compare(node.Name, name)
+		})
+		if isFound {
+			return nodes[index], true
+		}
+	}
+	return topology.Node{}, false
+}
+
+func (t *tree) isReachable(now time.Duration, name string) bool {
+	known := t.parents[name]
+	return known == nil || known.link != nil || now-known.lastUsedAt >= reconnectDelay
+}
+
+// useParent returns the parent for a node, and connects to it if necessary.
+func (t *tree) useParent(now time.Duration, node topology.Node) *parent {
+	used := t.parents[node.Name]
+	if used == nil || used.link == nil {
+		used = &parent{node: node}
+		used.link = t.connect(used)
+		t.parents[node.Name] = used
+	}
+	used.lastUsedAt = now
+	return used
+}
+
+// refreshParents closes the links to parents that are idle or have restarted, and notes which are draining.
+func (t *tree) refreshParents(now time.Duration) {
+	for _, name := range slices.Sorted(maps.Keys(t.parents)) {
+		known := t.parents[name]
+		registered, isRegistered := t.findNode(name)
+		hasNewAddress := isRegistered && registered.PeerAddress != known.node.PeerAddress
+		if hasNewAddress || now-known.lastUsedAt > idleParentTimeout {
+			t.handleParentFailure(now, known)
+			delete(t.parents, name)
+		} else if isRegistered {
+			known.node = registered
+		}
+	}
+}
+
+func (t *tree) handleParentFailure(now time.Duration, failed *parent) {
+	if failed.link == nil {
+		return
+	}
+	failed.link.close()
+	failed.link, failed.lastUsedAt, failed.backfillQueue = nil, now, nil
+	for _, state := range t.channels {
+		switch {
+		case state.route.parent == failed:
+			t.abandonParent(now, state)
+		case state.route.parent == nil && state.route.lastProbed == failed:
+			t.probeSoon(now, state)
+		}
+	}
+}
+
+func (t *tree) handleParentMessage(now time.Duration, sender *parent, received message) {
+	if sender.link == nil {
+		return
+	}
+	if received.messageType == typeFetchDone {
+		sender.fetchCount--
+		sender.fetchPayloads()
+		return
+	}
+	state := t.channels[received.channel]
+	if state == nil {
+		return
+	}
+	if received.messageType == typeBarrierResult {
+		t.handleBarrierResult(now, state, sender, received)
+		return
+	}
+	if state.route.parent != sender || !state.route.isSubscribed {
+		return
+	}
+	switch received.messageType {
+	case typeHeaders:
+		t.addRecords(state, received.records, false)
+		sender.startBackfill(state)
+	case typeRecord:
+		t.addRecords(state, received.records, true)
+	case typeRefused:
+		t.handleRefusal(now, state, received.skipCount)
+	case typeWithdrawn:
+		t.dropParent(now, state)
+	}
+}
+
+// subscribeUpstream subscribes at the channel's parent, if it has one and needs to.
+func (t *tree) subscribeUpstream(state *channel) {
+	route := &state.route
+	if route.parent == nil || route.isSubscribed || !route.isBroadcasting || !state.needsMedia() {
+		return
+	}
+	request := subscriptionRequest{isEdge: t.self.Role == topology.RoleEdge, isFallback: route.isFallback}
+	if listed, _ := hls.SelectListedRecords(state.window); len(listed) > 0 {
+		last := listed[len(listed)-1]
+		request.knownStart, request.knownEnd = listed[0].Position, media.Position{Sequence: last.Sequence, Part: last.Part + 1}
+	}
+	route.isSubscribed, route.fetched = true, nil
+	route.parent.link.send(message{messageType: typeSubscribe, channel: state.name, request: request})
+	route.parent.startBackfill(state)
+}
+
+func (t *tree) unsubscribeUpstream(state *channel) {
+	route := &state.route
+	if route.isSubscribed && route.parent.link != nil {
+		route.parent.link.send(message{messageType: typeUnsubscribe, channel: state.name})
+	}
+	route.isSubscribed = false
+}
+
+// requestPayloads extends the channel's backfill to start.
+func (c *channel) requestPayloads(start media.Position) {
+	if c.requestedStart != nil && !start.IsBefore(*c.requestedStart) {
+		return
+	}
+	c.requestedStart = &start
+	if c.route.isSubscribed {
+		c.route.parent.startBackfill(c)
+	}
+}
+
+// startBackfill puts a channel first in the queue, because its newest payload may be one that viewers wait for.
+func (p *parent) startBackfill(state *channel) {
+	p.backfillQueue = slices.DeleteFunc(p.backfillQueue, func(other *channel) bool { return other == state })
+	p.backfillQueue = slices.Insert(p.backfillQueue, 0, state)
+	p.fetchPayloads()
+}
+
+func (p *parent) fetchPayloads() {
+	for p.fetchCount < maxFetchCount && len(p.backfillQueue) > 0 {
+		state := p.backfillQueue[0]
+		p.backfillQueue = p.backfillQueue[1:]
+		if state.route.parent != p || !state.route.isSubscribed {
+			continue
+		}
+		if position, isFound := state.findUnfetchedPosition(); isFound {
+			p.link.send(message{messageType: typeFetch, channel: state.name, position: position})
+			p.fetchCount++
+			p.backfillQueue = append(p.backfillQueue, state)
+		}
+	}
+}
+
+// findUnfetchedPosition returns the newest position whose payload is needed, and is neither present nor being
+// fetched. It marks the position as fetched.
+func (c *channel) findUnfetchedPosition() (media.Position, bool) {
+	var newerDuration int64
+	for _, record := range slices.Backward(c.window) {
+		if newerDuration >= eagerBackfillDuration && (c.requestedStart == nil || record.IsBefore(*c.requestedStart)) {
+			break
+		}
+		newerDuration += record.Duration
+		if !record.HasPayload() && !slices.Contains(c.route.fetched, record.Position) {
+			c.route.fetched = append(c.route.fetched, record.Position)
+			return record.Position, true
+		}
+	}
+	c.route.fetched = slices.DeleteFunc(c.route.fetched, func(position media.Position) bool {
+		record := c.window.FindRecord(position)
+		return record == nil || record.HasPayload()
+	})
+	return media.Position{}, false
+}

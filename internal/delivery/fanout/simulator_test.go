@@ -1,0 +1,330 @@
+package fanout
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/media/mediatest"
+	"vaselka/internal/transport/wire"
+)
+
+const simulatedChannel = "deals"
+
+type staticDirectory map[topology.Role][]topology.Node
+
+func (d staticDirectory) ListNodes(role topology.Role) []topology.Node { return d[role] }
+
+type event struct {
+	at  time.Duration
+	run func()
+}
+
+// simulator runs real trees on a virtual clock and network. The channel log is a model: one writer at a time
+// commits a part every 200 ms, and confirms barriers.
+type simulator struct {
+	t         *testing.T
+	random    *rand.Rand
+	now       time.Duration
+	events    []event
+	directory staticDirectory
+	nodes     map[string]*simulatedNode
+
+	log         *mediatest.Log
+	commitTimes []time.Duration
+	// writer is nil during a takeover. Other origins keep referring children to the last one.
+	writer     *simulatedNode
+	writerName string
+	isAbsent   bool
+
+	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
+	// occupies its sender's link, which all of that node's messages share.
+	handshakeDuration, recordSendDuration time.Duration
+	connectionCount                       int
+}
+
+type simulatedNode struct {
+	simulator *simulator
+	tree      tree
+	// pausedUntil delays the node's timers and input. The delays are added to the messages that it sends.
+	pausedUntil, mediaDelay, barrierDelay time.Duration
+	isDead                                bool
+	connections                           []*simulatedConnection
+	timerAt                               time.Duration
+	// linkIdleAt is the time at which the node's link has sent all queued records.
+	linkIdleAt, longestQueueDelay time.Duration
+
+	receivedRecordCount  map[media.Position]int
+	receivedBarrierCount int
+	// longestStaleness is the greatest age that an edge's confirmation reached.
+	longestStaleness, confirmedAt time.Duration
+}
+
+func newSimulator(t *testing.T, seed uint64, directEdgeLimit int, countByRole map[topology.Role]int) *simulator {
+	s := &simulator{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Minute,
+		directory: staticDirectory{}, nodes: map[string]*simulatedNode{}, log: mediatest.NewLog(7, 1000),
+	}
+	for _, role := range []topology.Role{topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge} {
+		for index := range countByRole[role] {
+			node := topology.Node{Name: fmt.Sprintf("%s-%03d", role, index), Role: role, Zone: fmt.Sprint(index % 3)}
+			s.directory[role] = append(s.directory[role], node)
+			s.startNode(node, directEdgeLimit)
+		}
+	}
+	s.electWriter(s.nodes["origin-000"])
+	s.commitPart()
+	return s
+}
+
+func (s *simulator) startNode(self topology.Node, directEdgeLimit int) {
+	node := &simulatedNode{simulator: s, receivedRecordCount: map[media.Position]int{}}
+	node.tree = newTree(Config{Self: self, Directory: s.directory, DirectEdgeLimit: directEdgeLimit}, s.random, node.connect)
+	s.nodes[self.Name] = node
+	if self.Role == topology.RoleEdge {
+		node.schedule(s.now+s.drawDuration(barrierInterval), func() {
+			node.tree.addWatcher(s.now, simulatedChannel, &watcher{notify: node.checkView})
+		})
+	}
+}
+
+func (s *simulator) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+func (s *simulator) schedule(at time.Duration, run func()) {
+	index := sort.Search(len(s.events), func(index int) bool { return s.events[index].at > at })
+	s.events = slices.Insert(s.events, index, event{at, run})
+}
+
+func (s *simulator) runFor(duration time.Duration) {
+	end := s.now + duration
+	for len(s.events) > 0 && s.events[0].at <= end {
+		next := s.events[0]
+		s.events, s.now = s.events[1:], next.at
+		next.run()
+	}
+	s.now = end
+}
+
+func (s *simulator) commitPart() {
+	if writer := s.writer; writer != nil && !writer.isDead && writer.pausedUntil <= s.now {
+		record := s.log.AppendParts(1)
+		s.commitTimes = append(s.commitTimes, s.now)
+		writer.schedule(s.now, func() {
+			writer.tree.addRecords(writer.tree.useChannel(s.now, simulatedChannel), []*media.Record{record}, true)
+		})
+	}
+	s.schedule(s.now+media.PartTarget, s.commitPart)
+}
+
+// electWriter gives the new writer the headers first and the payloads later, as a takeover does.
+func (s *simulator) electWriter(writer *simulatedNode) {
+	if previous := s.nodes[s.writerName]; previous != nil && previous != writer {
+		previous.schedule(s.now, func() { previous.tree.withdraw(simulatedChannel) })
+	}
+	s.writer, s.writerName = writer, writer.tree.self.Name
+	history := slices.Clone(s.log.Records)
+	headers := make([]*media.Record, len(history))
+	for index, record := range history {
+		headers[index] = &media.Record{Header: record.Header}
+	}
+	for index, records := range [][]*media.Record{headers, history} {
+		writer.schedule(s.now+time.Duration(index)*30*time.Millisecond, func() {
+			writer.tree.addRecords(writer.tree.useChannel(s.now, simulatedChannel), records, false)
+		})
+	}
+}
+
+func (s *simulator) confirm(origin *simulatedNode) Confirmation {
+	switch {
+	case s.isAbsent:
+		return Confirmation{Status: StatusAbsent}
+	case origin == s.writer:
+		return Confirmation{Status: StatusConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position}
+	case origin.tree.self.Name == s.writerName:
+		return Confirmation{Status: StatusUnavailable}
+	}
+	return Confirmation{Status: StatusMoved, Writer: s.writerName}
+}
+
+func (s *simulator) listNodes(role topology.Role) []*simulatedNode {
+	var nodes []*simulatedNode
+	for _, node := range s.directory[role] {
+		nodes = append(nodes, s.nodes[node.Name])
+	}
+	return nodes
+}
+
+// requireEdgesCurrent checks that every edge is confirmed, and can obtain the payloads of the whole window.
+func (s *simulator) requireEdgesCurrent() {
+	s.t.Helper()
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		require.Less(s.t, s.now-edge.getChannel().confirmedAt, staleAfter, edge.tree.self.Name)
+		edge.getChannel().requestPayloads(edge.getChannel().window[0].Position)
+	}
+	s.runFor(time.Second)
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		state, name := edge.getChannel(), edge.tree.self.Name
+		expected, _ := Window{}.merge(s.log.Records[:state.window.GetLast().Index+1]...)
+		require.Equal(s.t, expected, state.window, name)
+	}
+}
+
+// resetStaleness starts a new measurement, and returns the worst staleness of the previous one.
+func (s *simulator) resetStaleness() (longest time.Duration) {
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		longest = max(longest, edge.longestStaleness, s.now-edge.confirmedAt)
+		edge.longestStaleness = 0
+	}
+	return longest
+}
+
+func (n *simulatedNode) getChannel() *channel { return n.tree.channels[simulatedChannel] }
+
+func (n *simulatedNode) getParentName() string { return n.getChannel().route.parent.node.Name }
+
+// checkView asserts the freshness rule, and that the playlist equals that of the log at the same position.
+func (n *simulatedNode) checkView(state *channel) {
+	s := n.simulator
+	if state.confirmedAt == n.confirmedAt {
+		return
+	}
+	require.Greater(s.t, state.confirmedAt, n.confirmedAt)
+	n.longestStaleness, n.confirmedAt = max(n.longestStaleness, s.now-n.confirmedAt), state.confirmedAt
+	if state.isAbsent {
+		return
+	}
+	committedCount, _ := slices.BinarySearch(s.commitTimes, state.confirmedAt)
+	recordCount := int(state.window.GetLast().Index) + 1
+	require.GreaterOrEqual(s.t, recordCount, committedCount, "%s confirmed a stale window", n.tree.self.Name)
+	expected, _ := hls.SelectListedRecords(s.log.Records[:recordCount])
+	listed, _ := hls.SelectListedRecords(state.window)
+	require.Len(s.t, listed, len(expected))
+}
+
+// schedule runs a step of the node at the given time, or when its pause ends, and then re-arms its timer.
+func (n *simulatedNode) schedule(at time.Duration, step func()) {
+	s := n.simulator
+	s.schedule(at, func() {
+		switch {
+		case n.isDead:
+		case s.now < n.pausedUntil:
+			n.schedule(n.pausedUntil, step)
+		default:
+			step()
+			n.armTimer()
+		}
+	})
+}
+
+func (n *simulatedNode) armTimer() {
+	s := n.simulator
+	timerAt := max(n.tree.nextWake, s.now+time.Millisecond)
+	if n.timerAt > 0 && n.timerAt <= timerAt {
+		return
+	}
+	n.timerAt = timerAt
+	n.schedule(timerAt, func() {
+		if n.timerAt == timerAt {
+			n.timerAt = 0
+			n.tree.advance(s.now)
+		}
+	})
+}
+
+func (n *simulatedNode) kill() {
+	n.isDead = true
+	for _, connection := range n.connections {
+		connection.close()
+	}
+}
+
+func (n *simulatedNode) connect(target *parent) link {
+	s := n.simulator
+	connection := &simulatedConnection{child: n, parent: s.nodes[target.node.Name], entry: target}
+	connection.toChild = childEnd{connection}
+	connection.establishedAt = s.now + s.handshakeDuration
+	s.connectionCount++
+	n.connections = append(n.connections, connection)
+	connection.parent.connections = append(connection.parent.connections, connection)
+	if connection.parent.isDead {
+		connection.close()
+	}
+	return connection
+}
+
+// simulatedConnection is a link to a parent: two ordered streams in each direction.
+type simulatedConnection struct {
+	child, parent *simulatedNode
+	entry         *parent
+	toChild       childEnd
+	lastArrivalAt [2][2]time.Duration
+	establishedAt time.Duration
+	isClosed      bool
+}
+
+type childEnd struct{ *simulatedConnection }
+
+func (c *simulatedConnection) send(sent message) {
+	s := c.child.simulator
+	c.transmit(0, c.child, c.parent, sent, func(received message) {
+		if received.messageType != typeBarrierRequest || !c.parent.tree.isRoot() {
+			c.parent.tree.handleChildMessage(s.now, c.toChild, received)
+			return
+		}
+		c.parent.receivedBarrierCount++
+		c.parent.tree.startRootBarrier(c.toChild, received)(simulatedChannel, s.confirm(c.parent))
+	})
+}
+
+func (c childEnd) send(sent message) {
+	c.transmit(1, c.parent, c.child, sent, func(received message) {
+		if received.messageType == typeRecord {
+			c.child.receivedRecordCount[received.records[0].Position]++
+		}
+		c.child.tree.handleParentMessage(c.child.simulator.now, c.entry, received)
+	})
+}
+
+func (c *simulatedConnection) transmit(direction int, sender, receiver *simulatedNode, sent message, deliver func(message)) {
+	s := sender.simulator
+	received, err := decodeMessage(wire.Message{Type: sent.messageType, Body: bytes.Join(sent.encode(), nil)})
+	require.NoError(s.t, err)
+	stream, delay := 0, sender.barrierDelay
+	if sent.messageType != typeBarrierRequest && sent.messageType != typeBarrierResult {
+		stream, delay = 1, sender.mediaDelay
+	}
+	delay += time.Millisecond + s.drawDuration(2*time.Millisecond)
+	sender.linkIdleAt = max(sender.linkIdleAt, s.now)
+	if sent.messageType == typeRecord {
+		sender.linkIdleAt += s.recordSendDuration
+	}
+	sender.longestQueueDelay = max(sender.longestQueueDelay, sender.linkIdleAt-s.now)
+	arrivalAt := &c.lastArrivalAt[direction][stream]
+	*arrivalAt = max(*arrivalAt, max(sender.linkIdleAt, c.establishedAt)+delay, receiver.pausedUntil+time.Microsecond)
+	receiver.schedule(*arrivalAt, func() {
+		if !c.isClosed {
+			deliver(received)
+		}
+	})
+}
+
+func (c *simulatedConnection) close() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	s := c.child.simulator
+	c.child.schedule(s.now+time.Millisecond, func() { c.child.tree.handleParentFailure(s.now, c.entry) })
+	c.parent.schedule(s.now+time.Millisecond, func() { c.parent.tree.handleChildFailure(c.toChild) })
+}

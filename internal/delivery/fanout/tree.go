@@ -1,0 +1,173 @@
+// Package fanout pushes committed records from a channel's writer, through relays, to edges.
+//
+// Origin, relay and edge run the same code. A child subscribes to a channel once, receives the headers of the window
+// and then each new record, and fetches older payloads newest first, as needed. It proves that it is current with a read barrier
+// every 200 ms. When barriers stop succeeding it sends them to other parents too, and moves to one that passes.
+//
+// The protocol is the tree type, which has no I/O and no clock. Node runs it on sockets.
+package fanout
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+)
+
+// idleChannelTimeout is how long a relay keeps a channel that no child subscribes to or asks about.
+const idleChannelTimeout = 2 * time.Second
+
+// link sends messages to one peer without blocking.
+type link interface {
+	send(message)
+	close()
+}
+
+// tree is one node's part of the fan-out tree. Its times are readings of a monotonic clock that start above zero,
+// so zero means never.
+type tree struct {
+	self            topology.Node
+	directory       topology.Directory
+	directEdgeLimit int
+	random          *rand.Rand
+	metrics         *metrics
+	// connect opens a link to a parent. Its messages go to handleParentMessage, and its end to handleParentFailure.
+	connect func(*parent) link
+
+	channels map[string]*channel
+	parents  map[string]*parent
+	// nextWake is the time at which advance must be called.
+	nextWake time.Duration
+	schedule barrierSchedule
+}
+
+// channel is a node's state for one channel.
+type channel struct {
+	name     string
+	window   Window
+	isAbsent bool
+	// requestedStart is the oldest position whose payload a viewer or a child has asked for, or nil.
+	requestedStart *media.Position
+	// confirmedAt is the start of the newest barrier that the window satisfies.
+	confirmedAt time.Duration
+	// checkpoints are the barriers that passed, with positions that the window has not reached.
+	checkpoints   []checkpoint
+	lastBarrierAt time.Duration
+	lastUsedAt    time.Duration
+	// windowEnd is the window's last position at the newest barrier, and windowEndAt the first barrier that saw it.
+	windowEnd   media.Position
+	windowEndAt time.Duration
+
+	watchers      []*watcher
+	subscriptions []*subscription
+	// refusalCount is the number of subscriptions refused since firstRefusalAt.
+	refusalCount   int
+	firstRefusalAt time.Duration
+	// barrierWaiters are the children's barriers that a relay has not answered.
+	barrierWaiters []barrierWaiter
+	route          route
+}
+
+// watcher receives the state of a channel after each change.
+type watcher struct {
+	notify func(*channel)
+}
+
+func (c *channel) needsMedia() bool { return len(c.watchers) > 0 || len(c.subscriptions) > 0 }
+
+func (c *channel) notifyWatchers() {
+	for _, watcher := range c.watchers {
+		watcher.notify(c)
+	}
+}
+
+func (t *tree) isRoot() bool { return t.self.Role == topology.RoleOrigin }
+
+func (t *tree) wakeAt(time time.Duration) { t.nextWake = min(t.nextWake, time) }
+
+// useChannel returns a channel's state, and creates it if necessary.
+func (t *tree) useChannel(now time.Duration, name string) *channel {
+	state := t.channels[name]
+	if state == nil {
+		state = &channel{name: name, route: route{changedAt: now}}
+		t.channels[name] = state
+		t.metrics.channelCount.Inc()
+		t.wakeAt(now)
+	}
+	state.lastUsedAt = now
+	return state
+}
+
+// listChannels returns the channels in name order, which makes a simulation repeatable.
+func (t *tree) listChannels() []*channel {
+	channels := make([]*channel, 0, len(t.channels))
+	for _, name := range slices.Sorted(maps.Keys(t.channels)) {
+		channels = append(channels, t.channels[name])
+	}
+	return channels
+}
+
+func (t *tree) addWatcher(now time.Duration, name string, added *watcher) {
+	state := t.useChannel(now, name)
+	state.watchers = append(state.watchers, added)
+	t.subscribeUpstream(state)
+	added.notify(state)
+}
+
+func (t *tree) removeWatcher(name string, removed *watcher) {
+	if state := t.channels[name]; state != nil {
+		state.watchers = slices.DeleteFunc(state.watchers, func(other *watcher) bool { return other == removed })
+	}
+}
+
+// addRecords merges records into the window and passes what is new to children and watchers. isLive selects a push
+// of the payloads; otherwise children get headers and fetch payloads at their own rate.
+func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) {
+	var added []*media.Record
+	state.window, added = state.window.merge(records...)
+	for _, subscription := range state.subscriptions {
+		subscription.forward(state, added, isLive)
+	}
+	state.applyCheckpoints()
+	state.notifyWatchers()
+}
+
+// withdraw drops a channel's window at the root, and sends its children to look for the next writer.
+func (t *tree) withdraw(name string) {
+	state := t.channels[name]
+	if state == nil {
+		return
+	}
+	for _, subscription := range state.subscriptions {
+		subscription.child.send(message{messageType: typeWithdrawn, channel: name})
+	}
+	state.window, state.subscriptions = nil, nil
+}
+
+// advance runs the timers that are due, and sets nextWake.
+func (t *tree) advance(now time.Duration) {
+	t.nextWake = now + barrierInterval
+	channels := slices.DeleteFunc(t.listChannels(), func(state *channel) bool { return t.removeIfIdle(now, state) })
+	if !t.isRoot() {
+		t.refreshParents(now)
+		t.sendBarriers(now, channels)
+	}
+}
+
+func (t *tree) removeIfIdle(now time.Duration, state *channel) bool {
+	if state.needsMedia() || (t.isRoot() && len(state.window) > 0) || now-state.lastUsedAt < idleChannelTimeout {
+		return false
+	}
+	t.dropParent(now, state)
+	delete(t.channels, state.name)
+	t.metrics.channelCount.Dec()
+	return true
+}
+
+// appendBounded appends item, and drops the oldest item if there would be more than limit.
+func appendBounded[T any](items []T, item T, limit int) []T {
+	return append(items[max(0, len(items)+1-limit):], item)
+}

@@ -1,0 +1,283 @@
+package fanout
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
+)
+
+// freshnessLimit is the age of a confirmation at which an edge stops serving playlists.
+const freshnessLimit = 600 * time.Millisecond
+
+// startCluster returns a simulator whose edges have been current for some seconds.
+func startCluster(t *testing.T, seed uint64, directEdgeLimit, relayCount, edgeCount int) *simulator {
+	s := newSimulator(t, seed, directEdgeLimit, map[topology.Role]int{
+		topology.RoleOrigin: 4, topology.RoleRelay: relayCount, topology.RoleEdge: edgeCount,
+	})
+	s.runFor(3*time.Second + s.drawDuration(time.Second))
+	s.requireEdgesCurrent()
+	s.resetStaleness()
+	return s
+}
+
+func forEachSeed(t *testing.T, seedCount uint64, test func(t *testing.T, seed uint64)) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
+
+func TestEachNodeReceivesEachRecordOnce(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 6)
+	s.runFor(20 * time.Second)
+	s.requireEdgesCurrent()
+	for name, node := range s.nodes {
+		for position, count := range node.receivedRecordCount {
+			assert.Equal(t, 1, count, "%s received %v", name, position)
+		}
+	}
+	assert.Len(t, s.writer.getChannel().subscriptions, 1)
+	assert.Less(t, s.resetStaleness(), staleAfter)
+}
+
+func TestLateSubscriberFetchesOldPayloadsOnlyOnRequest(t *testing.T) {
+	s := newSimulator(t, 1, 0, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 1})
+	s.runFor(20 * time.Second)
+	s.startNode(topology.Node{Name: "late-edge", Role: topology.RoleEdge}, 0)
+	s.runFor(time.Second)
+	state := s.nodes["late-edge"].getChannel()
+	assert.True(t, state.window[len(state.window)-15].HasPayload())
+	assert.False(t, state.window[len(state.window)-25].HasPayload())
+
+	old := state.window[20].Position
+	state.requestPayloads(old)
+	s.runFor(500 * time.Millisecond)
+	index, _ := state.window.Search(old)
+	assert.True(t, state.window[index].HasPayload())
+	assert.False(t, state.window[index-1].HasPayload())
+}
+
+func TestBarrierRateAtWriterIsBoundedWhateverTheEdgeCount(t *testing.T) {
+	s := startCluster(t, 1, 0, 1, 30)
+	s.writer.receivedBarrierCount = 0
+	s.runFor(10 * time.Second)
+	assert.LessOrEqual(t, s.writer.receivedBarrierCount, int(10*time.Second/forwardingInterval+10*time.Second/barrierInterval))
+}
+
+func TestSmallChannelSkipsTheRelay(t *testing.T) {
+	s := startCluster(t, 1, 2, 2, 2)
+	s.runFor(2 * idleChannelTimeout)
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		assert.Equal(t, s.writerName, edge.getParentName())
+	}
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		assert.Empty(t, relay.tree.channels)
+	}
+}
+
+func TestEdgesStayWithASlowWriter(t *testing.T) {
+	s := startCluster(t, 1, 2, 2, 2)
+	s.writer.mediaDelay = time.Second
+	s.runFor(5 * time.Second)
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		assert.Empty(t, relay.receivedRecordCount)
+	}
+}
+
+func TestSmallChannelLeavesTheRelayAgain(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 2)
+	s.writer.tree.directEdgeLimit = 2
+	s.runFor(2*relocationInterval + 2*idleChannelTimeout)
+	assert.Less(t, s.resetStaleness(), staleAfter)
+	for _, edge := range s.listNodes(topology.RoleEdge) {
+		assert.Equal(t, s.writerName, edge.getParentName())
+	}
+	assert.Len(t, s.writer.getChannel().subscriptions, 2)
+}
+
+func TestOutageInvolvesFewNodes(t *testing.T) {
+	s := startCluster(t, 1, 2, 40, 2)
+	s.writer.barrierDelay = time.Minute
+	s.runFor(3 * time.Second)
+	involvedCount := 0
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		if relay.getChannel() != nil {
+			involvedCount++
+			assert.LessOrEqual(t, len(relay.tree.parents), minCandidateCount+1)
+		}
+	}
+	assert.Equal(t, minCandidateCount, involvedCount)
+}
+
+func TestWriterRefusesACrowdThatItsRelaysFailed(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 40)
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		relay.kill()
+	}
+	s.runFor(3 * time.Second)
+	assert.Len(t, s.writer.getChannel().subscriptions, maxFallbackEdgeCount)
+}
+
+func TestDegreeIsBounded(t *testing.T) {
+	s := startCluster(t, 1, 2, 10, 120)
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		if state := relay.getChannel(); state != nil {
+			assert.LessOrEqual(t, len(state.subscriptions), 2*120/10)
+		}
+	}
+	assert.LessOrEqual(t, len(s.writer.getChannel().subscriptions), 2+10)
+}
+
+func TestRelayFaultNeverMakesAnEdgeStale(t *testing.T) {
+	faults := map[string]func(s *simulator, relay *simulatedNode){
+		"kill":    func(_ *simulator, relay *simulatedNode) { relay.kill() },
+		"pause":   func(s *simulator, relay *simulatedNode) { relay.pausedUntil = s.now + time.Hour },
+		"backlog": func(_ *simulator, relay *simulatedNode) { relay.mediaDelay = 3 * time.Second },
+		"drain": func(s *simulator, relay *simulatedNode) {
+			for index, node := range s.directory[topology.RoleRelay] {
+				s.directory[topology.RoleRelay][index].IsDraining = node.Name == relay.tree.self.Name
+			}
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, 20, func(t *testing.T, seed uint64) {
+				s := startCluster(t, seed, 0, 3, 4)
+				relayName := s.nodes["edge-000"].getParentName()
+				injectFault(s, s.nodes[relayName])
+				s.runFor(3 * time.Second)
+				s.requireEdgesCurrent()
+				assert.Less(t, s.resetStaleness(), freshnessLimit)
+				for _, edge := range s.listNodes(topology.RoleEdge) {
+					assert.NotEqual(t, relayName, edge.getParentName())
+				}
+			})
+		})
+	}
+}
+
+func TestEdgesFindTheNextWriter(t *testing.T) {
+	for _, directEdgeLimit := range []int{0, 2} {
+		t.Run(fmt.Sprintf("kill/direct_edge_limit=%d", directEdgeLimit), func(t *testing.T) {
+			forEachSeed(t, 20, func(t *testing.T, seed uint64) {
+				s := startCluster(t, seed, directEdgeLimit, 2, 2)
+				s.writer.kill()
+				requireRecoveryAfterTakeover(s, 50*time.Millisecond)
+			})
+		})
+		t.Run(fmt.Sprintf("pause/direct_edge_limit=%d", directEdgeLimit), func(t *testing.T) {
+			forEachSeed(t, 20, func(t *testing.T, seed uint64) {
+				s := startCluster(t, seed, directEdgeLimit, 2, 2)
+				s.writer.pausedUntil = s.now + time.Hour
+				requireRecoveryAfterTakeover(s, 400*time.Millisecond)
+			})
+		})
+	}
+}
+
+// requireRecoveryAfterTakeover checks that edges subscribe to the next writer within 100 ms of its election.
+func requireRecoveryAfterTakeover(s *simulator, takeoverDuration time.Duration) {
+	s.writer = nil
+	s.runFor(takeoverDuration)
+	s.electWriter(s.nodes["origin-001"])
+	s.runFor(100 * time.Millisecond)
+	require.NotEmpty(s.t, s.writer.getChannel().subscriptions)
+	s.runFor(time.Second)
+	s.requireEdgesCurrent()
+}
+
+func TestEdgesUseAnOriginOnlyWhileNoRelayWorks(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 3)
+	for _, relay := range s.listNodes(topology.RoleRelay) {
+		relay.pausedUntil = s.now + 5*time.Second
+	}
+	s.runFor(3 * time.Second)
+	s.requireEdgesCurrent()
+	assert.Equal(t, s.writerName, s.nodes["edge-000"].getParentName())
+	s.runFor(6 * time.Second)
+	s.requireEdgesCurrent()
+	assert.Contains(t, s.nodes["edge-000"].getParentName(), "relay")
+}
+
+func TestAbsentChannelIsConfirmedAndCanStartLater(t *testing.T) {
+	s := startCluster(t, 1, 0, 2, 2)
+	s.isAbsent = true
+	s.runFor(time.Second)
+	state := s.nodes["edge-000"].getChannel()
+	assert.True(t, state.isAbsent)
+	assert.Empty(t, state.window)
+	assert.Less(t, s.now-state.confirmedAt, staleAfter)
+
+	s.isAbsent = false
+	s.runFor(time.Second)
+	assert.False(t, state.isAbsent)
+	s.requireEdgesCurrent()
+}
+
+// TestRandomFaults relies on checkView for safety while the faults last, and checks liveness after them.
+func TestRandomFaults(t *testing.T) {
+	forEachSeed(t, 200, func(t *testing.T, seed uint64) {
+		s := startCluster(t, seed, int(seed%3), 3, 4)
+		for range 25 {
+			injectRandomFault(s)
+			s.runFor(s.drawDuration(time.Second))
+		}
+		for _, node := range s.nodes {
+			node.mediaDelay, node.barrierDelay = 0, 0
+		}
+		s.runFor(8 * time.Second)
+		s.requireEdgesCurrent()
+	})
+}
+
+func injectRandomFault(s *simulator) {
+	drawNode := func(role topology.Role) *simulatedNode {
+		nodes := s.listNodes(role)
+		return nodes[s.random.IntN(len(nodes))]
+	}
+	node := drawNode([]topology.Role{topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge}[s.random.IntN(3)])
+	switch s.random.IntN(6) {
+	case 0:
+		node.pausedUntil = max(node.pausedUntil, s.now+s.drawDuration(3*time.Second))
+	case 1:
+		node.mediaDelay = s.drawDuration(2 * time.Second)
+	case 2:
+		for _, connection := range node.connections {
+			connection.close()
+		}
+	case 3:
+		node.kill()
+		s.startNode(node.tree.self, node.tree.directEdgeLimit)
+		if node == s.writer {
+			s.electWriter(drawNode(topology.RoleOrigin))
+		}
+	case 4:
+		node.barrierDelay = s.drawDuration(time.Second)
+	case 5:
+		s.electWriter(drawNode(topology.RoleOrigin))
+	}
+}
+
+// After etcd is restored from a backup, a timeline can start below the positions that edges and relays hold.
+func TestEdgesDiscardAWindowThatIsAheadOfTheLog(t *testing.T) {
+	forEachSeed(t, 20, func(t *testing.T, seed uint64) {
+		s := startCluster(t, seed, 1, 2, 4)
+		s.runFor(media.Retention)
+		s.writer = nil
+		s.runFor(time.Second)
+		s.log, s.commitTimes = mediatest.NewLog(8, 500), []time.Duration{s.now}
+		s.log.AppendParts(1)
+		s.electWriter(s.nodes["origin-001"])
+		s.runFor(2 * time.Second)
+		s.requireEdgesCurrent()
+	})
+}

@@ -1,0 +1,103 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+)
+
+// View is an immutable snapshot of what a node knows about a channel.
+type View struct {
+	Window Window
+	// ConfirmedAt is the start time of the newest successful read barrier that the view satisfies: Window holds
+	// every record that was committed before then, or the channel was absent. It is zero until the first barrier.
+	ConfirmedAt time.Time
+	// IsAbsent reports that the channel does not exist or is not broadcasting. Window is then empty.
+	IsAbsent bool
+
+	requestPayloads func(start media.Position)
+}
+
+// RequestPayloads makes the node fetch the payloads that it lacks from start on. A later view holds them. Without a
+// request, a node that subscribes fetches only the newest few seconds.
+func (v View) RequestPayloads(start media.Position) {
+	index, _ := v.Window.Search(start)
+	isMissing := slices.ContainsFunc(v.Window[index:], func(record *media.Record) bool { return !record.HasPayload() })
+	if isMissing && v.requestPayloads != nil {
+		v.requestPayloads(start)
+	}
+}
+
+// Window holds a channel's newest committed records, sorted by position, for media.Retention. It may span timelines.
+// A window is immutable. A record's Payload is nil until it has been fetched, and a later window then holds a new
+// Record for that position.
+type Window []*media.Record
+
+var retentionTicks = media.DurationToTicks(media.Retention)
+
+// GetLast returns the newest record, or nil if the window is empty.
+func (w Window) GetLast() *media.Record {
+	if len(w) == 0 {
+		return nil
+	}
+	return w[len(w)-1]
+}
+
+// Search returns the index of the first record at or after position, and whether that record is at position.
+func (w Window) Search(position media.Position) (index int, isFound bool) {
+	return slices.BinarySearchFunc(w, position, func(record *media.Record, position media.Position) int {
+		return record.Compare(position)
+	})
+}
+
+// FindRecord returns the record at position, or nil.
+func (w Window) FindRecord(position media.Position) *media.Record {
+	if index, isFound := w.Search(position); isFound {
+		return w[index]
+	}
+	return nil
+}
+
+// hasReached reports whether the window can render the playlist of position, or of a later one. Being past
+// position is not enough: after etcd is restored, a window from before the restore is past every new position.
+func (w Window) hasReached(position media.Position) bool {
+	if w.FindRecord(position) == nil {
+		return false
+	}
+	_, isComplete := hls.SelectListedRecords(w)
+	return isComplete
+}
+
+// merge returns a window that also holds records, and those of them whose position was new. Every record is a
+// committed fact, so records from any parent can be merged in any order.
+func (w Window) merge(records ...*media.Record) (merged Window, added []*media.Record) {
+	merged = append(make(Window, 0, len(w)+len(records)), w...)
+	for _, record := range records {
+		index, isFound := merged.Search(record.Position)
+		switch {
+		case !isFound:
+			merged = slices.Insert(merged, index, record)
+			added = append(added, record)
+		case !merged[index].HasPayload():
+			merged[index] = record
+		}
+	}
+	merged = merged.trim()
+	return merged, slices.DeleteFunc(added, func(record *media.Record) bool { return record.IsBefore(merged[0].Position) })
+}
+
+// trim drops the whole segments that are older than media.Retention. It counts media time and reads no clock, so
+// every replica keeps the same records, and a stalled channel keeps its window.
+func (w Window) trim() Window {
+	var duration int64
+	for index := len(w) - 1; index > 0; index-- {
+		duration += w[index].Duration
+		if duration >= retentionTicks && w[index].Part == 0 {
+			clear(w[:index]) // The backing array would otherwise keep these payloads alive.
+			return w[index:]
+		}
+	}
+	return w
+}

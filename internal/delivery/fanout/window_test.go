@@ -1,0 +1,70 @@
+package fanout
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/mediatest"
+	"vaselka/internal/transport/wire"
+)
+
+func TestMergeIsIndependentOfOrder(t *testing.T) {
+	log := mediatest.NewLog(7, 1000)
+	log.AppendParts(103)
+	rapid.Check(t, func(t *rapid.T) {
+		var window Window
+		for _, record := range rapid.Permutation(log.Records).Draw(t, "records") {
+			window, _ = window.merge(record, &media.Record{Header: record.Header})
+		}
+		// Sixteen whole segments and the one in progress.
+		require.Equal(t, Window(log.Records[20:]), window)
+	})
+}
+
+func TestOldTimelineStaysForOneRetentionPeriod(t *testing.T) {
+	previous, current := mediatest.NewLog(1, 1000), mediatest.NewLog(2, 5000)
+	lastPrevious := previous.AppendParts(100)
+	current.AppendParts(79)
+	window, _ := Window{}.merge(slices.Concat(previous.Records, current.Records)...)
+	assert.Same(t, lastPrevious, window.FindRecord(lastPrevious.Position))
+
+	window, _ = window.merge(current.AppendParts(1))
+	assert.Nil(t, window.FindRecord(lastPrevious.Position))
+}
+
+func TestWindowWithAHoleHasNotReachedItsEnd(t *testing.T) {
+	log := mediatest.NewLog(7, 1000)
+	last := log.AppendParts(60)
+	window, _ := Window{}.merge(slices.Concat(log.Records[:40], log.Records[41:])...)
+	assert.False(t, window.hasReached(last.Position))
+
+	window, _ = window.merge(log.Records[40])
+	assert.True(t, window.hasReached(last.Position))
+	assert.False(t, window.hasReached(last.NextPosition()))
+}
+
+func FuzzDecodeMessage(f *testing.F) {
+	records := []*media.Record{mediatest.NewLog(7, 1000).AppendParts(1)}
+	for _, seed := range []message{
+		{messageType: typeRecord, channel: "a", records: records},
+		{messageType: typeHeaders, channel: "a", records: records},
+		{messageType: typeBarrierRequest, channels: []string{"a", "b"}},
+	} {
+		f.Add(uint8(seed.messageType), bytes.Join(seed.encode(), nil))
+	}
+	f.Fuzz(func(t *testing.T, messageType uint8, body []byte) {
+		decoded, err := decodeMessage(wire.Message{Type: wire.MessageType(messageType), Body: body})
+		if err != nil {
+			return
+		}
+		again, err := decodeMessage(wire.Message{Type: decoded.messageType, Body: bytes.Join(decoded.encode(), nil)})
+		require.NoError(t, err)
+		require.Equal(t, decoded, again)
+	})
+}

@@ -1,0 +1,267 @@
+package checker
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/check/history"
+)
+
+const millisecond = time.Millisecond
+
+func addPlainReload(f *fixture, viewer uint64, newest int, at history.Time) {
+	response := f.addResponse("240p.m3u8", at)
+	response.Viewer, response.Text = viewer, renderPlaylist(newest)
+}
+
+func TestEachRuleReportsItsViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected rule
+		damage   func(*fixture)
+	}{
+		"second copy missing":     {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Node = "origin-0" }},
+		"second copy late":        {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].AbsentTime = getPartTime(12).Add(millisecond) }},
+		"second copy other bytes": {ruleTooFewCopies, func(f *fixture) { f.copies[12][1].Checksums["240p"]++ }},
+		"second copy late, and found again by another process": {ruleTooFewCopies, func(f *fixture) {
+			again := *f.copies[12][1]
+			f.copies[12][1].AbsentTime, again.AbsentTime = getPartTime(12).Add(millisecond), 0
+			f.add(getPartTime(20), history.Event{Copy: &again})
+		}},
+		"second copy not synced": {ruleTooFewCopies, func(f *fixture) { f.addPowerLoss(12, 0) }},
+		"404 before the listing": {ruleFalseAbsence, func(f *fixture) {
+			f.addResponse(formatPartName("240p", 12), getPartTime(11)).Status = http.StatusNotFound
+		}},
+		"part changed": {ruleChangedBytes, func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
+			response.Media = newMedia("240p", 12, 1)
+			response.Media.Checksum++
+		}},
+		"segment lacks a part": {ruleSegmentDiffers, func(f *fixture) {
+			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 4)
+		}},
+		"listed part not found": {ruleNotRetrievable, func(f *fixture) {
+			f.addResponse(formatPartName("240p", 12), getPartTime(20)).Status = http.StatusNotFound
+		}},
+		"not found within the window despite link delay": {ruleNotRetrievable, func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
+			response.Status, response.HasLinkDelay = http.StatusNotFound, true
+		}},
+		"listed part never served": {ruleNotRetrievable, func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
+			response.Status, response.IsLastAttempt = http.StatusServiceUnavailable, true
+		}},
+
+		"plain reload behind the viewer":  {rulePlaylistBackwards, func(f *fixture) { addPlainReload(f, 1, 11, getPartTime(12).Add(9*millisecond)) }},
+		"plain reload behind other clock": {rulePlaylistBackwards, func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(150*millisecond)) }},
+		"part displayed twice":            {ruleDisplayBackwards, func(f *fixture) { f.displays[12].Part-- }},
+		"discontinuity on one replica": {ruleListingChanged, func(f *fixture) {
+			f.playlists[12].Text = strings.Replace(f.playlists[12].Text, "101.m4s\n", "101.m4s\n#EXT-X-DISCONTINUITY\n", 1)
+		}},
+		"rung offset by a frame": {ruleRungsDiverge, func(f *fixture) {
+			response := f.addResponse(formatPartName("360p", 12), getPartTime(13))
+			response.Media = newMedia("360p", 12, 1)
+			response.Media.Runs[0].FirstIndex++
+		}},
+
+		"late retry-later": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 601*millisecond) }},
+		"late arrival": {ruleLateAnswer, func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			response.ArrivalTime = response.SendTime.Add(601 * millisecond)
+		}},
+		"no answer": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(0, time.Second) }},
+		"late despite an unrelated client delay": {ruleLateAnswer, func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			f.add(getPartTime(15).Add(10*millisecond), history.Event{DelayStart: getPartTime(13)})
+		}},
+		"late while another loop was behind": {ruleLateAnswer, func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			f.add(getPartTime(16), history.Event{DelayStart: getPartTime(14), DelayLoop: 1})
+		}},
+		"200 before the part": {ruleMissingPart, func(f *fixture) { f.addBlockingResponse(http.StatusOK, millisecond).Text = renderPlaylist(12) }},
+		"old playlist": {ruleStalePlaylist, func(f *fixture) {
+			response := f.addResponse("240p.m3u8?_HLS_msn=100&_HLS_part=0", getPartTime(16))
+			response.Viewer, response.Text = 2, renderPlaylist(11)
+		}},
+		"cacheable 503": {ruleUnclearRefusal, func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, millisecond).CacheControl = "max-age=1"
+		}},
+		"404 for a live channel": {ruleUnclearRefusal, func(f *fixture) { f.addBlockingResponse(http.StatusNotFound, millisecond) }},
+		"not a playlist":         {ruleMalformedPlaylist, func(f *fixture) { f.playlists[12].Text = "<html>" }},
+
+		"corrupt frame":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Error = "frame differs" }},
+		"other channel":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
+		"other rung":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
+		"frames never sent":  {ruleWrongContent, func(f *fixture) { f.events[1].Sent.FrameCount-- }},
+		"frames skipped":     {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30) }},
+		"frames replayed":    {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(-30); f.markDiscontinuity() }},
+		"delta after a mark": {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(); f.parts[15].Media.Runs[0].IsKeyframe = false }},
+		"loss behind an unfetched part": {ruleUnmarkedLoss, func(f *fixture) {
+			f.shiftFrames(6)
+			f.parts[14].Status = 0
+		}},
+
+		"far behind live": {ruleHighLatency, func(f *fixture) {
+			for _, part := range f.parts {
+				part.Media.Runs[0].CaptureTime -= 2_000_000
+			}
+		}},
+		"slow playback": {ruleManyStalls, func(f *fixture) { f.displays[12].MediaDuration /= 2 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(30)
+			test.damage(f)
+			report := f.check()
+			require.Error(t, report.Err())
+			require.Equal(t, report.ViolationCount, report.Promises[test.expected.promise].ViolationCounts[test.expected.name], describeReport(t, report))
+		})
+	}
+}
+
+func TestAllowedBehaviorIsNoViolation(t *testing.T) {
+	for name, change := range map[string]func(*fixture){
+		"unchanged":                             func(*fixture) {},
+		"marked loss":                           func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
+		"part not fetched":                      func(f *fixture) { f.parts[14].Status = 0 },
+		"power loss after the sync":             func(f *fixture) { f.addPowerLoss(13, 0) },
+		"power loss of a disk that was emptied": func(f *fixture) { f.addPowerLoss(0, getPartTime(12).Add(30*millisecond)) },
+		"whole segment": func(f *fixture) {
+			f.addResponse(fixtureTimeline+"/240p/102.m4s", getPartTime(20)).Media = newMedia("240p", 10, 5)
+		},
+		"retry-later":            func(f *fixture) { f.addBlockingResponse(http.StatusServiceUnavailable, 550*millisecond) },
+		"clock within tolerance": func(f *fixture) { addPlainReload(f, 3, 11, getPartTime(12).Add(50*millisecond)) },
+		"404 for an unlisted part": func(f *fixture) {
+			f.addResponse(fixtureTimeline+"/240p/102.5.m4s", getPartTime(20)).Status = http.StatusNotFound
+		},
+		"request delayed past the window by its link": func(f *fixture) {
+			response := f.addResponse(formatPartName("240p", 12), getPartTime(120))
+			response.Status, response.SendTime, response.HasLinkDelay = http.StatusNotFound, getPartTime(14), true
+			f.events[0].Viewer.IsQualityPromised = false
+		},
+		"client not running at the deadline": func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(500 * millisecond)})
+		},
+		"timely arrival that is read late": func(f *fixture) {
+			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			response.ArrivalTime = response.SendTime.Add(450 * millisecond)
+		},
+		"edge paused": func(f *fixture) {
+			f.addBlockingResponse(0, time.Second)
+			f.addFault(getPartTime(13), getPartTime(20), history.Fault{UnreachableServers: []string{"edge:80"}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(30)
+			change(f)
+			report := f.check()
+			require.NoError(t, report.Err(), describeReport(t, report))
+			require.Equal(t, 30, report.AuditedPartCount)
+		})
+	}
+}
+
+func TestFaultEffectIsMeasuredAgainstItsLimits(t *testing.T) {
+	f := newFixture(30)
+	f.events[0].Viewer.Client = history.ClientMinimal
+	f.shiftFrames(30)
+	f.markDiscontinuity()
+	for _, number := range []int{15, 16} {
+		f.playlists[number].Status, f.parts[number].Status = 0, 0
+	}
+	limits := history.Limits{PartInterval: 400 * millisecond, IsLossless: true}
+	f.addFault(getPartTime(14).Add(millisecond), getPartTime(16), history.Fault{Label: "kill writer", Limits: limits})
+
+	report := f.check()
+	require.NoError(t, report.Err(), describeReport(t, report))
+	require.Len(t, report.Faults, 1)
+	require.Equal(t, Effect{PartInterval: 600 * millisecond, Recovery: 200 * millisecond, LostFrameCount: 30}, report.Faults[0].Effect)
+	require.Contains(t, report.Faults[0].MissedTargets[0], "part interval 600ms > 400ms, 30 frames lost")
+}
+
+func TestStateDoesNotGrowWithTheHistory(t *testing.T) {
+	const partCount = 30 * 60 * partsPerSegment
+	c := newChecker(Options{})
+	newFixture(partCount).feed(c)
+	require.LessOrEqual(t, len(c.channels["shop"].segments), retainedSegmentCount+1)
+	require.LessOrEqual(t, len(c.playlists), maxCachedPlaylistCount)
+
+	report := c.finish()
+	require.NoError(t, report.Err())
+	require.Equal(t, partCount, report.AuditedPartCount)
+	require.InDelta(t, 1.5, report.Quality.MedianLatencySeconds, 0.001)
+}
+
+func TestVerdictNamesWhatWasNotChecked(t *testing.T) {
+	f := newFixture(30)
+	f.addResponse(formatPartName("240p", 12), getPartTime(20)).Media = newMedia("240p", 12, 1)
+	require.Equal(t, []string{"survival of a power loss"}, f.check().Promises[P1].Unchecked)
+
+	f.addPowerLoss(13, 0)
+	report := f.check()
+	require.Empty(t, report.Promises[P1].Unchecked)
+	require.Equal(t, 13, report.PowerLossPartCount)
+	require.NotContains(t, describeReport(t, report), "NOT CHECKED")
+
+	f.events = slices.DeleteFunc(f.events, func(event *history.Event) bool {
+		return event.Copy != nil || event.Audit != nil || event.Sent != nil
+	})
+	text := describeReport(t, f.check())
+	require.Contains(t, text, "no violation; NOT CHECKED: two copies, survival of a power loss\n")
+	require.Contains(t, text, "NOT CHECKED: that an encoder sent the frames\n")
+	require.Contains(t, text, "0 of 30 advertised parts")
+}
+
+func TestPartIsUnauditedWhileOneOriginIsNotScanned(t *testing.T) {
+	f := newFixture(30)
+	f.events = slices.DeleteFunc(f.events, func(event *history.Event) bool {
+		isOfNode := event.Copy != nil && event.Copy.Node == "origin-1" || event.Audit != nil && event.Audit.Node == "origin-1"
+		return isOfNode && event.Time >= getPartTime(20)
+	})
+	report := f.check()
+	require.NoError(t, report.Err())
+	require.Equal(t, []int{20, 10}, []int{report.AuditedPartCount, report.UnauditedPartCount})
+}
+
+func TestEveryNotFoundHasACause(t *testing.T) {
+	f := newFixture(90)
+	for name, number := range map[string]int{
+		fixtureTimeline + "/240p/102.5.m4s": 20, fixtureTimeline + "/240p/900.0.m4s": 20, formatPartName("240p", 1): 80, "index.m3u8": 20,
+		formatPartName("360p", 12): 20,
+	} {
+		f.addResponse(name, getPartTime(number)).Status = http.StatusNotFound
+	}
+	f.addResponse("240p.m3u8", getPartTime(-1)).Status = http.StatusNotFound
+	report := f.check()
+	require.NoError(t, report.Err())
+	require.ElementsMatch(t, []string{causeSegmentEnded, causeNeverListed, causeExpired, causeUnknown, causeNotLive, causeOtherRungs},
+		slices.Collect(maps.Keys(report.NotFound)))
+}
+
+func TestLevelsAreAveragedPerPeriod(t *testing.T) {
+	f := new(fixture)
+	for minute := range 30 {
+		level := &history.Level{Node: "edge-1", Role: "edge", Values: map[string]float64{"open files": float64(minute)}}
+		f.add(fixtureStart.Add(time.Duration(minute)*time.Minute), history.Event{Level: level})
+	}
+	require.Equal(t, []LevelTrend{{"edge", "open files", []float64{4.5, 14.5, 24.5}}}, f.check().Levels)
+}
+
+func TestHistoryWithoutResponsesIsAnError(t *testing.T) {
+	require.ErrorContains(t, new(fixture).check().Err(), "no playlist or media")
+
+	f := new(fixture)
+	f.addResponse("240p.m3u8?_HLS_msn=1", fixtureStart).Status = http.StatusNotFound
+	require.ErrorContains(t, f.check().Err(), "no playlist or media")
+}
+
+func describeReport(t *testing.T, report *Report) string {
+	var text strings.Builder
+	require.NoError(t, report.WriteText(&text))
+	return text.String()
+}

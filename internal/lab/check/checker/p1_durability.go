@@ -1,0 +1,114 @@
+package checker
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/check/m3u8"
+)
+
+// P1: a part is advertised only after two nodes store it, and the bytes under a name never change.
+var (
+	ruleChangedBytes   = rule{P1, "bytes changed"}
+	ruleSegmentDiffers = rule{P1, "segment differs from its parts"}
+	ruleFalseAbsence   = rule{P1, "404 for a name that exists"}
+	ruleNotRetrievable = rule{P1, "advertised name not retrievable"}
+)
+
+// retrievalWindow is how long after its first listing a name must be retrievable: one playlist duration while it
+// is listed, and another after that.
+const retrievalWindow = 12 * time.Second
+
+func (c *checker) markAdvertised(e *exchange, part *partState, position m3u8.Position) {
+	if part.advertised.time == 0 {
+		part.advertised = e.getEndInstant()
+		c.measurePartInterval(e.channel, observation{position, part.advertised})
+	}
+}
+
+// checkUnchanged compares a body with the first one under its name, which it sets if there is none.
+func (c *checker) checkUnchanged(e *exchange, first **history.Media) {
+	c.report.countCheck(P1)
+	if *first == nil {
+		*first = e.Media
+		return
+	}
+	c.report.ComparedBodyCount++
+	if e.Media.Size != (*first).Size || e.Media.Checksum != (*first).Checksum {
+		c.reportExchange(ruleChangedBytes, e, "%d bytes with checksum %08x, but earlier %d bytes with checksum %08x",
+			e.Media.Size, e.Media.Checksum, (*first).Size, (*first).Checksum)
+	}
+}
+
+// checkWholeSegments compares each received segment with the frames of its parts.
+func (c *checker) checkWholeSegments(channel *channelState, segment *segmentState) {
+	for rung, whole := range segment.renditions {
+		if whole.media == nil || whole.media.Error != "" {
+			continue
+		}
+		expected, isKnown := joinPartFrames(segment, rung)
+		if isKnown && !slices.EqualFunc(expected, whole.media.Runs, isSameInterval) {
+			c.reportViolation(ruleSegmentDiffers, segment.parts[0].advertised.time, "%s %s segment %d holds %s, but its parts hold %s",
+				channel.name, rung, segment.sequence, describeRuns(whole.media.Runs...), describeRuns(expected...))
+		}
+	}
+}
+
+// joinPartFrames returns the frames of a rung's parts, or false unless all of them are known.
+func joinPartFrames(segment *segmentState, rung string) ([]history.FrameRun, bool) {
+	var runs []history.FrameRun
+	for _, part := range segment.parts[:segment.partCount] {
+		switch rendition := part.renditions[rung]; {
+		case rendition == nil || !rendition.isGap && part.frames == nil:
+			return nil, false
+		case rendition.isGap:
+		case len(runs) > 0 && getEndIndex(&runs[len(runs)-1]) == part.frames.FirstIndex:
+			runs[len(runs)-1].FrameCount += part.frames.FrameCount
+		default:
+			runs = append(runs, *part.frames)
+		}
+	}
+	return runs, segment.partCount > 0
+}
+
+// checkRetrievable judges a request for media that did not return it.
+func (c *checker) checkRetrievable(e *exchange) {
+	if e.Status != http.StatusNotFound && e.Status != http.StatusGone && !e.IsLastAttempt {
+		return
+	}
+	listing := findRendition(e)
+	if listing == nil || !listing.isListed || listing.isGap || !c.isKnownBefore(listing.listInstant, e.getSendInstant()) {
+		return
+	}
+	sinceListing := period{listing.listInstant.time, e.EndTime}
+	if age := getListingAge(e, listing); age <= retrievalWindow && !c.faults.mayDestroyMedia(e.channelName, sinceListing) {
+		c.reportExchange(ruleNotRetrievable, e, "status %d %q, %v after it was listed", e.Status, e.Text, age)
+	}
+}
+
+// getListingAge returns the time from a name's first listing to a request for it.
+func getListingAge(e *exchange, listing *rendition) time.Duration {
+	if e.HasLinkDelay {
+		return e.EndTime.Sub(listing.listInstant.time) // An outage can hold the request until the name has expired.
+	}
+	return e.SendTime.Sub(listing.listInstant.time)
+}
+
+func findRendition(e *exchange) *rendition {
+	if e.kind == kindInit {
+		return e.channel.inits[e.name]
+	}
+	index, isFound := e.channel.searchSegment(e.position.Sequence)
+	if !isFound || e.channel.segments[index].timeline != e.timeline {
+		return nil
+	}
+	if e.kind == kindSegment {
+		return e.channel.segments[index].renditions[e.rung]
+	}
+	if part := e.channel.findPart(e.position); part != nil {
+		return part.renditions[e.rung]
+	}
+	return nil
+}

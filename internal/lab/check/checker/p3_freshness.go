@@ -1,0 +1,120 @@
+package checker
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/check/m3u8"
+)
+
+// P3: a blocking playlist request is answered within 3 part durations, with the part or an explicit retry-later,
+// and never with a stale playlist.
+var (
+	ruleLateAnswer        = rule{P3, "answered late"}
+	ruleMissingPart       = rule{P3, "200 without the requested part"}
+	ruleStalePlaylist     = rule{P3, "stale playlist"}
+	ruleUnclearRefusal    = rule{P3, "neither the part nor retry-later"}
+	ruleMalformedPlaylist = rule{P3, "malformed playlist"}
+)
+
+const (
+	answerDeadline = 600 * time.Millisecond
+	freshnessBound = 600 * time.Millisecond
+	// readBacklog is how long a client that runs again may take to reach one socket.
+	readBacklog = 20 * time.Millisecond
+	// delayRetention exceeds the longest request plus sweepInterval.
+	delayRetention = time.Minute
+)
+
+// deadlineState defers the verdict on a late answer until the events that could explain it have been read.
+type deadlineState struct {
+	lateAnswers []*exchange
+	// delays lists the periods in which a client did not read its sockets.
+	delays map[loopKey][]period
+}
+
+// loopKey identifies an event loop of one recording process. Loop 0 is the process's goroutines.
+type loopKey struct{ source, loop int }
+
+func (e *exchange) getArrivalTime() history.Time { return cmp.Or(e.ArrivalTime, e.EndTime) }
+
+func (c *checker) checkBlockingAnswer(e *exchange) {
+	c.report.countCheck(P3)
+	if e.HasLinkDelay {
+		c.report.UntimedAnswerCount++
+	} else if c.report.TimedAnswerCount++; e.getArrivalTime().Sub(e.SendTime) > answerDeadline {
+		c.deadlines.lateAnswers = append(c.deadlines.lateAnswers, e)
+	}
+	switch e.Status {
+	case 0, http.StatusOK, http.StatusUnauthorized, http.StatusForbidden:
+	case http.StatusServiceUnavailable:
+		c.report.RetryLaterCount++
+		if e.RetryAfter == "" || !strings.Contains(e.CacheControl, "no-store") || strings.TrimSpace(e.Text) == "" {
+			c.reportExchange(ruleUnclearRefusal, e, "503 with Retry-After %q, Cache-Control %q and reason %q",
+				e.RetryAfter, e.CacheControl, e.Text)
+		}
+	default:
+		// Any other status is right only for a channel that is not live, or a part that is not imminent.
+		seen := c.findNewestBefore(e.channel.newest, e.getSendInstant())
+		isImminent := seen.time != 0 && e.position.Sequence <= seen.position.Sequence+1
+		if isImminent && e.SendTime.Sub(seen.time) < retrievalWindow && !c.faults.isDeleted(e.channelName, period{seen.time, e.EndTime}) {
+			c.reportExchange(ruleUnclearRefusal, e, "status %d %q, although %v was listed at %v", e.Status, e.Text, seen.position, seen.time)
+		}
+	}
+}
+
+// checkLateAnswers judges the slow requests that ended before limit.
+func (c *checker) checkLateAnswers(limit history.Time) {
+	c.deadlines.lateAnswers = slices.DeleteFunc(c.deadlines.lateAnswers, func(e *exchange) bool {
+		if e.EndTime >= limit {
+			return false
+		}
+		request := period{e.SendTime.Add(-c.options.ClockTolerance), e.EndTime.Add(c.options.ClockTolerance)}
+		if c.faults.isUnreachable(e.Server, request) {
+			c.report.UnreachableAnswerCount++
+			return true
+		}
+		if elapsed, delay := e.getArrivalTime().Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {
+			c.reportExchange(ruleLateAnswer, e, "status %d after %v, of which the client was not running for %v", e.Status, elapsed, delay)
+		} else {
+			c.report.UndecidedAnswerCount++
+		}
+		return true
+	})
+	for loop, delays := range c.deadlines.delays {
+		c.deadlines.delays[loop] = slices.DeleteFunc(delays, func(delay period) bool { return c.now.Sub(delay.end) > delayRetention })
+	}
+}
+
+// sumObserverDelay returns how much of a request's measured time the client itself can have caused: a delay at the
+// moment of sending, or one that lasted until the answer was read. Any other only overlaps the server's wait. The
+// second kind matters with a kernel timestamp too, which belongs to the last packet of a read, however late that is.
+func (c *checker) sumObserverDelay(e *exchange) time.Duration {
+	var total time.Duration
+	for _, delay := range c.deadlines.delays[loopKey{e.source, e.viewer.Loop}] {
+		if delay.start <= e.SendTime || delay.end >= e.EndTime.Add(-readBacklog) {
+			total += delay.getOverlap(period{e.SendTime, e.getArrivalTime()})
+		}
+	}
+	return total
+}
+
+func (c *checker) checkPlaylistFreshness(e *exchange, playlist *m3u8.Playlist) {
+	c.report.countCheck(P3)
+	newest := playlist.GetNewestPart()
+	if e.isBlocking && !playlist.IsEnded {
+		hasPart := e.hasPart && !newest.IsBefore(e.position)
+		if hasSegment := !e.hasPart && e.position.Sequence < playlist.GetNextPart().Sequence; !hasPart && !hasSegment {
+			c.reportExchange(ruleMissingPart, e, "newest part is %v", newest)
+		}
+	}
+	// The edge confirmed its playlist at most freshnessBound before it answered, and it answered after SendTime.
+	limit := instant{e.source, e.SendTime.Add(-freshnessBound - c.options.CacheLifetime)}
+	if seen := c.findNewestBefore(e.channel.newest, limit); newest.IsBefore(seen.position) {
+		c.reportExchange(ruleStalePlaylist, e, "newest part is %v, but %v was listed at %v", newest, seen.position, seen.time)
+	}
+}

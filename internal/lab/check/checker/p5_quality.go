@@ -1,0 +1,134 @@
+package checker
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"vaselka/internal/lab/check/history"
+)
+
+// P5: the median viewer is within 3 s of live, with a stall ratio under 1%.
+var (
+	ruleHighLatency = rule{P5, "median latency too high"}
+	ruleManyStalls  = rule{P5, "median stall ratio too high"}
+)
+
+const (
+	maxMedianLatency    = 3 * time.Second
+	maxMedianStallRatio = 0.01
+	// minPlaybackRate is the rate below which playback counts as a stall.
+	minPlaybackRate   = 0.85
+	latencyResolution = 10 * time.Millisecond
+	// unknownLatency is the latency of a viewer who displayed nothing.
+	unknownLatency = time.Hour
+)
+
+type viewerQuality struct {
+	firstDisplayTime history.Time
+	playingDuration  time.Duration
+	// durationByLatency is the display time spent at each latency.
+	durationByLatency map[time.Duration]time.Duration
+}
+
+// qualitySamples has one entry per viewer that P5 covers.
+type qualitySamples struct {
+	latencies   []time.Duration
+	stallRatios []float64
+}
+
+// addQuality takes the capture time from inside the frames, so neither the player nor the playlist can flatter it.
+func (c *checker) addQuality(viewer *viewerState, display *history.Display) {
+	if !viewer.IsQualityPromised {
+		return
+	}
+	quality := &viewer.quality
+	if quality.firstDisplayTime == 0 {
+		quality.firstDisplayTime, quality.durationByLatency = display.StartTime, map[time.Duration]time.Duration{}
+	}
+	duration := display.EndTime.Sub(display.StartTime)
+	if display.MediaDuration.Seconds() >= minPlaybackRate*duration.Seconds() {
+		quality.playingDuration += duration
+	}
+	if captureTime, isKnown := findCaptureTime(c.getChannel(display.Channel), display); isKnown {
+		quality.durationByLatency[display.StartTime.Sub(captureTime).Round(latencyResolution)] += duration
+	}
+}
+
+// findCaptureTime uses the displayed part or, if viewers fetched only whole segments, its segment.
+func findCaptureTime(channel *channelState, display *history.Display) (history.Time, bool) {
+	position := getDisplayPosition(display)
+	part := channel.findPart(position)
+	if part == nil {
+		return 0, false
+	}
+	if part.frames != nil {
+		return part.frames.CaptureTime.Add(display.Offset), true
+	}
+	index, _ := channel.searchSegment(position.Sequence)
+	segment, offset := channel.segments[index], display.Offset
+	for _, earlier := range segment.parts[:position.Part] {
+		offset += earlier.duration
+	}
+	for _, whole := range segment.renditions {
+		if whole.media != nil && len(whole.media.Runs) == 1 {
+			return whole.media.Runs[0].CaptureTime.Add(offset), true
+		}
+	}
+	return 0, false
+}
+
+func (c *checker) finishQuality(viewer *viewerState) {
+	if !viewer.IsQualityPromised {
+		return
+	}
+	latency, stallRatio := unknownLatency, 1.0
+	if quality := &viewer.quality; viewer.lastDisplay != nil {
+		// A run that is interrupted ends before its viewers' scheduled departures.
+		endTime := max(min(viewer.LeaveTime, c.now), viewer.lastDisplay.EndTime)
+		stallRatio = 1 - quality.playingDuration.Seconds()/max(endTime.Sub(quality.firstDisplayTime), time.Microsecond).Seconds()
+		latency = findWeightedMedian(quality.durationByLatency)
+	}
+	c.quality.latencies = append(c.quality.latencies, latency)
+	c.quality.stallRatios = append(c.quality.stallRatios, max(stallRatio, 0))
+}
+
+func findWeightedMedian(durationByLatency map[time.Duration]time.Duration) time.Duration {
+	var total, below time.Duration
+	for _, duration := range durationByLatency {
+		total += duration
+	}
+	for _, latency := range slices.Sorted(maps.Keys(durationByLatency)) {
+		if below += durationByLatency[latency]; 2*below >= total {
+			return latency
+		}
+	}
+	return unknownLatency
+}
+
+// checkQuality reports the medians. It judges them only in a run without faults, which is what P5 covers.
+func (c *checker) checkQuality() {
+	viewerCount := len(c.quality.latencies)
+	if viewerCount == 0 {
+		return
+	}
+	slices.Sort(c.quality.latencies)
+	slices.Sort(c.quality.stallRatios)
+	latency, stallRatio := c.quality.latencies[viewerCount/2], c.quality.stallRatios[viewerCount/2]
+	c.report.Quality = &Quality{ViewerCount: viewerCount, MedianLatencySeconds: latency.Seconds(), MedianStallRatio: stallRatio}
+	if len(c.faults.entries) > 0 {
+		return
+	}
+	if audience := c.options.Audience; audience != nil && audience.ViewerCount > viewerCount {
+		viewerCount, stallRatio = audience.ViewerCount, audience.MedianStallRatio
+		latency = time.Duration(audience.MedianLatencySeconds * float64(time.Second))
+	}
+	c.report.Promises[P5].CheckCount = viewerCount
+	if latency > maxMedianLatency {
+		c.reportViolation(ruleHighLatency, c.now, "the median of %d viewers is %v, above %v", viewerCount, latency, maxMedianLatency)
+	}
+	if stallRatio >= maxMedianStallRatio {
+		c.reportViolation(ruleManyStalls, c.now, "the median of %d viewers is %.2f%%, not under %g%%",
+			viewerCount, 100*stallRatio, 100*maxMedianStallRatio)
+	}
+}

@@ -1,0 +1,217 @@
+package checker
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/check/m3u8"
+)
+
+const (
+	// retainedSegmentCount is several times the window in which a server keeps media. A response about an older
+	// segment is still checked for content and freshness, but is not compared with other responses.
+	retainedSegmentCount = 64
+	maxInitCount         = 1024
+	// viewerLifetime is how long a viewer's state is kept after its last event.
+	viewerLifetime = 2 * time.Minute
+	// retainedProgressCount is about 12 s of parts, which is longer than a playlist request lasts.
+	retainedProgressCount = 64
+
+	endOfTime = history.Time(math.MaxInt64)
+)
+
+// period is a span of time. end is endOfTime while it lasts.
+type period struct{ start, end history.Time }
+
+func (p period) getOverlap(other period) time.Duration {
+	return max(min(p.end, other.end).Sub(max(p.start, other.start)), 0)
+}
+
+// rendition is what is known about one name: one rung's part, segment or init section.
+type rendition struct {
+	isListed      bool
+	listInstant   instant
+	isGap         bool
+	isIndependent bool
+	// media is the first body that was received.
+	media *history.Media
+}
+
+type renditions map[string]*rendition
+
+func (r renditions) getRendition(key string) *rendition {
+	if r[key] == nil {
+		r[key] = new(rendition)
+	}
+	return r[key]
+}
+
+type partState struct {
+	renditions
+	// duration is 0 until the part is listed.
+	duration time.Duration
+	// advertised is when a client first saw the part as media, in a playlist or as a body.
+	advertised instant
+	// frames are those of the first rung that was received.
+	frames *history.FrameRun
+	copies []storedCopy
+}
+
+type segmentState struct {
+	renditions
+	sequence      uint64
+	timeline      string
+	isListed      bool
+	discontinuity uint64
+	date          string
+	// duration and partCount are 0 until the segment is listed as complete, and as complete with parts.
+	duration  time.Duration
+	partCount int
+	parts     []*partState
+}
+
+func (s *segmentState) getPart(index int) *partState {
+	for len(s.parts) <= index {
+		s.parts = append(s.parts, &partState{renditions: renditions{}})
+	}
+	return s.parts[index]
+}
+
+type channelState struct {
+	name string
+	// segments are sorted by sequence number. Those below firstRetainedSequence have been judged and removed.
+	segments              []*segmentState
+	firstRetainedSequence uint64
+	inits                 renditions
+	newest                progress
+	// sentFrameCounts is keyed by session, and is empty if the channel's encoder was not recorded.
+	sentFrameCounts map[uint64]int
+	continuity      continuityState
+
+	// isProbed reports that an unshaped client follows the channel throughout, so that its intervals are meaningful.
+	isProbed        bool
+	lastRequestTime history.Time
+	lastAdvance     observation
+}
+
+func (c *checker) getChannel(name string) *channelState {
+	if c.channels[name] == nil {
+		c.channels[name] = &channelState{
+			name: name, inits: renditions{}, sentFrameCounts: map[uint64]int{},
+			continuity: continuityState{nextIndexes: map[uint64]int{}},
+		}
+	}
+	return c.channels[name]
+}
+
+func (s *channelState) addSent(sent *history.Sent) { s.sentFrameCounts[sent.Session] = sent.FrameCount }
+
+func (s *channelState) getInit(name string) *rendition {
+	if len(s.inits) > maxInitCount {
+		clear(s.inits)
+	}
+	return s.inits.getRendition(name)
+}
+
+func (s *channelState) searchSegment(sequence uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(s.segments, sequence, func(segment *segmentState, sequence uint64) int {
+		return cmp.Compare(segment.sequence, sequence)
+	})
+}
+
+// findPart returns nil if nothing is known about the part.
+func (s *channelState) findPart(position m3u8.Position) *partState {
+	if index, isFound := s.searchSegment(position.Sequence); isFound && position.Part < len(s.segments[index].parts) {
+		return s.segments[index].parts[position.Part]
+	}
+	return nil
+}
+
+// getSegment returns a segment's state, which it creates if necessary, or nil if the segment has been retired.
+func (c *checker) getSegment(channel *channelState, sequence uint64) *segmentState {
+	if len(channel.segments) > retainedSegmentCount {
+		c.retireOldestSegment(channel)
+	}
+	if sequence < channel.firstRetainedSequence {
+		return nil
+	}
+	index, isFound := channel.searchSegment(sequence)
+	if !isFound {
+		channel.segments = slices.Insert(channel.segments, index, &segmentState{renditions: renditions{}, sequence: sequence})
+	}
+	return channel.segments[index]
+}
+
+// retireOldestSegment applies the rules that need all evidence about a segment.
+func (c *checker) retireOldestSegment(channel *channelState) {
+	segment := channel.segments[0]
+	channel.segments, channel.firstRetainedSequence = slices.Delete(channel.segments, 0, 1), segment.sequence+1
+	c.checkCopies(channel, segment)
+	c.checkWholeSegments(channel, segment)
+	c.checkContinuity(channel, segment)
+}
+
+type observation struct {
+	position m3u8.Position
+	instant
+}
+
+// progress lists the recent advances of a newest position, oldest first.
+type progress []observation
+
+func (p *progress) add(position m3u8.Position, at instant) {
+	if len(*p) == 0 || (*p)[len(*p)-1].position.IsBefore(position) {
+		*p = append((*p)[max(len(*p)-retainedProgressCount, 0):], observation{position, at})
+	}
+}
+
+// findNewestBefore returns the newest position that had certainly been seen at limit, or the zero value.
+func (c *checker) findNewestBefore(advances progress, limit instant) observation {
+	for _, advance := range slices.Backward(advances) {
+		if c.isKnownBefore(advance.instant, limit) {
+			return advance
+		}
+	}
+	return observation{}
+}
+
+type viewerKey struct {
+	source int
+	id     uint64
+}
+
+type viewerState struct {
+	history.Viewer
+	lastEventTime history.Time
+	newest        progress
+	lastDisplay   *history.Display
+	lastMediaTime history.Time
+	// hasEnded reports that the viewer was told that the broadcast is over, and so expects no further part.
+	hasEnded bool
+	quality  viewerQuality
+}
+
+func (c *checker) getViewer(source int, id uint64) *viewerState {
+	key := viewerKey{source, id}
+	if c.viewers[key] == nil {
+		// A viewer without a description may be shaped, so its intervals say nothing about the servers.
+		c.viewers[key] = &viewerState{Viewer: history.Viewer{ID: id, IsShaped: true}}
+	}
+	viewer := c.viewers[key]
+	viewer.lastEventTime = c.now
+	return viewer
+}
+
+// retireViewers removes the viewers that left before limit.
+func (c *checker) retireViewers(limit history.Time) {
+	for key, viewer := range c.viewers {
+		if max(viewer.lastEventTime, viewer.LeaveTime) < limit {
+			c.measureViewerInterval(viewer, min(viewer.LeaveTime, c.now))
+			c.finishQuality(viewer)
+			delete(c.viewers, key)
+		}
+	}
+}

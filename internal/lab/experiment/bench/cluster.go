@@ -1,0 +1,48 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/node/launcher"
+)
+
+// startCluster starts the local cluster that the scenario describes.
+func (r *run) startCluster(ctx context.Context) (err error) {
+	shape := r.scenario.Cluster
+	config := launcher.Config{
+		Executable: r.options.Executable, DataDirectory: filepath.Join(r.directory, "cluster"), BasePort: r.options.BasePort,
+		NodeCounts: map[topology.Role]int{
+			topology.RoleControl: shape.ControlCount, topology.RoleOrigin: shape.OriginCount, topology.RoleRelay: shape.RelayCount,
+			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount,
+		},
+	}
+	if r.injector != nil {
+		config.ConfigureNode = r.injector.ConfigureNode
+	}
+	if r.cluster, err = launcher.Start(ctx, config); err != nil {
+		return err
+	}
+	r.endpoints = ListEndpoints(r.cluster, r.scenario.Protocol)
+	fmt.Fprintf(r.options.Progress, "started %d nodes in %s\n", len(r.cluster.Nodes), config.DataDirectory)
+	return nil
+}
+
+// ListEndpoints returns the endpoints of a local cluster for viewers that use protocol.
+func ListEndpoints(cluster *launcher.Cluster, protocol scenario.Protocol) *Endpoints {
+	endpoints := &Endpoints{
+		AuthorityPath: cluster.AuthorityPath, AdminURLs: cluster.Admin.URLs, AdminToken: cluster.AdminToken,
+		IngestAddresses: cluster.ListIngestAddresses(),
+	}
+	for _, router := range cluster.ListNodes(topology.RoleRouter) {
+		playbackURL := router.URL
+		if protocol.UsesTLS() {
+			playbackURL = router.TLSURL
+		}
+		endpoints.PlaybackURLs = append(endpoints.PlaybackURLs, playbackURL)
+	}
+	return endpoints
+}

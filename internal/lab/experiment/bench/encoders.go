@@ -1,0 +1,121 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	// maxAdminCallCount bounds one process's concurrent calls of the admin API.
+	maxAdminCallCount    = 8
+	maxAdminAttemptCount = 5
+	adminRetryDelay      = 500 * time.Millisecond
+	// channelStartTimeout bounds the wait for every channel's first commit.
+	channelStartTimeout = time.Minute
+	// prerollTime gives a new channel more media than a joining player is behind live.
+	prerollTime          = 3 * time.Second
+	announcementInterval = 30 * time.Second
+	pollInterval         = 100 * time.Millisecond
+)
+
+// forEachChannel calls task for the shard's channels, with each one's index among them.
+func (r *run) forEachChannel(ctx context.Context, task func(ctx context.Context, index int, name string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxAdminCallCount)
+	for index, name := range r.channelNames {
+		group.Go(func() error { return task(ctx, index, name) })
+	}
+	return group.Wait()
+}
+
+// retryAdminCall repeats a call that timed out or met a server error, as when all shards start at once.
+func retryAdminCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := call()
+		refusal, isRefusal := errors.AsType[*admin.Error](err)
+		isTransient := isRefusal && refusal.StatusCode >= http.StatusInternalServerError || errors.Is(err, context.DeadlineExceeded)
+		if !isTransient || attemptCount == maxAdminAttemptCount || !wait.Sleep(ctx, time.Duration(attemptCount)*adminRetryDelay) {
+			return result, err
+		}
+	}
+}
+
+// createHosts creates the shard's channels, or replaces their keys, and returns their encoders.
+func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
+	addresses, err := retryAdminCall(ctx, func() ([]string, error) { return r.listIngestAddresses(ctx) })
+	if err != nil {
+		return nil, err
+	}
+	var nearbyAddresses []string
+	if r.options.Location != "" && !r.options.RunsViewers {
+		nearbyAddresses, err = retryAdminCall(ctx, func() ([]string, error) { return r.admin.ListIngestAddresses(ctx, r.options.Location) })
+		if err != nil {
+			return nil, err
+		}
+	}
+	hosts := make([]*encoder.Host, len(r.channelNames))
+	return hosts, r.forEachChannel(ctx, func(ctx context.Context, index int, name string) error {
+		key, err := retryAdminCall(ctx, func() (admin.IssuedKey, error) { return r.admin.ProvisionChannel(ctx, name, "") })
+		if err != nil {
+			return fmt.Errorf("create channel %s: %w", name, err)
+		}
+		config := encoder.HostConfig{
+			Channel: name, StreamKey: key.StreamKey, Addresses: addresses, NearbyAddresses: nearbyAddresses,
+			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
+		}
+		if !r.scenario.Channels.IsSynchronized {
+			// Multiples of the golden ratio spread any number of channels evenly over a segment.
+			_, phase := math.Modf(float64(index) * math.Phi)
+			config.StartDelay = time.Duration(phase * float64(time.Second))
+		}
+		hosts[index] = encoder.NewHost(config)
+		return nil
+	})
+}
+
+func (r *run) listIngestAddresses(ctx context.Context) ([]string, error) {
+	if addresses := r.endpoints.IngestAddresses; len(addresses) > 0 {
+		return addresses, nil
+	}
+	return r.admin.ListIngestAddresses(ctx, "")
+}
+
+// waitUntilLive returns once every channel of the shard has a healthy writer.
+func (r *run) waitUntilLive(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, channelStartTimeout)
+	defer cancel()
+	return r.forEachChannel(ctx, func(ctx context.Context, _ int, name string) error {
+		for {
+			channel, err := r.admin.GetChannel(ctx, name)
+			if err == nil && channel.Health.State == admin.HealthOK && len(channel.Ladder) > 0 {
+				return nil
+			}
+			if err == nil {
+				err = fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
+			}
+			if !wait.Sleep(ctx, pollInterval) {
+				return fmt.Errorf("channel %s did not start: %w", name, err)
+			}
+		}
+	})
+}
+
+// deleteChannels leaves an existing cluster as it was found.
+func (r *run) deleteChannels(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), channelStartTimeout)
+	defer cancel()
+	err := r.forEachChannel(ctx, func(ctx context.Context, _ int, name string) error { return r.admin.DeleteChannel(ctx, name) })
+	if err != nil {
+		fmt.Fprintf(r.options.Progress, "warning: not all channels were deleted: %v\n", err)
+	}
+}

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/report"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/experiment/usage"
+	"vaselka/internal/lab/load/livetest"
+	"vaselka/internal/lab/load/loadgen"
+)
+
+var testIdentity = RunIdentity{Scenario: "test", StartTime: time.Unix(1_800_000_000, 0).UTC(), DurationSeconds: 10}
+
+// newResult describes a shard whose timers and whose one delivered part, in second index, are late by delay.
+func newResult(index, count int, delay time.Duration) *ShardResult {
+	load := loadgen.NewResult()
+	load.TimerDelays.Add(delay.Seconds())
+	load.DeliveryDelays = make([]report.Histogram, index+1)
+	load.DeliveryDelays[index] = load.TimerDelays
+	load.Traffic.BodyBytes, load.SessionStarts = 1000, []int{9, 2, 3}
+	return &ShardResult{
+		Version: resultFormatVersion, RunIdentity: testIdentity, Shard: scenario.Shard{Index: index, Count: count},
+		RunsEncoders: true, ElapsedSeconds: 10, Load: load,
+		Nodes: map[string]NodeUsage{"edge": {Role: "edge", Measurement: usage.Measurement{
+			Usage:  usage.Usage{CPUSeconds: 5, ReceivedBytes: 40},
+			Series: usage.Series{usage.MetricCPUSeconds: {1, 2}, usage.MetricChannels: {4, 4, 4, 4, 4}},
+		}}},
+	}
+}
+
+func mergeResults(t *testing.T, results ...*ShardResult) (*Report, error) {
+	root := t.TempDir()
+	for _, result := range results {
+		directory, err := os.MkdirTemp(root, "")
+		require.NoError(t, err)
+		require.NoError(t, result.writeFile(directory))
+		recorder, err := history.NewRecorder(directory, "bench")
+		require.NoError(t, err)
+		require.NoError(t, recorder.Close())
+	}
+	return Merge(root)
+}
+
+func TestMergeSumsShards(t *testing.T) {
+	merged, err := mergeResults(t, newResult(0, 2, 3*time.Millisecond), newResult(1, 2, 20*time.Millisecond))
+	require.NoError(t, err)
+	require.True(t, merged.IsValid)
+	require.Equal(t, Delay{Count: 2, P50: 3, P99: 20, Max: 20}, merged.DeliveryDelay)
+	require.Equal(t, 2, merged.Roles["edge"].ProcessCount)
+	require.InDelta(t, 1, merged.Roles["edge"].Cores, 1e-9)
+	require.InDelta(t, 0.04, merged.EdgeIngressRatio, 1e-9)
+
+	window, err := ParseWindow("1s-5s")
+	require.NoError(t, err)
+	merged.AddWindows([]Window{window})
+	inside, outside := merged.Windows[1], merged.Windows[2]
+	require.Equal(t, Delay{1, 20, 20, 20}, inside.DeliveryDelay)
+	require.Equal(t, Delay{1, 3, 3, 3}, outside.DeliveryDelay)
+	require.Equal(t, 6, inside.PeakSessionStartRate)
+	require.Equal(t, 8, inside.SubscriptionCount)
+	require.InDelta(t, 1, inside.Roles["edge"].Cores, 1e-9)
+	require.Len(t, merged.Seconds, 10)
+	require.Equal(t, 18, merged.Seconds[0].PeakSessionStartRate)
+}
+
+func TestMergeReportsTheShardsThatItCanRead(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, newResult(0, 2, 0).writeFile(root))
+	require.NoError(t, os.Mkdir(filepath.Join(root, "truncated"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "truncated", resultFileName), nil, 0o644))
+	merged, err := Merge(root)
+	require.NoError(t, err)
+	require.EqualValues(t, 1000, merged.Traffic.BodyBytes)
+	require.Positive(t, merged.FailureCount)
+	require.Contains(t, strings.Join(merged.InvalidReasons, "\n"), "truncated")
+}
+
+func TestMergeMarksRunsThatDoNotDescribeTheScenario(t *testing.T) {
+	interrupted := newResult(0, 1, 0)
+	interrupted.ElapsedSeconds = 4
+	failed := newResult(0, 1, 0)
+	failed.Failures = []string{"an encoder was refused"}
+	for reason, result := range map[string]*ShardResult{
+		"viewer shards [0 2] of 3 have no result": newResult(1, 3, 0),
+		"p99 timer delay is 21 ms":                newResult(0, 1, 21*time.Millisecond),
+		"interrupted after 4 s":                   interrupted,
+		"an encoder was refused":                  failed,
+	} {
+		merged, err := mergeResults(t, result)
+		require.NoError(t, err)
+		require.False(t, merged.IsValid)
+		require.Contains(t, merged.InvalidReasons[0], reason)
+	}
+}
+
+func TestMergeCountsInvalidBodiesAsViolations(t *testing.T) {
+	result := newResult(0, 1, 0)
+	result.Load.Traffic.InvalidBodies = loadgen.Messages{"wrong bytes": 2}
+	merged, err := mergeResults(t, result)
+	require.NoError(t, err)
+	require.Equal(t, 2, merged.ViolationCount)
+}
+
+func TestMergeRefusesResultsThatDoNotBelongTogether(t *testing.T) {
+	otherRun := newResult(1, 2, 0)
+	otherRun.StartTime = otherRun.StartTime.Add(time.Hour)
+	for message, second := range map[string]*ShardResult{
+		"belongs to the run":               otherRun,
+		"viewer shard 0/2 has two results": newResult(0, 2, 0),
+		"does not belong with the others":  newResult(1, 3, 0),
+	} {
+		_, err := mergeResults(t, newResult(0, 2, 0), second)
+		require.ErrorContains(t, err, message)
+	}
+}
+
+func TestViewerShardsOfOneRunMerge(t *testing.T) {
+	description, err := scenario.Parse([]byte("{duration: 3s, channels: {count: 2}, probes: 1, audiences: [{viewers: 5}]}"))
+	require.NoError(t, err)
+	options := Options{
+		Existing: &Endpoints{PlaybackURLs: []string{livetest.StartEdge(t, nil)}}, RunsViewers: true, WorkerCount: 1,
+		StartTime: time.Now().Add(500 * time.Millisecond), OutputDirectory: t.TempDir(), Progress: io.Discard,
+	}
+	errs := make(chan error)
+	for index := range 2 {
+		shardOptions := options
+		shardOptions.Shard = scenario.Shard{Index: index, Count: 2}
+		go func() {
+			_, err := Run(t.Context(), description, shardOptions)
+			errs <- err
+		}()
+	}
+	require.NoError(t, <-errs)
+	require.NoError(t, <-errs)
+
+	merged, err := Merge(options.OutputDirectory)
+	require.NoError(t, err)
+	require.Equal(t, 5, merged.ViewerCount)
+	require.Positive(t, merged.Traffic.PartCount)
+	require.Equal(t, 5, merged.Seconds[2].ViewerCount)
+	require.Contains(t, merged.InvalidReasons, "no encoder shard has a result")
+	var summary strings.Builder
+	require.NoError(t, merged.WriteSummary(&summary))
+	require.Contains(t, summary.String(), "INVALID RUN: no encoder shard")
+}
+
+func TestRunRefusesIncompleteOptions(t *testing.T) {
+	description, err := scenario.Parse([]byte("{duration: 3s, protocol: http2-tls, audiences: [{viewers: 5}]}"))
+	require.NoError(t, err)
+	cleartext, whole := &Endpoints{PlaybackURLs: []string{"http://127.0.0.1:1"}}, scenario.OnlyShard
+	for message, options := range map[string]Options{
+		"needs an existing cluster": {RunsViewers: true, Shard: whole},
+		"needs --start-time":        {RunsViewers: true, Shard: whole, Existing: cleartext},
+		"encoders need --admin-url": {RunsViewers: true, RunsEncoders: true, Shard: whole, Existing: cleartext},
+		"the scenario has ended":    {RunsViewers: true, RunsEncoders: true, Shard: whole, StartTime: time.Unix(1, 0)},
+		"expected https://host:port": {
+			RunsViewers: true, Shard: whole, Existing: cleartext, StartTime: time.Now(), OutputDirectory: t.TempDir(),
+		},
+	} {
+		options.WorkerCount = 1
+		_, err := Run(t.Context(), description, options)
+		require.ErrorContains(t, err, message)
+	}
+}

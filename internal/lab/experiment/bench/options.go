@@ -1,0 +1,91 @@
+// Package bench runs a scenario on real processes and sockets: encoders and viewers, against a local cluster that it
+// starts or an existing one. A run may be split into shards, whose results are merged and checked afterwards.
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"time"
+
+	"vaselka/internal/lab/experiment/scenario"
+)
+
+// Options holds what a scenario leaves to the command line.
+type Options struct {
+	// Existing is nil to start a local cluster.
+	Existing *Endpoints
+	// Executable, DataDirectory and BasePort configure the local cluster; see launcher.Config. Without a
+	// DataDirectory, a temporary one is used, and removed unless the run fails.
+	Executable    string
+	DataDirectory string
+	BasePort      int
+
+	// Shard selects this process's share of the viewers, and of the channels that it encodes.
+	Shard                     scenario.Shard
+	RunsEncoders, RunsViewers bool
+	// StartTime is the scenario's time 0. If it is zero, the viewers start once the channels play.
+	StartTime time.Time
+	// Location is passed to the router, which then selects the edges of that location. In a process that runs only
+	// encoders, it selects the origins that they try first.
+	Location    string
+	WorkerCount int
+
+	// OutputDirectory receives the history and the shard's result.
+	OutputDirectory string
+	Progress        io.Writer
+}
+
+// Endpoints locates an existing cluster.
+type Endpoints struct {
+	// PlaybackURLs are the base URLs of routers or edges, which viewers need.
+	PlaybackURLs []string
+	// AuthorityPath is the PEM certificate that https servers are verified against. The default is the system's.
+	AuthorityPath string
+	// Encoders need the admin API to create their channels, and the origins' ingest addresses. The default for those is
+	// every origin that the API lists.
+	AdminURLs       []string
+	AdminToken      string
+	IngestAddresses []string
+}
+
+// isWholeRun reports that this process is the only one of its run.
+func (o *Options) isWholeRun() bool { return o.RunsEncoders && o.RunsViewers && o.Shard.Count == 1 }
+
+func (o *Options) validate(description *scenario.Scenario) error {
+	switch {
+	case o.WorkerCount < 1:
+		return fmt.Errorf("--workers is %d, expected at least 1", o.WorkerCount)
+	case !o.isWholeRun() && o.Existing == nil:
+		return errors.New("a part of a run needs an existing cluster: give --cluster, or --playback-url and --admin-url")
+	case !o.isWholeRun() && (o.StartTime.IsZero() || o.OutputDirectory == ""):
+		return errors.New("a part of a run needs --start-time and --output-dir")
+	case !o.StartTime.IsZero() && time.Since(o.StartTime) > description.Duration:
+		return fmt.Errorf("--start-time is %v, and the scenario has ended since", o.StartTime.Format(time.RFC3339))
+	case o.Existing == nil:
+		return nil
+	case len(description.Faults) > 0:
+		return errors.New("a scenario with faults needs the local cluster, whose processes bench controls")
+	case description.Shaper == scenario.ShaperPacket:
+		return errors.New("shaper is packet, which runs in its own network namespace and cannot reach an existing cluster")
+	case o.RunsEncoders && (len(o.Existing.AdminURLs) == 0 || o.Existing.AdminToken == ""):
+		return errors.New("encoders need --admin-url and --admin-token-file")
+	case o.RunsViewers && len(o.Existing.PlaybackURLs) == 0:
+		return errors.New("viewers need --playback-url")
+	}
+	return validatePlaybackURLs(o.Existing.PlaybackURLs, description.Protocol)
+}
+
+func validatePlaybackURLs(texts []string, protocol scenario.Protocol) error {
+	scheme := "http"
+	if protocol.UsesTLS() {
+		scheme = "https"
+	}
+	for _, text := range texts {
+		if parsed, err := url.Parse(text); err != nil || parsed.Scheme != scheme || parsed.Host == "" || parsed.Path != "" {
+			return fmt.Errorf("--playback-url is %q, expected %s://host:port for protocol %s", text, scheme, protocol)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"fmt"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/checker"
+	"vaselka/internal/lab/experiment/report"
+	"vaselka/internal/lab/experiment/usage"
+	"vaselka/internal/lab/load/loadgen"
+	"vaselka/internal/lab/network/shaper/tun"
+	"vaselka/player"
+)
+
+// timerDelayLimit is the p99 delay of the load generator's timers above which it distorts what it measures.
+const timerDelayLimit = 20 * time.Millisecond
+
+// Report is the outcome of a run. Its ViolationCount adds invalid bodies and the checker's findings to the viewers'.
+type Report struct {
+	RunIdentity
+	// IsValid is false if the figures do not describe the scenario, for the InvalidReasons.
+	IsValid        bool     `json:"valid"`
+	InvalidReasons []string `json:"invalid_reasons,omitempty"`
+	// FailureCount counts those reasons that are errors, such as an encoder that stopped.
+	FailureCount int `json:"failure_count"`
+	*report.Report
+
+	// DeliveryDelay is measured at unshaped viewers, and SocketDelay at all sockets; see loadgen.Result.
+	DeliveryDelay Delay `json:"delivery_delay"`
+	SocketDelay   Delay `json:"socket_delay"`
+	TimerDelay    Delay `json:"timer_delay"`
+	// LateShardCount counts the shards whose own p99 timer delay is above the limit.
+	LateShardCount int `json:"late_shard_count"`
+
+	Traffic loadgen.Traffic `json:"traffic"`
+	Packets tun.Statistics  `json:"packet_shaper,omitzero"`
+	// Roles has an entry for each node role, and for the benchmark's own processes.
+	Roles map[string]RoleUsage `json:"roles"`
+	// EdgeIngressRatio is the bytes that edges received from their parents over those that viewers received.
+	EdgeIngressRatio float64         `json:"edge_ingress_ratio"`
+	Check            *checker.Report `json:"check,omitempty"`
+	// Windows starts with the whole run; see AddWindows.
+	Windows []Period `json:"windows"`
+	Seconds []Period `json:"seconds"`
+
+	// elapsedSeconds is that of the shard that ran longest.
+	elapsedSeconds float64
+	load           *loadgen.Result
+	roleSeries     map[string]usage.Series
+}
+
+// RoleUsage is the sum over the processes of one role.
+type RoleUsage struct {
+	ProcessCount int `json:"process_count"`
+	// Cores is the mean CPU time per second of all processes, and MaxCores that of the busiest.
+	Cores    float64 `json:"cores"`
+	MaxCores float64 `json:"max_cores"`
+	usage.Usage
+}
+
+func (d Delay) exceedsTimerLimit() bool { return d.P99 > float64(timerDelayLimit.Milliseconds()) }
+
+// buildReport combines the results of one run.
+func buildReport(results []*ShardResult) *Report {
+	built := &Report{RunIdentity: results[0].RunIdentity, IsValid: true, Roles: map[string]RoleUsage{}}
+	load, shortestSeconds := loadgen.NewResult(), built.DurationSeconds
+	built.load, built.roleSeries = load, map[string]usage.Series{}
+	var weights map[string]float64
+	for _, result := range results {
+		built.addUsage(result)
+		for _, failure := range result.Failures {
+			built.addFailure(failure)
+		}
+		built.elapsedSeconds, shortestSeconds = max(built.elapsedSeconds, result.ElapsedSeconds), min(shortestSeconds, result.ElapsedSeconds)
+		if result.Load != nil {
+			load.Merge(result.Load)
+			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays).exceedsTimerLimit() {
+				built.LateShardCount++
+			}
+		}
+	}
+	built.Report, built.Traffic = report.Build(load.Viewers, weights), load.Traffic
+	built.ViolationCount += load.Traffic.InvalidBodies.Count()
+	built.TimerDelay = summarizeDelays(load.TimerDelays)
+	built.addPeriods()
+	built.DeliveryDelay, built.SocketDelay = built.Windows[0].DeliveryDelay, built.Windows[0].SocketDelay
+	if load.Traffic.BodyBytes > 0 {
+		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
+	}
+	if built.TimerDelay.exceedsTimerLimit() {
+		built.invalidate(fmt.Sprintf("the load generator's p99 timer delay is %.0f ms, above %v", built.TimerDelay.P99, timerDelayLimit))
+	}
+	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
+		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",
+			load.Packets.PacketCount, load.Packets.LatePacketCount, tun.LateThreshold, load.Packets.OverrunCount))
+	}
+	if shortestSeconds < built.DurationSeconds {
+		built.invalidate(fmt.Sprintf("the run was interrupted after %.0f s", shortestSeconds))
+	}
+	return built
+}
+
+func (r *Report) invalidate(reason string) {
+	r.IsValid, r.InvalidReasons = false, append(r.InvalidReasons, reason)
+}
+
+func (r *Report) addFailure(reason string) {
+	r.invalidate(reason)
+	r.FailureCount++
+}
+
+func (r *Report) addUsage(result *ShardResult) {
+	add := func(role string, measured usage.Measurement) {
+		if r.roleSeries[role] == nil {
+			r.roleSeries[role] = usage.Series{}
+		}
+		r.roleSeries[role].Merge(measured.Series)
+		sum, cores := r.Roles[role], measured.CPUSeconds/result.ElapsedSeconds
+		r.Roles[role] = RoleUsage{
+			ProcessCount: sum.ProcessCount + 1, Cores: sum.Cores + cores, MaxCores: max(sum.MaxCores, cores),
+			Usage: sum.Add(measured.Usage),
+		}
+	}
+	for _, node := range result.Nodes {
+		add(string(node.Role), node.Measurement)
+	}
+	switch {
+	case result.Load == nil:
+		add("encoders", result.Generator)
+	case result.RunsEncoders:
+		add("encoders+viewers", result.Generator)
+	default:
+		add("viewers", result.Generator)
+	}
+}
+
+func (r *Report) checkHistory(directory string) {
+	var options checker.Options
+	if metrics, isPresent := r.Algorithms[player.AlgorithmNames()[0]]; isPresent && len(r.Links) == 0 {
+		options.Audience = &checker.Quality{
+			ViewerCount: metrics.ViewerCount, MedianLatencySeconds: metrics.MedianLatencySeconds, MedianStallRatio: metrics.MedianStallRatio,
+		}
+	}
+	verdict, err := checker.Check(directory, options)
+	if err != nil {
+		r.addFailure("the history was not checked: " + err.Error())
+		return
+	}
+	r.Check = verdict
+	r.ViolationCount += verdict.ViolationCount
+}

@@ -1,0 +1,131 @@
+package bench
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/experiment/usage"
+	"vaselka/internal/lab/load/loadgen"
+)
+
+const (
+	resultFileName      = "result.json.zst"
+	resultFormatVersion = 1
+)
+
+// RunIdentity is equal in all processes of one run.
+type RunIdentity struct {
+	Scenario string `json:"scenario"`
+	// ScenarioHash covers every setting but the path of the traces.
+	ScenarioHash    string            `json:"scenario_hash"`
+	Protocol        scenario.Protocol `json:"protocol"`
+	StartTime       time.Time         `json:"start_time"`
+	DurationSeconds float64           `json:"duration_seconds"`
+}
+
+// NodeUsage is the consumption of one node during the run.
+type NodeUsage struct {
+	Role topology.Role `json:"role"`
+	usage.Measurement
+}
+
+// ShardResult is what one process has measured.
+type ShardResult struct {
+	Version int `json:"version"`
+	RunIdentity
+	Shard        scenario.Shard `json:"shard"`
+	RunsEncoders bool           `json:"runs_encoders"`
+	// ElapsedSeconds is less than DurationSeconds if the process was interrupted.
+	ElapsedSeconds float64 `json:"elapsed_seconds"`
+	// Failures describes the encoders or viewers that stopped, a fault that was not injected, and a lost history.
+	Failures []string `json:"failures,omitempty"`
+	// Load and Weights are nil in a process without viewers.
+	Load      *loadgen.Result      `json:"load,omitempty"`
+	Weights   map[string]float64   `json:"weights,omitempty"`
+	Generator usage.Measurement    `json:"generator"`
+	Nodes     map[string]NodeUsage `json:"nodes,omitempty"`
+}
+
+func (r *run) newShardResult() *ShardResult {
+	hashed := *r.scenario
+	hashed.Traces.Directory = ""
+	text, _ := json.Marshal(&hashed) // Validation has excluded NaN, the only value that cannot be encoded.
+	hash := sha256.Sum256(text)
+	result := &ShardResult{
+		Version: resultFormatVersion, Shard: r.options.Shard, RunsEncoders: r.options.RunsEncoders,
+		RunIdentity: RunIdentity{
+			Scenario: r.scenario.Name, ScenarioHash: hex.EncodeToString(hash[:8]), Protocol: r.scenario.Protocol,
+			StartTime: r.options.StartTime.UTC().Truncate(time.Millisecond), DurationSeconds: r.scenario.Duration.Seconds(),
+		},
+	}
+	if r.population != nil {
+		result.Weights = r.population.GetWeights()
+	}
+	return result
+}
+
+// roundSeconds keeps a hundredth of a viewer-second, and whole kbit/s. Full precision would double the file's size.
+func (s *ShardResult) roundSeconds() {
+	if s.Load == nil {
+		return
+	}
+	for _, group := range s.Load.Viewers.Groups {
+		for index := range group.Seconds {
+			second := &group.Seconds[index]
+			for _, value := range []*float64{&second.ScheduledTime, &second.AnnouncementTime, &second.ReachedTime} {
+				*value = math.Round(*value*100) / 100
+			}
+			second.BitrateSum, second.BitrateSquareSum = math.Round(second.BitrateSum), math.Round(second.BitrateSquareSum)
+		}
+	}
+}
+
+// writeFile replaces an earlier result atomically.
+func (s *ShardResult) writeFile(directory string) error {
+	s.roundSeconds()
+	path := filepath.Join(directory, resultFileName)
+	file, err := os.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
+	if err == nil {
+		err = errors.Join(json.NewEncoder(compressor).Encode(s), compressor.Close())
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(file.Name(), path)
+}
+
+func readShardResult(path string) (*ShardResult, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := zstd.NewReader(file)
+	if err != nil {
+		return nil, err
+	}
+	defer decompressor.Close()
+	var result ShardResult
+	if err := json.NewDecoder(decompressor).Decode(&result); err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	if result.Version != resultFormatVersion {
+		return nil, fmt.Errorf("%s has format version %d, expected %d", path, result.Version, resultFormatVersion)
+	}
+	return &result, nil
+}

@@ -1,0 +1,127 @@
+// Package demo runs a local cluster with synthetic channels, for `vaselka up`.
+package demo
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"text/tabwriter"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/node/launcher"
+)
+
+const (
+	announcementInterval = 30 * time.Second
+	playbackTimeout      = time.Minute
+)
+
+// Config describes a demonstration.
+type Config struct {
+	Cluster      launcher.Config
+	ChannelCount int
+	// Output receives the URLs, and a line for each node or channel that stops.
+	Output io.Writer
+}
+
+// Run starts the cluster and the channels demo-1 to demo-N, and stops them when ctx ends.
+func Run(ctx context.Context, config Config) error {
+	err := runCluster(ctx, config)
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // An interrupted start is a normal exit.
+	}
+	return err
+}
+
+func runCluster(ctx context.Context, config Config) error {
+	config.Cluster.ConfigureNode = func(node *launcher.NodeConfig) {
+		if node.Role == topology.RoleOrigin {
+			// With two edges the default would bypass the relays, which are part of what is being shown.
+			node.ExtraArguments = []string{"--direct-edge-limit=0"}
+		}
+	}
+	cluster, err := launcher.Start(ctx, config.Cluster)
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	var starts errgroup.Group
+	starts.SetLimit(64)
+	for index := range config.ChannelCount {
+		name := fmt.Sprintf("demo-%d", index+1)
+		starts.Go(func() error {
+			host, err := NewHost(ctx, cluster, name, media.PartTarget*time.Duration(index)/time.Duration(config.ChannelCount))
+			if err != nil {
+				return err
+			}
+			tasks.Go(func() {
+				if err := host.Run(ctx); err != nil {
+					fmt.Fprintln(config.Output, "A synthetic encoder has stopped:", err)
+				}
+			})
+			ctx, cancel := context.WithTimeout(ctx, playbackTimeout)
+			defer cancel()
+			return cluster.WaitUntilPlaying(ctx, name)
+		})
+	}
+	if err := starts.Wait(); err != nil {
+		return err
+	}
+	descriptionPath, err := cluster.WriteDescription()
+	if err != nil {
+		return err
+	}
+	printSummary(config, cluster, descriptionPath)
+	for _, node := range cluster.Nodes {
+		tasks.Go(func() {
+			select {
+			case <-ctx.Done():
+			case <-node.Exited():
+				fmt.Fprintf(config.Output, "%s has exited; its command in %s restarts it\n", node.Name, descriptionPath)
+			}
+		})
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// NewHost creates a channel, or gives an existing one a new key, and returns a synthetic encoder for it.
+func NewHost(ctx context.Context, cluster *launcher.Cluster, channel string, startDelay time.Duration) (*encoder.Host, error) {
+	key, err := cluster.Admin.ProvisionChannel(ctx, channel, "")
+	if err != nil {
+		return nil, fmt.Errorf("create channel %s: %w", channel, err)
+	}
+	return encoder.NewHost(encoder.HostConfig{
+		Channel: channel, StreamKey: key.StreamKey, Addresses: cluster.ListIngestAddresses(),
+		AnnouncementInterval: announcementInterval, StartDelay: startDelay, Logger: slog.New(slog.DiscardHandler),
+	}), nil
+}
+
+func printSummary(config Config, cluster *launcher.Cluster, descriptionPath string) {
+	fmt.Fprintf(config.Output, "Vaselka Live is running: %d nodes, %d synthetic channels. Ctrl-C stops it.\n\n", len(cluster.Nodes), config.ChannelCount)
+	table := tabwriter.NewWriter(config.Output, 0, 0, 2, ' ', 0)
+	if config.ChannelCount > 0 {
+		fmt.Fprintf(table, "  Watch page\t%s/watch/demo-1\n", cluster.PlaybackURL)
+		fmt.Fprintf(table, "  Playlist\t%s/live/demo-1/index.m3u8\n", cluster.PlaybackURL)
+	}
+	fmt.Fprintf(table, "  Cluster page\t%s/#token=%s\n", cluster.AdminURL, cluster.AdminToken)
+	fmt.Fprintf(table, "  Admin API\t%s/v1/channels\n", cluster.AdminURL)
+	ingestAddresses := cluster.ListIngestAddresses()
+	fmt.Fprintf(table, "  Ingest\trtmp://%s/CHANNEL/KEY, or http:// for fragmented MP4\n", ingestAddresses[0])
+	fmt.Fprintf(table, "  Backup ingest\t%s\n", strings.Join(ingestAddresses[1:], ", "))
+	fmt.Fprintf(table, "  Nodes and token\t%s\n\n", descriptionPath)
+	_ = table.Flush() // A closed terminal is no reason to stop the cluster.
+}

@@ -1,0 +1,62 @@
+package simulate
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+)
+
+const (
+	partFrameCount = encoder.DefaultFrameRate / segmentPartCount
+	frameDuration  = time.Second / encoder.DefaultFrameRate
+	// pipelineDelay is the time from a part's last frame at the origin to its publication at an idle edge.
+	pipelineDelay = 8 * time.Millisecond
+	// publicationDelay counts from the capture of a part's first frame.
+	publicationDelay = media.PartTarget - frameDuration + encoder.IngestDelay + pipelineDelay
+
+	// fragmentHeaderSize is a part's moof box and mdat header.
+	fragmentHeaderSize = 96 + 16*partFrameCount
+	initSectionSize    = 650
+)
+
+// channel is a broadcast that never fails, with the synthetic encoder's frame sizes.
+type channel struct {
+	session encoder.Session
+	// startTime is the capture time of part 0.
+	startTime time.Duration
+}
+
+func newChannel(description *scenario.Scenario, number int) *channel {
+	created := &channel{
+		session:   encoder.NewSession(description.Channels.FormatName(number), description.Seed, firstCaptureDate),
+		startTime: -media.Retention,
+	}
+	if !description.Channels.IsSynchronized {
+		random := rand.New(rand.NewPCG(description.Seed, uint64(created.session.Channel)))
+		created.startTime -= time.Duration(random.Int64N(int64(time.Second)))
+	}
+	return created
+}
+
+func (c *channel) getCaptureTime(partIndex int) time.Duration {
+	return c.startTime + time.Duration(partIndex)*media.PartTarget
+}
+
+func (c *channel) getPublicationTime(partIndex int) time.Duration {
+	return c.getCaptureTime(partIndex) + publicationDelay
+}
+
+func (c *channel) findNewestPart(now time.Duration) int {
+	return int((now - c.getPublicationTime(0)) / media.PartTarget)
+}
+
+func (c *channel) getPartSize(rungIndex, partIndex int) int {
+	size := fragmentHeaderSize
+	for frameIndex := range partFrameCount {
+		size += c.session.GetFrameSize(rungIndex, partIndex*partFrameCount+frameIndex)
+	}
+	return size
+}

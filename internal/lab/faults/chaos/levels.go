@@ -1,0 +1,79 @@
+package chaos
+
+import (
+	"bytes"
+	"context"
+	"io/fs"
+	"net/http"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"vaselka/internal/fetch"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	// levelInterval has no common factor with the periods of parts, files and etcd's compaction.
+	levelInterval = 10300 * time.Millisecond
+	levelTimeout  = time.Second
+	megabyte      = 1e6
+)
+
+var levelMetrics = []struct {
+	name, quantity string
+	unit           float64
+}{
+	{"process_resident_memory_bytes", "resident MB", megabyte},
+	{"go_memstats_heap_alloc_bytes", "heap MB", megabyte},
+	{"go_goroutines", "goroutines", 1},
+	{"process_open_fds", "open files", 1},
+}
+
+// recordLevels samples the memory, goroutines, open files and disk of every node that answers, until ctx ends.
+func (i *Injector) recordLevels(ctx context.Context) {
+	client := &http.Client{Timeout: levelTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+	for wait.Sleep(ctx, levelInterval) {
+		for _, node := range i.Cluster.Nodes {
+			if values, err := readLevels(ctx, client, node); err == nil {
+				i.Recorder.Record(history.Event{Level: &history.Level{Node: node.Name, Role: string(node.Role), Values: values}})
+			}
+		}
+	}
+}
+
+func readLevels(ctx context.Context, client *http.Client, node *launcher.Node) (map[string]float64, error) {
+	text, err := fetch.ReadBody(ctx, client, node.URL+"/metrics")
+	if err != nil {
+		return nil, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+	if err != nil {
+		return nil, err
+	}
+	values := map[string]float64{"disk MB": float64(sumFileSizes(node.DataDirectory)) / megabyte}
+	for _, metric := range levelMetrics {
+		for _, sample := range families[metric.name].GetMetric() {
+			values[metric.quantity] = sample.GetGauge().GetValue() / metric.unit
+		}
+	}
+	return values, nil
+}
+
+// sumFileSizes omits the files that are deleted meanwhile.
+func sumFileSizes(directory string) (size int64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			if info, err := entry.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return nil
+	})
+	return size
+}

@@ -1,0 +1,74 @@
+package chaos
+
+import (
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/scenario"
+)
+
+// The targets that docs/promises.md states.
+const (
+	crashPartInterval   = 400 * time.Millisecond
+	silencePartInterval = 800 * time.Millisecond
+	edgeFailoverTime    = 1500 * time.Millisecond
+	recoveryTime        = 3 * time.Second
+	fencedRecoveryTime  = 15 * time.Second
+)
+
+// getLimits returns the targets for the injection's effect.
+func (j *injection) getLimits() history.Limits {
+	action := j.fault.Action
+	isCrash := action == scenario.ActionKill || action == scenario.ActionPowerLoss
+	originCount := len(filterRole(j.nodes, topology.RoleOrigin))
+	switch {
+	case action == scenario.ActionDrain:
+		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: edgeFailoverTime, IsLossless: true}
+	case !action.HasTargets():
+		return history.Limits{Recovery: recoveryTime}
+	case originCount > 1 && isCrash && !j.isRoleLost(topology.RoleOrigin):
+		return history.Limits{Recovery: fencedRecoveryTime}
+	case originCount > 1, originCount == 1 && len(filterRole(j.nodes, topology.RoleControl)) > 1, j.isRoleLost(topology.RoleEdge):
+		return history.Limits{Recovery: recoveryTime}
+	case len(j.nodes) == 1 && originCount == 1 && isCrash:
+		return history.Limits{PartInterval: crashPartInterval, IsLossless: true, IsStallFree: true}
+	case len(j.nodes) == 1 && originCount == 1 && (action == scenario.ActionPause || action == scenario.ActionPartition):
+		return history.Limits{PartInterval: silencePartInterval, IsLossless: true, IsStallFree: true}
+	case len(j.nodes) == 1 && j.nodes[0].Role == topology.RoleEdge:
+		return history.Limits{ViewerInterval: edgeFailoverTime, IsLossless: true}
+	}
+	// The channel has the nodes that it needs throughout, so its recovery counts from the start of the fault.
+	return history.Limits{PartInterval: recoveryTime}
+}
+
+// isRoleLost reports whether the fault hits every node of a role.
+func (j *injection) isRoleLost(role topology.Role) bool {
+	return len(filterRole(j.nodes, role)) == len(j.Cluster.ListNodes(role))
+}
+
+// listUnreachableServers returns the listeners that the fault keeps from answering viewers.
+func (j *injection) listUnreachableServers() []string {
+	if j.fault.Direction == scenario.DirectionCluster || j.fault.Action == scenario.ActionDrain ||
+		j.fault.Action == scenario.ActionBacklog {
+		return nil
+	}
+	var servers []string
+	for _, edge := range filterRole(j.nodes, topology.RoleEdge) {
+		servers = append(servers, edge.GetAddress("http"), edge.GetAddress("https"))
+	}
+	return servers
+}
+
+// recordDiskLoss reports whether the fault destroys a second disk within the time for which parts are kept.
+func (j *injection) recordDiskLoss() bool {
+	const retention = 20 * time.Second
+	if j.fault.Disk == "" || j.fault.Disk == scenario.DiskIntact {
+		return false
+	}
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	isSecond := len(filterRole(j.nodes, topology.RoleOrigin)) > 1 || time.Since(j.lastDiskLossTime) < retention
+	j.lastDiskLossTime = time.Now()
+	return isSecond
+}

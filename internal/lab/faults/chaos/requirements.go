@@ -1,0 +1,38 @@
+package chaos
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/faults/namespace"
+)
+
+func hasAction(faults []scenario.Fault, actions ...scenario.Action) bool {
+	return slices.ContainsFunc(faults, func(fault scenario.Fault) bool {
+		return fault.Action == scenario.ActionRandom || slices.Contains(actions, fault.Action)
+	})
+}
+
+func needsNetwork(faults []scenario.Fault) bool {
+	return hasAction(faults, scenario.ActionPartition, scenario.ActionBacklog)
+}
+
+func needsDisks(faults []scenario.Fault) bool {
+	return hasAction(faults, scenario.ActionPowerLoss, scenario.ActionFullDisk, scenario.ActionSlowDisk)
+}
+
+// EnterNamespaces calls namespace.Enter if the faults need firewall rules or mounts.
+func EnterNamespaces(faults []scenario.Fault) error {
+	if !needsNetwork(faults) && !needsDisks(faults) {
+		return nil
+	}
+	if os.Geteuid() != 0 {
+		return errors.New("network and disk faults need Linux and root")
+	}
+	if err := namespace.Enter(); err != nil || !needsNetwork(faults) {
+		return err
+	}
+	return prepareNetwork()
+}

@@ -1,0 +1,106 @@
+// Package livetest gives tests a real edge with live synthetic channels, without a cluster behind it.
+package livetest
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/delivery/edge"
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+const (
+	partFrameCount   = 6
+	segmentPartCount = 5
+	// pastPartCount is more media than a joining player is behind live.
+	pastPartCount = 15
+)
+
+// ReadyChannel plays when StartEdge returns. Other channels start on their first request.
+const ReadyChannel = "bench-1"
+
+// StartEdge serves a channel under every name on a cleartext port, until the test ends. It returns the base URL.
+// modify may change each record before the edge sees it, and may be nil.
+func StartEdge(t *testing.T, modify func(*media.Record)) string {
+	source := &source{t: t, modify: modify, startTime: time.Now().Add(-pastPartCount*media.PartTarget - encoder.IngestDelay)}
+	server, err := edge.New(edge.Config{Watcher: source, WorkerCount: 1})
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	source.tasks.Go(func() { _ = server.Serve(listener, nil) }) // It ends with Close.
+	t.Cleanup(func() {
+		server.Close()
+		source.tasks.Wait()
+	})
+	baseURL := "http://" + listener.Addr().String()
+	require.Eventually(t, func() bool {
+		response, err := http.Get(baseURL + "/live/" + ReadyChannel + "/240p.m3u8")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	}, time.Minute, 10*time.Millisecond)
+	return baseURL
+}
+
+type source struct {
+	t         *testing.T
+	modify    func(*media.Record)
+	startTime time.Time
+	tasks     sync.WaitGroup
+}
+
+// Watch implements edge.Watcher.
+func (s *source) Watch(channel string, onChange func(fanout.View)) (cancel func()) {
+	ctx, cancel := context.WithCancel(s.t.Context())
+	session := encoder.NewSession(channel, 1, s.startTime)
+	s.tasks.Go(func() {
+		var window fanout.Window
+		for index := 0; ctx.Err() == nil; index++ {
+			window = append(slices.Clip(window), s.buildRecord(&session, index))
+			ingestTime := session.GetCaptureTime((index+1)*partFrameCount - 1).Add(encoder.IngestDelay)
+			if time.Since(ingestTime) < media.PartTarget {
+				time.Sleep(time.Until(ingestTime))
+				onChange(fanout.View{Window: window, ConfirmedAt: time.Now()})
+			}
+		}
+	})
+	return cancel
+}
+
+func (s *source) buildRecord(session *encoder.Session, index int) *media.Record {
+	firstFrame, part := index*partFrameCount, index%segmentPartCount
+	record := &media.Record{Header: media.Header{
+		Timeline: 1, Index: uint64(index), Position: media.Position{Sequence: uint64(100 + index/segmentPartCount), Part: part},
+		EndsSegment: part == segmentPartCount-1, TargetDuration: 1, Ladder: encoder.GetLadder(), InitID: 1,
+		MediaTime: int64(firstFrame * session.FrameDuration), Duration: int64(partFrameCount * session.FrameDuration),
+		CaptureDate: session.GetCaptureTime(firstFrame),
+	}}
+	for rungIndex, track := range session.GetFormat().Video {
+		fragment := fmp4.Fragment{SequenceNumber: uint32(index + 1)}
+		for offset := range partFrameCount {
+			fragment.Video = append(fragment.Video, session.BuildFrame(rungIndex, firstFrame+offset))
+		}
+		pieces, _ := fragment.AppendSlices(nil)
+		data := slices.Concat(pieces...)
+		record.Payload = append(record.Payload, data...)
+		record.Parts = append(record.Parts, media.RungPart{Size: len(data), Checksum: media.Checksum(data), IsIndependent: part == 0})
+		if part == 0 {
+			section, err := fmp4.BuildInitSection(&track, nil)
+			assert.NoError(s.t, err)
+			record.InitSections = append(record.InitSections, section)
+		}
+	}
+	if s.modify != nil {
+		s.modify(record)
+	}
+	return record
+}

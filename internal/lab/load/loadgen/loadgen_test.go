@@ -1,0 +1,165 @@
+package loadgen
+
+import (
+	"context"
+	"io"
+	"maps"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/check/checker"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/report"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/livetest"
+	"vaselka/internal/lab/load/viewer"
+	"vaselka/internal/media"
+)
+
+func newConfig(t *testing.T, baseURL, scenarioText string) Config {
+	description, err := scenario.Parse([]byte(scenarioText))
+	require.NoError(t, err)
+	population, err := viewer.NewPopulation(description)
+	require.NoError(t, err)
+	return Config{
+		Scenario: description, Population: population, Shard: scenario.OnlyShard, StartTime: time.Now(),
+		PlaybackURLs: []string{baseURL}, WorkerCount: 2, Progress: io.Discard,
+	}
+}
+
+// corruptParts flips one bit in every rung's part, and leaves the record consistent.
+func corruptParts(record *media.Record) {
+	for rungIndex := range record.Parts {
+		part := record.GetPart(rungIndex)
+		part[len(part)-10] ^= 1
+		record.Parts[rungIndex].Checksum = media.Checksum(part)
+	}
+}
+
+func TestViewersPlayAndLeaveAHistory(t *testing.T) {
+	t.Parallel()
+	for _, protocol := range []string{"http1", "http2"} {
+		t.Run(protocol, func(t *testing.T) {
+			t.Parallel()
+			config := newConfig(t, livetest.StartEdge(t, nil), "protocol: "+protocol+`
+duration: 5s
+probes: 1
+traces: {steady: {min_mbps: 2, max_mbps: 2, min_rtt: 40ms, max_rtt: 40ms}}
+audiences: [{viewers: 6, ramp: 200ms}]`)
+			directory := t.TempDir()
+			var err error
+			config.Recorder, err = history.NewRecorder(directory, "viewers")
+			require.NoError(t, err)
+			result, err := Run(t.Context(), config)
+			require.NoError(t, err)
+			require.NoError(t, config.Recorder.Close())
+
+			built := report.Build(result.Viewers, nil)
+			require.Equal(t, 6, built.ViewerCount)
+			require.Zero(t, built.NeverStartedCount)
+			require.Zero(t, built.ViolationCount)
+			require.Less(t, built.MeanBitrateKbps, 2000.0)
+			require.Empty(t, result.Traffic.InvalidBodies)
+			require.NotEmpty(t, result.DeliveryDelays)
+
+			verdict, err := checker.Check(directory, checker.Options{})
+			require.NoError(t, err)
+			require.Positive(t, verdict.Promises[checker.P2].CheckCount)
+			require.Empty(t, verdict.Promises[checker.P1].Examples)
+			require.Empty(t, verdict.Promises[checker.P2].Examples)
+		})
+	}
+}
+
+func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, livetest.StartEdge(t, corruptParts), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 2}]}")
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Contains(t, strings.Join(slices.Collect(maps.Keys(result.Traffic.InvalidBodies)), "\n"), "differs from")
+	require.Equal(t, 2, report.Build(result.Viewers, nil).NeverStartedCount)
+}
+
+func TestRepeatedPartsAreDiscardedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	for share, isDiscarded := range map[string]bool{"1": false, "0": true} {
+		config := newConfig(t, livetest.StartEdge(t, nil), "verified_share: "+share+`
+duration: 4s
+probes: 0
+traces: {steady: {min_mbps: 5, max_mbps: 5, min_rtt: 40ms, max_rtt: 40ms}}
+audiences: [{viewers: 6}]`)
+		result, err := Run(t.Context(), config)
+		require.NoError(t, err)
+		require.Equal(t, isDiscarded, result.Traffic.DiscardedPartCount > 0)
+		require.Less(t, result.Traffic.DiscardedPartCount, result.Traffic.PartCount)
+		require.Empty(t, result.Traffic.InvalidBodies)
+		require.Zero(t, report.Build(result.Viewers, nil).NeverStartedCount)
+	}
+}
+
+func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(nil)
+	server.Close()
+	config := newConfig(t, server.URL, "{duration: 1h, probes: 0, audiences: [{viewers: 3}]}")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	result, err := Run(ctx, config)
+	require.NoError(t, err)
+	require.Equal(t, 3, report.Build(result.Viewers, nil).NeverStartedCount)
+	require.Positive(t, result.Traffic.Failures["connection: connect: connection refused"])
+}
+
+func TestViewersMoveOnFromADeadRouter(t *testing.T) {
+	t.Parallel()
+	dead := httptest.NewServer(nil)
+	dead.Close()
+	config := newConfig(t, livetest.StartEdge(t, nil), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 8}]}")
+	config.PlaybackURLs = append(config.PlaybackURLs, dead.URL)
+	result, err := Run(t.Context(), config)
+	require.NoError(t, err)
+	require.Positive(t, result.Traffic.Failures.Count())
+	require.Zero(t, report.Build(result.Viewers, nil).NeverStartedCount)
+}
+
+func TestOverloadedLoopPostponesOnlyRacingAttempts(t *testing.T) {
+	t.Parallel()
+	config := newConfig(t, "http://127.0.0.1:1", "{duration: 1s, audiences: [{viewers: 1}]}")
+	w, err := newWorker(1, &config, newContentCache())
+	require.NoError(t, err)
+	w.scheduler.RunAt(0, func() {})
+	w.RunUntil(config.StartTime.Add(900 * time.Millisecond))
+	racing := transport{network: &w.network, connections: []*connection{{id: 1, isOpen: true}}}
+	racing.Connect(2, config.PlaybackURLs[0])
+	require.Equal(t, Traffic{PostponedConnectionCount: 1}, w.network.traffic)
+
+	racing.Close(1)
+	require.False(t, racing.mustPostponeDial())
+	w.network.loop.Stop()
+	require.NoError(t, w.network.loop.Run())
+}
+
+func TestPlay(t *testing.T) {
+	t.Parallel()
+	play := func(url string, verifiesMedia bool) (string, error) {
+		var output strings.Builder
+		err := Play(t.Context(), PlayConfig{
+			URL: url, Duration: 3 * time.Second, UsesHTTP2: true, VerifiesMedia: verifiesMedia, Output: &output,
+		})
+		return output.String(), err
+	}
+	baseURL := livetest.StartEdge(t, corruptParts)
+	output, err := play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", false)
+	require.NoError(t, err)
+	require.Regexp(t, `part \d+\.\d .* latency \d\.\d\d s`, output)
+
+	_, err = play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", true)
+	require.ErrorContains(t, err, "responses are invalid")
+	_, err = play(baseURL+"/other/index.m3u8", false)
+	require.ErrorContains(t, err, "status 404")
+}

@@ -1,0 +1,82 @@
+package launcher
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/fetch"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/wait"
+)
+
+// minSegmentCount is the number of complete segments that HLS lets a player expect in a live playlist.
+const minSegmentCount = 3
+
+// WaitUntilPlaying returns once the router offers the channel, and every edge has enough of it for a stock player.
+func (c *Cluster) WaitUntilPlaying(ctx context.Context, channelName string) error {
+	var lastFailure error
+	for {
+		err := c.checkPlayback(ctx, channelName)
+		if err == nil {
+			return nil
+		}
+		if lastFailure == nil || ctx.Err() == nil {
+			lastFailure = err
+		}
+		if !wait.Sleep(ctx, 4*pollInterval) {
+			return fmt.Errorf("channel %s does not play (logs are in %s): %w", channelName, c.directory.getPath("logs"), lastFailure)
+		}
+	}
+}
+
+func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
+	channel, err := c.Admin.GetChannel(ctx, channelName)
+	if err != nil {
+		return err
+	}
+	// A broadcast from before a restart is still listed as live, but has no encoder.
+	hasEncoder := slices.ContainsFunc(channel.Tree, func(node admin.TreeNode) bool { return node.Writer != nil && node.Writer.HasEncoder })
+	if !channel.IsLive || !hasEncoder {
+		return fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
+	}
+	path := hls.PathPrefix + channelName + "/"
+	for _, node := range c.Nodes {
+		switch node.Role {
+		case topology.RoleRouter:
+			_, err = fetch.ReadBody(ctx, probeClient, node.URL+path+hls.MultivariantName)
+		case topology.RoleEdge:
+			err = checkMediaPlaylist(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkMediaPlaylist(ctx context.Context, url string) error {
+	body, err := fetch.ReadBody(ctx, probeClient, url)
+	if err != nil {
+		return err
+	}
+	playlist, err := hls.ParseMediaPlaylist(body)
+	if err != nil {
+		return err
+	}
+	segmentCount := 0
+	for _, segment := range playlist.Segments {
+		switch {
+		case segment.IsGap:
+			segmentCount = 0
+		case segment.IsComplete():
+			segmentCount++
+		}
+	}
+	if segmentCount < minSegmentCount {
+		return fmt.Errorf("%s ends with %d complete segments, expected %d", url, segmentCount, minSegmentCount)
+	}
+	return nil
+}

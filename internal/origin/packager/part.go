@@ -1,0 +1,125 @@
+package packager
+
+import (
+	"bytes"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+// maxAnchorJump bounds how far media time advances at an anchor, whatever the dates say.
+const maxAnchorJump = time.Hour
+
+// packagePart emits the next part if every present rung has delivered it, and reports whether it did. With isFinal,
+// the last part ends where the slowest rung does.
+func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
+	s := p.session
+	leader := s.findLeader()
+	if leader == nil || len(leader.frames) == 0 {
+		return false
+	}
+	rule := newCutRule(p.getTargetDuration(), s.format.KeyframeInterval)
+	current := p.segment
+	startsSegment := s.isAtAnchor || p.last.EndsSegment || rule.startsSegment(current, &leader.frames[0])
+	if startsSegment {
+		// Rungs that are absent at an anchor may only be later in the input, so they get the usual skew.
+		isComplete := s.admitRungs()
+		if _, fastest := s.getPresentRange(); !isComplete && s.isAtAnchor && !isFinal && fastest-s.cutTime <= maxRungSkew {
+			return false
+		}
+		leader = s.findLeader()
+		current = segment{startTime: s.cutTime, isIndependent: leader.frames[0].IsKeyframe}
+	}
+	slowest, _ := s.getPresentRange()
+	frames := leader.frames
+	if isFinal {
+		frames = frames[:leader.countFramesBefore(slowest-alignmentTolerance)]
+	}
+	cut, isFound := rule.findCut(current, s.cutTime, frames, isFinal)
+	if !isFound || (!isFinal && slowest < cut.endTime-alignmentTolerance) {
+		return false
+	}
+	header := p.startPart(startsSegment, &frames[0], now)
+	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
+	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut.endTime)
+	progress := Progress{StartTime: s.cutTime, EndTime: cut.endTime}
+
+	current.listedExcess += cut.listedDuration - (cut.endTime - s.cutTime)
+	p.segment, p.gapCount = current, 0
+	s.cutTime, s.isAtAnchor, s.resumptionTime = cut.endTime, false, time.Time{}
+	p.RestartLossTimeout(now)
+	p.emitRecord(record, progress)
+	return true
+}
+
+// startPart returns the position, media time, date and discontinuity count of the part that starts with frame.
+func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Time) media.Header {
+	s := p.session
+	if p.last == nil {
+		// Media time follows the sequence number, so it rises across timelines for players that ignore their change.
+		sequence := p.config.FirstSequence
+		return media.Header{
+			Position:    media.Position{Sequence: sequence},
+			MediaTime:   int64(sequence) * media.Timescale,
+			CaptureDate: s.clock.estimateDate(frame, now),
+		}
+	}
+	header := media.Header{Position: p.last.NextPosition(), DiscontinuityCount: p.last.DiscontinuityCount}
+	header.MediaTime, header.CaptureDate = p.getEnd()
+	if !startsSegment {
+		return header
+	}
+	header.Position = media.Position{Sequence: p.last.Sequence + 1}
+	dateError := s.clock.estimateDate(frame, now).Sub(header.CaptureDate)
+	if s.isAtAnchor {
+		jump := min(max(dateError, 0), maxAnchorJump)
+		header.DiscontinuityCount++
+		header.MediaTime += media.DurationToTicks(jump)
+		header.CaptureDate = header.CaptureDate.Add(jump)
+	} else {
+		header.MediaTime -= p.segment.listedExcess
+		header.CaptureDate = correctDate(header.CaptureDate, dateError, now)
+	}
+	return header
+}
+
+// buildPayload moves the frames before endTime out of the queues and into a record. It copies each of them once.
+func (p *Packager) buildPayload(header media.Header, timeOffset, endTime int64) *media.Record {
+	s := p.session
+	audio := s.takeAudio(endTime)
+	record := &media.Record{Header: header}
+	record.Parts = make([]media.RungPart, len(s.rungs))
+	for index := range s.rungs {
+		rung := &s.rungs[index]
+		count := rung.countFramesBefore(endTime - alignmentTolerance)
+		switch {
+		case rung.isPresent && count > 0:
+			fragment := fmp4.Fragment{
+				SequenceNumber: getFragmentNumber(header.Position),
+				TimeOffset:     timeOffset,
+				Video:          rung.frames[:count],
+				Audio:          audio,
+			}
+			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
+			record.Parts[index].IsIndependent = rung.frames[0].IsKeyframe
+			rung.dropFrames(count)
+		case count > 0:
+			rung.markAbsent()
+		}
+	}
+	// Join allocates without clearing the memory first, which make would.
+	record.Payload = bytes.Join(p.payloadSlices, nil)
+	clear(p.payloadSlices)
+	p.payloadSlices = p.payloadSlices[:0]
+	for index := range record.Parts {
+		record.Parts[index].Checksum = media.Checksum(record.GetPart(index))
+	}
+	return record
+}
+
+// getFragmentNumber returns the mfhd sequence number, which increases with the position until it wraps.
+func getFragmentNumber(position media.Position) uint32 {
+	const partBitCount = 4
+	return uint32(position.Sequence<<partBitCount) + uint32(position.Part)
+}

@@ -1,0 +1,161 @@
+package packager
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+const (
+	// maxRungSkew is how far a rung may fall behind another before it is marked absent. It is measured in media
+	// time, so a stalled uplink, which delays all rungs alike, marks none. The part that waits is about this late,
+	// which a blocking playlist request outlasts.
+	maxRungSkew = 300 * media.Timescale / 1000
+	// The queues are bounded so that any part, with its fragments' headers, fits in a record.
+	maxQueuedSize       = media.MaxPayloadSize - 2<<20
+	maxQueuedFrameCount = 4096
+)
+
+// session is the state of one encoder session. Its times are the encoder's decode times.
+type session struct {
+	id           uint64
+	format       media.Format
+	ladder       media.Ladder
+	initID       uint64
+	initSections [][]byte
+
+	rungs []track
+	audio track
+	// nextEntry follows the highest entry number seen, and nextMarkEntry that of a cue mark.
+	nextEntry     uint64
+	nextMarkEntry uint64
+
+	// hasStarted reports that the session has had an anchor, so that cutTime is meaningful.
+	hasStarted bool
+	// cutTime is where the next part starts. During a loss it is the end of the interval that gaps have marked.
+	cutTime int64
+	// isAtAnchor reports that the next part is the first one after an anchor.
+	isAtAnchor bool
+	// audioStartTime is the lowest decode time that the next audio frame may have.
+	audioStartTime int64
+	// isAudioStopped reports that parts carry silentFrame in place of the encoder's audio.
+	isAudioStopped bool
+	silentFrame    media.Frame
+
+	clock captureClock
+	// resumptionTime is the arrival time of the first frame of the current burst after a loss.
+	resumptionTime  time.Time
+	lastArrivalTime time.Time
+}
+
+func newSession(id uint64, format media.Format) (*session, error) {
+	s := &session{id: id, format: format, ladder: format.GetLadder(), rungs: make([]track, len(format.Video))}
+	s.silentFrame = buildSilentFrame(format.AudioConfig)
+	hash := sha256.New()
+	for index := range format.Video {
+		section, err := fmp4.BuildInitSection(&format.Video[index], format.AudioConfig)
+		if err != nil {
+			return nil, err
+		}
+		s.initSections = append(s.initSections, section)
+		hash.Write([]byte(s.ladder[index].Name))
+		hash.Write(section)
+	}
+	s.initID = binary.BigEndian.Uint64(hash.Sum(nil))
+	return s, nil
+}
+
+// addFrame queues a frame, and reports whether the session had not seen it before.
+func (s *session) addFrame(entry uint64, frame *media.Frame) bool {
+	destination := &s.audio
+	if frame.Track != media.AudioTrack {
+		destination = &s.rungs[frame.Track]
+	}
+	s.nextEntry = max(s.nextEntry, entry+1)
+	if entry < destination.nextEntry {
+		return false
+	}
+	destination.nextEntry = entry + 1
+	if frame.Track == media.AudioTrack {
+		destination.addAudio(entry, *frame)
+	} else {
+		destination.addVideo(entry, *frame)
+	}
+	return true
+}
+
+func (s *session) checkLimits() error {
+	size, frameCount := s.audio.size*len(s.rungs), len(s.audio.frames)
+	for index := range s.rungs {
+		size, frameCount = size+s.rungs[index].size, frameCount+len(s.rungs[index].frames)
+	}
+	if size > maxQueuedSize || frameCount > maxQueuedFrameCount {
+		return fmt.Errorf("%w: %d bytes in %d frames are queued, limits %d and %d",
+			ErrBufferFull, size, frameCount, maxQueuedSize, maxQueuedFrameCount)
+	}
+	return nil
+}
+
+// getNextEntry returns the number of the first entry that is neither packaged nor dropped.
+func (s *session) getNextEntry() uint64 {
+	nextEntry := s.audio.getNextEntry(s.nextEntry)
+	for index := range s.rungs {
+		nextEntry = min(nextEntry, s.rungs[index].getNextEntry(s.nextEntry))
+	}
+	return nextEntry
+}
+
+// findLeader returns the lowest present rung, whose frames decide where parts end, or nil.
+func (s *session) findLeader() *track {
+	for index := range s.rungs {
+		if s.rungs[index].isPresent {
+			return &s.rungs[index]
+		}
+	}
+	return nil
+}
+
+func (s *session) isAnchored() bool { return s.findLeader() != nil }
+
+// getPresentRange returns the times up to which the slowest and the fastest present rung have delivered frames.
+func (s *session) getPresentRange() (slowest, fastest int64) {
+	slowest, fastest = math.MaxInt64, math.MinInt64
+	for index := range s.rungs {
+		if rung := &s.rungs[index]; rung.isPresent {
+			slowest, fastest = min(slowest, rung.endTime), max(fastest, rung.endTime)
+		}
+	}
+	return slowest, fastest
+}
+
+func (s *session) markStalledRungs() {
+	_, fastest := s.getPresentRange()
+	for index := range s.rungs {
+		if rung := &s.rungs[index]; rung.isPresent && fastest-rung.endTime > maxRungSkew {
+			rung.markAbsent()
+		}
+	}
+}
+
+// admitRungs makes each absent rung present that has a keyframe at cutTime, and reports whether all are present.
+func (s *session) admitRungs() (isComplete bool) {
+	isComplete = true
+	for index := range s.rungs {
+		rung := &s.rungs[index]
+		rung.isPresent = rung.isPresent || rung.startsAt(s.cutTime)
+		isComplete = isComplete && rung.isPresent
+	}
+	return isComplete
+}
+
+func (s *session) dropQueuedFrames() {
+	s.audio.markAbsent()
+	for index := range s.rungs {
+		s.rungs[index].markAbsent()
+	}
+}

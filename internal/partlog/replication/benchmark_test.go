@@ -1,0 +1,114 @@
+package replication_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
+)
+
+// These benchmarks run for a fixed time, so pass -benchtime 1x. All origins share one process, and the disk of TMPDIR.
+
+var (
+	originCount  = flag.Int("origins", 3, "number of origins in a benchmark")
+	channelCount = flag.Int("channels", 80, "number of channels in a benchmark")
+	recordSize   = flag.Int("record-size", 255_000, "bytes per record in BenchmarkCommit; the default is 10.2 Mbit/s")
+)
+
+// BenchmarkCommit measures the time from append to commit for 20 s. Appends keep their schedule under overload.
+func BenchmarkCommit(b *testing.B) {
+	b.Run("staggered", func(b *testing.B) { measureCommits(b, media.PartTarget) })
+	b.Run("simultaneous", func(b *testing.B) { measureCommits(b, 1) })
+}
+
+func measureCommits(b *testing.B, phaseRange time.Duration) {
+	const partCount = 100
+	c := startCluster(b, *originCount)
+	writers := acquireChannels(c, *channelCount)
+	template, latencies := buildRecord(media.Position{}, make([]byte, *recordSize)), make([][]time.Duration, len(writers))
+	startRevision, start, startCPU := readRevision(c), time.Now().Add(media.PartTarget), readCPUTime()
+	ctx, cancel := context.WithTimeout(b.Context(), (partCount+10)*media.PartTarget)
+	defer cancel()
+	var encoders sync.WaitGroup
+	for index, writer := range writers {
+		encoders.Go(func() {
+			firstTime := start.Add(rand.N(phaseRange))
+			getDueTime := func(part int) time.Time { return firstTime.Add(time.Duration(part) * media.PartTarget) }
+			for part := 0; len(latencies[index]) < partCount && ctx.Err() == nil; {
+				select {
+				case <-time.After(time.Until(getDueTime(part))):
+					record := *template
+					if record.Sequence = writer.FirstSequence + uint64(part); part < partCount {
+						_ = writer.Append(&record) // A failure lowers the share of committed records.
+					}
+					part++
+				case header := <-writer.Committed():
+					latencies[index] = append(latencies[index], time.Since(getDueTime(int(header.Index))))
+				}
+			}
+		})
+	}
+	encoders.Wait()
+	all := slices.Concat(latencies...)
+	b.ReportMetric((readCPUTime()-startCPU).Seconds()/time.Since(start).Seconds()/float64(*originCount), "cores/origin")
+	b.ReportMetric(100*float64(len(all))/float64(len(writers)*partCount), "committed-%")
+	b.ReportMetric(float64(readRevision(c)-startRevision), "etcd-writes")
+	reportQuantiles(b, all)
+}
+
+// acquireChannels spreads the writers evenly, after the origins have found each other.
+func acquireChannels(c *cluster, count int) []*replication.Writer {
+	c.acquire(0, channel)
+	c.waitForState(func(state partlog.State) bool { return len(state.Members) == 3 })
+	time.Sleep(2 * time.Second)
+	writers := make([]*replication.Writer, count)
+	var tasks sync.WaitGroup
+	for originIndex := range c.origins {
+		tasks.Go(func() {
+			for index := originIndex; index < count; index += len(c.origins) {
+				writers[index] = c.acquire(originIndex, fmt.Sprint("channel-", index))
+			}
+		})
+	}
+	tasks.Wait()
+	return writers
+}
+
+// readRevision returns the revision of the newest write to a log state.
+func readRevision(c *cluster) (revision int64) {
+	var entries []metadata.Entry[partlog.State]
+	require.Eventually(c.t, func() bool {
+		entries, _ = c.states.List(c.t.Context())
+		return entries != nil
+	}, time.Minute, pollInterval)
+	for _, entry := range entries {
+		revision = max(revision, entry.Revision)
+	}
+	return revision
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func reportQuantiles(b *testing.B, durations []time.Duration) {
+	slices.Sort(durations)
+	for name, quantile := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
+		b.ReportMetric(durations[int(quantile*float64(len(durations)-1))].Seconds()*1000, name)
+	}
+	b.ReportMetric(0, "ns/op")
+}

@@ -1,0 +1,124 @@
+package replication
+
+import (
+	"context"
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/store"
+)
+
+// swapTimeout bounds one etcd transaction. A channel has one in flight, so a lost one must not hold it for long.
+const swapTimeout = 2 * time.Second
+
+// environment implements partlog.Environment.
+type environment struct {
+	*Service
+}
+
+func (e environment) GetUptime() time.Duration { return time.Since(e.startedAt) }
+
+func (environment) GetWallTime() time.Time { return time.Now() }
+
+func (e environment) Send(nodeName string, message *partlog.Message) {
+	if nodeName == e.config.Self.Name {
+		e.deferred = append(e.deferred, func() { e.node.Receive(message) })
+	} else if links := e.links[nodeName]; links != nil {
+		e.sendToPeer(links, message)
+	} else {
+		e.deferred = append(e.deferred, func() { e.node.ObserveDisconnection(nodeName) })
+	}
+}
+
+func (e environment) WriteEntry(entry store.Entry, done func(error)) {
+	if err := e.disk.queueWrite(entry, done); err != nil {
+		e.deferred = append(e.deferred, func() { done(err) })
+	}
+}
+
+func (e environment) ListEntries(key store.Key) []store.Entry { return e.disk.store.ListEntries(key) }
+
+func (e environment) ReadRecord(key store.Key, index uint64, done func(*media.Record)) {
+	e.disk.queueRead(key, index, done)
+}
+
+func (e environment) SwapState(channelName string, expectedRevision int64, previous, next partlog.State, done func(partlog.State, int64, error)) {
+	e.metrics.stateWrites.Inc()
+	go func() {
+		ctx, cancel := context.WithTimeout(e.ctx, swapTimeout)
+		defer cancel()
+		var current metadata.Entry[partlog.State]
+		writes, err := buildBroadcastWrites(e.config.Broadcasts, channelName, previous, next)
+		if err == nil {
+			current, _, err = e.config.States.CompareAndSwap(ctx, channelName, expectedRevision, next, writes...)
+		}
+		if err != nil {
+			e.config.Logger.Debug("log state was not written", "channel", channelName, "error", err)
+		}
+		e.post(func() { done(current.Value, current.Revision, err) })
+	}()
+}
+
+func (e environment) WatchState(channelName string) { e.watchedStates.AddKey(channelName) }
+
+func (e environment) UnwatchState(channelName string) { e.watchedStates.RemoveKey(channelName) }
+
+func (e environment) RequestBroadcastConfirmation() { e.config.Broadcasts.RequestConfirmation() }
+
+// observer implements partlog.Observer.
+type observer struct {
+	*Service
+}
+
+func (o observer) OnWriterStarted(log *partlog.Writer) {
+	writer := &Writer{
+		WriterInfo: log.WriterInfo,
+		service:    o.Service,
+		log:        log,
+		nextIndex:  log.GetFirstIndex(),
+		committed:  make(chan *media.Header, maxBacklog),
+		stalled:    make(chan struct{}),
+		done:       make(chan struct{}),
+	}
+	o.writers[log] = writer
+	o.onWriter(writer)
+}
+
+func (o observer) OnCommitted(log *partlog.Writer, record *media.Record, latency time.Duration) {
+	o.sink.Publish(log.Channel, record)
+	o.metrics.commitSeconds.Observe(latency.Seconds())
+	writer := o.writers[log]
+	writer.committed <- &record.Header // Append has reserved the space.
+	writer.uncommittedCount.Add(-1)
+}
+
+func (o observer) OnHistoryLoaded(log *partlog.Writer, records []*media.Record) {
+	o.sink.Backfill(log.Channel, records)
+}
+
+// OnWriterStalled does not queue the signal, which would then outlive the stall.
+func (o observer) OnWriterStalled(log *partlog.Writer) {
+	select {
+	case o.writers[log].stalled <- struct{}{}:
+	default:
+	}
+}
+
+func (o observer) OnWriterStopped(log *partlog.Writer, reason error) {
+	o.sink.Withdraw(log.Channel)
+	writer := o.writers[log]
+	delete(o.writers, log)
+	writer.err = reason
+	close(writer.done)
+	o.config.Logger.Info("writer stopped", "channel", log.Channel, "reason", reason)
+}
+
+func (o observer) OnGenerationOpened(channelName string, state partlog.State, cause partlog.Cause, timing partlog.TakeoverTiming) {
+	o.metrics.takeoverSeconds.WithLabelValues(string(cause)).Observe(timing.Total.Seconds())
+	o.config.Logger.Info("generation opened", "channel", channelName, "cause", cause, "duration", timing.Total,
+		"timeline", state.Timeline.String(), "generation", state.Generation, "first_index", state.FirstIndex,
+		"stores", state.ListStoreNames(),
+		"queried_after", timing.Query, "intent_after", timing.Intent, "sealed_after", timing.Seal, "copied_after", timing.Copy)
+}

@@ -1,0 +1,135 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/partlog"
+	"vaselka/internal/transport/wire"
+)
+
+const (
+	serviceName = "log/1"
+	// linkRetention is how long the address of a node that has left the directory is kept. A node that has lost only
+	// etcd leaves the directory and remains a store.
+	linkRetention = time.Minute
+	// idleTimeout closes a connection that has carried no message, such as one that a takeover opened.
+	idleTimeout = 10 * time.Second
+)
+
+// Messages flow from the dialler to the listener, and only heartbeats flow back. Their absence replaces a connection
+// after a partition, sooner than TCP's retransmission backoff would resume it.
+var (
+	dialOptions   = wire.Options{SilenceTimeout: 1500 * time.Millisecond, HeartbeatInterval: time.Second}
+	listenOptions = wire.Options{SilenceTimeout: 10 * time.Second, HeartbeatInterval: 400 * time.Millisecond}
+)
+
+// peerLinks are the connections to one origin.
+type peerLinks struct {
+	node topology.Node
+	// lanes has nil for a lane that is not in use.
+	lanes [partlog.LaneCount]*wire.Link
+	// isUsed marks the lanes that have sent since the last check for idle ones.
+	isUsed  [partlog.LaneCount]bool
+	heardAt time.Time
+}
+
+// RegisterServices adds the log's service to the node's peer port.
+func (s *Service) RegisterServices(server *wire.Server) {
+	server.Handle(serviceName, listenOptions, func(conn *wire.Conn) {
+		err := conn.ReceiveAll(s.receiveMessage)
+		s.config.Logger.Debug("log connection closed", "error", err)
+	})
+}
+
+// receiveMessage decodes and verifies a message in the connection's goroutine, which keeps checksums out of the loop.
+func (s *Service) receiveMessage(received wire.Message) error {
+	message, err := partlog.UnmarshalMessage(partlog.MessageType(received.Type), received.Body)
+	if err != nil {
+		s.config.Logger.Warn("closing a log connection", "error", err)
+		return err
+	}
+	s.post(func() {
+		if links := s.links[message.Sender.Name]; links != nil && message.Type == partlog.TypePong {
+			links.heardAt = time.Now()
+		}
+		s.node.Receive(message)
+	})
+	return nil
+}
+
+// refreshOrigins applies a change of the directory to the links and to the node.
+func (s *Service) refreshOrigins() {
+	origins := s.config.Directory.ListNodes(topology.RoleOrigin)
+	if slices.Equal(origins, s.origins) {
+		return
+	}
+	s.origins = origins
+	for _, origin := range origins {
+		links := s.links[origin.Name]
+		// The connections to an earlier process may be open and dead, if its machine lost power.
+		if links != nil && links.node.BootID != origin.BootID {
+			links.close()
+			links = nil
+		}
+		if links == nil {
+			links = new(peerLinks)
+			s.links[origin.Name] = links
+		}
+		links.node, links.heardAt = origin, time.Now()
+	}
+	s.node.SetOrigins(origins)
+}
+
+// closeIdleLinks runs every idleTimeout.
+func (s *Service) closeIdleLinks() {
+	for _, origin := range s.origins {
+		s.links[origin.Name].heardAt = time.Now()
+	}
+	for name, links := range s.links {
+		if time.Since(links.heardAt) > linkRetention {
+			links.close()
+			delete(s.links, name)
+		}
+		for lane, link := range links.lanes {
+			if link != nil && !links.isUsed[lane] {
+				link.Close()
+				links.lanes[lane] = nil
+			}
+			links.isUsed[lane] = false
+		}
+	}
+}
+
+func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
+	lane := message.Type.GetLane()
+	if links.lanes[lane] == nil {
+		links.lanes[lane] = s.newLink(links.node, lane)
+	}
+	links.isUsed[lane] = true
+	fields, payload := message.Marshal()
+	links.lanes[lane].Send(wire.MessageType(message.Type), fields, payload)
+}
+
+func (s *Service) newLink(origin topology.Node, lane partlog.Lane) *wire.Link {
+	return &wire.Link{
+		Address: origin.PeerAddress, Service: serviceName, TLSConfig: s.config.TLSConfig, Options: dialOptions,
+		OnMessage: func(wire.Message) {},
+		OnFailure: func(err error) {
+			s.metrics.linkFailures.Inc()
+			s.config.Logger.Debug("log connection failed", "peer", origin.Name, "lane", lane, "error", err)
+			if lane == partlog.LaneControl {
+				s.post(func() { s.node.ObserveDisconnection(origin.Name) })
+			}
+		},
+	}
+}
+
+func (l *peerLinks) close() {
+	for _, link := range l.lanes {
+		if link != nil {
+			link.Close()
+		}
+	}
+}

@@ -1,0 +1,266 @@
+// Package replication runs the channel log protocol of package partlog on sockets, a disk and etcd.
+//
+// One goroutine owns the partlog.Node. Every other goroutine posts functions to it, and none of its work blocks.
+package replication
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+)
+
+const (
+	// DefaultCapacity is 150 MB/s of channels at 10.2 Mbit/s.
+	DefaultCapacity = 120
+	// maxTaskCount bounds the loop's queue. When it is full, connections stop reading and barriers are dropped.
+	maxTaskCount = 4096
+)
+
+// ErrStopped is the reason of writers and requests that end because Run has returned.
+var ErrStopped = errors.New("the replication service has stopped")
+
+// Config holds the dependencies of a Service. The caller runs Directory and Broadcasts.
+type Config struct {
+	Self       topology.Node
+	Directory  topology.Directory
+	States     *States
+	Broadcasts *Broadcasts
+	Channels   *metadata.Channels
+	TLSConfig  *tls.Config
+	// DataDirectory receives the subdirectory "records".
+	DataDirectory string
+	// Capacity is the number of channels from which this node is no longer chosen as a third store. The default is
+	// DefaultCapacity.
+	Capacity   int
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Sink receives the committed records of the channels that this node writes. A fanout.Node is one.
+type Sink interface {
+	Publish(channel string, record *media.Record)
+	Backfill(channel string, records []*media.Record)
+	Withdraw(channel string)
+}
+
+// Service is an origin's share of every channel's log.
+type Service struct {
+	config        Config
+	startedAt     time.Time
+	metrics       *metrics
+	disk          *disk
+	tasks         chan func()
+	stopped       chan struct{}
+	watchedStates *metadata.Selection[partlog.State]
+
+	changesMutex sync.Mutex
+	// These hold the newest unobserved value of each channel, so the number of channels bounds them.
+	stateChanges     map[string]metadata.Entry[partlog.State]
+	broadcastChanges map[string]bool
+	hasChanges       chan struct{}
+
+	// The loop owns the remaining fields.
+	ctx      context.Context
+	node     *partlog.Node
+	sink     Sink
+	onWriter func(*Writer)
+	writers  map[*partlog.Writer]*Writer
+	origins  []topology.Node
+	links    map[string]*peerLinks
+	// deferred holds the work that the loop gives itself, which must not wait for space in tasks.
+	deferred []func()
+}
+
+// New opens the store. Run must follow, and closes it.
+func New(config Config) (*Service, error) {
+	s := &Service{
+		config:           config,
+		startedAt:        time.Now(),
+		metrics:          newMetrics(config.Registerer),
+		tasks:            make(chan func(), maxTaskCount),
+		stopped:          make(chan struct{}),
+		stateChanges:     map[string]metadata.Entry[partlog.State]{},
+		broadcastChanges: map[string]bool{},
+		hasChanges:       make(chan struct{}, 1),
+		writers:          map[*partlog.Writer]*Writer{},
+		links:            map[string]*peerLinks{},
+	}
+	var err error
+	if s.disk, err = openDisk(s); err != nil {
+		return nil, fmt.Errorf("open the store in %s: %w", config.DataDirectory, err)
+	}
+	s.node = partlog.NewNode(partlog.Config{
+		Self:         config.Self,
+		Capacity:     cmp.Or(config.Capacity, DefaultCapacity),
+		LocatorCount: partlog.DefaultLocatorCount,
+		Environment:  environment{s},
+		Observer:     observer{s},
+		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	})
+	s.watchedStates = metadata.NewSelection(config.States, s.queueState)
+	config.Broadcasts.Subscribe(s.queueBroadcast)
+	return s, nil
+}
+
+// Run serves until ctx ends. It calls onWriter, which must not block, for each new Writer before Acquire returns it.
+// That includes the channels that this node takes over without an encoder.
+func (s *Service) Run(ctx context.Context, sink Sink, onWriter func(*Writer)) {
+	s.ctx, s.sink, s.onWriter = ctx, sink, onWriter
+	var tasks sync.WaitGroup
+	tasks.Go(func() { s.disk.run(ctx) })
+	tasks.Go(func() { s.watchedStates.Run(ctx) })
+	s.runLoop(ctx)
+	close(s.stopped)
+	for log := range s.writers {
+		observer{s}.OnWriterStopped(log, ErrStopped)
+	}
+	for _, links := range s.links {
+		links.close()
+	}
+	tasks.Wait()
+}
+
+func (s *Service) runLoop(ctx context.Context) {
+	ticker := time.NewTicker(partlog.TickInterval)
+	defer ticker.Stop()
+	idleTicker := time.NewTicker(idleTimeout)
+	defer idleTicker.Stop()
+	s.tick()
+	for {
+		for index := 0; index < len(s.deferred); index++ {
+			s.deferred[index]()
+		}
+		s.deferred = slices.Delete(s.deferred, 0, len(s.deferred))
+		select {
+		case <-ctx.Done():
+			return
+		case task := <-s.tasks:
+			task()
+		case <-s.hasChanges:
+			s.observeChanges()
+		case <-ticker.C:
+			s.tick()
+		case <-idleTicker.C:
+			s.closeIdleLinks()
+		}
+	}
+}
+
+func (s *Service) tick() {
+	// The times are read first: they cover the changes that were queued before them.
+	statesConfirmedAt, broadcastsConfirmedAt := s.watchedStates.GetConfirmationTime(), s.config.Broadcasts.GetConfirmationTime()
+	s.refreshOrigins()
+	s.observeChanges()
+	if !statesConfirmedAt.IsZero() {
+		s.node.ConfirmStates(statesConfirmedAt.Sub(s.startedAt))
+	}
+	if !broadcastsConfirmedAt.IsZero() {
+		s.node.ConfirmBroadcasts(broadcastsConfirmedAt.Sub(s.startedAt))
+	}
+	s.node.Tick()
+	s.metrics.setChannelCounts(s.node.CountChannels())
+}
+
+// post runs task in the loop, unless the service has stopped. The loop itself must not call it.
+func (s *Service) post(task func()) {
+	select {
+	case s.tasks <- task:
+	case <-s.stopped:
+	}
+}
+
+// callInLoop runs start in the loop, and waits for the one result that start or a later task delivers.
+func callInLoop[T any](ctx context.Context, s *Service, start func(deliver func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	s.post(func() { start(func(result T) { results <- result }) })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	case <-s.stopped:
+		return result, ErrStopped
+	}
+}
+
+func (s *Service) queueState(entry metadata.Entry[partlog.State]) {
+	s.queueChange(func() {
+		if entry.Revision >= s.stateChanges[entry.Key].Revision {
+			s.stateChanges[entry.Key] = entry
+		}
+	})
+}
+
+func (s *Service) queueBroadcast(change metadata.Change[Broadcast]) {
+	s.queueChange(func() { s.broadcastChanges[change.Current.Key] = change.Current.Exists() })
+}
+
+func (s *Service) queueChange(record func()) {
+	s.changesMutex.Lock()
+	defer s.changesMutex.Unlock()
+	record()
+	select {
+	case s.hasChanges <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Service) observeChanges() {
+	s.changesMutex.Lock()
+	states, broadcasts := s.stateChanges, s.broadcastChanges
+	s.stateChanges, s.broadcastChanges = map[string]metadata.Entry[partlog.State]{}, map[string]bool{}
+	s.changesMutex.Unlock()
+	for name, isListed := range broadcasts {
+		s.node.ObserveBroadcast(name, isListed)
+	}
+	for name, entry := range states {
+		s.node.ObserveState(name, entry.Value, entry.Revision)
+	}
+}
+
+// Confirm implements fanout.Source.
+func (s *Service) Confirm(channels []string, reply func(channel string, confirmation fanout.Confirmation)) {
+	channels = slices.Clone(channels)
+	select {
+	case s.tasks <- func() {
+		for _, name := range channels {
+			s.node.Confirm(name, func(confirmation fanout.Confirmation) {
+				if confirmation.Status == fanout.StatusUnavailable {
+					s.metrics.failedBarriers.Inc()
+				}
+				reply(name, confirmation)
+			})
+		}
+	}:
+	default:
+		s.metrics.overflows.WithLabelValues("barriers").Inc()
+	}
+}
+
+// Drain hands over the channels that this node writes, and waits until it has been replaced as a store of the others.
+// It returns at once if too few origins remain to replace it. Run must still be running.
+func (s *Service) Drain(ctx context.Context) error {
+	s.post(s.node.StartDrain)
+	for {
+		isDrained, err := callInLoop(ctx, s, func(deliver func(bool)) { deliver(s.node.IsDrained()) })
+		if isDrained || err != nil {
+			return err
+		}
+		time.Sleep(partlog.TickInterval)
+	}
+}

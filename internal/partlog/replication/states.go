@@ -1,0 +1,98 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+)
+
+// absenceTimeout bounds the wait for etcd to confirm that a channel has no broadcast.
+const absenceTimeout = time.Second
+
+// States is the etcd table of log states, keyed by channel name. Only control nodes watch all of it.
+type States = metadata.Table[partlog.State]
+
+// NewStates returns the table of log states.
+func NewStates(client *metadata.Client) *States {
+	return metadata.NewTable[partlog.State](client, "logs")
+}
+
+// Broadcast is what every router and origin knows about a channel whose log has a writer. A takeover does not change it.
+type Broadcast struct {
+	// Ladder is empty until the broadcast has a record.
+	Ladder media.Ladder `json:"ladder,omitempty"`
+}
+
+// Broadcasts is the etcd table of broadcasts, keyed by channel name. It changes in the same transaction as States.
+type Broadcasts = metadata.Table[Broadcast]
+
+// NewBroadcasts returns the table of broadcasts. The caller runs it.
+func NewBroadcasts(client *metadata.Client) *Broadcasts {
+	return metadata.NewTable[Broadcast](client, "broadcasts")
+}
+
+// FindLadder returns a channel's rungs, or none if it has no broadcast. A ladder comes from the cache, also while etcd
+// is down. An absence is confirmed by etcd after the call, because a cache can be behind without knowing it.
+func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string) (media.Ladder, error) {
+	entry := broadcasts.GetCached(channelName)
+	if len(entry.Value.Ladder) > 0 {
+		return entry.Value.Ladder, nil
+	}
+	if !broadcasts.IsCurrent() {
+		return nil, metadata.ErrUnavailable
+	}
+	ctx, cancel := context.WithTimeout(ctx, absenceTimeout)
+	defer cancel()
+	err := broadcasts.WaitUntilConfirmed(ctx)
+	if entry = broadcasts.GetCached(channelName); len(entry.Value.Ladder) > 0 {
+		return entry.Value.Ladder, nil
+	}
+	if entry.Exists() {
+		return nil, errors.New("the broadcast is starting")
+	}
+	return nil, err
+}
+
+// buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state.
+func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, next partlog.State) ([]metadata.Write, error) {
+	switch {
+	case !next.HasWriter():
+		return []metadata.Write{broadcasts.BuildDeletion(channelName)}, nil
+	case previous.HasWriter() && slices.Equal(previous.Ladder, next.Ladder):
+		return nil, nil
+	}
+	write, err := broadcasts.BuildPut(channelName, Broadcast{Ladder: next.Ladder})
+	return []metadata.Write{write}, err
+}
+
+// RemoveStore records that the named origin has stopped permanently, and returns the number of channels that it
+// stored. A channel that has lost all of its stores waits for this, because unreachable stores may still be serving it.
+func RemoveStore(ctx context.Context, states *States, nodeName string) (channelCount int, err error) {
+	entries, err := states.List(ctx)
+	if err != nil {
+		return 0, fmt.Errorf("list log states: %w", err)
+	}
+	for _, entry := range entries {
+		for {
+			state, isChanged := entry.Value.MarkRemoved(nodeName)
+			if !isChanged {
+				break
+			}
+			current, isSwapped, err := states.CompareAndSwap(ctx, entry.Key, entry.Revision, state)
+			if err != nil {
+				return channelCount, fmt.Errorf("remove store %q of channel %q: %w", nodeName, entry.Key, err)
+			}
+			if isSwapped {
+				channelCount++
+			}
+			entry = current
+		}
+	}
+	return channelCount, nil
+}

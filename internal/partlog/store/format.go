@@ -1,0 +1,144 @@
+package store
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
+)
+
+// docs/storage.md describes the format.
+const (
+	fileMagic     = "VSLKLOG"
+	formatVersion = 1
+	fileHeader    = fileMagic + string(rune(formatVersion))
+	saltSize      = 4
+	// prefixSize covers an entry's checksum, remaining entry count, descriptor size and payload size.
+	prefixSize        = 16
+	maxDescriptorSize = 4 << 20
+	// usualHeadSize is read at once, so that most entries cost one disk read at start-up.
+	usualHeadSize = 8 << 10
+)
+
+// ErrUnknownVersion is returned by Open for a file that a later release wrote.
+var ErrUnknownVersion = errors.New("unknown file format version")
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// encodeFileHeader returns a header with a new salt.
+func encodeFileHeader() []byte {
+	header := append([]byte(fileHeader), make([]byte, saltSize)...)
+	_, _ = rand.Read(header[len(fileHeader):]) // It never fails.
+	return header
+}
+
+// computeChecksumSeed returns the initial value of a file's entry checksums. A recycled file holds stale bytes: the
+// name invalidates its old entries, and the salt those that an encoder has forged inside a payload.
+func computeChecksumSeed(name string, header []byte) uint32 {
+	return media.Checksum(append([]byte(name), header[len(fileHeader):]...))
+}
+
+// encodeEntryHead returns the bytes that precede the payload of the file's next entry. If remainingCount, the number of
+// entries that follow in the batch, is 0, it pads the descriptor so that the entry ends at a multiple of blockSize.
+func encodeEntryHead(file *logFile, entry Entry, remainingCount, blockSize int) []byte {
+	encoder := codec.Encoder{Buffer: make([]byte, prefixSize, 512)}
+	encoder.Text(entry.Key.Channel)
+	encoder.Uint(entry.Key.Generation)
+	encoder.Uint(entry.CommittedCount)
+	entry.Record.Encode(&encoder)
+	head, payloadSize := encoder.Buffer, len(entry.Record.Payload)
+	if remainingCount == 0 {
+		head = append(head, make([]byte, getPaddingSize(file.size+int64(len(head)+payloadSize), blockSize))...)
+	}
+	binary.LittleEndian.PutUint32(head[4:], uint32(remainingCount))
+	binary.LittleEndian.PutUint32(head[8:], uint32(len(head)-prefixSize))
+	binary.LittleEndian.PutUint32(head[12:], uint32(payloadSize))
+	binary.LittleEndian.PutUint32(head, crc32.Update(file.checksumSeed, castagnoliTable, head[4:]))
+	return head
+}
+
+// scanFile returns the file's intact entries, and whether its last batch is incomplete. It reads payloads only in the
+// last batch: a batch is written after the previous one has been synced, so no earlier batch can be torn.
+func scanFile(file *logFile, isSynced bool) (locations []location, isDamaged bool, err error) {
+	header := make([]byte, len(fileHeader)+saltSize)
+	if _, err := file.ReadAt(header, 0); err != nil || string(header[:len(fileMagic)]) != fileMagic {
+		return nil, file.size > 0, nil //nolint:nilerr // A file without a header has no entries.
+	}
+	file.checksumSeed = computeChecksumSeed(file.name, header)
+	lastBatchStart, isBatchComplete := 0, true
+	for offset := int64(len(header)); offset < file.size; {
+		found, endsBatch, isIntact := readEntryHead(file, offset)
+		if !isIntact {
+			break
+		}
+		if isBatchComplete {
+			lastBatchStart = len(locations)
+		}
+		locations, isBatchComplete = append(locations, found), endsBatch
+		offset = found.payloadOffset + int64(found.Record.PayloadSize())
+	}
+	// Intact entries show that the version byte itself is damaged: another version changes what the checksum covers.
+	if version := header[len(fileMagic)]; version > formatVersion && len(locations) == 0 {
+		return nil, false, fmt.Errorf("%w: %s has version %d, expected %d", ErrUnknownVersion, file.name, version, formatVersion)
+	}
+	if !isSynced { // A cache may return a batch that the disk has refused.
+		return locations[:lastBatchStart], true, nil
+	}
+	for index := lastBatchStart; index < len(locations); index++ {
+		if _, err := locations[index].readRecord(); err != nil {
+			return locations[:index], true, nil //nolint:nilerr // The entries before a torn one are intact.
+		}
+	}
+	return locations, !isBatchComplete, nil
+}
+
+// readHeadBytes returns the prefix and the descriptor at offset, or nil unless their checksum matches.
+func readHeadBytes(file *logFile, offset int64) []byte {
+	head := make([]byte, min(usualHeadSize, file.size-offset))
+	if _, err := file.ReadAt(head, offset); err != nil || len(head) < prefixSize {
+		return nil
+	}
+	descriptorSize := binary.LittleEndian.Uint32(head[8:])
+	if descriptorSize > maxDescriptorSize {
+		return nil
+	}
+	if headSize := prefixSize + int(descriptorSize); headSize <= len(head) {
+		head = head[:headSize]
+	} else {
+		head = make([]byte, headSize)
+		if _, err := file.ReadAt(head, offset); err != nil {
+			return nil
+		}
+	}
+	if crc32.Update(file.checksumSeed, castagnoliTable, head[4:]) != binary.LittleEndian.Uint32(head) {
+		return nil
+	}
+	return head
+}
+
+func readEntryHead(file *logFile, offset int64) (found location, endsBatch, isIntact bool) {
+	head := readHeadBytes(file, offset)
+	if head == nil {
+		return location{}, false, false
+	}
+	decoder := codec.NewDecoder(head[prefixSize:])
+	found = location{file: file, payloadOffset: offset + int64(len(head))}
+	found.Key = Key{Channel: decoder.Text(), Generation: decoder.Uint()}
+	found.CommittedCount = decoder.Uint()
+	found.Record = &media.Record{Header: media.DecodeHeader(decoder)}
+	found.Key.Timeline = found.Record.Timeline
+	isIntact = decoder.Err() == nil && found.Record.PayloadSize() == int(binary.LittleEndian.Uint32(head[12:]))
+	return found, binary.LittleEndian.Uint32(head[4:]) == 0, isIntact
+}
+
+func formatFileName(number uint64) string { return fmt.Sprintf("%016x.log", number) }
+
+func parseFileName(name string) (number uint64, isLogFile bool) {
+	_, err := fmt.Sscanf(name, "%016x.log", &number)
+	return number, err == nil && number < math.MaxUint64 && formatFileName(number) == name
+}

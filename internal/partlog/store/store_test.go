@@ -1,0 +1,238 @@
+package store_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/partlog/store"
+	"vaselka/internal/partlog/store/storetest"
+)
+
+const firstFileName = "0000000000000000.log"
+
+var key = store.Key{Channel: "shop", Timeline: 9, Generation: 3}
+
+func buildEntry(index uint64) store.Entry {
+	payload := bytes.Repeat([]byte{byte(index + 1)}, 40)
+	return store.Entry{Key: key, CommittedCount: index, Record: &media.Record{
+		Header: media.Header{
+			Timeline: key.Timeline, Index: index, CaptureDate: time.Unix(1, 0).UTC(), Ladder: media.Ladder{{Name: "240p"}},
+			Parts: []media.RungPart{{Size: len(payload), Checksum: media.Checksum(payload)}},
+		},
+		Payload: payload,
+	}}
+}
+
+func buildEntries(start, end uint64) (entries []store.Entry) {
+	for index := start; index < end; index++ {
+		entries = append(entries, buildEntry(index))
+	}
+	return entries
+}
+
+func openStore(t *testing.T, fileSystem store.FileSystem) *store.Store {
+	t.Helper()
+	s, err := store.Open(fileSystem, 0)
+	require.NoError(t, err)
+	return s
+}
+
+// listReadableIndexes returns the indexes that can be read, and checks that each has its original content.
+func listReadableIndexes(t *testing.T, s *store.Store) []uint64 {
+	t.Helper()
+	indexes := []uint64{}
+	for _, entry := range s.ListEntries(key) {
+		expected := buildEntry(entry.Record.Index)
+		require.Equal(t, expected.CommittedCount, entry.CommittedCount)
+		require.Equal(t, expected.Record.Header, entry.Record.Header)
+		if record, err := s.ReadRecord(key, entry.Record.Index); err == nil {
+			require.Equal(t, expected.Record, record)
+			indexes = append(indexes, record.Index)
+		}
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+func TestRecordsSurviveARestartOnDisk(t *testing.T) {
+	path := t.TempDir() + "/new/records"
+	directory, err := store.OpenDirectory(path)
+	require.NoError(t, err)
+	_, err = store.OpenDirectory(path)
+	require.ErrorContains(t, err, "another process")
+
+	s := openStore(t, directory)
+	require.NoError(t, s.WriteBatch(buildEntries(0, 600), 0))
+	require.NoError(t, s.WriteBatch(buildEntries(600, 601), 3*time.Second))
+	require.NoError(t, s.Close())
+
+	s = openStore(t, directory)
+	require.Len(t, listReadableIndexes(t, s), 601)
+	require.Zero(t, s.GetDamagedFileCount())
+	_, err = s.ReadRecord(key, 601)
+	require.ErrorIs(t, err, store.ErrNotFound)
+	require.NoError(t, s.Close())
+	require.NoError(t, directory.Close())
+}
+
+func TestPowerLossKeepsSyncedRecordsAndListsNoTornOne(t *testing.T) {
+	for seed := range uint64(300) {
+		fileSystem := storetest.NewFileSystem()
+		s := openStore(t, fileSystem)
+		require.NoError(t, s.WriteBatch(buildEntries(0, 2), 0))
+		fileSystem.IsSyncSkipped = true
+		require.NoError(t, s.WriteBatch(buildEntries(2, 6), 0))
+		fileSystem.LosePower(rand.New(rand.NewPCG(seed, 0)))
+
+		s = openStore(t, fileSystem)
+		indexes := listReadableIndexes(t, s)
+		require.Equal(t, []uint64{0, 1}, indexes[:2], "seed %d", seed)
+		require.Len(t, s.ListEntries(key), len(indexes), "seed %d", seed)
+	}
+}
+
+func TestNoDamagedByteChangesARecord(t *testing.T) {
+	original := storetest.NewFileSystem()
+	s := openStore(t, original)
+	require.NoError(t, s.WriteBatch(buildEntries(0, 1), 0))
+	require.NoError(t, s.WriteBatch(buildEntries(1, 2), 0))
+	const versionOffset = 7
+	for offset := range original.GetContent(firstFileName) {
+		damaged := original.Clone()
+		damaged.GetContent(firstFileName)[offset] ^= 0x10
+		if indexes := listReadableIndexes(t, openStore(t, damaged)); offset != versionOffset {
+			require.Less(t, len(indexes), 2, "offset %d", offset)
+		}
+	}
+}
+
+func TestFailedWriteIsNotListedAndLaterWritesSurvive(t *testing.T) {
+	for _, expected := range []error{syscall.ENOSPC, syscall.EIO} {
+		fileSystem := storetest.NewFileSystem()
+		s := openStore(t, fileSystem)
+		require.NoError(t, s.WriteBatch(buildEntries(0, 1), 0))
+		fileSystem.IsFull, fileSystem.IsSyncFailing = expected == syscall.ENOSPC, expected == syscall.EIO //nolint:errorlint // Constants.
+		require.ErrorIs(t, s.WriteBatch(buildEntries(1, 2), 0), expected)
+		fileSystem.IsFull, fileSystem.IsSyncFailing = false, false
+		require.NoError(t, s.WriteBatch(buildEntries(2, 3), 0))
+
+		require.Len(t, s.ListEntries(key), 2)
+		require.Equal(t, []uint64{0, 2}, listReadableIndexes(t, openStore(t, fileSystem)))
+	}
+}
+
+func TestExpiryKeepsTheWindowAndBoundsTheFiles(t *testing.T) {
+	const windowLength = uint64(media.Retention / media.PartTarget)
+	fileSystem := storetest.NewFileSystem()
+	s := openStore(t, fileSystem)
+	for index := range uint64(1000) {
+		now := time.Duration(index) * media.PartTarget
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+1), now))
+		require.NoError(t, s.RemoveExpiredFiles(now))
+		_, err := s.ReadRecord(key, index-min(index, windowLength))
+		require.NoError(t, err)
+		names, _ := fileSystem.ListNames()
+		require.LessOrEqual(t, len(names), 12)
+	}
+	require.NoError(t, s.RemoveExpiredFiles(time.Hour))
+	require.Empty(t, s.ListEntries(key))
+	require.NoError(t, s.WriteBatch(buildEntries(0, 1), time.Hour))
+}
+
+// writeUntilRecycling fills 11 files with two batches of two records each, and expires the first file.
+func writeUntilRecycling(t *testing.T, s *store.Store) (nextIndex uint64, now time.Duration) {
+	t.Helper()
+	for ; now < 22*time.Second; now, nextIndex = now+2*time.Second, nextIndex+4 {
+		require.NoError(t, s.WriteBatch(buildEntries(nextIndex, nextIndex+2), now))
+		require.NoError(t, s.WriteBatch(buildEntries(nextIndex+2, nextIndex+4), now))
+	}
+	require.NoError(t, s.RemoveExpiredFiles(now))
+	return nextIndex, now
+}
+
+func TestRecycledFileListsNoStaleEntry(t *testing.T) {
+	directory, err := store.OpenDirectory(t.TempDir())
+	require.NoError(t, err)
+	defer directory.Close()
+	for _, fileSystem := range []store.FileSystem{directory, storetest.NewFileSystem()} {
+		s := openStore(t, fileSystem)
+		index, now := writeUntilRecycling(t, s)
+		// This batch is as long as the stale first one, so an intact stale entry follows it.
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+2), now))
+		names, _ := fileSystem.ListNames()
+		require.Len(t, names, 11)
+		require.NotContains(t, names, firstFileName)
+		expected := listReadableIndexes(t, s)
+		require.Len(t, expected, 42)
+		require.NoError(t, s.Close())
+
+		s = openStore(t, fileSystem)
+		require.Len(t, s.ListEntries(key), len(expected))
+		require.Equal(t, expected, listReadableIndexes(t, s))
+		require.Zero(t, s.GetDamagedFileCount())
+		require.NoError(t, s.Close())
+	}
+}
+
+func TestPowerLossInARecycledFileListsNoStaleOrTornEntry(t *testing.T) {
+	for seed := range uint64(300) {
+		fileSystem := storetest.NewFileSystem()
+		s := openStore(t, fileSystem)
+		index, now := writeUntilRecycling(t, s)
+		fileSystem.IsSyncSkipped = true
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+2), now))
+		fileSystem.LosePower(rand.New(rand.NewPCG(seed, 0)))
+
+		s = openStore(t, fileSystem)
+		indexes := listReadableIndexes(t, s)
+		require.EqualValues(t, 4, indexes[0], "seed %d", seed)
+		require.GreaterOrEqual(t, len(indexes), 40, "seed %d", seed)
+		require.Len(t, s.ListEntries(key), len(indexes), "seed %d", seed)
+	}
+}
+
+func TestDiskUseFollowsAFallingLoad(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	s := openStore(t, fileSystem)
+	index, now := writeUntilRecycling(t, s)
+	largeSize := len(fileSystem.GetContent(firstFileName))
+	for ; now < 70*time.Second; now, index = now+2*time.Second, index+1 {
+		require.NoError(t, s.RemoveExpiredFiles(now))
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+1), now))
+	}
+	names, _ := fileSystem.ListNames()
+	for _, name := range names {
+		require.Less(t, len(fileSystem.GetContent(name)), largeSize/2)
+	}
+	require.NoError(t, s.RemoveExpiredFiles(time.Hour))
+	names, _ = fileSystem.ListNames()
+	require.Empty(t, names)
+}
+
+func TestRepeatedRestartsKeepTheWindowAndNoMore(t *testing.T) {
+	for runTime, expectedCount := range map[time.Duration]int{100 * time.Millisecond: 100, 2 * time.Second: 11} {
+		fileSystem := storetest.NewFileSystem()
+		for index := range uint64(100) {
+			require.NoError(t, openStore(t, fileSystem).WriteBatch(buildEntries(index, index+1), runTime))
+		}
+		indexes := listReadableIndexes(t, openStore(t, fileSystem))
+		require.Len(t, indexes, expectedCount)
+		require.EqualValues(t, 100-expectedCount, indexes[0])
+	}
+}
+
+func TestFileOfALaterVersionIsRefused(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	file, err := fileSystem.Create(firstFileName)
+	require.NoError(t, err)
+	require.NoError(t, file.WriteSlices([][]byte{[]byte("VSLKLOG\x02 entries, another format")}, 0))
+	_, err = store.Open(fileSystem, 0)
+	require.ErrorIs(t, err, store.ErrUnknownVersion)
+}

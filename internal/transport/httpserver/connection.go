@@ -1,0 +1,260 @@
+package httpserver
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"vaselka/internal/transport/eventloop"
+)
+
+const (
+	// A batch that the kernel does not accept is copied to a backlog, where it can be neither overtaken nor
+	// canceled. So batches shrink to one TLS record when a socket fills, and double while it keeps up.
+	minBatchLimit     = 16 << 10
+	initialBatchLimit = 64 << 10
+	maxBatchLimit     = 256 << 10
+	// lingerTimeout is the time for which a client may keep its side open after the last response.
+	lingerTimeout = 5 * time.Second
+)
+
+// protocol is HTTP/1.1 or HTTP/2.
+type protocol interface {
+	// parse consumes whole messages from data. It returns their size, and whether a request head is incomplete.
+	parse(data []byte) (consumedSize int, isIncomplete bool)
+	// fillBatch adds the output that is ready, until the batch is full.
+	fillBatch(output *batch)
+	// announceClose is called once, when the connection stops taking requests.
+	announceClose()
+}
+
+// connection is the part of a client connection that is common to both protocols.
+//
+// Between two parts, thousands of other connections evict this one from the processor's caches, and each separate
+// allocation then costs a miss of about 0.3 µs. So the socket, the protocol and the first streams are all inside it.
+type connection struct {
+	conn    eventloop.Conn
+	worker  *loopWorker
+	session Session
+	// protocol is nil until the first bytes arrive.
+	protocol protocol
+	// streams holds the requests that have not been answered in full, in request order.
+	streams []*stream
+	// abandonedCount is the number of streams that were removed from streams but that the handler still holds.
+	abandonedCount int
+	// spareStreams is a list of streams for reuse, linked by stream.nextSpare.
+	spareStreams *stream
+	batchLimit   int
+
+	isTLS     bool
+	isParsing bool
+	// isUrgent means that the next write holds only high-priority responses, and precedes all scheduled writes.
+	isUrgent bool
+	// isClosing means that no further request is taken, and isLingering that the output has ended too.
+	isClosing   bool
+	isLingering bool
+
+	// readStart is when the handshake or an incomplete request head began, and is zero otherwise.
+	readStart time.Time
+	// idleStart is when the last stream was removed.
+	idleStart time.Time
+	// index is the position in worker.connections.
+	index int
+
+	http2          http2Protocol
+	initialSlots   [4]*stream
+	initialStreams [2]stream
+}
+
+func newConnection(worker *loopWorker, isTLS bool) *connection {
+	c := &connection{worker: worker, isTLS: isTLS, batchLimit: initialBatchLimit, readStart: worker.loop.Now()}
+	c.streams = c.initialSlots[:0]
+	for index := range c.initialStreams {
+		c.recycleStream(&c.initialStreams[index])
+	}
+	return c
+}
+
+// HandleOpen implements eventloop.Handler.
+func (c *connection) HandleOpen(*eventloop.Conn) { c.idleStart = c.worker.loop.Now() }
+
+// HandleData implements eventloop.Handler.
+func (c *connection) HandleData(data []byte) int {
+	if c.isLingering {
+		return len(data)
+	}
+	if c.protocol == nil && !c.selectProtocol(data) {
+		return 0
+	}
+	c.isParsing = true
+	consumedSize, isIncomplete := c.protocol.parse(data)
+	c.isParsing = false
+	switch {
+	case !isIncomplete:
+		c.readStart = time.Time{}
+	case c.readStart.IsZero():
+		c.readStart = c.worker.loop.Now()
+	}
+	switch {
+	case c.isUrgent:
+	case c.worker.isOverloaded || c.worker.isStarved:
+		c.conn.ScheduleWrite()
+	default:
+		c.HandleWritable()
+	}
+	return consumedSize
+}
+
+// selectProtocol returns false if data is too short to tell.
+func (c *connection) selectProtocol(data []byte) bool {
+	size := min(len(data), len(http2.ClientPreface))
+	isHTTP2 := string(data[:size]) == http2.ClientPreface[:size]
+	if c.isTLS {
+		isHTTP2 = c.conn.GetNegotiatedProtocol() == http2.NextProtoTLS
+	}
+	switch {
+	case !isHTTP2:
+		c.protocol = http1Protocol{c}
+	case size == len(http2.ClientPreface):
+		c.http2.initialize(c)
+		c.protocol = &c.http2
+	}
+	return c.protocol != nil
+}
+
+// HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
+func (c *connection) HandleWritable() {
+	isPriorityOnly := c.isUrgent
+	c.isUrgent = false
+	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
+		return
+	}
+	output := &c.worker.batch
+	output.reset(c.batchLimit, isPriorityOnly)
+	c.protocol.fillBatch(output)
+	if output.size > 0 {
+		c.conn.Write(output.finish()...)
+		c.worker.sentSize += output.size
+		c.worker.answers.recordAnswers(c.worker.metrics)
+	}
+	switch {
+	case c.conn.IsBlocked():
+		c.batchLimit = minBatchLimit
+		for _, s := range c.streams {
+			s.hasWaitedForClient = true
+		}
+	case output.isFull():
+		c.batchLimit = min(2*c.batchLimit, maxBatchLimit)
+		c.conn.ScheduleWrite()
+	case isPriorityOnly && slices.ContainsFunc(c.streams, (*stream).hasOutput):
+		c.conn.ScheduleWrite()
+	}
+	if c.isClosing && len(c.streams) == 0 {
+		c.isLingering, c.idleStart = true, c.worker.loop.Now()
+		c.conn.CloseWrite()
+	}
+}
+
+func (c *connection) scheduleUrgentWrite() {
+	c.isUrgent = true
+	c.conn.ScheduleUrgentWrite()
+}
+
+// HandleClose implements eventloop.Handler.
+func (c *connection) HandleClose(error) {
+	c.removeAllStreams()
+	c.worker.removeConnection(c)
+	c.session.Close()
+}
+
+func (c *connection) openStream(request *Request) *stream {
+	s := c.spareStreams
+	if s == nil {
+		s = new(stream)
+	}
+	c.spareStreams = s.nextSpare
+	s.connection, s.start, s.isHead = c, request.EarliestArrival, request.Method == http.MethodHead
+	s.hasWaitedForClient = c.conn.IsBlocked()
+	c.streams = append(c.streams, s)
+	c.readStart = time.Time{}
+	return s
+}
+
+func (c *connection) serveRequest(s *stream, request *Request) {
+	// The loop's own time precedes the read, so the request may be younger than that.
+	request.LatestArrival = time.Now()
+	c.session.ServeRequest(s, request)
+}
+
+// removeStream takes a stream out of service, whether it was sent in full or canceled.
+func (c *connection) removeStream(index int) {
+	s := c.streams[index]
+	c.streams = slices.Delete(c.streams, index, index+1)
+	c.idleStart = c.worker.loop.Now()
+	if !s.isHeadSent {
+		c.worker.answers.addAnswer(s)
+	}
+	if s.isEnded {
+		c.recycleStream(s)
+	} else {
+		s.isRemoved = true
+		c.abandonedCount++
+	}
+}
+
+func (c *connection) recycleStream(s *stream) {
+	*s = stream{nextSpare: c.spareStreams}
+	c.spareStreams = s
+}
+
+func (c *connection) removeAllStreams() {
+	for len(c.streams) > 0 {
+		c.removeStream(len(c.streams) - 1)
+	}
+}
+
+// stopRequests makes the connection close once its streams have been answered.
+func (c *connection) stopRequests() {
+	if !c.isClosing {
+		c.isClosing = true
+		c.protocol.announceClose()
+	}
+}
+
+func (c *connection) drain() {
+	if c.protocol == nil {
+		c.conn.Close()
+		return
+	}
+	c.stopRequests()
+	c.conn.ScheduleWrite()
+}
+
+func (c *connection) checkTimeouts(now time.Time) {
+	options := &c.worker.options
+	idleTime := now.Sub(c.idleStart)
+	switch {
+	case c.conn.IsClosed():
+	case len(c.streams) > 0 && now.Sub(c.streams[0].start) > options.WriteTimeout,
+		len(c.streams) == 0 && c.conn.IsBlocked() && idleTime > options.WriteTimeout:
+		c.reset(closeWriteTimeout)
+	case c.isLingering:
+		if !c.conn.IsBlocked() && idleTime > lingerTimeout {
+			c.conn.Close()
+		}
+	case !c.readStart.IsZero():
+		if now.Sub(c.readStart) > options.ReadTimeout {
+			c.reset(closeReadTimeout)
+		}
+	case len(c.streams) == 0 && !c.isClosing && idleTime > options.IdleTimeout:
+		c.worker.metrics.countClose(closeIdleTimeout)
+		c.drain()
+	}
+}
+
+func (c *connection) reset(reason closeReason) {
+	c.worker.metrics.countClose(reason)
+	c.conn.Reset()
+}

@@ -1,0 +1,126 @@
+package httpserver
+
+import (
+	"crypto/tls"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"vaselka/internal/transport/eventloop"
+)
+
+// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
+const sweepTickCount = 25
+
+// loopWorker is one event loop with its connections, and the buffers that they share.
+type loopWorker struct {
+	loop    *eventloop.Loop
+	options Options
+	handler Handler
+	metrics *metrics
+	ticker  *eventloop.Timer
+	// connectionCount includes the connections that have been posted but not adopted.
+	connectionCount atomic.Int64
+	connections     []*connection
+	sweepIndex      int
+	isDraining      bool
+	isOverloaded    bool
+	isStarved       bool
+	lastPromotion   time.Time
+	// oldestAnswerStart is a lower bound of the start of the requests whose high-priority answers wait in the
+	// loop's queues, and is zero if there are none.
+	oldestAnswerStart time.Time
+
+	request     Request
+	batch       batch
+	headerBlock []byte
+	frames      *frameCodec
+	fields      fieldCollector
+	answers     answerTimer
+	// sentSize is the output since the last tick.
+	sentSize int
+
+	dateSecond           int64
+	http1Date, http2Date []byte
+	paths                pathCache
+	timing               timingField
+}
+
+func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loopWorker {
+	w := &loopWorker{loop: loop, options: options, metrics: metrics, frames: newFrameCodec()}
+	w.fields.request = &w.request
+	w.handler = options.NewHandler(w)
+	w.updateDate(loop.Now())
+	w.ticker = loop.NewTimer(w.tick)
+	w.ticker.Reset(loop.Now())
+	return w
+}
+
+func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
+
+func (w *loopWorker) GetSpareDuration() (time.Duration, bool) { return w.loop.GetSpareDuration(), true }
+
+func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config) {
+	// The options are valid, so this fails only if the client has already gone, which the first read reports.
+	_ = w.options.Socket.applyToDescriptor(socket.Descriptor)
+	c := newConnection(w, tlsConfig != nil)
+	if err := w.loop.Adopt(&c.conn, socket, tlsConfig, c); err != nil {
+		w.connectionCount.Add(-1)
+		w.options.Logger.Warn("cannot register a connection", "error", err)
+		return
+	}
+	c.index, c.session = len(w.connections), w.handler.OpenSession()
+	w.connections = append(w.connections, c)
+	w.metrics.connections.Inc()
+	if w.isDraining {
+		c.drain()
+	}
+}
+
+func (w *loopWorker) removeConnection(c *connection) {
+	lastIndex := len(w.connections) - 1
+	w.connections[c.index] = w.connections[lastIndex]
+	w.connections[c.index].index = c.index
+	w.connections[lastIndex] = nil
+	w.connections = w.connections[:lastIndex]
+	w.connectionCount.Add(-1)
+	w.metrics.connections.Dec()
+}
+
+func (w *loopWorker) drain() {
+	w.isDraining = true
+	for _, c := range w.connections {
+		c.drain()
+	}
+}
+
+func (w *loopWorker) tick() {
+	now := time.Now()
+	w.ticker.Reset(now.Add(TickInterval))
+	w.updateDate(now)
+	w.checkOverload(now)
+	w.handler.Tick(now)
+	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
+		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
+		w.connections[w.sweepIndex].checkTimeouts(now)
+	}
+	w.answers.recordAnswers(w.metrics)
+	w.answers.logLateAnswers(now, w.options.Logger)
+	if w.sentSize > 0 {
+		w.metrics.sentBytes.Add(float64(w.sentSize))
+		w.sentSize = 0
+	}
+}
+
+func (w *loopWorker) updateDate(now time.Time) {
+	if now.Unix() != w.dateSecond {
+		field := Field{"Date", now.UTC().Format(http.TimeFormat)}
+		w.dateSecond, w.http1Date, w.http2Date = now.Unix(), appendHTTP1Field(nil, field), encodeHTTP2Fields(field)
+	}
+}
+
+// resetRequest returns the worker's one Request, which each parser fills in turn.
+func (w *loopWorker) resetRequest() *Request {
+	w.request = Request{EarliestArrival: w.loop.GetEarliestArrival()}
+	return &w.request
+}
