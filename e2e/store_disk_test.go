@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/store"
 )
 
@@ -29,7 +30,7 @@ func TestRestartedStoreListsNoBatchThatOnlyThePageCacheHolds(t *testing.T) {
 	entry := buildStoreEntry()
 	records, err := store.Open(directory, 0)
 	require.NoError(t, err)
-	require.NoError(t, records.WriteBatch([]store.Entry{entry}, 0))
+	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
 	require.NoError(t, records.Close())
 
 	recordPath := filepath.Join(mountPath, firstRecordFileName)
@@ -58,7 +59,7 @@ func TestWriteToARecycledFileFlushesTheDisk(t *testing.T) {
 	const batchCount = 20
 	writeBatches := func(now time.Duration) {
 		for range batchCount {
-			require.NoError(t, records.WriteBatch([]store.Entry{buildStoreEntry()}, now))
+			require.NoError(t, records.WriteBatch([]partlog.Entry{buildStoreEntry()}, now))
 		}
 	}
 	writeBatches(0)
@@ -85,9 +86,9 @@ func mountStoreDisk(t *testing.T) (imagePath, mountPath string, directory *store
 	return imagePath, mountPath, directory
 }
 
-func buildStoreEntry() store.Entry {
+func buildStoreEntry() partlog.Entry {
 	payload := bytes.Repeat([]byte("payload "), 64)
-	return store.Entry{Key: store.Key{Channel: "shop", Timeline: 1}, Record: &media.Record{Payload: payload, Header: media.Header{
+	return partlog.Entry{Key: partlog.Key{Channel: "shop", Timeline: 1}, Record: &media.Record{Payload: payload, Header: media.Header{
 		Timeline: 1, Ladder: media.Ladder{{Name: "240p"}},
 		Parts: []media.RungPart{{Size: len(payload), Checksum: media.Checksum(payload)}},
 	}}}

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/version"
+	"vaselka/internal/node"
 )
 
 func main() {
@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "vaselka",
 		Short:         "Low-Latency HLS from the encoder's frame to the viewer's screen",
-		Version:       version.Get(),
+		Version:       node.Version(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -11,6 +11,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
 )
 
 const (
@@ -76,7 +77,7 @@ func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, 
 }
 
 func (a *API) createChannel(request *http.Request, body admin.CreateChannelRequest) (admin.IssuedKey, error) {
-	if err := metadata.ValidateChannelName(body.Name); err != nil {
+	if err := media.ValidateChannelName(body.Name); err != nil {
 		return admin.IssuedKey{}, newError(http.StatusBadRequest, "%v", err)
 	}
 	issued, key, err := issueKey(body.Name, body.StreamKey)

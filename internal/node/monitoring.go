@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-
-	"vaselka/internal/version"
 )
 
 func (n *Node) setUpMonitoring() {
@@ -21,7 +19,7 @@ func (n *Node) setUpMonitoring() {
 	factory := promauto.With(n.registry)
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "vaselka_node_info", Help: "Always 1. The labels describe the node.",
-		ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "zone": n.self.Zone, "version": version.Get()},
+		ConstLabels: prometheus.Labels{"node": n.self.Name, "role": string(n.self.Role), "zone": n.self.Zone, "version": Version()},
 	}).Set(1)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vaselka_etcd_current", Help: "1 if etcd has confirmed this node's directory within 3 s, otherwise 0.",

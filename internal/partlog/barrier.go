@@ -3,8 +3,6 @@ package partlog
 import (
 	"slices"
 	"time"
-
-	"vaselka/internal/delivery/fanout"
 )
 
 const (
@@ -37,11 +35,11 @@ type barrier struct {
 	// round is the first round that starts after the request.
 	round    uint64
 	deadline time.Duration
-	reply    func(fanout.Confirmation)
+	reply    func(Confirmation)
 }
 
 // Confirm runs a read barrier. reply is called once, possibly before Confirm returns, and must not call the Node.
-func (n *Node) Confirm(channelName string, reply func(fanout.Confirmation)) {
+func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 	c := n.channelsByName[channelName]
 	switch {
 	case c != nil && c.writer != nil:
@@ -50,16 +48,16 @@ func (n *Node) Confirm(channelName string, reply func(fanout.Confirmation)) {
 		n.startAbsenceCheck(channelName, reply)
 	case c.isLoaded && c.state.HasWriter() && c.state.GetWriterName() != n.self.Name:
 		c.watchState()
-		reply(fanout.Confirmation{Status: fanout.StatusMoved, Writer: c.state.GetWriterName()})
+		reply(Confirmation{Status: BarrierMoved, Writer: c.state.GetWriterName()})
 	default:
 		c.watchState()
-		reply(fanout.Confirmation{Status: fanout.StatusUnavailable})
+		reply(Confirmation{Status: BarrierUnavailable})
 	}
 }
 
-func (w *Writer) startBarrier(reply func(fanout.Confirmation)) {
+func (w *Writer) startBarrier(reply func(Confirmation)) {
 	if w.lastCommitted == nil || len(w.barriers) == maxBarrierCount {
-		reply(fanout.Confirmation{Status: fanout.StatusUnavailable})
+		reply(Confirmation{Status: BarrierUnavailable})
 		return
 	}
 	w.barriers = append(w.barriers, barrier{round: w.round + 1, deadline: w.node.readClock() + barrierTimeout, reply: reply})
@@ -84,7 +82,7 @@ func (w *Writer) answerBarriers() {
 	w.confirmedAt = max(w.confirmedAt, time.Duration(confirmedAt))
 	count := 0
 	for ; count < len(w.barriers) && w.barriers[count].round <= confirmedRound; count++ {
-		w.barriers[count].reply(fanout.Confirmation{Status: fanout.StatusConfirmed, Position: w.lastCommitted.Position})
+		w.barriers[count].reply(Confirmation{Status: BarrierConfirmed, Position: w.lastCommitted.Position})
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
 	if len(w.barriers) > 0 && confirmedRound == w.round {
@@ -106,7 +104,7 @@ func (w *Writer) tickBarriers() {
 // failBarriers answers the oldest count barriers as unavailable.
 func (w *Writer) failBarriers(count int) {
 	for _, pending := range w.barriers[:count] {
-		pending.reply(fanout.Confirmation{Status: fanout.StatusUnavailable})
+		pending.reply(Confirmation{Status: BarrierUnavailable})
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
 }

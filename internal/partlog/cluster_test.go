@@ -10,9 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 // largeCluster runs many nodes in virtual time, with no records and no delay that a test has not set. It covers the
@@ -171,7 +169,7 @@ func (n *testNode) WatchState(name string) {
 
 func (n *testNode) UnwatchState(name string)                              { delete(n.isWatching, name) }
 func (*testNode) RequestBroadcastConfirmation()                           {}
-func (*testNode) ListEntries(store.Key) []store.Entry                     { return nil }
+func (*testNode) ListEntries(Key) []Entry                                 { return nil }
 func (*testNode) OnWriterStarted(*Writer)                                 {}
 func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}
 func (n *testNode) OnWriterStalled(*Writer)                               { n.hasStalled = true }
@@ -188,9 +186,9 @@ func (n *testNode) acquire(request AcquireRequest) (err error) {
 	return err
 }
 
-func (n *testNode) runBarrier(channelName string) fanout.Confirmation {
-	var result *fanout.Confirmation
-	n.Confirm(channelName, func(confirmation fanout.Confirmation) { result = &confirmation })
+func (n *testNode) runBarrier(channelName string) Confirmation {
+	var result *Confirmation
+	n.Confirm(channelName, func(confirmation Confirmation) { result = &confirmation })
 	for result == nil {
 		n.cluster.runFor(TickInterval)
 	}

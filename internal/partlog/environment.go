@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 // Environment is the clock, network, disk and etcd of a Node. No method blocks. A callback runs later, never
@@ -17,10 +16,10 @@ type Environment interface {
 	// Send delivers a message to the named node, which may be this one, or loses it.
 	Send(nodeName string, message *Message)
 	// WriteEntry stores an entry durably. Callbacks without an error run in the order of the calls.
-	WriteEntry(entry store.Entry, done func(error))
-	ListEntries(key store.Key) []store.Entry
+	WriteEntry(entry Entry, done func(error))
+	ListEntries(key Key) []Entry
 	// ReadRecord passes nil to done if the record is missing or corrupt.
-	ReadRecord(key store.Key, index uint64, done func(*media.Record))
+	ReadRecord(key Key, index uint64, done func(*media.Record))
 	// SwapState replaces previous with next if the channel's key has expectedRevision. Whether or not it does, done
 	// receives the key's value afterwards. After an error the write may still take effect.
 	SwapState(channelName string, expectedRevision int64, previous, next State, done func(current State, revision int64, err error))

@@ -2,8 +2,6 @@ package partlog
 
 import (
 	"time"
-
-	"vaselka/internal/partlog/store"
 )
 
 const (
@@ -56,7 +54,7 @@ func (n *Node) getHealth() Health {
 func (n *Node) canBecomeWriter() bool { return n.getHealth() <= HealthDegraded }
 
 // writeEntry is Environment.WriteEntry with an update of the disk's health.
-func (n *Node) writeEntry(entry store.Entry, done func(error)) {
+func (n *Node) writeEntry(entry Entry, done func(error)) {
 	startedAt, disk := n.readClock(), &n.disk
 	if disk.pendingCount++; disk.pendingCount == 1 {
 		disk.progressAt = startedAt

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 const (
@@ -35,7 +34,7 @@ type historyLoader struct {
 
 type generationHistory struct {
 	ClosedGeneration
-	key store.Key
+	key Key
 	// unlistedHolders have not said what they hold.
 	unlistedHolders []string
 	committedCount  uint64
@@ -44,7 +43,7 @@ type generationHistory struct {
 
 type historyRecord struct {
 	header      *media.Header
-	key         store.Key
+	key         Key
 	holders     []string
 	isAnnounced bool
 	// requestedAt is 0 unless a request is in flight, which is then addressed to the first of holders.
@@ -60,7 +59,7 @@ func startHistoryLoader(w *Writer, history []ClosedGeneration) *historyLoader {
 	for _, closed := range history {
 		l.generations = append(l.generations, &generationHistory{
 			ClosedGeneration: closed,
-			key:              store.Key{Channel: w.Channel, Timeline: closed.Timeline, Generation: closed.Generation},
+			key:              Key{Channel: w.Channel, Timeline: closed.Timeline, Generation: closed.Generation},
 			unlistedHolders:  slices.Clone(closed.Holders),
 		})
 	}

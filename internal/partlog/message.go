@@ -7,7 +7,6 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
-	"vaselka/internal/partlog/store"
 )
 
 // MessageType selects the meaning of a Message. Each comment lists the fields that are set, besides Sender, Health
@@ -119,7 +118,7 @@ type Message struct {
 	Type   MessageType
 	Sender Member
 	Health Health
-	Key    store.Key
+	Key    Key
 
 	Status         Status
 	Capacity       int

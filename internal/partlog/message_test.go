@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 func buildFullMessage() *Message {
@@ -19,7 +18,7 @@ func buildFullMessage() *Message {
 	}
 	return &Message{
 		Type: TypeAppend, Sender: Member{Name: "origin-1", BootID: 1}, Health: HealthDraining,
-		Key:    store.Key{Channel: "shop", Timeline: 2, Generation: 3},
+		Key:    Key{Channel: "shop", Timeline: 2, Generation: 3},
 		Status: StatusFinal, Capacity: 5, TargetBootID: 6, FirstIndex: 7, Index: 8, ReceivedCount: 9, SyncedCount: 10,
 		CommittedCount: 11, Probe: Probe{Round: 12, SentAt: 13, SentCount: 14},
 		Headers: []*media.Header{&header}, Record: &media.Record{Header: header, Payload: payload},

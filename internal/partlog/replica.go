@@ -5,13 +5,12 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 // replica is a node's membership in one generation. It lives only in memory, seal included: a restarted process has
 // another boot ID, and is no member of any earlier generation.
 type replica struct {
-	key           store.Key
+	key           Key
 	receivedCount uint64
 	syncedCount   uint64
 	// committedCount is the writer's, as last heard.
@@ -74,7 +73,7 @@ func (c *channel) handleAppend(request *Message) {
 	}
 	r.receivedCount++
 	r.tail = append(r.tail, record)
-	c.node.writeEntry(store.Entry{Key: r.key, CommittedCount: r.committedCount, Record: record}, func(err error) {
+	c.node.writeEntry(Entry{Key: r.key, CommittedCount: r.committedCount, Record: record}, func(err error) {
 		// A seal during the sync has reported the tail without this record, so it must not be acknowledged.
 		if r.isSealed {
 			return
@@ -144,7 +143,7 @@ func (c *channel) handleFetchTail(request *Message) {
 // The remaining requests concern only the disk, so any node answers them, whatever its boot ID.
 
 func (n *Node) handleCopy(request *Message) {
-	n.writeEntry(store.Entry{Key: request.Key, Record: request.Record}, func(err error) {
+	n.writeEntry(Entry{Key: request.Key, Record: request.Record}, func(err error) {
 		if err == nil {
 			n.reply(request, &Message{Type: TypeCopyReply, Index: request.Record.Index})
 		}

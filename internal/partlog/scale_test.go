@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/fanout"
 )
 
 func (c *largeCluster) stopZone(zone string) {
@@ -35,25 +34,25 @@ func TestWriterIsFoundWhileEtcdIsDown(t *testing.T) {
 	c.runFor(3 * time.Second)
 	for _, origin := range topology.RankNodes(request.Channel, c.origins)[:DefaultLocatorCount] {
 		if origin.Name != "origin-7" {
-			require.Equal(t, fanout.Confirmation{Status: fanout.StatusMoved, Writer: "origin-7"}, c.nodes[origin.Name].runBarrier(request.Channel))
+			require.Equal(t, Confirmation{Status: BarrierMoved, Writer: "origin-7"}, c.nodes[origin.Name].runBarrier(request.Channel))
 		}
 	}
 	n := c.findUnrelatedNode(request.Channel)
 	require.Equal(t, &RemoteWriterError{NodeName: "origin-7"}, n.acquire(request))
-	require.Equal(t, fanout.StatusUnavailable, n.runBarrier("unknown").Status)
+	require.Equal(t, BarrierUnavailable, n.runBarrier("unknown").Status)
 }
 
 func TestWatchOnDemandNamesTheWriterAndEnds(t *testing.T) {
 	t.Parallel()
 	c, name := startLargeCluster(t, 60, 1), buildRequest(7).Channel
 	n := c.findUnrelatedNode(name)
-	require.Equal(t, fanout.StatusUnavailable, n.runBarrier(name).Status)
+	require.Equal(t, BarrierUnavailable, n.runBarrier(name).Status)
 	c.runFor(TickInterval)
-	require.Equal(t, fanout.Confirmation{Status: fanout.StatusMoved, Writer: "origin-7"}, n.runBarrier(name))
+	require.Equal(t, Confirmation{Status: BarrierMoved, Writer: "origin-7"}, n.runBarrier(name))
 	c.runFor(watchRetention + time.Second)
 	require.False(t, n.isWatching[name])
 
-	require.Equal(t, fanout.StatusAbsent, n.runBarrier("unknown").Status)
+	require.Equal(t, BarrierAbsent, n.runBarrier("unknown").Status)
 	require.NotContains(t, n.channelsByName, "unknown")
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
-	"vaselka/internal/partlog/store"
 )
 
 // State is the etcd value of one channel name. It outlives the channel, because the sequence limit and the
@@ -105,8 +104,8 @@ func (s State) findMember(nodeName string) int {
 }
 
 // getKey returns the key of the open generation.
-func (s State) getKey(channelName string) store.Key {
-	return store.Key{Channel: channelName, Timeline: s.Timeline, Generation: s.Generation}
+func (s State) getKey(channelName string) Key {
+	return Key{Channel: channelName, Timeline: s.Timeline, Generation: s.Generation}
 }
 
 // decodePreviousHeader returns the header of the record before FirstIndex, or nil if there is none.

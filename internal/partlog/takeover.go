@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 const (
@@ -36,7 +35,7 @@ type TakeoverTiming struct {
 type takeover struct {
 	channel   *channel
 	node      *Node
-	key       store.Key
+	key       Key
 	cause     Cause
 	startedAt time.Duration
 	timing    TakeoverTiming

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/fanout"
 )
 
 const (
@@ -41,7 +40,7 @@ type stateWatch struct {
 type absenceCheck struct {
 	channelName string
 	arrivedAt   time.Duration
-	reply       func(fanout.Confirmation)
+	reply       func(Confirmation)
 }
 
 // ObserveBroadcast passes a change of the table of broadcasts, which lists the channels whose state has a writer.
@@ -59,14 +58,14 @@ func (n *Node) ConfirmBroadcasts(uptime time.Duration) {
 		if c := n.channelsByName[check.channelName]; c != nil && c.mayHaveWriter() {
 			n.Confirm(check.channelName, check.reply)
 		} else {
-			check.reply(fanout.Confirmation{Status: fanout.StatusAbsent})
+			check.reply(Confirmation{Status: BarrierAbsent})
 		}
 	}
 }
 
-func (n *Node) startAbsenceCheck(channelName string, reply func(fanout.Confirmation)) {
+func (n *Node) startAbsenceCheck(channelName string, reply func(Confirmation)) {
 	if len(n.absenceChecks) == maxAbsenceCheckCount {
-		reply(fanout.Confirmation{Status: fanout.StatusUnavailable})
+		reply(Confirmation{Status: BarrierUnavailable})
 		return
 	}
 	n.absenceChecks = append(n.absenceChecks, absenceCheck{channelName, n.readClock(), reply})
@@ -75,7 +74,7 @@ func (n *Node) startAbsenceCheck(channelName string, reply func(fanout.Confirmat
 
 func (n *Node) expireAbsenceChecks() {
 	for _, check := range n.takeAbsenceChecks(n.readClock() - barrierTimeout) {
-		check.reply(fanout.Confirmation{Status: fanout.StatusUnavailable})
+		check.reply(Confirmation{Status: BarrierUnavailable})
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/store"
 )
 
 const (
@@ -61,7 +60,7 @@ type Writer struct {
 	history *historyLoader
 
 	// These describe the current generation. followers has one entry per member, this node's first.
-	key        store.Key
+	key        Key
 	firstIndex uint64
 	openedAt   time.Duration
 	followers  []*follower

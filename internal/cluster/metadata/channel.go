@@ -12,6 +12,8 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/media"
+
 	"golang.org/x/time/rate"
 )
 
@@ -21,18 +23,7 @@ var (
 	ErrWrongStreamKey = errors.New("wrong stream key")
 )
 
-var (
-	channelNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
-	hashPattern        = regexp.MustCompile(`^[0-9a-f]{64}$`)
-)
-
-// ValidateChannelName checks that name is safe in a URL path, a file name and an etcd key.
-func ValidateChannelName(name string) error {
-	if !channelNamePattern.MatchString(name) {
-		return fmt.Errorf(`channel name %.80q must have 1 to 64 of a-z, 0-9, "-" and "_", and start with a letter or digit`, name)
-	}
-	return nil
-}
+var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // Channel is the configuration of a channel. Its key in the table is its name.
 type Channel struct {
@@ -51,7 +42,7 @@ type StreamKey struct {
 
 // Validate checks a channel that comes from outside the cluster.
 func (c Channel) Validate(name string) error {
-	if err := ValidateChannelName(name); err != nil {
+	if err := media.ValidateChannelName(name); err != nil {
 		return err
 	}
 	if c.ID == 0 {
@@ -136,7 +127,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 // can connect while etcd is down, and reads etcd before it refuses, so a key works as soon as it has been issued.
 // An error that wraps neither ErrUnknownChannel nor ErrWrongStreamKey is temporary.
 func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Channel, error) {
-	if err := ValidateChannelName(name); err != nil {
+	if err := media.ValidateChannelName(name); err != nil {
 		return Channel{}, fmt.Errorf("%w: %w", ErrUnknownChannel, err)
 	}
 	if entry := c.GetCached(name); entry.Value.AcceptsStreamKey(secret) {

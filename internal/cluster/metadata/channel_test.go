@@ -1,7 +1,6 @@
 package metadata_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -11,15 +10,6 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
 )
-
-func TestValidateChannelName(t *testing.T) {
-	for _, name := range []string{"a", "demo-1", "9_lives", strings.Repeat("a", 64)} {
-		assert.NoError(t, metadata.ValidateChannelName(name))
-	}
-	for _, name := range []string{"", "-a", "..", "a/b", "a b", "Demo", "a\n", strings.Repeat("a", 65)} {
-		assert.Error(t, metadata.ValidateChannelName(name), "name %q", name)
-	}
-}
 
 func TestAuthenticate(t *testing.T) {
 	t.Parallel()

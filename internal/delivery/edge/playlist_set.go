@@ -54,7 +54,7 @@ type playlistSource struct {
 
 // newPlaylistSet returns nil if window cannot yield the playlists that other edges serve for its last record.
 func newPlaylistSet(owner *channel, window fanout.Window) *playlistSet {
-	records, isComplete := hls.SelectListedRecords(window)
+	records, isComplete := media.SelectListedRecords(window)
 	if !isComplete {
 		return nil
 	}

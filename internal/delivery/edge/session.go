@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/delivery/token"
+	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
@@ -80,7 +80,7 @@ func (s *session) startPlaybackRequest(
 	}
 	list := s.shard.waitLists[channelName]
 	if list == nil {
-		if err := metadata.ValidateChannelName(channelName); err != nil {
+		if err := media.ValidateChannelName(channelName); err != nil {
 			return newError(http.StatusNotFound, err.Error())
 		}
 		if list = s.shard.openWaitList(channelName); list == nil {

@@ -6,6 +6,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 )
 
 const (
@@ -115,16 +116,16 @@ func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
 func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, result message) {
 	confirmation := result.confirmation
 	switch confirmation.Status {
-	case StatusUnavailable:
+	case partlog.BarrierUnavailable:
 		return
-	case StatusMoved:
+	case partlog.BarrierMoved:
 		t.handleMoved(now, state, sender, result)
 		return
 	}
 	state.answerBarrierWaiters(result.barrierStart, confirmation)
 	if result.barrierStart >= state.route.resultStart {
 		state.route.resultStart = result.barrierStart
-		state.route.isBroadcasting = confirmation.Status == StatusConfirmed
+		state.route.isBroadcasting = confirmation.Status == partlog.BarrierConfirmed
 		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent})
 	}
 	t.considerParent(now, state, sender, result.barrierStart, confirmation.Writer)
@@ -174,7 +175,7 @@ func (r *route) recordHealth(satisfied checkpoint) {
 	}
 }
 
-func (c *channel) answerBarrierWaiters(start time.Duration, confirmation Confirmation) {
+func (c *channel) answerBarrierWaiters(start time.Duration, confirmation partlog.Confirmation) {
 	if len(c.subscriptions) > maxOfferedEdgeCount {
 		confirmation.Writer = ""
 	}
@@ -187,7 +188,7 @@ func (c *channel) answerBarrierWaiters(start time.Duration, confirmation Confirm
 	})
 }
 
-func newBarrierResult(channel string, start time.Duration, confirmation Confirmation) message {
+func newBarrierResult(channel string, start time.Duration, confirmation partlog.Confirmation) message {
 	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation}
 }
 
@@ -208,13 +209,13 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 
 // startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The
 // function may be called from any goroutine.
-func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation Confirmation) {
+func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation partlog.Confirmation) {
 	hasRoom := make(map[string]bool, len(request.channels))
 	for _, name := range request.channels {
 		hasRoom[name] = t.hasRoomForEdge(name, false)
 	}
-	return func(channel string, confirmation Confirmation) {
-		if confirmation.Status != StatusMoved {
+	return func(channel string, confirmation partlog.Confirmation) {
+		if confirmation.Status != partlog.BarrierMoved {
 			confirmation.Writer = ""
 			if hasRoom[channel] {
 				confirmation.Writer = t.self.Name

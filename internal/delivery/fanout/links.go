@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
 )
 
@@ -113,7 +114,7 @@ func (n *Node) handleChildMessage(child link, received message) {
 		return
 	}
 	// The source is called without the lock, because it may hold its own while it calls Publish.
-	var reply func(string, Confirmation)
+	var reply func(string, partlog.Confirmation)
 	n.update(func(tree *tree, _ time.Duration) { reply = tree.startRootBarrier(child, received) })
 	n.config.Source.Confirm(received.channels, reply)
 }

@@ -7,6 +7,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
 )
 
@@ -59,7 +60,7 @@ type message struct {
 	// channels is set in typeBarrierRequest.
 	channels []string
 	// confirmation is set in typeBarrierResult.
-	confirmation Confirmation
+	confirmation partlog.Confirmation
 }
 
 type subscriptionRequest struct {
@@ -132,8 +133,8 @@ func decodeMessage(received wire.Message) (message, error) {
 		decoded.channels = codec.DecodeList(decoder, (*codec.Decoder).Text)
 	case typeBarrierResult:
 		decoded.barrierStart = time.Duration(decoder.Int())
-		decoded.confirmation = Confirmation{
-			Status:   Status(decoder.Count(int(StatusAbsent))),
+		decoded.confirmation = partlog.Confirmation{
+			Status:   partlog.BarrierStatus(decoder.Count(int(partlog.BarrierAbsent))),
 			Position: media.DecodePosition(decoder),
 			Writer:   decoder.Text(),
 		}

@@ -16,18 +16,19 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/media/mediatest"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
 )
 
 // fixedSource confirms one channel at its last published record.
 type fixedSource struct{ last atomic.Pointer[media.Record] }
 
-func (s *fixedSource) Confirm(channels []string, reply func(string, Confirmation)) {
+func (s *fixedSource) Confirm(channels []string, reply func(string, partlog.Confirmation)) {
 	for _, channel := range channels {
 		if channel == simulatedChannel {
-			reply(channel, Confirmation{Status: StatusConfirmed, Position: s.last.Load().Position})
+			reply(channel, partlog.Confirmation{Status: partlog.BarrierConfirmed, Position: s.last.Load().Position})
 		} else {
-			reply(channel, Confirmation{Status: StatusAbsent})
+			reply(channel, partlog.Confirmation{Status: partlog.BarrierAbsent})
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/media/hls"
 )
 
 const (
@@ -137,7 +136,7 @@ func (t *tree) subscribeUpstream(state *channel) {
 		return
 	}
 	request := subscriptionRequest{isEdge: t.self.Role == topology.RoleEdge, isFallback: route.isFallback}
-	if listed, _ := hls.SelectListedRecords(state.window); len(listed) > 0 {
+	if listed, _ := media.SelectListedRecords(state.window); len(listed) > 0 {
 		last := listed[len(listed)-1]
 		request.knownStart, request.knownEnd = listed[0].Position, media.Position{Sequence: last.Sequence, Part: last.Part + 1}
 	}

@@ -41,7 +41,7 @@ type route struct {
 	// parent receives the periodic barriers. It is nil until a probe passes.
 	parent       *parent
 	isSubscribed bool
-	// isBroadcasting reports that the newest barrier result was StatusConfirmed rather than StatusAbsent.
+	// isBroadcasting reports that the newest barrier result was partlog.BarrierConfirmed rather than partlog.BarrierAbsent.
 	isBroadcasting bool
 	// isFallback reports that an edge uses an origin only because no relay passed.
 	isFallback bool

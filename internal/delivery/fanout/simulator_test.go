@@ -13,8 +13,8 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/media/hls"
 	"vaselka/internal/media/mediatest"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/wire"
 )
 
@@ -145,16 +145,16 @@ func (s *simulator) electWriter(writer *simulatedNode) {
 	}
 }
 
-func (s *simulator) confirm(origin *simulatedNode) Confirmation {
+func (s *simulator) confirm(origin *simulatedNode) partlog.Confirmation {
 	switch {
 	case s.isAbsent:
-		return Confirmation{Status: StatusAbsent}
+		return partlog.Confirmation{Status: partlog.BarrierAbsent}
 	case origin == s.writer:
-		return Confirmation{Status: StatusConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position}
+		return partlog.Confirmation{Status: partlog.BarrierConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position}
 	case origin.tree.self.Name == s.writerName:
-		return Confirmation{Status: StatusUnavailable}
+		return partlog.Confirmation{Status: partlog.BarrierUnavailable}
 	}
-	return Confirmation{Status: StatusMoved, Writer: s.writerName}
+	return partlog.Confirmation{Status: partlog.BarrierMoved, Writer: s.writerName}
 }
 
 func (s *simulator) listNodes(role topology.Role) []*simulatedNode {
@@ -207,8 +207,8 @@ func (n *simulatedNode) checkView(state *channel) {
 	committedCount, _ := slices.BinarySearch(s.commitTimes, state.confirmedAt)
 	recordCount := int(state.window.GetLast().Index) + 1
 	require.GreaterOrEqual(s.t, recordCount, committedCount, "%s confirmed a stale window", n.tree.self.Name)
-	expected, _ := hls.SelectListedRecords(s.log.Records[:recordCount])
-	listed, _ := hls.SelectListedRecords(state.window)
+	expected, _ := media.SelectListedRecords(s.log.Records[:recordCount])
+	listed, _ := media.SelectListedRecords(state.window)
 	require.Len(s.t, listed, len(expected))
 }
 

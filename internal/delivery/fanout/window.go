@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/media/hls"
 )
 
 // View is an immutable snapshot of what a node knows about a channel.
@@ -66,7 +65,7 @@ func (w Window) hasReached(position media.Position) bool {
 	if w.FindRecord(position) == nil {
 		return false
 	}
-	_, isComplete := hls.SelectListedRecords(w)
+	_, isComplete := media.SelectListedRecords(w)
 	return isComplete
 }
 

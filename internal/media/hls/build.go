@@ -8,9 +8,6 @@ import (
 )
 
 const (
-	// minListedDuration is the least duration of the complete segments in a playlist. It is three target durations,
-	// as HLS requires, for segments of up to 2 s.
-	minListedDuration = 6 * media.Timescale
 	// partListingSpan is the number of target durations from the end of a playlist within which parts are listed.
 	partListingSpan = 3
 	// partHoldBack is the distance from the live edge at which stock players start.
@@ -18,30 +15,6 @@ const (
 )
 
 var partTargetTicks = media.DurationToTicks(media.PartTarget)
-
-// SelectListedRecords returns the suffix of records, which are sorted by position, that a playlist lists. The
-// second result is false if records lacks a part of that suffix, in which case a playlist built from it would differ
-// from that of other replicas.
-func SelectListedRecords(records []*media.Record) (listed []*media.Record, isComplete bool) {
-	start := len(records)
-	var completeDuration int64
-	for index := len(records) - 1; index >= 0; index-- {
-		record, last := records[index], records[len(records)-1]
-		if record.Timeline != last.Timeline || last.Index-record.Index != uint64(len(records)-1-index) {
-			break
-		}
-		if record.Sequence < last.NextPosition().Sequence {
-			completeDuration += record.Duration
-		}
-		if record.Part == 0 {
-			start = index
-			if completeDuration >= minListedDuration || record.Index == 0 {
-				return records[start:], true
-			}
-		}
-	}
-	return records[start:], false
-}
 
 // GetLastListedPart returns the newest part of a playlist that ends with the given record. It differs from the
 // record's own position for a gap segment, which is one record but is listed as several parts.
@@ -55,7 +28,7 @@ func GetLastListedPart(last *media.Header) media.Position {
 // BuildMediaPlaylist returns the playlist of a rung, given the committed records sorted by position. It returns nil
 // if the newest record's ladder has no such rung. It reads only headers, and is a pure function of them.
 func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
-	listed, _ := SelectListedRecords(records)
+	listed, _ := media.SelectListedRecords(records)
 	if len(listed) == 0 || listed[len(listed)-1].Ladder.FindRung(rung) < 0 {
 		return nil
 	}

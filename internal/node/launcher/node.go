@@ -14,7 +14,6 @@ import (
 	"syscall"
 	"time"
 
-	"vaselka/internal/fetch"
 	"vaselka/internal/node/config"
 )
 
@@ -142,7 +141,7 @@ func (n *Node) Drain(ctx context.Context) error {
 func (n *Node) WaitUntilHealthy(ctx context.Context) error {
 	process := n.getProcess()
 	for {
-		_, err := fetch.ReadBody(ctx, probeClient, n.URL+"/healthz")
+		_, err := FetchBody(ctx, probeClient, n.URL+"/healthz")
 		if err == nil {
 			return nil
 		}

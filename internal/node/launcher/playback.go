@@ -7,7 +7,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
-	"vaselka/internal/fetch"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/wait"
 )
@@ -46,7 +45,7 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 	for _, node := range c.Nodes {
 		switch node.Role {
 		case topology.RoleRouter:
-			_, err = fetch.ReadBody(ctx, probeClient, node.URL+path+hls.MultivariantName)
+			_, err = FetchBody(ctx, probeClient, node.URL+path+hls.MultivariantName)
 		case topology.RoleEdge:
 			err = checkMediaPlaylist(ctx, node.URL+path+channel.Ladder[0].Name+".m3u8")
 		}
@@ -58,7 +57,7 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 }
 
 func checkMediaPlaylist(ctx context.Context, url string) error {
-	body, err := fetch.ReadBody(ctx, probeClient, url)
+	body, err := FetchBody(ctx, probeClient, url)
 	if err != nil {
 		return err
 	}

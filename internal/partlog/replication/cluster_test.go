@@ -15,7 +15,6 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
@@ -163,9 +162,9 @@ func (o *origin) waitForRecords(t testing.TB, records []*media.Record) {
 	}
 }
 
-func (o *origin) runBarrier(name string) fanout.Confirmation {
-	results := make(chan fanout.Confirmation, 1)
-	o.Confirm([]string{name}, func(_ string, confirmation fanout.Confirmation) { results <- confirmation })
+func (o *origin) runBarrier(name string) partlog.Confirmation {
+	results := make(chan partlog.Confirmation, 1)
+	o.Confirm([]string{name}, func(_ string, confirmation partlog.Confirmation) { results <- confirmation })
 	return <-results
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/store"
 )
 
@@ -27,7 +28,7 @@ const (
 var errWriteQueueFull = errors.New("the disk's write queue is full")
 
 type diskWrite struct {
-	entry store.Entry
+	entry partlog.Entry
 	done  func(error)
 }
 
@@ -86,7 +87,7 @@ func serveQueue[T any](ctx context.Context, queue <-chan T, handle func(T)) {
 	}
 }
 
-func (d *disk) queueWrite(entry store.Entry, done func(error)) error {
+func (d *disk) queueWrite(entry partlog.Entry, done func(error)) error {
 	size := int64(len(entry.Record.Payload))
 	if d.queuedBytes.Load()+size > maxQueuedWriteBytes || len(d.writes) == cap(d.writes) {
 		d.service.metrics.overflows.WithLabelValues("disk_writes").Inc()
@@ -99,7 +100,7 @@ func (d *disk) queueWrite(entry store.Entry, done func(error)) error {
 
 // writeBatch is the group commit: one write and one sync for whatever all channels queued during the previous sync.
 func (d *disk) writeBatch(first diskWrite) {
-	batch, entries, size := []diskWrite{first}, []store.Entry{first.entry}, len(first.entry.Record.Payload)
+	batch, entries, size := []diskWrite{first}, []partlog.Entry{first.entry}, len(first.entry.Record.Payload)
 	for size < maxBatchBytes && len(d.writes) > 0 {
 		next := <-d.writes
 		batch, entries, size = append(batch, next), append(entries, next.entry), size+len(next.entry.Record.Payload)
@@ -117,7 +118,7 @@ func (d *disk) writeBatch(first diskWrite) {
 	d.reportError("write", err)
 }
 
-func (d *disk) queueRead(key store.Key, index uint64, done func(*media.Record)) {
+func (d *disk) queueRead(key partlog.Key, index uint64, done func(*media.Record)) {
 	select {
 	case d.reads <- func() {
 		record, err := d.store.ReadRecord(key, index)

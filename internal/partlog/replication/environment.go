@@ -7,7 +7,6 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
-	"vaselka/internal/partlog/store"
 )
 
 // swapTimeout bounds one etcd transaction. A channel has one in flight, so a lost one must not hold it for long.
@@ -32,15 +31,17 @@ func (e environment) Send(nodeName string, message *partlog.Message) {
 	}
 }
 
-func (e environment) WriteEntry(entry store.Entry, done func(error)) {
+func (e environment) WriteEntry(entry partlog.Entry, done func(error)) {
 	if err := e.disk.queueWrite(entry, done); err != nil {
 		e.deferred = append(e.deferred, func() { done(err) })
 	}
 }
 
-func (e environment) ListEntries(key store.Key) []store.Entry { return e.disk.store.ListEntries(key) }
+func (e environment) ListEntries(key partlog.Key) []partlog.Entry {
+	return e.disk.store.ListEntries(key)
+}
 
-func (e environment) ReadRecord(key store.Key, index uint64, done func(*media.Record)) {
+func (e environment) ReadRecord(key partlog.Key, index uint64, done func(*media.Record)) {
 	e.disk.queueRead(key, index, done)
 }
 

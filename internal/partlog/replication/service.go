@@ -19,7 +19,6 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
@@ -234,13 +233,13 @@ func (s *Service) observeChanges() {
 }
 
 // Confirm implements fanout.Source.
-func (s *Service) Confirm(channels []string, reply func(channel string, confirmation fanout.Confirmation)) {
+func (s *Service) Confirm(channels []string, reply func(channel string, confirmation partlog.Confirmation)) {
 	channels = slices.Clone(channels)
 	select {
 	case s.tasks <- func() {
 		for _, name := range channels {
-			s.node.Confirm(name, func(confirmation fanout.Confirmation) {
-				if confirmation.Status == fanout.StatusUnavailable {
+			s.node.Confirm(name, func(confirmation partlog.Confirmation) {
+				if confirmation.Status == partlog.BarrierUnavailable {
 					s.metrics.failedBarriers.Inc()
 				}
 				reply(name, confirmation)

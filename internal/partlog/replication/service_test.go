@@ -10,7 +10,6 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
@@ -31,13 +30,13 @@ func TestCommitsArePublishedAndConfirmed(t *testing.T) {
 	require.Same(t, writer, c.acquire(0, channel))
 	c.waitForState(partlog.State.IsLive)
 
-	expected := []fanout.Confirmation{
-		{Status: fanout.StatusConfirmed, Position: records[11].Position},
-		{Status: fanout.StatusMoved, Writer: "origin-0"},
-		{Status: fanout.StatusAbsent},
+	expected := []partlog.Confirmation{
+		{Status: partlog.BarrierConfirmed, Position: records[11].Position},
+		{Status: partlog.BarrierMoved, Writer: "origin-0"},
+		{Status: partlog.BarrierAbsent},
 	}
 	require.Eventually(t, func() bool {
-		return slices.Equal(expected, []fanout.Confirmation{
+		return slices.Equal(expected, []partlog.Confirmation{
 			c.origins[0].runBarrier(channel), c.origins[1].runBarrier(channel), c.origins[1].runBarrier("unknown"),
 		})
 	}, waitTimeout, pollInterval)

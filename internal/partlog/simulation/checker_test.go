@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 	"vaselka/internal/partlog"
@@ -166,15 +165,15 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 }
 
 // startBarrierCheck returns the function that checks the result of a barrier which starts now.
-func (c *channel) startBarrierCheck() func(fanout.Confirmation) {
+func (c *channel) startBarrierCheck() func(partlog.Confirmation) {
 	w, newestAtStart := c.world, c.newest
 	startedAt := w.now
-	return func(result fanout.Confirmation) {
-		if result.Status == fanout.StatusAbsent {
+	return func(result partlog.Confirmation) {
+		if result.Status == partlog.BarrierAbsent {
 			w.outcomes["proven absence"]++
 			w.require(!c.state.HasWriter() || c.hasWriterSince >= startedAt, "fresh barriers: a live channel was reported absent")
 		}
-		if result.Status != fanout.StatusConfirmed {
+		if result.Status != partlog.BarrierConfirmed {
 			return
 		}
 		w.outcomes["confirmed barrier"]++

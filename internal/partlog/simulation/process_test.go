@@ -50,7 +50,7 @@ type process struct {
 }
 
 type pendingWrite struct {
-	entry store.Entry
+	entry partlog.Entry
 	done  func(error)
 }
 
@@ -143,7 +143,7 @@ var wallEpoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 func (p *process) GetWallTime() time.Time { return wallEpoch.Add(p.world.now + p.wallOffset) }
 
-func (p *process) WriteEntry(entry store.Entry, done func(error)) {
+func (p *process) WriteEntry(entry partlog.Entry, done func(error)) {
 	p.queued = append(p.queued, pendingWrite{entry, done})
 	p.startBatch()
 }
@@ -165,8 +165,8 @@ func (p *process) startBatch() {
 	})
 }
 
-func listEntries(writes []pendingWrite) []store.Entry {
-	entries := make([]store.Entry, len(writes))
+func listEntries(writes []pendingWrite) []partlog.Entry {
+	entries := make([]partlog.Entry, len(writes))
 	for index, write := range writes {
 		entries[index] = write.entry
 	}
@@ -174,13 +174,13 @@ func listEntries(writes []pendingWrite) []store.Entry {
 }
 
 // verifyCopy counts a copy only if the file returns it, whatever WriteBatch or the index claims.
-func (p *process) verifyCopy(entry store.Entry) {
+func (p *process) verifyCopy(entry partlog.Entry) {
 	if record, _ := p.store.ReadRecord(entry.Key, entry.Record.Index); record != nil {
 		p.world.findChannel(entry.Key.Channel).recordCopy(record, p.identity.Machine)
 	}
 }
 
-func (p *process) ListEntries(key store.Key) []store.Entry {
+func (p *process) ListEntries(key partlog.Key) []partlog.Entry {
 	entries := p.store.ListEntries(key)
 	for _, entry := range entries {
 		p.verifyCopy(entry) // Recovery finds entries whose write never returned.
@@ -188,7 +188,7 @@ func (p *process) ListEntries(key store.Key) []store.Entry {
 	return entries
 }
 
-func (p *process) ReadRecord(key store.Key, index uint64, done func(*media.Record)) {
+func (p *process) ReadRecord(key partlog.Key, index uint64, done func(*media.Record)) {
 	p.executeAfter(p.world.drawLatency()/4, func() {
 		record, _ := p.store.ReadRecord(key, index) // A missing or corrupt record is nil.
 		done(record)

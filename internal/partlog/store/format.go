@@ -10,6 +10,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
+	"vaselka/internal/partlog"
 )
 
 // docs/storage.md describes the format.
@@ -45,7 +46,7 @@ func computeChecksumSeed(name string, header []byte) uint32 {
 
 // encodeEntryHead returns the bytes that precede the payload of the file's next entry. If remainingCount, the number of
 // entries that follow in the batch, is 0, it pads the descriptor so that the entry ends at a multiple of blockSize.
-func encodeEntryHead(file *logFile, entry Entry, remainingCount, blockSize int) []byte {
+func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSize int) []byte {
 	encoder := codec.Encoder{Buffer: make([]byte, prefixSize, 512)}
 	encoder.Text(entry.Key.Channel)
 	encoder.Uint(entry.Key.Generation)
@@ -128,7 +129,7 @@ func readEntryHead(file *logFile, offset int64) (found location, endsBatch, isIn
 	}
 	decoder := codec.NewDecoder(head[prefixSize:])
 	found = location{file: file, payloadOffset: offset + int64(len(head))}
-	found.Key = Key{Channel: decoder.Text(), Generation: decoder.Uint()}
+	found.Key = partlog.Key{Channel: decoder.Text(), Generation: decoder.Uint()}
 	found.CommittedCount = decoder.Uint()
 	found.Record = &media.Record{Header: media.DecodeHeader(decoder)}
 	found.Key.Timeline = found.Record.Timeline

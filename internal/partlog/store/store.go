@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 )
 
 const (
@@ -29,24 +30,9 @@ const (
 // ErrNotFound is returned by ReadRecord for a record that was never stored here, or has expired.
 var ErrNotFound = errors.New("record not found")
 
-// Key identifies one generation of one channel. It has one writer, so a key and an index identify one record.
-type Key struct {
-	Channel    string
-	Timeline   media.TimelineID
-	Generation uint64
-}
-
-// Entry is a stored record.
-type Entry struct {
-	Key Key
-	// CommittedCount is the number of the timeline's records that were known to be committed at the write.
-	CommittedCount uint64
-	Record         *media.Record
-}
-
 // location is an entry without its payload.
 type location struct {
-	Entry
+	partlog.Entry
 	file          *logFile
 	payloadOffset int64
 }
@@ -80,7 +66,7 @@ type Store struct {
 
 	mutex     sync.Mutex
 	files     []*logFile
-	locations map[Key][]location
+	locations map[partlog.Key][]location
 }
 
 // Open indexes the existing files, skipping what is torn or corrupt. It never appends to them.
@@ -89,7 +75,7 @@ func Open(fileSystem FileSystem, now time.Duration) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list record files: %w", err)
 	}
-	s := &Store{fileSystem: fileSystem, locations: map[Key][]location{}}
+	s := &Store{fileSystem: fileSystem, locations: map[partlog.Key][]location{}}
 	for _, name := range slices.Backward(names) {
 		number, isLogFile := parseFileName(name)
 		if !isLogFile {
@@ -131,7 +117,7 @@ func (s *Store) GetDamagedFileCount() int { return s.damagedFileCount }
 
 // WriteBatch stores entries with one write and one sync. After an error none of them counts as stored, and the file
 // receives no further write: the kernel drops the pages of a failed sync, so a second sync would succeed without them.
-func (s *Store) WriteBatch(entries []Entry, now time.Duration) error {
+func (s *Store) WriteBatch(entries []partlog.Entry, now time.Duration) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	if s.active == nil || now-s.active.createdAt >= fileInterval {
@@ -187,7 +173,7 @@ func (s *Store) allocateFile(name string) (*logFile, error) {
 }
 
 // encodeBatch returns the slices to write and the entries' locations, and advances the file's size.
-func (s *Store) encodeBatch(file *logFile, entries []Entry) (buffers [][]byte, locations []location) {
+func (s *Store) encodeBatch(file *logFile, entries []partlog.Entry) (buffers [][]byte, locations []location) {
 	buffers, locations = make([][]byte, 0, 2*len(entries)+1), make([]location, len(entries))
 	if file.size == 0 {
 		header := encodeFileHeader()
@@ -213,10 +199,10 @@ func (s *Store) addLocations(locations []location) {
 }
 
 // ListEntries returns a generation's entries in any order, without payloads. It does no I/O.
-func (s *Store) ListEntries(key Key) []Entry {
+func (s *Store) ListEntries(key partlog.Key) []partlog.Entry {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entries := make([]Entry, len(s.locations[key]))
+	entries := make([]partlog.Entry, len(s.locations[key]))
 	for index, stored := range s.locations[key] {
 		entries[index] = stored.Entry
 	}
@@ -224,7 +210,7 @@ func (s *Store) ListEntries(key Key) []Entry {
 }
 
 // ReadRecord reads one record and verifies its checksums.
-func (s *Store) ReadRecord(key Key, index uint64) (*media.Record, error) {
+func (s *Store) ReadRecord(key partlog.Key, index uint64) (*media.Record, error) {
 	s.mutex.Lock()
 	var found location
 	for _, stored := range s.locations[key] {

@@ -11,17 +11,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/store"
 	"vaselka/internal/partlog/store/storetest"
 )
 
 const firstFileName = "0000000000000000.log"
 
-var key = store.Key{Channel: "shop", Timeline: 9, Generation: 3}
+var key = partlog.Key{Channel: "shop", Timeline: 9, Generation: 3}
 
-func buildEntry(index uint64) store.Entry {
+func buildEntry(index uint64) partlog.Entry {
 	payload := bytes.Repeat([]byte{byte(index + 1)}, 40)
-	return store.Entry{Key: key, CommittedCount: index, Record: &media.Record{
+	return partlog.Entry{Key: key, CommittedCount: index, Record: &media.Record{
 		Header: media.Header{
 			Timeline: key.Timeline, Index: index, CaptureDate: time.Unix(1, 0).UTC(), Ladder: media.Ladder{{Name: "240p"}},
 			Parts: []media.RungPart{{Size: len(payload), Checksum: media.Checksum(payload)}},
@@ -30,7 +31,7 @@ func buildEntry(index uint64) store.Entry {
 	}}
 }
 
-func buildEntries(start, end uint64) (entries []store.Entry) {
+func buildEntries(start, end uint64) (entries []partlog.Entry) {
 	for index := start; index < end; index++ {
 		entries = append(entries, buildEntry(index))
 	}

@@ -11,6 +11,7 @@ import (
 
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/store"
 )
 
@@ -24,7 +25,7 @@ func writeRecord(t *testing.T, records *store.Store, part int) {
 		Cues:         []media.Cue{{ID: "deal", Attributes: []media.CueAttribute{{Name: "TITLE", Value: "Sale"}}}},
 		Parts:        []media.RungPart{{Size: len(payload), Checksum: media.Checksum(payload)}, {}},
 	}}
-	require.NoError(t, records.WriteBatch([]store.Entry{{Key: store.Key{Channel: "shop", Timeline: 0xabc}, Record: record}}, 0))
+	require.NoError(t, records.WriteBatch([]partlog.Entry{{Key: partlog.Key{Channel: "shop", Timeline: 0xabc}, Record: record}}, 0))
 }
 
 func TestAuditorReportsEachIntactRecordOnce(t *testing.T) {

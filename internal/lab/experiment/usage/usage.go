@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"vaselka/internal/fetch"
+	"vaselka/internal/node/launcher"
 )
 
 // Usage is the consumption of one or more processes.
@@ -58,7 +58,7 @@ var metricsClient = &http.Client{Timeout: 2 * time.Second}
 
 // Read fetches the metrics of the node at baseURL.
 func Read(ctx context.Context, baseURL string) (Reading, error) {
-	metrics, err := fetch.ReadBody(ctx, metricsClient, baseURL+"/metrics")
+	metrics, err := launcher.FetchBody(ctx, metricsClient, baseURL+"/metrics")
 	if err != nil {
 		return Reading{}, err
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"vaselka/internal/fetch"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
@@ -47,7 +46,7 @@ func (i *Injector) recordLevels(ctx context.Context) {
 }
 
 func readLevels(ctx context.Context, client *http.Client, node *launcher.Node) (map[string]float64, error) {
-	text, err := fetch.ReadBody(ctx, client, node.URL+"/metrics")
+	text, err := launcher.FetchBody(ctx, client, node.URL+"/metrics")
 	if err != nil {
 		return nil, err
 	}

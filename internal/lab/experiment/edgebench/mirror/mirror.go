@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"time"
 
-	"vaselka/internal/fetch"
+	"vaselka/internal/node/launcher"
 )
 
 const retryInterval = 50 * time.Millisecond
@@ -40,7 +40,7 @@ func Follow(ctx context.Context, baseURL, playlistPath string, publish func(*Upd
 
 func fetchUpdate(ctx context.Context, baseURL, playlistPath string, previous *Listing) (update *Update, err error) {
 	update = &Update{RequestPath: previous.NextPath, Parts: map[string][]byte{}}
-	if update.Playlist, err = fetch.ReadBody(ctx, http.DefaultClient, baseURL+update.RequestPath); err != nil {
+	if update.Playlist, err = launcher.FetchBody(ctx, http.DefaultClient, baseURL+update.RequestPath); err != nil {
 		return nil, err
 	}
 	if update.Listing, err = ParseListing(playlistPath, update.Playlist); err != nil {
@@ -48,7 +48,7 @@ func fetchUpdate(ctx context.Context, baseURL, playlistPath string, previous *Li
 	}
 	newPaths, _ := update.Listing.ListPartsAfter(previous.GetLastPart())
 	for _, partPath := range newPaths {
-		if update.Parts[partPath], err = fetch.ReadBody(ctx, http.DefaultClient, baseURL+partPath); err != nil {
+		if update.Parts[partPath], err = launcher.FetchBody(ctx, http.DefaultClient, baseURL+partPath); err != nil {
 			return nil, err
 		}
 	}

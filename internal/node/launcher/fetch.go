@@ -1,5 +1,4 @@
-// Package fetch downloads small documents from the cluster's own nodes.
-package fetch
+package launcher
 
 import (
 	"context"
@@ -8,8 +7,8 @@ import (
 	"net/http"
 )
 
-// ReadBody sends a GET request and returns the body of a 200 response. Any other status is an error.
-func ReadBody(ctx context.Context, client *http.Client, url string) ([]byte, error) {
+// FetchBody sends a GET request and returns the body of a 200 response. Any other status is an error.
+func FetchBody(ctx context.Context, client *http.Client, url string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err

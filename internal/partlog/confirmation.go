@@ -1,0 +1,27 @@
+package partlog
+
+import "vaselka/internal/media"
+
+// BarrierStatus is the outcome of a read barrier.
+type BarrierStatus uint8
+
+const (
+	// BarrierUnavailable means that the barrier proved nothing.
+	BarrierUnavailable BarrierStatus = iota
+	// BarrierConfirmed means that no record after Confirmation.Position was committed before the barrier started.
+	BarrierConfirmed
+	// BarrierMoved means that the origin is not the channel's writer, and believes that Confirmation.Writer is.
+	BarrierMoved
+	// BarrierAbsent means that the channel did not exist or had no timeline, at some time after the barrier started.
+	BarrierAbsent
+)
+
+// Confirmation is the result of a read barrier for one channel.
+type Confirmation struct {
+	Status BarrierStatus
+	// Position is that of the last committed record, if Status is BarrierConfirmed.
+	Position media.Position
+	// Writer is a node name, if Status is BarrierMoved. The tree also sets it with BarrierConfirmed, to tell an edge
+	// that the writer has room for a direct subscription.
+	Writer string
+}

@@ -1,0 +1,18 @@
+package partlog
+
+import "vaselka/internal/media"
+
+// Key identifies one generation of one channel. It has one writer, so a key and an index identify one record.
+type Key struct {
+	Channel    string
+	Timeline   media.TimelineID
+	Generation uint64
+}
+
+// Entry is a stored record.
+type Entry struct {
+	Key Key
+	// CommittedCount is the number of the timeline's records that were known to be committed at the write.
+	CommittedCount uint64
+	Record         *media.Record
+}
