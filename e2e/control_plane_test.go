@@ -73,7 +73,7 @@ func TestChannelOperations(t *testing.T) {
 
 		arguments := []string{verb, channel}
 		if verb == "revoke-key" {
-			description, err := cluster.Admin.GetChannel(t.Context(), channel)
+			description, err := cluster.Admin.Channel(t.Context(), channel)
 			require.NoError(t, err)
 			arguments = append(arguments, description.StreamKeys[0].ID)
 		}
@@ -123,7 +123,7 @@ func TestControlNodeFaults(t *testing.T) {
 	require.True(t, strings.Contains(metrics, "\netcd_server_has_leader 1"), "a healthy control node is a member of etcd")
 	controls[1].Kill()
 	waitUntil(t, "a new quorum", func() bool {
-		_, err := cluster.Admin.GetBackup(t.Context())
+		_, err := cluster.Admin.Backup(t.Context())
 		return err == nil
 	})
 	startChannel(t, cluster, "second")

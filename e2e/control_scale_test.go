@@ -91,7 +91,7 @@ func (f *fleet) addNodes(b *testing.B, nodeCount int) {
 func newEtcdClient(b *testing.B, cluster *launcher.Cluster, tlsConfig *tls.Config) *metadata.Client {
 	var addresses []string
 	for _, control := range cluster.Nodes {
-		addresses = append(addresses, control.GetAddress("etcd"))
+		addresses = append(addresses, control.Address("etcd"))
 	}
 	client, err := metadata.NewClient(addresses, tlsConfig, slog.New(slog.DiscardHandler))
 	require.NoError(b, err)
@@ -177,8 +177,8 @@ func (f *fleet) createChannels(b *testing.B, start, end int) {
 
 // startBroadcasts starts a broadcast on every channel at once, and returns when every origin and router has seen them all.
 func (f *fleet) startBroadcasts(b *testing.B) {
-	format := new(encoder.Session).GetFormat()
-	broadcast := replication.Broadcast{Ladder: format.GetLadder()}
+	format := new(encoder.Session).Format()
+	broadcast := replication.Broadcast{Ladder: format.Ladder()}
 	var group errgroup.Group
 	group.SetLimit(256)
 	for index := range scaleChannelCount {
@@ -199,7 +199,7 @@ func (f *fleet) restartControlNode(b *testing.B, control *launcher.Node) {
 	killedAt := time.Now()
 	f.waitForAll(b, "a confirmation", func(node *lightNode) bool {
 		require.True(b, f.hasCompleteDirectory(node), "no node may leave a directory")
-		return node.directory.GetConfirmationTime().After(killedAt)
+		return node.directory.ConfirmationTime().After(killedAt)
 	})
 	fmt.Printf("kill %s: every directory confirmed after %.1f s\n", control.Name, time.Since(killedAt).Seconds())
 	require.NoError(b, control.Start())

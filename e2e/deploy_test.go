@@ -65,7 +65,7 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 	}
 	key := runChannel("create", "shop")
 	// The host connects to the writer of a synthetic channel, so that one kill hits both.
-	synthetic, err := cluster.Admin.GetChannel(t.Context(), "demo-1")
+	synthetic, err := cluster.Admin.Channel(t.Context(), "demo-1")
 	require.NoError(t, err)
 	writer := cluster.FindNode(synthetic.Writer)
 	startFFmpeg(t, obsArguments+"rtmp://"+writer.IngestAddress+"/shop/"+key)
@@ -88,7 +88,7 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 		assert.NotRegexp(t, `(?m)^#EXT-X-(GAP|DISCONTINUITY)$`, body, "%s was interrupted", channel)
 	}
 	waitUntil(t, "the reconnected host", func() bool {
-		channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+		channel, err := cluster.Admin.Channel(t.Context(), "shop")
 		return err == nil && channel.IsLive && channel.Writer != writer.Name
 	})
 	runChannel("cue", "shop", "deal-2", "title=Wool socks")

@@ -56,11 +56,11 @@ func TestExternalEtcd(t *testing.T) {
 		}
 	}})
 	startChannel(t, cluster, "shop")
-	channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+	channel, err := cluster.Admin.Channel(t.Context(), "shop")
 	require.NoError(t, err)
 	cluster.FindNode(channel.Writer).Kill()
 	waitUntil(t, "another writer", func() bool {
-		current, err := cluster.Admin.GetChannel(t.Context(), "shop")
+		current, err := cluster.Admin.Channel(t.Context(), "shop")
 		return err == nil && current.IsLive && current.Writer != channel.Writer
 	})
 	assertPlaysForNewViewer(t, cluster, "shop")

@@ -108,7 +108,7 @@ func TestRecordedClusterPassesTheCheck(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(runVaselka(t, "check", "--json", historyDirectory)), &report))
 	assert.Positive(t, report.AuditedPartCount)
 	assert.Positive(t, report.Promises[checker.P4].CheckCount)
-	channel, err := cluster.Admin.GetChannel(t.Context(), "shop-2")
+	channel, err := cluster.Admin.Channel(t.Context(), "shop-2")
 	require.NoError(t, err)
 	assert.Empty(t, channel.StreamKeys, "encode revokes the key that it added")
 	assert.Contains(t, runFailingVaselka(t, "encode", "shop-1", "--stream-key", "wrong", "--data-dir", config.DataDirectory), "unauthorized")

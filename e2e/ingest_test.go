@@ -241,7 +241,7 @@ func TestRealEncodersSurviveAWriterCrash(t *testing.T) {
 	var sequences []int
 	for _, channel := range channels {
 		channel.waitForPlaylist(t, "144p", "a window of the second session", isUnbroken)
-		description, err := cluster.Admin.GetChannel(t.Context(), channel.ChannelName)
+		description, err := cluster.Admin.Channel(t.Context(), channel.ChannelName)
 		require.NoError(t, err)
 		require.Equal(t, origins[0].Name, description.Writer)
 		sequences = append(sequences, fetchMediaPlaylist(t, channel.playbackURL+"144p.m3u8").MediaSequence)

@@ -121,7 +121,7 @@ func TestWatchPageLeavesAnEdgeThatIsCutOff(t *testing.T) {
 				writer.WriteHeader(http.StatusServiceUnavailable)
 				return
 			}
-			target := &url.URL{Scheme: "http", Host: cluster.Load().FindNode(node.Name).GetAddress("http")}
+			target := &url.URL{Scheme: "http", Host: cluster.Load().FindNode(node.Name).Address("http")}
 			forwarder := httputil.NewSingleHostReverseProxy(target)
 			forwarder.ErrorLog = log.New(io.Discard, "", 0) // The page cancels requests.
 			forwarder.ServeHTTP(writer, request)

@@ -33,7 +33,7 @@ func TestStockClientsPlayThroughFaults(t *testing.T) {
 	reader := startFFmpegReader(t, playlistURL)
 	waitUntilBothPlayPast(t, time.Now(), page, reader)
 
-	channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+	channel, err := cluster.Admin.Channel(t.Context(), "shop")
 	require.NoError(t, err)
 	cluster.FindNode(channel.Writer).Kill()
 	waitUntilBothPlayPast(t, time.Now().Add(2*time.Second), page, reader)

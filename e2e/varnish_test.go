@@ -27,7 +27,7 @@ import (
 // startVarnish runs the shipped configuration in front of edge, and returns its base URL.
 func startVarnish(t *testing.T, edge *launcher.Node) string {
 	t.Helper()
-	configuration := strings.Replace(readTextFile(t, "../deploy/varnish/vaselka.vcl"), "127.0.0.1:8440", edge.GetAddress("http"), 1)
+	configuration := strings.Replace(readTextFile(t, "../deploy/varnish/vaselka.vcl"), "127.0.0.1:8440", edge.Address("http"), 1)
 	configurationPath := writeTemporaryFile(t, "vaselka.vcl", configuration)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -57,7 +57,7 @@ func TestPromisesHoldThroughVarnish(t *testing.T) {
 		url := startVarnish(t, edge) + "/live/shop/index.m3u8"
 		urls = append(urls, url, url, url, url, url)
 	}
-	channel, err := cluster.Admin.GetChannel(t.Context(), "shop")
+	channel, err := cluster.Admin.Channel(t.Context(), "shop")
 	require.NoError(t, err)
 
 	// The pause makes every edge unable to confirm for longer than a blocking request may wait.

@@ -126,10 +126,10 @@ func measureZoneLoss(b *testing.B, isLeaderLost bool) {
 }
 
 func startLogFleet(b *testing.B) *logFleet {
-	format := new(encoder.Session).GetFormat()
+	format := new(encoder.Session).Format()
 	f := &logFleet{
 		b: b, cluster: startCluster(b, launcher.Config{NodeCounts: buildControlOnlyCounts(5)}), registry: prometheus.NewRegistry(),
-		ladder: format.GetLadder(), origins: make([]atomic.Pointer[logOrigin], *logOriginCount),
+		ladder: format.Ladder(), origins: make([]atomic.Pointer[logOrigin], *logOriginCount),
 	}
 	var err error
 	f.tlsConfig, err = pki.LoadNodeConfig(pki.GetNodeFiles(filepath.Dir(f.cluster.AuthorityPath)))

@@ -63,13 +63,13 @@ func buildVaselka(parameters *parameterReader, random *rand.Rand) strategy {
 			LowBuffer: parameters.get("low_buffer", 1.68, 0, 2),
 		},
 		fetchMode:          fetchPipelined,
-		lookahead:          parameters.getDuration("lookahead", 0.0551, 0, 1),
+		lookahead:          parameters.duration("lookahead", 0.0551, 0, 1),
 		minWindow:          parameters.get("min_window", 4e3, 0, 60e3),
-		windowTime:         parameters.getDuration("window_time", 0.1, 0, 1),
+		windowTime:         parameters.duration("window_time", 0.1, 0, 1),
 		maxWindow:          parameters.get("max_window", 80e3, 30e3, 500e3),
 		committedByteCount: parameters.get("committed_bytes", 200e3, 0, 500e3),
-		silenceTimeout:     parameters.getDuration("timeout", 0.65, 0.6, 600),
-		attemptInterval:    parameters.getDuration("attempt_interval", 1, 0.1, 2),
+		silenceTimeout:     parameters.duration("timeout", 0.65, 0.6, 600),
+		attemptInterval:    parameters.duration("attempt_interval", 1, 0.1, 2),
 	}
 }
 

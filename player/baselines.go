@@ -12,7 +12,7 @@ import (
 
 // withTimeout gives a baseline its source's only reaction to silence: a timeout, and then another host.
 func withTimeout(parameters *parameterReader, timeout float64, baseline strategy) strategy {
-	baseline.silenceTimeout = parameters.getDuration("timeout", timeout, 0.6, 20)
+	baseline.silenceTimeout = parameters.duration("timeout", timeout, 0.6, 20)
 	baseline.attemptInterval = baseline.silenceTimeout
 	return baseline
 }
@@ -112,7 +112,7 @@ func buildLoLPlus(parameters *parameterReader, _ *rand.Rand) strategy {
 	parts.catchUp.MinBuffer = parameters.get("slowdown_buffer", 0.5, 0.05, 2)
 	return parts.assemble(parameters, &abr.LoLPlus{
 		DashAbandonRule: parts.abandonRule, SafetyFactor: parts.safetyFactor,
-		MinBuffer: parameters.get("min_buffer", 0.3, 0, 2), TargetLatency: parts.catchUp.GetStartLatency(1.8),
+		MinBuffer: parameters.get("min_buffer", 0.3, 0, 2), TargetLatency: parts.catchUp.StartLatency(1.8),
 	})
 }
 
@@ -130,8 +130,8 @@ func buildL2A(parameters *parameterReader, _ *rand.Rand) strategy {
 func buildRobustMPC(parameters *parameterReader, _ *rand.Rand) strategy {
 	return withTimeout(parameters, 10, strategy{
 		fetchMode:  fetchPipelined,
-		lookahead:  parameters.getDuration("lookahead", 0.25, 0, 1),
-		windowTime: parameters.getDuration("window_time", 0.4, 0.1, 2),
+		lookahead:  parameters.duration("lookahead", 0.25, 0, 1),
+		windowTime: parameters.duration("window_time", 0.4, 0.1, 2),
 		maxWindow:  200e3,
 		estimator:  &estimator.RobustHarmonic{WindowLength: int(parameters.get("window_length", 5, 1, 10))},
 		selector: &abr.RobustMPC{

@@ -65,11 +65,11 @@ func (c *channel) endSegment() {
 	}
 }
 
-func (c *channel) getLast() *media.Record { return c.records[len(c.records)-1] }
+func (c *channel) last() *media.Record { return c.records[len(c.records)-1] }
 
 // hasReached reports whether the record at position exists or never will.
 func (c *channel) hasReached(position media.Position) bool {
-	return c.getLast().Kind == media.KindEnd || !hls.GetLastListedPart(&c.getLast().Header).IsBefore(position)
+	return c.last().Kind == media.KindEnd || !hls.GetLastListedPart(&c.last().Header).IsBefore(position)
 }
 
 // findPart returns the record at position and the size of the rung's part, which is 0 if there is none.

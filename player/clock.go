@@ -32,7 +32,7 @@ type liveClock struct {
 
 // addSample records that playlist, which lists a new part, arrived at now. It returns that part's lag.
 func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Duration {
-	last := playlist.getLastPart()
+	last := playlist.lastPart()
 	sample := now - last.Date - last.Duration
 	if !c.isSet || last.Timeline != c.timeline || last.DiscontinuityCount != c.discontinuityCount {
 		c.startEpoch(now, sample, playlist)
@@ -54,7 +54,7 @@ func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Durati
 }
 
 func (c *liveClock) startEpoch(now, sample time.Duration, playlist *Playlist) {
-	last := playlist.getLastPart()
+	last := playlist.lastPart()
 	c.previousOffset = c.offset
 	if !c.isSet || sample-c.offset > maxSteadyLag {
 		c.offset = sample
@@ -73,14 +73,14 @@ func (c *liveClock) startWindow(now time.Duration) {
 	c.windowEnd, c.windowMinLag, c.windowSampleCount = now+clockWindow, Never, 0
 }
 
-// getEarliestArrival returns the time at which the part's first byte arrives if it is requested in advance and
+// earliestArrival returns the time at which the part's first byte arrives if it is requested in advance and
 // meets no queue.
-func (c *liveClock) getEarliestArrival(part *Part) time.Duration {
+func (c *liveClock) earliestArrival(part *Part) time.Duration {
 	if part.Position.IsBefore(c.epochStart) {
 		return part.Date + part.Duration + c.previousOffset
 	}
 	return part.Date + part.Duration + c.offset
 }
 
-// getLiveDate returns the end date of the newest media that could have arrived by now.
-func (c *liveClock) getLiveDate(now time.Duration) time.Duration { return now - c.offset }
+// liveDate returns the end date of the newest media that could have arrived by now.
+func (c *liveClock) liveDate(now time.Duration) time.Duration { return now - c.offset }

@@ -72,12 +72,12 @@ func (p *Player) releaseConnection(slot *connection) {
 
 func (p *Player) send(slot *connection, request Request) RequestID {
 	p.lastRequestID++
-	request.ID, request.Connection, request.Source = p.lastRequestID, slot.id, p.getSource(slot.edgeIndex, request.Rung)
+	request.ID, request.Connection, request.Source = p.lastRequestID, slot.id, p.activeSource(slot.edgeIndex, request.Rung)
 	p.driver.Send(request)
 	return request.ID
 }
 
-func (p *Player) getSource(edgeIndex, rung int) *Source {
+func (p *Player) activeSource(edgeIndex, rung int) *Source {
 	if edgeIndex == routerIndex {
 		return &p.source
 	}

@@ -21,7 +21,7 @@ func (p *Player) reportCues(now time.Duration) {
 	if len(p.pendingCues) == 0 || p.playhead.rate == 0 {
 		return
 	}
-	date := p.playhead.part.Date + p.getPlayheadOffset(now)
+	date := p.playhead.part.Date + p.playheadOffset(now)
 	p.pendingCues = slices.DeleteFunc(p.pendingCues, func(cue Cue) bool {
 		remaining := time.Duration(cue.StartDate.UnixNano()) - date
 		if remaining <= 0 {

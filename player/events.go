@@ -47,7 +47,7 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 			p.abandonPrimary()
 		}
 		// An edge also closes a connection whose link has been down for long.
-		isAfterSilence := slot.id == p.failover.active && now >= p.getSilenceDeadline()
+		isAfterSilence := slot.id == p.failover.active && now >= p.silenceDeadline()
 		if slot.edgeIndex == p.failover.firstEdgeIndex && !isAfterSilence {
 			p.recordEdgeFailure()
 		}

@@ -18,7 +18,7 @@ func TestLinkOutageSendsNoRequestToTheBackup(t *testing.T) {
 		s.runFor(outage)
 		s.isOffline = false
 		s.runFor(5 * time.Second)
-		assert.Equal(t, primary, s.getStatus().Server, "outage %v", outage)
+		assert.Equal(t, primary, s.status().Server, "outage %v", outage)
 		assert.False(t, slices.ContainsFunc(s.requests, func(request player.Request) bool {
 			return request.Source.Server == backup
 		}), "outage %v", outage)
@@ -30,11 +30,11 @@ func TestPlayerReturnsToARecoveredPrimary(t *testing.T) {
 		s := startSteadySession(t)
 		s.setFault(primary, fault)
 		s.runAt(s.now+1400*time.Millisecond, func() {
-			assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault)
+			assert.Equal(t, backup, s.status().Server, "fault %d", fault)
 			s.setFault(primary, faultNone)
 		})
 		s.requireReach(6*time.Second, 0)
-		assert.Equal(t, primary, s.getStatus().Server, "fault %d", fault)
+		assert.Equal(t, primary, s.status().Server, "fault %d", fault)
 	}
 }
 
@@ -58,6 +58,6 @@ func TestPlayerStaysOnTheBackupAfterALongFailureOfThePrimary(t *testing.T) {
 		s.setFault(primary, faultNone)
 		s.silenceConnections()
 		s.runFor(20 * time.Second)
-		assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault)
+		assert.Equal(t, backup, s.status().Server, "fault %d", fault)
 	}
 }

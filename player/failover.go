@@ -44,30 +44,30 @@ type failover struct {
 	nextAttemptTime time.Duration
 }
 
-// getSilenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
+// silenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
 // request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
-func (p *Player) getSilenceDeadline() time.Duration {
+func (p *Player) silenceDeadline() time.Duration {
 	return p.failover.receiveTime + p.strategy.silenceTimeout + p.roundTrip.minimum
 }
 
-// getFailureDeadline returns the time from which other connections are attempted.
-func (p *Player) getFailureDeadline() time.Duration {
+// failureDeadline returns the time from which other connections are attempted.
+func (p *Player) failureDeadline() time.Duration {
 	timeout := max(staleTimeout, p.strategy.silenceTimeout)
-	if p.playlist != nil && p.playlist.getLastPart().IsGap {
+	if p.playlist != nil && p.playlist.lastPart().IsGap {
 		timeout = max(timeout, gapStaleTimeout)
 	}
-	return min(p.getSilenceDeadline(), p.failover.progressTime+timeout+p.roundTrip.minimum)
+	return min(p.silenceDeadline(), p.failover.progressTime+timeout+p.roundTrip.minimum)
 }
 
 // maintainConnections starts attempts while the active connection is failing, and ends them when it works. The
 // failing one stays open, because it is often the first to recover.
 func (p *Player) maintainConnections(now time.Duration) {
-	if deadline := p.getFailureDeadline(); p.failover.active != 0 && now < deadline {
+	if deadline := p.failureDeadline(); p.failover.active != 0 && now < deadline {
 		p.maintainFailback(now)
 		p.wakeAt(deadline)
 		return
 	}
-	if p.failover.active != 0 && p.failover.hasEdgeFailed && now >= p.getSilenceDeadline() {
+	if p.failover.active != 0 && p.failover.hasEdgeFailed && now >= p.silenceDeadline() {
 		for index := range p.connections {
 			if candidate := &p.connections[index]; candidate.isEdge() && candidate.id != p.failover.active {
 				p.activate(now, candidate)
@@ -121,14 +121,14 @@ func (p *Player) recordEdgeFailure() {
 
 // isStale reports, for a failing connection, that its edge answers but has no new part.
 func (p *Player) isStale(now time.Duration) bool {
-	return p.failover.active != 0 && now < p.getSilenceDeadline()
+	return p.failover.active != 0 && now < p.silenceDeadline()
 }
 
 func (p *Player) connect(now time.Duration, edgeIndex int) {
 	slot := p.findFreeSlot(now)
 	p.lastConnectionID++
 	*slot = connection{id: p.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
-	p.driver.Connect(slot.id, p.getSource(edgeIndex, 0).Server)
+	p.driver.Connect(slot.id, p.activeSource(edgeIndex, 0).Server)
 
 	interval := max(p.strategy.attemptInterval, 2*p.roundTrip.minimum)
 	if p.playlist == nil {

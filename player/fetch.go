@@ -49,7 +49,7 @@ type absence struct {
 // fetchMedia requests parts until the fetch mode's limit is reached.
 func (p *Player) fetchMedia(now time.Duration) {
 	for len(p.queue) < maxQueueLength {
-		part, isListed := p.playlist.getPart(p.cursor.position)
+		part, isListed := p.playlist.part(p.cursor.position)
 		if (!isListed && p.playlist.HasEnded) || !p.mayRequest(now, &part, isListed) {
 			return
 		}
@@ -87,7 +87,7 @@ func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
 		return false
 	}
 	lookahead := min(p.roundTrip.get()+p.strategy.lookahead, maxLookahead)
-	isDue := isAnnounced || (p.canPredict && p.clock.getEarliestArrival(part)-now <= lookahead)
+	isDue := isAnnounced || (p.canPredict && p.clock.earliestArrival(part)-now <= lookahead)
 	return isDue && outstandingCount < maxMediaRequestCount && p.isWindowOpen()
 }
 
@@ -97,13 +97,13 @@ func (p *Player) isWindowOpen() bool {
 	requestCount, byteCount := 0, 0.0
 	for index := p.findFirstOutstanding(); index < len(p.queue); index++ {
 		if outstanding := &p.queue[index]; !outstanding.isReceived && !outstanding.isSuperseded {
-			requestCount, byteCount = requestCount+1, byteCount+outstanding.getRemainingByteCount()
+			requestCount, byteCount = requestCount+1, byteCount+outstanding.remainingByteCount()
 		}
 	}
 	if requestCount < 2 {
 		return true
 	}
-	throughput := max(p.strategy.estimator.GetThroughput(), p.arrivals.recentThroughput)
+	throughput := max(p.strategy.estimator.Throughput(), p.arrivals.recentThroughput)
 	return byteCount < p.strategy.minWindow+throughput/8*(p.roundTrip.minimum+p.strategy.windowTime).Seconds() &&
 		byteCount < p.strategy.maxWindow+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds()
 }
@@ -151,8 +151,8 @@ func (p *Player) markAbsent(rung int, position Position) {
 		p.absence.rungs = p.absence.sequenceRungs
 	}
 	p.cursor, p.nextRung = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}, 0
-	first, _ := p.playlist.getPart(p.cursor.position)
-	last := p.playlist.getLastPart()
+	first, _ := p.playlist.part(p.cursor.position)
+	last := p.playlist.lastPart()
 	isPastGap := first.IsGap && !last.IsGap && last.Position.Sequence > position.Sequence+1
 	if isPastGap || p.absence.sequenceRungs.Count() == len(p.bitrates) {
 		p.absence.rungs, p.nextRung = 0, noRung

@@ -61,7 +61,7 @@ func (p *Player) addSample(sample *estimator.Sample) {
 
 // describeTransfer returns what has been observed of an entry's response up to now.
 func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.Sample {
-	earliestArrival := p.clock.getEarliestArrival(&transfer.Part)
+	earliestArrival := p.clock.earliestArrival(&transfer.Part)
 	sample := estimator.Sample{
 		RequestTime:        transfer.requestTime.Seconds(),
 		FirstByteTime:      now.Seconds(),

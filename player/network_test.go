@@ -157,7 +157,7 @@ func (s *session) serve(request *heldRequest) bool {
 }
 
 func (s *session) serveMultivariant(request *heldRequest) {
-	text := hls.BuildMultivariantPlaylist(s.channel.getLast().Ladder, s.edges[0]+"/live/demo/", s.edges[1]+"/live/demo/").Render()
+	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, s.edges[0]+"/live/demo/", s.edges[1]+"/live/demo/").Render()
 	multivariant, err := player.ParseMultivariant(text, routerURL)
 	require.NoError(s.t, err)
 	s.respond(request, 400, true, func() { s.player.HandleMultivariant(s.now, request.ID, multivariant) })

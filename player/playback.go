@@ -66,26 +66,26 @@ func (p *Player) reportInterval(endTime, endOffset time.Duration) {
 	head.time, head.offset = endTime, endOffset
 }
 
-func (p *Player) getPlayheadOffset(now time.Duration) time.Duration {
+func (p *Player) playheadOffset(now time.Duration) time.Duration {
 	head := &p.playhead
 	return min(head.part.Duration, head.offset+time.Duration(float64(now-head.time)*head.rate))
 }
 
-// getCaptureTime estimates when the first frame of part was captured, on the driver's clock.
-func (p *Player) getCaptureTime(part *Part) time.Duration {
-	return p.clock.getEarliestArrival(part) - part.Duration - p.getPathDelay()
+// captureTime estimates when the first frame of part was captured, on the driver's clock.
+func (p *Player) captureTime(part *Part) time.Duration {
+	return p.clock.earliestArrival(part) - part.Duration - p.pathDelay()
 }
 
-// getPathDelay returns the least time from the capture of a part's end to its arrival.
-func (p *Player) getPathDelay() time.Duration { return p.sourceDelay + p.roundTrip.minimum/2 }
+// pathDelay returns the least time from the capture of a part's end to its arrival.
+func (p *Player) pathDelay() time.Duration { return p.sourceDelay + p.roundTrip.minimum/2 }
 
 func (p *Player) measurePlayback(now time.Duration) latency.State {
-	offset := p.getPlayheadOffset(now)
+	offset := p.playheadOffset(now)
 	state := latency.State{
 		Now: now.Seconds(), HasStarted: p.state != StateStarting, IsPlaying: p.playhead.rate > 0,
 		StallCount: p.stallCount, Rate: p.playhead.rate,
-		Latency:  (now - p.getCaptureTime(&p.playhead.part) - offset).Seconds(),
-		HoldBack: (p.playlist.partHoldBack + p.getPathDelay()).Seconds(),
+		Latency:  (now - p.captureTime(&p.playhead.part) - offset).Seconds(),
+		HoldBack: (p.playlist.partHoldBack + p.pathDelay()).Seconds(),
 	}
 	last, buffer := &p.playhead.part, time.Duration(0)
 	for index := 0; index < len(p.queue) && p.queue[index].isPlayable(); index++ {
@@ -97,7 +97,7 @@ func (p *Player) measurePlayback(now time.Duration) latency.State {
 		}
 	}
 	state.Buffer = buffer.Seconds()
-	state.BufferEndLatency = (now - p.getCaptureTime(last) - last.Duration).Seconds()
+	state.BufferEndLatency = (now - p.captureTime(last) - last.Duration).Seconds()
 	return state
 }
 
@@ -116,7 +116,7 @@ func (p *Player) controlPlayback(now time.Duration) {
 	if decision.Rate == p.playhead.rate && !isSeeking {
 		return
 	}
-	p.reportInterval(now, p.getPlayheadOffset(now))
+	p.reportInterval(now, p.playheadOffset(now))
 	if isSeeking && !p.seek(now, now-convertSeconds(decision.SeekLatency)) {
 		decision.Rate = 0
 	}
@@ -132,14 +132,14 @@ func (p *Player) controlPlayback(now time.Duration) {
 // frames in between are decoded but not displayed, so a seek within the buffer needs no keyframe.
 func (p *Player) seek(now, captureTime time.Duration) (isBuffered bool) {
 	for p.loadNextPart() {
-		offset := captureTime - p.getCaptureTime(&p.playhead.part)
+		offset := captureTime - p.captureTime(&p.playhead.part)
 		p.playhead.offset = min(max(offset, p.playhead.offset), p.playhead.part.Duration)
 		if offset < p.playhead.part.Duration {
 			return true
 		}
 	}
-	start := p.playlist.findSegmentAt(p.clock.getLiveDate(captureTime + p.getPathDelay()))
-	if p.getFirstOutstandingPosition().IsBefore(start) {
+	start := p.playlist.findSegmentAt(p.clock.liveDate(captureTime + p.pathDelay()))
+	if p.firstOutstandingPosition().IsBefore(start) {
 		p.jumpTo(start)
 	}
 	p.stallCount++

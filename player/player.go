@@ -102,7 +102,7 @@ func (p *Player) Start(now time.Duration) {
 // Stop reports the last interval and closes every connection.
 func (p *Player) Stop(now time.Duration) {
 	now = p.advance(now)
-	p.reportInterval(now, p.getPlayheadOffset(now))
+	p.reportInterval(now, p.playheadOffset(now))
 	p.closeOthers(0)
 	p.state, p.playhead.rate, p.wakeTime = StateEnded, 0, Never
 }
@@ -115,15 +115,15 @@ func (p *Player) NextWakeTime() time.Duration { return p.wakeTime }
 func (p *Player) GetStatus(now time.Duration) Status {
 	now = p.advance(now)
 	status := Status{
-		State: p.state, Position: p.playhead.part.Position, Offset: p.getPlayheadOffset(now), Rung: p.playhead.rung,
-		Rate: p.playhead.rate, Throughput: p.strategy.estimator.GetThroughput(), RefusalStatus: p.refusalStatus,
+		State: p.state, Position: p.playhead.part.Position, Offset: p.playheadOffset(now), Rung: p.playhead.rung,
+		Rate: p.playhead.rate, Throughput: p.strategy.estimator.Throughput(), RefusalStatus: p.refusalStatus,
 	}
 	if p.state == StatePlaying || p.state == StateStalled {
 		playback := p.measurePlayback(now)
 		status.Buffer, status.Latency = convertSeconds(playback.Buffer), convertSeconds(playback.Latency)
 	}
 	if active := p.findActive(); active != nil {
-		status.Server = p.getSource(active.edgeIndex, 0).Server
+		status.Server = p.activeSource(active.edgeIndex, 0).Server
 	}
 	return status
 }
@@ -159,7 +159,7 @@ func (p *Player) finishEvent(now time.Duration) {
 
 func (p *Player) hasFetchedEverything() bool {
 	return p.playlist != nil && p.playlist.HasEnded &&
-		p.playlist.getLastPart().Position.IsBefore(p.getFirstOutstandingPosition())
+		p.playlist.lastPart().Position.IsBefore(p.firstOutstandingPosition())
 }
 
 func (p *Player) finishPlayback(now time.Duration) {

@@ -18,7 +18,7 @@ const topRung = 4
 func startSteadySession(t *testing.T) *session {
 	s := newSession(t, "")
 	s.runFor(20 * time.Second)
-	require.Equal(t, topRung, s.getStatus().Rung)
+	require.Equal(t, topRung, s.status().Rung)
 	return s
 }
 
@@ -29,8 +29,8 @@ func TestSteadyPlaybackNeedsOneRequestPairPerPartAndNoTimer(t *testing.T) {
 	assert.Len(t, s.requests, 2*int(20*time.Second/partDuration))
 	assert.Zero(t, s.timerCount)
 	assert.Zero(t, s.connectCount)
-	assert.InDelta(t, 2.45, s.getLatency().Seconds(), 0.05)
-	assert.InDelta(t, s.getLatency().Seconds(), s.getStatus().Latency.Seconds(), 0.01)
+	assert.InDelta(t, 2.45, s.latency().Seconds(), 0.05)
+	assert.InDelta(t, s.latency().Seconds(), s.status().Latency.Seconds(), 0.01)
 }
 
 func TestEveryAlgorithmPlaysAndFollowsTheLinkRate(t *testing.T) {
@@ -39,12 +39,12 @@ func TestEveryAlgorithmPlaysAndFollowsTheLinkRate(t *testing.T) {
 			s := newSession(t, name)
 			s.bandwidth = 600e3
 			s.runFor(40 * time.Second)
-			assert.LessOrEqual(t, s.getStatus().Rung, 1)
+			assert.LessOrEqual(t, s.status().Rung, 1)
 			assert.Greater(t, s.intervals[len(s.intervals)-1].End, s.now-deadline)
 
 			s = newSession(t, name)
 			s.runFor(40 * time.Second)
-			assert.GreaterOrEqual(t, s.getStatus().Rung, 2)
+			assert.GreaterOrEqual(t, s.status().Rung, 2)
 			s.requireReach(10*time.Second, 0)
 		})
 	}
@@ -55,7 +55,7 @@ func TestLongRoundTripReachesTheTopRung(t *testing.T) {
 		s := newSession(t, "")
 		s.roundTrip = roundTrip
 		s.runFor(13 * time.Second)
-		assert.Equal(t, topRung, s.getStatus().Rung, "round trip %v", roundTrip)
+		assert.Equal(t, topRung, s.status().Rung, "round trip %v", roundTrip)
 		s.requireReach(30*time.Second, 0)
 	}
 }
@@ -67,7 +67,7 @@ func TestDropInBandwidthAtEveryPartIndex(t *testing.T) {
 		s.bandwidth = 1.2e6
 		// Two parts of the top rung have left the edge, and take 1.7 s.
 		s.requireReach(10*time.Second, time.Second)
-		assert.LessOrEqual(t, s.getStatus().Rung, 2)
+		assert.LessOrEqual(t, s.status().Rung, 2)
 	}
 }
 
@@ -87,7 +87,7 @@ func TestEdgeFailover(t *testing.T) {
 				s.setFault(primary, fault)
 				faultTime := s.now
 				s.runAt(faultTime+1500*time.Millisecond, func() {
-					assert.Equal(t, backup, s.getStatus().Server)
+					assert.Equal(t, backup, s.status().Server)
 					assert.Greater(t, s.receiveTime, faultTime+partDuration)
 				})
 				s.requireReach(5*time.Second, 0)
@@ -103,7 +103,7 @@ func TestLossOfBothEdgesAsksTheRouterAgain(t *testing.T) {
 		s.setFault(primary, fault)
 		s.setFault(backup, fault)
 		s.runFor(8 * time.Second)
-		assert.Equal(t, spare, s.getStatus().Server, "fault %d", fault)
+		assert.Equal(t, spare, s.status().Server, "fault %d", fault)
 		s.requireReach(5*time.Second, 0)
 	}
 }
@@ -129,7 +129,7 @@ func TestResumeAfterAMinuteInTheBackground(t *testing.T) {
 	s.runFor(time.Minute)
 	s.isSuspended, s.requests = false, nil
 	s.runFor(time.Second)
-	assert.Equal(t, player.StatePlaying, s.getStatus().State)
+	assert.Equal(t, player.StatePlaying, s.status().State)
 	assert.Less(t, len(s.requests), 60, "the backlog must not be fetched")
 	s.requireReach(5*time.Second, 0)
 }
@@ -138,12 +138,12 @@ func TestUnknownChannelIsReportedAndRetriedWithBackoff(t *testing.T) {
 	s := newSession(t, "")
 	s.setFault(router, faultUnknownChannel)
 	s.runFor(20 * time.Second)
-	assert.Equal(t, http.StatusNotFound, s.getStatus().RefusalStatus)
+	assert.Equal(t, http.StatusNotFound, s.status().RefusalStatus)
 	assert.Less(t, s.connectCount, 12)
 	s.setFault(router, faultNone)
 	s.runFor(11 * time.Second)
-	assert.Equal(t, player.StatePlaying, s.getStatus().State)
-	assert.Zero(t, s.getStatus().RefusalStatus)
+	assert.Equal(t, player.StatePlaying, s.status().State)
+	assert.Zero(t, s.status().RefusalStatus)
 }
 
 func TestServiceOutageCausesLessLoadThanPlayback(t *testing.T) {
@@ -177,7 +177,7 @@ func TestRefusalByTheRouterDoesNotDelayTheNextEdge(t *testing.T) {
 	}
 	s.setFault(backup, faultNone)
 	s.runFor(time.Second)
-	assert.Equal(t, backup, s.getStatus().Server)
+	assert.Equal(t, backup, s.status().Server)
 }
 
 func TestShortPauseOfTheSourceOpensNoConnection(t *testing.T) {
@@ -246,7 +246,7 @@ func TestDiscontinuityWithAnotherEncoderClock(t *testing.T) {
 		s.channel.dateOrigin = s.channel.dateOrigin.Add(step)
 		s.requests = nil
 		s.requireReach(10*time.Second, 0)
-		assert.InDelta(t, 2.45, s.getLatency().Seconds(), 0.1)
+		assert.InDelta(t, 2.45, s.latency().Seconds(), 0.1)
 		assert.Condition(t, func() bool {
 			return countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestInit && r.InitID == 2 }) > 0
 		})
@@ -292,7 +292,7 @@ func TestAbsentRungIsAvoided(t *testing.T) {
 		s.runUntilPart(0)
 		s.channel.absentRungs = nil
 		s.runFor(12 * time.Second)
-		assert.Equal(t, topRung, s.getStatus().Rung, "absent rungs %v", absentRungs)
+		assert.Equal(t, topRung, s.status().Rung, "absent rungs %v", absentRungs)
 	}
 }
 
@@ -301,12 +301,12 @@ func TestEndOfBroadcastPlaysTheLastPartAndCloses(t *testing.T) {
 		s := newSession(t, name)
 		s.runFor(20 * time.Second)
 		s.runUntilPart(3)
-		lastPosition := s.channel.getLast().Position
+		lastPosition := s.channel.last().Position
 		s.channel.isStopped = true
 		s.channel.endSegment()
 		s.publish(media.KindEnd, 0)
 		s.runFor(4 * time.Second)
-		assert.Equal(t, player.StateEnded, s.getStatus().State, name)
+		assert.Equal(t, player.StateEnded, s.status().State, name)
 		assert.Equal(t, lastPosition, s.intervals[len(s.intervals)-1].Position, name)
 		assert.Empty(t, s.connections, name)
 		assert.Equal(t, player.Never, s.player.NextWakeTime(), name)
@@ -319,5 +319,5 @@ func TestCueIsReportedOnceAtItsFrame(t *testing.T) {
 	s.channel.next.Cues = []media.Cue{{ID: "deal", StartDate: s.channel.dateOrigin.Add(captureTime)}}
 	s.runFor(10 * time.Second)
 	require.Len(t, s.cueTimes["deal"], 1)
-	assert.InDelta(t, (captureTime + s.getLatency()).Seconds(), s.cueTimes["deal"][0].Seconds(), 0.002)
+	assert.InDelta(t, (captureTime + s.latency()).Seconds(), s.cueTimes["deal"][0].Seconds(), 0.002)
 }

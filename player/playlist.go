@@ -115,7 +115,7 @@ func (p *Playlist) measureSegments(parsed *hls.MediaPlaylist) {
 	}
 }
 
-func (p *Playlist) getLastPart() *Part { return &p.Parts[len(p.Parts)-1] }
+func (p *Playlist) lastPart() *Part { return &p.Parts[len(p.Parts)-1] }
 
 // findPart returns the first listed part at or after position, which must not follow the last one. It searches
 // backwards, because steady playback needs only the newest part.
@@ -127,10 +127,10 @@ func (p *Playlist) findPart(position Position) *Part {
 	return &p.Parts[index]
 }
 
-// getPart returns the first part at or after position. One that is not listed yet is predicted, on the assumption
+// part returns the first part at or after position. One that is not listed yet is predicted, on the assumption
 // that the channel continues with typical segments.
-func (p *Playlist) getPart(position Position) (part Part, isListed bool) {
-	last := p.getLastPart()
+func (p *Playlist) part(position Position) (part Part, isListed bool) {
+	last := p.lastPart()
 	if !last.Position.IsBefore(position) {
 		return *p.findPart(position), true
 	}
@@ -140,21 +140,21 @@ func (p *Playlist) getPart(position Position) (part Part, isListed bool) {
 		position = Position{Sequence: position.Sequence + 1}
 	}
 	part = *last
-	part.Position, part.Duration = position, p.getPartDuration()
+	part.Position, part.Duration = position, p.partDuration()
 	part.IsIndependent, part.IsGap = position.Part == 0, false
 	part.Date = last.Date + last.Duration + time.Duration(position.Sequence-p.Hint.Sequence)*p.segmentDuration +
 		time.Duration(position.Part-p.Hint.Part)*part.Duration
 	return part, false
 }
 
-func (p *Playlist) getPartDuration() time.Duration {
+func (p *Playlist) partDuration() time.Duration {
 	return p.segmentDuration / time.Duration(p.segmentPartCount)
 }
 
 // findSegmentAt returns the start of the listed or predicted segment that contains date. A date before the playlist
 // gives its first segment.
 func (p *Playlist) findSegmentAt(date time.Duration) Position {
-	next, _ := p.getPart(Position{Sequence: p.getLastPart().Position.Sequence + 1})
+	next, _ := p.part(Position{Sequence: p.lastPart().Position.Sequence + 1})
 	if date >= next.Date {
 		return Position{Sequence: next.Position.Sequence + uint64((date-next.Date)/p.segmentDuration)}
 	}

@@ -26,7 +26,7 @@ func TestRandomFaults(t *testing.T) {
 		s.runFor(max(0, s.linkFreeTime-s.now) + 45*time.Second)
 		require.NotEmpty(t, s.intervals)
 		require.Greater(t, s.intervals[len(s.intervals)-1].End, s.now-deadline)
-		require.Less(t, s.getLatency(), 40*time.Second)
+		require.Less(t, s.latency(), 40*time.Second)
 	})
 }
 

@@ -42,8 +42,8 @@ func (e *entry) canBeAbandoned() bool {
 	return !e.isReceived && !e.isSuperseded && e.kind != RequestInit
 }
 
-// getRemainingByteCount returns the bytes that the response is still expected to bring.
-func (e *entry) getRemainingByteCount() float64 {
+// remainingByteCount returns the bytes that the response is still expected to bring.
+func (e *entry) remainingByteCount() float64 {
 	if e.isReceived || e.kind == RequestInit {
 		return 0
 	}
@@ -104,7 +104,7 @@ func (p *Player) reconcileQueue() {
 		if predicted.isListed {
 			continue
 		}
-		listed, isListed := p.playlist.getPart(predicted.cursor.position)
+		listed, isListed := p.playlist.part(predicted.cursor.position)
 		isFound := listed.Position == predicted.Position && listed.Timeline == predicted.Timeline
 		switch {
 		case predicted.kind == RequestSegment && predicted.Position.Part > 0 && !predicted.isReceived && !isFound:
@@ -130,7 +130,7 @@ func (p *Player) isDecodable(predicted *entry, listed *Part) bool {
 func (p *Player) continueSegment(now time.Duration, index int) {
 	previous := &p.queue[index]
 	position := getFollowingPosition(previous.Position)
-	part, isListed := p.playlist.getPart(position)
+	part, isListed := p.playlist.part(position)
 	if part.Position != position {
 		part.Position, isListed = position, false
 	}

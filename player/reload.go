@@ -64,7 +64,7 @@ func (p *Player) isListingAhead(slot *connection) bool {
 // that will list it is on its way. A part plays only once it is listed, and on a slow link a playlist that was
 // requested later would wait behind a whole window of media.
 func (p *Player) ensureListing(now time.Duration, part *Part) {
-	existenceTime := p.clock.getEarliestArrival(part) - p.roundTrip.minimum
+	existenceTime := p.clock.earliestArrival(part) - p.roundTrip.minimum
 	isCovered := len(p.reloads) > 0 && p.reloads[len(p.reloads)-1].requestTime > existenceTime
 	if now > existenceTime && !isCovered && len(p.reloads) < maxReloadCount {
 		p.requestPlaylist(now, p.findActive())
@@ -80,7 +80,7 @@ func (p *Player) requestPlaylist(now time.Duration, slot *connection) {
 		request.Rung = p.absence.rungs.FindNearestOther(p.nextRung, len(p.bitrates))
 		p.nextRung = request.Rung
 		if p.playlist != nil && request.Rung != p.playlistRung {
-			request.Position = p.playlist.getLastPart().Position
+			request.Position = p.playlist.lastPart().Position
 		}
 	}
 	p.sendReload(now, slot, request)
@@ -98,7 +98,7 @@ func (p *Player) adoptMultivariant(now time.Duration, slot *connection, multivar
 	p.renumberEdges(multivariant.Rungs[0].Sources)
 	p.multivariant, p.failover.firstEdgeIndex, p.failover.rotation = multivariant, 0, 0
 	p.failback = failback{}
-	if p.getSource(0, 0).Server == p.source.Server {
+	if p.activeSource(0, 0).Server == p.source.Server {
 		slot.edgeIndex = 0
 		p.activate(now, slot)
 		return
@@ -125,7 +125,7 @@ func (p *Player) renumberEdges(sources []Source) {
 		if slot.id == 0 || slot.edgeIndex == routerIndex {
 			continue
 		}
-		server := p.getSource(slot.edgeIndex, 0).Server
+		server := p.activeSource(slot.edgeIndex, 0).Server
 		if slot.edgeIndex = slices.IndexFunc(sources, func(source Source) bool { return source.Server == server }); slot.edgeIndex < 0 {
 			p.closeConnection(slot)
 		}
@@ -140,7 +140,7 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 	}
 	isFirst, order := p.playlist == nil, 1
 	if !isFirst {
-		order = playlist.getLastPart().Position.Compare(p.playlist.getLastPart().Position)
+		order = playlist.lastPart().Position.Compare(p.playlist.lastPart().Position)
 	}
 	if order == 0 && slot.id == p.failback.connection {
 		p.activate(now, slot)
@@ -159,14 +159,14 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 		waitTime := max(0, now-answered.requestTime-p.roundTrip.minimum)
 		p.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
 		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
-		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.getLastPart().IsGap, 0, 0
+		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}
 	p.collectCues(playlist)
 	p.playlist, p.playlistRung = playlist, answered.rung
 	p.reconcileQueue()
 	if isFirst || p.isAheadOfChannel(now) {
-		holdBack := (playlist.partHoldBack + p.getPathDelay()).Seconds()
-		startLag := convertSeconds(p.strategy.controller.GetStartLatency(holdBack)) - p.getPathDelay()
-		p.jumpTo(playlist.findSegmentAt(p.clock.getLiveDate(now) - max(startLag, playlist.partTarget)))
+		holdBack := (playlist.partHoldBack + p.pathDelay()).Seconds()
+		startLag := convertSeconds(p.strategy.controller.StartLatency(holdBack)) - p.pathDelay()
+		p.jumpTo(playlist.findSegmentAt(p.clock.liveDate(now) - max(startLag, playlist.partTarget)))
 	}
 }

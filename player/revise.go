@@ -23,10 +23,10 @@ func (p *Player) reviseFetch(now time.Duration) {
 	if index < len(p.queue) {
 		pending = p.queue[index]
 	} else {
-		pending.Part, pending.isListed = p.playlist.getPart(p.cursor.position)
+		pending.Part, pending.isListed = p.playlist.part(p.cursor.position)
 		pending.rung = int8(p.cursor.rung)
 	}
-	if reviewTime := p.clock.getEarliestArrival(&pending.Part) + overdueLag; now < reviewTime {
+	if reviewTime := p.clock.earliestArrival(&pending.Part) + overdueLag; now < reviewTime {
 		p.wakeAt(reviewTime)
 		return
 	}
@@ -56,25 +56,25 @@ func (p *Player) reviseFetch(now time.Duration) {
 func (p *Player) abandonFrom(now time.Duration, index int) {
 	for committed := p.strategy.committedByteCount; index < len(p.queue); index++ {
 		outstanding := &p.queue[index]
-		committed -= outstanding.getRemainingByteCount()
-		if committed <= 0 || now < p.clock.getEarliestArrival(&outstanding.Part)-p.roundTrip.minimum {
+		committed -= outstanding.remainingByteCount()
+		if committed <= 0 || now < p.clock.earliestArrival(&outstanding.Part)-p.roundTrip.minimum {
 			break
 		}
 		outstanding.isSuperseded = true
 	}
 	p.truncateQueue(index)
-	next, _ := p.playlist.getPart(p.cursor.position)
+	next, _ := p.playlist.part(p.cursor.position)
 	p.cursor = cursor{position: Position{Sequence: next.Position.Sequence}, rung: noRung}
 }
 
 // skipLateSegment moves the cursor to the next segment, if that has begun and the selector abandons the rest of
 // this one. Outstanding requests stay: their bytes have mostly left the edge, and a cancel would only waste them.
 func (p *Player) skipLateSegment(now time.Duration, part *Part) (isSkipped bool) {
-	if now < p.clock.getEarliestArrival(part)+overdueLag {
+	if now < p.clock.earliestArrival(part)+overdueLag {
 		return false
 	}
-	next, isListed := p.playlist.getPart(Position{Sequence: part.Position.Sequence + 1})
-	hasBegun := isListed || (p.canPredict && !p.playlist.HasEnded && now > p.clock.getEarliestArrival(&next))
+	next, isListed := p.playlist.part(Position{Sequence: part.Position.Sequence + 1})
+	hasBegun := isListed || (p.canPredict && !p.playlist.HasEnded && now > p.clock.earliestArrival(&next))
 	if !hasBegun || !p.strategy.selector.ShouldSkip(p.describeFetch(now, part)) {
 		return false
 	}
@@ -91,11 +91,11 @@ func (p *Player) jumpTo(start Position) {
 // isAheadOfChannel reports whether the player waits for a part that is further away than it would ever request. A
 // skip converts a date to a sequence number, which is too high if an outage then turns out to have used no numbers.
 func (p *Player) isAheadOfChannel(now time.Duration) bool {
-	awaited, isListed := p.playlist.getPart(p.getFirstOutstandingPosition())
-	return !isListed && p.clock.getEarliestArrival(&awaited)-now > maxLookahead+p.playlist.segmentDuration
+	awaited, isListed := p.playlist.part(p.firstOutstandingPosition())
+	return !isListed && p.clock.earliestArrival(&awaited)-now > maxLookahead+p.playlist.segmentDuration
 }
 
-func (p *Player) getFirstOutstandingPosition() Position {
+func (p *Player) firstOutstandingPosition() Position {
 	if index := p.findFirstOutstanding(); index < len(p.queue) {
 		return p.queue[index].Position
 	}
@@ -106,18 +106,18 @@ func (p *Player) getFirstOutstandingPosition() Position {
 func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 	p.fetchState = abr.State{
 		Now: now.Seconds(), Bitrates: p.bitrates, Rung: p.rung,
-		Throughput: p.strategy.estimator.GetThroughput(), RoundTrip: p.roundTrip.get().Seconds(),
+		Throughput: p.strategy.estimator.Throughput(), RoundTrip: p.roundTrip.get().Seconds(),
 		MinRoundTrip: p.roundTrip.minimum.Seconds(), ServerDelay: p.sendClock.peakServerDelay.Seconds(),
 		Buffer: p.playback.Buffer, Latency: p.playback.Latency, Rate: p.playback.Rate, StallCount: p.stallCount,
-		PartDuration: p.playlist.getPartDuration().Seconds(), SegmentPartCount: p.playlist.segmentPartCount,
-		PartIndex: part.Position.Part, Lag: (now - p.clock.getEarliestArrival(part)).Seconds(),
-		MinLatency: (p.getPathDelay() + part.Duration).Seconds(), RecentThroughput: p.arrivals.recentThroughput,
+		PartDuration: p.playlist.partDuration().Seconds(), SegmentPartCount: p.playlist.segmentPartCount,
+		PartIndex: part.Position.Part, Lag: (now - p.clock.earliestArrival(part)).Seconds(),
+		MinLatency: (p.pathDelay() + part.Duration).Seconds(), RecentThroughput: p.arrivals.recentThroughput,
 	}
 	for index := range p.queue {
-		p.fetchState.QueuedByteCount += p.queue[index].getRemainingByteCount()
+		p.fetchState.QueuedByteCount += p.queue[index].remainingByteCount()
 	}
 	if index := p.findFirstOutstanding(); index < len(p.queue) {
-		p.fetchState.OldestLag = max(0, now-p.clock.getEarliestArrival(&p.queue[index].Part)).Seconds()
+		p.fetchState.OldestLag = max(0, now-p.clock.earliestArrival(&p.queue[index].Part)).Seconds()
 	}
 	return &p.fetchState
 }

@@ -105,7 +105,7 @@ func (s *session) runFor(duration time.Duration) {
 		}
 	}
 	if !s.isSuspended {
-		s.getStatus()
+		s.status()
 	}
 }
 
@@ -116,7 +116,7 @@ func (s *session) runUntilPart(partIndex int) {
 	}
 }
 
-func (s *session) getStatus() player.Status { return s.player.GetStatus(s.now) }
+func (s *session) status() player.Status { return s.player.GetStatus(s.now) }
 
 // ReportInterval implements player.Driver.
 func (s *session) ReportInterval(interval player.Interval) {
@@ -127,7 +127,7 @@ func (s *session) ReportInterval(interval player.Interval) {
 	if len(s.intervals) > 0 {
 		previous := s.intervals[len(s.intervals)-1]
 		require.GreaterOrEqual(s.t, interval.Start, previous.End)
-		require.GreaterOrEqual(s.t, s.getCaptureTime(interval), s.getCaptureTime(previous)+previous.MediaDuration)
+		require.GreaterOrEqual(s.t, s.captureTime(interval), s.captureTime(previous)+previous.MediaDuration)
 	}
 	s.intervals = append(s.intervals, interval)
 }
@@ -135,14 +135,14 @@ func (s *session) ReportInterval(interval player.Interval) {
 // ReportCue implements player.Driver.
 func (s *session) ReportCue(cue player.Cue) { s.cueTimes[cue.ID] = append(s.cueTimes[cue.ID], s.now) }
 
-func (s *session) getCaptureTime(interval player.Interval) time.Duration {
+func (s *session) captureTime(interval player.Interval) time.Duration {
 	return s.channel.captureTimes[interval.Position] + interval.Offset
 }
 
-// getLatency returns the true latency of the newest interval.
-func (s *session) getLatency() time.Duration {
+// latency returns the true latency of the newest interval.
+func (s *session) latency() time.Duration {
 	last := s.intervals[len(s.intervals)-1]
-	return last.Start - s.getCaptureTime(last)
+	return last.Start - s.captureTime(last)
 }
 
 // requireReach runs for duration, and requires that all but allowedMiss of the media published meanwhile is
@@ -159,7 +159,7 @@ func (s *session) requireReach(duration, allowedMiss time.Duration) {
 	require.NotEmpty(s.t, missed)
 	s.runFor(deadline)
 	for _, interval := range s.intervals {
-		if interval.End-s.getCaptureTime(interval)-interval.MediaDuration <= deadline {
+		if interval.End-s.captureTime(interval)-interval.MediaDuration <= deadline {
 			missed[interval.Position] -= interval.MediaDuration
 		}
 	}

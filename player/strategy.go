@@ -61,7 +61,7 @@ func (r *parameterReader) get(name string, value, minimum, maximum float64) floa
 	return value
 }
 
-func (r *parameterReader) getDuration(name string, value, minimum, maximum float64) time.Duration {
+func (r *parameterReader) duration(name string, value, minimum, maximum float64) time.Duration {
 	return convertSeconds(r.get(name, value, minimum, maximum))
 }
 

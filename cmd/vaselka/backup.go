@@ -17,7 +17,7 @@ func newBackupCommand(options *adminOptions) *cobra.Command {
 	return adminCall[admin.Backup]{
 		use: "backup", summary: "Print all channels and their hashed keys as JSON", arguments: cobra.NoArgs,
 		call: func(ctx context.Context, client *admin.Client, _ []string) (admin.Backup, error) {
-			return client.GetBackup(ctx)
+			return client.Backup(ctx)
 		},
 	}.buildCommand(options)
 }

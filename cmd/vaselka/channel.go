@@ -35,7 +35,7 @@ func newChannelCommand() *cobra.Command {
 		adminCall[admin.Channel]{
 			use: "show NAME", summary: "Show a channel's keys, stores and fan-out tree", arguments: cobra.ExactArgs(1),
 			call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
-				return client.GetChannel(ctx, arguments[0])
+				return client.Channel(ctx, arguments[0])
 			},
 			print: printChannel,
 		}.buildCommand(options),

@@ -82,7 +82,7 @@ func TestHLSJSBaselineAgreesWithChromium(t *testing.T) {
 
 func formatViewer(result report.ViewerResult) string {
 	return fmt.Sprintf("%6.2f%% %4.0f kbit/s %5.2f s stall %5.2f%% startup %.2f s",
-		100*result.GetDealReach(), result.GetMeanBitrate(), result.Latency, 100*result.StallRatioSum, result.StartupTime)
+		100*result.DealReach(), result.MeanBitrate(), result.Latency, 100*result.StallRatioSum, result.StartupTime)
 }
 
 // selectTraces takes evenly spaced traces of all sets, and cuts them to the duration.

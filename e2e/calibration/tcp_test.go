@@ -182,7 +182,7 @@ func summarize(clients []*client, setName string) summary {
 			}
 		}
 	}
-	return summary{timelyCount / tickCount, responseTimes.GetQuantiles(0.1, 0.5, 0.9, 0.97)}
+	return summary{timelyCount / tickCount, responseTimes.Quantiles(0.1, 0.5, 0.9, 0.97)}
 }
 
 func (s summary) String() string {

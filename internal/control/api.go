@@ -83,7 +83,7 @@ func (a *API) listRoutes() []route {
 	return []route{
 		newRoute("GET /v1/channels", http.StatusOK, a.listChannels),
 		newRoute("POST /v1/channels", http.StatusCreated, a.createChannel),
-		newRoute("GET /v1/channels/{name}", http.StatusOK, a.getChannel),
+		newRoute("GET /v1/channels/{name}", http.StatusOK, a.channel),
 		newActionRoute("DELETE /v1/channels/{name}", a.deleteChannel),
 		newRoute("POST /v1/channels/{name}/keys", http.StatusCreated, a.createKey),
 		newActionRoute("DELETE /v1/channels/{name}/keys/{id}", a.revokeKey),
@@ -92,7 +92,7 @@ func (a *API) listRoutes() []route {
 		newRoute("POST /v1/channels/{name}/tokens", http.StatusCreated, a.createToken),
 		newRoute("GET /v1/nodes", http.StatusOK, a.listNodes),
 		newActionRoute("DELETE /v1/nodes/{name}", a.removeNode),
-		newRoute("GET /v1/backup", http.StatusOK, a.getBackup),
+		newRoute("GET /v1/backup", http.StatusOK, a.backup),
 		newRoute("POST /v1/restore", http.StatusOK, a.restoreBackup),
 	}
 }

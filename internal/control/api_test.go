@@ -86,7 +86,7 @@ func (f *fixture) registerNode(t *testing.T, name string, role topology.Role) {
 func (f *fixture) writeState(t *testing.T, state partlog.State) {
 	entry, err := f.States.Update(t.Context(), "shop", func(stateEntry) (partlog.State, error) { return state, nil })
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return f.States.GetCached("shop").Revision == entry.Revision })
+	waitUntil(t, func() bool { return f.States.Cached("shop").Revision == entry.Revision })
 }
 
 // startBroadcast creates the channel "shop" with origin-1 as its writer and origin-2 as a store that is gone.
@@ -94,9 +94,9 @@ func (f *fixture) startBroadcast(t *testing.T) {
 	f.registerNode(t, "origin-1", topology.RoleOrigin)
 	_, err := f.client.ProvisionChannel(t.Context(), "shop", "")
 	require.NoError(t, err)
-	waitUntil(t, func() bool { return f.Channels.GetCached("shop").Exists() })
+	waitUntil(t, func() bool { return f.Channels.Cached("shop").Exists() })
 	members := []partlog.Member{{Name: "origin-1"}, {Name: "origin-2", BootID: 2}}
-	f.writeState(t, partlog.State{ChannelID: f.Channels.GetCached("shop").Value.ID, Members: members, Ladder: testLadder})
+	f.writeState(t, partlog.State{ChannelID: f.Channels.Cached("shop").Value.ID, Members: members, Ladder: testLadder})
 }
 
 func (f *fixture) sendRequest(pattern, authorization, body string) *httptest.ResponseRecorder {
@@ -203,7 +203,7 @@ func TestRestoreCreatesOnlyMissingChannels(t *testing.T) {
 	for _, name := range []string{"a", "b"} {
 		keys[name], _ = source.client.ProvisionChannel(ctx, name, "")
 	}
-	backup, err := source.client.GetBackup(ctx)
+	backup, err := source.client.Backup(ctx)
 	require.NoError(t, err)
 	keys["b"], _ = target.client.ProvisionChannel(ctx, "b", "")
 
@@ -247,7 +247,7 @@ vaselka_cluster_under_replicated_channels 1
 `), "vaselka_cluster_under_replicated_channels"))
 
 	f.etcd.Stop()
-	channel, err := f.client.GetChannel(t.Context(), "shop")
+	channel, err := f.client.Channel(t.Context(), "shop")
 	require.NoError(t, err)
 	assert.Equal(t, "origin-1", channel.Writer)
 	assert.Equal(t, []string{"origin-1", "origin-2"}, channel.Stores)
@@ -265,7 +265,7 @@ func TestOnlyAnUnregisteredStoreCanBeRemoved(t *testing.T) {
 	assertStatus(t, http.StatusConflict, f.client.RemoveNode(t.Context(), "origin-1"))
 	assertStatus(t, http.StatusNotFound, f.client.RemoveNode(t.Context(), "origin-9"))
 	require.NoError(t, f.client.RemoveNode(t.Context(), "origin-2"))
-	waitUntil(t, func() bool { return f.States.GetCached("shop").Value.Members[1].IsRemoved })
+	waitUntil(t, func() bool { return f.States.Cached("shop").Value.Members[1].IsRemoved })
 }
 
 func TestIssuedTokenPlaysOnlyItsChannelUntilItExpires(t *testing.T) {

@@ -18,8 +18,8 @@ const (
 	restoreConcurrency = 32
 )
 
-// getBackup leaves out log states, which describe broadcasts in progress and are obsolete within seconds.
-func (a *API) getBackup(request *http.Request, _ noBody) (admin.Backup, error) {
+// backup leaves out log states, which describe broadcasts in progress and are obsolete within seconds.
+func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	entries, err := a.Channels.List(request.Context())
 	if err != nil {
 		return admin.Backup{}, err

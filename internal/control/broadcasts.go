@@ -52,7 +52,7 @@ func (a *API) callWriter(ctx context.Context, channelName string, command func(c
 }
 
 func (a *API) findWriter(ctx context.Context, channelName string) (topology.Node, error) {
-	entry := a.States.GetCached(channelName)
+	entry := a.States.Cached(channelName)
 	if !entry.Value.IsLive() {
 		// The broadcast may have started a moment ago, which the cache does not show yet.
 		var err error
@@ -63,9 +63,9 @@ func (a *API) findWriter(ctx context.Context, channelName string) (topology.Node
 	if !entry.Value.HasWriter() || entry.Value.IsEnded {
 		return topology.Node{}, origin.ErrNotLive
 	}
-	writer, isListed := a.Directory.FindNode(entry.Value.GetWriterName())
+	writer, isListed := a.Directory.FindNode(entry.Value.WriterName())
 	if !isListed {
-		return topology.Node{}, fmt.Errorf("node %s is not registered", entry.Value.GetWriterName())
+		return topology.Node{}, fmt.Errorf("node %s is not registered", entry.Value.WriterName())
 	}
 	return writer, nil
 }

@@ -37,7 +37,7 @@ func (a *API) findChannel(request *http.Request) (channelEntry, error) {
 	defer cancel()
 	entry, err := a.Channels.Get(ctx, name)
 	if err != nil {
-		if entry = a.Channels.GetCached(name); !entry.Exists() {
+		if entry = a.Channels.Cached(name); !entry.Exists() {
 			return entry, err
 		}
 	}
@@ -47,7 +47,7 @@ func (a *API) findChannel(request *http.Request) (channelEntry, error) {
 	return entry, nil
 }
 
-func (a *API) getChannel(request *http.Request, _ noBody) (admin.Channel, error) {
+func (a *API) channel(request *http.Request, _ noBody) (admin.Channel, error) {
 	entry, err := a.findChannel(request)
 	if err != nil {
 		return admin.Channel{}, err
@@ -63,7 +63,7 @@ func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, 
 	defer cancel()
 	entries, err := a.Channels.List(ctx)
 	if err != nil {
-		if a.Channels.GetConfirmationTime().IsZero() {
+		if a.Channels.ConfirmationTime().IsZero() {
 			return admin.ChannelList{}, err
 		}
 		entries = a.Channels.ListCached()
@@ -111,7 +111,7 @@ func issueKey(channelName, secret string) (admin.IssuedKey, metadata.StreamKey, 
 			newError(http.StatusBadRequest, `stream_key has %d characters, expected 16 to 128 letters, digits, "-" and "_"`, len(secret))
 	}
 	key := metadata.NewStreamKey(secret)
-	return admin.IssuedKey{ChannelName: channelName, KeyID: key.GetID(), StreamKey: secret}, key, nil
+	return admin.IssuedKey{ChannelName: channelName, KeyID: key.ID(), StreamKey: secret}, key, nil
 }
 
 func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (admin.IssuedKey, error) {
@@ -131,7 +131,7 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 func (a *API) revokeKey(request *http.Request) error {
 	keyID := request.PathValue("id")
 	return a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
-		index := slices.IndexFunc(keys, func(key metadata.StreamKey) bool { return key.GetID() == keyID })
+		index := slices.IndexFunc(keys, func(key metadata.StreamKey) bool { return key.ID() == keyID })
 		if index < 0 {
 			return nil, newError(http.StatusNotFound, "channel %q has no stream key with the ID %.80q", request.PathValue("name"), keyID)
 		}

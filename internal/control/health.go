@@ -20,9 +20,9 @@ const (
 	minPlayerReportCount = 100
 )
 
-// getState returns the cached log state of a channel. The state of a deleted channel of the same name does not count.
-func (a *API) getState(channel channelEntry) partlog.State {
-	if state := a.States.GetCached(channel.Key).Value; state.ChannelID == channel.Value.ID {
+// state returns the cached log state of a channel. The state of a deleted channel of the same name does not count.
+func (a *API) state(channel channelEntry) partlog.State {
+	if state := a.States.Cached(channel.Key).Value; state.ChannelID == channel.Value.ID {
 		return state
 	}
 	return partlog.State{}
@@ -48,14 +48,14 @@ func (a *API) buildTrees(onlyName string) map[string][]admin.TreeNode {
 }
 
 func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.Channel {
-	state := a.getState(entry)
+	state := a.state(entry)
 	channel := admin.Channel{
 		Name: entry.Key, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{},
-		IsLive: state.IsLive(), Writer: state.GetWriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
+		IsLive: state.IsLive(), Writer: state.WriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
 		Health: diagnoseChannel(state, tree),
 	}
 	for _, key := range entry.Value.StreamKeys {
-		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.GetID(), CreatedAt: key.CreatedAt})
+		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.ID(), CreatedAt: key.CreatedAt})
 	}
 	for _, node := range tree {
 		channel.ViewerCount += node.ViewerCount
@@ -71,7 +71,7 @@ func diagnoseChannel(state partlog.State, tree []admin.TreeNode) admin.Health {
 	if !state.IsLive() {
 		return admin.Health{State: admin.HealthOffline}
 	}
-	writerName := state.GetWriterName()
+	writerName := state.WriterName()
 	index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.Name == writerName && node.Writer != nil })
 	if index < 0 {
 		return newHealth(admin.HealthCluster, "the writer %s is not reporting", writerName)

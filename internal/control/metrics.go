@@ -35,7 +35,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	underReplicatedCount := 0
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
-		state := c.api.getState(entry)
+		state := c.api.state(entry)
 		channelCounts[diagnoseChannel(state, trees[entry.Key]).State]++
 		runningCount := 0
 		for _, member := range state.Members {

@@ -119,7 +119,7 @@ func (s *WebhookSender) isElected() bool {
 
 func (s *WebhookSender) recordEvents(ctx context.Context, group *errgroup.Group) {
 	for _, state := range s.States.ListCached() {
-		entry := s.Outboxes.GetCached(state.Key)
+		entry := s.Outboxes.Cached(state.Key)
 		if !entry.Value.isBehind(state) {
 			continue
 		}

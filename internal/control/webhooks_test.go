@@ -105,7 +105,7 @@ func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
 	isAvailable.Store(true)
 	metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
 	waitUntil(t, func() bool {
-		outbox := outboxes.GetCached("shop").Value
+		outbox := outboxes.Cached("shop").Value
 		return !outbox.IsLive && len(outbox.Pending) == 0
 	})
 	if assert.Len(t, events, 2) {

@@ -24,8 +24,8 @@ const (
 // frameSource is the demultiplexer of an adapter's protocol.
 type frameSource interface {
 	ReadFrames() ([]media.Frame, error)
-	// GetFormat describes the frames read so far. Its tracks are in any order, and have no names.
-	GetFormat() media.Format
+	// Format describes the frames read so far. Its tracks are in any order, and have no names.
+	Format() media.Format
 }
 
 // credentials are the last two segments of an encoder's URL.
@@ -70,7 +70,7 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 		}
 		probed = append(probed, timedFrames{frames, time.Now()})
 	}
-	format, mappings, err := measured.buildFormat(source.GetFormat())
+	format, mappings, err := measured.buildFormat(source.Format())
 	if err != nil {
 		return err
 	}
@@ -85,7 +85,7 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 	if err != nil {
 		return err
 	}
-	s.Logger.Info("encoder probed", "channel", encoder.channel, "ladder", format.GetLadder(), "keyframe_interval", format.KeyframeInterval)
+	s.Logger.Info("encoder probed", "channel", encoder.channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
 	err = copyFrames(publisher, source, probed, mappings)
 	// A disconnect does not end the broadcast: RTMP and HTTP cannot tell a host who leaves from one who will reconnect.
 	ctx, cancel := context.WithTimeout(ctx, adapterFlushTimeout)

@@ -20,7 +20,7 @@ import (
 // buildStream returns the 480p rung as a fragmented MP4 stream.
 func buildStream(t *testing.T, fragmentCount, framesPerFragment int) []byte {
 	const rungIndex = 2
-	stream, err := fmp4.BuildInitSection(&session.GetFormat().Video[rungIndex], nil)
+	stream, err := fmp4.BuildInitSection(&session.Format().Video[rungIndex], nil)
 	require.NoError(t, err)
 	for number := range fragmentCount {
 		var fragment fmp4.Fragment
@@ -58,7 +58,7 @@ func TestHTTPAdapterProbesAndPublishes(t *testing.T) {
 	conn := origin.accept(ingest.Acceptance{})
 	require.Equal(t, "shop", conn.Hello.Channel)
 	require.Equal(t, time.Second, conn.Hello.Format.KeyframeInterval)
-	rung, expected := conn.Hello.Format.Video[0].Rung, session.GetFormat().Video[2].Rung
+	rung, expected := conn.Hello.Format.Video[0].Rung, session.Format().Video[2].Rung
 	require.InEpsilon(t, expected.Bitrate, rung.Bitrate, 0.2)
 	rung.Bitrate = expected.Bitrate
 	require.Equal(t, expected, rung)

@@ -48,7 +48,7 @@ func (b *backlog) add(batch Batch, writeTime time.Time) {
 	for index := range batch.Frames {
 		queued.size += len(batch.Frames[index].Data)
 	}
-	b.batches, b.nextEntry, b.size = append(b.batches, queued), batch.getEndEntry(), b.size+queued.size
+	b.batches, b.nextEntry, b.size = append(b.batches, queued), batch.endEntry(), b.size+queued.size
 }
 
 // takeDueBatches returns the unsent batches that the replay's pace allows, and marks them as sent. delay is the time
@@ -62,7 +62,7 @@ func (b *backlog) takeDueBatches(now time.Time) (due []queuedBatch, delay time.D
 				return unsent[:index], delay
 			}
 		}
-		queued.Age, queued.sendTime, b.unsentEntry = now.Sub(queued.writeTime), now, queued.getEndEntry()
+		queued.Age, queued.sendTime, b.unsentEntry = now.Sub(queued.writeTime), now, queued.endEntry()
 	}
 	return unsent, 0
 }
@@ -73,12 +73,12 @@ func (b *backlog) release(nextEntry uint64) (sendTime time.Time) {
 	if count > 0 {
 		sendTime = b.batches[count-1].sendTime
 	}
-	b.removeWhile(func(queued *queuedBatch) bool { return queued.getEndEntry() <= nextEntry })
+	b.removeWhile(func(queued *queuedBatch) bool { return queued.endEntry() <= nextEntry })
 	return sendTime
 }
 
 func (b *backlog) countBatchesBefore(entry uint64) int {
-	return sort.Search(len(b.batches), func(index int) bool { return b.batches[index].getEndEntry() > entry })
+	return sort.Search(len(b.batches), func(index int) bool { return b.batches[index].endEntry() > entry })
 }
 
 // prepareReplay removes the batches that a new connection must not carry or that are older than maxAge, and marks
@@ -119,7 +119,7 @@ func (b *backlog) removeWhile(isRemoved func(*queuedBatch) bool) (entryCount int
 	for ; count < len(b.batches) && isRemoved(&b.batches[count]); count++ {
 		queued := &b.batches[count]
 		b.size -= queued.size
-		entryCount += int(queued.getEndEntry() - queued.FirstEntry)
+		entryCount += int(queued.endEntry() - queued.FirstEntry)
 	}
 	b.batches = slices.Delete(b.batches, 0, count)
 	return entryCount

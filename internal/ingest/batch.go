@@ -23,8 +23,8 @@ type Mark struct {
 	DecodeTime int64
 }
 
-// getEndEntry returns the number that follows the batch's last entry.
-func (b *Batch) getEndEntry() uint64 { return b.FirstEntry + uint64(len(b.Frames)+len(b.Marks)) }
+// endEntry returns the number that follows the batch's last entry.
+func (b *Batch) endEntry() uint64 { return b.FirstEntry + uint64(len(b.Frames)+len(b.Marks)) }
 
 // marshal returns the message body as slices that alias the frames' data.
 func (b *Batch) marshal() [][]byte {

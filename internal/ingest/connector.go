@@ -108,7 +108,7 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, address string, acceptance Acceptance) error {
 	if c.silentWriter != "" && c.silentWriter == acceptance.WriterAddress {
 		c.retry.recordFalseTimeout()
-		conn.SetSilenceTimeout(c.retry.getSilenceTimeout())
+		conn.SetSilenceTimeout(c.retry.silenceTimeout())
 	}
 	replayAge := maxReplayAge
 	if acceptance.IsLossMarked || c.retry.isOverloaded() {
@@ -155,10 +155,10 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 }
 
 func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
-	dialContext, cancel := context.WithTimeout(ctx, c.retry.getDialTimeout())
+	dialContext, cancel := context.WithTimeout(ctx, c.retry.dialTimeout())
 	defer cancel()
 	options := encoderOptions
-	options.SilenceTimeout = c.retry.getSilenceTimeout()
+	options.SilenceTimeout = c.retry.silenceTimeout()
 	if c.config.listPeerAddresses != nil {
 		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
 	}
@@ -206,7 +206,7 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	config := c.config
 	hello := Hello{
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
-		Format: config.Format, IsFinishing: c.publisher.isFinishing(), silenceTimeout: c.retry.getSilenceTimeout(),
+		Format: config.Format, IsFinishing: c.publisher.isFinishing(), silenceTimeout: c.retry.silenceTimeout(),
 	}
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)
@@ -230,7 +230,7 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 		if err == nil {
 			c.retry.recordCommitDelay(c.publisher.handleAcknowledgement(acknowledgement))
 			c.retry.recordSilence(conn.TakeLongestSilence())
-			conn.SetSilenceTimeout(c.retry.getSilenceTimeout())
+			conn.SetSilenceTimeout(c.retry.silenceTimeout())
 		}
 		return err
 	case typeRefusal:

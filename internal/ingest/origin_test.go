@@ -115,7 +115,7 @@ func receiveInput(t *testing.T, conn *ingest.EncoderConn) ingest.Input {
 }
 
 func startPublisher(t *testing.T, config ingest.PublisherConfig) *ingest.Publisher {
-	config.Channel, config.StreamKey, config.Format = "shop", streamKey, session.GetFormat()
+	config.Channel, config.StreamKey, config.Format = "shop", streamKey, session.Format()
 	publisher, err := ingest.NewPublisher(config)
 	require.NoError(t, err)
 	t.Cleanup(publisher.Abort)

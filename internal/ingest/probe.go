@@ -87,10 +87,10 @@ func (p *probe) addFrame(frame *media.Frame) {
 // isComplete reports whether the track that had the first keyframe has been measured.
 func (p *probe) isComplete() bool { return p.firstTrack != nil && p.firstTrack.isComplete }
 
-// getTrack returns a zero probedTrack for a track without a keyframe.
-func (p *probe) getTrack(index int) *probedTrack { return cmp.Or(p.tracks[index], &probedTrack{}) }
+// track returns a zero probedTrack for a track without a keyframe.
+func (p *probe) track(index int) *probedTrack { return cmp.Or(p.tracks[index], &probedTrack{}) }
 
-func (t *probedTrack) getBitrate() int {
+func (t *probedTrack) bitrate() int {
 	return int(int64(t.size) * 8 * media.Timescale / max(t.duration, minProbeDuration))
 }
 
@@ -112,13 +112,13 @@ func (p *probe) buildFormat(source media.Format) (media.Format, []trackMapping, 
 	tracks, order := slices.Clone(source.Video), make([]int, len(source.Video))
 	var maxReorderDelay int32
 	for index := range tracks {
-		videoBitrate := max(tracks[index].Rung.Bitrate, p.getTrack(index).getBitrate())
-		tracks[index].Rung, err = describeRung(tracks[index].SPS, videoBitrate+p.getTrack(media.AudioTrack).getBitrate())
+		videoBitrate := max(tracks[index].Rung.Bitrate, p.track(index).bitrate())
+		tracks[index].Rung, err = describeRung(tracks[index].SPS, videoBitrate+p.track(media.AudioTrack).bitrate())
 		if err != nil {
 			return format, nil, fmt.Errorf("video track %d: %w", index, err)
 		}
 		tracks[index].Rung.Codecs += audioCodec
-		order[index], maxReorderDelay = index, max(maxReorderDelay, p.getTrack(index).reorderDelay)
+		order[index], maxReorderDelay = index, max(maxReorderDelay, p.track(index).reorderDelay)
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
 		first, second := tracks[a].Rung, tracks[b].Rung
@@ -127,7 +127,7 @@ func (p *probe) buildFormat(source media.Format) (media.Format, []trackMapping, 
 	mappings := make([]trackMapping, len(tracks))
 	for rungIndex, sourceIndex := range order {
 		format.Video = appendRung(format.Video, tracks[sourceIndex])
-		mappings[sourceIndex] = trackMapping{rungIndex, maxReorderDelay - p.getTrack(sourceIndex).reorderDelay}
+		mappings[sourceIndex] = trackMapping{rungIndex, maxReorderDelay - p.track(sourceIndex).reorderDelay}
 	}
 	return format, mappings, format.Validate()
 }

@@ -120,15 +120,15 @@ func TestReplayIsPacedAfterItsBurst(t *testing.T) {
 func TestRepeatedLongSilencesRaiseTheSilenceTimeout(t *testing.T) {
 	var retry retryPolicy
 	retry.recordSilence(290 * time.Millisecond)
-	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
 	retry.recordSilence(200 * time.Millisecond)
-	require.Equal(t, 400*time.Millisecond, retry.getSilenceTimeout())
+	require.Equal(t, 400*time.Millisecond, retry.silenceTimeout())
 	retry.recordSilence(390 * time.Millisecond)
-	require.Equal(t, maxAnticipatedTimeout, retry.getSilenceTimeout())
+	require.Equal(t, maxAnticipatedTimeout, retry.silenceTimeout())
 	for range silenceSampleCount {
 		retry.recordSilence(writerHeartbeatInterval)
 	}
-	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
 }
 
 func recordCommitDelays(retry *retryPolicy, delay, duration time.Duration) {
@@ -143,7 +143,7 @@ func TestOneStallLeavesTheSilenceTimeoutAlone(t *testing.T) {
 		recordCommitDelays(&retry, 10*time.Millisecond, 6*time.Second)
 		retry.recordFalseTimeout()
 		recordCommitDelays(&retry, time.Second, packager.LossTimeout)
-		require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+		require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
 	}
 }
 
@@ -151,11 +151,11 @@ func TestSilenceTimeoutFollowsCongestion(t *testing.T) {
 	var retry retryPolicy
 	retry.recordFalseTimeout()
 	retry.recordFalseTimeout()
-	require.Equal(t, 2*minSilenceTimeout, retry.getSilenceTimeout())
+	require.Equal(t, 2*minSilenceTimeout, retry.silenceTimeout())
 	recordCommitDelays(&retry, time.Minute, 2*time.Second)
-	require.Equal(t, maxSilenceTimeout, retry.getSilenceTimeout())
+	require.Equal(t, maxSilenceTimeout, retry.silenceTimeout())
 	recordCommitDelays(&retry, 10*time.Millisecond, 10*time.Second)
-	require.Equal(t, minSilenceTimeout, retry.getSilenceTimeout())
+	require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
 }
 
 func TestOnlyRepeatedFailuresBackOff(t *testing.T) {
@@ -188,7 +188,7 @@ func TestProbeOrdersNamesAndAlignsRungs(t *testing.T) {
 	require.Equal(t, media.Ladder{
 		{Name: "240p", Width: 426, Height: 240, Bitrate: 250_000, Codecs: "avc1.42c015,mp4a.40.2"},
 		{Name: "240p-2", Width: 426, Height: 240, Bitrate: 910_000, Codecs: "avc1.42c015,mp4a.40.2"},
-	}, format.GetLadder())
+	}, format.Ladder())
 	require.Equal(t, []trackMapping{{rungIndex: 1, decodeShift: 6000}, {rungIndex: 0}}, mappings)
 }
 

@@ -239,8 +239,8 @@ func (p *Publisher) Done() <-chan struct{} { return p.done }
 // Err returns nil while the session lasts, and then ErrClosed or a *Refusal.
 func (p *Publisher) Err() error { return context.Cause(p.ctx) }
 
-// GetStatistics returns the current counters.
-func (p *Publisher) GetStatistics() PublisherStatistics {
+// Statistics returns the current counters.
+func (p *Publisher) Statistics() PublisherStatistics {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	statistics := p.statistics

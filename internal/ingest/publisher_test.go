@@ -32,7 +32,7 @@ func TestPublisherResumesAtTheNextOrigin(t *testing.T) {
 	require.Equal(t, conn.Hello.SessionID, resumed.Hello.SessionID)
 	require.Greater(t, resumed.Hello.Attempt, conn.Hello.Attempt)
 	requireFrames(t, resumed, 2, 3)
-	require.Zero(t, publisher.GetStatistics().DiscardedEntryCount)
+	require.Zero(t, publisher.Statistics().DiscardedEntryCount)
 }
 
 func TestPublisherRepeatsNothingToAWriterThatDoesNotKnowItsSession(t *testing.T) {
@@ -47,7 +47,7 @@ func TestPublisherRepeatsNothingToAWriterThatDoesNotKnowItsSession(t *testing.T)
 	writeFrames(t, publisher, 2)
 	conn.Accept(ingest.Acceptance{})
 	requireFrames(t, conn, 2)
-	require.Equal(t, 2, publisher.GetStatistics().DiscardedEntryCount)
+	require.Equal(t, 2, publisher.Statistics().DiscardedEntryCount)
 }
 
 func TestPublisherLeavesASilentOrigin(t *testing.T) {
@@ -55,7 +55,7 @@ func TestPublisherLeavesASilentOrigin(t *testing.T) {
 	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{paused.Addr().String(), origin.address}})
 	origin.accept(ingest.Acceptance{})
 	require.NoError(t, publisher.WaitUntilAccepted(t.Context()))
-	require.Equal(t, origin.address, publisher.GetStatistics().Address)
+	require.Equal(t, origin.address, publisher.Statistics().Address)
 }
 
 func TestPublisherWaitsForAPendingTakeoverAtTheSameOrigin(t *testing.T) {

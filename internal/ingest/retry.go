@@ -108,7 +108,7 @@ func (r *retryPolicy) recordConnection(duration time.Duration) {
 
 func (r *retryPolicy) isOverloaded() bool { return r.unstableCount >= immediateAttemptCount }
 
-func (r *retryPolicy) getSilenceTimeout() time.Duration {
+func (r *retryPolicy) silenceTimeout() time.Duration {
 	var longest, secondLongest time.Duration
 	for _, silence := range r.recentSilences {
 		longest, secondLongest = max(longest, silence), max(secondLongest, min(longest, silence))
@@ -120,11 +120,11 @@ func (r *retryPolicy) getSilenceTimeout() time.Duration {
 	return min(timeout, maxSilenceTimeout)
 }
 
-func (r *retryPolicy) getDialTimeout() time.Duration {
+func (r *retryPolicy) dialTimeout() time.Duration {
 	if (r.failureCount+1)%longDialInterval == 0 {
 		return maxDialTimeout
 	}
-	return min(max(minDialTimeout, r.getSilenceTimeout()), maxDialTimeout)
+	return min(max(minDialTimeout, r.silenceTimeout()), maxDialTimeout)
 }
 
 // recordFailure returns the delay before the next attempt.

@@ -8,8 +8,8 @@ import (
 	"vaselka/internal/media/codec"
 )
 
-// GetLadder returns the rungs of the video tracks.
-func (f *Format) GetLadder() Ladder {
+// Ladder returns the rungs of the video tracks.
+func (f *Format) Ladder() Ladder {
 	ladder := make(Ladder, len(f.Video))
 	for index := range f.Video {
 		ladder[index] = f.Video[index].Rung

@@ -37,7 +37,7 @@ func TestFormatVersion1StillDecodes(t *testing.T) {
 	record, err := media.UnmarshalRecord(data)
 	require.NoError(t, err)
 	assert.Equal(t, buildRecord(), record)
-	assert.Equal(t, "0000000000000007/480p/1000.0", string(record.GetPart(1)))
+	assert.Equal(t, "0000000000000007/480p/1000.0", string(record.PartPayload(1)))
 }
 
 func TestDamagedRecordIsRejected(t *testing.T) {

@@ -137,8 +137,8 @@ type Record struct {
 // HasPayload reports whether the payload that the header describes is present.
 func (r *Record) HasPayload() bool { return len(r.Payload) == r.PayloadSize() }
 
-// GetPart returns one rung's fMP4 fragment. The record must have its payload.
-func (r *Record) GetPart(rungIndex int) []byte {
+// PartPayload returns one rung's fMP4 fragment. The record must have its payload.
+func (r *Record) PartPayload(rungIndex int) []byte {
 	start := 0
 	for _, part := range r.Parts[:rungIndex] {
 		start += part.Size
@@ -153,7 +153,7 @@ func (r *Record) VerifyPayload() error {
 		return fmt.Errorf("record %v has %d payload bytes, expected %d", r.Position, len(r.Payload), r.PayloadSize())
 	}
 	for rungIndex, part := range r.Parts {
-		if checksum := Checksum(r.GetPart(rungIndex)); checksum != part.Checksum {
+		if checksum := Checksum(r.PartPayload(rungIndex)); checksum != part.Checksum {
 			return fmt.Errorf("record %v rung %d has checksum %08x, expected %08x",
 				r.Position, rungIndex, checksum, part.Checksum)
 		}

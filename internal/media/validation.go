@@ -37,7 +37,7 @@ func (f *Format) Validate() error {
 	if len(f.AudioConfig) > maxParameterSetSize {
 		return fmt.Errorf("audio configuration has %d bytes, limit %d", len(f.AudioConfig), maxParameterSetSize)
 	}
-	ladder := f.GetLadder()
+	ladder := f.Ladder()
 	for index, track := range f.Video {
 		if err := track.validate(); err != nil {
 			return fmt.Errorf("video track %d: %w", index, err)

@@ -60,7 +60,7 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(states)
 	node.mux.Handle("/v1/", control.NewAPI(control.Config{
 		AdminToken: adminToken, Directory: node.directory, Channels: channels, States: states,
-		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(node.listAllNodes).GetReport,
+		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(node.listAllNodes).Report,
 		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	}))
 	web.RegisterClusterPage(node.mux)

@@ -33,7 +33,7 @@ func (r *routerRole) setUp(node *Node) error {
 	node.mux.Handle("/", router.New(router.Config{
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		GetReport: func(nodeName string) (status.Report, bool) {
-			if report := reports.GetReport(nodeName); report != nil {
+			if report := reports.Report(nodeName); report != nil {
 				return *report, true
 			}
 			return status.Report{}, false

@@ -41,7 +41,7 @@ func (b *broadcast) checkAuthorization() error {
 		return err
 	}
 	channels := b.service.config.Channels
-	if b.findRevocation(channels.GetCached(b.writer.Channel), streamKey) == nil {
+	if b.findRevocation(channels.Cached(b.writer.Channel), streamKey) == nil {
 		return nil
 	}
 	// The cache may predate a channel or key that has just been created, so only etcd can confirm.

@@ -40,7 +40,7 @@ type broadcast struct {
 	service *Service
 	writer  *replication.Writer
 	logger  *slog.Logger
-	// startTime is read once, and getTime adds monotonic time to it, so a step of the wall clock changes nothing.
+	// startTime is read once, and time adds monotonic time to it, so a step of the wall clock changes nothing.
 	startTime           time.Time
 	inputs              chan encoderInput
 	calls               chan func()
@@ -78,7 +78,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		calls:               make(chan func()),
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
-		committed:           resumed.GetProgress(),
+		committed:           resumed.Progress(),
 		cueLimiter:          rate.NewLimiter(cueRate, cueBurst),
 		releaseTime:         now.Add(config.IdleTimeout),
 	}
@@ -92,7 +92,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	return b, nil
 }
 
-func (b *broadcast) getTime() time.Time { return b.startTime.Add(time.Since(b.startTime)) }
+func (b *broadcast) time() time.Time { return b.startTime.Add(time.Since(b.startTime)) }
 
 func (b *broadcast) run() {
 	b.logger.Info("broadcast started", "is_takeover", b.writer.Last != nil)
@@ -102,7 +102,7 @@ func (b *broadcast) run() {
 	var armedDeadline time.Time
 	for {
 		// The deadline moves later with every part. Rearming only for an earlier one saves that timer operation.
-		if deadline := b.getDeadline(); !deadline.IsZero() && (armedDeadline.IsZero() || deadline.Before(armedDeadline)) {
+		if deadline := b.deadline(); !deadline.IsZero() && (armedDeadline.IsZero() || deadline.Before(armedDeadline)) {
 			timer.Reset(time.Until(deadline))
 			armedDeadline = deadline
 		}
@@ -127,7 +127,7 @@ func (b *broadcast) run() {
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
 			return
 		}
-		b.appendRecords(b.getTime())
+		b.appendRecords(b.time())
 	}
 }
 
@@ -142,21 +142,21 @@ func (b *broadcast) call(function func() error) error {
 	}
 }
 
-// getDeadline returns the time of the next gap or of the release, or zero. No gap is due while a record awaits its
+// deadline returns the time of the next gap or of the release, or zero. No gap is due while a record awaits its
 // commit: a writer that cannot commit disconnects its encoder, and the frames that it then lacks are not lost.
-func (b *broadcast) getDeadline() time.Time {
+func (b *broadcast) deadline() time.Time {
 	switch {
 	case len(b.uncommitted) > 0:
 		return time.Time{}
 	case b.packager.IsEmpty() || b.packager.IsEnded():
 		return b.releaseTime
 	default:
-		return b.packager.GetDeadline()
+		return b.packager.Deadline()
 	}
 }
 
 func (b *broadcast) handleTimer() {
-	now, deadline := b.getTime(), b.getDeadline()
+	now, deadline := b.time(), b.deadline()
 	switch {
 	case deadline.IsZero() || now.Before(deadline):
 	case b.packager.IsEmpty() || b.packager.IsEnded():
@@ -190,7 +190,7 @@ func (b *broadcast) endBroadcast(cause *ingest.Refusal) {
 		return
 	}
 	b.logger.Info("ending the broadcast", "cause", cause.Message)
-	b.packager.End(b.getTime())
+	b.packager.End(b.time())
 	if b.packager.IsEmpty() {
 		b.releaseWriter()
 	}
@@ -211,7 +211,7 @@ func (b *broadcast) appendRecords(readyTime time.Time) {
 }
 
 func (b *broadcast) handleCommit(header *media.Header) {
-	now, record := b.getTime(), b.uncommitted[0]
+	now, record := b.time(), b.uncommitted[0]
 	b.uncommitted, b.appendedCount = slices.Delete(b.uncommitted, 0, 1), b.appendedCount-1
 	b.committed = record.Progress
 

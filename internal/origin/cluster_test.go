@@ -177,7 +177,7 @@ func (c *channel) listFrames() (frames []encoder.FrameInfo) {
 	for _, record := range c.listRecords() {
 		if record.Kind == media.KindPart {
 			var err error
-			frames, err = encoder.VerifyMedia(record.GetPart(0), frames)
+			frames, err = encoder.VerifyMedia(record.PartPayload(0), frames)
 			require.NoError(c.t, err)
 		}
 	}
@@ -195,7 +195,7 @@ type host struct {
 // startHost connects to the nodes in turn, starting with the one at firstNodeIndex.
 func (c *channel) startHost(firstNodeIndex int) *host {
 	h := &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, time.Now())}
-	config := ingest.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.GetFormat(), SessionID: h.session.ID}
+	config := ingest.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID}
 	config.Format.Video, config.Dial = config.Format.Video[:1], c.dial
 	for offset := range c.cluster.nodes {
 		config.Addresses = append(config.Addresses, c.cluster.nodes[(firstNodeIndex+offset)%len(c.cluster.nodes)].IngestAddress)

@@ -205,7 +205,7 @@ func testRepeatedReplay(t *testing.T, channel *channel) {
 	}
 	for connectionCount := 1; connectionCount <= 3; connectionCount++ {
 		socket := <-sockets
-		waitUntil(t, func() bool { return host.GetStatistics().ConnectionCount >= connectionCount })
+		waitUntil(t, func() bool { return host.Statistics().ConnectionCount >= connectionCount })
 		require.NoError(t, socket.(*net.TCPConn).CloseWrite())
 	}
 	host.writeFrames(6)

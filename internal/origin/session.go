@@ -51,7 +51,7 @@ func (b *broadcast) serveEncoder(conn *ingest.EncoderConn) error {
 	for {
 		input, err := conn.Receive()
 		select {
-		case b.inputs <- encoderInput{Input: input, conn: conn, arrivalTime: b.getTime(), err: err}:
+		case b.inputs <- encoderInput{Input: input, conn: conn, arrivalTime: b.time(), err: err}:
 		case <-b.writer.Done():
 			return errBroadcastStopped
 		}
@@ -64,8 +64,8 @@ func (b *broadcast) serveEncoder(conn *ingest.EncoderConn) error {
 }
 
 func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
-	hello, now := &conn.Hello, b.getTime()
-	isResumed := b.packager.GetProgress().SessionID == hello.SessionID
+	hello, now := &conn.Hello, b.time()
+	isResumed := b.packager.Progress().SessionID == hello.SessionID
 	if err := b.checkAdmission(hello, isResumed, now); err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (b *broadcast) addBatch(batch *ingest.Batch, now time.Time) error {
 }
 
 func (b *broadcast) finishSession(endsBroadcast bool) {
-	now := b.getTime()
+	now := b.time()
 	b.session.isFinishing, b.session.activityTime = true, time.Time{}
 	if endsBroadcast {
 		b.packager.End(now)

@@ -55,7 +55,7 @@ type acquisition struct {
 // Acquire passes done a local writer that accepts records, after a takeover or on a new timeline if necessary.
 // done may run before Acquire returns, and must not call the Node.
 func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
-	c := n.getChannel(request.Channel)
+	c := n.channel(request.Channel)
 	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock() + acquireTimeout, done})
 	c.activate()
 	c.watchState()
@@ -107,8 +107,8 @@ func (c *channel) cancelTakeover(reason error) {
 	c.takeover, c.acquisitions = nil, nil
 }
 
-// getRequestedChannelID returns the ID of the channel that the next generation must belong to.
-func (c *channel) getRequestedChannelID() uint64 {
+// requestedChannelID returns the ID of the channel that the next generation must belong to.
+func (c *channel) requestedChannelID() uint64 {
 	if len(c.acquisitions) > 0 {
 		return c.acquisitions[0].ChannelID
 	}

@@ -46,9 +46,9 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 		c.writer.startBarrier(reply)
 	case c == nil || !c.mayHaveWriter():
 		n.startAbsenceCheck(channelName, reply)
-	case c.isLoaded && c.state.HasWriter() && c.state.GetWriterName() != n.self.Name:
+	case c.isLoaded && c.state.HasWriter() && c.state.WriterName() != n.self.Name:
 		c.watchState()
-		reply(Confirmation{Status: BarrierMoved, Writer: c.state.GetWriterName()})
+		reply(Confirmation{Status: BarrierMoved, Writer: c.state.WriterName()})
 	default:
 		c.watchState()
 		reply(Confirmation{Status: BarrierUnavailable})
@@ -68,7 +68,7 @@ func (w *Writer) startRound() {
 	w.round++
 	w.probedAt = w.node.readClock()
 	for _, f := range w.followers {
-		w.sendToFollower(f, &Message{Type: TypeProbe, Status: w.getProbeStatus(), Probe: Probe{Round: w.round, SentAt: w.probedAt}})
+		w.sendToFollower(f, &Message{Type: TypeProbe, Status: w.probeStatus(), Probe: Probe{Round: w.round, SentAt: w.probedAt}})
 	}
 }
 
@@ -117,7 +117,7 @@ func (w *Writer) isAuthorized() bool {
 		return false
 	}
 	if !w.channel.state.IsClosing {
-		w.leaseStart = max(w.leaseStart, w.channel.getConfirmationTime())
+		w.leaseStart = max(w.leaseStart, w.channel.confirmationTime())
 	}
 	allConfirmedAt := w.followers[0].confirmed.SentAt
 	for _, f := range w.followers {

@@ -111,7 +111,7 @@ func (c *channel) enterGeneration() {
 		c.replica = nil
 	}
 	if w := c.writer; w != nil && (!c.isNamedAsWriter() || w.Timeline != c.state.Timeline || w.committedCount != c.state.FirstIndex) {
-		w.stop(fmt.Errorf("%w by generation %d of %q", ErrSuperseded, c.state.Generation, c.state.GetWriterName()))
+		w.stop(fmt.Errorf("%w by generation %d of %q", ErrSuperseded, c.state.Generation, c.state.WriterName()))
 	}
 	if !c.isNamedAsWriter() || c.isReleasing {
 		return

@@ -53,7 +53,7 @@ func startLargeCluster(t *testing.T, originCount, channelsPerOrigin int) *largeC
 	c.startStoppedNodes()
 	c.runFor(time.Second)
 	for index := range originCount * channelsPerOrigin {
-		c.getNode(index%originCount).Acquire(buildRequest(index), func(_ *Writer, err error) { require.NoError(t, err) })
+		c.node(index%originCount).Acquire(buildRequest(index), func(_ *Writer, err error) { require.NoError(t, err) })
 	}
 	c.runFor(2 * time.Second)
 	return c
@@ -63,7 +63,7 @@ func startLargeCluster(t *testing.T, originCount, channelsPerOrigin int) *largeC
 func (c *largeCluster) startStoppedNodes() {
 	c.origins = slices.Clone(c.origins)
 	for index := range c.origins {
-		if n := c.getNode(index); n != nil && !n.isDown {
+		if n := c.node(index); n != nil && !n.isDown {
 			continue
 		}
 		origin, n := &c.origins[index], &testNode{cluster: c, isWatching: map[string]bool{}}
@@ -75,7 +75,7 @@ func (c *largeCluster) startStoppedNodes() {
 		c.nodes[origin.Name] = n
 	}
 	for index := range c.origins {
-		c.getNode(index).SetOrigins(c.origins)
+		c.node(index).SetOrigins(c.origins)
 	}
 }
 
@@ -83,20 +83,20 @@ func buildRequest(channelIndex int) AcquireRequest {
 	return AcquireRequest{Channel: fmt.Sprint("channel-", channelIndex), ChannelID: 1}
 }
 
-func (c *largeCluster) getNode(index int) *testNode { return c.nodes[c.origins[index].Name] }
+func (c *largeCluster) node(index int) *testNode { return c.nodes[c.origins[index].Name] }
 
 // findUnrelatedNode returns a node that is up, does not watch the channel, and does not monitor its writer.
 func (c *largeCluster) findUnrelatedNode(channelName string) *testNode {
-	return c.getNode(slices.IndexFunc(c.origins, func(origin topology.Node) bool {
+	return c.node(slices.IndexFunc(c.origins, func(origin topology.Node) bool {
 		n := c.nodes[origin.Name]
-		return !n.isDown && !n.isWatching[channelName] && !n.peersByName[c.states[channelName].GetWriterName()].isMonitored
+		return !n.isDown && !n.isWatching[channelName] && !n.peersByName[c.states[channelName].WriterName()].isMonitored
 	}))
 }
 
 func (c *largeCluster) runFor(duration time.Duration) {
 	for end := c.now + duration; c.now < end; c.now += TickInterval {
 		for index := range c.origins {
-			n := c.getNode(index)
+			n := c.node(index)
 			n.schedule(0, func() {
 				if !c.isEtcdDown {
 					n.ConfirmStates(c.now - TickInterval)
@@ -121,8 +121,8 @@ func (n *testNode) schedule(delay time.Duration, run func()) {
 	})
 }
 
-func (n *testNode) GetUptime() time.Duration { return n.cluster.now }
-func (n *testNode) GetWallTime() time.Time   { return sequenceEpoch }
+func (n *testNode) Uptime() time.Duration { return n.cluster.now }
+func (n *testNode) WallTime() time.Time   { return sequenceEpoch }
 
 func (n *testNode) Send(nodeName string, message *Message) {
 	target := n.cluster.nodes[nodeName]
@@ -144,7 +144,7 @@ func (n *testNode) applySwap(name string, expectedRevision int64, next State, do
 		c.writeCount++
 		c.states[name], c.revisions[name] = next, expectedRevision+1
 		for index := range c.origins {
-			c.getNode(index).notifyOfWrite(name)
+			c.node(index).notifyOfWrite(name)
 		}
 	}
 	n.schedule(0, func() { done(c.states[name], c.revisions[name], nil) })

@@ -37,7 +37,7 @@ func (n *Node) isOverloaded() bool { return n.readClock()-n.congestion.overloade
 
 // updateCongestion keeps the node's count of waiting writers in step with this writer.
 func (w *Writer) updateCongestion() {
-	isWaiting := !w.isStopped() && w.getUncommittedCount() > 0
+	isWaiting := !w.isStopped() && w.uncommittedCount() > 0
 	if isWaiting && !w.isWaiting {
 		w.node.congestion.waitingCount++
 	} else if !isWaiting && w.isWaiting {
@@ -46,8 +46,8 @@ func (w *Writer) updateCongestion() {
 	w.isWaiting = isWaiting
 }
 
-// getWindow returns the number of records that may be in flight to a member.
-func (w *Writer) getWindow(f *follower) uint64 {
+// window returns the number of records that may be in flight to a member.
+func (w *Writer) window(f *follower) uint64 {
 	switch {
 	case !w.isSpare(f):
 		return maxInFlightCount

@@ -37,7 +37,7 @@ type tailRecord struct {
 func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uint64) bool {
 	now, isComplete, isFetched := t.node.readClock(), true, true
 	for index := start; index < end; index++ {
-		tail := c.getRecord(index)
+		tail := c.record(index)
 		switch {
 		case tail.isOnTwoMachines():
 			continue
@@ -67,7 +67,7 @@ func backOff(first time.Duration, attemptCount int) time.Duration {
 	return first << min(max(attemptCount-1, 0), 2)
 }
 
-func (c *tailCopier) getRecord(index uint64) *tailRecord {
+func (c *tailCopier) record(index uint64) *tailRecord {
 	if c.records == nil {
 		c.records = map[uint64]*tailRecord{}
 	}
@@ -83,10 +83,10 @@ func (c *tailCopier) isSourceLost(t *takeover) bool {
 
 func (c *tailCopier) receive(message *Message) {
 	if message.Type == TypeFetchTailReply {
-		c.getRecord(message.Record.Index).record, c.missingSince = message.Record, 0
+		c.record(message.Record.Index).record, c.missingSince = message.Record, 0
 		return
 	}
-	tail := c.getRecord(message.Index)
+	tail := c.record(message.Index)
 	if target, isTarget := tail.targets[message.Sender]; isTarget && !slices.Contains(tail.holders, target) {
 		tail.holders = append(tail.holders, target)
 	}

@@ -9,10 +9,10 @@ import (
 // Environment is the clock, network, disk and etcd of a Node. No method blocks. A callback runs later, never
 // concurrently with another call into the Node.
 type Environment interface {
-	// GetUptime reads a monotonic clock.
-	GetUptime() time.Duration
-	// GetWallTime is used only to number a new timeline.
-	GetWallTime() time.Time
+	// Uptime reads a monotonic clock.
+	Uptime() time.Duration
+	// WallTime is used only to number a new timeline.
+	WallTime() time.Time
 	// Send delivers a message to the named node, which may be this one, or loses it.
 	Send(nodeName string, message *Message)
 	// WriteEntry stores an entry durably. Callbacks without an error run in the order of the calls.

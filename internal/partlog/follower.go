@@ -35,8 +35,8 @@ func (w *Writer) sendRecords() {
 		return
 	}
 	for _, f := range w.followers {
-		for !f.isLost && f.sentCount < w.getAppendedCount() && f.sentCount < f.syncedCount+w.getWindow(f) {
-			record := w.getQueuedRecord(f.sentCount).Record
+		for !f.isLost && f.sentCount < w.appendedCount() && f.sentCount < f.syncedCount+w.window(f) {
+			record := w.queuedRecord(f.sentCount).Record
 			if record.Sequence > w.channel.state.SequenceLimit {
 				break
 			}

@@ -35,7 +35,7 @@ type diskHealth struct {
 	failedAt   time.Duration
 }
 
-func (n *Node) getHealth() Health {
+func (n *Node) health() Health {
 	now, disk := n.readClock(), &n.disk
 	switch {
 	case now-disk.failedAt < failedPeriod:
@@ -51,7 +51,7 @@ func (n *Node) getHealth() Health {
 }
 
 // canBecomeWriter reports whether the node may take on another channel.
-func (n *Node) canBecomeWriter() bool { return n.getHealth() <= HealthDegraded }
+func (n *Node) canBecomeWriter() bool { return n.health() <= HealthDegraded }
 
 // writeEntry is Environment.WriteEntry with an update of the disk's health.
 func (n *Node) writeEntry(entry Entry, done func(error)) {

@@ -107,7 +107,7 @@ func (l *historyLoader) handleList(generation *generationHistory, message *Messa
 	generation.unlistedHolders = slices.DeleteFunc(generation.unlistedHolders, func(name string) bool { return name == holder })
 	generation.committedCount = max(generation.committedCount, message.CommittedCount)
 	for _, header := range message.Headers {
-		generation.getRecord(header).addHolder(holder, holder == l.writer.node.self.Name)
+		generation.record(header).addHolder(holder, holder == l.writer.node.self.Name)
 	}
 	var announced []*media.Record
 	end := generation.findEnd()
@@ -126,7 +126,7 @@ func (l *historyLoader) handleList(generation *generationHistory, message *Messa
 	}
 }
 
-func (g *generationHistory) getRecord(header *media.Header) *historyRecord {
+func (g *generationHistory) record(header *media.Header) *historyRecord {
 	for _, record := range g.records {
 		if record.header.Index == header.Index {
 			return record

@@ -145,7 +145,7 @@ func (w *Writer) maintain() bool {
 	if now-w.repairedAt < repairInterval || !w.node.isDraining && !w.isSettled() {
 		return false
 	}
-	isCostly := w.getUncommittedCount() > maxResendCount && !w.hasDrainingMember()
+	isCostly := w.uncommittedCount() > maxResendCount && !w.hasDrainingMember()
 	if isCostly && now-w.node.costlyChangeAt < costlyChangeInterval {
 		return false
 	}

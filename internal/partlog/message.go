@@ -75,8 +75,8 @@ const (
 	LaneCount
 )
 
-// GetLane returns the lane on which messages of this type travel.
-func (t MessageType) GetLane() Lane {
+// Lane returns the lane on which messages of this type travel.
+func (t MessageType) Lane() Lane {
 	switch t {
 	case TypeAppend, TypeLossProbe:
 		return LaneLive

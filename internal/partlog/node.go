@@ -141,14 +141,14 @@ func (n *Node) Receive(message *Message) {
 	case TypeFetch:
 		n.handleFetch(message)
 	default:
-		n.getChannel(message.Key.Channel).receive(message)
+		n.channel(message.Key.Channel).receive(message)
 	}
 }
 
 // ObserveState passes a channel's value from etcd, with revision 0 if it has none. Values may arrive more than once
 // and out of order.
 func (n *Node) ObserveState(channelName string, state State, revision int64) {
-	c := n.getChannel(channelName)
+	c := n.channel(channelName)
 	if !c.isWatched {
 		return
 	}
@@ -173,7 +173,7 @@ func (n *Node) CountChannels() (storeCount, writerCount int) {
 
 func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt < stateFreshness }
 
-func (n *Node) readClock() time.Duration { return n.environment.GetUptime() + clockOffset }
+func (n *Node) readClock() time.Duration { return n.environment.Uptime() + clockOffset }
 
 // measureSilence returns the part of the time since an event that is evidence of a fault. It excludes this node's own
 // pauses, and the delay that all peers have in common.
@@ -181,7 +181,7 @@ func (n *Node) measureSilence(since time.Duration) time.Duration {
 	return n.readClock() - max(since, n.resumedAt) - n.commonDelay
 }
 
-func (n *Node) getChannel(name string) *channel {
+func (n *Node) channel(name string) *channel {
 	c := n.channelsByName[name]
 	if c == nil {
 		c = &channel{node: n, name: name, seed: n.config.Random.Uint64()}
@@ -192,7 +192,7 @@ func (n *Node) getChannel(name string) *channel {
 }
 
 func (n *Node) send(nodeName string, message *Message) {
-	message.Sender, message.Health = n.self, n.getHealth()
+	message.Sender, message.Health = n.self, n.health()
 	n.environment.Send(nodeName, message)
 }
 

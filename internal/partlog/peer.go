@@ -42,7 +42,7 @@ type peer struct {
 	load            Load
 }
 
-func (p *peer) getMember() Member { return Member{Name: p.Name, BootID: p.BootID} }
+func (p *peer) member() Member { return Member{Name: p.Name, BootID: p.BootID} }
 
 func (n *Node) isResponsive(p *peer) bool {
 	return !p.isDisconnected && n.readClock()-p.answeredAt < pingTimeout+n.commonDelay
@@ -118,7 +118,7 @@ func (n *Node) ObserveDisconnection(nodeName string) {
 		n.detectMassFailure()
 	}
 	for _, c := range n.activeChannels {
-		if c.takeover != nil && c.state.GetWriterName() == nodeName {
+		if c.takeover != nil && c.state.WriterName() == nodeName {
 			c.takeover.isWriterUnavailable = true
 			c.advance()
 		}

@@ -72,7 +72,7 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 				cmp.Compare(a.moveCount, b.moveCount),
 				cmp.Compare(a.cost, b.cost))
 		})
-		members, chosen = append(members, best.getMember()), append(chosen, best.Node)
+		members, chosen = append(members, best.member()), append(chosen, best.Node)
 	}
 	if len(members) < copyCount {
 		return nil
@@ -84,7 +84,7 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 	n := c.node
 	candidates := make([]candidate, 0, len(n.peers))
 	for _, p := range n.peers {
-		option := candidate{peer: p, health: max(p.health, assess(p.getMember())), otherStoreCount: p.load.StoreCount}
+		option := candidate{peer: p, health: max(p.health, assess(p.member())), otherStoreCount: p.load.StoreCount}
 		if option.health == HealthFailed || !n.isResponsive(p) {
 			continue
 		}

@@ -18,8 +18,8 @@ type stoppedEnvironment struct {
 	Environment
 }
 
-func (stoppedEnvironment) GetUptime() time.Duration { return 0 }
-func (stoppedEnvironment) Send(string, *Message)    {}
+func (stoppedEnvironment) Uptime() time.Duration { return 0 }
+func (stoppedEnvironment) Send(string, *Message) {}
 
 // buildOrigins returns origins in three zones.
 func buildOrigins(count int) []topology.Node {
@@ -40,7 +40,7 @@ func buildNodes(count, capacity int) []*Node {
 		n.SetOrigins(origins)
 		for _, p := range n.peers {
 			if p.isMonitored {
-				n.Receive(&Message{Type: TypePong, Sender: p.getMember(), Capacity: capacity})
+				n.Receive(&Message{Type: TypePong, Sender: p.member(), Capacity: capacity})
 			}
 		}
 	}
@@ -48,7 +48,7 @@ func buildNodes(count, capacity int) []*Node {
 }
 
 func place(n *Node, channelName string) []Member {
-	return n.getChannel(channelName).placeMembers(func(Member) Health { return HealthGood })
+	return n.channel(channelName).placeMembers(func(Member) Health { return HealthGood })
 }
 
 func listNames(members []Member) []string { return State{Members: members}.ListStoreNames() }
@@ -127,7 +127,7 @@ func TestPlacementOfTheSecondAndThirdStore(t *testing.T) {
 
 func TestMemberKeepsAChannelUnlessAPeerHasClearlyLessLoad(t *testing.T) {
 	n := buildNodes(5, 1000)[0]
-	n.getChannel("shop").state.Members = []Member{n.self, n.peersByName["origin-1"].getMember(), n.peersByName["origin-2"].getMember()}
+	n.channel("shop").state.Members = []Member{n.self, n.peersByName["origin-1"].member(), n.peersByName["origin-2"].member()}
 	n.peersByName["origin-1"].load.StoreCount, n.peersByName["origin-2"].load.StoreCount = 100, 100
 	n.peersByName["origin-4"].load.StoreCount = 90
 	require.ElementsMatch(t, []string{"origin-0", "origin-1", "origin-2"}, listNames(place(n, "shop")))

@@ -26,10 +26,10 @@ type writerQuery struct {
 
 func (t *takeover) startQuery() {
 	state := t.channel.state
-	t.isWriterUnavailable = !state.HasWriter() || state.GetWriterName() == t.node.self.Name || t.cause == CauseHandover ||
-		t.channel.getRequestedChannelID() != state.ChannelID
+	t.isWriterUnavailable = !state.HasWriter() || state.WriterName() == t.node.self.Name || t.cause == CauseHandover ||
+		t.channel.requestedChannelID() != state.ChannelID
 	if !t.isWriterUnavailable {
-		t.node.send(state.GetWriterName(), &Message{Type: TypeQuery, Key: t.key, TargetBootID: state.Members[0].BootID})
+		t.node.send(state.WriterName(), &Message{Type: TypeQuery, Key: t.key, TargetBootID: state.Members[0].BootID})
 	}
 }
 
@@ -49,7 +49,7 @@ func (t *takeover) advanceQuery() {
 func (t *takeover) isQueryOverdue() bool {
 	n, askedAt := t.node, t.startedAt
 	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
-	if p := n.peersByName[t.channel.state.GetWriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
+	if p := n.peersByName[t.channel.state.WriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
 		askedAt = min(askedAt, p.unansweredSince)
 	}
 	age := n.readClock() - t.startedAt
@@ -67,7 +67,7 @@ func (t *takeover) handleQueryReply(message *Message) {
 		}
 	case message.Status != StatusOK:
 		t.isWriterUnavailable = true
-	case !t.isWriterUnavailable && c.getRequestedChannelID() == c.state.ChannelID:
+	case !t.isWriterUnavailable && c.requestedChannelID() == c.state.ChannelID:
 		c.writerSeenAt = t.node.readClock()
 		c.cancelTakeover(&RemoteWriterError{NodeName: message.Sender.Name})
 	}
@@ -91,8 +91,8 @@ func (c *channel) handleWitnessQuery(request *Message) {
 	c.node.reply(request, response)
 }
 
-// getProbeStatus tells the members whether to report, as witnesses, that the writer works.
-func (w *Writer) getProbeStatus() Status {
+// probeStatus tells the members whether to report, as witnesses, that the writer works.
+func (w *Writer) probeStatus() Status {
 	if w.node.readClock()-w.confirmedAt < witnessedAge+w.node.commonDelay && !w.isStalled() {
 		return StatusOK
 	}

@@ -22,7 +22,7 @@ func TestZoneLossSendsEachWriteToAFewOrigins(t *testing.T) {
 	c.stopZone("zone-0")
 	c.runFor(3 * time.Second)
 	for name, state := range c.states {
-		require.False(t, c.nodes[state.GetWriterName()].isDown, "channel %s: %+v", name, state)
+		require.False(t, c.nodes[state.WriterName()].isDown, "channel %s: %+v", name, state)
 	}
 	require.LessOrEqual(t, c.eventCount, c.writeCount*(DefaultLocatorCount+storeCount+2))
 }
@@ -59,7 +59,7 @@ func TestWatchOnDemandNamesTheWriterAndEnds(t *testing.T) {
 func TestDrainOfAStoreDoesNotWaitForTheClusterRate(t *testing.T) {
 	t.Parallel()
 	c := startLargeCluster(t, 120, 8)
-	n := c.getNode(0)
+	n := c.node(0)
 	n.StartDrain()
 	c.runFor(2 * time.Second)
 	require.True(t, n.IsDrained(), "load: %+v", n.load)
@@ -82,7 +82,7 @@ func TestWitnessesDoNotDelayTheTakeoverOfASilentWriter(t *testing.T) {
 	t.Parallel()
 	c, request := startLargeCluster(t, 60, 1), buildRequest(7)
 	n := c.findUnrelatedNode(request.Channel)
-	c.getNode(7).isDown = true
+	c.node(7).isDown = true
 	c.runFor(300 * time.Millisecond)
 	startedAt := c.now
 	require.NoError(t, n.acquire(request))
@@ -93,9 +93,9 @@ func TestEncoderStaysWhileEtcdIsSlowAndLeavesWhenItIsDown(t *testing.T) {
 	t.Parallel()
 	c, request := startLargeCluster(t, 60, 1), buildRequest(1000)
 	c.isEtcdDown = true
-	require.ErrorIs(t, c.getNode(0).acquire(request), ErrPending)
+	require.ErrorIs(t, c.node(0).acquire(request), ErrPending)
 	c.runFor(stateFreshness)
-	err := c.getNode(0).acquire(request)
+	err := c.node(0).acquire(request)
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrPending)
 }
@@ -141,7 +141,7 @@ func TestWriterKeepsItsEncoderWhileItReplacesItsStores(t *testing.T) {
 	}
 	c.runFor(replacementTimeout)
 	require.Greater(t, c.states[name].Generation, previous.Generation)
-	require.False(t, c.getNode(7).hasStalled)
+	require.False(t, c.node(7).hasStalled)
 }
 
 func TestWriterThatIsCutOffLetsItsEncoderGo(t *testing.T) {
@@ -154,5 +154,5 @@ func TestWriterThatIsCutOffLetsItsEncoderGo(t *testing.T) {
 		return 0
 	}
 	c.runFor(stallTimeout + TickInterval)
-	require.True(t, c.getNode(7).hasStalled)
+	require.True(t, c.node(7).hasStalled)
 }

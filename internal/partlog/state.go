@@ -70,8 +70,8 @@ func (s State) HasWriter() bool { return len(s.Members) > 0 }
 // IsLive reports whether the channel is broadcasting.
 func (s State) IsLive() bool { return s.HasWriter() && !s.IsEnded && len(s.Ladder) > 0 }
 
-// GetWriterName returns the name of the writer's node, or "" if there is none.
-func (s State) GetWriterName() string {
+// WriterName returns the name of the writer's node, or "" if there is none.
+func (s State) WriterName() string {
 	if !s.HasWriter() {
 		return ""
 	}
@@ -103,8 +103,8 @@ func (s State) findMember(nodeName string) int {
 	return slices.IndexFunc(s.Members, func(member Member) bool { return member.Name == nodeName })
 }
 
-// getKey returns the key of the open generation.
-func (s State) getKey(channelName string) Key {
+// key returns the key of the open generation.
+func (s State) key(channelName string) Key {
 	return Key{Channel: channelName, Timeline: s.Timeline, Generation: s.Generation}
 }
 

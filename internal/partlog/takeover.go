@@ -52,7 +52,7 @@ type takeover struct {
 func (c *channel) startTakeover(cause Cause) {
 	state := c.state
 	t := &takeover{
-		channel: c, node: c.node, key: state.getKey(c.name), cause: cause, startedAt: c.node.readClock(),
+		channel: c, node: c.node, key: state.key(c.name), cause: cause, startedAt: c.node.readClock(),
 		reports: make([]*report, len(state.Members)),
 	}
 	c.takeover = t
@@ -164,7 +164,7 @@ func (t *takeover) closeGeneration() {
 	t.endStep(&t.timing.Copy)
 	closed := c.state.closeAt(source.last, t.copier.listHolders())
 	isNewBroadcast := len(c.acquisitions) > 0 && !c.acquisitions[0].KeepsEnd && closed.IsEnded
-	t.openGeneration(closed, isNewBroadcast || c.getRequestedChannelID() != closed.ChannelID)
+	t.openGeneration(closed, isNewBroadcast || c.requestedChannelID() != closed.ChannelID)
 }
 
 // determineEnd selects the member whose last synced record ends the generation, and the number of records that are
@@ -219,7 +219,7 @@ func (t *takeover) openGeneration(closed State, isNewTimeline bool) {
 	}
 	if isNewTimeline {
 		timeline := media.TimelineID(t.node.config.Random.Uint64())
-		closed = closed.startTimeline(c.getRequestedChannelID(), timeline, t.node.environment.GetWallTime())
+		closed = closed.startTimeline(c.requestedChannelID(), timeline, t.node.environment.WallTime())
 	}
 	c.propose(closed.openGeneration(members))
 }

@@ -45,7 +45,7 @@ type absenceCheck struct {
 
 // ObserveBroadcast passes a change of the table of broadcasts, which lists the channels whose state has a writer.
 func (n *Node) ObserveBroadcast(channelName string, isListed bool) {
-	if c := n.getChannel(channelName); c.isBroadcast != isListed {
+	if c := n.channel(channelName); c.isBroadcast != isListed {
 		c.isBroadcast = isListed
 		c.updateLocator()
 	}
@@ -129,8 +129,8 @@ func (c *channel) isMember() bool {
 	return slices.ContainsFunc(c.state.Members, c.node.self.isSameProcess)
 }
 
-// getConfirmationTime returns a time such that the state reflects every earlier write to etcd, or 0.
-func (c *channel) getConfirmationTime() time.Duration {
+// confirmationTime returns a time such that the state reflects every earlier write to etcd, or 0.
+func (c *channel) confirmationTime() time.Duration {
 	if !c.isWatched || c.node.stateConfirmedAt <= c.watchedAt {
 		return 0
 	}
@@ -146,13 +146,13 @@ func (c *channel) locateWriter() {
 	c.locatedAt = n.readClock()
 	ranked := topology.RankNodes(c.name, n.origins)
 	for _, locator := range ranked[:min(len(ranked), n.config.LocatorCount)] {
-		n.send(locator.Name, &Message{Type: TypeLocate, Key: c.state.getKey(c.name)})
+		n.send(locator.Name, &Message{Type: TypeLocate, Key: c.state.key(c.name)})
 	}
 }
 
 func (c *channel) handleLocate(request *Message) {
-	if c.isLoaded && c.state.HasWriter() && c.state.GetWriterName() != request.Sender.Name {
-		c.node.reply(request, &Message{Type: TypeLocateReply, WriterName: c.state.GetWriterName()})
+	if c.isLoaded && c.state.HasWriter() && c.state.WriterName() != request.Sender.Name {
+		c.node.reply(request, &Message{Type: TypeLocateReply, WriterName: c.state.WriterName()})
 	}
 }
 

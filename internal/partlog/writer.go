@@ -44,8 +44,8 @@ type WriterInfo struct {
 	Last *media.Header
 }
 
-// GetFirstIndex returns the index of the writer's first record.
-func (i WriterInfo) GetFirstIndex() uint64 {
+// FirstIndex returns the index of the writer's first record.
+func (i WriterInfo) FirstIndex() uint64 {
 	if i.Last == nil {
 		return 0
 	}
@@ -106,7 +106,7 @@ func (c *channel) startWriter() {
 // openGeneration sends the uncommitted records to the members of the state's generation.
 func (w *Writer) openGeneration() {
 	state := w.channel.state
-	w.key, w.firstIndex, w.openedAt, w.closingAt = state.getKey(w.Channel), state.FirstIndex, w.node.readClock(), 0
+	w.key, w.firstIndex, w.openedAt, w.closingAt = state.key(w.Channel), state.FirstIndex, w.node.readClock(), 0
 	// No takeover of a generation can precede its proposal.
 	if c := w.channel; c.proposedGeneration == state.Generation {
 		w.leaseStart = max(w.leaseStart, c.proposedAt)
@@ -139,8 +139,8 @@ func (w *Writer) Append(record *media.Record) {
 
 func (w *Writer) validateRecord(record *media.Record) error {
 	switch {
-	case record.Timeline != w.Timeline || record.Index != w.getAppendedCount():
-		return fmt.Errorf("expected timeline %v and index %d", w.Timeline, w.getAppendedCount())
+	case record.Timeline != w.Timeline || record.Index != w.appendedCount():
+		return fmt.Errorf("expected timeline %v and index %d", w.Timeline, w.appendedCount())
 	case w.isEndAppended():
 		return errors.New("the timeline has ended")
 	case record.Sequence < w.FirstSequence:
@@ -172,7 +172,7 @@ func (w *Writer) commitRecords() {
 	}
 	now := w.node.readClock()
 	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {
-		record := w.getQueuedRecord(w.committedCount)
+		record := w.queuedRecord(w.committedCount)
 		w.committedCount++
 		w.lastCommitted, w.node.congestion.committedAt = &record.Header, now
 		w.node.observer.OnCommitted(w, record.Record, now-record.appendedAt)
@@ -243,8 +243,8 @@ func (w *Writer) isStalled() bool {
 	if silence := w.node.measureSilence(w.confirmedAt); silence > replacementTimeout || silence > stallTimeout && !w.canReplaceStores() {
 		return true
 	}
-	return w.getUncommittedCount() > 0 &&
-		w.node.measureSilence(max(w.node.congestion.committedAt, w.getQueuedRecord(w.committedCount).appendedAt)) > commitTimeout
+	return w.uncommittedCount() > 0 &&
+		w.node.measureSilence(max(w.node.congestion.committedAt, w.queuedRecord(w.committedCount).appendedAt)) > commitTimeout
 }
 
 // canReplaceStores reports whether the writer reaches peers and etcd, and no other node has begun to take over.
@@ -259,8 +259,8 @@ func (w *Writer) isEndCommitted() bool { return isEnd(w.lastCommitted) }
 
 func isEnd(header *media.Header) bool { return header != nil && header.Kind == media.KindEnd }
 
-func (w *Writer) getAppendedCount() uint64 { return w.queueStart + uint64(len(w.queue)) }
+func (w *Writer) appendedCount() uint64 { return w.queueStart + uint64(len(w.queue)) }
 
-func (w *Writer) getUncommittedCount() uint64 { return w.getAppendedCount() - w.committedCount }
+func (w *Writer) uncommittedCount() uint64 { return w.appendedCount() - w.committedCount }
 
-func (w *Writer) getQueuedRecord(index uint64) queuedRecord { return w.queue[index-w.queueStart] }
+func (w *Writer) queuedRecord(index uint64) queuedRecord { return w.queue[index-w.queueStart] }

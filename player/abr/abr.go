@@ -64,7 +64,7 @@ func (passive) ReviseRung(state *State) int       { return state.Rung }
 func (passive) ShouldSkip(*State) bool            { return false }
 func (passive) ObserveTransfer(*estimator.Sample) {}
 
-func (s *State) getSegmentDuration() float64 { return s.PartDuration * float64(s.SegmentPartCount) }
+func (s *State) segmentDuration() float64 { return s.PartDuration * float64(s.SegmentPartCount) }
 
 // findHighestRung returns the highest rung whose bitrate is at most limit, or the lowest rung.
 func (s *State) findHighestRung(limit float64) int {
@@ -103,5 +103,5 @@ func (s RungSet) FindNearestOther(rung, rungCount int) int {
 // peakBitrateFactor is a rung's BANDWIDTH over its AVERAGE-BANDWIDTH.
 const peakBitrateFactor = 1.25
 
-// getRate returns the playback rate, or 1 during a stall.
-func (s *State) getRate() float64 { return cmp.Or(s.Rate, 1) }
+// rate returns the playback rate, or 1 during a stall.
+func (s *State) rate() float64 { return cmp.Or(s.Rate, 1) }

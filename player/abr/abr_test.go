@@ -41,8 +41,8 @@ func TestBaselineChoices(t *testing.T) {
 func TestBOLAThresholdsAreWhereScoresCross(t *testing.T) {
 	bola, state := &BOLA{MinBuffer: 10, TargetBuffer: 20}, newState(0, 1e6)
 	for rung := 1; rung < len(state.Bitrates); rung++ {
-		buffer := bola.getThreshold(state, rung)
-		getScore := func(rung int) float64 { return (bola.getScaledUtility(state, rung) - buffer) / state.Bitrates[rung] }
+		buffer := bola.threshold(state, rung)
+		getScore := func(rung int) float64 { return (bola.scaledUtility(state, rung) - buffer) / state.Bitrates[rung] }
 		assert.InEpsilon(t, getScore(rung-1), getScore(rung), 1e-9)
 	}
 }

@@ -103,7 +103,7 @@ func (c *CongestionLimit) update(state *State) int {
 	c.meanCongestion += (congestion - c.meanCongestion) * elapsed / congestionMemory
 	c.failureCount -= c.failureCount * elapsed / failureMemory
 	if congestion > c.Onset {
-		if c.hasCongested && isLimiting && c.level < float64(topRung) && c.getCalmTime(state) > minProbeTime {
+		if c.hasCongested && isLimiting && c.level < float64(topRung) && c.calmTime(state) > minProbeTime {
 			c.failureCount++
 		}
 		c.hasCongested, c.congestedTime = true, state.Now
@@ -114,19 +114,19 @@ func (c *CongestionLimit) update(state *State) int {
 	if !isLimiting {
 		fall = c.SlackWeight * (fall + c.Pull*c.recentCongestion*max(0, c.level-float64(state.Rung)))
 	}
-	c.level += elapsed * ((1-congestion)*c.getRise(state) - congestion*fall)
+	c.level += elapsed * ((1-congestion)*c.rise(state) - congestion*fall)
 	c.level = min(max(c.level, 0), float64(topRung)+c.Headroom)
 	rounded := c.level + c.offset
 	c.limit = min(max(c.limit, int(rounded)), int(rounded+c.Hysteresis))
 	return c.limit
 }
 
-func (c *CongestionLimit) getCalmTime(state *State) float64 { return state.Now - c.congestedTime }
+func (c *CongestionLimit) calmTime(state *State) float64 { return state.Now - c.congestedTime }
 
-func (c *CongestionLimit) getRise(state *State) float64 {
+func (c *CongestionLimit) rise(state *State) float64 {
 	if !c.hasCongested {
 		return c.StartRise
 	}
-	calmTime := c.getCalmTime(state)
+	calmTime := c.calmTime(state)
 	return min(c.MaxRise, (c.Rise+c.RiseGrowth*calmTime*calmTime)/(1+c.FailureBackoff*c.failureCount))
 }

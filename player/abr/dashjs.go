@@ -40,7 +40,7 @@ func (d *DashAbandonRule) ReviseRung(state *State) int {
 	if elapsed < minElapsed || bitCount == 0 {
 		return state.Rung
 	}
-	duration, rate := state.getSegmentDuration(), bitCount/elapsed
+	duration, rate := state.segmentDuration(), bitCount/elapsed
 	segmentBitCount, rung := state.Bitrates[state.Rung]*duration, state.findHighestRung(rate)
 	if segmentBitCount/rate < d.DurationMultiplier*duration || segmentBitCount-bitCount <= state.Bitrates[rung]*duration {
 		return state.Rung
@@ -69,23 +69,23 @@ func (b *BOLA) SelectRung(state *State) int {
 		b.stallCount, b.placeholder = state.StallCount, 0
 	}
 	if !b.isSteady {
-		b.placeholder = max(0, b.getThreshold(state, throughputRung)-state.Buffer)
-		b.isSteady = state.Buffer >= state.getSegmentDuration()
+		b.placeholder = max(0, b.threshold(state, throughputRung)-state.Buffer)
+		b.isSteady = state.Buffer >= state.segmentDuration()
 		return b.beginSegment(state, throughputRung)
 	}
 	// The time spent waiting for the live edge is credited, as dash.js does for the delay between two requests.
 	b.placeholder = 0.99*b.placeholder + max(0, -state.Lag)
 	rung := len(state.Bitrates) - 1
-	for rung > 0 && state.Buffer+b.placeholder < b.getThreshold(state, rung) {
+	for rung > 0 && state.Buffer+b.placeholder < b.threshold(state, rung) {
 		rung--
 	}
 	rung = min(rung, max(state.Rung, throughputRung))
-	b.placeholder = min(b.placeholder, max(0, b.getScaledUtility(state, rung)-state.Buffer))
+	b.placeholder = min(b.placeholder, max(0, b.scaledUtility(state, rung)-state.Buffer))
 	return b.beginSegment(state, rung)
 }
 
-// getScaledUtility returns V * (utility + gamma), the buffer above which BOLA would not download rung at all.
-func (b *BOLA) getScaledUtility(state *State, rung int) float64 {
+// scaledUtility returns V * (utility + gamma), the buffer above which BOLA would not download rung at all.
+func (b *BOLA) scaledUtility(state *State, rung int) float64 {
 	span := math.Log(state.Bitrates[len(state.Bitrates)-1] / state.Bitrates[0])
 	if span == 0 {
 		return b.MinBuffer
@@ -93,11 +93,11 @@ func (b *BOLA) getScaledUtility(state *State, rung int) float64 {
 	return b.MinBuffer + (b.TargetBuffer-b.MinBuffer)*math.Log(state.Bitrates[rung]/state.Bitrates[0])/span
 }
 
-// getThreshold returns the buffer from which rung scores higher than the one below it.
-func (b *BOLA) getThreshold(state *State, rung int) float64 {
+// threshold returns the buffer from which rung scores higher than the one below it.
+func (b *BOLA) threshold(state *State, rung int) float64 {
 	if rung == 0 {
 		return 0
 	}
 	lower, upper := state.Bitrates[rung-1], state.Bitrates[rung]
-	return (upper*b.getScaledUtility(state, rung-1) - lower*b.getScaledUtility(state, rung)) / (upper - lower)
+	return (upper*b.scaledUtility(state, rung-1) - lower*b.scaledUtility(state, rung)) / (upper - lower)
 }

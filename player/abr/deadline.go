@@ -65,7 +65,7 @@ func (d *Deadline) SelectRung(state *State) int {
 	if d.meanLag > d.KeepLag {
 		rung = min(rung, state.findHighestRung(d.KeepFactor*state.Throughput))
 	} else if caution := d.Caution * d.Limit.meanCongestion; d.Random.Float64()*(1+caution*caution) < 1 {
-		factor := d.UpFactor * (1 + d.Probe*min(1, d.Limit.getCalmTime(state)/probeTime))
+		factor := d.UpFactor * (1 + d.Probe*min(1, d.Limit.calmTime(state)/probeTime))
 		rung = max(rung, state.findHighestRung(factor*state.Throughput))
 	}
 	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
@@ -89,9 +89,9 @@ func (d *Deadline) ShouldSkip(state *State) bool {
 	throughput := max(state.Throughput, state.RecentThroughput, minSkipThroughput*state.Bitrates[0])
 	first, last := state.predictLags(0, state.predictStartLag(throughput), throughput)
 	if state.PartIndex == 0 {
-		return last > state.getAllowedLag(d.Deadline)-d.SkipMargin
+		return last > state.allowedLag(d.Deadline)-d.SkipMargin
 	}
-	return min(first, last) > state.getAllowedLag(d.Deadline)
+	return min(first, last) > state.allowedLag(d.Deadline)
 }
 
 // ReviseRung implements Selector.
@@ -107,7 +107,7 @@ func (d *Deadline) ReviseRung(state *State) int {
 		startLag = state.Lag - 8*state.Transfer.ByteCount/throughput
 	}
 	continuedLag := state.predictPeakLag(state.Rung, startLag, throughput)
-	if continuedLag < state.getAllowedLag(d.Deadline)-d.AbandonMargin {
+	if continuedLag < state.allowedLag(d.Deadline)-d.AbandonMargin {
 		return state.Rung
 	}
 	// The parts before this one are needed again, as references.

@@ -10,7 +10,7 @@ type ExoPlayer struct {
 
 // SelectRung implements Selector.
 func (e *ExoPlayer) SelectRung(state *State) int {
-	rung := state.findHighestRung(e.BandwidthFraction * state.Throughput / state.getRate())
+	rung := state.findHighestRung(e.BandwidthFraction * state.Throughput / state.rate())
 	availableDuration := state.Buffer + max(0, state.Lag+state.PartDuration)
 	if rung > state.Rung && state.Latency > 0 && state.Buffer < e.BufferedFraction*(availableDuration-state.PartDuration) {
 		return state.Rung

@@ -13,7 +13,7 @@ type HLSJS struct {
 // SelectRung implements Selector.
 func (h *HLSJS) SelectRung(state *State) int {
 	throughput := state.Throughput
-	if state.Buffer < 2*state.PartDuration*state.getRate() {
+	if state.Buffer < 2*state.PartDuration*state.rate() {
 		throughput /= peakBitrateFactor
 	}
 	return max(state.findHighestRung(h.UpFactor*throughput), min(state.Rung, state.findHighestRung(h.KeepFactor*throughput)))
@@ -21,9 +21,9 @@ func (h *HLSJS) SelectRung(state *State) int {
 
 // ReviseRung implements Selector.
 func (h *HLSJS) ReviseRung(state *State) int {
-	transfer, delay := &state.Transfer, h.Estimator.GetFirstByteDelay()
+	transfer, delay := &state.Transfer, h.Estimator.FirstByteDelay()
 	elapsed := transfer.EndTime - transfer.RequestTime
-	if elapsed <= max(delay, state.PartDuration/(2*state.getRate())) {
+	if elapsed <= max(delay, state.PartDuration/(2*state.rate())) {
 		return state.Rung
 	}
 	expectedBitCount := max(8*transfer.ByteCount, state.Bitrates[state.Rung]*state.PartDuration)
@@ -32,7 +32,7 @@ func (h *HLSJS) ReviseRung(state *State) int {
 		rate = 8 * transfer.ByteCount / (transfer.EndTime - transfer.FirstByteTime)
 		remainingTime = (expectedBitCount - 8*transfer.ByteCount) / rate
 	}
-	starvationTime := state.Buffer / state.getRate()
+	starvationTime := state.Buffer / state.rate()
 	if remainingTime <= starvationTime {
 		return state.Rung
 	}

@@ -35,7 +35,7 @@ func (l *L2A) SelectRung(state *State) int {
 		weights[rung], l.queue, l.isSteady = 1, cautiousness, state.Buffer >= l.StartBuffer
 		return l.beginSegment(state, rung)
 	}
-	duration, rate := state.getSegmentDuration(), state.getRate()
+	duration, rate := state.segmentDuration(), state.rate()
 	stepSize := duration / (2 * max(l.Horizon, cautiousness*math.Sqrt(l.Horizon)))
 	previousBitrate := getExpectedBitrate(state, weights)
 	for rung, bitrate := range state.Bitrates {

@@ -45,7 +45,7 @@ func (l *LoLPlus) SelectRung(state *State) int {
 	if input > 1 {
 		input = l.neurons[len(l.neurons)-1][featureThroughput]
 	}
-	downloadTime := state.Bitrates[current] * state.getSegmentDuration() / throughput
+	downloadTime := state.Bitrates[current] * state.segmentDuration() / throughput
 	if state.Buffer-downloadTime < l.MinBuffer {
 		if lower := min(current-1, state.findHighestRung(throughput)); lower >= 0 && state.Bitrates[lower] < throughput {
 			current = lower
@@ -82,7 +82,7 @@ func (l *LoLPlus) selectWeights(state *State, throughput float64) {
 }
 
 func predictBuffer(state *State, rung int, throughput float64) float64 {
-	duration := state.getSegmentDuration()
+	duration := state.segmentDuration()
 	if downloadTime := state.Bitrates[rung] * duration / throughput; downloadTime <= duration {
 		return state.Buffer + duration - downloadTime
 	}

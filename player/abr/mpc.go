@@ -28,7 +28,7 @@ func (m *RobustMPC) search(state *State, length, previousRung int, buffer, lag f
 	if length == 0 {
 		return 0, 0
 	}
-	duration := state.getSegmentDuration()
+	duration := state.segmentDuration()
 	bestScore = math.Inf(-1)
 	for rung, bitrate := range state.Bitrates {
 		downloadTime := max(bitrate*duration/state.Throughput, duration-lag)

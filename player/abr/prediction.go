@@ -3,8 +3,8 @@ package abr
 // keyframeWeight is the size of a segment's first part relative to the others.
 const keyframeWeight = 11.0 / 6
 
-// getAllowedLag returns the greatest lag with which a part is still displayed within deadline.
-func (s *State) getAllowedLag(deadline float64) float64 { return deadline - s.MinLatency }
+// allowedLag returns the greatest lag with which a part is still displayed within deadline.
+func (s *State) allowedLag(deadline float64) float64 { return deadline - s.MinLatency }
 
 // predictStartLag returns the part's lag at its first byte, if it is requested now.
 func (s *State) predictStartLag(throughput float64) float64 {
@@ -18,7 +18,7 @@ func (s *State) predictTransferTime(rung, firstPart, endPart int, throughput flo
 		weight += keyframeWeight - 1
 	}
 	share := weight / (float64(s.SegmentPartCount) + keyframeWeight - 1)
-	return share * s.getSegmentDuration() * s.Bitrates[rung] / throughput
+	return share * s.segmentDuration() * s.Bitrates[rung] / throughput
 }
 
 // predictLags returns the lags with which the part and the last one of its segment complete, if the part begins at

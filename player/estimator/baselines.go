@@ -32,8 +32,8 @@ func (d *DualAverage) add(weight, throughput float64) {
 	d.slow.add(d.SlowHalfLife, weight, throughput)
 }
 
-// GetThroughput implements Estimator.
-func (d *DualAverage) GetThroughput() float64 {
+// Throughput implements Estimator.
+func (d *DualAverage) Throughput() float64 {
 	if d.fast.totalWeight == 0 {
 		return d.Initial
 	}
@@ -47,8 +47,8 @@ type HLSJS struct {
 	firstByteDelay ewma
 }
 
-// GetFirstByteDelay returns the usual time from a request to its first byte.
-func (h *HLSJS) GetFirstByteDelay() float64 {
+// FirstByteDelay returns the usual time from a request to its first byte.
+func (h *HLSJS) FirstByteDelay() float64 {
 	if h.firstByteDelay.totalWeight == 0 {
 		return 0.1
 	}
@@ -61,7 +61,7 @@ func (h *HLSJS) AddSample(sample *Sample) {
 	if !sample.IsPartial {
 		h.firstByteDelay.add(h.SlowHalfLife, math.Sqrt2*math.Exp(-delay*delay/2), max(delay, 0.005))
 	}
-	duration := max(sample.EndTime-sample.RequestTime-min(delay, h.GetFirstByteDelay()), minBusyTime)
+	duration := max(sample.EndTime-sample.RequestTime-min(delay, h.FirstByteDelay()), minBusyTime)
 	h.add(duration, 8*sample.ByteCount/duration)
 }
 
@@ -144,8 +144,8 @@ func (e *ExoPlayer) findMedian() float64 {
 	return e.sorted[index].value
 }
 
-// GetThroughput implements Estimator.
-func (e *ExoPlayer) GetThroughput() float64 { return cmp.Or(e.estimate, e.Initial) }
+// Throughput implements Estimator.
+func (e *ExoPlayer) Throughput() float64 { return cmp.Or(e.estimate, e.Initial) }
 
 // RobustHarmonic is RobustMPC's predictor: the harmonic mean of the last segments' throughputs, divided by one plus
 // its largest recent relative error.
@@ -180,5 +180,5 @@ func (r *RobustHarmonic) slide(window []float64, value float64) []float64 {
 	return append(slices.Delete(window, 0, max(0, len(window)+1-r.WindowLength)), value)
 }
 
-// GetThroughput implements Estimator.
-func (r *RobustHarmonic) GetThroughput() float64 { return cmp.Or(r.estimate, initialThroughput) }
+// Throughput implements Estimator.
+func (r *RobustHarmonic) Throughput() float64 { return cmp.Or(r.estimate, initialThroughput) }

@@ -30,5 +30,5 @@ type Sample struct {
 // Estimator estimates throughput.
 type Estimator interface {
 	AddSample(sample *Sample)
-	GetThroughput() float64
+	Throughput() float64
 }

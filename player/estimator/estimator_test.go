@@ -24,7 +24,7 @@ func TestEstimatorsMeasureASteadyLink(t *testing.T) {
 		for index := range 50 {
 			estimator.AddSample(newSample(1+0.2*float64(index), 0.05, 30e3, 4e6))
 		}
-		assert.InEpsilon(t, 4e6, estimator.GetThroughput(), 0.001, name)
+		assert.InEpsilon(t, 4e6, estimator.Throughput(), 0.001, name)
 	}
 }
 
@@ -53,9 +53,9 @@ func TestPooledFallsFastAndRisesSlowly(t *testing.T) {
 	}
 	addSecond(1, 8e6)
 	addSecond(2, 1e6)
-	assert.InEpsilon(t, 1e6, pooled.GetThroughput(), 0.05)
+	assert.InEpsilon(t, 1e6, pooled.Throughput(), 0.05)
 	addSecond(3, 8e6)
-	assert.Less(t, pooled.GetThroughput(), 3e6)
+	assert.Less(t, pooled.Throughput(), 3e6)
 }
 
 func TestExoPlayerIgnoresHintedParts(t *testing.T) {
@@ -63,7 +63,7 @@ func TestExoPlayerIgnoresHintedParts(t *testing.T) {
 	sample := newSample(1, 0.1, 1e6, 9e6)
 	sample.IsHinted = true
 	meter.AddSample(sample)
-	assert.Equal(t, 1e6, meter.GetThroughput())
+	assert.Equal(t, 1e6, meter.Throughput())
 }
 
 func TestRobustHarmonicDiscountsByItsLargestError(t *testing.T) {
@@ -71,5 +71,5 @@ func TestRobustHarmonicDiscountsByItsLargestError(t *testing.T) {
 	predictor.AddSample(newSample(1, 0, 100e3, 4e6))
 	predictor.AddSample(newSample(2, 0, 100e3, 2e6))
 	const harmonicMean, largestError = 8e6 / 3, 1.0
-	assert.InEpsilon(t, harmonicMean/(1+largestError), predictor.GetThroughput(), 1e-9)
+	assert.InEpsilon(t, harmonicMean/(1+largestError), predictor.Throughput(), 1e-9)
 }

@@ -36,8 +36,8 @@ func (p *Pooled) AddSample(sample *Sample) {
 	p.slow.add(math.Exp2(-elapsed/p.SlowHalfLife), bitCount, busyTime)
 }
 
-// GetThroughput implements Estimator.
-func (p *Pooled) GetThroughput() float64 {
+// Throughput implements Estimator.
+func (p *Pooled) Throughput() float64 {
 	if p.fast.busyTime == 0 {
 		return initialThroughput
 	}

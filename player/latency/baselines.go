@@ -15,13 +15,13 @@ type Goal struct {
 	Target float64
 }
 
-// GetStartLatency implements Controller.
-func (g Goal) GetStartLatency(holdBack float64) float64 { return cmp.Or(g.Target, holdBack) }
+// StartLatency implements Controller.
+func (g Goal) StartLatency(holdBack float64) float64 { return cmp.Or(g.Target, holdBack) }
 
 // isInitialSeekDue starts playback at the target and not at the keyframe before it, as every baseline does.
 func (g Goal) isInitialSeekDue(state *State) bool {
 	const tolerance = 0.1
-	target := g.GetStartLatency(state.HoldBack)
+	target := g.StartLatency(state.HoldBack)
 	return !state.HasStarted && state.Latency > target+tolerance && state.BufferEndLatency < target
 }
 
@@ -40,9 +40,9 @@ type HLSJS struct {
 func (h *HLSJS) Decide(state *State) Decision {
 	const targetDuration = 1
 	if h.isInitialSeekDue(state) {
-		return Decision{Rate: 1, SeekLatency: h.GetStartLatency(state.HoldBack)}
+		return Decision{Rate: 1, SeekLatency: h.StartLatency(state.HoldBack)}
 	}
-	initialTarget := h.GetStartLatency(state.HoldBack)
+	initialTarget := h.StartLatency(state.HoldBack)
 	target := initialTarget + min(float64(state.StallCount)*h.StallIncrease, targetDuration)
 	excess := state.Latency - target
 	switch {
@@ -73,7 +73,7 @@ type ExoPlayer struct {
 
 // Decide implements Controller.
 func (e *ExoPlayer) Decide(state *State) Decision {
-	idealTarget := e.GetStartLatency(state.HoldBack)
+	idealTarget := e.StartLatency(state.HoldBack)
 	e.target = cmp.Or(e.target, idealTarget) + float64(state.StallCount-e.stallCount)*e.StallIncrease
 	e.stallCount = state.StallCount
 	if e.isInitialSeekDue(state) {
@@ -134,9 +134,9 @@ type DashJS struct {
 // Decide implements Controller.
 func (d *DashJS) Decide(state *State) Decision {
 	if d.isInitialSeekDue(state) {
-		return Decision{Rate: 1, SeekLatency: d.GetStartLatency(state.HoldBack)}
+		return Decision{Rate: 1, SeekLatency: d.StartLatency(state.HoldBack)}
 	}
-	target := d.GetStartLatency(state.HoldBack)
+	target := d.StartLatency(state.HoldBack)
 	excess := state.Latency - target
 	if excess > d.MaxDrift {
 		return Decision{Rate: 1, SeekLatency: target}

@@ -23,8 +23,8 @@ type Deadline struct {
 	LowBuffer float64
 }
 
-// GetStartLatency implements Controller. A segment starts up to 1 s earlier, and its first part has to arrive.
-func (d *Deadline) GetStartLatency(float64) float64 { return d.Target - 0.9 }
+// StartLatency implements Controller. A segment starts up to 1 s earlier, and its first part has to arrive.
+func (d *Deadline) StartLatency(float64) float64 { return d.Target - 0.9 }
 
 // Decide implements Controller.
 func (d *Deadline) Decide(state *State) Decision {

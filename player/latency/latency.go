@@ -27,7 +27,7 @@ type Decision struct {
 
 // Controller controls latency. Decide is called at every event, so about once per part or more often.
 type Controller interface {
-	// GetStartLatency returns the age of the media whose segment is played first.
-	GetStartLatency(holdBack float64) float64
+	// StartLatency returns the age of the media whose segment is played first.
+	StartLatency(holdBack float64) float64
 	Decide(state *State) Decision
 }

@@ -36,8 +36,8 @@ type cache[T any] struct {
 	nextConfirmation chan struct{}
 }
 
-// GetCached returns the cached entry of a key.
-func (c *cache[T]) GetCached(key string) Entry[T] {
+// Cached returns the cached entry of a key.
+func (c *cache[T]) Cached(key string) Entry[T] {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	entry := c.entries[key]
@@ -75,9 +75,9 @@ func (c *cache[T]) WaitUntilLoaded(ctx context.Context) error {
 	}
 }
 
-// GetConfirmationTime returns a time, on the monotonic clock, such that the cache reflects every write that
+// ConfirmationTime returns a time, on the monotonic clock, such that the cache reflects every write that
 // completed before it. It advances about once a second while etcd has a quorum and is reachable.
-func (c *cache[T]) GetConfirmationTime() time.Time {
+func (c *cache[T]) ConfirmationTime() time.Time {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	return c.confirmedAt
@@ -107,10 +107,10 @@ func (c *cache[T]) WaitUntilConfirmed(ctx context.Context) error {
 }
 
 // IsCurrent reports whether the cache reflects every write that completed more than 3 s ago.
-func (c *cache[T]) IsCurrent() bool { return time.Since(c.GetConfirmationTime()) < stalenessLimit }
+func (c *cache[T]) IsCurrent() bool { return time.Since(c.ConfirmationTime()) < stalenessLimit }
 
-// getCurrentDuration returns how long IsCurrent has been true without interruption.
-func (c *cache[T]) getCurrentDuration() time.Duration {
+// currentDuration returns how long IsCurrent has been true without interruption.
+func (c *cache[T]) currentDuration() time.Duration {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	if time.Since(c.confirmedAt) >= stalenessLimit {
@@ -138,7 +138,7 @@ func (c *cache[T]) confirm(readStart time.Time) {
 func (c *cache[T]) applyEntry(entry Entry[T]) {
 	c.notifyMutex.Lock()
 	defer c.notifyMutex.Unlock()
-	previous := c.GetCached(entry.Key)
+	previous := c.Cached(entry.Key)
 	// After etcd has been rebuilt, the same revision can have another value.
 	if previous.Revision == entry.Revision && reflect.DeepEqual(previous.Value, entry.Value) {
 		return

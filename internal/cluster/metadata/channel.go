@@ -64,8 +64,8 @@ func NewStreamKey(secret string) StreamKey {
 	return StreamKey{SHA256: hashSecret(secret), CreatedAt: time.Now().UTC().Truncate(time.Second)}
 }
 
-// GetID returns the name by which operators refer to the key.
-func (k StreamKey) GetID() string { return k.SHA256[:12] }
+// ID returns the name by which operators refer to the key.
+func (k StreamKey) ID() string { return k.SHA256[:12] }
 
 // AcceptsStreamKey reports whether secret is one of the channel's stream keys.
 func (c Channel) AcceptsStreamKey(secret string) bool {
@@ -130,7 +130,7 @@ func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Chann
 	if err := media.ValidateChannelName(name); err != nil {
 		return Channel{}, fmt.Errorf("%w: %w", ErrUnknownChannel, err)
 	}
-	if entry := c.GetCached(name); entry.Value.AcceptsStreamKey(secret) {
+	if entry := c.Cached(name); entry.Value.AcceptsStreamKey(secret) {
 		return entry.Value, nil
 	}
 	if !c.readLimiter.Allow() {

@@ -129,7 +129,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 		if sentCount < memberCount {
 			startAttempt(ctx, client, (firstIndex+sentCount)%memberCount, request, results)
 			sentCount++
-			hedge = time.After(client.getHedgeDelay())
+			hedge = time.After(client.hedgeDelay())
 		}
 		select {
 		case <-hedge:
@@ -160,7 +160,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 			return member.Txn(ctx, transaction)
 		}, results)
 		readEnded := make(chan struct{})
-		readTimer := time.AfterFunc(c.getHedgeDelay()<<repeatCount, func() {
+		readTimer := time.AfterFunc(c.hedgeDelay()<<repeatCount, func() {
 			defer close(readEnded)
 			// etcd fails the reads that wait when its leader changes, so an error is a reason to repeat too.
 			_, _, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix)})
@@ -183,8 +183,8 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 	}
 }
 
-// getHedgeDelay grows when all members are slow, because duplicates would then only add to their load.
-func (c *Client) getHedgeDelay() time.Duration {
+// hedgeDelay grows when all members are slow, because duplicates would then only add to their load.
+func (c *Client) hedgeDelay() time.Duration {
 	return min(max(minHedgeDelay, 4*time.Duration(c.smoothedLatency.Load())), requestTimeout/2)
 }
 

@@ -79,8 +79,8 @@ func (d *Directory) WaitUntilLoaded(ctx context.Context) error { return d.table.
 // IsCurrent reports whether etcd has confirmed the directory within the last 3 s.
 func (d *Directory) IsCurrent() bool { return d.table.IsCurrent() }
 
-// GetConfirmationTime returns the time of the last confirmation by etcd, as Table.GetConfirmationTime does.
-func (d *Directory) GetConfirmationTime() time.Time { return d.table.GetConfirmationTime() }
+// ConfirmationTime returns the time of the last confirmation by etcd, as Table.ConfirmationTime does.
+func (d *Directory) ConfirmationTime() time.Time { return d.table.ConfirmationTime() }
 
 // FindNode returns the node with the given name.
 func (d *Directory) FindNode(name string) (topology.Node, bool) {
@@ -138,7 +138,7 @@ func (d *Directory) applyChange(change Change[topology.Node]) {
 }
 
 func (d *Directory) removeExpiredNodes() {
-	if len(d.expiredNames) == 0 || d.table.getCurrentDuration() < recoveryPeriod {
+	if len(d.expiredNames) == 0 || d.table.currentDuration() < recoveryPeriod {
 		return
 	}
 	for name := range d.expiredNames {

@@ -84,9 +84,9 @@ func (s *Selection[T]) RemoveKey(name string) {
 	}})
 }
 
-// GetConfirmationTime returns a time such that, for the keys that were added before it, every write that completed
+// ConfirmationTime returns a time such that, for the keys that were added before it, every write that completed
 // before it has been delivered. It advances about once a second while etcd has a quorum and is reachable.
-func (s *Selection[T]) GetConfirmationTime() time.Time {
+func (s *Selection[T]) ConfirmationTime() time.Time {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.confirmedAt

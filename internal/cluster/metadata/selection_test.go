@@ -37,7 +37,7 @@ func startSelection(t *testing.T, client *metadata.Client) *selectionRecorder {
 // readConfirmedEntries returns the entries once a confirmation covers the time of the call.
 func (r *selectionRecorder) readConfirmedEntries(t *testing.T) map[string]metadata.Entry[int] {
 	calledAt := time.Now()
-	waitUntil(t, "a confirmation", func() bool { return r.GetConfirmationTime().After(calledAt) })
+	waitUntil(t, "a confirmation", func() bool { return r.ConfirmationTime().After(calledAt) })
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return maps.Clone(r.entries)

@@ -94,7 +94,7 @@ func TestQuietTableIsConfirmedWhileOtherTablesChange(t *testing.T) {
 	table := startTable(t, client)
 	writeValue(t, metadata.NewTable[int](client, "other"), "a", 1)
 	writtenAt := time.Now()
-	waitUntil(t, "confirmation", func() bool { return table.GetConfirmationTime().After(writtenAt) })
+	waitUntil(t, "confirmation", func() bool { return table.ConfirmationTime().After(writtenAt) })
 }
 
 func TestWatchRecoversFromCompaction(t *testing.T) {
@@ -128,7 +128,7 @@ func TestWatchAndWritesLeaveASilentMember(t *testing.T) {
 	for index, member := range members {
 		member.pause()
 		entry := writeValue(t, table, "a", index)
-		waitUntil(t, "the write in the cache", func() bool { return table.GetCached("a") == entry })
+		waitUntil(t, "the write in the cache", func() bool { return table.Cached("a") == entry })
 		member.resume()
 	}
 }
@@ -145,7 +145,7 @@ func TestWatchRecoversWhenEtcdIsReplaced(t *testing.T) {
 	writeValue(t, table, "b", 7)
 	require.Equal(t, expected[2].Revision, writeValue(t, table, "c", 9).Revision, "one key has an equal revision in both")
 	old := writeValue(t, table, "old", 8)
-	waitUntil(t, "the old key", func() bool { return table.GetCached("old") == old })
+	waitUntil(t, "the old key", func() bool { return table.Cached("old") == old })
 
 	link.setTarget(replacement.Address)
 	waitUntil(t, "the new keys only", func() bool { return assert.ObjectsAreEqual(expected, table.ListCached()) })
@@ -162,7 +162,7 @@ func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	_, err = table.Get(t.Context(), "future")
 	assert.EqualError(t, err, "etcd key /vaselka/v1/numbers/future has format version 2, expected 1")
 	entry := writeValue(t, table, "a", 1)
-	waitUntil(t, "other keys", func() bool { return table.GetCached("a") == entry })
+	waitUntil(t, "other keys", func() bool { return table.Cached("a") == entry })
 }
 
 func TestEtcdRequiresAClientCertificate(t *testing.T) {
@@ -185,7 +185,7 @@ func TestConfirmationCoversAWriteThatASilentMemberWithholds(t *testing.T) {
 		member.pause()
 		entry := writeValue(t, writer, "a", index)
 		require.NoError(t, table.WaitUntilConfirmed(t.Context()))
-		require.Equal(t, entry, table.GetCached("a"))
+		require.Equal(t, entry, table.Cached("a"))
 		member.resume()
 	}
 }

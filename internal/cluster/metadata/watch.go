@@ -110,7 +110,7 @@ func (w *watcher) catchUp(stream *watchStream, pending probe, deadline *time.Tim
 	// Requests have left the watched member. It is replaced only if it is silent too, since that costs etcd a replay.
 	isSuspected := pending.member != stream.member && stream.respondedAt.Before(pending.startedAt)
 	if isSuspected {
-		timeout = w.client.getHedgeDelay()
+		timeout = w.client.hedgeDelay()
 	}
 	deadline.Reset(timeout)
 	defer deadline.Stop()

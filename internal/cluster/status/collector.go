@@ -43,9 +43,9 @@ func NewCollector(listNodes func() []topology.Node, tlsConfig *tls.Config) *Coll
 	return &Collector{listNodes: listNodes, tlsConfig: tlsConfig, subscriptions: make(map[string]*subscription)}
 }
 
-// GetReport returns the named node's newest report, which the caller must not modify. It returns nil if the
+// Report returns the named node's newest report, which the caller must not modify. It returns nil if the
 // connection to the node has failed, or if it has been silent for over a second.
-func (c *Collector) GetReport(nodeName string) *Report {
+func (c *Collector) Report(nodeName string) *Report {
 	c.mutex.RLock()
 	var current subscription
 	if found := c.subscriptions[nodeName]; found != nil {

@@ -63,10 +63,10 @@ func TestCollectorFollowsANodeThroughRestartAndExit(t *testing.T) {
 	for _, viewerCount := range []int{10, 20} {
 		stop = directory.startEdge(t, tlsConfig, viewerCount)
 		require.Eventually(t, func() bool {
-			report := collector.GetReport("edge-1")
+			report := collector.Report("edge-1")
 			return report != nil && report.Channels["shop"] == Channel{ViewerCount: viewerCount, Parent: "relay-1"}
 		}, 20*time.Second, 5*time.Millisecond)
 	}
 	stop()
-	require.Eventually(t, func() bool { return collector.GetReport("edge-1") == nil }, 20*time.Second, 5*time.Millisecond)
+	require.Eventually(t, func() bool { return collector.Report("edge-1") == nil }, 20*time.Second, 5*time.Millisecond)
 }

@@ -52,8 +52,8 @@ func (c *Client) ListChannels(ctx context.Context) ([]Channel, error) {
 	return list.Channels, err
 }
 
-// GetChannel returns one channel, with its tree.
-func (c *Client) GetChannel(ctx context.Context, name string) (Channel, error) {
+// Channel returns one channel, with its tree.
+func (c *Client) Channel(ctx context.Context, name string) (Channel, error) {
 	return callAPI[Channel](ctx, c, http.MethodGet, buildChannelPath(name), nil)
 }
 
@@ -124,8 +124,8 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return err
 }
 
-// GetBackup returns all channels with their hashed keys.
-func (c *Client) GetBackup(ctx context.Context) (Backup, error) {
+// Backup returns all channels with their hashed keys.
+func (c *Client) Backup(ctx context.Context) (Backup, error) {
 	return callAPI[Backup](ctx, c, http.MethodGet, "/v1/backup", nil)
 }
 

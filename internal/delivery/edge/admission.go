@@ -70,9 +70,9 @@ func (a *admission) addShard() *shardLoad {
 	return &a.shards[a.shardCount-1]
 }
 
-func (a *admission) getViewerCount() int { return int(a.viewerCount.Load()) }
+func (a *admission) currentViewerCount() int { return int(a.viewerCount.Load()) }
 
-func (a *admission) getCapacity() int {
+func (a *admission) capacity() int {
 	if a.fixedLimit > 0 {
 		return min(a.fixedLimit, a.descriptorLimit)
 	}
@@ -83,19 +83,19 @@ func (a *admission) getCapacity() int {
 	return min(int(capacity), a.descriptorLimit)
 }
 
-// getReportedCapacity leaves no spare capacity while a worker is starved, so that routers prefer other edges. Viewers
+// reportedCapacity leaves no spare capacity while a worker is starved, so that routers prefer other edges. Viewers
 // that arrive anyway are admitted, because the other edges may be starved too.
-func (a *admission) getReportedCapacity() int {
+func (a *admission) reportedCapacity() int {
 	for index := range a.shards {
 		if a.shards[index].isStarved.Load() {
-			return min(a.getCapacity(), a.getViewerCount())
+			return min(a.capacity(), a.currentViewerCount())
 		}
 	}
-	return a.getCapacity()
+	return a.capacity()
 }
 
 func (a *admission) admit(load *shardLoad) bool {
-	if a.viewerCount.Add(1) > int64(a.getCapacity()) {
+	if a.viewerCount.Add(1) > int64(a.capacity()) {
 		a.viewerCount.Add(-1)
 		return false
 	}

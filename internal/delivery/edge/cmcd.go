@@ -100,7 +100,7 @@ func (c *playerReportCounter) add(report playerReport, now time.Time) {
 	}
 }
 
-func (c *playerReportCounter) getCounts(now time.Time) (reportCount, stallCount int) {
+func (c *playerReportCounter) counts(now time.Time) (reportCount, stallCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.rotate(now)

@@ -126,16 +126,16 @@ func (e *Edge) Close() {
 
 // FillReport implements status.Source.
 func (e *Edge) FillReport(report *status.Report) {
-	report.ViewerCapacity = e.admission.getReportedCapacity()
-	report.ViewerCount = e.admission.getViewerCount()
+	report.ViewerCapacity = e.admission.reportedCapacity()
+	report.ViewerCount = e.admission.currentViewerCount()
 	now := time.Now()
 	for _, channel := range e.channels.list() {
 		if len(channel.snapshot.Load().Window) == 0 {
 			continue
 		}
 		report.UpdateChannel(channel.name, func(entry *status.Channel) {
-			entry.ViewerCount = channel.viewers.getCount()
-			entry.PlayerReportCount, entry.PlayerStallCount = channel.playerReports.getCounts(now)
+			entry.ViewerCount = channel.viewers.count()
+			entry.PlayerReportCount, entry.PlayerStallCount = channel.playerReports.counts(now)
 		})
 	}
 }

@@ -70,16 +70,16 @@ func (s *fakeStream) End()                                { s.isEnded = true }
 func (s *fakeStream) Abort()                              { s.isEnded, s.isAborted = true, true }
 func (s *fakeStream) IsCanceled() bool                    { return s.isCanceled }
 
-// getResponse returns nil while the request is held.
-func (s *fakeStream) getResponse() *httpserver.Response {
+// response returns nil while the request is held.
+func (s *fakeStream) response() *httpserver.Response {
 	if s.source == nil {
 		return nil
 	}
-	return s.source.GetResponse()
+	return s.source.Response()
 }
 
-func (s *fakeStream) getBody() string {
-	return string(bytes.Join(append(slices.Clone(s.getResponse().GetBody()), s.chunks...), nil))
+func (s *fakeStream) body() string {
+	return string(bytes.Join(append(slices.Clone(s.response().Body()), s.chunks...), nil))
 }
 
 // fixture is one shard in virtual time. Its channel starts with parts 100.0 to 107.1, just confirmed.
@@ -114,7 +114,7 @@ func (f *fixture) Post(task func()) bool {
 	return true
 }
 
-func (f *fixture) GetSpareDuration() (time.Duration, bool) { return 0, false }
+func (f *fixture) SpareDuration() (time.Duration, bool) { return 0, false }
 
 func (f *fixture) SetStarved(isStarved bool) { f.isStarved = isStarved }
 
@@ -184,21 +184,21 @@ func (f *fixture) requireHeld(stream *fakeStream) {
 func (f *fixture) requireResponse(stream *fakeStream, expected *httpserver.Response) {
 	f.Helper()
 	require.True(f, stream.isEnded)
-	require.Same(f, expected, stream.getResponse(), stream.getBody())
+	require.Same(f, expected, stream.response(), stream.body())
 }
 
 func (f *fixture) requireBody(stream *fakeStream, expectedStatus int, expectedBody string) {
 	f.Helper()
 	require.True(f, stream.isEnded)
-	require.Equal(f, expectedBody, stream.getBody())
-	require.Equal(f, expectedStatus, stream.getResponse().GetStatus())
+	require.Equal(f, expectedBody, stream.body())
+	require.Equal(f, expectedStatus, stream.response().GetStatus())
 }
 
 func (f *fixture) requirePlaylist(stream *fakeStream, expectedLastPart string) *hls.MediaPlaylist {
 	f.Helper()
 	require.True(f, stream.isEnded)
-	require.Equal(f, http.StatusOK, stream.getResponse().GetStatus(), stream.getBody())
-	playlist, err := hls.ParseMediaPlaylist([]byte(stream.getBody()))
+	require.Equal(f, http.StatusOK, stream.response().GetStatus(), stream.body())
+	playlist, err := hls.ParseMediaPlaylist([]byte(stream.body()))
 	require.NoError(f, err)
 	lastPart, _ := playlist.FindLastPart()
 	require.Equal(f, expectedLastPart, lastPart.String())

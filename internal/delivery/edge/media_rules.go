@@ -26,7 +26,7 @@ func (w *waiter) evaluatePart(current *snapshot) outcome {
 	}
 	cached := &current.responses[index].parts[rungIndex]
 	if cached.Load() == nil {
-		cached.Store(mediaHead.NewResponse(record.GetPart(rungIndex)))
+		cached.Store(mediaHead.NewResponse(record.PartPayload(rungIndex)))
 	}
 	return w.serveMedia(cached.Load())
 }
@@ -74,7 +74,7 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 		}
 		cached.Store(mediaHead.NewResponse(body...))
 	}
-	if len(cached.Load().GetBody()) == 0 {
+	if len(cached.Load().Body()) == 0 {
 		return w.fail(missingMediaResponse)
 	}
 	return w.serveMedia(cached.Load())
@@ -154,7 +154,7 @@ func (w *waiter) serveMedia(response *httpserver.Response) outcome {
 // findRecord returns the index of the first record at or after position, and whether it is the requested one.
 func (s *snapshot) findRecord(timeline media.TimelineID, position media.Position) (index int, isFound bool) {
 	// Nearly every request is for the newest part or a later one.
-	switch last := s.Window.GetLast(); {
+	switch last := s.Window.Last(); {
 	case last == nil || last.IsBefore(position):
 		return len(s.Window), false
 	case last.Position == position:
@@ -193,7 +193,7 @@ func findPresentRung(record *media.Record, rung string) int {
 
 func getRungPart(record *media.Record, rung string) []byte {
 	if index := findPresentRung(record, rung); index >= 0 {
-		return record.GetPart(index)
+		return record.PartPayload(index)
 	}
 	return nil
 }

@@ -88,7 +88,7 @@ func TestImpossibleMediaIsNotFound(t *testing.T) {
 func TestSegmentInProgressIsStreamed(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		current, next := f.get(mediaPath+"107.m4s"), f.get(mediaPath+"108.m4s")
-		require.Equal(t, formatParts("107.0", "107.1"), current.getBody())
+		require.Equal(t, formatParts("107.0", "107.1"), current.body())
 		f.publishParts(1)
 		require.False(t, current.isEnded)
 		f.requireHeld(next)

@@ -84,8 +84,8 @@ func newMetrics(registerer prometheus.Registerer, admission *admission, channels
 	newHistogram := func(name, help string, buckets ...float64) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
-	newGauge("vaselka_edge_viewers", "Admitted connections.", admission.getViewerCount)
-	newGauge("vaselka_edge_viewer_capacity", "Connections that the edge admits.", admission.getCapacity)
+	newGauge("vaselka_edge_viewers", "Admitted connections.", admission.currentViewerCount)
+	newGauge("vaselka_edge_viewer_capacity", "Connections that the edge admits.", admission.capacity)
 	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(channels.list()) })
 	rateBuckets := prometheus.ExponentialBuckets(32_000, 2, 8)
 	return &metrics{

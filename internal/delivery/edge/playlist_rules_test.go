@@ -60,7 +60,7 @@ func TestHoldShrinksAfterStallAndRecovers(t *testing.T) {
 		f.advanceConfirmed(100 * time.Millisecond)
 		f.requireResponse(stream, notReadyResponse)
 		f.advance(30 * time.Second)
-		require.Equal(t, maxBlockingHold, f.shard.stalls.getBlockingHold())
+		require.Equal(t, maxBlockingHold, f.shard.stalls.blockingHold())
 	})
 }
 
@@ -74,7 +74,7 @@ func TestNewPartDoesNotProveFreshness(t *testing.T) {
 		f.requireResponse(woken, unconfirmedResponse)
 		f.requireHeld(multivariant)
 		f.confirm()
-		require.Contains(t, multivariant.getBody(), "\n480p.m3u8\n")
+		require.Contains(t, multivariant.body(), "\n480p.m3u8\n")
 	})
 }
 
@@ -208,8 +208,8 @@ func TestHoldingAndWakingDoNotAllocatePerRequest(t *testing.T) {
 			}
 			f.publishParts(1)
 			for index := range streams {
-				if streams[index].getResponse().GetStatus() != http.StatusOK {
-					t.Error(streams[index].getBody())
+				if streams[index].response().GetStatus() != http.StatusOK {
+					t.Error(streams[index].body())
 				}
 			}
 		})

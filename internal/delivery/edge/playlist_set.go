@@ -58,7 +58,7 @@ func newPlaylistSet(owner *channel, window fanout.Window) *playlistSet {
 	if !isComplete {
 		return nil
 	}
-	last := window.GetLast()
+	last := window.Last()
 	set := &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header)}
 	set.multivariant.initialize(set, "")
 	set.rungs = make([]playlist, len(last.Ladder))
@@ -86,9 +86,9 @@ func (p *playlist) initialize(set *playlistSet, rung string) {
 	}
 }
 
-// GetResponse runs when the response is about to be written. By then the process may have been paused, or a slow
+// Response runs when the response is about to be written. By then the process may have been paused, or a slow
 // client's socket may have been full for seconds, so it checks freshness again and sends the newest playlist.
-func (s *playlistSource) GetResponse() *httpserver.Response {
+func (s *playlistSource) Response() *httpserver.Response {
 	current := s.playlist.set.channel.snapshot.Load()
 	if current.playlists == nil || !current.isFresh(time.Now()) {
 		return unconfirmedResponse

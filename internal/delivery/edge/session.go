@@ -105,7 +105,7 @@ func (s *session) startPlaybackRequest(
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
 		}
 	}
-	pending.deadline = request.EarliestArrival.Add(pending.getHold(s.shard.stalls.getBlockingHold()))
+	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.stalls.blockingHold()))
 	list.add(&pending, now)
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
-func (f *fixture) getReport() status.Report {
+func (f *fixture) report() status.Report {
 	var report status.Report
 	f.edge.FillReport(&report)
 	return report
@@ -57,12 +57,12 @@ func TestViewerCountFollowsPlaylistRequests(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.get(playlistPath)
 		f.get(playlistPath)
-		require.Equal(t, 1, f.getReport().Channels["shoes"].ViewerCount)
+		require.Equal(t, 1, f.report().Channels["shoes"].ViewerCount)
 		f.get("/live/hats/480p.m3u8")
-		require.Equal(t, map[string]status.Channel{"shoes": {}, "hats": {ViewerCount: 1}}, f.getReport().Channels)
+		require.Equal(t, map[string]status.Channel{"shoes": {}, "hats": {ViewerCount: 1}}, f.report().Channels)
 		f.session.Close()
-		require.Zero(t, f.getReport().Channels["hats"].ViewerCount)
-		require.Zero(t, f.getReport().ViewerCount)
+		require.Zero(t, f.report().Channels["hats"].ViewerCount)
+		require.Zero(t, f.report().ViewerCount)
 
 		f.advance(idleChannelTimeout + time.Second)
 		require.Empty(t, f.watcher.callbacks)
@@ -72,7 +72,7 @@ func TestViewerCountFollowsPlaylistRequests(t *testing.T) {
 func TestUnknownChannelsHaveBoundedState(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.update(func(view *fanout.View) { view.IsAbsent, view.Window = true, nil })
-		require.Contains(t, f.get("/live/No%20Such/index.m3u8").getBody(), `channel name "No%20Such"`)
+		require.Contains(t, f.get("/live/No%20Such/index.m3u8").body(), `channel name "No%20Such"`)
 		for index := range maxEmptyChannelCount {
 			f.requireHeld(f.get(fmt.Sprintf("/live/unknown-%d/index.m3u8", index)))
 		}
@@ -95,14 +95,14 @@ func TestTokensGuardEveryResourceAndShareResponses(t *testing.T) {
 		}
 		requireForbidden := func(target, expectedMessage string) {
 			stream := f.get(target)
-			require.Equal(t, http.StatusForbidden, stream.getResponse().GetStatus())
-			require.Contains(t, stream.getBody(), expectedMessage)
+			require.Equal(t, http.StatusForbidden, stream.response().GetStatus())
+			require.Contains(t, stream.body(), expectedMessage)
 		}
 		long, short, blockingPath := sign(time.Hour), sign(2*time.Second), playlistPath+"?_HLS_msn=100"
 		requireForbidden(mediaPath+"107.1.m4s", "missing")
 		first, second := f.get(long+blockingPath), f.get(short+blockingPath)
 		f.requirePlaylist(first, "107.1")
-		require.Same(t, first.getResponse(), second.getResponse())
+		require.Same(t, first.response(), second.response())
 		requireForbidden(short+"/live/hats/index.m3u8", `not "hats"`)
 		f.advance(2 * time.Second)
 		requireForbidden(short+blockingPath, "expired")
@@ -118,10 +118,10 @@ func TestConnectionsOfOnePlaybackSessionCountAsOneViewer(t *testing.T) {
 			sessions = append(sessions, f.session)
 		}
 		for index, expected := range []int{4, 4, 3, 2, 1} {
-			require.Equal(t, expected, f.getReport().Channels["shoes"].ViewerCount)
+			require.Equal(t, expected, f.report().Channels["shoes"].ViewerCount)
 			sessions[index].Close()
 		}
-		require.Zero(t, f.getReport().Channels["shoes"].ViewerCount)
+		require.Zero(t, f.report().Channels["shoes"].ViewerCount)
 	})
 }
 
@@ -130,7 +130,7 @@ func TestCMCDBecomesMetrics(t *testing.T) {
 	runFixture(t, Config{Registerer: registry}, func(f *fixture) {
 		f.get(mediaPath + "107.1.m4s?CMCD=" + url.QueryEscape(`bl=1200,br=1400,cid="a,bs,\"b",mtp=oops`))
 		f.get(mediaPath+"107.1.m4s", func(request *httpserver.Request) { request.CMCD = "bl=0,bs,su" })
-		require.Equal(t, status.Channel{PlayerReportCount: 2, PlayerStallCount: 1}, f.getReport().Channels["shoes"])
+		require.Equal(t, status.Channel{PlayerReportCount: 2, PlayerStallCount: 1}, f.report().Channels["shoes"])
 		require.InDelta(t, 1, testutil.ToFloat64(f.edge.metrics.playerStartups), 0)
 		f.advance(httpserver.TickInterval)
 		require.InDelta(t, 2, testutil.ToFloat64(f.edge.metrics.requests.WithLabelValues("part", "served")), 0)
@@ -161,7 +161,7 @@ func FuzzRequest(f *testing.F) {
 			f.confirm()
 			f.advance(mediaHold)
 			require.True(f, stream.isEnded)
-			require.True(f, stream.isAborted || stream.getResponse() != nil)
+			require.True(f, stream.isAborted || stream.response() != nil)
 		})
 	})
 }

@@ -63,7 +63,7 @@ func (s *shard) Tick(now time.Time) {
 	if now.Sub(s.lastReport) >= reportInterval {
 		s.lastReport = now
 		s.edge.metrics.addRequestCounts(&s.requestCounts)
-		if spareDuration, isKnown := s.worker.GetSpareDuration(); isKnown {
+		if spareDuration, isKnown := s.worker.SpareDuration(); isKnown {
 			s.load.record(now, spareDuration)
 		}
 	}
@@ -76,9 +76,9 @@ func (s *shard) recordStall(now time.Time) {
 		if stall >= minRecordedStall {
 			s.edge.metrics.stalls.Observe(stall.Seconds())
 		}
-		previousHold := s.stalls.getBlockingHold()
+		previousHold := s.stalls.blockingHold()
 		s.stalls.record(elapsed, stall)
-		if reduction := previousHold - s.stalls.getBlockingHold(); reduction > 0 && s.stalls.isStarved() {
+		if reduction := previousHold - s.stalls.blockingHold(); reduction > 0 && s.stalls.isStarved() {
 			for _, list := range s.waitLists {
 				list.shortenBlockingHolds(reduction)
 			}

@@ -35,7 +35,7 @@ func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot
 	if isSameWindow(view.Window, previous.Window) {
 		return next
 	}
-	if last := view.Window.GetLast(); last == nil || next.playlists == nil || next.playlists.last.Position != last.Position {
+	if last := view.Window.Last(); last == nil || next.playlists == nil || next.playlists.last.Position != last.Position {
 		next.playlists = newPlaylistSet(owner, view.Window)
 	}
 	next.responses = make([]*recordResponses, len(view.Window))

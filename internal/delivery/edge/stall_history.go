@@ -47,9 +47,9 @@ func (h *stallHistory) record(elapsed, stall time.Duration) {
 
 func (h *stallHistory) isStarved() bool { return h.starvation > 0 }
 
-// getBlockingHold leaves room for a stall twice as long as the recent ones. A starved worker leaves more, because it
+// blockingHold leaves room for a stall twice as long as the recent ones. A starved worker leaves more, because it
 // may stall again before it has written the answers that became due during a stall.
-func (h *stallHistory) getBlockingHold() time.Duration {
+func (h *stallHistory) blockingHold() time.Duration {
 	if h.isStarved() {
 		return minBlockingHold - h.starvation
 	}

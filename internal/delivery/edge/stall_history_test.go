@@ -62,13 +62,13 @@ func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
 		f.get(nextPartPath)
 		f.stallRepeatedly()
 		require.True(t, f.isStarved)
-		require.Equal(t, 1, f.getReport().ViewerCapacity)
+		require.Equal(t, 1, f.report().ViewerCapacity)
 		require.True(t, f.edge.admission.admit(f.shard.load))
 
 		f.advance(5 * time.Second)
 		require.False(t, f.isStarved)
-		require.Equal(t, standardViewersPerWorker, f.getReport().ViewerCapacity)
-		require.GreaterOrEqual(t, f.shard.stalls.getBlockingHold(), minBlockingHold)
+		require.Equal(t, standardViewersPerWorker, f.report().ViewerCapacity)
+		require.GreaterOrEqual(t, f.shard.stalls.blockingHold(), minBlockingHold)
 	})
 }
 
@@ -76,13 +76,13 @@ func TestIsolatedPauseAndLateTicksAreNotStarvation(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		for range 500 {
 			f.stall(minRecordedStall - time.Millisecond)
-			require.Equal(t, maxBlockingHold, f.shard.stalls.getBlockingHold())
+			require.Equal(t, maxBlockingHold, f.shard.stalls.blockingHold())
 		}
 		// The backlog of a pause causes a second, short stall.
 		for _, duration := range []time.Duration{3 * time.Second, 40 * time.Millisecond} {
 			f.stall(duration)
 			require.False(t, f.isStarved)
-			require.Equal(t, minBlockingHold, f.shard.stalls.getBlockingHold())
+			require.Equal(t, minBlockingHold, f.shard.stalls.blockingHold())
 		}
 	})
 }

@@ -27,7 +27,7 @@ func (c *viewerCounter) add(id viewerID, delta int) {
 	}
 }
 
-func (c *viewerCounter) getCount() int {
+func (c *viewerCounter) count() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.connectionCounts) + max(c.connectionCounts[anonymousViewer]-1, 0)

@@ -49,7 +49,7 @@ func (w *waiter) isPlaylist() bool {
 	return w.resource.Kind == hls.ResourcePlaylist || w.resource.Kind == hls.ResourceMultivariant
 }
 
-func (w *waiter) getHold(blockingHold time.Duration) time.Duration {
+func (w *waiter) hold(blockingHold time.Duration) time.Duration {
 	switch {
 	case !w.isPlaylist():
 		return mediaHold

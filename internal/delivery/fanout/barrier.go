@@ -164,7 +164,7 @@ func (t *tree) discardWindow(state *channel) {
 }
 
 func (c *channel) recordWindowEnd(barrierStart time.Duration) {
-	if last := c.window.GetLast(); last != nil && last.Position != c.windowEnd {
+	if last := c.window.Last(); last != nil && last.Position != c.windowEnd {
 		c.windowEnd, c.windowEndAt = last.Position, barrierStart
 	}
 }

@@ -75,12 +75,12 @@ func (t *tree) countRefusal(now time.Duration, state *channel) (skipCount int) {
 		state.firstRefusalAt, state.refusalCount = now, 0
 	}
 	state.refusalCount++
-	return (state.refusalCount - 1) / (t.getRelayDegree() * 4 / 5)
+	return (state.refusalCount - 1) / (t.relayDegree() * 4 / 5)
 }
 
-// getRelayDegree returns the number of edges that a relay serves with one channel. It grows with the cluster: so that
+// relayDegree returns the number of edges that a relay serves with one channel. It grows with the cluster: so that
 // some relay always has room, and so that a writer has about as many relays as a relay has edges, at most.
-func (t *tree) getRelayDegree() int {
+func (t *tree) relayDegree() int {
 	edgeCount, relayCount := len(t.directory.ListNodes(topology.RoleEdge)), len(t.directory.ListNodes(topology.RoleRelay))
 	return max(minRelayDegree, int(math.Sqrt(float64(edgeCount))), 2*edgeCount/max(relayCount, 1))
 }
@@ -91,7 +91,7 @@ func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
 	limit := t.directEdgeLimit
 	switch {
 	case !t.isRoot():
-		limit = t.getRelayDegree()
+		limit = t.relayDegree()
 	case isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
 		return true
 	case isFallback:

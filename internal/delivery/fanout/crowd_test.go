@@ -37,7 +37,7 @@ func measureSubscriptionTimes(s *simulator, edges []topology.Node) []time.Durati
 	pending, requestedAt := slices.Clone(edges), map[string]time.Duration{}
 	for end := s.now + 10*time.Second; len(pending) > 0 && s.now < end; s.runFor(5 * time.Millisecond) {
 		pending = slices.DeleteFunc(pending, func(edge topology.Node) bool {
-			state := s.nodes[edge.Name].getChannel()
+			state := s.nodes[edge.Name].channel()
 			if state != nil && requestedAt[edge.Name] == 0 {
 				requestedAt[edge.Name] = s.now
 			}
@@ -66,7 +66,7 @@ func TestCrowdOfEdgesSubscribesThroughFewRelays(t *testing.T) {
 				for _, node := range s.nodes {
 					queueDelay = max(queueDelay, node.longestQueueDelay)
 				}
-				childCount := len(s.writer.getChannel().subscriptions)
+				childCount := len(s.writer.channel().subscriptions)
 				t.Logf("ready after %v (median) and %v (worst); %d children at the writer; %d links; queue delay %v",
 					durations[len(durations)/2], slices.Max(durations), childCount, s.connectionCount, queueDelay)
 				assert.Less(t, slices.Max(durations), 2*time.Second)

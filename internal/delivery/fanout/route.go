@@ -76,8 +76,8 @@ type challenger struct {
 	passedAt time.Duration
 }
 
-// getTroubleStart returns the time from which the channel needs another parent, unless a barrier succeeds first.
-func (c *channel) getTroubleStart() time.Duration {
+// troubleStart returns the time from which the channel needs another parent, unless a barrier succeeds first.
+func (c *channel) troubleStart() time.Duration {
 	if c.route.parent == nil {
 		return c.route.changedAt
 	}
@@ -96,7 +96,7 @@ func (r *route) needsAnotherRelay() bool {
 // selectProbeTargets returns the nodes that should receive a barrier for the channel now, besides its parent.
 func (t *tree) selectProbeTargets(now time.Duration, state *channel) []topology.Node {
 	route := &state.route
-	troubleDuration := now - state.getTroubleStart()
+	troubleDuration := now - state.troubleStart()
 	if troubleDuration < 0 {
 		route.challenger, route.nextProbeAt = nil, 0
 		t.wakeAt(now - troubleDuration)
@@ -164,7 +164,7 @@ func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.
 	if len(candidates) == 0 {
 		return nil
 	}
-	candidateCount := minCandidateCount + int(max(now-state.getTroubleStart(), 0)/candidateGrowthInterval)
+	candidateCount := minCandidateCount + int(max(now-state.troubleStart(), 0)/candidateGrowthInterval)
 	index := *cursor % candidateCount
 	*cursor++
 	if role == topology.RoleRelay {
@@ -194,7 +194,7 @@ func (t *tree) handleMoved(now time.Duration, state *channel, sender *parent, re
 // that would accept a direct subscription, if any.
 func (t *tree) considerParent(now time.Duration, state *channel, sender *parent, barrierStart time.Duration, writer string) {
 	route := &state.route
-	isTroubled := now >= state.getTroubleStart()
+	isTroubled := now >= state.troubleStart()
 	isSenderRelay := sender.node.Role == topology.RoleRelay
 	switch {
 	case barrierStart < route.changedAt:
@@ -219,7 +219,7 @@ func (t *tree) promoteChallenger(now time.Duration, state *channel) {
 	route := &state.route
 	switch challenger := route.challenger; {
 	case challenger == nil:
-	case challenger.parent.link == nil || now < state.getTroubleStart():
+	case challenger.parent.link == nil || now < state.troubleStart():
 		route.challenger = nil
 	case now < challenger.passedAt+relayGracePeriod:
 		t.wakeAt(challenger.passedAt + relayGracePeriod)

@@ -169,13 +169,13 @@ func (s *simulator) listNodes(role topology.Role) []*simulatedNode {
 func (s *simulator) requireEdgesCurrent() {
 	s.t.Helper()
 	for _, edge := range s.listNodes(topology.RoleEdge) {
-		require.Less(s.t, s.now-edge.getChannel().confirmedAt, staleAfter, edge.tree.self.Name)
-		edge.getChannel().requestPayloads(edge.getChannel().window[0].Position)
+		require.Less(s.t, s.now-edge.channel().confirmedAt, staleAfter, edge.tree.self.Name)
+		edge.channel().requestPayloads(edge.channel().window[0].Position)
 	}
 	s.runFor(time.Second)
 	for _, edge := range s.listNodes(topology.RoleEdge) {
-		state, name := edge.getChannel(), edge.tree.self.Name
-		expected, _ := Window{}.merge(s.log.Records[:state.window.GetLast().Index+1]...)
+		state, name := edge.channel(), edge.tree.self.Name
+		expected, _ := Window{}.merge(s.log.Records[:state.window.Last().Index+1]...)
 		require.Equal(s.t, expected, state.window, name)
 	}
 }
@@ -189,9 +189,9 @@ func (s *simulator) resetStaleness() (longest time.Duration) {
 	return longest
 }
 
-func (n *simulatedNode) getChannel() *channel { return n.tree.channels[simulatedChannel] }
+func (n *simulatedNode) channel() *channel { return n.tree.channels[simulatedChannel] }
 
-func (n *simulatedNode) getParentName() string { return n.getChannel().route.parent.node.Name }
+func (n *simulatedNode) parentName() string { return n.channel().route.parent.node.Name }
 
 // checkView asserts the freshness rule, and that the playlist equals that of the log at the same position.
 func (n *simulatedNode) checkView(state *channel) {
@@ -205,7 +205,7 @@ func (n *simulatedNode) checkView(state *channel) {
 		return
 	}
 	committedCount, _ := slices.BinarySearch(s.commitTimes, state.confirmedAt)
-	recordCount := int(state.window.GetLast().Index) + 1
+	recordCount := int(state.window.Last().Index) + 1
 	require.GreaterOrEqual(s.t, recordCount, committedCount, "%s confirmed a stale window", n.tree.self.Name)
 	expected, _ := media.SelectListedRecords(s.log.Records[:recordCount])
 	listed, _ := media.SelectListedRecords(state.window)

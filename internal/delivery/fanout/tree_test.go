@@ -45,7 +45,7 @@ func TestEachNodeReceivesEachRecordOnce(t *testing.T) {
 			assert.Equal(t, 1, count, "%s received %v", name, position)
 		}
 	}
-	assert.Len(t, s.writer.getChannel().subscriptions, 1)
+	assert.Len(t, s.writer.channel().subscriptions, 1)
 	assert.Less(t, s.resetStaleness(), staleAfter)
 }
 
@@ -54,7 +54,7 @@ func TestLateSubscriberFetchesOldPayloadsOnlyOnRequest(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.startNode(topology.Node{Name: "late-edge", Role: topology.RoleEdge}, 0)
 	s.runFor(time.Second)
-	state := s.nodes["late-edge"].getChannel()
+	state := s.nodes["late-edge"].channel()
 	assert.True(t, state.window[len(state.window)-15].HasPayload())
 	assert.False(t, state.window[len(state.window)-25].HasPayload())
 
@@ -77,7 +77,7 @@ func TestSmallChannelSkipsTheRelay(t *testing.T) {
 	s := startCluster(t, 1, 2, 2, 2)
 	s.runFor(2 * idleChannelTimeout)
 	for _, edge := range s.listNodes(topology.RoleEdge) {
-		assert.Equal(t, s.writerName, edge.getParentName())
+		assert.Equal(t, s.writerName, edge.parentName())
 	}
 	for _, relay := range s.listNodes(topology.RoleRelay) {
 		assert.Empty(t, relay.tree.channels)
@@ -99,9 +99,9 @@ func TestSmallChannelLeavesTheRelayAgain(t *testing.T) {
 	s.runFor(2*relocationInterval + 2*idleChannelTimeout)
 	assert.Less(t, s.resetStaleness(), staleAfter)
 	for _, edge := range s.listNodes(topology.RoleEdge) {
-		assert.Equal(t, s.writerName, edge.getParentName())
+		assert.Equal(t, s.writerName, edge.parentName())
 	}
-	assert.Len(t, s.writer.getChannel().subscriptions, 2)
+	assert.Len(t, s.writer.channel().subscriptions, 2)
 }
 
 func TestOutageInvolvesFewNodes(t *testing.T) {
@@ -110,7 +110,7 @@ func TestOutageInvolvesFewNodes(t *testing.T) {
 	s.runFor(3 * time.Second)
 	involvedCount := 0
 	for _, relay := range s.listNodes(topology.RoleRelay) {
-		if relay.getChannel() != nil {
+		if relay.channel() != nil {
 			involvedCount++
 			assert.LessOrEqual(t, len(relay.tree.parents), minCandidateCount+1)
 		}
@@ -124,17 +124,17 @@ func TestWriterRefusesACrowdThatItsRelaysFailed(t *testing.T) {
 		relay.kill()
 	}
 	s.runFor(3 * time.Second)
-	assert.Len(t, s.writer.getChannel().subscriptions, maxFallbackEdgeCount)
+	assert.Len(t, s.writer.channel().subscriptions, maxFallbackEdgeCount)
 }
 
 func TestDegreeIsBounded(t *testing.T) {
 	s := startCluster(t, 1, 2, 10, 120)
 	for _, relay := range s.listNodes(topology.RoleRelay) {
-		if state := relay.getChannel(); state != nil {
+		if state := relay.channel(); state != nil {
 			assert.LessOrEqual(t, len(state.subscriptions), 2*120/10)
 		}
 	}
-	assert.LessOrEqual(t, len(s.writer.getChannel().subscriptions), 2+10)
+	assert.LessOrEqual(t, len(s.writer.channel().subscriptions), 2+10)
 }
 
 func TestRelayFaultNeverMakesAnEdgeStale(t *testing.T) {
@@ -152,13 +152,13 @@ func TestRelayFaultNeverMakesAnEdgeStale(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			forEachSeed(t, 20, func(t *testing.T, seed uint64) {
 				s := startCluster(t, seed, 0, 3, 4)
-				relayName := s.nodes["edge-000"].getParentName()
+				relayName := s.nodes["edge-000"].parentName()
 				injectFault(s, s.nodes[relayName])
 				s.runFor(3 * time.Second)
 				s.requireEdgesCurrent()
 				assert.Less(t, s.resetStaleness(), freshnessLimit)
 				for _, edge := range s.listNodes(topology.RoleEdge) {
-					assert.NotEqual(t, relayName, edge.getParentName())
+					assert.NotEqual(t, relayName, edge.parentName())
 				}
 			})
 		})
@@ -190,7 +190,7 @@ func requireRecoveryAfterTakeover(s *simulator, takeoverDuration time.Duration) 
 	s.runFor(takeoverDuration)
 	s.electWriter(s.nodes["origin-001"])
 	s.runFor(100 * time.Millisecond)
-	require.NotEmpty(s.t, s.writer.getChannel().subscriptions)
+	require.NotEmpty(s.t, s.writer.channel().subscriptions)
 	s.runFor(time.Second)
 	s.requireEdgesCurrent()
 }
@@ -202,17 +202,17 @@ func TestEdgesUseAnOriginOnlyWhileNoRelayWorks(t *testing.T) {
 	}
 	s.runFor(3 * time.Second)
 	s.requireEdgesCurrent()
-	assert.Equal(t, s.writerName, s.nodes["edge-000"].getParentName())
+	assert.Equal(t, s.writerName, s.nodes["edge-000"].parentName())
 	s.runFor(6 * time.Second)
 	s.requireEdgesCurrent()
-	assert.Contains(t, s.nodes["edge-000"].getParentName(), "relay")
+	assert.Contains(t, s.nodes["edge-000"].parentName(), "relay")
 }
 
 func TestAbsentChannelIsConfirmedAndCanStartLater(t *testing.T) {
 	s := startCluster(t, 1, 0, 2, 2)
 	s.isAbsent = true
 	s.runFor(time.Second)
-	state := s.nodes["edge-000"].getChannel()
+	state := s.nodes["edge-000"].channel()
 	assert.True(t, state.isAbsent)
 	assert.Empty(t, state.window)
 	assert.Less(t, s.now-state.confirmedAt, staleAfter)

@@ -36,8 +36,8 @@ type Window []*media.Record
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
-// GetLast returns the newest record, or nil if the window is empty.
-func (w Window) GetLast() *media.Record {
+// Last returns the newest record, or nil if the window is empty.
+func (w Window) Last() *media.Record {
 	if len(w) == 0 {
 		return nil
 	}

@@ -74,7 +74,7 @@ func (s *edgeSet) resize(now time.Time, edges *fleet) {
 	for _, edge := range s.members {
 		// Spare capacity alone corrects too little of the imbalance that small channels cause.
 		// The constant keeps the draw defined when every member is full. Such an edge refuses the viewer itself.
-		total += float64(edge.getSpareCapacity())*edge.getSpareShare()*edge.getSpareShare() + 1e-3
+		total += float64(edge.spareCapacity())*edge.spareShare()*edge.spareShare() + 1e-3
 		s.cumulativeWeights = append(s.cumulativeWeights, total)
 	}
 	s.resizedAt = now
@@ -138,7 +138,7 @@ func (s *edgeSet) countNeededEdges(viewerCount, routerCount int) int {
 	spareCapacity, memberViewerCount := 0, 0
 	for index, edge := range s.candidates {
 		size := index + 1
-		spareCapacity += edge.getSpareCapacity()
+		spareCapacity += edge.spareCapacity()
 		memberViewerCount += edge.report.Channels[s.channel].ViewerCount
 		hasHeadroom := size >= balancingSetSize && float64(spareCapacity+memberViewerCount) >= headroomFactor*demand
 		isGrowthJustified := demand >= float64((size+1)*minViewersPerEdge)
@@ -156,9 +156,9 @@ func (s *edgeSet) selectReliefEdge(viewerCount int) *edgeLoad {
 	if len(others) == 0 || viewerCount < minViewersPerEdge {
 		return nil
 	}
-	compareSpareShares := func(a, b *edgeLoad) int { return cmp.Compare(a.getSpareShare(), b.getSpareShare()) }
+	compareSpareShares := func(a, b *edgeLoad) int { return cmp.Compare(a.spareShare(), b.spareShare()) }
 	relief := slices.MaxFunc(others[:min(len(others), balancingSetSize-1)], compareSpareShares)
-	difference := relief.getSpareShare() - slices.MaxFunc(s.members, compareSpareShares).getSpareShare()
+	difference := relief.spareShare() - slices.MaxFunc(s.members, compareSpareShares).spareShare()
 	if difference*float64(viewerCount) < minReliefViewerCount {
 		return nil
 	}

@@ -46,15 +46,15 @@ func (e *edgeLoad) isInLocation(location string) bool {
 	return location == "" || e.node.Location == location
 }
 
-func (e *edgeLoad) hasSpareCapacity() bool { return e.isUsable() && e.getSpareCapacity() > 0 }
+func (e *edgeLoad) hasSpareCapacity() bool { return e.isUsable() && e.spareCapacity() > 0 }
 
-func (e *edgeLoad) getSpareCapacity() int {
+func (e *edgeLoad) spareCapacity() int {
 	return max(0, e.report.ViewerCapacity-e.report.ViewerCount)
 }
 
-// getSpareShare returns the unused fraction of the edge's capacity.
-func (e *edgeLoad) getSpareShare() float64 {
-	return float64(e.getSpareCapacity()) / float64(max(e.report.ViewerCapacity, 1))
+// spareShare returns the unused fraction of the edge's capacity.
+func (e *edgeLoad) spareShare() float64 {
+	return float64(e.spareCapacity()) / float64(max(e.report.ViewerCapacity, 1))
 }
 
 // subscriber is an edge that reports a channel, with its entry for that channel.

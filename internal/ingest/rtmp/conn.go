@@ -194,9 +194,9 @@ func (c *Conn) Refuse(description string) {
 	_ = c.writeStatus(buildStatus("error", "NetStream.Publish.Denied", description)) // The connection is closed next.
 }
 
-// GetFormat returns the tracks that the client has configured so far, in that order. Of each rung it sets only the
+// Format returns the tracks that the client has configured so far, in that order. Of each rung it sets only the
 // bitrate, if that is declared.
-func (c *Conn) GetFormat() media.Format { return c.demuxer.getFormat() }
+func (c *Conn) Format() media.Format { return c.demuxer.format() }
 
 // ReadFrames returns the next frames. It returns io.EOF when the client has closed the connection, and
 // ErrFormatChanged, after which reading may continue, when it has configured a track anew.

@@ -50,7 +50,7 @@ type demuxer struct {
 	hasFrames       bool
 }
 
-func (d *demuxer) getFormat() media.Format {
+func (d *demuxer) format() media.Format {
 	format := media.Format{AudioConfig: d.audio.config}
 	for _, track := range d.video {
 		if track.id == 0 {
@@ -189,15 +189,15 @@ func (d *demuxer) configureAudio(encoded []byte) error {
 // buildFrame derives the time from the count of samples, because timestamps in milliseconds would leave gaps and
 // overlaps between frames.
 func (t *audioTrack) buildFrame(decodeTime int64, data []byte) media.Frame {
-	if jitter := decodeTime - t.getNextTime(); !t.isCountStarted || max(jitter, -jitter) > maxAudioJitter {
+	if jitter := decodeTime - t.nextTime(); !t.isCountStarted || max(jitter, -jitter) > maxAudioJitter {
 		t.startTime, t.sampleCount, t.isCountStarted = decodeTime, 0, true
 	}
-	frame := media.Frame{Track: media.AudioTrack, DecodeTime: t.getNextTime(), IsKeyframe: true, Data: data}
+	frame := media.Frame{Track: media.AudioTrack, DecodeTime: t.nextTime(), IsKeyframe: true, Data: data}
 	t.sampleCount += t.frameSize
-	frame.Duration = uint32(t.getNextTime() - frame.DecodeTime)
+	frame.Duration = uint32(t.nextTime() - frame.DecodeTime)
 	return frame
 }
 
-func (t *audioTrack) getNextTime() int64 {
+func (t *audioTrack) nextTime() int64 {
 	return t.startTime + t.sampleCount*media.Timescale/t.sampleRate
 }

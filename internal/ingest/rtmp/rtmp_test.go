@@ -103,7 +103,7 @@ func TestLegacyTags(t *testing.T) {
 	require.Equal(t, media.Format{
 		Video:       []media.VideoTrack{{Rung: media.Rung{Bitrate: 2_500_000}, SPS: []byte("\x67\x64\x00\x1f"), PPS: []byte("\x68")}},
 		AudioConfig: []byte{0x12, 0x10},
-	}, conn.GetFormat())
+	}, conn.Format())
 	require.Equal(t, []media.Frame{
 		// 1,024 samples at 44.1 kHz last 23.2 ms, which the millisecond timestamps cannot express.
 		{Track: media.AudioTrack, DecodeTime: 0, Duration: 2089, IsKeyframe: true, Data: []byte("a")},
@@ -128,7 +128,7 @@ func TestMultitrackVideo(t *testing.T) {
 	conn := startSession(t, listMultitrackMessages()...)
 	frames, err := readUntilError(conn)
 	require.ErrorIs(t, err, io.EOF)
-	require.Len(t, conn.GetFormat().Video, 2)
+	require.Len(t, conn.Format().Video, 2)
 	require.Equal(t, []media.Frame{
 		{Track: 0, Duration: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
 		{Track: 1, CompositionOffset: 3600, Duration: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
@@ -150,7 +150,7 @@ func TestOnlyADifferentSequenceHeaderChangesTheFormat(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.Len(t, frames, 1)
 	require.True(t, frames[0].IsKeyframe)
-	require.Equal(t, []byte("\x69"), conn.GetFormat().Video[0].PPS)
+	require.Equal(t, []byte("\x69"), conn.Format().Video[0].PPS)
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {
@@ -189,7 +189,7 @@ func FuzzConn(f *testing.F) {
 		}
 		frames, _ := readUntilError(conn)
 		for _, frame := range frames {
-			require.Less(t, frame.Track, len(conn.GetFormat().Video))
+			require.Less(t, frame.Track, len(conn.Format().Video))
 			require.NotEmpty(t, frame.Data)
 		}
 	})

@@ -20,7 +20,7 @@ var audioConfig = []byte{0x11, 0x90}
 
 func getVideoTrack() media.VideoTrack {
 	session := encoder.NewSession("test", 1, time.Now())
-	return session.GetFormat().Video[0]
+	return session.Format().Video[0]
 }
 
 func buildFragment() (fmp4.Fragment, []byte) {
@@ -46,7 +46,7 @@ func readAll(stream []byte) (media.Format, []media.Frame, error) {
 	for {
 		frames, err := reader.ReadFrames()
 		if err != nil {
-			return reader.GetFormat(), all, err
+			return reader.Format(), all, err
 		}
 		all = append(all, frames...)
 	}

@@ -48,8 +48,8 @@ func NewReader(source io.Reader) (*Reader, error) {
 	return r, nil
 }
 
-// GetFormat returns the tracks in the stream's order. Of each rung it sets only the bitrate, if that is declared.
-func (r *Reader) GetFormat() media.Format { return r.format }
+// Format returns the tracks in the stream's order. Of each rung it sets only the bitrate, if that is declared.
+func (r *Reader) Format() media.Format { return r.format }
 
 // ReadFrames returns the frames of the next fragment, track by track, with edit lists applied. It returns io.EOF if
 // the stream ends between two fragments.

@@ -74,7 +74,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if c.AdminToken, err = c.directory.writeCredentials(c.Nodes); err != nil {
 		return err
 	}
-	c.AuthorityPath = pki.GetNodeFiles(c.directory.getCertificateDirectory()).Authority
+	c.AuthorityPath = pki.GetNodeFiles(c.directory.certificateDirectory()).Authority
 	for _, node := range c.Nodes {
 		node.URL = "http://" + node.addresses["http"]
 		if address := node.addresses["https"]; address != "" {
@@ -119,7 +119,7 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	arguments := []string{
 		string(node.Role), "--name=" + node.Name, "--zone=" + node.Zone, "--machine=" + node.Machine,
 		"--data-dir=" + node.DataDirectory,
-		"--certificate-dir=" + c.directory.getCertificateDirectory(),
+		"--certificate-dir=" + c.directory.certificateDirectory(),
 		"--etcd=" + strings.Join(etcdAddresses, ","),
 	}
 	if node.Location != "" {
@@ -129,7 +129,7 @@ func (c *Cluster) buildArguments(node *Node) []string {
 		arguments = append(arguments, fmt.Sprintf("--%s-listen=%s", name, node.addresses[name]))
 	}
 	if node.Role == topology.RoleControl {
-		arguments = append(arguments, "--etcd-members="+strings.Join(etcdMembers, ","), "--admin-token-file="+c.directory.getTokenPath())
+		arguments = append(arguments, "--etcd-members="+strings.Join(etcdMembers, ","), "--admin-token-file="+c.directory.tokenPath())
 	}
 	return arguments
 }

@@ -21,14 +21,14 @@ const DescriptionName = "cluster.json"
 // dataDirectory is the absolute path of a cluster's files.
 type dataDirectory string
 
-func (d dataDirectory) getPath(name string) string      { return filepath.Join(string(d), name) }
-func (d dataDirectory) getCertificateDirectory() string { return d.getPath("certificates") }
-func (d dataDirectory) getTokenPath() string            { return d.getPath("admin-token") }
+func (d dataDirectory) path(name string) string      { return filepath.Join(string(d), name) }
+func (d dataDirectory) certificateDirectory() string { return d.path("certificates") }
+func (d dataDirectory) tokenPath() string            { return d.path("admin-token") }
 
 // lock creates the directory, excludes other launchers until the result is closed, and removes the description of an
 // earlier run, so that the file's presence means that this one is ready.
 func (d dataDirectory) lock() (*os.File, error) {
-	if err := os.MkdirAll(d.getPath("logs"), 0o700); err != nil {
+	if err := os.MkdirAll(d.path("logs"), 0o700); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(string(d))
@@ -42,7 +42,7 @@ func (d dataDirectory) lock() (*os.File, error) {
 		}
 		return nil, fmt.Errorf("lock data directory %s: %w", d, err)
 	}
-	return file, os.RemoveAll(d.getPath(DescriptionName))
+	return file, os.RemoveAll(d.path(DescriptionName))
 }
 
 // writeCredentials issues certificates for the hosts of nodes. It keeps the authority and token of an earlier run.
@@ -53,13 +53,13 @@ func (d dataDirectory) writeCredentials(nodes []*Node) (adminToken string, err e
 			hosts = append(hosts, node.Host)
 		}
 	}
-	if err := pki.WriteDirectory(d.getCertificateDirectory(), hosts); err != nil {
+	if err := pki.WriteDirectory(d.certificateDirectory(), hosts); err != nil {
 		return "", err
 	}
-	adminToken, err = config.ReadSecret(d.getTokenPath())
+	adminToken, err = config.ReadSecret(d.tokenPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		adminToken = rand.Text()
-		err = os.WriteFile(d.getTokenPath(), []byte(adminToken+"\n"), 0o600)
+		err = os.WriteFile(d.tokenPath(), []byte(adminToken+"\n"), 0o600)
 	}
 	return adminToken, err
 }
@@ -76,9 +76,9 @@ func (c *Cluster) WriteDescription() (string, error) {
 		Nodes []nodeDescription `json:"nodes"`
 	}{Version: 1, Cluster: c}
 	for _, node := range c.Nodes {
-		description.Nodes = append(description.Nodes, nodeDescription{node, node.GetPID()})
+		description.Nodes = append(description.Nodes, nodeDescription{node, node.PID()})
 	}
-	path := c.directory.getPath(DescriptionName)
+	path := c.directory.path(DescriptionName)
 	return path, writeJSONFile(path, description)
 }
 

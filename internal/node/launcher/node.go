@@ -45,16 +45,16 @@ type process struct {
 	err    error
 }
 
-// GetAddress returns the host:port of a listener: "http", "https", "peer", "etcd", "raft" or "ingest".
-func (n *Node) GetAddress(listenerName string) string { return n.addresses[listenerName] }
+// Address returns the host:port of a listener: "http", "https", "peer", "etcd", "raft" or "ingest".
+func (n *Node) Address(listenerName string) string { return n.addresses[listenerName] }
 
-// GetPID returns the ID of the node's most recent process.
-func (n *Node) GetPID() int { return n.getProcess().Pid }
+// PID returns the ID of the node's most recent process.
+func (n *Node) PID() int { return n.currentProcess().Pid }
 
 // Exited returns a channel that is closed when the node's most recent process has exited.
-func (n *Node) Exited() <-chan struct{} { return n.getProcess().exited }
+func (n *Node) Exited() <-chan struct{} { return n.currentProcess().exited }
 
-func (n *Node) getProcess() *process {
+func (n *Node) currentProcess() *process {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return n.process
@@ -110,11 +110,11 @@ func (p *process) hasExited() bool {
 }
 
 // Signal sends a signal, such as SIGSTOP or SIGCONT, to the node.
-func (n *Node) Signal(signal syscall.Signal) error { return n.getProcess().Signal(signal) }
+func (n *Node) Signal(signal syscall.Signal) error { return n.currentProcess().Signal(signal) }
 
 // Kill ends the node with SIGKILL, if it is running, and waits until it has exited.
 func (n *Node) Kill() {
-	if process := n.getProcess(); process != nil {
+	if process := n.currentProcess(); process != nil {
 		_ = process.Kill() // It fails only if the process has exited.
 		<-process.exited
 	}
@@ -122,7 +122,7 @@ func (n *Node) Kill() {
 
 // Drain sends SIGTERM and waits until the node has handed over its work and exited successfully.
 func (n *Node) Drain(ctx context.Context) error {
-	process := n.getProcess()
+	process := n.currentProcess()
 	if err := process.Signal(syscall.SIGTERM); err != nil {
 		return fmt.Errorf("drain %s: %w", n.Name, err)
 	}
@@ -139,7 +139,7 @@ func (n *Node) Drain(ctx context.Context) error {
 
 // WaitUntilHealthy returns once the node's /healthz answers 200, and fails if the node exits first.
 func (n *Node) WaitUntilHealthy(ctx context.Context) error {
-	process := n.getProcess()
+	process := n.currentProcess()
 	for {
 		_, err := FetchBody(ctx, probeClient, n.URL+"/healthz")
 		if err == nil {

@@ -26,13 +26,13 @@ func (c *Cluster) WaitUntilPlaying(ctx context.Context, channelName string) erro
 			lastFailure = err
 		}
 		if !wait.Sleep(ctx, 4*pollInterval) {
-			return fmt.Errorf("channel %s does not play (logs are in %s): %w", channelName, c.directory.getPath("logs"), lastFailure)
+			return fmt.Errorf("channel %s does not play (logs are in %s): %w", channelName, c.directory.path("logs"), lastFailure)
 		}
 	}
 }
 
 func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
-	channel, err := c.Admin.GetChannel(ctx, channelName)
+	channel, err := c.Admin.Channel(ctx, channelName)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 // portRange includes both first and last.
 type portRange struct{ first, last int }
 
-func (r portRange) getCount() int { return r.last - r.first + 1 }
+func (r portRange) count() int { return r.last - r.first + 1 }
 
 // readEphemeralPorts returns the source ports that the kernel assigns to outgoing connections.
 func readEphemeralPorts() portRange {
@@ -33,7 +33,7 @@ func selectCandidatePorts(ephemeral portRange) portRange {
 		{max(minPort, ephemeral.first-maxPortCount), ephemeral.first - 1},
 		{max(minPort, ephemeral.last+1), math.MaxUint16},
 	} {
-		if ports.getCount() >= minPortCount {
+		if ports.count() >= minPortCount {
 			return ports
 		}
 	}

@@ -88,7 +88,7 @@ func assignFreeRange(nodes []*Node, pinnedPorts map[string]int) (raftPorts map[s
 	}
 	candidates := selectCandidatePorts(readEphemeralPorts())
 	for range freeRangeAttemptCount {
-		basePort := candidates.first + rand.IntN(max(1, candidates.getCount()-portCount))
+		basePort := candidates.first + rand.IntN(max(1, candidates.count()-portCount))
 		if reservation, err = reservePorts(basePort, portCount); err != nil {
 			continue
 		}

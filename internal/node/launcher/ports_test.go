@@ -22,7 +22,7 @@ func TestRaftPortsSurviveAChangeOfBasePort(t *testing.T) {
 
 	isAssigned := make(map[string]bool)
 	for index, node := range second {
-		assert.Equal(t, first[index].GetAddress("raft"), node.GetAddress("raft"))
+		assert.Equal(t, first[index].Address("raft"), node.Address("raft"))
 		for _, address := range node.addresses {
 			assert.False(t, isAssigned[address], "%s is assigned twice", address)
 			isAssigned[address] = true

@@ -24,7 +24,7 @@ func (s *simulator) checkAudioCoverage() (silentCount int) {
 			}
 		}
 	}
-	record := s.getLastRecord()
+	record := s.lastRecord()
 	require.InDelta(s.t, record.MediaTime+record.Duration, last.decodeTime, 2*audioFrameDuration)
 	return silentCount
 }

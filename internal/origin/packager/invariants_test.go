@@ -114,12 +114,12 @@ func (s *simulator) checkNoLoss() {
 func (s *simulator) checkLive() {
 	age, _ := s.measureLastPart()
 	require.LessOrEqual(s.t, age, uplinkDelay+media.PartTarget+50*time.Millisecond)
-	for _, part := range s.getLastRecord().Parts {
+	for _, part := range s.lastRecord().Parts {
 		require.Positive(s.t, part.Size)
 	}
 }
 
-func (s *simulator) getLongestRecordInterval() (longest time.Duration) {
+func (s *simulator) longestRecordInterval() (longest time.Duration) {
 	for index := 1; index < len(s.outputTimes); index++ {
 		longest = max(longest, s.outputTimes[index].Sub(s.outputTimes[index-1]))
 	}

@@ -18,8 +18,8 @@ const (
 	anchorGracePeriod = 2 * media.PartTarget
 )
 
-// GetDeadline returns the time at which Tick must next be called. It is zero if there is none.
-func (p *Packager) GetDeadline() time.Time {
+// Deadline returns the time at which Tick must next be called. It is zero if there is none.
+func (p *Packager) Deadline() time.Time {
 	if p.last == nil || p.IsEnded() {
 		return time.Time{}
 	}
@@ -31,7 +31,7 @@ func (p *Packager) RestartLossTimeout(now time.Time) { p.lossDeadline = now.Add(
 
 // Tick emits the gaps that are due, or the end once they have lasted for the idle timeout.
 func (p *Packager) Tick(now time.Time) {
-	for deadline := p.GetDeadline(); !deadline.IsZero() && !now.Before(deadline); deadline = p.GetDeadline() {
+	for deadline := p.Deadline(); !deadline.IsZero() && !now.Before(deadline); deadline = p.Deadline() {
 		if time.Duration(p.gapCount)*gapDuration >= p.config.IdleTimeout {
 			p.End(now)
 			return
@@ -64,7 +64,7 @@ func (p *Packager) startEmptySegment(kind media.Kind) media.Header {
 		Kind:               kind,
 		DiscontinuityCount: p.last.DiscontinuityCount,
 	}
-	header.MediaTime, header.CaptureDate = p.getEnd()
+	header.MediaTime, header.CaptureDate = p.end()
 	return header
 }
 

@@ -82,12 +82,12 @@ func New(config Config, now time.Time) (*Packager, error) {
 	return p, nil
 }
 
-// GetProgress returns the progress without a record's times. It is zero if there has been no session.
-func (p *Packager) GetProgress() Progress {
+// Progress returns the progress without a record's times. It is zero if there has been no session.
+func (p *Packager) Progress() Progress {
 	if p.session == nil {
 		return Progress{}
 	}
-	return Progress{SessionID: p.session.id, NextEntry: p.session.getNextEntry(), RecentCues: p.recentCues}
+	return Progress{SessionID: p.session.id, NextEntry: p.session.nextEntryNumber(), RecentCues: p.recentCues}
 }
 
 // HasFormat reports whether the current session, which must exist, has the given format.
@@ -171,7 +171,7 @@ func (p *Packager) TakeOutputs() []Output {
 // emitRecord completes a record with the fields that every kind has, and queues it.
 func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	s := p.session
-	record.TargetDuration, record.Ladder = p.getTargetDuration(), s.ladder
+	record.TargetDuration, record.Ladder = p.targetDuration(), s.ladder
 	record.InitID = s.initID
 	if record.Part > 0 {
 		record.InitID = p.last.InitID
@@ -188,12 +188,12 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header
 	p.last, p.isGapPostponed = &header, false
-	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.getNextEntry(), p.recentCues
+	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.nextEntryNumber(), p.recentCues
 	p.outputs = append(p.outputs, Output{Record: record, Progress: progress})
 }
 
-// getTargetDuration returns the timeline's target duration in seconds, which its first session decides.
-func (p *Packager) getTargetDuration() int {
+// targetDuration returns the timeline's target duration in seconds, which its first session decides.
+func (p *Packager) targetDuration() int {
 	if p.last != nil {
 		return p.last.TargetDuration
 	}
@@ -203,8 +203,8 @@ func (p *Packager) getTargetDuration() int {
 	return 2
 }
 
-// getEnd returns the media time and the date at which the newest record ends.
-func (p *Packager) getEnd() (mediaTime int64, date time.Time) {
+// end returns the media time and the date at which the newest record ends.
+func (p *Packager) end() (mediaTime int64, date time.Time) {
 	return p.last.MediaTime + p.last.Duration, addTicks(p.last.CaptureDate, p.last.Duration)
 }
 

@@ -61,7 +61,7 @@ func TestListedDurationsOfOneSegment(t *testing.T) {
 				milliseconds = append(milliseconds, media.TicksToDuration(output.Record.Duration).Milliseconds())
 			}
 			require.Equal(t, test.expectedMilliseconds, milliseconds)
-			require.True(t, s.getLastRecord().EndsSegment)
+			require.True(t, s.lastRecord().EndsSegment)
 		})
 	}
 }
@@ -84,8 +84,8 @@ func TestLongStallIsMarkedAndLatencyReturnsToNormal(t *testing.T) {
 		s.checkInvariants()
 		s.checkLive()
 		require.InDelta(t, stall.Seconds()-1, s.countRecords(media.KindGap), 0.7, "stall of %v", stall)
-		require.EqualValues(t, 1, s.getLastRecord().DiscontinuityCount)
-		require.LessOrEqual(t, s.getLongestRecordInterval(), packager.LossTimeout)
+		require.EqualValues(t, 1, s.lastRecord().DiscontinuityCount)
+		require.LessOrEqual(t, s.longestRecordInterval(), packager.LossTimeout)
 		_, dateError := s.measureLastPart()
 		require.InDelta(t, 0, dateError, float64(time.Millisecond))
 	}
@@ -132,15 +132,15 @@ func TestStoppedRungIsAbsentUntilItsNextKeyframe(t *testing.T) {
 		s.runFor(1700 * time.Millisecond)
 		s.isRungStopped[stoppedRung] = true
 		s.runFor(2 * time.Second)
-		for rung, part := range s.getLastRecord().Parts {
+		for rung, part := range s.lastRecord().Parts {
 			require.Equal(t, rung == stoppedRung, part.Size == 0)
 		}
 		s.isRungStopped[stoppedRung] = false
 		s.runFor(time.Second)
 		s.checkInvariants()
 		s.checkLive()
-		require.Zero(t, s.getLastRecord().DiscontinuityCount)
-		require.LessOrEqual(t, s.getLongestRecordInterval(), 510*time.Millisecond)
+		require.Zero(t, s.lastRecord().DiscontinuityCount)
+		require.LessOrEqual(t, s.longestRecordInterval(), 510*time.Millisecond)
 	}
 }
 
@@ -181,7 +181,7 @@ func TestCaptureDate(t *testing.T) {
 			s.runFor(3 * time.Minute)
 			_, dateError := s.measureLastPart()
 			require.InDelta(t, test.expectedError, dateError, float64(test.tolerance))
-			require.Zero(t, s.getLastRecord().DiscontinuityCount)
+			require.Zero(t, s.lastRecord().DiscontinuityCount)
 		})
 	}
 }
@@ -207,7 +207,7 @@ func TestIdleTimeoutEndsTheTimelineAcrossATakeover(t *testing.T) {
 	s.advanceTo(s.now.Add(time.Minute))
 	s.checkInvariants()
 	require.Equal(t, int(packager.DefaultIdleTimeout.Seconds()), s.countRecords(media.KindGap))
-	require.Equal(t, media.KindEnd, s.getLastRecord().Kind)
+	require.Equal(t, media.KindEnd, s.lastRecord().Kind)
 	require.Equal(t, s.outputs[0].Record.InitSections, s.outputs[len(s.outputs)-2].Record.InitSections)
 }
 
@@ -231,7 +231,7 @@ func TestCueIsCommittedOnceAcrossATakeover(t *testing.T) {
 	require.NoError(t, s.packager.AddMark(s.nextEntry, media.Cue{ID: "host"}, 2*media.Timescale))
 	s.nextEntry++
 	s.runFor(media.PartTarget)
-	carrier := s.getLastRecord()
+	carrier := s.lastRecord()
 	require.Equal(t, []media.Cue{
 		{ID: "operator", StartDate: carrier.CaptureDate.Add(media.PartTarget)},
 		{ID: "host", StartDate: epoch.Add(2 * time.Second)},
@@ -240,7 +240,7 @@ func TestCueIsCommittedOnceAcrossATakeover(t *testing.T) {
 	s.takeOver()
 	require.NoError(t, s.packager.AddCue(media.Cue{ID: "operator"}))
 	s.runFor(media.PartTarget)
-	require.Empty(t, s.getLastRecord().Cues)
+	require.Empty(t, s.lastRecord().Cues)
 	require.True(t, s.outputs[len(s.outputs)-1].RecentCues.Contains("operator"))
 }
 
@@ -278,7 +278,7 @@ func buildSecond() (format media.Format, frames []media.Frame, size int) {
 			size += len(frames[len(frames)-1].Data)
 		}
 	}
-	return session.GetFormat(), frames, size
+	return session.Format(), frames, size
 }
 
 // retainedSecondCount makes both benchmarks write to memory that is not in a cache, as on an origin that keeps the
@@ -332,6 +332,6 @@ func TestEndKeepsTheRungsOfTheLastRecord(t *testing.T) {
 	s.startSession(settings)
 	s.packager.End(s.now)
 	s.collectOutputs()
-	require.Equal(t, media.KindEnd, s.getLastRecord().Kind)
-	require.Len(t, s.getLastRecord().Ladder, 3)
+	require.Equal(t, media.KindEnd, s.lastRecord().Kind)
+	require.Len(t, s.lastRecord().Ladder, 3)
 }

@@ -19,19 +19,19 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	if leader == nil || len(leader.frames) == 0 {
 		return false
 	}
-	rule := newCutRule(p.getTargetDuration(), s.format.KeyframeInterval)
+	rule := newCutRule(p.targetDuration(), s.format.KeyframeInterval)
 	current := p.segment
 	startsSegment := s.isAtAnchor || p.last.EndsSegment || rule.startsSegment(current, &leader.frames[0])
 	if startsSegment {
 		// Rungs that are absent at an anchor may only be later in the input, so they get the usual skew.
 		isComplete := s.admitRungs()
-		if _, fastest := s.getPresentRange(); !isComplete && s.isAtAnchor && !isFinal && fastest-s.cutTime <= maxRungSkew {
+		if _, fastest := s.presentRange(); !isComplete && s.isAtAnchor && !isFinal && fastest-s.cutTime <= maxRungSkew {
 			return false
 		}
 		leader = s.findLeader()
 		current = segment{startTime: s.cutTime, isIndependent: leader.frames[0].IsKeyframe}
 	}
-	slowest, _ := s.getPresentRange()
+	slowest, _ := s.presentRange()
 	frames := leader.frames
 	if isFinal {
 		frames = frames[:leader.countFramesBefore(slowest-alignmentTolerance)]
@@ -66,7 +66,7 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 		}
 	}
 	header := media.Header{Position: p.last.NextPosition(), DiscontinuityCount: p.last.DiscontinuityCount}
-	header.MediaTime, header.CaptureDate = p.getEnd()
+	header.MediaTime, header.CaptureDate = p.end()
 	if !startsSegment {
 		return header
 	}
@@ -113,7 +113,7 @@ func (p *Packager) buildPayload(header media.Header, timeOffset, endTime int64) 
 	clear(p.payloadSlices)
 	p.payloadSlices = p.payloadSlices[:0]
 	for index := range record.Parts {
-		record.Parts[index].Checksum = media.Checksum(record.GetPart(index))
+		record.Parts[index].Checksum = media.Checksum(record.PartPayload(index))
 	}
 	return record
 }

@@ -54,7 +54,7 @@ type session struct {
 }
 
 func newSession(id uint64, format media.Format) (*session, error) {
-	s := &session{id: id, format: format, ladder: format.GetLadder(), rungs: make([]track, len(format.Video))}
+	s := &session{id: id, format: format, ladder: format.Ladder(), rungs: make([]track, len(format.Video))}
 	s.silentFrame = buildSilentFrame(format.AudioConfig)
 	hash := sha256.New()
 	for index := range format.Video {
@@ -101,11 +101,11 @@ func (s *session) checkLimits() error {
 	return nil
 }
 
-// getNextEntry returns the number of the first entry that is neither packaged nor dropped.
-func (s *session) getNextEntry() uint64 {
-	nextEntry := s.audio.getNextEntry(s.nextEntry)
+// nextEntryNumber returns the number of the first entry that is neither packaged nor dropped.
+func (s *session) nextEntryNumber() uint64 {
+	nextEntry := s.audio.nextEntryNumber(s.nextEntry)
 	for index := range s.rungs {
-		nextEntry = min(nextEntry, s.rungs[index].getNextEntry(s.nextEntry))
+		nextEntry = min(nextEntry, s.rungs[index].nextEntryNumber(s.nextEntry))
 	}
 	return nextEntry
 }
@@ -122,8 +122,8 @@ func (s *session) findLeader() *track {
 
 func (s *session) isAnchored() bool { return s.findLeader() != nil }
 
-// getPresentRange returns the times up to which the slowest and the fastest present rung have delivered frames.
-func (s *session) getPresentRange() (slowest, fastest int64) {
+// presentRange returns the times up to which the slowest and the fastest present rung have delivered frames.
+func (s *session) presentRange() (slowest, fastest int64) {
 	slowest, fastest = math.MaxInt64, math.MinInt64
 	for index := range s.rungs {
 		if rung := &s.rungs[index]; rung.isPresent {
@@ -134,7 +134,7 @@ func (s *session) getPresentRange() (slowest, fastest int64) {
 }
 
 func (s *session) markStalledRungs() {
-	_, fastest := s.getPresentRange()
+	_, fastest := s.presentRange()
 	for index := range s.rungs {
 		if rung := &s.rungs[index]; rung.isPresent && fastest-rung.endTime > maxRungSkew {
 			rung.markAbsent()

@@ -43,15 +43,15 @@ func getDefaultSettings() hostSettings {
 	return hostSettings{rungCount: 3, hasAudio: true, frameDuration: 3000, keyframeInterval: 30, timestampUnit: 1, clockRate: 1}
 }
 
-func (h hostSettings) getDecodeTime(index int) int64 {
+func (h hostSettings) decodeTime(index int) int64 {
 	return int64(float64(index)*h.frameDuration) / h.timestampUnit * h.timestampUnit
 }
 
 func (h hostSettings) buildFormat() media.Format {
 	session := encoder.NewSession("test", 1, epoch)
-	format := session.GetFormat()
+	format := session.Format()
 	format.Video = format.Video[:h.rungCount]
-	format.KeyframeInterval = media.TicksToDuration(h.getDecodeTime(h.keyframeInterval))
+	format.KeyframeInterval = media.TicksToDuration(h.decodeTime(h.keyframeInterval))
 	if h.hasAudio {
 		format.AudioConfig = []byte{0x11, 0x90}
 	}
@@ -130,7 +130,7 @@ func (s *simulator) takeOver() {
 	var err error
 	s.packager, err = packager.New(config, s.now)
 	require.NoError(s.t, err)
-	if s.packager.GetProgress().SessionID != uint64(s.sessionID) {
+	if s.packager.Progress().SessionID != uint64(s.sessionID) {
 		require.NoError(s.t, s.packager.StartSession(uint64(s.sessionID), s.buildFormat(), s.now))
 	}
 	s.sentCount = 0
@@ -146,10 +146,10 @@ func (s *simulator) runFor(duration time.Duration) {
 
 // step advances to the arrival of the next video frame.
 func (s *simulator) step() {
-	elapsed := media.TicksToDuration(s.getDecodeTime(s.videoIndex))
+	elapsed := media.TicksToDuration(s.decodeTime(s.videoIndex))
 	captureTime := s.sessionStart.Add(time.Duration(float64(elapsed) / s.clockRate))
 	s.advanceTo(captureTime.Add(uplinkDelay))
-	startTime, endTime := s.getDecodeTime(s.videoIndex), s.getDecodeTime(s.videoIndex+1)
+	startTime, endTime := s.decodeTime(s.videoIndex), s.decodeTime(s.videoIndex+1)
 	isAudioDue := s.hasAudio && s.videoIndex%max(s.audioBurstSize, 1) == 0
 	for ; isAudioDue && int64(s.audioIndex)*audioFrameDuration < endTime; s.audioIndex++ {
 		frame := media.Frame{Track: media.AudioTrack, DecodeTime: int64(s.audioIndex) * audioFrameDuration, Duration: audioFrameDuration}
@@ -178,7 +178,7 @@ func (s *simulator) pauseEncoder(duration time.Duration) {
 }
 
 func (s *simulator) advanceTo(target time.Time) {
-	for deadline := s.packager.GetDeadline(); !deadline.IsZero() && !deadline.After(target); deadline = s.packager.GetDeadline() {
+	for deadline := s.packager.Deadline(); !deadline.IsZero() && !deadline.After(target); deadline = s.packager.Deadline() {
 		s.now = deadline
 		s.packager.Tick(s.now)
 		s.collectOutputs()
@@ -222,7 +222,7 @@ func (s *simulator) stallUplink(duration time.Duration) {
 	s.isStalled = false
 }
 
-func (s *simulator) getLastRecord() *media.Record { return s.outputs[len(s.outputs)-1].Record }
+func (s *simulator) lastRecord() *media.Record { return s.outputs[len(s.outputs)-1].Record }
 
 func (s *simulator) countRecords(kind media.Kind) int {
 	return len(slices.DeleteFunc(slices.Clone(s.outputs), func(output packager.Output) bool { return output.Record.Kind != kind }))
@@ -244,7 +244,7 @@ func (s *simulator) readPart(outputIndex, rungIndex int) (video, audio []package
 		return nil, nil
 	}
 	initSection := s.outputs[outputIndex-record.Part].Record.InitSections[rungIndex]
-	reader, err := fmp4.NewReader(bytes.NewReader(slices.Concat(initSection, record.GetPart(rungIndex))))
+	reader, err := fmp4.NewReader(bytes.NewReader(slices.Concat(initSection, record.PartPayload(rungIndex))))
 	require.NoError(s.t, err)
 	frames, err := reader.ReadFrames()
 	require.NoError(s.t, err)
@@ -269,5 +269,5 @@ func (s *simulator) measureLastPart() (age, dateError time.Duration) {
 	video, _ := s.readPart(len(s.outputs)-1, 0)
 	require.NotEmpty(s.t, video, "the newest record has no media")
 	age = s.now.Sub(s.trueCaptureTimes[video[len(video)-1].frameIdentity])
-	return age, s.getLastRecord().CaptureDate.Sub(s.trueCaptureTimes[video[0].frameIdentity])
+	return age, s.lastRecord().CaptureDate.Sub(s.trueCaptureTimes[video[0].frameIdentity])
 }

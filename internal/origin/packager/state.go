@@ -23,14 +23,14 @@ func (p *Packager) encodeState() []byte {
 	encoder.Int(s.audioStartTime - s.cutTime)
 	encoder.Bool(s.isAudioStopped)
 	encoder.Uint(max(s.nextMarkEntry, s.nextEntry))
-	encoder.Uint(s.audio.getNextEntry(s.nextEntry))
+	encoder.Uint(s.audio.nextEntryNumber(s.nextEntry))
 	for index := range s.rungs {
 		rung := &s.rungs[index]
 		startTime := rung.endTime
 		if len(rung.frames) > 0 {
 			startTime = rung.frames[0].DecodeTime
 		}
-		encoder.Uint(rung.getNextEntry(s.nextEntry))
+		encoder.Uint(rung.nextEntryNumber(s.nextEntry))
 		encoder.Bool(rung.isPresent)
 		encoder.Int(startTime - s.cutTime)
 	}

@@ -91,9 +91,9 @@ func (t *track) startsAt(decodeTime int64) bool {
 	return len(t.frames) > 0 && abs(t.frames[0].DecodeTime-decodeTime) <= alignmentTolerance
 }
 
-// getNextEntry returns the lowest entry number that the track still needs, given that the session has seen every
+// nextEntryNumber returns the lowest entry number that the track still needs, given that the session has seen every
 // number below sessionNextEntry.
-func (t *track) getNextEntry(sessionNextEntry uint64) uint64 {
+func (t *track) nextEntryNumber(sessionNextEntry uint64) uint64 {
 	if len(t.entries) > 0 {
 		return t.entries[0]
 	}

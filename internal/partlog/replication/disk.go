@@ -51,7 +51,7 @@ func openDisk(s *Service) (*disk, error) {
 	if err != nil {
 		return nil, errors.Join(err, directory.Close())
 	}
-	if count := records.GetDamagedFileCount(); count > 0 {
+	if count := records.DamagedFileCount(); count > 0 {
 		s.config.Logger.Warn("skipped torn or corrupt records", "file_count", count)
 	}
 	return &disk{

@@ -17,9 +17,9 @@ type environment struct {
 	*Service
 }
 
-func (e environment) GetUptime() time.Duration { return time.Since(e.startedAt) }
+func (e environment) Uptime() time.Duration { return time.Since(e.startedAt) }
 
-func (environment) GetWallTime() time.Time { return time.Now() }
+func (environment) WallTime() time.Time { return time.Now() }
 
 func (e environment) Send(nodeName string, message *partlog.Message) {
 	if nodeName == e.config.Self.Name {
@@ -78,7 +78,7 @@ func (o observer) OnWriterStarted(log *partlog.Writer) {
 		WriterInfo: log.WriterInfo,
 		service:    o.Service,
 		log:        log,
-		nextIndex:  log.GetFirstIndex(),
+		nextIndex:  log.FirstIndex(),
 		committed:  make(chan *media.Header, maxBacklog),
 		stalled:    make(chan struct{}),
 		done:       make(chan struct{}),

@@ -103,7 +103,7 @@ func (s *Service) closeIdleLinks() {
 }
 
 func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
-	lane := message.Type.GetLane()
+	lane := message.Type.Lane()
 	if links.lanes[lane] == nil {
 		links.lanes[lane] = s.newLink(links.node, lane)
 	}

@@ -162,7 +162,7 @@ func (s *Service) runLoop(ctx context.Context) {
 
 func (s *Service) tick() {
 	// The times are read first: they cover the changes that were queued before them.
-	statesConfirmedAt, broadcastsConfirmedAt := s.watchedStates.GetConfirmationTime(), s.config.Broadcasts.GetConfirmationTime()
+	statesConfirmedAt, broadcastsConfirmedAt := s.watchedStates.ConfirmationTime(), s.config.Broadcasts.ConfirmationTime()
 	s.refreshOrigins()
 	s.observeChanges()
 	if !statesConfirmedAt.IsZero() {

@@ -65,8 +65,8 @@ func TestTakeoverContinuesTheTimelineWithItsHistory(t *testing.T) {
 func TestAbandonedChannelIsAdopted(t *testing.T) {
 	c, _, records := startBroadcast(t, 3)
 	c.origins[0].stop()
-	state := c.waitForState(func(state partlog.State) bool { return state.GetWriterName() != "origin-0" })
-	index := slices.IndexFunc(c.origins, func(o *origin) bool { return o.node.Name == state.GetWriterName() })
+	state := c.waitForState(func(state partlog.State) bool { return state.WriterName() != "origin-0" })
+	index := slices.IndexFunc(c.origins, func(o *origin) bool { return o.node.Name == state.WriterName() })
 	c.origins[index].waitForRecords(t, records)
 }
 

@@ -40,7 +40,7 @@ func NewBroadcasts(client *metadata.Client) *Broadcasts {
 // FindLadder returns a channel's rungs, or none if it has no broadcast. A ladder comes from the cache, also while etcd
 // is down. An absence is confirmed by etcd after the call, because a cache can be behind without knowing it.
 func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string) (media.Ladder, error) {
-	entry := broadcasts.GetCached(channelName)
+	entry := broadcasts.Cached(channelName)
 	if len(entry.Value.Ladder) > 0 {
 		return entry.Value.Ladder, nil
 	}
@@ -50,7 +50,7 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 	ctx, cancel := context.WithTimeout(ctx, absenceTimeout)
 	defer cancel()
 	err := broadcasts.WaitUntilConfirmed(ctx)
-	if entry = broadcasts.GetCached(channelName); len(entry.Value.Ladder) > 0 {
+	if entry = broadcasts.Cached(channelName); len(entry.Value.Ladder) > 0 {
 		return entry.Value.Ladder, nil
 	}
 	if entry.Exists() {

@@ -158,7 +158,7 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 		c.window = nil
 	case len(next.History) > 0 && next.History[0].IsAbandoned && next.History[0].Generation == previous.Generation:
 		w.outcomes["abandoned timeline"]++
-		if p := w.findHost(previous.GetWriterName()).process; p != nil && p.bootID == previous.Members[0].BootID {
+		if p := w.findHost(previous.WriterName()).process; p != nil && p.bootID == previous.Members[0].BootID {
 			w.outcomes["abandoned timeline whose writer still runs"]++
 		}
 	}

@@ -144,7 +144,7 @@ func (p *process) pollEtcd() {
 	if isNew {
 		w.notifyWatchers(func(watcher *process) { watcher.node.SetOrigins(origins) })
 	}
-	states, revisions, startedAt := make([]partlog.State, len(w.channels)), make([]int64, len(w.channels)), p.GetUptime()
+	states, revisions, startedAt := make([]partlog.State, len(w.channels)), make([]int64, len(w.channels)), p.Uptime()
 	for index, c := range w.channels {
 		states[index], revisions[index] = c.state, c.revision
 	}

@@ -169,7 +169,7 @@ func (w *world) hideWriter(target *host, duration time.Duration) {
 	if !c.state.HasWriter() {
 		return
 	}
-	writer := w.findHost(c.state.GetWriterName())
+	writer := w.findHost(c.state.WriterName())
 	w.blockEtcd([]*host{writer}, duration)
 	w.blockLink(target, writer, duration)
 	for _, name := range c.state.ListStoreNames() {

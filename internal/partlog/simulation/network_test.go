@@ -56,7 +56,7 @@ func (p *process) Send(nodeName string, message *partlog.Message) {
 			return
 		}
 	}
-	lane := message.Type.GetLane()
+	lane := message.Type.Lane()
 	link.lastArrivals[lane] = max(link.lastArrivals[lane], arrival)
 	w.schedule(link.lastArrivals[lane]-w.now, deliver)
 }

@@ -72,7 +72,7 @@ func (h *host) start() {
 		h.start()
 		return
 	}
-	w.outcomes["damaged file"] += p.store.GetDamagedFileCount()
+	w.outcomes["damaged file"] += p.store.DamagedFileCount()
 	h.process, h.identity.BootID = p, p.bootID
 	p.node = partlog.NewNode(partlog.Config{
 		Self: h.identity, Capacity: choose(w, []int{1, 100, 100, 100}), Environment: p, Observer: p,
@@ -81,7 +81,7 @@ func (h *host) start() {
 	w.printEvent("%s starts", h.identity.Name)
 	p.repeat(partlog.TickInterval, p.node.Tick)
 	p.repeat(time.Second, func() {
-		w.require(p.store.RemoveExpiredFiles(p.GetUptime()) == nil, "expiry failed")
+		w.require(p.store.RemoveExpiredFiles(p.Uptime()) == nil, "expiry failed")
 		p.pollEtcd()
 	})
 	p.pollEtcd()
@@ -91,7 +91,7 @@ func (h *host) start() {
 func (h *host) kill(isPowerLost bool) {
 	if p := h.process; p != nil && len(p.syncing) > 0 {
 		h.fileSystem.IsSyncSkipped = true
-		_ = p.store.WriteBatch(listEntries(p.syncing), p.GetUptime()) // Nothing is acknowledged either way.
+		_ = p.store.WriteBatch(listEntries(p.syncing), p.Uptime()) // Nothing is acknowledged either way.
 		h.fileSystem.IsSyncSkipped = false
 	}
 	if isPowerLost {
@@ -135,13 +135,13 @@ func (p *process) resume() {
 	}
 }
 
-func (p *process) GetUptime() time.Duration {
+func (p *process) Uptime() time.Duration {
 	return time.Duration(float64(p.world.now-p.startedAt) * p.clockRate)
 }
 
 var wallEpoch = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-func (p *process) GetWallTime() time.Time { return wallEpoch.Add(p.world.now + p.wallOffset) }
+func (p *process) WallTime() time.Time { return wallEpoch.Add(p.world.now + p.wallOffset) }
 
 func (p *process) WriteEntry(entry partlog.Entry, done func(error)) {
 	p.queued = append(p.queued, pendingWrite{entry, done})
@@ -155,7 +155,7 @@ func (p *process) startBatch() {
 	p.syncing, p.queued = p.queued, nil
 	p.executeAfter(2*p.world.drawLatency()+p.syncDelay, func() {
 		batch := p.syncing
-		err := p.store.WriteBatch(listEntries(batch), p.GetUptime())
+		err := p.store.WriteBatch(listEntries(batch), p.Uptime())
 		for _, write := range batch {
 			p.verifyCopy(write.entry)
 			write.done(err)

@@ -21,8 +21,8 @@ type FileSystem interface {
 	// Rename changes the name of a file, which may be open. The new name survives a power loss.
 	Rename(oldName, newName string) error
 	Remove(name string) error
-	// GetBlockSize returns the number of bytes of which each write's offset and size must be a multiple.
-	GetBlockSize() int
+	// BlockSize returns the number of bytes of which each write's offset and size must be a multiple.
+	BlockSize() int
 }
 
 // File is an open file. ReadAt may run concurrently with the other methods.
@@ -92,7 +92,7 @@ func (d *Directory) ListNames() ([]string, error) {
 
 // Create implements FileSystem.
 func (d *Directory) Create(name string) (File, error) {
-	file, err := os.OpenFile(d.getPath(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(d.path(name), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +104,7 @@ func (d *Directory) Create(name string) (File, error) {
 
 // Open implements FileSystem.
 func (d *Directory) Open(name string) (File, int64, error) {
-	file, err := os.Open(d.getPath(name))
+	file, err := os.Open(d.path(name))
 	if err != nil {
 		return nil, 0, err
 	}
@@ -117,7 +117,7 @@ func (d *Directory) Open(name string) (File, int64, error) {
 
 // Rename implements FileSystem.
 func (d *Directory) Rename(oldName, newName string) error {
-	if err := os.Rename(d.getPath(oldName), d.getPath(newName)); err != nil {
+	if err := os.Rename(d.path(oldName), d.path(newName)); err != nil {
 		return err
 	}
 	if err := d.handle.Sync(); err != nil {
@@ -126,13 +126,13 @@ func (d *Directory) Rename(oldName, newName string) error {
 	return nil
 }
 
-// GetBlockSize implements FileSystem.
-func (*Directory) GetBlockSize() int { return directBlockSize }
+// BlockSize implements FileSystem.
+func (*Directory) BlockSize() int { return directBlockSize }
 
 // Remove implements FileSystem.
-func (d *Directory) Remove(name string) error { return os.Remove(d.getPath(name)) }
+func (d *Directory) Remove(name string) error { return os.Remove(d.path(name)) }
 
-func (d *Directory) getPath(name string) string { return filepath.Join(d.handle.Name(), name) }
+func (d *Directory) path(name string) string { return filepath.Join(d.handle.Name(), name) }
 
 func (d *Directory) wrapFile(file *os.File) diskFile {
 	enableDirectIO(file)

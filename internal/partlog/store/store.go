@@ -112,8 +112,8 @@ func (s *Store) recoverFile(name string, now time.Duration) error {
 	return err
 }
 
-// GetDamagedFileCount returns the number of files in which Open found torn or corrupt data.
-func (s *Store) GetDamagedFileCount() int { return s.damagedFileCount }
+// DamagedFileCount returns the number of files in which Open found torn or corrupt data.
+func (s *Store) DamagedFileCount() int { return s.damagedFileCount }
 
 // WriteBatch stores entries with one write and one sync. After an error none of them counts as stored, and the file
 // receives no further write: the kernel drops the pages of a failed sync, so a second sync would succeed without them.
@@ -181,7 +181,7 @@ func (s *Store) encodeBatch(file *logFile, entries []partlog.Entry) (buffers [][
 		file.size, file.checksumSeed = int64(len(header)), computeChecksumSeed(file.name, header)
 	}
 	for index, entry := range entries {
-		head, payload := encodeEntryHead(file, entry, len(entries)-1-index, s.fileSystem.GetBlockSize()), entry.Record.Payload
+		head, payload := encodeEntryHead(file, entry, len(entries)-1-index, s.fileSystem.BlockSize()), entry.Record.Payload
 		buffers = append(buffers, head, payload)
 		entry.Record = &media.Record{Header: entry.Record.Header}
 		locations[index] = location{Entry: entry, file: file, payloadOffset: file.size + int64(len(head))}

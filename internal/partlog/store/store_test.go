@@ -76,7 +76,7 @@ func TestRecordsSurviveARestartOnDisk(t *testing.T) {
 
 	s = openStore(t, directory)
 	require.Len(t, listReadableIndexes(t, s), 601)
-	require.Zero(t, s.GetDamagedFileCount())
+	require.Zero(t, s.DamagedFileCount())
 	_, err = s.ReadRecord(key, 601)
 	require.ErrorIs(t, err, store.ErrNotFound)
 	require.NoError(t, s.Close())
@@ -105,9 +105,9 @@ func TestNoDamagedByteChangesARecord(t *testing.T) {
 	require.NoError(t, s.WriteBatch(buildEntries(0, 1), 0))
 	require.NoError(t, s.WriteBatch(buildEntries(1, 2), 0))
 	const versionOffset = 7
-	for offset := range original.GetContent(firstFileName) {
+	for offset := range original.Content(firstFileName) {
 		damaged := original.Clone()
-		damaged.GetContent(firstFileName)[offset] ^= 0x10
+		damaged.Content(firstFileName)[offset] ^= 0x10
 		if indexes := listReadableIndexes(t, openStore(t, damaged)); offset != versionOffset {
 			require.Less(t, len(indexes), 2, "offset %d", offset)
 		}
@@ -177,7 +177,7 @@ func TestRecycledFileListsNoStaleEntry(t *testing.T) {
 		s = openStore(t, fileSystem)
 		require.Len(t, s.ListEntries(key), len(expected))
 		require.Equal(t, expected, listReadableIndexes(t, s))
-		require.Zero(t, s.GetDamagedFileCount())
+		require.Zero(t, s.DamagedFileCount())
 		require.NoError(t, s.Close())
 	}
 }
@@ -203,14 +203,14 @@ func TestDiskUseFollowsAFallingLoad(t *testing.T) {
 	fileSystem := storetest.NewFileSystem()
 	s := openStore(t, fileSystem)
 	index, now := writeUntilRecycling(t, s)
-	largeSize := len(fileSystem.GetContent(firstFileName))
+	largeSize := len(fileSystem.Content(firstFileName))
 	for ; now < 70*time.Second; now, index = now+2*time.Second, index+1 {
 		require.NoError(t, s.RemoveExpiredFiles(now))
 		require.NoError(t, s.WriteBatch(buildEntries(index, index+1), now))
 	}
 	names, _ := fileSystem.ListNames()
 	for _, name := range names {
-		require.Less(t, len(fileSystem.GetContent(name)), largeSize/2)
+		require.Less(t, len(fileSystem.Content(name)), largeSize/2)
 	}
 	require.NoError(t, s.RemoveExpiredFiles(time.Hour))
 	names, _ = fileSystem.ListNames()

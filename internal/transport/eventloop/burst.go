@@ -28,16 +28,16 @@ type queuedConn struct {
 	start time.Time
 }
 
-// GetDelay returns the time for which the oldest event, scheduled write or unread input has waited.
-func (l *Loop) GetDelay() time.Duration {
-	return max(l.getQueueDelay(&l.events), l.getQueueDelay(&l.scheduledWrites), l.getQueueDelay(&l.deferredReads))
+// Delay returns the time for which the oldest event, scheduled write or unread input has waited.
+func (l *Loop) Delay() time.Duration {
+	return max(l.queueDelay(&l.events), l.queueDelay(&l.scheduledWrites), l.queueDelay(&l.deferredReads))
 }
 
 // HasScheduledWrites reports whether a call of ScheduleWrite still awaits its turn.
-func (l *Loop) HasScheduledWrites() bool { return l.scheduledWrites.getLength() > 0 }
+func (l *Loop) HasScheduledWrites() bool { return l.scheduledWrites.len() > 0 }
 
-func (l *Loop) getQueueDelay(waiting *queue[queuedConn]) time.Duration {
-	if waiting.getLength() == 0 {
+func (l *Loop) queueDelay(waiting *queue[queuedConn]) time.Duration {
+	if waiting.len() == 0 {
 		return 0
 	}
 	return l.now.Sub(waiting.peek().start)
@@ -48,7 +48,7 @@ func (l *Loop) getQueueDelay(waiting *queue[queuedConn]) time.Duration {
 func (l *Loop) SetStarved(isStarved bool) { l.isStarved = isStarved }
 
 func (l *Loop) isOverdue(input *queue[queuedConn]) bool {
-	return l.isStarved || l.getQueueDelay(input) >= maxReadDeferral
+	return l.isStarved || l.queueDelay(input) >= maxReadDeferral
 }
 
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
@@ -86,7 +86,7 @@ func (l *Loop) runQueues() {
 }
 
 func (l *Loop) runEvents() {
-	if l.events.getLength() == 0 {
+	if l.events.len() == 0 {
 		return
 	}
 	duration := workSlice
@@ -94,7 +94,7 @@ func (l *Loop) runEvents() {
 		duration = overdueWorkSlice
 	}
 	start := time.Now()
-	for range min(l.events.getLength(), l.eventLimit) {
+	for range min(l.events.len(), l.eventLimit) {
 		next := l.events.pop()
 		if next.conn.handleEvent(next.start); time.Since(start) >= duration {
 			return
@@ -103,11 +103,11 @@ func (l *Loop) runEvents() {
 }
 
 func (l *Loop) runUrgentWrites() {
-	if l.urgentWrites.getLength() == 0 {
+	if l.urgentWrites.len() == 0 {
 		return
 	}
 	start := time.Now()
-	for range l.urgentWrites.getLength() {
+	for range l.urgentWrites.len() {
 		conn := l.urgentWrites.pop()
 		conn.isWriteUrgent = false
 		if conn.notifyWritable(); l.isStarved && time.Since(start) >= overdueWorkSlice {
@@ -117,10 +117,10 @@ func (l *Loop) runUrgentWrites() {
 }
 
 func (l *Loop) runScheduledWrites() {
-	if l.scheduledWrites.getLength() == 0 || l.isStarved && l.urgentWrites.getLength() > 0 {
+	if l.scheduledWrites.len() == 0 || l.isStarved && l.urgentWrites.len() > 0 {
 		return
 	}
-	for start := time.Now(); l.scheduledWrites.getLength() > 0; {
+	for start := time.Now(); l.scheduledWrites.len() > 0; {
 		conn := l.scheduledWrites.pop().conn
 		conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
 		conn.notifyWritable()
@@ -132,18 +132,18 @@ func (l *Loop) runScheduledWrites() {
 			break
 		}
 	}
-	if l.scheduledWrites.getLength() == 0 {
+	if l.scheduledWrites.len() == 0 {
 		l.burstNumber++
 	}
 }
 
 func (l *Loop) runDeferredReads() {
-	if l.deferredReads.getLength() == 0 {
+	if l.deferredReads.len() == 0 {
 		return
 	}
-	isInBurst := l.scheduledWrites.getLength() > 0
+	isInBurst := l.scheduledWrites.len() > 0
 	start := time.Now()
-	for range l.deferredReads.getLength() {
+	for range l.deferredReads.len() {
 		duration := workSlice
 		if l.isOverdue(&l.deferredReads) {
 			duration = overdueWorkSlice
@@ -163,8 +163,8 @@ func (l *Loop) runDeferredReads() {
 // runHandshake advances at most one TLS handshake, whose public-key operations cost as much as writing to ten
 // connections.
 func (l *Loop) runHandshake() {
-	isBusy := l.events.getLength()+l.scheduledWrites.getLength()+l.deferredReads.getLength() > 0
-	if l.handshakes.getLength() == 0 || isBusy && l.now.Sub(l.lastHandshake) < handshakeInterval {
+	isBusy := l.events.len()+l.scheduledWrites.len()+l.deferredReads.len() > 0
+	if l.handshakes.len() == 0 || isBusy && l.now.Sub(l.lastHandshake) < handshakeInterval {
 		return
 	}
 	l.lastHandshake = l.now
@@ -174,6 +174,6 @@ func (l *Loop) runHandshake() {
 }
 
 func (l *Loop) hasQueuedWork() bool {
-	return l.events.getLength()+l.urgentWrites.getLength()+l.scheduledWrites.getLength()+
-		l.deferredReads.getLength()+l.handshakes.getLength() > 0 || slices.ContainsFunc(l.listeners, (*Listener).isReady)
+	return l.events.len()+l.urgentWrites.len()+l.scheduledWrites.len()+
+		l.deferredReads.len()+l.handshakes.len() > 0 || slices.ContainsFunc(l.listeners, (*Listener).isReady)
 }

@@ -38,5 +38,5 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 	sendAndPoll("c")
 	loop.runQueues()
 	require.Equal(t, "abc", string(handler.received))
-	require.False(t, loop.GetEarliestArrival().Before(secondPollStart))
+	require.False(t, loop.EarliestArrival().Before(secondPollStart))
 }

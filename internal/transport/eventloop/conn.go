@@ -69,8 +69,8 @@ type Conn struct {
 	isWriteClosed    bool
 }
 
-// GetDescriptor returns the socket, for setting options. It is valid until HandleClose.
-func (c *Conn) GetDescriptor() int { return c.descriptor }
+// Descriptor returns the socket, for setting options. It is valid until HandleClose.
+func (c *Conn) Descriptor() int { return c.descriptor }
 
 // IsBlocked reports that the kernel has not accepted all earlier output. HandleWritable follows when it has.
 func (c *Conn) IsBlocked() bool { return len(c.backlog) > 0 }
@@ -169,7 +169,7 @@ func (c *Conn) handleEvent(start time.Time) {
 	switch {
 	case c.state == stateClosed:
 	case reported&conditionFailed != 0 && c.interest&interestRead == 0:
-		c.fail(c.getSocketError(io.EOF))
+		c.fail(c.socketError(io.EOF))
 	default:
 		// Reading comes first, so that a cancellation takes effect before more is written.
 		switch {
@@ -309,8 +309,8 @@ func (c *Conn) updateInterest() {
 	}
 }
 
-// getSocketError returns the socket's pending error, or fallback if it has none.
-func (c *Conn) getSocketError(fallback error) error {
+// socketError returns the socket's pending error, or fallback if it has none.
+func (c *Conn) socketError(fallback error) error {
 	code, err := unix.GetsockoptInt(c.descriptor, unix.SOL_SOCKET, unix.SO_ERROR)
 	switch {
 	case err != nil:

@@ -46,16 +46,16 @@ func (c *Conn) HandleQueuedInput() {
 	}
 }
 
-// GetEventTime returns, during HandleData, when a poll last reported the connection. The data had arrived by then,
+// EventTime returns, during HandleData, when a poll last reported the connection. The data had arrived by then,
 // except for any that arrived after the current iteration's poll.
-func (l *Loop) GetEventTime() time.Time { return l.eventTime }
+func (l *Loop) EventTime() time.Time { return l.eventTime }
 
 // EnableArrivalTimes asks the kernel for the time at which each read's input arrived, where it can tell.
 func (c *Conn) EnableArrivalTimes() { c.hasArrivalTimes = enableArrivalTimes(c.descriptor) }
 
-// GetLatestArrival returns a time by which the data being handled had reached the kernel, however late it was read.
+// LatestArrival returns a time by which the data being handled had reached the kernel, however late it was read.
 // It is zero without EnableArrivalTimes, or if the kernel did not tell.
-func (l *Loop) GetLatestArrival() time.Time { return l.latestArrival }
+func (l *Loop) LatestArrival() time.Time { return l.latestArrival }
 
 func (c *Conn) receiveInput(buffer []byte) (size int, err error) {
 	if !c.hasArrivalTimes {

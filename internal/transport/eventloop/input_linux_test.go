@@ -57,7 +57,7 @@ func TestDiscardSkipsExactlyTheGivenBytes(t *testing.T) {
 
 func TestLatestArrivalExcludesTheTimeThatTheLoopWasBusy(t *testing.T) {
 	loop, arrivals, opened := startLoop(t), make(chan time.Time, 1), make(chan struct{})
-	handler := &inputHandler{recordingHandler: newRecordingHandler(), onData: func([]byte) { arrivals <- loop.GetLatestArrival() }}
+	handler := &inputHandler{recordingHandler: newRecordingHandler(), onData: func([]byte) { arrivals <- loop.LatestArrival() }}
 	handler.onOpen = func(conn *Conn) { conn.EnableArrivalTimes(); close(opened) }
 	client := connectInputHandler(t, loop, handler)
 	<-opened

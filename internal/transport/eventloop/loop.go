@@ -22,7 +22,7 @@ const (
 	// waking a thread costs more than serving a request, and a sleeping thread is not woken by each sender.
 	coalescingDelayPerConn = 4 * time.Microsecond
 	maxCoalescingDelay     = 2 * time.Millisecond
-	// maxPollTimeout bounds the error of GetEarliestArrival on a loop without timers.
+	// maxPollTimeout bounds the error of EarliestArrival on a loop without timers.
 	maxPollTimeout = 100 * time.Millisecond
 )
 
@@ -90,8 +90,8 @@ func New() (*Loop, error) {
 type Schedule interface {
 	// RunUntil is called after each poll, before any event is handled.
 	RunUntil(now time.Time)
-	// GetTimeout returns the time from now until the next work is due.
-	GetTimeout(now time.Time) time.Duration
+	// Timeout returns the time from now until the next work is due.
+	Timeout(now time.Time) time.Duration
 }
 
 // SetSchedule must be called before Run. Handlers may then rely on the schedule having reached Now.
@@ -102,13 +102,13 @@ func (l *Loop) SetSchedule(schedule Schedule) {
 // Now returns the time at which the current iteration's poll returned.
 func (l *Loop) Now() time.Time { return l.now }
 
-// GetEarliestArrival returns a lower bound of the time at which the data being handled reached the kernel. A
+// EarliestArrival returns a lower bound of the time at which the data being handled reached the kernel. A
 // deadline that counts from it includes the time for which the loop was busy or the process was paused.
-func (l *Loop) GetEarliestArrival() time.Time { return l.earliestArrival }
+func (l *Loop) EarliestArrival() time.Time { return l.earliestArrival }
 
-// GetSpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
+// SpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
 // and on TLS handshakes, which yield to other work.
-func (l *Loop) GetSpareDuration() time.Duration { return l.spareDuration }
+func (l *Loop) SpareDuration() time.Duration { return l.spareDuration }
 
 // Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.
 // Callers bound the number of tasks that they have outstanding.
@@ -161,7 +161,7 @@ func (l *Loop) Run() error {
 // poll moves all events from the kernel to the queues, which bounds their arrival however long they then wait.
 func (l *Loop) poll() (isWoken bool, err error) {
 	start := time.Now()
-	timeout := l.getPollTimeout(start)
+	timeout := l.pollTimeout(start)
 	coalescingDelay := min(time.Duration(l.connectionCount)*coalescingDelayPerConn, maxCoalescingDelay)
 	isCoalescing := timeout > 0 && l.hasFrequentEvents
 	var result pollResult
@@ -212,7 +212,7 @@ func (l *Loop) queueEvent(event event, earliestArrival time.Time) {
 	}
 }
 
-func (l *Loop) getPollTimeout(now time.Time) time.Duration {
+func (l *Loop) pollTimeout(now time.Time) time.Duration {
 	if l.hasQueuedWork() {
 		return 0
 	}
@@ -221,7 +221,7 @@ func (l *Loop) getPollTimeout(now time.Time) time.Duration {
 		timeout = min(timeout, l.timers[0].deadline.Sub(now))
 	}
 	if l.schedule != nil {
-		timeout = min(timeout, l.schedule.GetTimeout(now))
+		timeout = min(timeout, l.schedule.Timeout(now))
 	}
 	return max(timeout, 0)
 }
@@ -241,7 +241,7 @@ func (l *Loop) runPostedTasks() bool {
 }
 
 func (l *Loop) reportClosedConns() {
-	for l.closedConns.getLength() > 0 {
+	for l.closedConns.len() > 0 {
 		l.closedConns.pop().release()
 	}
 }

@@ -100,7 +100,7 @@ func TestAdoptedConnEchoesThroughBackpressure(t *testing.T) {
 		loop, listener, handler := startLoop(t), listen(t), newRecordingHandler()
 		handler.isEcho, handler.recordSize = true, 1000
 		handler.onOpen = func(conn *Conn) {
-			_ = syscall.SetsockoptInt(conn.GetDescriptor(), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 64<<10)
+			_ = syscall.SetsockoptInt(conn.Descriptor(), syscall.SOL_SOCKET, syscall.SO_SNDBUF, 64<<10)
 		}
 		client, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)

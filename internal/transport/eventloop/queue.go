@@ -9,7 +9,7 @@ type queue[T any] struct {
 	length int
 }
 
-func (q *queue[T]) getLength() int { return q.length }
+func (q *queue[T]) len() int { return q.length }
 
 func (q *queue[T]) push(item T) {
 	if q.length == len(q.items) {

@@ -101,7 +101,7 @@ func (l *Loop) register(conn *Conn, descriptor int, required interest, handler H
 }
 
 func (c *Conn) finishConnect() {
-	switch err := c.getSocketError(nil); {
+	switch err := c.socketError(nil); {
 	case err != nil:
 		c.fail(os.NewSyscallError("connect", err))
 	case c.tls != nil:

@@ -50,8 +50,8 @@ func newTLSClient(owner *Conn, config *tls.Config) *tlsSession {
 	return session
 }
 
-// GetNegotiatedProtocol returns the ALPN protocol of an open connection, or "" if there is none.
-func (c *Conn) GetNegotiatedProtocol() string {
+// NegotiatedProtocol returns the ALPN protocol of an open connection, or "" if there is none.
+func (c *Conn) NegotiatedProtocol() string {
 	if c.tls == nil {
 		return ""
 	}

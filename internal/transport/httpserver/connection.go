@@ -112,7 +112,7 @@ func (c *connection) selectProtocol(data []byte) bool {
 	size := min(len(data), len(http2.ClientPreface))
 	isHTTP2 := string(data[:size]) == http2.ClientPreface[:size]
 	if c.isTLS {
-		isHTTP2 = c.conn.GetNegotiatedProtocol() == http2.NextProtoTLS
+		isHTTP2 = c.conn.NegotiatedProtocol() == http2.NextProtoTLS
 	}
 	switch {
 	case !isHTTP2:

@@ -32,8 +32,8 @@ type Worker interface {
 	// Post runs task on the worker. It may be called from any goroutine, and does not block. It returns false once
 	// the server is closed.
 	Post(task func()) bool
-	// GetSpareDuration returns the total time that open connections have left unused, and false if it is unknown.
-	GetSpareDuration() (time.Duration, bool)
+	// SpareDuration returns the total time that open connections have left unused, and false if it is unknown.
+	SpareDuration() (time.Duration, bool)
 	// SetStarved declares whether the worker may lose its processor at any moment. It then reads requests and sends
 	// high-priority responses before any other output, at the cost of more writes.
 	SetStarved(isStarved bool)
@@ -89,6 +89,6 @@ type Stream interface {
 // ResponseSource chooses a response at the moment when its first byte can be written, which for a slow client is
 // long after Stream.Respond. A *Response is a source that returns itself.
 type ResponseSource interface {
-	// GetResponse is called on the stream's worker, at most once per stream.
-	GetResponse() *Response
+	// Response is called on the stream's worker, at most once per stream.
+	Response() *Response
 }

@@ -56,7 +56,7 @@ func (p *http2Protocol) initialize(c *connection) {
 		initialSendWindow: initialWindowSize,
 		maxFrameSize:      initialMaxFrameSize,
 	}
-	_ = p.getControlFramer().WriteSettings(
+	_ = p.controlFramer().WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeadSize})
 }
@@ -119,7 +119,7 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 		return p.handleSettings(frame)
 	case *http2.PingFrame:
 		if !frame.IsAck() {
-			return p.getControlFramer().WritePing(true, frame.Data)
+			return p.controlFramer().WritePing(true, frame.Data)
 		}
 	case *http2.GoAwayFrame:
 		p.stopRequests()
@@ -153,7 +153,7 @@ func growWindow(window *int, increment int64) bool {
 // handleData discards a request body. It returns the connection's window, but never a stream's.
 func (p *http2Protocol) handleData(frame *http2.DataFrame) error {
 	if frame.Length > 0 {
-		_ = p.getControlFramer().WriteWindowUpdate(0, frame.Length)
+		_ = p.controlFramer().WriteWindowUpdate(0, frame.Length)
 	}
 	index, err := p.findStream(frame.StreamID)
 	if index < 0 {
@@ -178,7 +178,7 @@ func (p *http2Protocol) handleSettings(frame *http2.SettingsFrame) error {
 		return err
 	}
 	p.hasSettings = true
-	return p.getControlFramer().WriteSettingsAck()
+	return p.controlFramer().WriteSettingsAck()
 }
 
 func (p *http2Protocol) applySetting(setting http2.Setting) error {
@@ -224,7 +224,7 @@ func (p *http2Protocol) handleError(err error) {
 		case !p.allowOverhead():
 			p.fail(http2.ErrCodeEnhanceYourCalm)
 		default:
-			_ = p.getControlFramer().WriteRSTStream(streamError.StreamID, streamError.Code)
+			_ = p.controlFramer().WriteRSTStream(streamError.StreamID, streamError.Code)
 			if index >= 0 {
 				p.removeStream(index)
 			}
@@ -247,16 +247,16 @@ func (p *http2Protocol) fail(code http2.ErrCode) {
 		reason = closeFlood
 	}
 	p.worker.metrics.countClose(reason)
-	_ = p.getControlFramer().WriteGoAway(p.lastAcceptedID, code, nil)
+	_ = p.controlFramer().WriteGoAway(p.lastAcceptedID, code, nil)
 	p.hasFailed, p.isClosing = true, true
 	p.removeAllStreams()
 }
 
 func (p *http2Protocol) announceClose() {
-	_ = p.getControlFramer().WriteGoAway(p.lastAcceptedID, http2.ErrCodeNo, nil)
+	_ = p.controlFramer().WriteGoAway(p.lastAcceptedID, http2.ErrCodeNo, nil)
 }
 
-// getControlFramer returns a framer that appends to p.control. Its writes of valid frames cannot fail.
-func (p *http2Protocol) getControlFramer() *http2.Framer {
-	return p.worker.frames.getWriter(&p.control)
+// controlFramer returns a framer that appends to p.control. Its writes of valid frames cannot fail.
+func (p *http2Protocol) controlFramer() *http2.Framer {
+	return p.worker.frames.writer(&p.control)
 }

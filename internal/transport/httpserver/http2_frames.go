@@ -48,8 +48,8 @@ func (c *frameCodec) readFrame(data []byte) (frame http2.Frame, size int, err er
 	return frame, size, err
 }
 
-// getWriter returns a framer that appends to output until the next call.
-func (c *frameCodec) getWriter(output *[]byte) *http2.Framer {
+// writer returns a framer that appends to output until the next call.
+func (c *frameCodec) writer(output *[]byte) *http2.Framer {
 	c.output = output
 	return c.framer
 }

@@ -49,7 +49,7 @@ func (p *http2Protocol) addControlFrames(output *batch) {
 // addStreamFrames adds what the stream has ready and flow control allows. It reports whether the stream is finished.
 func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 	if s.isAborted {
-		_ = p.getControlFramer().WriteRSTStream(s.id, http2.ErrCodeInternal)
+		_ = p.controlFramer().WriteRSTStream(s.id, http2.ErrCodeInternal)
 		return true
 	}
 	isFinished := false
@@ -57,7 +57,7 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		isFinished = p.addHeadersFrame(output, s)
 	}
 	for s.isHeadSent && !isFinished {
-		size := max(min(s.unsentSize, s.sendWindow, p.sendWindow, p.maxFrameSize, output.getRoom()), 0)
+		size := max(min(s.unsentSize, s.sendWindow, p.sendWindow, p.maxFrameSize, output.room()), 0)
 		isFinished = s.isEnded && size == s.unsentSize
 		if size == 0 && !isFinished {
 			return false
@@ -69,7 +69,7 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		p.windowUpdateCredit = min(p.windowUpdateCredit+2+size/minWindowUpdateSize, maxWindowUpdateCredit)
 	}
 	if isFinished && s.hasRequestBody {
-		_ = p.getControlFramer().WriteRSTStream(s.id, http2.ErrCodeNo)
+		_ = p.controlFramer().WriteRSTStream(s.id, http2.ErrCodeNo)
 	}
 	return isFinished
 }

@@ -103,7 +103,7 @@ func runOnLoop(loop *eventloop.Loop, task func()) bool {
 
 // assignSocket hands socket to the worker that has the fewest connections, and returns false if it cannot.
 func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config) bool {
-	if s.getConnectionCount() >= s.connectionLimit {
+	if s.connectionCount() >= s.connectionLimit {
 		s.metrics.countClose(closeConnectionLimit)
 		return false
 	}
@@ -117,7 +117,7 @@ func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config
 	return worker.Post(func() { worker.adopt(socket, tlsConfig) })
 }
 
-func (s *LoopServer) getConnectionCount() int {
+func (s *LoopServer) connectionCount() int {
 	var count int64
 	for _, worker := range s.workers {
 		count += worker.connectionCount.Load()
@@ -131,7 +131,7 @@ func (s *LoopServer) Drain(ctx context.Context) error {
 	for _, worker := range s.workers {
 		worker.Post(worker.drain)
 	}
-	for s.getConnectionCount() > 0 {
+	for s.connectionCount() > 0 {
 		if !wait.Sleep(ctx, TickInterval) {
 			return ctx.Err()
 		}

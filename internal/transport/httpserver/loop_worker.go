@@ -58,7 +58,7 @@ func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loo
 
 func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
 
-func (w *loopWorker) GetSpareDuration() (time.Duration, bool) { return w.loop.GetSpareDuration(), true }
+func (w *loopWorker) SpareDuration() (time.Duration, bool) { return w.loop.SpareDuration(), true }
 
 func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config) {
 	// The options are valid, so this fails only if the client has already gone, which the first read reports.
@@ -121,6 +121,6 @@ func (w *loopWorker) updateDate(now time.Time) {
 
 // resetRequest returns the worker's one Request, which each parser fills in turn.
 func (w *loopWorker) resetRequest() *Request {
-	w.request = Request{EarliestArrival: w.loop.GetEarliestArrival()}
+	w.request = Request{EarliestArrival: w.loop.EarliestArrival()}
 	return &w.request
 }

@@ -23,7 +23,7 @@ func (w *loopWorker) isPromotable(start, now time.Time) bool {
 }
 
 func (w *loopWorker) checkOverload(now time.Time) {
-	delay := w.loop.GetDelay()
+	delay := w.loop.Delay()
 	if delay > overloadDelay && !w.isOverloaded {
 		w.metrics.overloads.Inc()
 	}

@@ -19,7 +19,7 @@ type slowSource struct {
 	order *[]int
 }
 
-func (s slowSource) GetResponse() *Response {
+func (s slowSource) Response() *Response {
 	time.Sleep(5 * time.Millisecond)
 	*s.order = append(*s.order, s.index)
 	return NewResponse(http.StatusOK, nil)

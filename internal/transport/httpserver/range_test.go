@@ -31,7 +31,7 @@ func TestSelectRange(t *testing.T) {
 	} {
 		response := digitsResponse.SelectRange(value)
 		require.Equal(t, expected.status, response.GetStatus(), value)
-		require.Equal(t, expected.body, string(bytes.Join(response.GetBody(), nil)), value)
+		require.Equal(t, expected.body, string(bytes.Join(response.Body(), nil)), value)
 	}
 }
 
@@ -45,7 +45,7 @@ func FuzzSelectRange(f *testing.F) {
 		request.Header.Set("Range", value)
 		http.ServeContent(expected, request, "", time.Time{}, strings.NewReader("0123456789"))
 		if response.GetStatus() == http.StatusPartialContent && expected.Code == http.StatusPartialContent {
-			require.Equal(t, expected.Body.Bytes(), bytes.Join(response.GetBody(), nil))
+			require.Equal(t, expected.Body.Bytes(), bytes.Join(response.Body(), nil))
 			require.Contains(t, response.fields, Field{"Content-Range", expected.Header().Get("Content-Range")})
 		}
 	})

@@ -80,14 +80,14 @@ func NewClosingResponse(status int, fields []Field, body ...[]byte) *Response {
 // NewStreamedResponse returns a response for Stream.Begin.
 func (h *Head) NewStreamedResponse() *Response { return &Response{Head: h, bodySize: streamedSize} }
 
-// GetResponse implements ResponseSource.
-func (r *Response) GetResponse() *Response { return r }
+// Response implements ResponseSource.
+func (r *Response) Response() *Response { return r }
 
 // GetStatus returns the status code.
 func (h *Head) GetStatus() int { return h.status }
 
-// GetBody returns the body's non-empty chunks, which the caller must not modify.
-func (r *Response) GetBody() [][]byte { return r.body }
+// Body returns the body's non-empty chunks, which the caller must not modify.
+func (r *Response) Body() [][]byte { return r.body }
 
 func appendHTTP1Field(head []byte, field Field) []byte {
 	return append(append(append(append(head, field.Name...), ": "...), field.Value...), "\r\n"...)

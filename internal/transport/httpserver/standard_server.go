@@ -131,7 +131,7 @@ func (w *standardWorker) Post(task func()) bool {
 // SetStarved has no effect, because net/http does not order responses.
 func (w *standardWorker) SetStarved(bool) {}
 
-func (w *standardWorker) GetSpareDuration() (time.Duration, bool) { return 0, false }
+func (w *standardWorker) SpareDuration() (time.Duration, bool) { return 0, false }
 
 func (w *standardWorker) runTicker() {
 	ticker := time.NewTicker(TickInterval)

@@ -59,7 +59,7 @@ func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWor
 		worker.run(func() {
 			output, s.output = s.output, standardOutput{}
 			if output.source != nil {
-				response = output.source.GetResponse()
+				response = output.source.Response()
 			}
 		})
 		if output.isAborted {

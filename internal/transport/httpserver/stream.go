@@ -93,7 +93,7 @@ func (s *stream) scheduleWrite() {
 
 // takeResponse resolves the source and queues the body. The caller writes the head.
 func (s *stream) takeResponse() *Response {
-	response := s.source.GetResponse()
+	response := s.source.Response()
 	s.source, s.isHeadSent = nil, true
 	s.connection.worker.answers.addAnswer(s)
 	if !s.isHead && response.bodySize > 0 {

@@ -53,7 +53,7 @@ func (r *Report) addAbsence(cause, example string) {
 }
 
 func (c *checker) explainPlaylistAbsence(e *exchange) string {
-	seen := c.findNewestBefore(e.channel.newest, e.getSendInstant())
+	seen := c.findNewestBefore(e.channel.newest, e.sendInstant())
 	switch {
 	case seen.time == 0 || e.SendTime.Sub(seen.time) > retrievalWindow:
 		return causeNotLive
@@ -78,7 +78,7 @@ func (c *checker) explainMediaAbsence(e *exchange) string {
 		return causeDestroyed
 	case getListingAge(e, listing) > retrievalWindow:
 		return causeExpired
-	case c.isKnownBefore(listing.listInstant, e.getSendInstant()):
+	case c.isKnownBefore(listing.listInstant, e.sendInstant()):
 		return causeViolation // checkRetrievable has reported it.
 	case e.kind == kindInit:
 		return causeUnknown // Only its last listing is known.

@@ -51,8 +51,8 @@ type exchange struct {
 	viewer  *viewerState
 }
 
-func (e *exchange) getSendInstant() instant { return instant{e.source, e.SendTime} }
-func (e *exchange) getEndInstant() instant  { return instant{e.source, e.EndTime} }
+func (e *exchange) sendInstant() instant { return instant{e.source, e.SendTime} }
+func (e *exchange) endInstant() instant  { return instant{e.source, e.EndTime} }
 
 type checker struct {
 	options   Options
@@ -104,9 +104,9 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	case event.Display != nil:
 		c.handleDisplay(source, event.Display)
 	case event.Viewer != nil:
-		c.getViewer(source, event.Viewer.ID).Viewer = *event.Viewer
+		c.viewer(source, event.Viewer.ID).Viewer = *event.Viewer
 	case event.Sent != nil:
-		c.getChannel(event.Sent.Channel).addSent(event.Sent)
+		c.channel(event.Sent.Channel).addSent(event.Sent)
 	case event.Copy != nil:
 		c.addCopy(source, event.Copy)
 	case event.Audit != nil:
@@ -134,7 +134,7 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 	}
 	e := &exchange{
 		Response: response, resource: resource, source: source,
-		channel: c.getChannel(resource.channelName), viewer: c.getViewer(source, response.Viewer),
+		channel: c.channel(resource.channelName), viewer: c.viewer(source, response.Viewer),
 	}
 	if e.Status == http.StatusNotFound {
 		c.absences = append(c.absences, e)
@@ -179,8 +179,8 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 	if len(playlist.Segments) > 0 {
 		c.checkPlaylistOrder(e, playlist)
 		c.checkPlaylistFreshness(e, playlist)
-		e.viewer.newest.add(playlist.GetNewestPart(), e.getEndInstant())
-		e.channel.newest.add(playlist.GetNewestPart(), e.getEndInstant())
+		e.viewer.newest.add(playlist.NewestPart(), e.endInstant())
+		e.channel.newest.add(playlist.NewestPart(), e.endInstant())
 	}
 }
 
@@ -190,26 +190,26 @@ func (c *checker) handleMedia(e *exchange) {
 		c.report.RetrievedNameCount++
 	}
 	if e.kind == kindInit {
-		c.checkUnchanged(e, &e.channel.getInit(e.name).media)
+		c.checkUnchanged(e, &e.channel.init(e.name).media)
 		return
 	}
 	c.measureViewerInterval(e.viewer, e.EndTime)
-	segment := c.getSegment(e.channel, e.position.Sequence)
+	segment := c.segment(e.channel, e.position.Sequence)
 	if segment == nil || !c.checkTimeline(e, segment, e.timeline) {
 		return
 	}
 	if e.kind == kindSegment {
-		c.checkUnchanged(e, &segment.getRendition(e.rung).media)
+		c.checkUnchanged(e, &segment.rendition(e.rung).media)
 		return
 	}
-	part := segment.getPart(e.position.Part)
+	part := segment.part(e.position.Part)
 	c.markAdvertised(e, part, e.position)
-	c.checkUnchanged(e, &part.getRendition(e.rung).media)
+	c.checkUnchanged(e, &part.rendition(e.rung).media)
 	c.checkAlignment(e, part)
 }
 
 func (c *checker) handleDisplay(source int, display *history.Display) {
-	viewer := c.getViewer(source, display.Viewer)
+	viewer := c.viewer(source, display.Viewer)
 	c.checkDisplayOrder(viewer, display)
 	c.measureStall(viewer, display)
 	c.addQuality(viewer, display)

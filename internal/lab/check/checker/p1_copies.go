@@ -66,8 +66,8 @@ func (c *checker) isAudited(advertised history.Time) bool {
 }
 
 func (c *checker) addCopy(source int, stored *history.Copy) {
-	if segment := c.getSegment(c.getChannel(stored.Channel), stored.Sequence); segment != nil && len(stored.Checksums) > 0 {
-		part := segment.getPart(min(max(stored.Part, 0), maxPartIndex))
+	if segment := c.segment(c.channel(stored.Channel), stored.Sequence); segment != nil && len(stored.Checksums) > 0 {
+		part := segment.part(min(max(stored.Part, 0), maxPartIndex))
 		part.copies = append(part.copies, storedCopy{stored, instant{source, c.now}})
 	}
 }

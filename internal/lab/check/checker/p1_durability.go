@@ -23,7 +23,7 @@ const retrievalWindow = 12 * time.Second
 
 func (c *checker) markAdvertised(e *exchange, part *partState, position m3u8.Position) {
 	if part.advertised.time == 0 {
-		part.advertised = e.getEndInstant()
+		part.advertised = e.endInstant()
 		c.measurePartInterval(e.channel, observation{position, part.advertised})
 	}
 }
@@ -79,7 +79,7 @@ func (c *checker) checkRetrievable(e *exchange) {
 		return
 	}
 	listing := findRendition(e)
-	if listing == nil || !listing.isListed || listing.isGap || !c.isKnownBefore(listing.listInstant, e.getSendInstant()) {
+	if listing == nil || !listing.isListed || listing.isGap || !c.isKnownBefore(listing.listInstant, e.sendInstant()) {
 		return
 	}
 	sinceListing := period{listing.listInstant.time, e.EndTime}

@@ -21,7 +21,7 @@ var (
 const durationTolerance = 2 * time.Millisecond
 
 func (c *checker) checkPlaylistOrder(e *exchange, playlist *m3u8.Playlist) {
-	seen := c.findNewestBefore(e.viewer.newest, e.getSendInstant())
+	seen := c.findNewestBefore(e.viewer.newest, e.sendInstant())
 	if e.isBlocking && e.position.IsBefore(seen.position) {
 		return // The viewer asked for less than it had seen.
 	}
@@ -33,7 +33,7 @@ func (c *checker) checkPlaylistOrder(e *exchange, playlist *m3u8.Playlist) {
 		}
 	}
 	c.report.countCheck(P2)
-	if newest := playlist.GetNewestPart(); newest.IsBefore(seen.position) {
+	if newest := playlist.NewestPart(); newest.IsBefore(seen.position) {
 		c.reportExchange(rulePlaylistBackwards, e, "newest part is %v, but %v was seen at %v", newest, seen.position, seen.time)
 	}
 }
@@ -60,7 +60,7 @@ func getDisplayPosition(display *history.Display) m3u8.Position {
 func (c *checker) addListings(e *exchange, playlist *m3u8.Playlist) {
 	for index := range playlist.Segments {
 		listed := &playlist.Segments[index]
-		if segment := c.getSegment(e.channel, listed.Sequence); segment != nil {
+		if segment := c.segment(e.channel, listed.Sequence); segment != nil {
 			c.addSegmentListing(e, segment, listed)
 		}
 	}
@@ -72,7 +72,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 	}
 	if listed.URI != "" {
 		c.checkListedName(e, segment, listed.URI, m3u8.Position{Sequence: listed.Sequence})
-		c.addRenditionListing(e, segment.getRendition(e.rung), listed.URI, listed.IsGap)
+		c.addRenditionListing(e, segment.rendition(e.rung), listed.URI, listed.IsGap)
 		segment.duration = cmp.Or(segment.duration, listed.Duration)
 		segment.partCount = cmp.Or(segment.partCount, len(listed.Parts))
 	}
@@ -83,8 +83,8 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 	}
 	if init, isValid := parseMediaName(listed.MapURI); isValid && !listed.IsGap {
 		// An init section's window starts again with each listing.
-		rendition := e.channel.getInit(init.name)
-		rendition.isListed, rendition.listInstant = true, e.getEndInstant()
+		rendition := e.channel.init(init.name)
+		rendition.isListed, rendition.listInstant = true, e.endInstant()
 	}
 	for index, part := range listed.Parts {
 		c.addPartListing(e, segment, m3u8.Position{Sequence: listed.Sequence, Part: index}, part)
@@ -92,7 +92,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 }
 
 func (c *checker) addPartListing(e *exchange, segment *segmentState, position m3u8.Position, listed m3u8.Part) {
-	part := segment.getPart(position.Part)
+	part := segment.part(position.Part)
 	part.duration = cmp.Or(part.duration, listed.Duration)
 	if listed.Duration != part.duration {
 		c.reportExchange(ruleListingChanged, e, "part %v has duration %v, but had %v", position, listed.Duration, part.duration)
@@ -101,7 +101,7 @@ func (c *checker) addPartListing(e *exchange, segment *segmentState, position m3
 		c.reportExchange(ruleListingChanged, e, "part %v is listed, but its segment ended after %d parts", position, segment.partCount)
 	}
 	c.checkListedName(e, segment, listed.URI, position)
-	rendition := part.getRendition(e.rung)
+	rendition := part.rendition(e.rung)
 	c.addRenditionListing(e, rendition, listed.URI, listed.IsGap)
 	rendition.isIndependent = rendition.isIndependent || listed.IsIndependent
 	if !listed.IsGap {
@@ -111,7 +111,7 @@ func (c *checker) addPartListing(e *exchange, segment *segmentState, position m3
 
 func (c *checker) addRenditionListing(e *exchange, rendition *rendition, uri string, isGap bool) {
 	if !rendition.isListed {
-		rendition.isListed, rendition.listInstant, rendition.isGap = true, e.getEndInstant(), isGap
+		rendition.isListed, rendition.listInstant, rendition.isGap = true, e.endInstant(), isGap
 	} else if isGap != rendition.isGap {
 		c.reportExchange(ruleListingChanged, e, "%s has gap mark %t, but had %t", uri, isGap, rendition.isGap)
 	}

@@ -40,13 +40,13 @@ type deadlineState struct {
 // loopKey identifies an event loop of one recording process. Loop 0 is the process's goroutines.
 type loopKey struct{ source, loop int }
 
-func (e *exchange) getArrivalTime() history.Time { return cmp.Or(e.ArrivalTime, e.EndTime) }
+func (e *exchange) arrivalTime() history.Time { return cmp.Or(e.ArrivalTime, e.EndTime) }
 
 func (c *checker) checkBlockingAnswer(e *exchange) {
 	c.report.countCheck(P3)
 	if e.HasLinkDelay {
 		c.report.UntimedAnswerCount++
-	} else if c.report.TimedAnswerCount++; e.getArrivalTime().Sub(e.SendTime) > answerDeadline {
+	} else if c.report.TimedAnswerCount++; e.arrivalTime().Sub(e.SendTime) > answerDeadline {
 		c.deadlines.lateAnswers = append(c.deadlines.lateAnswers, e)
 	}
 	switch e.Status {
@@ -59,7 +59,7 @@ func (c *checker) checkBlockingAnswer(e *exchange) {
 		}
 	default:
 		// Any other status is right only for a channel that is not live, or a part that is not imminent.
-		seen := c.findNewestBefore(e.channel.newest, e.getSendInstant())
+		seen := c.findNewestBefore(e.channel.newest, e.sendInstant())
 		isImminent := seen.time != 0 && e.position.Sequence <= seen.position.Sequence+1
 		if isImminent && e.SendTime.Sub(seen.time) < retrievalWindow && !c.faults.isDeleted(e.channelName, period{seen.time, e.EndTime}) {
 			c.reportExchange(ruleUnclearRefusal, e, "status %d %q, although %v was listed at %v", e.Status, e.Text, seen.position, seen.time)
@@ -78,7 +78,7 @@ func (c *checker) checkLateAnswers(limit history.Time) {
 			c.report.UnreachableAnswerCount++
 			return true
 		}
-		if elapsed, delay := e.getArrivalTime().Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {
+		if elapsed, delay := e.arrivalTime().Sub(e.SendTime), c.sumObserverDelay(e); elapsed-delay > answerDeadline {
 			c.reportExchange(ruleLateAnswer, e, "status %d after %v, of which the client was not running for %v", e.Status, elapsed, delay)
 		} else {
 			c.report.UndecidedAnswerCount++
@@ -97,7 +97,7 @@ func (c *checker) sumObserverDelay(e *exchange) time.Duration {
 	var total time.Duration
 	for _, delay := range c.deadlines.delays[loopKey{e.source, e.viewer.Loop}] {
 		if delay.start <= e.SendTime || delay.end >= e.EndTime.Add(-readBacklog) {
-			total += delay.getOverlap(period{e.SendTime, e.getArrivalTime()})
+			total += delay.overlap(period{e.SendTime, e.arrivalTime()})
 		}
 	}
 	return total
@@ -105,10 +105,10 @@ func (c *checker) sumObserverDelay(e *exchange) time.Duration {
 
 func (c *checker) checkPlaylistFreshness(e *exchange, playlist *m3u8.Playlist) {
 	c.report.countCheck(P3)
-	newest := playlist.GetNewestPart()
+	newest := playlist.NewestPart()
 	if e.isBlocking && !playlist.IsEnded {
 		hasPart := e.hasPart && !newest.IsBefore(e.position)
-		if hasSegment := !e.hasPart && e.position.Sequence < playlist.GetNextPart().Sequence; !hasPart && !hasSegment {
+		if hasSegment := !e.hasPart && e.position.Sequence < playlist.NextPart().Sequence; !hasPart && !hasSegment {
 			c.reportExchange(ruleMissingPart, e, "newest part is %v", newest)
 		}
 	}

@@ -50,7 +50,7 @@ func (c *checker) addQuality(viewer *viewerState, display *history.Display) {
 	if display.MediaDuration.Seconds() >= minPlaybackRate*duration.Seconds() {
 		quality.playingDuration += duration
 	}
-	if captureTime, isKnown := findCaptureTime(c.getChannel(display.Channel), display); isKnown {
+	if captureTime, isKnown := findCaptureTime(c.channel(display.Channel), display); isKnown {
 		quality.durationByLatency[display.StartTime.Sub(captureTime).Round(latencyResolution)] += duration
 	}
 }

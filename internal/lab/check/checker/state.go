@@ -26,7 +26,7 @@ const (
 // period is a span of time. end is endOfTime while it lasts.
 type period struct{ start, end history.Time }
 
-func (p period) getOverlap(other period) time.Duration {
+func (p period) overlap(other period) time.Duration {
 	return max(min(p.end, other.end).Sub(max(p.start, other.start)), 0)
 }
 
@@ -42,7 +42,7 @@ type rendition struct {
 
 type renditions map[string]*rendition
 
-func (r renditions) getRendition(key string) *rendition {
+func (r renditions) rendition(key string) *rendition {
 	if r[key] == nil {
 		r[key] = new(rendition)
 	}
@@ -73,7 +73,7 @@ type segmentState struct {
 	parts     []*partState
 }
 
-func (s *segmentState) getPart(index int) *partState {
+func (s *segmentState) part(index int) *partState {
 	for len(s.parts) <= index {
 		s.parts = append(s.parts, &partState{renditions: renditions{}})
 	}
@@ -97,7 +97,7 @@ type channelState struct {
 	lastAdvance     observation
 }
 
-func (c *checker) getChannel(name string) *channelState {
+func (c *checker) channel(name string) *channelState {
 	if c.channels[name] == nil {
 		c.channels[name] = &channelState{
 			name: name, inits: renditions{}, sentFrameCounts: map[uint64]int{},
@@ -109,11 +109,11 @@ func (c *checker) getChannel(name string) *channelState {
 
 func (s *channelState) addSent(sent *history.Sent) { s.sentFrameCounts[sent.Session] = sent.FrameCount }
 
-func (s *channelState) getInit(name string) *rendition {
+func (s *channelState) init(name string) *rendition {
 	if len(s.inits) > maxInitCount {
 		clear(s.inits)
 	}
-	return s.inits.getRendition(name)
+	return s.inits.rendition(name)
 }
 
 func (s *channelState) searchSegment(sequence uint64) (index int, isFound bool) {
@@ -130,8 +130,8 @@ func (s *channelState) findPart(position m3u8.Position) *partState {
 	return nil
 }
 
-// getSegment returns a segment's state, which it creates if necessary, or nil if the segment has been retired.
-func (c *checker) getSegment(channel *channelState, sequence uint64) *segmentState {
+// segment returns a segment's state, which it creates if necessary, or nil if the segment has been retired.
+func (c *checker) segment(channel *channelState, sequence uint64) *segmentState {
 	if len(channel.segments) > retainedSegmentCount {
 		c.retireOldestSegment(channel)
 	}
@@ -194,7 +194,7 @@ type viewerState struct {
 	quality  viewerQuality
 }
 
-func (c *checker) getViewer(source int, id uint64) *viewerState {
+func (c *checker) viewer(source int, id uint64) *viewerState {
 	key := viewerKey{source, id}
 	if c.viewers[key] == nil {
 		// A viewer without a description may be shaped, so its intervals say nothing about the servers.

@@ -54,8 +54,8 @@ type Playlist struct {
 	IsEnded     bool
 }
 
-// GetNewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
-func (p *Playlist) GetNewestPart() Position {
+// NewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
+func (p *Playlist) NewestPart() Position {
 	if len(p.Segments) == 0 {
 		return Position{}
 	}
@@ -63,9 +63,9 @@ func (p *Playlist) GetNewestPart() Position {
 	return Position{last.Sequence, max(len(last.Parts)-1, 0)}
 }
 
-// GetNextPart returns the position that a blocking reload names to wait for new media.
-func (p *Playlist) GetNextPart() Position {
-	newest := p.GetNewestPart()
+// NextPart returns the position that a blocking reload names to wait for new media.
+func (p *Playlist) NextPart() Position {
+	newest := p.NewestPart()
 	if len(p.Segments) == 0 || p.Segments[len(p.Segments)-1].URI != "" {
 		return Position{Sequence: newest.Sequence + 1}
 	}

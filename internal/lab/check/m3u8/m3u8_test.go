@@ -32,11 +32,11 @@ func TestParseNumbersSegmentsAndParts(t *testing.T) {
 			{URI: "8.1.m4s", Duration: 100 * time.Millisecond, IsGap: true},
 		}},
 	}, playlist.Segments)
-	require.Equal(t, Position{8, 1}, playlist.GetNewestPart())
-	require.Equal(t, Position{8, 2}, playlist.GetNextPart())
+	require.Equal(t, Position{8, 1}, playlist.NewestPart())
+	require.Equal(t, Position{8, 2}, playlist.NextPart())
 
 	playlist.Segments = playlist.Segments[:1]
-	require.Equal(t, Position{8, 0}, playlist.GetNextPart())
+	require.Equal(t, Position{8, 0}, playlist.NextPart())
 }
 
 func TestParseNamesTheMalformedLine(t *testing.T) {

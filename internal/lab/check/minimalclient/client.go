@@ -111,7 +111,7 @@ func (c *client) switchVariant() {
 func (c *client) reloadPlaylist(ctx context.Context, isBlocking bool) bool {
 	target := *c.variant
 	if isBlocking {
-		next := c.playlist.GetNextPart()
+		next := c.playlist.NextPart()
 		target.RawQuery = fmt.Sprintf("_HLS_msn=%d&_HLS_part=%d", next.Sequence, next.Part)
 	}
 	playlist, isLoaded := c.fetchPlaylist(ctx, &target, requestTimeout)
@@ -119,7 +119,7 @@ func (c *client) reloadPlaylist(ctx context.Context, isBlocking bool) bool {
 		return false
 	}
 	if c.playlist == nil {
-		c.nextMedia = m3u8.Position{Sequence: playlist.GetNewestPart().Sequence}
+		c.nextMedia = m3u8.Position{Sequence: playlist.NewestPart().Sequence}
 	}
 	c.playlist = playlist
 	for index := range playlist.Segments {

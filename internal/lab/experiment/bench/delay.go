@@ -16,7 +16,7 @@ type Delay struct {
 }
 
 func summarizeDelays(histogram report.Histogram) Delay {
-	quantiles := histogram.GetQuantiles(0.5, 0.99, 1)
+	quantiles := histogram.Quantiles(0.5, 0.99, 1)
 	convert := func(seconds float64) float64 { return math.Round(seconds * 1000) }
 	summary := Delay{P50: convert(quantiles[0]), P99: convert(quantiles[1]), Max: convert(quantiles[2])}
 	for _, count := range histogram {

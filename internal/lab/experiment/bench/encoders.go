@@ -96,7 +96,7 @@ func (r *run) waitUntilLive(ctx context.Context) error {
 	defer cancel()
 	return r.forEachChannel(ctx, func(ctx context.Context, _ int, name string) error {
 		for {
-			channel, err := r.admin.GetChannel(ctx, name)
+			channel, err := r.admin.Channel(ctx, name)
 			if err == nil && channel.Health.State == admin.HealthOK && len(channel.Ladder) > 0 {
 				return nil
 			}

@@ -73,7 +73,7 @@ func (r *Report) summarizePeriod(name string, seconds []int) Period {
 	secondCount := float64(max(1, len(seconds)))
 	origins, edges := r.roleSeries[string(topology.RoleOrigin)], r.roleSeries[string(topology.RoleEdge)]
 	getCommitDelay := func(fraction float64) float64 {
-		if bound := origins.GetCommitDelayBound(fraction, seconds); !math.IsInf(bound, 1) {
+		if bound := origins.CommitDelayBound(fraction, seconds); !math.IsInf(bound, 1) {
 			return 1000 * bound
 		}
 		return -1

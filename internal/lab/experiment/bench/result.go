@@ -70,7 +70,7 @@ func (r *run) newShardResult() *ShardResult {
 		},
 	}
 	if r.population != nil {
-		result.Weights = r.population.GetWeights()
+		result.Weights = r.population.Weights()
 	}
 	return result
 }

@@ -28,8 +28,8 @@ type Case struct {
 	Style    Style             `json:"style"`
 }
 
-// GetServerLabel returns the server's name without the path of its binary.
-func (c Case) GetServerLabel() string {
+// ServerLabel returns the server's name without the path of its binary.
+func (c Case) ServerLabel() string {
 	label, _, _ := strings.Cut(c.Server, "=")
 	return label
 }

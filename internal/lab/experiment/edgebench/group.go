@@ -72,8 +72,8 @@ func (g *viewerGroup) assignStream(target *viewer) {
 	target.expectation = content.Expectation{Channel: encoder.HashChannel(selected.channel), Rung: selected.rung}
 }
 
-// GetTimeout implements eventloop.Schedule.
-func (g *viewerGroup) GetTimeout(now time.Time) time.Duration { return g.tickTime.Sub(now) }
+// Timeout implements eventloop.Schedule.
+func (g *viewerGroup) Timeout(now time.Time) time.Duration { return g.tickTime.Sub(now) }
 
 // RunUntil implements eventloop.Schedule.
 func (g *viewerGroup) RunUntil(now time.Time) {

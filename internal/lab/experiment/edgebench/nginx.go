@@ -83,7 +83,7 @@ func (s *server) startNginx(ctx context.Context) error {
 	}
 	playlistPath, files := referenceStream.formatPlaylistPath(), s.cluster.serverFiles
 	config := fmt.Appendf(nil, nginxConfig, account.Username, len(s.cores), listen, files.Certificate, files.Key, playlistPath)
-	if err := os.WriteFile(s.getPath("nginx.conf"), config, 0o600); err != nil {
+	if err := os.WriteFile(s.path("nginx.conf"), config, 0o600); err != nil {
 		return err
 	}
 
@@ -113,7 +113,7 @@ func (s *server) publishFiles(playlistPath string, update *mirror.Update) error 
 }
 
 func (s *server) writeFile(urlPath string, data []byte) error {
-	path, temporaryPath := filepath.Join(s.getPath("files"), urlPath), s.getPath("next-file")
+	path, temporaryPath := filepath.Join(s.path("files"), urlPath), s.path("next-file")
 	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(temporaryPath, data, 0o600)); err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func serveGohlslib(ctx context.Context, listener net.Listener, tlsConfig *tls.Co
 	// Starting in the past fills the playlist at once.
 	session := encoder.NewSession(referenceStream.channel, 1, time.Now().Add(-10*time.Second))
 	rungIndex := encoder.GetLadder().FindRung(referenceRung)
-	video := session.GetFormat().Video[rungIndex]
+	video := session.Format().Video[rungIndex]
 	track := &gohlslib.Track{Codec: &codecs.H264{SPS: video.SPS, PPS: video.PPS}, ClockRate: media.Timescale}
 	muxer := &gohlslib.Muxer{Tracks: []*gohlslib.Track{track}}
 	if err := muxer.Start(); err != nil {
@@ -113,7 +113,7 @@ func serveGohlslib(ctx context.Context, listener net.Listener, tlsConfig *tls.Co
 	group.Go(func() error {
 		for index := 0; ctx.Err() == nil; index++ {
 			// The muxer ends a part only on the next frame. Frames come one early, so that this costs it no delay.
-			time.Sleep(time.Until(session.GetCaptureTime(index - 1).Add(encoder.IngestDelay)))
+			time.Sleep(time.Until(session.CaptureTime(index - 1).Add(encoder.IngestDelay)))
 			frame := session.BuildFrame(rungIndex, index)
 			var units h264.AVCC
 			if err := units.Unmarshal(frame.Data); err != nil {

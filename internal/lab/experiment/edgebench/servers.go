@@ -71,7 +71,7 @@ func (t *Testbed) startServer(ctx context.Context, trial Trial) (*server, error)
 	if !isBuiltIn {
 		start = func(s *server, ctx context.Context) error { return s.startEdge(ctx) }
 	}
-	source, err := t.getCluster(ctx, t.selectExecutable(trial.Server))
+	source, err := t.cluster(ctx, t.selectExecutable(trial.Server))
 	if err != nil {
 		return nil, err
 	}
@@ -108,10 +108,10 @@ func (s *server) stop() {
 	_ = os.RemoveAll(s.directory) // Testbed.Close reports what cannot be removed.
 }
 
-func (s *server) getPath(name string) string { return filepath.Join(s.directory, name) }
+func (s *server) path(name string) string { return filepath.Join(s.directory, name) }
 
 func (s *server) startProcess(arguments ...string) error {
-	pid, kill, err := s.cores.startProcess(s.getPath("output.log"), arguments...)
+	pid, kill, err := s.cores.startProcess(s.path("output.log"), arguments...)
 	if err == nil {
 		s.rootPIDs, s.cleanups = append(s.rootPIDs, pid), append(s.cleanups, kill)
 	}
@@ -120,7 +120,7 @@ func (s *server) startProcess(arguments ...string) error {
 
 // readLog returns what the server's processes have printed.
 func (s *server) readLog() string {
-	text, _ := os.ReadFile(s.getPath("output.log")) // An edge has none; its launcher reports its log.
+	text, _ := os.ReadFile(s.path("output.log")) // An edge has none; its launcher reports its log.
 	return string(text)
 }
 
@@ -130,12 +130,12 @@ func (s *server) startEdge(ctx context.Context, arguments ...string) (err error)
 	if err := edge.Start(); err != nil {
 		return err
 	}
-	s.rootPIDs, s.cleanups = []int{edge.GetPID()}, []func(){edge.Kill}
+	s.rootPIDs, s.cleanups = []int{edge.PID()}, []func(){edge.Kill}
 	listenerName := "http"
 	if s.protocol.UsesTLS() {
 		listenerName = "https"
 	}
-	if s.address, err = netip.ParseAddrPort(edge.GetAddress(listenerName)); err != nil {
+	if s.address, err = netip.ParseAddrPort(edge.Address(listenerName)); err != nil {
 		return err
 	}
 	return edge.WaitUntilHealthy(ctx)

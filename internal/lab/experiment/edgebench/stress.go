@@ -86,7 +86,7 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 		return nil, fmt.Errorf("capacity is %d and channel count is %d, expected %d to %d and at least 1",
 			options.Capacity, options.ChannelCount, 2*minSearchViewerCount, maxSocketCount)
 	}
-	source, err := t.getCluster(ctx, t.selectExecutable(tested.Server))
+	source, err := t.cluster(ctx, t.selectExecutable(tested.Server))
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func WriteCapacities(writer io.Writer, capacities []*Capacity) error {
 				cpuTimes, memorySizes = append(cpuTimes, round.Best.ServerCPUMicroseconds), append(memorySizes, round.Best.MemoryKiB)
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.Protocol, listed.Style, listed.GetServerLabel(),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.Protocol, listed.Style, listed.ServerLabel(),
 			strings.Join(counts, " "), formatRange(cpuTimes), formatRange(memorySizes))
 	}
 	return table.Flush()

@@ -76,8 +76,8 @@ func (t *Testbed) Close() error {
 	return os.RemoveAll(t.directory)
 }
 
-// getCluster returns the cluster of a binary, and starts it with one channel on first use.
-func (t *Testbed) getCluster(ctx context.Context, executable string) (*cluster, error) {
+// cluster returns the cluster of a binary, and starts it with one channel on first use.
+func (t *Testbed) cluster(ctx context.Context, executable string) (*cluster, error) {
 	if running := t.clusters[executable]; running != nil {
 		return running, nil
 	}

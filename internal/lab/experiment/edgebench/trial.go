@@ -95,7 +95,7 @@ func (o *Outcome) String() string {
 	}
 	return strings.TrimSpace(fmt.Sprintf(
 		"%-13s %-9s %-10s %5d viewers: %-7s p50 %3.0f ms, p99 %3.0f ms, server %5.1f µs, %5.1f KiB, viewer %5.1f µs, timers %2.0f ms, %d refusals, %d errors %s",
-		o.GetServerLabel(), o.Protocol, o.Style, o.ViewerCount, verdict, o.DelayP50Milliseconds, o.DelayP99Milliseconds,
+		o.ServerLabel(), o.Protocol, o.Style, o.ViewerCount, verdict, o.DelayP50Milliseconds, o.DelayP99Milliseconds,
 		o.ServerCPUMicroseconds, o.MemoryKiB, o.ViewerCPUMicroseconds, o.TimerDelayP99Milliseconds,
 		o.RefusalCount, o.ErrorCount, o.FirstError))
 }

@@ -42,8 +42,8 @@ var (
 )
 
 func (s *server) startVarnish(context.Context) error {
-	configPath, socketPath := s.getPath("edge.vcl"), s.getPath("varnish.sock")
-	if err := os.WriteFile(configPath, fmt.Appendf(nil, varnishConfig, s.cluster.sourceEdge.GetAddress("http")), 0o600); err != nil {
+	configPath, socketPath := s.path("edge.vcl"), s.path("varnish.sock")
+	if err := os.WriteFile(configPath, fmt.Appendf(nil, varnishConfig, s.cluster.sourceEdge.Address("http")), 0o600); err != nil {
 		return err
 	}
 	listenAddress, protocolParameters := s.address.String(), varnishHTTP1Parameters
@@ -77,7 +77,7 @@ func (s *server) startHitch(socketPath string) error {
 	certificate, certificateErr := os.ReadFile(s.cluster.serverFiles.Certificate)
 	key, keyErr := os.ReadFile(s.cluster.serverFiles.Key)
 	account, userErr := user.Current()
-	bundlePath := s.getPath("hitch.pem")
+	bundlePath := s.path("hitch.pem")
 	if err := errors.Join(certificateErr, keyErr, userErr, os.WriteFile(bundlePath, append(key, certificate...), 0o600)); err != nil {
 		return err
 	}

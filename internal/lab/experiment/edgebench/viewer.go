@@ -98,7 +98,7 @@ func (v *viewer) startRound() {
 	missingParts, isListed := v.listing.ListPartsAfter(v.lastPart)
 	switch {
 	case !isListed && v.group.crowd.load.expectsRetries:
-		v.lastPart = v.listing.GetLastPart()
+		v.lastPart = v.listing.LastPart()
 		v.requestPlaylist(v.listing.NextPath)
 	case !isListed:
 		v.fail(errors.New("the last received part is not in the playlist"))
@@ -173,7 +173,7 @@ func (d *playlistDownload) acceptListing() error {
 	case document.Err != nil:
 		return document.Err
 	case v.listing == nil:
-		v.lastPart = document.Value.GetLastPart()
+		v.lastPart = document.Value.LastPart()
 	case !v.listing.Next.IsBefore(document.Value.Next):
 		return errors.New("a blocking playlist does not list the requested part")
 	}

@@ -69,7 +69,7 @@ func computeCrowdMetrics(seconds []Second, indexes []int) CrowdMetrics {
 		second := &seconds[index]
 		sum.add(second, 1)
 		metrics.SecondCount++
-		metrics.PeakStalledShare = max(metrics.PeakStalledShare, second.getPeakStalledShare())
+		metrics.PeakStalledShare = max(metrics.PeakStalledShare, second.peakStalledShare())
 		metrics.PeakStepUpShare = max(metrics.PeakStepUpShare, second.StepUpCount/second.ScheduledTime)
 		metrics.JainIndex += divide(second.BitrateSum*second.BitrateSum, second.ScheduledTime*second.BitrateSquareSum)
 	}
@@ -80,6 +80,6 @@ func computeCrowdMetrics(seconds []Second, indexes []int) CrowdMetrics {
 	return metrics
 }
 
-func (s *Second) getPeakStalledShare() float64 {
+func (s *Second) peakStalledShare() float64 {
 	return min(1, divide(slices.Max(s.StalledCounts[:]), s.ScheduledTime))
 }

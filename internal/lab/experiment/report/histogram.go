@@ -32,9 +32,9 @@ func (h Histogram) Merge(other Histogram, scale float64) {
 	}
 }
 
-// GetQuantiles returns, for each fraction in ascending order, the smallest value that has at least that fraction
+// Quantiles returns, for each fraction in ascending order, the smallest value that has at least that fraction
 // of the weight at or below it. An empty histogram gives zeros.
-func (h Histogram) GetQuantiles(fractions ...float64) []float64 {
+func (h Histogram) Quantiles(fractions ...float64) []float64 {
 	indexes := slices.Sorted(maps.Keys(h))
 	total := 0.0
 	for _, index := range indexes {
@@ -53,5 +53,5 @@ func (h Histogram) GetQuantiles(fractions ...float64) []float64 {
 	return values
 }
 
-// GetQuantile is GetQuantiles for one fraction.
-func (h Histogram) GetQuantile(fraction float64) float64 { return h.GetQuantiles(fraction)[0] }
+// Quantile is Quantiles for one fraction.
+func (h Histogram) Quantile(fraction float64) float64 { return h.Quantiles(fraction)[0] }

@@ -45,7 +45,7 @@ func (r *Report) buildDistributions() section {
 		var data []series
 		for _, name := range sortKeys(partitions) {
 			current := series{name: name}
-			for index, value := range getHistogram(sumGroups(partitions[name], nil)).GetQuantiles(fractions...) {
+			for index, value := range getHistogram(sumGroups(partitions[name], nil)).Quantiles(fractions...) {
 				current.points = append(current.points, point{float64(index), scale * value})
 			}
 			data = append(data, current)
@@ -95,7 +95,7 @@ func buildLinkSection(link Link, groups []*Group) section {
 			build("stepping up", func(index int) float64 {
 				return 100 * divide(seconds[index].StepUpCount, seconds[index].ScheduledTime)
 			}),
-			build("stalled", func(index int) float64 { return 100 * seconds[index].getPeakStalledShare() })),
+			build("stalled", func(index int) float64 { return 100 * seconds[index].peakStalledShare() })),
 		buildChart("Queue delay (ms)", timeLabel, noLimit,
 			build("maximum", func(index int) float64 { return 1000 * link.Seconds[index].MaxQueueDelay.Seconds() })),
 	}}

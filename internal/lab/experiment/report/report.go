@@ -108,19 +108,19 @@ func sumGroups(groups []*Group, weights map[string]float64) *Group {
 // computeMetrics takes the counts of viewers from unweighted, and everything else from group.
 func computeMetrics(group, unweighted *Group) Metrics {
 	totals := &group.Totals
-	startupTimes, stallRatios := group.StartupTimes.GetQuantiles(0.5, 0.95), group.StallRatios.GetQuantiles(0.5, 0.95)
+	startupTimes, stallRatios := group.StartupTimes.Quantiles(0.5, 0.95), group.StallRatios.Quantiles(0.5, 0.95)
 	metrics := Metrics{
 		ViewerCount:                int(unweighted.Totals.ViewerCount),
 		NeverStartedCount:          int(unweighted.Totals.NeverStartedCount),
-		DealReach:                  totals.GetDealReach(),
-		DealReachCeiling:           totals.GetCeiling(),
-		MedianLatencySeconds:       group.Latencies.GetQuantile(0.5),
+		DealReach:                  totals.DealReach(),
+		DealReachCeiling:           totals.Ceiling(),
+		MedianLatencySeconds:       group.Latencies.Quantile(0.5),
 		MedianStallRatio:           min(1, stallRatios[0]),
 		MeanStallRatio:             divide(totals.StallRatioSum, totals.ViewerCount),
 		P95StallRatio:              min(1, stallRatios[1]),
 		SkipRatio:                  divide(totals.SkippedTime, totals.ScheduledTime),
 		OffRateRatio:               divide(totals.OffRateTime, totals.ScheduledTime),
-		MeanBitrateKbps:            totals.GetMeanBitrate(),
+		MeanBitrateKbps:            totals.MeanBitrate(),
 		CappedCapacityKbps:         divide(totals.CapacityKilobits, totals.ScheduledTime),
 		SwitchesPerViewerPerMinute: divide(60*totals.SwitchCount, totals.ScheduledTime),
 		StartupP50Seconds:          startupTimes[0],

@@ -13,12 +13,12 @@ import (
 )
 
 func addViewer(result *Result, set string, reach, latency float64) {
-	group := result.GetGroup(GroupKey{Set: set, Algorithm: "vaselka"})
+	group := result.Group(GroupKey{Set: set, Algorithm: "vaselka"})
 	group.AddViewer(&ViewerResult{Latency: latency, Totals: Totals{
 		ViewerCount: 1, ScheduledTime: 2, AnnouncementTime: 2, ReachedTime: 2 * reach, DisplayedKilobits: 2000 * reach,
 	}})
-	group.GetSecond(0).add(&Second{AnnouncementTime: 1, ReachedTime: 1}, 1)
-	group.GetSecond(1).add(&Second{AnnouncementTime: 1, ReachedTime: 2*reach - 1}, 1)
+	group.Second(0).add(&Second{AnnouncementTime: 1, ReachedTime: 1}, 1)
+	group.Second(1).add(&Second{AnnouncementTime: 1, ReachedTime: 2*reach - 1}, 1)
 }
 
 func newTestResult() *Result {
@@ -64,21 +64,21 @@ func TestShardsMergeThroughJSON(t *testing.T) {
 
 func TestHistogramQuantiles(t *testing.T) {
 	histogram := Histogram{}
-	require.Zero(t, histogram.GetQuantile(0.5))
+	require.Zero(t, histogram.Quantile(0.5))
 	for value := range 100 {
 		histogram.Add(float64(value))
 	}
-	require.Zero(t, histogram.GetQuantile(0))
-	require.InEpsilonSlice(t, []float64{49, 94, 99}, histogram.GetQuantiles(0.5, 0.95, 1), 0.001)
+	require.Zero(t, histogram.Quantile(0))
+	require.InEpsilonSlice(t, []float64{49, 94, 99}, histogram.Quantiles(0.5, 0.95, 1), 0.001)
 }
 
 func TestCrowdMetricsIgnoreTenSecondsAfterEachChange(t *testing.T) {
 	var result Result
 	link := Link{Name: "cell", ChangeTimes: []float64{0, 15}}
-	group := result.GetGroup(GroupKey{Link: "cell"})
+	group := result.Group(GroupKey{Link: "cell"})
 	for index := range 30 {
 		// Half of 100 viewers display 1,000 kbit/s, and the others 3,000.
-		*group.GetSecond(index) = Second{ScheduledTime: 100, BitrateSum: 200e3, BitrateSquareSum: 500e6, SwitchCount: 1}
+		*group.Second(index) = Second{ScheduledTime: 100, BitrateSum: 200e3, BitrateSquareSum: 500e6, SwitchCount: 1}
 		link.Seconds = append(link.Seconds, shaper.LinkSecond{CapacityBytes: 100, CarriedBytes: 80, DroppedBytes: 20})
 	}
 	group.Seconds[24].StalledCounts[3], group.Seconds[25].StalledCounts[3] = 90, 3

@@ -62,14 +62,14 @@ type ViewerResult struct {
 	StartupTime float64 `json:"startup_seconds"`
 }
 
-// GetDealReach returns the share of announcements that were displayed on time.
-func (t *Totals) GetDealReach() float64 { return divide(t.ReachedTime, t.AnnouncementTime) }
+// DealReach returns the share of announcements that were displayed on time.
+func (t *Totals) DealReach() float64 { return divide(t.ReachedTime, t.AnnouncementTime) }
 
-// GetCeiling returns the deal reach that the traces allow.
-func (t *Totals) GetCeiling() float64 { return divide(t.CeilingTime, t.AnnouncementTime) }
+// Ceiling returns the deal reach that the traces allow.
+func (t *Totals) Ceiling() float64 { return divide(t.CeilingTime, t.AnnouncementTime) }
 
-// GetMeanBitrate returns kbit/s over the scheduled time.
-func (t *Totals) GetMeanBitrate() float64 { return divide(t.DisplayedKilobits, t.ScheduledTime) }
+// MeanBitrate returns kbit/s over the scheduled time.
+func (t *Totals) MeanBitrate() float64 { return divide(t.DisplayedKilobits, t.ScheduledTime) }
 
 // divide returns 0 for an empty denominator, because JSON has no NaN.
 func divide(numerator, denominator float64) float64 {
@@ -137,8 +137,8 @@ func newGroup(key GroupKey) *Group {
 	}
 }
 
-// GetSecond returns the entry of the second with the given index. The pointer is valid until the next call.
-func (g *Group) GetSecond(index int) *Second {
+// Second returns the entry of the second with the given index. The pointer is valid until the next call.
+func (g *Group) Second(index int) *Second {
 	if index >= len(g.Seconds) {
 		g.Seconds = append(g.Seconds, make([]Second, index+1-len(g.Seconds))...)
 	}
@@ -151,16 +151,16 @@ func (g *Group) AddViewer(viewer *ViewerResult) {
 	g.Latencies.Add(viewer.Latency)
 	g.StartupTimes.Add(viewer.StartupTime)
 	g.StallRatios.Add(viewer.StallRatioSum)
-	g.Bitrates.Add(viewer.GetMeanBitrate())
+	g.Bitrates.Add(viewer.MeanBitrate())
 	if viewer.AnnouncementTime > 0 {
-		g.MissRatios.Add(1 - viewer.GetDealReach())
+		g.MissRatios.Add(1 - viewer.DealReach())
 	}
 }
 
 func (g *Group) add(other *Group, scale, viewerScale float64) {
 	g.Totals.add(&other.Totals, scale, viewerScale)
 	for index := range other.Seconds {
-		g.GetSecond(index).add(&other.Seconds[index], scale)
+		g.Second(index).add(&other.Seconds[index], scale)
 	}
 	g.Latencies.Merge(other.Latencies, viewerScale)
 	g.StartupTimes.Merge(other.StartupTimes, viewerScale)
@@ -207,8 +207,8 @@ type Result struct {
 	Timelines []Timeline `json:"timelines,omitempty"`
 }
 
-// GetGroup returns the group of key, which it creates if necessary.
-func (r *Result) GetGroup(key GroupKey) *Group {
+// Group returns the group of key, which it creates if necessary.
+func (r *Result) Group(key GroupKey) *Group {
 	index := slices.IndexFunc(r.Groups, func(group *Group) bool { return group.GroupKey == key })
 	if index < 0 {
 		index, r.Groups = len(r.Groups), append(r.Groups, newGroup(key))
@@ -242,7 +242,7 @@ func (r *Result) AddLink(link Link) {
 // Merge adds other to r.
 func (r *Result) Merge(other *Result) {
 	for _, group := range other.Groups {
-		r.GetGroup(group.GroupKey).add(group, 1, 1)
+		r.Group(group.GroupKey).add(group, 1, 1)
 	}
 	for _, link := range other.Links {
 		r.AddLink(link)

@@ -124,8 +124,8 @@ func (s *Schedule) newSlot(audienceIndex, number int) *Slot {
 	}
 }
 
-// GetAudience returns the audience that the slot belongs to.
-func (s *Slot) GetAudience() *Audience { return s.audience }
+// Audience returns the audience that the slot belongs to.
+func (s *Slot) Audience() *Audience { return s.audience }
 
 // IsRecorded reports whether the slot belongs to the history sample.
 func (s *Slot) IsRecorded() bool { return s.next.IsRecorded }

@@ -41,22 +41,22 @@ func newChannel(description *scenario.Scenario, number int) *channel {
 	return created
 }
 
-func (c *channel) getCaptureTime(partIndex int) time.Duration {
+func (c *channel) captureTime(partIndex int) time.Duration {
 	return c.startTime + time.Duration(partIndex)*media.PartTarget
 }
 
-func (c *channel) getPublicationTime(partIndex int) time.Duration {
-	return c.getCaptureTime(partIndex) + publicationDelay
+func (c *channel) publicationTime(partIndex int) time.Duration {
+	return c.captureTime(partIndex) + publicationDelay
 }
 
 func (c *channel) findNewestPart(now time.Duration) int {
-	return int((now - c.getPublicationTime(0)) / media.PartTarget)
+	return int((now - c.publicationTime(0)) / media.PartTarget)
 }
 
-func (c *channel) getPartSize(rungIndex, partIndex int) int {
+func (c *channel) partSize(rungIndex, partIndex int) int {
 	size := fragmentHeaderSize
 	for frameIndex := range partFrameCount {
-		size += c.session.GetFrameSize(rungIndex, partIndex*partFrameCount+frameIndex)
+		size += c.session.FrameSize(rungIndex, partIndex*partFrameCount+frameIndex)
 	}
 	return size
 }

@@ -96,13 +96,13 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 	if now < request.readTime {
 		return false
 	}
-	for e.getReleaseTime(e.newestIndex+1) <= now {
+	for e.releaseTime(e.newestIndex+1) <= now {
 		e.newestIndex++
 	}
 	for ; request.partIndex <= e.newestIndex; request.partIndex++ {
 		if request.kind == player.RequestPlaylist {
 			playlist := e.catalog.playlists[e.newestIndex]()
-			_, clientDelay := e.jitter.getPartDelays(e.newestIndex)
+			_, clientDelay := e.jitter.partDelays(e.newestIndex)
 			e.respond(request.id, playlist.size, viewer.Document{Playlist: playlist.value, SendTime: -clientDelay})
 			return true
 		}
@@ -110,8 +110,8 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 		if isPart || request.partIndex%segmentPartCount == 0 {
 			e.viewer.HandleHeaders(request.id, http.StatusOK)
 		}
-		e.viewer.HandleBody(request.id, e.channel.getPartSize(request.rungIndex, request.partIndex))
-		e.viewer.HandlePartEnd(request.id, e.channel.getCaptureTime(request.partIndex))
+		e.viewer.HandleBody(request.id, e.channel.partSize(request.rungIndex, request.partIndex))
+		e.viewer.HandlePartEnd(request.id, e.channel.captureTime(request.partIndex))
 		if isPart || request.partIndex%segmentPartCount == segmentPartCount-1 {
 			e.viewer.HandleEnd(request.id, viewer.Document{})
 			return true
@@ -124,9 +124,9 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 	return now >= request.deadline
 }
 
-func (e *virtualEdge) getReleaseTime(partIndex int) time.Duration {
-	edgeDelay, clientDelay := e.jitter.getPartDelays(partIndex)
-	return e.channel.getPublicationTime(partIndex) + edgeDelay + clientDelay
+func (e *virtualEdge) releaseTime(partIndex int) time.Duration {
+	edgeDelay, clientDelay := e.jitter.partDelays(partIndex)
+	return e.channel.publicationTime(partIndex) + edgeDelay + clientDelay
 }
 
 // serveHeld answers playlists before media, as the real edge does.
@@ -147,9 +147,9 @@ func (e *virtualEdge) serveHeld() {
 func (e *virtualEdge) scheduleTimer() {
 	dueTime := shaper.Never
 	for _, request := range e.held {
-		releaseTime := e.getReleaseTime(request.partIndex)
+		releaseTime := e.releaseTime(request.partIndex)
 		if request.partIndex > e.newestIndex {
-			releaseTime = max(releaseTime, e.getReleaseTime(e.newestIndex+1)) // Parts are released in order.
+			releaseTime = max(releaseTime, e.releaseTime(e.newestIndex+1)) // Parts are released in order.
 		}
 		dueTime = min(dueTime, max(request.readTime, min(request.deadline, releaseTime)))
 	}

@@ -26,9 +26,9 @@ func newJitter(settings scenario.Jitter, seed uint64) *jitter {
 	return j
 }
 
-// getPartDelays returns how late the edge sends a part and its playlist, and how late the client reads them. They
+// partDelays returns how late the edge sends a part and its playlist, and how late the client reads them. They
 // are a function of partIndex, so all requests for the part agree.
-func (j *jitter) getPartDelays(partIndex int) (edgeDelay, clientDelay time.Duration) {
+func (j *jitter) partDelays(partIndex int) (edgeDelay, clientDelay time.Duration) {
 	if j.Jitter == (scenario.Jitter{}) {
 		return 0, 0
 	}

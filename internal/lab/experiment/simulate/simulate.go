@@ -125,7 +125,7 @@ func (s *Simulation) Run(ctx context.Context, options Options) (*Outcome, error)
 		result.Merge(&partitions[index].result)
 		outcome.Viewers = append(outcome.Viewers, partitions[index].viewers...)
 	}
-	outcome.Report = report.Build(&result, s.population.GetWeights())
+	outcome.Report = report.Build(&result, s.population.Weights())
 	return outcome, nil
 }
 
@@ -171,8 +171,8 @@ func (p *partition) run(ctx context.Context, scheduler *shaper.Scheduler, sessio
 		endTime = max(endTime, config.Leave)
 		scheduler.RunAt(config.Join, func() { p.startViewer(scheduler, config, p.simulation.channels[session.Channel-1]) })
 	}
-	for scheduler.GetNextTime() <= endTime && p.err == nil && ctx.Err() == nil {
-		scheduler.RunUntil(min(scheduler.GetNextTime()+time.Second, endTime))
+	for scheduler.NextTime() <= endTime && p.err == nil && ctx.Err() == nil {
+		scheduler.RunUntil(min(scheduler.NextTime()+time.Second, endTime))
 	}
 	return errors.Join(p.err, ctx.Err())
 }

@@ -53,8 +53,8 @@ func getScale(parameter player.Parameter) float64 {
 	return min(span, max(span/8, 3*math.Abs(parameter.Value)))
 }
 
-// GetValues returns the current estimate of the best values.
-func (s *Search) GetValues() Values { return s.nameValues(s.means) }
+// Values returns the current estimate of the best values.
+func (s *Search) Values() Values { return s.nameValues(s.means) }
 
 // nameValues rounds to three significant digits, so that a printed result reproduces its score.
 func (s *Search) nameValues(point []float64) Values {

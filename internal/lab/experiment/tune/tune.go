@@ -49,14 +49,14 @@ func Run(ctx context.Context, config Config, progress io.Writer) (Values, error)
 		if err != nil {
 			return nil, err
 		}
-		score, metrics, err := generationTrial.run(ctx, search.GetValues())
+		score, metrics, err := generationTrial.run(ctx, search.Values())
 		if err != nil {
 			return nil, err
 		}
 		fmt.Fprintf(progress, "generation %d: score %.2f, deal reach %.2f%%, %.0f kbit/s, median latency %.2f s\n",
 			generation+1, 100*score, 100*metrics.DealReach, metrics.MeanBitrateKbps, metrics.MedianLatencySeconds)
 	}
-	return search.GetValues(), nil
+	return search.Values(), nil
 }
 
 func selectParameters(config Config) ([]player.Parameter, error) {

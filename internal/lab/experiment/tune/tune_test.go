@@ -20,7 +20,7 @@ func TestSearchFindsAnOptimumInsideAndAtTheEdgeOfItsRange(t *testing.T) {
 			return values["y"] - math.Abs(values["x"]-3), nil
 		}))
 	}
-	assert.InDeltaMapValues(t, Values{"x": 3, "y": 1}, search.GetValues(), 0.15)
+	assert.InDeltaMapValues(t, Values{"x": 3, "y": 1}, search.Values(), 0.15)
 }
 
 func TestRunRaisesTheBitrateToItsFloor(t *testing.T) {

@@ -70,9 +70,9 @@ func (s Series) Sum(name string, seconds []int) (sum float64) {
 	return sum
 }
 
-// GetCommitDelayBound returns the upper bound, in seconds, of the histogram bucket that holds the given quantile of the
+// CommitDelayBound returns the upper bound, in seconds, of the histogram bucket that holds the given quantile of the
 // time from a part's last frame to its commit. It is 0 without commits, and infinite above the last bucket.
-func (s Series) GetCommitDelayBound(fraction float64, seconds []int) float64 {
+func (s Series) CommitDelayBound(fraction float64, seconds []int) float64 {
 	type bucket struct{ bound, count float64 }
 	var buckets []bucket
 	for name := range s {

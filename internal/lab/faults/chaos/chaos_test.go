@@ -47,7 +47,7 @@ func TestLimitsFollowWhatTheFaultHits(t *testing.T) {
 		{scenario.ActionKill, cluster.Nodes[5:], history.Limits{PartInterval: 3 * time.Second}},
 	} {
 		j := &injection{Injector: &Injector{Testbed: Testbed{Cluster: cluster}}, fault: scenario.Fault{Action: test.action}, nodes: test.nodes}
-		require.Equal(t, test.expected, j.getLimits(), "%s of %d nodes", test.action, len(test.nodes))
+		require.Equal(t, test.expected, j.limits(), "%s of %d nodes", test.action, len(test.nodes))
 	}
 }
 

@@ -39,7 +39,7 @@ const (
 	endingAbandoned    ending = "after its encoder stopped"
 )
 
-func (i *Injector) getChurnPrefix() string { return i.scenario.Channels.Prefix + "-churn-" }
+func (i *Injector) churnPrefix() string { return i.scenario.Channels.Prefix + "-churn-" }
 
 // startChurn creates, broadcasts on, watches and deletes channels for the fault's duration, beside the later faults.
 func (i *Injector) startChurn(ctx context.Context, fault scenario.Fault, seeds *rand.Rand) {
@@ -50,7 +50,7 @@ func (i *Injector) startChurn(ctx context.Context, fault scenario.Fault, seeds *
 		i.churn.Go(func() error {
 			deletionID := 0
 			for number := 0; time.Now().Before(deadline) && ctx.Err() == nil; number++ {
-				broadcast := &shortBroadcast{Injector: i, random: random, name: fmt.Sprintf("%s%d-%d-%d", i.getChurnPrefix(), id, lane, lane*number)}
+				broadcast := &shortBroadcast{Injector: i, random: random, name: fmt.Sprintf("%s%d-%d-%d", i.churnPrefix(), id, lane, lane*number)}
 				if lane == 0 {
 					broadcast.deletionID = deletionID
 				}

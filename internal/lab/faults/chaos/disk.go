@@ -100,7 +100,7 @@ func (d *disk) callIoctl(request uint, argument int) error {
 	return nil
 }
 
-func (d *disk) getFillerPath() string { return filepath.Join(d.directory, "filler") }
+func (d *disk) fillerPath() string { return filepath.Join(d.directory, "filler") }
 
 // fill takes all free space. It is called repeatedly, because the node frees space when its files expire.
 func (d *disk) fill() error {
@@ -109,11 +109,11 @@ func (d *disk) fill() error {
 		return err
 	}
 	size := int64(status.Bavail) * int64(status.Bsize) //nolint:unconvert // The types differ between systems.
-	if info, err := os.Stat(d.getFillerPath()); err == nil {
+	if info, err := os.Stat(d.fillerPath()); err == nil {
 		size += info.Size()
 	}
 	// fallocate keeps what it has allocated when it runs out of space, which is the intended outcome.
-	_ = namespace.RunCommand("", "fallocate", "--length", fmt.Sprint(size+1<<20), d.getFillerPath())
-	_, err := os.Stat(d.getFillerPath())
+	_ = namespace.RunCommand("", "fallocate", "--length", fmt.Sprint(size+1<<20), d.fillerPath())
+	_, err := os.Stat(d.fillerPath())
 	return err
 }

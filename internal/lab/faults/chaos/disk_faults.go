@@ -53,7 +53,7 @@ func (j *injection) fillDisks(ctx context.Context) error {
 		return err
 	}
 	return forEachNode(j.nodes, func(node *launcher.Node) error {
-		if err := os.Remove(j.disks[node.Name].getFillerPath()); err != nil || !hasExited(node) {
+		if err := os.Remove(j.disks[node.Name].fillerPath()); err != nil || !hasExited(node) {
 			return err
 		}
 		return restartNodes(ctx, []*launcher.Node{node})

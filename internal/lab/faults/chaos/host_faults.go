@@ -27,7 +27,7 @@ func (j *injection) resetConnection(ctx context.Context) error {
 
 // restartEncoder silences the connection, and after the fault's duration starts a session with timestamps from 0.
 func (j *injection) restartEncoder(ctx context.Context) error {
-	config := j.host.GetConfig()
+	config := j.host.Config()
 	config.FrameRate, config.ClockOffset, config.DriftPPM = j.fault.FrameRate, j.fault.ClockOffset, j.fault.DriftPPM
 	j.begin(ctx)
 	j.host.SetUplinkStalled(true)
@@ -39,7 +39,7 @@ func (j *injection) restartEncoder(ctx context.Context) error {
 // runSecondEncoder publishes with the channel's key at another origin. The cluster must refuse one of the two
 // sessions. While other faults interrupt the first, it may be the one that loses.
 func (j *injection) runSecondEncoder(ctx context.Context) error {
-	config := j.host.GetConfig()
+	config := j.host.Config()
 	second := config
 	second.StartDelay, second.OnAcknowledgement = 0, nil
 	start := j.random.IntN(len(config.Addresses))
@@ -91,7 +91,7 @@ func (j *injection) recreateChannel(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("create channel %s: %w", j.channel, err)
 	}
-	config := j.host.GetConfig()
+	config := j.host.Config()
 	config.StreamKey = key.StreamKey
 	j.host.RestartSession(config)
 	return nil

@@ -63,7 +63,7 @@ func (j *injection) run(ctx context.Context, repetition int) error {
 	if j.fault.Channel > 0 {
 		j.host = j.Hosts[j.fault.Channel-1]
 	}
-	j.channel = j.host.GetConfig().Channel
+	j.channel = j.host.Config().Channel
 	if err := j.reserveNodes(ctx); err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (j *injection) run(ctx context.Context, repetition int) error {
 
 // begin waits for the fault's part index, and records the fault's start.
 func (j *injection) begin(ctx context.Context) {
-	wait.Sleep(ctx, j.getTimeUntilPart())
+	wait.Sleep(ctx, j.timeUntilPart())
 	names := make([]string, len(j.nodes))
 	for index, node := range j.nodes {
 		names[index] = node.Name
@@ -95,19 +95,19 @@ func (j *injection) begin(ctx context.Context) {
 		event.Label = "random " + string(j.fault.Action)
 		event.Detail = describeFault(j.fault) + ": " + event.Detail
 	} else {
-		event.Limits = j.getLimits()
+		event.Limits = j.limits()
 	}
 	j.Logger.Info("injecting fault", "fault", event.Label, "detail", event.Detail)
 	j.Recorder.Record(history.Event{Fault: event})
 }
 
-// getTimeUntilPart aims at the fault's part index. Half of the injections come in the few milliseconds in which that
+// timeUntilPart aims at the fault's part index. Half of the injections come in the few milliseconds in which that
 // part is being committed, and the others at any time while its frames arrive.
-func (j *injection) getTimeUntilPart() time.Duration {
+func (j *injection) timeUntilPart() time.Duration {
 	const commitWindow = 8 * time.Millisecond
-	session := j.host.GetSession()
-	segmentDuration := session.GetCaptureTime(session.KeyframeInterval).Sub(session.StartTime)
-	frameDuration := session.GetCaptureTime(1).Sub(session.StartTime)
+	session := j.host.Session()
+	segmentDuration := session.CaptureTime(session.KeyframeInterval).Sub(session.StartTime)
+	frameDuration := session.CaptureTime(1).Sub(session.StartTime)
 	if segmentDuration == 0 {
 		return 0
 	}

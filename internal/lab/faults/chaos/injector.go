@@ -185,7 +185,7 @@ func (i *Injector) startObservers(ctx context.Context) error {
 	seed := i.scenario.Seed
 	for channelIndex, host := range i.listProbedHosts() {
 		for index, baseURL := range baseURLs {
-			location, err := url.Parse(baseURL + "/live/" + host.GetConfig().Channel + "/index.m3u8")
+			location, err := url.Parse(baseURL + "/live/" + host.Config().Channel + "/index.m3u8")
 			if err != nil {
 				return err
 			}
@@ -221,7 +221,7 @@ func (i *Injector) checkChannels(ctx context.Context) error {
 	}
 	storeCount := min(fullStoreCount, len(i.auditors))
 	for _, channel := range channels {
-		if strings.HasPrefix(channel.Name, i.getChurnPrefix()) {
+		if strings.HasPrefix(channel.Name, i.churnPrefix()) {
 			continue
 		}
 		if !channel.IsLive || len(channel.Stores) < storeCount || channel.Health.State == admin.HealthCluster {

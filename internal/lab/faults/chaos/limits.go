@@ -17,8 +17,8 @@ const (
 	fencedRecoveryTime  = 15 * time.Second
 )
 
-// getLimits returns the targets for the injection's effect.
-func (j *injection) getLimits() history.Limits {
+// limits returns the targets for the injection's effect.
+func (j *injection) limits() history.Limits {
 	action := j.fault.Action
 	isCrash := action == scenario.ActionKill || action == scenario.ActionPowerLoss
 	originCount := len(filterRole(j.nodes, topology.RoleOrigin))
@@ -55,7 +55,7 @@ func (j *injection) listUnreachableServers() []string {
 	}
 	var servers []string
 	for _, edge := range filterRole(j.nodes, topology.RoleEdge) {
-		servers = append(servers, edge.GetAddress("http"), edge.GetAddress("https"))
+		servers = append(servers, edge.Address("http"), edge.Address("https"))
 	}
 	return servers
 }

@@ -87,7 +87,7 @@ func (j *injection) listRetrievals(ctx context.Context) []*minimalclient.Retriev
 	var retrievals []*minimalclient.Retrieval
 	for index, edge := range j.Cluster.ListNodes(topology.RoleEdge) {
 		rung := encoder.GetLadder()[(j.id+index)%encoder.RungCount].Name
-		playlistURL := &url.URL{Scheme: "http", Host: edge.GetAddress("http"), Path: "/live/" + j.channel + "/" + rung + ".m3u8"}
+		playlistURL := &url.URL{Scheme: "http", Host: edge.Address("http"), Path: "/live/" + j.channel + "/" + rung + ".m3u8"}
 		retrievals = append(retrievals, minimalclient.NewRetrieval(ctx, playlistURL, j.Recorder))
 	}
 	return retrievals

@@ -21,7 +21,7 @@ func (j *injection) reserveNodes(ctx context.Context) error {
 	if len(j.fault.Targets) == 0 {
 		return nil
 	}
-	channel, err := j.getChannel(ctx)
+	channel, err := j.targetChannel(ctx)
 	if err != nil {
 		return fmt.Errorf("%w: %w", errNoTarget, err)
 	}
@@ -58,14 +58,14 @@ func (j *injection) releaseNodes() {
 	}
 }
 
-// getChannel asks each control node in turn, because a paused one accepts connections and never answers.
-func (j *injection) getChannel(ctx context.Context) (channel admin.Channel, err error) {
+// targetChannel asks each control node in turn, because a paused one accepts connections and never answers.
+func (j *injection) targetChannel(ctx context.Context) (channel admin.Channel, err error) {
 	const timeout = time.Second
 	for _, address := range j.Cluster.Admin.URLs {
 		client := *j.Cluster.Admin
 		client.URLs = []string{address}
 		limited, cancel := context.WithTimeout(ctx, timeout)
-		channel, err = client.GetChannel(limited, j.channel)
+		channel, err = client.Channel(limited, j.channel)
 		cancel()
 		if err == nil {
 			break
@@ -82,7 +82,7 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 	case scenario.TargetStore:
 		return j.filterNodes(func(node *launcher.Node) bool { return node != writer && slices.Contains(channel.Stores, node.Name) })
 	case scenario.TargetSuccessor:
-		addresses := j.host.GetConfig().Addresses
+		addresses := j.host.Config().Addresses
 		return j.filterNodes(func(node *launcher.Node) bool {
 			return writer != nil && node.IngestAddress == addresses[(slices.Index(addresses, writer.IngestAddress)+1)%len(addresses)]
 		})

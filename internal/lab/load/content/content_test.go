@@ -49,7 +49,7 @@ func TestVerifierChecksFirstAndLaterBodies(t *testing.T) {
 
 	first := verify(table, part, expectedRung)
 	require.Empty(t, first.Error)
-	require.WithinDuration(t, testSession.GetCaptureTime(5).Add(encoder.IngestDelay), GetIngestTime(first), time.Microsecond)
+	require.WithinDuration(t, testSession.CaptureTime(5).Add(encoder.IngestDelay), GetIngestTime(first), time.Microsecond)
 	require.Same(t, first, verify(table, part, expectedRung))
 	require.Contains(t, verify(table, corrupt, expectedRung).Error, "an earlier one")
 	require.Contains(t, verify(table, buildPart(6), expectedRung).Error, "an earlier one")

@@ -53,7 +53,7 @@ func (s *Session) BuildFrame(rungIndex, index int) media.Frame {
 		DecodeTime:  int64(index) * int64(s.FrameDuration),
 		Duration:    uint32(s.FrameDuration),
 		IsKeyframe:  s.IsKeyframe(index),
-		CaptureTime: s.GetCaptureTime(index),
+		CaptureTime: s.CaptureTime(index),
 		Data:        s.AppendFrameData(nil, rungIndex, index),
 	}
 }
@@ -65,7 +65,7 @@ func (s *Session) AppendFrameData(buffer []byte, rungIndex, index int) []byte {
 	slice := s.appendSlice((*scratch)[:0], rungIndex, index)
 	*scratch = slice
 
-	frameSize := s.GetFrameSize(rungIndex, index)
+	frameSize := s.FrameSize(rungIndex, index)
 	availableSize := frameSize - lengthPrefixSize - len(slice) - seiOverhead
 	payloadSize := max(availableSize-(availableSize+1)/(seiSizeStep+1), minSEIPayloadSize)
 	prefixSize := payloadSize / seiSizeStep

@@ -41,10 +41,10 @@ func TestFramesHaveNominalBitrate(t *testing.T) {
 			byteCount := 0
 			for index := range frameCount {
 				data = session.AppendFrameData(data[:0], rungIndex, index)
-				require.GreaterOrEqual(t, len(data), session.GetFrameSize(rungIndex, index)-1)
+				require.GreaterOrEqual(t, len(data), session.FrameSize(rungIndex, index)-1)
 				byteCount += len(data)
 			}
-			bitrate := float64(8*byteCount) / session.getMediaTime(frameCount).Seconds()
+			bitrate := float64(8*byteCount) / session.mediaTime(frameCount).Seconds()
 			require.InEpsilon(t, rung.Bitrate, bitrate, 0.04, "%s at %g frames/s", rung.Name, frameRate)
 		}
 	}
@@ -63,7 +63,7 @@ func TestPartsAreIncompressible(t *testing.T) {
 
 func TestSPSDescribesRung(t *testing.T) {
 	session := newTestSession()
-	for _, track := range session.GetFormat().Video {
+	for _, track := range session.Format().Video {
 		var sps h264.SPS
 		require.NoError(t, sps.Unmarshal(track.SPS))
 		require.Equal(t, [2]int{track.Rung.Width, track.Rung.Height}, [2]int{sps.Width(), sps.Height()})
@@ -82,7 +82,7 @@ func TestVerifyMediaReturnsIdentities(t *testing.T) {
 		index := 90 + offset
 		require.Equal(t, FrameInfo{
 			Channel: HashChannel("demo-1"), SessionID: 7, Rung: 3, Index: index,
-			CaptureTime: session.GetCaptureTime(index), IsKeyframe: index == 90, IsAnnouncement: index == 100,
+			CaptureTime: session.CaptureTime(index), IsKeyframe: index == 90, IsAnnouncement: index == 100,
 			DecodeTime: int64(index * 3000), Duration: 3000,
 		}, frame)
 	}
@@ -132,7 +132,7 @@ func BenchmarkCopyPadding(b *testing.B) {
 	for index := 0; b.Loop(); index++ {
 		for rungIndex := range RungCount {
 			offset := mixBits(uint64(index*RungCount+rungIndex)) % paddingOffsetCount
-			data = append(data[:0], pool[offset:][:session.GetFrameSize(rungIndex, index)]...)
+			data = append(data[:0], pool[offset:][:session.FrameSize(rungIndex, index)]...)
 			byteCount += len(data)
 		}
 	}

@@ -30,20 +30,20 @@ const (
 // backgroundChroma lists Cb and Cr DC levels. The channel selects one pair, so that channels look different.
 var backgroundChroma = [...][2]int{{16, -6}, {-6, 16}, {12, 12}, {-8, -10}, {8, -14}, {-12, 8}}
 
-func (r *rungSettings) getColumnCount() int { return (r.width + macroblockSize - 1) / macroblockSize }
-func (r *rungSettings) getRowCount() int    { return (r.height + macroblockSize - 1) / macroblockSize }
+func (r *rungSettings) columnCount() int { return (r.width + macroblockSize - 1) / macroblockSize }
+func (r *rungSettings) rowCount() int    { return (r.height + macroblockSize - 1) / macroblockSize }
 
-// getCellSize returns the side of a picture cell in macroblocks.
-func (r *rungSettings) getCellSize() int { return r.getColumnCount() / cellColumnCount }
+// cellSize returns the side of a picture cell in macroblocks.
+func (r *rungSettings) cellSize() int { return r.columnCount() / cellColumnCount }
 
 func buildSPS(rung *rungSettings) []byte {
 	writer := bitWriter{buffer: []byte{nalHeaderSPS, profileBaseline, profileConstraints, byte(rung.level)}}
 	writer.writeUnsigned(0, frameNumberBits-4, 2, 1) // ID, frame_num size, pic_order_cnt_type, reference frames
 	writer.writeBits(0, 1)                           // gaps_in_frame_num_value_allowed_flag
-	writer.writeUnsigned(rung.getColumnCount()-1, rung.getRowCount()-1)
+	writer.writeUnsigned(rung.columnCount()-1, rung.rowCount()-1)
 	writer.writeBits(0b111, 3) // frame_mbs_only, direct_8x8_inference, frame_cropping
-	writer.writeUnsigned(0, (rung.getColumnCount()*macroblockSize-rung.width)/2,
-		0, (rung.getRowCount()*macroblockSize-rung.height)/2)
+	writer.writeUnsigned(0, (rung.columnCount()*macroblockSize-rung.width)/2,
+		0, (rung.rowCount()*macroblockSize-rung.height)/2)
 	writer.writeBits(0b1_00000000_11, 11)    // a VUI that holds only bitstream restrictions
 	writer.writeUnsigned(0, 0, 10, 10, 0, 1) // no reordering, so decoders output each frame at once
 	return writer.finish()
@@ -72,8 +72,8 @@ func appendKeyframeSlice(buffer []byte, rung *rungSettings, current *picture, pi
 	writer.writeBits(0, 2)     // reference picture marking
 	writer.writeUnsigned(0, 1) // slice_qp_delta, deblocking off
 
-	cellSize := rung.getCellSize()
-	for row := range rung.getRowCount() {
+	cellSize := rung.cellSize()
+	for row := range rung.rowCount() {
 		if row == 0 {
 			writer.writeMacroblock(typeDCWithChroma, backgroundLuma-neutralLuma)
 			writer.writeChromaDC(chroma[0])
@@ -81,7 +81,7 @@ func appendKeyframeSlice(buffer []byte, rung *rungSettings, current *picture, pi
 		} else {
 			writer.writeMacroblock(typeDC, 0)
 		}
-		cells, nextColumn := current.getRow(row/cellSize), 1
+		cells, nextColumn := current.row(row/cellSize), 1
 		for cell := 1; cells>>(cell-1) != 0; cell++ {
 			if step := getLumaStep(cells, cell); step != 0 {
 				writer.writeRepeated(flatMacroblockCode, flatMacroblockBits, cell*cellSize-nextColumn)
@@ -89,7 +89,7 @@ func appendKeyframeSlice(buffer []byte, rung *rungSettings, current *picture, pi
 				nextColumn = cell*cellSize + 1
 			}
 		}
-		writer.writeRepeated(flatMacroblockCode, flatMacroblockBits, rung.getColumnCount()-nextColumn)
+		writer.writeRepeated(flatMacroblockCode, flatMacroblockBits, rung.columnCount()-nextColumn)
 	}
 	return writer.finish()
 }
@@ -102,7 +102,7 @@ func appendDeltaSlice(buffer []byte, rung *rungSettings, previous, current *pict
 	writer.writeBits(0, 3)     // default reference list and marking
 	writer.writeUnsigned(0, 1) // slice_qp_delta, deblocking off
 
-	cellSize, columnCount, nextAddress := rung.getCellSize(), rung.getColumnCount(), 0
+	cellSize, columnCount, nextAddress := rung.cellSize(), rung.columnCount(), 0
 	for cellRow, cells := range current {
 		changedCells := cells ^ previous[cellRow]
 		for row := cellRow * cellSize; changedCells != 0 && row < (cellRow+1)*cellSize; row++ {
@@ -121,7 +121,7 @@ func appendDeltaSlice(buffer []byte, rung *rungSettings, previous, current *pict
 			}
 		}
 	}
-	writer.writeUnsigned(columnCount*rung.getRowCount() - nextAddress)
+	writer.writeUnsigned(columnCount*rung.rowCount() - nextAddress)
 	return writer.finish()
 }
 

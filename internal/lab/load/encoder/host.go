@@ -81,7 +81,7 @@ func (h *Host) Run(ctx context.Context) error { return h.RunFrom(ctx, time.Now()
 // RunFrom is Run with StartDelay counted from startTime. Hosts with one startTime keep their relative phases, however
 // late their goroutines start.
 func (h *Host) RunFrom(ctx context.Context, startTime time.Time) error {
-	config := h.GetConfig()
+	config := h.Config()
 	startTime = startTime.Add(config.StartDelay)
 	wait.SleepUntil(ctx, startTime)
 	for ; ctx.Err() == nil; startTime = time.Now() {
@@ -112,7 +112,7 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 	publisherConfig := ingest.PublisherConfig{
 		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
 		Addresses: config.rankAddresses(),
-		Format:    session.GetFormat(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
+		Format:    session.Format(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
 	}
 	if config.HasUplinkFaults {
 		publisherConfig.Dial = uplink.dial
@@ -141,7 +141,7 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 		if err := h.publishFrames(publisher, index, config.ClockOffset); err != nil {
 			return err
 		}
-		timer.Reset(session.GetCaptureTime(index+1).Sub(session.StartTime) - time.Since(startTime))
+		timer.Reset(session.CaptureTime(index+1).Sub(session.StartTime) - time.Since(startTime))
 	}
 }
 
@@ -179,22 +179,22 @@ func (h *Host) publishFrames(publisher *ingest.Publisher, index int, clockOffset
 	for rungIndex, isStopped := range isRungStopped {
 		if !isStopped {
 			frame := session.BuildFrame(rungIndex, index)
-			frame.CaptureTime = session.StartTime.Add(session.getMediaTime(index) + clockOffset)
+			frame.CaptureTime = session.StartTime.Add(session.mediaTime(index) + clockOffset)
 			frames = append(frames, frame)
 		}
 	}
 	return publisher.WriteFrames(frames...)
 }
 
-// GetConfig returns the configuration of the newest session.
-func (h *Host) GetConfig() HostConfig {
+// Config returns the configuration of the newest session.
+func (h *Host) Config() HostConfig {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.config
 }
 
-// GetSession returns the current session, which is the zero value before Run has started one.
-func (h *Host) GetSession() Session {
+// Session returns the current session, which is the zero value before Run has started one.
+func (h *Host) Session() Session {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.session

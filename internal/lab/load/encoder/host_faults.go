@@ -49,12 +49,12 @@ func (h *Host) OmitKeyframe() {
 }
 
 // SetUplinkStalled holds back or releases everything that the host sends, including connection attempts and closes.
-func (h *Host) SetUplinkStalled(isStalled bool) { h.getUplink().setStalled(isStalled) }
+func (h *Host) SetUplinkStalled(isStalled bool) { h.currentUplink().setStalled(isStalled) }
 
 // ResetConnection ends the current connection with a TCP reset.
-func (h *Host) ResetConnection() { h.getUplink().reset() }
+func (h *Host) ResetConnection() { h.currentUplink().reset() }
 
-func (h *Host) getUplink() *uplink {
+func (h *Host) currentUplink() *uplink {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.uplink

@@ -42,9 +42,9 @@ func GetLadder() media.Ladder {
 	return ladder
 }
 
-// GetFormat returns the description of the session's tracks.
-func (s *Session) GetFormat() media.Format {
-	format := media.Format{KeyframeInterval: s.getMediaTime(s.KeyframeInterval)}
+// Format returns the description of the session's tracks.
+func (s *Session) Format() media.Format {
+	format := media.Format{KeyframeInterval: s.mediaTime(s.KeyframeInterval)}
 	for index, rung := range GetLadder() {
 		format.Video = append(format.Video, media.VideoTrack{Rung: rung, SPS: buildSPS(&rungs[index]), PPS: buildPPS()})
 	}
@@ -65,9 +65,9 @@ var (
 	segmentFactors    = buildLogNormalQuantiles(segmentVariation)
 )
 
-// GetFrameSize returns the size in bytes that a frame is padded to. The frame can be one byte smaller, because an
+// FrameSize returns the size in bytes that a frame is padded to. The frame can be one byte smaller, because an
 // SEI message cannot have every length, and is larger if its picture alone needs more.
-func (s *Session) GetFrameSize(rungIndex, index int) int {
+func (s *Session) FrameSize(rungIndex, index int) int {
 	rung := &rungs[rungIndex]
 	frameCount := float64(s.KeyframeInterval)
 	meanFrameSize := float64(rung.bitrate) / 8 * float64(s.FrameDuration) / media.Timescale

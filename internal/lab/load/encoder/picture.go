@@ -35,7 +35,7 @@ const colonGlyph glyph = 0o02020
 // 100 ms.
 func (s *Session) drawPicture(index int) picture {
 	var result picture
-	captureTime := s.GetCaptureTime(index).UTC()
+	captureTime := s.CaptureTime(index).UTC()
 	result[barRow] = (1<<(1+captureTime.Nanosecond()/int(100*time.Millisecond)) - 1) << barColumn
 	if s.isShowingDeal(index) {
 		for position, letter := range dealGlyphs {
@@ -60,8 +60,8 @@ func (p *picture) drawGlyph(shape glyph, column int) {
 	}
 }
 
-// getRow returns the cells of a row, which are unlit below the grid.
-func (p *picture) getRow(row int) uint32 {
+// row returns the cells of a row, which are unlit below the grid.
+func (p *picture) row(row int) uint32 {
 	if row >= cellRowCount {
 		return 0
 	}

@@ -66,9 +66,9 @@ func (s *Session) SetFrameRate(frameRate float64) {
 	s.KeyframeInterval = int(math.Round(frameRate))
 }
 
-// GetCaptureTime returns the true capture time of a frame, whatever the host's clock says.
-func (s *Session) GetCaptureTime(index int) time.Time {
-	elapsed := s.getMediaTime(index)
+// CaptureTime returns the true capture time of a frame, whatever the host's clock says.
+func (s *Session) CaptureTime(index int) time.Time {
+	elapsed := s.mediaTime(index)
 	if s.DriftPPM != 0 {
 		elapsed = time.Duration(float64(elapsed) / (1 + float64(s.DriftPPM)/1e6))
 	}
@@ -85,7 +85,7 @@ func (s *Session) IsAnnouncement(index int) bool {
 
 func (s *Session) isShowingDeal(index int) bool {
 	return s.AnnouncementInterval > 0 && index >= s.AnnouncementInterval &&
-		s.getMediaTime(index%s.AnnouncementInterval) < announcementDuration
+		s.mediaTime(index%s.AnnouncementInterval) < announcementDuration
 }
 
 // findKeyframe returns the index of the newest keyframe at or before index.
@@ -97,7 +97,7 @@ func (s *Session) findKeyframe(index int) int {
 	return keyframe
 }
 
-func (s *Session) getMediaTime(frameCount int) time.Duration {
+func (s *Session) mediaTime(frameCount int) time.Duration {
 	return media.TicksToDuration(int64(frameCount) * int64(s.FrameDuration))
 }
 

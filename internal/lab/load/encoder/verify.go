@@ -65,7 +65,7 @@ func VerifyFrame(data []byte) (FrameInfo, error) {
 		SessionID:      session.ID,
 		Rung:           rungIndex,
 		Index:          index,
-		CaptureTime:    session.GetCaptureTime(index),
+		CaptureTime:    session.CaptureTime(index),
 		IsKeyframe:     session.IsKeyframe(index),
 		IsAnnouncement: session.IsAnnouncement(index),
 	}, nil

@@ -69,7 +69,7 @@ func dialHTTP2(loop *eventloop.Loop, target *Target, handler ConnHandler) *http2
 }
 
 func (c *http2Conn) HandleOpen(conn *eventloop.Conn) {
-	if protocol := conn.GetNegotiatedProtocol(); c.target.TLSConfig != nil && protocol != http2.NextProtoTLS {
+	if protocol := conn.NegotiatedProtocol(); c.target.TLSConfig != nil && protocol != http2.NextProtoTLS {
 		c.fail(fmt.Errorf("the server negotiated ALPN protocol %q, expected %q", protocol, http2.NextProtoTLS))
 		return
 	}

@@ -66,7 +66,7 @@ func (s *source) Watch(channel string, onChange func(fanout.View)) (cancel func(
 		var window fanout.Window
 		for index := 0; ctx.Err() == nil; index++ {
 			window = append(slices.Clip(window), s.buildRecord(&session, index))
-			ingestTime := session.GetCaptureTime((index+1)*partFrameCount - 1).Add(encoder.IngestDelay)
+			ingestTime := session.CaptureTime((index+1)*partFrameCount - 1).Add(encoder.IngestDelay)
 			if time.Since(ingestTime) < media.PartTarget {
 				time.Sleep(time.Until(ingestTime))
 				onChange(fanout.View{Window: window, ConfirmedAt: time.Now()})
@@ -82,9 +82,9 @@ func (s *source) buildRecord(session *encoder.Session, index int) *media.Record 
 		Timeline: 1, Index: uint64(index), Position: media.Position{Sequence: uint64(100 + index/segmentPartCount), Part: part},
 		EndsSegment: part == segmentPartCount-1, TargetDuration: 1, Ladder: encoder.GetLadder(), InitID: 1,
 		MediaTime: int64(firstFrame * session.FrameDuration), Duration: int64(partFrameCount * session.FrameDuration),
-		CaptureDate: session.GetCaptureTime(firstFrame),
+		CaptureDate: session.CaptureTime(firstFrame),
 	}}
-	for rungIndex, track := range session.GetFormat().Video {
+	for rungIndex, track := range session.Format().Video {
 		fragment := fmp4.Fragment{SequenceNumber: uint32(index + 1)}
 		for offset := range partFrameCount {
 			fragment.Video = append(fragment.Video, session.BuildFrame(rungIndex, firstFrame+offset))

@@ -53,7 +53,7 @@ func assignSlots(config *Config, workers []*worker, recording *worker) (firstSes
 	isSampleSmall := description.History.ViewerCount*(len(workers)+1) <= description.CountViewers()
 	for slot := range description.NewSchedule(config.Shard).Slots() {
 		owner := workers[len(firstSessions)%len(workers)]
-		if linkIndex := description.FindLink(slot.GetAudience().Link); linkIndex >= 0 && config.packets == nil {
+		if linkIndex := description.FindLink(slot.Audience().Link); linkIndex >= 0 && config.packets == nil {
 			owner = workers[linkIndex%len(workers)]
 		} else if slot.IsRecorded() && isSampleSmall {
 			owner = recording

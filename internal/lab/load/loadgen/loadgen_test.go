@@ -35,7 +35,7 @@ func newConfig(t *testing.T, baseURL, scenarioText string) Config {
 // corruptParts flips one bit in every rung's part, and leaves the record consistent.
 func corruptParts(record *media.Record) {
 	for rungIndex := range record.Parts {
-		part := record.GetPart(rungIndex)
+		part := record.PartPayload(rungIndex)
 		part[len(part)-10] ^= 1
 		record.Parts[rungIndex].Checksum = media.Checksum(part)
 	}

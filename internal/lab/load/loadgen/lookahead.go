@@ -64,7 +64,7 @@ func (l *lookahead) selectConn(conn httpclient.Conn, sendTime time.Duration, isH
 	}
 }
 
-func (l *lookahead) getFlushTime() time.Duration {
+func (l *lookahead) nextFlushTime() time.Duration {
 	if l.waitingConn == nil {
 		return shaper.Never
 	}
@@ -84,14 +84,14 @@ func (s *session) runAhead() {
 	l := &s.lookahead
 	endTime := min(l.earliestPublication, s.leaveTime)
 	for endTime > s.scheduler.Now() && s.awaitsOnlyNextPart() {
-		nextTime := s.scheduler.GetNextTime()
+		nextTime := s.scheduler.NextTime()
 		if nextTime >= endTime {
 			l.flush()
 			return
 		}
 		s.scheduler.RunUntil(nextTime)
 	}
-	if l.getFlushTime() <= s.worker.now {
+	if l.nextFlushTime() <= s.worker.now {
 		l.flush()
 	}
 }

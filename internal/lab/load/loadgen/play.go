@@ -93,16 +93,16 @@ func Play(ctx context.Context, config PlayConfig) error {
 	return w.err
 }
 
-func (w *watcher) getTime() time.Duration { return w.network.loop.Now().Sub(w.startTime) }
+func (w *watcher) time() time.Duration { return w.network.loop.Now().Sub(w.startTime) }
 
-// GetTimeout implements eventloop.Schedule.
-func (w *watcher) GetTimeout(now time.Time) time.Duration {
+// Timeout implements eventloop.Schedule.
+func (w *watcher) Timeout(now time.Time) time.Duration {
 	return min(w.player.NextWakeTime(), w.nextLineTime) - now.Sub(w.startTime)
 }
 
 // RunUntil implements eventloop.Schedule.
 func (w *watcher) RunUntil(time.Time) {
-	now := w.getTime()
+	now := w.time()
 	if w.player.NextWakeTime() <= now {
 		w.player.HandleTimer(now)
 	}
@@ -142,12 +142,12 @@ func (w *watcher) printStatus(now time.Duration, status player.Status) {
 		"%4.0f s  %-7s  part %v  %4d kbit/s  latency %.2f s  buffer %.2f s  rate %.2f  link %.1f Mbit/s  stalled %.1f s  %s\n",
 		now.Seconds(), status.State, last.Position, last.Bitrate/1000,
 		w.startTime.Add(now).Sub(last.CaptureDate.Add(last.MediaDuration)).Seconds(), status.Buffer.Seconds(), status.Rate,
-		status.Throughput/1e6, w.getStallTime(now, status.State).Seconds(), status.Server)
+		status.Throughput/1e6, w.stallTime(now, status.State).Seconds(), status.Server)
 }
 
-// getStallTime returns the time without progress since the first frame. An interval is reported only after its end,
+// stallTime returns the time without progress since the first frame. An interval is reported only after its end,
 // so the time since the last one is a stall only while the player is stalled.
-func (w *watcher) getStallTime(now time.Duration, state player.State) time.Duration {
+func (w *watcher) stallTime(now time.Duration, state player.State) time.Duration {
 	if state != player.StateStalled {
 		now = w.lastInterval.End
 	}
@@ -163,7 +163,7 @@ func (w *watcher) ReportInterval(interval player.Interval) {
 }
 
 func (w *watcher) ReportCue(cue player.Cue) {
-	fmt.Fprintf(w.config.Output, "%4.0f s  cue %q", w.getTime().Seconds(), cue.ID)
+	fmt.Fprintf(w.config.Output, "%4.0f s  cue %q", w.time().Seconds(), cue.ID)
 	for _, attribute := range cue.Attributes {
 		fmt.Fprintf(w.config.Output, " %s=%q", attribute.Name, attribute.Value)
 	}
@@ -196,29 +196,29 @@ func (w *watcher) cancel(conn httpclient.Conn, d *download) { conn.Cancel(d) }
 
 func (w *watcher) send(conn httpclient.Conn, d *download) { conn.Send(d.name, d) }
 
-func (w *watcher) HandleConnected(id player.ConnectionID) { w.player.HandleConnected(w.getTime(), id) }
+func (w *watcher) HandleConnected(id player.ConnectionID) { w.player.HandleConnected(w.time(), id) }
 
 func (w *watcher) HandleDisconnected(id player.ConnectionID) {
 	w.Close(id)
-	w.player.HandleDisconnected(w.getTime(), id)
+	w.player.HandleDisconnected(w.time(), id)
 }
 
 func (w *watcher) HandleHeaders(id player.RequestID, status int) {
 	if status != http.StatusOK {
 		delete(w.requests, id)
 	}
-	w.player.HandleHeaders(w.getTime(), id, status)
+	w.player.HandleHeaders(w.time(), id, status)
 }
 
 func (w *watcher) HandleBody(id player.RequestID, byteCount int) {
 	request := w.requests[id]
 	request.byteCount += byteCount
-	w.player.HandleProgress(w.getTime(), id, request.byteCount)
+	w.player.HandleProgress(w.time(), id, request.byteCount)
 }
 
 func (w *watcher) handlePart(d *download, _ *history.Media) {
 	if request := &d.request; request.Kind == player.RequestSegment {
-		w.player.HandleChunk(w.getTime(), request.ID, w.requests[request.ID].byteCount)
+		w.player.HandleChunk(w.time(), request.ID, w.requests[request.ID].byteCount)
 	}
 }
 
@@ -227,16 +227,16 @@ func (w *watcher) HandleEnd(id player.RequestID, document viewer.Document) {
 	delete(w.requests, id)
 	switch request.Kind {
 	case player.RequestMultivariant:
-		w.player.HandleMultivariant(w.getTime(), id, document.Multivariant)
+		w.player.HandleMultivariant(w.time(), id, document.Multivariant)
 	case player.RequestPlaylist:
 		w.player.HandleSendTime(id, document.SendTime)
-		w.player.HandlePlaylist(w.getTime(), id, document.Playlist)
+		w.player.HandlePlaylist(w.time(), id, document.Playlist)
 	default:
-		w.player.HandleComplete(w.getTime(), id, request.byteCount)
+		w.player.HandleComplete(w.time(), id, request.byteCount)
 	}
 }
 
 func (w *watcher) HandleFailure(id player.RequestID) {
 	delete(w.requests, id)
-	w.player.HandleFailure(w.getTime(), id)
+	w.player.HandleFailure(w.time(), id)
 }

@@ -66,7 +66,7 @@ func (r *responseRecord) finish(header httpclient.Header, loop *eventloop.Loop) 
 	response := r.response
 	response.EndTime, response.Status = history.Now(), header.Status
 	response.RetryAfter, response.CacheControl = header.RetryAfter, header.CacheControl
-	if arrival := loop.GetLatestArrival(); header.Status != 0 && !arrival.IsZero() {
+	if arrival := loop.LatestArrival(); header.Status != 0 && !arrival.IsZero() {
 		response.ArrivalTime = max(response.SendTime, history.ConvertTime(arrival))
 	}
 	if header.Status != 0 && r.segment != nil {

@@ -42,7 +42,7 @@ func addDelay(histogram report.Histogram, delay, resolution time.Duration) {
 // DelaySeries holds delays of parts in seconds, indexed by the second of the part's ingest.
 type DelaySeries []report.Histogram
 
-func (s *DelaySeries) getSecond(index int) report.Histogram {
+func (s *DelaySeries) second(index int) report.Histogram {
 	for len(*s) <= index {
 		*s = append(*s, report.Histogram{})
 	}
@@ -50,12 +50,12 @@ func (s *DelaySeries) getSecond(index int) report.Histogram {
 }
 
 func (s *DelaySeries) add(ingestTime, arrivalTime, resolution time.Duration) {
-	addDelay(s.getSecond(int(ingestTime/time.Second)), arrivalTime-ingestTime, resolution)
+	addDelay(s.second(int(ingestTime/time.Second)), arrivalTime-ingestTime, resolution)
 }
 
 func (s *DelaySeries) merge(other DelaySeries) {
 	for index, delays := range other {
-		s.getSecond(index).Merge(delays, 1)
+		s.second(index).Merge(delays, 1)
 	}
 }
 

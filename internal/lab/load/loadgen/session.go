@@ -97,7 +97,7 @@ func (s *session) startRead() {
 		return
 	}
 	s.worker.selectSession(s)
-	s.scheduler.RunUntil(s.worker.network.loop.GetEventTime().Sub(s.worker.config.StartTime))
+	s.scheduler.RunUntil(s.worker.network.loop.EventTime().Sub(s.worker.config.StartTime))
 }
 
 // catchUp must precede every use of the viewer.
@@ -128,9 +128,9 @@ func (s *session) suspend() {
 		s.scheduler.RunUntil(s.worker.now)
 		s.runAhead()
 	}
-	wakeTime := s.lookahead.getFlushTime()
-	if s.scheduler.GetNextTime() != shaper.Never {
-		wakeTime = min(wakeTime, s.GetNextActionTime())
+	wakeTime := s.lookahead.nextFlushTime()
+	if s.scheduler.NextTime() != shaper.Never {
+		wakeTime = min(wakeTime, s.NextActionTime())
 	}
 	s.wakeTimer.Set(wakeTime)
 }
@@ -190,7 +190,7 @@ func (s *session) handlePart(d *download, part *history.Media) {
 	}
 	if s.measuresDelay && !position.IsBefore(s.nextPosition) && ingestTime > s.measurementStart {
 		s.nextPosition = player.Position{Sequence: position.Sequence, Part: position.Part + 1}
-		arrival := w.network.loop.GetLatestArrival()
+		arrival := w.network.loop.LatestArrival()
 		if arrival.IsZero() {
 			arrival = time.Now()
 		}

@@ -71,13 +71,13 @@ func newWorker(number int, config *Config, cache *contentCache) (*worker, error)
 func (w *worker) RunUntil(now time.Time) {
 	w.selectSession(nil)
 	w.now = now.Sub(w.config.StartTime)
-	delay := w.now - min(w.scheduler.GetNextTime(), w.now)
+	delay := w.now - min(w.scheduler.NextTime(), w.now)
 	w.config.Recorder.RecordDelay(w.number, delay)
 	if delay >= overloadDelay {
 		w.network.overloadEnd = now.Add(overloadDuration)
 	}
-	w.hasBacklog = w.network.loop.GetDelay() >= backlogDelay
-	for dueTime := w.scheduler.GetNextTime(); dueTime <= w.now; dueTime = w.scheduler.GetNextTime() {
+	w.hasBacklog = w.network.loop.Delay() >= backlogDelay
+	for dueTime := w.scheduler.NextTime(); dueTime <= w.now; dueTime = w.scheduler.NextTime() {
 		addDelay(w.result.TimerDelays, w.now-dueTime, delayResolution)
 		w.scheduler.RunUntil(dueTime)
 	}
@@ -88,10 +88,10 @@ func (w *worker) RunUntil(now time.Time) {
 	}
 }
 
-// GetTimeout implements eventloop.Schedule.
-func (w *worker) GetTimeout(now time.Time) time.Duration {
+// Timeout implements eventloop.Schedule.
+func (w *worker) Timeout(now time.Time) time.Duration {
 	w.selectSession(nil)
-	dueTime := min(w.scheduler.GetNextTime(), w.config.Scenario.Duration)
+	dueTime := min(w.scheduler.NextTime(), w.config.Scenario.Duration)
 	if len(w.slots) >= minTickedSlotCount {
 		dueTime = (dueTime + timerTick - 1).Truncate(timerTick)
 	}

@@ -143,11 +143,11 @@ func (c *connection) write(piece delivery) {
 		return
 	}
 	c.deliveries = append(c.deliveries, piece)
-	c.model.Write(uint32(piece.request), piece.getFramingSize()+piece.endCount-piece.startCount,
+	c.model.Write(uint32(piece.request), piece.framingSize()+piece.endCount-piece.startCount,
 		piece.kind == player.RequestPlaylist)
 }
 
-func (d *delivery) getFramingSize() int {
+func (d *delivery) framingSize() int {
 	size := frameHeaderSize * (1 + (d.endCount-d.startCount)/maxFrameSize)
 	if d.status != 0 {
 		size += frameHeaderSize + headerBlockSize
@@ -178,7 +178,7 @@ func (c *connection) HandleDelivery(stream uint32, byteCount int, isComplete boo
 		return
 	}
 	piece := c.deliveries[index]
-	piece.document.SendTime += c.model.GetWriteTime()
+	piece.document.SendTime += c.model.WriteTime()
 	if c.deliveries = slices.Delete(c.deliveries, index, index+1); piece.endsConnection {
 		c.reportDisconnected()
 	} else {

@@ -22,8 +22,8 @@ func (h *latencyHistogram) add(latency, duration time.Duration) {
 	h[index] += float32(duration) / float32(time.Second)
 }
 
-// getMedian returns the middle of the bucket that holds the median.
-func (h *latencyHistogram) getMedian() time.Duration {
+// median returns the middle of the bucket that holds the median.
+func (h *latencyHistogram) median() time.Duration {
 	total := 0.0
 	for _, seconds := range h {
 		total += float64(seconds)

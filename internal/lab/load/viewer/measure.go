@@ -39,7 +39,7 @@ func (m *meter) initialize(config *Config, result *report.Result) {
 		key.Link = config.Path.SharedLink.Config().Name
 	}
 	m.latencies = new(latencyHistogram)
-	m.group, m.result.GroupKey, m.session = result.GetGroup(key), key, span{config.Join, config.Leave}
+	m.group, m.result.GroupKey, m.session = result.Group(key), key, span{config.Join, config.Leave}
 }
 
 func (c *Config) computeCeiling(endTime time.Duration) trace.Ceiling {

@@ -26,7 +26,7 @@ type span struct{ start, end time.Duration }
 func (s span) intersect(other span) span {
 	return span{max(s.start, other.start), min(s.end, other.end)}
 }
-func (s span) getSeconds() float64 { return max(0, s.end-s.start).Seconds() }
+func (s span) seconds() float64 { return max(0, s.end-s.start).Seconds() }
 
 // splitBySecond yields the index of each second that the span overlaps, with the overlap in seconds.
 func (s span) splitBySecond(yield func(index int, seconds float64) bool) {
@@ -59,9 +59,9 @@ type meter struct {
 	lastStepUpIndex int
 }
 
-// getAnnouncementSpan returns the capture times whose frames the viewer must display: it has been watching for
+// announcementSpan returns the capture times whose frames the viewer must display: it has been watching for
 // joinGrace, and stays until their deadline.
-func (m *meter) getAnnouncementSpan() span {
+func (m *meter) announcementSpan() span {
 	return span{m.session.start + joinGrace, m.session.end - trace.Deadline}
 }
 
@@ -92,7 +92,7 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 	m.latencies.add((display.start-capture.start+display.end-capture.end)/2, display.end-display.start)
 	m.addSwitch(display.start, bitrate)
 	if math.Abs(rate-1) > rateTolerance {
-		m.result.OffRateTime += display.getSeconds()
+		m.result.OffRateTime += display.seconds()
 	}
 	if rate < minRate-rateTolerance {
 		m.addStall(display)
@@ -100,7 +100,7 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 		m.addBitrate(display, bitrate)
 	}
 	if rate > maxRate+rateTolerance {
-		m.result.SkippedTime += capture.getSeconds()
+		m.result.SkippedTime += capture.seconds()
 	} else {
 		m.addReach(findTimelyMedia(display, capture))
 	}
@@ -131,9 +131,9 @@ func findTimelyMedia(display, capture span) span {
 }
 
 func (m *meter) addReach(capture span) {
-	for index, seconds := range capture.intersect(m.getAnnouncementSpan()).splitBySecond {
+	for index, seconds := range capture.intersect(m.announcementSpan()).splitBySecond {
 		m.result.ReachedTime += seconds
-		m.group.GetSecond(index).ReachedTime += seconds
+		m.group.Second(index).ReachedTime += seconds
 	}
 }
 
@@ -148,14 +148,14 @@ func (m *meter) addFreeze(endTime time.Duration) {
 }
 
 func (m *meter) addStall(stall span) {
-	m.stallSeconds += stall.getSeconds()
+	m.stallSeconds += stall.seconds()
 	m.countStalled(stall)
 }
 
 func (m *meter) countStalled(stall span) {
 	const interval = report.StallSampleInterval
 	for now := (max(0, stall.start) + interval - 1).Truncate(interval); now < stall.end; now += interval {
-		m.group.GetSecond(int(now / time.Second)).StalledCounts[now%time.Second/interval]++
+		m.group.Second(int(now / time.Second)).StalledCounts[now%time.Second/interval]++
 	}
 }
 
@@ -164,7 +164,7 @@ func (m *meter) addSwitch(now time.Duration, bitrate int) {
 		return
 	}
 	index := int(now / time.Second)
-	second := m.group.GetSecond(index)
+	second := m.group.Second(index)
 	second.SwitchCount++
 	if bitrate > m.bitrate && index != m.lastStepUpIndex {
 		second.StepUpCount++
@@ -190,8 +190,8 @@ func (m *meter) flushBitrate() {
 		return
 	}
 	startTime := time.Duration(m.secondIndex) * time.Second
-	scheduledSeconds := m.session.intersect(span{startTime, startTime + time.Second}).getSeconds()
-	second := m.group.GetSecond(m.secondIndex)
+	scheduledSeconds := m.session.intersect(span{startTime, startTime + time.Second}).seconds()
+	second := m.group.Second(m.secondIndex)
 	second.BitrateSum += m.kilobits
 	if scheduledSeconds > 0 {
 		second.BitrateSquareSum += m.kilobits * m.kilobits / scheduledSeconds
@@ -203,22 +203,22 @@ func (m *meter) flushBitrate() {
 // finish closes the session and adds it to its group.
 func (m *meter) finish(ceiling trace.Ceiling) report.ViewerResult {
 	result := &m.result
-	result.ViewerCount, result.ScheduledTime = 1, m.session.getSeconds()
-	result.AnnouncementTime = m.getAnnouncementSpan().getSeconds()
+	result.ViewerCount, result.ScheduledTime = 1, m.session.seconds()
+	result.AnnouncementTime = m.announcementSpan().seconds()
 	result.CeilingTime = ceiling.DealReach * result.AnnouncementTime
 	result.CapacityKilobits = ceiling.CappedBitrate / 1000 * result.ScheduledTime
 	for index, seconds := range m.session.splitBySecond {
-		m.group.GetSecond(index).ScheduledTime += seconds
+		m.group.Second(index).ScheduledTime += seconds
 	}
-	for index, seconds := range m.getAnnouncementSpan().splitBySecond {
-		m.group.GetSecond(index).AnnouncementTime += seconds
+	for index, seconds := range m.announcementSpan().splitBySecond {
+		m.group.Second(index).AnnouncementTime += seconds
 	}
 	if m.hasStarted {
 		m.flushBitrate()
 		m.addFreeze(m.session.end)
 		result.StartupTime = (m.startTime - m.session.start).Seconds()
 		result.StallRatioSum = m.stallSeconds / (m.session.end - m.startTime).Seconds()
-		result.Latency = m.latencies.getMedian().Seconds()
+		result.Latency = m.latencies.median().Seconds()
 	} else {
 		m.countStalled(span{m.session.start + joinGrace, m.session.end})
 		result.NeverStartedCount, result.StallRatioSum = 1, 1

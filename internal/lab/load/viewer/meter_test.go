@@ -12,7 +12,7 @@ import (
 
 // The session lasts from 10 to 35 s, so the announcements captured from 12 to 32 s count.
 func newTestMeter() *meter {
-	return &meter{group: new(report.Result).GetGroup(report.GroupKey{}), session: newSpan(10, 35), latencies: new(latencyHistogram)}
+	return &meter{group: new(report.Result).Group(report.GroupKey{}), session: newSpan(10, 35), latencies: new(latencyHistogram)}
 }
 
 func newSpan(startSeconds, endSeconds float64) span {
@@ -59,10 +59,10 @@ func TestMeterFollowsTheDefinitions(t *testing.T) {
 		},
 	} {
 		result, expected := measure(newTestMeter(), test.intervals...), test.expected
-		require.InDelta(t, expected.reach, result.GetDealReach(), 1e-6, name)
+		require.InDelta(t, expected.reach, result.DealReach(), 1e-6, name)
 		require.InDelta(t, expected.stall, result.StallRatioSum, 1e-6, name)
 		require.InDelta(t, expected.skipped, result.SkippedTime, 1e-6, name)
-		require.InDelta(t, expected.kbps, result.GetMeanBitrate(), 1e-3, name)
+		require.InDelta(t, expected.kbps, result.MeanBitrate(), 1e-3, name)
 		require.InDelta(t, expected.latency, result.Latency, 0.06, name)
 		require.InDelta(t, expected.startup, result.StartupTime, 1e-6, name)
 		require.Zero(t, result.ViolationCount, name)

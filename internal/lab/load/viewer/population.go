@@ -92,8 +92,8 @@ func normalizeMix(mix map[string]float64, setNames []string) (map[string]float64
 	return weights, nil
 }
 
-// GetWeights returns the weights for report.Build.
-func (p *Population) GetWeights() map[string]float64 {
+// Weights returns the weights for report.Build.
+func (p *Population) Weights() map[string]float64 {
 	if p.scenario.Shaper == scenario.ShaperNone {
 		return nil
 	}
@@ -111,7 +111,7 @@ func (p *Population) IsReferenceMix() bool { return trace.IsReferenceMix(p.weigh
 // AddLinkResults adds the counters of links to result, after the run.
 func (p *Population) AddLinkResults(result *report.Result, links []*shaper.SharedLink) {
 	for _, link := range links {
-		counters := report.Link{Name: link.Config().Name, Seconds: link.GetSeconds()}
+		counters := report.Link{Name: link.Config().Name, Seconds: link.Seconds()}
 		for _, step := range link.Config().Capacity {
 			counters.ChangeTimes = append(counters.ChangeTimes, step.At.Seconds())
 		}

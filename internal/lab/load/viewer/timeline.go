@@ -40,7 +40,7 @@ func (r *timelineRecorder) addSample() {
 		sample.Bitrate = float64(v.meter.bitrate) / 1000
 	}
 	if path := v.config.Path; path.Trace != nil {
-		row := path.Trace.GetRow(path.Offset + now - path.StartTime)
+		row := path.Trace.Row(path.Offset + now - path.StartTime)
 		sample.Bandwidth = row.Bandwidth * (1 - row.LossRate) / 1000
 	}
 	if r.samples = append(r.samples, sample); len(r.samples) < maxSampleCount {

@@ -129,23 +129,23 @@ func (v *Viewer) GetStatus() player.Status {
 	return status
 }
 
-// maxDeferral bounds the error of GetNextActionTime when the RTT falls.
+// maxDeferral bounds the error of NextActionTime when the RTT falls.
 const maxDeferral = 30 * time.Millisecond
 
-// GetNextActionTime returns the earliest time at which a viewer that has a scheduler to itself can connect, send or
+// NextActionTime returns the earliest time at which a viewer that has a scheduler to itself can connect, send or
 // cancel. What the player does takes the uplink's delay to reach the transport, so the owner may let timers
 // accumulate for that long, and run them together while the viewer is in the processor's cache.
-func (v *Viewer) GetNextActionTime() time.Duration {
-	timerTime := v.scheduler.GetNextTime()
+func (v *Viewer) NextActionTime() time.Duration {
+	timerTime := v.scheduler.NextTime()
 	if v.path == nil || timerTime == shaper.Never {
 		return timerTime
 	}
-	actionTime := timerTime + min(v.path.GetUplinkDelay(), maxDeferral)
+	actionTime := timerTime + min(v.path.UplinkDelay(), maxDeferral)
 	for _, c := range v.connections {
 		if c.state == stateUndialed {
 			return timerTime
 		}
-		actionTime = min(actionTime, c.model.GetNextRequestTime())
+		actionTime = min(actionTime, c.model.NextRequestTime())
 	}
 	return actionTime
 }

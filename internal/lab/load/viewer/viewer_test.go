@@ -37,7 +37,7 @@ func startViewer(t *testing.T, isModelled bool) (*Viewer, *recordingTransport) {
 	require.NoError(t, err)
 	v.Start()
 	for len(transport.connections) == 0 {
-		v.scheduler.RunUntil(v.scheduler.GetNextTime())
+		v.scheduler.RunUntil(v.scheduler.NextTime())
 	}
 	v.HandleConnected(transport.connections[0])
 	return v, transport
@@ -72,7 +72,7 @@ func TestStoppedViewerLeavesNoTimerAndIgnoresEvents(t *testing.T) {
 	result := v.Stop()
 	v.HandleHeaders(transport.requests[0].ID, 200)
 	v.HandleEnd(transport.requests[0].ID, Document{})
-	require.Equal(t, shaper.Never, v.scheduler.GetNextTime())
+	require.Equal(t, shaper.Never, v.scheduler.NextTime())
 	require.ElementsMatch(t, transport.connections, transport.closed)
 	require.Equal(t, 1.0, result.NeverStartedCount)
 	require.Equal(t, 5.0, result.AnnouncementTime)
@@ -90,7 +90,7 @@ func TestLatencyUsesTheTrueCaptureTimeOfReceivedParts(t *testing.T) {
 	interval.Rung = 1
 	v.recordInterval(&interval)
 	require.Equal(t, 1.0, v.meter.result.ReachedTime)
-	require.InDelta(t, 2, v.meter.latencies.getMedian().Seconds(), 0.01)
+	require.InDelta(t, 2, v.meter.latencies.median().Seconds(), 0.01)
 }
 
 func TestPopulationDrawsSetsByWeightAndRejectsUnknownNames(t *testing.T) {

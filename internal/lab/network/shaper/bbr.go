@@ -63,17 +63,17 @@ func newBBR(now, rtt time.Duration, seed uint64) *bbr {
 	}
 }
 
-func (b *bbr) getWindow() int         { return b.window }
-func (b *bbr) getPacingRate() float64 { return b.pacingRate }
+func (b *bbr) congestionWindow() int      { return b.window }
+func (b *bbr) currentPacingRate() float64 { return b.pacingRate }
 
-func (b *bbr) getRate() float64 {
+func (b *bbr) rate() float64 {
 	if b.policer.isPoliced {
 		return b.policer.rate
 	}
 	return b.maxRate
 }
 
-func (b *bbr) getGains() (pacingGain, windowGain float64) {
+func (b *bbr) gains() (pacingGain, windowGain float64) {
 	switch {
 	case b.mode == bbrStartup:
 		return bbrStartupGain, bbrStartupGain
@@ -87,8 +87,8 @@ func (b *bbr) getGains() (pacingGain, windowGain float64) {
 	return bbrCycleGains[b.cycleIndex], 2
 }
 
-// getTarget returns gain times the bandwidth-delay product, plus the allowance for three offload bursts.
-func (b *bbr) getTarget(rate, gain float64) int {
+// target returns gain times the bandwidth-delay product, plus the allowance for three offload bursts.
+func (b *bbr) target(rate, gain float64) int {
 	const minRateForPairs = 1.2e6 / 8 / segmentSize
 	target := int(math.Ceil(rate*b.minRTT.Seconds()*gain)) + 3
 	if b.pacingRate >= minRateForPairs {
@@ -130,15 +130,15 @@ func (b *bbr) saveWindow() {
 
 func (b *bbr) handleAcknowledgement(event *acknowledgement) {
 	b.updateRate(event)
-	b.aggregation.update(event, b.getRate(), b.window, b.startsRound)
+	b.aggregation.update(event, b.rate(), b.window, b.startsRound)
 	b.updateMode(event)
 	b.updateMinRTT(event)
-	pacingGain, windowGain := b.getGains()
+	pacingGain, windowGain := b.gains()
 	b.setPacingRate(pacingGain)
 	if !b.applyRecovery(event) {
-		target := b.getTarget(b.getRate(), windowGain)
+		target := b.target(b.rate(), windowGain)
 		if b.hasFullRate {
-			b.window = min(b.window+event.acknowledgedCount, target+b.aggregation.getAllowance(b.getRate()))
+			b.window = min(b.window+event.acknowledgedCount, target+b.aggregation.allowance(b.rate()))
 		} else if b.window < target || event.deliveredTotal < initialWindow {
 			b.window += event.acknowledgedCount
 		}
@@ -150,7 +150,7 @@ func (b *bbr) handleAcknowledgement(event *acknowledgement) {
 }
 
 func (b *bbr) setPacingRate(gain float64) {
-	if rate := 0.99 * gain * b.getRate(); b.hasFullRate || rate > b.pacingRate {
+	if rate := 0.99 * gain * b.rate(); b.hasFullRate || rate > b.pacingRate {
 		b.pacingRate = rate
 	}
 }
@@ -189,18 +189,18 @@ func (b *bbr) updateMode(event *acknowledgement) {
 	if b.mode == bbrStartup && b.hasFullRate {
 		b.mode = bbrDrain
 	}
-	if b.mode == bbrDrain && event.inFlight <= b.getTarget(b.maxRate, 1) {
+	if b.mode == bbrDrain && event.inFlight <= b.target(b.maxRate, 1) {
 		b.enterProbeBandwidth(event.now)
 	}
 }
 
 func (b *bbr) isCyclePhaseOver(event *acknowledgement) bool {
 	hasLasted := event.now-b.cycleTime > b.minRTT
-	switch gain, _ := b.getGains(); {
+	switch gain, _ := b.gains(); {
 	case gain > 1:
-		return hasLasted && (event.lostCount > 0 || event.priorInFlight >= b.getTarget(b.maxRate, gain))
+		return hasLasted && (event.lostCount > 0 || event.priorInFlight >= b.target(b.maxRate, gain))
 	case gain < 1:
-		return hasLasted || event.priorInFlight <= b.getTarget(b.maxRate, 1)
+		return hasLasted || event.priorInFlight <= b.target(b.maxRate, 1)
 	}
 	return hasLasted
 }

@@ -33,8 +33,8 @@ func (e *aggregationEstimator) update(event *acknowledgement, rate float64, wind
 	e.maxExcess[e.periodIndex] = max(e.maxExcess[e.periodIndex], min(e.epochCount-expectedCount, window))
 }
 
-// getAllowance returns the addition to the window, which is at most 100 ms of the rate.
-func (e *aggregationEstimator) getAllowance(rate float64) int {
+// allowance returns the addition to the window, which is at most 100 ms of the rate.
+func (e *aggregationEstimator) allowance(rate float64) int {
 	return min(max(e.maxExcess[0], e.maxExcess[1]), int(rate/10))
 }
 

@@ -37,9 +37,9 @@ type acknowledgement struct {
 
 // congestionController decides how much a sender may have in flight, and how fast it sends.
 type congestionController interface {
-	getWindow() int
-	// getPacingRate returns packets per second, or 0 for no pacing.
-	getPacingRate() float64
+	congestionWindow() int
+	// currentPacingRate returns packets per second, or 0 for no pacing.
+	currentPacingRate() float64
 	handleAcknowledgement(*acknowledgement)
 	// handleRestart is called before a packet is sent with nothing in flight.
 	handleRestart(now, idleDuration, timeout time.Duration)

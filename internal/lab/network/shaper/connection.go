@@ -69,11 +69,11 @@ func Connect(scheduler *Scheduler, path *Path, config TCPConfig, handler Handler
 	return c
 }
 
-// GetNextRequestTime returns a time before which no request that has been sent so far reaches the server.
-func (c *Connection) GetNextRequestTime() time.Duration { return c.uplink.getNextTime() }
+// NextRequestTime returns a time before which no request that has been sent so far reaches the server.
+func (c *Connection) NextRequestTime() time.Duration { return c.uplink.nextTime() }
 
-// GetWriteTime returns, during HandleDelivery, when the server's socket accepted the bytes that have just arrived.
-func (c *Connection) GetWriteTime() time.Duration { return c.writeTime }
+// WriteTime returns, during HandleDelivery, when the server's socket accepted the bytes that have just arrived.
+func (c *Connection) WriteTime() time.Duration { return c.writeTime }
 
 // SendRequest sends one small packet to the server. The connection must be established.
 func (c *Connection) SendRequest() {
@@ -106,7 +106,7 @@ func (c *Connection) Close() {
 
 func (c *Connection) schedule() {
 	if c.isOpen && !c.isRunning {
-		c.timer.Set(min(c.uplink.getNextTime(), c.sender.getNextTime()))
+		c.timer.Set(min(c.uplink.nextTime(), c.sender.nextTime()))
 	}
 }
 
@@ -114,7 +114,7 @@ func (c *Connection) schedule() {
 func (c *Connection) run() {
 	now := c.scheduler.Now()
 	c.isRunning = true
-	if c.uplink.getNextTime() <= now {
+	if c.uplink.nextTime() <= now {
 		c.runUplink(now)
 	}
 	if c.sender.receiveBursts(now) {

@@ -44,7 +44,7 @@ func (f *fixture) transfer(size int) float64 {
 	delete(f.completionTimes, stream)
 	f.Write(stream, size, false)
 	for f.completionTimes[stream] == 0 {
-		f.scheduler.RunUntil(f.scheduler.GetNextTime())
+		f.scheduler.RunUntil(f.scheduler.NextTime())
 	}
 	return (f.scheduler.Now() - startTime).Seconds()
 }
@@ -155,7 +155,7 @@ func TestEveryByteArrivesOnAnyTrace(t *testing.T) {
 			f.scheduler.RunUntil(f.scheduler.Now() + 200*time.Millisecond)
 		}
 		f.scheduler.RunUntil(time.Hour)
-		require.Equal(t, Never, f.scheduler.GetNextTime())
+		require.Equal(t, Never, f.scheduler.NextTime())
 		require.Len(t, f.requestTimes, len(sizes))
 		require.Len(t, f.completionTimes, len(sizes))
 		for index, size := range sizes {

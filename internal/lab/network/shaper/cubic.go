@@ -28,8 +28,8 @@ func newCUBIC(rtt time.Duration) *cubic {
 	return &cubic{window: initialWindow, threshold: math.Inf(1), minRTT: rtt}
 }
 
-func (c *cubic) getWindow() int         { return int(c.window) }
-func (c *cubic) getPacingRate() float64 { return 0 }
+func (c *cubic) congestionWindow() int      { return int(c.window) }
+func (c *cubic) currentPacingRate() float64 { return 0 }
 
 func (c *cubic) handleRestart(_, idleDuration, timeout time.Duration) {
 	c.plateauTime += idleDuration

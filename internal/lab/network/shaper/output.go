@@ -58,8 +58,8 @@ func (o *output) cancel(stream uint32) {
 	o.pending = slices.DeleteFunc(o.pending, func(m message) bool { return m.stream == stream })
 }
 
-// getRoom returns how many bytes a write would add to a socket that has sent everything before sentOffset.
-func (o *output) getRoom(sentOffset int64) int {
+// room returns how many bytes a write would add to a socket that has sent everything before sentOffset.
+func (o *output) room(sentOffset int64) int {
 	if o.unsentLimit == 0 {
 		return math.MaxInt
 	}
@@ -75,7 +75,7 @@ func (o *output) isWritable(sentOffset int64) bool {
 
 // fill moves pending bytes to the socket.
 func (o *output) fill(now time.Duration, sentOffset int64) {
-	for room := o.getRoom(sentOffset); room > 0 && len(o.pending) > 0; {
+	for room := o.room(sentOffset); room > 0 && len(o.pending) > 0; {
 		m := &o.pending[0]
 		size := min(room, m.size-m.acceptedSize)
 		isLast := m.acceptedSize+size == m.size

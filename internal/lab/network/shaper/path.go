@@ -29,9 +29,9 @@ func newBottleneck(cursor trace.Cursor, queueSize float64) bottleneck {
 	return bottleneck{entryCursor: cursor, exitCursor: cursor, queueSize: queueSize}
 }
 
-// getBacklog returns the number of queued bytes.
-func (b *bottleneck) getBacklog(now time.Duration) float64 {
-	servedBytes := b.entryCursor.GetBytesUntil(now)
+// backlog returns the number of queued bytes.
+func (b *bottleneck) backlog(now time.Duration) float64 {
+	servedBytes := b.entryCursor.BytesUntil(now)
 	b.tailBytes = max(b.tailBytes, servedBytes)
 	return b.tailBytes - servedBytes
 }
@@ -39,7 +39,7 @@ func (b *bottleneck) getBacklog(now time.Duration) float64 {
 // enqueue returns the time at which the last of size bytes leaves, and the row at that time; or a nil row if the
 // bytes are dropped.
 func (b *bottleneck) enqueue(now time.Duration, size int) (time.Duration, *trace.Row) {
-	if b.getBacklog(now)+float64(size) > b.queueSize {
+	if b.backlog(now)+float64(size) > b.queueSize {
 		return Never, nil
 	}
 	b.tailBytes += float64(size)
@@ -113,13 +113,13 @@ func (p *Path) SendUplink(now time.Duration) time.Duration {
 	return p.lastUplinkArrival
 }
 
-// GetUplinkDelay returns the delay that the viewer's latest packet had, without queueing behind earlier ones.
-func (p *Path) GetUplinkDelay() time.Duration { return p.uplinkDelay }
+// UplinkDelay returns the delay that the viewer's latest packet had, without queueing behind earlier ones.
+func (p *Path) UplinkDelay() time.Duration { return p.uplinkDelay }
 
-// getBurstLimit returns how many packets may be modelled as one. It is the number that the viewer's link carries
+// burstLimit returns how many packets may be modelled as one. It is the number that the viewer's link carries
 // in burstDuration, or 1 if that link could lose some of them.
-func (p *Path) getBurstLimit(now time.Duration) int {
-	freeSize := p.access.queueSize - p.access.getBacklog(now)
+func (p *Path) burstLimit(now time.Duration) int {
+	freeSize := p.access.queueSize - p.access.backlog(now)
 	if p.access.entryCursor.SeekTime(now).LossRate > 0 {
 		return 1
 	}
@@ -128,7 +128,7 @@ func (p *Path) getBurstLimit(now time.Duration) int {
 	if row == nil {
 		return 1
 	}
-	size := cursor.GetBytesUntil(max(now, startTime)+burstDuration) - p.access.tailBytes
+	size := cursor.BytesUntil(max(now, startTime)+burstDuration) - p.access.tailBytes
 	return max(1, int(min(size, freeSize))/MaxPacketSize)
 }
 

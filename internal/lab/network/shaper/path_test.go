@@ -55,7 +55,7 @@ func TestSharedLinkFollowsStepsAndCrossTraffic(t *testing.T) {
 		{At: 20 * time.Second, Mbps: 20},
 	}}, 1)
 	scheduler.RunUntil(time.Minute)
-	seconds := link.GetSeconds()
+	seconds := link.Seconds()
 	require.InDelta(t, 0.25, seconds[2].CarriedBytes/seconds[2].CapacityBytes, 0.03)
 	require.Zero(t, seconds[2].DroppedBytes)
 	require.InEpsilon(t, 20e6/8, seconds[7].CarriedBytes, 0.01)

@@ -5,7 +5,7 @@ import "slices"
 // byteRange is the stream offsets [start, end).
 type byteRange struct{ start, end int64 }
 
-func (r byteRange) getPacketCount() int {
+func (r byteRange) packetCount() int {
 	return int((r.end - r.start + segmentSize - 1) / segmentSize)
 }
 

@@ -30,7 +30,7 @@ func (s *sender) armTimer(now time.Duration, allowsProbe bool) {
 	s.isProbeTimer = allowsProbe && s.state == stateOpen && !s.hasProbed
 	if !s.isProbeTimer {
 		if s.timerTime == Never {
-			s.timerTime = now + s.rtt.getTimeout(s.backoffCount)
+			s.timerTime = now + s.rtt.timeout(s.backoffCount)
 		}
 		return
 	}
@@ -38,7 +38,7 @@ func (s *sender) armTimer(now time.Duration, allowsProbe bool) {
 	if s.inFlight == 1 {
 		probeTimeout += minRetransmissionTimeout // The receiver may delay the acknowledgement of a single packet.
 	}
-	s.timerTime = now + min(probeTimeout, s.rtt.getTimeout(0))
+	s.timerTime = now + min(probeTimeout, s.rtt.timeout(0))
 }
 
 // handleTimer sends one packet regardless of the window. After a timeout, nothing else is sent until an
@@ -59,7 +59,7 @@ func (s *sender) handleTimer(now time.Duration) {
 		s.transmit(now, byteRange{s.acknowledgedOffset, min(s.nextOffset, s.acknowledgedOffset+segmentSize)})
 	}
 	s.hasProbed, s.isProbeTimer = true, false
-	s.timerTime = now + s.rtt.getTimeout(s.backoffCount)
+	s.timerTime = now + s.rtt.timeout(s.backoffCount)
 }
 
 // receiveAcknowledgement handles the oldest burst that has arrived, and finds that the bursts before it are lost.

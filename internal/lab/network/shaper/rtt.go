@@ -40,7 +40,7 @@ func (e *rttEstimator) update(sample time.Duration, acknowledgementCount int, st
 	}
 }
 
-func (e *rttEstimator) getTimeout(backoffCount int) time.Duration {
+func (e *rttEstimator) timeout(backoffCount int) time.Duration {
 	const maxBackoffCount = 10
 	return min((e.smoothed+e.variance)<<min(backoffCount, maxBackoffCount), maxRetransmissionTimeout)
 }

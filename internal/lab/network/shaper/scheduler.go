@@ -43,8 +43,8 @@ func (s *Scheduler) RunAt(dueTime time.Duration, callback func()) {
 // Now returns the time of the running callback, or else the argument of the last RunUntil.
 func (s *Scheduler) Now() time.Duration { return s.now }
 
-// GetNextTime returns the time of the earliest timer, or Never.
-func (s *Scheduler) GetNextTime() time.Duration {
+// NextTime returns the time of the earliest timer, or Never.
+func (s *Scheduler) NextTime() time.Duration {
 	if len(s.heap) == 0 {
 		return Never
 	}

@@ -40,7 +40,7 @@ func TestSchedulerRunsEachTimerAtItsLastSetTime(t *testing.T) {
 			timers[index].Set(dueTimes[index])
 		}
 		scheduler.RunUntil(time.Second)
-		require.Equal(t, Never, scheduler.GetNextTime())
+		require.Equal(t, Never, scheduler.NextTime())
 		for _, dueTime := range dueTimes {
 			require.Equal(t, Never, dueTime)
 		}

@@ -78,26 +78,26 @@ func (s *sender) establish(now, rtt time.Duration) {
 }
 
 func (s *sender) fillSocket(now time.Duration) {
-	if s.output.endOffset-s.nextOffset < segmentSize && len(s.lostRanges) == 0 && s.inFlight < s.controller.getWindow() {
+	if s.output.endOffset-s.nextOffset < segmentSize && len(s.lostRanges) == 0 && s.inFlight < s.controller.congestionWindow() {
 		s.applicationLimitedTotal = max(1, s.delivery.total+s.inFlight)
 	}
 	s.output.fill(now, s.nextOffset)
 }
 
-func (s *sender) getNextTime() time.Duration {
+func (s *sender) nextTime() time.Duration {
 	next := min(s.nextArrivalTime, s.nextAcknowledgementTime, s.timerTime)
-	if s.getSendableCount() > 0 {
+	if s.sendableCount() > 0 {
 		next = min(next, s.pacingTime)
 	}
 	return next
 }
 
-// getSendableCount returns the free part of the window, or 0 if there is nothing to send.
-func (s *sender) getSendableCount() int {
+// sendableCount returns the free part of the window, or 0 if there is nothing to send.
+func (s *sender) sendableCount() int {
 	if s.backoffCount > 0 || (s.nextOffset == s.output.endOffset && len(s.lostRanges) == 0) {
 		return 0
 	}
-	return s.controller.getWindow() - s.inFlight
+	return s.controller.congestionWindow() - s.inFlight
 }
 
 // receiveBursts passes the bursts that have arrived to the receiver, and reports whether there was one.
@@ -132,29 +132,29 @@ func (s *sender) run(now time.Duration) {
 		s.handleTimer(now)
 	}
 	for s.pacingTime <= now {
-		count := s.getSendableCount()
+		count := s.sendableCount()
 		if count <= 0 {
 			return
 		}
 		if s.inFlight == 0 {
-			s.controller.handleRestart(now, now-s.lastSendTime, s.rtt.getTimeout(0))
-			count = s.controller.getWindow()
+			s.controller.handleRestart(now, now-s.lastSendTime, s.rtt.timeout(0))
+			count = s.controller.congestionWindow()
 		}
 		isNewData := len(s.lostRanges) == 0
-		s.transmit(now, s.takeRange(min(count, s.getBurstLimit(now))))
+		s.transmit(now, s.takeRange(min(count, s.burstLimit(now))))
 		if isNewData || s.timerTime == Never {
 			s.armTimer(now, isNewData)
 		}
 	}
 }
 
-// getBurstLimit keeps at least four bursts in a window, so that acknowledgements still clock the sender.
-func (s *sender) getBurstLimit(now time.Duration) int {
-	limit := max(2, s.controller.getWindow()/4)
-	if rate := s.controller.getPacingRate(); rate > 0 {
+// burstLimit keeps at least four bursts in a window, so that acknowledgements still clock the sender.
+func (s *sender) burstLimit(now time.Duration) int {
+	limit := max(2, s.controller.congestionWindow()/4)
+	if rate := s.controller.currentPacingRate(); rate > 0 {
 		limit = min(limit, max(2, int(rate*burstDuration.Seconds())))
 	}
-	return min(limit, s.path.getBurstLimit(now))
+	return min(limit, s.path.burstLimit(now))
 }
 
 // takeRange removes up to packetCount packets from the lost ranges, or else from the unsent data.
@@ -169,7 +169,7 @@ func (s *sender) takeRange(packetCount int) byteRange {
 		return data
 	}
 	// The burst ends with the packet that holds the boundary, so that the times that a player measures are exact.
-	size = min(size, int64(byteRange{s.nextOffset, s.output.findBoundary(s.nextOffset)}.getPacketCount())*segmentSize)
+	size = min(size, int64(byteRange{s.nextOffset, s.output.findBoundary(s.nextOffset)}.packetCount())*segmentSize)
 	data := byteRange{s.nextOffset, min(s.output.endOffset, s.nextOffset+size)}
 	s.nextOffset = data.end
 	return data
@@ -179,9 +179,9 @@ func (s *sender) transmit(now time.Duration, data byteRange) {
 	if s.inFlight == 0 {
 		s.delivery.time, s.delivery.firstSendTime = now, now
 	}
-	packetCount, size := data.getPacketCount(), int(data.end-data.start)
+	packetCount, size := data.packetCount(), int(data.end-data.start)
 	sendTime := now
-	if rate := s.controller.getPacingRate(); rate > 0 {
+	if rate := s.controller.currentPacingRate(); rate > 0 {
 		// The kernel paces pairs of packets, and sends the first window at once.
 		interval := float64(time.Second) / rate
 		if s.delivery.total+s.inFlight+packetCount <= initialWindow {

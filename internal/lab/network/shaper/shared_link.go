@@ -73,28 +73,28 @@ func NewSharedLink(scheduler *Scheduler, config SharedLinkConfig, seed uint64) *
 // Config returns the argument of NewSharedLink.
 func (l *SharedLink) Config() SharedLinkConfig { return l.config }
 
-// GetSeconds returns the counters of each second since time 0.
-func (l *SharedLink) GetSeconds() []LinkSecond { return l.seconds }
+// Seconds returns the counters of each second since time 0.
+func (l *SharedLink) Seconds() []LinkSecond { return l.seconds }
 
 // forward returns the time at which size bytes leave the link, or Never if they are dropped.
 func (l *SharedLink) forward(now time.Duration, size int) time.Duration {
 	departureTime, row := l.bottleneck.enqueue(now, size)
-	second := l.getSecond(now)
+	second := l.second(now)
 	if row == nil {
 		second.DroppedBytes += float64(size)
 		return Never
 	}
 	second.MaxQueueDelay = max(second.MaxQueueDelay, departureTime-now)
-	l.getSecond(departureTime).CarriedBytes += float64(size)
+	l.second(departureTime).CarriedBytes += float64(size)
 	return departureTime
 }
 
-func (l *SharedLink) getSecond(now time.Duration) *LinkSecond {
+func (l *SharedLink) second(now time.Duration) *LinkSecond {
 	index := int(max(0, now) / time.Second)
 	for len(l.seconds) <= index {
 		startTime := time.Duration(len(l.seconds)) * time.Second
-		startBytes := l.meter.GetBytesUntil(startTime)
-		l.seconds = append(l.seconds, LinkSecond{CapacityBytes: l.meter.GetBytesUntil(startTime+time.Second) - startBytes})
+		startBytes := l.meter.BytesUntil(startTime)
+		l.seconds = append(l.seconds, LinkSecond{CapacityBytes: l.meter.BytesUntil(startTime+time.Second) - startBytes})
 	}
 	return &l.seconds[index]
 }

@@ -41,7 +41,7 @@ func (u *uplink) start(now time.Duration, path *Path) {
 	*u = uplink{path: path, establishTime: Never, timeoutTime: Never, retransmitTime: now, backoff: synTimeout}
 }
 
-func (u *uplink) getNextTime() time.Duration {
+func (u *uplink) nextTime() time.Duration {
 	next := min(u.retransmitTime, u.establishTime)
 	if u.packets.Len() > 0 {
 		next = min(next, u.packets.At(0).arrivalTime)

@@ -43,10 +43,10 @@ func (t *Trace) computeIdealReach(offset, duration time.Duration) float64 {
 		for partIndex, share := range partShares {
 			captureTime := time.Duration(segmentIndex)*time.Second + time.Duration(partIndex)*partDuration
 			availableTime, deadline := captureTime+partDuration+ingestDelay, captureTime+Deadline
-			endBytes := max(consumedBytes, availableCursor.GetBytesUntil(availableTime)) + share*lowestRungBytesPerSegment
+			endBytes := max(consumedBytes, availableCursor.BytesUntil(availableTime)) + share*lowestRungBytesPerSegment
 			// Send deadlines do not increase when the RTT jumps, so each is looked up from a copy.
 			sendCursor := availableCursor
-			if endBytes > sendCursor.GetBytesUntil(max(availableTime, deadline-deadlineCursor.SeekTime(deadline).RTT/2)) {
+			if endBytes > sendCursor.BytesUntil(max(availableTime, deadline-deadlineCursor.SeekTime(deadline).RTT/2)) {
 				break
 			}
 			consumedBytes = endBytes

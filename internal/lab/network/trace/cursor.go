@@ -55,8 +55,8 @@ func (c *Cursor) SeekTime(now time.Duration) *Row {
 	return &c.rows[c.rowIndex]
 }
 
-// GetBytesUntil moves to now and returns the cumulative capacity at that time.
-func (c *Cursor) GetBytesUntil(now time.Duration) float64 {
+// BytesUntil moves to now and returns the cumulative capacity at that time.
+func (c *Cursor) BytesUntil(now time.Duration) float64 {
 	c.SeekTime(now)
 	return c.startBytes + c.bytesPerNanosecond*float64(now-c.startTime)
 }

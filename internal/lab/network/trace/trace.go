@@ -44,8 +44,8 @@ func NewConstant(set string, bandwidth float64, rtt time.Duration) *Trace {
 // Duration returns the length of one repetition.
 func (t *Trace) Duration() time.Duration { return t.startTimes[len(t.Rows)] }
 
-// GetRow returns the row that applies at offset, which must not be negative.
-func (t *Trace) GetRow(offset time.Duration) Row { return t.Rows[t.findRow(offset%t.Duration())] }
+// Row returns the row that applies at offset, which must not be negative.
+func (t *Trace) Row(offset time.Duration) Row { return t.Rows[t.findRow(offset%t.Duration())] }
 
 func (t *Trace) findRow(offset time.Duration) int {
 	return sort.Search(len(t.Rows), func(index int) bool { return t.startTimes[index+1] > offset })

@@ -13,7 +13,7 @@ import (
 func TestCursorConvertsBetweenTimeAndBytesAcrossOutagesAndRepetitions(t *testing.T) {
 	replayed := New("", "", []Row{{Duration: time.Second, Bandwidth: 8000}, {Duration: 2 * time.Second}})
 	cursor := replayed.NewCursor(10*time.Second, 500*time.Millisecond)
-	startBytes := cursor.GetBytesUntil(10 * time.Second)
+	startBytes := cursor.BytesUntil(10 * time.Second)
 	endTime, row := cursor.SeekBytes(startBytes+750, time.Hour)
 	require.InDelta(t, 12.75, endTime.Seconds(), 1e-6)
 	require.Equal(t, 8000.0, row.Bandwidth)

@@ -67,8 +67,8 @@ func (f *FileSystem) Rename(oldName, newName string) error {
 	return f.Remove(oldName)
 }
 
-// GetBlockSize implements store.FileSystem.
-func (*FileSystem) GetBlockSize() int { return blockSize }
+// BlockSize implements store.FileSystem.
+func (*FileSystem) BlockSize() int { return blockSize }
 
 // Remove implements store.FileSystem.
 func (f *FileSystem) Remove(name string) error {
@@ -76,8 +76,8 @@ func (f *FileSystem) Remove(name string) error {
 	return nil
 }
 
-// GetContent returns a file's bytes, which the caller may modify in place.
-func (f *FileSystem) GetContent(name string) []byte { return f.files[name].data }
+// Content returns a file's bytes, which the caller may modify in place.
+func (f *FileSystem) Content(name string) []byte { return f.files[name].data }
 
 // LosePower keeps a random prefix of each file's unsynced bytes, and may leave a range in it unwritten.
 func (f *FileSystem) LosePower(random *rand.Rand) {

@@ -56,8 +56,8 @@ func (l *Listing) ListPartsAfter(partPath string) ([]string, bool) {
 	return l.PartPaths, false
 }
 
-// GetLastPart returns the path of the newest part, or "" if there is none.
-func (l *Listing) GetLastPart() string {
+// LastPart returns the path of the newest part, or "" if there is none.
+func (l *Listing) LastPart() string {
 	if len(l.PartPaths) == 0 {
 		return ""
 	}

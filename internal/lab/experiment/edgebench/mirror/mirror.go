@@ -46,7 +46,7 @@ func fetchUpdate(ctx context.Context, baseURL, playlistPath string, previous *Li
 	if update.Listing, err = ParseListing(playlistPath, update.Playlist); err != nil {
 		return nil, err
 	}
-	newPaths, _ := update.Listing.ListPartsAfter(previous.GetLastPart())
+	newPaths, _ := update.Listing.ListPartsAfter(previous.LastPart())
 	for _, partPath := range newPaths {
 		if update.Parts[partPath], err = launcher.FetchBody(ctx, http.DefaultClient, baseURL+partPath); err != nil {
 			return nil, err

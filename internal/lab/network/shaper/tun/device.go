@@ -87,18 +87,18 @@ func (d *device) run() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for !d.network.isClosed.Load() && d.err == nil {
-		d.now = d.network.getTime()
-		d.scheduler.RunUntil(min(d.now-tickInterval, d.scheduler.GetNextTime()) + tickInterval)
+		d.now = d.network.time()
+		d.scheduler.RunUntil(min(d.now-tickInterval, d.scheduler.NextTime()) + tickInterval)
 		isIdle := d.readPackets() == 0
 		for len(d.batch) == maxReadCount {
 			d.readPackets()
 		}
-		switch nextTime := d.scheduler.GetNextTime(); {
+		switch nextTime := d.scheduler.NextTime(); {
 		case nextTime <= d.now:
 		case isIdle:
 			d.kernel.waitUntilReadable(max(min(nextTime, d.now+maxIdleTime)-d.now, tickInterval))
 		default:
-			sleep(tickInterval - (d.network.getTime() - d.now))
+			sleep(tickInterval - (d.network.time() - d.now))
 		}
 	}
 }
@@ -118,7 +118,7 @@ func (d *device) readPackets() int {
 		d.idlePackets, d.batch = d.idlePackets[:len(d.idlePackets)-1], append(d.batch, received)
 	}
 	// The kernel does not say when it queued a packet, but that was after the device was last found empty.
-	now := d.network.getTime()
+	now := d.network.time()
 	if now-d.emptyTime > LateThreshold {
 		d.statistics.LatePacketCount += int64(len(d.batch))
 	}
@@ -133,7 +133,7 @@ func (d *device) readPackets() int {
 
 // shapeBatch holds the lock of the shared links for a few microseconds, and never during a system call.
 func (d *device) shapeBatch() {
-	network, now := d.network, d.network.getTime()
+	network, now := d.network, d.network.time()
 	if network.hasSharedLink.Load() {
 		network.sharedMutex.Lock()
 		defer network.sharedMutex.Unlock()
@@ -152,13 +152,13 @@ func (d *device) shape(now time.Duration, received *packet) bool {
 	if !received.isTCP() {
 		return false
 	}
-	destination := received.getDestination()
+	destination := received.destination()
 	found := d.routes[int(destination[2])<<8|int(destination[3])].Load()
 	if found == nil {
 		return false
 	}
 	attachment := found.attachment
-	if received.getSource() == d.localAddress {
+	if received.source() == d.localAddress {
 		received.reflect(found.host)
 		return attachment.uplink.add(attachment.path.SendUplink(now), received)
 	}

@@ -103,7 +103,7 @@ func (n *Network) NewSharedLink(create func(*shaper.Scheduler) *shaper.SharedLin
 	return create(&n.sharedScheduler)
 }
 
-func (n *Network) getTime() time.Duration { return time.Since(n.startTime) }
+func (n *Network) time() time.Duration { return time.Since(n.startTime) }
 
 // Attachment is one viewer's link. Its methods must be called from one goroutine.
 type Attachment struct {

@@ -26,25 +26,25 @@ type packet struct {
 	data [shaper.MaxPacketSize]byte
 }
 
-func (p *packet) getIPHeaderSize() int { return 4 * int(p.data[0]&0x0f) }
+func (p *packet) ipHeaderSize() int { return 4 * int(p.data[0]&0x0f) }
 
 func (p *packet) isTCP() bool {
 	const version = 4
 	return p.size >= minIPHeaderSize && p.data[0]>>4 == version && p.data[protocolOffset] == protocolTCP &&
-		p.size >= p.getIPHeaderSize()+minTCPHeaderSize
+		p.size >= p.ipHeaderSize()+minTCPHeaderSize
 }
 
-func (p *packet) getSource() address      { return address(p.data[sourceOffset:]) }
-func (p *packet) getDestination() address { return address(p.data[destinationOffset:]) }
+func (p *packet) source() address      { return address(p.data[sourceOffset:]) }
+func (p *packet) destination() address { return address(p.data[destinationOffset:]) }
 
 // reflect makes the packet one from its former destination to destination.
 func (p *packet) reflect(destination address) {
-	source := p.getSource()
+	source := p.source()
 	copy(p.data[sourceOffset:destinationOffset], p.data[destinationOffset:])
 	copy(p.data[destinationOffset:], destination[:])
 	// Both checksums cover the sum of the addresses, in which only the former source has been replaced.
 	updateChecksum(p.data[ipChecksumOffset:], source, destination)
-	updateChecksum(p.data[p.getIPHeaderSize()+tcpChecksumOffset:], source, destination)
+	updateChecksum(p.data[p.ipHeaderSize()+tcpChecksumOffset:], source, destination)
 }
 
 // updateChecksum is equation 3 of RFC 1624.

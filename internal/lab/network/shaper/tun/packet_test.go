@@ -36,10 +36,10 @@ func TestReflectKeepsChecksumsValid(t *testing.T) {
 		binary.BigEndian.PutUint16(tcpField, tcp)
 		require.True(t, p.isTCP())
 
-		virtual, host := p.getDestination(), address(rapid.SliceOfN(rapid.Byte(), 4, 4).Draw(t, "host"))
+		virtual, host := p.destination(), address(rapid.SliceOfN(rapid.Byte(), 4, 4).Draw(t, "host"))
 		p.reflect(host)
-		require.Equal(t, virtual, p.getSource())
-		require.Equal(t, host, p.getDestination())
+		require.Equal(t, virtual, p.source())
+		require.Equal(t, host, p.destination())
 		ip, tcp = p.computeChecksums()
 		require.Zero(t, ip)
 		require.Zero(t, tcp)
