@@ -20,11 +20,99 @@ linters:
   settings:
     depguard:
       rules:
-        servers-do-not-import-the-lab:
-          files: ["**/internal/**", "**/player/**", "!**/internal/lab/**", "!$test"]
+        # Imports point down this list: lab, node, control, ingest, origin, delivery, partlog, cluster, transport, media.
+        node:
+          files: ["**/internal/node/**", "!$test"]
           deny:
-            - pkg: vaselka/internal/lab
-              desc: test equipment depends on the product, never the reverse
+            - &lab {pkg: vaselka/internal/lab, desc: it is a higher layer}
+        control:
+          files: ["**/internal/control/**", "!$test"]
+          deny:
+            - *lab
+            - &node {pkg: vaselka/internal/node, desc: it is a higher layer}
+        ingest:
+          files: ["**/internal/ingest/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - &control {pkg: vaselka/internal/control, desc: it is a higher layer}
+        origin:
+          files: ["**/internal/origin/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - &ingest {pkg: vaselka/internal/ingest, desc: it is a higher layer}
+        delivery:
+          files: ["**/internal/delivery/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - *ingest
+            - &origin {pkg: vaselka/internal/origin, desc: it is a higher layer}
+        partlog:
+          files: ["**/internal/partlog/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - *ingest
+            - *origin
+            - &delivery {pkg: vaselka/internal/delivery, desc: it is a higher layer}
+        cluster:
+          files: ["**/internal/cluster/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - *ingest
+            - *origin
+            - *delivery
+            - &partlog {pkg: vaselka/internal/partlog, desc: it is a higher layer}
+        transport:
+          files: ["**/internal/transport/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - *ingest
+            - *origin
+            - *delivery
+            - *partlog
+            - &cluster {pkg: vaselka/internal/cluster, desc: it is a higher layer}
+        media:
+          files: ["**/internal/media/**", "!$test"]
+          deny:
+            - *lab
+            - *node
+            - *control
+            - *ingest
+            - *origin
+            - *delivery
+            - *partlog
+            - *cluster
+            - &transport {pkg: vaselka/internal/transport, desc: it is a higher layer}
+        player:
+          files: ["**/player/**", "!$test"]
+          deny: [*lab, *node, *control, *ingest, *origin, *delivery, *partlog, *cluster, *transport]
+        # Seeded simulations drive these packages, so they import no I/O, and only each other.
+        pure:
+          files:
+            - "**/internal/media/**"
+            - "**/internal/cluster/topology/*.go"
+            - "**/internal/partlog/*.go"
+            - "**/internal/origin/packager/*.go"
+            - "**/internal/ingest/normalizer/*.go"
+            - "!$test"
+          list-mode: lax
+          allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$]
+          deny:
+            - {pkg: vaselka, desc: a pure package imports only pure packages}
+            - {pkg: net$, desc: a pure package has no I/O}
+            - {pkg: net/http, desc: a pure package has no I/O}
+            - {pkg: os, desc: a pure package has no I/O}
+            - {pkg: syscall, desc: a pure package has no I/O}
     nolintlint:
       require-explanation: true
       require-specific: true

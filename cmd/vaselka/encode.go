@@ -18,9 +18,9 @@ import (
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/control/admin"
-	"vaselka/internal/ingest"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/origin/native"
 )
 
 type encodeOptions struct {
@@ -104,7 +104,7 @@ func (o *encodeOptions) run(ctx context.Context, name string) (err error) {
 // publishChannel fails if nothing was committed, because a host retries unreachable origins until ctx ends.
 func publishChannel(ctx context.Context, config encoder.HostConfig) error {
 	var isAcknowledged atomic.Bool
-	config.OnAcknowledgement = func(ingest.Acknowledgement) { isAcknowledged.Store(true) }
+	config.OnAcknowledgement = func(native.Acknowledgement) { isAcknowledged.Store(true) }
 	if err := encoder.NewHost(config).Run(ctx); err != nil || isAcknowledged.Load() {
 		return err
 	}

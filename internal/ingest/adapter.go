@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	adapterSilenceTimeout = 30 * time.Second
 	// adapterFlushTimeout bounds the wait for the last frames of an encoder that has disconnected.
 	adapterFlushTimeout = 2 * time.Second
+	// authenticationTimeout bounds the check of a stream key.
+	authenticationTimeout = 2 * time.Second
+	// lingerTimeout is how long a refused encoder has to read the reason before its socket is reset.
+	lingerTimeout = time.Second
 )
 
 // frameSource is the demultiplexer of an adapter's protocol.
@@ -41,10 +46,10 @@ func (s *Server) authenticatePath(ctx context.Context, stream *adapterConn, path
 	segments := strings.Split(strings.Trim(path, "/"), "/")
 	if len(segments) < 2 {
 		// The path is not quoted, because it may be the stream key.
-		return credentials{}, NewRefusal(ReasonUnauthorized, "URL path has one segment, expected /CHANNEL/STREAM_KEY")
+		return credentials{}, native.NewRefusal(native.ReasonUnauthorized, "URL path has one segment, expected /CHANNEL/STREAM_KEY")
 	}
 	found := credentials{channel: segments[len(segments)-2], streamKey: segments[len(segments)-1]}
-	ctx, cancel := context.WithTimeout(ctx, acceptanceTimeout)
+	ctx, cancel := context.WithTimeout(ctx, authenticationTimeout)
 	defer cancel()
 	err := s.Handler.Authenticate(ctx, found.channel, found.streamKey)
 	stream.isAuthenticated = err == nil
@@ -74,13 +79,13 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 	if err != nil {
 		return err
 	}
-	publisher, err := NewPublisher(PublisherConfig{
+	publisher, err := native.NewPublisher(native.PublisherConfig{
 		Channel:           encoder.channel,
 		StreamKey:         encoder.streamKey,
 		Format:            format,
 		TLSConfig:         s.PeerTLSConfig,
 		Logger:            s.Logger,
-		listPeerAddresses: s.Handler.ListPeerAddresses,
+		ListPeerAddresses: s.Handler.ListPeerAddresses,
 	})
 	if err != nil {
 		return err
@@ -90,15 +95,15 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 	// A disconnect does not end the broadcast: RTMP and HTTP cannot tell a host who leaves from one who will reconnect.
 	ctx, cancel := context.WithTimeout(ctx, adapterFlushTimeout)
 	defer cancel()
-	if refusal, isRefusal := errors.AsType[*Refusal](publisher.Close(ctx)); isRefusal {
+	if refusal, isRefusal := errors.AsType[*native.Refusal](publisher.Close(ctx)); isRefusal {
 		return refusal
 	}
 	return err
 }
 
-func copyFrames(publisher *Publisher, source frameSource, probed []timedFrames, mappings []trackMapping) error {
+func copyFrames(publisher *native.Publisher, source frameSource, probed []timedFrames, mappings []trackMapping) error {
 	for _, batch := range probed {
-		if err := publisher.writeFrames(mapFrames(batch.frames, mappings), batch.arrivalTime); err != nil {
+		if err := publisher.WriteFramesAt(mapFrames(batch.frames, mappings), batch.arrivalTime); err != nil {
 			return err
 		}
 	}
@@ -134,14 +139,14 @@ func mapFrames(frames []media.Frame, mappings []trackMapping) []media.Frame {
 }
 
 // describeAdapterError returns the refusal that an encoder is sent, or nil if it has closed its connection.
-func (s *Server) describeAdapterError(encoder credentials, err error) *Refusal {
-	if refusal, isRefusal := errors.AsType[*Refusal](err); isRefusal {
+func (s *Server) describeAdapterError(encoder credentials, err error) *native.Refusal {
+	if refusal, isRefusal := errors.AsType[*native.Refusal](err); isRefusal {
 		return refusal
 	}
 	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) {
 		return nil
 	}
-	refusal := NewRefusal(ReasonInvalidInput, "%v", err)
+	refusal := native.NewRefusal(native.ReasonInvalidInput, "%v", err)
 	s.Handler.RecordRefusal(encoder.channel, refusal)
 	return refusal
 }

@@ -12,6 +12,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
+	"vaselka/internal/origin/native"
 )
 
 const (
@@ -20,13 +21,13 @@ const (
 	maxFragmentDuration = 1200 * time.Millisecond
 )
 
-var statusCodes = map[Reason]int{
-	ReasonUnavailable:    http.StatusServiceUnavailable,
-	ReasonBusy:           http.StatusConflict,
-	ReasonUnknownChannel: http.StatusNotFound,
-	ReasonUnauthorized:   http.StatusForbidden,
-	ReasonInvalidInput:   http.StatusBadRequest,
-	ReasonEnded:          http.StatusGone,
+var statusCodes = map[native.Reason]int{
+	native.ReasonUnavailable:    http.StatusServiceUnavailable,
+	native.ReasonBusy:           http.StatusConflict,
+	native.ReasonUnknownChannel: http.StatusNotFound,
+	native.ReasonUnauthorized:   http.StatusForbidden,
+	native.ReasonInvalidInput:   http.StatusBadRequest,
+	native.ReasonEnded:          http.StatusGone,
 }
 
 // serveHTTP serves one request, whose body is a live fragmented MP4 stream.
@@ -51,13 +52,13 @@ func (s *Server) serveHTTP(ctx context.Context, stream *adapterConn) error {
 }
 
 // publishRequest returns nil if the body ended normally.
-func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, request *http.Request) *Refusal {
+func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, request *http.Request) *native.Refusal {
 	if request.Method != http.MethodPut && request.Method != http.MethodPost {
-		return NewRefusal(ReasonInvalidInput, "method is %.20q, expected PUT or POST on the ingest port", request.Method)
+		return native.NewRefusal(native.ReasonInvalidInput, "method is %.20q, expected PUT or POST on the ingest port", request.Method)
 	}
 	encoder, err := s.authenticatePath(ctx, stream, request.URL.Path)
 	if err != nil {
-		return GetRefusal(err)
+		return native.GetRefusal(err)
 	}
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		_, _ = io.WriteString(stream, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a closed socket.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"vaselka/internal/ingest/rtmp"
+	"vaselka/internal/origin/native"
 )
 
 func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) error {
@@ -15,7 +16,7 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) error {
 	defer stream.linger()
 	encoder, err := s.authenticatePath(ctx, stream, conn.Path)
 	if err != nil {
-		conn.Refuse(GetRefusal(err).Error())
+		conn.Refuse(native.GetRefusal(err).Error())
 		return err
 	}
 	err = conn.StartPublish()

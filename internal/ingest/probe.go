@@ -9,6 +9,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	// The other limits end a probe whose input has no keyframe, or no advancing timestamps.
 	maxKeyframeWait    = 15 * media.Timescale
 	maxProbeFrameCount = 20_000
-	maxProbeSize       = maxBacklogSize / 2
+	maxProbeSize       = native.MaxBacklogSize / 2
 	bitrateGranularity = 10_000
 )
 

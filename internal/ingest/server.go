@@ -1,21 +1,24 @@
+// Package ingest ends the connections of hosts, and publishes their frames to origins with the native protocol.
 package ingest
 
 import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"io"
 	"log/slog"
 	"net"
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wire"
 )
 
 const (
 	// maxConnectionCount bounds the sockets of the ingest port, so that they cannot use up the process's files.
 	maxConnectionCount = 8192
+	// handshakeTimeout bounds the time in which a host must present its stream key.
+	handshakeTimeout = 5 * time.Second
 	// The first byte of a connection selects its protocol.
 	firstByteOfTLS  = 0x16
 	firstByteOfRTMP = 0x03
@@ -23,12 +26,11 @@ const (
 
 // Handler is the origin behind a Server.
 type Handler interface {
-	// ServeEncoder runs one connection. The server sends a returned error to the encoder as a refusal.
-	ServeEncoder(ctx context.Context, encoder *EncoderConn) error
+	native.Handler
 	// Authenticate checks a stream key, so that an adapter can refuse an encoder before it has sent media.
 	Authenticate(ctx context.Context, channel, streamKey string) error
 	// RecordRefusal logs and counts a refusal that did not come from the handler.
-	RecordRefusal(channel string, refusal *Refusal)
+	RecordRefusal(channel string, refusal *native.Refusal)
 	// ListPeerAddresses returns the peer addresses of the origins that adapters use, in order of preference.
 	// The result is never empty.
 	ListPeerAddresses() []string
@@ -45,13 +47,6 @@ type Server struct {
 	Logger        *slog.Logger
 }
 
-// RegisterServices adds the services on which other origins pass sessions to this one.
-func (s *Server) RegisterServices(peerServer *wire.Server) {
-	for _, service := range []string{adapterService, forwardService} {
-		peerServer.Handle(service, originOptions, func(conn *wire.Conn) { s.serveSession(conn, service == forwardService) })
-	}
-}
-
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when they have been released.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
@@ -64,7 +59,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 		defer socket.Close()
 		defer connectionCount.Add(-1)
 		if connectionCount.Add(1) > maxConnectionCount {
-			s.Handler.RecordRefusal("", NewRefusal(ReasonUnavailable, "the ingest port has %d connections", maxConnectionCount))
+			s.Handler.RecordRefusal("", native.NewRefusal(native.ReasonUnavailable, "the ingest port has %d connections", maxConnectionCount))
 			return
 		}
 		defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
@@ -93,7 +88,7 @@ func peekFirstByte(socket net.Conn) (net.Conn, byte, error) {
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) error {
-	_ = socket.SetDeadline(time.Now().Add(helloTimeout)) // A failure means a closed socket, which the read reports.
+	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // A failure means a closed socket, which the read reports.
 	stream, firstByte, err := peekFirstByte(socket)
 	isTLS := err == nil && firstByte == firstByteOfTLS && s.TLSConfig != nil
 	if isTLS {
@@ -102,61 +97,16 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) error {
 	// A refusal for the lack of TLS is sent in the encoder's own protocol, where its user sees it.
 	var refusal error
 	if s.IsTLSRequired && !isTLS {
-		refusal = NewRefusal(ReasonUnauthorized, "the origin requires TLS")
+		refusal = native.NewRefusal(native.ReasonUnauthorized, "the origin requires TLS")
 	}
 	switch {
 	case err != nil:
 		return err
-	case firstByte == preface[0]:
-		return s.serveNative(stream, refusal)
+	case firstByte == native.FirstByte:
+		return native.ServeStream(s.Handler, stream, refusal)
 	case firstByte == firstByteOfRTMP:
 		return s.serveRTMP(ctx, &adapterConn{Conn: stream, refusal: refusal})
 	default:
 		return s.serveHTTP(ctx, &adapterConn{Conn: stream, refusal: refusal})
 	}
-}
-
-func (s *Server) serveNative(stream net.Conn, refusal error) error {
-	received := make([]byte, len(preface))
-	if _, err := io.ReadFull(stream, received); err != nil {
-		return err
-	}
-	_ = stream.SetDeadline(time.Time{})
-	conn := wire.NewConn(stream, originOptions)
-	defer conn.Close()
-	if string(received) != preface {
-		refusal = NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface)
-	}
-	if refusal == nil {
-		s.serveSession(conn, false)
-	} else {
-		refuseAndLinger(&EncoderConn{conn: conn}, GetRefusal(refusal))
-	}
-	return refusal
-}
-
-func (s *Server) serveSession(conn *wire.Conn, isForwarded bool) {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() {
-		select {
-		case <-conn.Done():
-			cancel()
-		case <-ctx.Done():
-		}
-	}()
-	encoder := &EncoderConn{conn: conn, IsForwarded: isForwarded}
-	err := encoder.receiveHello()
-	if err == nil {
-		err = s.Handler.ServeEncoder(ctx, encoder)
-	}
-	if err != nil {
-		refuseAndLinger(encoder, GetRefusal(err))
-	}
-}
-
-// refuseAndLinger discards input until the encoder has closed the connection, or lingerTimeout has passed.
-func refuseAndLinger(encoder *EncoderConn, refusal *Refusal) {
-	encoder.Refuse(refusal)
-	_ = encoder.conn.ReceiveAll(func(wire.Message) error { return nil })
 }

@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/ingest"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog/replication"
@@ -67,9 +68,11 @@ func (r *originRole) setUp(node *Node) error {
 	tree := node.addFanout(fanout.Config{Source: logs, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
 		Self: node.self, Directory: node.directory, Channels: channels, Replication: logs, PeerTLSConfig: node.peerTLS,
-		IngestTLSConfig: ingestTLS, IsIngestTLSRequired: r.isTLSRequired, IdleTimeout: r.idleTimeout,
-		Logger: node.logger, Registerer: node.registry,
+		IdleTimeout: r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
+	hosts := &ingest.Server{
+		Handler: broadcasts, TLSConfig: ingestTLS, IsTLSRequired: r.isTLSRequired, PeerTLSConfig: node.peerTLS, Logger: node.logger,
+	}
 	logs.RegisterServices(node.peerServer)
 	tree.RegisterServices(node.peerServer)
 	broadcasts.RegisterServices(node.peerServer)
@@ -77,7 +80,7 @@ func (r *originRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) {
 		// Placement needs the directory, so encoders wait in the accept queue until the node is ready.
 		if waitUntil(ctx, node.isReady.Load) {
-			broadcasts.Run(ctx, listener)
+			hosts.Serve(ctx, listener)
 		}
 	})
 	node.statusSources = append(node.statusSources, broadcasts)

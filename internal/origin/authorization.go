@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/metadata"
-	"vaselka/internal/ingest"
+	"vaselka/internal/origin/native"
 )
 
 // authorizationTimeout bounds a read of etcd, and is the delay before a failed one is repeated.
@@ -61,12 +61,12 @@ func (b *broadcast) checkAuthorization() error {
 }
 
 // findRevocation returns nil if entry permits the broadcast. streamKey is empty if no encoder has connected.
-func (b *broadcast) findRevocation(entry metadata.Entry[metadata.Channel], streamKey string) *ingest.Refusal {
+func (b *broadcast) findRevocation(entry metadata.Entry[metadata.Channel], streamKey string) *native.Refusal {
 	switch {
 	case !entry.Exists() || entry.Value.ID != b.writer.ChannelID:
-		return ingest.NewRefusal(ingest.ReasonUnknownChannel, "channel %q was deleted", b.writer.Channel)
+		return native.NewRefusal(native.ReasonUnknownChannel, "channel %q was deleted", b.writer.Channel)
 	case streamKey != "" && !entry.Value.AcceptsStreamKey(streamKey):
-		return ingest.NewRefusal(ingest.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
+		return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
 	}
 	return nil
 }

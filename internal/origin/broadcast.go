@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"vaselka/internal/ingest"
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog/replication"
 )
@@ -121,9 +121,9 @@ func (b *broadcast) run() {
 		case call := <-b.calls:
 			call()
 		case <-b.writer.Stalled():
-			b.refuseEncoder(ingest.NewRefusal(ingest.ReasonUnavailable, "the channel's writer cannot commit"))
+			b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
 		case <-b.writer.Done():
-			b.refuseEncoder(ingest.GetRefusal(errBroadcastStopped))
+			b.refuseEncoder(native.GetRefusal(errBroadcastStopped))
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
 			return
 		}
@@ -173,8 +173,8 @@ func (b *broadcast) handleTimer() {
 }
 
 // newIdleRefusal is final. An encoder that reconnected would replace the ended playlist with an empty timeline.
-func (b *broadcast) newIdleRefusal() *ingest.Refusal {
-	return ingest.NewRefusal(ingest.ReasonEnded,
+func (b *broadcast) newIdleRefusal() *native.Refusal {
+	return native.NewRefusal(native.ReasonEnded,
 		"no video that starts with a keyframe arrived within the idle timeout of %v", b.service.config.IdleTimeout)
 }
 
@@ -184,7 +184,7 @@ func (b *broadcast) releaseWriter() {
 }
 
 // endBroadcast ends the timeline, and tells the encoder why.
-func (b *broadcast) endBroadcast(cause *ingest.Refusal) {
+func (b *broadcast) endBroadcast(cause *native.Refusal) {
 	b.refuseEncoder(cause)
 	if b.packager.IsEnded() {
 		return

@@ -20,6 +20,7 @@ import (
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/wire"
 )
@@ -93,7 +94,8 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 			tasks.Go(func() { run(ctx) })
 		}
 		tasks.Go(func() { server.Serve(ctx, peerListener) })
-		tasks.Go(func() { n.service.Run(ctx, ingestListener) })
+		hosts := &ingest.Server{Handler: n.service, PeerTLSConfig: c.etcd.TLSConfig, Logger: logger}
+		tasks.Go(func() { hosts.Serve(ctx, ingestListener) })
 		n.logs.Run(ctx, c, n.service.StartBroadcast)
 		tasks.Wait()
 	})
@@ -186,7 +188,7 @@ func (c *channel) listFrames() (frames []encoder.FrameInfo) {
 
 // host publishes the lowest rung of a synthetic session, at the pace of its test.
 type host struct {
-	*ingest.Publisher
+	*native.Publisher
 	t         *testing.T
 	session   encoder.Session
 	nextIndex int
@@ -195,13 +197,13 @@ type host struct {
 // startHost connects to the nodes in turn, starting with the one at firstNodeIndex.
 func (c *channel) startHost(firstNodeIndex int) *host {
 	h := &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, time.Now())}
-	config := ingest.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID}
+	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID}
 	config.Format.Video, config.Dial = config.Format.Video[:1], c.dial
 	for offset := range c.cluster.nodes {
 		config.Addresses = append(config.Addresses, c.cluster.nodes[(firstNodeIndex+offset)%len(c.cluster.nodes)].IngestAddress)
 	}
 	var err error
-	h.Publisher, err = ingest.NewPublisher(config)
+	h.Publisher, err = native.NewPublisher(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(h.Abort)
 	return h
@@ -229,10 +231,10 @@ func (h *host) publishInBackground() *host {
 }
 
 // waitForRefusal returns the message of the refusal that ends the session.
-func (h *host) waitForRefusal(expected ingest.Reason) string {
+func (h *host) waitForRefusal(expected native.Reason) string {
 	h.t.Helper()
 	waitUntil(h.t, func() bool { return h.Err() != nil })
-	refusal := ingest.GetRefusal(h.Err())
+	refusal := native.GetRefusal(h.Err())
 	require.Equal(h.t, expected, refusal.Reason, refusal.Message)
 	return refusal.Message
 }

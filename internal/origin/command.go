@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"vaselka/internal/ingest"
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/transport/wire"
 )
@@ -100,7 +100,7 @@ func (b *broadcast) commitCue(cue media.Cue) error {
 
 func (b *broadcast) commitEnd() error {
 	end := func() error {
-		b.endBroadcast(ingest.NewRefusal(ingest.ReasonEnded, "an operator ended the broadcast"))
+		b.endBroadcast(native.NewRefusal(native.ReasonEnded, "an operator ended the broadcast"))
 		return nil
 	}
 	return b.callAndWait(end, func() bool { return b.isEndCommitted || b.packager.IsEmpty() })

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"time"
 
@@ -19,7 +18,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/ingest"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
@@ -34,10 +33,6 @@ type Config struct {
 	// Replication must be run with Service.StartBroadcast as its onWriter function.
 	Replication   *replication.Service
 	PeerTLSConfig *tls.Config
-	// IngestTLSConfig holds the certificate that encoders see. If it is nil, only cleartext is accepted.
-	IngestTLSConfig *tls.Config
-	// IsIngestTLSRequired refuses cleartext encoders.
-	IsIngestTLSRequired bool
 	// IdleTimeout is the time without media after which a broadcast ends. The default is packager.DefaultIdleTimeout.
 	IdleTimeout time.Duration
 	Logger      *slog.Logger
@@ -47,7 +42,6 @@ type Config struct {
 // Service accepts encoders, and runs a broadcast for each channel whose writer is this node.
 type Service struct {
 	config  Config
-	server  *ingest.Server
 	metrics *metrics
 	// drainContext ends when the node must take no more encoders.
 	drainContext context.Context
@@ -62,13 +56,6 @@ func New(config Config) *Service {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, packager.DefaultIdleTimeout)
 	s := &Service{config: config, metrics: newMetrics(config.Registerer), broadcasts: map[string]*broadcast{}}
 	s.drainContext, s.startDrain = context.WithCancel(context.Background())
-	s.server = &ingest.Server{
-		Handler:       s,
-		TLSConfig:     config.IngestTLSConfig,
-		IsTLSRequired: config.IsIngestTLSRequired,
-		PeerTLSConfig: config.PeerTLSConfig,
-		Logger:        config.Logger,
-	}
 	config.Channels.Subscribe(func(change metadata.Change[metadata.Channel]) {
 		if broadcast := s.findBroadcast(change.Current.Key); broadcast != nil {
 			broadcast.requestAuthorizationCheck()
@@ -79,13 +66,8 @@ func New(config Config) *Service {
 
 // RegisterServices adds the peer services for forwarded encoders and for Client.
 func (s *Service) RegisterServices(peerServer *wire.Server) {
-	s.server.RegisterServices(peerServer)
+	native.RegisterServices(peerServer, s)
 	peerServer.Handle(commandService, commandOptions, s.serveCommand)
-}
-
-// Run accepts encoders until ctx ends. Broadcasts stop with their writers.
-func (s *Service) Run(ctx context.Context, ingestListener net.Listener) {
-	s.server.Serve(ctx, ingestListener)
 }
 
 // Drain refuses new encoders and disconnects those that it forwards. The others move when replication.Service.Drain,
@@ -149,7 +131,7 @@ func (s *Service) ListPeerAddresses() []string {
 func (s *Service) Authenticate(ctx context.Context, channel, streamKey string) error {
 	_, err := s.authorizeEncoder(ctx, channel, streamKey)
 	if err != nil {
-		s.RecordRefusal(channel, ingest.GetRefusal(err))
+		s.RecordRefusal(channel, native.GetRefusal(err))
 	}
 	return err
 }
@@ -161,24 +143,24 @@ func (s *Service) authorizeEncoder(ctx context.Context, name, streamKey string) 
 	channel, err := s.config.Channels.Authenticate(ctx, name, streamKey)
 	switch {
 	case errors.Is(err, metadata.ErrUnknownChannel):
-		return channel, ingest.NewRefusal(ingest.ReasonUnknownChannel, "%v", err)
+		return channel, native.NewRefusal(native.ReasonUnknownChannel, "%v", err)
 	case errors.Is(err, metadata.ErrWrongStreamKey):
-		return channel, ingest.NewRefusal(ingest.ReasonUnauthorized, "%v", err)
+		return channel, native.NewRefusal(native.ReasonUnauthorized, "%v", err)
 	}
 	return channel, err
 }
 
 // ServeEncoder implements ingest.Handler.
-func (s *Service) ServeEncoder(ctx context.Context, encoder *ingest.EncoderConn) error {
+func (s *Service) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	err := s.routeEncoder(ctx, encoder)
 	if err != nil {
-		s.RecordRefusal(encoder.Hello.Channel, ingest.GetRefusal(err))
+		s.RecordRefusal(encoder.Hello.Channel, native.GetRefusal(err))
 	}
 	return err
 }
 
 // routeEncoder serves the encoder here if this node is or can become the writer, and forwards it otherwise.
-func (s *Service) routeEncoder(ctx context.Context, encoder *ingest.EncoderConn) error {
+func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	name := encoder.Hello.Channel
 	channel, err := s.authorizeEncoder(ctx, name, encoder.Hello.StreamKey)
 	if err != nil {
@@ -196,7 +178,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *ingest.EncoderConn)
 		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerTLSConfig)
 	}
 	if errors.Is(err, partlog.ErrPending) {
-		return ingest.NewRefusal(ingest.ReasonPending, "%v", err)
+		return native.NewRefusal(native.ReasonPending, "%v", err)
 	}
 	if err != nil {
 		return err
@@ -209,11 +191,11 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *ingest.EncoderConn)
 }
 
 // RecordRefusal implements ingest.Handler.
-func (s *Service) RecordRefusal(channel string, refusal *ingest.Refusal) {
+func (s *Service) RecordRefusal(channel string, refusal *native.Refusal) {
 	s.metrics.refusalCount.WithLabelValues(string(refusal.Reason)).Inc()
 	// An encoder retries the temporary reasons many times a second.
 	level := slog.LevelInfo
-	if refusal.Reason == ingest.ReasonUnavailable || refusal.Reason == ingest.ReasonBusy {
+	if refusal.Reason == native.ReasonUnavailable || refusal.Reason == native.ReasonBusy {
 		level = slog.LevelDebug
 	}
 	s.config.Logger.Log(context.Background(), level, "encoder refused",

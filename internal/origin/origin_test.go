@@ -10,9 +10,9 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
-	"vaselka/internal/ingest"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
+	"vaselka/internal/origin/native"
 )
 
 // requireUnbroken checks that the log holds exactly the first frameCount frames, with no loss marked.
@@ -79,15 +79,15 @@ func TestBroadcasts(t *testing.T) {
 
 func testAuthentication(t *testing.T, channel *channel) {
 	channel.streamKey += "x"
-	channel.startHost(0).waitForRefusal(ingest.ReasonUnauthorized)
+	channel.startHost(0).waitForRefusal(native.ReasonUnauthorized)
 	channel.name = "missing"
-	require.Contains(t, channel.startHost(0).waitForRefusal(ingest.ReasonUnknownChannel), `"missing"`)
+	require.Contains(t, channel.startHost(0).waitForRefusal(native.ReasonUnknownChannel), `"missing"`)
 }
 
 func testSecondEncoder(t *testing.T, channel *channel) {
 	first := channel.startHost(0).publishInBackground()
 	channel.waitForKind(media.KindPart)
-	channel.startHost(1).publishInBackground().waitForRefusal(ingest.ReasonBusy)
+	channel.startHost(1).publishInBackground().waitForRefusal(native.ReasonBusy)
 	require.NoError(t, first.Err())
 	for _, frame := range channel.listFrames() {
 		require.Equal(t, first.session.ID, frame.SessionID)
@@ -103,7 +103,7 @@ func testNewSession(t *testing.T, channel *channel) {
 	require.Equal(t, before.Timeline, after.Timeline)
 	require.Zero(t, after.Part)
 	require.Equal(t, second.session.ID, channel.listFrames()[12].SessionID)
-	first.waitForRefusal(ingest.ReasonBusy)
+	first.waitForRefusal(native.ReasonBusy)
 }
 
 func testIdleTimeout(t *testing.T, channel *channel) {
@@ -128,7 +128,7 @@ func testKeyRevocation(t *testing.T, channel *channel) {
 	require.NoError(t, host.Err(), "an added key must not stop the broadcast")
 
 	channel.update(func(value *metadata.Channel) { value.StreamKeys = value.StreamKeys[1:] })
-	require.Contains(t, host.waitForRefusal(ingest.ReasonUnauthorized), "revoked")
+	require.Contains(t, host.waitForRefusal(native.ReasonUnauthorized), "revoked")
 	requireEndWithoutGap(t, channel)
 }
 
@@ -147,7 +147,7 @@ func testDeletion(t *testing.T, channel *channel) {
 	require.NoError(t, err)
 	_, err = channel.cluster.channels.CompareAndDelete(t.Context(), channel.name, entry.Revision)
 	require.NoError(t, err)
-	host.waitForRefusal(ingest.ReasonUnknownChannel)
+	host.waitForRefusal(native.ReasonUnknownChannel)
 	requireEndWithoutGap(t, channel)
 
 	channel.recreate()
@@ -166,7 +166,7 @@ func testCommands(t *testing.T, channel *channel) {
 	require.Error(t, client.CommitCue(t.Context(), channel.cluster.nodes[1].Node, channel.name, cue), "node 1 is not the writer")
 
 	require.NoError(t, client.EndBroadcast(t.Context(), writer, channel.name))
-	host.waitForRefusal(ingest.ReasonEnded)
+	host.waitForRefusal(native.ReasonEnded)
 	requireEndWithoutGap(t, channel)
 	var cues []media.Cue
 	for _, record := range channel.listRecords() {
@@ -184,7 +184,7 @@ func testUnpacedEncoder(t *testing.T, channel *channel) {
 	for host.nextIndex < 90*30 && err == nil {
 		err = host.writeFrame()
 	}
-	require.Contains(t, host.waitForRefusal(ingest.ReasonInvalidInput), "faster than real time")
+	require.Contains(t, host.waitForRefusal(native.ReasonInvalidInput), "faster than real time")
 }
 
 // testRepeatedReplay resets the connection of a host whose frames stay unacknowledged, because none is a keyframe.
@@ -227,7 +227,7 @@ func testReport(t *testing.T, channel *channel) {
 	require.Positive(t, report.CommitDelaySeconds)
 
 	host.Abort()
-	require.ErrorIs(t, host.Err(), ingest.ErrClosed)
+	require.ErrorIs(t, host.Err(), native.ErrClosed)
 	waitUntil(t, func() bool { return getWriterReport().GapCount > 0 })
 	report = getWriterReport()
 	require.False(t, report.HasEncoder)

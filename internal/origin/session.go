@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"vaselka/internal/ingest"
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
 )
 
@@ -23,7 +23,7 @@ const (
 // encoderSession is a broadcast's view of its newest encoder session.
 type encoderSession struct {
 	// conn is nil while the session has no connection.
-	conn      *ingest.EncoderConn
+	conn      *native.EncoderConn
 	attempt   uint64
 	streamKey string
 	// activityTime is when the session started or last delivered a frame.
@@ -36,15 +36,15 @@ type encoderSession struct {
 }
 
 type encoderInput struct {
-	ingest.Input
-	conn        *ingest.EncoderConn
+	native.Input
+	conn        *native.EncoderConn
 	arrivalTime time.Time
 	// err ends the connection's input.
 	err error
 }
 
 // serveEncoder runs on the connection's goroutine, and passes its input to the loop.
-func (b *broadcast) serveEncoder(conn *ingest.EncoderConn) error {
+func (b *broadcast) serveEncoder(conn *native.EncoderConn) error {
 	if err := b.call(func() error { return b.attachEncoder(conn) }); err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (b *broadcast) serveEncoder(conn *ingest.EncoderConn) error {
 		case <-b.writer.Done():
 			return errBroadcastStopped
 		}
-		if _, isRefusal := errors.AsType[*ingest.Refusal](err); isRefusal {
+		if _, isRefusal := errors.AsType[*native.Refusal](err); isRefusal {
 			return err
 		} else if err != nil {
 			return nil //nolint:nilerr // A closed connection is how a session's connection normally ends.
@@ -63,19 +63,19 @@ func (b *broadcast) serveEncoder(conn *ingest.EncoderConn) error {
 	}
 }
 
-func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
+func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 	hello, now := &conn.Hello, b.time()
 	isResumed := b.packager.Progress().SessionID == hello.SessionID
 	if err := b.checkAdmission(hello, isResumed, now); err != nil {
 		return err
 	}
 	if isResumed {
-		b.refuseEncoder(ingest.NewRefusal(ingest.ReasonUnavailable, "connection attempt %d replaced this one", hello.Attempt))
+		b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "connection attempt %d replaced this one", hello.Attempt))
 	} else {
 		if err := b.packager.StartSession(hello.SessionID, hello.Format, now); err != nil {
-			return ingest.NewRefusal(ingest.ReasonInvalidInput, "%v", err)
+			return native.NewRefusal(native.ReasonInvalidInput, "%v", err)
 		}
-		b.refuseEncoder(ingest.NewRefusal(ingest.ReasonBusy, "another encoder took the channel while this one was silent"))
+		b.refuseEncoder(native.NewRefusal(native.ReasonBusy, "another encoder took the channel while this one was silent"))
 		b.session = encoderSession{activityTime: now}
 	}
 	if b.session.speedLimiter == nil {
@@ -87,7 +87,7 @@ func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
 	b.health.setHasEncoder(true)
 	b.requestAuthorizationCheck()
 
-	acceptance := ingest.Acceptance{
+	acceptance := native.Acceptance{
 		IsResumed:     isResumed,
 		ResumeEntry:   b.session.nextEntry,
 		IsLossMarked:  b.packager.IsLossMarked(),
@@ -102,32 +102,32 @@ func (b *broadcast) attachEncoder(conn *ingest.EncoderConn) error {
 	return nil
 }
 
-func (b *broadcast) checkAdmission(hello *ingest.Hello, isResumed bool, now time.Time) error {
+func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time.Time) error {
 	switch {
 	case b.packager.IsEnded() && !hello.IsFinishing, b.releaseTime.IsZero():
 		return errBroadcastStopped
 	case b.packager.IsEnded() && !isResumed:
-		return ingest.NewRefusal(ingest.ReasonEnded, "the broadcast of channel %q has ended", hello.Channel)
+		return native.NewRefusal(native.ReasonEnded, "the broadcast of channel %q has ended", hello.Channel)
 	case isResumed && !b.packager.HasFormat(&hello.Format):
-		return ingest.NewRefusal(ingest.ReasonInvalidInput, "session %d changed its format", hello.SessionID)
+		return native.NewRefusal(native.ReasonInvalidInput, "session %d changed its format", hello.SessionID)
 	case isResumed && hello.Attempt <= b.session.attempt:
-		return ingest.NewRefusal(ingest.ReasonUnavailable,
+		return native.NewRefusal(native.ReasonUnavailable,
 			"connection attempt %d arrived after attempt %d", hello.Attempt, b.session.attempt)
 	case !isResumed && now.Sub(b.session.activityTime) < sessionTimeout:
-		return ingest.NewRefusal(ingest.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
+		return native.NewRefusal(native.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
 	}
 	return nil
 }
 
 // refuseEncoder disconnects the current encoder, if there is one.
-func (b *broadcast) refuseEncoder(refusal *ingest.Refusal) {
+func (b *broadcast) refuseEncoder(refusal *native.Refusal) {
 	if conn := b.detachEncoder(); conn != nil {
 		conn.Refuse(refusal)
 		b.service.RecordRefusal(b.writer.Channel, refusal)
 	}
 }
 
-func (b *broadcast) detachEncoder() *ingest.EncoderConn {
+func (b *broadcast) detachEncoder() *native.EncoderConn {
 	conn := b.session.conn
 	b.session.conn = nil
 	b.health.setHasEncoder(false)
@@ -144,13 +144,13 @@ func (b *broadcast) handleInput(input *encoderInput) {
 		b.finishSession(input.EndsBroadcast)
 	default:
 		if err := b.addBatch(&input.Batch, input.arrivalTime); err != nil {
-			b.refuseEncoder(ingest.NewRefusal(ingest.ReasonInvalidInput, "%v", err))
+			b.refuseEncoder(native.NewRefusal(native.ReasonInvalidInput, "%v", err))
 		}
 		b.appendRecords(input.arrivalTime)
 	}
 }
 
-func (b *broadcast) addBatch(batch *ingest.Batch, now time.Time) error {
+func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 	entry, size, videoTicks := batch.FirstEntry, 0, 0
 	for index := range batch.Frames {
 		frame := &batch.Frames[index]
@@ -208,7 +208,7 @@ func (b *broadcast) confirmFinishIfCommitted() {
 
 func (b *broadcast) acknowledgeRecord(header *media.Header, progress packager.Progress) {
 	if conn := b.session.conn; conn != nil && conn.Hello.SessionID == progress.SessionID {
-		conn.Acknowledge(ingest.Acknowledgement{
+		conn.Acknowledge(native.Acknowledgement{
 			NextEntry: progress.NextEntry,
 			Timeline:  header.Timeline,
 			Position:  header.Position,

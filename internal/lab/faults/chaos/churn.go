@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"vaselka/internal/control/admin"
-	"vaselka/internal/ingest"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/check/minimalclient"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wait"
 )
 
@@ -100,7 +100,7 @@ func (b *shortBroadcast) run(ctx context.Context) error {
 	signalCommit := sync.OnceFunc(func() { close(committed) })
 	host := encoder.NewHost(encoder.HostConfig{
 		Channel: b.name, StreamKey: key.StreamKey, Addresses: b.Cluster.ListIngestAddresses(), Recorder: b.Recorder,
-		OnAcknowledgement: func(ingest.Acknowledgement) { signalCommit() },
+		OnAcknowledgement: func(native.Acknowledgement) { signalCommit() },
 	})
 	clients.Go(func() { exited <- host.Run(encoding) })
 	select {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/ingest"
 	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wait"
 )
 
@@ -51,7 +51,7 @@ func (j *injection) runSecondEncoder(ctx context.Context) error {
 	j.begin(ctx)
 	limited, cancel := context.WithTimeout(ctx, j.fault.Duration)
 	defer cancel()
-	if err := encoder.NewHost(second).Run(limited); err != nil && ingest.GetRefusal(err).Reason != ingest.ReasonBusy {
+	if err := encoder.NewHost(second).Run(limited); err != nil && native.GetRefusal(err).Reason != native.ReasonBusy {
 		return err
 	}
 	return nil

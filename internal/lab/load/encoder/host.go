@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/ingest"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wait"
 )
 
@@ -41,7 +41,7 @@ type HostConfig struct {
 	// HasUplinkFaults enables Host.SetUplinkStalled and Host.ResetConnection, at the cost of vectored writes.
 	HasUplinkFaults bool
 	// OnAcknowledgement, Recorder and Logger may be nil.
-	OnAcknowledgement func(ingest.Acknowledgement)
+	OnAcknowledgement func(native.Acknowledgement)
 	Recorder          *history.Recorder
 	Logger            *slog.Logger
 }
@@ -109,7 +109,7 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 	if err := session.validate(); err != nil {
 		return err
 	}
-	publisherConfig := ingest.PublisherConfig{
+	publisherConfig := native.PublisherConfig{
 		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
 		Addresses: config.rankAddresses(),
 		Format:    session.Format(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
@@ -117,7 +117,7 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 	if config.HasUplinkFaults {
 		publisherConfig.Dial = uplink.dial
 	}
-	publisher, err := ingest.NewPublisher(publisherConfig)
+	publisher, err := native.NewPublisher(publisherConfig)
 	if err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 }
 
 // publishFrames sends the frame with the given index on every rung, after its cue if it announces a deal.
-func (h *Host) publishFrames(publisher *ingest.Publisher, index int, clockOffset time.Duration) error {
+func (h *Host) publishFrames(publisher *native.Publisher, index int, clockOffset time.Duration) error {
 	h.mutex.Lock()
 	session, isRungStopped := h.session, h.isRungStopped
 	h.nextIndex = index + 1

@@ -1,4 +1,4 @@
-package ingest_test
+package native_test
 
 import (
 	"context"
@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/ingest"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wire"
 )
 
@@ -31,7 +32,7 @@ type fakeOrigin struct {
 	address     string
 	peerAddress string
 	tlsConfig   *tls.Config
-	encoders    chan *ingest.EncoderConn
+	encoders    chan *native.EncoderConn
 	// writer is the origin to which this one forwards, or nil.
 	writer *fakeOrigin
 }
@@ -47,7 +48,7 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 	listener, peerListener := listen(t), listen(t)
 	origin := &fakeOrigin{
 		t: t, address: listener.Addr().String(), peerAddress: peerListener.Addr().String(),
-		tlsConfig: pkitest.NewNodeConfig(t), encoders: make(chan *ingest.EncoderConn),
+		tlsConfig: pkitest.NewNodeConfig(t), encoders: make(chan *native.EncoderConn),
 	}
 	logger := slog.New(slog.DiscardHandler)
 	server := &ingest.Server{Handler: origin, TLSConfig: origin.tlsConfig, PeerTLSConfig: origin.tlsConfig, Logger: logger}
@@ -55,7 +56,7 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 		option(origin, server)
 	}
 	peerServer := wire.NewServer(origin.tlsConfig, logger)
-	server.RegisterServices(peerServer)
+	native.RegisterServices(peerServer, origin)
 	var tasks sync.WaitGroup
 	tasks.Go(func() { server.Serve(t.Context(), listener) })
 	tasks.Go(func() { peerServer.Serve(t.Context(), peerListener) })
@@ -63,7 +64,7 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 	return origin
 }
 
-func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *ingest.EncoderConn) error {
+func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *native.EncoderConn) error {
 	if o.writer != nil {
 		return conn.Forward(ctx, o.writer.peerAddress, o.writer.tlsConfig)
 	}
@@ -80,12 +81,12 @@ func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *ingest.EncoderConn)
 
 func (*fakeOrigin) Authenticate(_ context.Context, _, key string) error {
 	if key != streamKey {
-		return ingest.NewRefusal(ingest.ReasonUnauthorized, "wrong stream key")
+		return native.NewRefusal(native.ReasonUnauthorized, "wrong stream key")
 	}
 	return nil
 }
 
-func (*fakeOrigin) RecordRefusal(string, *ingest.Refusal) {}
+func (*fakeOrigin) RecordRefusal(string, *native.Refusal) {}
 
 func (o *fakeOrigin) ListPeerAddresses() []string { return []string{o.peerAddress} }
 
@@ -100,36 +101,36 @@ func receive[T any](t *testing.T, values <-chan T) T {
 	}
 }
 
-func (o *fakeOrigin) accept(acceptance ingest.Acceptance) *ingest.EncoderConn {
+func (o *fakeOrigin) accept(acceptance native.Acceptance) *native.EncoderConn {
 	o.t.Helper()
 	conn := receive(o.t, o.encoders)
 	conn.Accept(acceptance)
 	return conn
 }
 
-func receiveInput(t *testing.T, conn *ingest.EncoderConn) ingest.Input {
+func receiveInput(t *testing.T, conn *native.EncoderConn) native.Input {
 	t.Helper()
 	input, err := conn.Receive()
 	require.NoError(t, err)
 	return input
 }
 
-func startPublisher(t *testing.T, config ingest.PublisherConfig) *ingest.Publisher {
+func startPublisher(t *testing.T, config native.PublisherConfig) *native.Publisher {
 	config.Channel, config.StreamKey, config.Format = "shop", streamKey, session.Format()
-	publisher, err := ingest.NewPublisher(config)
+	publisher, err := native.NewPublisher(config)
 	require.NoError(t, err)
 	t.Cleanup(publisher.Abort)
 	return publisher
 }
 
 // writeFrames writes one batch of one frame for each index, so that an entry's number is its frame's index.
-func writeFrames(t *testing.T, publisher *ingest.Publisher, indexes ...int) {
+func writeFrames(t *testing.T, publisher *native.Publisher, indexes ...int) {
 	for _, index := range indexes {
 		require.NoError(t, publisher.WriteFrames(session.BuildFrame(0, index)))
 	}
 }
 
-func requireFrames(t *testing.T, conn *ingest.EncoderConn, indexes ...int) {
+func requireFrames(t *testing.T, conn *native.EncoderConn, indexes ...int) {
 	t.Helper()
 	for _, index := range indexes {
 		expected := session.BuildFrame(0, index)

@@ -1,10 +1,9 @@
-// Package ingest carries frames from an encoder to the origin that writes its channel.
+// Package native carries frames from an encoder to the origin that writes its channel.
 //
 // The native protocol is a preface followed by wire messages. A session is a sequence of entries (frames and cue
 // marks), numbered from 0, that outlives connections: a Publisher keeps each entry until the writer acknowledges it,
-// and sends it again to a replacement writer. The RTMP and fragmented MP4 adapters are Publishers that run inside
-// an origin.
-package ingest
+// and sends it again to a replacement writer. Package ingest adapts the protocols of hosts to it.
+package native
 
 import (
 	"errors"

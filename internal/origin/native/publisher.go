@@ -1,4 +1,4 @@
-package ingest
+package native
 
 import (
 	"cmp"
@@ -38,8 +38,8 @@ type PublisherConfig struct {
 	OnAcknowledgement func(Acknowledgement)
 	Logger            *slog.Logger
 
-	// listPeerAddresses is set by the adapters, which reach origins through the peer service instead of Addresses.
-	listPeerAddresses func() []string
+	// ListPeerAddresses is set by the adapters, which reach origins through the peer service instead of Addresses.
+	ListPeerAddresses func() []string
 }
 
 // PublisherStatistics is a snapshot of a Publisher's counters.
@@ -80,7 +80,7 @@ type Publisher struct {
 
 // NewPublisher starts a session. It does not wait for a connection; see WaitUntilAccepted.
 func NewPublisher(config PublisherConfig) (*Publisher, error) {
-	if len(config.Addresses) == 0 && config.listPeerAddresses == nil {
+	if len(config.Addresses) == 0 && config.ListPeerAddresses == nil {
 		return nil, fmt.Errorf("publisher of channel %q has no origin address", config.Channel)
 	}
 	if err := config.Format.Validate(); err != nil {
@@ -116,11 +116,11 @@ func (p *Publisher) WaitUntilAccepted(ctx context.Context) error {
 // frame of a track starts where the previous one ended; any other timestamp is marked as a loss. Tracks are
 // interleaved by decode time, audio first. It returns an error for an invalid frame, or once the session is over.
 func (p *Publisher) WriteFrames(frames ...media.Frame) error {
-	return p.writeFrames(frames, time.Now())
+	return p.WriteFramesAt(frames, time.Now())
 }
 
-// writeFrames queues frames that became available at writeTime.
-func (p *Publisher) writeFrames(frames []media.Frame, writeTime time.Time) error {
+// WriteFramesAt is WriteFrames for frames that arrived at an earlier time.
+func (p *Publisher) WriteFramesAt(frames []media.Frame, writeTime time.Time) error {
 	for len(frames) > 0 {
 		count := 0
 		for size := 0; count < len(frames) && size < maxBatchSize; count++ {

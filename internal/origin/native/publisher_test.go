@@ -1,4 +1,4 @@
-package ingest_test
+package native_test
 
 import (
 	"testing"
@@ -9,26 +9,27 @@ import (
 	"vaselka/internal/cluster/pki/pkitest"
 	"vaselka/internal/ingest"
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 )
 
-var unavailable = ingest.NewRefusal(ingest.ReasonUnavailable, "try another origin")
+var unavailable = native.NewRefusal(native.ReasonUnavailable, "try another origin")
 
 func TestPublisherResumesAtTheNextOrigin(t *testing.T) {
 	first, second := startOrigin(t), startOrigin(t)
-	acknowledgements := make(chan ingest.Acknowledgement, 1)
-	publisher := startPublisher(t, ingest.PublisherConfig{
+	acknowledgements := make(chan native.Acknowledgement, 1)
+	publisher := startPublisher(t, native.PublisherConfig{
 		Addresses:         []string{first.address, second.address},
-		OnAcknowledgement: func(acknowledgement ingest.Acknowledgement) { acknowledgements <- acknowledgement },
+		OnAcknowledgement: func(acknowledgement native.Acknowledgement) { acknowledgements <- acknowledgement },
 	})
 	writeFrames(t, publisher, 0, 1, 2, 3)
-	conn := first.accept(ingest.Acceptance{})
+	conn := first.accept(native.Acceptance{})
 	requireFrames(t, conn, 0, 1, 2, 3)
-	sent := ingest.Acknowledgement{NextEntry: 1, Timeline: 9, Position: media.Position{Sequence: 5, Part: 1}, EndTime: 3000}
+	sent := native.Acknowledgement{NextEntry: 1, Timeline: 9, Position: media.Position{Sequence: 5, Part: 1}, EndTime: 3000}
 	conn.Acknowledge(sent)
 	require.Equal(t, sent, receive(t, acknowledgements))
 	conn.Refuse(unavailable)
 
-	resumed := second.accept(ingest.Acceptance{IsResumed: true, NextEntry: 2})
+	resumed := second.accept(native.Acceptance{IsResumed: true, NextEntry: 2})
 	require.Equal(t, conn.Hello.SessionID, resumed.Hello.SessionID)
 	require.Greater(t, resumed.Hello.Attempt, conn.Hello.Attempt)
 	requireFrames(t, resumed, 2, 3)
@@ -37,32 +38,32 @@ func TestPublisherResumesAtTheNextOrigin(t *testing.T) {
 
 func TestPublisherRepeatsNothingToAWriterThatDoesNotKnowItsSession(t *testing.T) {
 	origin := startOrigin(t)
-	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{origin.address}})
+	publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{origin.address}})
 	writeFrames(t, publisher, 0, 1)
-	conn := origin.accept(ingest.Acceptance{})
+	conn := origin.accept(native.Acceptance{})
 	requireFrames(t, conn, 0, 1)
 	conn.Refuse(unavailable)
 
 	conn = receive(t, origin.encoders)
 	writeFrames(t, publisher, 2)
-	conn.Accept(ingest.Acceptance{})
+	conn.Accept(native.Acceptance{})
 	requireFrames(t, conn, 2)
 	require.Equal(t, 2, publisher.Statistics().DiscardedEntryCount)
 }
 
 func TestPublisherLeavesASilentOrigin(t *testing.T) {
 	paused, origin := listen(t), startOrigin(t)
-	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{paused.Addr().String(), origin.address}})
-	origin.accept(ingest.Acceptance{})
+	publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{paused.Addr().String(), origin.address}})
+	origin.accept(native.Acceptance{})
 	require.NoError(t, publisher.WaitUntilAccepted(t.Context()))
 	require.Equal(t, origin.address, publisher.Statistics().Address)
 }
 
 func TestPublisherWaitsForAPendingTakeoverAtTheSameOrigin(t *testing.T) {
 	slow, next := startOrigin(t), startOrigin(t)
-	startPublisher(t, ingest.PublisherConfig{Addresses: []string{slow.address, next.address}})
+	startPublisher(t, native.PublisherConfig{Addresses: []string{slow.address, next.address}})
 	for range 4 {
-		receive(t, slow.encoders).Refuse(ingest.NewRefusal(ingest.ReasonPending, "the takeover continues"))
+		receive(t, slow.encoders).Refuse(native.NewRefusal(native.ReasonPending, "the takeover continues"))
 	}
 	require.EqualValues(t, 5, receive(t, next.encoders).Hello.Attempt)
 }
@@ -70,27 +71,27 @@ func TestPublisherWaitsForAPendingTakeoverAtTheSameOrigin(t *testing.T) {
 func TestFinishFollowsAPacedReplay(t *testing.T) {
 	t.Parallel()
 	origin := startOrigin(t)
-	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{origin.address}})
+	publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{origin.address}})
 	writeFrames(t, publisher, 0)
-	first := origin.accept(ingest.Acceptance{})
+	first := origin.accept(native.Acceptance{})
 	time.Sleep(1200 * time.Millisecond)
 	writeFrames(t, publisher, 1)
 	go func() { _ = publisher.Close(t.Context()) }()
 	first.Refuse(unavailable)
 
-	conn := origin.accept(ingest.Acceptance{IsResumed: true})
+	conn := origin.accept(native.Acceptance{IsResumed: true})
 	requireFrames(t, conn, 0, 1)
 	require.True(t, receiveInput(t, conn).IsFinish)
 }
 
 func TestFinishIsRepeatedAfterAReconnect(t *testing.T) {
 	origin := startOrigin(t)
-	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{origin.address}})
+	publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{origin.address}})
 	results := make(chan error)
 	go func() { results <- publisher.End(t.Context()) }()
 	for _, isConfirmed := range []bool{false, true} {
-		conn := origin.accept(ingest.Acceptance{})
-		require.Equal(t, ingest.Input{IsFinish: true, EndsBroadcast: true}, receiveInput(t, conn))
+		conn := origin.accept(native.Acceptance{})
+		require.Equal(t, native.Input{IsFinish: true, EndsBroadcast: true}, receiveInput(t, conn))
 		if isConfirmed {
 			conn.ConfirmFinish()
 		} else {
@@ -98,16 +99,16 @@ func TestFinishIsRepeatedAfterAReconnect(t *testing.T) {
 		}
 	}
 	require.NoError(t, receive(t, results))
-	require.ErrorIs(t, publisher.WriteFrames(session.BuildFrame(0, 0)), ingest.ErrClosed)
+	require.ErrorIs(t, publisher.WriteFrames(session.BuildFrame(0, 0)), native.ErrClosed)
 }
 
 func TestForwardedSessionMovesToItsWriter(t *testing.T) {
 	t.Parallel()
 	writer := startOrigin(t)
 	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })
-	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{forwarder.address, listen(t).Addr().String(), writer.address}})
+	publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{forwarder.address, listen(t).Addr().String(), writer.address}})
 	writeFrames(t, publisher, 0)
-	conn := writer.accept(ingest.Acceptance{WriterAddress: writer.address})
+	conn := writer.accept(native.Acceptance{WriterAddress: writer.address})
 	require.True(t, conn.IsForwarded)
 	requireFrames(t, conn, 0)
 
@@ -119,17 +120,17 @@ func TestForwardedSessionMovesToItsWriter(t *testing.T) {
 func TestForwardedSessionReturnsToItsForwarderWhenTheWriterFails(t *testing.T) {
 	writer := startOrigin(t)
 	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })
-	startPublisher(t, ingest.PublisherConfig{Addresses: []string{forwarder.address, writer.address}})
-	writer.accept(ingest.Acceptance{}).Refuse(unavailable)
+	startPublisher(t, native.PublisherConfig{Addresses: []string{forwarder.address, writer.address}})
+	writer.accept(native.Acceptance{}).Refuse(unavailable)
 	require.True(t, receive(t, writer.encoders).IsForwarded)
 }
 
 func TestFinalRefusalPassesThroughAForwarder(t *testing.T) {
 	writer := startOrigin(t)
 	forwarder := startOrigin(t, func(origin *fakeOrigin, _ *ingest.Server) { origin.writer = writer })
-	publisher := startPublisher(t, ingest.PublisherConfig{Addresses: []string{forwarder.address}})
-	refusal := ingest.NewRefusal(ingest.ReasonEnded, "an operator ended the broadcast")
-	writer.accept(ingest.Acceptance{}).Refuse(refusal)
+	publisher := startPublisher(t, native.PublisherConfig{Addresses: []string{forwarder.address}})
+	refusal := native.NewRefusal(native.ReasonEnded, "an operator ended the broadcast")
+	writer.accept(native.Acceptance{}).Refuse(refusal)
 	receive(t, publisher.Done())
 	require.Equal(t, refusal, publisher.WriteFrames(session.BuildFrame(0, 0)))
 }
@@ -137,12 +138,12 @@ func TestFinalRefusalPassesThroughAForwarder(t *testing.T) {
 func TestTLS(t *testing.T) {
 	origin := startOrigin(t, func(_ *fakeOrigin, server *ingest.Server) { server.IsTLSRequired = true })
 	addresses := []string{origin.address}
-	for expected, config := range map[string]ingest.PublisherConfig{
+	for expected, config := range map[string]native.PublisherConfig{
 		"requires TLS":      {Addresses: addresses},
 		"unknown authority": {Addresses: addresses, TLSConfig: pkitest.NewNodeConfig(t)},
 	} {
 		require.ErrorContains(t, startPublisher(t, config).WaitUntilAccepted(t.Context()), expected)
 	}
-	writeFrames(t, startPublisher(t, ingest.PublisherConfig{Addresses: addresses, TLSConfig: origin.tlsConfig}), 0)
-	requireFrames(t, origin.accept(ingest.Acceptance{}), 0)
+	writeFrames(t, startPublisher(t, native.PublisherConfig{Addresses: addresses, TLSConfig: origin.tlsConfig}), 0)
+	requireFrames(t, origin.accept(native.Acceptance{}), 0)
 }

@@ -1,4 +1,4 @@
-package ingest_test
+package native_test
 
 import (
 	"bytes"
@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/ingest"
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
+	"vaselka/internal/origin/native"
 )
 
 // buildStream returns the 480p rung as a fragmented MP4 stream.
@@ -55,7 +55,7 @@ func TestHTTPAdapterProbesAndPublishes(t *testing.T) {
 		responses <- sendRequest(http.MethodPut, "http://"+origin.address+"/live/shop/"+streamKey, stream)
 	}()
 
-	conn := origin.accept(ingest.Acceptance{})
+	conn := origin.accept(native.Acceptance{})
 	require.Equal(t, "shop", conn.Hello.Channel)
 	require.Equal(t, time.Second, conn.Hello.Format.KeyframeInterval)
 	rung, expected := conn.Hello.Format.Video[0].Rung, session.Format().Video[2].Rung

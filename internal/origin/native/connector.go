@@ -1,4 +1,4 @@
-package ingest
+package native
 
 import (
 	"context"
@@ -73,8 +73,8 @@ func (c *connector) run(ctx context.Context) error {
 }
 
 func (c *connector) listAddresses() []string {
-	if c.config.listPeerAddresses != nil {
-		return c.config.listPeerAddresses()
+	if c.config.ListPeerAddresses != nil {
+		return c.config.ListPeerAddresses()
 	}
 	return c.config.Addresses
 }
@@ -159,7 +159,7 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	defer cancel()
 	options := encoderOptions
 	options.SilenceTimeout = c.retry.silenceTimeout()
-	if c.config.listPeerAddresses != nil {
+	if c.config.ListPeerAddresses != nil {
 		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
 	}
 	startTime := time.Now()

@@ -1,4 +1,4 @@
-package ingest
+package native
 
 import (
 	"slices"
@@ -9,8 +9,9 @@ import (
 const (
 	// maxBacklogAge is the age of the oldest unacknowledged frame at which a Publisher discards its backlog. An
 	// uplink that is slower than the stream then causes marked losses instead of a growing delay.
-	maxBacklogAge  = 6 * time.Second
-	maxBacklogSize = 64 << 20
+	maxBacklogAge = 6 * time.Second
+	// MaxBacklogSize bounds the bytes that a Publisher keeps for a replacement writer.
+	MaxBacklogSize = 64 << 20
 	// maxReplayAge is the age of the oldest frame that a new connection carries. It exceeds any takeover.
 	maxReplayAge = 4 * time.Second
 	// maxReplayAgeAfterLoss applies when frames are lost already, so that only the live edge matters.
@@ -98,7 +99,7 @@ func (b *backlog) prepareReplay(acceptance Acceptance, maxAge time.Duration, now
 }
 
 func (b *backlog) isOverLimit(now time.Time) bool {
-	return b.size > maxBacklogSize || now.Sub(b.batches[0].writeTime) > maxBacklogAge
+	return b.size > MaxBacklogSize || now.Sub(b.batches[0].writeTime) > maxBacklogAge
 }
 
 func (b *backlog) discardOlderThan(limit time.Time) {
@@ -106,7 +107,7 @@ func (b *backlog) discardOlderThan(limit time.Time) {
 }
 
 func (b *backlog) discardExcessBytes() {
-	b.discardWhile(func(*queuedBatch) bool { return b.size > maxBacklogSize/2 })
+	b.discardWhile(func(*queuedBatch) bool { return b.size > MaxBacklogSize/2 })
 }
 
 func (b *backlog) discardWhile(isDiscarded func(*queuedBatch) bool) {

@@ -1,0 +1,72 @@
+package native
+
+import (
+	"context"
+	"io"
+	"net"
+	"time"
+
+	"vaselka/internal/transport/wire"
+)
+
+// FirstByte starts every connection, and distinguishes the protocol from others on the same port.
+const FirstByte = 'V'
+
+// Handler is the origin that runs sessions.
+type Handler interface {
+	// ServeEncoder runs one connection. The server sends a returned error to the encoder as a refusal.
+	ServeEncoder(ctx context.Context, encoder *EncoderConn) error
+}
+
+// RegisterServices adds the services on which other origins pass sessions to this one.
+func RegisterServices(peerServer *wire.Server, handler Handler) {
+	for _, service := range []string{adapterService, forwardService} {
+		peerServer.Handle(service, originOptions, func(conn *wire.Conn) { serveSession(handler, conn, service == forwardService) })
+	}
+}
+
+// ServeStream runs one session on a connection whose preface is unread. A refusal that is not nil is sent instead.
+func ServeStream(handler Handler, stream net.Conn, refusal error) error {
+	received := make([]byte, len(preface))
+	if _, err := io.ReadFull(stream, received); err != nil {
+		return err
+	}
+	_ = stream.SetDeadline(time.Time{})
+	conn := wire.NewConn(stream, originOptions)
+	defer conn.Close()
+	if string(received) != preface {
+		refusal = NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface)
+	}
+	if refusal == nil {
+		serveSession(handler, conn, false)
+	} else {
+		refuseAndLinger(&EncoderConn{conn: conn}, GetRefusal(refusal))
+	}
+	return refusal
+}
+
+func serveSession(handler Handler, conn *wire.Conn, isForwarded bool) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-conn.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	encoder := &EncoderConn{conn: conn, IsForwarded: isForwarded}
+	err := encoder.receiveHello()
+	if err == nil {
+		err = handler.ServeEncoder(ctx, encoder)
+	}
+	if err != nil {
+		refuseAndLinger(encoder, GetRefusal(err))
+	}
+}
+
+// refuseAndLinger discards input until the encoder has closed the connection, or lingerTimeout has passed.
+func refuseAndLinger(encoder *EncoderConn, refusal *Refusal) {
+	encoder.Refuse(refusal)
+	_ = encoder.conn.ReceiveAll(func(wire.Message) error { return nil })
+}
