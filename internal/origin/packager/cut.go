@@ -34,7 +34,9 @@ type cutRule struct {
 
 // cut is the end of one part.
 type cut struct {
-	endTime int64
+	// frameCount is the number of the leader's frames in the part. It is at least 1, so every part consumes input.
+	frameCount int
+	endTime    int64
 	// listedDuration is the part's duration in playlists. It differs from that of its frames by less than a frame,
 	// and only at frame rates such as 24 and 29.97, where no number of frames lasts 85% to 100% of the part target.
 	listedDuration int64
@@ -73,9 +75,9 @@ func (r cutRule) findCut(current segment, startTime int64, frames []media.Frame,
 		case endTime-current.startTime >= r.segmentDuration-int64(frame.Duration/2),
 			hasNext && r.startsSegment(current, &frames[index+1]),
 			!hasNext && isFinal:
-			return cut{endTime, min(max(endTime-listedStart, 1), int64(partTarget)), true}, true
+			return cut{index + 1, endTime, min(max(endTime-listedStart, 1), int64(partTarget)), true}, true
 		case endTime+shortestDuration > limit, hasNext && getEndTime(&frames[index+1]) > limit:
-			return cut{endTime, min(max(endTime-listedStart, minPartDuration), int64(partTarget)), false}, true
+			return cut{index + 1, endTime, min(max(endTime-listedStart, minPartDuration), int64(partTarget)), false}, true
 		}
 	}
 	return cut{}, false

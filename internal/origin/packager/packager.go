@@ -64,6 +64,8 @@ type Packager struct {
 	recentCues     CueHistory
 	pendingCues    []pendingCue
 	outputs        []Output
+	// earlierDroppedCount counts the video frames that earlier sessions dropped.
+	earlierDroppedCount int
 	// payloadSlices is reused for each record.
 	payloadSlices [][]byte
 }
@@ -104,6 +106,14 @@ func (p *Packager) IsEnded() bool { return p.last != nil && p.last.Kind == media
 // IsLossMarked reports whether the newest record is a gap.
 func (p *Packager) IsLossMarked() bool { return p.gapCount > 0 }
 
+// DroppedFrameCount returns the number of video frames that this Packager has received and will never package.
+func (p *Packager) DroppedFrameCount() int {
+	if p.session == nil {
+		return 0
+	}
+	return p.earlierDroppedCount + p.session.countDroppedFrames()
+}
+
 // StartSession replaces the current session, whose remaining frames are packaged first. The new session's media
 // follows a discontinuity. The format must be valid. An error leaves the current session in place.
 func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) error {
@@ -112,6 +122,7 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 		return err
 	}
 	p.Flush(now)
+	p.earlierDroppedCount = p.DroppedFrameCount()
 	p.session = next
 	return nil
 }

@@ -34,7 +34,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	slowest, _ := s.presentRange()
 	frames := leader.frames
 	if isFinal {
-		frames = frames[:leader.countFramesBefore(slowest-alignmentTolerance)]
+		frames = frames[:leader.countFramesWithin(slowest)]
 	}
 	cut, isFound := rule.findCut(current, s.cutTime, frames, isFinal)
 	if !isFound || (!isFinal && slowest < cut.endTime-alignmentTolerance) {
@@ -42,7 +42,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	}
 	header := p.startPart(startsSegment, &frames[0], now)
 	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
-	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut.endTime)
+	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut)
 	progress := Progress{StartTime: s.cutTime, EndTime: cut.endTime}
 
 	current.listedExcess += cut.listedDuration - (cut.endTime - s.cutTime)
@@ -84,15 +84,18 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 	return header
 }
 
-// buildPayload moves the frames before endTime out of the queues and into a record. It copies each of them once.
-func (p *Packager) buildPayload(header media.Header, timeOffset, endTime int64) *media.Record {
+// buildPayload moves the frames of a part out of the queues and into a record. It copies each of them once.
+func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) *media.Record {
 	s := p.session
-	audio := s.takeAudio(endTime)
+	leader, audio := s.findLeader(), s.takeAudio(cut.endTime)
 	record := &media.Record{Header: header}
 	record.Parts = make([]media.RungPart, len(s.rungs))
 	for index := range s.rungs {
 		rung := &s.rungs[index]
-		count := rung.countFramesBefore(endTime - alignmentTolerance)
+		count := cut.frameCount
+		if rung != leader {
+			count = rung.countFramesWithin(cut.endTime)
+		}
 		switch {
 		case rung.isPresent && count > 0:
 			fragment := fmp4.Fragment{
@@ -103,6 +106,7 @@ func (p *Packager) buildPayload(header media.Header, timeOffset, endTime int64) 
 			}
 			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
 			record.Parts[index].IsIndependent = rung.frames[0].IsKeyframe
+			s.packagedVideoCount += count
 			rung.dropFrames(count)
 		case count > 0:
 			rung.markAbsent()

@@ -75,3 +75,58 @@ func TestHostFaultsAreMarkedAndRecoveredFrom(t *testing.T) {
 		s.checkLive()
 	})
 }
+
+func TestAnyTimestampsArePackagedOnceOrCountedAsDropped(t *testing.T) {
+	intervals := rapid.OneOf(rapid.Just[int64](3000), rapid.Int64Range(1, 200), rapid.Int64Range(1, 200_000))
+	rapid.Check(t, func(t *rapid.T) {
+		s := newSimulator(t, drawSettings(t))
+		frameCount := rapid.IntRange(1, 300).Draw(t, "frameCount")
+		var decodeTime int64
+		for index := range frameCount {
+			interval := intervals.Draw(t, "interval")
+			frame := media.Frame{DecodeTime: decodeTime, Duration: uint32(interval), IsKeyframe: rapid.IntRange(0, 5).Draw(t, "type") == 0}
+			for frame.Track = range s.rungCount {
+				s.writeFrame(frame, index, s.now)
+			}
+			s.deliverEntries()
+			s.advanceTo(s.now.Add(min(media.TicksToDuration(interval), 80*time.Millisecond)))
+			if decodeTime += interval; rapid.IntRange(0, 40).Draw(t, "irregularity") == 40 {
+				decodeTime += rapid.Int64Range(-200_000, 200_000).Draw(t, "jump")
+			}
+		}
+		s.packager.End(s.now)
+		s.collectOutputs()
+
+		isStored := map[frameIdentity]bool{}
+		for outputIndex := range s.outputs {
+			for rungIndex := range s.rungCount {
+				video, _ := s.readPart(outputIndex, rungIndex)
+				for _, frame := range video {
+					require.False(t, isStored[frame.frameIdentity], "frame %+v is stored twice", frame)
+					isStored[frame.frameIdentity] = true
+				}
+			}
+		}
+		require.Equal(t, frameCount*s.rungCount, len(isStored)+s.packager.DroppedFrameCount())
+		require.LessOrEqual(t, s.countRecords(media.KindPart), frameCount)
+	})
+}
+
+func TestFrameOfOneTickBeforeAKeyframeIsPackaged(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	var decodeTime int64
+	for index := range 60 {
+		frame := media.Frame{DecodeTime: decodeTime, Duration: 3000, IsKeyframe: index%25 == 0}
+		if index == 24 {
+			frame.Duration = 1
+		}
+		for frame.Track = range s.rungCount {
+			s.writeFrame(frame, index, s.now)
+		}
+		decodeTime += int64(frame.Duration)
+	}
+	s.hasAudio = false
+	s.deliverEntries()
+	s.checkInvariants()
+	s.checkNoLoss()
+}

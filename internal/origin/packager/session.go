@@ -34,6 +34,9 @@ type session struct {
 	// nextEntry follows the highest entry number seen, and nextMarkEntry that of a cue mark.
 	nextEntry     uint64
 	nextMarkEntry uint64
+	// Video frames that are received, and neither packaged nor queued, were dropped.
+	receivedVideoCount int
+	packagedVideoCount int
 
 	// hasStarted reports that the session has had an anchor, so that cutTime is meaningful.
 	hasStarted bool
@@ -84,9 +87,18 @@ func (s *session) addFrame(entry uint64, frame *media.Frame) bool {
 	if frame.Track == media.AudioTrack {
 		destination.addAudio(entry, *frame)
 	} else {
+		s.receivedVideoCount++
 		destination.addVideo(entry, *frame)
 	}
 	return true
+}
+
+func (s *session) countDroppedFrames() int {
+	count := s.receivedVideoCount - s.packagedVideoCount
+	for index := range s.rungs {
+		count -= len(s.rungs[index].frames)
+	}
+	return count
 }
 
 func (s *session) checkLimits() error {

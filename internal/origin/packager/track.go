@@ -86,6 +86,16 @@ func (t *track) countFramesBefore(decodeTime int64) int {
 	return count
 }
 
+// countFramesWithin counts the video frames of a part that ends at endTime. A frame that starts earlier only because
+// its timestamp is rounded belongs to the next part.
+func (t *track) countFramesWithin(endTime int64) int {
+	count := t.countFramesBefore(endTime - alignmentTolerance)
+	for count < len(t.frames) && getEndTime(&t.frames[count]) <= endTime {
+		count++
+	}
+	return count
+}
+
 // startsAt reports whether the first queued frame has the given decode time.
 func (t *track) startsAt(decodeTime int64) bool {
 	return len(t.frames) > 0 && abs(t.frames[0].DecodeTime-decodeTime) <= alignmentTolerance
