@@ -113,7 +113,9 @@ func TestAnyTimestampsArePackagedOnceOrCountedAsDropped(t *testing.T) {
 }
 
 func TestFrameOfOneTickBeforeAKeyframeIsPackaged(t *testing.T) {
-	s := newSimulator(t, getDefaultSettings())
+	settings := getDefaultSettings()
+	settings.hasAudio = false
+	s := newSimulator(t, settings)
 	var decodeTime int64
 	for index := range 60 {
 		frame := media.Frame{DecodeTime: decodeTime, Duration: 3000, IsKeyframe: index%25 == 0}
@@ -125,7 +127,6 @@ func TestFrameOfOneTickBeforeAKeyframeIsPackaged(t *testing.T) {
 		}
 		decodeTime += int64(frame.Duration)
 	}
-	s.hasAudio = false
 	s.deliverEntries()
 	s.checkInvariants()
 	s.checkNoLoss()
