@@ -10,8 +10,8 @@ import (
 )
 
 // headerFormatVersion is the first field of an encoded header. Headers are stored on disk and in etcd, so a
-// decoder must keep accepting every released version.
-const headerFormatVersion = 1
+// decoder must keep accepting every released version. Version 2 appends the source delay.
+const headerFormatVersion = 2
 
 // MaxPayloadSize bounds a record's payload. It is 200 ms of 1.3 Gbit/s.
 const MaxPayloadSize = 32 << 20
@@ -35,12 +35,15 @@ func (h *Header) Encode(encoder *codec.Encoder) {
 	codec.EncodeList(encoder, h.Cues, EncodeCue)
 	encoder.Bytes(h.ResumeState)
 	codec.EncodeList(encoder, h.Parts, encodeRungPart)
+	encoder.Int(h.SourceDelay.Microseconds())
+	encoder.Bool(h.IsSourceDelayMeasured)
 }
 
 // DecodeHeader reads a header. The result does not alias the decoder's input.
 func DecodeHeader(decoder *codec.Decoder) Header {
-	if version := decoder.Uint(); version != headerFormatVersion {
-		decoder.Fail("record header has format version %d, expected %d", version, headerFormatVersion)
+	version := decoder.Uint()
+	if version < 1 || version > headerFormatVersion {
+		decoder.Fail("record header has format version %d, expected 1 to %d", version, headerFormatVersion)
 	}
 	header := Header{
 		Timeline:           TimelineID(decoder.Uint()),
@@ -59,6 +62,10 @@ func DecodeHeader(decoder *codec.Decoder) Header {
 		Cues:               codec.DecodeList(decoder, DecodeCue),
 		ResumeState:        decodeOwnedBytes(decoder),
 		Parts:              codec.DecodeList(decoder, decodeRungPart),
+	}
+	if version >= 2 {
+		header.SourceDelay = time.Duration(decoder.Int()) * time.Microsecond
+		header.IsSourceDelayMeasured = decoder.Bool()
 	}
 	if header.Kind == KindPart && len(header.Parts) != len(header.Ladder) {
 		decoder.Fail("record %v has %d parts for %d rungs", header.Position, len(header.Parts), len(header.Ladder))

@@ -40,6 +40,14 @@ func TestFormatVersion1StillDecodes(t *testing.T) {
 	assert.Equal(t, "0000000000000007/480p/1000.0", string(record.PartPayload(1)))
 }
 
+func TestSourceDelaySurvivesEncoding(t *testing.T) {
+	expected := buildRecord()
+	expected.SourceDelay, expected.IsSourceDelayMeasured = 812345*time.Microsecond, true
+	decoded, err := media.UnmarshalRecord(marshalRecord(expected))
+	require.NoError(t, err)
+	assert.Equal(t, expected, decoded)
+}
+
 func TestDamagedRecordIsRejected(t *testing.T) {
 	data := marshalRecord(buildRecord())
 	for size := range data {
@@ -50,10 +58,10 @@ func TestDamagedRecordIsRejected(t *testing.T) {
 	_, err := media.UnmarshalRecord(data)
 	assert.ErrorContains(t, err, "record 1000.0 rung 1 has checksum")
 
-	data[0] = 2
+	data[0] = 3
 	_, err = media.UnmarshalRecord(data)
 	assert.ErrorIs(t, err, codec.ErrMalformed)
-	assert.ErrorContains(t, err, "format version 2")
+	assert.ErrorContains(t, err, "format version 3")
 }
 
 func FuzzUnmarshalRecord(f *testing.F) {

@@ -93,6 +93,10 @@ type Header struct {
 	Duration  int64
 	// CaptureDate is the wall-clock capture time of the first sample, with microsecond precision.
 	CaptureDate time.Time
+	// SourceDelay is the time from capture to ingest, with microsecond precision. CaptureDate already allows for it.
+	// IsSourceDelayMeasured reports that it comes from the encoder's clock, and is not a setting or an estimate.
+	SourceDelay           time.Duration
+	IsSourceDelayMeasured bool
 	// DiscontinuityCount is the number of discontinuities in the timeline before this record. It changes only
 	// at part 0.
 	DiscontinuityCount uint64

@@ -40,6 +40,13 @@ func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
 		Cues:           collectCues(listed),
 		IsEnded:        last.Kind == media.KindEnd,
 	}
+	for _, record := range slices.Backward(listed) {
+		if record.Kind == media.KindPart {
+			playlist.SourceDelay = max(0, record.SourceDelay.Round(time.Millisecond))
+			playlist.IsSourceDelayMeasured = record.IsSourceDelayMeasured
+			break
+		}
+	}
 	if playlist.IsEnded {
 		listed = listed[:len(listed)-1]
 	} else {

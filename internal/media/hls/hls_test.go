@@ -81,6 +81,20 @@ func TestAbsentRungIsAGapOnlyInItsOwnPlaylist(t *testing.T) {
 	assert.True(t, absent.Parts[4].IsGap)
 }
 
+func TestPlaylistCarriesTheSourceDelayOfTheNewestPart(t *testing.T) {
+	log := mediatest.NewLog(1, 100)
+	newest := log.AppendParts(7)
+	newest.SourceDelay, newest.IsSourceDelayMeasured = 812345*time.Microsecond, true
+	log.AppendGap()
+	text := hls.BuildMediaPlaylist(log.Records, "240p").Render()
+	assert.Contains(t, string(text), "\n#EXT-X-VASELKA-SOURCE-DELAY:DURATION=0.812,MEASURED=YES\n")
+	require.NoError(t, new(playlist.Media).Unmarshal(text))
+	parsed, err := hls.ParseMediaPlaylist(text)
+	require.NoError(t, err)
+	assert.Equal(t, 812*time.Millisecond, parsed.SourceDelay)
+	assert.True(t, parsed.IsSourceDelayMeasured)
+}
+
 func TestPlaylistListsOnlyTheNewestTimeline(t *testing.T) {
 	previous, current := mediatest.NewLog(1, 100), mediatest.NewLog(2, 4000)
 	previous.AppendParts(20)

@@ -68,6 +68,9 @@ func (p *mediaParser) parseLine(tag, value string) {
 		}
 	case "#EXT-X-RENDITION-REPORT":
 		p.parseRenditionReport(value)
+	case "#EXT-X-VASELKA-SOURCE-DELAY":
+		p.playlist.SourceDelay = p.parseSeconds(p.findAttribute(value, "DURATION"))
+		p.playlist.IsSourceDelayMeasured = p.findAttribute(value, "MEASURED") == "YES"
 	case "#EXT-X-ENDLIST":
 		p.playlist.IsEnded = true
 	}

@@ -24,6 +24,10 @@ type MediaPlaylist struct {
 	PreloadHint      string
 	RenditionReports []RenditionReport
 	IsEnded          bool
+	// SourceDelay, with millisecond precision, and IsSourceDelayMeasured are those of the newest part. They are in a
+	// tag of our own, which stock players ignore (RFC 8216, section 6.3.1).
+	SourceDelay           time.Duration
+	IsSourceDelayMeasured bool
 }
 
 // Segment is one media segment.

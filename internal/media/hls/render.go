@@ -35,6 +35,7 @@ func (p *MediaPlaylist) Render() []byte {
 	for _, cue := range p.Cues {
 		text = appendCue(text, cue)
 	}
+	text = p.appendSourceDelay(text)
 	if p.PreloadHint != "" {
 		text = appendStrings(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`, p.PreloadHint, "\"\n")
 	}
@@ -46,6 +47,17 @@ func (p *MediaPlaylist) Render() []byte {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
 	}
 	return text
+}
+
+func (p *MediaPlaylist) appendSourceDelay(text []byte) []byte {
+	if p.SourceDelay == 0 && !p.IsSourceDelayMeasured {
+		return text
+	}
+	text = appendSeconds(append(text, "#EXT-X-VASELKA-SOURCE-DELAY:DURATION="...), p.SourceDelay)
+	if p.IsSourceDelayMeasured {
+		text = append(text, ",MEASURED=YES"...)
+	}
+	return append(text, '\n')
 }
 
 func appendSegment(text []byte, segment, previous *Segment) []byte {
