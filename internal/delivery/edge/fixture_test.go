@@ -118,6 +118,8 @@ func (f *fixture) SpareDuration() (time.Duration, bool) { return 0, false }
 
 func (f *fixture) SetStarved(isStarved bool) { f.isStarved = isStarved }
 
+func (f *fixture) Egress() httpserver.Egress { return httpserver.Egress{} }
+
 func (f *fixture) update(change func(view *fanout.View)) {
 	f.watcher.update(change)
 	f.runTasks()

@@ -160,3 +160,6 @@ func (s *session) Close() {
 		s.shard.edge.admission.release(s.shard.load)
 	}
 }
+
+// IsAdmitted implements httpserver.Session.
+func (s *session) IsAdmitted() bool { return s.isAdmitted }

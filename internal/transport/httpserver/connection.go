@@ -60,6 +60,7 @@ type connection struct {
 	readStart time.Time
 	// idleStart is when the last stream was removed.
 	idleStart time.Time
+	openedAt  time.Time
 	// index is the position in worker.connections.
 	index int
 
@@ -70,7 +71,7 @@ type connection struct {
 
 func newConnection(worker *loopWorker, isTLS bool) *connection {
 	c := &connection{worker: worker, isTLS: isTLS, batchLimit: initialBatchLimit, readStart: worker.loop.Now()}
-	c.streams = c.initialSlots[:0]
+	c.streams, c.openedAt = c.initialSlots[:0], c.readStart
 	for index := range c.initialStreams {
 		c.recycleStream(&c.initialStreams[index])
 	}
@@ -178,6 +179,7 @@ func (c *connection) openStream(request *Request) *stream {
 	s.connection, s.start, s.isHead = c, request.EarliestArrival, request.Method == http.MethodHead
 	s.hasWaitedForClient = c.conn.IsBlocked()
 	c.streams = append(c.streams, s)
+	c.worker.streamCount++
 	c.readStart = time.Time{}
 	return s
 }
@@ -185,6 +187,7 @@ func (c *connection) openStream(request *Request) *stream {
 func (c *connection) serveRequest(s *stream, request *Request) {
 	// The loop's own time precedes the read, so the request may be younger than that.
 	request.LatestArrival = time.Now()
+	request.IsTLS, request.IsHTTP2 = c.isTLS, s.id != 0
 	c.session.ServeRequest(s, request)
 }
 
@@ -192,6 +195,7 @@ func (c *connection) serveRequest(s *stream, request *Request) {
 func (c *connection) removeStream(index int) {
 	s := c.streams[index]
 	c.streams = slices.Delete(c.streams, index, index+1)
+	c.worker.streamCount--
 	c.idleStart = c.worker.loop.Now()
 	if !s.isHeadSent {
 		c.worker.answers.addAnswer(s)

@@ -86,6 +86,8 @@ type testSession struct{ server *testServer }
 
 func (s testSession) Close() { s.server.sessionCount.Add(-1) }
 
+func (testSession) IsAdmitted() bool { return false }
+
 func (s testSession) ServeRequest(stream Stream, request *Request) {
 	size, _ := strconv.ParseUint(request.Query, 10, 24)
 	data := testData[:size]

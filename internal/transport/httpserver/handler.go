@@ -34,6 +34,8 @@ type Worker interface {
 	Post(task func()) bool
 	// SpareDuration returns the total time that open connections have left unused, and false if it is unknown.
 	SpareDuration() (time.Duration, bool)
+	// Egress returns the worker's totals of output.
+	Egress() Egress
 	// SetStarved declares whether the worker may lose its processor at any moment. It then reads requests and sends
 	// high-priority responses before any other output, at the cost of more writes.
 	SetStarved(isStarved bool)
@@ -51,6 +53,8 @@ type Handler interface {
 type Session interface {
 	// ServeRequest must end stream, now or later, even if it is canceled. request is valid only during the call.
 	ServeRequest(stream Stream, request *Request)
+	// IsAdmitted reports that the connection is a viewer's. Others make room when file descriptors run out.
+	IsAdmitted() bool
 	// Close reports that the connection has closed.
 	Close()
 }

@@ -36,7 +36,7 @@ func (p http1Protocol) startRequest(text string) {
 	}
 	s := p.openStream(request)
 	s.isHTTP10 = head.isHTTP10
-	if head.isLast || len(p.streams)+p.abandonedCount >= maxStreamCount {
+	if head.isLast || len(p.streams)+p.abandonedCount >= p.worker.streamLimit() {
 		p.stopRequests()
 	}
 	p.serveRequest(s, request)

@@ -61,7 +61,7 @@ func (p *http2Protocol) handleHeaderBlock(block headerBlock) error {
 	switch {
 	case p.abandonedCount >= maxAbandonedCount:
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
-	case p.isClosing || len(p.streams) >= maxStreamCount:
+	case p.isClosing || len(p.streams) >= p.worker.streamLimit():
 		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeRefusedStream}
 	case !isTooLarge && !fields.isValid():
 		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeProtocol}

@@ -103,7 +103,8 @@ func runOnLoop(loop *eventloop.Loop, task func()) bool {
 
 // assignSocket hands socket to the worker that has the fewest connections, and returns false if it cannot.
 func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config) bool {
-	if s.connectionCount() >= s.connectionLimit {
+	connectionCount := s.connectionCount()
+	if connectionCount >= s.connectionLimit {
 		s.metrics.countClose(closeConnectionLimit)
 		return false
 	}
@@ -112,6 +113,9 @@ func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config
 		if other.connectionCount.Load() < worker.connectionCount.Load() {
 			worker = other
 		}
+	}
+	if connectionCount >= s.connectionLimit-s.connectionLimit/50 {
+		worker.Post(worker.evictConnection)
 	}
 	worker.connectionCount.Add(1)
 	return worker.Post(func() { worker.adopt(socket, tlsConfig) })

@@ -22,6 +22,7 @@ type loopWorker struct {
 	// connectionCount includes the connections that have been posted but not adopted.
 	connectionCount atomic.Int64
 	connections     []*connection
+	streamCount     int
 	sweepIndex      int
 	isDraining      bool
 	isOverloaded    bool
@@ -39,6 +40,7 @@ type loopWorker struct {
 	answers     answerTimer
 	// sentSize is the output since the last tick.
 	sentSize int
+	egress   Egress
 
 	dateSecond           int64
 	http1Date, http2Date []byte
@@ -99,6 +101,7 @@ func (w *loopWorker) tick() {
 	w.ticker.Reset(now.Add(TickInterval))
 	w.updateDate(now)
 	w.checkOverload(now)
+	w.sampleSockets()
 	w.handler.Tick(now)
 	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
 		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
@@ -108,6 +111,7 @@ func (w *loopWorker) tick() {
 	w.answers.logLateAnswers(now, w.options.Logger)
 	if w.sentSize > 0 {
 		w.metrics.sentBytes.Add(float64(w.sentSize))
+		w.egress.SentSize += int64(w.sentSize)
 		w.sentSize = 0
 	}
 }

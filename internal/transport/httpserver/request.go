@@ -15,6 +15,8 @@ type Request struct {
 	AcceptEncoding string
 	Range          string
 	CMCD           string
+	IfNoneMatch    string
+	IsTLS, IsHTTP2 bool
 	// The request reached this machine between EarliestArrival and LatestArrival.
 	EarliestArrival time.Time
 	LatestArrival   time.Time
@@ -44,6 +46,8 @@ func (r *Request) addField(name, value string) {
 	switch name {
 	case "accept-encoding":
 		r.AcceptEncoding = joinValues(r.AcceptEncoding, value)
+	case "if-none-match":
+		r.IfNoneMatch = joinValues(r.IfNoneMatch, value)
 	case "range":
 		r.Range = joinValues(r.Range, value)
 	case "cmcd-object", "cmcd-request", "cmcd-session", "cmcd-status":
@@ -56,4 +60,15 @@ func joinValues(list, value string) string {
 		return value
 	}
 	return list + "," + value
+}
+
+// AcceptsEncoding reports whether the client accepts a content coding, such as "gzip".
+func (r *Request) AcceptsEncoding(coding string) bool {
+	for element := range strings.SplitSeq(r.AcceptEncoding, ",") {
+		name, weight, hasWeight := strings.Cut(element, ";")
+		if strings.EqualFold(strings.TrimSpace(name), coding) {
+			return !hasWeight || strings.ContainsAny(weight, "123456789")
+		}
+	}
+	return false
 }

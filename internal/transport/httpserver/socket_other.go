@@ -5,3 +5,5 @@ package httpserver
 import "errors"
 
 func setCongestionControl(int, string) error { return errors.ErrUnsupported }
+
+func isCongested(int) bool { return false }

@@ -27,6 +27,7 @@ type standardWorker struct {
 	ctx     context.Context
 	mutex   sync.Mutex
 	handler Handler
+	egress  Egress
 }
 
 type standardConnection struct {
@@ -132,6 +133,8 @@ func (w *standardWorker) Post(task func()) bool {
 func (w *standardWorker) SetStarved(bool) {}
 
 func (w *standardWorker) SpareDuration() (time.Duration, bool) { return 0, false }
+
+func (w *standardWorker) Egress() Egress { return w.egress }
 
 func (w *standardWorker) runTicker() {
 	ticker := time.NewTicker(TickInterval)

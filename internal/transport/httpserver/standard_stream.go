@@ -27,6 +27,7 @@ func (s *StandardServer) serveHTTP(writer http.ResponseWriter, httpRequest *http
 	ctx := httpRequest.Context()
 	now := time.Now()
 	request := Request{Method: httpRequest.Method, EarliestArrival: now, LatestArrival: now}
+	request.IsTLS, request.IsHTTP2 = httpRequest.TLS != nil, httpRequest.ProtoMajor == 2
 	if !request.setTarget(httpRequest.RequestURI) {
 		http.Error(writer, "malformed request target", http.StatusBadRequest)
 		return
@@ -60,6 +61,10 @@ func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWor
 			output, s.output = s.output, standardOutput{}
 			if output.source != nil {
 				response = output.source.Response()
+				worker.egress.SentSize += int64(max(response.bodySize, 0))
+			}
+			for _, chunk := range output.chunks {
+				worker.egress.SentSize += int64(len(chunk))
 			}
 		})
 		if output.isAborted {

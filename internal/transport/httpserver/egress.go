@@ -1,0 +1,28 @@
+package httpserver
+
+import "math/rand/v2"
+
+// socketSamplesPerTick costs 400 system calls a second, whatever the number of connections.
+const socketSamplesPerTick = 4
+
+// Egress holds a worker's totals of output.
+type Egress struct {
+	// SentSize is the number of bytes written, before TLS.
+	SentSize int64
+	// SampleCount is the number of times that a random admitted connection's socket was inspected. In CongestedCount
+	// of them, TCP's congestion control was holding data back.
+	SampleCount, CongestedCount int
+}
+
+func (w *loopWorker) Egress() Egress { return w.egress }
+
+func (w *loopWorker) sampleSockets() {
+	for range min(socketSamplesPerTick, len(w.connections)) {
+		if c := w.connections[rand.IntN(len(w.connections))]; !c.conn.IsClosed() && c.session.IsAdmitted() {
+			w.egress.SampleCount++
+			if isCongested(c.conn.Descriptor()) {
+				w.egress.CongestedCount++
+			}
+		}
+	}
+}
