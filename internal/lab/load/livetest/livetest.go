@@ -2,6 +2,7 @@
 package livetest
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -18,6 +19,7 @@ import (
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	segmentPartCount = 5
 	// pastPartCount is more media than a joining player is behind live.
 	pastPartCount = 15
+	// rungCount leaves out the top rung, which has half of the ladder's bytes.
+	rungCount = 4
 )
 
 // ReadyChannel plays when StartEdge returns. Other channels start on their first request.
@@ -64,11 +68,11 @@ func (s *source) Watch(channel string, onChange func(fanout.View)) (cancel func(
 	session := encoder.NewSession(channel, 1, s.startTime)
 	s.tasks.Go(func() {
 		var window fanout.Window
+		frameBuffer := make([]byte, 0, 1<<20)
 		for index := 0; ctx.Err() == nil; index++ {
-			window = append(slices.Clip(window), s.buildRecord(&session, index))
+			window = append(slices.Clip(window), s.buildRecord(&session, index, frameBuffer))
 			ingestTime := session.CaptureTime((index+1)*partFrameCount - 1).Add(encoder.IngestDelay)
-			if time.Since(ingestTime) < media.PartTarget {
-				time.Sleep(time.Until(ingestTime))
+			if index >= pastPartCount-1 && wait.SleepUntil(ctx, ingestTime) {
 				onChange(fanout.View{Window: window, ConfirmedAt: time.Now()})
 			}
 		}
@@ -76,28 +80,38 @@ func (s *source) Watch(channel string, onChange func(fanout.View)) (cancel func(
 	return cancel
 }
 
-func (s *source) buildRecord(session *encoder.Session, index int) *media.Record {
+// buildRecord allocates only the payload. Under the race detector, each new page costs several page faults.
+func (s *source) buildRecord(session *encoder.Session, index int, frameBuffer []byte) *media.Record {
 	firstFrame, part := index*partFrameCount, index%segmentPartCount
 	record := &media.Record{Header: media.Header{
 		Timeline: 1, Index: uint64(index), Position: media.Position{Sequence: uint64(100 + index/segmentPartCount), Part: part},
-		EndsSegment: part == segmentPartCount-1, TargetDuration: 1, Ladder: encoder.GetLadder(), InitID: 1,
+		EndsSegment: part == segmentPartCount-1, TargetDuration: 1, Ladder: encoder.GetLadder()[:rungCount], InitID: 1,
 		MediaTime: int64(firstFrame * session.FrameDuration), Duration: int64(partFrameCount * session.FrameDuration),
 		CaptureDate: session.CaptureTime(firstFrame),
 	}}
-	for rungIndex, track := range session.Format().Video {
+	var pieces [][]byte
+	for rungIndex, track := range session.Format().Video[:rungCount] {
 		fragment := fmp4.Fragment{SequenceNumber: uint32(index + 1)}
-		for offset := range partFrameCount {
-			fragment.Video = append(fragment.Video, session.BuildFrame(rungIndex, firstFrame+offset))
+		for frameIndex := firstFrame; frameIndex < firstFrame+partFrameCount; frameIndex++ {
+			start := len(frameBuffer)
+			frameBuffer = session.AppendFrameData(frameBuffer, rungIndex, frameIndex)
+			fragment.Video = append(fragment.Video, media.Frame{
+				DecodeTime: int64(frameIndex * session.FrameDuration), Duration: uint32(session.FrameDuration),
+				IsKeyframe: session.IsKeyframe(frameIndex), Data: frameBuffer[start:],
+			})
 		}
-		pieces, _ := fragment.AppendSlices(nil)
-		data := slices.Concat(pieces...)
-		record.Payload = append(record.Payload, data...)
-		record.Parts = append(record.Parts, media.RungPart{Size: len(data), Checksum: media.Checksum(data), IsIndependent: part == 0})
+		rungPart := media.RungPart{IsIndependent: part == 0}
+		pieces, rungPart.Size = fragment.AppendSlices(pieces)
+		record.Parts = append(record.Parts, rungPart)
 		if part == 0 {
 			section, err := fmp4.BuildInitSection(&track, nil)
 			assert.NoError(s.t, err)
 			record.InitSections = append(record.InitSections, section)
 		}
+	}
+	record.Payload = bytes.Join(pieces, nil)
+	for rungIndex := range record.Parts {
+		record.Parts[rungIndex].Checksum = media.Checksum(record.PartPayload(rungIndex))
 	}
 	if s.modify != nil {
 		s.modify(record)
