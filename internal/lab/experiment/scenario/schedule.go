@@ -3,7 +3,6 @@ package scenario
 import (
 	"iter"
 	"maps"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,17 +48,14 @@ type Schedule struct {
 	popularity popularity
 	// abrNames holds each audience's sorted ABR keys.
 	abrNames [][]string
-	// recordedShare is the fraction of slots in the history sample.
-	recordedShare float64
 }
 
 // NewSchedule returns the schedule of one shard.
 func (s *Scenario) NewSchedule(shard Shard) *Schedule {
 	schedule := &Schedule{
-		scenario:      s,
-		shard:         shard,
-		popularity:    newPopularity(s.Channels, shard),
-		recordedShare: float64(s.History.ViewerCount) / float64(s.CountViewers()),
+		scenario:   s,
+		shard:      shard,
+		popularity: newPopularity(s.Channels, shard),
 	}
 	for _, audience := range s.Audiences {
 		schedule.abrNames = append(schedule.abrNames, slices.Sorted(maps.Keys(audience.ABR)))
@@ -75,14 +71,13 @@ func (s *Schedule) Slots() iter.Seq[*Slot] {
 	return func(yield func(*Slot) bool) {
 		first := 0
 		for audienceIndex, audience := range s.scenario.Audiences {
-			end := first + audience.ViewerCount
-			offset := ((s.shard.Index-first)%s.shard.Count + s.shard.Count) % s.shard.Count
-			for number := first + offset; number < end; number += s.shard.Count {
+			start, end := s.shard.SelectRange(audience.ViewerCount)
+			for number := first + start; number < first+end; number++ {
 				if !yield(s.newSlot(audienceIndex, number)) {
 					return
 				}
 			}
-			first = end
+			first += audience.ViewerCount
 		}
 	}
 }
@@ -116,8 +111,8 @@ func (s *Schedule) newSlot(audienceIndex, number int) *Slot {
 	random := rand.New(rand.NewPCG(s.scenario.Seed, uint64(number)))
 	join := audience.Start + time.Duration(random.Float64()*float64(audience.Ramp))
 	// Evenly spaced slots give an exact sample size, and every audience and shard its share.
-	sampleIndex := float64(number/s.shard.Count)*s.recordedShare + float64(s.shard.Index)/float64(s.shard.Count)
-	isRecorded := math.Floor(sampleIndex+s.recordedShare) > math.Floor(sampleIndex)
+	sampleSize, viewerCount := s.scenario.History.ViewerCount, s.scenario.CountViewers()
+	isRecorded := (number+1)*sampleSize/viewerCount > number*sampleSize/viewerCount
 	return &Slot{
 		schedule: s, audience: audience, random: random,
 		next: Session{Slot: number, Audience: audienceIndex, Join: join, IsRecorded: isRecorded},

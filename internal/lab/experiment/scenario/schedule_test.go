@@ -19,7 +19,7 @@ func TestShardsPartitionSlotsAndHistorySample(t *testing.T) {
 	scenario := parseScenario(t, "{duration: 9s, history: {viewers: 50}, audiences: [{viewers: 1003}, {viewers: 17}]}")
 	audienceBySlot, recordedCount := map[int]int{}, 0
 	for index := range 7 {
-		for session := range scenario.NewSchedule(Shard{index, 7}).Sessions() {
+		for session := range scenario.NewSchedule(Shard{Index: index, Count: 7}).Sessions() {
 			require.NotContains(t, audienceBySlot, session.Slot)
 			audienceBySlot[session.Slot] = session.Audience
 			if session.IsRecorded {
@@ -70,7 +70,7 @@ func TestShardsWatchFewChannelsAndSumToZipf(t *testing.T) {
 	viewerCountByChannel := make([]float64, 2001)
 	for index := range shardCount {
 		channels := map[int]bool{}
-		for session := range scenario.NewSchedule(Shard{index, shardCount}).Sessions() {
+		for session := range scenario.NewSchedule(Shard{Index: index, Count: shardCount}).Sessions() {
 			channels[session.Channel] = true
 			viewerCountByChannel[session.Channel]++
 		}
@@ -90,7 +90,7 @@ func TestShardsDivideFewChannelsAndPreserveEachProbability(t *testing.T) {
 		for _, shardCount := range []int{1, 2, 7, 12, 125} {
 			sums, pairCount := make([]float64, channels.Count), 0
 			for shardIndex := range shardCount {
-				drawn, previous := newPopularity(channels, Shard{shardIndex, shardCount}), 0.0
+				drawn, previous := newPopularity(channels, Shard{Index: shardIndex, Count: shardCount}), 0.0
 				for index, number := range drawn.channelNumbers {
 					sums[number-1] += (drawn.cumulative[index] - previous) / float64(shardCount)
 					previous = drawn.cumulative[index]
@@ -102,4 +102,34 @@ func TestShardsDivideFewChannelsAndPreserveEachProbability(t *testing.T) {
 			require.Less(t, pairCount, channels.Count+shardCount)
 		}
 	}
+}
+
+func TestFewerRecordedViewersThanShardsAreAllRecorded(t *testing.T) {
+	scenario := parseScenario(t, "{duration: 9s, history: {viewers: 7}, audiences: [{viewers: 5000}]}")
+	recordedCount := 0
+	for index := range 50 {
+		for slot := range scenario.NewSchedule(Shard{Index: index, Count: 50}).Slots() {
+			if slot.IsRecorded() {
+				recordedCount++
+			}
+		}
+	}
+	require.Equal(t, 7, recordedCount)
+}
+
+func TestWeightedShardsKeepEveryViewerAndThePopularity(t *testing.T) {
+	scenario := parseScenario(t, "{duration: 9s, channels: {count: 40}, audiences: [{viewers: 200000}]}")
+	weights, viewerCountByChannel := []float64{0.1, 4, 2.9, 3}, make([]float64, 40)
+	for index, weight := range weights {
+		sessions := slices.Collect(scenario.NewSchedule(Shard{Index: index, Count: 4, Weights: weights}).Sessions())
+		require.Len(t, sessions, int(weight*20_000))
+		for _, session := range sessions {
+			viewerCountByChannel[session.Channel-1]++
+		}
+	}
+	for index, probability := range computeZipfProbabilities(scenario.Channels) {
+		expected := probability * 200_000
+		require.InDelta(t, expected, viewerCountByChannel[index], 5*math.Sqrt(expected), "channel %d", index+1)
+	}
+	require.ErrorContains(t, Shard{Count: 3, Weights: weights}.ValidateWeights(), "expected 3 positive numbers")
 }

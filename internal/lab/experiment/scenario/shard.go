@@ -2,15 +2,19 @@ package scenario
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"strconv"
 	"strings"
 )
 
-// Shard is one of Count equal parts of a scenario. It implements pflag.Value as "index/count".
+// Shard is one of Count parts of a scenario. It implements pflag.Value as "index/count".
 type Shard struct {
 	// Index is at least 0 and less than Count.
 	Index int `json:"index"`
 	Count int `json:"count"`
+	// Weights holds each shard's relative number of viewers. Without it, the shards are equal.
+	Weights []float64 `json:"-"`
 }
 
 // OnlyShard is the whole scenario.
@@ -18,6 +22,33 @@ var OnlyShard = Shard{Index: 0, Count: 1}
 
 // Owns reports whether the shard is responsible for the item with the given zero-based index.
 func (s Shard) Owns(itemIndex int) bool { return itemIndex%s.Count == s.Index }
+
+// listShares returns each shard's fraction of the viewers.
+func (s Shard) listShares() []float64 {
+	if len(s.Weights) == 0 {
+		return slices.Repeat([]float64{1 / float64(s.Count)}, s.Count)
+	}
+	return normalize(slices.Clone(s.Weights))
+}
+
+// SelectRange returns the shard's part [start, end) of viewerCount viewers.
+func (s Shard) SelectRange(viewerCount int) (start, end int) {
+	cumulativeShare := 0.0
+	for _, share := range s.listShares()[:s.Index+1] {
+		cumulativeShare += share
+		start, end = end, int(math.Round(cumulativeShare*float64(viewerCount)))
+	}
+	return start, end
+}
+
+// ValidateWeights checks that there is no weight, or a positive one for each shard.
+func (s Shard) ValidateWeights() error {
+	isInvalid := func(weight float64) bool { return !(weight > 0) || math.IsInf(weight, 0) }
+	if len(s.Weights) > 0 && (len(s.Weights) != s.Count || slices.ContainsFunc(s.Weights, isInvalid)) {
+		return fmt.Errorf("shard weights are %v, expected %d positive numbers", s.Weights, s.Count)
+	}
+	return nil
+}
 
 // String returns "index/count".
 func (s Shard) String() string { return fmt.Sprintf("%d/%d", s.Index, s.Count) }
@@ -33,6 +64,6 @@ func (s *Shard) Set(text string) error {
 	if indexErr != nil || countErr != nil || index < 0 || index >= count {
 		return fmt.Errorf("shard is %q, expected index/count with 0 <= index < count", text)
 	}
-	*s = Shard{Index: index, Count: count}
+	s.Index, s.Count = index, count
 	return nil
 }
