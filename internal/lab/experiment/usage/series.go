@@ -15,15 +15,17 @@ const (
 	MetricSentBytes     = "vaselka_fanout_sent_bytes_total"
 	MetricTakeovers     = "vaselka_log_takeover_seconds_count"
 	MetricGapSegments   = "vaselka_origin_gap_segments_total"
+	MetricLateAnswers   = "vaselka_http_late_answers_total"
 	// MetricChannels is the only gauge.
 	MetricChannels = "vaselka_fanout_channels"
 
-	commitBucketPrefix = `vaselka_origin_commit_delay_seconds_bucket{le="`
+	bucketSeparator    = "_bucket:"
+	commitBucketPrefix = "vaselka_origin_commit_delay_seconds" + bucketSeparator
 )
 
 func isInSeries(name string) bool {
 	return strings.HasPrefix(name, commitBucketPrefix) || slices.Contains([]string{
-		MetricCPUSeconds, MetricReceivedBytes, MetricSentBytes, MetricTakeovers, MetricGapSegments, MetricChannels,
+		MetricCPUSeconds, MetricReceivedBytes, MetricSentBytes, MetricTakeovers, MetricGapSegments, MetricLateAnswers, MetricChannels,
 	}, name)
 }
 
@@ -77,7 +79,7 @@ func (s Series) CommitDelayBound(fraction float64, seconds []int) float64 {
 	var buckets []bucket
 	for name := range s {
 		if text, isBucket := strings.CutPrefix(name, commitBucketPrefix); isBucket {
-			if bound, err := strconv.ParseFloat(strings.TrimSuffix(text, `"}`), 64); err == nil {
+			if bound, err := strconv.ParseFloat(text, 64); err == nil {
 				buckets = append(buckets, bucket{bound, s.Sum(name, seconds)})
 			}
 		}

@@ -15,6 +15,8 @@ func TestSeriesSpreadsCountersAndRepeatsGauges(t *testing.T) {
 		fmt.Fprint(writer, `# TYPE process_cpu_seconds_total counter
 process_cpu_seconds_total 5
 vaselka_fanout_channels 7
+# TYPE vaselka_log_takeover_seconds histogram
+# TYPE vaselka_origin_commit_delay_seconds histogram
 vaselka_log_takeover_seconds_count{cause="encoder"} 2
 vaselka_log_takeover_seconds_count{cause="stores"} 4
 vaselka_origin_commit_delay_seconds_bucket{le="0.01"} 60

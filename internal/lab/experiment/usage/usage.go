@@ -2,12 +2,15 @@
 package usage
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"maps"
 	"net/http"
-	"strconv"
-	"strings"
 	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 
 	"vaselka/internal/node/launcher"
 )
@@ -56,40 +59,46 @@ type Reading struct {
 
 var metricsClient = &http.Client{Timeout: 2 * time.Second}
 
-// Read fetches the metrics of the node at baseURL.
-func Read(ctx context.Context, baseURL string) (Reading, error) {
-	metrics, err := launcher.FetchBody(ctx, metricsClient, baseURL+"/metrics")
+// ScrapeMetrics returns the metrics of the node at baseURL by name, each summed over its labels. A histogram gives
+// NAME_count, and one value per bucket under NAME_bucket:BOUND.
+func ScrapeMetrics(ctx context.Context, client *http.Client, baseURL string) (map[string]float64, error) {
+	text, err := launcher.FetchBody(ctx, client, baseURL+"/metrics")
 	if err != nil {
-		return Reading{}, err
+		return nil, err
 	}
-	reading := Reading{values: map[string]float64{}}
-	fields := map[string]*float64{
-		"process_start_time_seconds":            &reading.StartTimeSeconds,
-		MetricCPUSeconds:                        &reading.CPUSeconds,
-		"process_resident_memory_bytes":         &reading.ResidentBytes,
-		MetricReceivedBytes:                     &reading.ReceivedBytes,
-		MetricSentBytes:                         &reading.SentBytes,
-		"vaselka_fanout_received_records_total": &reading.ReceivedRecordCount,
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+	if err != nil {
+		return nil, fmt.Errorf("metrics of %s: %w", baseURL, err)
 	}
-	for line := range strings.SplitSeq(string(metrics), "\n") {
-		name, text, _ := strings.Cut(line, " ")
-		if strings.HasPrefix(name, MetricTakeovers+"{") {
-			name = MetricTakeovers // The sum over all causes.
-		}
-		field, isFollowed := fields[name], isInSeries(name)
-		if field == nil && !isFollowed {
-			continue
-		}
-		value, err := strconv.ParseFloat(text, 64)
-		if err != nil {
-			return Reading{}, fmt.Errorf("metric %s of %s: %w", name, baseURL, err)
-		}
-		if field != nil {
-			*field = value
-		}
-		if isFollowed {
-			reading.values[name] += value
+	values := map[string]float64{}
+	for name, family := range families {
+		for _, sample := range family.GetMetric() {
+			histogram := sample.GetHistogram()
+			if histogram == nil {
+				values[name] += sample.GetCounter().GetValue() + sample.GetGauge().GetValue() + sample.GetUntyped().GetValue()
+				continue
+			}
+			values[name+"_count"] += float64(histogram.GetSampleCount())
+			for _, bucket := range histogram.GetBucket() {
+				values[fmt.Sprint(name, bucketSeparator, bucket.GetUpperBound())] += float64(bucket.GetCumulativeCount())
+			}
 		}
 	}
-	return reading, nil
+	return values, nil
+}
+
+// Read fetches the consumption of the node at baseURL.
+func Read(ctx context.Context, baseURL string) (Reading, error) {
+	values, err := ScrapeMetrics(ctx, metricsClient, baseURL)
+	reading := Reading{
+		Usage: Usage{
+			CPUSeconds: values[MetricCPUSeconds], ResidentBytes: values["process_resident_memory_bytes"],
+			ReceivedBytes: values[MetricReceivedBytes], SentBytes: values[MetricSentBytes],
+			ReceivedRecordCount: values["vaselka_fanout_received_records_total"],
+		},
+		StartTimeSeconds: values["process_start_time_seconds"], values: values,
+	}
+	maps.DeleteFunc(values, func(name string, _ float64) bool { return !isInSeries(name) })
+	return reading, err
 }

@@ -1,17 +1,14 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"io/fs"
 	"net/http"
 	"path/filepath"
 	"time"
 
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
-
 	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
 )
@@ -46,19 +43,14 @@ func (i *Injector) recordLevels(ctx context.Context) {
 }
 
 func readLevels(ctx context.Context, client *http.Client, node *launcher.Node) (map[string]float64, error) {
-	text, err := launcher.FetchBody(ctx, client, node.URL+"/metrics")
-	if err != nil {
-		return nil, err
-	}
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+	metrics, err := usage.ScrapeMetrics(ctx, client, node.URL)
 	if err != nil {
 		return nil, err
 	}
 	values := map[string]float64{"disk MB": float64(sumFileSizes(node.DataDirectory)) / megabyte}
 	for _, metric := range levelMetrics {
-		for _, sample := range families[metric.name].GetMetric() {
-			values[metric.quantity] = sample.GetGauge().GetValue() / metric.unit
+		if value, isPresent := metrics[metric.name]; isPresent {
+			values[metric.quantity] = value / metric.unit
 		}
 	}
 	return values, nil
