@@ -155,8 +155,6 @@ func (v *Viewer) IsConnecting() bool {
 	return slices.ContainsFunc(v.connections, func(c *connection) bool { return c.state < stateConnected })
 }
 
-var playerMembers = prefetch.FindMembers[player.Player]()
-
 // Prefetch starts to load the viewer's state into the processor's cache, in breadth-first order.
 func (v *Viewer) Prefetch() {
 	prefetch.LoadValue(v)
@@ -171,7 +169,6 @@ func (v *Viewer) Prefetch() {
 		prefetch.LoadSlice(c.deliveries)
 		c.uplinkMessages.Prefetch()
 	}
-	playerMembers.Load(v.player)
 	if v.path != nil {
 		v.path.Prefetch()
 		for _, c := range v.connections {
