@@ -76,7 +76,7 @@ func TestUp(t *testing.T) {
 		_, metrics := fetchURL(t, node.URL+"/metrics")
 		assert.Contains(t, metrics, fmt.Sprintf(`vaselka_node_info{node=%q,role=%q`, node.Name, node.Role))
 	}
-	assert.Equal(t, map[string]int{"control": 3, "origin": 4, "relay": 2, "edge": 2, "router": 1}, roleCounts)
+	assert.Equal(t, map[string]int{"control": 3, "ingest": 2, "origin": 4, "relay": 2, "edge": 2, "router": 1}, roleCounts)
 	statusCode, _ := fetchURL(t, first.PlaybackURL+"/live/demo-2/index.m3u8")
 	assert.Equal(t, http.StatusOK, statusCode)
 	runVaselka(t, "channel", "create", "mine", "--data-dir", dataDirectory)

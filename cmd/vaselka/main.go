@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Operate a cluster:", newUpCommand(), newChannelCommand(), newNodeCommand(), newCertificateCommand())
 	addCommandGroup(root, "Run one node:",
 		newRoleCommand(topology.RoleControl, "Run a control node: an etcd member, the admin API and the cluster page"),
+		newRoleCommand(topology.RoleIngest, "Run an ingest node, which accepts hosts and transcodes their streams"),
 		newRoleCommand(topology.RoleOrigin, "Run an origin, which packages and stores channels"),
 		newRoleCommand(topology.RoleRelay, "Run a relay, which passes channels from origins to edges"),
 		newRoleCommand(topology.RoleEdge, "Run an edge, which serves playlists and parts to viewers"),

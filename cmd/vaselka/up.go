@@ -15,7 +15,7 @@ func newUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole cluster and synthetic channels on this machine",
-		Long: `Run 3 control nodes, 4 origins, 2 relays, 2 edges, a router and synthetic channels on loopback.
+		Long: `Run 3 control nodes, 2 ingest nodes, 4 origins, 2 relays, 2 edges, a router and synthetic channels on loopback.
 
 Once the channels play, <data-dir>/cluster.json lists the URLs, the admin token, and each node's process ID and
 command. A node that exits is not restarted.`,
@@ -30,7 +30,7 @@ command. A node that exits is not restarted.`,
 	}
 	flags := command.Flags()
 	flags.StringVar(&config.Cluster.DataDirectory, "data-dir", defaultDataDirectory, "`directory` for certificates, logs and the nodes' data")
-	flags.IntVar(&config.Cluster.BasePort, "base-port", 8400, "first of 40 consecutive `port`s; 0 picks a free range")
+	flags.IntVar(&config.Cluster.BasePort, "base-port", 8400, "first of 46 consecutive `port`s; 0 picks a free range")
 	flags.IntVar(&config.ChannelCount, "channels", 2, "`number` of synthetic channels, named demo-1 to demo-N")
 	return command
 }

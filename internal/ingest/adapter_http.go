@@ -31,11 +31,11 @@ var statusCodes = map[native.Reason]int{
 }
 
 // serveHTTP serves one request, whose body is a live fragmented MP4 stream.
-func (s *Server) serveHTTP(ctx context.Context, stream *adapterConn) error {
+func (s *Server) serveHTTP(ctx context.Context, stream *adapterConn) {
 	limiter := &io.LimitedReader{R: stream, N: maxRequestHeaderSize}
 	request, err := http.ReadRequest(bufio.NewReader(limiter))
 	if err != nil {
-		return err
+		return
 	}
 	limiter.N = math.MaxInt64
 	response := http.Response{StatusCode: http.StatusNoContent, ProtoMajor: 1, ProtoMinor: 1, Close: true}
@@ -48,7 +48,7 @@ func (s *Server) serveHTTP(ctx context.Context, stream *adapterConn) error {
 		response.Body, response.ContentLength = io.NopCloser(strings.NewReader(text)), int64(len(text))
 	}
 	defer stream.linger()
-	return response.Write(stream)
+	_ = response.Write(stream) // The connection is closed next.
 }
 
 // publishRequest returns nil if the body ended normally.
@@ -56,9 +56,9 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	if request.Method != http.MethodPut && request.Method != http.MethodPost {
 		return native.NewRefusal(native.ReasonInvalidInput, "method is %.20q, expected PUT or POST on the ingest port", request.Method)
 	}
-	encoder, err := s.authenticatePath(ctx, stream, request.URL.Path)
-	if err != nil {
-		return native.GetRefusal(err)
+	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(request.URL.Path))
+	if refusal != nil {
+		return refusal
 	}
 	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
 		_, _ = io.WriteString(stream, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a closed socket.

@@ -8,24 +8,34 @@ import (
 	"vaselka/internal/origin/native"
 )
 
-func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) error {
+func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 	conn, err := rtmp.Accept(stream)
 	if err != nil {
-		return err
+		return
 	}
 	defer stream.linger()
-	encoder, err := s.authenticatePath(ctx, stream, conn.Path)
-	if err != nil {
-		conn.Refuse(native.GetRefusal(err).Error())
-		return err
+	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(conn.Path))
+	if refusal == nil {
+		refusal = s.describeAdapterError(encoder, s.publishRTMP(ctx, encoder, conn))
 	}
-	err = conn.StartPublish()
+	if refusal != nil {
+		conn.Refuse(selectRTMPStatus(refusal.Reason), refusal.Error())
+	}
+}
+
+func (s *Server) publishRTMP(ctx context.Context, encoder credentials, conn *rtmp.Conn) error {
+	err := conn.StartPublish()
+	defer context.AfterFunc(s.drainContext, conn.RequestReconnect)()
 	// Each change of resolution or codec parameters starts a new session.
 	for err == nil || errors.Is(err, rtmp.ErrFormatChanged) {
 		err = s.publishSource(ctx, encoder, conn)
 	}
-	if refusal := s.describeAdapterError(encoder, err); refusal != nil {
-		conn.Refuse(refusal.Error())
-	}
 	return err
+}
+
+func selectRTMPStatus(reason native.Reason) rtmp.StatusCode {
+	if reason == native.ReasonUnavailable {
+		return rtmp.StatusFailed
+	}
+	return rtmp.StatusBadName
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 )
@@ -43,12 +44,12 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 		return err
 	}
 	publisher, err := native.NewPublisher(native.PublisherConfig{
-		Channel:           encoder.channel,
-		StreamKey:         encoder.streamKey,
-		Format:            format,
-		TLSConfig:         s.PeerTLSConfig,
-		Logger:            s.Logger,
-		ListPeerAddresses: s.Handler.ListPeerAddresses,
+		Channel:     encoder.channel,
+		StreamKey:   encoder.streamKey,
+		Format:      format,
+		TLSConfig:   s.PeerTLSConfig,
+		Logger:      s.Logger,
+		ListOrigins: func() []topology.Node { return s.listOrigins(encoder.channel) },
 	})
 	if err != nil {
 		return err

@@ -7,38 +7,30 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
-	"sync/atomic"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wire"
 )
 
 const (
-	// maxConnectionCount bounds the sockets of the ingest port, so that they cannot use up the process's files.
-	maxConnectionCount = 8192
-	// handshakeTimeout bounds the time in which a host must present its stream key.
+	// handshakeTimeout bounds the time in which a host must present its stream key, and the check of that key.
 	handshakeTimeout = 5 * time.Second
 	// The first byte of a connection selects its protocol.
 	firstByteOfTLS  = 0x16
 	firstByteOfRTMP = 0x03
 )
 
-// Handler is the origin behind a Server.
-type Handler interface {
-	native.Handler
-	// Authenticate checks a stream key, so that an adapter can refuse an encoder before it has sent media.
-	Authenticate(ctx context.Context, channel, streamKey string) error
-	// RecordRefusal logs and counts a refusal that did not come from the handler.
-	RecordRefusal(channel string, refusal *native.Refusal)
-	// ListPeerAddresses returns the peer addresses of the origins that adapters use, in order of preference.
-	// The result is never empty.
-	ListPeerAddresses() []string
-}
-
-// Server accepts encoders. One port serves every protocol, with and without TLS.
-type Server struct {
-	Handler Handler
+// Config holds the dependencies and settings of a Server.
+type Config struct {
+	Self      topology.Node
+	Directory topology.Directory
+	Channels  Channels
+	// Origin serves native encoders. If it is nil, they are forwarded to an origin of the Directory.
+	Origin native.Handler
+	// RecordRefusal logs and counts a refusal that did not come from Origin.
+	RecordRefusal func(channel string, refusal *native.Refusal)
 	// TLSConfig holds the certificate that encoders see. If it is nil, only cleartext is accepted.
 	TLSConfig *tls.Config
 	// IsTLSRequired refuses cleartext connections.
@@ -47,26 +39,59 @@ type Server struct {
 	Logger        *slog.Logger
 }
 
+// Server accepts encoders. One port serves every protocol, with and without TLS.
+type Server struct {
+	Config
+	sockets socketBudget
+	// drainContext ends when the node must take no more hosts.
+	drainContext context.Context
+	startDrain   context.CancelFunc
+}
+
+// NewServer returns a Server that has no connections.
+func NewServer(config Config) *Server {
+	if config.TLSConfig != nil {
+		config.TLSConfig = config.TLSConfig.Clone()
+		config.TLSConfig.NextProtos = nil // A certificate shared with an HTTP server must not offer HTTP/2 here.
+	}
+	s := &Server{Config: config, sockets: socketBudget{logger: config.Logger}}
+	s.drainContext, s.startDrain = context.WithCancel(context.Background())
+	return s
+}
+
+// StartDrain closes the listener, so that new hosts try their next address, and asks the connected hosts to reconnect
+// if their protocol has such a request. It disconnects no host.
+func (s *Server) StartDrain() { s.startDrain() }
+
+// HostCount returns the number of authenticated connections.
+func (s *Server) HostCount() int { return s.sockets.countAuthenticated() }
+
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when they have been released.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	if s.TLSConfig != nil {
-		s.TLSConfig = s.TLSConfig.Clone()
-		s.TLSConfig.NextProtos = nil // A certificate shared with an HTTP server must not offer HTTP/2 here.
-	}
-	var connectionCount atomic.Int64
-	wire.AcceptSockets(ctx, listener, s.Logger, func(ctx context.Context, socket net.Conn) {
+	defer context.AfterFunc(s.drainContext, func() { _ = listener.Close() })()
+	wire.AcceptSockets(ctx, drainingListener{listener, ctx, s.drainContext}, s.Logger, func(ctx context.Context, socket net.Conn) {
 		defer socket.Close()
-		defer connectionCount.Add(-1)
-		if connectionCount.Add(1) > maxConnectionCount {
-			s.Handler.RecordRefusal("", native.NewRefusal(native.ReasonUnavailable, "the ingest port has %d connections", maxConnectionCount))
-			return
-		}
 		defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-		if err := s.serveSocket(ctx, socket); err != nil {
-			s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
-		}
+		slot := s.sockets.add(socket.RemoteAddr(), func() { _ = socket.Close() })
+		defer slot.release()
+		s.serveSocket(ctx, socket, slot)
 	})
+}
+
+// drainingListener delays the error of a listener that a drain has closed until serveContext ends, because that error
+// ends the accepted connections too.
+type drainingListener struct {
+	net.Listener
+	serveContext, drainContext context.Context
+}
+
+func (l drainingListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil && l.drainContext.Err() != nil {
+		<-l.serveContext.Done()
+	}
+	return socket, err
 }
 
 // peekedConn is a connection whose first byte has been read.
@@ -87,26 +112,23 @@ func peekFirstByte(socket net.Conn) (net.Conn, byte, error) {
 	return &peekedConn{Conn: socket, reader: reader}, first[0], nil
 }
 
-func (s *Server) serveSocket(ctx context.Context, socket net.Conn) error {
+// serveSocket logs no error of a protocol's handshake, because parsers quote their input, which holds the stream key.
+func (s *Server) serveSocket(ctx context.Context, socket net.Conn, slot *socketSlot) {
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // A failure means a closed socket, which the read reports.
 	stream, firstByte, err := peekFirstByte(socket)
 	isTLS := err == nil && firstByte == firstByteOfTLS && s.TLSConfig != nil
 	if isTLS {
 		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))
 	}
-	// A refusal for the lack of TLS is sent in the encoder's own protocol, where its user sees it.
-	var refusal error
-	if s.IsTLSRequired && !isTLS {
-		refusal = native.NewRefusal(native.ReasonUnauthorized, "the origin requires TLS")
-	}
+	conn := &adapterConn{Conn: stream, client: client{slot: slot, isEncrypted: isTLS}}
 	switch {
 	case err != nil:
-		return err
+		s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
 	case firstByte == native.FirstByte:
-		return native.ServeStream(s.Handler, stream, refusal)
+		native.ServeStream(nativeHandler{s, conn.client}, stream)
 	case firstByte == firstByteOfRTMP:
-		return s.serveRTMP(ctx, &adapterConn{Conn: stream, refusal: refusal})
+		s.serveRTMP(ctx, conn)
 	default:
-		return s.serveHTTP(ctx, &adapterConn{Conn: stream, refusal: refusal})
+		s.serveHTTP(ctx, conn)
 	}
 }

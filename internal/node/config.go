@@ -45,6 +45,7 @@ var defaultPorts = map[topology.Role]int{
 	topology.RoleOrigin:  8420,
 	topology.RoleRelay:   8430,
 	topology.RoleEdge:    8440,
+	topology.RoleIngest:  8450,
 }
 
 func formatDefaultAddress(role topology.Role, offset int) string {

@@ -1,4 +1,4 @@
-// Package node wires packages into the five roles, and runs one of them as a process.
+// Package node wires packages into the roles, and runs one of them as a process.
 package node
 
 import (
@@ -60,6 +60,8 @@ type Node struct {
 	loadSteps []func(context.Context) error
 	// drainSteps run in order after the node has been marked as draining.
 	drainSteps []func(context.Context)
+	// localDrainSteps need no other node. They run after the drain delay, also while etcd is unavailable.
+	localDrainSteps []func(context.Context)
 	// closeSteps run in reverse order after all tasks have returned.
 	closeSteps []func()
 
@@ -72,6 +74,7 @@ func New(name topology.Role, flags *pflag.FlagSet) *Node {
 	node := &Node{flags: flags, self: topology.Node{Role: name}}
 	node.role = map[topology.Role]role{
 		topology.RoleControl: new(controlRole),
+		topology.RoleIngest:  new(ingestRole),
 		topology.RoleOrigin:  new(originRole),
 		topology.RoleRelay:   new(relayRole),
 		topology.RoleEdge:    new(edgeRole),
@@ -146,7 +149,7 @@ func (n *Node) connectToEtcd() (err error) {
 		return fmt.Errorf("--etcd: %w", err)
 	}
 	n.closeSteps = append(n.closeSteps, n.etcd.Close)
-	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin {
+	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin || n.self.Role == topology.RoleIngest {
 		n.directory = metadata.NewUpstreamDirectory(n.etcd)
 	} else {
 		n.directory = metadata.NewDirectory(n.etcd)
@@ -201,10 +204,10 @@ func (n *Node) runRegistered(ctx context.Context) {
 	<-deregistered
 }
 
-// hasSeenOwnRegistration is true at once for an edge, whose directory lists no edges.
+// hasSeenOwnRegistration is true at once for an edge or an ingest node, whose directory does not list its role.
 func (n *Node) hasSeenOwnRegistration() bool {
 	listed, _ := n.directory.FindNode(n.self.Name)
-	return n.self.Role == topology.RoleEdge || listed.BootID == n.self.BootID
+	return n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleIngest || listed.BootID == n.self.BootID
 }
 
 func (n *Node) drain(registration *metadata.Registration) {
@@ -222,6 +225,9 @@ func (n *Node) drain(registration *metadata.Registration) {
 		}
 	}
 	waitUntil(ctx, func() bool { return time.Since(startedAt) >= n.config.drainDelay })
+	for _, step := range n.localDrainSteps {
+		step(ctx)
+	}
 	_ = n.httpServer.Drain(ctx) // The only error is the timeout, which is logged below.
 	n.logger.Info("node has drained", "duration_seconds", time.Since(startedAt).Seconds(), "timed_out", ctx.Err() != nil)
 }

@@ -2,9 +2,7 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -19,18 +17,14 @@ import (
 )
 
 type originRole struct {
-	ingestListen    string
-	ingestAddress   string
-	isTLSRequired   bool
+	port            ingestPort
 	idleTimeout     time.Duration
 	directEdgeLimit int
 	storeCapacity   int
 }
 
 func (r *originRole) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&r.ingestListen, "ingest-listen", formatDefaultAddress(topology.RoleOrigin, 2), "`host:port` for encoders: native protocol, RTMP and HTTP PUT, each with or without TLS")
-	flags.StringVar(&r.ingestAddress, "ingest-address", "", "`host:port` at which encoders reach --ingest-listen (default: the same)")
-	flags.BoolVar(&r.isTLSRequired, "require-ingest-tls", false, "refuse encoders that connect without TLS")
+	r.port.addFlags(flags, topology.RoleOrigin)
 	flags.DurationVar(&r.idleTimeout, "idle-timeout", packager.DefaultIdleTimeout, "time without frames after which a broadcast ends")
 	flags.IntVar(&r.storeCapacity, "store-capacity", replication.DefaultCapacity, "`number` of stored channels above which this origin takes no third copy")
 	flags.IntVar(&r.directEdgeLimit, "direct-edge-limit", 2, "`number` of edges that receive a channel from its writer before relays take over")
@@ -41,19 +35,9 @@ func (r *originRole) setUp(node *Node) error {
 		return fmt.Errorf("--idle-timeout is %v, --store-capacity is %d and --direct-edge-limit is %d, expected above 0, above 0 and at least 0",
 			r.idleTimeout, r.storeCapacity, r.directEdgeLimit)
 	}
-	listener, err := node.listen("ingest-listen", r.ingestListen)
-	if err != nil {
+	if err := r.port.advertiseAddress(node); err != nil {
 		return err
 	}
-	if node.self.IngestAddress, err = selectAdvertisedAddress("ingest-address", r.ingestAddress, r.ingestListen); err != nil {
-		return err
-	}
-	ingestTLS, err := node.loadServerCertificate()
-	isTLSRequested := r.isTLSRequired || node.config.tlsCertificate != ""
-	if err != nil && (isTLSRequested || !errors.Is(err, fs.ErrNotExist)) {
-		return err
-	}
-
 	channels, broadcastTable := metadata.NewChannels(node.etcd), replication.NewBroadcasts(node.etcd)
 	node.addCache(channels)
 	node.addCache(broadcastTable)
@@ -70,21 +54,17 @@ func (r *originRole) setUp(node *Node) error {
 		Self: node.self, Directory: node.directory, Channels: channels, Replication: logs, PeerTLSConfig: node.peerTLS,
 		IdleTimeout: r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
-	hosts := &ingest.Server{
-		Handler: broadcasts, TLSConfig: ingestTLS, IsTLSRequired: r.isTLSRequired, PeerTLSConfig: node.peerTLS, Logger: node.logger,
+	hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})
+	if err != nil {
+		return err
 	}
 	logs.RegisterServices(node.peerServer)
 	tree.RegisterServices(node.peerServer)
 	broadcasts.RegisterServices(node.peerServer)
 	node.addTask(func(ctx context.Context) { logs.Run(ctx, tree, broadcasts.StartBroadcast) })
-	node.addTask(func(ctx context.Context) {
-		// Placement needs the directory, so encoders wait in the accept queue until the node is ready.
-		if waitUntil(ctx, node.isReady.Load) {
-			hosts.Serve(ctx, listener)
-		}
-	})
 	node.statusSources = append(node.statusSources, broadcasts)
 	node.drainSteps = append(node.drainSteps, func(ctx context.Context) {
+		hosts.StartDrain()
 		broadcasts.Drain()
 		if err := logs.Drain(ctx); err != nil {
 			node.logger.Warn("some channels were not handed over, and will fail over instead", "error", err)

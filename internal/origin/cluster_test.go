@@ -94,7 +94,10 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 			tasks.Go(func() { run(ctx) })
 		}
 		tasks.Go(func() { server.Serve(ctx, peerListener) })
-		hosts := &ingest.Server{Handler: n.service, PeerTLSConfig: c.etcd.TLSConfig, Logger: logger}
+		hosts := ingest.NewServer(ingest.Config{
+			Self: n.Node, Directory: directory, Channels: channels, Origin: n.service, RecordRefusal: n.service.RecordRefusal,
+			PeerTLSConfig: c.etcd.TLSConfig, Logger: logger,
+		})
 		tasks.Go(func() { hosts.Serve(ctx, ingestListener) })
 		n.logs.Run(ctx, c, n.service.StartBroadcast)
 		tasks.Wait()

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -114,43 +113,18 @@ func (s *Service) FillReport(report *status.Report) {
 	}
 }
 
-// ListPeerAddresses implements ingest.Handler. This node is first, and the others are in an order of its own, so
-// that the adapters of different nodes do not all fail over to one origin.
-func (s *Service) ListPeerAddresses() []string {
-	addresses := []string{s.config.Self.PeerAddress}
-	origins := s.config.Directory.ListNodes(topology.RoleOrigin)
-	for _, index := range rand.New(rand.NewPCG(s.config.Self.BootID, 0)).Perm(len(origins)) {
-		if node := origins[index]; node.Name != s.config.Self.Name && !node.IsDraining {
-			addresses = append(addresses, node.PeerAddress)
-		}
-	}
-	return addresses
-}
-
-// Authenticate implements ingest.Handler.
-func (s *Service) Authenticate(ctx context.Context, channel, streamKey string) error {
-	_, err := s.authorizeEncoder(ctx, channel, streamKey)
-	if err != nil {
-		s.RecordRefusal(channel, native.GetRefusal(err))
-	}
-	return err
-}
-
 func (s *Service) authorizeEncoder(ctx context.Context, name, streamKey string) (metadata.Channel, error) {
 	if s.drainContext.Err() != nil {
 		return metadata.Channel{}, fmt.Errorf("origin %q is draining", s.config.Self.Name)
 	}
 	channel, err := s.config.Channels.Authenticate(ctx, name, streamKey)
-	switch {
-	case errors.Is(err, metadata.ErrUnknownChannel):
-		return channel, native.NewRefusal(native.ReasonUnknownChannel, "%v", err)
-	case errors.Is(err, metadata.ErrWrongStreamKey):
-		return channel, native.NewRefusal(native.ReasonUnauthorized, "%v", err)
+	if err != nil {
+		return channel, DescribeAuthenticationError(err)
 	}
-	return channel, err
+	return channel, nil
 }
 
-// ServeEncoder implements ingest.Handler.
+// ServeEncoder implements native.Handler.
 func (s *Service) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	err := s.routeEncoder(ctx, encoder)
 	if err != nil {
@@ -190,14 +164,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	return broadcast.serveEncoder(encoder)
 }
 
-// RecordRefusal implements ingest.Handler.
+// RecordRefusal logs and counts the refusal of an encoder.
 func (s *Service) RecordRefusal(channel string, refusal *native.Refusal) {
-	s.metrics.refusalCount.WithLabelValues(string(refusal.Reason)).Inc()
-	// An encoder retries the temporary reasons many times a second.
-	level := slog.LevelInfo
-	if refusal.Reason == native.ReasonUnavailable || refusal.Reason == native.ReasonBusy {
-		level = slog.LevelDebug
-	}
-	s.config.Logger.Log(context.Background(), level, "encoder refused",
-		"channel", fmt.Sprintf("%.80s", channel), "reason", refusal.Reason, "error", refusal.Message)
+	RefusalLog{Channels: s.config.Channels, Counter: s.metrics.refusalCount, Logger: s.config.Logger}.Record(channel, refusal)
 }

@@ -87,6 +87,7 @@ type Channels struct {
 	tombstones *Table[struct{}]
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
 	readLimiter *rate.Limiter
+	keyIndex    keyIndex
 }
 
 // NewChannels returns the table of channels.

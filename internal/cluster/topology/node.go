@@ -4,9 +4,10 @@ package topology
 // Role is the function of a node.
 type Role string
 
-// The five node roles.
+// The node roles.
 const (
 	RoleControl Role = "control"
+	RoleIngest  Role = "ingest"
 	RoleOrigin  Role = "origin"
 	RoleRelay   Role = "relay"
 	RoleEdge    Role = "edge"
@@ -14,7 +15,9 @@ const (
 )
 
 // ListRoles returns all roles: the control plane, and then the others in the direction of the media.
-func ListRoles() []Role { return []Role{RoleControl, RoleOrigin, RoleRelay, RoleEdge, RoleRouter} }
+func ListRoles() []Role {
+	return []Role{RoleControl, RoleIngest, RoleOrigin, RoleRelay, RoleEdge, RoleRouter}
+}
 
 // Node is the registration of one running process.
 type Node struct {
@@ -32,7 +35,7 @@ type Node struct {
 	// URL and TLSURL are the base URLs of the cleartext and TLS HTTP listeners. Either may be empty.
 	URL    string `json:"url,omitempty"`
 	TLSURL string `json:"tls_url,omitempty"`
-	// IngestAddress is the host:port at which an origin accepts encoders.
+	// IngestAddress is the host:port at which an ingest node or an origin accepts encoders.
 	IngestAddress string `json:"ingest_address,omitempty"`
 	// IsDraining reports that the node is handing over its work and must receive no more.
 	IsDraining bool `json:"draining,omitempty"`

@@ -7,9 +7,11 @@ package rtmp
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
@@ -40,13 +42,15 @@ const (
 
 // Conn is a connection whose client has asked to publish.
 type Conn struct {
-	// Path is the application name and the stream name, joined by "/".
+	// Path is the application name and the stream name, without their queries, joined by "/".
 	Path string
 
 	limiter *io.LimitedReader
 	reader  *rawmessage.Reader
-	writer  *message.Writer
 	demuxer demuxer
+
+	writeMutex sync.Mutex
+	writer     *message.Writer
 }
 
 // Accept runs the handshake and answers commands, up to the request to publish. The caller then calls StartPublish
@@ -62,7 +66,7 @@ func Accept(stream io.ReadWriter) (*Conn, error) {
 	}
 	c := &Conn{limiter: limiter, writer: message.NewWriter(counter, counter.Writer, false)}
 	c.reader = rawmessage.NewReader(counter, counter.Reader, func(byteCount uint32) error {
-		return c.writer.Write(&message.Acknowledge{Value: byteCount})
+		return c.writeMessages(&message.Acknowledge{Value: byteCount})
 	})
 	for {
 		received, err := c.readMessage()
@@ -151,17 +155,21 @@ func (c *Conn) handleCommand(body []byte) (isPublish bool, _ error) {
 		result.Arguments = amf0.Data{nil, 1.0}
 		return false, c.writeMessages(result)
 	case "play":
-		err := fmt.Errorf("RTMP playback of %.80q is not supported; this port only accepts encoders", c.Path)
-		c.Refuse(err.Error())
+		err := errors.New("RTMP playback is not supported; this port only accepts encoders")
+		c.Refuse(StatusFailed, err.Error())
 		return false, err
 	case "publish":
-		c.Path = strings.TrimSuffix(c.Path, "/") + "/" + getValue[string](values, 3)
+		application, _, _ := strings.Cut(c.Path, "?")
+		streamName, _, _ := strings.Cut(getValue[string](values, 3), "?")
+		c.Path = strings.TrimSuffix(application, "/") + "/" + streamName
 		return true, nil
 	}
 	return false, nil
 }
 
 func (c *Conn) writeMessages(messages ...message.Message) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	for _, outgoing := range messages {
 		if err := c.writer.Write(outgoing); err != nil {
 			return err
@@ -170,28 +178,10 @@ func (c *Conn) writeMessages(messages ...message.Message) error {
 	return nil
 }
 
-func buildStatus(level, code, description string) amf0.Object {
-	return amf0.Object{{Key: "level", Value: level}, {Key: "code", Value: code}, {Key: "description", Value: description}}
-}
-
-func (c *Conn) writeStatus(status amf0.Object) error {
-	return c.writer.Write(&message.CommandAMF0{
-		ChunkStreamID:   statusChunkStreamID,
-		MessageStreamID: publishStreamID,
-		Name:            "onStatus",
-		Arguments:       amf0.Data{nil, status},
-	})
-}
-
 // StartPublish tells the client to send its media.
 func (c *Conn) StartPublish() error {
 	c.limiter.N = maxIncompleteSize
-	return c.writeStatus(buildStatus("status", "NetStream.Publish.Start", "publishing"))
-}
-
-// Refuse sends an error, before or after StartPublish. ffmpeg prints the description, and OBS logs it.
-func (c *Conn) Refuse(description string) {
-	_ = c.writeStatus(buildStatus("error", "NetStream.Publish.Denied", description)) // The connection is closed next.
+	return c.writeStatus(publishStreamID, buildStatus("status", "NetStream.Publish.Start", "publishing"))
 }
 
 // Format returns the tracks that the client has configured so far, in that order. Of each rung it sets only the

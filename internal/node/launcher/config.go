@@ -18,7 +18,8 @@ type Config struct {
 	DataDirectory string
 	// BasePort is the first of the consecutive ports that nodes listen on. With 0, a free range is chosen.
 	BasePort int
-	// NodeCounts overrides the default count of a role: 3 control nodes, 4 origins, 2 relays, 2 edges and 1 router.
+	// NodeCounts overrides the default count of a role: 3 control nodes, 4 origins, 2 relays, 2 edges, 1 router and
+	// no ingest node.
 	NodeCounts map[topology.Role]int
 	// ConfigureNode may change each node's defaults before any node starts.
 	ConfigureNode func(*NodeConfig)
@@ -60,6 +61,7 @@ var defaultNodeCounts = []struct {
 	{topology.RoleOrigin, 4},
 	{topology.RoleRelay, 2},
 	{topology.RoleEdge, 2},
+	{topology.RoleIngest, 0},
 }
 
 func (c Config) buildNodes() []*Node {

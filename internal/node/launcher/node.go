@@ -26,7 +26,7 @@ type Node struct {
 	NodeConfig
 	URL    string `json:"url"`
 	TLSURL string `json:"tls_url,omitempty"`
-	// IngestAddress is the host:port at which an origin accepts encoders.
+	// IngestAddress is the host:port at which an ingest node or an origin accepts encoders.
 	IngestAddress string `json:"ingest_address,omitempty"`
 	// Command is the argument list that starts the node, from any working directory.
 	Command []string `json:"command"`

@@ -22,6 +22,7 @@ import (
 var listenerNames = map[topology.Role][]string{
 	topology.RoleControl: {"http", "https", "peer", "etcd", "raft"},
 	topology.RoleOrigin:  {"http", "peer", "ingest"},
+	topology.RoleIngest:  {"http", "peer", "ingest"},
 	topology.RoleRelay:   {"http", "peer"},
 	topology.RoleEdge:    {"http", "https", "peer"},
 	topology.RoleRouter:  {"http", "https", "peer"},
@@ -78,7 +79,30 @@ func assignAddresses(nodes []*Node, basePort int, dataDirectory string) (reserva
 	if err != nil {
 		return nil, err
 	}
+	swapFirstIngestPort(nodes)
+	reservation.releaseSRTPorts(nodes)
 	return reservation, writeJSONFile(path, pinned)
+}
+
+// swapFirstIngestPort gives the lowest ingest port, which hosts have in their settings, to the first ingest node.
+func swapFirstIngestPort(nodes []*Node) {
+	cluster := Cluster{Nodes: nodes}
+	origins, ingestNodes := cluster.ListNodes(topology.RoleOrigin), cluster.ListNodes(topology.RoleIngest)
+	if len(origins) > 0 && len(ingestNodes) > 0 && origins[0].Host == ingestNodes[0].Host {
+		first, second := origins[0].addresses, ingestNodes[0].addresses
+		first["ingest"], second["ingest"] = second["ingest"], first["ingest"]
+	}
+}
+
+// releaseSRTPorts frees the UDP ports on which ingest nodes listen.
+func (r portReservation) releaseSRTPorts(nodes []*Node) {
+	for _, socket := range r {
+		if slices.ContainsFunc(nodes, func(node *Node) bool {
+			return node.Role == topology.RoleIngest && node.addresses["ingest"] == socket.LocalAddr().String()
+		}) {
+			_ = socket.Close()
+		}
+	}
 }
 
 func assignFreeRange(nodes []*Node, pinnedPorts map[string]int) (raftPorts map[string]int, reservation portReservation, err error) {

@@ -83,7 +83,7 @@ func TestHTTPAdapterRefusals(t *testing.T) {
 	}{
 		{http.MethodGet, streamKey, nil, `400 invalid_input: method is "GET"`},
 		{http.MethodPut, "wrong", stream, "403 unauthorized: wrong stream key"},
-		{http.MethodPut, "", stream, "expected /CHANNEL/STREAM_KEY"},
+		{http.MethodPut, "", stream, "403 unauthorized: wrong stream key"},
 		{http.MethodPut, streamKey, bytes.ReplaceAll(stream, []byte("avc1"), []byte("av01")), `400 invalid_input: codec "AV1"`},
 		{http.MethodPut, streamKey, buildStream(t, 1, 60), "fragment lasts 2s"},
 		{http.MethodPut, streamKey, stream, "ended before"},

@@ -72,11 +72,27 @@ func (c *connector) run(ctx context.Context) error {
 	}
 }
 
-func (c *connector) listAddresses() []string {
-	if c.config.ListPeerAddresses != nil {
-		return c.config.ListPeerAddresses()
+func (c *connector) listAddresses() (addresses []string) {
+	if c.config.ListOrigins == nil {
+		return c.config.Addresses
 	}
-	return c.config.Addresses
+	for _, origin := range c.config.ListOrigins() {
+		addresses = append(addresses, origin.PeerAddress)
+	}
+	return addresses
+}
+
+// findDirectAddress returns the address at which this Publisher reaches the origin with the given ingest address.
+func (c *connector) findDirectAddress(ingestAddress string) (address string, isFound bool) {
+	if c.config.ListOrigins == nil {
+		return ingestAddress, slices.Contains(c.config.Addresses, ingestAddress)
+	}
+	for _, origin := range c.config.ListOrigins() {
+		if origin.IngestAddress == ingestAddress {
+			return origin.PeerAddress, true
+		}
+	}
+	return "", false
 }
 
 // selectAddress returns the address that follows the previous one.
@@ -85,6 +101,9 @@ func (c *connector) selectAddress(previous string) string {
 		return *address
 	}
 	addresses := c.listAddresses()
+	if len(addresses) == 0 {
+		return previous
+	}
 	return addresses[(slices.Index(addresses, previous)+1)%len(addresses)]
 }
 
@@ -116,9 +135,9 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 	}
 	c.publisher.attachConnection(conn, address, acceptance, replayAge)
 	defer c.publisher.detachConnection()
-	if acceptance.WriterAddress != address && slices.Contains(c.config.Addresses, acceptance.WriterAddress) {
+	if direct, isFound := c.findDirectAddress(acceptance.WriterAddress); isFound && direct != address && acceptance.isForwarded {
 		c.forwardedDuration = min(max(2*c.forwardedDuration, minForwardedDuration), time.Minute)
-		timer := time.AfterFunc(c.forwardedDuration, func() { c.moveToWriter(ctx, conn, acceptance.WriterAddress) })
+		timer := time.AfterFunc(c.forwardedDuration, func() { c.moveToWriter(ctx, conn, direct) })
 		defer timer.Stop()
 	}
 	startTime := time.Now()
@@ -159,7 +178,7 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	defer cancel()
 	options := encoderOptions
 	options.SilenceTimeout = c.retry.silenceTimeout()
-	if c.config.ListPeerAddresses != nil {
+	if c.config.ListOrigins != nil {
 		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
 	}
 	startTime := time.Now()

@@ -100,13 +100,22 @@ func (c *EncoderConn) sendLastMessage(messageType wire.MessageType, body []byte)
 	time.AfterFunc(lingerTimeout, c.conn.Close)
 }
 
-// Forward passes the connection's messages to and from the origin at peerAddress, until either end fails.
+// Forward passes the connection's messages to and from the writer at peerAddress, until either end fails.
 func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
+	return c.copyMessages(ctx, peerAddress, forwardService, peerTLSConfig)
+}
+
+// Proxy is Forward to an origin that need not be the writer, and may forward the connection once more.
+func (c *EncoderConn) Proxy(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
+	return c.copyMessages(ctx, peerAddress, adapterService, peerTLSConfig)
+}
+
+func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service string, peerTLSConfig *tls.Config) error {
 	dialContext, cancel := context.WithTimeout(ctx, c.Hello.silenceTimeout)
 	defer cancel()
 	options := encoderOptions
 	options.SilenceTimeout = c.Hello.silenceTimeout
-	writer, err := wire.Dial(dialContext, peerAddress, forwardService, peerTLSConfig, options)
+	writer, err := wire.Dial(dialContext, peerAddress, service, peerTLSConfig, options)
 	if err != nil {
 		return fmt.Errorf("forward to the writer: %w", err)
 	}

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki/pkitest"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/ingest"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
@@ -26,7 +28,7 @@ const (
 
 var session = encoder.NewSession("shop", 1, time.Now())
 
-// fakeOrigin is an ingest.Handler that passes each connection to its test.
+// fakeOrigin is a native.Handler that passes each connection to its test.
 type fakeOrigin struct {
 	t           *testing.T
 	address     string
@@ -51,7 +53,10 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 		tlsConfig: pkitest.NewNodeConfig(t), encoders: make(chan *native.EncoderConn),
 	}
 	logger := slog.New(slog.DiscardHandler)
-	server := &ingest.Server{Handler: origin, TLSConfig: origin.tlsConfig, PeerTLSConfig: origin.tlsConfig, Logger: logger}
+	server := ingest.NewServer(ingest.Config{
+		Self: topology.Node{PeerAddress: origin.peerAddress}, Directory: origin, Channels: origin, Origin: origin,
+		RecordRefusal: func(string, *native.Refusal) {}, TLSConfig: origin.tlsConfig, PeerTLSConfig: origin.tlsConfig, Logger: logger,
+	})
 	for _, option := range options {
 		option(origin, server)
 	}
@@ -79,16 +84,21 @@ func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *native.EncoderConn)
 	return nil
 }
 
-func (*fakeOrigin) Authenticate(_ context.Context, _, key string) error {
+func (*fakeOrigin) Authenticate(_ context.Context, _, key string) (metadata.Channel, error) {
 	if key != streamKey {
-		return native.NewRefusal(native.ReasonUnauthorized, "wrong stream key")
+		return metadata.Channel{}, metadata.ErrWrongStreamKey
 	}
-	return nil
+	return metadata.Channel{}, nil
 }
 
-func (*fakeOrigin) RecordRefusal(string, *native.Refusal) {}
+func (o *fakeOrigin) FindByStreamKey(ctx context.Context, key string) (string, error) {
+	_, err := o.Authenticate(ctx, "shop", key)
+	return "shop", err
+}
 
-func (o *fakeOrigin) ListPeerAddresses() []string { return []string{o.peerAddress} }
+func (*fakeOrigin) Cached(string) (absent metadata.Entry[metadata.Channel]) { return absent }
+
+func (*fakeOrigin) ListNodes(topology.Role) []topology.Node { return nil }
 
 func receive[T any](t *testing.T, values <-chan T) T {
 	t.Helper()

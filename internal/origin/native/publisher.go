@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/transport/wire"
 )
@@ -38,8 +39,8 @@ type PublisherConfig struct {
 	OnAcknowledgement func(Acknowledgement)
 	Logger            *slog.Logger
 
-	// ListPeerAddresses is set by the adapters, which reach origins through the peer service instead of Addresses.
-	ListPeerAddresses func() []string
+	// ListOrigins is set by the adapters, which reach origins through the peer service instead of Addresses.
+	ListOrigins func() []topology.Node
 }
 
 // PublisherStatistics is a snapshot of a Publisher's counters.
@@ -80,7 +81,7 @@ type Publisher struct {
 
 // NewPublisher starts a session. It does not wait for a connection; see WaitUntilAccepted.
 func NewPublisher(config PublisherConfig) (*Publisher, error) {
-	if len(config.Addresses) == 0 && config.ListPeerAddresses == nil {
+	if len(config.Addresses) == 0 && config.ListOrigins == nil {
 		return nil, fmt.Errorf("publisher of channel %q has no origin address", config.Channel)
 	}
 	if err := config.Format.Validate(); err != nil {

@@ -25,24 +25,20 @@ func RegisterServices(peerServer *wire.Server, handler Handler) {
 	}
 }
 
-// ServeStream runs one session on a connection whose preface is unread. A refusal that is not nil is sent instead.
-func ServeStream(handler Handler, stream net.Conn, refusal error) error {
+// ServeStream runs one session on a connection whose preface is unread.
+func ServeStream(handler Handler, stream net.Conn) {
 	received := make([]byte, len(preface))
 	if _, err := io.ReadFull(stream, received); err != nil {
-		return err
+		return
 	}
 	_ = stream.SetDeadline(time.Time{})
 	conn := wire.NewConn(stream, originOptions)
 	defer conn.Close()
-	if string(received) != preface {
-		refusal = NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface)
-	}
-	if refusal == nil {
+	if string(received) == preface {
 		serveSession(handler, conn, false)
 	} else {
-		refuseAndLinger(&EncoderConn{conn: conn}, GetRefusal(refusal))
+		refuseAndLinger(&EncoderConn{conn: conn}, NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface))
 	}
-	return refusal
 }
 
 func serveSession(handler Handler, conn *wire.Conn, isForwarded bool) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -42,6 +41,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func runCluster(ctx context.Context, config Config) error {
+	config.Cluster.NodeCounts = map[topology.Role]int{topology.RoleIngest: 2}
 	config.Cluster.ConfigureNode = func(node *launcher.NodeConfig) {
 		if node.Role == topology.RoleOrigin {
 			// With two edges the default would bypass the relays, which are part of what is being shown.
@@ -119,9 +119,9 @@ func printSummary(config Config, cluster *launcher.Cluster, descriptionPath stri
 	}
 	fmt.Fprintf(table, "  Cluster page\t%s/#token=%s\n", cluster.AdminURL, cluster.AdminToken)
 	fmt.Fprintf(table, "  Admin API\t%s/v1/channels\n", cluster.AdminURL)
-	ingestAddresses := cluster.ListIngestAddresses()
-	fmt.Fprintf(table, "  Ingest\trtmp://%s/CHANNEL/KEY, or http:// for fragmented MP4\n", ingestAddresses[0])
-	fmt.Fprintf(table, "  Backup ingest\t%s\n", strings.Join(ingestAddresses[1:], ", "))
+	ingestNodes := cluster.ListNodes(topology.RoleIngest)
+	fmt.Fprintf(table, "  Ingest\trtmp://%s/app/KEY, or http:// for fragmented MP4\n", ingestNodes[0].IngestAddress)
+	fmt.Fprintf(table, "  Backup ingest\t%s\n", ingestNodes[1].IngestAddress)
 	fmt.Fprintf(table, "  Nodes and token\t%s\n\n", descriptionPath)
 	_ = table.Flush() // A closed terminal is no reason to stop the cluster.
 }

@@ -1,0 +1,71 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/origin"
+	"vaselka/internal/origin/native"
+)
+
+// Channels is the part of metadata.Channels that a Server uses.
+type Channels interface {
+	Authenticate(ctx context.Context, name, secret string) (metadata.Channel, error)
+	FindByStreamKey(ctx context.Context, secret string) (name string, err error)
+	Cached(name string) metadata.Entry[metadata.Channel]
+}
+
+// sharedApplicationNames stand in place of the channel in a server URL that all hosts share.
+var sharedApplicationNames = []string{"", "app", "live"}
+
+// credentials are the last two segments of an encoder's URL.
+type credentials struct {
+	channel   string
+	streamKey string
+}
+
+// parseCredentials ignores the white space that comes with a pasted key.
+func parseCredentials(path string) credentials {
+	segments := strings.Split("/"+strings.Trim(strings.TrimSpace(path), "/"), "/")
+	return credentials{channel: segments[len(segments)-2], streamKey: strings.TrimSpace(segments[len(segments)-1])}
+}
+
+// client is the remote end of a connection of any protocol.
+type client struct {
+	slot        *socketSlot
+	isEncrypted bool
+}
+
+// authenticate returns the credentials with their channel resolved. It only spares the node the work for a host that
+// would be refused: the channel's writer checks the key again, and ends the session when the key is revoked.
+func (s *Server) authenticate(ctx context.Context, remote client, presented credentials) (credentials, *native.Refusal) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout/2)
+	defer cancel()
+	if err := s.checkCredentials(ctx, remote, &presented); err != nil {
+		refusal := origin.DescribeAuthenticationError(err)
+		s.RecordRefusal(presented.channel, refusal)
+		return credentials{}, refusal
+	}
+	return presented, nil
+}
+
+func (s *Server) checkCredentials(ctx context.Context, remote client, presented *credentials) (err error) {
+	switch {
+	case s.IsTLSRequired && !remote.isEncrypted:
+		return native.NewRefusal(native.ReasonUnauthorized, "the node requires TLS")
+	case s.drainContext.Err() != nil:
+		return fmt.Errorf("node %q is draining", s.Self.Name)
+	case slices.Contains(sharedApplicationNames, presented.channel) &&
+		!s.Channels.Cached(presented.channel).Value.AcceptsStreamKey(presented.streamKey):
+		if presented.channel, err = s.Channels.FindByStreamKey(ctx, presented.streamKey); err != nil {
+			return err
+		}
+	}
+	if _, err := s.Channels.Authenticate(ctx, presented.channel, presented.streamKey); err != nil {
+		return err
+	}
+	return remote.slot.markAuthenticated()
+}

@@ -1,0 +1,46 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/origin/native"
+)
+
+// listOrigins returns the origins to publish a channel to, in order of preference: this node if it is one, and then the
+// channel's rendezvous order. A host that moves to another ingest node thus keeps its writer.
+func (s *Server) listOrigins(channel string) []topology.Node {
+	origins := slices.DeleteFunc(topology.RankNodes(channel, s.Directory.ListNodes(topology.RoleOrigin)), func(node topology.Node) bool {
+		return node.IsDraining || node.Name == s.Self.Name
+	})
+	if s.Origin != nil {
+		return slices.Insert(origins, 0, s.Self)
+	}
+	return origins
+}
+
+// nativeHandler serves one connection of a native encoder.
+type nativeHandler struct {
+	server *Server
+	client client
+}
+
+func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
+	s, hello := h.server, &encoder.Hello
+	accepted, refusal := s.authenticate(ctx, h.client, credentials{hello.Channel, hello.StreamKey})
+	if refusal != nil {
+		return refusal
+	}
+	if hello.Channel = accepted.channel; s.Origin != nil {
+		return s.Origin.ServeEncoder(ctx, encoder)
+	}
+	origins := s.listOrigins(hello.Channel)
+	if len(origins) == 0 {
+		return errors.New("no origin is registered")
+	}
+	// The encoder fails over by itself, so each of its attempts gets the next origin, and a drain can disconnect it.
+	target := origins[(hello.Attempt-1)%uint64(len(origins))]
+	return encoder.Proxy(s.drainContext, target.PeerAddress, s.PeerTLSConfig)
+}

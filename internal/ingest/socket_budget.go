@@ -1,0 +1,105 @@
+package ingest
+
+import (
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// The two limits together keep the ingest port from using up the process's files.
+const (
+	maxAuthenticatedCount   = 8192
+	maxUnauthenticatedCount = 1024
+)
+
+// socketBudget limits authenticated and unauthenticated connections separately, so that a client without a stream key
+// can neither lock a host out nor disconnect one.
+type socketBudget struct {
+	logger *slog.Logger
+
+	mutex sync.Mutex
+	// unauthenticated is in the order of arrival. countByAddress counts it by remote IP address.
+	unauthenticated    []*socketSlot
+	countByAddress     map[string]int
+	authenticatedCount int
+	evictionCount      uint
+}
+
+// socketSlot is one connection's share of a socketBudget.
+type socketSlot struct {
+	budget          *socketBudget
+	address         string
+	closeSocket     func()
+	isAuthenticated atomic.Bool
+}
+
+// add always admits a connection. At the limit it closes the oldest unauthenticated one of the addresses that have the
+// most, so that one address's flood never displaces another's handshake.
+func (b *socketBudget) add(remoteAddress net.Addr, closeSocket func()) *socketSlot {
+	slot := &socketSlot{budget: b, closeSocket: closeSocket}
+	slot.address, _, _ = net.SplitHostPort(remoteAddress.String())
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if len(b.unauthenticated) == maxUnauthenticatedCount {
+		b.evictSocket()
+	}
+	if b.countByAddress == nil {
+		b.countByAddress = map[string]int{}
+	}
+	b.unauthenticated = append(b.unauthenticated, slot)
+	b.countByAddress[slot.address]++
+	return slot
+}
+
+func (b *socketBudget) evictSocket() {
+	evicted := slices.MaxFunc(b.unauthenticated, func(first, second *socketSlot) int {
+		return b.countByAddress[first.address] - b.countByAddress[second.address]
+	})
+	b.removeUnauthenticated(evicted)
+	evicted.closeSocket()
+	// Logging at each power of two keeps a flood out of the log.
+	if b.evictionCount++; bits.OnesCount(b.evictionCount) == 1 {
+		b.logger.Warn("closing unauthenticated ingest connections",
+			"limit", maxUnauthenticatedCount, "remote_address", evicted.address, "closed_count", b.evictionCount)
+	}
+}
+
+func (b *socketBudget) removeUnauthenticated(slot *socketSlot) {
+	if index := slices.Index(b.unauthenticated, slot); index >= 0 {
+		b.unauthenticated = slices.Delete(b.unauthenticated, index, index+1)
+		if b.countByAddress[slot.address]--; b.countByAddress[slot.address] == 0 {
+			delete(b.countByAddress, slot.address)
+		}
+	}
+}
+
+func (b *socketBudget) countAuthenticated() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.authenticatedCount
+}
+
+func (s *socketSlot) markAuthenticated() error {
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	if s.budget.authenticatedCount == maxAuthenticatedCount {
+		return fmt.Errorf("the node has reached its limit of %d encoders", maxAuthenticatedCount)
+	}
+	s.budget.removeUnauthenticated(s)
+	s.budget.authenticatedCount++
+	s.isAuthenticated.Store(true)
+	return nil
+}
+
+func (s *socketSlot) release() {
+	s.budget.mutex.Lock()
+	defer s.budget.mutex.Unlock()
+	s.budget.removeUnauthenticated(s)
+	if s.isAuthenticated.Load() {
+		s.budget.authenticatedCount--
+	}
+}
