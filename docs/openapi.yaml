@@ -71,15 +71,43 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/cues:
     parameters: [{ $ref: "#/components/parameters/Name" }]
+    get:
+      operationId: listCues
+      summary: List the running cues
+      responses:
+        "200": { description: "The cues; none without a broadcast", content: { application/json: { schema: { $ref: "#/components/schemas/CueList" } } } }
+        default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createCue
-      summary: Mark the next frame with an EXT-X-DATERANGE on every rung
+      summary: Start a cue at the next frame
       description: >-
-        Repeating the ID of one of the channel's newest 32 cues adds nothing, so the request can be retried.
-        409 if the channel is not broadcasting; 429 above 2 cues per second, in bursts of 16.
-      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        A repeated request returns the same cue. 409 if the channel is not broadcasting, or the ID has other attributes or
+        has left the playlists; 429 above 2 starts and updates per second, in bursts of 16, or above 16 KiB in a playlist.
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateCueRequest" } } } }
       responses:
         "201": { description: The cue is committed, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/channels/{name}/cues/{id}:
+    parameters:
+      - $ref: "#/components/parameters/Name"
+      - { name: id, in: path, required: true, schema: { type: string } }
+    patch:
+      operationId: updateCue
+      summary: Set attributes of a running cue from the next frame on
+      description: An empty value removes its attribute. 404 if the cue is not running; 409 if it has run for longer than `duration`.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { attributes: { $ref: "#/components/schemas/CueAttributes" } } } } }
+      responses:
+        "200": { description: The update is committed, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      operationId: endCue
+      summary: End a cue at the next frame
+      description: 404 if the cue is unknown or has left the playlists.
+      parameters: [{ name: reason, in: query, schema: { type: string, enum: [sold-out, withdrawn], default: sold-out } }]
+      responses:
+        "204": { description: The cue has ended }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/tokens:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -184,6 +212,7 @@ components:
         height: { type: integer }
         bitrate: { type: integer, description: bit/s }
         codecs: { type: string }
+        frame_rate: { type: number }
     TreeNode:
       type: object
       description: Zero and false values are left out.
@@ -226,15 +255,32 @@ components:
         name: { type: string, description: The channel }
         key_id: { type: string }
         stream_key: { type: string, description: "Only its hash is stored, so it cannot be shown again" }
-    Cue:
+    CreateCueRequest:
       type: object
       required: [id]
       properties:
         id: { type: string, minLength: 1, maxLength: 128 }
-        attributes:
-          type: object
-          description: "`end_text` is listed as `X-END-TEXT`. The ID, names and values may have 2,048 bytes together."
-          additionalProperties: { type: string }
+        attributes: { $ref: "#/components/schemas/CueAttributes" }
+    CueAttributes:
+      type: object
+      description: >-
+        `end_text` is listed as `X-END-TEXT`. `duration` is in seconds or has units, as in `1m30s`; its default is 20 and its limit
+        24 h. The ID, names and values may have 2,048 bytes together.
+      additionalProperties: { type: string }
+    Cue:
+      type: object
+      properties:
+        id: { type: string }
+        revision: { type: integer, description: "1, plus the number of updates" }
+        start_date: { type: string, format: date-time, description: The capture date of the cue's first frame }
+        update_date: { type: string, format: date-time, description: The same for a revision above 1 }
+        end_date: { type: string, format: date-time, description: "The planned end, or the actual one if end_reason is set" }
+        end_reason: { type: string, enum: [sold-out, withdrawn, broadcast-ended] }
+        attributes: { $ref: "#/components/schemas/CueAttributes" }
+    CueList:
+      type: object
+      properties:
+        cues: { type: array, items: { $ref: "#/components/schemas/Cue" } }
     TokenRequest:
       type: object
       properties:

@@ -84,8 +84,9 @@ func testPlaylistParsing(t *testing.T, cluster *launcher.Cluster, channelURL str
 		require.NoError(t, multivariant.Unmarshal([]byte(body)), body)
 		assert.GreaterOrEqual(t, len(multivariant.Variants), len(rungNames))
 	}
-	cue := admin.Cue{ID: "deal", Attributes: map[string]string{"title": "Größe \"XL\",\n50%"}}
-	require.NoError(t, cluster.Admin.CreateCue(t.Context(), "shop", cue))
+	cue := admin.CreateCueRequest{ID: "deal", Attributes: admin.CueAttributes{"title": "Größe \"XL\",\n50%"}}
+	_, cueError := cluster.Admin.CreateCue(t.Context(), "shop", cue)
+	require.NoError(t, cueError)
 	for _, rung := range rungNames {
 		url := channelURL + rung + ".m3u8"
 		// Six blocking reloads see a playlist at every part number.

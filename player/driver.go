@@ -41,7 +41,7 @@ type Driver interface {
 	// ReportInterval reports media that has been displayed. Intervals are in order and never overlap; the time
 	// between two of them is a stall. They are reported at the first event after their end, or by Player.Stop.
 	ReportInterval(interval Interval)
-	// ReportCue is called when playback reaches or skips the cue's frame.
+	// ReportCue is called when playback enters a revision of a cue, and again, with EndReason, at its early end.
 	ReportCue(cue Cue)
 }
 

@@ -53,11 +53,11 @@ func newChannelCommand() *cobra.Command {
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.RevokeKey(ctx, arguments[0], arguments[1])
 			}),
-		newCueCommand(options),
 		newTokenCommand(options),
 		newBackupCommand(options),
 		newRestoreCommand(options),
 	)
+	command.AddCommand(newCueCommands(options)...)
 	return command
 }
 

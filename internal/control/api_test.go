@@ -22,7 +22,7 @@ import (
 	"vaselka/internal/control/admin"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
-	"vaselka/internal/origin"
+	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 )
@@ -59,13 +59,13 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) CommitCue(_ context.Context, _ topology.Node, _ string, cue media.Cue) (err error) {
+func (f *fixture) RunCueCommand(_ context.Context, _ topology.Node, _ string, command *packager.CueCommand) (_ []media.Cue, err error) {
 	if len(f.writerErrors) > 0 {
 		err, f.writerErrors = f.writerErrors[0], f.writerErrors[1:]
-		return err
+		return nil, err
 	}
-	f.cues = append(f.cues, cue)
-	return nil
+	f.cues = append(f.cues, command.Cue)
+	return []media.Cue{command.Cue}, nil
 }
 
 func (f *fixture) EndBroadcast(context.Context, topology.Node, string) error { return nil }
@@ -141,6 +141,10 @@ func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 		{"POST /v1/channels", `["a"]`, 400, `the top level has a JSON array, expected an object`},
 		{"POST /v1/channels/a/cues", `{"id":"x","title":"a"}`, 400, `unknown field "title"; the top-level fields are ["id" "attributes"]`},
 		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":30}}`, 400, `attributes has a JSON number, expected a string`},
+		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":"-5"}}`, 400, `duration is "-5"`},
+		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"end_reason":"a"}}`, 400, `"END-REASON" is reserved`},
+		{"PATCH /v1/channels/a/cues/x", `{"attributes":{"duration":"soon"}}`, 400, `duration is "soon"`},
+		{"DELETE /v1/channels/a/cues/x?reason=late", ``, 400, `reason is "late"`},
 		{"POST /v1/channels", `{"name":"a"} {}`, 400, `data after`},
 		{"POST /v1/channels", `{"name":"a","stream_key":"short"}`, 400, `stream_key has 5 characters`},
 		{"POST /v1/channels", `{"name":"` + strings.Repeat("a", maxRequestSize) + `"}`, 413, `more than 65536 bytes`},
@@ -221,13 +225,18 @@ func TestCueIsRetriedUntilAWriterAnswers(t *testing.T) {
 	f, ctx := newFixture(t), t.Context()
 	f.startBroadcast(t)
 	f.writerErrors = []error{errors.New("connection reset"), errors.New("sealed")}
-	require.NoError(t, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal", Attributes: map[string]string{"title": "Shirt", "old_price": "9"}}))
-	assert.Equal(t, []media.Cue{{ID: "deal", Attributes: []media.CueAttribute{{Name: "OLD-PRICE", Value: "9"}, {Name: "TITLE", Value: "Shirt"}}}}, f.cues)
+	createCue := func(attributes admin.CueAttributes) error {
+		_, err := f.client.CreateCue(ctx, "shop", admin.CreateCueRequest{ID: "deal", Attributes: attributes})
+		return err
+	}
+	require.NoError(t, createCue(admin.CueAttributes{"Title": "Shirt", "old_price": "9", "duration": "2m"}))
+	expected := []media.CueAttribute{{Name: "DURATION", Value: "120"}, {Name: "OLD-PRICE", Value: "9"}, {Name: "TITLE", Value: "Shirt"}}
+	assert.Equal(t, []media.Cue{{ID: "deal", Attributes: expected}}, f.cues)
 
-	f.writerErrors = []error{origin.ErrTooManyCues}
-	assertStatus(t, http.StatusTooManyRequests, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal"}))
+	f.writerErrors = []error{packager.ErrTooManyCues}
+	assertStatus(t, http.StatusTooManyRequests, createCue(nil))
 	f.writeState(t, partlog.State{})
-	assertStatus(t, http.StatusConflict, f.client.CreateCue(ctx, "shop", admin.Cue{ID: "deal"}))
+	assertStatus(t, http.StatusConflict, createCue(nil))
 	assert.NoError(t, f.client.EndBroadcast(ctx, "shop"), "ending an offline channel is not an error")
 }
 

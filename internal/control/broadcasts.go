@@ -5,16 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
-	"slices"
-	"strings"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
+	"vaselka/internal/origin/packager"
 	"vaselka/internal/transport/wait"
 )
 
@@ -29,7 +27,7 @@ const (
 
 // Writers sends idempotent commands to the origin that writes a channel. origin.Client implements it.
 type Writers interface {
-	CommitCue(ctx context.Context, writer topology.Node, channel string, cue media.Cue) error
+	RunCueCommand(ctx context.Context, writer topology.Node, channel string, command *packager.CueCommand) ([]media.Cue, error)
 	EndBroadcast(ctx context.Context, writer topology.Node, channel string) error
 }
 
@@ -42,7 +40,7 @@ func (a *API) callWriter(ctx context.Context, channelName string, command func(c
 		if err == nil {
 			err = command(ctx, writer)
 		}
-		if err == nil || errors.Is(err, origin.ErrNotLive) || errors.Is(err, origin.ErrTooManyCues) {
+		if err == nil || origin.IsRefusal(err) {
 			return err
 		}
 		if !wait.Sleep(ctx, writerRetryDelay) {
@@ -82,31 +80,6 @@ func (a *API) endBroadcast(request *http.Request) error {
 		return err
 	}
 	return nil
-}
-
-func (a *API) createCue(request *http.Request, body admin.Cue) (admin.Cue, error) {
-	cue := media.Cue{ID: body.ID}
-	for _, name := range slices.Sorted(maps.Keys(body.Attributes)) {
-		playlistName := strings.TrimPrefix(strings.ToUpper(strings.ReplaceAll(name, "_", "-")), "X-")
-		cue.Attributes = append(cue.Attributes, media.CueAttribute{Name: playlistName, Value: body.Attributes[name]})
-	}
-	if err := cue.Validate(); err != nil {
-		return admin.Cue{}, newError(http.StatusBadRequest, "%v", err)
-	}
-	channel, err := a.findChannel(request)
-	if err != nil {
-		return admin.Cue{}, err
-	}
-	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) error {
-		return a.Writers.CommitCue(ctx, writer, channel.Key, cue)
-	})
-	switch {
-	case errors.Is(err, origin.ErrNotLive):
-		return admin.Cue{}, newError(http.StatusConflict, "channel %q is not broadcasting", channel.Key)
-	case errors.Is(err, origin.ErrTooManyCues):
-		return admin.Cue{}, newError(http.StatusTooManyRequests, "%v", err)
-	}
-	return body, err
 }
 
 func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin.Token, error) {

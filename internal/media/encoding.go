@@ -10,8 +10,12 @@ import (
 )
 
 // headerFormatVersion is the first field of an encoded header. Headers are stored on disk and in etcd, so a
-// decoder must keep accepting every released version. Version 2 appends the source delay.
+// decoder must keep accepting every released version. Version 2 appends the source delay, the cues' states and the
+// frame rates.
 const headerFormatVersion = 2
+
+// frameRateScale gives an encoded frame rate the three decimals of FRAME-RATE.
+const frameRateScale = 1000
 
 // MaxPayloadSize bounds a record's payload. It is 200 ms of 1.3 Gbit/s.
 const MaxPayloadSize = 32 << 20
@@ -37,6 +41,10 @@ func (h *Header) Encode(encoder *codec.Encoder) {
 	codec.EncodeList(encoder, h.Parts, encodeRungPart)
 	encoder.Int(h.SourceDelay.Microseconds())
 	encoder.Bool(h.IsSourceDelayMeasured)
+	encodeCueStates(encoder, h.Cues)
+	for _, rung := range h.Ladder {
+		encoder.Count(int(math.Round(rung.FrameRate * frameRateScale)))
+	}
 }
 
 // DecodeHeader reads a header. The result does not alias the decoder's input.
@@ -66,6 +74,10 @@ func DecodeHeader(decoder *codec.Decoder) Header {
 	if version >= 2 {
 		header.SourceDelay = time.Duration(decoder.Int()) * time.Microsecond
 		header.IsSourceDelayMeasured = decoder.Bool()
+		decodeCueStates(decoder, header.Cues)
+		for index := range header.Ladder {
+			header.Ladder[index].FrameRate = float64(decoder.Count(math.MaxInt32)) / frameRateScale
+		}
 	}
 	if header.Kind == KindPart && len(header.Parts) != len(header.Ladder) {
 		decoder.Fail("record %v has %d parts for %d rungs", header.Position, len(header.Parts), len(header.Ladder))

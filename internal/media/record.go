@@ -11,7 +11,7 @@ import (
 const PartTarget = 200 * time.Millisecond
 
 // Retention is the duration of the newest media that every node keeps retrievable. HLS requires a segment to
-// outlive its last listing by one playlist duration, so it is more than twice the longest playlist.
+// stay, from its first listing, for its own duration plus that of the longest playlist.
 const Retention = 16 * time.Second
 
 // TimelineID identifies one unbroken numbering of a channel's log. It is random, and unique for all time.
@@ -50,20 +50,6 @@ const (
 	// no duration and no payload.
 	KindEnd
 )
-
-// Cue is an application event, such as a deal announcement, that playlists list as EXT-X-DATERANGE.
-type Cue struct {
-	ID        string
-	StartDate time.Time
-	// Attributes are listed in this order, each as X-<Name>.
-	Attributes []CueAttribute
-}
-
-// CueAttribute is one text attribute of a Cue. Name consists of A-Z, 0-9 and "-".
-type CueAttribute struct {
-	Name  string
-	Value string
-}
 
 // RungPart describes one rung's share of a record's payload.
 type RungPart struct {
@@ -106,7 +92,8 @@ type Header struct {
 	// InitSections holds one fMP4 init section per rung. Part 0 of every segment carries them, a gap segment too,
 	// so that each listed EXT-X-MAP is retrievable from the window.
 	InitSections [][]byte
-	Cues         []Cue
+	// Cues holds every revision that runs or has ended within Retention, as of this record.
+	Cues []Cue
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.
 	ResumeState []byte
 	// Parts has one entry per rung in a KindPart record, and is empty otherwise.

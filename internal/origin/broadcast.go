@@ -65,6 +65,7 @@ type broadcast struct {
 func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, error) {
 	now := time.Now()
 	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
+	config.InheritedCues = writer.Cues
 	resumed, err := packager.New(config, now)
 	if err != nil {
 		return nil, err
@@ -79,7 +80,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
 		committed:           resumed.Progress(),
-		cueLimiter:          rate.NewLimiter(cueRate, cueBurst),
+		cueLimiter:          rate.NewLimiter(cueRatePerSecond, cueBurst),
 		releaseTime:         now.Add(config.IdleTimeout),
 	}
 	b.health.lastFrameTime = now

@@ -6,24 +6,14 @@ import (
 	"errors"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 	"vaselka/internal/transport/wire"
 )
 
-// Client sends commands to the writers of channels. Commands are idempotent: after any error but ErrNotLive and
-// ErrTooManyCues, the caller looks the writer up again and repeats the command.
+// Client sends commands to the writers of channels. Commands are idempotent: after an error for which IsRefusal is
+// false, the caller looks the writer up again and repeats the command.
 type Client struct {
 	TLSConfig *tls.Config
-}
-
-// CommitCue returns once the cue, or one of the channel's newest 32 with the same ID, is committed. A cue without
-// a StartDate starts with the first frame that no viewer has seen.
-func (c Client) CommitCue(ctx context.Context, writer topology.Node, channel string, cue media.Cue) error {
-	var request codec.Encoder
-	request.Text(channel)
-	media.EncodeCue(&request, cue)
-	return c.sendCommand(ctx, writer, typeCommitCue, request.Buffer)
 }
 
 // EndBroadcast disconnects the channel's encoder, and returns once the end is committed.
@@ -34,25 +24,30 @@ func (c Client) EndBroadcast(ctx context.Context, writer topology.Node, channel 
 }
 
 func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandType wire.MessageType, body []byte) error {
-	dialContext, cancel := context.WithTimeout(ctx, commandOptions.SilenceTimeout)
-	defer cancel()
-	conn, err := wire.Dial(dialContext, writer.PeerAddress, commandService, c.TLSConfig, commandOptions)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, conn.Close)()
-	_ = conn.Send(commandType, body) // Receive returns the failure.
-	switch reply, err := conn.Receive(); {
+	switch reply, err := c.exchangeMessages(ctx, writer, commandService, commandOptions, wire.Message{Type: commandType, Body: body}); {
 	case err != nil:
 		return err
 	case reply.Type == typeCommitted:
 		return nil
 	case reply.Type == typeNotLive:
 		return ErrNotLive
-	case reply.Type == typeTooManyCues:
-		return ErrTooManyCues
 	default:
 		return errors.New(string(reply.Body))
 	}
+}
+
+// exchangeMessages sends request on a new connection to a service of writer, and returns the reply.
+func (c Client) exchangeMessages(
+	ctx context.Context, writer topology.Node, service string, options wire.Options, request wire.Message,
+) (wire.Message, error) {
+	dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
+	defer cancel()
+	conn, err := wire.Dial(dialContext, writer.PeerAddress, service, c.TLSConfig, options)
+	if err != nil {
+		return wire.Message{}, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, conn.Close)()
+	_ = conn.Send(request.Type, request.Body) // Receive returns the failure.
+	return conn.Receive()
 }

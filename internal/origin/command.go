@@ -15,6 +15,7 @@ import (
 const commandService = "broadcast/1"
 
 const (
+	// typeCommitCue comes from control nodes that predate cueService.
 	typeCommitCue wire.MessageType = iota + 1
 	typeEndBroadcast
 	// The replies. Only the last has a body, which is an error message.
@@ -25,9 +26,6 @@ const (
 )
 
 const (
-	// Every cue stays in every playlist for the window, so their rate per channel is limited.
-	cueRate  = 2
-	cueBurst = 16
 	// commandTimeout exceeds the longest interval between two records.
 	commandTimeout = 2 * time.Second
 )
@@ -42,8 +40,6 @@ var commandOptions = wire.Options{
 var (
 	// ErrNotLive is returned for a command to a channel that has no broadcast in progress.
 	ErrNotLive = errors.New("channel is not live")
-	// ErrTooManyCues is returned for a cue above the channel's rate limit.
-	ErrTooManyCues = errors.New("channel exceeds its limit of 2 cues per second, in bursts of 16")
 
 	errCommandTimeout = errors.New("no record was committed in time")
 )
@@ -59,7 +55,7 @@ func (s *Service) serveCommand(conn *wire.Conn) {
 		_ = conn.Send(typeCommitted)
 	case errors.Is(err, ErrNotLive):
 		_ = conn.Send(typeNotLive)
-	case errors.Is(err, ErrTooManyCues), errors.Is(err, packager.ErrTooManyCues):
+	case errors.Is(err, packager.ErrTooManyCues):
 		_ = conn.Send(typeTooManyCues)
 	default:
 		_ = conn.Send(typeUnavailable, []byte(err.Error()))
@@ -80,22 +76,8 @@ func (s *Service) runCommand(message wire.Message) error {
 	if err := errors.Join(decoder.Err(), cue.Validate()); err != nil {
 		return err
 	}
-	return broadcast.commitCue(cue)
-}
-
-func (b *broadcast) commitCue(cue media.Cue) error {
-	addCue := func() error {
-		switch {
-		case b.committed.RecentCues.Contains(cue.ID):
-			return nil
-		case b.packager.IsEnded() || b.packager.IsEmpty():
-			return ErrNotLive
-		case !b.cueLimiter.Allow():
-			return ErrTooManyCues
-		}
-		return b.packager.AddCue(cue)
-	}
-	return b.callAndWait(addCue, func() bool { return b.committed.RecentCues.Contains(cue.ID) })
+	_, err := broadcast.runCueCommand(&packager.CueCommand{Action: packager.CueStart, Cue: cue})
+	return err
 }
 
 func (b *broadcast) commitEnd() error {

@@ -67,6 +67,7 @@ func New(config Config) *Service {
 func (s *Service) RegisterServices(peerServer *wire.Server) {
 	native.RegisterServices(peerServer, s)
 	peerServer.Handle(commandService, commandOptions, s.serveCommand)
+	peerServer.Handle(cueService, cueOptions, s.serveCueRequest)
 }
 
 // Drain refuses new encoders and disconnects those that it forwards. The others move when replication.Service.Drain,

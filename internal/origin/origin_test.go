@@ -13,6 +13,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/origin/packager"
 )
 
 // requireUnbroken checks that the log holds exactly the first frameCount frames, with no loss marked.
@@ -161,21 +162,28 @@ func testCommands(t *testing.T, channel *channel) {
 	host := channel.startHost(0).publishInBackground()
 	channel.waitForKind(media.KindPart)
 	cue := media.Cue{ID: "deal", Attributes: []media.CueAttribute{{Name: "PRICE", Value: "9.99"}}}
-	require.NoError(t, client.CommitCue(t.Context(), writer, channel.name, cue))
-	require.NoError(t, client.CommitCue(t.Context(), writer, channel.name, cue))
-	require.Error(t, client.CommitCue(t.Context(), channel.cluster.nodes[1].Node, channel.name, cue), "node 1 is not the writer")
+	command := &packager.CueCommand{Cue: cue}
+	started, err := client.RunCueCommand(t.Context(), writer, channel.name, command)
+	require.NoError(t, err)
+	for _, repeated := range []*packager.CueCommand{command, nil} {
+		cues, err := client.RunCueCommand(t.Context(), writer, channel.name, repeated)
+		require.NoError(t, err)
+		require.Equal(t, started, cues)
+	}
+	_, err = client.RunCueCommand(t.Context(), writer, channel.name, &packager.CueCommand{Cue: media.Cue{ID: "deal"}})
+	require.ErrorIs(t, err, packager.ErrCueConflict)
+	_, err = client.RunCueCommand(t.Context(), channel.cluster.nodes[1].Node, channel.name, command)
+	require.True(t, err != nil && !origin.IsRefusal(err), "node 1 is not the writer, and returned %v", err)
 
 	require.NoError(t, client.EndBroadcast(t.Context(), writer, channel.name))
 	host.waitForRefusal(native.ReasonEnded)
 	requireEndWithoutGap(t, channel)
-	var cues []media.Cue
-	for _, record := range channel.listRecords() {
-		cues = append(cues, record.Cues...)
-	}
+	cues := channel.waitForKind(media.KindEnd).Cues
 	require.Len(t, cues, 1)
 	require.Equal(t, cue.Attributes, cues[0].Attributes)
 	require.WithinDuration(t, time.Now(), cues[0].StartDate, time.Minute)
-	require.ErrorIs(t, client.CommitCue(t.Context(), writer, channel.name, media.Cue{ID: "late"}), origin.ErrNotLive)
+	_, err = client.RunCueCommand(t.Context(), writer, channel.name, &packager.CueCommand{Cue: media.Cue{ID: "late"}})
+	require.ErrorIs(t, err, origin.ErrNotLive)
 }
 
 func testUnpacedEncoder(t *testing.T, channel *channel) {

@@ -35,6 +35,7 @@ type State struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsEnded reports that the timeline's last record is committed.
 	IsEnded bool `json:"ended,omitempty"`
+	Summary
 }
 
 // Member is one process that stores a generation. A restarted process has another BootID, and is not a member.

@@ -63,6 +63,7 @@ func (s State) extendHistory(closed ClosedGeneration, copyHolders []string) []Cl
 
 // startTimeline returns the state of an empty timeline that is numbered above everything before it.
 func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTime time.Time) State {
+	s.Summary = s.inheritSummary(channelID)
 	if channelID != s.ChannelID {
 		s.History = nil
 	}

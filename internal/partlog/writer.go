@@ -42,6 +42,8 @@ type WriterInfo struct {
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
 	// It has no InitSections.
 	Last *media.Header
+	// Cues are those of the state's Summary when the writer started.
+	Cues []media.Cue
 }
 
 // FirstIndex returns the index of the writer's first record.
@@ -92,6 +94,7 @@ func (c *channel) startWriter() {
 	c.writer = &Writer{
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
+			Cues: state.Cues,
 		},
 		node: c.node, channel: c,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
@@ -230,11 +233,12 @@ func (w *Writer) updateState() {
 		return
 	}
 	isLimitNear := last.Sequence+sequenceReserve/2 > state.SequenceLimit
-	if !isLimitNear && state.IsEnded == w.isEndCommitted() && slices.Equal(state.Ladder, last.Ladder) {
+	if !isLimitNear && state.IsEnded == w.isEndCommitted() && slices.Equal(state.Ladder, last.Ladder) && !state.isBehind(w.lastCommitted) {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
 	state.IsEnded, state.Ladder = w.isEndCommitted(), last.Ladder
+	state.Summary = state.advanceTo(w.lastCommitted)
 	w.channel.propose(state)
 }
 

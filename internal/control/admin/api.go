@@ -85,12 +85,6 @@ type IssuedKey struct {
 	StreamKey   string `json:"stream_key"`
 }
 
-// Cue is the body of POST /v1/channels/{name}/cues.
-type Cue struct {
-	ID         string            `json:"id"`
-	Attributes map[string]string `json:"attributes,omitempty"`
-}
-
 // TokenRequest is the body of POST /v1/channels/{name}/tokens.
 type TokenRequest struct {
 	// LifetimeSeconds is 3,600 if it is 0.

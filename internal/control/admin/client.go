@@ -80,12 +80,6 @@ func (c *Client) RevokeKey(ctx context.Context, name, keyID string) error {
 	return err
 }
 
-// CreateCue commits a cue to a live channel.
-func (c *Client) CreateCue(ctx context.Context, name string, cue Cue) error {
-	_, err := callAPI[Cue](ctx, c, http.MethodPost, buildChannelPath(name)+"/cues", cue)
-	return err
-}
-
 // CreateToken issues a playback token for a channel.
 func (c *Client) CreateToken(ctx context.Context, name string, request TokenRequest) (Token, error) {
 	return callAPI[Token](ctx, c, http.MethodPost, buildChannelPath(name)+"/tokens", request)

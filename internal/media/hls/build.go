@@ -38,6 +38,7 @@ func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
 		PartTarget:     media.PartTarget,
 		PartHoldBack:   partHoldBack,
 		Cues:           collectCues(listed),
+		IsHostAway:     last.Kind == media.KindGap,
 		IsEnded:        last.Kind == media.KindEnd,
 	}
 	for _, record := range slices.Backward(listed) {
@@ -148,20 +149,6 @@ func buildRenditionReports(last *media.Header, rung string) []RenditionReport {
 		}
 	}
 	return reports
-}
-
-// collectCues lists each cue ID once, because a later EXT-X-DATERANGE must not change an earlier one's attributes.
-func collectCues(records []*media.Record) []media.Cue {
-	var cues []media.Cue
-	for _, record := range records {
-		for _, cue := range record.Cues {
-			if !slices.ContainsFunc(cues, func(listed media.Cue) bool { return listed.ID == cue.ID }) {
-				cue.StartDate = cue.StartDate.Truncate(time.Millisecond)
-				cues = append(cues, cue)
-			}
-		}
-	}
-	return cues
 }
 
 // formatInitName names the init section of the first of records whose ladder has the rung. A segment from before the

@@ -48,7 +48,7 @@ func TestRenderLossAndRecovery(t *testing.T) {
 #EXT-X-DISCONTINUITY
 #EXT-X-PROGRAM-DATE-TIME:2027-01-07T12:00:01.400Z
 #EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/102.0.m4s",INDEPENDENT=YES
-#EXT-X-DATERANGE:ID="deal-1",START-DATE="2027-01-07T12:00:01.400Z",X-TITLE="%2250%25%22%0A%7B$off}"
+#EXT-X-DATERANGE:ID="deal-1",START-DATE="2027-01-07T12:00:01.400Z",X-TITLE="%2250%25%22%0A%7B$off}",PLANNED-DURATION=20
 #EXT-X-PRELOAD-HINT:TYPE=PART,URI="00000000000000ab/240p/102.1.m4s"
 #EXT-X-RENDITION-REPORT:URI="480p.m3u8",LAST-MSN=102,LAST-PART=0
 `, string(hls.BuildMediaPlaylist(log.Records, "240p").Render()))
@@ -161,6 +161,8 @@ func TestCueTextSurvivesARoundTrip(t *testing.T) {
 		log := mediatest.NewLog(1, 100)
 		cue := media.Cue{
 			ID: rapid.String().Draw(t, "id"), StartDate: mediatest.StartDate,
+			Revision: rapid.IntRange(1, 3).Draw(t, "revision"), Duration: time.Minute,
+			EndDate: mediatest.StartDate.Add(time.Second), EndReason: media.CueSoldOut,
 			Attributes: []media.CueAttribute{{Name: "TITLE", Value: rapid.String().Draw(t, "title")}},
 		}
 		log.AppendParts(1).Cues = []media.Cue{cue}

@@ -71,6 +71,8 @@ func (p *mediaParser) parseLine(tag, value string) {
 	case "#EXT-X-VASELKA-SOURCE-DELAY":
 		p.playlist.SourceDelay = p.parseSeconds(p.findAttribute(value, "DURATION"))
 		p.playlist.IsSourceDelayMeasured = p.findAttribute(value, "MEASURED") == "YES"
+	case "#EXT-X-VASELKA-HOST-AWAY":
+		p.playlist.IsHostAway = true
 	case "#EXT-X-ENDLIST":
 		p.playlist.IsEnded = true
 	}
@@ -107,22 +109,6 @@ func (p *mediaParser) parsePart(attributes string) {
 	}
 	p.current.Parts = append(p.current.Parts, part)
 	p.current.Duration += part.Duration
-}
-
-func (p *mediaParser) parseCue(attributes string) {
-	var cue media.Cue
-	for name, value := range p.scanAttributes(attributes) {
-		customName, isCustom := strings.CutPrefix(name, "X-")
-		switch {
-		case isCustom:
-			cue.Attributes = append(cue.Attributes, media.CueAttribute{Name: customName, Value: p.parseEscaped(value)})
-		case name == "ID":
-			cue.ID = p.parseEscaped(value)
-		case name == "START-DATE":
-			cue.StartDate = p.parseDate(value)
-		}
-	}
-	p.playlist.Cues = append(p.playlist.Cues, cue)
 }
 
 func (p *mediaParser) parseRenditionReport(attributes string) {

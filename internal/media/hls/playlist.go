@@ -19,7 +19,10 @@ type MediaPlaylist struct {
 	PartHoldBack   time.Duration
 	// Segments have consecutive sequence numbers. The last one may be in progress.
 	Segments []Segment
-	Cues     []media.Cue
+	// Cues holds every revision that runs or overlaps a listed segment.
+	Cues []media.Cue
+	// IsHostAway reports that the newest segment is a gap on every rung.
+	IsHostAway bool
 	// PreloadHint is the URI of the next part. It is empty once the playlist has ended.
 	PreloadHint      string
 	RenditionReports []RenditionReport

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strconv"
 	"time"
-
-	"vaselka/internal/media"
 )
 
 const (
@@ -36,6 +34,9 @@ func (p *MediaPlaylist) Render() []byte {
 		text = appendCue(text, cue)
 	}
 	text = p.appendSourceDelay(text)
+	if p.IsHostAway {
+		text = append(text, "#EXT-X-VASELKA-HOST-AWAY\n"...)
+	}
 	if p.PreloadHint != "" {
 		text = appendStrings(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`, p.PreloadHint, "\"\n")
 	}
@@ -89,28 +90,6 @@ func appendPart(text []byte, part Part) []byte {
 		text = append(text, ",GAP=YES"...)
 	}
 	return append(text, '\n')
-}
-
-func appendCue(text []byte, cue media.Cue) []byte {
-	text = appendEscaped(append(text, `#EXT-X-DATERANGE:ID="`...), cue.ID)
-	text = append(cue.StartDate.UTC().AppendFormat(append(text, `",START-DATE="`...), dateLayout), '"')
-	for _, attribute := range cue.Attributes {
-		text = append(appendEscaped(appendStrings(text, ",X-", attribute.Name, `="`), attribute.Value), '"')
-	}
-	return append(text, '\n')
-}
-
-// appendEscaped percent-encodes the bytes that a quoted string cannot hold or that a client would interpret: quotes,
-// controls, the "{" of a variable reference, and non-ASCII bytes, some sequences of which are line breaks.
-func appendEscaped(text []byte, value string) []byte {
-	for _, character := range []byte(value) {
-		if character < ' ' || character > '~' || character == '"' || character == '%' || character == '{' {
-			text = fmt.Appendf(text, "%%%02X", character)
-		} else {
-			text = append(text, character)
-		}
-	}
-	return text
 }
 
 func appendSeconds(text []byte, duration time.Duration) []byte {

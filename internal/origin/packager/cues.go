@@ -3,7 +3,7 @@ package packager
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,19 +13,27 @@ import (
 const (
 	// cueHistoryLength is the number of newest cues whose IDs are not committed again. Every header carries them.
 	cueHistoryLength   = 32
-	maxPendingCueCount = 16
+	maxPendingCueCount = 128
 	// maxMarkOffset bounds the distance between a cue mark and the part that carries it.
 	maxMarkOffset = 60 * media.Timescale
 )
 
-// ErrTooManyCues is returned for a cue that does not fit in the next record.
-var ErrTooManyCues = errors.New("too many cues await the next record")
-
 // CueHistory holds the hashed IDs of recent cues, oldest first. It is immutable.
 type CueHistory []uint64
 
+// CueResult is the outcome of a CueCommand. The Packager fills it in when it emits the next record.
+type CueResult struct {
+	// IsDecided reports that the other fields are set. They hold once the record at Position is committed.
+	IsDecided bool
+	Position  media.Position
+	// Cues holds the newest revision of each cue that the result describes.
+	Cues []media.Cue
+	Err  error
+}
+
 type pendingCue struct {
-	cue media.Cue
+	command CueCommand
+	result  *CueResult
 	// markSession is the session whose decode time markTime is, or nil for a cue that is not an encoder's mark.
 	markSession *session
 	markTime    int64
@@ -39,11 +47,34 @@ func hashCueID(id string) uint64 {
 // Contains reports whether one of the cues has the given ID.
 func (h CueHistory) Contains(id string) bool { return slices.Contains(h, hashCueID(id)) }
 
-// AddCue adds a valid cue to the next record, unless a recent cue has its ID. If it has no StartDate, it starts with
-// the first frame after that record, which no viewer has seen yet.
-func (p *Packager) AddCue(cue media.Cue) error { return p.addPendingCue(pendingCue{cue: cue}) }
+func (h CueHistory) add(id string) CueHistory {
+	if h.Contains(id) {
+		return h
+	}
+	return append(slices.Clip(h[max(len(h)+1-cueHistoryLength, 0):]), hashCueID(id))
+}
 
-// AddMark is AddCue for an entry of the current session. The cue starts at the frame with the given decode time.
+// ListRunningCues returns the cues that run at the end of the newest record, which must exist.
+func (p *Packager) ListRunningCues() *CueResult {
+	date := calculateCommandDate(p.last)
+	running := slices.DeleteFunc(slices.Clone(p.last.Cues), func(cue media.Cue) bool { return !cue.IsRunningAt(date) })
+	return &CueResult{IsDecided: true, Position: p.last.Position, Cues: running}
+}
+
+// WouldAddCue reports whether command adds a revision to the cues of the newest record, which must exist.
+func (p *Packager) WouldAddCue(command CueCommand) bool {
+	cues, _ := cueList(p.last.Cues).applyCommand(command, p.recentCues, calculateCommandDate(p.last))
+	return len(cues) > len(p.last.Cues)
+}
+
+// AddCueCommand queues a command for the next record. It takes effect with the first frame after that record, which
+// no viewer has seen yet.
+func (p *Packager) AddCueCommand(command CueCommand) (*CueResult, error) {
+	result := new(CueResult)
+	return result, p.addPendingCue(pendingCue{command: command, result: result})
+}
+
+// AddMark starts a cue that is an entry of the current session, at the frame with the given decode time.
 func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error {
 	s := p.session
 	s.nextEntry = max(s.nextEntry, entry+1)
@@ -51,38 +82,61 @@ func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error 
 		return nil
 	}
 	s.nextMarkEntry = entry + 1
-	cue.StartDate = time.Time{}
-	return p.addPendingCue(pendingCue{cue: cue, markSession: s, markTime: decodeTime})
+	command := CueCommand{Action: CueStart, Cue: cue}
+	if p.last != nil {
+		// An encoder receives no result, so a refusal is returned now, for the caller to count.
+		if _, err := cueList(p.last.Cues).applyCommand(command, p.recentCues, calculateCommandDate(p.last)); err != nil {
+			return err
+		}
+	}
+	return p.addPendingCue(pendingCue{command: command, result: new(CueResult), markSession: s, markTime: decodeTime})
 }
 
 func (p *Packager) addPendingCue(added pendingCue) error {
-	isPending := slices.ContainsFunc(p.pendingCues, func(pending pendingCue) bool { return pending.cue.ID == added.cue.ID })
-	switch {
-	case p.recentCues.Contains(added.cue.ID) || isPending:
-		return nil
-	case len(p.pendingCues) >= maxPendingCueCount:
-		return ErrTooManyCues
+	if err := added.command.Validate(); err != nil {
+		return err
+	}
+	if len(p.pendingCues) >= maxPendingCueCount {
+		return fmt.Errorf("%w: %d commands await the next record", ErrTooManyCues, maxPendingCueCount)
 	}
 	p.pendingCues = append(p.pendingCues, added)
 	return nil
 }
 
-// takeCues dates the pending cues and moves them to the history. startTime is the decode time at which a part starts.
+// takeCues returns the cues of header: those of the previous record, changed by the pending commands. startTime is
+// the decode time at which a part starts.
 func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
-	var cues []media.Cue
+	cues := cueList(p.config.InheritedCues)
+	if p.last != nil {
+		cues = p.last.Cues
+	}
+	commandDate := calculateCommandDate(header)
+	cues = cues.dropExpired(commandDate)
 	for _, pending := range p.pendingCues {
-		cue := pending.cue
-		switch {
-		case pending.markSession == p.session && header.Kind == media.KindPart:
+		date := commandDate
+		if pending.markSession == p.session && header.Kind == media.KindPart {
 			offset := min(max(pending.markTime-startTime, -maxMarkOffset), maxMarkOffset)
-			cue.StartDate = addTicks(header.CaptureDate, offset)
-		case cue.StartDate.IsZero():
-			cue.StartDate = addTicks(header.CaptureDate, header.Duration)
+			date = addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)
 		}
-		cues = append(cues, cue)
-		kept := p.recentCues[max(len(p.recentCues)+1-cueHistoryLength, 0):]
-		p.recentCues = append(slices.Clip(kept), hashCueID(cue.ID))
+		changed, err := cues.applyCommand(pending.command, p.recentCues, date)
+		if changed != nil {
+			cues, p.recentCues = changed, p.recentCues.add(pending.command.ID)
+		}
+		*pending.result = CueResult{IsDecided: true, Position: header.Position, Err: err}
+		if err == nil {
+			pending.result.Cues = []media.Cue{cues[cues.findNewest(pending.command.ID)]}
+		}
 	}
 	p.pendingCues = nil
+	for index := range cues {
+		if header.Kind == media.KindEnd && cues[index].IsRunningAt(commandDate) {
+			cues = cues.endCue(index, media.CueBroadcastEnded, commandDate)
+		}
+	}
 	return cues
+}
+
+// calculateCommandDate returns the date of the first frame after header's record, with a playlist's precision.
+func calculateCommandDate(header *media.Header) time.Time {
+	return addTicks(header.CaptureDate, header.Duration).Truncate(time.Millisecond)
 }

@@ -15,8 +15,8 @@ import (
 	"vaselka/internal/media"
 )
 
-// DefaultIdleTimeout is the default of Config.IdleTimeout.
-const DefaultIdleTimeout = 30 * time.Second
+// DefaultIdleTimeout is the default of Config.IdleTimeout. It outlasts a host's phone call of two minutes.
+const DefaultIdleTimeout = 3 * time.Minute
 
 // ErrBufferFull is wrapped by the error for a session whose frames do not fit in a record.
 var ErrBufferFull = errors.New("too much media in one part")
@@ -26,6 +26,8 @@ type Config struct {
 	// Last is the last committed header. It is nil for a new timeline, which starts at FirstSequence.
 	Last          *media.Header
 	FirstSequence uint64
+	// InheritedCues are those of the broadcast's previous timeline, which a new timeline continues.
+	InheritedCues []media.Cue
 	// IdleTimeout is the duration of consecutive gaps after which the broadcast ends.
 	IdleTimeout time.Duration
 }
@@ -192,9 +194,8 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	if record.Kind == media.KindEnd {
 		// A session that has no record must not remove the rungs whose viewers wait for the end.
 		record.Ladder = p.last.Ladder
-	} else {
-		record.Cues = p.takeCues(&record.Header, progress.StartTime)
 	}
+	record.Cues = p.takeCues(&record.Header, progress.StartTime)
 	record.ResumeState = p.encodeState()
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header

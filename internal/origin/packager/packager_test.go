@@ -2,7 +2,6 @@ package packager_test
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -204,7 +203,7 @@ func TestIdleTimeoutEndsTheTimelineAcrossATakeover(t *testing.T) {
 	s.isStalled = true
 	s.advanceTo(s.now.Add(10 * time.Second))
 	s.takeOver()
-	s.advanceTo(s.now.Add(time.Minute))
+	s.advanceTo(s.now.Add(packager.DefaultIdleTimeout))
 	s.checkInvariants()
 	require.Equal(t, int(packager.DefaultIdleTimeout.Seconds()), s.countRecords(media.KindGap))
 	require.Equal(t, media.KindEnd, s.lastRecord().Kind)
@@ -222,35 +221,6 @@ func TestEndPackagesTheRemainingFrames(t *testing.T) {
 	video, _ := s.readPart(1, 2)
 	require.Len(t, video, 2)
 	require.True(t, s.packager.IsEnded())
-}
-
-func TestCueIsCommittedOnceAcrossATakeover(t *testing.T) {
-	s := newSimulator(t, getDefaultSettings())
-	s.runFor(time.Second)
-	require.NoError(t, s.packager.AddCue(media.Cue{ID: "operator"}))
-	require.NoError(t, s.packager.AddMark(s.nextEntry, media.Cue{ID: "host"}, 2*media.Timescale))
-	s.nextEntry++
-	s.runFor(media.PartTarget)
-	carrier := s.lastRecord()
-	require.Equal(t, []media.Cue{
-		{ID: "operator", StartDate: carrier.CaptureDate.Add(media.PartTarget)},
-		{ID: "host", StartDate: epoch.Add(2 * time.Second)},
-	}, carrier.Cues)
-
-	s.takeOver()
-	require.NoError(t, s.packager.AddCue(media.Cue{ID: "operator"}))
-	s.runFor(media.PartTarget)
-	require.Empty(t, s.lastRecord().Cues)
-	require.True(t, s.outputs[len(s.outputs)-1].RecentCues.Contains("operator"))
-}
-
-func TestPendingCuesAreBounded(t *testing.T) {
-	s := newSimulator(t, getDefaultSettings())
-	var err error
-	for index := 0; index < 100 && err == nil; index++ {
-		err = s.packager.AddCue(media.Cue{ID: fmt.Sprint(index)})
-	}
-	require.ErrorIs(t, err, packager.ErrTooManyCues)
 }
 
 func TestOversizedPartIsRefused(t *testing.T) {

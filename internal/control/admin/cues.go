@@ -1,0 +1,65 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+// CueAttributes maps the names of a cue's attributes to their values.
+type CueAttributes map[string]string
+
+// CreateCueRequest is the body of POST /v1/channels/{name}/cues.
+type CreateCueRequest struct {
+	ID         string        `json:"id"`
+	Attributes CueAttributes `json:"attributes,omitempty"`
+}
+
+// UpdateCueRequest is the body of PATCH /v1/channels/{name}/cues/{id}. An empty value removes its attribute.
+type UpdateCueRequest struct {
+	Attributes CueAttributes `json:"attributes"`
+}
+
+// Cue is a committed cue. Its dates are capture dates, as in playlists.
+type Cue struct {
+	ID        string    `json:"id"`
+	Revision  int       `json:"revision"`
+	StartDate time.Time `json:"start_date"`
+	// UpdateDate is the start of a revision above 1.
+	UpdateDate time.Time `json:"update_date,omitzero"`
+	// EndDate is the planned end, unless EndReason is set.
+	EndDate    time.Time     `json:"end_date"`
+	EndReason  string        `json:"end_reason,omitempty"`
+	Attributes CueAttributes `json:"attributes,omitempty"`
+}
+
+// CueList is the response of GET /v1/channels/{name}/cues.
+type CueList struct {
+	Cues []Cue `json:"cues"`
+}
+
+// CreateCue starts a cue in a live channel.
+func (c *Client) CreateCue(ctx context.Context, name string, request CreateCueRequest) (Cue, error) {
+	return callAPI[Cue](ctx, c, http.MethodPost, buildChannelPath(name)+"/cues", request)
+}
+
+// ListCues returns a channel's running cues.
+func (c *Client) ListCues(ctx context.Context, name string) (CueList, error) {
+	return callAPI[CueList](ctx, c, http.MethodGet, buildChannelPath(name)+"/cues", nil)
+}
+
+// UpdateCue sets attributes of a running cue.
+func (c *Client) UpdateCue(ctx context.Context, name, cueID string, attributes CueAttributes) (Cue, error) {
+	return callAPI[Cue](ctx, c, http.MethodPatch, buildCuePath(name, cueID), UpdateCueRequest{Attributes: attributes})
+}
+
+// EndCue ends a cue. reason is "sold-out" or "withdrawn".
+func (c *Client) EndCue(ctx context.Context, name, cueID, reason string) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodDelete, buildCuePath(name, cueID)+"?reason="+url.QueryEscape(reason), nil)
+	return err
+}
+
+func buildCuePath(name, cueID string) string {
+	return buildChannelPath(name) + "/cues/" + url.PathEscape(cueID)
+}

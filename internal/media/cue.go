@@ -1,0 +1,134 @@
+package media
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"vaselka/internal/media/codec"
+)
+
+const (
+	// CueDurationName is the attribute that gives a cue's duration.
+	CueDurationName = "DURATION"
+	// DefaultCueDuration applies to a cue without that attribute.
+	DefaultCueDuration = 20 * time.Second
+	maxCueDuration     = 24 * time.Hour
+)
+
+// The values of Cue.EndReason.
+const (
+	CueSoldOut        = "sold-out"
+	CueWithdrawn      = "withdrawn"
+	CueUpdated        = "updated"
+	CueBroadcastEnded = "broadcast-ended"
+)
+
+// Cue is one revision of an application event, such as a deal, that playlists list as EXT-X-DATERANGE. HLS forbids
+// changing a listed attribute, so an update ends one revision and starts the next at the same date.
+type Cue struct {
+	ID string `json:"id"`
+	// Revision counts from 1. It is 0 in a header of version 1, which holds only the cues that its record added.
+	Revision  int       `json:"revision"`
+	StartDate time.Time `json:"start_date"`
+	// Duration runs from StartDate to the planned end.
+	Duration time.Duration `json:"duration_nanoseconds"`
+	// EndDate and EndReason are set if the revision ended before its planned end.
+	EndDate   time.Time `json:"end_date,omitzero"`
+	EndReason string    `json:"end_reason,omitempty"`
+	// Attributes are listed in this order, each as X-<Name>.
+	Attributes []CueAttribute `json:"attributes,omitempty"`
+}
+
+// CueAttribute is one text attribute of a Cue. Name consists of A-Z, 0-9 and "-".
+type CueAttribute struct {
+	Name  string `json:"name"`
+	Value string `json:"value"`
+}
+
+// PlannedEndDate returns the date at which a countdown reaches zero.
+func (c *Cue) PlannedEndDate() time.Time { return c.StartDate.Add(c.Duration) }
+
+// EffectiveEndDate returns EndDate if it is set, and the planned end otherwise.
+func (c *Cue) EffectiveEndDate() time.Time {
+	if c.EndDate.IsZero() {
+		return c.PlannedEndDate()
+	}
+	return c.EndDate
+}
+
+// IsActiveAt reports whether the revision is displayed with the frame that has the given capture date.
+func (c *Cue) IsActiveAt(date time.Time) bool {
+	return !date.Before(c.StartDate) && date.Before(c.EffectiveEndDate())
+}
+
+// IsRunningAt reports whether the revision can still be updated or ended at the given date.
+func (c *Cue) IsRunningAt(date time.Time) bool {
+	return c.EndDate.IsZero() && date.Before(c.PlannedEndDate())
+}
+
+// HasSameState reports whether both values are one revision, and either both or neither have ended early.
+func (c *Cue) HasSameState(other Cue) bool {
+	return c.ID == other.ID && c.Revision == other.Revision && c.StartDate.Equal(other.StartDate) && c.EndReason == other.EndReason
+}
+
+// WithoutEnd returns the revision as it was before any early end.
+func (c *Cue) WithoutEnd() Cue {
+	started := *c
+	started.EndDate, started.EndReason = time.Time{}, ""
+	return started
+}
+
+// FirstStartDate returns the start date of revision 1 of a committed cue.
+func (c *Cue) FirstStartDate() time.Time {
+	totalDuration, _ := c.ParseTotalDuration() // A cue with an invalid duration is never committed.
+	return c.PlannedEndDate().Add(-totalDuration)
+}
+
+// ParseTotalDuration returns the duration that the attributes give, which counts from the start of revision 1.
+func (c *Cue) ParseTotalDuration() (time.Duration, error) {
+	for _, attribute := range c.Attributes {
+		if attribute.Name == CueDurationName {
+			return ParseCueDuration(attribute.Value)
+		}
+	}
+	return DefaultCueDuration, nil
+}
+
+// ParseCueDuration accepts a number of seconds, or a duration with units such as "1m30s".
+func ParseCueDuration(text string) (time.Duration, error) {
+	withUnit := strings.ToLower(strings.TrimSpace(text))
+	if _, err := strconv.ParseFloat(withUnit, 64); err == nil {
+		withUnit += "s"
+	}
+	duration, err := time.ParseDuration(withUnit)
+	if err != nil || duration < time.Millisecond || duration > maxCueDuration {
+		return 0, fmt.Errorf(`cue attribute duration is %.40q, expected seconds or a value such as "90s" or "2m", from 1ms to 24h`, text)
+	}
+	return duration.Truncate(time.Millisecond), nil
+}
+
+// encodeCueStates appends the fields that header version 2 adds to those of EncodeCue.
+func encodeCueStates(encoder *codec.Encoder, cues []Cue) {
+	for _, cue := range cues {
+		encoder.Count(cue.Revision)
+		encoder.Int(cue.Duration.Milliseconds())
+		encoder.Text(cue.EndReason)
+		if cue.EndReason != "" {
+			encoder.Int(cue.EndDate.UnixMicro())
+		}
+	}
+}
+
+func decodeCueStates(decoder *codec.Decoder, cues []Cue) {
+	for index := range cues {
+		cue := &cues[index]
+		cue.Revision = decoder.Count(math.MaxInt32)
+		cue.Duration = time.Duration(int32(decoder.Int())) * time.Millisecond
+		if cue.EndReason = decoder.Text(); cue.EndReason != "" {
+			cue.EndDate = time.UnixMicro(decoder.Int()).UTC()
+		}
+	}
+}

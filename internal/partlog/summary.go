@@ -1,0 +1,45 @@
+package partlog
+
+import (
+	"cmp"
+	"slices"
+
+	"vaselka/internal/media"
+)
+
+// Summary is the part of a State that follows the last committed record. Control nodes derive webhooks from it, and a
+// new timeline continues from it when the records are lost.
+type Summary struct {
+	// FirstTimeline is the timeline with which the broadcast started, or 0 if that is the current one.
+	FirstTimeline media.TimelineID `json:"first_timeline,string,omitempty"`
+	// IsHostAway reports that the record is a gap.
+	IsHostAway bool `json:"host_away,omitempty"`
+	// Cues are the record's. Their expiry causes no write, so some may have left the playlists.
+	Cues []media.Cue `json:"cues,omitempty"`
+}
+
+// BroadcastID identifies the broadcast across its timelines.
+func (s State) BroadcastID() media.TimelineID { return cmp.Or(s.FirstTimeline, s.Timeline) }
+
+// isBehind reports whether committed, which may be nil, has a change that the summary lacks.
+func (s Summary) isBehind(committed *media.Header) bool {
+	isMissing := func(cue media.Cue) bool { return !slices.ContainsFunc(s.Cues, cue.HasSameState) }
+	return committed != nil && (s.IsHostAway != (committed.Kind == media.KindGap) || slices.ContainsFunc(committed.Cues, isMissing))
+}
+
+// advanceTo returns the summary of committed, which may be nil.
+func (s Summary) advanceTo(committed *media.Header) Summary {
+	if committed != nil {
+		s.IsHostAway, s.Cues = committed.Kind == media.KindGap, committed.Cues
+	}
+	return s
+}
+
+// inheritSummary returns the summary with which a new timeline of the given channel starts.
+func (s State) inheritSummary(channelID uint64) Summary {
+	if channelID != s.ChannelID || !s.IsLive() {
+		return Summary{}
+	}
+	s.FirstTimeline = s.BroadcastID()
+	return s.Summary
+}
