@@ -35,6 +35,13 @@ paths:
       responses:
         "200": { description: The channel, content: { application/json: { schema: { $ref: "#/components/schemas/Channel" } } } }
         default: { $ref: "#/components/responses/Error" }
+    patch:
+      operationId: updateSettings
+      summary: Change the settings that the body names
+      requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
+      responses:
+        "200": { description: The channel, content: { application/json: { schema: { $ref: "#/components/schemas/Channel" } } } }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteChannel
       summary: Delete a channel and end its broadcast
@@ -193,6 +200,7 @@ components:
             properties:
               id: { type: string }
               created_at: { type: string, format: date-time }
+        settings: { $ref: "#/components/schemas/Settings" }
         live: { type: boolean }
         writer: { type: string, description: "A node name, or empty without a broadcast" }
         stores: { type: array, items: { type: string }, description: "Node names, the writer's first" }
@@ -204,6 +212,21 @@ components:
             state: { type: string, enum: [offline, ok, host, cluster, network] }
             reason: { type: string }
         tree: { type: array, items: { $ref: "#/components/schemas/TreeNode" } }
+    Settings:
+      type: object
+      description: An empty, false or zero value is the default.
+      properties:
+        ladder:
+          type: array
+          maxItems: 8
+          description: "The rungs to transcode to, in ascending order. It applies from the host's next connection."
+          items:
+            type: object
+            properties:
+              short_side: { type: integer, minimum: 64, maximum: 2160, multipleOf: 2 }
+              bitrate: { type: integer, minimum: 100000, maximum: 20000000, description: bit/s with audio }
+        pass_through: { type: boolean, description: "No transcoding, from the host's next connection" }
+        source_delay: { type: number, minimum: 0, maximum: 10, description: "Seconds from capture to ingest, for a stream without a clock" }
     Rung:
       type: object
       properties:
@@ -299,7 +322,7 @@ components:
       type: object
       properties:
         name: { type: string }
-        role: { type: string, enum: [control, origin, relay, edge, router] }
+        role: { type: string, enum: [control, ingest, origin, relay, edge, router] }
         boot_id: { type: string, description: Changes with each start of the process }
         zone: { type: string }
         machine: { type: string }
@@ -327,6 +350,7 @@ components:
             properties:
               id: { type: string }
               created_at: { type: string, format: date-time }
+              settings: { $ref: "#/components/schemas/Settings" }
               stream_keys:
                 type: array
                 items:

@@ -39,6 +39,7 @@ func newChannelCommand() *cobra.Command {
 			},
 			print: printChannel,
 		}.buildCommand(options),
+		newSetCommand(options),
 		newAdminAction(options, "end NAME", "End the current broadcast; to keep its encoder from reconnecting, use rotate-key", cobra.ExactArgs(1),
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.EndBroadcast(ctx, arguments[0])
@@ -100,6 +101,7 @@ func printChannels(output io.Writer, list admin.ChannelList) {
 func printChannel(output io.Writer, channel admin.Channel) {
 	fmt.Fprintf(output, "Name\t%s\nHealth\t%s\nViewers\t%d\n", channel.Name, formatHealth(channel.Health), channel.ViewerCount)
 	fmt.Fprintf(output, "Writer\t%s\nStores\t%s\n", cmp.Or(channel.Writer, "-"), cmp.Or(strings.Join(channel.Stores, ", "), "-"))
+	printSettings(output, channel.Settings)
 	for _, rung := range channel.Ladder {
 		fmt.Fprintf(output, "Rung\t%s, %dx%d, %d kbit/s\n", rung.Name, rung.Width, rung.Height, rung.Bitrate/1000)
 	}

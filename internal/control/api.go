@@ -84,6 +84,7 @@ func (a *API) listRoutes() []route {
 		newRoute("GET /v1/channels", http.StatusOK, a.listChannels),
 		newRoute("POST /v1/channels", http.StatusCreated, a.createChannel),
 		newRoute("GET /v1/channels/{name}", http.StatusOK, a.channel),
+		newRoute("PATCH /v1/channels/{name}", http.StatusOK, a.updateSettings),
 		newActionRoute("DELETE /v1/channels/{name}", a.deleteChannel),
 		newRoute("POST /v1/channels/{name}/keys", http.StatusCreated, a.createKey),
 		newActionRoute("DELETE /v1/channels/{name}/keys/{id}", a.revokeKey),

@@ -50,7 +50,7 @@ func (a *API) buildTrees(onlyName string) map[string][]admin.TreeNode {
 func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.Channel {
 	state := a.state(entry)
 	channel := admin.Channel{
-		Name: entry.Key, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{},
+		Name: entry.Key, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{}, Settings: entry.Value.Settings,
 		IsLive: state.IsLive(), Writer: state.WriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
 		Health: diagnoseChannel(state, tree),
 	}

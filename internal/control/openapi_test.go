@@ -58,6 +58,7 @@ func TestOpenAPIMatchesTheHandlers(t *testing.T) {
 	for path, item := range document.Paths {
 		operations["GET "+path], operations["POST "+path], operations["DELETE "+path] = item.Get, item.Post, item.Delete
 		operations["PATCH "+path] = item.Patch
+		operations["PATCH "+path] = item.Patch
 	}
 	maps.DeleteFunc(operations, func(_ string, operation *operation) bool { return operation == nil })
 

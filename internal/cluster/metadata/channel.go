@@ -28,9 +28,10 @@ var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 // Channel is the configuration of a channel. Its key in the table is its name.
 type Channel struct {
 	// ID is random and not 0. It distinguishes a channel from a deleted one of the same name.
-	ID         uint64      `json:"id,string"`
-	CreatedAt  time.Time   `json:"created_at"`
-	StreamKeys []StreamKey `json:"stream_keys"`
+	ID         uint64          `json:"id,string"`
+	CreatedAt  time.Time       `json:"created_at"`
+	StreamKeys []StreamKey     `json:"stream_keys"`
+	Settings   ChannelSettings `json:"settings,omitzero"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.
@@ -47,6 +48,9 @@ func (c Channel) Validate(name string) error {
 	}
 	if c.ID == 0 {
 		return fmt.Errorf("channel %q has no id", name)
+	}
+	if err := c.Settings.Validate(); err != nil {
+		return fmt.Errorf("channel %q: %w", name, err)
 	}
 	for _, key := range c.StreamKeys {
 		if !hashPattern.MatchString(key.SHA256) {

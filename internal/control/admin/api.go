@@ -15,6 +15,8 @@ type Channel struct {
 	Name       string      `json:"name"`
 	CreatedAt  time.Time   `json:"created_at"`
 	StreamKeys []StreamKey `json:"stream_keys"`
+
+	Settings metadata.ChannelSettings `json:"settings"`
 	// IsLive reports that the channel has a broadcast that has not ended.
 	IsLive bool `json:"live"`
 	// Writer and Stores are node names. They are empty while the channel has no broadcast.

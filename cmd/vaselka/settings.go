@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
+)
+
+func newSetCommand(options *adminOptions) *cobra.Command {
+	flags := pflag.NewFlagSet("set", pflag.ContinueOnError)
+	rungs := flags.StringSlice("ladder", nil, "`rungs` of the next show, such as 240p:300k,720p:2800k; empty for the default")
+	isPassThrough := flags.Bool("pass-through", false, "publish the next show's rendition without transcoding")
+	sourceDelay := flags.Duration("source-delay", 0, "time from capture to ingest, for a stream without a clock; 0 for an estimate")
+	command := adminCall[admin.Channel]{
+		use: "set NAME", summary: "Change the settings that the flags name", arguments: cobra.ExactArgs(1),
+		call: func(ctx context.Context, client *admin.Client, arguments []string) (_ admin.Channel, err error) {
+			var patch admin.SettingsPatch
+			if flags.Changed("ladder") {
+				ladder := make([]media.RungTarget, len(*rungs))
+				for index, text := range *rungs {
+					if ladder[index], err = media.ParseRungTarget(text); err != nil {
+						return admin.Channel{}, fmt.Errorf("--ladder: %w", err)
+					}
+				}
+				patch.Ladder = &ladder
+			}
+			if flags.Changed("pass-through") {
+				patch.IsPassThrough = isPassThrough
+			}
+			if flags.Changed("source-delay") {
+				patch.SourceDelaySeconds = new(sourceDelay.Seconds())
+			}
+			return client.UpdateSettings(ctx, arguments[0], patch)
+		},
+		print: printChannel,
+	}.buildCommand(options)
+	command.Flags().AddFlagSet(flags)
+	return command
+}
+
+// printSettings prints those that differ from the default.
+func printSettings(output io.Writer, settings metadata.ChannelSettings) {
+	if len(settings.Ladder) > 0 {
+		fmt.Fprintf(output, "Setting\tladder %v\n", settings.Ladder)
+	}
+	if settings.IsPassThrough {
+		fmt.Fprintln(output, "Setting\tpass-through")
+	}
+	if settings.SourceDelaySeconds > 0 {
+		fmt.Fprintf(output, "Setting\tsource delay %v s\n", settings.SourceDelaySeconds)
+	}
+}

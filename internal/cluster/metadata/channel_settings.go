@@ -1,0 +1,27 @@
+package metadata
+
+import (
+	"fmt"
+
+	"vaselka/internal/media"
+)
+
+const maxSourceDelaySeconds = 10
+
+// ChannelSettings holds what an operator can change about a channel. The zero value of each field is its default.
+type ChannelSettings struct {
+	// Ladder replaces the default ladder of ingest nodes.
+	Ladder []media.RungTarget `json:"ladder,omitempty"`
+	// IsPassThrough publishes a host's single rendition without transcoding.
+	IsPassThrough bool `json:"pass_through,omitempty"`
+	// SourceDelaySeconds is the time from capture to ingest, for a stream without a clock. With 0 it is estimated.
+	SourceDelaySeconds float64 `json:"source_delay,omitempty"`
+}
+
+// Validate checks settings that come from outside the cluster.
+func (s ChannelSettings) Validate() error {
+	if s.SourceDelaySeconds < 0 || s.SourceDelaySeconds > maxSourceDelaySeconds {
+		return fmt.Errorf("source_delay is %v, expected 0 to %d seconds", s.SourceDelaySeconds, maxSourceDelaySeconds)
+	}
+	return media.ValidateRungTargets(s.Ladder)
+}

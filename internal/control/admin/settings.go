@@ -1,0 +1,20 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"vaselka/internal/media"
+)
+
+// SettingsPatch is the body of PATCH /v1/channels/{name}. A nil field leaves its metadata.ChannelSettings field unchanged.
+type SettingsPatch struct {
+	Ladder             *[]media.RungTarget `json:"ladder,omitempty"`
+	IsPassThrough      *bool               `json:"pass_through,omitempty"`
+	SourceDelaySeconds *float64            `json:"source_delay,omitempty"`
+}
+
+// UpdateSettings changes a channel's settings, and returns the channel.
+func (c *Client) UpdateSettings(ctx context.Context, name string, patch SettingsPatch) (Channel, error) {
+	return callAPI[Channel](ctx, c, http.MethodPatch, buildChannelPath(name), patch)
+}

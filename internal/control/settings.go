@@ -1,0 +1,34 @@
+package control
+
+import (
+	"net/http"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+)
+
+func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (admin.Channel, error) {
+	entry, err := a.Channels.Update(request.Context(), request.PathValue("name"), func(entry channelEntry) (metadata.Channel, error) {
+		if !entry.Exists() {
+			return entry.Value, newUnknownChannelError(entry.Key)
+		}
+		settings := &entry.Value.Settings
+		assignIfSet(&settings.Ladder, patch.Ladder)
+		assignIfSet(&settings.IsPassThrough, patch.IsPassThrough)
+		assignIfSet(&settings.SourceDelaySeconds, patch.SourceDelaySeconds)
+		if err := settings.Validate(); err != nil {
+			return entry.Value, newError(http.StatusBadRequest, "%v", err)
+		}
+		return entry.Value, nil
+	})
+	if err != nil {
+		return admin.Channel{}, err
+	}
+	return a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key]), nil
+}
+
+func assignIfSet[T any](target, value *T) {
+	if value != nil {
+		*target = *value
+	}
+}
