@@ -228,7 +228,7 @@ func (c *checker) finish() *Report {
 		c.measureFinalOutage(channel)
 	}
 	c.checkQuality()
-	c.report.Faults = c.faults.summarize()
+	c.report.Faults, c.report.faultLog = c.faults.summarize(), c.faults
 	c.report.AuditedNodes = slices.Sorted(maps.Keys(c.audits))
 	c.report.listUncheckedClauses()
 	c.report.Levels = c.levels.summarize()

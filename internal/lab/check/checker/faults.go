@@ -59,6 +59,11 @@ func (l *faultLog) isUnreachable(server string, span period) bool {
 	return l.hasOverlap(span, func(fault *history.Fault) bool { return slices.Contains(fault.UnreachableServers, server) })
 }
 
+// WasUnreachable reports whether a fault had stopped one of servers at any time from start to end.
+func (r *Report) WasUnreachable(servers []string, start, end history.Time) bool {
+	return slices.ContainsFunc(servers, func(server string) bool { return r.faultLog.isUnreachable(server, period{start, end}) })
+}
+
 func (l *faultLog) isDeleted(channel string, span period) bool {
 	return l.hasOverlap(span, func(fault *history.Fault) bool { return fault.DeletedChannel == channel })
 }

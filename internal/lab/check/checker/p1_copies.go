@@ -22,6 +22,8 @@ type nodeAudit struct {
 	scans        map[int]period
 	lastScanTime history.Time
 	powerLosses  []powerLoss
+	// sequenceInterval is at least 1; see history.Audit.
+	sequenceInterval uint64
 }
 
 // powerLoss is a scan of the files that survived a power loss.
@@ -37,6 +39,7 @@ func (c *checker) addAudit(source int, audit *history.Audit) {
 		node = &nodeAudit{scans: map[int]period{}, lastScanTime: audit.ScanTime}
 		c.audits[audit.Node] = node
 	}
+	node.sequenceInterval = max(1, audit.SequenceInterval)
 	if audit.IsAfterPowerLoss {
 		node.powerLosses = append(node.powerLosses, powerLoss{audit, node.lastScanTime})
 	}
@@ -52,13 +55,13 @@ func (c *checker) addAudit(source int, audit *history.Audit) {
 
 // isAudited reports whether the scans would have found every copy of a part that was advertised at the given time.
 // A process's first scan also finds the records of the window before it.
-func (c *checker) isAudited(advertised history.Time) bool {
+func (c *checker) isAudited(advertised history.Time, sequence uint64) bool {
 	for _, node := range c.audits {
 		isCovered := false
 		for _, scans := range node.scans {
 			isCovered = isCovered || scans.start.Add(-retrievalWindow) <= advertised && advertised.Add(c.options.ClockTolerance) <= scans.end
 		}
-		if !isCovered {
+		if !isCovered || sequence%node.sequenceInterval != 0 {
 			return false
 		}
 	}
@@ -79,7 +82,7 @@ func (c *checker) checkCopies(channel *channelState, segment *segmentState) {
 			continue
 		}
 		nodes, rejections := c.listHolders(segment, part)
-		if len(nodes) < requiredCopyCount && !c.isAudited(part.advertised.time) {
+		if len(nodes) < requiredCopyCount && !c.isAudited(part.advertised.time, segment.sequence) {
 			c.report.UnauditedPartCount++
 			continue
 		}

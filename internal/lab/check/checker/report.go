@@ -54,6 +54,8 @@ type Report struct {
 	Faults         []FaultResult `json:"faults,omitempty"`
 	// StoppedChannels lists the channels that had not resumed at the end of a fault run.
 	StoppedChannels []string `json:"stopped_channels,omitempty"`
+
+	faultLog faultLog
 }
 
 // PromiseResult is the verdict on one promise. With a CheckCount of 0, the history has no evidence about it.

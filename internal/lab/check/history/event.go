@@ -169,6 +169,8 @@ type Copy struct {
 type Audit struct {
 	Node     string `json:"node"`
 	ScanTime Time   `json:"scan_time"`
+	// SequenceInterval is not 0 if only the records whose sequence number is a multiple of it are reported.
+	SequenceInterval uint64 `json:"sequence_interval,omitempty"`
 	// IsAfterPowerLoss reports a scan of all files after the loss of the page cache, and before the node's restart.
 	IsAfterPowerLoss bool `json:"after_power_loss,omitempty"`
 	// DamageTime is the last time at which a fault emptied, replaced or corrupted the files, or 0.

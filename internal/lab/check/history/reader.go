@@ -58,10 +58,13 @@ func compareReaders(a, b *fileReader) int { return cmp.Compare(a.next.Time, b.ne
 func listFiles(root string) ([]string, error) {
 	var paths []string
 	err := filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && (strings.HasSuffix(path, plainSuffix) || strings.HasSuffix(path, compressedSuffix)) {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		if strings.HasSuffix(path, compressedSuffix) || strings.HasSuffix(path, plainSuffix) && (path == root || !isOtherDocument(path)) {
 			paths = append(paths, path)
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("read history: %w", err)
@@ -70,6 +73,19 @@ func listFiles(root string) ([]string, error) {
 		return nil, fmt.Errorf("history %s has no %s or %s file", root, plainSuffix, compressedSuffix)
 	}
 	return paths, nil
+}
+
+// isOtherDocument reports that a readable file does not start as every history does, with a version event. Logs and
+// other data have the same suffix.
+func isOtherDocument(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	decoder, first := json.NewDecoder(file), Event{}
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&first) != nil || first.Version == 0
 }
 
 type fileReader struct {

@@ -24,6 +24,10 @@ const (
 
 // Auditor follows the files of one origin.
 type Auditor struct {
+	// SequenceInterval, if set before Run, restricts the audit to the segments whose sequence number is a multiple of
+	// it. The payloads of the others are not read.
+	SequenceInterval uint64
+
 	node      string
 	directory string
 	recorder  *history.Recorder
@@ -53,7 +57,7 @@ func (a *Auditor) Run(ctx context.Context) {
 		a.mutex.Lock()
 		a.scanFiles(false)
 		if isLast || scanCount%scansPerAuditEvent == 0 {
-			a.recorder.Record(history.Event{Audit: &history.Audit{Node: a.node, ScanTime: a.lastScanTime}})
+			a.recorder.Record(history.Event{Audit: &history.Audit{Node: a.node, ScanTime: a.lastScanTime, SequenceInterval: a.SequenceInterval}})
 		}
 		a.mutex.Unlock()
 		if isLast {
@@ -97,7 +101,7 @@ func (a *Auditor) ScanAfterPowerLoss() {
 func (a *Auditor) scanSurvivingFiles() {
 	a.offsets = nil
 	a.scanFiles(true)
-	audit := &history.Audit{Node: a.node, ScanTime: a.lastScanTime, IsAfterPowerLoss: true, DamageTime: a.damageTime}
+	audit := &history.Audit{Node: a.node, ScanTime: a.lastScanTime, IsAfterPowerLoss: true, DamageTime: a.damageTime, SequenceInterval: a.SequenceInterval}
 	a.recorder.Record(history.Event{Audit: audit})
 }
 
@@ -134,11 +138,13 @@ func (a *Auditor) scanFile(path string, offset int64, report func(*history.Copy)
 	}
 	offset = max(offset, int64(len(fileHeader)+saltSize))
 	for {
-		stored, size := readEntry(file, offset, checksumSeed, &a.buffer)
-		if stored == nil {
+		stored, size := a.readEntry(file, offset, checksumSeed)
+		if size == 0 {
 			return offset
 		}
-		report(stored)
+		if stored != nil {
+			report(stored)
+		}
 		offset += size
 	}
 }

@@ -29,8 +29,9 @@ func readChecksumSeed(file io.ReaderAt, name string) (seed uint32, hasHeader boo
 	return seed, err == nil && string(header[:len(fileHeader)]) == fileHeader
 }
 
-// readEntry reads the entry at offset into buffer. It returns nil unless the entry is complete and intact.
-func readEntry(file io.ReaderAt, offset int64, checksumSeed uint32, buffer *[]byte) (stored *history.Copy, size int64) {
+// readEntry reads the entry at offset. size is 0 unless the entry is complete and intact, and stored is nil if it is
+// outside the sample.
+func (a *Auditor) readEntry(file io.ReaderAt, offset int64, checksumSeed uint32) (stored *history.Copy, size int64) {
 	var header [entryHeaderSize]byte
 	if _, err := file.ReadAt(header[:], offset); err != nil {
 		return nil, 0
@@ -40,24 +41,36 @@ func readEntry(file io.ReaderAt, offset int64, checksumSeed uint32, buffer *[]by
 	if descriptorSize == 0 || bodySize > maxEntrySize {
 		return nil, 0
 	}
-	*buffer = slices.Grow((*buffer)[:0], bodySize)[:bodySize]
-	if _, err := file.ReadAt(*buffer, offset+entryHeaderSize); err != nil {
+	a.buffer = slices.Grow(a.buffer[:0], bodySize)[:bodySize]
+	descriptor, payload := a.buffer[:descriptorSize], a.buffer[descriptorSize:]
+	_, err := file.ReadAt(descriptor, offset+entryHeaderSize)
+	checksum := crc32.Update(crc32.Update(checksumSeed, castagnoliTable, header[4:]), castagnoliTable, descriptor)
+	if err != nil || checksum != binary.LittleEndian.Uint32(header[:]) {
 		return nil, 0
 	}
-	descriptor, payload := (*buffer)[:descriptorSize], (*buffer)[descriptorSize:]
-	if crc32.Update(crc32.Update(checksumSeed, castagnoliTable, header[4:]), castagnoliTable, descriptor) != binary.LittleEndian.Uint32(header[:]) {
+	fields := &fieldReader{remaining: descriptor}
+	stored, size = parsePosition(fields), int64(entryHeaderSize+bodySize)
+	if stored.Sequence%max(1, a.SequenceInterval) != 0 {
+		return nil, size
+	}
+	if _, err := file.ReadAt(payload, offset+size-int64(len(payload))); err != nil || !parseChecksums(fields, payload, stored) {
 		return nil, 0
 	}
-	return parseDescriptor(&fieldReader{remaining: descriptor}, payload), int64(entryHeaderSize + bodySize)
+	return stored, size
 }
 
-// parseDescriptor returns nil if the payload does not match the descriptor.
-func parseDescriptor(fields *fieldReader, payload []byte) *history.Copy {
+// parsePosition reads the fields of a descriptor that identify its record.
+func parsePosition(fields *fieldReader) *history.Copy {
 	stored := &history.Copy{Channel: fields.readText(), Checksums: map[string]uint32{}}
 	fields.skipNumbers(3) // generation, committed count, header version
 	stored.Timeline = fmt.Sprintf("%016x", fields.readNumber())
 	fields.skipNumbers(1) // log index
 	stored.Sequence, stored.Part = fields.readNumber(), int(fields.readNumber())
+	return stored
+}
+
+// parseChecksums reads the remaining fields into stored, and reports whether payload matches them.
+func parseChecksums(fields *fieldReader, payload []byte, stored *history.Copy) bool {
 	fields.skipNumbers(7) // kind, end of segment, target duration, media time, duration, date, discontinuity count
 
 	var rungNames []string
@@ -83,10 +96,7 @@ func parseDescriptor(fields *fieldReader, payload []byte) *history.Copy {
 		}
 		rungNames, payload = rungNames[1:], payload[size:]
 	})
-	if fields.hasFailed {
-		return nil
-	}
-	return stored
+	return !fields.hasFailed
 }
 
 // fieldReader reads varints and length-prefixed strings, and returns zero values after a failure.
