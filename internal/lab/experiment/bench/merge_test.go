@@ -171,3 +171,50 @@ func TestRunRefusesIncompleteOptions(t *testing.T) {
 		require.ErrorContains(t, err, message)
 	}
 }
+
+func TestMergeCountsTheEdgesLateAnswersByMachine(t *testing.T) {
+	healthy, starved := newResult(0, 2, 0), newResult(1, 2, 0)
+	for name, result := range map[string]*ShardResult{"healthy": healthy, "starved": starved} {
+		late := usage.Usage{LateAnswerCount: float64(2 + result.Shard.Index)}
+		result.Machine, result.Nodes = name, map[string]NodeUsage{"edge": {Role: "edge", Machine: name, Measurement: usage.Measurement{Usage: late}}}
+	}
+	starved.Generator.Series = usage.Series{usage.MetricMachineBusy: {6}, usage.MetricMachineStolen: {2}}
+	merged, err := mergeResults(t, healthy, starved)
+	require.NoError(t, err)
+	require.Equal(t, []int{5, 5, 3}, []int{merged.ViolationCount, merged.LateAnswerCount, merged.StarvedLateAnswerCount})
+	require.Equal(t, "starved", merged.Machines[0].Name)
+	require.InDelta(t, 0.25, merged.Machines[0].StolenShare, 1e-9)
+	var summary strings.Builder
+	require.NoError(t, merged.WriteSummary(&summary))
+	require.Contains(t, summary.String(), "NO VERDICT")
+}
+
+func TestOnlyTheLateAnswersAroundAPauseAreExcluded(t *testing.T) {
+	root, result := t.TempDir(), newResult(0, 1, 0)
+	result.StartTime = time.Now().UTC()
+	late := usage.Measurement{Usage: usage.Usage{LateAnswerCount: 9}, Series: usage.Series{usage.MetricLateAnswers: {0: 7, 60: 2}}}
+	result.Nodes = map[string]NodeUsage{
+		"paused": {Servers: []string{"edge:1"}, Measurement: late}, "other": {Servers: []string{"edge:2"}, Measurement: late},
+	}
+	recorder, err := history.NewRecorder(root, "bench")
+	require.NoError(t, err)
+	recorder.Record(history.Event{Fault: &history.Fault{ID: 1, UnreachableServers: []string{"edge:1"}}})
+	recorder.Record(history.Event{Fault: &history.Fault{ID: 1, IsEnd: true}})
+	require.NoError(t, recorder.Close())
+	require.NoError(t, result.writeFile(root))
+	require.NoError(t, os.WriteFile(filepath.Join(root, "unrelated.jsonl"), []byte(`{"level":"info"}`), 0o644))
+	merged, err := Merge(root)
+	require.NoError(t, err)
+	require.Empty(t, merged.InvalidReasons)
+	require.Equal(t, []int{11, 11, 7}, []int{merged.ViolationCount, merged.LateAnswerCount, merged.PausedLateAnswerCount})
+}
+
+func TestRunIsValidWithFewViewersOnLateShards(t *testing.T) {
+	for lateSessionCount, isValid := range map[int]bool{5: true, 6: false} {
+		timely, late := newResult(0, 2, 0), newResult(1, 2, time.Second)
+		timely.Load.SessionStarts, late.Load.SessionStarts = []int{100 - lateSessionCount}, []int{lateSessionCount}
+		merged, err := mergeResults(t, timely, late)
+		require.NoError(t, err)
+		require.Equal(t, isValid, merged.IsValid)
+	}
+}

@@ -3,13 +3,16 @@
 package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"time"
 
+	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/node/launcher"
 )
 
 // Options holds what a scenario leaves to the command line.
@@ -32,9 +35,24 @@ type Options struct {
 	Location    string
 	WorkerCount int
 
+	// MachineName groups the processes of one machine in the report.
+	MachineName string
+	// Machine is nil unless the process also runs its machine's nodes of the Existing cluster.
+	Machine Machine
+
 	// OutputDirectory receives the history and the shard's result.
 	OutputDirectory string
 	Progress        io.Writer
+}
+
+// Machine is one machine's part of a cluster that spans several.
+type Machine interface {
+	// Cluster returns the machine's own nodes.
+	Cluster() *launcher.Cluster
+	// WaitForStart is called once this process's channels are live, and returns the common start time.
+	WaitForStart(ctx context.Context) (time.Time, error)
+	// Run applies the scenario to the machine, and returns when ctx has ended.
+	Run(ctx context.Context, recorder *history.Recorder) error
 }
 
 // Endpoints locates an existing cluster.
@@ -59,14 +77,14 @@ func (o *Options) validate(description *scenario.Scenario) error {
 		return fmt.Errorf("--workers is %d, expected at least 1", o.WorkerCount)
 	case !o.isWholeRun() && o.Existing == nil:
 		return errors.New("a part of a run needs an existing cluster: give --cluster, or --playback-url and --admin-url")
-	case !o.isWholeRun() && (o.StartTime.IsZero() || o.OutputDirectory == ""):
+	case !o.isWholeRun() && (o.StartTime.IsZero() && o.Machine == nil || o.OutputDirectory == ""):
 		return errors.New("a part of a run needs --start-time and --output-dir")
 	case !o.StartTime.IsZero() && time.Since(o.StartTime) > description.Duration:
 		return fmt.Errorf("--start-time is %v, and the scenario has ended since", o.StartTime.Format(time.RFC3339))
 	case o.Existing == nil:
 		return nil
-	case len(description.Faults) > 0:
-		return errors.New("a scenario with faults needs the local cluster, whose processes bench controls")
+	case len(description.Faults) > 0 && o.RunsEncoders && o.Machine == nil:
+		return errors.New("a scenario with faults needs nodes that bench starts: use the local cluster, or bench machine")
 	case description.Shaper == scenario.ShaperPacket:
 		return errors.New("shaper is packet, which runs in its own network namespace and cannot reach an existing cluster")
 	case o.RunsEncoders && (len(o.Existing.AdminURLs) == 0 || o.Existing.AdminToken == ""):

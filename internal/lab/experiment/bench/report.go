@@ -2,10 +2,12 @@ package bench
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/check/checker"
+	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/lab/load/loadgen"
@@ -13,10 +15,15 @@ import (
 	"vaselka/player"
 )
 
-// timerDelayLimit is the p99 delay of the load generator's timers above which it distorts what it measures.
-const timerDelayLimit = 20 * time.Millisecond
+const (
+	// timerDelayLimit is the p99 delay of the load generator's timers above which it distorts what it measures.
+	timerDelayLimit = 20 * time.Millisecond
+	// maxLateViewerShare is the share of a valid run's viewers that may be on shards above that limit.
+	maxLateViewerShare = 0.05
+)
 
-// Report is the outcome of a run. Its ViolationCount adds invalid bodies and the checker's findings to the viewers'.
+// Report is the outcome of a run. Its ViolationCount adds invalid bodies, late answers and the checker's findings to
+// the viewers'.
 type Report struct {
 	RunIdentity
 	// IsValid is false if the figures do not describe the scenario, for the InvalidReasons.
@@ -32,6 +39,14 @@ type Report struct {
 	TimerDelay    Delay `json:"timer_delay"`
 	// LateShardCount counts the shards whose own p99 timer delay is above the limit.
 	LateShardCount int `json:"late_shard_count"`
+	// LateViewerShare is the share of the sessions that ran on those shards.
+	LateViewerShare float64 `json:"late_viewer_share"`
+	// LateAnswerCount is the edges' own count of P3 misses, of which StarvedLateAnswerCount were on machines that lost
+	// more than starvedShare. It excludes PausedLateAnswerCount, those of an edge that the scenario had stopped.
+	LateAnswerCount        int             `json:"late_answer_count"`
+	StarvedLateAnswerCount int             `json:"starved_late_answer_count"`
+	PausedLateAnswerCount  int             `json:"paused_late_answer_count"`
+	Machines               []MachineReport `json:"machines"`
 
 	Traffic loadgen.Traffic `json:"traffic"`
 	Packets tun.Statistics  `json:"packet_shaper,omitzero"`
@@ -48,6 +63,7 @@ type Report struct {
 	elapsedSeconds float64
 	load           *loadgen.Result
 	roleSeries     map[string]usage.Series
+	nodes          []NodeUsage
 }
 
 // RoleUsage is the sum over the processes of one role.
@@ -67,6 +83,7 @@ func buildReport(results []*ShardResult) *Report {
 	load, shortestSeconds := loadgen.NewResult(), built.DurationSeconds
 	built.load, built.roleSeries = load, map[string]usage.Series{}
 	var weights map[string]float64
+	lateLoad := loadgen.NewResult()
 	for _, result := range results {
 		built.addUsage(result)
 		for _, failure := range result.Failures {
@@ -77,19 +94,23 @@ func buildReport(results []*ShardResult) *Report {
 			load.Merge(result.Load)
 			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays).exceedsTimerLimit() {
 				built.LateShardCount++
+				lateLoad.Merge(result.Load)
 			}
 		}
 	}
 	built.Report, built.Traffic = report.Build(load.Viewers, weights), load.Traffic
-	built.ViolationCount += load.Traffic.InvalidBodies.Count()
+	built.ViolationCount += load.Traffic.InvalidBodies.Count() + built.LateAnswerCount
 	built.TimerDelay = summarizeDelays(load.TimerDelays)
 	built.addPeriods()
+	built.addMachines(results)
 	built.DeliveryDelay, built.SocketDelay = built.Windows[0].DeliveryDelay, built.Windows[0].SocketDelay
 	if load.Traffic.BodyBytes > 0 {
 		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
 	}
-	if built.TimerDelay.exceedsTimerLimit() {
-		built.invalidate(fmt.Sprintf("the load generator's p99 timer delay is %.0f ms, above %v", built.TimerDelay.P99, timerDelayLimit))
+	built.LateViewerShare = float64(lateLoad.CountSessions()) / float64(max(1, load.CountSessions()))
+	if built.LateViewerShare > maxLateViewerShare {
+		built.invalidate(fmt.Sprintf("for %.0f%% of the viewers, the load generator's p99 timer delay is %.0f ms, above %v",
+			100*built.LateViewerShare, summarizeDelays(lateLoad.TimerDelays).P99, timerDelayLimit))
 	}
 	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
 		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",
@@ -124,6 +145,8 @@ func (r *Report) addUsage(result *ShardResult) {
 	}
 	for _, node := range result.Nodes {
 		add(string(node.Role), node.Measurement)
+		r.nodes = append(r.nodes, node)
+		r.LateAnswerCount += int(node.LateAnswerCount)
 	}
 	switch {
 	case result.Load == nil:
@@ -149,4 +172,22 @@ func (r *Report) checkHistory(directory string) {
 	}
 	r.Check = verdict
 	r.ViolationCount += verdict.ViolationCount
+	r.excludePausedAnswers()
+}
+
+// excludePausedAnswers needs the verdict's faults. The reading that shows an answer can follow it by SampleSeconds.
+func (r *Report) excludePausedAnswers() {
+	const margin = usage.SampleSeconds * time.Second
+	count := 0.0
+	for _, node := range r.nodes {
+		for second, value := range node.Series[usage.MetricLateAnswers] {
+			start := history.Time(r.StartTime.UnixMicro()).Add(time.Duration(second) * time.Second)
+			if value > 0 && r.Check.WasUnreachable(node.Servers, start.Add(-margin), start.Add(margin)) {
+				count += value
+			}
+		}
+	}
+	r.PausedLateAnswerCount = int(math.Round(count))
+	r.LateAnswerCount -= r.PausedLateAnswerCount
+	r.ViolationCount -= r.PausedLateAnswerCount
 }

@@ -37,6 +37,9 @@ type RunIdentity struct {
 // NodeUsage is the consumption of one node during the run.
 type NodeUsage struct {
 	Role topology.Role `json:"role"`
+	// Servers holds the host:port of the node's HTTP listeners.
+	Servers []string `json:"servers,omitempty"`
+	Machine string   `json:"machine,omitempty"`
 	usage.Measurement
 }
 
@@ -46,6 +49,8 @@ type ShardResult struct {
 	RunIdentity
 	Shard        scenario.Shard `json:"shard"`
 	RunsEncoders bool           `json:"runs_encoders"`
+	// Machine names the machine that the process ran on.
+	Machine string `json:"machine,omitempty"`
 	// ElapsedSeconds is less than DurationSeconds if the process was interrupted.
 	ElapsedSeconds float64 `json:"elapsed_seconds"`
 	// Failures describes the encoders or viewers that stopped, a fault that was not injected, and a lost history.
@@ -63,7 +68,7 @@ func (r *run) newShardResult() *ShardResult {
 	text, _ := json.Marshal(&hashed) // Validation has excluded NaN, the only value that cannot be encoded.
 	hash := sha256.Sum256(text)
 	result := &ShardResult{
-		Version: resultFormatVersion, Shard: r.options.Shard, RunsEncoders: r.options.RunsEncoders,
+		Version: resultFormatVersion, Shard: r.options.Shard, RunsEncoders: r.options.RunsEncoders, Machine: r.options.MachineName,
 		RunIdentity: RunIdentity{
 			Scenario: r.scenario.Name, ScenarioHash: hex.EncodeToString(hash[:8]), Protocol: r.scenario.Protocol,
 			StartTime: r.options.StartTime.UTC().Truncate(time.Millisecond), DurationSeconds: r.scenario.Duration.Seconds(),

@@ -26,6 +26,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	if err := r.writeRoles(output); err != nil {
 		return err
 	}
+	if err := r.writeMachines(output); err != nil {
+		return err
+	}
 	if err := writePeriods(output, r.Windows); err != nil {
 		return err
 	}
@@ -39,6 +42,13 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		if err := r.Check.WriteText(output); err != nil {
 			return err
 		}
+	}
+	if len(r.nodes) > 0 {
+		fmt.Fprintf(output, "late answers by the edges' own count (P3): %d, of which %d on machines that lost over %.0f%% of their CPU time; "+
+			"%d more at stopped edges\n", r.LateAnswerCount, r.StarvedLateAnswerCount, 100*starvedShare, r.PausedLateAnswerCount)
+	}
+	if r.Check != nil && r.Check.TimedAnswerCount+r.Check.UntimedAnswerCount == 0 {
+		fmt.Fprintln(output, "NO VERDICT: no viewer's requests were recorded; see history.viewers")
 	}
 	for _, reason := range r.InvalidReasons {
 		fmt.Fprintf(output, "INVALID RUN: %s\n", reason)
@@ -66,7 +76,8 @@ func (r *Report) writeTraffic(output io.Writer) {
 	}
 	r.DeliveryDelay.write(output, "delivery delay")
 	r.SocketDelay.write(output, "socket delay")
-	fmt.Fprintf(output, "timer delay: %v; %d shards above the limit\n", r.TimerDelay, r.LateShardCount)
+	fmt.Fprintf(output, "timer delay: %v; %d shards above the limit, with %.1f%% of the viewers\n",
+		r.TimerDelay, r.LateShardCount, 100*r.LateViewerShare)
 	if count := r.Traffic.PostponedConnectionCount; count > 0 {
 		fmt.Fprintf(output, "racing connection attempts that an overloaded load generator postponed: %d\n", count)
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// sampleSeconds bounds the consumption that is missed when a node is killed.
-const sampleSeconds = 2
+// SampleSeconds is the time between readings. It bounds the consumption that is missed when a node is killed.
+const SampleSeconds = 2
 
 // Measurement is the consumption of all processes of a node during a run, with the largest resident size.
 type Measurement struct {
@@ -20,11 +20,12 @@ func MeasureNode(ctx context.Context, startTime time.Time, baseURL string) (_ Me
 	return measure(ctx, startTime, func() (Reading, error) { return Read(context.WithoutCancel(ctx), baseURL) })
 }
 
-// MeasureOwnProcess is like MeasureNode for the calling process.
+// MeasureOwnProcess is like MeasureNode for the calling process. Its Series also has the machine's CPU times.
 func MeasureOwnProcess(ctx context.Context, startTime time.Time) Measurement {
 	measured, _ := measure(ctx, startTime, func() (Reading, error) {
-		own := ReadOwnProcess()
-		return Reading{Usage: own, values: map[string]float64{MetricCPUSeconds: own.CPUSeconds}}, nil
+		own := Reading{Usage: ReadOwnProcess(), values: readMachineTimes()}
+		own.values[MetricCPUSeconds] = own.CPUSeconds
+		return own, nil
 	})
 	return measured
 }
@@ -40,7 +41,7 @@ func measure(ctx context.Context, startTime time.Time, read func() (Reading, err
 			if !hasAnswered {
 				previous, previousSecond = reading, second
 			} else if reading.StartTimeSeconds != previous.StartTimeSeconds {
-				previous, previousSecond = Reading{}, max(previousSecond, second-sampleSeconds)
+				previous, previousSecond = Reading{}, max(previousSecond, second-SampleSeconds)
 			}
 			peakResidentBytes := max(total.ResidentBytes, reading.ResidentBytes)
 			total.Usage = total.Add(reading.Since(previous.Usage))
@@ -51,7 +52,7 @@ func measure(ctx context.Context, startTime time.Time, read func() (Reading, err
 			return total, hasAnswered
 		}
 		select {
-		case <-time.After(time.Until(startTime.Add(time.Duration(second+sampleSeconds) * time.Second))):
+		case <-time.After(time.Until(startTime.Add(time.Duration(second+SampleSeconds) * time.Second))):
 		case <-ctx.Done():
 		}
 	}

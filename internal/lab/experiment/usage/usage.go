@@ -24,6 +24,8 @@ type Usage struct {
 	ReceivedBytes       float64 `json:"received_bytes"`
 	SentBytes           float64 `json:"sent_bytes"`
 	ReceivedRecordCount float64 `json:"received_record_count,omitempty"`
+	// LateAnswerCount counts the blocking requests that an edge answered after the deadline of P3.
+	LateAnswerCount float64 `json:"late_answer_count,omitempty"`
 }
 
 // Add returns the consumption of both sets of processes.
@@ -34,6 +36,7 @@ func (u Usage) Add(other Usage) Usage {
 		ReceivedBytes:       u.ReceivedBytes + other.ReceivedBytes,
 		SentBytes:           u.SentBytes + other.SentBytes,
 		ReceivedRecordCount: u.ReceivedRecordCount + other.ReceivedRecordCount,
+		LateAnswerCount:     u.LateAnswerCount + other.LateAnswerCount,
 	}
 }
 
@@ -45,6 +48,7 @@ func (u Usage) Since(earlier Usage) Usage {
 		ReceivedBytes:       u.ReceivedBytes - earlier.ReceivedBytes,
 		SentBytes:           u.SentBytes - earlier.SentBytes,
 		ReceivedRecordCount: u.ReceivedRecordCount - earlier.ReceivedRecordCount,
+		LateAnswerCount:     u.LateAnswerCount - earlier.LateAnswerCount,
 	}
 }
 
@@ -95,7 +99,7 @@ func Read(ctx context.Context, baseURL string) (Reading, error) {
 		Usage: Usage{
 			CPUSeconds: values[MetricCPUSeconds], ResidentBytes: values["process_resident_memory_bytes"],
 			ReceivedBytes: values[MetricReceivedBytes], SentBytes: values[MetricSentBytes],
-			ReceivedRecordCount: values["vaselka_fanout_received_records_total"],
+			ReceivedRecordCount: values["vaselka_fanout_received_records_total"], LateAnswerCount: values[MetricLateAnswers],
 		},
 		StartTimeSeconds: values["process_start_time_seconds"], values: values,
 	}

@@ -64,6 +64,14 @@ func (r *Result) addSessionStarts(second, count int) {
 	r.SessionStarts[second] += count
 }
 
+// CountSessions returns the number of sessions that have started.
+func (r *Result) CountSessions() (sessionCount int) {
+	for _, count := range r.SessionStarts {
+		sessionCount += count
+	}
+	return sessionCount
+}
+
 // Merge adds other to r.
 func (r *Result) Merge(other *Result) {
 	r.Viewers.Merge(other.Viewers)
