@@ -9,6 +9,7 @@ import (
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/node/config"
+	"vaselka/internal/transport/httpserver"
 )
 
 type edgeRole struct {
@@ -17,7 +18,7 @@ type edgeRole struct {
 }
 
 func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&r.config.Server, "server", edge.GetDefaultServer(), "HTTP server `type`: event-loop or standard")
+	flags.StringVar(&r.config.Server, "server", httpserver.DefaultKind(), "HTTP server `type`: event-loop or standard")
 	flags.IntVar(&r.config.WorkerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
 	flags.IntVar(&r.config.MaxViewerCount, "max-viewers", 0, "fixed `limit` of viewer connections (default: follow the measured load)")
 	socket := &r.config.Socket
@@ -33,7 +34,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 		return err
 	}
 	config.Watcher = node.addFanout(fanout.Config{})
-	config.Fallback, config.Logger, config.Registerer = node.mux, node.logger, node.registry
+	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	server, err := edge.New(config)
 	if err != nil {
 		return err

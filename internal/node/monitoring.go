@@ -2,14 +2,15 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/pprof"
+
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/httpserver"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 )
 
 func (n *Node) setUpMonitoring() {
@@ -33,35 +34,44 @@ func (n *Node) setUpMonitoring() {
 		Name: "vaselka_node_certificate_expiry_timestamp_seconds", Help: "When the loaded node certificate expires.",
 	}).Set(float64(n.peerTLS.Certificates[0].Leaf.NotAfter.Unix()))
 
-	n.mux = http.NewServeMux()
-	n.mux.HandleFunc("GET /healthz", n.serveHealth)
+	n.scraper = newScraper()
+	n.addTask(func(ctx context.Context) { n.scraper.run(ctx, n.metrics) })
+	n.endpoints = httpserver.Endpoints{"/healthz": n.serveHealth}
 	if n.config.metricsListen == "" {
-		n.mux.HandleFunc("GET /metrics", n.serveMetrics)
+		n.endpoints["/metrics"] = n.scraper.serve
 	}
+	n.mux = newMux(n.endpoints)
 }
+
+func newMux(endpoints httpserver.Endpoints) *http.ServeMux {
+	mux := http.NewServeMux()
+	for path, endpoint := range endpoints {
+		mux.Handle("GET "+path, endpoint)
+	}
+	return mux
+}
+
+var (
+	drainingResponse = frontend.NewError(http.StatusServiceUnavailable, "draining")
+	startingResponse = frontend.NewError(http.StatusServiceUnavailable, "starting: waiting for etcd")
+	healthyResponse  = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField}, []byte("ok\n"))
+)
 
 // serveHealth ignores etcd once the node is ready. Otherwise an etcd outage, which playback survives, would make a
 // load balancer remove every node at once.
-func (n *Node) serveHealth(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Cache-Control", "no-store")
+func (n *Node) serveHealth(_ *httpserver.Request, respond func(*httpserver.Response)) {
 	switch {
 	case n.isDraining.Load():
-		http.Error(writer, "draining", http.StatusServiceUnavailable)
+		respond(drainingResponse)
 	case !n.isReady.Load():
-		http.Error(writer, "starting: waiting for etcd", http.StatusServiceUnavailable)
+		respond(startingResponse)
 	default:
-		fmt.Fprintln(writer, "ok")
+		respond(healthyResponse)
 	}
 }
 
-func (n *Node) serveMetrics(writer http.ResponseWriter, request *http.Request) {
-	promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
-}
-
 func (n *Node) setUpPrivateListeners() error {
-	metrics := http.NewServeMux()
-	metrics.HandleFunc("GET /healthz", n.serveHealth)
-	metrics.HandleFunc("GET /metrics", n.serveMetrics)
+	metrics := newMux(httpserver.Endpoints{"/healthz": n.serveHealth, "/metrics": n.scraper.serve})
 	if err := n.servePrivately("metrics-listen", n.config.metricsListen, metrics); err != nil {
 		return err
 	}

@@ -49,7 +49,10 @@ type Node struct {
 	etcd       *metadata.Client
 	directory  *metadata.Directory
 	peerServer *wire.Server
-	mux        *http.ServeMux
+	// endpoints holds the paths that every role serves. mux has them too, for the roles that use net/http.
+	endpoints httpserver.Endpoints
+	mux       *http.ServeMux
+	scraper   *scraper
 
 	// role.setUp replaces or adds to these.
 	httpServer    httpserver.Server

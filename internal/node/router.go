@@ -10,14 +10,17 @@ import (
 	"vaselka/internal/delivery/router"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog/replication"
-	"vaselka/web"
 )
 
 type routerRole struct {
+	workerCount  uint
 	playbackKeys playbackKeyFile
 }
 
-func (r *routerRole) addFlags(flags *pflag.FlagSet) { r.playbackKeys.addFlag(flags) }
+func (r *routerRole) addFlags(flags *pflag.FlagSet) {
+	flags.UintVar(&r.workerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
+	r.playbackKeys.addFlag(flags)
+}
 
 func (r *routerRole) setUp(node *Node) error {
 	tokenKeys, err := r.playbackKeys.load()
@@ -29,8 +32,9 @@ func (r *routerRole) setUp(node *Node) error {
 	reports := node.addCollector(func() []topology.Node {
 		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
 	})
-	web.RegisterWatchPage(node.mux)
-	node.mux.Handle("/", router.New(router.Config{
+	addWatchPage(node.endpoints)
+	node.httpServer, err = router.New(router.Config{
+		Endpoints: node.endpoints, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		GetReport: func(nodeName string) (status.Report, bool) {
 			if report := reports.Report(nodeName); report != nil {
@@ -38,11 +42,12 @@ func (r *routerRole) setUp(node *Node) error {
 			}
 			return status.Report{}, false
 		},
+		CachedLadder: func(channel string) media.Ladder { return broadcasts.Cached(channel).Value.Ladder },
 		FindLadder: func(ctx context.Context, channel string) (media.Ladder, error) {
 			return replication.FindLadder(ctx, broadcasts, channel)
 		},
-	}))
-	return nil
+	})
+	return err
 }
 
 // addCollector subscribes to the status reports of the nodes that listNodes returns.

@@ -9,8 +9,6 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
-	"net/http"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,29 +24,13 @@ type Watcher interface {
 	Watch(channel string, onChange func(fanout.View)) (cancel func())
 }
 
-// The values of Config.Server.
-const (
-	// ServerStandard is net/http.
-	ServerStandard = "standard"
-	// ServerEventLoop is an event loop per worker.
-	ServerEventLoop = "event-loop"
-)
-
 // DefaultUnsentLimit is the advised Config.Socket.UnsentLimit.
 const DefaultUnsentLimit = 16 << 10
-
-// GetDefaultServer returns the event loop where it can use epoll, and net/http elsewhere.
-func GetDefaultServer() string {
-	if runtime.GOOS == "linux" {
-		return ServerEventLoop
-	}
-	return ServerStandard
-}
 
 // Config configures an Edge. Only Watcher is required.
 type Config struct {
 	Watcher Watcher
-	// Server defaults to GetDefaultServer.
+	// Server defaults to httpserver.DefaultKind.
 	Server string
 	// WorkerCount defaults to the number of usable cores.
 	WorkerCount int
@@ -57,9 +39,8 @@ type Config struct {
 	// TokenKeys, if set, makes every playback request require a token.
 	TokenKeys *token.Keys
 	Socket    httpserver.SocketOptions
-	// Fallback serves GET and HEAD requests for other paths, such as /healthz and /metrics. Its responses are
-	// buffered, and it receives no header fields.
-	Fallback   http.Handler
+	// Endpoints serves the other paths, such as /healthz and /metrics.
+	Endpoints  httpserver.Endpoints
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -70,16 +51,13 @@ type Edge struct {
 	tokenKeys *token.Keys
 	channels  *channelRegistry
 	admission *admission
-	fallback  *fallback
+	endpoints httpserver.Endpoints
 	metrics   *metrics
 }
 
-// coreCount is read before an event loop server raises GOMAXPROCS.
-var coreCount = runtime.GOMAXPROCS(0)
-
 // New returns an edge whose workers are running. Serve adds a listener to it, and Close stops it.
 func New(config Config) (*Edge, error) {
-	workerCount := cmp.Or(config.WorkerCount, coreCount)
+	workerCount := cmp.Or(config.WorkerCount, httpserver.CoreCount)
 	if workerCount < 0 || config.MaxViewerCount < 0 {
 		return nil, fmt.Errorf("worker count is %d and viewer limit is %d, expected no negative value",
 			config.WorkerCount, config.MaxViewerCount)
@@ -92,19 +70,9 @@ func New(config Config) (*Edge, error) {
 		Logger:      config.Logger,
 		Registerer:  config.Registerer,
 	}
-	switch cmp.Or(config.Server, GetDefaultServer()) {
-	case ServerStandard:
-		edge.Server = httpserver.NewStandardServer(options)
-	case ServerEventLoop:
-		server, err := httpserver.NewLoopServer(options)
-		if err != nil {
-			return nil, err
-		}
-		edge.Server = server
-	default:
-		return nil, fmt.Errorf("HTTP server is %q, expected %q or %q", config.Server, ServerEventLoop, ServerStandard)
-	}
-	return edge, nil
+	var err error
+	edge.Server, err = httpserver.NewServer(config.Server, options)
+	return edge, err
 }
 
 func newEdge(config Config, workerCount int) *Edge {
@@ -112,7 +80,7 @@ func newEdge(config Config, workerCount int) *Edge {
 		tokenKeys: config.TokenKeys,
 		channels:  newChannelRegistry(config.Watcher),
 		admission: newAdmission(config.MaxViewerCount, workerCount),
-		fallback:  newFallback(config.Fallback),
+		endpoints: config.Endpoints,
 	}
 	edge.metrics = newMetrics(config.Registerer, edge.admission, edge.channels)
 	return edge

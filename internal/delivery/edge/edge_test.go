@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/media/mediatest"
+	"vaselka/internal/transport/httpserver"
 )
 
 // startEdge serves a channel that ends with part 107.1, and confirms it until the test ends.
@@ -54,11 +56,13 @@ func fetch(t *testing.T, method, url string) (response http.Response, body strin
 }
 
 func TestHeadersOnBothServers(t *testing.T) {
-	for _, server := range []string{ServerStandard, ServerEventLoop} {
+	for _, server := range []string{httpserver.KindStandard, httpserver.KindEventLoop} {
 		t.Run(server, func(t *testing.T) {
-			mux := http.NewServeMux()
-			mux.HandleFunc("/healthz", func(writer http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(writer, "ok") })
-			baseURL := startEdge(t, Config{Server: server, Fallback: mux})
+			baseURL := startEdge(t, Config{Server: server, Endpoints: httpserver.Endpoints{
+				"/healthz": func(_ *httpserver.Request, respond func(*httpserver.Response)) {
+					respond(httpserver.NewResponse(http.StatusOK, nil, []byte("ok")))
+				},
+			}})
 			for _, expected := range []struct {
 				method, target string
 				status         int
@@ -88,8 +92,8 @@ func TestHeadersOnBothServers(t *testing.T) {
 
 			response, _ = fetch(t, http.MethodGet, baseURL+playlistPath+"?_HLS_msn=107")
 			require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
-			require.Equal(t, []string{"1", "no-store", ReasonNotReady}, []string{
-				response.Header.Get("Retry-After"), response.Header.Get("Cache-Control"), response.Header.Get(ReasonHeader),
+			require.Equal(t, []string{"1", "no-store", frontend.ReasonNotReady}, []string{
+				response.Header.Get("Retry-After"), response.Header.Get("Cache-Control"), response.Header.Get(frontend.ReasonHeader),
 			})
 
 			_, body = fetch(t, http.MethodGet, baseURL+"/healthz")

@@ -1,13 +1,11 @@
 package edge
 
 import (
-	"bytes"
 	"sync"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -122,19 +120,4 @@ func (p *playlist) render() {
 	}
 }
 
-var gzipWriters = sync.Pool{New: func() any {
-	// The level is valid, so there is no error.
-	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed)
-	return writer
-}}
-
-func (p *playlist) compress() {
-	writer := gzipWriters.Get().(*gzip.Writer)
-	defer gzipWriters.Put(writer)
-	buffer := bytes.NewBuffer(make([]byte, 0, len(p.text)/3))
-	writer.Reset(buffer)
-	// Writing to a bytes.Buffer cannot fail.
-	_, _ = writer.Write(p.text)
-	_ = writer.Close()
-	p.compressedText = buffer.Bytes()
-}
+func (p *playlist) compress() { p.compressedText = frontend.Compress(p.text) }

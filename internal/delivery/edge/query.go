@@ -55,14 +55,3 @@ func parseDirective(name, value string, bitCount int, isRepeated bool) (uint64, 
 	}
 	return number, nil
 }
-
-// acceptsGzip interprets an Accept-Encoding value.
-func acceptsGzip(acceptEncoding string) bool {
-	for element := range strings.SplitSeq(acceptEncoding, ",") {
-		coding, weight, hasWeight := strings.Cut(element, ";")
-		if strings.EqualFold(strings.TrimSpace(coding), "gzip") {
-			return !hasWeight || strings.ContainsAny(weight, "123456789")
-		}
-	}
-	return false
-}

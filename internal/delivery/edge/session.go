@@ -3,10 +3,9 @@ package edge
 import (
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
-	"vaselka/internal/delivery/token"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -24,6 +23,7 @@ const (
 type session struct {
 	shard      *shard
 	isAdmitted bool
+	errors     frontend.ErrorCounter
 	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
 	viewedChannel *channel
 	viewerID      viewerID
@@ -39,49 +39,40 @@ type grant struct {
 
 // ServeRequest implements httpserver.Session.
 func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
-	tokenText, path := token.CutPathPrefix(request.Path)
-	remainder, isPlayback := strings.CutPrefix(path, hls.PathPrefix)
-	var response *httpserver.Response
-	switch {
-	case request.Method == http.MethodOptions:
-		response = preflightResponse
-	case request.Method != http.MethodGet && request.Method != http.MethodHead:
-		response = unknownMethodResponse
-	case !isPlayback:
-		response = s.shard.edge.fallback.start(stream, request, s.shard.worker)
-	case !s.admit():
-		response = refusedResponse
-	default:
-		channelName, resourceName, _ := strings.Cut(remainder, "/")
-		if response = s.authorize(tokenText, channelName, request.LatestArrival); response == nil {
-			response = s.startPlaybackRequest(stream, request, channelName, resourceName)
-		}
+	target, response, isPlayback := s.shard.dispatcher.Dispatch(stream, request)
+	if isPlayback {
+		response = s.startPlaybackRequest(stream, request, target)
 	}
 	if response != nil {
 		s.shard.requestCounts[otherResource][classifyResponse(response)]++
-		stream.Respond(response, httpserver.PriorityHigh)
+		s.shard.dispatcher.Respond(stream, response, &s.errors, request.LatestArrival)
 	}
 }
 
 // startPlaybackRequest returns an immediate response, or nil once a wait list has taken over the stream.
-func (s *session) startPlaybackRequest(
-	stream httpserver.Stream, request *httpserver.Request, channelName, resourceName string,
-) *httpserver.Response {
+func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
+	channelName, resourceName := target.Channel, target.Resource
+	if response := s.authorize(target.Token, channelName, request.LatestArrival); response != nil {
+		return response
+	}
 	if resourceName == authorizationName {
 		return s.describeAuthorization(request.LatestArrival)
 	}
 	resource, isValid := hls.ParseResource(resourceName)
 	if !isValid {
-		return unknownPathResponse
+		return frontend.UnknownPathResponse
 	}
 	parsedQuery, err := parseQuery(request.Query)
 	if err != nil {
-		return newError(http.StatusBadRequest, err.Error())
+		return frontend.NewError(http.StatusBadRequest, err.Error())
+	}
+	if !s.admit() {
+		return refusedResponse
 	}
 	list := s.shard.waitLists[channelName]
 	if list == nil {
 		if err := media.ValidateChannelName(channelName); err != nil {
-			return newError(http.StatusNotFound, err.Error())
+			return frontend.NewError(http.StatusNotFound, err.Error())
 		}
 		if list = s.shard.openWaitList(channelName); list == nil {
 			return overloadedResponse
@@ -89,7 +80,7 @@ func (s *session) startPlaybackRequest(
 	}
 	now := request.LatestArrival
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range}
-	if pending.isPlaylist() && acceptsGzip(request.AcceptEncoding) {
+	if pending.isPlaylist() && request.AcceptsEncoding("gzip") {
 		pending.variant = variantGzip
 	}
 	var report playerReport
@@ -123,7 +114,7 @@ func (s *session) authorize(tokenText, channelName string, now time.Time) *https
 	}
 	expiry, err := keys.Verify(tokenText, channelName, now)
 	if err != nil {
-		return newError(http.StatusForbidden, err.Error())
+		return frontend.NewError(http.StatusForbidden, err.Error())
 	}
 	s.grant = grant{token: tokenText, channel: channelName, expiry: expiry}
 	return nil
@@ -136,7 +127,7 @@ func (s *session) describeAuthorization(now time.Time) *httpserver.Response {
 		lifetime = min(lifetime, s.grant.expiry.Sub(now))
 	}
 	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
-		allowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
+		frontend.AllowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
 	})
 }
 

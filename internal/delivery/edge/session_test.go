@@ -144,7 +144,7 @@ func TestAcceptsGzip(t *testing.T) {
 		"": false, "identity": false, "x-gzipped": false, "gzip;q=0": false, "gzip; q=0.000": false,
 		"gzip": true, "br, GZIP": true, "deflate, gzip;q=0.5": true,
 	} {
-		require.Equal(t, expected, acceptsGzip(value), value)
+		require.Equal(t, expected, (&httpserver.Request{AcceptEncoding: value}).AcceptsEncoding("gzip"), value)
 	}
 }
 

@@ -3,6 +3,7 @@ package edge
 import (
 	"time"
 
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -22,9 +23,10 @@ const (
 
 // shard is the edge's state on one worker.
 type shard struct {
-	edge      *Edge
-	worker    httpserver.Worker
-	waitLists map[string]*waitList
+	edge       *Edge
+	worker     httpserver.Worker
+	dispatcher frontend.Dispatcher
+	waitLists  map[string]*waitList
 	// emptyChannelCount is recounted by each tick.
 	emptyChannelCount int
 	load              *shardLoad
@@ -35,7 +37,10 @@ type shard struct {
 }
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
-	return &shard{edge: edge, worker: worker, waitLists: map[string]*waitList{}, load: edge.admission.addShard()}
+	return &shard{
+		edge: edge, worker: worker, dispatcher: frontend.Dispatcher{Worker: worker, Endpoints: edge.endpoints},
+		waitLists: map[string]*waitList{}, load: edge.admission.addShard(),
+	}
 }
 
 // OpenSession implements httpserver.Handler.
@@ -44,6 +49,7 @@ func (s *shard) OpenSession() httpserver.Session { return &session{shard: s} }
 // Tick implements httpserver.Handler.
 func (s *shard) Tick(now time.Time) {
 	s.recordStall(now)
+	s.dispatcher.Tick(now)
 	isCrowded := s.emptyChannelCount >= maxEmptyChannelCount/2
 	s.emptyChannelCount = 0
 	for name, list := range s.waitLists {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -16,7 +14,6 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/media/hls"
 	"vaselka/internal/media/mediatest"
 )
 
@@ -71,9 +68,11 @@ func (f *testFleet) buildConfig() Config {
 			report, isFound := f.reports[name]
 			return report, isFound
 		},
+		CachedLadder: func(channel string) media.Ladder { return map[string]media.Ladder{"deals": mediatest.Ladder}[channel] },
 		FindLadder: func(_ context.Context, channel string) (media.Ladder, error) {
-			return map[string]media.Ladder{"deals": mediatest.Ladder}[channel], nil
+			return map[string]media.Ladder{"starting": mediatest.Ladder}[channel], nil
 		},
+		WorkerCount: 1,
 	}
 }
 
@@ -175,46 +174,6 @@ func TestSilentStaleAndDrainingEdgesAreSkipped(t *testing.T) {
 
 	clear(fleet.reports)
 	assert.NotEmpty(t, fleet.newSelector().selectEdges(fleet.now, "deals", ""), "a router that hears no edge still answers")
-}
-
-func TestResponses(t *testing.T) {
-	request := func(edgeCount int, method, url string) *httptest.ResponseRecorder {
-		recorder := httptest.NewRecorder()
-		New(newTestFleet(edgeCount).buildConfig()).ServeHTTP(recorder, httptest.NewRequest(method, url, nil))
-		assert.Equal(t, "no-store", recorder.Header().Get("Cache-Control"))
-		assert.Equal(t, "*", recorder.Header().Get("Access-Control-Allow-Origin"))
-		return recorder
-	}
-	playlist, err := hls.ParseMultivariantPlaylist(request(2, "GET", "https://router/live/deals/index.m3u8").Body.Bytes())
-	require.NoError(t, err)
-	require.Len(t, playlist.Variants, 4)
-	assert.ElementsMatch(t,
-		[]string{"https://edge-000/live/deals/240p.m3u8", "https://edge-001/live/deals/240p.m3u8"},
-		[]string{playlist.Variants[0].URI, playlist.Variants[2].URI})
-
-	unknown := request(2, "GET", "/live/other/index.m3u8")
-	assert.Equal(t, http.StatusNotFound, unknown.Code)
-	assert.Equal(t, "channel \"other\" does not exist or is not broadcasting\n", unknown.Body.String())
-	assert.Equal(t, http.StatusNotFound, request(2, "GET", "/live/deals/240p.m3u8").Code)
-	assert.Equal(t, http.StatusMethodNotAllowed, request(2, "POST", "/live/deals/index.m3u8").Code)
-	assert.Equal(t, http.StatusNoContent, request(2, "OPTIONS", "/live/deals/index.m3u8").Code)
-	unavailable := request(0, "GET", "/live/deals/index.m3u8")
-	assert.Equal(t, http.StatusServiceUnavailable, unavailable.Code)
-	assert.Equal(t, "1", unavailable.Header().Get("Retry-After"))
-}
-
-func TestUnprovenAbsenceIsRetryLater(t *testing.T) {
-	config := newTestFleet(2).buildConfig()
-	config.FindLadder = func(context.Context, string) (media.Ladder, error) { return nil, context.DeadlineExceeded }
-	assert.HTTPStatusCode(t, New(config).ServeHTTP, "GET", "/live/other/index.m3u8", nil, http.StatusServiceUnavailable)
-}
-
-func BenchmarkSessionStart(b *testing.B) {
-	router := New(newTestFleet(600).buildConfig())
-	request := httptest.NewRequest(http.MethodGet, "/live/deals/index.m3u8", nil)
-	for b.Loop() {
-		router.ServeHTTP(httptest.NewRecorder(), request)
-	}
 }
 
 func TestBackupIsNotAStaleEdgeWhileAnotherIsCurrent(t *testing.T) {

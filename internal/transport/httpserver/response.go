@@ -59,7 +59,7 @@ func (h *Head) NewResponse(body ...[]byte) *Response {
 			response.bodySize += len(chunk)
 		}
 	}
-	if h.status != http.StatusNoContent {
+	if h.status != http.StatusNoContent && h.status != http.StatusNotModified {
 		response.contentLength = strconv.Itoa(response.bodySize)
 	}
 	return response

@@ -1,0 +1,94 @@
+package frontend
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+// SwipeParameter is the query parameter of a viewer who was playing another channel a moment ago. A router passes it
+// on to the edges, which admit such a viewer ahead of new ones.
+const SwipeParameter = "swipe"
+
+// A connection's errors beyond maxErrorRate per second are delayed by errorDelay. With the server's limit of
+// concurrent requests, that bounds the CPU time that failing requests can take, and refuses none.
+const (
+	maxErrorRate = 20
+	errorDelay   = 250 * time.Millisecond
+)
+
+// Target is the path /t/{Token}/live/{Channel}/{Resource}, in which the token is optional.
+type Target struct {
+	Token, Channel, Resource string
+}
+
+// Dispatcher belongs to one worker.
+type Dispatcher struct {
+	Worker    httpserver.Worker
+	Endpoints httpserver.Endpoints
+	// delayedErrors is sorted by sendTime.
+	delayedErrors []delayedError
+}
+
+type delayedError struct {
+	stream   httpserver.Stream
+	response *httpserver.Response
+	sendTime time.Time
+}
+
+// ErrorCounter counts the errors of one connection in the current second.
+type ErrorCounter struct {
+	second int64
+	count  int
+}
+
+// Dispatch returns the target of a playback request. For any other request it returns false, and a response to pass
+// to Respond, which is nil if an endpoint has taken over the stream.
+func (d *Dispatcher) Dispatch(stream httpserver.Stream, request *httpserver.Request) (Target, *httpserver.Response, bool) {
+	tokenText, path := token.CutPathPrefix(request.Path)
+	remainder, isPlayback := strings.CutPrefix(path, hls.PathPrefix)
+	switch {
+	case request.Method == http.MethodOptions:
+		return Target{}, preflightResponse, false
+	case request.Method != http.MethodGet && request.Method != http.MethodHead:
+		return Target{}, unknownMethodResponse, false
+	case isPlayback:
+		channel, resource, _ := strings.Cut(remainder, "/")
+		return Target{tokenText, channel, resource}, nil, true
+	}
+	endpoint := d.Endpoints.Find(path)
+	if endpoint == nil {
+		return Target{}, UnknownPathResponse, false
+	}
+	endpoint.ServeStream(stream, request, d.Worker)
+	return Target{}, nil, false
+}
+
+// Respond answers a stream of the connection that owns errors.
+func (d *Dispatcher) Respond(stream httpserver.Stream, response *httpserver.Response, errors *ErrorCounter, now time.Time) {
+	if response.GetStatus() >= http.StatusBadRequest {
+		if errors.second != now.Unix() {
+			*errors = ErrorCounter{second: now.Unix()}
+		}
+		if errors.count++; errors.count > maxErrorRate {
+			d.delayedErrors = append(d.delayedErrors, delayedError{stream, response, now.Add(errorDelay)})
+			return
+		}
+	}
+	stream.Respond(response, httpserver.PriorityHigh)
+}
+
+// Tick sends the delayed errors that are due.
+func (d *Dispatcher) Tick(now time.Time) {
+	dueCount := 0
+	for ; dueCount < len(d.delayedErrors) && !now.Before(d.delayedErrors[dueCount].sendTime); dueCount++ {
+		due := d.delayedErrors[dueCount]
+		due.stream.Respond(due.response, httpserver.PriorityNormal)
+	}
+	d.delayedErrors = slices.Delete(d.delayedErrors, 0, dueCount)
+}

@@ -1,0 +1,156 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
+)
+
+var (
+	playlistFields = []httpserver.Field{
+		frontend.AllowOriginField, frontend.NoStoreField, frontend.VaryField, {Name: "Content-Type", Value: hls.ContentType},
+	}
+	playlistHead     = httpserver.NewHead(http.StatusOK, playlistFields)
+	gzipPlaylistHead = httpserver.NewHead(http.StatusOK, append(playlistFields, frontend.GzipField))
+
+	noEdgeResponse     = frontend.NewRetryLater(frontend.ReasonOverloaded, "no edge is available")
+	overloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded,
+		"this router has too many requests for channels that are not broadcasting")
+)
+
+// handler is the router's state on one worker.
+type handler struct {
+	router *Router
+	frontend.Dispatcher
+}
+
+// OpenSession implements httpserver.Handler.
+func (h *handler) OpenSession() httpserver.Session { return &session{handler: h} }
+
+// session is the state of one connection.
+type session struct {
+	*handler
+	errors frontend.ErrorCounter
+}
+
+// playlistRequest is an authorized request for a multivariant playlist.
+type playlistRequest struct {
+	frontend.Target
+	query              url.Values
+	isTLS, acceptsGzip bool
+}
+
+// IsAdmitted implements httpserver.Session. A viewer needs the router for one request, so no connection is protected.
+func (*session) IsAdmitted() bool { return false }
+
+// Close implements httpserver.Session.
+func (*session) Close() {}
+
+// ServeRequest implements httpserver.Session.
+func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
+	target, response, isPlayback := s.Dispatch(stream, request)
+	if isPlayback {
+		response = s.startPlaybackRequest(stream, request, target)
+	}
+	if response != nil {
+		s.respond(stream, response)
+	}
+}
+
+func (s *session) respond(stream httpserver.Stream, response *httpserver.Response) {
+	s.router.responseCount.WithLabelValues(strconv.Itoa(response.GetStatus())).Inc()
+	s.Respond(stream, response, &s.errors, time.Now())
+}
+
+// startPlaybackRequest returns an immediate response, or nil once a lookup has taken over the stream.
+func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
+	config := &s.router.config
+	if target.Resource != hls.MultivariantName {
+		return frontend.UnknownPathResponse
+	}
+	if config.TokenKeys == nil {
+		target.Token = "" // Only a verified token may be written into a playlist.
+	} else if _, err := config.TokenKeys.Verify(target.Token, target.Channel, request.LatestArrival); err != nil {
+		return frontend.NewError(http.StatusForbidden, err.Error())
+	}
+	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
+	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip")}
+	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
+		return s.router.buildPlaylist(parsed, ladder)
+	}
+	return s.startLookup(stream, parsed)
+}
+
+// startLookup handles a channel that the cache lacks, and so may need a proof of absence.
+func (s *session) startLookup(stream httpserver.Stream, request playlistRequest) *httpserver.Response {
+	if err := media.ValidateChannelName(request.Channel); err != nil {
+		return frontend.NewError(http.StatusNotFound, err.Error())
+	}
+	select {
+	case s.router.lookupSemaphore <- struct{}{}:
+	default:
+		return overloadedResponse
+	}
+	go func() {
+		response := s.router.lookUpChannel(request)
+		<-s.router.lookupSemaphore
+		s.Worker.Post(func() { s.respond(stream, response) })
+	}()
+	return nil
+}
+
+func (r *Router) lookUpChannel(request playlistRequest) *httpserver.Response {
+	switch ladder, err := r.config.FindLadder(context.Background(), request.Channel); {
+	case err != nil:
+		return frontend.NewRetryLater(frontend.ReasonUnconfirmed,
+			fmt.Sprintf("this router does not know the rungs of channel %q: %v", request.Channel, err))
+	case len(ladder) == 0:
+		return frontend.NewError(http.StatusNotFound, fmt.Sprintf("channel %q does not exist or is not broadcasting", request.Channel))
+	default:
+		return r.buildPlaylist(request, ladder)
+	}
+}
+
+func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
+	edges := r.selectEdges(request.Channel, request.query.Get("location"))
+	if len(edges) == 0 {
+		return noEdgeResponse
+	}
+	baseURLs := make([]string, len(edges))
+	for index, edge := range edges {
+		baseURLs[index] = request.formatBaseURL(edge)
+	}
+	playlist := hls.BuildMultivariantPlaylist(ladder, baseURLs...)
+	if request.query.Has(frontend.SwipeParameter) {
+		for index := range playlist.Variants {
+			playlist.Variants[index].URI += "?" + frontend.SwipeParameter + "=1"
+		}
+	}
+	if request.acceptsGzip {
+		return gzipPlaylistHead.NewResponse(frontend.Compress(playlist.Render()))
+	}
+	return playlistHead.NewResponse(playlist.Render())
+}
+
+// formatBaseURL keeps the viewer's scheme if the edge has it, because browsers block cleartext media on a TLS page.
+func (r *playlistRequest) formatBaseURL(edge topology.Node) string {
+	baseURL := cmp.Or(edge.URL, edge.TLSURL)
+	if r.isTLS {
+		baseURL = cmp.Or(edge.TLSURL, edge.URL)
+	}
+	if r.Token != "" {
+		baseURL += token.FormatPathPrefix(r.Token)
+	}
+	return baseURL + hls.PathPrefix + r.Channel + "/"
+}

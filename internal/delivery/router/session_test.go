@@ -1,0 +1,80 @@
+package router
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+)
+
+type testResponse struct {
+	status     int
+	retryAfter string
+	body       string
+}
+
+// startRouter serves config over TLS, and returns a function that sends a request.
+func startRouter(t *testing.T, config Config) func(method, target string) testResponse {
+	certificates := httptest.NewTLSServer(nil)
+	certificates.Close()
+	router, err := New(config)
+	require.NoError(t, err)
+	t.Cleanup(router.Close)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { _ = router.Serve(listener, certificates.TLS) }() // A failure makes the requests fail.
+	return func(method, target string) testResponse {
+		request, err := http.NewRequest(method, "https://"+listener.Addr().String()+target, nil)
+		require.NoError(t, err)
+		response, err := certificates.Client().Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		assert.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
+		assert.Equal(t, method != http.MethodOptions, response.Header.Get("Cache-Control") == "no-store")
+		assert.Equal(t, response.StatusCode == http.StatusOK, response.Uncompressed)
+		return testResponse{response.StatusCode, response.Header.Get("Retry-After"), string(body)}
+	}
+}
+
+func TestPlaylistListsEachRungOnTwoEdges(t *testing.T) {
+	request := startRouter(t, newTestFleet(2).buildConfig())
+	for target, expectedPath := range map[string]string{
+		"/live/deals/index.m3u8":              "/live/deals/240p.m3u8",
+		"/t/unverified/live/deals/index.m3u8": "/live/deals/240p.m3u8",
+		"/live/starting/index.m3u8":           "/live/starting/240p.m3u8",
+		"/live/deals/index.m3u8?swipe=%0A":    "/live/deals/240p.m3u8?swipe=1",
+	} {
+		playlist, err := hls.ParseMultivariantPlaylist([]byte(request("GET", target).body))
+		require.NoError(t, err)
+		require.Len(t, playlist.Variants, 4)
+		assert.ElementsMatch(t,
+			[]string{"https://edge-000" + expectedPath, "https://edge-001" + expectedPath},
+			[]string{playlist.Variants[0].URI, playlist.Variants[2].URI})
+	}
+}
+
+func TestErrors(t *testing.T) {
+	request := startRouter(t, newTestFleet(0).buildConfig())
+	assert.Equal(t, testResponse{http.StatusNotFound, "", "channel \"other\" does not exist or is not broadcasting\n"},
+		request("GET", "/live/other/index.m3u8"))
+	assert.Equal(t, http.StatusNotFound, request("GET", "/live/deals/240p.m3u8").status)
+	assert.Equal(t, http.StatusMethodNotAllowed, request("POST", "/live/deals/index.m3u8").status)
+	assert.Equal(t, http.StatusNoContent, request("OPTIONS", "/live/deals/index.m3u8").status)
+	assert.Equal(t, testResponse{http.StatusServiceUnavailable, "1", "no edge is available\n"}, request("GET", "/live/deals/index.m3u8"))
+}
+
+func TestUnprovenAbsenceIsRetryLater(t *testing.T) {
+	config := newTestFleet(2).buildConfig()
+	config.FindLadder = func(context.Context, string) (media.Ladder, error) { return nil, context.DeadlineExceeded }
+	assert.Equal(t, http.StatusServiceUnavailable, startRouter(t, config)("GET", "/live/other/index.m3u8").status)
+}
