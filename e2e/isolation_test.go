@@ -1,0 +1,114 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"context"
+	"io"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/experiment/report"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/loadgen"
+	"vaselka/internal/lab/load/viewer"
+	"vaselka/internal/node/launcher"
+)
+
+const (
+	// bystanderChannel is the well-behaved host's channel.
+	bystanderChannel = "bystander-1"
+	// Two viewers play throughout, and four join while the offender runs.
+	bystanderScenario = `
+duration: 6s
+shaper: none
+probes: 0
+channels: {prefix: bystander}
+audiences: [{viewers: 2}, {viewers: 4, start: 2s, ramp: 1s}]`
+	offenderDelay = 500 * time.Millisecond
+	// maxMemoryGrowth bounds the rise of each node's resident memory while an offender runs.
+	maxMemoryGrowth = 256 << 20
+)
+
+// isolation is a cluster with a well-behaved host, beside which offenders run one after the other.
+type isolation struct {
+	*launcher.Cluster
+	// playbackURL is the bystanders' base URL. A test whose cluster requires tokens appends one.
+	playbackURL string
+}
+
+func startIsolation(t *testing.T, config launcher.Config) *isolation {
+	t.Helper()
+	cluster := startCluster(t, config)
+	startChannel(t, cluster, bystanderChannel)
+	return &isolation{cluster, cluster.PlaybackURL}
+}
+
+// requireNoHarm calls offend on the test's goroutine, with a context that ends after about 5 s. Meanwhile the
+// bystanders must see no stall, skip or error, and no node may grow by more than maxMemoryGrowth.
+func (i *isolation) requireNoHarm(t *testing.T, offend func(ctx context.Context)) {
+	t.Helper()
+	description, err := scenario.Parse([]byte(bystanderScenario))
+	require.NoError(t, err)
+	population, err := viewer.NewPopulation(description)
+	require.NoError(t, err)
+
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), description.Duration)
+	defer cancel()
+	tasks.Go(func() {
+		result, err := loadgen.Run(t.Context(), loadgen.Config{
+			Scenario: description, Population: population, Shard: scenario.OnlyShard, StartTime: time.Now(),
+			PlaybackURLs: []string{i.playbackURL}, WorkerCount: 1, Progress: io.Discard,
+		})
+		if assert.NoError(t, err) {
+			assertUnharmed(t, result)
+		}
+	})
+	for _, node := range i.Nodes {
+		tasks.Go(func() {
+			watchMemory(ctx, t, node)
+			cancel()
+		})
+	}
+	time.Sleep(offenderDelay)
+	offend(ctx)
+	<-ctx.Done()
+}
+
+func assertUnharmed(t *testing.T, result *loadgen.Result) {
+	built := report.Build(result.Viewers, nil)
+	assert.Empty(t, result.Traffic.Failures, "the bystanders' requests failed")
+	assert.Empty(t, result.Traffic.InvalidBodies)
+	assert.Zero(t, built.NeverStartedCount, "bystanders never started")
+	assert.Positive(t, built.DealReach)
+	for _, group := range result.Viewers.Groups {
+		assert.Zero(t, group.Totals.StallRatioSum, "bystanders stalled")
+		assert.Zero(t, group.Totals.SkippedTime, "bystanders skipped media")
+	}
+}
+
+// watchMemory returns when ctx ends or the node has grown too much. It needs Linux.
+func watchMemory(ctx context.Context, t *testing.T, node *launcher.Node) {
+	readResidentSize := func() int {
+		if runtime.GOOS != "linux" {
+			return 0
+		}
+		process, err := procfs.NewProc(node.PID())
+		if !assert.NoError(t, err, "%s has exited", node.Name) {
+			return 0
+		}
+		status, _ := process.Stat() // The next call reports an exit.
+		return status.ResidentMemory()
+	}
+	for initialSize := readResidentSize(); ctx.Err() == nil && !t.Failed(); time.Sleep(50 * time.Millisecond) {
+		assert.Less(t, readResidentSize()-initialSize, maxMemoryGrowth, "growth of the resident memory of %s", node.Name)
+	}
+}
