@@ -1,8 +1,12 @@
 package media
 
-// minListedDuration is the least duration of the complete segments in a playlist. It is three target durations,
-// as HLS requires, for segments of up to 2 s.
-const minListedDuration = 6 * Timescale
+import "time"
+
+// ListedDuration is the least duration of the complete segments in a playlist. It is the six segments that Apple
+// requires, for segments of up to 2 s, and the longest for which Retention suffices.
+const ListedDuration = 12 * time.Second
+
+const listedTicks = int64(ListedDuration/time.Second) * Timescale
 
 // SelectListedRecords returns the suffix of records, which are sorted by position, that a playlist lists. The
 // second result is false if records lacks a part of that suffix, in which case a playlist built from it would differ
@@ -20,7 +24,7 @@ func SelectListedRecords(records []*Record) (listed []*Record, isComplete bool) 
 		}
 		if record.Part == 0 {
 			start = index
-			if completeDuration >= minListedDuration || record.Index == 0 {
+			if completeDuration >= listedTicks || record.Index == 0 {
 				return records[start:], true
 			}
 		}

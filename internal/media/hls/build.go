@@ -37,6 +37,7 @@ func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
 		TargetDuration: last.TargetDuration,
 		PartTarget:     media.PartTarget,
 		PartHoldBack:   partHoldBack,
+		SkipBoundary:   calculateSkipBoundary(last.TargetDuration),
 		Cues:           collectCues(listed),
 		IsHostAway:     last.Kind == media.KindGap,
 		IsEnded:        last.Kind == media.KindEnd,
@@ -51,9 +52,10 @@ func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
 	if playlist.IsEnded {
 		listed = listed[:len(listed)-1]
 	} else {
-		playlist.PreloadHint = formatPartName(last.Timeline, rung, last.NextPosition())
+		playlist.PreloadHint = formatPartName(last.Timeline, rung, last.NextPosition(), false)
 		playlist.RenditionReports = buildRenditionReports(&last.Header, rung)
 	}
+	playlist.HasIndependentSegments = areSegmentsIndependent(listed, rung)
 	remainingDuration := sumDurations(listed)
 	for len(listed) > 0 {
 		segmentRecords := takeFirstSegment(listed)
@@ -94,12 +96,28 @@ func buildSegment(records []*media.Record, rung string, isComplete bool) Segment
 		Duration:           convertTicks(sumDurations(records)),
 	}
 	if isComplete {
-		segment.URI = Resource{Kind: ResourceSegment, Timeline: first.Timeline, Rung: rung, Position: first.Position}.String()
 		segment.IsGap = !slices.ContainsFunc(records, func(record *media.Record) bool {
 			return findRungPart(record, rung).Size > 0
 		})
+		segment.URI = Resource{Kind: ResourceSegment, Timeline: first.Timeline, Rung: rung, Position: first.Position, IsGap: segment.IsGap}.String()
 	}
 	return segment
+}
+
+// areSegmentsIndependent reports whether the first media of each segment is a keyframe.
+func areSegmentsIndependent(records []*media.Record, rung string) bool {
+	isAtSegmentStart := false
+	for _, record := range records {
+		isAtSegmentStart = isAtSegmentStart || record.Part == 0
+		if !isAtSegmentStart {
+			continue
+		}
+		part := findRungPart(record, rung)
+		if isAtSegmentStart = part.Size == 0; !isAtSegmentStart && !part.IsIndependent {
+			return false
+		}
+	}
+	return true
 }
 
 func buildParts(records []*media.Record, rung string) []Part {
@@ -110,7 +128,7 @@ func buildParts(records []*media.Record, rung string) []Part {
 	for index, record := range records {
 		rungPart := findRungPart(record, rung)
 		parts[index] = Part{
-			URI:           formatPartName(record.Timeline, rung, record.Position),
+			URI:           formatPartName(record.Timeline, rung, record.Position, rungPart.Size == 0),
 			Duration:      convertTicks(record.Duration),
 			IsIndependent: rungPart.IsIndependent && rungPart.Size > 0,
 			IsGap:         rungPart.Size == 0,
@@ -125,7 +143,7 @@ func buildGapParts(gap *media.Record, rung string) []Part {
 	parts := make([]Part, GetLastListedPart(&gap.Header).Part+1)
 	for index := range parts {
 		parts[index] = Part{
-			URI:      formatPartName(gap.Timeline, rung, media.Position{Sequence: gap.Sequence, Part: index}),
+			URI:      formatPartName(gap.Timeline, rung, media.Position{Sequence: gap.Sequence, Part: index}, true),
 			Duration: convertTicks(min(partTargetTicks, gap.Duration-int64(index)*partTargetTicks)),
 			IsGap:    true,
 		}
@@ -159,8 +177,8 @@ func formatInitName(records []*media.Record, rung string) string {
 	return Resource{Kind: ResourceInit, Timeline: record.Timeline, Rung: rung, InitID: record.InitID}.String()
 }
 
-func formatPartName(timeline media.TimelineID, rung string, position media.Position) string {
-	return Resource{Kind: ResourcePart, Timeline: timeline, Rung: rung, Position: position}.String()
+func formatPartName(timeline media.TimelineID, rung string, position media.Position, isGap bool) string {
+	return Resource{Kind: ResourcePart, Timeline: timeline, Rung: rung, Position: position, IsGap: isGap}.String()
 }
 
 // convertTicks rounds to the microsecond precision with which durations are rendered.

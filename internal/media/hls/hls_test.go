@@ -26,10 +26,11 @@ func TestRenderLossAndRecovery(t *testing.T) {
 	assert.Equal(t, `#EXTM3U
 #EXT-X-VERSION:6
 #EXT-X-TARGETDURATION:1
-#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.5
+#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=1.5,CAN-SKIP-UNTIL=6
 #EXT-X-PART-INF:PART-TARGET=0.2
 #EXT-X-MEDIA-SEQUENCE:100
 #EXT-X-DISCONTINUITY-SEQUENCE:0
+#EXT-X-INDEPENDENT-SEGMENTS
 #EXT-X-MAP:URI="00000000000000ab/240p/init-0000000000000001.mp4"
 #EXT-X-PROGRAM-DATE-TIME:2027-01-07T12:00:00.000Z
 #EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/100.0.m4s",INDEPENDENT=YES
@@ -37,14 +38,14 @@ func TestRenderLossAndRecovery(t *testing.T) {
 #EXTINF:0.4,
 00000000000000ab/240p/100.m4s
 #EXT-X-PROGRAM-DATE-TIME:2027-01-07T12:00:00.400Z
-#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/101.0.m4s",GAP=YES
-#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/101.1.m4s",GAP=YES
-#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/101.2.m4s",GAP=YES
-#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/101.3.m4s",GAP=YES
-#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/101.4.m4s",GAP=YES
+#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/gap-101.0.m4s",GAP=YES
+#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/gap-101.1.m4s",GAP=YES
+#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/gap-101.2.m4s",GAP=YES
+#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/gap-101.3.m4s",GAP=YES
+#EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/gap-101.4.m4s",GAP=YES
 #EXT-X-GAP
 #EXTINF:1,
-00000000000000ab/240p/101.m4s
+00000000000000ab/240p/gap-101.m4s
 #EXT-X-DISCONTINUITY
 #EXT-X-PROGRAM-DATE-TIME:2027-01-07T12:00:01.400Z
 #EXT-X-PART:DURATION=0.2,URI="00000000000000ab/240p/102.0.m4s",INDEPENDENT=YES
@@ -54,18 +55,18 @@ func TestRenderLossAndRecovery(t *testing.T) {
 `, string(hls.BuildMediaPlaylist(log.Records, "240p").Render()))
 }
 
-func TestPlaylistListsSixSegmentsAndPartsOfTheLastThree(t *testing.T) {
+func TestPlaylistListsTwelveSegmentsAndPartsOfTheLastThree(t *testing.T) {
 	log := mediatest.NewLog(1, 100)
-	log.AppendParts(52)
+	log.AppendParts(82)
 	var partCounts []int
 	built := hls.BuildMediaPlaylist(log.Records, "480p")
 	for _, segment := range built.Segments {
 		partCounts = append(partCounts, len(segment.Parts))
 	}
-	assert.Equal(t, []int{0, 0, 0, 5, 5, 5, 2}, partCounts)
+	assert.Equal(t, []int{0, 0, 0, 0, 0, 0, 0, 0, 0, 5, 5, 5, 2}, partCounts)
 	assert.Equal(t, &built.Segments[0], built.FindSegment(104))
 	assert.Nil(t, built.FindSegment(103))
-	assert.Nil(t, built.FindSegment(111))
+	assert.Nil(t, built.FindSegment(117))
 	assert.Nil(t, hls.BuildMediaPlaylist(log.Records, "720p"))
 }
 
@@ -111,7 +112,7 @@ func TestSuccessivePlaylists(t *testing.T) {
 		log := mediatest.NewLog(1, 100)
 		log.AppendParts(5)
 		previous := hls.BuildMediaPlaylist(log.Records, "240p")
-		isGapList := rapid.SliceOfN(rapid.SampledFrom([]bool{false, false, false, false, true}), 0, 60).Draw(t, "is_gap")
+		isGapList := rapid.SliceOfN(rapid.SampledFrom([]bool{false, false, false, false, true}), 0, 120).Draw(t, "is_gap")
 		for index := range len(isGapList) + 1 {
 			switch {
 			case index == len(isGapList):
@@ -127,6 +128,7 @@ func TestSuccessivePlaylists(t *testing.T) {
 			require.Equal(t, built, parsed)
 			require.NoError(t, new(playlist.Media).Unmarshal(built.Render()))
 			requireLegalEdit(t, previous, built)
+			requireConsistentDelta(t, built)
 			if lastPart, _ := built.FindLastPart(); !built.IsEnded {
 				require.Equal(t, hls.GetLastListedPart(&log.Records[len(log.Records)-1].Header), lastPart)
 			}
@@ -210,7 +212,7 @@ func FuzzParseMediaPlaylist(f *testing.F) {
 func FuzzParseResource(f *testing.F) {
 	for _, name := range []string{
 		"index.m3u8", "240p.m3u8", "00000000000000ab/240p/100.4.m4s", "00000000000000ab/240p/100.m4s",
-		"00000000000000ab/240p/init-0000000000000001.mp4",
+		"00000000000000ab/240p/init-0000000000000001.mp4", "00000000000000ab/240p/gap-100.m4s", "00000000000000ab/240p/gap-100.4.m4s",
 	} {
 		_, isValid := hls.ParseResource(name)
 		require.True(f, isValid, name)
@@ -234,4 +236,44 @@ func TestAddedRungNamesOnlyInitSectionsThatExist(t *testing.T) {
 	require.True(t, segments[0].IsGap)
 	assert.Equal(t, segments[2].MapURI, segments[0].MapURI)
 	assert.Equal(t, segments[2].MapURI, segments[1].MapURI)
+}
+
+// requireConsistentDelta checks that a delta update alone yields a suffix of the playlist that covers the skip boundary.
+func requireConsistentDelta(t *rapid.T, full *hls.MediaPlaylist) {
+	require.NoError(t, new(playlist.Media).Unmarshal(full.RenderDelta()))
+	delta, err := hls.ParseMediaPlaylist(full.RenderDelta())
+	require.NoError(t, err)
+	expected := *full
+	expected.Segments, expected.SkippedCount = full.Segments[delta.SkippedCount:], delta.SkippedCount
+	require.Equal(t, &expected, delta)
+	if last := full.Segments[len(full.Segments)-1]; delta.SkippedCount > 0 {
+		require.GreaterOrEqual(t, last.Date.Add(last.Duration).Sub(delta.Segments[0].Date), 6*time.Second)
+	}
+}
+
+func TestDeltaUpdateSkipsHalfOfTheWindowUntilTheEnd(t *testing.T) {
+	log := mediatest.NewLog(1, 100)
+	log.AppendParts(82)
+	assert.Contains(t, string(hls.BuildMediaPlaylist(log.Records, "240p").RenderDelta()), "#EXT-X-SKIP:SKIPPED-SEGMENTS=6\n#EXT-X-MAP:")
+	log.AppendEnd()
+	ended := hls.BuildMediaPlaylist(log.Records, "240p")
+	assert.Equal(t, ended.Render(), ended.RenderDelta())
+}
+
+func TestSegmentsAreDeclaredIndependentOnlyIfAllAre(t *testing.T) {
+	log := mediatest.NewLog(1, 100)
+	log.AppendParts(6).Parts[0].IsIndependent = false
+	assert.False(t, hls.BuildMediaPlaylist(log.Records, "240p").HasIndependentSegments)
+	assert.True(t, hls.BuildMediaPlaylist(log.Records, "480p").HasIndependentSegments)
+}
+
+func TestCueIsListedWhileItOverlapsTheWindow(t *testing.T) {
+	cues := []media.Cue{
+		{ID: "long", Revision: 1, StartDate: mediatest.StartDate, Duration: time.Minute},
+		{ID: "just ended", Revision: 1, StartDate: mediatest.StartDate, Duration: 19 * time.Second},
+		{ID: "short", Revision: 1, StartDate: mediatest.StartDate, Duration: 17 * time.Second},
+	}
+	log := mediatest.NewLog(1, 100)
+	log.AppendParts(150).Cues = cues
+	assert.Equal(t, cues[:2], hls.BuildMediaPlaylist(log.Records, "240p").Cues)
 }

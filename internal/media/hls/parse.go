@@ -60,6 +60,12 @@ func (p *mediaParser) parseLine(tag, value string) {
 		p.playlist.PartTarget = p.parseSeconds(p.findAttribute(value, "PART-TARGET"))
 	case "#EXT-X-SERVER-CONTROL":
 		p.playlist.PartHoldBack = p.parseSeconds(cmp.Or(p.findAttribute(value, "PART-HOLD-BACK"), "0"))
+		p.playlist.SkipBoundary = p.parseSeconds(cmp.Or(p.findAttribute(value, "CAN-SKIP-UNTIL"), "0"))
+	case "#EXT-X-SKIP":
+		p.playlist.SkippedCount = p.parseCount(p.findAttribute(value, "SKIPPED-SEGMENTS"))
+		p.current.Sequence += uint64(p.playlist.SkippedCount)
+	case "#EXT-X-INDEPENDENT-SEGMENTS":
+		p.playlist.HasIndependentSegments = true
 	case "#EXT-X-DATERANGE":
 		p.parseCue(value)
 	case "#EXT-X-PRELOAD-HINT":

@@ -17,6 +17,12 @@ type MediaPlaylist struct {
 	TargetDuration int
 	PartTarget     time.Duration
 	PartHoldBack   time.Duration
+	// SkipBoundary is CAN-SKIP-UNTIL, or 0 if the playlist offers no delta updates.
+	SkipBoundary time.Duration
+	// SkippedCount is the number of segments that a delta update omits before Segments.
+	SkippedCount int
+	// HasIndependentSegments reports that every listed segment, a skipped one too, starts with a keyframe.
+	HasIndependentSegments bool
 	// Segments have consecutive sequence numbers. The last one may be in progress.
 	Segments []Segment
 	// Cues holds every revision that runs or overlaps a listed segment.

@@ -9,7 +9,9 @@ import (
 const (
 	// playlistPreamble declares version 6, which EXT-X-MAP requires. Parts add no requirement.
 	playlistPreamble = "#EXTM3U\n#EXT-X-VERSION:6\n"
-	dateLayout       = "2006-01-02T15:04:05.000Z07:00"
+	// deltaPreamble declares version 9, which EXT-X-SKIP requires.
+	deltaPreamble = "#EXTM3U\n#EXT-X-VERSION:9\n"
+	dateLayout    = "2006-01-02T15:04:05.000Z07:00"
 	// peakBitratePercent relates BANDWIDTH, which bounds any one segment, to the nominal mean bitrate.
 	peakBitratePercent = 125
 )
@@ -20,12 +22,7 @@ func (p *MediaPlaylist) Render() []byte {
 	if len(p.Segments) > 0 {
 		previous = Segment{Sequence: p.Segments[0].Sequence, DiscontinuityCount: p.Segments[0].DiscontinuityCount}
 	}
-	text := append(make([]byte, 0, 4096), playlistPreamble...)
-	text = fmt.Appendf(text, "#EXT-X-TARGETDURATION:%d\n"+
-		"#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%s\n#EXT-X-PART-INF:PART-TARGET=%s\n"+
-		"#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
-		p.TargetDuration, appendSeconds(nil, p.PartHoldBack), appendSeconds(nil, p.PartTarget),
-		previous.Sequence, previous.DiscontinuityCount)
+	text := p.appendHead(make([]byte, 0, 4096), &previous)
 	for _, segment := range p.Segments {
 		text = appendSegment(text, &segment, &previous)
 		previous = segment
@@ -46,6 +43,29 @@ func (p *MediaPlaylist) Render() []byte {
 	}
 	if p.IsEnded {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
+	}
+	return text
+}
+
+// appendHead appends the tags that precede the first segment.
+func (p *MediaPlaylist) appendHead(text []byte, first *Segment) []byte {
+	preamble := playlistPreamble
+	if p.SkippedCount > 0 {
+		preamble = deltaPreamble
+	}
+	text = fmt.Appendf(text, "%s#EXT-X-TARGETDURATION:%d\n", preamble, p.TargetDuration)
+	text = appendSeconds(append(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK="...), p.PartHoldBack)
+	if p.SkipBoundary > 0 {
+		text = appendSeconds(append(text, ",CAN-SKIP-UNTIL="...), p.SkipBoundary)
+	}
+	text = appendSeconds(append(text, "\n#EXT-X-PART-INF:PART-TARGET="...), p.PartTarget)
+	text = fmt.Appendf(text, "\n#EXT-X-MEDIA-SEQUENCE:%d\n#EXT-X-DISCONTINUITY-SEQUENCE:%d\n",
+		first.Sequence-uint64(p.SkippedCount), first.DiscontinuityCount)
+	if p.HasIndependentSegments {
+		text = append(text, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
+	}
+	if p.SkippedCount > 0 {
+		text = fmt.Appendf(text, "#EXT-X-SKIP:SKIPPED-SEGMENTS=%d\n", p.SkippedCount)
 	}
 	return text
 }

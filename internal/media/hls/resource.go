@@ -15,6 +15,7 @@ const (
 
 	playlistSuffix = ".m3u8"
 	mediaSuffix    = ".m4s"
+	gapPrefix      = "gap-"
 	initPrefix     = "init-"
 	initSuffix     = ".mp4"
 	hexIDLength    = 16
@@ -39,6 +40,9 @@ type Resource struct {
 	Timeline media.TimelineID
 	Position media.Position
 	InitID   uint64
+	// IsGap puts "gap-" before the file name of a segment or part that is listed as a gap. Under the name that was
+	// hinted, ExoPlayer would count the hint's 404 as the failure of a listed part, and exclude the rung.
+	IsGap bool
 }
 
 // String returns the resource's name.
@@ -56,6 +60,9 @@ func (r Resource) AppendName(buffer []byte) []byte {
 	buffer = append(append(buffer, r.Rung...), '/')
 	if r.Kind == ResourceInit {
 		return append(appendHexID(append(buffer, initPrefix...), r.InitID), initSuffix...)
+	}
+	if r.IsGap {
+		buffer = append(buffer, gapPrefix...)
 	}
 	buffer = strconv.AppendUint(buffer, r.Position.Sequence, 10)
 	if r.Kind == ResourcePart {
@@ -88,15 +95,16 @@ func parseFileName(fileName string) (Resource, bool) {
 		id, isValid := parseHexID(idText)
 		return Resource{Kind: ResourceInit, InitID: id}, hasSuffix && isValid
 	}
+	fileName, isGap := strings.CutPrefix(fileName, gapPrefix)
 	numbers, hasSuffix := strings.CutSuffix(fileName, mediaSuffix)
 	sequenceText, partText, isPart := strings.Cut(numbers, ".")
 	sequence, isSequenceValid := parseCanonicalDecimal(sequenceText, 64)
 	if !isPart {
-		return Resource{Kind: ResourceSegment, Position: media.Position{Sequence: sequence}}, hasSuffix && isSequenceValid
+		return Resource{Kind: ResourceSegment, Position: media.Position{Sequence: sequence}, IsGap: isGap}, hasSuffix && isSequenceValid
 	}
 	part, isPartValid := parseCanonicalDecimal(partText, 15)
 	position := media.Position{Sequence: sequence, Part: int(part)}
-	return Resource{Kind: ResourcePart, Position: position}, hasSuffix && isSequenceValid && isPartValid
+	return Resource{Kind: ResourcePart, Position: position, IsGap: isGap}, hasSuffix && isSequenceValid && isPartValid
 }
 
 func parseCanonicalDecimal(text string, bitCount int) (uint64, bool) {

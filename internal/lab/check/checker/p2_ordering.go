@@ -71,7 +71,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 		segment.isListed, segment.discontinuity, segment.date = true, listed.Discontinuity, listed.Date
 	}
 	if listed.URI != "" {
-		c.checkListedName(e, segment, listed.URI, m3u8.Position{Sequence: listed.Sequence})
+		c.checkListedName(e, segment, listed.URI, m3u8.Position{Sequence: listed.Sequence}, listed.IsGap)
 		c.addRenditionListing(e, segment.rendition(e.rung), listed.URI, listed.IsGap)
 		segment.duration = cmp.Or(segment.duration, listed.Duration)
 		segment.partCount = cmp.Or(segment.partCount, len(listed.Parts))
@@ -100,7 +100,7 @@ func (c *checker) addPartListing(e *exchange, segment *segmentState, position m3
 	if segment.partCount > 0 && position.Part >= segment.partCount {
 		c.reportExchange(ruleListingChanged, e, "part %v is listed, but its segment ended after %d parts", position, segment.partCount)
 	}
-	c.checkListedName(e, segment, listed.URI, position)
+	c.checkListedName(e, segment, listed.URI, position, listed.IsGap)
 	rendition := part.rendition(e.rung)
 	c.addRenditionListing(e, rendition, listed.URI, listed.IsGap)
 	rendition.isIndependent = rendition.isIndependent || listed.IsIndependent
@@ -117,9 +117,9 @@ func (c *checker) addRenditionListing(e *exchange, rendition *rendition, uri str
 	}
 }
 
-// checkListedName requires that a URI names the position at which the playlist lists it.
-func (c *checker) checkListedName(e *exchange, segment *segmentState, uri string, position m3u8.Position) {
-	if named, isValid := parseMediaName(uri); !isValid || named.position != position || named.rung != e.rung {
+// checkListedName requires that a URI names the position at which the playlist lists it, and a gap only if it is one.
+func (c *checker) checkListedName(e *exchange, segment *segmentState, uri string, position m3u8.Position, isGap bool) {
+	if named, isValid := parseMediaName(uri); !isValid || named.position != position || named.rung != e.rung || named.isGapName && !isGap {
 		c.reportExchange(ruleListingChanged, e, "%s is listed at position %v", uri, position)
 	} else {
 		c.checkTimeline(e, segment, named.timeline)

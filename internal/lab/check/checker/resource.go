@@ -29,6 +29,8 @@ type resource struct {
 	// name is "{timeline}/{rung}/{file}", and is empty for a playlist.
 	name     string
 	timeline string
+	// isGapName reports a name that only a gap may have.
+	isGapName bool
 	// position is that of the media, or the one that a blocking request waits for.
 	position   m3u8.Position
 	isBlocking bool
@@ -71,7 +73,9 @@ func parseMediaName(path string) (resource, bool) {
 	if strings.HasPrefix(elements[2], "init-") {
 		return result, true
 	}
-	sequence, part, isPart := strings.Cut(strings.TrimSuffix(elements[2], ".m4s"), ".")
+	var numbers string
+	numbers, result.isGapName = strings.CutPrefix(strings.TrimSuffix(elements[2], ".m4s"), "gap-")
+	sequence, part, isPart := strings.Cut(numbers, ".")
 	var sequenceErr, partErr error
 	result.kind = kindSegment
 	result.position.Sequence, sequenceErr = strconv.ParseUint(sequence, 10, 64)

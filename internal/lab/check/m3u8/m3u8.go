@@ -52,6 +52,8 @@ type Playlist struct {
 	VariantURIs []string
 	Segments    []Segment
 	IsEnded     bool
+	// CanSkip reports that the server offers delta updates.
+	CanSkip bool
 }
 
 // NewestPart returns the position of the last part. A segment whose parts are not listed counts as its part 0.
@@ -104,6 +106,13 @@ func (p *parser) parseLine(line string) (err error) {
 		p.segment.Sequence, err = strconv.ParseUint(value, 10, 64)
 	case "#EXT-X-DISCONTINUITY-SEQUENCE":
 		p.segment.Discontinuity, err = strconv.ParseUint(value, 10, 64)
+	case "#EXT-X-SERVER-CONTROL":
+		p.playlist.CanSkip = findAttribute(value, "CAN-SKIP-UNTIL") != ""
+	case "#EXT-X-SKIP":
+		// A skipped discontinuity would change the numbers of the later segments, which the checker reports.
+		var skippedCount uint64
+		skippedCount, err = strconv.ParseUint(findAttribute(value, "SKIPPED-SEGMENTS"), 10, 64)
+		p.segment.Sequence += skippedCount
 	case "#EXT-X-DISCONTINUITY":
 		p.segment.Discontinuity++
 	case "#EXT-X-MAP":

@@ -43,3 +43,9 @@ func TestParseNamesTheMalformedLine(t *testing.T) {
 	_, err := Parse("#EXTM3U\n#EXTINF:one,\n")
 	require.ErrorContains(t, err, `line 2 "#EXTINF:one,"`)
 }
+
+func TestDeltaUpdateNumbersSegmentsAfterTheSkippedOnes(t *testing.T) {
+	playlist, err := Parse("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:100\n#EXT-X-SKIP:SKIPPED-SEGMENTS=6\n#EXTINF:1,\n106.m4s\n")
+	require.NoError(t, err)
+	require.EqualValues(t, 106, playlist.Segments[0].Sequence)
+}

@@ -113,6 +113,10 @@ func (c *client) reloadPlaylist(ctx context.Context, isBlocking bool) bool {
 	if isBlocking {
 		next := c.playlist.NextPart()
 		target.RawQuery = fmt.Sprintf("_HLS_msn=%d&_HLS_part=%d", next.Sequence, next.Part)
+		// Alternating lets the checker compare delta updates with full playlists.
+		if c.playlist.CanSkip && next.Sequence%2 == 0 {
+			target.RawQuery += "&_HLS_skip=YES"
+		}
 	}
 	playlist, isLoaded := c.fetchPlaylist(ctx, &target, requestTimeout)
 	if !isLoaded || len(playlist.Segments) == 0 {
