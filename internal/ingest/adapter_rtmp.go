@@ -2,7 +2,6 @@ package ingest
 
 import (
 	"context"
-	"errors"
 
 	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/origin/native"
@@ -26,8 +25,7 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 func (s *Server) publishRTMP(ctx context.Context, encoder credentials, conn *rtmp.Conn) error {
 	err := conn.StartPublish()
 	defer context.AfterFunc(s.drainContext, conn.RequestReconnect)()
-	// Each change of resolution or codec parameters starts a new session.
-	for err == nil || errors.Is(err, rtmp.ErrFormatChanged) {
+	if err == nil {
 		err = s.publishSource(ctx, encoder, conn)
 	}
 	return err

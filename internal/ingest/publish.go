@@ -5,99 +5,134 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
+	"sync"
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 )
 
-// frameSource is the demultiplexer of an adapter's protocol.
+// frameSource is the demultiplexer of an adapter's protocol. normalizer.Normalizer.Add says what it may return.
 type frameSource interface {
 	ReadFrames() ([]media.Frame, error)
 	// Format describes the frames read so far. Its tracks are in any order, and have no names.
 	Format() media.Format
 }
 
-type timedFrames struct {
-	frames      []media.Frame
-	arrivalTime time.Time
-}
+// delayedSource is a frameSource that knows the time from the capture of its frames to the return of ReadFrames.
+type delayedSource interface{ SourceDelay() media.SourceDelay }
 
-// publishSource probes source, and then publishes it as one session until reading or publishing fails.
+// publishSource publishes source until reading or publishing fails. Each of its formats is one session.
 func (s *Server) publishSource(ctx context.Context, encoder credentials, source frameSource) error {
-	measured := probe{tracks: map[int]*probedTrack{}}
-	var probed []timedFrames
-	for !measured.isComplete() {
-		frames, err := source.ReadFrames()
-		if errors.Is(err, io.EOF) {
-			return errors.New("the stream ended before its second video keyframe")
-		}
-		if err = cmp.Or(err, measured.addFrames(frames)); err != nil {
-			return err
-		}
-		probed = append(probed, timedFrames{frames, time.Now()})
-	}
-	format, mappings, err := measured.buildFormat(source.Format())
-	if err != nil {
-		return err
-	}
-	publisher, err := native.NewPublisher(native.PublisherConfig{
+	stream := &publishedStream{normalizer: normalizer.New(), config: native.PublisherConfig{
 		Channel:     encoder.channel,
 		StreamKey:   encoder.streamKey,
-		Format:      format,
 		TLSConfig:   s.PeerTLSConfig,
 		Logger:      s.Logger,
 		ListOrigins: func() []topology.Node { return s.listOrigins(encoder.channel) },
-	})
-	if err != nil {
-		return err
-	}
-	s.Logger.Info("encoder probed", "channel", encoder.channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
-	err = copyFrames(publisher, source, probed, mappings)
-	// A disconnect does not end the broadcast: RTMP and HTTP cannot tell a host who leaves from one who will reconnect.
-	ctx, cancel := context.WithTimeout(ctx, adapterFlushTimeout)
-	defer cancel()
-	if refusal, isRefusal := errors.AsType[*native.Refusal](publisher.Close(ctx)); isRefusal {
-		return refusal
-	}
-	return err
+	}}
+	return stream.run(ctx, source)
 }
 
-func copyFrames(publisher *native.Publisher, source frameSource, probed []timedFrames, mappings []trackMapping) error {
-	for _, batch := range probed {
-		if err := publisher.WriteFramesAt(mapFrames(batch.frames, mappings), batch.arrivalTime); err != nil {
-			return err
-		}
+// publishedStream drives a normalizer, and publishes its sessions.
+type publishedStream struct {
+	config native.PublisherConfig
+
+	mutex       sync.Mutex
+	normalizer  *normalizer.Normalizer
+	sourceDelay media.SourceDelay
+	// publisher is nil until the first session starts.
+	publisher *native.Publisher
+	// err is the first failure to normalize or publish.
+	err error
+}
+
+func (p *publishedStream) run(ctx context.Context, source frameSource) error {
+	stopTicks := p.startTicks(ctx)
+	err := p.copyFrames(ctx, source)
+	stopTicks()
+	if flushError := p.publishResult(ctx, func(time.Time) error { return p.normalizer.Flush() }); errors.Is(err, io.EOF) {
+		err = cmp.Or(flushError, err)
 	}
+	// A disconnect does not end the broadcast: RTMP and HTTP cannot tell a host who leaves from one who will reconnect.
+	return cmp.Or(p.closeSession(ctx), err)
+}
+
+func (p *publishedStream) copyFrames(ctx context.Context, source frameSource) error {
+	delayed, isDelayed := source.(delayedSource)
 	for {
 		frames, err := source.ReadFrames()
 		if err != nil {
 			return err
 		}
-		if err := publisher.WriteFrames(mapFrames(frames, mappings)...); err != nil {
+		err = p.publishResult(ctx, func(now time.Time) error {
+			if isDelayed {
+				p.sourceDelay = delayed.SourceDelay()
+			}
+			return p.normalizer.Add(source.Format(), frames, now)
+		})
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// mapFrames converts frames in place, and interleaves them so that a part's audio precedes its last video frame.
-func mapFrames(frames []media.Frame, mappings []trackMapping) []media.Frame {
-	for index := range frames {
-		if frame := &frames[index]; frame.Track != media.AudioTrack {
-			mapping := mappings[frame.Track]
-			frame.Track = mapping.rungIndex
-			frame.DecodeTime -= int64(mapping.decodeShift)
-			frame.CompositionOffset += mapping.decodeShift
+// startTicks lets the normalizer hold a still picture while the source is silent.
+func (p *publishedStream) startTicks(ctx context.Context) (stop func()) {
+	stopped := make(chan struct{})
+	go func() {
+		for ticks := time.Tick(normalizer.TickInterval); ; {
+			select {
+			case <-ticks:
+				_ = p.publishResult(ctx, p.normalizer.Tick) // The next frame reports the failure.
+			case <-stopped:
+				return
+			}
+		}
+	}()
+	return func() { stopped <- struct{}{} }
+}
+
+// publishResult runs an operation of the normalizer, and publishes its output.
+func (p *publishedStream) publishResult(ctx context.Context, operation func(now time.Time) error) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.err == nil {
+		p.err = operation(time.Now())
+	}
+	for _, output := range p.normalizer.TakeOutputs() {
+		if p.err == nil && output.Format != nil {
+			p.err = p.startSession(ctx, *output.Format)
+		}
+		if p.err == nil {
+			p.publisher.SetSourceDelay(p.sourceDelay)
+			p.err = p.publisher.WriteFramesAt(output.Frames, output.LiveTime)
 		}
 	}
-	getOrder := func(frame media.Frame) int64 {
-		if frame.Track == media.AudioTrack {
-			return frame.DecodeTime
-		}
-		return frame.DecodeTime + int64(frame.Duration)
+	return p.err
+}
+
+func (p *publishedStream) startSession(ctx context.Context, format media.Format) (err error) {
+	if err := p.closeSession(ctx); err != nil {
+		return err
 	}
-	slices.SortStableFunc(frames, func(a, b media.Frame) int { return cmp.Compare(getOrder(a), getOrder(b)) })
-	return frames
+	p.config.Logger.Info("encoder probed", "channel", p.config.Channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
+	p.config.Format = format
+	p.publisher, err = native.NewPublisher(p.config)
+	return err
+}
+
+// closeSession waits for the commit of the current session's frames, and returns the origin's refusal if there is one.
+func (p *publishedStream) closeSession(ctx context.Context) error {
+	if p.publisher == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, adapterFlushTimeout)
+	defer cancel()
+	if refusal, isRefusal := errors.AsType[*native.Refusal](p.publisher.Close(ctx)); isRefusal {
+		return refusal
+	}
+	return nil
 }

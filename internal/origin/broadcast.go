@@ -66,6 +66,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	now := time.Now()
 	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
 	config.InheritedCues = writer.Cues
+	config.MaxBitrate = service.config.MaxChannelBitrate
 	resumed, err := packager.New(config, now)
 	if err != nil {
 		return nil, err
@@ -214,6 +215,7 @@ func (b *broadcast) appendRecords(readyTime time.Time) {
 func (b *broadcast) handleCommit(header *media.Header) {
 	now, record := b.time(), b.uncommitted[0]
 	b.uncommitted, b.appendedCount = slices.Delete(b.uncommitted, 0, 1), b.appendedCount-1
+	b.service.metrics.droppedFrameCount.Add(float64(record.DroppedFrameCount - b.committed.DroppedFrameCount))
 	b.committed = record.Progress
 
 	delay := now.Sub(record.readyTime)

@@ -18,6 +18,8 @@ type metrics struct {
 	gapCount        prometheus.Counter
 	absentPartCount prometheus.Counter
 	commitDelay     prometheus.Histogram
+
+	droppedFrameCount prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -39,6 +41,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 			Name: "vaselka_origin_encoder_refusals_total",
 			Help: "Encoder connections that were refused or stopped.",
 		}, []string{"reason"}),
+		droppedFrameCount: newCounter("vaselka_origin_dropped_frames_total", "Video frames that were late or undecodable."),
 		commitDelay: factory.NewHistogram(prometheus.HistogramOpts{
 			Name:    "vaselka_origin_commit_delay_seconds",
 			Help:    "Time from the arrival of a part's last frame to its commit.",

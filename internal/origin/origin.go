@@ -34,8 +34,10 @@ type Config struct {
 	PeerTLSConfig *tls.Config
 	// IdleTimeout is the time without media after which a broadcast ends. The default is packager.DefaultIdleTimeout.
 	IdleTimeout time.Duration
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// MaxChannelBitrate limits the sum of a channel's rungs, in bit/s. The default is packager.DefaultMaxBitrate.
+	MaxChannelBitrate int
+	Logger            *slog.Logger
+	Registerer        prometheus.Registerer
 }
 
 // Service accepts encoders, and runs a broadcast for each channel whose writer is this node.

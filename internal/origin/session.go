@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
@@ -15,9 +13,6 @@ import (
 const (
 	// sessionTimeout is the time without a frame after which a session gives way to another one.
 	sessionTimeout = time.Second
-	// A session may deliver maxMediaSpeed seconds of media per second, and maxMediaBurst at once after a stall.
-	maxMediaSpeed = 1.25
-	maxMediaBurst = 30 * time.Second
 )
 
 // encoderSession is a broadcast's view of its newest encoder session.
@@ -29,8 +24,6 @@ type encoderSession struct {
 	// activityTime is when the session started or last delivered a frame.
 	activityTime time.Time
 	isFinishing  bool
-	// speedLimiter counts ticks of video, summed over the rungs.
-	speedLimiter *rate.Limiter
 	// nextEntry follows the last entry that this broadcast has received.
 	nextEntry uint64
 }
@@ -77,10 +70,6 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 		}
 		b.refuseEncoder(native.NewRefusal(native.ReasonBusy, "another encoder took the channel while this one was silent"))
 		b.session = encoderSession{activityTime: now}
-	}
-	if b.session.speedLimiter == nil {
-		tickRate := len(hello.Format.Video) * media.Timescale
-		b.session.speedLimiter = rate.NewLimiter(rate.Limit(tickRate)*maxMediaSpeed, tickRate*int(maxMediaBurst.Seconds()))
 	}
 	b.session.conn, b.session.attempt, b.session.streamKey = conn, hello.Attempt, hello.StreamKey
 	b.session.isFinishing = false
@@ -151,17 +140,11 @@ func (b *broadcast) handleInput(input *encoderInput) {
 }
 
 func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
-	entry, size, videoTicks := batch.FirstEntry, 0, 0
+	entry, size := batch.FirstEntry, 0
 	for index := range batch.Frames {
-		frame := &batch.Frames[index]
-		size += len(frame.Data)
-		if frame.Track != media.AudioTrack {
-			videoTicks += int(min(int64(frame.Duration), media.DurationToTicks(media.PartTarget)))
-		}
+		size += len(batch.Frames[index].Data)
 	}
-	if !b.session.speedLimiter.AllowN(now, videoTicks) {
-		return errors.New("media arrives faster than real time; pace the encoder (for ffmpeg, add -re)")
-	}
+	b.packager.SetSourceDelay(batch.SourceDelay)
 	if len(batch.Frames) > 0 {
 		b.session.activityTime = now
 		b.health.recordFrames(size, now)

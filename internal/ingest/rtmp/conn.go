@@ -1,8 +1,9 @@
 // Package rtmp is the server side of an RTMP publish, as OBS and ffmpeg send it, with the multitrack video of
 // Enhanced RTMP.
 //
-// gortmplib provides the handshake, the chunk stream and AMF0. Its message layer is not used for reading, because it
-// decodes AMF0 values of any depth, so that one host could overflow the stack of the whole process.
+// gortmplib provides the handshake, the writer and AMF0. Its message layer is not used for reading, because it
+// decodes AMF0 values of any depth, so that one host could overflow the stack of the whole process. Its chunk
+// reader cannot follow librtmp once timestamps are extended, after 4.66 hours.
 package rtmp
 
 import (
@@ -10,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 	"sync"
 
@@ -23,8 +25,6 @@ import (
 )
 
 const (
-	minChunkSize = 128
-	maxChunkSize = 1 << 20
 	// serverChunkSize also sets that of ffmpeg, which adopts the server's.
 	serverChunkSize = 64 << 10
 	windowSize      = 2_500_000
@@ -46,8 +46,12 @@ type Conn struct {
 	Path string
 
 	limiter *io.LimitedReader
-	reader  *rawmessage.Reader
+	counter *bytecounter.Reader
+	reader  *chunkReader
 	demuxer demuxer
+	// The client expects an acknowledgement whenever it has sent acknowledgementWindow bytes, unless that is 0.
+	acknowledgementWindow uint64
+	acknowledgedCount     uint64
 
 	writeMutex sync.Mutex
 	writer     *message.Writer
@@ -64,10 +68,8 @@ func Accept(stream io.ReadWriter) (*Conn, error) {
 	if _, _, err := handshake.DoServer(counter, false); err != nil {
 		return nil, fmt.Errorf("RTMP handshake: %w", err)
 	}
-	c := &Conn{limiter: limiter, writer: message.NewWriter(counter, counter.Writer, false)}
-	c.reader = rawmessage.NewReader(counter, counter.Reader, func(byteCount uint32) error {
-		return c.writeMessages(&message.Acknowledge{Value: byteCount})
-	})
+	c := &Conn{limiter: limiter, counter: counter.Reader, writer: message.NewWriter(counter, counter.Writer, false)}
+	c.reader = newChunkReader(counter, maxSetUpSize)
 	for {
 		received, err := c.readMessage()
 		if err != nil {
@@ -86,27 +88,29 @@ func Accept(stream io.ReadWriter) (*Conn, error) {
 
 // readMessage returns the next message, after it has applied a protocol control message.
 func (c *Conn) readMessage() (*rawmessage.Message, error) {
-	received, err := c.reader.Read()
+	received, err := c.reader.readMessage()
 	if err != nil {
 		if c.limiter.N <= 0 {
-			return nil, fmt.Errorf("RTMP input exceeds the limit of %d bytes before publishing or %d per message",
-				maxSetUpSize, maxIncompleteSize)
+			return nil, fmt.Errorf("RTMP input exceeds the limit of %d bytes before publishing", maxSetUpSize)
 		}
 		return nil, err
 	}
+	if count := c.counter.Count(); c.acknowledgementWindow > 0 && count-c.acknowledgedCount >= c.acknowledgementWindow {
+		c.acknowledgedCount, err = count, c.writeMessages(&message.Acknowledge{Value: uint32(count)})
+	}
 	if len(received.Body) < 4 {
-		return received, nil
+		return received, err
 	}
 	switch value := binary.BigEndian.Uint32(received.Body); message.Type(received.Type) {
 	case message.TypeSetChunkSize:
-		if value < minChunkSize || value > maxChunkSize {
-			return nil, fmt.Errorf("RTMP chunk size is %d, expected %d to %d", value, minChunkSize, maxChunkSize)
+		if value < 1 || value > math.MaxInt32 {
+			return nil, fmt.Errorf("RTMP chunk size is %d, expected 1 to %d", value, math.MaxInt32)
 		}
-		err = c.reader.SetChunkSize(value)
+		c.reader.chunkSize = int(value)
 	case message.TypeSetWindowAckSize:
-		c.reader.SetWindowAckSize(value)
+		c.acknowledgementWindow = uint64(value)
 	case message.TypeAbortMessage:
-		c.reader.AbortChunkStream(value)
+		c.reader.resetMessage(c.reader.streams[int(value)])
 	}
 	return received, err
 }
@@ -180,7 +184,7 @@ func (c *Conn) writeMessages(messages ...message.Message) error {
 
 // StartPublish tells the client to send its media.
 func (c *Conn) StartPublish() error {
-	c.limiter.N = maxIncompleteSize
+	c.limiter.N, c.reader.maxIncompleteSize = math.MaxInt64, maxIncompleteSize
 	return c.writeStatus(publishStreamID, buildStatus("status", "NetStream.Publish.Start", "publishing"))
 }
 
@@ -188,18 +192,13 @@ func (c *Conn) StartPublish() error {
 // bitrate, if that is declared.
 func (c *Conn) Format() media.Format { return c.demuxer.format() }
 
-// ReadFrames returns the next frames. It returns io.EOF when the client has closed the connection, and
-// ErrFormatChanged, after which reading may continue, when it has configured a track anew.
+// ReadFrames returns the next frames, without durations. It returns io.EOF when the client has closed the connection.
 func (c *Conn) ReadFrames() ([]media.Frame, error) {
-	const maxChunkHeaderSize = 18
 	for {
 		received, err := c.readMessage()
 		if err != nil {
 			return nil, err
 		}
-		// A complete message returns its share of the limit, chunk headers included.
-		wireSize := len(received.Body) + (len(received.Body)/minChunkSize+1)*maxChunkHeaderSize
-		c.limiter.N = min(c.limiter.N+int64(wireSize), maxIncompleteSize)
 		if frames, err := c.demuxer.addMessage(received); len(frames) > 0 || err != nil {
 			return frames, err
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -105,11 +106,11 @@ func TestLegacyTags(t *testing.T) {
 		AudioConfig: []byte{0x12, 0x10},
 	}, conn.Format())
 	require.Equal(t, []media.Frame{
-		// 1,024 samples at 44.1 kHz last 23.2 ms, which the millisecond timestamps cannot express.
-		{Track: media.AudioTrack, DecodeTime: 0, Duration: 2089, IsKeyframe: true, Data: []byte("a")},
-		{Track: media.AudioTrack, DecodeTime: 2089, Duration: 2090, IsKeyframe: true, Data: []byte("b")},
-		{DecodeTime: 0, CompositionOffset: 66 * 90, Duration: 33 * 90, IsKeyframe: true, Data: []byte(keyframeData)},
-		{DecodeTime: 33 * 90, CompositionOffset: -90, Duration: 34 * 90, Data: []byte(deltaData)},
+		{CompositionOffset: 66 * 90, IsKeyframe: true, Data: []byte(keyframeData)},
+		{Track: media.AudioTrack, IsKeyframe: true, Data: []byte("a")},
+		{Track: media.AudioTrack, DecodeTime: 23 * 90, IsKeyframe: true, Data: []byte("b")},
+		{DecodeTime: 33 * 90, CompositionOffset: -90, IsKeyframe: true, Data: []byte(deltaData)},
+		{DecodeTime: 67 * 90, Data: []byte(deltaData)},
 	}, frames)
 }
 
@@ -130,27 +131,51 @@ func TestMultitrackVideo(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	require.Len(t, conn.Format().Video, 2)
 	require.Equal(t, []media.Frame{
-		{Track: 0, Duration: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
-		{Track: 1, CompositionOffset: 3600, Duration: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
+		{Track: 0, IsKeyframe: true, Data: []byte(keyframeData)},
+		{Track: 1, CompositionOffset: 3600, IsKeyframe: true, Data: []byte(keyframeData)},
+		{Track: 0, DecodeTime: 3600, Data: []byte(deltaData)},
+		{Track: 1, DecodeTime: 3600, Data: []byte(deltaData)},
 	}, frames)
 }
 
-func TestOnlyADifferentSequenceHeaderChangesTheFormat(t *testing.T) {
-	changedRecord := avcRecord[:len(avcRecord)-1] + "\x69"
-	conn := startSession(t, append(listLegacyMessages(t),
-		buildMessage(message.TypeVideo, 67, "\x17\x00\x00\x00\x00"+avcRecord),
-		buildMessage(message.TypeVideo, 100, "\x27\x01\x00\x00\x00"+deltaData),
-		buildMessage(message.TypeVideo, 133, "\x17\x00\x00\x00\x00"+changedRecord),
-		buildMessage(message.TypeVideo, 133, "\x17\x01\x00\x00\x00"+keyframeData),
-		buildMessage(message.TypeVideo, 167, "\x27\x01\x00\x00\x00"+deltaData))...)
-	frames, err := readUntilError(conn)
-	require.ErrorIs(t, err, ErrFormatChanged)
-	require.Len(t, frames, 5)
-	frames, err = readUntilError(conn)
-	require.ErrorIs(t, err, io.EOF)
-	require.Len(t, frames, 1)
-	require.True(t, frames[0].IsKeyframe)
-	require.Equal(t, []byte("\x69"), conn.Format().Video[0].PPS)
+func TestHarmlessIrregularitiesDoNotEndTheStream(t *testing.T) {
+	for name, irregular := range map[string]*rawmessage.Message{
+		"video before its sequence header": buildMessage(message.TypeVideo, 0, "\x17\x01\x00\x00\x00"+keyframeData),
+		"audio before its sequence header": buildMessage(message.TypeAudio, 0, "\xaf\x01a"),
+		"empty sequence header":            buildMessage(message.TypeVideo, 0, "\x17\x00\x00\x00\x00"),
+		"truncated tag":                    buildMessage(message.TypeVideo, 0, "\x17\x01\x00"),
+		"end of sequence":                  buildMessage(message.TypeVideo, 0, "\x17\x02\x00\x00\x00"),
+	} {
+		frames, err := readUntilError(startSession(t, append([]*rawmessage.Message{irregular}, listLegacyMessages(t)...)...))
+		require.ErrorIs(t, err, io.EOF, name)
+		require.GreaterOrEqual(t, len(frames), 5, name)
+	}
+}
+
+func TestShortLengthPrefixesAndFurtherParameterSetsAreConverted(t *testing.T) {
+	const record = "\x01\x64\x00\x1f\xfd\xe1\x00\x04\x67\x64\x00\x1f\x02\x00\x01\x68\x00\x02\x68\x40"
+	frames, _ := readUntilError(startSession(t,
+		buildMessage(message.TypeVideo, 0, "\x17\x00\x00\x00\x00"+record),
+		buildMessage(message.TypeVideo, 0, "\x17\x01\x00\x00\x00\x00\x02\x65\x88")))
+	require.Equal(t, "\x00\x00\x00\x02\x68\x40\x00\x00\x00\x02\x65\x88", string(frames[0].Data))
+}
+
+func TestContinuationChunksMayOmitTheExtendedTimestamp(t *testing.T) {
+	const timestamp = "\x01\x00\x00\x05"
+	body := "\xaf\x01" + strings.Repeat("a", 198)
+	// The chunk stream IDs have one, two and three bytes.
+	for _, id := range []string{"\x04", "\x00\x07", "\x01\x07\x02"} {
+		for _, repetition := range []string{"", timestamp} {
+			continuation := string([]byte{id[0] | 0xc0}) + id[1:] + repetition
+			chunks := id + "\xff\xff\xff\x00\x00\xc8\x08\x01\x00\x00\x00" + timestamp + body[:128] + continuation + body[128:]
+			conn, err := acceptChunks(append(encodeSession(t), chunks+chunks...))
+			require.NoError(t, err)
+			frames, err := readUntilError(conn)
+			require.ErrorIs(t, err, io.EOF)
+			expected := media.Frame{Track: media.AudioTrack, DecodeTime: 0x01000005 * 90, IsKeyframe: true, Data: []byte(body[2:])}
+			require.Equal(t, []media.Frame{expected, expected}, frames)
+		}
+	}
 }
 
 func TestErrorsNameTheirCause(t *testing.T) {
@@ -159,9 +184,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		`codec "AV1" is not supported`:   buildMessage(message.TypeVideo, 0, "\x96\x00av01\x01record"),
 		`codec "MP3" is not supported`:   buildMessage(message.TypeAudio, 0, "\x2fframe"),
 		`codec "Opus" is not supported`:  buildMessage(message.TypeAudio, 0, "\x90Opushead"),
-		"before its sequence header":     buildMessage(message.TypeVideo, 0, "\x17\x01\x00\x00\x00"+keyframeData),
-		"truncated":                      buildMessage(message.TypeVideo, 0, "\x17\x01\x00"),
-		"chunk size is 1":                buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x01"),
+		"chunk size is 0":                buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x00"),
 		"exceeds the limit":              buildMessage(message.TypeVideo, 0, string(make([]byte, maxIncompleteSize+8192))),
 	} {
 		_, err := readUntilError(startSession(t, bad))
@@ -174,7 +197,7 @@ func TestDeeplyNestedMetadataIsNotDecoded(t *testing.T) {
 	conn := startSession(t, append([]*rawmessage.Message{buildMessage(message.TypeDataAMF0, 0, string(nested))}, listLegacyMessages(t)...)...)
 	frames, err := readUntilError(conn)
 	require.ErrorIs(t, err, io.EOF)
-	require.Len(t, frames, 4)
+	require.Len(t, frames, 5)
 	_, err = decodeValues(nested)
 	require.ErrorContains(t, err, "limit")
 }

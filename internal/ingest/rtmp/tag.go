@@ -22,6 +22,7 @@ const (
 
 const (
 	videoIsEnhanced     = 0x80
+	videoFrameIsKey     = 1
 	videoFrameIsCommand = 5
 	videoCodecAVC       = 7
 	audioCodecEnhanced  = 9
@@ -40,6 +41,7 @@ var (
 type tag struct {
 	packetType packetType
 	trackID    byte
+	isKeyframe bool
 	// compositionOffset is in milliseconds.
 	compositionOffset int32
 	payload           []byte
@@ -47,10 +49,6 @@ type tag struct {
 
 func newLegacyCodecError(names map[byte]string, id byte) error {
 	return media.NewCodecError(cmp.Or(names[id], fmt.Sprintf("FLV codec %d", id)))
-}
-
-func newTruncationError(body []byte) error {
-	return fmt.Errorf("RTMP media message is truncated after %x", body)
 }
 
 func parseVideoTag(body []byte) (tag, error) {
@@ -71,10 +69,11 @@ func parseVideoTag(body []byte) (tag, error) {
 	} else if id := body[0] & 0x0f; id != videoCodecAVC {
 		return tag{}, newLegacyCodecError(videoCodecNames, id)
 	}
+	parsed.isKeyframe = body[0]>>4&7 == videoFrameIsKey
 	if hasOffset {
 		offset := parsed.payload
 		if len(offset) < 3 {
-			return tag{}, newTruncationError(body)
+			return tag{packetType: packetIgnored}, nil
 		}
 		parsed.compositionOffset = int32(int8(offset[0]))<<16 | int32(offset[1])<<8 | int32(offset[2])
 		parsed.payload = offset[3:]
@@ -106,7 +105,7 @@ func parseEnhancedTag(body []byte, multitrackType packetType, expectedCodec stri
 		parsed.packetType, codecStart, payloadStart = packetType(body[1]&0x0f), 2, 7
 	}
 	if len(body) < payloadStart {
-		return tag{}, newTruncationError(body)
+		return tag{packetType: packetIgnored}, nil
 	}
 	if codecTag := string(body[codecStart : codecStart+4]); codecTag != expectedCodec {
 		return tag{}, media.NewCodecError(codecTag)

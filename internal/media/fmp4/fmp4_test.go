@@ -120,7 +120,7 @@ func TestReaderNamesTheCauseOfAnError(t *testing.T) {
 		"has size 4294967295":            overwrite(0, "\xff\xff\xff\xff"),
 		"samples, limit":                 overwrite(runOffset+8, "\xff\xff\xff\xff"),
 		"is not within":                  overwrite(runOffset+12, "\x7f\xff\xff\xff"),
-		"unexpected EOF":                 stream[:len(stream)-1],
+		`truncated 1 bytes before the end of the "mdat" box`: stream[:len(stream)-1],
 	} {
 		_, _, err := readAll(input)
 		require.ErrorContains(t, err, expected)

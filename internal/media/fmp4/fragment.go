@@ -69,6 +69,9 @@ func (f *Fragment) AppendSlices(slices [][]byte) (_ [][]byte, size int) {
 	return slices, dataOffset + videoSize + audioSize
 }
 
+// DataSize returns the total size of the frames.
+func (f *Fragment) DataSize() int { return sumDataSizes(f.Video) + sumDataSizes(f.Audio) }
+
 func (f *Fragment) appendTrackBox(boxes []byte, trackID uint32, frames []media.Frame, dataOffset int) []byte {
 	if len(frames) == 0 {
 		return boxes

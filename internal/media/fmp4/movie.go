@@ -27,7 +27,9 @@ type inputTrack struct {
 	// index is the track's media.Frame.Track value.
 	index     int
 	isIgnored bool
-	timescale int64
+	// configuration is zero for audio.
+	configuration AVCConfiguration
+	timescale     int64
 	// timeOffset is the effect of the edit list, in media.Timescale ticks.
 	timeOffset int64
 	defaults   sampleFields
@@ -96,7 +98,8 @@ func parseTrack(box *parser, movieTimescale int64, format *media.Format) (id uin
 	switch handlerType := string(handler.readBytes(4)); {
 	case handlerType == "vide":
 		track.index = len(format.Video)
-		format.Video = append(format.Video, parseVideoEntry(findSampleEntry(box)))
+		track.configuration = parseVideoEntry(findSampleEntry(box))
+		format.Video = append(format.Video, track.configuration.VideoTrack)
 	case handlerType == "soun" && format.AudioConfig == nil:
 		track.index = media.AudioTrack
 		format.AudioConfig = parseAudioEntry(findSampleEntry(box))
@@ -140,10 +143,10 @@ func rejectCodec(entry *parser, tag string) {
 	}
 }
 
-func parseVideoEntry(entry *parser) media.VideoTrack {
+func parseVideoEntry(entry *parser) AVCConfiguration {
 	if entry.boxType != "avc1" && entry.boxType != "avc3" {
 		rejectCodec(entry, entry.boxType)
-		return media.VideoTrack{}
+		return AVCConfiguration{}
 	}
 	entry.readBytes(visualEntrySize)
 	track, err := ParseAVCConfiguration(entry.requireChild("avcC").remaining)
@@ -155,31 +158,6 @@ func parseVideoEntry(entry *parser) media.VideoTrack {
 		track.Rung.Bitrate = int(bitrates.readUint(4))
 	}
 	return track
-}
-
-// ParseAVCConfiguration returns a track with the first SPS and PPS of an AVCDecoderConfigurationRecord.
-func ParseAVCConfiguration(record []byte) (media.VideoTrack, error) {
-	const lengthSizeMask, parameterSetCountMask = 0x03, 0x1f
-	configuration := newParser("avcC", record)
-	configuration.readBytes(4) // version, profile, constraints and level
-	if lengthSize := configuration.readUint(1)&lengthSizeMask + 1; lengthSize != 4 {
-		configuration.fail("NAL unit lengths have %d bytes, expected 4", lengthSize)
-	}
-	readFirstSet := func(count uint64) (first []byte) {
-		for index := range count {
-			if set := configuration.readBytes(int(configuration.readUint(2))); index == 0 {
-				first = bytes.Clone(set)
-			}
-		}
-		return first
-	}
-	var track media.VideoTrack
-	track.SPS = readFirstSet(configuration.readUint(1) & parameterSetCountMask)
-	track.PPS = readFirstSet(configuration.readUint(1))
-	if len(track.SPS) < 4 || len(track.PPS) == 0 {
-		configuration.fail("SPS has %d bytes and PPS %d, expected at least 4 and 1", len(track.SPS), len(track.PPS))
-	}
-	return track, *configuration.err
 }
 
 // parseAudioEntry returns the AudioSpecificConfig.

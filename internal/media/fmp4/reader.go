@@ -18,7 +18,8 @@ const (
 	maxSampleCount = 8192
 )
 
-// Reader reads the frames of a live stream: a moov box, and then pairs of moof and mdat boxes.
+// Reader reads the frames of a live stream: a moov box, and then pairs of moof and mdat boxes. Another moov box
+// changes the format.
 type Reader struct {
 	source io.Reader
 	// offset is the number of bytes read.
@@ -38,11 +39,7 @@ type topLevelBox struct {
 // NewReader reads source up to the end of its moov box.
 func NewReader(source io.Reader) (*Reader, error) {
 	r := &Reader{source: source}
-	box, err := r.readMediaBox("moov")
-	if err != nil {
-		return nil, err
-	}
-	if r.format, r.tracks, err = parseMovie(box.body); err != nil {
+	if _, err := r.readMediaBox("moov"); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -60,7 +57,7 @@ func (r *Reader) ReadFrames() ([]media.Frame, error) {
 	}
 	mediaData, err := r.readMediaBox("mdat")
 	if errors.Is(err, io.EOF) {
-		return nil, io.ErrUnexpectedEOF
+		return nil, r.newTruncationError("before the mdat box")
 	} else if err != nil {
 		return nil, err
 	}
@@ -74,13 +71,17 @@ func (r *Reader) ReadFrames() ([]media.Frame, error) {
 	return fragment.frames, *root.err
 }
 
-// readMediaBox skips boxes such as ftyp and sidx, and returns the next moov, moof or mdat box.
+// readMediaBox skips boxes such as ftyp and sidx, applies moov boxes, and returns the next box of expectedType.
 func (r *Reader) readMediaBox(expectedType string) (topLevelBox, error) {
 	for {
-		switch box, err := r.readBox(); {
+		box, err := r.readBox()
+		if err == nil && box.boxType == "moov" {
+			r.format, r.tracks, err = parseMovie(box.body)
+		}
+		switch {
 		case err != nil || box.boxType == expectedType:
 			return box, err
-		case box.boxType == "moov" || box.boxType == "moof" || box.boxType == "mdat":
+		case box.boxType == "moof" || box.boxType == "mdat":
 			return box, fmt.Errorf("found box %q at offset %d, expected %q of a fragmented MP4 stream",
 				box.boxType, box.offset, expectedType)
 		}
@@ -90,13 +91,15 @@ func (r *Reader) readMediaBox(expectedType string) (topLevelBox, error) {
 func (r *Reader) readBox() (topLevelBox, error) {
 	const largeSizeMarker = 1
 	header := make([]byte, boxHeaderSize)
-	if _, err := io.ReadFull(r.source, header); err != nil {
+	if _, err := io.ReadFull(r.source, header); errors.Is(err, io.ErrUnexpectedEOF) {
+		return topLevelBox{}, r.newTruncationError("at the box header")
+	} else if err != nil {
 		return topLevelBox{}, err
 	}
 	box := topLevelBox{boxType: string(header[4:]), offset: r.offset}
 	size, headerSize := uint64(binary.BigEndian.Uint32(header)), uint64(boxHeaderSize)
 	if size == largeSizeMarker {
-		if err := r.readRemainder(header); err != nil {
+		if err := r.readRemainder(box.boxType, header); err != nil {
 			return box, err
 		}
 		size, headerSize = binary.BigEndian.Uint64(header), 2*boxHeaderSize
@@ -110,17 +113,22 @@ func (r *Reader) readBox() (topLevelBox, error) {
 			box.boxType, box.offset, size, headerSize, limit)
 	}
 	box.body, box.bodyOffset = make([]byte, size-headerSize), r.offset+int64(headerSize)
+	err := r.readRemainder(box.boxType, box.body)
 	r.offset += int64(size)
-	return box, r.readRemainder(box.body)
+	return box, err
 }
 
 // readRemainder fills buffer with the continuation of a box.
-func (r *Reader) readRemainder(buffer []byte) error {
-	_, err := io.ReadFull(r.source, buffer)
-	if errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
+func (r *Reader) readRemainder(boxType string, buffer []byte) error {
+	size, err := io.ReadFull(r.source, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return r.newTruncationError(fmt.Sprintf("%d bytes before the end of the %q box", len(buffer)-size, boxType))
 	}
 	return err
+}
+
+func (r *Reader) newTruncationError(location string) error {
+	return fmt.Errorf("the MP4 stream is truncated %s at offset %d", location, r.offset)
 }
 
 // inputFragment is the state of reading one moof box.
@@ -194,6 +202,7 @@ func (f *inputFragment) parseRun(run *parser, track *inputTrack, defaults sample
 			Data:              f.takeSample(run, size),
 		}
 		if !track.isIgnored {
+			frame.Data = track.configuration.ConvertSample(frame.Data, frame.IsKeyframe)
 			f.frames = append(f.frames, frame)
 		}
 		track.nextTime += duration

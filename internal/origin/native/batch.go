@@ -15,6 +15,9 @@ type Batch struct {
 	Age    time.Duration
 	Frames []media.Frame
 	Marks  []Mark
+	// SourceDelay is the time from capture to the start of Age, or zero if the encoder does not know it. It is sent
+	// after the frames, where an origin that lacks the field ignores it.
+	SourceDelay media.SourceDelay
 }
 
 // Mark is a cue that starts at the frame with the given decode time.
@@ -37,11 +40,17 @@ func (b *Batch) marshal() [][]byte {
 		encoder.Int(mark.DecodeTime)
 	})
 	encoder.Count(len(b.Frames))
-	slices := append(make([][]byte, 0, 1+2*len(b.Frames)), encoder.Buffer)
+	slices := append(make([][]byte, 0, 2+2*len(b.Frames)), encoder.Buffer)
 	for index := range b.Frames {
 		start := len(encoder.Buffer)
 		encodeFrameHeader(&encoder, &b.Frames[index])
 		slices = append(slices, encoder.Buffer[start:], b.Frames[index].Data)
+	}
+	if b.SourceDelay != (media.SourceDelay{}) {
+		start := len(encoder.Buffer)
+		encoder.Int(b.SourceDelay.Duration.Microseconds())
+		encoder.Bool(b.SourceDelay.IsMeasured)
+		slices = append(slices, encoder.Buffer[start:])
 	}
 	return slices
 }
@@ -80,16 +89,24 @@ func unmarshalBatch(body []byte, format *media.Format) (Batch, error) {
 	decoder := codec.NewDecoder(body)
 	batch := Batch{
 		FirstEntry: decoder.Uint(),
-		Age:        time.Duration(min(max(decoder.Int(), 0), time.Minute.Microseconds())) * time.Microsecond,
+		Age:        decodeDelay(decoder),
 		Marks: codec.DecodeList(decoder, func(decoder *codec.Decoder) Mark {
 			return Mark{Cue: media.DecodeCue(decoder), DecodeTime: decoder.Int()}
 		}),
 		Frames: codec.DecodeList(decoder, decodeFrame),
 	}
+	if trailer := decoder.Rest(); len(trailer) > 0 {
+		decoder = codec.NewDecoder(trailer)
+		batch.SourceDelay = media.SourceDelay{Duration: decodeDelay(decoder), IsMeasured: decoder.Bool()}
+	}
 	if err := decoder.Err(); err != nil {
 		return Batch{}, err
 	}
 	return batch, batch.validate(format)
+}
+
+func decodeDelay(decoder *codec.Decoder) time.Duration {
+	return time.Duration(min(max(decoder.Int(), 0), time.Minute.Microseconds())) * time.Microsecond
 }
 
 func (b *Batch) validate(format *media.Format) error {

@@ -77,6 +77,7 @@ type Publisher struct {
 	// replayTimer is set while batches wait for the replay's pace.
 	replayTimer *time.Timer
 	statistics  PublisherStatistics
+	sourceDelay media.SourceDelay
 }
 
 // NewPublisher starts a session. It does not wait for a connection; see WaitUntilAccepted.
@@ -135,6 +136,13 @@ func (p *Publisher) WriteFramesAt(frames []media.Frame, writeTime time.Time) err
 	return nil
 }
 
+// SetSourceDelay declares the time from capture to writing, for later frames that have no CaptureTime.
+func (p *Publisher) SetSourceDelay(delay media.SourceDelay) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.sourceDelay = delay
+}
+
 // WriteCue queues a cue that starts at the frame with the given decode time. Write it before that frame, so that
 // both are in one record. The writer sets its StartDate.
 func (p *Publisher) WriteCue(cue media.Cue, decodeTime int64) error {
@@ -151,6 +159,7 @@ func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
 		return cmp.Or(p.Err(), ErrClosed)
 	}
 	now := time.Now()
+	batch.SourceDelay = p.sourceDelay
 	p.backlog.add(batch, writeTime)
 	if p.backlog.isOverLimit(now) {
 		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.

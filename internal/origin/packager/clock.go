@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"time"
 
 	"vaselka/internal/media"
@@ -10,10 +11,11 @@ const (
 	// An encoder's clock is plausible if its frames arrive this long after it says that they were captured.
 	minPlausibleDelay = -50 * time.Millisecond
 	maxPlausibleDelay = time.Second
-	// assumedDelay is the time from capture to arrival for an encoder without a plausible clock.
+	// An encoder with lookahead takes longer. Unlike that of a drifting clock, its delay stays near the session's least.
+	maxSteadyDelay = 2 * time.Second
+	maxSteadyDrift = 200 * time.Millisecond
+	// assumedDelay is the time from capture to arrival for an encoder that has no plausible clock and declares none.
 	assumedDelay = 300 * time.Millisecond
-	// delayWindow is long enough to outlast an uplink stall, and short enough to follow drift.
-	delayWindow = 10 * time.Second
 	// maxDateCorrection bounds the change of the date mapping from one segment to the next. HLS allows only a
 	// sub-second overlap, and players that steer by dates would seek after a larger step.
 	maxDateCorrection = 50 * time.Millisecond
@@ -23,14 +25,12 @@ const (
 	maxDateAge = 30 * time.Second
 )
 
-// captureClock estimates capture dates from the least delay with which recent frames arrived. Queueing only adds
-// delay, so the least one measures the offset of the encoder's clock. Values are in microseconds.
+// captureClock estimates capture dates from the least delay with which recent frames arrived, in microseconds.
 type captureClock struct {
-	windowStart time.Time
-	// The least delay is kept for the current window and the one before it.
-	currentDelay  int64
-	previousDelay int64
+	delays        media.DelayFilter
 	latestDelay   int64
+	leastDelay    int64
+	declaredDelay media.SourceDelay
 }
 
 // readEncoderClock returns the encoder's wall clock at capture or, if it sent none, its media clock.
@@ -44,29 +44,30 @@ func readEncoderClock(frame *media.Frame) int64 {
 
 func (c *captureClock) observeFrame(frame *media.Frame, arrivalTime time.Time) {
 	c.latestDelay = arrivalTime.UnixMicro() - readEncoderClock(frame)
-	switch {
-	case c.windowStart.IsZero():
-		c.windowStart = arrivalTime
-		c.resetHistory()
-	case arrivalTime.Sub(c.windowStart) >= delayWindow:
-		c.windowStart, c.previousDelay, c.currentDelay = arrivalTime, c.currentDelay, c.latestDelay
-	default:
-		c.currentDelay = min(c.currentDelay, c.latestDelay)
+	if c.delays == (media.DelayFilter{}) || c.latestDelay < c.leastDelay {
+		c.leastDelay = c.latestDelay
 	}
+	c.delays.Observe(c.latestDelay, arrivalTime)
 }
 
 // resetHistory keeps only the latest frame's delay. It follows a pause or a backward jump of the encoder's clock.
-func (c *captureClock) resetHistory() {
-	c.currentDelay, c.previousDelay = c.latestDelay, c.latestDelay
+func (c *captureClock) resetHistory() { c.delays.Reset(c.latestDelay) }
+
+// estimateSourceDelay returns the time from the capture of a frame that has been observed to its unqueued arrival.
+func (c *captureClock) estimateSourceDelay(frame *media.Frame) (_ time.Duration, isMeasured bool) {
+	delay := time.Duration(c.delays.Least()) * time.Microsecond
+	isSteady := delay <= maxSteadyDelay && c.delays.Least()-c.leastDelay <= maxSteadyDrift.Microseconds()
+	if !frame.CaptureTime.IsZero() && delay >= minPlausibleDelay && (delay <= maxPlausibleDelay || isSteady) {
+		return delay, true
+	}
+	declared := cmp.Or(c.declaredDelay, media.SourceDelay{Duration: assumedDelay})
+	return declared.Duration, declared.IsMeasured
 }
 
 // estimateDate returns the capture date of a frame that has been observed.
 func (c *captureClock) estimateDate(frame *media.Frame, now time.Time) time.Time {
-	date := readEncoderClock(frame)
-	delay := min(c.currentDelay, c.previousDelay)
-	if frame.CaptureTime.IsZero() || delay < minPlausibleDelay.Microseconds() || delay > maxPlausibleDelay.Microseconds() {
-		date += delay - assumedDelay.Microseconds()
-	}
+	sourceDelay, _ := c.estimateSourceDelay(frame)
+	date := readEncoderClock(frame) + c.delays.Least() - sourceDelay.Microseconds()
 	earliest, latest := now.Add(-maxDateAge).UnixMicro(), now.Add(-minPlausibleDelay).UnixMicro()
 	return time.UnixMicro(min(max(date, earliest), latest)).UTC()
 }

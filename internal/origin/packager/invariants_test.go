@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/packager"
 )
@@ -40,6 +41,9 @@ func (s *simulator) checkInvariants() {
 func (s *simulator) checkSuccession(previous, record *media.Record) {
 	require.Contains(s.t, []media.Position{previous.NextPosition(), {Sequence: previous.Sequence + 1}}, record.Position)
 	require.Equal(s.t, previous.TargetDuration, record.TargetDuration)
+	for _, rung := range previous.Ladder {
+		require.GreaterOrEqual(s.t, record.Ladder.FindRung(rung.Name), 0, "rung %s ends at %v", rung.Name, record.Position)
+	}
 	if record.Part > 0 {
 		require.Equal(s.t, previous.DiscontinuityCount, record.DiscontinuityCount)
 		require.Equal(s.t, previous.InitID, record.InitID)
@@ -66,7 +70,8 @@ func (s *simulator) checkRungContent(rungIndex int) {
 			require.Equal(s.t, video[0].isKeyframe, output.Record.Parts[rungIndex].IsIndependent)
 		}
 		for _, frame := range video {
-			require.EqualValues(s.t, rungIndex, frame.Track)
+			require.Equal(s.t, encoder.GetLadder()[frame.Track].Height, output.Record.Ladder[rungIndex].Height)
+			require.EqualValues(s.t, min(rungIndex, s.rungCounts[frame.SessionID-1]-1), frame.Track)
 			if isMarked {
 				require.True(s.t, frame.isKeyframe, "frame %+v follows a loss in %v", frame, output.Record.Position)
 				require.Zero(s.t, output.Record.Part)

@@ -30,6 +30,8 @@ type Config struct {
 	InheritedCues []media.Cue
 	// IdleTimeout is the duration of consecutive gaps after which the broadcast ends.
 	IdleTimeout time.Duration
+	// MaxBitrate limits the sum of the rungs' bitrates, in bit/s.
+	MaxBitrate int
 }
 
 // Progress is how far a session has got, once a record is committed.
@@ -42,6 +44,8 @@ type Progress struct {
 	EndTime   int64
 	// RecentCues holds the newest cues up to and including the record's.
 	RecentCues CueHistory
+	// DroppedFrameCount counts the video frames that this Packager has received and will never package.
+	DroppedFrameCount int
 }
 
 // Output is a record whose Timeline and Index are not yet set.
@@ -53,6 +57,7 @@ type Output struct {
 // Packager packages one timeline of one channel. It is not safe for concurrent use.
 type Packager struct {
 	config Config
+	limits limits
 	// last is the header of the newest record, or nil.
 	last *media.Header
 	// session is nil until the timeline's first session starts.
@@ -76,7 +81,7 @@ type Packager struct {
 // takeover is not mistaken for a loss.
 func New(config Config, now time.Time) (*Packager, error) {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
-	p := &Packager{config: config, last: config.Last}
+	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate))}
 	p.RestartLossTimeout(now)
 	if config.Last != nil {
 		if err := p.decodeState(config.Last.ResumeState); err != nil {
@@ -91,7 +96,7 @@ func (p *Packager) Progress() Progress {
 	if p.session == nil {
 		return Progress{}
 	}
-	return Progress{SessionID: p.session.id, NextEntry: p.session.nextEntryNumber(), RecentCues: p.recentCues}
+	return Progress{SessionID: p.session.id, NextEntry: p.session.nextEntryNumber(), RecentCues: p.recentCues, DroppedFrameCount: p.countDroppedFrames()}
 }
 
 // HasFormat reports whether the current session, which must exist, has the given format.
@@ -108,8 +113,7 @@ func (p *Packager) IsEnded() bool { return p.last != nil && p.last.Kind == media
 // IsLossMarked reports whether the newest record is a gap.
 func (p *Packager) IsLossMarked() bool { return p.gapCount > 0 }
 
-// DroppedFrameCount returns the number of video frames that this Packager has received and will never package.
-func (p *Packager) DroppedFrameCount() int {
+func (p *Packager) countDroppedFrames() int {
 	if p.session == nil {
 		return 0
 	}
@@ -119,21 +123,35 @@ func (p *Packager) DroppedFrameCount() int {
 // StartSession replaces the current session, whose remaining frames are packaged first. The new session's media
 // follows a discontinuity. The format must be valid. An error leaves the current session in place.
 func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) error {
-	next, err := newSession(id, format)
+	var previous media.Ladder
+	if p.session != nil && p.session.isAnchored() {
+		previous = p.session.ladder // Flush may emit its first record.
+	} else if p.last != nil {
+		previous = p.last.Ladder
+	}
+	ladder, renditions := buildLadder(previous, format.Ladder())
+	next, err := newSession(id, format, ladder, renditions)
 	if err != nil {
 		return err
 	}
 	p.Flush(now)
-	p.earlierDroppedCount = p.DroppedFrameCount()
+	p.earlierDroppedCount = p.countDroppedFrames()
 	p.session = next
 	return nil
 }
 
+// SetSourceDelay declares the source delay of the current session's frames that have no plausible capture time. Zero
+// means that it is unknown.
+func (p *Packager) SetSourceDelay(delay media.SourceDelay) { p.session.clock.declaredDelay = delay }
+
 // AddFrame adds a valid frame of the current session, and packages every part that it completes. entry is its number
 // in the session; a number that was added before is ignored. age is the time for which the encoder held it.
-// After an error the session's queued frames are dropped.
+// An error means that the encoder exceeds a limit.
 func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration, now time.Time) error {
 	s := p.session
+	if err := p.limits.admitFrame(len(frame.Data)*s.countCopies(frame.Track), now); err != nil {
+		return err
+	}
 	if p.IsEnded() || !s.addFrame(entry, frame) {
 		return nil
 	}
@@ -201,6 +219,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	header := record.Header
 	p.last, p.isGapPostponed = &header, false
 	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.nextEntryNumber(), p.recentCues
+	progress.DroppedFrameCount = p.countDroppedFrames()
 	p.outputs = append(p.outputs, Output{Record: record, Progress: progress})
 }
 

@@ -267,7 +267,7 @@ func BenchmarkPackageSecond(b *testing.B) {
 	var retained [retainedSecondCount][]packager.Output
 	for second := 0; b.Loop(); second++ {
 		for index := range frames {
-			if err := p.AddFrame(entry, &frames[index], 0, epoch); err != nil {
+			if err := p.AddFrame(entry, &frames[index], 0, epoch.Add(time.Duration(second)*time.Second)); err != nil {
 				b.Fatal(err)
 			}
 			frames[index].DecodeTime += media.Timescale

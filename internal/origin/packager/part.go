@@ -23,9 +23,9 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	current := p.segment
 	startsSegment := s.isAtAnchor || p.last.EndsSegment || rule.startsSegment(current, &leader.frames[0])
 	if startsSegment {
-		// Rungs that are absent at an anchor may only be later in the input, so they get the usual skew.
+		// Absent rungs may only be later in the input, so they get the usual skew.
 		isComplete := s.admitRungs()
-		if _, fastest := s.presentRange(); !isComplete && s.isAtAnchor && !isFinal && fastest-s.cutTime <= maxRungSkew {
+		if _, fastest := s.presentRange(); !isComplete && !isFinal && fastest-s.cutTime <= maxRungSkew {
 			return false
 		}
 		leader = s.findLeader()
@@ -40,8 +40,14 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	if !isFound || (!isFinal && slowest < cut.endTime-alignmentTolerance) {
 		return false
 	}
+	if startsSegment && !s.isAtAnchor {
+		s.measureSegment(max(s.cutTime-p.segment.startTime, rule.minSegmentDuration*3/2))
+	}
 	header := p.startPart(startsSegment, &frames[0], now)
 	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
+	sourceDelay, isMeasured := s.clock.estimateSourceDelay(&frames[0])
+	header.SourceDelay, header.IsSourceDelayMeasured = max(sourceDelay, 0).Round(time.Millisecond), isMeasured
+	p.limits.chargePart(header.Duration, now)
 	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut)
 	progress := Progress{StartTime: s.cutTime, EndTime: cut.endTime}
 
@@ -77,6 +83,9 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 		header.DiscontinuityCount++
 		header.MediaTime += media.DurationToTicks(jump)
 		header.CaptureDate = header.CaptureDate.Add(jump)
+		if header.CaptureDate.After(now) {
+			header.CaptureDate = correctDate(header.CaptureDate, min(dateError, 0), now)
+		}
 	} else {
 		header.MediaTime -= p.segment.listedExcess
 		header.CaptureDate = correctDate(header.CaptureDate, dateError, now)
@@ -89,28 +98,34 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 	s := p.session
 	leader, audio := s.findLeader(), s.takeAudio(cut.endTime)
 	record := &media.Record{Header: header}
-	record.Parts = make([]media.RungPart, len(s.rungs))
+	var video [media.MaxRungCount][]media.Frame
 	for index := range s.rungs {
-		rung := &s.rungs[index]
-		count := cut.frameCount
+		rung, count := &s.rungs[index], cut.frameCount
 		if rung != leader {
 			count = rung.countFramesWithin(cut.endTime)
 		}
-		switch {
-		case rung.isPresent && count > 0:
-			fragment := fmp4.Fragment{
-				SequenceNumber: getFragmentNumber(header.Position),
-				TimeOffset:     timeOffset,
-				Video:          rung.frames[:count],
-				Audio:          audio,
-			}
-			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
-			record.Parts[index].IsIndependent = rung.frames[0].IsKeyframe
-			s.packagedVideoCount += count
-			rung.dropFrames(count)
-		case count > 0:
+		if rung.isPresent {
+			video[index] = rung.frames[:count]
+		} else if count > 0 {
 			rung.markAbsent()
 		}
+	}
+	record.Parts = make([]media.RungPart, len(s.renditions))
+	for index := range s.renditions {
+		rendition := &s.renditions[index]
+		if header.Part == 0 {
+			rendition.segmentSize = 0
+		}
+		if frames := video[rendition.trackIndex]; len(frames) > 0 {
+			fragment := fmp4.Fragment{SequenceNumber: getFragmentNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
+			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
+			record.Parts[index].IsIndependent = frames[0].IsKeyframe
+			rendition.segmentSize += fragment.DataSize()
+		}
+	}
+	for index := range s.rungs {
+		s.packagedVideoCount += len(video[index])
+		s.rungs[index].dropFrames(len(video[index]))
 	}
 	// Join allocates without clearing the memory first, which make would.
 	record.Payload = bytes.Join(p.payloadSlices, nil)

@@ -107,7 +107,7 @@ func TestAnyTimestampsArePackagedOnceOrCountedAsDropped(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, frameCount*s.rungCount, len(isStored)+s.packager.DroppedFrameCount())
+		require.Equal(t, frameCount*s.rungCount, len(isStored)+s.packager.Progress().DroppedFrameCount)
 		require.LessOrEqual(t, s.countRecords(media.KindPart), frameCount)
 	})
 }

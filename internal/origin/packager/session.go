@@ -23,11 +23,14 @@ const (
 
 // session is the state of one encoder session. Its times are the encoder's decode times.
 type session struct {
-	id           uint64
-	format       media.Format
-	ladder       media.Ladder
-	initID       uint64
-	initSections [][]byte
+	id     uint64
+	format media.Format
+	initID uint64
+	// renditions and initSections are parallel to ladder, which may have more rungs than format.
+	ladder               media.Ladder
+	renditions           []rendition
+	initSections         [][]byte
+	measuredSegmentCount int
 
 	rungs []track
 	audio track
@@ -56,17 +59,17 @@ type session struct {
 	lastArrivalTime time.Time
 }
 
-func newSession(id uint64, format media.Format) (*session, error) {
-	s := &session{id: id, format: format, ladder: format.Ladder(), rungs: make([]track, len(format.Video))}
+func newSession(id uint64, format media.Format, ladder media.Ladder, renditions []rendition) (*session, error) {
+	s := &session{id: id, format: format, ladder: ladder, renditions: renditions, rungs: make([]track, len(format.Video))}
 	s.silentFrame = buildSilentFrame(format.AudioConfig)
 	hash := sha256.New()
-	for index := range format.Video {
-		section, err := fmp4.BuildInitSection(&format.Video[index], format.AudioConfig)
+	for index, rendition := range renditions {
+		section, err := fmp4.BuildInitSection(&format.Video[rendition.trackIndex], format.AudioConfig)
 		if err != nil {
 			return nil, err
 		}
 		s.initSections = append(s.initSections, section)
-		hash.Write([]byte(s.ladder[index].Name))
+		hash.Write([]byte(ladder[index].Name))
 		hash.Write(section)
 	}
 	s.initID = binary.BigEndian.Uint64(hash.Sum(nil))
@@ -102,9 +105,9 @@ func (s *session) countDroppedFrames() int {
 }
 
 func (s *session) checkLimits() error {
-	size, frameCount := s.audio.size*len(s.rungs), len(s.audio.frames)
+	size, frameCount := s.audio.size*len(s.ladder), len(s.audio.frames)
 	for index := range s.rungs {
-		size, frameCount = size+s.rungs[index].size, frameCount+len(s.rungs[index].frames)
+		size, frameCount = size+s.rungs[index].size*s.countCopies(index), frameCount+len(s.rungs[index].frames)
 	}
 	if size > maxQueuedSize || frameCount > maxQueuedFrameCount {
 		return fmt.Errorf("%w: %d bytes in %d frames are queued, limits %d and %d",
@@ -154,13 +157,15 @@ func (s *session) markStalledRungs() {
 	}
 }
 
-// admitRungs makes each absent rung present that has a keyframe at cutTime, and reports whether all are present.
+// admitRungs makes each absent rung present that has a keyframe at cutTime, and reports whether no other one may still
+// deliver such a keyframe. At an anchor any may, and otherwise one whose frames have almost reached cutTime.
 func (s *session) admitRungs() (isComplete bool) {
 	isComplete = true
 	for index := range s.rungs {
 		rung := &s.rungs[index]
 		rung.isPresent = rung.isPresent || rung.startsAt(s.cutTime)
-		isComplete = isComplete && rung.isPresent
+		isApproaching := rung.arrivedTime < s.cutTime-alignmentTolerance && s.cutTime-rung.arrivedTime <= maxRungSkew
+		isComplete = isComplete && (rung.isPresent || (!s.isAtAnchor && !isApproaching))
 	}
 	return isComplete
 }

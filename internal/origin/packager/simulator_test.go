@@ -81,6 +81,8 @@ type simulator struct {
 	outputTimes []time.Time
 
 	hostSettings
+	// rungCounts holds the rungCount of each session.
+	rungCounts     []int
 	sessionID      uint32
 	sessionStart   time.Time
 	videoIndex     int
@@ -91,6 +93,8 @@ type simulator struct {
 	// sentCount is the number of unacknowledged entries that the current packager has received.
 	sentCount int
 
+	// paddingSize is added to the size of each video frame.
+	paddingSize    int
 	isStalled      bool
 	isRungStopped  [media.MaxRungCount]bool
 	omitsKeyframes bool
@@ -111,7 +115,7 @@ func newSimulator(t require.TestingT, settings hostSettings) *simulator {
 
 func (s *simulator) startSession(settings hostSettings) {
 	s.hostSettings, s.sessionStart = settings, s.now
-	s.sessionID++
+	s.sessionID, s.rungCounts = s.sessionID+1, append(s.rungCounts, settings.rungCount)
 	s.videoIndex, s.audioIndex, s.timeShift = 0, 0, 0
 	s.nextEntry, s.unacknowledged, s.sentCount = 0, nil, 0
 	require.NoError(s.t, s.packager.StartSession(uint64(s.sessionID), settings.buildFormat(), s.now))
@@ -192,6 +196,9 @@ func (s *simulator) writeFrame(frame media.Frame, index int, captureTime time.Ti
 	identity := frameIdentity{s.sessionID, int32(frame.Track), int32(index)}
 	s.trueCaptureTimes[identity] = captureTime
 	frame.Data, _ = binary.Append(nil, binary.BigEndian, identity)
+	if frame.Track != media.AudioTrack {
+		frame.Data = append(frame.Data, make([]byte, s.paddingSize)...)
+	}
 	frame.DecodeTime += s.timeShift
 	s.unacknowledged = append(s.unacknowledged, entry{s.nextEntry, frame, s.now})
 	s.nextEntry++

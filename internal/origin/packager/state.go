@@ -7,8 +7,8 @@ import (
 	"vaselka/internal/media/codec"
 )
 
-// stateFormatVersion is the first field of media.Header.ResumeState.
-const stateFormatVersion = 1
+// stateFormatVersion is the first field of media.Header.ResumeState. Version 1 lacks the renditions.
+const stateFormatVersion = 2
 
 // encodeState returns what a replacement needs besides the header and the unacknowledged entries. It includes the
 // format because a gap carries init sections, and the replacement may have to list gaps without an encoder.
@@ -18,6 +18,7 @@ func (p *Packager) encodeState() []byte {
 	encoder.Uint(stateFormatVersion)
 	encoder.Uint(s.id)
 	s.format.Encode(encoder)
+	s.encodeRenditions(encoder)
 	encoder.Bool(s.hasStarted)
 	encoder.Int(s.cutTime)
 	encoder.Int(s.audioStartTime - s.cutTime)
@@ -44,17 +45,29 @@ func (p *Packager) encodeState() []byte {
 
 func (p *Packager) decodeState(state []byte) error {
 	decoder := codec.NewDecoder(state)
-	if version := decoder.Uint(); version != stateFormatVersion {
-		decoder.Fail("packager state has format version %d, expected %d", version, stateFormatVersion)
+	version := decoder.Uint()
+	if version < 1 || version > stateFormatVersion {
+		decoder.Fail("packager state has format version %d, expected 1 to %d", version, stateFormatVersion)
 	}
 	id, format := decoder.Uint(), media.DecodeFormat(decoder)
+	_, renditions := buildLadder(nil, format.Ladder())
+	measuredSegmentCount := 0
+	if version >= 2 {
+		renditions, measuredSegmentCount = decodeRenditions(decoder, len(format.Video))
+	}
+	if p.IsEnded() {
+		renditions = nil // The end may have the ladder of an earlier session.
+	} else if len(renditions) != len(p.last.Ladder) {
+		decoder.Fail("packager state has %d renditions for %d rungs", len(renditions), len(p.last.Ladder))
+	}
 	if err := decoder.Err(); err != nil {
 		return err
 	}
-	s, err := newSession(id, format)
+	s, err := newSession(id, format, p.last.Ladder, renditions)
 	if err != nil {
 		return err
 	}
+	s.measuredSegmentCount = measuredSegmentCount
 	s.hasStarted, s.cutTime = decoder.Bool(), decoder.Int()
 	s.audioStartTime, s.isAudioStopped = s.cutTime+decoder.Int(), decoder.Bool()
 	s.nextMarkEntry, s.audio.nextEntry = decoder.Uint(), decoder.Uint()
@@ -66,4 +79,25 @@ func (p *Packager) decodeState(state []byte) error {
 	p.gapCount = decoder.Count(math.MaxInt32)
 	p.recentCues = codec.DecodeList(decoder, (*codec.Decoder).Uint)
 	return decoder.Err()
+}
+
+func (s *session) encodeRenditions(encoder *codec.Encoder) {
+	codec.EncodeList(encoder, s.renditions, func(encoder *codec.Encoder, rendition rendition) {
+		encoder.Count(rendition.trackIndex)
+		encoder.Count(rendition.segmentSize)
+		encoder.Count(rendition.bitrateSum)
+		encoder.Count(rendition.peakBitrate)
+	})
+	encoder.Count(s.measuredSegmentCount)
+}
+
+func decodeRenditions(decoder *codec.Decoder, trackCount int) (_ []rendition, measuredSegmentCount int) {
+	return codec.DecodeList(decoder, func(decoder *codec.Decoder) rendition {
+		return rendition{
+			trackIndex:  decoder.Count(trackCount - 1),
+			segmentSize: decoder.Count(math.MaxInt),
+			bitrateSum:  decoder.Count(math.MaxInt),
+			peakBitrate: decoder.Count(math.MaxInt),
+		}
+	}), decoder.Count(periodSegmentCount)
 }

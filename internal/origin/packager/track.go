@@ -23,6 +23,8 @@ type track struct {
 	nextEntry uint64
 	// endTime is the decode time that the next frame is expected to have.
 	endTime int64
+	// arrivedTime is the decode time of a rung's newest frame, queued or not.
+	arrivedTime int64
 	// isPresent reports that a rung continues the previous part, so that the next part waits for it. The queue of
 	// any other rung is empty or starts with a keyframe.
 	isPresent bool
@@ -30,7 +32,7 @@ type track struct {
 
 // addVideo queues a frame if it can be decoded. A timestamp that is not the expected one makes the rung absent.
 func (t *track) addVideo(entry uint64, frame media.Frame) {
-	frame.Duration = min(frame.Duration, partTarget)
+	frame.Duration, t.arrivedTime = min(frame.Duration, partTarget), frame.DecodeTime
 	isContiguous := (t.isPresent || len(t.frames) > 0) && t.isNext(&frame)
 	if !isContiguous || (!t.isPresent && (frame.IsKeyframe || t.isTooLong())) {
 		t.markAbsent()

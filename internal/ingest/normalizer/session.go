@@ -1,0 +1,117 @@
+package normalizer
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
+)
+
+const bitrateGranularity = 10_000
+
+// session is a run of frames with one format.
+type session struct {
+	rungs []rung
+	// audioFormat is nil for a session without audio.
+	audioFormat *audioFormat
+}
+
+// rung is a video track in a session.
+type rung struct {
+	track   *videoTrack
+	sps     *avc.SPS
+	pps     *avc.PPS
+	bitrate int
+	// reorderDelay is the composition offset of the first keyframe, which is not 0 with B-frames.
+	reorderDelay int32
+	// decodeShift moves decode times earlier, and keeps presentation times. It gives all rungs the same reordering
+	// delay, so that their keyframes have equal decode times although only some have B-frames.
+	decodeShift int32
+}
+
+// findRung returns the track's rung, or nil.
+func (s *session) findRung(track *videoTrack) *rung {
+	for index := range s.rungs {
+		if s.rungs[index].track == track {
+			return &s.rungs[index]
+		}
+	}
+	return nil
+}
+
+// changesFormat reports whether a keyframe of the rung has other parameter sets than the session.
+func (r *rung) changesFormat(keyframe *queuedFrame) bool {
+	return !bytes.Equal(keyframe.sps.Unit, r.sps.Unit) || !bytes.Equal(keyframe.pps.Unit, r.pps.Unit)
+}
+
+// findAudioFormat returns the format of the audio that accompanies a keyframe with the given time.
+func (n *Normalizer) findAudioFormat(keyframeTime int64) *audioFormat {
+	for index := range n.audio.queue.frames {
+		if frame := &n.audio.queue.frames[index]; frame.DecodeTime >= keyframeTime+maxJitter {
+			return frame.audioFormat
+		}
+	}
+	return n.audio.format
+}
+
+// startSession starts a session with the format of the frames that are next in the queues.
+func (n *Normalizer) startSession(startTime int64) error {
+	previous, next := cmp.Or(n.session, &session{}), &session{audioFormat: n.findAudioFormat(startTime)}
+	var maxReorderDelay int32
+	for index, track := range n.video {
+		added := *cmp.Or(previous.findRung(track), &rung{track: track})
+		if first := track.queue.peek(); first != nil && first.IsKeyframe && (added.sps == nil || added.changesFormat(first)) {
+			added.sps, added.pps, added.reorderDelay = first.sps, first.pps, first.CompositionOffset
+		}
+		if added.sps != nil {
+			added.bitrate = max(track.assembler.declared.Rung.Bitrate, n.probe.videoBitrates[index]) + n.probe.audioBitrate
+			next.rungs, maxReorderDelay = append(next.rungs, added), max(maxReorderDelay, added.reorderDelay)
+		}
+	}
+	slices.SortStableFunc(next.rungs, func(a, b rung) int {
+		return cmp.Or(cmp.Compare(a.sps.Width()*a.sps.Height(), b.sps.Width()*b.sps.Height()), cmp.Compare(a.bitrate, b.bitrate))
+	})
+	format := &media.Format{KeyframeInterval: media.TicksToDuration(n.probe.keyframeInterval)}
+	for index := range next.rungs {
+		added := &next.rungs[index]
+		added.decodeShift = maxReorderDelay - added.reorderDelay
+		track := added.describe()
+		if next.audioFormat != nil {
+			format.AudioConfig = next.audioFormat.config
+			track.Rung.Codecs += "," + next.audioFormat.codec
+		}
+		format.Video = appendRung(format.Video, track)
+	}
+	if err := format.Validate(); err != nil {
+		return err
+	}
+	n.session, n.outputs = next, append(n.outputs, Output{Format: format})
+	return nil
+}
+
+// describe names a rung after its shorter side, so that 720x1280 portrait video is "720p" too.
+func (r *rung) describe() media.VideoTrack {
+	return media.VideoTrack{SPS: r.sps.Unit, PPS: r.pps.Unit, Rung: media.Rung{
+		Name:    fmt.Sprintf("%dp", min(r.sps.Width(), r.sps.Height())),
+		Width:   r.sps.Width(),
+		Height:  r.sps.Height(),
+		Bitrate: (r.bitrate/bitrateGranularity + 1) * bitrateGranularity,
+		Codecs:  fmt.Sprintf("avc1.%x", r.sps.Unit[1:4]),
+	}}
+}
+
+// appendRung keeps names unique, and bitrates ascending although the probe may have measured a still picture.
+func appendRung(ladder []media.VideoTrack, track media.VideoTrack) []media.VideoTrack {
+	baseName, duplicateCount := track.Rung.Name, 0
+	for _, lower := range ladder {
+		track.Rung.Bitrate = max(track.Rung.Bitrate, lower.Rung.Bitrate+bitrateGranularity)
+		if lower.Rung.Name == track.Rung.Name {
+			duplicateCount++
+			track.Rung.Name = fmt.Sprintf("%s-%d", baseName, duplicateCount+1)
+		}
+	}
+	return append(ladder, track)
+}

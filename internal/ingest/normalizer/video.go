@@ -1,0 +1,181 @@
+package normalizer
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
+)
+
+const (
+	// TickInterval is the interval at which Tick is called, and the duration of a skip picture.
+	TickInterval = media.PartTarget / 2
+	skipDuration = int64(TickInterval/time.Millisecond) * millisecond
+	// A frame fits in a part, and is longer than the tolerance within which the packager aligns rungs.
+	maxFrameDuration = 2 * skipDuration
+	minFrameDuration = 3 * millisecond
+	// holdDelay is how overdue a frame is when skip pictures start.
+	holdDelay = 200 * millisecond
+	// maxHoldDuration bounds the skip pictures that one event inserts. A longer interval is a loss.
+	maxHoldDuration = 10_000 * millisecond
+	// catchUpSpeed is the rate at which frames play whose time has already been output.
+	catchUpSpeed = 4
+)
+
+// videoTrack makes the frames of one track contiguous. Its times are on the timeline, unless they are arrival times.
+type videoTrack struct {
+	assembler assembler
+	timeMapping
+	history avc.History
+	queue   queue
+
+	// pending is the newest picture while its duration is unknown. Its Data is nil otherwise.
+	pending picture
+	// endTime is where the newest queued frame ends.
+	endTime    int64
+	hasPicture bool
+	// isHolding reports that the newest queued frame is a skip picture.
+	isHolding bool
+	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
+	catchUpSource, catchUpTarget int64
+	// isBehind reports that every frame since the arrival time behindSince has been compressed.
+	isBehind    bool
+	behindSince int64
+
+	// These describe the newest picture: the interval before it, its arrival time, the time of the audio at that moment,
+	// and the duration of the batch that it ended.
+	previousTime, interval, arrivalTime, audioTime, batchDuration int64
+	// sparseInterval is the newest interval that exceeded maxFrameDuration, and sparseTime is where it ended.
+	sparseInterval, sparseTime int64
+
+	keyframeTime, keyframeInterval int64
+	presentationTime               int64
+	minCompositionOffset           int32
+	hasReordering                  bool
+}
+
+func (t *videoTrack) addPicture(added picture, now int64) {
+	if !t.hasPicture {
+		t.hasPicture, t.endTime, t.previousTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
+		t.catchUpSource, t.catchUpTarget = added.DecodeTime, added.DecodeTime
+	}
+	if abs(int64(added.CompositionOffset)) > maxHoldDuration {
+		added.CompositionOffset = 0 // The timestamps jumped between this picture's decode time and its presentation.
+	}
+	t.recordPicture(&added.Frame, now)
+
+	earliestTime := t.endTime
+	if t.pending.Data != nil {
+		earliestTime += minFrameDuration
+	}
+	if t.compressTime(added.DecodeTime) < earliestTime {
+		t.catchUpSource, t.catchUpTarget = added.DecodeTime, earliestTime
+	}
+	startTime := t.compressTime(added.DecodeTime)
+	if !t.isBehind {
+		t.behindSince = now
+	}
+	t.isBehind = startTime > added.DecodeTime
+	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
+	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
+
+	t.completePicture(startTime - t.endTime)
+	// A declared duration that was slightly short moves this decode time instead of adding a skip picture.
+	if t.isHolding || startTime-t.endTime >= skipDuration {
+		t.holdPicture(startTime)
+		t.endTime = startTime
+	}
+	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
+	t.pending, t.isHolding = added, false
+	t.pending.Data = slices.Clip(added.Data)
+	t.history.Add(added.slice, presentationTime)
+	// A longer declared duration may span a jump, so only the next timestamp confirms it.
+	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
+		t.completePicture(endTime - t.endTime)
+	}
+}
+
+func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
+	t.interval, t.previousTime, t.arrivalTime = max(frame.DecodeTime-t.previousTime, minFrameDuration), frame.DecodeTime, now
+	if interval := max(t.interval, int64(frame.Duration)); interval > maxFrameDuration {
+		t.sparseInterval, t.sparseTime = min(interval, maxHoldDuration), frame.DecodeTime
+	}
+	presentationTime := frame.DecodeTime + int64(frame.CompositionOffset)
+	if frame.IsKeyframe {
+		t.keyframeInterval, t.keyframeTime = frame.DecodeTime-t.keyframeTime, frame.DecodeTime
+	} else if presentationTime < t.presentationTime && t.interval > minFrameDuration {
+		t.hasReordering = true
+	}
+	t.presentationTime, t.minCompositionOffset = presentationTime, min(t.minCompositionOffset, frame.CompositionOffset)
+}
+
+// compressTime is increasing, so it keeps the order of decode times and of presentation times.
+func (t *videoTrack) compressTime(frameTime int64) int64 {
+	elapsed := frameTime - t.catchUpSource
+	return max(frameTime, t.catchUpTarget+min(elapsed, elapsed/catchUpSpeed))
+}
+
+// appendSlices adds further slices of the pending picture, which arrived as a message of their own.
+func (t *videoTrack) appendSlices(data []byte) {
+	if t.pending.Data != nil {
+		t.pending.Data = append(t.pending.Data, data...)
+	}
+}
+
+// completePicture queues the pending picture, if there is one.
+func (t *videoTrack) completePicture(duration int64) {
+	if t.pending.Data == nil {
+		return
+	}
+	if duration > maxFrameDuration {
+		duration = skipDuration
+	}
+	t.pending.Duration = uint32(max(duration, minFrameDuration))
+	t.queue.push(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS})
+	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}
+}
+
+// holdPicture queues skip pictures up to endTime.
+func (t *videoTrack) holdPicture(endTime int64) {
+	if endTime-t.endTime > maxHoldDuration {
+		return
+	}
+	for t.endTime < endTime {
+		frame := media.Frame{DecodeTime: t.endTime, Duration: uint32(skipDuration), CompositionOffset: t.minCompositionOffset}
+		if t.hasReordering {
+			frame.CompositionOffset += millisecond // A picture that is already decoded may be presented at this very time.
+		}
+		if remaining := endTime - t.endTime; remaining < maxFrameDuration {
+			frame.Duration = uint32(remaining)
+		}
+		if frame.Data = t.history.BuildSkipPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
+			return
+		}
+		t.queue.push(queuedFrame{Frame: frame})
+		t.endTime, t.isHolding = t.endTime+int64(frame.Duration), true
+	}
+}
+
+// holdPictures continues video that has paused. A pause differs from a stalled uplink, which must become a gap, in that
+// audio continues, or in that the track has recently had such an interval.
+func (n *Normalizer) holdPictures() {
+	for _, track := range n.video {
+		var pauseDuration int64
+		switch {
+		case !track.hasPicture:
+			continue
+		case track.latestTime-track.sparseTime < maxHoldDuration:
+			pauseDuration = track.sparseInterval
+		}
+		// One rung that stops is not held. Its gaps make players change to a rung that moves.
+		if n.timeline.videoTime-track.latestTime <= maxFrameDuration {
+			pauseDuration = max(pauseDuration, n.audio.latestTime-track.audioTime)
+		}
+		endTime := track.latestTime + min(pauseDuration, n.clock.now-track.arrivalTime) - holdDelay - track.batchDuration
+		if endTime-track.endTime >= skipDuration {
+			track.completePicture(skipDuration)
+			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)
+		}
+	}
+}

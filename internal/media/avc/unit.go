@@ -1,0 +1,69 @@
+// Package avc reads the headers of an H.264 stream (ITU-T H.264 section 7.3), and writes the skip pictures that keep
+// a still picture on screen.
+package avc
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// LengthSize is the size of the length prefix of each NAL unit in a media.Frame.
+const LengthSize = 4
+
+// UnitType returns the type of a NAL unit, which is not empty.
+func UnitType(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & 0x1f) }
+
+// SplitUnits returns the non-empty NAL units of data, which has length prefixes of lengthSize bytes or Annex B start
+// codes. It omits a truncated last unit.
+func SplitUnits(data []byte, lengthSize int) (units [][]byte) {
+	for remaining := data; len(remaining) > lengthSize; {
+		size := 0
+		for _, digit := range remaining[:lengthSize] {
+			size = size<<8 | int(digit)
+		}
+		if remaining = remaining[lengthSize:]; size > len(remaining) {
+			var delimited h264.AnnexB
+			if delimited.Unmarshal(data) == nil {
+				units = delimited
+			}
+			break
+		}
+		if size > 0 {
+			units = append(units, remaining[:size])
+		}
+		remaining = remaining[size:]
+	}
+	return slices.DeleteFunc(units, func(unit []byte) bool { return len(unit) == 0 })
+}
+
+// AppendUnits appends each NAL unit after its length prefix.
+func AppendUnits(data []byte, units ...[]byte) []byte {
+	for _, unit := range units {
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(unit))), unit...)
+	}
+	return data
+}
+
+// HasRecoveryPoint reports whether an SEI unit marks a point from which a decoder recovers without an IDR picture,
+// as in an open GOP or with intra refresh.
+func HasRecoveryPoint(unit []byte) bool {
+	const recoveryPointType = 6
+	payload := h264.EmulationPreventionRemove(unit[1:])
+	readNumber := func() (number int) {
+		for digit := byte(0xff); digit == 0xff && len(payload) > 0; payload = payload[1:] {
+			digit = payload[0]
+			number += int(digit)
+		}
+		return number
+	}
+	for len(payload) > 0 {
+		if readNumber() == recoveryPointType {
+			return true
+		}
+		size := readNumber()
+		payload = payload[min(size, len(payload)):]
+	}
+	return false
+}

@@ -1,0 +1,101 @@
+package packager
+
+import (
+	"cmp"
+	"slices"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// A playlist's BANDWIDTH is peakFactor times a rung's bitrate, and players allow a live segment to exceed that by
+	// the same factor.
+	peakFactor = 1.25
+	// A rung's bitrate is compared with its media after each period of periodSegmentCount segments. It changes only
+	// outside these factors, because each change is a write to the cluster's metadata.
+	periodSegmentCount = 16
+	maxMeanFactor      = 1.15
+	minMeanFactor      = 0.75
+)
+
+// rendition is one rung of the broadcast's ladder.
+type rendition struct {
+	// trackIndex is that of the session's video track that the rung carries.
+	trackIndex int
+	// segmentSize counts the bytes of the frames of the current segment. The bitrates are those of the period's segments.
+	segmentSize int
+	bitrateSum  int
+	peakBitrate int
+}
+
+// buildLadder returns a session's ladder. It has every name of the previous one, because viewers hold the URLs. A name
+// that no track has goes to the nearest track with a new name or, once there is none, to a copy of the nearest track.
+func buildLadder(previous, tracks media.Ladder) (ladder media.Ladder, renditions []rendition) {
+	names := make([][]string, len(tracks))
+	var unmatched media.Ladder
+	for _, rung := range previous {
+		if index := tracks.FindRung(rung.Name); index >= 0 {
+			names[index] = []string{rung.Name}
+		} else {
+			unmatched = append(unmatched, rung)
+		}
+	}
+	for _, rung := range unmatched {
+		measureDistance := func(index int) int64 {
+			return abs(int64(tracks[index].Width*tracks[index].Height - rung.Width*rung.Height))
+		}
+		nearest := 0
+		for index := range tracks {
+			if cmp.Or(min(len(names[index]), 1)-min(len(names[nearest]), 1), cmp.Compare(measureDistance(index), measureDistance(nearest))) < 0 {
+				nearest = index
+			}
+		}
+		names[nearest] = append(names[nearest], rung.Name)
+	}
+	for index, rung := range tracks {
+		if names[index] == nil {
+			names[index] = []string{rung.Name}
+		}
+		for _, rung.Name = range names[index] {
+			ladder, renditions = append(ladder, rung), append(renditions, rendition{trackIndex: index})
+		}
+	}
+	return ladder, renditions
+}
+
+// countCopies returns the number of rungs that store a frame of the given media.Frame.Track.
+func (s *session) countCopies(trackIndex int) (count int) {
+	for index := range s.renditions {
+		if trackIndex == media.AudioTrack || s.renditions[index].trackIndex == trackIndex {
+			count++
+		}
+	}
+	return count
+}
+
+// measureSegment corrects the ladder's bitrates with the segment that has ended. They are never below the declared ones.
+func (s *session) measureSegment(duration int64) {
+	s.measuredSegmentCount = (s.measuredSegmentCount + 1) % periodSegmentCount
+	lowerBitrate := 0
+	for index := range s.renditions {
+		measured, bitrate := &s.renditions[index], float64(s.ladder[index].Bitrate)
+		segmentBitrate := int(int64(measured.segmentSize) * 8 * media.Timescale / duration)
+		measured.segmentSize, measured.peakBitrate = 0, max(measured.peakBitrate, segmentBitrate)
+		measured.bitrateSum += segmentBitrate
+		if float64(segmentBitrate) > bitrate*peakFactor*peakFactor {
+			bitrate = float64(segmentBitrate)
+		}
+		if s.measuredSegmentCount == 0 {
+			mean := float64(measured.bitrateSum / periodSegmentCount)
+			if required := max(mean, float64(measured.peakBitrate)/peakFactor); mean > bitrate*maxMeanFactor || required < bitrate*minMeanFactor {
+				bitrate = required
+			}
+			*measured = rendition{trackIndex: measured.trackIndex}
+		}
+		lowerBitrate = max(int(bitrate), lowerBitrate, s.format.Video[measured.trackIndex].Rung.Bitrate)
+		if lowerBitrate != s.ladder[index].Bitrate {
+			s.ladder = slices.Clone(s.ladder) // Headers share the old one.
+			s.ladder[index].Bitrate = lowerBitrate
+		}
+	}
+}

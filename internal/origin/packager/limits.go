@@ -1,0 +1,68 @@
+package packager
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// DefaultMaxBitrate is the default of Config.MaxBitrate. It is six times the reference ladder, and above 4K at 60 frames/s.
+	DefaultMaxBitrate = 60_000_000
+	// maxBurstDuration of the highest bitrate may arrive at once. It exceeds the backlog of a native.Publisher.
+	maxBurstDuration = 8 * time.Second
+	// frameOverhead is charged for each frame, so that a flood of tiny ones is limited too.
+	frameOverhead = 128
+
+	// A broadcast may list maxMediaSpeed seconds of media per second, and maxMediaBurst at once.
+	maxMediaSpeed = 1.25
+	maxMediaBurst = 30 * media.Timescale
+	// minChargedDuration is charged for a shorter part, which limits the rate of records.
+	minChargedDuration = int64(partTarget) / 4
+)
+
+// The errors for an encoder that exceeds a limit of its broadcast.
+var (
+	ErrTooFast        = errors.New("media arrives faster than real time; pace the encoder (for ffmpeg, add -re)")
+	ErrBitrateTooHigh = errors.New("the stream's bitrate is too high")
+)
+
+// limits bounds what a broadcast costs, however many sessions and connections its encoder uses.
+type limits struct {
+	maxBitrate int
+	bytes      *rate.Limiter
+	ticks      *rate.Limiter
+	// admissionTime is when the parts that were emitted are within the speed limit again.
+	admissionTime time.Time
+}
+
+func newLimits(maxBitrate int) limits {
+	return limits{
+		maxBitrate: maxBitrate,
+		bytes:      rate.NewLimiter(rate.Limit(maxBitrate/8), maxBitrate/8*int(maxBurstDuration.Seconds())),
+		ticks:      rate.NewLimiter(maxMediaSpeed*media.Timescale, maxMediaBurst),
+	}
+}
+
+// admitFrame charges a frame that adds storedSize bytes to a record.
+func (l *limits) admitFrame(storedSize int, now time.Time) error {
+	switch {
+	case now.Before(l.admissionTime):
+		return ErrTooFast
+	case l.bytes.AllowN(now, storedSize+frameOverhead):
+		return nil
+	case maxMediaBurst-l.ticks.TokensAt(now) > maxBurstDuration.Seconds()*media.Timescale:
+		return ErrTooFast // The burst holds so much media that its bitrate is not the cause.
+	}
+	return fmt.Errorf("%w: its rungs together exceed the limit of %g Mbit/s", ErrBitrateTooHigh, float64(l.maxBitrate)/1e6)
+}
+
+func (l *limits) chargePart(duration int64, now time.Time) {
+	if delay := l.ticks.ReserveN(now, int(max(duration, minChargedDuration))).DelayFrom(now); delay > 0 {
+		l.admissionTime = now.Add(delay)
+	}
+}

@@ -1,0 +1,50 @@
+package packager_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+)
+
+// The file holds the last record that the first release wrote for the same 1.5 s of the simulator.
+func TestTakeoverFromStateVersion1LosesNothing(t *testing.T) {
+	encoded, err := os.ReadFile("testdata/record-version-1")
+	require.NoError(t, err)
+	released, err := media.UnmarshalRecord(encoded)
+	require.NoError(t, err)
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(1500 * time.Millisecond)
+	require.Equal(t, released.Payload, s.lastRecord().Payload)
+	*s.lastRecord() = *released
+	s.takeOver()
+	s.runFor(2 * time.Second)
+	s.checkInvariants()
+	s.checkNoLoss()
+	s.checkLive()
+}
+
+func TestHeadersCarryTheSourceDelay(t *testing.T) {
+	declared := media.SourceDelay{Duration: 850 * time.Millisecond}
+	for _, test := range []struct {
+		hasNoClock         bool
+		declared, expected media.SourceDelay
+	}{
+		{false, declared, media.SourceDelay{Duration: uplinkDelay, IsMeasured: true}},
+		{true, declared, declared},
+		{true, media.SourceDelay{}, media.SourceDelay{Duration: 300 * time.Millisecond}},
+	} {
+		settings := getDefaultSettings()
+		settings.hasNoClock = test.hasNoClock
+		s := newSimulator(t, settings)
+		s.packager.SetSourceDelay(test.declared)
+		s.runFor(2 * time.Second)
+		record := s.lastRecord()
+		require.Equal(t, test.expected, media.SourceDelay{Duration: record.SourceDelay, IsMeasured: record.IsSourceDelayMeasured})
+		_, dateError := s.measureLastPart()
+		require.InDelta(t, uplinkDelay-test.expected.Duration, dateError, float64(time.Millisecond))
+	}
+}
