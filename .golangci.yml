@@ -94,7 +94,7 @@ linters:
             - *cluster
             - &transport {pkg: vaselka/internal/transport, desc: it is a higher layer}
         player:
-          files: ["**/player/**", "!$test"]
+          files: ["${config-path}/player/**", "!$test"]
           deny: [*lab, *node, *control, *ingest, *origin, *delivery, *partlog, *cluster, *transport]
         # Seeded simulations drive these packages, so they import no I/O, and only each other.
         pure:
@@ -113,6 +113,19 @@ linters:
             - {pkg: net/http, desc: a pure package has no I/O}
             - {pkg: os, desc: a pure package has no I/O}
             - {pkg: syscall, desc: a pure package has no I/O}
+        # The player is also compiled to WebAssembly, so it imports no large package.
+        pure-player:
+          files: ["${config-path}/player/*.go", "**/player/{abr,estimator,latency}/*.go", "**/internal/media/*.go", "**/internal/media/hls/*.go", "!$test"]
+          list-mode: lax
+          allow: [vaselka/internal/media, vaselka/player/abr, vaselka/player/estimator, vaselka/player/latency, net/url]
+          deny:
+            - {pkg: vaselka, desc: a pure package imports only pure packages}
+            - {pkg: net, desc: a pure package has no I/O}
+            - {pkg: os, desc: a pure package has no I/O}
+            - {pkg: syscall, desc: a pure package has no I/O}
+            - {pkg: encoding/json, desc: viewers would download it}
+            - {pkg: reflect, desc: viewers would download it}
+            - {pkg: regexp, desc: viewers would download it}
     nolintlint:
       require-explanation: true
       require-specific: true

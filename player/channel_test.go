@@ -38,6 +38,7 @@ func newChannel() *channel {
 		dateOrigin: time.Date(2027, time.March, 1, 12, 0, 0, 0, time.UTC),
 		next: media.Header{
 			Timeline: 1, Position: media.Position{Sequence: 1000}, TargetDuration: 1, Ladder: testLadder, InitID: 1,
+			SourceDelay: sourceDelay, IsSourceDelayMeasured: true,
 		},
 	}
 }

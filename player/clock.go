@@ -19,6 +19,8 @@ type liveClock struct {
 	isSet bool
 	// offset is the earliest arrival time of a part minus the date of its end.
 	offset time.Duration
+	// sourceDelay is the share of offset that the playlist attributes to the time from capture to ingest.
+	sourceDelay time.Duration
 	// A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset.
 	epochStart         Position
 	previousOffset     time.Duration
@@ -37,6 +39,7 @@ func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Durati
 	if !c.isSet || last.Timeline != c.timeline || last.DiscontinuityCount != c.discontinuityCount {
 		c.startEpoch(now, sample, playlist)
 	}
+	c.followSourceDelay(playlist)
 	if last.IsGap {
 		return 0 // A gap is published at a deadline, not when its media would have been.
 	}
@@ -53,9 +56,16 @@ func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Durati
 	return sample - c.offset
 }
 
+// followSourceDelay moves the arrival times with the source delay, which leaves the capture times as they are.
+func (c *liveClock) followSourceDelay(playlist *Playlist) {
+	change := playlist.sourceDelay - c.sourceDelay
+	c.offset, c.previousOffset, c.sourceDelay = c.offset+change, c.previousOffset+change, playlist.sourceDelay
+}
+
 func (c *liveClock) startEpoch(now, sample time.Duration, playlist *Playlist) {
 	last := playlist.lastPart()
 	c.previousOffset = c.offset
+	c.followSourceDelay(playlist)
 	if !c.isSet || sample-c.offset > maxSteadyLag {
 		c.offset = sample
 	}

@@ -62,7 +62,9 @@ func (p *Player) releaseConnection(slot *connection) {
 	if slot.id == p.failover.active {
 		p.failover.active = 0
 		for index := range p.queue {
-			p.queue[index].request = 0
+			if !p.queue[index].isReceived {
+				p.queue[index].request = 0
+			}
 		}
 		p.truncateQueue(p.findFirstOutstanding())
 	}

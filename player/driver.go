@@ -45,6 +45,22 @@ type Driver interface {
 	ReportCue(cue Cue)
 }
 
+// Decoder is a Driver that renders media. It keeps each received body until Decode or Cancel names its request.
+type Decoder interface {
+	// Decode is called for each init section and part that has become playable, in decoding order. A rung's init
+	// section comes once, and not at every switch. After a refetch on a lower rung, positions repeat.
+	Decode(media Media)
+}
+
+// Media describes the body of a RequestInit or a RequestPart, or one part of a RequestSegment.
+type Media struct {
+	Request RequestID
+	Kind    RequestKind
+	// Part is, for an init section, the first part that needs it.
+	Part Part
+	Rung int
+}
+
 // MaxConnectionCount bounds a player's open and opening connections.
 const MaxConnectionCount = 4
 
@@ -96,6 +112,10 @@ type Status struct {
 	Buffer time.Duration
 	// Latency is the player's estimate of the time since the displayed frame was captured.
 	Latency time.Duration
+	// IsSourceDelayMeasured reports that Latency rests on the encoder's clock, and not on a setting.
+	IsSourceDelayMeasured bool
+	// CaptureDate is the program date of the displayed frame.
+	CaptureDate time.Time
 	// Throughput is the estimated link rate in bit/s.
 	Throughput float64
 	// Server is the edge in use.

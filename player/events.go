@@ -26,7 +26,7 @@ func (p *Player) HandleConnected(now time.Duration, connection ConnectionID) {
 		if !p.isDelayedBackup(slot.edgeIndex) {
 			p.failover.contactCount++ // A pair of attempts counts once.
 		}
-		p.scheduleAttempt(now, p.strategy.silenceTimeout+p.roundTrip.minimum)
+		p.scheduleAttempt(now, p.strategy.SilenceTimeout+p.roundTrip.minimum)
 		if p.isDelayedBackup(slot.edgeIndex) {
 			slot.retryTime = now + (now - slot.openTime) + backupDelay
 		} else if slot.edgeIndex != routerIndex && p.failover.active == 0 {

@@ -47,12 +47,12 @@ type failover struct {
 // silenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
 // request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
 func (p *Player) silenceDeadline() time.Duration {
-	return p.failover.receiveTime + p.strategy.silenceTimeout + p.roundTrip.minimum
+	return p.failover.receiveTime + p.strategy.SilenceTimeout + p.roundTrip.minimum
 }
 
 // failureDeadline returns the time from which other connections are attempted.
 func (p *Player) failureDeadline() time.Duration {
-	timeout := max(staleTimeout, p.strategy.silenceTimeout)
+	timeout := max(staleTimeout, p.strategy.SilenceTimeout)
 	if p.playlist != nil && p.playlist.lastPart().IsGap {
 		timeout = max(timeout, gapStaleTimeout)
 	}
@@ -130,9 +130,9 @@ func (p *Player) connect(now time.Duration, edgeIndex int) {
 	*slot = connection{id: p.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
 	p.driver.Connect(slot.id, p.activeSource(edgeIndex, 0).Server)
 
-	interval := max(p.strategy.attemptInterval, 2*p.roundTrip.minimum)
+	interval := max(p.strategy.AttemptInterval, 2*p.roundTrip.minimum)
 	if p.playlist == nil {
-		interval = max(interval, p.strategy.silenceTimeout)
+		interval = max(interval, p.strategy.SilenceTimeout)
 	}
 	if p.failover.attemptCount > fastAttemptCount {
 		interval = max(interval, slowAttemptInterval)

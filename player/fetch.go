@@ -6,18 +6,18 @@ import (
 	"vaselka/player/abr"
 )
 
-// fetchMode is the way in which a player requests media.
-type fetchMode uint8
+// FetchMode is the way in which a player requests media.
+type FetchMode uint8
 
 const (
-	// fetchPipelined requests parts about one round trip before they exist, several at a time.
-	fetchPipelined fetchMode = iota
-	// fetchListed requests one part at a time, after its rung's playlist lists it.
-	fetchListed
-	// fetchHinted requests one part at a time, up to the preload hint.
-	fetchHinted
-	// fetchSegment requests one segment at a time, and receives it in chunks.
-	fetchSegment
+	// FetchPipelined requests parts about one round trip before they exist, several at a time.
+	FetchPipelined FetchMode = iota
+	// FetchListed requests one part at a time, after its rung's playlist lists it.
+	FetchListed
+	// FetchHinted requests one part at a time, up to the preload hint.
+	FetchHinted
+	// FetchSegment requests one segment at a time, and receives it in chunks.
+	FetchSegment
 )
 
 const (
@@ -60,7 +60,7 @@ func (p *Player) fetchMedia(now time.Duration) {
 			continue
 		}
 		if rung, isChosen := p.chooseRung(now, &part); isChosen {
-			if p.strategy.fetchMode == fetchListed && rung != p.playlistRung {
+			if p.strategy.FetchMode == FetchListed && rung != p.playlistRung {
 				p.nextRung = rung
 				return
 			}
@@ -76,17 +76,17 @@ func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
 	}
 	outstandingCount := len(p.queue) - p.findFirstOutstanding()
 	isAnnounced := isListed || part.Position == p.playlist.Hint
-	switch p.strategy.fetchMode {
-	case fetchListed:
+	switch p.strategy.FetchMode {
+	case FetchListed:
 		return outstandingCount == 0 && isListed && (p.nextRung == noRung || p.nextRung == p.playlistRung)
-	case fetchHinted, fetchSegment:
+	case FetchHinted, FetchSegment:
 		return outstandingCount == 0 && isAnnounced
 	}
 	// Another rung probably lacks a gap segment too, so its first part is tried alone.
 	if part.IsGap && part.Position.Part == 1 && outstandingCount > 0 {
 		return false
 	}
-	lookahead := min(p.roundTrip.get()+p.strategy.lookahead, maxLookahead)
+	lookahead := min(p.roundTrip.get()+p.strategy.Lookahead, maxLookahead)
 	isDue := isAnnounced || (p.canPredict && p.clock.earliestArrival(part)-now <= lookahead)
 	return isDue && outstandingCount < maxMediaRequestCount && p.isWindowOpen()
 }
@@ -103,9 +103,9 @@ func (p *Player) isWindowOpen() bool {
 	if requestCount < 2 {
 		return true
 	}
-	throughput := max(p.strategy.estimator.Throughput(), p.arrivals.recentThroughput)
-	return byteCount < p.strategy.minWindow+throughput/8*(p.roundTrip.minimum+p.strategy.windowTime).Seconds() &&
-		byteCount < p.strategy.maxWindow+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds()
+	throughput := max(p.strategy.Estimator.Throughput(), p.arrivals.recentThroughput)
+	return byteCount < p.strategy.MinWindowBytes+throughput/8*(p.roundTrip.minimum+p.strategy.WindowTime).Seconds() &&
+		byteCount < p.strategy.MaxWindowBytes+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds()
 }
 
 // chooseRung returns the rung on which to request the part at the cursor. If it cannot be requested, chooseRung
@@ -127,7 +127,7 @@ func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen b
 	case p.nextRung != noRung:
 		rung = p.nextRung
 	default:
-		rung = p.strategy.selector.SelectRung(p.describeFetch(now, part))
+		rung = min(p.strategy.Selector.SelectRung(p.describeFetch(now, part)), p.findMaxRung())
 	}
 	if p.cursor.rung != rung || part.Position.Part == 0 {
 		rung = p.absence.rungs.FindNearestOther(rung, len(p.bitrates))
@@ -161,7 +161,7 @@ func (p *Player) markAbsent(rung int, position Position) {
 }
 
 func (p *Player) requestPart(now time.Duration, part *Part, isListed bool, rung int) {
-	if !isListed && p.strategy.fetchMode == fetchPipelined {
+	if !isListed && p.strategy.FetchMode == FetchPipelined {
 		p.ensureListing(now, part)
 	}
 	next := entry{
@@ -174,7 +174,7 @@ func (p *Player) requestPart(now time.Duration, part *Part, isListed bool, rung 
 	}
 	p.cursor = cursor{position: getFollowingPosition(part.Position), rung: rung}
 	p.rung, p.nextRung = rung, noRung
-	if p.strategy.fetchMode == fetchSegment && part.Position.Part == 0 {
+	if p.strategy.FetchMode == FetchSegment && part.Position.Part == 0 {
 		p.cursor.position = Position{Sequence: part.Position.Sequence + 1}
 		p.sendMediaRequest(next, RequestSegment)
 	} else {

@@ -55,8 +55,8 @@ func (p *Player) addSample(sample *estimator.Sample) {
 		throughput = max(throughput, 2*p.bitrates[0])
 	}
 	p.arrivals.recentThroughput, p.arrivals.followsOutage = throughput, false
-	p.strategy.estimator.AddSample(sample)
-	p.strategy.selector.ObserveTransfer(sample)
+	p.strategy.Estimator.AddSample(sample)
+	p.strategy.Selector.ObserveTransfer(sample)
 }
 
 // describeTransfer returns what has been observed of an entry's response up to now.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"path"
 	"slices"
@@ -24,6 +23,11 @@ type Source struct {
 	Query     string
 }
 
+// URL returns the playlist's absolute URL.
+func (s *Source) URL() string {
+	return strings.TrimSuffix(s.Server+s.Directory+s.Name+".m3u8?"+s.Query, "?")
+}
+
 // Multivariant is a channel's ladder with the edges that serve it. It is immutable, so players may share it.
 type Multivariant struct {
 	// Rungs is in ascending order of bitrate.
@@ -33,7 +37,10 @@ type Multivariant struct {
 // Rung is one rendition of a channel.
 type Rung struct {
 	// Bitrate is the nominal mean rate in bit/s.
-	Bitrate int
+	Bitrate       int
+	Width, Height int
+	// Codecs is the RFC 6381 list, such as "avc1.42c01f,mp4a.40.2".
+	Codecs string
 	// Sources locates the media playlist on each edge, the primary first. Every rung lists the same edges.
 	Sources []Source
 }
@@ -56,7 +63,9 @@ func ParseMultivariant(body []byte, playlistURL string) (*Multivariant, error) {
 		}
 		index := slices.IndexFunc(rungs, func(rung Rung) bool { return rung.Sources[0].Name == source.Name })
 		if index < 0 {
-			index, rungs = len(rungs), append(rungs, Rung{Bitrate: variant.Rung.Bitrate})
+			index, rungs = len(rungs), append(rungs, Rung{
+				Bitrate: variant.Rung.Bitrate, Width: variant.Rung.Width, Height: variant.Rung.Height, Codecs: variant.Rung.Codecs,
+			})
 		}
 		rungs[index].Sources = append(rungs[index].Sources, source)
 	}
@@ -101,6 +110,9 @@ func resolveSource(base *url.URL, reference string) (Source, error) {
 	if !isPlaylist || !isHTTP || location.Hostname() == "" {
 		return Source{}, fmt.Errorf("playlist URL %q: %w", reference, errInvalidURL)
 	}
-	server := location.Scheme + "://" + net.JoinHostPort(location.Hostname(), cmp.Or(location.Port(), defaultPort))
+	server := location.Scheme + "://" + strings.TrimSuffix(location.Host, ":")
+	if location.Port() == "" {
+		server += ":" + defaultPort
+	}
 	return Source{Server: server, Directory: directory, Name: name, Query: location.RawQuery}, nil
 }

@@ -18,27 +18,13 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 	for expected, config := range map[string]player.Config{
 		`playlist URL "ftp://host/index.m3u8"`: {URL: "ftp://host/index.m3u8"},
 		`playlist URL "http://host/live/demo"`: {URL: "http://host/live/demo"},
-		`unknown algorithm "best"`:             {URL: routerURL, Algorithm: "best"},
+		"MaxBitrate is -1":                     {URL: routerURL, MaxBitrate: -1},
 		`has no parameter "speed"`:             {URL: routerURL, Parameters: map[string]float64{"speed": 1}},
 		"target_latency is 9, expected 1 to":   {URL: routerURL, Parameters: map[string]float64{"target_latency": 9}},
 		"target_latency is NaN":                {URL: routerURL, Parameters: map[string]float64{"target_latency": math.NaN()}},
 	} {
 		_, err := player.New(config, nil)
 		assert.ErrorContains(t, err, expected)
-	}
-}
-
-func TestEveryParameterDefaultIsValid(t *testing.T) {
-	for _, name := range player.AlgorithmNames() {
-		parameters, err := player.ListParameters(name)
-		require.NoError(t, err)
-		values := map[string]float64{}
-		for _, parameter := range parameters {
-			values[parameter.Name] = parameter.Value
-		}
-		assert.Len(t, values, len(parameters), "%s repeats a parameter name", name)
-		_, err = player.New(player.Config{URL: routerURL, Algorithm: name, Parameters: values}, nil)
-		assert.NoError(t, err)
 	}
 }
 

@@ -7,6 +7,10 @@ import (
 	"vaselka/player/latency"
 )
 
+// maxSourceDelayError is how far the true source delay may exceed one that is not measured. An encoder's lookahead
+// and frame threads add that much with the defaults of OBS.
+const maxSourceDelayError = 600 * time.Millisecond
+
 // playhead is the point of playback. It is stored for one instant and extrapolated from there, so playback needs
 // no tick. It only ever moves forward.
 type playhead struct {
@@ -77,14 +81,28 @@ func (p *Player) captureTime(part *Part) time.Duration {
 }
 
 // pathDelay returns the least time from the capture of a part's end to its arrival.
-func (p *Player) pathDelay() time.Duration { return p.sourceDelay + p.roundTrip.minimum/2 }
+func (p *Player) pathDelay() time.Duration {
+	if p.config.SourceDelay > 0 && !p.playlist.isSourceDelayMeasured {
+		return p.config.SourceDelay + p.roundTrip.minimum/2
+	}
+	return p.clock.sourceDelay + p.roundTrip.minimum/2
+}
+
+// deadlineMargin returns how much later than the player estimates a frame may be on the screen.
+func (p *Player) deadlineMargin() time.Duration {
+	if p.config.SourceDelay > 0 || p.playlist.isSourceDelayMeasured {
+		return p.config.DisplayDelay
+	}
+	return p.config.DisplayDelay + maxSourceDelayError
+}
 
 func (p *Player) measurePlayback(now time.Duration) latency.State {
 	offset := p.playheadOffset(now)
 	state := latency.State{
 		Now: now.Seconds(), HasStarted: p.state != StateStarting, IsPlaying: p.playhead.rate > 0,
 		StallCount: p.stallCount, Rate: p.playhead.rate,
-		Latency:  (now - p.captureTime(&p.playhead.part) - offset).Seconds(),
+		Latency: (now - p.captureTime(&p.playhead.part) - offset).Seconds(),
+		Margin:  p.deadlineMargin().Seconds(), ResumeBuffer: p.config.ResumeBuffer.Seconds(),
 		HoldBack: (p.playlist.partHoldBack + p.pathDelay()).Seconds(),
 	}
 	last, buffer := &p.playhead.part, time.Duration(0)
@@ -108,7 +126,10 @@ func (p *Player) controlPlayback(now time.Duration) {
 		return
 	}
 	p.playback = p.measurePlayback(now)
-	decision := p.strategy.controller.Decide(&p.playback)
+	decision := p.strategy.Controller.Decide(&p.playback)
+	if !p.playback.IsPlaying && p.playback.Buffer < p.playback.ResumeBuffer {
+		decision = latency.Decision{}
+	}
 	if p.playlist.HasEnded && decision.Rate == 0 {
 		decision.Rate = 1
 	}

@@ -1,7 +1,7 @@
 package player
 
 import (
-	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"net/url"
 	"time"
@@ -11,31 +11,45 @@ import (
 	"vaselka/player/latency"
 )
 
-// DefaultSourceDelay is the default of Config.SourceDelay.
-const DefaultSourceDelay = 300 * time.Millisecond
-
 // Config selects a stream and the way to play it.
 type Config struct {
 	// URL is the multivariant playlist, on a router or an edge.
 	URL string
-	// Algorithm is one of AlgorithmNames. The default is the first.
-	Algorithm string
+	// Algorithm is DefaultAlgorithm if it is nil.
+	Algorithm Algorithm
 	// Parameters overrides values that ListParameters returns for the algorithm.
 	Parameters map[string]float64
 	// Seed initializes the player's random decisions. Players that may share a link need different seeds.
 	Seed uint64
-	// SourceDelay is the time from a frame's capture to its arrival at the origin. The player cannot observe it
-	// without trusting two wall clocks, and adds it to the latency that it does observe.
+	// MaxBitrate, unless it is 0, excludes the rungs above that many bit/s, for a small screen or a data saver. The
+	// lowest rung is always allowed.
+	MaxBitrate int
+	// SourceDelay, unless it is 0, is the time from capture to ingest where the application knows it better than the
+	// playlist does. A playlist's measured value takes precedence.
 	SourceDelay time.Duration
+	// DisplayDelay is how far the renderer may trail the playhead, as after a seek. The deadline is that much earlier.
+	DisplayDelay time.Duration
+	// ResumeBuffer is the media that the renderer needs ahead of the playhead to start, to resume or to end a seek.
+	ResumeBuffer time.Duration
+}
+
+func (c *Config) validate() error {
+	if c.MaxBitrate < 0 || min(c.SourceDelay, c.DisplayDelay, c.ResumeBuffer) < 0 {
+		return fmt.Errorf("player.Config: MaxBitrate is %d, SourceDelay %v, DisplayDelay %v and ResumeBuffer %v, expected none below 0",
+			c.MaxBitrate, c.SourceDelay, c.DisplayDelay, c.ResumeBuffer)
+	}
+	return nil
 }
 
 // Player plays one channel.
 type Player struct {
-	driver      Driver
-	strategy    strategy
-	source      Source
-	sourceDelay time.Duration
-	random      rand.PCG
+	driver Driver
+	// decoder is nil unless the driver implements Decoder.
+	decoder  Decoder
+	config   Config
+	strategy Strategy
+	source   Source
+	random   rand.PCG
 
 	state    State
 	now      time.Duration
@@ -47,6 +61,7 @@ type Player struct {
 	reloads          []reload
 	lastConnectionID ConnectionID
 	lastRequestID    RequestID
+	bitrateCeiling   int
 	refusalStatus    int
 	roundTrip        roundTripEstimator
 	arrivals         arrivals
@@ -83,9 +98,13 @@ func New(config Config, driver Driver) (*Player, error) {
 	if err != nil {
 		return nil, err
 	}
-	player := &Player{
-		driver: driver, source: source, sourceDelay: cmp.Or(config.SourceDelay, DefaultSourceDelay), wakeTime: Never,
+	if err := config.validate(); err != nil {
+		return nil, err
 	}
+	player := &Player{
+		driver: driver, source: source, config: config, wakeTime: Never,
+	}
+	player.decoder, _ = driver.(Decoder)
 	player.random.Seed(config.Seed, ^config.Seed)
 	if player.strategy, err = buildStrategy(config, rand.New(&player.random)); err != nil {
 		return nil, err
@@ -116,17 +135,22 @@ func (p *Player) GetStatus(now time.Duration) Status {
 	now = p.advance(now)
 	status := Status{
 		State: p.state, Position: p.playhead.part.Position, Offset: p.playheadOffset(now), Rung: p.playhead.rung,
-		Rate: p.playhead.rate, Throughput: p.strategy.estimator.Throughput(), RefusalStatus: p.refusalStatus,
+		Rate: p.playhead.rate, Throughput: p.strategy.Estimator.Throughput(), RefusalStatus: p.refusalStatus,
 	}
 	if p.state == StatePlaying || p.state == StateStalled {
 		playback := p.measurePlayback(now)
 		status.Buffer, status.Latency = convertSeconds(playback.Buffer), convertSeconds(playback.Latency)
+		status.CaptureDate = time.Unix(0, int64(p.playhead.part.Date+status.Offset))
+		status.IsSourceDelayMeasured = p.playlist.isSourceDelayMeasured
 	}
 	if active := p.findActive(); active != nil {
 		status.Server = p.activeSource(active.edgeIndex, 0).Server
 	}
 	return status
 }
+
+// Multivariant returns the ladder that rung indexes refer to, or nil until it has arrived.
+func (p *Player) Multivariant() *Multivariant { return p.multivariant }
 
 // advance begins every event. It returns now, or the previous event's time if that is later.
 func (p *Player) advance(now time.Duration) time.Duration {
@@ -142,6 +166,7 @@ func (p *Player) finishEvent(now time.Duration) {
 	}
 	p.wakeTime = Never
 	if p.playlist != nil {
+		p.decodePlayable()
 		p.controlPlayback(now)
 		p.reportCues(now)
 	}

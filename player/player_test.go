@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/media"
 	"vaselka/player"
 )
@@ -34,7 +35,7 @@ func TestSteadyPlaybackNeedsOneRequestPairPerPartAndNoTimer(t *testing.T) {
 }
 
 func TestEveryAlgorithmPlaysAndFollowsTheLinkRate(t *testing.T) {
-	for _, name := range player.AlgorithmNames() {
+	for _, name := range baseline.Names() {
 		t.Run(name, func(t *testing.T) {
 			s := newSession(t, name)
 			s.bandwidth = 600e3
@@ -297,7 +298,7 @@ func TestAbsentRungIsAvoided(t *testing.T) {
 }
 
 func TestEndOfBroadcastPlaysTheLastPartAndCloses(t *testing.T) {
-	for _, name := range player.AlgorithmNames() {
+	for _, name := range baseline.Names() {
 		s := newSession(t, name)
 		s.runFor(20 * time.Second)
 		s.runUntilPart(3)

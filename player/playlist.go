@@ -18,8 +18,10 @@ type Playlist struct {
 	HasEnded bool
 	Cues     []Cue
 
-	partTarget   time.Duration
-	partHoldBack time.Duration
+	partTarget            time.Duration
+	partHoldBack          time.Duration
+	sourceDelay           time.Duration
+	isSourceDelayMeasured bool
 	// segmentDuration and segmentPartCount describe a typical segment, from which future positions are predicted.
 	segmentDuration  time.Duration
 	segmentPartCount int
@@ -52,6 +54,7 @@ func ParsePlaylist(body []byte) (*Playlist, error) {
 	}
 	playlist := &Playlist{
 		HasEnded: parsed.IsEnded, Cues: parsed.Cues, partTarget: parsed.PartTarget, partHoldBack: parsed.PartHoldBack,
+		sourceDelay: parsed.SourceDelay, isSourceDelayMeasured: parsed.IsSourceDelayMeasured,
 	}
 	for index := range parsed.Segments {
 		if err := playlist.appendSegment(&parsed.Segments[index]); err != nil {

@@ -7,14 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/media"
-	"vaselka/player"
 )
 
 // The session checks the driver's contract and the order of frames throughout, and playback must resume afterwards.
 func TestRandomFaults(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := newSession(t, rapid.SampledFrom(append(player.AlgorithmNames(), "", "", "", "")).Draw(t, "algorithm"))
+		s := newSession(t, rapid.SampledFrom(append(baseline.Names(), "", "", "", "")).Draw(t, "algorithm"))
 		for range rapid.IntRange(1, 12).Draw(t, "fault count") {
 			injectRandomFault(t, s)
 			s.runFor(time.Duration(rapid.IntRange(10, 3000).Draw(t, "milliseconds")) * time.Millisecond)

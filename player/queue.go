@@ -34,6 +34,7 @@ type entry struct {
 	isSuperseded bool
 	hasHeaders   bool
 	isReceived   bool
+	isDecoded    bool
 }
 
 func (e *entry) isPlayable() bool { return e.isReceived && e.isListed }
@@ -84,10 +85,7 @@ func (p *Player) truncateQueue(index int) {
 	}
 	p.cursor = p.queue[index].cursor
 	for _, removed := range p.queue[index:] {
-		if removed.isReceived {
-			continue
-		}
-		if removed.request != 0 {
+		if removed.request != 0 && (!removed.isReceived || p.decoder != nil) {
 			p.driver.Cancel(removed.request)
 		}
 		if removed.kind == RequestInit {
@@ -95,6 +93,16 @@ func (p *Player) truncateQueue(index int) {
 		}
 	}
 	p.queue = p.queue[:index]
+}
+
+// decodePlayable passes the entries that have become playable to the decoder.
+func (p *Player) decodePlayable() {
+	for index := 0; p.decoder != nil && index < len(p.queue) && p.queue[index].isPlayable(); index++ {
+		if next := &p.queue[index]; !next.isDecoded {
+			next.isDecoded = true
+			p.decoder.Decode(Media{Request: next.request, Kind: next.kind, Part: next.Part, Rung: int(next.rung)})
+		}
+	}
 }
 
 // reconcileQueue replaces predictions by what the newest playlist lists, and withdraws the wrong ones.

@@ -18,6 +18,8 @@ type reload struct {
 	requestTime time.Duration
 	// sendTime is on the edge's clock, or 0.
 	sendTime time.Duration
+	// bitrateCeiling is in bit/s, or 0.
+	bitrateCeiling int
 }
 
 func (p *Player) findReload(request RequestID) int {
@@ -55,7 +57,7 @@ func (p *Player) requestPlaylists(now time.Duration) {
 // lowest rung's bytes from them. A gap part that is being tried on another rung does not count: the cursor waits
 // behind it, and only a newer playlist can show that the segment has expired.
 func (p *Player) isListingAhead(slot *connection) bool {
-	return p.strategy.fetchMode == fetchPipelined && slot.id == p.failover.active &&
+	return p.strategy.FetchMode == FetchPipelined && slot.id == p.failover.active &&
 		p.cursor.position.IsBefore(p.playlist.Hint) && p.findFirstOutstanding() < len(p.queue) &&
 		!p.queue[len(p.queue)-1].IsGap
 }
@@ -76,7 +78,7 @@ func (p *Player) requestPlaylist(now time.Duration, slot *connection) {
 	if p.playlist != nil {
 		request.Position = p.playlist.Hint
 	}
-	if p.nextRung != noRung && p.strategy.fetchMode == fetchListed {
+	if p.nextRung != noRung && p.strategy.FetchMode == FetchListed {
 		request.Rung = p.absence.rungs.FindNearestOther(p.nextRung, len(p.bitrates))
 		p.nextRung = request.Rung
 		if p.playlist != nil && request.Rung != p.playlistRung {
@@ -159,6 +161,7 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 		waitTime := max(0, now-answered.requestTime-p.roundTrip.minimum)
 		p.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
 		p.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
+		p.bitrateCeiling = answered.bitrateCeiling
 		p.canPredict, p.fetchResumeTime, p.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}
 	p.collectCues(playlist)
@@ -166,7 +169,7 @@ func (p *Player) adoptPlaylist(now time.Duration, slot *connection, answered rel
 	p.reconcileQueue()
 	if isFirst || p.isAheadOfChannel(now) {
 		holdBack := (playlist.partHoldBack + p.pathDelay()).Seconds()
-		startLag := convertSeconds(p.strategy.controller.StartLatency(holdBack)) - p.pathDelay()
+		startLag := convertSeconds(p.strategy.Controller.StartLatency(holdBack)) - p.pathDelay()
 		p.jumpTo(playlist.findSegmentAt(p.clock.liveDate(now) - max(startLag, playlist.partTarget)))
 	}
 }

@@ -39,13 +39,13 @@ func (p *Player) reviseFetch(now time.Duration) {
 	if pending.request != 0 {
 		state.Transfer = p.describeTransfer(now, &pending)
 	}
-	rung := p.absence.rungs.FindNearestOther(p.strategy.selector.ReviseRung(state), len(p.bitrates))
+	rung := p.absence.rungs.FindNearestOther(p.strategy.Selector.ReviseRung(state), len(p.bitrates))
 	if rung >= state.Rung {
 		return
 	}
 	if pending.request != 0 {
 		state.Transfer.IsPartial = true
-		p.strategy.estimator.AddSample(&state.Transfer)
+		p.strategy.Estimator.AddSample(&state.Transfer)
 	}
 	p.abandonFrom(now, index)
 	p.nextRung = rung
@@ -54,7 +54,7 @@ func (p *Player) reviseFetch(now time.Duration) {
 // abandonFrom cancels the requests from index on, and moves the cursor to the start of the first incomplete segment.
 // Parts that are already in the edge's socket arrive whether they are cancelled or not, so they are kept and played.
 func (p *Player) abandonFrom(now time.Duration, index int) {
-	for committed := p.strategy.committedByteCount; index < len(p.queue); index++ {
+	for committed := p.strategy.CommittedBytes; index < len(p.queue); index++ {
 		outstanding := &p.queue[index]
 		committed -= outstanding.remainingByteCount()
 		if committed <= 0 || now < p.clock.earliestArrival(&outstanding.Part)-p.roundTrip.minimum {
@@ -75,7 +75,7 @@ func (p *Player) skipLateSegment(now time.Duration, part *Part) (isSkipped bool)
 	}
 	next, isListed := p.playlist.part(Position{Sequence: part.Position.Sequence + 1})
 	hasBegun := isListed || (p.canPredict && !p.playlist.HasEnded && now > p.clock.earliestArrival(&next))
-	if !hasBegun || !p.strategy.selector.ShouldSkip(p.describeFetch(now, part)) {
+	if !hasBegun || !p.strategy.Selector.ShouldSkip(p.describeFetch(now, part)) {
 		return false
 	}
 	p.cursor = cursor{position: next.Position, rung: noRung}
@@ -105,13 +105,13 @@ func (p *Player) firstOutstandingPosition() Position {
 // describeFetch returns the selector's view of the decision about part. It is valid until the next call.
 func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
 	p.fetchState = abr.State{
-		Now: now.Seconds(), Bitrates: p.bitrates, Rung: p.rung,
-		Throughput: p.strategy.estimator.Throughput(), RoundTrip: p.roundTrip.get().Seconds(),
+		Now: now.Seconds(), Bitrates: p.bitrates, Rung: p.rung, MaxRung: p.findMaxRung(),
+		Throughput: p.strategy.Estimator.Throughput(), RoundTrip: p.roundTrip.get().Seconds(),
 		MinRoundTrip: p.roundTrip.minimum.Seconds(), ServerDelay: p.sendClock.peakServerDelay.Seconds(),
 		Buffer: p.playback.Buffer, Latency: p.playback.Latency, Rate: p.playback.Rate, StallCount: p.stallCount,
 		PartDuration: p.playlist.partDuration().Seconds(), SegmentPartCount: p.playlist.segmentPartCount,
 		PartIndex: part.Position.Part, Lag: (now - p.clock.earliestArrival(part)).Seconds(),
-		MinLatency: (p.pathDelay() + part.Duration).Seconds(), RecentThroughput: p.arrivals.recentThroughput,
+		MinLatency: (p.pathDelay() + part.Duration + p.config.DisplayDelay).Seconds(), RecentThroughput: p.arrivals.recentThroughput,
 	}
 	for index := range p.queue {
 		p.fetchState.QueuedByteCount += p.queue[index].remainingByteCount()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/media"
 	"vaselka/player"
 )
@@ -53,14 +54,15 @@ type session struct {
 }
 
 // newSession returns a session whose player starts with the first call of runFor.
-func newSession(t require.TestingT, algorithm string) *session {
+func newSession(t require.TestingT, algorithmName string) *session {
 	s := &session{
 		t: t, channel: newChannel(), roundTrip: 50 * time.Millisecond, bandwidth: 20e6, edges: [2]string{primary, backup},
 		faults: map[string]serverFault{}, connections: map[player.ConnectionID]*testConnection{},
 		outstanding: map[player.RequestID]player.Request{}, received: map[receivedPart]bool{},
 		cueTimes: map[string][]time.Duration{},
 	}
-	var err error
+	algorithm, err := baseline.Find(algorithmName)
+	require.NoError(t, err)
 	s.player, err = player.New(player.Config{URL: routerURL, Algorithm: algorithm, Seed: 1}, s)
 	require.NoError(t, err)
 	s.runAt(0, s.publishPart)

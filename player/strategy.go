@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"vaselka/player/abr"
@@ -14,21 +13,28 @@ import (
 	"vaselka/player/latency"
 )
 
-// strategy is everything in which algorithms differ.
-type strategy struct {
-	estimator  estimator.Estimator
-	selector   abr.Selector
-	controller latency.Controller
-	fetchMode  fetchMode
-	// fetchPipelined requests a part one round trip plus lookahead before its earliest arrival, while the outstanding
-	// bytes are within a window. That is minWindow plus what the link carries in one round trip plus windowTime, and
-	// at most maxWindow plus one round trip of the rung.
-	lookahead, windowTime time.Duration
-	minWindow, maxWindow  float64
-	// committedByteCount is the size of the outstanding parts that are kept when a segment is abandoned.
-	committedByteCount float64
-	// Other connections are attempted every attemptInterval after one round trip plus silenceTimeout without a byte.
-	silenceTimeout, attemptInterval time.Duration
+// Algorithm is a way to play. Applications use DefaultAlgorithm, and benchmarks compare others with it.
+type Algorithm interface {
+	Name() string
+	// NewStrategy returns the state of one player. It must read the same parameters in every call.
+	NewStrategy(read ParameterReader, random *rand.Rand) Strategy
+}
+
+// Strategy is everything in which algorithms differ.
+type Strategy struct {
+	Estimator  estimator.Estimator
+	Selector   abr.Selector
+	Controller latency.Controller
+	FetchMode  FetchMode
+	// FetchPipelined requests a part one round trip plus Lookahead before its earliest arrival, while the outstanding
+	// bytes are within a window. That is MinWindowBytes plus what the link carries in one round trip plus WindowTime,
+	// and at most MaxWindowBytes plus one round trip of the rung.
+	Lookahead, WindowTime          time.Duration
+	MinWindowBytes, MaxWindowBytes float64
+	// CommittedBytes is the size of the outstanding parts that are kept when a segment is abandoned.
+	CommittedBytes float64
+	// Other connections are attempted every AttemptInterval after one round trip plus SilenceTimeout without a byte.
+	SilenceTimeout, AttemptInterval time.Duration
 }
 
 // Parameter is one numeric setting of an algorithm. Times are in seconds.
@@ -39,78 +45,49 @@ type Parameter struct {
 	Minimum, Maximum float64
 }
 
-// parameterReader gives a strategy's constructor its values. A constructor thus declares each parameter in one
-// place, with its default and its range.
-type parameterReader struct {
-	tuned, overrides map[string]float64
-	// parameters records the declarations, if isRecording.
-	parameters  []Parameter
-	isRecording bool
+// ParameterReader declares a parameter with its default value and its range, and returns the value in force.
+type ParameterReader func(name string, value, minimum, maximum float64) float64
+
+// Duration reads a parameter that is a number of seconds.
+func (read ParameterReader) Duration(name string, value, minimum, maximum float64) time.Duration {
+	return convertSeconds(read(name, value, minimum, maximum))
 }
 
-func (r *parameterReader) get(name string, value, minimum, maximum float64) float64 {
-	if tuned, isSet := r.tuned[name]; isSet {
-		value = tuned
-	}
-	if override, isSet := r.overrides[name]; isSet {
-		value = override
-	}
-	if r.isRecording {
-		r.parameters = append(r.parameters, Parameter{Name: name, Value: value, Minimum: minimum, Maximum: maximum})
-	}
-	return value
+// ListParameters returns the parameters of an algorithm, with their default values.
+func ListParameters(algorithm Algorithm) (parameters []Parameter) {
+	algorithm.NewStrategy(func(name string, value, minimum, maximum float64) float64 {
+		parameters = append(parameters, Parameter{Name: name, Value: value, Minimum: minimum, Maximum: maximum})
+		return value
+	}, nil)
+	return parameters
 }
 
-func (r *parameterReader) duration(name string, value, minimum, maximum float64) time.Duration {
-	return convertSeconds(r.get(name, value, minimum, maximum))
+func buildStrategy(config Config, random *rand.Rand) (Strategy, error) {
+	algorithm := cmp.Or(config.Algorithm, DefaultAlgorithm)
+	if len(config.Parameters) > 0 {
+		if err := validateParameters(algorithm, config.Parameters); err != nil {
+			return Strategy{}, err
+		}
+	}
+	return algorithm.NewStrategy(func(name string, value, _, _ float64) float64 {
+		if override, isSet := config.Parameters[name]; isSet {
+			return override
+		}
+		return value
+	}, random), nil
 }
 
-// AlgorithmNames returns the valid values of Config.Algorithm.
-func AlgorithmNames() []string {
-	names := make([]string, len(algorithms))
-	for index := range algorithms {
-		names[index] = algorithms[index].name
-	}
-	return names
-}
-
-// ListParameters returns the parameters of an algorithm.
-func ListParameters(algorithmName string) ([]Parameter, error) {
-	selected, err := findAlgorithm(algorithmName)
-	if err != nil {
-		return nil, err
-	}
-	reader := parameterReader{tuned: selected.tuned, isRecording: true}
-	selected.build(&reader, nil)
-	return reader.parameters, nil
-}
-
-func findAlgorithm(name string) (*algorithm, error) {
-	name = cmp.Or(name, algorithms[0].name)
-	index := slices.IndexFunc(algorithms, func(candidate algorithm) bool { return candidate.name == name })
-	if index < 0 {
-		return nil, fmt.Errorf("unknown algorithm %q, expected one of %s", name, strings.Join(AlgorithmNames(), ", "))
-	}
-	return &algorithms[index], nil
-}
-
-func buildStrategy(config Config, random *rand.Rand) (strategy, error) {
-	selected, err := findAlgorithm(config.Algorithm)
-	if err != nil {
-		return strategy{}, err
-	}
-	reader := parameterReader{tuned: selected.tuned, overrides: config.Parameters, isRecording: len(config.Parameters) > 0}
-	built := selected.build(&reader, random)
-	for _, name := range slices.Sorted(maps.Keys(config.Parameters)) {
-		index := slices.IndexFunc(reader.parameters, func(parameter Parameter) bool { return parameter.Name == name })
+func validateParameters(algorithm Algorithm, values map[string]float64) error {
+	parameters := ListParameters(algorithm)
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		index := slices.IndexFunc(parameters, func(parameter Parameter) bool { return parameter.Name == name })
 		if index < 0 {
-			return strategy{}, fmt.Errorf("algorithm %s has no parameter %q", selected.name, name)
+			return fmt.Errorf("algorithm %s has no parameter %q", algorithm.Name(), name)
 		}
-		parameter := reader.parameters[index]
-		if isInRange := parameter.Value >= parameter.Minimum && parameter.Value <= parameter.Maximum; !isInRange {
-			return strategy{}, fmt.Errorf("parameter %s is %g, expected %g to %g",
-				name, parameter.Value, parameter.Minimum, parameter.Maximum)
+		parameter, value := parameters[index], values[name]
+		if isInRange := value >= parameter.Minimum && value <= parameter.Maximum; !isInRange {
+			return fmt.Errorf("parameter %s is %g, expected %g to %g", name, value, parameter.Minimum, parameter.Maximum)
 		}
 	}
-	return built, nil
+	return nil
 }

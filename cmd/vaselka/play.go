@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"vaselka/internal/cluster/pki"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/load/loadgen"
-	"vaselka/player"
 )
 
 func newPlayCommand() *cobra.Command {
@@ -39,7 +39,7 @@ func newPlayCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.DurationVar(&config.Duration, "duration", 0, "stop after this time (default: at the end of the broadcast)")
-	flags.StringVar(&config.Algorithm, "abr", "", fmt.Sprint("player, one of ", player.AlgorithmNames()))
+	flags.StringVar(&config.Algorithm, "abr", "", fmt.Sprint("player, one of ", baseline.Names()))
 	flags.BoolVar(&config.VerifiesMedia, "verify", false, "check every byte against the synthetic encoder's frames")
 	flags.BoolVar(&usesHTTP1, "http1", false, "use HTTP/1.1 instead of HTTP/2")
 	flags.StringVar(&authorityPath, "ca-file", "", "certificate authority of https URLs (default: the system's)")

@@ -10,6 +10,7 @@ import (
 
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/experiment/simulate"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/trace"
 )
@@ -52,6 +53,10 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	algorithm, err := baseline.Find(f.algorithm)
+	if err != nil {
+		return err
+	}
 	simulation, err := f.prepare(arguments)
 	if err != nil {
 		return err
@@ -59,7 +64,9 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 	outcome, err := simulation.Run(command.Context(), simulate.Options{
 		KeepsViewers: f.listsViewers,
 		Configure: func(_ scenario.Session, config *viewer.Config) {
-			config.Player.Algorithm, config.Player.Parameters = cmp.Or(f.algorithm, config.Player.Algorithm), parameters
+			if config.Player.Parameters = parameters; f.algorithm != "" {
+				config.Player.Algorithm = algorithm
+			}
 		},
 	})
 	if err != nil {

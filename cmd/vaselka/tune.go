@@ -5,12 +5,13 @@ import (
 
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/experiment/tune"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/network/trace"
 )
 
 func newTuneCommand() *cobra.Command {
 	var config tune.Config
-	var crowdPath string
+	var algorithmName, crowdPath string
 	command := &cobra.Command{
 		Use:     "tune TRACE_DIRECTORY",
 		Short:   "Search a player's parameters for the highest deal reach, on the tuning half of each trace set",
@@ -22,6 +23,9 @@ func newTuneCommand() *cobra.Command {
 				return err
 			}
 			if config.Sets, err = trace.SelectHalf(sets, "tuning"); err != nil {
+				return err
+			}
+			if config.Algorithm, err = baseline.Find(algorithmName); err != nil {
 				return err
 			}
 			if crowdPath != "" {
@@ -37,7 +41,7 @@ func newTuneCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&config.Algorithm, "abr", "", "`name` of the player")
+	flags.StringVar(&algorithmName, "abr", "", "`name` of the player")
 	flags.StringSliceVar(&config.ParameterNames, "parameters", nil, "`names` of the parameters to search (default: all)")
 	flags.StringVar(&crowdPath, "crowd", "", "scenario `file` whose shared links must also be stable and fair")
 	flags.Float64Var(&config.MinBitrateShare, "min-bitrate-share", 0.75, "floor of the mean bitrate, as a share of the capped capacity")

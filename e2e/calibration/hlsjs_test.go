@@ -25,6 +25,7 @@ import (
 	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/experiment/simulate"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/load/browser"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper"
@@ -206,10 +207,12 @@ func runBaseline(t *testing.T, traces []*trace.Trace, parameters map[string]floa
 	description.Protocol = scenario.ProtocolHTTP2TLS
 	simulation, err := simulate.NewReplay(description, []trace.Set{{Name: "selected", Traces: traces}})
 	require.NoError(t, err)
+	algorithm, err := baseline.Find("hlsjs")
+	require.NoError(t, err)
 	outcome, err := simulation.Run(t.Context(), simulate.Options{
 		KeepsViewers: true,
 		Configure: func(_ scenario.Session, config *viewer.Config) {
-			config.Player.Algorithm, config.Player.Parameters = "hlsjs", parameters
+			config.Player.Algorithm, config.Player.Parameters = algorithm, parameters
 		},
 	})
 	require.NoError(t, err)

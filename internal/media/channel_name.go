@@ -2,10 +2,9 @@ package media
 
 import (
 	"fmt"
-	"regexp"
 )
 
-var channelNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+var channelNamePattern = namePattern{first: "a-z0-9", rest: "a-z0-9_-", maxLength: 64}
 
 // ValidateChannelName checks that name is safe in a URL path, a file name and an etcd key.
 func ValidateChannelName(name string) error {

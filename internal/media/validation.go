@@ -3,7 +3,6 @@ package media
 import (
 	"encoding/binary"
 	"fmt"
-	"regexp"
 	"unicode/utf8"
 )
 
@@ -24,9 +23,9 @@ const (
 )
 
 var (
-	rungNamePattern      = regexp.MustCompile(`^[0-9][0-9a-z-]{0,31}$`)
-	codecsPattern        = regexp.MustCompile(`^[0-9A-Za-z.,]{1,64}$`)
-	attributeNamePattern = regexp.MustCompile(`^[A-Z0-9-]{1,64}$`)
+	rungNamePattern      = namePattern{first: "0-9", rest: "0-9a-z-", maxLength: 32}
+	codecsPattern        = namePattern{first: "0-9A-Za-z", rest: "0-9A-Za-z.,", maxLength: 64}
+	attributeNamePattern = namePattern{first: "A-Z0-9-", rest: "A-Z0-9-", maxLength: 64}
 )
 
 // Validate checks that the format can be packaged, and that its text is safe in URLs and playlists.

@@ -15,7 +15,9 @@ type State struct {
 	// Bitrates is the ladder, in ascending order.
 	Bitrates []float64
 	// Rung is the rung in use. In ReviseRung it is that of the part.
-	Rung       int
+	Rung int
+	// MaxRung is the highest rung that the application and the edge allow. The player enforces it.
+	MaxRung    int
 	Throughput float64
 	// RecentThroughput is that of the last part alone.
 	RecentThroughput        float64
@@ -57,17 +59,11 @@ type Selector interface {
 	ObserveTransfer(sample *estimator.Sample)
 }
 
-// passive provides the optional methods of Selector.
-type passive struct{}
+// SegmentDuration returns the duration of a typical segment.
+func (s *State) SegmentDuration() float64 { return s.PartDuration * float64(s.SegmentPartCount) }
 
-func (passive) ReviseRung(state *State) int       { return state.Rung }
-func (passive) ShouldSkip(*State) bool            { return false }
-func (passive) ObserveTransfer(*estimator.Sample) {}
-
-func (s *State) segmentDuration() float64 { return s.PartDuration * float64(s.SegmentPartCount) }
-
-// findHighestRung returns the highest rung whose bitrate is at most limit, or the lowest rung.
-func (s *State) findHighestRung(limit float64) int {
+// FindHighestRung returns the highest rung whose bitrate is at most limit, or the lowest rung.
+func (s *State) FindHighestRung(limit float64) int {
 	rung := len(s.Bitrates) - 1
 	for rung > 0 && s.Bitrates[rung] > limit {
 		rung--
@@ -100,8 +96,5 @@ func (s RungSet) FindNearestOther(rung, rungCount int) int {
 	return rung
 }
 
-// peakBitrateFactor is a rung's BANDWIDTH over its AVERAGE-BANDWIDTH.
-const peakBitrateFactor = 1.25
-
-// rate returns the playback rate, or 1 during a stall.
-func (s *State) rate() float64 { return cmp.Or(s.Rate, 1) }
+// PlaybackRate returns the playback rate, or 1 during a stall.
+func (s *State) PlaybackRate() float64 { return cmp.Or(s.Rate, 1) }

@@ -17,42 +17,6 @@ func newState(rung int, throughput float64) *State {
 	}
 }
 
-func TestBaselineChoices(t *testing.T) {
-	hlsjs := &HLSJS{KeepFactor: 0.95, UpFactor: 0.7}
-	mpc := &RobustMPC{Horizon: 5, StallPenalty: 5, SwitchPenalty: 1}
-	for name, test := range map[string]struct {
-		selector Selector
-		state    *State
-		expected int
-	}{
-		"hls.js keeps a rung":            {hlsjs, newState(3, 3e6), 3},
-		"hls.js does not enter it":       {hlsjs, newState(2, 3e6), 2},
-		"ExoPlayer uses 70%":             {&ExoPlayer{BandwidthFraction: 0.7}, newState(3, 3e6), 2},
-		"BOLA starts by throughput":      {&BOLA{MinBuffer: 0.5, TargetBuffer: 2, SafetyFactor: 0.9}, newState(0, 2e6), 2},
-		"LoL+ takes the nearest":         {&LoLPlus{SafetyFactor: 0.9, MinBuffer: 0.3}, newState(2, 3.5e6), 3},
-		"LoL+ steps down before a stall": {&LoLPlus{SafetyFactor: 0.9, MinBuffer: 0.3}, newState(4, 2e6), 2},
-		"RobustMPC on a fast link":       {mpc, newState(0, 20e6), 4},
-		"RobustMPC on a slow link":       {mpc, newState(1, 200e3), 0},
-	} {
-		assert.Equal(t, test.expected, test.selector.SelectRung(test.state), name)
-	}
-}
-
-func TestBOLAThresholdsAreWhereScoresCross(t *testing.T) {
-	bola, state := &BOLA{MinBuffer: 10, TargetBuffer: 20}, newState(0, 1e6)
-	for rung := 1; rung < len(state.Bitrates); rung++ {
-		buffer := bola.threshold(state, rung)
-		getScore := func(rung int) float64 { return (bola.scaledUtility(state, rung) - buffer) / state.Bitrates[rung] }
-		assert.InEpsilon(t, getScore(rung-1), getScore(rung), 1e-9)
-	}
-}
-
-func TestProjectOntoSimplex(t *testing.T) {
-	weights := []float64{0.9, -0.5, 0.5, 0.1}
-	projectOntoSimplex(weights)
-	assert.InDeltaSlice(t, []float64{0.7, 0, 0.3, 0}, weights, 1e-9)
-}
-
 func TestDeadlineAbandonsOnlyWhenARefetchIsSooner(t *testing.T) {
 	selector := &Deadline{Deadline: 3, AbandonMargin: 1}
 	newLateState := func(partIndex int, byteCount float64) *State {

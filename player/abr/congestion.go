@@ -54,11 +54,11 @@ type CongestionSettings struct {
 type CongestionLimit struct {
 	CongestionSettings
 
-	level, offset float64
-	limit         int
-	hasCongested  bool
-	updateTime    float64
-	congestedTime float64
+	level, offset  float64
+	limit, maxRung int
+	hasCongested   bool
+	updateTime     float64
+	congestedTime  float64
 	// meanCongestion, recentCongestion and failureCount are decaying sums.
 	meanCongestion, recentCongestion, failureCount float64
 
@@ -100,6 +100,12 @@ func (c *CongestionLimit) update(state *State) int {
 	elapsed, congestion, topRung := min(state.Now-c.updateTime, maxStepTime), c.takeCongestion(state), len(state.Bitrates)-1
 	isLimiting := state.Rung >= min(c.limit, topRung)
 	c.updateTime = state.Now
+	if state.MaxRung > c.maxRung {
+		// The congestion so far was probably the edge's, which has ended.
+		c.hasCongested, c.meanCongestion, c.recentCongestion, c.failureCount = false, 0, 0, 0
+		c.level = max(c.level, c.StartLevel)
+	}
+	c.maxRung = state.MaxRung
 	c.meanCongestion += (congestion - c.meanCongestion) * elapsed / congestionMemory
 	c.failureCount -= c.failureCount * elapsed / failureMemory
 	if congestion > c.Onset {

@@ -63,10 +63,10 @@ func (d *Deadline) SelectRung(state *State) int {
 	}
 	limit, rung := d.Limit.update(state), state.Rung
 	if d.meanLag > d.KeepLag {
-		rung = min(rung, state.findHighestRung(d.KeepFactor*state.Throughput))
+		rung = min(rung, state.FindHighestRung(d.KeepFactor*state.Throughput))
 	} else if caution := d.Caution * d.Limit.meanCongestion; d.Random.Float64()*(1+caution*caution) < 1 {
 		factor := d.UpFactor * (1 + d.Probe*min(1, d.Limit.calmTime(state)/probeTime))
-		rung = max(rung, state.findHighestRung(factor*state.Throughput))
+		rung = max(rung, state.FindHighestRung(factor*state.Throughput))
 	}
 	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
 	maxLag := d.MaxLag + 2*state.MinRoundTrip

@@ -18,7 +18,7 @@ func (s *State) predictTransferTime(rung, firstPart, endPart int, throughput flo
 		weight += keyframeWeight - 1
 	}
 	share := weight / (float64(s.SegmentPartCount) + keyframeWeight - 1)
-	return share * s.segmentDuration() * s.Bitrates[rung] / throughput
+	return share * s.SegmentDuration() * s.Bitrates[rung] / throughput
 }
 
 // predictLags returns the lags with which the part and the last one of its segment complete, if the part begins at

@@ -14,20 +14,6 @@ func newSample(startTime, holdTime, byteCount, throughput float64) *Sample {
 	}
 }
 
-func TestEstimatorsMeasureASteadyLink(t *testing.T) {
-	average := DualAverage{FastHalfLife: 3, SlowHalfLife: 9}
-	for name, estimator := range map[string]Estimator{
-		"pooled": &Pooled{FastHalfLife: 1, SlowHalfLife: 3}, "hls.js": &HLSJS{DualAverage: average},
-		"dash.js": &DashJS{DualAverage: average}, "ExoPlayer": &ExoPlayer{MaxWeight: 2000},
-		"RobustMPC": &RobustHarmonic{WindowLength: 5},
-	} {
-		for index := range 50 {
-			estimator.AddSample(newSample(1+0.2*float64(index), 0.05, 30e3, 4e6))
-		}
-		assert.InEpsilon(t, 4e6, estimator.Throughput(), 0.001, name)
-	}
-}
-
 func TestMeasureServiceExcludesTimeThatTheLinkDidNotSpend(t *testing.T) {
 	for name, test := range map[string]struct {
 		sample   Sample
@@ -56,20 +42,4 @@ func TestPooledFallsFastAndRisesSlowly(t *testing.T) {
 	assert.InEpsilon(t, 1e6, pooled.Throughput(), 0.05)
 	addSecond(3, 8e6)
 	assert.Less(t, pooled.Throughput(), 3e6)
-}
-
-func TestExoPlayerIgnoresHintedParts(t *testing.T) {
-	meter := ExoPlayer{MaxWeight: 2000, Initial: 1e6}
-	sample := newSample(1, 0.1, 1e6, 9e6)
-	sample.IsHinted = true
-	meter.AddSample(sample)
-	assert.Equal(t, 1e6, meter.Throughput())
-}
-
-func TestRobustHarmonicDiscountsByItsLargestError(t *testing.T) {
-	predictor := RobustHarmonic{WindowLength: 5}
-	predictor.AddSample(newSample(1, 0, 100e3, 4e6))
-	predictor.AddSample(newSample(2, 0, 100e3, 2e6))
-	const harmonicMean, largestError = 8e6 / 3, 1.0
-	assert.InEpsilon(t, harmonicMean/(1+largestError), predictor.Throughput(), 1e-9)
 }

@@ -1,9 +1,9 @@
 package latency
 
 const (
-	// Speech tolerates these rates with pitch correction. Playback under 0.85 would count as a stall.
-	starvedRate = 0.86
-	slowRate    = 0.9
+	// Speech tolerates these rates with pitch correction.
+	starvedRate = 0.96
+	slowRate    = 0.96
 	fastRate    = 1.1
 	// tolerance is the latency error at which a correction starts. It ends within a third of that.
 	tolerance = 0.045
@@ -28,20 +28,21 @@ func (d *Deadline) StartLatency(float64) float64 { return d.Target - 0.9 }
 
 // Decide implements Controller.
 func (d *Deadline) Decide(state *State) Decision {
-	if state.Latency > d.Deadline && state.BufferEndLatency < d.Deadline-2*seekStep {
-		return Decision{Rate: 1, SeekLatency: d.Deadline - seekStep}
+	deadline := d.Deadline - state.Margin
+	if state.Latency > deadline && state.BufferEndLatency < deadline-seekStep-max(seekStep, state.ResumeBuffer) {
+		return Decision{Rate: 1, SeekLatency: deadline - seekStep}
 	}
-	return Decision{Rate: d.chooseRate(state)}
+	return Decision{Rate: d.chooseRate(state, deadline)}
 }
 
-func (d *Deadline) chooseRate(state *State) float64 {
-	excess, threshold := state.Latency-d.Target, tolerance
+func (d *Deadline) chooseRate(state *State, deadline float64) float64 {
+	excess, threshold := state.Latency-min(d.Target, deadline-slowdownReserve), tolerance
 	if state.Rate != 1 {
 		threshold /= 3
 	}
 	switch {
 	// Slowing down costs no frame, unless it takes the playhead across the deadline.
-	case state.Buffer < d.LowBuffer && (state.Latency < d.Deadline-slowdownReserve || state.Latency > d.Deadline):
+	case state.Buffer < d.LowBuffer && (state.Latency < deadline-slowdownReserve || state.Latency > deadline):
 		return starvedRate
 	case excess < -threshold:
 		return slowRate

@@ -10,11 +10,15 @@ type State struct {
 	// Buffer is the playable media ahead of the playhead.
 	Buffer float64
 	// HoldBack is the latency that the playlist's PART-HOLD-BACK recommends.
-	HoldBack   float64
-	HasStarted bool
-	IsPlaying  bool
-	Rate       float64
-	StallCount int
+	HoldBack float64
+	// Margin is how much later than Latency a frame may really be displayed.
+	Margin float64
+	// ResumeBuffer is the buffer that the renderer needs after a seek.
+	ResumeBuffer float64
+	HasStarted   bool
+	IsPlaying    bool
+	Rate         float64
+	StallCount   int
 }
 
 // Decision is a controller's output.

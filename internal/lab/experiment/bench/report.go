@@ -160,7 +160,7 @@ func (r *Report) addUsage(result *ShardResult) {
 
 func (r *Report) checkHistory(directory string) {
 	var options checker.Options
-	if metrics, isPresent := r.Algorithms[player.AlgorithmNames()[0]]; isPresent && len(r.Links) == 0 {
+	if metrics, isPresent := r.Algorithms[player.DefaultAlgorithm.Name()]; isPresent && len(r.Links) == 0 {
 		options.Audience = &checker.Quality{
 			ViewerCount: metrics.ViewerCount, MedianLatencySeconds: metrics.MedianLatencySeconds, MedianStallRatio: metrics.MedianStallRatio,
 		}

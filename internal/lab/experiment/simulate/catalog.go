@@ -70,6 +70,7 @@ func buildRecord(index int, ladder media.Ladder) *media.Record {
 	return &media.Record{Header: media.Header{
 		Timeline: timelineID, Index: uint64(index), Position: position, EndsSegment: position.Part == segmentPartCount-1,
 		TargetDuration: 1, Duration: media.DurationToTicks(media.PartTarget), Ladder: ladder, InitID: initID, Parts: parts,
+		SourceDelay: encoder.IngestDelay, IsSourceDelayMeasured: true,
 		CaptureDate: firstCaptureDate.Add(time.Duration(index) * media.PartTarget),
 	}}
 }

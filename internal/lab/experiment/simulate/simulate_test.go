@@ -10,11 +10,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/trace"
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
-	"vaselka/player"
 )
 
 func replay(t *testing.T, sets []trace.Set, options Options) *Outcome {
@@ -42,9 +42,11 @@ func TestResultDoesNotDependOnCoreCount(t *testing.T) {
 func TestNoPlayerBeatsTheCeilingOrDisplaysWhatItLacks(t *testing.T) {
 	good := trace.Row{Duration: 20 * time.Second, Bandwidth: 20e6, RTT: 50 * time.Millisecond}
 	outage := trace.Row{Duration: 10 * time.Second, RTT: good.RTT}
-	for _, name := range player.AlgorithmNames() {
+	for _, name := range baseline.Names() {
+		algorithm, err := baseline.Find(name)
+		require.NoError(t, err)
 		outcome := replay(t, newSet(good, outage, good), Options{
-			Configure: func(_ scenario.Session, config *viewer.Config) { config.Player.Algorithm = name },
+			Configure: func(_ scenario.Session, config *viewer.Config) { config.Player.Algorithm = algorithm },
 		})
 		require.Zero(t, outcome.ViolationCount, name)
 		require.Contains(t, outcome.Algorithms, name)
@@ -108,13 +110,15 @@ func TestCrowdSharesItsLink(t *testing.T) {
 	require.InEpsilon(t, link.Utilization*60_000/40, link.MeanBitrateKbps, 0.25)
 }
 
-func TestRunReportsCancellationAndUnknownPlayer(t *testing.T) {
+func TestRunReportsCancellationAndUnknownParameter(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	_, err := newCrowd(t).Run(ctx, Options{})
 	require.ErrorIs(t, err, context.Canceled)
 	_, err = newCrowd(t).Run(t.Context(), Options{
-		Configure: func(_ scenario.Session, config *viewer.Config) { config.Player.Algorithm = "magic" },
+		Configure: func(_ scenario.Session, config *viewer.Config) {
+			config.Player.Parameters = map[string]float64{"magic": 1}
+		},
 	})
 	require.ErrorContains(t, err, "magic")
 }

@@ -20,7 +20,7 @@ type Config struct {
 	Sets []trace.Set
 	// Crowd, unless it is nil, adds the goals for shared links to the score.
 	Crowd     *scenario.Scenario
-	Algorithm string
+	Algorithm player.Algorithm
 	// ParameterNames limits the search to these parameters, unless it is empty.
 	ParameterNames []string
 	// MinBitrateShare is the floor of the mean bitrate, as a share of the traces' capped capacity.
@@ -60,15 +60,15 @@ func Run(ctx context.Context, config Config, progress io.Writer) (Values, error)
 }
 
 func selectParameters(config Config) ([]player.Parameter, error) {
-	parameters, err := player.ListParameters(config.Algorithm)
-	if err != nil || len(config.ParameterNames) == 0 {
-		return parameters, err
+	parameters := player.ListParameters(config.Algorithm)
+	if len(config.ParameterNames) == 0 {
+		return parameters, nil
 	}
 	var selected []player.Parameter
 	for _, name := range config.ParameterNames {
 		index := slices.IndexFunc(parameters, func(parameter player.Parameter) bool { return parameter.Name == name })
 		if index < 0 {
-			return nil, fmt.Errorf("algorithm %q has no parameter %q", config.Algorithm, name)
+			return nil, fmt.Errorf("algorithm %q has no parameter %q", config.Algorithm.Name(), name)
 		}
 		selected = append(selected, parameters[index])
 	}

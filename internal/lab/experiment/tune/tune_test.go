@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/network/trace"
 	"vaselka/player"
 )
@@ -25,8 +26,10 @@ func TestSearchFindsAnOptimumInsideAndAtTheEdgeOfItsRange(t *testing.T) {
 
 func TestRunRaisesTheBitrateToItsFloor(t *testing.T) {
 	steady := trace.New("steady", "link", []trace.Row{{Duration: 30 * time.Second, Bandwidth: 3.6e6, RTT: 40 * time.Millisecond}})
+	algorithm, err := baseline.Find("hlsjs")
+	require.NoError(t, err)
 	config := Config{
-		Sets: []trace.Set{{Name: "steady", Traces: []*trace.Trace{steady}}}, Algorithm: "hlsjs",
+		Sets: []trace.Set{{Name: "steady", Traces: []*trace.Trace{steady}}}, Algorithm: algorithm,
 		ParameterNames: []string{"up_factor"}, MinBitrateShare: 0.7, GenerationCount: 2,
 	}
 	values, err := Run(t.Context(), config, io.Discard)

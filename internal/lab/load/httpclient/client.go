@@ -14,6 +14,7 @@ import (
 )
 
 const (
+	cmsdName  = "cmsd-dynamic"
 	userAgent = "vaselka-bench"
 	// maxHeaderSize bounds the header section of one response.
 	maxHeaderSize = 64 << 10
@@ -110,6 +111,8 @@ type Header struct {
 	RetryAfter   string
 	CacheControl string
 	ServerTiming string
+	// CMSDDynamic is set for any status. An edge sends it only near its limits.
+	CMSDDynamic string
 	// Reason is the Vaselka-Reason field of a retry-later response.
 	Reason string
 }
@@ -122,6 +125,8 @@ func (h *Header) setField(name, value string) {
 		h.CacheControl = value
 	case "server-timing":
 		h.ServerTiming = value
+	case cmsdName:
+		h.CMSDDynamic = value
 	case "vaselka-reason":
 		h.Reason = value
 	}

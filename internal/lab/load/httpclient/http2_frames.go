@@ -1,6 +1,7 @@
 package httpclient
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"net/http"
@@ -33,6 +34,8 @@ type frameReader struct {
 	// header and endsStream describe the header block that is being decoded.
 	header     Header
 	endsStream bool
+	// readsAllFields is set for a block whose fields are needed although its status is 200.
+	readsAllFields bool
 }
 
 func (c *http2Conn) HandleData(data []byte) int {
@@ -199,7 +202,10 @@ func (c *http2Conn) applySettings(payload []byte) {
 	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
 }
 
+var encodedCMSDName = hpack.AppendHuffmanString(nil, cmsdName)
+
 func (c *http2Conn) decodeHeaderFragment(frame http2.FrameHeader, fragment []byte) {
+	c.readsAllFields = c.target.ReadsAllHeaders || bytes.Contains(fragment, encodedCMSDName)
 	_, err := c.decoder.Write(fragment)
 	endsBlock := frame.Flags.Has(http2.FlagHeadersEndHeaders)
 	if err == nil && endsBlock {
@@ -227,5 +233,5 @@ func (c *http2Conn) handleField(field hpack.HeaderField) {
 		return
 	}
 	c.header.Status, _ = strconv.Atoi(field.Value) // An invalid status is 0, which no caller accepts.
-	c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.target.ReadsAllHeaders)
+	c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.readsAllFields)
 }

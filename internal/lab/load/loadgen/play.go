@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/load/viewer"
@@ -68,8 +69,12 @@ func Play(ctx context.Context, config PlayConfig) error {
 	if err != nil {
 		return err
 	}
+	algorithm, err := baseline.Find(config.Algorithm)
+	if err != nil {
+		return err
+	}
 	w := &watcher{config: config, startTime: time.Now(), requests: map[player.RequestID]*watchedRequest{}, nextLineTime: time.Second}
-	if w.player, err = player.New(player.Config{URL: config.URL, Algorithm: config.Algorithm, Seed: rand.Uint64()}, w); err != nil {
+	if w.player, err = player.New(player.Config{URL: config.URL, Algorithm: algorithm, Seed: rand.Uint64()}, w); err != nil {
 		return err
 	}
 	loop, err := eventloop.New()
@@ -230,6 +235,7 @@ func (w *watcher) HandleEnd(id player.RequestID, document viewer.Document) {
 		w.player.HandleMultivariant(w.time(), id, document.Multivariant)
 	case player.RequestPlaylist:
 		w.player.HandleSendTime(id, document.SendTime)
+		w.player.HandleBitrateCeiling(id, document.BitrateCeiling)
 		w.player.HandlePlaylist(w.time(), id, document.Playlist)
 	default:
 		w.player.HandleComplete(w.time(), id, request.byteCount)

@@ -172,7 +172,7 @@ func (w *worker) startRecording(planned scenario.Session, config viewer.Config) 
 		channel: w.config.Scenario.Channels.FormatName(planned.Channel), startTime: history.ConvertTime(w.config.StartTime),
 		hasLinkDelay: isShaped && !config.IsModelled,
 	}
-	isDefaultPlayer := config.Player.Algorithm == "" || config.Player.Algorithm == player.AlgorithmNames()[0]
+	isDefaultPlayer := config.Player.Algorithm == nil || config.Player.Algorithm == player.DefaultAlgorithm
 	isPromisedNetwork := !isShaped || w.config.Population.IsReferenceMix() && config.Path.SharedLink == nil
 	started.recorder.Record(history.Event{Viewer: &history.Viewer{
 		ID: started.viewerID, Client: "player", Loop: w.number, LeaveTime: started.startTime.Add(config.Leave), IsShaped: isShaped,

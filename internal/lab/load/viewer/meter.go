@@ -12,7 +12,7 @@ const (
 	// joinGrace is the time after the scheduled join in which announcements do not count yet.
 	joinGrace = 2 * time.Second
 	// Playback below minRate is a stall, and media played above maxRate is skipped.
-	minRate, maxRate = 0.85, 1.25
+	minRate, maxRate = 0.95, 1.25
 	// rateTolerance absorbs the rounding of times to nanoseconds.
 	rateTolerance = 1e-4
 	// captureTolerance is one frame at the lowest frame rate. A playlist's part durations may be that far from the

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/network/shaper"
 	"vaselka/internal/lab/network/trace"
 	"vaselka/player"
@@ -59,8 +60,8 @@ func NewPopulationWithSets(description *scenario.Scenario, sets []trace.Set) (*P
 	}
 	for index, audience := range description.Audiences {
 		for name := range audience.ABR {
-			if !slices.Contains(player.AlgorithmNames(), name) {
-				return nil, fmt.Errorf("audiences[%d].abr names %q, expected one of %v", index, name, player.AlgorithmNames())
+			if !slices.Contains(baseline.Names(), name) {
+				return nil, fmt.Errorf("audiences[%d].abr names %q, expected one of %v", index, name, baseline.Names())
 			}
 		}
 	}
@@ -133,8 +134,9 @@ func (p *Population) AddLinkResults(result *report.Result, links []*shaper.Share
 // the session's audience. The caller must use the returned Leave, which is earlier when a whole trace ends.
 func (p *Population) NewConfig(session scenario.Session, url string, links []*shaper.SharedLink) Config {
 	seed := session.Viewer.Seed + uint64(session.Ordinal)
+	algorithm, _ := baseline.Find(session.Viewer.ABR) // NewPopulation has checked the name.
 	config := Config{
-		Player: player.Config{URL: url, Algorithm: session.Viewer.ABR, Seed: seed},
+		Player: player.Config{URL: url, Algorithm: algorithm, Seed: seed},
 		Join:   session.Join, Leave: session.Leave,
 		IsModelled: p.scenario.Shaper == scenario.ShaperStream,
 		TCP: shaper.TCPConfig{

@@ -1,6 +1,10 @@
-package abr
+package baseline
 
-import "math"
+import (
+	"math"
+
+	"vaselka/player/abr"
+)
 
 // RobustMPC is the model predictive control of Yin et al. (SIGCOMM 2015), with the constraint of a live stream that a
 // download cannot end before its segment does. Its score is in Mbit/s.
@@ -13,8 +17,8 @@ type RobustMPC struct {
 	Reserve float64
 }
 
-// SelectRung implements Selector.
-func (m *RobustMPC) SelectRung(state *State) int {
+// SelectRung implements abr.Selector.
+func (m *RobustMPC) SelectRung(state *abr.State) int {
 	// The plan starts when the outstanding parts have arrived. They add to the buffer while it drains.
 	queuedBitCount := 8 * state.QueuedByteCount
 	wait := max(-state.Lag, queuedBitCount/state.Throughput)
@@ -24,11 +28,11 @@ func (m *RobustMPC) SelectRung(state *State) int {
 }
 
 // search returns the first rung and the score of the best plan of the given length.
-func (m *RobustMPC) search(state *State, length, previousRung int, buffer, lag float64) (bestRung int, bestScore float64) {
+func (m *RobustMPC) search(state *abr.State, length, previousRung int, buffer, lag float64) (bestRung int, bestScore float64) {
 	if length == 0 {
 		return 0, 0
 	}
-	duration := state.segmentDuration()
+	duration := state.SegmentDuration()
 	bestScore = math.Inf(-1)
 	for rung, bitrate := range state.Bitrates {
 		downloadTime := max(bitrate*duration/state.Throughput, duration-lag)

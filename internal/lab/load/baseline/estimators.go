@@ -1,9 +1,17 @@
-package estimator
+package baseline
 
 import (
 	"cmp"
 	"math"
 	"slices"
+
+	"vaselka/player/estimator"
+)
+
+const (
+	initialThroughput = 1e6
+	// minTransferSeconds keeps a response that arrived in one read from counting as infinitely fast.
+	minTransferSeconds = 0.001
 )
 
 // ewma is an exponentially weighted moving average with a correction for its zero start, as in hls.js and dash.js.
@@ -32,7 +40,7 @@ func (d *DualAverage) add(weight, throughput float64) {
 	d.slow.add(d.SlowHalfLife, weight, throughput)
 }
 
-// Throughput implements Estimator.
+// Throughput implements estimator.Estimator.
 func (d *DualAverage) Throughput() float64 {
 	if d.fast.totalWeight == 0 {
 		return d.Initial
@@ -40,38 +48,38 @@ func (d *DualAverage) Throughput() float64 {
 	return min(d.fast.get(d.FastHalfLife), d.slow.get(d.SlowHalfLife))
 }
 
-// HLSJS is the estimator of hls.js 1.7: one sample per part, weighted by its download time, from which the usual
+// HLSJSEstimator is the estimator of hls.js 1.7: one sample per part, weighted by its download time, from which the usual
 // time to first byte is subtracted.
-type HLSJS struct {
+type HLSJSEstimator struct {
 	DualAverage
 	firstByteDelay ewma
 }
 
 // FirstByteDelay returns the usual time from a request to its first byte.
-func (h *HLSJS) FirstByteDelay() float64 {
+func (h *HLSJSEstimator) FirstByteDelay() float64 {
 	if h.firstByteDelay.totalWeight == 0 {
 		return 0.1
 	}
 	return h.firstByteDelay.get(h.SlowHalfLife)
 }
 
-// AddSample implements Estimator.
-func (h *HLSJS) AddSample(sample *Sample) {
+// AddSample implements estimator.Estimator.
+func (h *HLSJSEstimator) AddSample(sample *estimator.Sample) {
 	delay := sample.FirstByteTime - sample.RequestTime
 	if !sample.IsPartial {
 		h.firstByteDelay.add(h.SlowHalfLife, math.Sqrt2*math.Exp(-delay*delay/2), max(delay, 0.005))
 	}
-	duration := max(sample.EndTime-sample.RequestTime-min(delay, h.FirstByteDelay()), minBusyTime)
+	duration := max(sample.EndTime-sample.RequestTime-min(delay, h.FirstByteDelay()), minTransferSeconds)
 	h.add(duration, 8*sample.ByteCount/duration)
 }
 
 // Reset replaces the estimate, as hls.js does when it abandons a download.
-func (h *HLSJS) Reset(throughput float64) {
+func (h *HLSJSEstimator) Reset(throughput float64) {
 	h.Initial, h.fast, h.slow = throughput, ewma{}, ewma{}
 }
 
-// DashJS is the low-latency estimator of dash.js 5: one sample per segment, the mean of its chunks' rates.
-type DashJS struct {
+// DashJSEstimator is the low-latency estimator of dash.js 5: one sample per segment, the mean of its chunks' rates.
+type DashJSEstimator struct {
 	DualAverage
 	// LastSample is the newest segment's throughput, unsmoothed.
 	LastSample float64
@@ -80,9 +88,9 @@ type DashJS struct {
 	chunkCount            int
 }
 
-// AddSample implements Estimator.
-func (d *DashJS) AddSample(sample *Sample) {
-	if duration := sample.EndTime - sample.FirstByteTime; duration > minBusyTime {
+// AddSample implements estimator.Estimator.
+func (d *DashJSEstimator) AddSample(sample *estimator.Sample) {
+	if duration := sample.EndTime - sample.FirstByteTime; duration > minTransferSeconds {
 		d.rateSum += 8 * sample.ByteCount / duration
 		d.downloadTime += duration
 		d.chunkCount++
@@ -95,9 +103,9 @@ func (d *DashJS) AddSample(sample *Sample) {
 	}
 }
 
-// ExoPlayer is Media3's DefaultBandwidthMeter: a sliding median, weighted by the square root of each transfer's
+// ExoPlayerEstimator is Media3's DefaultBandwidthMeter: a sliding median, weighted by the square root of each transfer's
 // size. A transfer that the server may have held gives no sample.
-type ExoPlayer struct {
+type ExoPlayerEstimator struct {
 	MaxWeight float64
 	// Initial is the estimate until enough has been measured.
 	Initial float64
@@ -110,11 +118,11 @@ type ExoPlayer struct {
 
 type weightedValue struct{ weight, value float64 }
 
-// AddSample implements Estimator.
-func (e *ExoPlayer) AddSample(sample *Sample) {
+// AddSample implements estimator.Estimator.
+func (e *ExoPlayerEstimator) AddSample(sample *estimator.Sample) {
 	const minTotalTime, minByteCount = 2, 512 << 10
 	duration := sample.EndTime - sample.FirstByteTime
-	if sample.IsHinted || duration < minBusyTime {
+	if sample.IsHinted || duration < minTransferSeconds {
 		return
 	}
 	weight := math.Sqrt(sample.ByteCount)
@@ -134,7 +142,7 @@ func (e *ExoPlayer) AddSample(sample *Sample) {
 	}
 }
 
-func (e *ExoPlayer) findMedian() float64 {
+func (e *ExoPlayerEstimator) findMedian() float64 {
 	e.sorted = append(e.sorted[:0], e.samples...)
 	slices.SortFunc(e.sorted, func(a, b weightedValue) int { return cmp.Compare(a.value, b.value) })
 	index := 0
@@ -144,28 +152,28 @@ func (e *ExoPlayer) findMedian() float64 {
 	return e.sorted[index].value
 }
 
-// Throughput implements Estimator.
-func (e *ExoPlayer) Throughput() float64 { return cmp.Or(e.estimate, e.Initial) }
+// Throughput implements estimator.Estimator.
+func (e *ExoPlayerEstimator) Throughput() float64 { return cmp.Or(e.estimate, e.Initial) }
 
 // RobustHarmonic is RobustMPC's predictor: the harmonic mean of the last segments' throughputs, divided by one plus
 // its largest recent relative error.
 type RobustHarmonic struct {
 	WindowLength int
 
-	segment            pool
+	segment            transferSum
 	samples, errors    []float64
 	harmonic, estimate float64
 }
 
-// AddSample implements Estimator.
-func (r *RobustHarmonic) AddSample(sample *Sample) {
+// AddSample implements estimator.Estimator.
+func (r *RobustHarmonic) AddSample(sample *estimator.Sample) {
 	bitCount, busyTime := sample.MeasureService()
-	r.segment.add(1, bitCount, busyTime)
+	r.segment = transferSum{r.segment.bitCount + bitCount, r.segment.busyTime + busyTime}
 	if (!sample.EndsSegment && !sample.IsPartial) || r.segment.bitCount == 0 {
 		return
 	}
 	throughput := r.segment.bitCount / r.segment.busyTime
-	r.segment = pool{}
+	r.segment = transferSum{}
 	r.errors = r.slide(r.errors, math.Abs(cmp.Or(r.harmonic, throughput)-throughput)/throughput)
 	r.samples = r.slide(r.samples, throughput)
 	inverseSum := 0.0
@@ -180,5 +188,7 @@ func (r *RobustHarmonic) slide(window []float64, value float64) []float64 {
 	return append(slices.Delete(window, 0, max(0, len(window)+1-r.WindowLength)), value)
 }
 
-// Throughput implements Estimator.
+// Throughput implements estimator.Estimator.
 func (r *RobustHarmonic) Throughput() float64 { return cmp.Or(r.estimate, initialThroughput) }
+
+type transferSum struct{ bitCount, busyTime float64 }

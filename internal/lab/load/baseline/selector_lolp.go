@@ -1,10 +1,11 @@
-package abr
+package baseline
 
 import (
 	"math"
 	"slices"
 
 	"vaselka/internal/media"
+	"vaselka/player/abr"
 )
 
 // neuron is a point of LoL+'s feature space.
@@ -35,8 +36,8 @@ type LoLPlus struct {
 	previousLatency float64
 }
 
-// SelectRung implements Selector.
-func (l *LoLPlus) SelectRung(state *State) int {
+// SelectRung implements abr.Selector.
+func (l *LoLPlus) SelectRung(state *abr.State) int {
 	if len(l.neurons) != len(state.Bitrates) {
 		l.initialize(state)
 	}
@@ -45,9 +46,9 @@ func (l *LoLPlus) SelectRung(state *State) int {
 	if input > 1 {
 		input = l.neurons[len(l.neurons)-1][featureThroughput]
 	}
-	downloadTime := state.Bitrates[current] * state.segmentDuration() / throughput
+	downloadTime := state.Bitrates[current] * state.SegmentDuration() / throughput
 	if state.Buffer-downloadTime < l.MinBuffer {
-		if lower := min(current-1, state.findHighestRung(throughput)); lower >= 0 && state.Bitrates[lower] < throughput {
+		if lower := min(current-1, state.FindHighestRung(throughput)); lower >= 0 && state.Bitrates[lower] < throughput {
 			current = lower
 		}
 		return l.beginSegment(state, current)
@@ -60,7 +61,7 @@ func (l *LoLPlus) SelectRung(state *State) int {
 	return l.beginSegment(state, winner)
 }
 
-func (l *LoLPlus) initialize(state *State) {
+func (l *LoLPlus) initialize(state *abr.State) {
 	l.normalizer, l.neurons, l.weights = 0, nil, neuron{0.4, 0.4, 0.4, 0.4}
 	for _, bitrate := range state.Bitrates {
 		l.normalizer = math.Hypot(l.normalizer, bitrate)
@@ -73,7 +74,7 @@ func (l *LoLPlus) initialize(state *State) {
 // selectWeights gives the result of the search over {0.2, ..., 1}^4 in closed form. The score divides the stall and
 // latency penalties by their weights and ignores the other two, so its first maximum has the largest value for
 // each penalty that applies and the smallest for the rest.
-func (l *LoLPlus) selectWeights(state *State, throughput float64) {
+func (l *LoLPlus) selectWeights(state *abr.State, throughput float64) {
 	isLatencyFeasible := state.Latency <= l.TargetLatency+math.Abs(state.Latency-l.previousLatency)
 	l.previousLatency = state.Latency
 	if isLatencyFeasible && predictBuffer(state, 0, throughput) >= l.MinBuffer {
@@ -81,15 +82,15 @@ func (l *LoLPlus) selectWeights(state *State, throughput float64) {
 	}
 }
 
-func predictBuffer(state *State, rung int, throughput float64) float64 {
-	duration := state.segmentDuration()
+func predictBuffer(state *abr.State, rung int, throughput float64) float64 {
+	duration := state.SegmentDuration()
 	if downloadTime := state.Bitrates[rung] * duration / throughput; downloadTime <= duration {
 		return state.Buffer + duration - downloadTime
 	}
 	return state.Buffer - duration
 }
 
-func (l *LoLPlus) findWinner(state *State, throughput float64, target neuron) int {
+func (l *LoLPlus) findWinner(state *abr.State, throughput float64, target neuron) int {
 	const throughputMargin, penaltyWeight = 10e3, 100
 	var storage [media.MaxRungCount]float64
 	distances := storage[:0]

@@ -1,8 +1,9 @@
-package abr
+package baseline
 
 import (
 	"math"
 
+	"vaselka/player/abr"
 	"vaselka/player/estimator"
 )
 
@@ -19,13 +20,13 @@ type DashAbandonRule struct {
 	limitEndTime float64
 }
 
-// ObserveTransfer implements Selector.
+// ObserveTransfer implements abr.Selector.
 func (d *DashAbandonRule) ObserveTransfer(sample *estimator.Sample) {
 	d.completedByteCount += sample.ByteCount
 }
 
 // beginSegment applies the limit that follows an abandoned download to a rule's choice.
-func (d *DashAbandonRule) beginSegment(state *State, rung int) int {
+func (d *DashAbandonRule) beginSegment(state *abr.State, rung int) int {
 	d.startTime, d.completedByteCount = state.Now, 0
 	if state.Now < d.limitEndTime {
 		return min(rung, d.limitRung)
@@ -33,15 +34,15 @@ func (d *DashAbandonRule) beginSegment(state *State, rung int) int {
 	return rung
 }
 
-// ReviseRung implements Selector.
-func (d *DashAbandonRule) ReviseRung(state *State) int {
+// ReviseRung implements abr.Selector.
+func (d *DashAbandonRule) ReviseRung(state *abr.State) int {
 	const minElapsed, limitDuration = 0.5, 10
 	elapsed, bitCount := state.Now-d.startTime, 8*(d.completedByteCount+state.Transfer.ByteCount)
 	if elapsed < minElapsed || bitCount == 0 {
 		return state.Rung
 	}
-	duration, rate := state.segmentDuration(), bitCount/elapsed
-	segmentBitCount, rung := state.Bitrates[state.Rung]*duration, state.findHighestRung(rate)
+	duration, rate := state.SegmentDuration(), bitCount/elapsed
+	segmentBitCount, rung := state.Bitrates[state.Rung]*duration, state.FindHighestRung(rate)
 	if segmentBitCount/rate < d.DurationMultiplier*duration || segmentBitCount-bitCount <= state.Bitrates[rung]*duration {
 		return state.Rung
 	}
@@ -62,15 +63,15 @@ type BOLA struct {
 	stallCount  int
 }
 
-// SelectRung implements Selector.
-func (b *BOLA) SelectRung(state *State) int {
-	throughputRung := state.findHighestRung(b.SafetyFactor * state.Throughput)
+// SelectRung implements abr.Selector.
+func (b *BOLA) SelectRung(state *abr.State) int {
+	throughputRung := state.FindHighestRung(b.SafetyFactor * state.Throughput)
 	if state.StallCount != b.stallCount {
 		b.stallCount, b.placeholder = state.StallCount, 0
 	}
 	if !b.isSteady {
 		b.placeholder = max(0, b.threshold(state, throughputRung)-state.Buffer)
-		b.isSteady = state.Buffer >= state.segmentDuration()
+		b.isSteady = state.Buffer >= state.SegmentDuration()
 		return b.beginSegment(state, throughputRung)
 	}
 	// The time spent waiting for the live edge is credited, as dash.js does for the delay between two requests.
@@ -85,7 +86,7 @@ func (b *BOLA) SelectRung(state *State) int {
 }
 
 // scaledUtility returns V * (utility + gamma), the buffer above which BOLA would not download rung at all.
-func (b *BOLA) scaledUtility(state *State, rung int) float64 {
+func (b *BOLA) scaledUtility(state *abr.State, rung int) float64 {
 	span := math.Log(state.Bitrates[len(state.Bitrates)-1] / state.Bitrates[0])
 	if span == 0 {
 		return b.MinBuffer
@@ -94,7 +95,7 @@ func (b *BOLA) scaledUtility(state *State, rung int) float64 {
 }
 
 // threshold returns the buffer from which rung scores higher than the one below it.
-func (b *BOLA) threshold(state *State, rung int) float64 {
+func (b *BOLA) threshold(state *abr.State, rung int) float64 {
 	if rung == 0 {
 		return 0
 	}

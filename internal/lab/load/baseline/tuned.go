@@ -1,4 +1,4 @@
-package player
+package baseline
 
 // The results of `vaselka tune` on the tuning half of the reference traces (journal/player-baselines.md).
 var (

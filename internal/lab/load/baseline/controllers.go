@@ -1,8 +1,10 @@
-package latency
+package baseline
 
 import (
 	"cmp"
 	"math"
+
+	"vaselka/player/latency"
 )
 
 func clamp(value, minimum, maximum float64) float64 { return min(max(value, minimum), maximum) }
@@ -15,18 +17,18 @@ type Goal struct {
 	Target float64
 }
 
-// StartLatency implements Controller.
+// StartLatency implements latency.Controller.
 func (g Goal) StartLatency(holdBack float64) float64 { return cmp.Or(g.Target, holdBack) }
 
 // isInitialSeekDue starts playback at the target and not at the keyframe before it, as every baseline does.
-func (g Goal) isInitialSeekDue(state *State) bool {
+func (g Goal) isInitialSeekDue(state *latency.State) bool {
 	const tolerance = 0.1
 	target := g.StartLatency(state.HoldBack)
 	return !state.HasStarted && state.Latency > target+tolerance && state.BufferEndLatency < target
 }
 
-// HLSJS is the LatencyController of hls.js 1.7. It never plays slower than real time.
-type HLSJS struct {
+// HLSJSController is the LatencyController of hls.js 1.7. It never plays slower than real time.
+type HLSJSController struct {
 	Goal
 	// MaxRate is maxLiveSyncPlaybackRate, and 1 turns catch-up off.
 	MaxRate float64
@@ -36,26 +38,26 @@ type HLSJS struct {
 	MaxDrift float64
 }
 
-// Decide implements Controller.
-func (h *HLSJS) Decide(state *State) Decision {
+// Decide implements latency.Controller.
+func (h *HLSJSController) Decide(state *latency.State) latency.Decision {
 	const targetDuration = 1
 	if h.isInitialSeekDue(state) {
-		return Decision{Rate: 1, SeekLatency: h.StartLatency(state.HoldBack)}
+		return latency.Decision{Rate: 1, SeekLatency: h.StartLatency(state.HoldBack)}
 	}
 	initialTarget := h.StartLatency(state.HoldBack)
 	target := initialTarget + min(float64(state.StallCount)*h.StallIncrease, targetDuration)
 	excess := state.Latency - target
 	switch {
 	case state.Latency > initialTarget+h.MaxDrift && excess > 0:
-		return Decision{Rate: 1, SeekLatency: target}
+		return latency.Decision{Rate: 1, SeekLatency: target}
 	case excess > 0.05 && state.Buffer > 1 && excess < target+targetDuration:
-		return Decision{Rate: clamp(math.Round(40*sigmoid(0.75*excess))/20, 1, h.MaxRate)}
+		return latency.Decision{Rate: clamp(math.Round(40*sigmoid(0.75*excess))/20, 1, h.MaxRate)}
 	}
-	return Decision{Rate: 1}
+	return latency.Decision{Rate: 1}
 }
 
-// ExoPlayer is Media3's DefaultLivePlaybackSpeedControl with the start rules of DefaultLoadControl. It never seeks.
-type ExoPlayer struct {
+// ExoPlayerController is Media3's DefaultLivePlaybackSpeedControl with the start rules of DefaultLoadControl. It never seeks.
+type ExoPlayerController struct {
 	Goal
 	// The rate stays within RateRange of 1, and changes by Gain for each second of error.
 	RateRange, Gain float64
@@ -71,13 +73,13 @@ type ExoPlayer struct {
 	stallCount               int
 }
 
-// Decide implements Controller.
-func (e *ExoPlayer) Decide(state *State) Decision {
+// Decide implements latency.Controller.
+func (e *ExoPlayerController) Decide(state *latency.State) latency.Decision {
 	idealTarget := e.StartLatency(state.HoldBack)
 	e.target = cmp.Or(e.target, idealTarget) + float64(state.StallCount-e.stallCount)*e.StallIncrease
 	e.stallCount = state.StallCount
 	if e.isInitialSeekDue(state) {
-		return Decision{SeekLatency: idealTarget}
+		return latency.Decision{SeekLatency: idealTarget}
 	}
 	if !state.IsPlaying {
 		requiredBuffer := e.ResumeBuffer
@@ -85,7 +87,7 @@ func (e *ExoPlayer) Decide(state *State) Decision {
 			requiredBuffer = min(1, requiredBuffer)
 		}
 		if state.Buffer < min(requiredBuffer, e.target/2) {
-			return Decision{}
+			return latency.Decision{}
 		}
 		e.sampleTime, e.nextRateTime = state.Now, state.Now
 	}
@@ -98,18 +100,18 @@ func (e *ExoPlayer) Decide(state *State) Decision {
 			e.rate = clamp(1+e.Gain*excess, 1-e.RateRange, 1+e.RateRange)
 		}
 	}
-	return Decision{Rate: e.rate}
+	return latency.Decision{Rate: e.rate}
 }
 
 // sampleMinimumLatency applies the smoothing factor of 0.999 once for each 10 ms iteration of the playback loop.
-func (e *ExoPlayer) sampleMinimumLatency(state *State) {
+func (e *ExoPlayerController) sampleMinimumLatency(state *latency.State) {
 	decay, minimum := math.Pow(0.999, (state.Now-e.sampleTime)/0.01), state.Latency-state.Buffer
 	e.sampleTime = state.Now
 	e.smoothedMinimum = max(minimum, decay*e.smoothedMinimum+(1-decay)*minimum)
 	e.smoothedDeviation = decay*e.smoothedDeviation + (1-decay)*math.Abs(minimum-e.smoothedMinimum)
 }
 
-func (e *ExoPlayer) adjustTarget(state *State, idealTarget float64) {
+func (e *ExoPlayerController) adjustTarget(state *latency.State, idealTarget float64) {
 	safeTarget := e.smoothedMinimum + 3*e.smoothedDeviation
 	if e.target > safeTarget {
 		e.target = max(safeTarget, idealTarget, e.target-(cmp.Or(e.rate, 1)-1+e.RateRange))
@@ -118,8 +120,8 @@ func (e *ExoPlayer) adjustTarget(state *State, idealTarget float64) {
 	}
 }
 
-// DashJS is the CatchupController of dash.js 5, in its default mode or, with MinBuffer, in its LoL+ mode.
-type DashJS struct {
+// DashJSController is the CatchupController of dash.js 5, in its default mode or, with MinBuffer, in its LoL+ mode.
+type DashJSController struct {
 	Goal
 	// The rate stays within RateRange of 1.
 	RateRange float64
@@ -131,26 +133,26 @@ type DashJS struct {
 	isRecovering bool
 }
 
-// Decide implements Controller.
-func (d *DashJS) Decide(state *State) Decision {
+// Decide implements latency.Controller.
+func (d *DashJSController) Decide(state *latency.State) latency.Decision {
 	if d.isInitialSeekDue(state) {
-		return Decision{Rate: 1, SeekLatency: d.StartLatency(state.HoldBack)}
+		return latency.Decision{Rate: 1, SeekLatency: d.StartLatency(state.HoldBack)}
 	}
 	target := d.StartLatency(state.HoldBack)
 	excess := state.Latency - target
 	if excess > d.MaxDrift {
-		return Decision{Rate: 1, SeekLatency: target}
+		return latency.Decision{Rate: 1, SeekLatency: target}
 	}
 	d.isRecovering = (d.isRecovering || !state.IsPlaying) && state.Buffer <= target/2
 	switch {
 	case state.Buffer < d.MinBuffer:
 		excess = state.Buffer - d.MinBuffer
 	case d.MinBuffer > 0 && math.Abs(excess) <= 0.02*target, d.MinBuffer == 0 && d.isRecovering && excess > 0:
-		return Decision{Rate: 1}
+		return latency.Decision{Rate: 1}
 	}
 	rate := 1 - d.RateRange + 2*d.RateRange*sigmoid(5*excess)
 	if math.Abs(rate-state.Rate) < 0.04*d.RateRange {
 		rate = state.Rate
 	}
-	return Decision{Rate: rate}
+	return latency.Decision{Rate: rate}
 }

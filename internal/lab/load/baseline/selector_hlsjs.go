@@ -1,29 +1,32 @@
-package abr
+package baseline
 
-import "vaselka/player/estimator"
+import "vaselka/player/abr"
 
-// HLSJS is the AbrController of hls.js 1.7 on a live stream: a throughput rule and an abandon rule.
-type HLSJS struct {
+// peakBitrateFactor is a rung's BANDWIDTH over its AVERAGE-BANDWIDTH.
+const peakBitrateFactor = 1.25
+
+// HLSJSSelector is the AbrController of hls.js 1.7 on a live stream: a throughput rule and an abandon rule.
+type HLSJSSelector struct {
 	passive
 	// KeepFactor and UpFactor are abrBandWidthFactor and abrBandWidthUpFactor.
 	KeepFactor, UpFactor float64
-	Estimator            *estimator.HLSJS
+	Estimator            *HLSJSEstimator
 }
 
-// SelectRung implements Selector.
-func (h *HLSJS) SelectRung(state *State) int {
+// SelectRung implements abr.Selector.
+func (h *HLSJSSelector) SelectRung(state *abr.State) int {
 	throughput := state.Throughput
-	if state.Buffer < 2*state.PartDuration*state.rate() {
+	if state.Buffer < 2*state.PartDuration*state.PlaybackRate() {
 		throughput /= peakBitrateFactor
 	}
-	return max(state.findHighestRung(h.UpFactor*throughput), min(state.Rung, state.findHighestRung(h.KeepFactor*throughput)))
+	return max(state.FindHighestRung(h.UpFactor*throughput), min(state.Rung, state.FindHighestRung(h.KeepFactor*throughput)))
 }
 
-// ReviseRung implements Selector.
-func (h *HLSJS) ReviseRung(state *State) int {
+// ReviseRung implements abr.Selector.
+func (h *HLSJSSelector) ReviseRung(state *abr.State) int {
 	transfer, delay := &state.Transfer, h.Estimator.FirstByteDelay()
 	elapsed := transfer.EndTime - transfer.RequestTime
-	if elapsed <= max(delay, state.PartDuration/(2*state.rate())) {
+	if elapsed <= max(delay, state.PartDuration/(2*state.PlaybackRate())) {
 		return state.Rung
 	}
 	expectedBitCount := max(8*transfer.ByteCount, state.Bitrates[state.Rung]*state.PartDuration)
@@ -32,7 +35,7 @@ func (h *HLSJS) ReviseRung(state *State) int {
 		rate = 8 * transfer.ByteCount / (transfer.EndTime - transfer.FirstByteTime)
 		remainingTime = (expectedBitCount - 8*transfer.ByteCount) / rate
 	}
-	starvationTime := state.Buffer / state.rate()
+	starvationTime := state.Buffer / state.PlaybackRate()
 	if remainingTime <= starvationTime {
 		return state.Rung
 	}

@@ -1,18 +1,18 @@
-package abr
+package baseline
 
 import (
 	"math"
 	"slices"
 
 	"vaselka/internal/media"
-	"vaselka/player/estimator"
+	"vaselka/player/abr"
 )
 
 // L2A is Learn2Adapt-LowLatency (Karagkioules et al., MMSys 2020), as dash.js 5 implements it: online convex
 // optimization of a probability for each rung, under a constraint on download time.
 type L2A struct {
 	DashAbandonRule
-	Estimator *estimator.DashJS
+	Estimator *DashJSEstimator
 	Horizon   float64
 	// StartBuffer is the buffer up to which the throughput rule decides.
 	StartBuffer float64
@@ -25,17 +25,17 @@ type L2A struct {
 	isSteady bool
 }
 
-// SelectRung implements Selector.
-func (l *L2A) SelectRung(state *State) int {
+// SelectRung implements abr.Selector.
+func (l *L2A) SelectRung(state *abr.State) int {
 	cautiousness := math.Pow(l.Horizon, 0.99)
 	throughput, weights := l.Estimator.LastSample, l.weights[:len(state.Bitrates)]
 	if !l.isSteady || throughput == 0 {
-		rung := state.findHighestRung(l.SafetyFactor * state.Throughput)
+		rung := state.FindHighestRung(l.SafetyFactor * state.Throughput)
 		clear(weights)
 		weights[rung], l.queue, l.isSteady = 1, cautiousness, state.Buffer >= l.StartBuffer
 		return l.beginSegment(state, rung)
 	}
-	duration, rate := state.segmentDuration(), state.rate()
+	duration, rate := state.SegmentDuration(), state.PlaybackRate()
 	stepSize := duration / (2 * max(l.Horizon, cautiousness*math.Sqrt(l.Horizon)))
 	previousBitrate := getExpectedBitrate(state, weights)
 	for rung, bitrate := range state.Bitrates {
@@ -45,7 +45,7 @@ func (l *L2A) SelectRung(state *State) int {
 	expectedBitrate := getExpectedBitrate(state, weights)
 	l.queue = max(0, l.queue-duration+duration*rate*(2*expectedBitrate-previousBitrate)/throughput)
 
-	rung := state.findHighestRung(expectedBitrate)
+	rung := state.FindHighestRung(expectedBitrate)
 	if rung+1 < len(weights) && state.Bitrates[rung+1]-expectedBitrate < expectedBitrate-state.Bitrates[rung] {
 		rung++
 	}
@@ -59,7 +59,7 @@ func (l *L2A) SelectRung(state *State) int {
 	return l.beginSegment(state, rung)
 }
 
-func getExpectedBitrate(state *State, weights []float64) float64 {
+func getExpectedBitrate(state *abr.State, weights []float64) float64 {
 	sum := 0.0
 	for rung, weight := range weights {
 		sum += weight * state.Bitrates[rung]
