@@ -32,10 +32,10 @@ func main() {
 
 // settings holds the flags that all commands share.
 type settings struct {
-	options                    edgebench.Options
-	servers, protocols, styles []string
-	roundCount                 int
-	reportPath                 string
+	options                           edgebench.Options
+	servers, protocols, styles, rungs []string
+	roundCount                        int
+	reportPath                        string
 }
 
 func newRootCommand() *cobra.Command {
@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 	flags.StringSliceVar(&s.servers, "servers", edgebench.ListServerNames(), "servers, each a name or label=path of another vaselka binary")
 	flags.StringSliceVar(&s.protocols, "protocols", []string{"http2-tls", "http1"}, fmt.Sprint("any of ", scenario.Protocols))
 	flags.StringSliceVar(&s.styles, "styles", []string{"hinted", "sequential"}, "request orders")
+	flags.StringSliceVar(&s.rungs, "rung", []string{"720p"}, "the rung that viewers watch, or several in turn; stress defaults to 480p")
 	flags.IntVar(&s.roundCount, "rounds", 3, "interleaved repetitions")
 	flags.StringVar(&s.reportPath, "report", "", "write every trial to this JSON file")
 	root.AddCommand(newCompareCommand(s), newTrialCommand(s), newStressCommand(s), &cobra.Command{
@@ -106,6 +107,9 @@ func newStressCommand(s *settings) *cobra.Command {
 			if !command.Flags().Changed("servers") {
 				s.servers = []string{"edge"}
 			}
+			if !command.Flags().Changed("rung") {
+				s.rungs = []string{"480p"} // The mean of the mixed rungs in the many-channels experiment.
+			}
 			return s.run(func(testbed *edgebench.Testbed, cases []edgebench.Case) (any, error) {
 				var experiments []edgebench.Experiment
 				for range s.roundCount {
@@ -130,7 +134,7 @@ func (s *settings) run(measure func(*edgebench.Testbed, []edgebench.Case) (any, 
 	if s.roundCount < 1 {
 		return fmt.Errorf("--rounds is %d, expected at least 1", s.roundCount)
 	}
-	cases, err := edgebench.ListCases(s.servers, s.protocols, s.styles)
+	cases, err := edgebench.ListCases(s.servers, s.protocols, s.styles, s.rungs)
 	if err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/encoder"
 )
 
 // Style is the order of a viewer's requests.
@@ -26,6 +27,7 @@ type Case struct {
 	Server   string            `json:"server"`
 	Protocol scenario.Protocol `json:"protocol"`
 	Style    Style             `json:"style"`
+	Rung     string            `json:"rung"`
 }
 
 // ServerLabel returns the server's name without the path of its binary.
@@ -35,21 +37,24 @@ func (c Case) ServerLabel() string {
 }
 
 // ListCases returns every combination. Servers vary fastest, so that those to be compared run close in time.
-func ListCases(servers, protocols, styles []string) ([]Case, error) {
+func ListCases(servers, protocols, styles, rungs []string) ([]Case, error) {
 	var cases []Case
-	for _, protocol := range protocols {
-		for _, style := range styles {
-			for _, server := range servers {
-				listed := Case{Server: server, Protocol: scenario.Protocol(protocol), Style: Style(style)}
-				if err := listed.validate(); err != nil {
-					return nil, err
+	for _, rung := range rungs {
+		for _, protocol := range protocols {
+			for _, style := range styles {
+				for _, server := range servers {
+					cases = append(cases, Case{Server: server, Protocol: scenario.Protocol(protocol), Style: Style(style), Rung: rung})
 				}
-				cases = append(cases, listed)
 			}
 		}
 	}
+	for _, listed := range cases {
+		if err := listed.validate(); err != nil {
+			return nil, err
+		}
+	}
 	if len(cases) == 0 {
-		return nil, errors.New("servers, protocols and styles each need at least one entry")
+		return nil, errors.New("servers, protocols, styles and rungs each need at least one entry")
 	}
 	return cases, nil
 }
@@ -60,6 +65,9 @@ func (c Case) validate() error {
 	}
 	if c.Style != StyleSequential && c.Style != StyleHinted {
 		return fmt.Errorf("style is %q, expected %s or %s", c.Style, StyleSequential, StyleHinted)
+	}
+	if encoder.GetLadder().FindRung(c.Rung) < 0 {
+		return fmt.Errorf("rung is %q, expected 240p, 360p, 480p, 720p or 1080p", c.Rung)
 	}
 	return validateServerName(c.Server)
 }

@@ -18,15 +18,13 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-// referenceRung is the rung in the definition of viewers per core.
-const referenceRung = "480p"
-
 // stream is one rung of one channel.
 type stream struct {
 	channel, rung string
 }
 
-var referenceStream = stream{channel: formatChannelName(1), rung: referenceRung}
+// newReferenceStream returns the stream that steady viewers watch.
+func newReferenceStream(rung string) stream { return stream{channel: formatChannelName(1), rung: rung} }
 
 func formatChannelName(number int) string { return scenario.NewDefault().Channels.FormatName(number) }
 

@@ -21,6 +21,7 @@ type crowd struct {
 	server *server
 	target *httpclient.Target
 	style  Style
+	stream stream
 	load   load
 
 	listings content.Table[content.Document[*mirror.Listing]]
@@ -34,7 +35,7 @@ func newCrowd(tested *server, trial Trial) *crowd {
 	if trial.Protocol.UsesTLS() {
 		target.TLSConfig = httpclient.PrepareTLSConfig(tested.cluster.clientTLSConfig, "localhost", target.UsesHTTP2)
 	}
-	return &crowd{server: tested, target: target, style: trial.Style, load: trial.load}
+	return &crowd{server: tested, target: target, style: trial.Style, stream: newReferenceStream(trial.Rung), load: trial.load}
 }
 
 // isStatic reports that the server cannot hold requests.

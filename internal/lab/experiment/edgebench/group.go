@@ -62,7 +62,7 @@ func (g *viewerGroup) populate(viewerCount, frozenViewerCount int) {
 }
 
 func (g *viewerGroup) assignStream(target *viewer) {
-	selected := referenceStream
+	selected := g.crowd.stream
 	if g.crowd.load.drawStream != nil {
 		selected = g.crowd.load.drawStream(g.random)
 	}

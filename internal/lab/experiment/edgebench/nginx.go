@@ -81,7 +81,7 @@ func (s *server) startNginx(ctx context.Context) error {
 	if s.protocol.UsesHTTP2() {
 		listen += " http2"
 	}
-	playlistPath, files := referenceStream.formatPlaylistPath(), s.cluster.serverFiles
+	playlistPath, files := newReferenceStream(s.rung).formatPlaylistPath(), s.cluster.serverFiles
 	config := fmt.Appendf(nil, nginxConfig, account.Username, len(s.cores), listen, files.Certificate, files.Key, playlistPath)
 	if err := os.WriteFile(s.path("nginx.conf"), config, 0o600); err != nil {
 		return err

@@ -39,6 +39,7 @@ type peerConfig struct {
 	Name      string
 	Address   string
 	Protocol  scenario.Protocol
+	Rung      string
 	Files     pki.Files
 	SourceURL string
 }
@@ -49,7 +50,7 @@ func (s *server) startPeer(name string) error {
 		return err
 	}
 	config, err := json.Marshal(peerConfig{
-		Name: name, Address: s.address.String(), Protocol: s.protocol,
+		Name: name, Address: s.address.String(), Protocol: s.protocol, Rung: s.rung,
 		Files: s.cluster.serverFiles, SourceURL: s.cluster.sourceEdge.URL,
 	})
 	if err != nil {
@@ -80,19 +81,19 @@ func ServePeer(ctx context.Context, configText string) error {
 		return err
 	}
 	if config.Name == PeerGohlslib {
-		return serveGohlslib(ctx, listener, tlsConfig)
+		return serveGohlslib(ctx, listener, tlsConfig, newReferenceStream(config.Rung))
 	}
 	return roofline.Serve(ctx, listener, roofline.Config{
-		SourceURL: config.SourceURL, PlaylistPath: referenceStream.formatPlaylistPath(),
+		SourceURL: config.SourceURL, PlaylistPath: newReferenceStream(config.Rung).formatPlaylistPath(),
 		UsesHTTP2: config.Protocol.UsesHTTP2(), TLSConfig: tlsConfig,
 	})
 }
 
 // serveGohlslib runs the muxer of MediaMTX with one track in memory, behind net/http as MediaMTX does.
-func serveGohlslib(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) error {
+func serveGohlslib(ctx context.Context, listener net.Listener, tlsConfig *tls.Config, served stream) error {
 	// Starting in the past fills the playlist at once.
-	session := encoder.NewSession(referenceStream.channel, 1, time.Now().Add(-10*time.Second))
-	rungIndex := encoder.GetLadder().FindRung(referenceRung)
+	session := encoder.NewSession(served.channel, 1, time.Now().Add(-10*time.Second))
+	rungIndex := encoder.GetLadder().FindRung(served.rung)
 	video := session.Format().Video[rungIndex]
 	track := &gohlslib.Track{Codec: &codecs.H264{SPS: video.SPS, PPS: video.PPS}, ClockRate: media.Timescale}
 	muxer := &gohlslib.Muxer{Tracks: []*gohlslib.Track{track}}

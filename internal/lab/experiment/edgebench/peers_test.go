@@ -24,7 +24,7 @@ func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
 	require.NoError(t, err)
 	sourceURL := livetest.StartEdge(t, nil)
 
-	cases, err := ListCases([]string{PeerRoofline, PeerGohlslib}, []string{"http1", "http2-tls"}, []string{"sequential", "hinted"})
+	cases, err := ListCases([]string{PeerRoofline, PeerGohlslib}, []string{"http1", "http2-tls"}, []string{"sequential", "hinted"}, []string{"720p"})
 	require.NoError(t, err)
 	for _, tested := range cases {
 		t.Run(fmt.Sprint(tested), func(t *testing.T) {
@@ -35,7 +35,7 @@ func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
 			peer.address, err = findFreeAddress()
 			require.NoError(t, err)
 			config, err := json.Marshal(peerConfig{
-				Name: tested.Server, Address: peer.address.String(), Protocol: tested.Protocol, Files: files, SourceURL: sourceURL,
+				Name: tested.Server, Address: peer.address.String(), Protocol: tested.Protocol, Rung: tested.Rung, Files: files, SourceURL: sourceURL,
 			})
 			require.NoError(t, err)
 			ctx, cancel := context.WithCancel(t.Context())
@@ -49,11 +49,13 @@ func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
 }
 
 func TestListCasesNamesTheInvalidValue(t *testing.T) {
-	http1, hinted := []string{string(scenario.ProtocolHTTP1)}, []string{"hinted"}
-	_, err := ListCases([]string{"apache"}, http1, hinted)
+	http1, hinted, rungs := []string{string(scenario.ProtocolHTTP1)}, []string{"hinted"}, []string{"240p"}
+	_, err := ListCases([]string{"apache"}, http1, hinted, rungs)
 	require.ErrorContains(t, err, `server is "apache"`)
-	_, err = ListCases([]string{"edge"}, []string{"quic"}, hinted)
+	_, err = ListCases([]string{"edge"}, []string{"quic"}, hinted, rungs)
 	require.ErrorContains(t, err, `protocol is "quic"`)
-	_, err = ListCases([]string{"edge"}, http1, []string{"eager"})
+	_, err = ListCases([]string{"edge"}, http1, []string{"eager"}, rungs)
 	require.ErrorContains(t, err, `style is "eager"`)
+	_, err = ListCases([]string{"edge"}, http1, hinted, []string{"4k"})
+	require.ErrorContains(t, err, `rung is "4k"`)
 }

@@ -47,12 +47,13 @@ type server struct {
 	cluster   *cluster
 	cores     coreSet
 	protocol  scenario.Protocol
+	rung      string
 	directory string
 	// admissionLimit is 0 to let an edge follow its load.
 	admissionLimit int
 
 	address netip.AddrPort
-	// playlistPath replaces the path of referenceStream on a server that has its own URL scheme.
+	// playlistPath replaces the path of the reference stream on a server that has its own URL scheme.
 	playlistPath string
 	// publications is set for a server that cannot hold requests.
 	publications *publications
@@ -75,7 +76,7 @@ func (t *Testbed) startServer(ctx context.Context, trial Trial) (*server, error)
 	if err != nil {
 		return nil, err
 	}
-	s := &server{cluster: source, cores: t.cores.server, protocol: trial.Protocol, admissionLimit: maxSocketCount}
+	s := &server{cluster: source, cores: t.cores.server, protocol: trial.Protocol, rung: trial.Rung, admissionLimit: maxSocketCount}
 	if trial.admissionLimit != nil {
 		s.admissionLimit = *trial.admissionLimit
 	}

@@ -23,7 +23,7 @@ const (
 	settlingTime = 3 * time.Second
 )
 
-// mixedRungs holds each rung in proportion to its share. The mean bitrate is within 1% of referenceRung's.
+// mixedRungs holds each rung in proportion to its share. The mean bitrate is within 1% of 480p's.
 var mixedRungs = slices.Concat(
 	slices.Repeat([]string{"240p", "360p", "480p"}, 5), slices.Repeat([]string{"720p"}, 4), []string{"1080p"})
 

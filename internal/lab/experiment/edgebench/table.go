@@ -21,7 +21,7 @@ func WriteCapacities(writer io.Writer, capacities []*Capacity) error {
 		roundsByCase[capacity.Case] = append(roundsByCase[capacity.Case], capacity)
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "protocol\tstyle\tserver\tviewers/core\tCPU µs\tKiB")
+	fmt.Fprintln(table, "rung\tprotocol\tstyle\tserver\tviewers/core\tCPU µs\tKiB")
 	for _, listed := range cases {
 		var counts []string
 		var cpuTimes, memorySizes []float64
@@ -35,7 +35,7 @@ func WriteCapacities(writer io.Writer, capacities []*Capacity) error {
 				cpuTimes, memorySizes = append(cpuTimes, round.Best.ServerCPUMicroseconds), append(memorySizes, round.Best.MemoryKiB)
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", listed.Protocol, listed.Style, listed.ServerLabel(),
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", listed.Rung, listed.Protocol, listed.Style, listed.ServerLabel(),
 			strings.Join(counts, " "), formatRange(cpuTimes), formatRange(memorySizes))
 	}
 	return table.Flush()

@@ -37,7 +37,7 @@ type Trial struct {
 	admissionLimit *int
 }
 
-// load describes how a trial differs from steady viewers of referenceStream.
+// load describes how a trial differs from steady viewers of the reference stream.
 type load struct {
 	drawStream func(*rand.Rand) stream
 	// churnRate is the share of viewers that is replaced each second.
@@ -94,8 +94,8 @@ func (o *Outcome) String() string {
 		verdict = "invalid"
 	}
 	return strings.TrimSpace(fmt.Sprintf(
-		"%-13s %-9s %-10s %5d viewers: %-7s p50 %3.0f ms, p99 %3.0f ms, server %5.1f µs, %5.1f KiB, viewer %5.1f µs, timers %2.0f ms, %d refusals, %d errors %s",
-		o.ServerLabel(), o.Protocol, o.Style, o.ViewerCount, verdict, o.DelayP50Milliseconds, o.DelayP99Milliseconds,
+		"%-13s %-9s %-10s %-5s %5d viewers: %-7s p50 %3.0f ms, p99 %3.0f ms, server %5.1f µs, %5.1f KiB, viewer %5.1f µs, timers %2.0f ms, %d refusals, %d errors %s",
+		o.ServerLabel(), o.Protocol, o.Style, o.Rung, o.ViewerCount, verdict, o.DelayP50Milliseconds, o.DelayP99Milliseconds,
 		o.ServerCPUMicroseconds, o.MemoryKiB, o.ViewerCPUMicroseconds, o.TimerDelayP99Milliseconds,
 		o.RefusalCount, o.ErrorCount, o.FirstError))
 }
