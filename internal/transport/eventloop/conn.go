@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"vaselka/internal/transport/tlsrecord"
 )
 
 // Handler receives the events of one connection. The loop never calls it from inside a Conn method.
@@ -39,8 +41,12 @@ type Conn struct {
 	loop       *Loop
 	handler    Handler
 	descriptor int
-	// tls is nil on a cleartext connection.
-	tls *tlsSession
+	// A TLS connection has tls during its handshake, and then either that or records.
+	tls     *tlsSession
+	records *tlsrecord.Layer
+	// partialRecord is ciphertext that records cannot open yet.
+	partialRecord      []byte
+	negotiatedProtocol string
 	// unconsumedInput is plaintext that HandleData left. backlog is output that the kernel has not accepted.
 	unconsumedInput []byte
 	backlog         []byte
@@ -85,7 +91,7 @@ func (c *Conn) IsClosed() bool { return c.state == stateClosed }
 func (c *Conn) Write(buffers ...[]byte) {
 	switch {
 	case c.state != stateOpen || c.isWriteClosed:
-	case c.tls != nil:
+	case c.isEncrypted():
 		c.writeEncrypted(buffers)
 	default:
 		c.writeSocket(buffers)
@@ -122,7 +128,7 @@ func (c *Conn) CloseWrite() {
 	if c.state != stateOpen || c.isWriteClosed {
 		return
 	}
-	if c.tls != nil {
+	if c.isEncrypted() {
 		c.sendCloseNotify()
 	}
 	c.isWriteClosed = true
@@ -156,7 +162,7 @@ func (c *Conn) release() {
 	c.loop.connections[c.descriptor] = nil
 	c.loop.connectionCount--
 	_ = unix.Close(c.descriptor)
-	c.unconsumedInput, c.backlog = nil, nil
+	c.unconsumedInput, c.partialRecord, c.backlog = nil, nil, nil
 	c.handler.HandleClose(c.closeError)
 }
 
@@ -203,8 +209,8 @@ func (c *Conn) read() {
 	case c.state == stateClosed || c.interest&interestRead == 0:
 	case c.state == stateHandshaking:
 		c.scheduleHandshake()
-	case c.tls != nil:
-		c.readEncrypted()
+	case c.isEncrypted():
+		c.deliverCiphertext(c.readCiphertext())
 	default:
 		c.readCleartext()
 		c.continueLimitedRead()

@@ -62,7 +62,7 @@ type Loop struct {
 	isStarved         bool
 
 	// These buffers are shared by all connections, which keeps them in the processor's cache.
-	input, encryptedInput, output, encryptedOutput []byte
+	input, encryptedInput, encryptedOutput []byte
 	writer                                         vectorWriter
 
 	mutex       sync.Mutex

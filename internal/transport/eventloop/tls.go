@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"vaselka/internal/transport/tlsrecord"
 )
 
 // maxKeyUpdateBacklog bounds the backlog of a peer that requests key updates and does not read the answers, which
@@ -16,16 +18,17 @@ const maxKeyUpdateBacklog = 1 << 20
 
 var errKeyUpdateFlood = errors.New("TLS peer requests key updates but does not read")
 
-// tlsSession adapts crypto/tls, which expects a blocking net.Conn, to the loop. It is that net.Conn.
+// tlsSession adapts crypto/tls, which expects a blocking net.Conn, to the loop. It is that net.Conn. It ends with the
+// handshake if a tlsrecord.Layer takes over.
 //
 // A handshake cannot be resumed after an error, so it runs as a coroutine that yields when it lacks input. After
 // the handshake, crypto/tls treats a timeout as resumable, and a read without input returns one.
 type tlsSession struct {
 	// Conn is nil: crypto/tls calls only the methods that are defined below.
 	net.Conn
-	owner   *Conn
-	records *tls.Conn
-	// input is ciphertext in the loop's buffer that records has not read yet.
+	owner  *Conn
+	stream *tlsrecord.Handshake
+	// input is ciphertext in the loop's buffer that stream has not read yet.
 	input []byte
 
 	isServer bool
@@ -40,30 +43,22 @@ type tlsSession struct {
 
 func newTLSServer(owner *Conn, config *tls.Config) *tlsSession {
 	session := &tlsSession{owner: owner, isServer: true}
-	session.records = tls.Server(session, config)
+	session.stream = tlsrecord.Server(session, config)
 	return session
 }
 
 func newTLSClient(owner *Conn, config *tls.Config) *tlsSession {
 	session := &tlsSession{owner: owner}
-	session.records = tls.Client(session, config)
+	session.stream = tlsrecord.Client(session, config)
 	return session
 }
 
 // NegotiatedProtocol returns the ALPN protocol of an open connection, or "" if there is none.
-func (c *Conn) NegotiatedProtocol() string {
-	if c.tls == nil {
-		return ""
-	}
-	return c.tls.records.ConnectionState().NegotiatedProtocol
-}
+func (c *Conn) NegotiatedProtocol() string { return c.negotiatedProtocol }
 
 func (s *tlsSession) Read(buffer []byte) (int, error) {
-	for s.yield != nil {
-		if size := s.owner.readSocket(buffer); size > 0 {
-			return size, nil
-		}
-		if !s.yield(struct{}{}) {
+	for s.yield != nil && len(s.input) == 0 {
+		if s.input = s.owner.readCiphertext(); len(s.input) == 0 && !s.yield(struct{}{}) {
 			return 0, net.ErrClosed
 		}
 	}
@@ -96,6 +91,23 @@ func (s *tlsSession) stopHandshake() {
 	}
 }
 
+// openRecords appends the plaintext of ciphertext to output. crypto/tls keeps an incomplete record.
+func (s *tlsSession) openRecords(output, ciphertext []byte) (extended []byte, err error) {
+	for s.input = ciphertext; err == nil; {
+		var size int
+		output = slices.Grow(output, tlsrecord.MaxRecordSize)
+		size, err = s.stream.Read(output[len(output):cap(output)])
+		output = output[:len(output)+size]
+	}
+	switch s.input = nil; {
+	case len(s.owner.loop.encryptedOutput) > 0 && len(s.owner.backlog) > maxKeyUpdateBacklog:
+		return output, errKeyUpdateFlood
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return output, nil
+	}
+	return output, err
+}
+
 func (c *Conn) scheduleHandshake() {
 	if c.tls.isServer && c.tls.hasAnswered {
 		// The expensive step is done, and the client's first request is already waiting behind its last message.
@@ -115,7 +127,7 @@ func (c *Conn) advanceHandshake() {
 	if session.resume == nil {
 		session.resume, session.stop = iter.Pull(func(yield func(struct{}) bool) {
 			session.yield = yield
-			session.handshakeError = session.records.Handshake()
+			session.handshakeError = session.stream.Handshake()
 		})
 	}
 	_, isWaiting := session.resume()
@@ -131,74 +143,18 @@ func (c *Conn) advanceHandshake() {
 		c.fail(session.handshakeError)
 	}
 	if c.state != stateClosed {
-		c.open()
-		// The handshake may have read application records along with its last message, and left others unread.
-		c.decryptInput()
-		c.read()
+		c.finishHandshake()
 	}
 }
 
-func (c *Conn) readEncrypted() {
-	buffer := slices.Grow(c.loop.encryptedInput, readSize)
-	c.loop.encryptedInput = buffer
-	if size := c.readSocket(buffer[:readSize]); size > 0 {
-		c.tls.input = buffer[:size]
-		c.decryptInput()
+func (c *Conn) finishHandshake() {
+	session := c.tls
+	c.negotiatedProtocol = session.stream.ConnectionState().NegotiatedProtocol
+	if c.records = session.stream.TakeOver(); c.records != nil {
+		c.tls = nil
 	}
-}
-
-func (c *Conn) decryptInput() {
-	const maxPlaintextSize = 16 << 10
-	input := c.prepareInput()
-	var err error
-	for err == nil {
-		var size int
-		input = slices.Grow(input, maxPlaintextSize)
-		size, err = c.tls.records.Read(input[len(input):cap(input)])
-		input = input[:len(input)+size]
-	}
-	c.loop.input, c.tls.input = input, nil
-	// Reading can produce an alert or the answer to a key update.
-	if len(c.loop.encryptedOutput) > 0 && len(c.backlog) > maxKeyUpdateBacklog {
-		c.fail(errKeyUpdateFlood)
-	}
-	c.flushRecords()
-	if len(input) > len(c.unconsumedInput) && c.state == stateOpen {
-		c.deliver(input)
-	}
-	if !errors.Is(err, os.ErrDeadlineExceeded) {
-		c.fail(err)
-	}
-}
-
-func (c *Conn) writeEncrypted(buffers [][]byte) {
-	// Each call of records.Write starts a new record, so the buffers are joined first.
-	output := c.loop.output[:0]
-	for index, buffer := range buffers {
-		output = append(output, buffer...)
-		if len(output) == 0 || buffer != nil && index < len(buffers)-1 {
-			continue
-		}
-		if _, err := c.tls.records.Write(output); err != nil {
-			c.fail(err)
-		}
-		output = output[:0]
-	}
-	c.loop.output = output
-	c.flushRecords()
-}
-
-func (c *Conn) sendCloseNotify() {
-	if err := c.tls.records.CloseWrite(); err != nil {
-		c.fail(err)
-	}
-	c.flushRecords()
-}
-
-func (c *Conn) flushRecords() {
-	records := c.loop.encryptedOutput
-	c.loop.encryptedOutput = records[:0]
-	if len(records) > 0 && c.state != stateClosed && !c.isWriteClosed {
-		c.writeSocket([][]byte{records})
-	}
+	c.open()
+	// The handshake may have read application records along with its last message, and left others unread.
+	c.deliverCiphertext(session.input)
+	c.read()
 }
