@@ -89,7 +89,7 @@ func (c *Conn) establish(transport *transport) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.err != nil {
-		_ = transport.socket.Close()
+		_ = transport.stream.Close()
 		return
 	}
 	transport.silenceTimeout = c.options.SilenceTimeout
@@ -223,6 +223,6 @@ func (c *Conn) closeLocked(err error) {
 	close(c.done)
 	if c.transport != nil {
 		// Closing a socket waits for its pending reads and writes to return, and Send must not wait.
-		go c.transport.socket.Close()
+		go c.transport.stream.Close()
 	}
 }

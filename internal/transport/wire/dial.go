@@ -48,12 +48,12 @@ func dialTransport(ctx context.Context, address, service string, config *tls.Con
 	config = config.Clone()
 	config.NextProtos = []string{service}
 	config.DynamicRecordSizingDisabled = true
-	transport, stream := newTLSTransport(socket, config, tls.Client)
+	stream := NewTLSClient(socket, config)
 	if err := stream.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("TLS handshake with service %q at %s: %w", service, address, err)
 	}
-	return transport, nil
+	return newTransport(stream), nil
 }
 
 // Link is a connection to one service that is dialled by the first Send, and again by the first Send after a

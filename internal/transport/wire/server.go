@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"vaselka/internal/transport/tlsrecord"
 )
 
 const (
@@ -73,7 +75,7 @@ func AcceptSockets(ctx context.Context, listener net.Listener, logger *slog.Logg
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
-	transport, stream := newTLSTransport(socket, s.config, tls.Server)
+	stream := tlsrecord.NewConn(socket, s.config, tlsrecord.Server)
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := stream.HandshakeContext(handshakeContext)
 	cancel()
@@ -85,7 +87,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 		return
 	}
 	conn := newPendingConn(service.options)
-	conn.establish(transport)
+	conn.establish(newTransport(stream))
 	defer context.AfterFunc(ctx, conn.Close)()
 	service.handler(conn)
 	conn.FlushAndClose(flushTimeout)
