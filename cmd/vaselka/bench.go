@@ -62,7 +62,7 @@ func newBenchCommand() *cobra.Command {
 	command.PersistentFlags().StringArrayVar(&output.reportPaths, "report", nil, "write the report to this .json or .html file; may be repeated")
 	command.PersistentFlags().StringSliceVar(&output.windowTexts, "window", nil, "also summarize this time, such as 60s-70s; may be repeated")
 	command.PersistentFlags().BoolVar(&output.printsSeconds, "by-second", false, "also print one row per second")
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(newBenchMachineCommand(), &cobra.Command{
 		Use:   "merge DIRECTORY",
 		Short: "Combine the results of all shards below a directory, and check their histories",
 		Args:  cobra.ExactArgs(1),
@@ -88,6 +88,9 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&f.endpoints.IngestAddresses, "ingest", nil, "existing cluster: ingest addresses (default: all origins)")
 	flags.StringVar(&f.endpoints.AuthorityPath, "ca-file", "", "existing cluster: certificate authority of https URLs")
 	flags.Var(&f.options.Shard, "shard", "this process's share of the viewers and channels, counted from 0")
+	flags.Float64SliceVar(&f.options.Shard.Weights, "shard-weights", nil, "relative number of viewers of each shard (default: equal)")
+	hostName, _ := os.Hostname() // Without it, the report has one machine without a name.
+	flags.StringVar(&f.options.MachineName, "machine", hostName, "name of this machine in the report")
 	flags.StringVar(&f.only, "only", "", `run only the "encoders" or only the "viewers"`)
 	flags.StringVar(&f.startTime, "start-time", "", "common start of all shards, in RFC 3339 or seconds since 1970")
 	flags.StringVar(&f.options.Location, "location", "", "location of the viewers' edges, or with --only encoders, of the origins to try first")

@@ -36,6 +36,8 @@ type Cluster struct {
 	directory   dataDirectory
 	lockFile    *os.File
 	reservation portReservation
+	// sharedControls is nil unless the cluster spans several machines.
+	sharedControls []*Node
 }
 
 // Start starts a cluster and waits until every node is healthy. ctx bounds only the start; Stop ends the cluster.
@@ -64,8 +66,14 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if c.lockFile, err = c.directory.lock(); err != nil {
 		return err
 	}
-	c.Nodes = config.buildNodes()
-	if len(c.ListNodes(topology.RoleControl)) == 0 {
+	if config.CredentialDirectory != "" {
+		if err := c.directory.copyCredentials(config.CredentialDirectory); err != nil {
+			return err
+		}
+	}
+	c.sharedControls = config.buildControlNodes()
+	c.Nodes = config.buildNodes(c.sharedControls)
+	if len(c.listControlNodes()) == 0 {
 		return errors.New("a cluster needs at least 1 control node")
 	}
 	if c.reservation, err = assignAddresses(c.Nodes, config.BasePort, config.DataDirectory); err != nil {
@@ -93,7 +101,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 
 func (c *Cluster) newAdminClient() *admin.Client {
 	client := admin.NewClient(c.AdminToken)
-	for _, control := range c.ListNodes(topology.RoleControl) {
+	for _, control := range c.listControlNodes() {
 		client.URLs = append(client.URLs, control.URL)
 	}
 	return client
@@ -112,7 +120,7 @@ func findExecutable(name string) (string, error) {
 
 func (c *Cluster) buildArguments(node *Node) []string {
 	var etcdAddresses, etcdMembers []string
-	for _, control := range c.ListNodes(topology.RoleControl) {
+	for _, control := range c.listControlNodes() {
 		etcdAddresses = append(etcdAddresses, control.addresses["etcd"])
 		etcdMembers = append(etcdMembers, control.Name+"="+control.addresses["raft"])
 	}

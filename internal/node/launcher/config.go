@@ -3,9 +3,11 @@
 package launcher
 
 import (
+	"cmp"
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"vaselka/internal/cluster/topology"
 )
@@ -23,6 +25,14 @@ type Config struct {
 	NodeCounts map[topology.Role]int
 	// ConfigureNode may change each node's defaults before any node starts.
 	ConfigureNode func(*NodeConfig)
+
+	// Host is the address of this machine's nodes, and NamePrefix starts their names.
+	Host, NamePrefix string
+	// ControlHosts makes the nodes part of a cluster on several machines, which all use one BasePort. Each of these
+	// hosts runs one control node and no other node.
+	ControlHosts []string
+	// CredentialDirectory holds that cluster's ca.crt, ca.key and admin-token.
+	CredentialDirectory string
 }
 
 // NodeConfig describes one node. Name, such as "origin-2", and Role must not be changed.
@@ -64,25 +74,34 @@ var defaultNodeCounts = []struct {
 	{topology.RoleIngest, 0},
 }
 
-func (c Config) buildNodes() []*Node {
-	var nodes []*Node
+// FormatZone returns the zone of a role's node with the given zero-based index.
+func FormatZone(index int) string { return fmt.Sprintf("zone-%d", index%zoneCount+1) }
+
+// buildNodes returns this machine's nodes. sharedControls, unless it is nil, replaces the control nodes of NodeCounts.
+func (c Config) buildNodes(sharedControls []*Node) []*Node {
+	nodes := slices.DeleteFunc(slices.Clone(sharedControls), func(node *Node) bool { return node.Host != c.Host })
 	for _, group := range defaultNodeCounts {
 		count, isOverridden := c.NodeCounts[group.role]
 		if !isOverridden {
 			count = group.count
 		}
+		if group.role == topology.RoleControl && sharedControls != nil {
+			continue
+		}
 		for index := range count {
-			name := fmt.Sprintf("%s-%d", group.role, index+1)
-			config := NodeConfig{
-				Name: name, Role: group.role, Host: loopbackHost, Machine: name,
-				Zone:          fmt.Sprintf("zone-%d", index%zoneCount+1),
-				DataDirectory: filepath.Join(c.DataDirectory, name),
-			}
-			if c.ConfigureNode != nil {
-				c.ConfigureNode(&config)
-			}
-			nodes = append(nodes, &Node{NodeConfig: config, LogPath: filepath.Join(c.DataDirectory, "logs", name+".log")})
+			nodes = append(nodes, c.buildNode(group.role, index, c.NamePrefix, cmp.Or(c.Host, loopbackHost)))
 		}
 	}
 	return nodes
+}
+
+func (c Config) buildNode(role topology.Role, index int, namePrefix, host string) *Node {
+	name := fmt.Sprintf("%s%s-%d", namePrefix, role, index+1)
+	config := NodeConfig{
+		Name: name, Role: role, Host: host, Machine: name, Zone: FormatZone(index), DataDirectory: filepath.Join(c.DataDirectory, name),
+	}
+	if c.ConfigureNode != nil {
+		c.ConfigureNode(&config)
+	}
+	return &Node{NodeConfig: config, LogPath: filepath.Join(c.DataDirectory, "logs", name+".log")}
 }

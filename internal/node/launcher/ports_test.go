@@ -10,7 +10,7 @@ import (
 )
 
 func TestRaftPortsSurviveAChangeOfBasePort(t *testing.T) {
-	first, second := Config{}.buildNodes(), Config{}.buildNodes()
+	first, second := Config{}.buildNodes(nil), Config{}.buildNodes(nil)
 	raftPorts, reservation, err := assignFreeRange(first, nil)
 	require.NoError(t, err)
 	defer reservation.release()
@@ -32,7 +32,7 @@ func TestRaftPortsSurviveAChangeOfBasePort(t *testing.T) {
 }
 
 func TestBasePortOutOfRange(t *testing.T) {
-	_, err := assignAddresses(Config{}.buildNodes(), 70000, t.TempDir())
+	_, err := assignAddresses(Config{}.buildNodes(nil), 70000, t.TempDir())
 	assert.ErrorContains(t, err, "base port 70000")
 }
 
@@ -40,7 +40,7 @@ func TestBasePortOutOfRange(t *testing.T) {
 func TestClustersThatHaveNotStartedShareNoPort(t *testing.T) {
 	isAssigned := make(map[string]bool)
 	for range 30 {
-		nodes := Config{}.buildNodes()
+		nodes := Config{}.buildNodes(nil)
 		reservation, err := assignAddresses(nodes, 0, t.TempDir())
 		require.NoError(t, err)
 		t.Cleanup(reservation.release)

@@ -89,7 +89,7 @@ func (r *run) addFailure(err error) {
 
 // prepare finds every error in the input before it creates anything.
 func (r *run) prepare() (err error) {
-	if err := r.options.validate(r.scenario); err != nil {
+	if err := cmp.Or(r.options.validate(r.scenario), r.options.Shard.ValidateWeights()); err != nil {
 		return err
 	}
 	if r.options.RunsViewers {
@@ -97,8 +97,10 @@ func (r *run) prepare() (err error) {
 			return err
 		}
 	}
-	if err := chaos.EnterNamespaces(r.scenario.Faults); err != nil {
-		return err
+	if r.endpoints == nil {
+		if err := chaos.EnterNamespaces(r.scenario.Faults); err != nil {
+			return err
+		}
 	}
 	for index := range r.scenario.Channels.Count {
 		if r.options.RunsEncoders && r.options.Shard.Owns(index) {
@@ -123,7 +125,7 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 		return nil, err
 	}
 	defer func() { r.addFailure(r.recorder.Close()) }()
-	if len(r.scenario.Faults) > 0 {
+	if len(r.scenario.Faults) > 0 && r.endpoints == nil {
 		r.injector = chaos.NewInjector(r.scenario)
 		defer func() { err = errors.Join(err, r.injector.Close()) }()
 	}
@@ -140,7 +142,7 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 		if r.hosts, err = r.createHosts(ctx); err != nil {
 			return nil, err
 		}
-		if r.cluster == nil {
+		if r.cluster == nil && r.options.Machine == nil {
 			defer r.deleteChannels(ctx)
 		}
 	}
@@ -182,7 +184,13 @@ func (r *run) connect() (err error) {
 
 // measure waits for the start, and runs until the end of the scenario.
 func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
-	if r.options.StartTime.IsZero() {
+	if machine := r.options.Machine; machine != nil {
+		// The other machines' viewers expect this one's nodes and channels, even if a channel is not healthy.
+		r.addFailure(r.waitUntilLive(ctx))
+		if r.options.StartTime, err = machine.WaitForStart(ctx); err != nil {
+			return nil, err
+		}
+	} else if r.options.StartTime.IsZero() {
 		if err := r.waitUntilLive(ctx); err != nil {
 			return nil, err
 		}
@@ -200,6 +208,9 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	defer tasks.Wait()
 	defer stop()
 	tasks.Go(func() { result.Generator, result.Nodes = r.measureUsage(runContext) })
+	if machine := r.options.Machine; machine != nil {
+		tasks.Go(func() { r.addFailure(machine.Run(ctx, r.recorder)) })
+	}
 	if r.injector != nil {
 		tasks.Go(func() { r.injectFaults(runContext) })
 	}

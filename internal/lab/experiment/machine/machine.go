@@ -1,0 +1,181 @@
+package machine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/check/storeaudit"
+	"vaselka/internal/lab/experiment/bench"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	// startDelay lets the viewer processes load their traces, and the newest channel gain enough media to be joined.
+	startDelay = 4 * time.Second
+	// controlOverrun keeps etcd running until the other machines have stopped.
+	controlOverrun = 4 * time.Second
+)
+
+type machine struct {
+	Options
+	scenario *scenario.Scenario
+	cluster  *launcher.Cluster
+	self     participant
+	// participants are the machines that carry load, and rank is this one's index among them.
+	participants []participant
+	rank         int
+	startTime    time.Time
+}
+
+// Run runs the machine's part of a scenario, and leaves its results for bench.Merge.
+func Run(ctx context.Context, description *scenario.Scenario, options Options) error {
+	if err := options.validate(description); err != nil {
+		return err
+	}
+	m := &machine{Options: options, scenario: description, self: participant{Index: options.Shard.Index}}
+	if m.isControl() {
+		return m.runControl(ctx)
+	}
+	return m.runLoad(ctx)
+}
+
+func (m *machine) barrierAddress() string {
+	return net.JoinHostPort(m.ControlHosts[0], strconv.Itoa(m.BasePort-1))
+}
+
+func (m *machine) runControl(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if m.Host == m.ControlHosts[0] {
+		listener, err := net.Listen("tcp", m.barrierAddress())
+		if err != nil {
+			return err
+		}
+		barriers := newBarrierServer()
+		server := &http.Server{Handler: barriers}
+		defer server.Close()
+		go barriers.run(ctx, m.Shard.Count)
+		go func() { _ = server.Serve(listener) }() // It ends with Close.
+	}
+	if err := m.startNodes(ctx); err != nil {
+		return err
+	}
+	defer m.cluster.Stop()
+	if err := m.learnStartTime(ctx, nil); err != nil {
+		return err
+	}
+	err := m.injectFaults(ctx, nil)
+	wait.SleepUntil(ctx, m.startTime.Add(m.scenario.Duration+controlOverrun))
+	return err
+}
+
+func (m *machine) runLoad(ctx context.Context) (err error) {
+	// All machines measure at once, because those on one host slow each other down.
+	if _, err := waitAtBarrier(ctx, m.barrierAddress(), barrierLaunched, &m.self); err != nil {
+		return err
+	}
+	if m.self.Speed, err = measureSpeed(speedMeasurementDuration); err != nil {
+		return fmt.Errorf("measure the machine's speed: %w", err)
+	}
+	if err := m.startNodes(ctx); err != nil {
+		return err
+	}
+	defer m.cluster.Stop()
+	endpoints := bench.ListEndpoints(m.cluster, m.scenario.Protocol)
+	m.self.PlaybackURL, endpoints.IngestAddresses = endpoints.PlaybackURLs[0], nil
+	healthy, err := waitAtBarrier(ctx, m.barrierAddress(), barrierNodesHealthy, &m.self)
+	if err != nil {
+		return err
+	}
+	if m.participants, m.rank = healthy.Participants, slices.Index(healthy.Participants, m.self); m.rank < 0 {
+		return errors.New("the other machines have started without this one")
+	}
+	fmt.Fprintf(m.Progress, "%s makes %.0f exchanges/s, and is number %d of %d by speed\n",
+		m.machineName(), m.self.Speed, m.rank+1, len(m.participants))
+	report, err := bench.Run(ctx, m.scenario, bench.Options{
+		Existing: endpoints, Shard: scenario.Shard{Index: m.rank, Count: len(m.participants)}, RunsEncoders: true, WorkerCount: 1,
+		Location: m.location(), Machine: m, MachineName: m.machineName(), DataDirectory: m.DataDirectory,
+		OutputDirectory: m.OutputDirectory, Progress: m.Progress,
+	})
+	if err == nil && report.FailureCount > 0 {
+		err = errors.New(strings.Join(report.InvalidReasons, "; "))
+	}
+	return err
+}
+
+func (m *machine) learnStartTime(ctx context.Context, arrival *participant) error {
+	live, err := waitAtBarrier(ctx, m.barrierAddress(), barrierChannelsLive, arrival)
+	m.startTime = live.Time.Add(startDelay).Round(time.Second)
+	return err
+}
+
+// WaitForStart implements bench.Machine.
+func (m *machine) WaitForStart(ctx context.Context) (time.Time, error) {
+	err := m.learnStartTime(ctx, &m.self)
+	return m.startTime, err
+}
+
+// Run implements bench.Machine.
+func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
+	origin := m.cluster.ListNodes(topology.RoleOrigin)[0]
+	auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
+	auditor.SequenceInterval = auditedSequenceInterval
+	var group errgroup.Group
+	for index := range m.ViewerProcessCount {
+		group.Go(func() error { return m.runViewerProcess(ctx, index) })
+	}
+	runContext, cancel := context.WithDeadline(ctx, m.startTime.Add(m.scenario.Duration))
+	defer cancel()
+	group.Go(func() error { return m.injectFaults(runContext, recorder) })
+	auditor.Run(runContext)
+	return group.Wait()
+}
+
+func (m *machine) injectFaults(ctx context.Context, recorder *history.Recorder) error {
+	for index, fault := range m.scenario.Faults {
+		if err := m.loseZone(ctx, fault, 1+index*m.Shard.Count+m.Shard.Index, recorder); err != nil {
+			return fmt.Errorf("faults[%d]: %w", index, err)
+		}
+	}
+	return nil
+}
+
+// runViewerProcess runs one viewer shard. The machine's shards are those whose small channels it encodes.
+func (m *machine) runViewerProcess(ctx context.Context, index int) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	var weights, playbackURLs []string
+	for rank, weight := range computeWeights(m.participants) {
+		if weights = append(weights, fmt.Sprintf("%.3f", weight)); m.CrossesNetwork || rank == m.rank {
+			playbackURLs = append(playbackURLs, m.participants[rank].PlaybackURL)
+		}
+	}
+	shard := scenario.Shard{Index: index*len(m.participants) + m.rank, Count: m.ViewerProcessCount * len(m.participants)}
+	command := exec.CommandContext(ctx, executable, "bench", m.ScenarioPath, "--only=viewers", "--traces="+m.TraceDirectory,
+		"--shard="+shard.String(), "--shard-weights="+strings.Join(slices.Repeat(weights, m.ViewerProcessCount), ","),
+		"--start-time="+m.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(m.WorkerCount),
+		"--playback-url="+strings.Join(playbackURLs, ","), "--ca-file="+m.cluster.AuthorityPath,
+		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+m.OutputDirectory)
+	command.Stderr, command.Cancel = m.Progress, func() error { return command.Process.Signal(os.Interrupt) }
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("viewer shard %v: %w", shard, err)
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package machine
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	zoneCount = 3
+	// lostZone has two of five control nodes, and not the first.
+	lostZone = "zone-2"
+	// auditedSequenceInterval makes the audit look for the copies of one segment in so many.
+	auditedSequenceInterval = 16
+)
+
+// startNodes starts a control node, or else a router, an origin, a relay and an edge in each zone.
+func (m *machine) startNodes(ctx context.Context) (err error) {
+	config := launcher.Config{
+		DataDirectory: m.DataDirectory, BasePort: m.BasePort, CredentialDirectory: m.CredentialDirectory, ControlHosts: m.ControlHosts,
+		NodeCounts: map[topology.Role]int{
+			topology.RoleRouter: 1, topology.RoleOrigin: 1, topology.RoleRelay: 1, topology.RoleEdge: zoneCount,
+		},
+		Host: m.Host, NamePrefix: m.machineName() + "-", ConfigureNode: m.configureNode,
+	}
+	if m.isControl() {
+		for role := range config.NodeCounts {
+			config.NodeCounts[role] = 0
+		}
+	}
+	m.cluster, err = launcher.Start(ctx, config)
+	return err
+}
+
+func (m *machine) configureNode(node *launcher.NodeConfig) {
+	for _, text := range m.NodeFlags {
+		if flag, isOfRole := strings.CutPrefix(text, string(node.Role)+":"); isOfRole {
+			node.ExtraArguments = append(node.ExtraArguments, flag)
+		}
+	}
+	if node.Role == topology.RoleControl {
+		return
+	}
+	node.Machine, node.Location = m.machineName(), m.location()
+	if node.Role != topology.RoleEdge {
+		node.Zone = launcher.FormatZone(m.Shard.Index)
+	}
+}
+
+// Cluster implements bench.Machine.
+func (m *machine) Cluster() *launcher.Cluster { return m.cluster }
+
+// loseZone kills the machine's nodes in lostZone, and starts them again with empty disks. It spares the router, which
+// stands for a load balancer in front of the routers of all zones.
+func (m *machine) loseZone(ctx context.Context, fault scenario.Fault, faultID int, recorder *history.Recorder) error {
+	nodes := slices.DeleteFunc(slices.Clone(m.cluster.Nodes), func(node *launcher.Node) bool {
+		return node.Zone != lostZone || node.Role == topology.RoleRouter
+	})
+	if !wait.SleepUntil(ctx, m.startTime.Add(fault.At)) {
+		return nil
+	}
+	event := &history.Fault{ID: faultID, Label: "kill zone", Detail: lostZone}
+	for _, node := range nodes {
+		event.UnreachableServers = append(event.UnreachableServers, node.Address("http"), node.Address("https"))
+	}
+	recorder.Record(history.Event{Fault: event})
+	defer recorder.Record(history.Event{Fault: &history.Fault{ID: faultID, IsEnd: true}})
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error {
+			node.Kill()
+			// Halfway through, the audit has reported the old files, and it finds them gone before their names are reused.
+			wait.Sleep(ctx, fault.Duration/2)
+			if err := os.RemoveAll(node.DataDirectory); err != nil {
+				return err
+			}
+			if !wait.SleepUntil(ctx, m.startTime.Add(fault.At+fault.Duration)) {
+				return nil
+			}
+			if err := node.Start(); err != nil {
+				return err
+			}
+			return node.WaitUntilHealthy(ctx)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,70 @@
+// Package machine runs one machine's part of a benchmark that spans many: its nodes, its encoders, its viewers, and
+// its part of a zone loss.
+package machine
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"vaselka/internal/lab/experiment/scenario"
+)
+
+// Options holds the flags of `vaselka bench machine`.
+type Options struct {
+	ScenarioPath, TraceDirectory string
+	// Shard numbers this machine among those that carry load.
+	Shard scenario.Shard
+	// Host is this machine's address. A machine whose Host is in ControlHosts runs a control node and nothing else.
+	Host         string
+	ControlHosts []string
+	// BasePort is the same on all machines. The first control machine serves the barriers on the port below it.
+	BasePort int
+	// CredentialDirectory holds ca.crt, ca.key and admin-token, which all machines share.
+	CredentialDirectory string
+	// DataDirectory must not hold an earlier run.
+	DataDirectory, OutputDirectory string
+	// ViewerProcessCount keeps each process below the limit of open files. Each has WorkerCount event loops.
+	ViewerProcessCount, WorkerCount int
+	// CrossesNetwork makes viewers and encoders use the nodes of all machines, and not only those of their own.
+	CrossesNetwork bool
+	// NodeFlags are further flags of nodes, each in the form ROLE:FLAG.
+	NodeFlags []string
+	Progress  io.Writer
+}
+
+func (o *Options) isControl() bool { return slices.Contains(o.ControlHosts, o.Host) }
+
+func (o *Options) machineName() string { return "m" + strconv.Itoa(o.Shard.Index) }
+
+// location is that of the machine's nodes, viewers and encoders.
+func (o *Options) location() string {
+	if o.CrossesNetwork {
+		return ""
+	}
+	return o.machineName()
+}
+
+func (o *Options) validate(description *scenario.Scenario) error {
+	if o.ViewerProcessCount < 1 || o.WorkerCount < 1 {
+		return fmt.Errorf("--viewer-processes is %d and --workers is %d, expected at least 1", o.ViewerProcessCount, o.WorkerCount)
+	}
+	if o.Shard.Count < zoneCount {
+		return fmt.Errorf("--shard is %v, expected at least %d machines, one per zone", o.Shard, zoneCount)
+	}
+	for _, text := range o.NodeFlags {
+		if !strings.Contains(text, ":--") {
+			return fmt.Errorf("--node-flag is %q, expected ROLE:FLAG, such as edge:--workers=2", text)
+		}
+	}
+	for index, fault := range description.Faults {
+		if fault.Action != scenario.ActionKill || fault.Disk != scenario.DiskEmpty || fault.RepeatCount > 1 ||
+			!slices.Equal(fault.Targets, []scenario.Target{scenario.TargetZone}) {
+			return fmt.Errorf("faults[%d] is %s of %v, expected {action: kill, targets: [zone], disk: empty} without repeat",
+				index, fault.Action, fault.Targets)
+		}
+	}
+	return nil
+}

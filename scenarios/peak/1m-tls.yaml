@@ -1,0 +1,12 @@
+# 1,000,000 viewers at any bitrate, over TLS.
+# Each second, 1% of the browsing viewers swipe or are replaced. The peak lasts from 50 s. Run it with `vaselka bench machine`.
+duration: 96s
+protocol: http2-tls
+channels: {count: 2000}
+verified_share: 0.02
+probes: 2
+history: {viewers: 150, probes: false}
+audiences:
+  - {name: browsing, viewers: 1000000, ramp: 45s, mean_stay: 300s, mean_swipe_interval: 150s}
+faults:
+  - {action: kill, targets: [zone], disk: empty, at: 60.1s, duration: 18s}
