@@ -15,7 +15,11 @@ paths:
   /v1/channels:
     get:
       operationId: listChannels
-      summary: List all channels in name order, without their trees
+      summary: List channels in name order, without their trees
+      parameters:
+        - { name: live, in: query, schema: { type: boolean } }
+        - { name: limit, in: query, description: By default all channels are listed, schema: { type: integer, minimum: 1 } }
+        - { name: after, in: query, description: The previous page's next_after, schema: { type: string } }
       responses:
         "200": { description: The channels, content: { application/json: { schema: { $ref: "#/components/schemas/ChannelList" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -157,11 +161,38 @@ paths:
       responses:
         "200": { description: The result, content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
         default: { $ref: "#/components/responses/Error" }
+  /v1/admin-tokens:
+    get:
+      operationId: listAdminTokens
+      summary: List the issued admin tokens
+      responses:
+        "200":
+          description: The tokens, without their secrets
+          content: { application/json: { schema: { type: object, properties: { tokens: { type: array, items: { $ref: "#/components/schemas/AdminToken" } } } } } }
+        default: { $ref: "#/components/responses/Error" }
+    post:
+      operationId: createAdminToken
+      summary: Issue an admin token with scopes
+      description: 409 if the name exists.
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, required: [name, scopes], properties: { name: { type: string }, scopes: { $ref: "#/components/schemas/Scopes" } } } } }
+      responses:
+        "201": { description: The token, content: { application/json: { schema: { $ref: "#/components/schemas/AdminToken" } } } }
+        default: { $ref: "#/components/responses/Error" }
+  /v1/admin-tokens/{name}:
+    parameters: [{ $ref: "#/components/parameters/Name" }]
+    delete:
+      operationId: revokeAdminToken
+      summary: Revoke an issued admin token
+      responses:
+        "204": { description: Revoked }
+        default: { $ref: "#/components/responses/Error" }
 
 webhooks:
   broadcast:
     post:
-      summary: A broadcast has started or ended
+      summary: An event of a broadcast or of one of its cues
       security: []
       parameters:
         - name: Vaselka-Signature
@@ -174,7 +205,7 @@ webhooks:
 
 components:
   securitySchemes:
-    adminToken: { type: http, scheme: bearer }
+    adminToken: { type: http, scheme: bearer, description: An operation outside the token's scopes gets a 403 }
   parameters:
     Name: { name: name, in: path, required: true, schema: { type: string } }
   responses:
@@ -188,6 +219,7 @@ components:
       type: object
       properties:
         channels: { type: array, items: { $ref: "#/components/schemas/Channel" } }
+        next_after: { type: string, description: Absent on the last page }
     Channel:
       type: object
       properties:
@@ -201,7 +233,9 @@ components:
               id: { type: string }
               created_at: { type: string, format: date-time }
         settings: { $ref: "#/components/schemas/Settings" }
-        live: { type: boolean }
+        live: { type: boolean, description: True in the states live and away }
+        state: { type: string, enum: [not-started, live, away, ended] }
+        requires_token: { type: boolean }
         writer: { type: string, description: "A node name, or empty without a broadcast" }
         stores: { type: array, items: { type: string }, description: "Node names, the writer's first" }
         ladder: { type: array, items: { $ref: "#/components/schemas/Rung" } }
@@ -227,6 +261,7 @@ components:
               bitrate: { type: integer, minimum: 100000, maximum: 20000000, description: bit/s with audio }
         pass_through: { type: boolean, description: "No transcoding, from the host's next connection" }
         source_delay: { type: number, minimum: 0, maximum: 10, description: "Seconds from capture to ingest, for a stream without a clock" }
+        public: { type: boolean, description: "Play without a token, in a cluster that has playback keys" }
     Rung:
       type: object
       properties:
@@ -358,6 +393,28 @@ components:
                   properties:
                     sha256: { type: string }
                     created_at: { type: string, format: date-time }
+        admin_tokens:
+          type: object
+          description: Keyed by name
+          additionalProperties:
+            type: object
+            properties:
+              sha256: { type: string }
+              scopes: { $ref: "#/components/schemas/Scopes" }
+              created_at: { type: string, format: date-time }
+    AdminToken:
+      type: object
+      properties:
+        name: { type: string }
+        scopes: { $ref: "#/components/schemas/Scopes" }
+        created_at: { type: string, format: date-time }
+        token: { type: string, description: "Only its hash is stored, so it cannot be shown again" }
+    Scopes:
+      type: array
+      description: >-
+        `read` gets channels and nodes; `cues` allows everything below /cues; `playback` issues playback tokens; `channels`
+        allows the other changes below /v1/channels; `admin` allows every operation.
+      items: { type: string, enum: [read, cues, playback, channels, admin] }
     RestoreResult:
       type: object
       properties:
@@ -367,7 +424,8 @@ components:
       type: object
       properties:
         id: { type: string, description: The same in every repetition of the event }
-        type: { type: string, enum: [broadcast.started, broadcast.ended] }
+        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.ended, cue.started, cue.updated, cue.ended] }
+        cue: { $ref: "#/components/schemas/Cue" }
         channel: { type: string }
         broadcast_id: { type: string }
         time: { type: string, format: date-time }

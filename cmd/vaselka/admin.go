@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -60,13 +61,12 @@ func (o *adminOptions) newClient() (client *admin.Client, err error) {
 		if err != nil {
 			return nil, err
 		}
-		return cluster.Admin, nil
+		client = cluster.Admin
+	} else if client = admin.NewClient("", o.urls...); o.token == "" && o.tokenPath == "" {
+		return nil, errors.New("--admin-url needs --admin-token-file or VASELKA_ADMIN_TOKEN")
 	}
-	client = admin.NewClient(o.token, o.urls...)
-	if o.token == "" {
-		if o.tokenPath == "" {
-			return nil, errors.New("--admin-url needs --admin-token-file or VASELKA_ADMIN_TOKEN")
-		}
+	client.Token = cmp.Or(o.token, client.Token)
+	if o.token == "" && o.tokenPath != "" {
 		if client.Token, err = config.ReadSecret(o.tokenPath); err != nil {
 			return nil, fmt.Errorf("--admin-token-file: %w", err)
 		}

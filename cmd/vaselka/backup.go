@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -52,7 +53,7 @@ func readBackup(path string) (backup admin.Backup, err error) {
 	if err := decoder.Decode(&backup); err != nil {
 		return backup, fmt.Errorf(`%s is not the output of "vaselka channel backup": %w`, path, err)
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return backup, fmt.Errorf("%s has data after its first backup", path)
 	}
 	return backup, nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"vaselka/internal/control/admin"
 )
@@ -24,14 +25,7 @@ func newChannelCommand() *cobra.Command {
 			},
 			print: printStreamKey,
 		}.buildCommand(options),
-		adminCall[admin.ChannelList]{
-			use: "list", summary: "List channels with their health and viewers", arguments: cobra.NoArgs,
-			call: func(ctx context.Context, client *admin.Client, _ []string) (admin.ChannelList, error) {
-				channels, err := client.ListChannels(ctx)
-				return admin.ChannelList{Channels: channels}, err
-			},
-			print: printChannels,
-		}.buildCommand(options),
+		newListCommand(options),
 		adminCall[admin.Channel]{
 			use: "show NAME", summary: "Show a channel's keys, stores and fan-out tree", arguments: cobra.ExactArgs(1),
 			call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.Channel, error) {
@@ -59,6 +53,26 @@ func newChannelCommand() *cobra.Command {
 		newRestoreCommand(options),
 	)
 	command.AddCommand(newCueCommands(options)...)
+	return command
+}
+
+func newListCommand(options *adminOptions) *cobra.Command {
+	var query admin.ChannelQuery
+	flags := pflag.NewFlagSet("list", pflag.ContinueOnError)
+	isLive := flags.Bool("live", false, "list only live channels; --live=false lists the others")
+	flags.IntVar(&query.Limit, "limit", 0, "largest `number` of channels to list (default: all)")
+	flags.StringVar(&query.After, "after", "", "list only the channels after this `name`")
+	command := adminCall[admin.ChannelList]{
+		use: "list", summary: "List channels with their health and viewers", arguments: cobra.NoArgs,
+		call: func(ctx context.Context, client *admin.Client, _ []string) (admin.ChannelList, error) {
+			if flags.Changed("live") {
+				query.IsLive = isLive
+			}
+			return client.QueryChannels(ctx, query)
+		},
+		print: printChannels,
+	}.buildCommand(options)
+	command.Flags().AddFlagSet(flags)
 	return command
 }
 
@@ -96,10 +110,14 @@ func printChannels(output io.Writer, list admin.ChannelList) {
 	for _, channel := range list.Channels {
 		fmt.Fprintf(output, "%s\t%d\t%s\t%s\n", channel.Name, channel.ViewerCount, cmp.Or(channel.Writer, "-"), formatHealth(channel.Health))
 	}
+	if list.NextAfter != "" {
+		fmt.Fprintf(output, "More follow: add --after %s\n", list.NextAfter)
+	}
 }
 
 func printChannel(output io.Writer, channel admin.Channel) {
 	fmt.Fprintf(output, "Name\t%s\nHealth\t%s\nViewers\t%d\n", channel.Name, formatHealth(channel.Health), channel.ViewerCount)
+	fmt.Fprintf(output, "State\t%s\n", channel.State)
 	fmt.Fprintf(output, "Writer\t%s\nStores\t%s\n", cmp.Or(channel.Writer, "-"), cmp.Or(strings.Join(channel.Stores, ", "), "-"))
 	printSettings(output, channel.Settings)
 	for _, rung := range channel.Ladder {

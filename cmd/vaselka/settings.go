@@ -18,6 +18,7 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 	rungs := flags.StringSlice("ladder", nil, "`rungs` of the next show, such as 240p:300k,720p:2800k; empty for the default")
 	isPassThrough := flags.Bool("pass-through", false, "publish the next show's rendition without transcoding")
 	sourceDelay := flags.Duration("source-delay", 0, "time from capture to ingest, for a stream without a clock; 0 for an estimate")
+	isPublic := flags.Bool("public", false, "play without a token, in a cluster that has playback keys")
 	command := adminCall[admin.Channel]{
 		use: "set NAME", summary: "Change the settings that the flags name", arguments: cobra.ExactArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (_ admin.Channel, err error) {
@@ -37,6 +38,9 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 			if flags.Changed("source-delay") {
 				patch.SourceDelaySeconds = new(sourceDelay.Seconds())
 			}
+			if flags.Changed("public") {
+				patch.IsPublic = isPublic
+			}
 			return client.UpdateSettings(ctx, arguments[0], patch)
 		},
 		print: printChannel,
@@ -49,6 +53,9 @@ func newSetCommand(options *adminOptions) *cobra.Command {
 func printSettings(output io.Writer, settings metadata.ChannelSettings) {
 	if len(settings.Ladder) > 0 {
 		fmt.Fprintf(output, "Setting\tladder %v\n", settings.Ladder)
+	}
+	if settings.IsPublic {
+		fmt.Fprintln(output, "Setting\tpublic")
 	}
 	if settings.IsPassThrough {
 		fmt.Fprintln(output, "Setting\tpass-through")

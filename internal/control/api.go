@@ -3,14 +3,14 @@
 package control
 
 import (
-	"crypto/sha256"
-	"crypto/subtle"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,11 +30,13 @@ const (
 
 // Config holds the dependencies of the API. The caller runs the directory and the tables.
 type Config struct {
-	AdminToken string
-	Directory  *metadata.Directory
-	Channels   *metadata.Channels
-	States     *replication.States
-	Writers    Writers
+	// AdminToken has the scope admin.
+	AdminToken   string
+	ScopedTokens *metadata.Table[admin.StoredToken]
+	Directory    *metadata.Directory
+	Channels     *metadata.Channels
+	States       *replication.States
+	Writers      Writers
 	// GetReport returns a node's current status report, or nil.
 	GetReport func(nodeName string) *status.Report
 	// TokenKeys is nil if playback needs no token.
@@ -56,14 +58,16 @@ type noBody struct{}
 // route is one operation. Its message types let a test compare it with the OpenAPI file.
 type route struct {
 	pattern                   string
+	scope                     admin.Scope
 	statusCode                int
 	requestType, responseType reflect.Type
 	handle                    func(*http.Request) (any, error)
 }
 
-func newRoute[Request, Response any](pattern string, statusCode int, handle func(*http.Request, Request) (Response, error)) route {
+func newRoute[Request, Response any](pattern string, scope admin.Scope, statusCode int, handle func(*http.Request, Request) (Response, error)) route {
 	return route{
-		pattern: pattern, statusCode: statusCode, requestType: reflect.TypeFor[Request](), responseType: reflect.TypeFor[Response](),
+		pattern: pattern, scope: scope, statusCode: statusCode,
+		requestType: reflect.TypeFor[Request](), responseType: reflect.TypeFor[Response](),
 		handle: func(request *http.Request) (any, error) {
 			body, err := decodeBody[Request](request)
 			if err != nil {
@@ -75,29 +79,32 @@ func newRoute[Request, Response any](pattern string, statusCode int, handle func
 }
 
 // newActionRoute returns an operation that has neither a request body nor a response body.
-func newActionRoute(pattern string, handle func(*http.Request) error) route {
-	return newRoute(pattern, http.StatusNoContent, func(request *http.Request, _ noBody) (noBody, error) { return noBody{}, handle(request) })
+func newActionRoute(pattern string, scope admin.Scope, handle func(*http.Request) error) route {
+	return newRoute(pattern, scope, http.StatusNoContent, func(request *http.Request, _ noBody) (noBody, error) { return noBody{}, handle(request) })
 }
 
 func (a *API) listRoutes() []route {
 	return []route{
-		newRoute("GET /v1/channels", http.StatusOK, a.listChannels),
-		newRoute("POST /v1/channels", http.StatusCreated, a.createChannel),
-		newRoute("GET /v1/channels/{name}", http.StatusOK, a.channel),
-		newRoute("PATCH /v1/channels/{name}", http.StatusOK, a.updateSettings),
-		newActionRoute("DELETE /v1/channels/{name}", a.deleteChannel),
-		newRoute("POST /v1/channels/{name}/keys", http.StatusCreated, a.createKey),
-		newActionRoute("DELETE /v1/channels/{name}/keys/{id}", a.revokeKey),
-		newActionRoute("POST /v1/channels/{name}/end", a.endBroadcast),
-		newRoute("GET /v1/channels/{name}/cues", http.StatusOK, a.listCues),
-		newRoute("POST /v1/channels/{name}/cues", http.StatusCreated, a.createCue),
-		newRoute("PATCH /v1/channels/{name}/cues/{id}", http.StatusOK, a.updateCue),
-		newActionRoute("DELETE /v1/channels/{name}/cues/{id}", a.endCue),
-		newRoute("POST /v1/channels/{name}/tokens", http.StatusCreated, a.createToken),
-		newRoute("GET /v1/nodes", http.StatusOK, a.listNodes),
-		newActionRoute("DELETE /v1/nodes/{name}", a.removeNode),
-		newRoute("GET /v1/backup", http.StatusOK, a.backup),
-		newRoute("POST /v1/restore", http.StatusOK, a.restoreBackup),
+		newRoute("GET /v1/channels", admin.ScopeRead, http.StatusOK, a.listChannels),
+		newRoute("POST /v1/channels", admin.ScopeChannels, http.StatusCreated, a.createChannel),
+		newRoute("GET /v1/channels/{name}", admin.ScopeRead, http.StatusOK, a.channel),
+		newRoute("PATCH /v1/channels/{name}", admin.ScopeChannels, http.StatusOK, a.updateSettings),
+		newActionRoute("DELETE /v1/channels/{name}", admin.ScopeChannels, a.deleteChannel),
+		newRoute("POST /v1/channels/{name}/keys", admin.ScopeChannels, http.StatusCreated, a.createKey),
+		newActionRoute("DELETE /v1/channels/{name}/keys/{id}", admin.ScopeChannels, a.revokeKey),
+		newActionRoute("POST /v1/channels/{name}/end", admin.ScopeChannels, a.endBroadcast),
+		newRoute("GET /v1/channels/{name}/cues", admin.ScopeCues, http.StatusOK, a.listCues),
+		newRoute("POST /v1/channels/{name}/cues", admin.ScopeCues, http.StatusCreated, a.createCue),
+		newRoute("PATCH /v1/channels/{name}/cues/{id}", admin.ScopeCues, http.StatusOK, a.updateCue),
+		newActionRoute("DELETE /v1/channels/{name}/cues/{id}", admin.ScopeCues, a.endCue),
+		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
+		newRoute("GET /v1/nodes", admin.ScopeRead, http.StatusOK, a.listNodes),
+		newActionRoute("DELETE /v1/nodes/{name}", admin.ScopeAdmin, a.removeNode),
+		newRoute("GET /v1/backup", admin.ScopeAdmin, http.StatusOK, a.backup),
+		newRoute("POST /v1/restore", admin.ScopeAdmin, http.StatusOK, a.restoreBackup),
+		newRoute("GET /v1/admin-tokens", admin.ScopeAdmin, http.StatusOK, a.listScopedTokens),
+		newRoute("POST /v1/admin-tokens", admin.ScopeAdmin, http.StatusCreated, a.createScopedToken),
+		newActionRoute("DELETE /v1/admin-tokens/{name}", admin.ScopeAdmin, a.revokeScopedToken),
 	}
 }
 
@@ -129,24 +136,29 @@ func NewAPI(config Config) *API {
 	return api
 }
 
+// scopesKey is the context key of the scopes of a request's token.
+type scopesKey struct{}
+
 func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if !a.isAuthorized(request) {
+	scopes := a.authenticate(request)
+	if scopes == nil {
 		writer.Header().Set("WWW-Authenticate", "Bearer")
 		writeError(writer, newError(http.StatusUnauthorized, `the header "Authorization: Bearer <admin token>" is missing or wrong`))
 		return
 	}
-	a.mux.ServeHTTP(writer, request)
+	a.mux.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), scopesKey{}, scopes)))
 }
 
-func (a *API) isAuthorized(request *http.Request) bool {
-	scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	// Hashes have equal lengths, so the comparison's duration does not reveal the token's.
-	actual, expected := sha256.Sum256([]byte(strings.TrimSpace(credential))), sha256.Sum256([]byte(a.AdminToken))
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(actual[:], expected[:]) == 1
+func (r route) authorizeAndHandle(request *http.Request) (any, error) {
+	scopes := request.Context().Value(scopesKey{}).([]admin.Scope)
+	if !slices.Contains(scopes, r.scope) && !slices.Contains(scopes, admin.ScopeAdmin) {
+		return nil, newError(http.StatusForbidden, "the admin token has the scopes %q, and %s needs %q", scopes, r.pattern, r.scope)
+	}
+	return r.handle(request)
 }
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
-	result, err := route.handle(request)
+	result, err := route.authorizeAndHandle(request)
 	statusCode := route.statusCode
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*admin.Error](err)

@@ -46,11 +46,11 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{etcd: metadatatest.StartEtcd(t), reports: map[string]*status.Report{}}
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
-		AdminToken: testToken, Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
+		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
 		States: replication.NewStates(etcd), Writers: f, Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
-	for _, run := range []func(context.Context){f.Directory.Run, f.Channels.Run, f.States.Run} {
+	for _, run := range []func(context.Context){f.Directory.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run} {
 		metadatatest.RunInBackground(t, run)
 	}
 	server := httptest.NewServer(f.API)
@@ -146,6 +146,14 @@ func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 		{"PATCH /v1/channels/a/cues/x", `{"attributes":{"duration":"soon"}}`, 400, `duration is "soon"`},
 		{"DELETE /v1/channels/a/cues/x?reason=late", ``, 400, `reason is "late"`},
 		{"POST /v1/channels", `{"name":"a"} {}`, 400, `data after`},
+		{"POST /v1/channels", `{"name":"a"}}`, 400, `data after`},
+		{"POST /v1/channels", `{"name":"a"}] x`, 400, `data after`},
+		{"POST /v1/channels", "\uFEFF" + `{"name":"A"}` + "\r\n", 400, `channel name "A"`},
+		{"GET /v1/channels?limit=0", ``, 400, `limit is "0"`},
+		{"GET /v1/channels?live=maybe", ``, 400, `live is "maybe"`},
+		{"GET /v1/channels?page=2", ``, 400, `"page" is unknown`},
+		{"PATCH /v1/channels/a", `{"public":false}`, 409, `--playback-key-file`},
+		{"POST /v1/admin-tokens", `{"name":"a","scopes":["cue"]}`, 400, `scopes is ["cue"]`},
 		{"POST /v1/channels", `{"name":"a","stream_key":"short"}`, 400, `stream_key has 5 characters`},
 		{"POST /v1/channels", `{"name":"` + strings.Repeat("a", maxRequestSize) + `"}`, 413, `more than 65536 bytes`},
 		{"GET /v1/channels/a", ``, 404, `channel "a" does not exist`},

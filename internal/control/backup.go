@@ -28,7 +28,12 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	for _, entry := range entries {
 		backup.Channels[entry.Key] = entry.Value
 	}
-	return backup, nil
+	tokens, err := a.listValidTokens(request)
+	backup.ScopedTokens = make(map[string]admin.StoredToken, len(tokens))
+	for _, entry := range tokens {
+		backup.ScopedTokens[entry.Key] = entry.Value
+	}
+	return backup, err
 }
 
 // restoreBackup never overwrites a channel, so it cannot bring back one of its revoked keys, and can be repeated
@@ -41,6 +46,16 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	for _, name := range names {
 		if err := backup.Channels[name].Validate(name); err != nil {
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
+		}
+	}
+	for name, stored := range backup.ScopedTokens {
+		if err := validateScopedToken(name, stored.Scopes); err != nil {
+			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
+		}
+	}
+	for name, stored := range backup.ScopedTokens {
+		if _, _, err := a.ScopedTokens.CompareAndSwap(request.Context(), name, 0, stored); err != nil {
+			return admin.RestoreResult{}, err
 		}
 	}
 	return a.createChannels(request.Context(), names, backup.Channels)

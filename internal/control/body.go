@@ -10,16 +10,19 @@ import (
 	"reflect"
 	"strings"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"vaselka/internal/control/admin"
 )
 
-// decodeBody decodes one JSON value with no unknown field. An empty body gives the zero value.
+// decodeBody decodes one JSON value with no unknown field, after any byte order mark. An empty body gives the zero value.
 func decodeBody[T any](request *http.Request) (value T, err error) {
 	maxSize := int64(maxRequestSize)
 	if _, isBackup := any(value).(admin.Backup); isBackup {
 		maxSize = maxBackupSize
 	}
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, request.Body, maxSize))
+	decoder := json.NewDecoder(transform.NewReader(http.MaxBytesReader(nil, request.Body, maxSize), unicode.BOMOverride(transform.Nop)))
 	decoder.DisallowUnknownFields()
 	err = decoder.Decode(&value)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
@@ -28,7 +31,7 @@ func decodeBody[T any](request *http.Request) (value T, err error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return value, newError(http.StatusBadRequest, "request body: %s", describeDecodeError(err, reflect.TypeFor[T]()))
 	}
-	if decoder.More() {
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return value, newError(http.StatusBadRequest, "request body has data after its JSON value")
 	}
 	return value, nil

@@ -25,6 +25,8 @@ const (
 	maxTokenLifetimeSeconds     = 30 * 24 * 3600
 )
 
+var errNoPlaybackKeys = newError(http.StatusConflict, "playback tokens are off: this control node has no --playback-key-file")
+
 // Writers sends idempotent commands to the origin that writes a channel. origin.Client implements it.
 type Writers interface {
 	RunCueCommand(ctx context.Context, writer topology.Node, channel string, command *packager.CueCommand) ([]media.Cue, error)
@@ -87,7 +89,7 @@ func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin
 		return admin.Token{}, newError(http.StatusBadRequest, "lifetime_seconds is %d, expected 1 to %d", body.LifetimeSeconds, maxTokenLifetimeSeconds)
 	}
 	if a.TokenKeys == nil {
-		return admin.Token{}, newError(http.StatusConflict, "playback tokens are off: this control node has no --playback-key-file")
+		return admin.Token{}, errNoPlaybackKeys
 	}
 	channel, err := a.findChannel(request)
 	if err != nil {

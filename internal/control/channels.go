@@ -58,24 +58,6 @@ func (a *API) channel(request *http.Request, _ noBody) (admin.Channel, error) {
 	return channel, nil
 }
 
-func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, error) {
-	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
-	defer cancel()
-	entries, err := a.Channels.List(ctx)
-	if err != nil {
-		if a.Channels.ConfirmationTime().IsZero() {
-			return admin.ChannelList{}, err
-		}
-		entries = a.Channels.ListCached()
-	}
-	trees := a.buildTrees("")
-	list := admin.ChannelList{Channels: make([]admin.Channel, len(entries))}
-	for index, entry := range entries {
-		list.Channels[index] = a.describeChannel(entry, trees[entry.Key])
-	}
-	return list, nil
-}
-
 func (a *API) createChannel(request *http.Request, body admin.CreateChannelRequest) (admin.IssuedKey, error) {
 	if err := media.ValidateChannelName(body.Name); err != nil {
 		return admin.IssuedKey{}, newError(http.StatusBadRequest, "%v", err)

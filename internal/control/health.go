@@ -52,6 +52,7 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 	channel := admin.Channel{
 		Name: entry.Key, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{}, Settings: entry.Value.Settings,
 		IsLive: state.IsLive(), Writer: state.WriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
+		State: classifyBroadcast(state), RequiresToken: a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
 		Health: diagnoseChannel(state, tree),
 	}
 	for _, key := range entry.Value.StreamKeys {

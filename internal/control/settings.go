@@ -8,6 +8,9 @@ import (
 )
 
 func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (admin.Channel, error) {
+	if patch.IsPublic != nil && !*patch.IsPublic && a.TokenKeys == nil {
+		return admin.Channel{}, errNoPlaybackKeys
+	}
 	entry, err := a.Channels.Update(request.Context(), request.PathValue("name"), func(entry channelEntry) (metadata.Channel, error) {
 		if !entry.Exists() {
 			return entry.Value, newUnknownChannelError(entry.Key)
@@ -16,6 +19,7 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		assignIfSet(&settings.Ladder, patch.Ladder)
 		assignIfSet(&settings.IsPassThrough, patch.IsPassThrough)
 		assignIfSet(&settings.SourceDelaySeconds, patch.SourceDelaySeconds)
+		assignIfSet(&settings.IsPublic, patch.IsPublic)
 		if err := settings.Validate(); err != nil {
 			return entry.Value, newError(http.StatusBadRequest, "%v", err)
 		}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -13,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
@@ -25,7 +27,7 @@ import (
 )
 
 const (
-	webhookScanInterval = 250 * time.Millisecond
+	webhookScanInterval = 100 * time.Millisecond
 	webhookTimeout      = 5 * time.Second
 	// maxWebhookConcurrency bounds the channels that a scan handles at once.
 	maxWebhookConcurrency = 32
@@ -46,7 +48,7 @@ type WebhookConfig struct {
 	Registerer prometheus.Registerer
 }
 
-// WebhookSender reports the start and the end of each broadcast at least once, in order for each channel. An event is
+// WebhookSender reports the events of each broadcast at least once, in order for each channel. An event is
 // stored in the channel's Outbox before it is sent, so it survives an outage of the receiver or of the sender.
 type WebhookSender struct {
 	WebhookConfig
@@ -55,11 +57,11 @@ type WebhookSender struct {
 
 	mutex sync.Mutex
 	// backoffs has an entry for each channel whose last delivery failed.
-	backoffs map[string]backoff
+	backoffs map[string]retrySchedule
 }
 
-type backoff struct {
-	delay   time.Duration
+type retrySchedule struct {
+	delays  *backoff.ExponentialBackOff
 	retryAt time.Time
 }
 
@@ -75,7 +77,7 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		outcomeCount: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_webhook_events_total", Help: "Webhook events by outcome: delivered, failed (to be retried) or dropped.",
 		}, []string{"outcome"}),
-		backoffs: make(map[string]backoff),
+		backoffs: make(map[string]retrySchedule),
 	}
 	// A series that first appears with the value 1 shows no increase.
 	for _, outcome := range []string{"delivered", "failed", "dropped"} {
@@ -119,19 +121,37 @@ func (s *WebhookSender) isElected() bool {
 
 func (s *WebhookSender) recordEvents(ctx context.Context, group *errgroup.Group) {
 	for _, state := range s.States.ListCached() {
-		entry := s.Outboxes.Cached(state.Key)
-		if !entry.Value.isBehind(state) {
-			continue
+		if entry := s.Outboxes.Cached(state.Key); entry.Value.isBehind(state) {
+			group.Go(func() error { return s.recordState(ctx, entry, state) })
 		}
-		group.Go(func() error {
-			outbox, droppedCount := entry.Value.recordState(state, time.Now().UTC())
-			_, isSwapped, err := s.Outboxes.CompareAndSwap(ctx, state.Key, entry.Revision, outbox)
-			if isSwapped {
-				s.outcomeCount.WithLabelValues("dropped").Add(float64(droppedCount))
-			}
-			return err
-		})
 	}
+	for _, entry := range s.Outboxes.ListCached() {
+		if len(entry.Value.Pending) == 0 && !s.States.Cached(entry.Key).Value.HasWriter() {
+			group.Go(func() error { return s.closeOutbox(ctx, entry) })
+		}
+	}
+}
+
+func (s *WebhookSender) recordState(ctx context.Context, entry metadata.Entry[Outbox], state stateEntry) error {
+	outbox, droppedCount := entry.Value.recordState(state, time.Now().UTC())
+	_, isSwapped, err := s.Outboxes.CompareAndSwap(ctx, state.Key, entry.Revision, outbox)
+	if isSwapped {
+		s.outcomeCount.WithLabelValues("dropped").Add(float64(droppedCount))
+	}
+	return err
+}
+
+// closeOutbox deletes an empty outbox, or first records the end, once etcd confirms that the channel has no broadcast.
+func (s *WebhookSender) closeOutbox(ctx context.Context, entry metadata.Entry[Outbox]) error {
+	state, err := s.States.Get(ctx, entry.Key)
+	switch {
+	case err != nil || state.Value.HasWriter():
+	case entry.Value.IsLive:
+		err = s.recordState(ctx, entry, state)
+	default:
+		_, err = s.Outboxes.CompareAndDelete(ctx, entry.Key, entry.Revision)
+	}
+	return err
 }
 
 func (s *WebhookSender) deliverEvents(ctx context.Context, group *errgroup.Group) {
@@ -151,8 +171,9 @@ func (s *WebhookSender) deliverEvents(ctx context.Context, group *errgroup.Group
 			defer s.mutex.Unlock()
 			delete(s.backoffs, entry.Key)
 			if err != nil {
-				delay := min(max(2*previous.delay, minWebhookRetryDelay), maxWebhookRetryDelay)
-				s.backoffs[entry.Key] = backoff{delay: delay, retryAt: time.Now().Add(delay)}
+				delays := cmp.Or(previous.delays,
+					&backoff.ExponentialBackOff{InitialInterval: minWebhookRetryDelay, MaxInterval: maxWebhookRetryDelay, Multiplier: 2})
+				s.backoffs[entry.Key] = retrySchedule{delays: delays, retryAt: time.Now().Add(delays.NextBackOff())}
 			}
 			return err
 		})

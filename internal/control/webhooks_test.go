@@ -41,7 +41,7 @@ func TestOutboxRecordsEachStartAndEndOnce(t *testing.T) {
 		{"no record yet", partlog.State{Timeline: 1, Members: []partlog.Member{{}}}, nil},
 		{"start", buildLiveState(1, "origin-1"), []string{"0000000000000001.broadcast.started"}},
 		{"takeover", buildLiveState(1, "origin-2"), nil},
-		{"new timeline", buildLiveState(2, "origin-2"), []string{"0000000000000001.broadcast.ended", "0000000000000002.broadcast.started"}},
+		{"next broadcast", buildLiveState(2, "origin-2"), []string{"0000000000000001.broadcast.ended", "0000000000000002.broadcast.started"}},
 		{"end", buildEndedState(2), []string{"0000000000000002.broadcast.ended"}},
 		{"release", partlog.State{Timeline: 2}, nil},
 		{"short broadcast", buildEndedState(3), []string{"0000000000000003.broadcast.started", "0000000000000003.broadcast.ended"}},
@@ -59,10 +59,51 @@ func TestOutboxRecordsEachStartAndEndOnce(t *testing.T) {
 	assert.False(t, outbox.isBehind(stateEntry{Value: buildLiveState(2, "origin-2"), Revision: 4}), "a stale cache records nothing")
 }
 
+func TestOutboxRecordsAbsencesAndCuesOnce(t *testing.T) {
+	startDate := time.Date(2027, time.January, 7, 12, 0, 0, 0, time.UTC)
+	first := media.Cue{ID: "deal", Revision: 1, StartDate: startDate, Duration: 20 * time.Second}
+	replaced := first
+	replaced.EndDate, replaced.EndReason = startDate.Add(time.Second), media.CueUpdated
+	soldOut := media.Cue{
+		ID: "deal", Revision: 2, StartDate: replaced.EndDate, Duration: 19 * time.Second,
+		EndDate: startDate.Add(2 * time.Second), EndReason: media.CueSoldOut,
+	}
+	var outbox Outbox
+	eventIDs := map[string]bool{}
+	for index, step := range []struct {
+		timeline media.TimelineID
+		summary  partlog.Summary
+		expected []string
+	}{
+		{1, partlog.Summary{Cues: []media.Cue{first}}, []string{"broadcast.started", "cue.started"}},
+		{1, partlog.Summary{Cues: []media.Cue{first}, IsHostAway: true}, []string{"broadcast.away"}},
+		{2, partlog.Summary{Cues: []media.Cue{first}, IsHostAway: true, FirstTimeline: 1}, nil},
+		{2, partlog.Summary{Cues: []media.Cue{replaced, soldOut}, FirstTimeline: 1}, []string{"broadcast.resumed", "cue.updated", "cue.ended"}},
+		{2, partlog.Summary{IsHostAway: true, FirstTimeline: 1}, []string{"broadcast.away"}},
+		{3, partlog.Summary{}, []string{"broadcast.ended", "broadcast.started"}},
+	} {
+		entry := stateEntry{Key: "shop", Value: buildLiveState(step.timeline, "origin-1"), Revision: int64(index + 1)}
+		entry.Value.Summary = step.summary
+		outbox, _ = outbox.recordState(entry, time.Now())
+		var types []string
+		for _, event := range outbox.Pending {
+			assert.False(t, eventIDs[event.ID], "event ID %s is repeated", event.ID)
+			types, eventIDs[event.ID] = append(types, event.Type), true
+			if event.Cue != nil {
+				assert.Equal(t, startDate, event.Cue.StartDate)
+			}
+		}
+		assert.Equal(t, step.expected, types, "step %d", index)
+		outbox.Pending = nil
+	}
+}
+
 func TestOutboxDropsTheOldestEventsAtItsLimit(t *testing.T) {
 	outbox := Outbox{Pending: make([]admin.Event, maxPendingCount)}
+	outbox.Pending[0].Type = admin.EventEnded
 	outbox, droppedCount := outbox.recordState(stateEntry{Value: buildEndedState(1), Revision: 1}, time.Now())
 	assert.Equal(t, 2, droppedCount)
+	assert.Equal(t, admin.EventEnded, outbox.Pending[0].Type, "other events are dropped first")
 	assert.Len(t, outbox.Pending, maxPendingCount)
 	assert.Equal(t, admin.EventEnded, outbox.Pending[maxPendingCount-1].Type)
 }
@@ -105,8 +146,7 @@ func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
 	isAvailable.Store(true)
 	metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
 	waitUntil(t, func() bool {
-		outbox := outboxes.Cached("shop").Value
-		return !outbox.IsLive && len(outbox.Pending) == 0
+		return !outboxes.Cached("shop").Exists()
 	})
 	if assert.Len(t, events, 2) {
 		started, ended := <-events, <-events

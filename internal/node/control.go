@@ -35,7 +35,7 @@ type controlRole struct {
 func (r *controlRole) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.adminTokenPath, "admin-token-file", "", "`file` with the admin API's bearer token (required)")
 	r.playbackKeys.addFlag(flags)
-	flags.StringVar(&r.webhookURL, "webhook-url", "", "`URL` that receives a POST when a broadcast starts or ends")
+	flags.StringVar(&r.webhookURL, "webhook-url", "", "`URL` that receives a POST for each event of a broadcast or cue")
 	flags.StringVar(&r.webhookSecretPath, "webhook-secret-file", "", "`file` with the secret that signs webhooks")
 	flags.BoolVar(&r.isEtcdExternal, "external-etcd", false, "run no etcd member; --etcd names an existing cluster")
 	flags.StringVar(&r.etcdListen, "etcd-listen", formatDefaultAddress(topology.RoleControl, 2), "`host:port` of this etcd member's listener for nodes")
@@ -58,8 +58,11 @@ func (r *controlRole) setUp(node *Node) error {
 	channels, states := metadata.NewChannels(node.etcd), replication.NewStates(node.etcd)
 	node.addCache(channels)
 	node.addCache(states)
+	node.addTask(channels.RepairCatalog)
+	scopedTokens := control.NewScopedTokens(node.etcd)
+	node.addCache(scopedTokens)
 	node.mux.Handle("/v1/", control.NewAPI(control.Config{
-		AdminToken: adminToken, Directory: node.directory, Channels: channels, States: states,
+		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(node.listAllNodes).Report,
 		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	}))

@@ -89,6 +89,7 @@ type Channels struct {
 	*Table[Channel]
 	// tombstones has a key for each name that has been deleted.
 	tombstones *Table[struct{}]
+	catalog    Catalog
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
 	readLimiter *rate.Limiter
 	keyIndex    keyIndex
@@ -98,7 +99,7 @@ type Channels struct {
 func NewChannels(client *Client) *Channels {
 	return &Channels{
 		Table: NewTable[Channel](client, "channels"), tombstones: NewTable[struct{}](client, "deleted-channels"),
-		readLimiter: rate.NewLimiter(50, 500),
+		catalog: NewCatalog(client), readLimiter: rate.NewLimiter(50, 500),
 	}
 }
 
@@ -109,7 +110,11 @@ func (c *Channels) Create(ctx context.Context, name string, channel Channel) (is
 	if err != nil {
 		return false, err
 	}
-	transaction := c.buildTransaction(name, 0, nil)
+	catalogWrite, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
+	if err != nil {
+		return false, err
+	}
+	transaction := c.buildTransaction(name, 0, []Write{catalogWrite})
 	transaction.Compare = append(transaction.Compare, c.tombstones.buildComparison(name, tombstone.Revision))
 	_, isCreated, err = c.swapValue(ctx, name, channel, 0, transaction)
 	return isCreated, err
@@ -123,7 +128,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		if entry, err = c.Get(ctx, name); err != nil || !entry.Exists() {
 			return false, err
 		}
-		isAbsent, err = c.CompareAndDelete(ctx, name, entry.Revision, tombstone)
+		isAbsent, err = c.CompareAndDelete(ctx, name, entry.Revision, tombstone, c.catalog.BuildDeletion(name))
 	}
 	return true, err
 }

@@ -16,6 +16,8 @@ type ChannelSettings struct {
 	IsPassThrough bool `json:"pass_through,omitempty"`
 	// SourceDelaySeconds is the time from capture to ingest, for a stream without a clock. With 0 it is estimated.
 	SourceDelaySeconds float64 `json:"source_delay,omitempty"`
+	// IsPublic lets the channel play without a token in a cluster that has playback keys.
+	IsPublic bool `json:"public,omitempty"`
 }
 
 // Validate checks settings that come from outside the cluster.

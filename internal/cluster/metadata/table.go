@@ -144,11 +144,20 @@ func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRev
 // Update replaces the key's value with the result of modify, which it calls again after each conflicting write.
 // An error from modify ends the update and is returned unchanged.
 func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T]) (T, error)) (Entry[T], error) {
+	return t.updateWith(ctx, key, modify, func(T) ([]Write, error) { return nil, nil })
+}
+
+// updateWith is Update, and applies the writes that buildOthers derives from the new value in the same transaction.
+func (t *Table[T]) updateWith(ctx context.Context, key string, modify func(Entry[T]) (T, error), buildOthers func(T) ([]Write, error)) (Entry[T], error) {
 	entry, err := t.Get(ctx, key)
 	for isSwapped := false; err == nil && !isSwapped; {
 		var value T
+		var others []Write
 		if value, err = modify(entry); err == nil {
-			entry, isSwapped, err = t.CompareAndSwap(ctx, key, entry.Revision, value)
+			others, err = buildOthers(value)
+		}
+		if err == nil {
+			entry, isSwapped, err = t.CompareAndSwap(ctx, key, entry.Revision, value, others...)
 		}
 	}
 	return entry, err

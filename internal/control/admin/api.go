@@ -18,7 +18,10 @@ type Channel struct {
 
 	Settings metadata.ChannelSettings `json:"settings"`
 	// IsLive reports that the channel has a broadcast that has not ended.
-	IsLive bool `json:"live"`
+	IsLive bool           `json:"live"`
+	State  BroadcastState `json:"state"`
+	// RequiresToken reports that playback needs a token.
+	RequiresToken bool `json:"requires_token"`
 	// Writer and Stores are node names. They are empty while the channel has no broadcast.
 	Writer      string       `json:"writer"`
 	Stores      []string     `json:"stores"`
@@ -28,6 +31,17 @@ type Channel struct {
 	// Tree lists the nodes that carry the channel. Only the request for a single channel fills it.
 	Tree []TreeNode `json:"tree,omitempty"`
 }
+
+// BroadcastState describes a channel's newest broadcast.
+type BroadcastState string
+
+// The broadcast states. A broadcast is away while no media arrives, until the idle timeout ends it.
+const (
+	BroadcastNotStarted BroadcastState = "not-started"
+	BroadcastLive       BroadcastState = "live"
+	BroadcastAway       BroadcastState = "away"
+	BroadcastEnded      BroadcastState = "ended"
+)
 
 // Health says whether a channel has a problem, and whose it is.
 type Health struct {
@@ -57,6 +71,16 @@ type TreeNode struct {
 // ChannelList is the response of GET /v1/channels.
 type ChannelList struct {
 	Channels []Channel `json:"channels"`
+	// NextAfter is the After of the next page. It is empty on the last one.
+	NextAfter string `json:"next_after,omitempty"`
+}
+
+// ChannelQuery selects a page of channels. The zero value selects all.
+type ChannelQuery struct {
+	// After excludes the names up to and including it.
+	After  string
+	Limit  int
+	IsLive *bool
 }
 
 // CreateChannelRequest is the body of POST /v1/channels.
@@ -119,8 +143,9 @@ type NodeList struct {
 
 // Backup holds the state that cannot be recomputed.
 type Backup struct {
-	Version  int                         `json:"version"`
-	Channels map[string]metadata.Channel `json:"channels"`
+	Version      int                         `json:"version"`
+	Channels     map[string]metadata.Channel `json:"channels"`
+	ScopedTokens map[string]StoredToken      `json:"admin_tokens,omitempty"`
 }
 
 // RestoreResult is the response of POST /v1/restore.
@@ -136,15 +161,22 @@ type Event struct {
 	ID          string `json:"id"`
 	Type        string `json:"type"`
 	ChannelName string `json:"channel"`
-	// BroadcastID is the same in a broadcast's start and end.
+	// BroadcastID is the same in all events of a broadcast.
 	BroadcastID string    `json:"broadcast_id"`
 	Time        time.Time `json:"time"`
+	// Cue is set in the events of a cue.
+	Cue *Cue `json:"cue,omitempty"`
 }
 
 // The values of Event.Type.
 const (
-	EventStarted = "broadcast.started"
-	EventEnded   = "broadcast.ended"
+	EventStarted      = "broadcast.started"
+	EventEnded        = "broadcast.ended"
+	EventHostAway     = "broadcast.away"
+	EventHostReturned = "broadcast.resumed"
+	EventCueStarted   = "cue.started"
+	EventCueUpdated   = "cue.updated"
+	EventCueEnded     = "cue.ended"
 )
 
 // Error is the body of every response with a status of 400 or above.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -48,8 +49,20 @@ func (c *Client) ProvisionChannel(ctx context.Context, name, streamKey string) (
 
 // ListChannels returns all channels in name order.
 func (c *Client) ListChannels(ctx context.Context) ([]Channel, error) {
-	list, err := callAPI[ChannelList](ctx, c, http.MethodGet, "/v1/channels", nil)
+	list, err := c.QueryChannels(ctx, ChannelQuery{})
 	return list.Channels, err
+}
+
+// QueryChannels returns a page of channels in name order.
+func (c *Client) QueryChannels(ctx context.Context, query ChannelQuery) (ChannelList, error) {
+	values := url.Values{"after": {query.After}}
+	if query.Limit != 0 {
+		values.Set("limit", strconv.Itoa(query.Limit))
+	}
+	if query.IsLive != nil {
+		values.Set("live", strconv.FormatBool(*query.IsLive))
+	}
+	return callAPI[ChannelList](ctx, c, http.MethodGet, "/v1/channels?"+values.Encode(), nil)
 }
 
 // Channel returns one channel, with its tree.

@@ -12,6 +12,7 @@ type SettingsPatch struct {
 	Ladder             *[]media.RungTarget `json:"ladder,omitempty"`
 	IsPassThrough      *bool               `json:"pass_through,omitempty"`
 	SourceDelaySeconds *float64            `json:"source_delay,omitempty"`
+	IsPublic           *bool               `json:"public,omitempty"`
 }
 
 // UpdateSettings changes a channel's settings, and returns the channel.

@@ -1,0 +1,83 @@
+package metadata
+
+import (
+	"context"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+)
+
+// CatalogEntry is what routers and edges, which must not read stream keys, know about a channel that exists.
+type CatalogEntry struct {
+	IsPublic bool `json:"public,omitempty"`
+}
+
+// Catalog has one entry per channel name. It changes in the same transaction as Channels.
+type Catalog struct {
+	*Table[CatalogEntry]
+}
+
+// NewCatalog returns the catalog. The caller runs it.
+func NewCatalog(client *Client) Catalog { return Catalog{NewTable[CatalogEntry](client, "catalog")} }
+
+// IsPublic reports whether the cache has the channel as one that plays without a token.
+func (c Catalog) IsPublic(name string) bool { return c.Cached(name).Value.IsPublic }
+
+func (c Channel) buildCatalogEntry() CatalogEntry { return CatalogEntry{IsPublic: c.Settings.IsPublic} }
+
+// Update is Table.Update, and also writes the channel's catalog entry.
+func (c *Channels) Update(ctx context.Context, name string, modify func(Entry[Channel]) (Channel, error)) (Entry[Channel], error) {
+	return c.updateWith(ctx, name, modify, func(channel Channel) ([]Write, error) {
+		write, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
+		return []Write{write}, err
+	})
+}
+
+// RepairCatalog brings the catalog up to date with the writes of releases that had none. It retries until it has
+// succeeded or ctx ends.
+func (c *Channels) RepairCatalog(ctx context.Context) {
+	delays := backoff.NewExponentialBackOff()
+	delays.MaxInterval = 5 * time.Second
+	repair := func() (struct{}, error) { return struct{}{}, c.repairCatalog(ctx) }
+	_, _ = backoff.Retry(ctx, repair, backoff.WithBackOff(delays), backoff.WithMaxElapsedTime(0)) // It fails only with ctx.
+}
+
+func (c *Channels) repairCatalog(ctx context.Context) error {
+	entries, err := c.catalog.List(ctx)
+	if err != nil {
+		return err
+	}
+	channels, err := c.List(ctx)
+	if err != nil {
+		return err
+	}
+	unmatched := make(map[string]CatalogEntry, len(entries))
+	for _, entry := range entries {
+		unmatched[entry.Key] = entry.Value
+	}
+	// Each write depends on the channel's revision. A later change has written the entry itself.
+	commit := func(name string, revision int64, write Write) error {
+		_, err := c.client.commitTransaction(ctx, c.buildTransaction(name, revision, []Write{write}))
+		return err
+	}
+	for _, channel := range channels {
+		entry, isListed := unmatched[channel.Key]
+		delete(unmatched, channel.Key)
+		if isListed && entry == channel.Value.buildCatalogEntry() {
+			continue
+		}
+		write, err := c.catalog.BuildPut(channel.Key, channel.Value.buildCatalogEntry())
+		if err != nil {
+			return err
+		}
+		if err := commit(channel.Key, channel.Revision, write); err != nil {
+			return err
+		}
+	}
+	for name := range unmatched {
+		if err := commit(name, 0, c.catalog.BuildDeletion(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package control
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"encoding/hex"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+)
+
+// scopedTokenPrefix starts every issued token, so that secret scanners can find one.
+const scopedTokenPrefix = "vaselka_"
+
+var tokenNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
+
+type tokenEntry = metadata.Entry[admin.StoredToken]
+
+// NewScopedTokens returns the table of issued admin tokens, keyed by name.
+func NewScopedTokens(client *metadata.Client) *metadata.Table[admin.StoredToken] {
+	return metadata.NewTable[admin.StoredToken](client, "admin-tokens")
+}
+
+func hashToken(token string) string {
+	hash := sha256.Sum256([]byte(token))
+	return hex.EncodeToString(hash[:])
+}
+
+// authenticate returns the scopes of the request's token. It accepts from the cache, so tokens work while etcd is
+// down, and has etcd confirm the cache before it refuses, so a token works as soon as it has been issued.
+func (a *API) authenticate(request *http.Request) []admin.Scope {
+	scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if credential = strings.TrimSpace(credential); !strings.EqualFold(scheme, "Bearer") || credential == "" {
+		return nil
+	}
+	if scopes := a.findScopes(credential); scopes != nil || !strings.HasPrefix(credential, scopedTokenPrefix) {
+		return scopes
+	}
+	_ = waitUntilConfirmed(request.Context(), a.ScopedTokens) // Without etcd, the cache decides.
+	return a.findScopes(credential)
+}
+
+func (a *API) findScopes(token string) []admin.Scope {
+	// Hashes have equal lengths, so the comparison's duration does not reveal the token's.
+	hash := []byte(hashToken(token))
+	if subtle.ConstantTimeCompare(hash, []byte(hashToken(a.AdminToken))) == 1 {
+		return []admin.Scope{admin.ScopeAdmin}
+	}
+	for _, entry := range a.ScopedTokens.ListCached() {
+		if subtle.ConstantTimeCompare(hash, []byte(entry.Value.SHA256)) == 1 {
+			return entry.Value.Scopes
+		}
+	}
+	return nil
+}
+
+func validateScopedToken(name string, scopes []admin.Scope) error {
+	if !tokenNamePattern.MatchString(name) {
+		return fmt.Errorf(`admin token name is %.80q, expected 1 to 64 of a-z, 0-9, "-" and "_"`, name)
+	}
+	isUnknown := func(scope admin.Scope) bool { return !slices.Contains(admin.ListScopes(), scope) }
+	if len(scopes) == 0 || slices.ContainsFunc(scopes, isUnknown) {
+		return fmt.Errorf("scopes is %.40q, expected one or more of %q", scopes, admin.ListScopes())
+	}
+	return nil
+}
+
+func (a *API) createScopedToken(request *http.Request, body admin.ScopedTokenRequest) (admin.ScopedToken, error) {
+	if err := validateScopedToken(body.Name, body.Scopes); err != nil {
+		return admin.ScopedToken{}, newError(http.StatusBadRequest, "%v", err)
+	}
+	issued := admin.ScopedToken{
+		Name: body.Name, Scopes: body.Scopes, CreatedAt: time.Now().UTC().Truncate(time.Second), Token: scopedTokenPrefix + metadata.GenerateSecret(),
+	}
+	_, err := a.ScopedTokens.Update(request.Context(), body.Name, func(entry tokenEntry) (admin.StoredToken, error) {
+		if entry.Value.SHA256 != "" {
+			return entry.Value, newError(http.StatusConflict, "admin token %q already exists", body.Name)
+		}
+		return admin.StoredToken{SHA256: hashToken(issued.Token), Scopes: issued.Scopes, CreatedAt: issued.CreatedAt}, nil
+	})
+	return issued, err
+}
+
+func (a *API) listScopedTokens(request *http.Request, _ noBody) (admin.ScopedTokenList, error) {
+	entries, err := a.listValidTokens(request)
+	list := admin.ScopedTokenList{Tokens: make([]admin.ScopedToken, len(entries))}
+	for index, entry := range entries {
+		list.Tokens[index] = admin.ScopedToken{Name: entry.Key, Scopes: entry.Value.Scopes, CreatedAt: entry.Value.CreatedAt}
+	}
+	return list, err
+}
+
+func (a *API) listValidTokens(request *http.Request) ([]tokenEntry, error) {
+	entries, err := a.ScopedTokens.List(request.Context())
+	return slices.DeleteFunc(entries, func(entry tokenEntry) bool { return entry.Value.SHA256 == "" }), err
+}
+
+func (a *API) revokeScopedToken(request *http.Request) error {
+	_, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (revoked admin.StoredToken, err error) {
+		if entry.Value.SHA256 == "" {
+			err = newError(http.StatusNotFound, "admin token %.80q does not exist", entry.Key)
+		}
+		return revoked, err
+	})
+	return err
+}

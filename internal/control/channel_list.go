@@ -1,0 +1,78 @@
+package control
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog"
+)
+
+func (a *API) listChannels(request *http.Request, _ noBody) (admin.ChannelList, error) {
+	query, err := parseChannelQuery(request.URL.Query())
+	if err != nil {
+		return admin.ChannelList{}, err
+	}
+	if err := waitUntilConfirmed(request.Context(), a.Channels.Table); err != nil && a.Channels.ConfirmationTime().IsZero() {
+		return admin.ChannelList{}, err
+	}
+	entries := slices.DeleteFunc(a.Channels.ListCached(), func(entry channelEntry) bool {
+		return entry.Key <= query.After || query.IsLive != nil && *query.IsLive != a.state(entry).IsLive()
+	})
+	list := admin.ChannelList{Channels: []admin.Channel{}}
+	if len(entries) > query.Limit {
+		entries, list.NextAfter = entries[:query.Limit], entries[query.Limit-1].Key
+	}
+	trees := a.buildTrees("")
+	for _, entry := range entries {
+		list.Channels = append(list.Channels, a.describeChannel(entry, trees[entry.Key]))
+	}
+	return list, nil
+}
+
+// waitUntilConfirmed waits up to readTimeout for the cache to hold every earlier write, through any control node.
+func waitUntilConfirmed[T any](ctx context.Context, table *metadata.Table[T]) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	return table.WaitUntilConfirmed(ctx)
+}
+
+func parseChannelQuery(values url.Values) (query admin.ChannelQuery, err error) {
+	query.Limit = math.MaxInt
+	for name := range values {
+		switch value := values.Get(name); name {
+		case "after":
+			query.After = value
+		case "limit":
+			if query.Limit, err = strconv.Atoi(value); err != nil || query.Limit < 1 {
+				return query, newError(http.StatusBadRequest, "limit is %.40q, expected an integer of at least 1", value)
+			}
+		case "live":
+			query.IsLive = new(bool)
+			if *query.IsLive, err = strconv.ParseBool(value); err != nil {
+				return query, newError(http.StatusBadRequest, "live is %.40q, expected true or false", value)
+			}
+		default:
+			return query, newError(http.StatusBadRequest, "query parameter %.40q is unknown, expected after, limit or live", name)
+		}
+	}
+	return query, nil
+}
+
+// classifyBroadcast takes a result of API.state.
+func classifyBroadcast(state partlog.State) admin.BroadcastState {
+	switch {
+	case state.IsLive() && state.IsHostAway:
+		return admin.BroadcastAway
+	case state.IsLive():
+		return admin.BroadcastLive
+	case state.ChannelID == 0, state.HasWriter() && !state.IsEnded:
+		return admin.BroadcastNotStarted
+	}
+	return admin.BroadcastEnded
+}
