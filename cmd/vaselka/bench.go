@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -91,6 +92,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.Float64SliceVar(&f.options.Shard.Weights, "shard-weights", nil, "relative number of viewers of each shard (default: equal)")
 	hostName, _ := os.Hostname() // Without it, the report has one machine without a name.
 	flags.StringVar(&f.options.MachineName, "machine", hostName, "name of this machine in the report")
+	flags.TextVar(&f.options.SourcePrefix, "source-prefix", netip.Prefix{}, "this machine's IPv4 `addresses` that viewers connect from, such as 127.64.0.0/10")
 	flags.StringVar(&f.only, "only", "", `run only the "encoders" or only the "viewers"`)
 	flags.StringVar(&f.startTime, "start-time", "", "common start of all shards, in RFC 3339 or seconds since 1970")
 	flags.StringVar(&f.options.Location, "location", "", "location of the viewers' edges, or with --only encoders, of the origins to try first")

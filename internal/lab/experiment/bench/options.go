@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"net/url"
 	"time"
 
@@ -34,6 +35,8 @@ type Options struct {
 	// encoders, it selects the origins that they try first.
 	Location    string
 	WorkerCount int
+	// SourcePrefix is that of loadgen.Config.
+	SourcePrefix netip.Prefix
 
 	// MachineName groups the processes of one machine in the report.
 	MachineName string
@@ -75,6 +78,8 @@ func (o *Options) validate(description *scenario.Scenario) error {
 	switch {
 	case o.WorkerCount < 1:
 		return fmt.Errorf("--workers is %d, expected at least 1", o.WorkerCount)
+	case o.SourcePrefix.Addr().Is6():
+		return fmt.Errorf("--source-prefix is %v, expected IPv4", o.SourcePrefix)
 	case !o.isWholeRun() && o.Existing == nil:
 		return errors.New("a part of a run needs an existing cluster: give --cluster, or --playback-url and --admin-url")
 	case !o.isWholeRun() && (o.StartTime.IsZero() && o.Machine == nil || o.OutputDirectory == ""):

@@ -173,6 +173,9 @@ func (m *machine) runViewerProcess(ctx context.Context, index int) error {
 		"--start-time="+m.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(m.WorkerCount),
 		"--playback-url="+strings.Join(playbackURLs, ","), "--ca-file="+m.cluster.AuthorityPath,
 		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+m.OutputDirectory)
+	if !m.CrossesNetwork {
+		command.Args = append(command.Args, "--source-prefix=127.64.0.0/10")
+	}
 	command.Stderr, command.Cancel = m.Progress, func() error { return command.Process.Signal(os.Interrupt) }
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("viewer shard %v: %w", shard, err)

@@ -6,9 +6,12 @@
 package httpclient
 
 import (
+	"cmp"
 	"crypto/tls"
 	"net/netip"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"vaselka/internal/transport/eventloop"
 )
@@ -23,6 +26,8 @@ const (
 // Target describes how to reach a server.
 type Target struct {
 	Address netip.AddrPort
+	// SourceAddress is an IPv4 address of this machine, or zero to let the kernel choose.
+	SourceAddress netip.Addr
 	// Authority is the value of the Host header.
 	Authority string
 	// TLSConfig is a result of PrepareTLSConfig, or nil for cleartext.
@@ -36,6 +41,13 @@ type Target struct {
 	DiscardsBodies bool
 	// ReadsArrivalTimes makes Loop.GetLatestArrival valid during the calls of a Receiver.
 	ReadsArrivalTimes bool
+}
+
+func (t *Target) bindSource(descriptor int) error {
+	if !t.SourceAddress.IsValid() {
+		return nil
+	}
+	return cmp.Or(deferPortSelection(descriptor), unix.Bind(descriptor, &unix.SockaddrInet4{Addr: t.SourceAddress.As4()}))
 }
 
 // PrepareTLSConfig returns a copy of base that verifies serverName and offers only the selected protocol.
@@ -147,7 +159,7 @@ type socket struct {
 }
 
 func (s *socket) dial(loop *eventloop.Loop, target *Target, handler eventloop.Handler) {
-	conn, err := loop.Dial(target.Address, eventloop.DialOptions{TLSConfig: target.TLSConfig}, handler)
+	conn, err := loop.Dial(target.Address, eventloop.DialOptions{TLSConfig: target.TLSConfig, Control: target.bindSource}, handler)
 	if err != nil {
 		loop.NewTimer(func() { handler.HandleClose(err) }).Reset(loop.Now())
 	}

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -41,6 +42,9 @@ type Config struct {
 	// PlaybackURLs are the base URLs of routers or edges, and Location is passed to them.
 	PlaybackURLs []string
 	Location     string
+	// SourcePrefix, if valid, holds IPv4 addresses of this machine, of which each viewer takes one. With one address for
+	// all, connect spends milliseconds searching for a free port once half of the ports to a server are taken.
+	SourcePrefix netip.Prefix
 	// TLSConfig holds the trusted authorities. The default is the system's.
 	TLSConfig *tls.Config
 	// WorkerCount is the number of event loops for viewers. Probes and recorded viewers have their own.

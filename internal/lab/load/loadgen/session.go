@@ -1,6 +1,8 @@
 package loadgen
 
 import (
+	"encoding/binary"
+	"net/netip"
 	"net/url"
 	"time"
 
@@ -49,6 +51,15 @@ func (c *Config) formatURL(planned scenario.Session) string {
 	return playlistURL
 }
 
+func (c *Config) selectSourceAddress(planned scenario.Viewer) netip.Addr {
+	if !c.SourcePrefix.IsValid() {
+		return netip.Addr{}
+	}
+	address := c.SourcePrefix.Masked().Addr().As4()
+	binary.BigEndian.PutUint32(address[:], binary.BigEndian.Uint32(address[:])|uint32(planned.Seed)>>c.SourcePrefix.Bits())
+	return netip.AddrFrom4(address)
+}
+
 func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*session, error) {
 	channel := w.config.Scenario.Channels.FormatName(planned.Channel)
 	s := &session{
@@ -57,7 +68,7 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	}
 	s.transport = transport{
 		network: &w.network, sink: s, url: config.Player.URL, aliases: w.config.PlaybackURLs,
-		channel: encoder.HashChannel(channel), verifiesMedia: true,
+		channel: encoder.HashChannel(channel), verifiesMedia: true, sourceAddress: w.config.selectSourceAddress(planned.Viewer),
 	}
 	if w.config.packets != nil && config.Path.Trace != nil {
 		s.transport.attachment = w.config.packets.Attach(config.Path)

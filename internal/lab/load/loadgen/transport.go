@@ -2,6 +2,7 @@ package loadgen
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -50,7 +51,8 @@ type transport struct {
 	// discardedShare is the share of the repeated parts of which only the size and the first bytes are checked.
 	discardedShare float64
 	// isObserver marks a probe or a recorded viewer, whose times must be the server's.
-	isObserver bool
+	isObserver    bool
+	sourceAddress netip.Addr
 	// recording is nil unless the session is in the history.
 	recording *recording
 	// attachment is nil unless the packet-level shaper carries the connections.
@@ -129,6 +131,7 @@ func (t *transport) findTarget(server string) (*httpclient.Target, error) {
 		return nil, err
 	}
 	own := *target
+	own.SourceAddress = t.sourceAddress
 	own.DiscardsBodies, own.ReadsArrivalTimes = t.discardedShare > 0 && target.TLSConfig == nil, t.isObserver
 	if t.attachment != nil {
 		own.Address, err = t.attachment.Translate(target.Address)

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package httpclient
+
+func deferPortSelection(int) error { return nil }
