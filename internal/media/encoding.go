@@ -2,7 +2,6 @@ package media
 
 import (
 	"bytes"
-	"fmt"
 	"math"
 	"time"
 
@@ -94,20 +93,7 @@ func (h *Header) MarshalHeader() []byte {
 }
 
 // UnmarshalRecord decodes a header followed by its payload, and verifies the checksums. The payload aliases data.
-func UnmarshalRecord(data []byte) (*Record, error) {
-	decoder := codec.NewDecoder(data)
-	record := &Record{Header: DecodeHeader(decoder)}
-	if payload := decoder.Rest(); len(payload) > 0 {
-		record.Payload = payload
-	}
-	if err := decoder.Err(); err != nil {
-		return nil, fmt.Errorf("decode record: %w", err)
-	}
-	if err := record.VerifyPayload(); err != nil {
-		return nil, err
-	}
-	return record, nil
-}
+func UnmarshalRecord(data []byte) (*Record, error) { return UnmarshalPartialRecord(data, 0) }
 
 // Encode appends the position's fields to encoder.
 func (p Position) Encode(encoder *codec.Encoder) {

@@ -123,16 +123,20 @@ type Record struct {
 	// Payload is the concatenation of the rungs' fMP4 fragments, in ladder order. It is nil while a subscriber
 	// holds only the header.
 	Payload []byte
+	// OmittedRungs are left out of Payload. Only a subscriber's copy of a record can have any.
+	OmittedRungs RungSet
 }
 
 // HasPayload reports whether the payload that the header describes is present.
 func (r *Record) HasPayload() bool { return len(r.Payload) == r.PayloadSize() }
 
-// PartPayload returns one rung's fMP4 fragment. The record must have its payload.
+// PartPayload returns one rung's fMP4 fragment. The rung must not be in MissingRungs.
 func (r *Record) PartPayload(rungIndex int) []byte {
 	start := 0
-	for _, part := range r.Parts[:rungIndex] {
-		start += part.Size
+	for index, part := range r.Parts[:rungIndex] {
+		if !r.OmittedRungs.Contains(index) {
+			start += part.Size
+		}
 	}
 	end := start + r.Parts[rungIndex].Size
 	return r.Payload[start:end:end]
@@ -140,10 +144,19 @@ func (r *Record) PartPayload(rungIndex int) []byte {
 
 // VerifyPayload checks the payload's size and each rung's checksum against the header.
 func (r *Record) VerifyPayload() error {
-	if !r.HasPayload() {
-		return fmt.Errorf("record %v has %d payload bytes, expected %d", r.Position, len(r.Payload), r.PayloadSize())
+	expectedSize := 0
+	for index, part := range r.Parts {
+		if !r.OmittedRungs.Contains(index) {
+			expectedSize += part.Size
+		}
+	}
+	if len(r.Payload) != expectedSize {
+		return fmt.Errorf("record %v has %d payload bytes, expected %d", r.Position, len(r.Payload), expectedSize)
 	}
 	for rungIndex, part := range r.Parts {
+		if r.OmittedRungs.Contains(rungIndex) {
+			continue
+		}
 		if checksum := Checksum(r.PartPayload(rungIndex)); checksum != part.Checksum {
 			return fmt.Errorf("record %v rung %d has checksum %08x, expected %08x",
 				r.Position, rungIndex, checksum, part.Checksum)

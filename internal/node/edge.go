@@ -9,6 +9,7 @@ import (
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/node/config"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -21,6 +22,7 @@ func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.config.Server, "server", httpserver.DefaultKind(), "HTTP server `type`: event-loop or standard")
 	flags.IntVar(&r.config.WorkerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
 	flags.IntVar(&r.config.MaxViewerCount, "max-viewers", 0, "fixed `limit` of viewer connections (default: follow the measured load)")
+	flags.UintVar(&r.config.MaxEgressMbps, "max-egress-mbps", 0, "`rate` of the network towards viewers in Mbit/s (default: detect congestion)")
 	socket := &r.config.Socket
 	flags.IntVar(&socket.UnsentLimit, "unsent-limit", edge.DefaultUnsentLimit, "TCP_NOTSENT_LOWAT of viewers' sockets in `bytes` (0: the system's)")
 	flags.IntVar(&socket.SendBufferSize, "send-buffer", 0, "SO_SNDBUF of viewers' sockets in `bytes` (default: automatic)")
@@ -33,6 +35,10 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	if config.TokenKeys, err = r.playbackKeys.load(); err != nil {
 		return err
 	}
+	broadcasts := replication.NewBroadcasts(node.etcd)
+	node.addCache(broadcasts)
+	config.IsBroadcasting = func(channel string) bool { return broadcasts.Cached(channel).Exists() }
+	config.Name, config.MaxChannelCount = node.self.Name, fanout.ChannelCapacity(applyMemoryLimit())
 	config.Watcher = node.addFanout(fanout.Config{})
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	server, err := edge.New(config)

@@ -29,7 +29,7 @@ func (n *Node) addFanout(config fanout.Config) *fanout.Node {
 		debug.SetGCPercent(50)
 	}
 	config.Self, config.Directory, config.TLSConfig = n.self, n.directory, n.peerTLS
-	config.Logger, config.Registerer = n.logger, n.registry
+	config.MemoryBudget, config.Logger, config.Registerer = applyMemoryLimit(), n.logger, n.registry
 	tree := fanout.NewNode(config)
 	n.addTask(tree.Run)
 	n.statusSources = append(n.statusSources, treeReporter{tree})

@@ -6,9 +6,11 @@ package status
 type Report struct {
 	// CPUCores is the process's CPU time per second since its previous report.
 	CPUCores float64 `json:"cpu_cores"`
-	// ViewerCount and ViewerCapacity are an edge's current viewers and the most that it admits.
+	// ViewerCount and ViewerCapacity are an edge's current viewers and the most that it serves at full bitrate.
 	ViewerCount    int `json:"viewer_count,omitempty"`
 	ViewerCapacity int `json:"viewer_capacity,omitempty"`
+	// IsMemoryFull reports that an edge refuses the channels that it does not carry yet.
+	IsMemoryFull bool `json:"memory_full,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`
 }

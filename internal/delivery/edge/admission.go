@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -8,58 +10,53 @@ import (
 )
 
 const (
-	// minViewersPerWorker is what a worker sustains in the worst case: the top rung over TLS on a shared core.
-	minViewersPerWorker = 1000
 	// maxViewersPerWorker is the most that a worker was measured to sustain, with a margin.
 	maxViewersPerWorker = 6000
-	// standardViewersPerWorker applies to net/http, whose load cannot be attributed to a worker.
+	// standardViewersPerWorker applies to net/http, whose CPU time cannot be attributed to a worker.
 	standardViewersPerWorker = 800
-	// targetUtilization leaves room for viewers who step up a rung, and for the burst that follows a takeover.
-	targetUtilization = 0.7
-	// minUtilization is the load below which the cost of a viewer cannot be told from the cost of an idle worker.
-	minUtilization = 0.05
-	// maxGrowth limits the rise of the estimate per report interval. In a flash crowd the load lags the viewer count,
-	// and a viewer that was admitted by mistake stays.
-	maxGrowth = 1.1
-	// loadSmoothing is the weight of one report interval in the averages.
-	loadSmoothing = 0.3
+	// reserveShare is the part by which viewers who are already watching may exceed the limit.
+	reserveShare = 0.1
+	// slotTimeout is the time without a media request after which a connection is not playing.
+	slotTimeout = 5 * time.Second
 )
 
 // admission limits the number of connections that play. A viewer's cost varies fivefold with protocol and rung, and
-// with the machine, so no fixed default is right: the limit is the number of viewers like the present ones that
-// would bring the workers to targetUtilization.
+// with the machine, so no fixed default is right: the limit is the number of viewers that fit on the lowest rung.
 type admission struct {
 	// fixedLimit replaces the estimate unless it is 0.
 	fixedLimit int
 	// descriptorLimit keeps file descriptors for the connections that are being refused.
 	descriptorLimit int
-	viewerCount     atomic.Int64
-	shards          []shardLoad
-	shardCount      int
+	// egressLimit is in bit/s, and may be infinite.
+	egressLimit float64
+	viewerCount atomic.Int64
+	shards      []shardLoad
+	shardCount  int
 }
 
-// shardLoad estimates the capacity of one worker. Only capacity and isStarved are read by other goroutines.
+// shardLoad holds one worker's viewers. Only the atomic members are read by other goroutines.
 type shardLoad struct {
-	capacity    atomic.Int64
-	isStarved   atomic.Bool
-	viewerCount int
+	allocation atomic.Pointer[allocation]
+	isStarved  atomic.Bool
 
-	lastSample        time.Time
-	lastSpareDuration time.Duration
-	// earlierViewerCounts are those of the last two samples.
-	earlierViewerCounts [2]int
-	meanUtilization     float64
-	meanViewerCount     float64
+	estimator capacityEstimator
+	// viewers also holds the sessions that have closed since the last update.
+	viewers []*session
+	demands []demand
 }
 
-func newAdmission(fixedLimit, workerCount int) *admission {
+func newAdmission(config *Config, workerCount int) *admission {
 	a := &admission{
-		fixedLimit:      fixedLimit,
+		fixedLimit:      config.MaxViewerCount,
 		descriptorLimit: httpserver.GetConnectionLimit() / 20 * 19,
+		egressLimit:     math.Inf(1),
 		shards:          make([]shardLoad, workerCount),
 	}
+	if config.MaxEgressMbps > 0 {
+		a.egressLimit = 1e6 * float64(config.MaxEgressMbps)
+	}
 	for index := range a.shards {
-		a.shards[index].capacity.Store(standardViewersPerWorker)
+		a.shards[index].allocation.Store(&allocation{math.Inf(1), standardViewersPerWorker, standardViewersPerWorker})
 	}
 	return a
 }
@@ -72,54 +69,87 @@ func (a *admission) addShard() *shardLoad {
 
 func (a *admission) currentViewerCount() int { return int(a.viewerCount.Load()) }
 
-func (a *admission) capacity() int {
+// limit returns the number of connections from which new viewers are refused.
+func (a *admission) limit() int {
 	if a.fixedLimit > 0 {
 		return min(a.fixedLimit, a.descriptorLimit)
 	}
-	var capacity int64
+	var capacity float64
 	for index := range a.shards {
-		capacity += a.shards[index].capacity.Load()
+		capacity += a.shards[index].allocation.Load().minRateCapacity
 	}
 	return min(int(capacity), a.descriptorLimit)
 }
 
-// reportedCapacity leaves no spare capacity while a worker is starved, so that routers prefer other edges. Viewers
-// that arrive anyway are admitted, because the other edges may be starved too.
+// reportedCapacity returns the number of connections that fit without a ceiling, so that routers prefer other edges
+// before any viewer loses bitrate. A starved worker leaves no spare capacity.
 func (a *admission) reportedCapacity() int {
+	capacity, fullRateCapacity := a.limit(), 0.0
 	for index := range a.shards {
+		fullRateCapacity += a.shards[index].allocation.Load().fullRateCapacity
 		if a.shards[index].isStarved.Load() {
-			return min(a.capacity(), a.currentViewerCount())
+			capacity = min(capacity, a.currentViewerCount())
 		}
 	}
-	return a.capacity()
+	if a.fixedLimit > 0 && math.IsInf(a.fairBitrate(), 1) {
+		return capacity
+	}
+	return min(capacity, int(fullRateCapacity))
 }
 
-func (a *admission) admit(load *shardLoad) bool {
-	if a.viewerCount.Add(1) > int64(a.capacity()) {
+// fairBitrate returns the lowest of the workers' values.
+func (a *admission) fairBitrate() float64 {
+	bitrate := math.Inf(1)
+	for index := range a.shards {
+		bitrate = min(bitrate, a.shards[index].allocation.Load().fairBitrate)
+	}
+	return bitrate
+}
+
+// hasRoom reports whether one more connection may play. isWatching selects the limit that includes the reserve.
+// Workers that ask at the same moment can each exceed it by one.
+func (a *admission) hasRoom(isWatching bool) bool {
+	limit := a.limit()
+	if isWatching {
+		limit = min(limit+int(reserveShare*float64(limit)), a.descriptorLimit)
+	}
+	return a.currentViewerCount() < limit
+}
+
+func (a *admission) acquireSlot(viewer *session, now time.Time) {
+	a.viewerCount.Add(1)
+	viewer.hasSlot, viewer.playback = true, playback{lastRequest: now, limitedAt: now, compliantAt: now}
+	viewer.shard.load.viewers = append(viewer.shard.load.viewers, viewer)
+}
+
+func (a *admission) releaseSlot(viewer *session) {
+	if viewer.hasSlot {
+		viewer.hasSlot = false
 		a.viewerCount.Add(-1)
-		return false
 	}
-	load.viewerCount++
-	return true
 }
 
-func (a *admission) release(load *shardLoad) {
-	a.viewerCount.Add(-1)
-	load.viewerCount--
-}
+// update frees the slots of a worker's idle connections, and divides its budgets among the others.
+func (a *admission) update(load *shardLoad, totals workerTotals, isUtilizationKnown bool) {
+	fairBitrate := load.allocation.Load().fairBitrate
+	load.demands = load.demands[:0]
+	load.viewers = slices.DeleteFunc(load.viewers, func(viewer *session) bool {
+		if totals.time.Sub(viewer.playback.lastRequest) > slotTimeout {
+			a.releaseSlot(viewer)
+		}
+		if viewer.hasSlot {
+			load.demands = append(load.demands, viewer.playback.updateDemand(totals.time, fairBitrate))
+		}
+		return !viewer.hasSlot
+	})
+	load.estimator.record(totals, len(load.viewers))
 
-// record updates the estimate from the worker's total spare time.
-func (l *shardLoad) record(now time.Time, spareDuration time.Duration) {
-	if !l.lastSample.IsZero() {
-		utilization := 1 - (spareDuration-l.lastSpareDuration).Seconds()/now.Sub(l.lastSample).Seconds()
-		l.meanUtilization += loadSmoothing * (utilization - l.meanUtilization)
-		// A new viewer waits for a barrier and then for a part before it causes its share of the load.
-		settledCount := min(l.viewerCount, l.earlierViewerCounts[0], l.earlierViewerCounts[1])
-		l.meanViewerCount += loadSmoothing * (float64(settledCount) - l.meanViewerCount)
+	viewerShare := float64(len(load.viewers)+1) / float64(a.currentViewerCount()+len(a.shards))
+	budgets, maxCapacity := []budget{load.estimator.networkBudget(viewerShare * a.egressLimit)}, float64(standardViewersPerWorker)
+	if isUtilizationKnown {
+		budgets, maxCapacity = append(budgets, load.estimator.processorBudget()), maxViewersPerWorker
 	}
-	l.lastSample, l.lastSpareDuration = now, spareDuration
-	l.earlierViewerCounts = [2]int{l.viewerCount, l.earlierViewerCounts[0]}
-	estimate := l.meanViewerCount * targetUtilization / max(l.meanUtilization, minUtilization)
-	estimate = min(estimate, maxGrowth*float64(l.capacity.Load()), maxViewersPerWorker)
-	l.capacity.Store(int64(max(estimate, minViewersPerWorker)))
+	result := allocate(load.demands, budgets...)
+	result.fullRateCapacity, result.minRateCapacity = min(result.fullRateCapacity, maxCapacity), min(result.minRateCapacity, maxCapacity)
+	load.allocation.Store(&result)
 }

@@ -1,10 +1,7 @@
 package edge
 
 import (
-	"maps"
-	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 
 	"vaselka/internal/delivery/fanout"
@@ -13,22 +10,29 @@ import (
 
 // channel is the part of a channel's state that all shards share.
 type channel struct {
-	name          string
-	snapshot      atomic.Pointer[snapshot]
-	viewers       viewerCounter
-	playerReports playerReportCounter
+	name, edgeName string
+	snapshot       atomic.Pointer[snapshot]
+	viewers        viewerCounter
+	playerReports  playerReportCounter
 	// waitLists is replaced, never modified, and only with the registry's lock held.
 	waitLists atomic.Pointer[[]*waitList]
 
-	// oldestRequest is the earliest position passed to requestPayloads and not yet to the fan-out node, or nil.
-	oldestRequest     atomic.Pointer[media.Position]
-	payloadsRequested chan struct{}
-	closed            chan struct{}
+	// rungRequests waits for runSubscription. A request that finds it full is repeated at the channel's next update.
+	rungRequests chan rungRequest
+	closed       chan struct{}
 }
 
-func newChannel(name string) *channel {
+// rungRequest holds the arguments of fanout.View.RequestRungs.
+type rungRequest struct {
+	rungs media.RungSet
+	start media.Position
+}
+
+func newChannel(name, edgeName string) *channel {
 	// The name is a substring of a request, which must not stay in memory.
-	created := &channel{name: strings.Clone(name), payloadsRequested: make(chan struct{}, 1), closed: make(chan struct{})}
+	created := &channel{
+		name: strings.Clone(name), edgeName: edgeName, rungRequests: make(chan rungRequest, 64), closed: make(chan struct{}),
+	}
 	created.snapshot.Store(&snapshot{})
 	created.waitLists.Store(new([]*waitList))
 	return created
@@ -42,28 +46,9 @@ func (c *channel) runSubscription(watcher Watcher) {
 		select {
 		case <-c.closed:
 			return
-		case <-c.payloadsRequested:
-			if start := c.oldestRequest.Swap(nil); start != nil {
-				c.snapshot.Load().RequestPayloads(*start)
-			}
+		case request := <-c.rungRequests:
+			c.snapshot.Load().RequestRungs(request.rungs, request.start)
 		}
-	}
-}
-
-// requestPayloads makes the fan-out node fetch the payloads that it lacks from start on.
-func (c *channel) requestPayloads(start media.Position) {
-	for {
-		previous := c.oldestRequest.Load()
-		if previous != nil && !start.IsBefore(*previous) {
-			return
-		}
-		if c.oldestRequest.CompareAndSwap(previous, new(start)) {
-			break
-		}
-	}
-	select {
-	case c.payloadsRequested <- struct{}{}:
-	default:
 	}
 }
 
@@ -73,63 +58,4 @@ func (c *channel) update(view fanout.View) {
 	for _, list := range *c.waitLists.Load() {
 		list.scheduleEvaluation()
 	}
-}
-
-// channelRegistry holds one subscription for each channel that some shard uses.
-type channelRegistry struct {
-	watcher Watcher
-
-	mutex         sync.Mutex
-	channels      map[string]*channel
-	isClosed      bool
-	subscriptions sync.WaitGroup
-}
-
-func newChannelRegistry(watcher Watcher) *channelRegistry {
-	return &channelRegistry{watcher: watcher, channels: map[string]*channel{}}
-}
-
-// attach sets list.channel, and subscribes to the channel if no other list uses it.
-func (r *channelRegistry) attach(name string, list *waitList) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	shared := r.channels[name]
-	isNew := shared == nil
-	if isNew {
-		shared = newChannel(name)
-	}
-	list.channel = shared
-	shared.waitLists.Store(new(append(slices.Clip(*shared.waitLists.Load()), list)))
-	if isNew && !r.isClosed {
-		r.channels[shared.name] = shared
-		r.subscriptions.Go(func() { shared.runSubscription(r.watcher) })
-	}
-}
-
-func (r *channelRegistry) detach(list *waitList) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	shared := list.channel
-	remaining := slices.DeleteFunc(slices.Clone(*shared.waitLists.Load()), func(other *waitList) bool { return other == list })
-	shared.waitLists.Store(&remaining)
-	if len(remaining) == 0 && !r.isClosed {
-		close(shared.closed)
-		delete(r.channels, shared.name)
-	}
-}
-
-func (r *channelRegistry) list() []*channel {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return slices.Collect(maps.Values(r.channels))
-}
-
-func (r *channelRegistry) close() {
-	r.mutex.Lock()
-	for _, shared := range r.channels {
-		close(shared.closed)
-	}
-	r.channels, r.isClosed = nil, true
-	r.mutex.Unlock()
-	r.subscriptions.Wait()
 }

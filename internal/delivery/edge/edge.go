@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,6 +31,15 @@ const DefaultUnsentLimit = 16 << 10
 // Config configures an Edge. Only Watcher is required.
 type Config struct {
 	Watcher Watcher
+	// Name identifies the edge in the CMSD-Dynamic field.
+	Name string
+	// IsBroadcasting is a hint, which must not block. Requests for the names that it denies share a small budget, and
+	// so cannot delay a real channel. If it is nil, no name is denied.
+	IsBroadcasting func(channel string) bool
+	// MaxChannelCount is the number of channels that fit into memory, or 0 for no limit.
+	MaxChannelCount int
+	// MaxEgressMbps is the rate of the network towards viewers, or 0 to rely on their sockets' congestion.
+	MaxEgressMbps uint
 	// Server defaults to httpserver.DefaultKind.
 	Server string
 	// WorkerCount defaults to the number of usable cores.
@@ -76,10 +86,11 @@ func New(config Config) (*Edge, error) {
 }
 
 func newEdge(config Config, workerCount int) *Edge {
+	config.MaxChannelCount = cmp.Or(config.MaxChannelCount, math.MaxInt)
 	edge := &Edge{
 		tokenKeys: config.TokenKeys,
-		channels:  newChannelRegistry(config.Watcher),
-		admission: newAdmission(config.MaxViewerCount, workerCount),
+		channels:  newChannelRegistry(&config),
+		admission: newAdmission(&config, workerCount),
 		endpoints: config.Endpoints,
 	}
 	edge.metrics = newMetrics(config.Registerer, edge.admission, edge.channels)
@@ -96,6 +107,7 @@ func (e *Edge) Close() {
 func (e *Edge) FillReport(report *status.Report) {
 	report.ViewerCapacity = e.admission.reportedCapacity()
 	report.ViewerCount = e.admission.currentViewerCount()
+	report.IsMemoryFull = e.channels.isFull()
 	now := time.Now()
 	for _, channel := range e.channels.list() {
 		if len(channel.snapshot.Load().Window) == 0 {

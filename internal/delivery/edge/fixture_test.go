@@ -166,7 +166,7 @@ func (f *fixture) advanceConfirmed(duration time.Duration) {
 }
 
 func (f *fixture) get(target string, changes ...func(*httpserver.Request)) *fakeStream {
-	request := httpserver.Request{Method: http.MethodGet, EarliestArrival: time.Now(), LatestArrival: time.Now()}
+	request := httpserver.Request{Method: http.MethodGet, IsHTTP2: true, EarliestArrival: time.Now(), LatestArrival: time.Now()}
 	request.Path, request.Query, _ = strings.Cut(target, "?")
 	for _, change := range changes {
 		change(&request)

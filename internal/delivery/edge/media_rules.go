@@ -10,7 +10,7 @@ import (
 
 // Media is immutable, so it is served whether or not the snapshot is fresh. Only a 404 needs evidence.
 
-func (w *waiter) evaluatePart(current *snapshot) outcome {
+func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
 	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)
 	if !isFound {
 		return w.evaluateMissingRecord(current, index)
@@ -20,8 +20,8 @@ func (w *waiter) evaluatePart(current *snapshot) outcome {
 	switch {
 	case rungIndex < 0:
 		return w.fail(missingMediaResponse)
-	case !record.HasPayload():
-		current.channel.requestPayloads(record.Position)
+	case record.MissingRungs().Contains(rungIndex):
+		w.list.requestRung(rungIndex, record.Position, now)
 		return outcomeHeld
 	}
 	cached := &current.responses[index].parts[rungIndex]
@@ -55,14 +55,14 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 	if !isFound {
 		return w.evaluateMissingRecord(current, index)
 	}
-	records, isComplete := takeSegment(current.Window[index:])
 	rungIndex := current.Window[index].Ladder.FindRung(w.resource.Rung)
 	if rungIndex < 0 {
 		return w.fail(unknownRungResponse)
 	}
+	records, isComplete := takeSegment(current.Window[index:], rungIndex)
 	if !isComplete || w.isStreaming {
-		if next := index + len(records); next < len(current.Window) && !current.Window[next].HasPayload() {
-			current.channel.requestPayloads(current.Window[next].Position)
+		if next := index + len(records); next < len(current.Window) && current.Window[next].MissingRungs().Contains(rungIndex) {
+			w.list.requestRung(rungIndex, current.Window[next].Position, now)
 		}
 		return w.streamSegment(records, isComplete, now)
 	}
@@ -94,6 +94,7 @@ func (w *waiter) streamSegment(records []*media.Record, isComplete bool, now tim
 			w.isStreaming = true
 		}
 		w.stream.Append(part)
+		w.list.shard.responseCount++
 	}
 	if !isComplete {
 		return outcomeHeld
@@ -164,16 +165,16 @@ func (s *snapshot) findRecord(timeline media.TimelineID, position media.Position
 	return index, isFound && s.Window[index].Timeline == timeline
 }
 
-// takeSegment returns the consecutive records with payloads that start window and share a segment, and whether they
+// takeSegment returns the consecutive records with the rung that start window and share a segment, and whether they
 // are all of it. A segment that a new timeline interrupted is never complete: another edge may hold more of it.
-func takeSegment(window fanout.Window) (records []*media.Record, isComplete bool) {
+func takeSegment(window fanout.Window, rungIndex int) (records []*media.Record, isComplete bool) {
 	for index, record := range window {
 		switch {
 		case index > 0 && !isSuccessor(window[index-1], record):
 			return window[:index], false
 		case record.Sequence != window[0].Sequence:
 			return window[:index], true
-		case !record.HasPayload():
+		case record.MissingRungs().Contains(rungIndex):
 			return window[:index], false
 		case record.NextPosition().Sequence != record.Sequence:
 			return window[:index+1], true

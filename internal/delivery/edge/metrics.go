@@ -84,8 +84,12 @@ func newMetrics(registerer prometheus.Registerer, admission *admission, channels
 	newHistogram := func(name, help string, buckets ...float64) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
-	newGauge("vaselka_edge_viewers", "Admitted connections.", admission.currentViewerCount)
-	newGauge("vaselka_edge_viewer_capacity", "Connections that the edge admits.", admission.capacity)
+	newGauge("vaselka_edge_viewers", "Connections that request media.", admission.currentViewerCount)
+	newGauge("vaselka_edge_viewer_capacity", "Connections that the edge admits.", admission.limit)
+	newGauge("vaselka_edge_full_rate_capacity", "Connections that fit without a bitrate ceiling.", admission.reportedCapacity)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vaselka_edge_ceiling_bytes_per_second", Help: "Mean bitrate ceiling on the busiest worker, or +Inf.",
+	}, func() float64 { return admission.fairBitrate() / 8 })
 	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(channels.list()) })
 	rateBuckets := prometheus.ExponentialBuckets(32_000, 2, 8)
 	return &metrics{

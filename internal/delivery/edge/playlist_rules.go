@@ -26,11 +26,11 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	isSatisfied := w.resource.Kind == hls.ResourceMultivariant || isBlocking && set.listsPosition(w.target)
 	// An ended playlist answers any directive, but the target may be in a later timeline that has not arrived yet.
 	isWaitingForPart := isBlocking && !isSatisfied && set.last.Kind != media.KindEnd
-	found := set.findPlaylist(w.resource.Rung)
+	isFound := set.hasPlaylist(w.resource.Rung)
 	switch {
-	case (found == nil || !isSatisfied) && !current.isConfirmedAfter(w.arrival):
+	case (!isFound || !isSatisfied) && !current.isConfirmedAfter(w.arrival):
 		return outcomeHeld
-	case found == nil:
+	case !isFound:
 		return w.fail(unknownRungResponse)
 	case isWaitingForPart && set.isTooFarAhead(w.target):
 		return w.fail(tooFarAheadResponse)
@@ -40,7 +40,11 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 		// ffmpeg and gohlslib fail on a first playlist that has only parts.
 		return outcomeHeld
 	}
-	w.stream.Respond(&found.variants[w.variant], httpserver.PriorityHigh)
+	key := playlistKey{rung: w.resource.Rung, variant: w.variant}
+	if w.resource.Kind == hls.ResourcePlaylist {
+		key.ceilingKbps = set.selectCeilingKbps(w.list.shard.load.allocation.Load().fairBitrate, w.rank)
+	}
+	w.stream.Respond(set.useSource(key), httpserver.PriorityHigh)
 	return outcomeServed
 }
 

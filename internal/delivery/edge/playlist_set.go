@@ -1,7 +1,10 @@
 package edge
 
 import (
+	"fmt"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/delivery/fanout"
@@ -17,8 +20,17 @@ type playlistVariant uint8
 const (
 	variantGzip playlistVariant = 1 << iota
 	variantBlocking
-	variantCount = 4
+	variantCount = 1 << iota
 )
+
+// playlistKey identifies one response of a playlistSet.
+type playlistKey struct {
+	// rung is empty for the multivariant playlist.
+	rung    string
+	variant playlistVariant
+	// ceilingKbps is the highest bitrate that the viewer should play, or 0.
+	ceilingKbps int
+}
 
 // playlistSet holds a channel's playlists as of one record.
 type playlistSet struct {
@@ -26,26 +38,15 @@ type playlistSet struct {
 	records  []*media.Record
 	last     *media.Record
 	lastPart media.Position
-	// rungs is parallel to last.Ladder.
-	rungs        []playlist
-	multivariant playlist
+	// sources is a list of the responses that have been requested, linked by playlistSource.next.
+	sources atomic.Pointer[playlistSource]
 }
 
-// playlist is rendered and compressed at most once, when a request first needs it.
-type playlist struct {
-	set *playlistSet
-	// rung is empty for the multivariant playlist.
-	rung     string
-	variants [variantCount]playlistSource
-
-	renderOnce, compressOnce sync.Once
-	text, compressedText     []byte
-}
-
-// playlistSource is a playlist response that checks its own freshness.
+// playlistSource is a playlist response that checks its own freshness. It is rendered when it is first written.
 type playlistSource struct {
-	playlist *playlist
-	variant  playlistVariant
+	playlistKey
+	set      *playlistSet
+	next     *playlistSource
 	once     sync.Once
 	response *httpserver.Response
 }
@@ -57,67 +58,82 @@ func newPlaylistSet(owner *channel, window fanout.Window) *playlistSet {
 		return nil
 	}
 	last := window.Last()
-	set := &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header)}
-	set.multivariant.initialize(set, "")
-	set.rungs = make([]playlist, len(last.Ladder))
-	for index, rung := range last.Ladder {
-		set.rungs[index].initialize(set, rung.Name)
-	}
-	return set
+	return &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header)}
 }
 
-// findPlaylist returns a rung's playlist, the multivariant playlist if rung is empty, or nil.
-func (s *playlistSet) findPlaylist(rung string) *playlist {
-	if rung == "" {
-		return &s.multivariant
-	}
-	if index := s.last.Ladder.FindRung(rung); index >= 0 {
-		return &s.rungs[index]
-	}
-	return nil
+// hasPlaylist reports whether rung is in the ladder, or is empty.
+func (s *playlistSet) hasPlaylist(rung string) bool {
+	return rung == "" || s.last.Ladder.FindRung(rung) >= 0
 }
 
-func (p *playlist) initialize(set *playlistSet, rung string) {
-	p.set, p.rung = set, rung
-	for variant := range playlistVariant(variantCount) {
-		p.variants[variant].playlist, p.variants[variant].variant = p, variant
+// selectCeilingKbps returns a bitrate between a viewer's highest rung and the next, or 0 if it may play all. That
+// suits players that compare it with BANDWIDTH, and those that use AVERAGE-BANDWIDTH.
+func (s *playlistSet) selectCeilingKbps(fairBitrate, rank float64) int {
+	ladder := s.last.Ladder
+	if index := selectCeiling(ladder, fairBitrate, rank); index < len(ladder)-1 {
+		return (ladder[index].Bitrate + ladder[index+1].Bitrate) / 2000
+	}
+	return 0
+}
+
+// useSource returns the source for key, and creates it if necessary.
+func (s *playlistSet) useSource(key playlistKey) *playlistSource {
+	for {
+		first := s.sources.Load()
+		for source := first; source != nil; source = source.next {
+			if source.playlistKey == key {
+				return source
+			}
+		}
+		if created := (&playlistSource{playlistKey: key, set: s, next: first}); s.sources.CompareAndSwap(first, created) {
+			return created
+		}
 	}
 }
 
 // Response runs when the response is about to be written. By then the process may have been paused, or a slow
 // client's socket may have been full for seconds, so it checks freshness again and sends the newest playlist.
 func (s *playlistSource) Response() *httpserver.Response {
-	current := s.playlist.set.channel.snapshot.Load()
+	current := s.set.channel.snapshot.Load()
 	if current.playlists == nil || !current.isFresh(time.Now()) {
 		return unconfirmedResponse
 	}
-	if current.playlists != s.playlist.set {
-		newest := current.playlists.findPlaylist(s.playlist.rung)
-		if newest == nil {
+	if current.playlists != s.set {
+		if !current.playlists.hasPlaylist(s.rung) {
 			return notReadyResponse
 		}
-		s = &newest.variants[s.variant]
+		s = current.playlists.useSource(s.playlistKey)
 	}
 	s.once.Do(s.build)
 	return s.response
 }
 
+// build takes the body from a simpler response where there is one, so each text is rendered and compressed once.
 func (s *playlistSource) build() {
-	s.playlist.renderOnce.Do(s.playlist.render)
-	body := s.playlist.text
-	if s.variant&variantGzip != 0 {
-		s.playlist.compressOnce.Do(s.playlist.compress)
-		body = s.playlist.compressedText
+	head, bodyVariant := playlistHeads[s.variant], s.variant&^variantBlocking
+	if s.ceilingKbps > 0 {
+		ceiling := httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", s.set.channel.edgeName, s.ceilingKbps)}
+		head = httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(s.variant), ceiling))
 	}
-	s.response = playlistHeads[s.variant].NewResponse(body)
-}
-
-func (p *playlist) render() {
-	if p.rung == "" {
-		p.text = hls.BuildMultivariantPlaylist(p.set.last.Ladder, "").Render()
-	} else {
-		p.text = hls.BuildMediaPlaylist(p.set.records, p.rung).Render()
+	switch {
+	case s.ceilingKbps > 0 || s.variant != bodyVariant:
+		s.response = head.NewResponse(s.buildBody(bodyVariant))
+	case s.variant&variantGzip != 0:
+		s.response = head.NewResponse(frontend.Compress(s.buildBody(s.variant &^ variantGzip)))
+	default:
+		s.response = head.NewResponse(s.render())
 	}
 }
 
-func (p *playlist) compress() { p.compressedText = frontend.Compress(p.text) }
+func (s *playlistSource) buildBody(variant playlistVariant) []byte {
+	other := s.set.useSource(playlistKey{rung: s.rung, variant: variant})
+	other.once.Do(other.build)
+	return other.response.Body()[0]
+}
+
+func (s *playlistSource) render() []byte {
+	if s.rung == "" {
+		return hls.BuildMultivariantPlaylist(s.set.last.Ladder, "").Render()
+	}
+	return hls.BuildMediaPlaylist(s.set.records, s.rung).Render()
+}

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 )
 
@@ -13,6 +14,7 @@ const wholeSegment = -1
 
 // query holds the parameters that the edge reads. It ignores all others, as HLS requires.
 type query struct {
+	isSwipe    bool
 	isBlocking bool
 	target     media.Position
 	// escapedCMCD is still percent-encoded.
@@ -32,6 +34,8 @@ func parseQuery(text string) (query, error) {
 			var part uint64
 			part, err = parseDirective(name, value, 15, parsed.target.Part != wholeSegment)
 			parsed.target.Part = int(part)
+		case frontend.SwipeParameter:
+			parsed.isSwipe = true
 		case "CMCD":
 			parsed.escapedCMCD = value
 		}

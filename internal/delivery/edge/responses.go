@@ -18,20 +18,24 @@ var (
 
 var playlistHeads = func() (heads [variantCount]*httpserver.Head) {
 	for variant := range playlistVariant(variantCount) {
-		fields := []httpserver.Field{
-			frontend.NoStoreField, frontend.AllowOriginField, {Name: "Content-Type", Value: hls.ContentType}, frontend.VaryField,
-			{Name: "Access-Control-Expose-Headers", Value: "Server-Timing, CMSD-Dynamic"},
-		}
-		if variant&variantBlocking != 0 {
-			fields[0].Value = "max-age=1"
-		}
-		if variant&variantGzip != 0 {
-			fields = append(fields, frontend.GzipField)
-		}
-		heads[variant] = httpserver.NewHead(http.StatusOK, fields)
+		heads[variant] = httpserver.NewHead(http.StatusOK, buildPlaylistFields(variant))
 	}
 	return heads
 }()
+
+func buildPlaylistFields(variant playlistVariant) []httpserver.Field {
+	fields := []httpserver.Field{
+		frontend.NoStoreField, frontend.AllowOriginField, {Name: "Content-Type", Value: hls.ContentType}, frontend.VaryField,
+		{Name: "Access-Control-Expose-Headers", Value: "Server-Timing, CMSD-Dynamic"},
+	}
+	if variant&variantBlocking != 0 {
+		fields[0].Value = "max-age=1"
+	}
+	if variant&variantGzip != 0 {
+		fields = append(fields, frontend.GzipField)
+	}
+	return fields
+}
 
 var (
 	notReadyResponse    = frontend.NewRetryLater(frontend.ReasonNotReady, "the requested part is not available yet")

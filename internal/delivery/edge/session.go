@@ -21,9 +21,14 @@ const (
 
 // session is the state of one connection.
 type session struct {
-	shard      *shard
-	isAdmitted bool
-	errors     frontend.ErrorCounter
+	shard *shard
+	// rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
+	rank float64
+	// hasPassedAdmission and isWatching are the state of admit. playback is valid while the connection has a slot.
+	hasPassedAdmission, isWatching, hasSlot bool
+	playback                                playback
+	openedListCount                         int
+	errors                                  frontend.ErrorCounter
 	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
 	viewedChannel *channel
 	viewerID      viewerID
@@ -66,7 +71,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if err != nil {
 		return frontend.NewError(http.StatusBadRequest, err.Error())
 	}
-	if !s.admit() {
+	now := request.LatestArrival
+	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, rank: s.rank}
+	if !s.admit(!pending.isPlaylist(), &parsedQuery, now) {
 		return refusedResponse
 	}
 	list := s.shard.waitLists[channelName]
@@ -74,13 +81,13 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		if err := media.ValidateChannelName(channelName); err != nil {
 			return frontend.NewError(http.StatusNotFound, err.Error())
 		}
-		if list = s.shard.openWaitList(channelName); list == nil {
+		if list = s.shard.openWaitList(channelName, s); list == nil {
 			return overloadedResponse
 		}
 	}
-	now := request.LatestArrival
-	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range}
-	if pending.isPlaylist() && request.AcceptsEncoding("gzip") {
+	if pending.list = list; !pending.isPlaylist() {
+		s.recordMediaRequest(list, &resource, request)
+	} else if request.AcceptsEncoding("gzip") {
 		pending.variant = variantGzip
 	}
 	var report playerReport
@@ -101,9 +108,49 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	return nil
 }
 
-func (s *session) admit() bool {
-	s.isAdmitted = s.isAdmitted || s.shard.edge.admission.admit(s.shard.load)
-	return s.isAdmitted
+// admit decides on a playback request. Only one for media takes a slot. A connection is refused at its first request,
+// or at the one that needs a slot, and a viewer who is already watching may use the reserve.
+func (s *session) admit(isMedia bool, parsedQuery *query, now time.Time) bool {
+	if s.hasSlot || s.hasPassedAdmission && !isMedia {
+		return true
+	}
+	if !s.hasPassedAdmission {
+		// Only a playlist on another connection can have named media or a position.
+		s.isWatching = isMedia || parsedQuery.isSwipe || parsedQuery.target.Sequence > 0
+	}
+	admission := s.shard.edge.admission
+	if !admission.hasRoom(s.isWatching) {
+		return false
+	}
+	if s.hasPassedAdmission = true; isMedia {
+		s.isWatching = true
+		admission.acquireSlot(s, now)
+	}
+	return true
+}
+
+// recordMediaRequest notes the rung that the connection plays, and keeps the edge subscribed to it.
+func (s *session) recordMediaRequest(list *waitList, resource *hls.Resource, request *httpserver.Request) {
+	last := list.channel.snapshot.Load().Window.Last()
+	if last == nil {
+		return
+	}
+	rungIndex := last.Ladder.FindRung(resource.Rung)
+	if rungIndex < 0 {
+		return
+	}
+	played := &s.playback
+	played.lastRequest, played.isHTTP2 = request.LatestArrival, request.IsHTTP2
+	switch resource.Kind {
+	case hls.ResourcePart:
+		played.requestedDuration += media.PartTarget
+	case hls.ResourceSegment:
+		played.requestedDuration += time.Duration(last.TargetDuration) * time.Second
+	default:
+		return
+	}
+	played.ladder, played.rungIndex = last.Ladder, rungIndex
+	list.renewRungLease(rungIndex, resource.Position, request.LatestArrival)
 }
 
 // authorize returns an error response, or nil if the request may play the channel.
@@ -147,10 +194,8 @@ func (s *session) setViewedChannel(viewed *channel, id viewerID) {
 // Close implements httpserver.Session.
 func (s *session) Close() {
 	s.setViewedChannel(nil, anonymousViewer)
-	if s.isAdmitted {
-		s.shard.edge.admission.release(s.shard.load)
-	}
+	s.shard.edge.admission.releaseSlot(s)
 }
 
 // IsAdmitted implements httpserver.Session.
-func (s *session) IsAdmitted() bool { return s.isAdmitted }
+func (s *session) IsAdmitted() bool { return s.hasSlot }

@@ -14,6 +14,7 @@ import (
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/httpserver"
 )
@@ -39,20 +40,6 @@ func TestAdmissionRefusesOnlyNewConnections(t *testing.T) {
 	})
 }
 
-func TestCapacityFollowsCostPerViewer(t *testing.T) {
-	for viewerCost, expected := range map[time.Duration]float64{
-		10 * time.Microsecond:  maxViewersPerWorker,
-		400 * time.Microsecond: targetUtilization / 400e-6,
-		990 * time.Microsecond: minViewersPerWorker,
-	} {
-		load, start := shardLoad{viewerCount: 1000}, time.Now()
-		for second := range time.Duration(40) {
-			load.record(start.Add(second*time.Second), second*(time.Second-1000*viewerCost))
-		}
-		require.InDelta(t, expected, load.capacity.Load(), 2)
-	}
-}
-
 func TestViewerCountFollowsPlaylistRequests(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.get(playlistPath)
@@ -69,18 +56,49 @@ func TestViewerCountFollowsPlaylistRequests(t *testing.T) {
 	})
 }
 
-func TestUnknownChannelsHaveBoundedState(t *testing.T) {
-	runFixture(t, Config{}, func(f *fixture) {
+func TestUnknownChannelsAreBoundedAndBlockNoRealOne(t *testing.T) {
+	runFixture(t, Config{IsBroadcasting: func(channel string) bool { return channel == "hats" }}, func(f *fixture) {
 		f.update(func(view *fanout.View) { view.IsAbsent, view.Window = true, nil })
 		require.Contains(t, f.get("/live/No%20Such/index.m3u8").body(), `channel name "No%20Such"`)
-		for index := range maxEmptyChannelCount {
+		for index := range maxUnknownChannelCount {
 			f.requireHeld(f.get(fmt.Sprintf("/live/unknown-%d/index.m3u8", index)))
 		}
 		f.requireResponse(f.get("/live/another/index.m3u8"), overloadedResponse)
-		require.Len(t, f.watcher.callbacks, maxEmptyChannelCount)
-		f.confirm()
-		f.advance(httpserver.TickInterval)
+		require.Len(t, f.watcher.callbacks, maxUnknownChannelCount)
+		f.requireHeld(f.get("/live/hats/index.m3u8"))
+		f.advanceConfirmed(absentChannelTimeout + 2*reportInterval)
 		require.Empty(t, f.watcher.callbacks)
+		f.requireHeld(f.get("/live/another/index.m3u8"))
+	})
+}
+
+func TestOneConnectionCannotTakeAllMemory(t *testing.T) {
+	runFixture(t, Config{MaxChannelCount: 20}, func(f *fixture) {
+		openChannels := func(prefix string) {
+			f.session = f.shard.OpenSession()
+			for index := range 15 {
+				f.get(fmt.Sprintf("/live/%s-%d/index.m3u8", prefix, index))
+			}
+		}
+		for index, expected := range []int{10, 10 + maxChannelsPerConnection, 20} {
+			require.False(t, f.report().IsMemoryFull)
+			openChannels(fmt.Sprint("shop", index))
+			require.Len(t, f.watcher.callbacks, expected)
+		}
+		require.True(t, f.report().IsMemoryFull)
+	})
+}
+
+func TestFrequentErrorsAreDelayed(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		var stream *fakeStream
+		for range 100 {
+			stream = f.get("/other")
+		}
+		f.requireHeld(stream)
+		f.requireBody(f.get(mediaPath+"107.1.m4s"), http.StatusOK, formatParts("107.1"))
+		f.advance(300 * time.Millisecond)
+		f.requireResponse(stream, frontend.UnknownPathResponse)
 	})
 }
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"vaselka/internal/delivery/frontend"
@@ -12,9 +13,6 @@ const (
 	// poll a channel that has not started.
 	idleChannelTimeout   = 4 * time.Second
 	absentChannelTimeout = time.Second
-	// maxEmptyChannelCount bounds a shard's channels that have no media, and so the memory and the barriers that
-	// requests for unknown names can cause. From half of it, absent channels are dropped as soon as possible.
-	maxEmptyChannelCount = 1024
 	// minRecordedStall exceeds the scheduling delays of an idle machine.
 	minRecordedStall = 20 * time.Millisecond
 	// reportInterval is the period at which a shard publishes its counters and its load.
@@ -27,13 +25,13 @@ type shard struct {
 	worker     httpserver.Worker
 	dispatcher frontend.Dispatcher
 	waitLists  map[string]*waitList
-	// emptyChannelCount is recounted by each tick.
-	emptyChannelCount int
-	load              *shardLoad
-	requestCounts     requestCounts
-	lastReport        time.Time
-	lastTick          time.Time
-	stalls            stallHistory
+	// responseCount counts each part of a streamed segment too.
+	responseCount int
+	load          *shardLoad
+	requestCounts requestCounts
+	lastReport    time.Time
+	lastTick      time.Time
+	stalls        stallHistory
 }
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
@@ -44,34 +42,23 @@ func newShard(edge *Edge, worker httpserver.Worker) *shard {
 }
 
 // OpenSession implements httpserver.Handler.
-func (s *shard) OpenSession() httpserver.Session { return &session{shard: s} }
+func (s *shard) OpenSession() httpserver.Session { return &session{shard: s, rank: rand.Float64()} }
 
 // Tick implements httpserver.Handler.
 func (s *shard) Tick(now time.Time) {
 	s.recordStall(now)
 	s.dispatcher.Tick(now)
-	isCrowded := s.emptyChannelCount >= maxEmptyChannelCount/2
-	s.emptyChannelCount = 0
-	for name, list := range s.waitLists {
+	for _, list := range s.waitLists {
 		if len(list.waiters) > 0 && !now.Before(list.earliestDeadline) {
 			list.evaluateAll(now)
-		}
-		isEmpty := len(list.channel.snapshot.Load().Window) == 0
-		idleTime := now.Sub(list.lastRequest)
-		isExpired := idleTime > idleChannelTimeout || isEmpty && (isCrowded || idleTime > absentChannelTimeout)
-		if isExpired && len(list.waiters) == 0 {
-			s.edge.channels.detach(list)
-			delete(s.waitLists, name)
-		} else if isEmpty {
-			s.emptyChannelCount++
 		}
 	}
 	if now.Sub(s.lastReport) >= reportInterval {
 		s.lastReport = now
 		s.edge.metrics.addRequestCounts(&s.requestCounts)
-		if spareDuration, isKnown := s.worker.SpareDuration(); isKnown {
-			s.load.record(now, spareDuration)
-		}
+		s.closeIdleWaitLists(now)
+		spareDuration, isKnown := s.worker.SpareDuration()
+		s.edge.admission.update(s.load, workerTotals{s.worker.Egress(), now, spareDuration, s.responseCount}, isKnown)
 	}
 }
 
@@ -95,14 +82,27 @@ func (s *shard) recordStall(now time.Time) {
 	s.lastTick = now
 }
 
-// openWaitList subscribes to a channel that has no list yet. It returns nil if too many channels have no media.
-func (s *shard) openWaitList(name string) *waitList {
-	if s.emptyChannelCount >= maxEmptyChannelCount {
+// openWaitList subscribes to a channel that has no list yet. It returns nil if that would exceed a limit.
+func (s *shard) openWaitList(name string, opener *session) *waitList {
+	list := newWaitList(opener)
+	if !s.edge.channels.attach(name, list) {
 		return nil
 	}
-	s.emptyChannelCount++
-	list := newWaitList(s)
-	s.edge.channels.attach(name, list)
+	opener.openedListCount++
 	s.waitLists[list.channel.name] = list
 	return list
+}
+
+func (s *shard) closeIdleWaitLists(now time.Time) {
+	for name, list := range s.waitLists {
+		timeout := idleChannelTimeout
+		if len(list.channel.snapshot.Load().Window) == 0 {
+			timeout = absentChannelTimeout
+		}
+		if now.Sub(list.lastRequest) > timeout && len(list.waiters) == 0 {
+			s.edge.channels.detach(list)
+			list.opener.openedListCount--
+			delete(s.waitLists, name)
+		}
+	}
 }

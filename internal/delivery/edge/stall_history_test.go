@@ -59,11 +59,11 @@ func TestStarvationShortensHoldOfEarlierBlockingRequests(t *testing.T) {
 
 func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
-		f.get(nextPartPath)
+		f.joinViewers(1)
 		f.stallRepeatedly()
 		require.True(t, f.isStarved)
 		require.Equal(t, 1, f.report().ViewerCapacity)
-		require.True(t, f.edge.admission.admit(f.shard.load))
+		require.True(t, f.edge.admission.hasRoom(false))
 
 		f.advance(5 * time.Second)
 		require.False(t, f.isStarved)

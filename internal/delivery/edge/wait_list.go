@@ -3,6 +3,16 @@ package edge
 import (
 	"sync/atomic"
 	"time"
+
+	"vaselka/internal/delivery/fanout"
+	"vaselka/internal/media"
+)
+
+const (
+	// leaseRenewalInterval is the period at which a wait list asks for a rung that is being played.
+	leaseRenewalInterval = fanout.RungLeaseDuration / 3
+	// refetchInterval is the period at which it asks for a payload that is still missing.
+	refetchInterval = 100 * time.Millisecond
 )
 
 // waitList holds the requests for one channel on one shard, in arrival order. The server's limits on connections
@@ -10,18 +20,25 @@ import (
 type waitList struct {
 	shard   *shard
 	channel *channel
+	// opener is the connection whose request created the list.
+	opener  *session
 	waiters []waiter
 	// earliestDeadline is a lower bound for all waiters, so a tick costs one comparison per channel.
 	earliestDeadline time.Time
 	lastRequest      time.Time
+	// lastRungRequests holds the last call of requestRung that was passed on, by rung index.
+	lastRungRequests [media.MaxRungCount]struct {
+		start media.Position
+		time  time.Time
+	}
 
 	isScheduled atomic.Bool
 	// runScheduled is bound once, so that posting it does not allocate.
 	runScheduled func()
 }
 
-func newWaitList(owner *shard) *waitList {
-	list := &waitList{shard: owner}
+func newWaitList(opener *session) *waitList {
+	list := &waitList{shard: opener.shard, opener: opener}
 	list.runScheduled = func() {
 		list.isScheduled.Store(false)
 		list.evaluateAll(time.Now())
@@ -71,6 +88,7 @@ func (l *waitList) evaluate(request *waiter, current *snapshot, now time.Time) (
 	result := request.evaluate(current, now)
 	if result != outcomeHeld {
 		l.shard.requestCounts[request.resource.Kind][result]++
+		l.shard.responseCount++
 	}
 	return result == outcomeHeld
 }
@@ -80,4 +98,23 @@ func (l *waitList) hold(request *waiter) {
 		l.earliestDeadline = request.deadline
 	}
 	l.waiters = append(l.waiters, *request)
+}
+
+// requestRung makes the edge receive a rung, and fetch what it lacks of it from start on.
+func (l *waitList) requestRung(rungIndex int, start media.Position, now time.Time) {
+	last := &l.lastRungRequests[rungIndex]
+	if last.start == start && now.Sub(last.time) < refetchInterval {
+		return
+	}
+	select {
+	case l.channel.rungRequests <- rungRequest{1 << rungIndex, start}:
+		last.start, last.time = start, now
+	default:
+	}
+}
+
+func (l *waitList) renewRungLease(rungIndex int, start media.Position, now time.Time) {
+	if now.Sub(l.lastRungRequests[rungIndex].time) >= leaseRenewalInterval {
+		l.requestRung(rungIndex, start, now)
+	}
 }

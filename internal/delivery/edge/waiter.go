@@ -29,6 +29,7 @@ const (
 // waiter is a parsed request that has not been answered.
 type waiter struct {
 	stream   httpserver.Stream
+	list     *waitList
 	resource hls.Resource
 	// arrival is an upper bound, so that a barrier after it is a barrier after the request. deadline counts from a
 	// lower bound.
@@ -38,6 +39,8 @@ type waiter struct {
 	// target is the part that a blocking playlist request names.
 	target  media.Position
 	variant playlistVariant
+	// rank is that of the session.
+	rank float64
 
 	rangeValue string
 	// nextPart is the first part of an in-progress segment that has not been streamed.
@@ -68,7 +71,7 @@ func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
 	case w.isPlaylist():
 		result = w.evaluatePlaylist(current, now)
 	case w.resource.Kind == hls.ResourcePart:
-		result = w.evaluatePart(current)
+		result = w.evaluatePart(current, now)
 	case w.resource.Kind == hls.ResourceSegment:
 		result = w.evaluateSegment(current, now)
 	default:

@@ -64,24 +64,20 @@ func (t *tree) addBarrierWaiters(now time.Duration, child link, request message)
 	for _, name := range request.channels {
 		state := t.useChannel(now, name)
 		state.barrierWaiters = append(state.barrierWaiters, barrierWaiter{child, request.barrierStart, now})
+		t.setTimer(state, max(now, t.schedule.nextForwardingAt))
 	}
-	t.wakeAt(t.schedule.nextForwardingAt)
 }
 
 // sendBarriers sends the periodic barriers, the children's barriers and the probes that are due.
-func (t *tree) sendBarriers(now time.Duration, channels []*channel) {
-	isPeriodicDue, isForwardingDue := now >= t.schedule.nextPeriodicAt, now >= t.schedule.nextForwardingAt
-	if isPeriodicDue {
-		t.schedule.nextPeriodicAt = now + barrierInterval
-	}
-	t.wakeAt(t.schedule.nextPeriodicAt)
+func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDue bool) {
+	isForwardingDue := now >= t.schedule.nextForwardingAt
 	batches := barrierBatches{channels: map[*parent][]string{}}
 	for _, state := range channels {
-		t.promoteChallenger(now, state)
-		probeTargets := t.selectProbeTargets(now, state)
+		t.updateLiveRungs(now, state)
+		probeTargets := t.advanceRoute(now, state)
 		for _, node := range probeTargets {
-			state.route.lastProbed = t.useParent(now, node)
-			batches.add(state.route.lastProbed, state.name)
+			state.search.lastProbed = t.useParent(now, node)
+			batches.add(state.search.lastProbed, state.name)
 		}
 		hasNewWaiters := state.updateBarrierWaiters(now)
 		isDue := isPeriodicDue || len(probeTargets) > 0 || hasNewWaiters && isForwardingDue
@@ -96,7 +92,7 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel) {
 			if isForwardingDue {
 				t.schedule.nextForwardingAt = now + forwardingInterval
 			}
-			t.wakeAt(t.schedule.nextForwardingAt)
+			t.setTimer(state, t.schedule.nextForwardingAt)
 		}
 	}
 	for _, target := range batches.parents {
@@ -123,22 +119,22 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		return
 	}
 	state.answerBarrierWaiters(result.barrierStart, confirmation)
-	if result.barrierStart >= state.route.resultStart {
-		state.route.resultStart = result.barrierStart
-		state.route.isBroadcasting = confirmation.Status == partlog.BarrierConfirmed
+	if result.barrierStart >= state.resultStart {
+		state.resultStart = result.barrierStart
+		state.isBroadcasting = confirmation.Status == partlog.BarrierConfirmed
 		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent})
 	}
-	t.considerParent(now, state, sender, result.barrierStart, confirmation.Writer)
+	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, now}, result.barrierStart)
 }
 
 // applyResult updates a channel with the newest barrier that passed, from whichever parent.
 func (t *tree) applyResult(state *channel, passed checkpoint) {
 	// Records that are late from the writer itself would be later still through a relay, at a cost to the writer.
-	if !state.route.isBroadcasting || !state.needsMedia() || state.route.hasParentWithRole(topology.RoleOrigin) {
+	if !state.isBroadcasting || !state.needsMedia() || state.route.hasParentWithRole(topology.RoleOrigin) {
 		state.route.recordHealth(passed)
 	}
 	switch {
-	case !state.route.isBroadcasting:
+	case !state.isBroadcasting:
 		t.discardWindow(state)
 		state.isAbsent, state.confirmedAt = true, passed.start
 		state.notifyWatchers()

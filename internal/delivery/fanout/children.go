@@ -23,22 +23,23 @@ const (
 
 // subscription is one child's interest in one channel.
 type subscription struct {
-	child  link
-	isEdge bool
-	// deferredFetches are the positions that the child asked for before this node had their payloads.
-	deferredFetches []media.Position
+	child     link
+	isEdge    bool
+	liveRungs media.RungSet
+	// deferredFetches are the payloads that the child asked for before this node had them.
+	deferredFetches []payloadID
 }
 
 func (t *tree) handleChildMessage(now time.Duration, child link, received message) {
 	switch received.messageType {
 	case typeSubscribe:
-		t.subscribeChild(now, t.useChannel(now, received.channel), child, received.request)
+		t.subscribeChild(now, t.useChannel(now, received.channel), child, received.request, received.liveRungs)
 	case typeUnsubscribe:
 		if state := t.channels[received.channel]; state != nil {
 			state.removeSubscription(child)
 		}
 	case typeFetch:
-		t.answerFetch(child, received.channel, received.position)
+		t.answerFetch(child, received)
 	case typeBarrierRequest:
 		t.addBarrierWaiters(now, child, received)
 	}
@@ -54,13 +55,13 @@ func (c *channel) removeSubscription(child link) {
 	c.subscriptions = slices.DeleteFunc(c.subscriptions, func(other *subscription) bool { return other.child == child })
 }
 
-func (t *tree) subscribeChild(now time.Duration, state *channel, child link, request subscriptionRequest) {
+func (t *tree) subscribeChild(now time.Duration, state *channel, child link, request subscriptionRequest, liveRungs media.RungSet) {
 	state.removeSubscription(child)
 	if request.isEdge && !t.hasRoomForEdge(state.name, request.isFallback) {
 		child.send(message{messageType: typeRefused, channel: state.name, skipCount: t.countRefusal(now, state)})
 		return
 	}
-	added := &subscription{child: child, isEdge: request.isEdge}
+	added := &subscription{child: child, isEdge: request.isEdge, liveRungs: liveRungs}
 	state.subscriptions = append(state.subscriptions, added)
 	startIndex, _ := state.window.Search(request.knownStart)
 	endIndex, _ := state.window.Search(request.knownEnd)
@@ -85,11 +86,13 @@ func (t *tree) relayDegree() int {
 	return max(minRelayDegree, int(math.Sqrt(float64(edgeCount))), 2*edgeCount/max(relayCount, 1))
 }
 
-// hasRoomForEdge applies the degree bound. A writer takes a few edges, so that a small channel skips the relay.
-// Edges that found no relay may exceed the writer's bound, but must not overload it while there are relays.
+// hasRoomForEdge applies the degree bound and the memory budget. A writer takes a few edges, so that a small channel
+// skips the relay. Edges that found no relay may exceed the writer's bound, but must not overload it while there are relays.
 func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
-	limit := t.directEdgeLimit
+	limit, state := t.directEdgeLimit, t.channels[channelName]
 	switch {
+	case !t.isRoot() && len(state.window) == 0 && t.windowCount >= ChannelCapacity(t.memoryBudget):
+		return false
 	case !t.isRoot():
 		limit = t.relayDegree()
 	case isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
@@ -97,7 +100,7 @@ func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
 	case isFallback:
 		limit += maxFallbackEdgeCount
 	}
-	if state := t.channels[channelName]; state != nil {
+	if state != nil {
 		for _, subscription := range state.subscriptions {
 			if subscription.isEdge {
 				limit--
@@ -112,35 +115,47 @@ func (s *subscription) forward(state *channel, added []*media.Record, isLive boo
 	switch {
 	case isLive:
 		for _, record := range added {
-			s.sendRecord(state, record)
+			s.child.send(newRecordMessage(state.name, record, s.liveRungs))
 		}
 	case len(added) > 0:
 		s.child.send(message{messageType: typeHeaders, channel: state.name, records: added})
 	}
-	s.deferredFetches = slices.DeleteFunc(s.deferredFetches, func(position media.Position) bool {
-		if record := state.window.FindRecord(position); record != nil && record.HasPayload() {
-			if !isLive || !slices.Contains(added, record) {
-				s.sendRecord(state, record)
-			}
-			return true
+	s.deferredFetches = slices.DeleteFunc(s.deferredFetches, func(payload payloadID) bool {
+		record := state.window.FindRecord(payload.position)
+		if record == nil || record.MissingRungs()&payload.rungs != 0 {
+			return false
 		}
-		return false
+		if !isLive || !slices.Contains(added, record) || payload.rungs&^s.liveRungs != 0 {
+			s.child.send(newRecordMessage(state.name, record, payload.rungs))
+		}
+		return true
 	})
 }
 
-func (s *subscription) sendRecord(state *channel, record *media.Record) {
-	s.child.send(message{messageType: typeRecord, channel: state.name, records: []*media.Record{record}})
-}
-
-func (t *tree) answerFetch(child link, name string, position media.Position) {
-	if state := t.channels[name]; state != nil {
+func (t *tree) answerFetch(child link, request message) {
+	if state := t.channels[request.channel]; state != nil {
 		for _, subscription := range state.subscriptions {
-			if subscription.child == child {
-				subscription.deferredFetches = appendBounded(subscription.deferredFetches, position, maxDeferredFetchCount)
+			if subscription.child != child {
+				continue
+			}
+			if subscription.liveRungs = request.liveRungs; request.payload.rungs != 0 {
+				subscription.deferredFetches = appendBounded(subscription.deferredFetches, request.payload, maxDeferredFetchCount)
 				subscription.forward(state, nil, false)
-				state.requestPayloads(position)
+				state.requestDeferredPayloads()
 			}
 		}
 	}
-	child.send(message{messageType: typeFetchDone, channel: name})
+	child.send(message{messageType: typeFetchDone, channel: request.channel})
+}
+
+// requestDeferredPayloads fetches what the children are waiting for.
+func (c *channel) requestDeferredPayloads() {
+	for _, subscription := range c.subscriptions {
+		for _, payload := range subscription.deferredFetches {
+			if record := c.window.FindRecord(payload.position); record != nil {
+				c.addFetch(record, payload.rungs)
+			}
+		}
+	}
+	c.startBackfill()
 }

@@ -57,7 +57,7 @@ func (n *Node) receiveFromParent(conn *wire.Conn, sender *parent) error {
 			return err
 		}
 		metrics.receivedBytes.Add(float64(len(received.Body)))
-		if decoded.messageType == typeRecord {
+		if decoded.isRecord() {
 			metrics.receivedRecordCount.Inc()
 		}
 		n.update(func(tree *tree, now time.Duration) { tree.handleParentMessage(now, sender, decoded) })
@@ -79,7 +79,7 @@ func (l *childLink) send(sent message) {
 	for _, slice := range body {
 		l.metrics.sentBytes.Add(float64(len(slice)))
 	}
-	if sent.messageType == typeRecord {
+	if sent.isRecord() {
 		l.metrics.sentRecordCount.Inc()
 	}
 }

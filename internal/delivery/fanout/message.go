@@ -21,7 +21,7 @@ const (
 const (
 	typeSubscribe wire.MessageType = iota + 1
 	typeUnsubscribe
-	// typeFetch asks for the payload of a record whose header the child has.
+	// typeFetch asks for some rungs, or none, of a record whose header the child has. It also sets the live rungs.
 	typeFetch
 	typeBarrierRequest
 )
@@ -39,6 +39,8 @@ const (
 	// typeWithdrawn ends the subscriptions at an origin that is no longer the channel's writer.
 	typeWithdrawn
 	typeBarrierResult
+	// typePartialRecord is a record without some rungs. Only a child that has left rungs out receives it.
+	typePartialRecord
 )
 
 // message is the union of the protocol's messages. Each field names the types that use it.
@@ -48,11 +50,13 @@ type message struct {
 	channel string
 	// request is set in typeSubscribe.
 	request subscriptionRequest
-	// position is set in typeFetch.
-	position media.Position
+	// liveRungs is set in typeSubscribe and typeFetch. The parent pushes these rungs of each new record.
+	liveRungs media.RungSet
+	// payload is set in typeFetch. Its rungs are also those to send in typePartialRecord.
+	payload payloadID
 	// skipCount is set in typeRefused. It is the number of further relays that earlier refused edges will fill.
 	skipCount int
-	// records is set in typeHeaders, and has one element in typeRecord.
+	// records is set in typeHeaders, and has one element in typeRecord and typePartialRecord.
 	records []*media.Record
 	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
 	// monotonic clock, so the child keeps no state per barrier.
@@ -71,6 +75,21 @@ type subscriptionRequest struct {
 	isEdge     bool
 }
 
+func (m *message) isRecord() bool {
+	return m.messageType == typeRecord || m.messageType == typePartialRecord
+}
+
+// newRecordMessage returns the message that carries the given rungs of record.
+func newRecordMessage(channel string, record *media.Record, rungs media.RungSet) message {
+	sent := message{messageType: typeRecord, channel: channel, records: []*media.Record{record}, payload: payloadID{rungs: rungs}}
+	if rungs != media.AllRungs {
+		sent.messageType = typePartialRecord
+	} else if !record.HasPayload() {
+		sent.messageType = typeHeaders
+	}
+	return sent
+}
+
 // encode returns the slices of the message's body. A record's payload is not copied.
 func (m *message) encode() [][]byte {
 	encoder := &codec.Encoder{Buffer: make([]byte, 0, 64)}
@@ -81,14 +100,20 @@ func (m *message) encode() [][]byte {
 		m.request.knownEnd.Encode(encoder)
 		encoder.Bool(m.request.isFallback)
 		encoder.Bool(m.request.isEdge)
+		encoder.Buffer = append(encoder.Buffer, byte(m.liveRungs))
 	case typeFetch:
-		m.position.Encode(encoder)
+		m.payload.position.Encode(encoder)
+		encoder.Buffer = append(encoder.Buffer, byte(m.liveRungs), byte(m.payload.rungs))
 	case typeRefused:
 		encoder.Uint(uint64(m.skipCount))
 	case typeHeaders:
 		codec.EncodeList(encoder, m.records, func(encoder *codec.Encoder, record *media.Record) { record.Encode(encoder) })
 	case typeRecord:
 		return [][]byte{encoder.Buffer, m.records[0].MarshalHeader(), m.records[0].Payload}
+	case typePartialRecord:
+		parts, omittedRungs := m.records[0].SelectPayload(m.payload.rungs)
+		encoder.Count(int(omittedRungs))
+		return append([][]byte{encoder.Buffer, m.records[0].MarshalHeader()}, parts...)
 	case typeBarrierRequest:
 		encoder.Int(int64(m.barrierStart))
 		codec.EncodeList(encoder, m.channels, (*codec.Encoder).Text)
@@ -116,14 +141,20 @@ func decodeMessage(received wire.Message) (message, error) {
 			isFallback: decoder.Bool(),
 			isEdge:     decoder.Bool(),
 		}
+		decodeRungSets(decoder, &decoded.liveRungs)
 	case typeFetch:
-		decoded.position = media.DecodePosition(decoder)
+		decoded.payload.position = media.DecodePosition(decoder)
+		decodeRungSets(decoder, &decoded.liveRungs, &decoded.payload.rungs)
 	case typeHeaders:
 		decoded.records = codec.DecodeList(decoder, func(decoder *codec.Decoder) *media.Record {
 			return &media.Record{Header: media.DecodeHeader(decoder)}
 		})
-	case typeRecord:
-		record, err := media.UnmarshalRecord(decoder.Rest())
+	case typeRecord, typePartialRecord:
+		var omittedRungs media.RungSet
+		if received.Type == typePartialRecord {
+			omittedRungs = media.RungSet(decoder.Count(int(media.AllRungs)))
+		}
+		record, err := media.UnmarshalPartialRecord(decoder.Rest(), omittedRungs)
 		if err != nil {
 			return message{}, fmt.Errorf("channel %q: %w", decoded.channel, err)
 		}
@@ -142,4 +173,14 @@ func decodeMessage(received wire.Message) (message, error) {
 		decoder.Fail("unknown fan-out message type %d", received.Type)
 	}
 	return decoded, decoder.Err()
+}
+
+// decodeRungSets reads the end of a message. A child of an earlier release sends no sets, and needs all rungs.
+func decodeRungSets(decoder *codec.Decoder, sets ...*media.RungSet) {
+	data := decoder.Rest()
+	for index, set := range sets {
+		if *set = media.AllRungs; index < len(data) {
+			*set = media.RungSet(data[index])
+		}
+	}
 }

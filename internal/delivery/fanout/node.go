@@ -16,7 +16,7 @@ import (
 	"vaselka/internal/media"
 )
 
-// minAdvanceInterval bounds the rate of timer passes, each of which visits every channel.
+// minAdvanceInterval bounds the rate of timer passes, so that the probes of many channels share messages.
 const minAdvanceInterval = 5 * time.Millisecond
 
 // Config holds the dependencies of a Node.
@@ -29,6 +29,8 @@ type Config struct {
 	Source Source
 	// DirectEdgeLimit is the number of edges that an origin serves with one channel before relays take over.
 	DirectEdgeLimit int
+	// MemoryBudget bounds the payload bytes of a relay or an edge, unless it is 0.
+	MemoryBudget int
 	// Logger defaults to slog.Default, and a nil Registerer registers no metrics.
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -66,6 +68,7 @@ func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree 
 		self:            config.Self,
 		directory:       config.Directory,
 		directEdgeLimit: config.DirectEdgeLimit,
+		memoryBudget:    config.MemoryBudget,
 		random:          random,
 		metrics:         newMetrics(config.Registerer),
 		connect:         connect,
@@ -78,9 +81,9 @@ func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree 
 func (n *Node) update(step func(tree *tree, now time.Duration)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	previousWake := n.tree.nextWake
+	previousWake := n.tree.nextWake()
 	step(&n.tree, time.Since(n.epoch))
-	if n.tree.nextWake < previousWake {
+	if n.tree.nextWake() < previousWake {
 		select {
 		case n.wake <- struct{}{}:
 		default:
@@ -100,11 +103,11 @@ func (n *Node) Run(ctx context.Context) {
 	var lastAdvanceAt time.Duration
 	for {
 		n.update(func(tree *tree, now time.Duration) {
-			if now >= max(tree.nextWake, lastAdvanceAt+minAdvanceInterval) {
+			if now >= max(tree.nextWake(), lastAdvanceAt+minAdvanceInterval) {
 				tree.advance(now)
 				lastAdvanceAt = now
 			}
-			timer.Reset(max(tree.nextWake, lastAdvanceAt+minAdvanceInterval) - now)
+			timer.Reset(max(tree.nextWake(), lastAdvanceAt+minAdvanceInterval) - now)
 		})
 		select {
 		case <-ctx.Done():
@@ -147,8 +150,8 @@ func (n *Node) Watch(name string, onChange func(View)) (cancel func()) {
 }
 
 func (n *Node) buildView(state *channel) View {
-	view := View{IsAbsent: state.isAbsent, requestPayloads: func(start media.Position) {
-		n.update(func(*tree, time.Duration) { state.requestPayloads(start) })
+	view := View{IsAbsent: state.isAbsent, requestRungs: func(rungs media.RungSet, start media.Position) {
+		n.update(func(tree *tree, now time.Duration) { tree.requestRungs(now, state, rungs, start) })
 	}}
 	if !state.isAbsent {
 		view.Window = state.window
@@ -177,12 +180,12 @@ func (n *Node) Withdraw(channel string) {
 	n.update(func(tree *tree, _ time.Duration) { tree.withdraw(channel) })
 }
 
-// ListChannels returns the status of each channel, sorted by name.
+// ListChannels returns the status of each channel.
 func (n *Node) ListChannels() []ChannelStatus {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	statuses := make([]ChannelStatus, 0, len(n.tree.channels))
-	for _, state := range n.tree.listChannels() {
+	for _, state := range n.tree.channelList {
 		status := ChannelStatus{Name: state.name, ChildCount: len(state.subscriptions), View: n.buildView(state)}
 		if state.route.parent != nil {
 			status.Parent = state.route.parent.node.Name

@@ -78,7 +78,9 @@ func TestRecordsReachAnEdgeOverSockets(t *testing.T) {
 		source.last.Store(log.AppendParts(1))
 		nodes["origin"].Publish(simulatedChannel, source.last.Load())
 		require.EventuallyWithT(t, func(t *assert.CollectT) {
-			view.Load().RequestPayloads(media.Position{})
+			for _, record := range log.Records {
+				view.Load().RequestRungs(media.AllRungs, record.Position)
+			}
 			assert.True(t, view.Load().ConfirmedAt.After(publishedAt))
 			assert.Equal(t, Window(log.Records), view.Load().Window)
 		}, 20*time.Second, 10*time.Millisecond)

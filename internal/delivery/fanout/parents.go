@@ -15,12 +15,6 @@ const (
 	reconnectDelay = 100 * time.Millisecond
 	// idleParentTimeout closes the link to a parent that has been sent no barrier.
 	idleParentTimeout = 10 * time.Second
-	// maxFetchCount bounds the unanswered fetches per parent. It limits the rate of backfill, and the bytes that can
-	// be queued ahead of a live record to about 1 MB.
-	maxFetchCount = 4
-	// eagerBackfillDuration is how much of a window a new subscriber fetches unasked. It reaches the keyframe at which
-	// a low-latency player starts. Fetching the rest too would quadruple the traffic that follows a zone loss.
-	eagerBackfillDuration = 3 * media.Timescale
 )
 
 // parent is a node that this one sends barriers or subscriptions to.
@@ -33,6 +27,8 @@ type parent struct {
 	// backfillQueue holds the channels that may lack payloads, which take turns.
 	backfillQueue []*channel
 }
+
+func (p *parent) isRelay() bool { return p.node.Role == topology.RoleRelay }
 
 // findNode looks a name up among the roles that can be a parent.
 func (t *tree) findNode(name string) (topology.Node, bool) {
@@ -86,12 +82,12 @@ func (t *tree) handleParentFailure(now time.Duration, failed *parent) {
 	}
 	failed.link.close()
 	failed.link, failed.lastUsedAt, failed.backfillQueue = nil, now, nil
-	for _, state := range t.channels {
+	for _, state := range t.channelList {
 		switch {
 		case state.route.parent == failed:
 			t.abandonParent(now, state)
-		case state.route.parent == nil && state.route.lastProbed == failed:
-			t.probeSoon(now, state)
+		case state.route.parent == nil && state.search.lastProbed == failed:
+			t.probeAt(now, state)
 		}
 	}
 }
@@ -119,8 +115,9 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	switch received.messageType {
 	case typeHeaders:
 		t.addRecords(state, received.records, false)
-		sender.startBackfill(state)
-	case typeRecord:
+		state.requestNewestPayloads()
+		state.requestDeferredPayloads()
+	case typeRecord, typePartialRecord:
 		t.addRecords(state, received.records, true)
 	case typeRefused:
 		t.handleRefusal(now, state, received.skipCount)
@@ -132,7 +129,7 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 // subscribeUpstream subscribes at the channel's parent, if it has one and needs to.
 func (t *tree) subscribeUpstream(state *channel) {
 	route := &state.route
-	if route.parent == nil || route.isSubscribed || !route.isBroadcasting || !state.needsMedia() {
+	if route.parent == nil || route.isSubscribed || !state.isBroadcasting || !state.needsMedia() {
 		return
 	}
 	request := subscriptionRequest{isEdge: t.self.Role == topology.RoleEdge, isFallback: route.isFallback}
@@ -140,9 +137,10 @@ func (t *tree) subscribeUpstream(state *channel) {
 		last := listed[len(listed)-1]
 		request.knownStart, request.knownEnd = listed[0].Position, media.Position{Sequence: last.Sequence, Part: last.Part + 1}
 	}
-	route.isSubscribed, route.fetched = true, nil
-	route.parent.link.send(message{messageType: typeSubscribe, channel: state.name, request: request})
-	route.parent.startBackfill(state)
+	route.isSubscribed, state.fetches = true, nil
+	route.parent.link.send(message{messageType: typeSubscribe, channel: state.name, request: request, liveRungs: state.liveRungs})
+	state.requestNewestPayloads()
+	state.requestDeferredPayloads()
 }
 
 func (t *tree) unsubscribeUpstream(state *channel) {
@@ -151,58 +149,4 @@ func (t *tree) unsubscribeUpstream(state *channel) {
 		route.parent.link.send(message{messageType: typeUnsubscribe, channel: state.name})
 	}
 	route.isSubscribed = false
-}
-
-// requestPayloads extends the channel's backfill to start.
-func (c *channel) requestPayloads(start media.Position) {
-	if c.requestedStart != nil && !start.IsBefore(*c.requestedStart) {
-		return
-	}
-	c.requestedStart = &start
-	if c.route.isSubscribed {
-		c.route.parent.startBackfill(c)
-	}
-}
-
-// startBackfill puts a channel first in the queue, because its newest payload may be one that viewers wait for.
-func (p *parent) startBackfill(state *channel) {
-	p.backfillQueue = slices.DeleteFunc(p.backfillQueue, func(other *channel) bool { return other == state })
-	p.backfillQueue = slices.Insert(p.backfillQueue, 0, state)
-	p.fetchPayloads()
-}
-
-func (p *parent) fetchPayloads() {
-	for p.fetchCount < maxFetchCount && len(p.backfillQueue) > 0 {
-		state := p.backfillQueue[0]
-		p.backfillQueue = p.backfillQueue[1:]
-		if state.route.parent != p || !state.route.isSubscribed {
-			continue
-		}
-		if position, isFound := state.findUnfetchedPosition(); isFound {
-			p.link.send(message{messageType: typeFetch, channel: state.name, position: position})
-			p.fetchCount++
-			p.backfillQueue = append(p.backfillQueue, state)
-		}
-	}
-}
-
-// findUnfetchedPosition returns the newest position whose payload is needed, and is neither present nor being
-// fetched. It marks the position as fetched.
-func (c *channel) findUnfetchedPosition() (media.Position, bool) {
-	var newerDuration int64
-	for _, record := range slices.Backward(c.window) {
-		if newerDuration >= eagerBackfillDuration && (c.requestedStart == nil || record.IsBefore(*c.requestedStart)) {
-			break
-		}
-		newerDuration += record.Duration
-		if !record.HasPayload() && !slices.Contains(c.route.fetched, record.Position) {
-			c.route.fetched = append(c.route.fetched, record.Position)
-			return record.Position, true
-		}
-	}
-	c.route.fetched = slices.DeleteFunc(c.route.fetched, func(position media.Position) bool {
-		record := c.window.FindRecord(position)
-		return record == nil || record.HasPayload()
-	})
-	return media.Position{}, false
 }

@@ -3,6 +3,7 @@ package fanout
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -93,6 +94,9 @@ func (s *simulator) startNode(self topology.Node, directEdgeLimit int) {
 	if self.Role == topology.RoleEdge {
 		node.schedule(s.now+s.drawDuration(barrierInterval), func() {
 			node.tree.addWatcher(s.now, simulatedChannel, &watcher{notify: node.checkView})
+			for index := range media.MaxRungCount {
+				node.channel().rungLeases[index] = math.MaxInt64
+			}
 		})
 	}
 }
@@ -170,7 +174,9 @@ func (s *simulator) requireEdgesCurrent() {
 	s.t.Helper()
 	for _, edge := range s.listNodes(topology.RoleEdge) {
 		require.Less(s.t, s.now-edge.channel().confirmedAt, staleAfter, edge.tree.self.Name)
-		edge.channel().requestPayloads(edge.channel().window[0].Position)
+		for _, record := range edge.channel().window {
+			edge.tree.requestRungs(s.now, edge.channel(), media.AllRungs, record.Position)
+		}
 	}
 	s.runFor(time.Second)
 	for _, edge := range s.listNodes(topology.RoleEdge) {
@@ -229,7 +235,7 @@ func (n *simulatedNode) schedule(at time.Duration, step func()) {
 
 func (n *simulatedNode) armTimer() {
 	s := n.simulator
-	timerAt := max(n.tree.nextWake, s.now+time.Millisecond)
+	timerAt := max(n.tree.nextWake(), s.now+time.Millisecond)
 	if n.timerAt > 0 && n.timerAt <= timerAt {
 		return
 	}
@@ -289,7 +295,7 @@ func (c *simulatedConnection) send(sent message) {
 
 func (c childEnd) send(sent message) {
 	c.transmit(1, c.parent, c.child, sent, func(received message) {
-		if received.messageType == typeRecord {
+		if received.isRecord() {
 			c.child.receivedRecordCount[received.records[0].Position]++
 		}
 		c.child.tree.handleParentMessage(c.child.simulator.now, c.entry, received)
@@ -306,7 +312,7 @@ func (c *simulatedConnection) transmit(direction int, sender, receiver *simulate
 	}
 	delay += time.Millisecond + s.drawDuration(2*time.Millisecond)
 	sender.linkIdleAt = max(sender.linkIdleAt, s.now)
-	if sent.messageType == typeRecord {
+	if sent.isRecord() {
 		sender.linkIdleAt += s.recordSendDuration
 	}
 	sender.longestQueueDelay = max(sender.longestQueueDelay, sender.linkIdleAt-s.now)

@@ -1,14 +1,14 @@
 // Package fanout pushes committed records from a channel's writer, through relays, to edges.
 //
 // Origin, relay and edge run the same code. A child subscribes to a channel once, receives the headers of the window
-// and then each new record, and fetches older payloads newest first, as needed. It proves that it is current with a read barrier
-// every 200 ms. When barriers stop succeeding it sends them to other parents too, and moves to one that passes.
+// and then each new record with the rungs that it needs, and fetches other payloads on demand. It proves that it is
+// current with a read barrier every 200 ms.
+// When barriers stop succeeding it sends them to other parents too, and moves to one that passes.
 //
 // The protocol is the tree type, which has no I/O and no clock. Node runs it on sockets.
 package fanout
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -32,16 +32,20 @@ type tree struct {
 	self            topology.Node
 	directory       topology.Directory
 	directEdgeLimit int
+	memoryBudget    int
 	random          *rand.Rand
 	metrics         *metrics
 	// connect opens a link to a parent. Its messages go to handleParentMessage, and its end to handleParentFailure.
 	connect func(*parent) link
 
 	channels map[string]*channel
-	parents  map[string]*parent
-	// nextWake is the time at which advance must be called.
-	nextWake time.Duration
-	schedule barrierSchedule
+	// channelList is in order of creation, which makes a simulation repeatable.
+	channelList []*channel
+	parents     map[string]*parent
+	// windowCount is the number of channels that had media at the last periodic barrier.
+	windowCount int
+	timers      timerHeap
+	schedule    barrierSchedule
 }
 
 // channel is a node's state for one channel.
@@ -49,8 +53,9 @@ type channel struct {
 	name     string
 	window   Window
 	isAbsent bool
-	// requestedStart is the oldest position whose payload a viewer or a child has asked for, or nil.
-	requestedStart *media.Position
+	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.
+	resultStart    time.Duration
+	isBroadcasting bool
 	// confirmedAt is the start of the newest barrier that the window satisfies.
 	confirmedAt time.Duration
 	// checkpoints are the barriers that passed, with positions that the window has not reached.
@@ -68,7 +73,17 @@ type channel struct {
 	firstRefusalAt time.Duration
 	// barrierWaiters are the children's barriers that a relay has not answered.
 	barrierWaiters []barrierWaiter
-	route          route
+
+	route  route
+	search search
+	// timerAt is zero unless the channel is in tree.timers, at timerIndex.
+	timerAt    time.Duration
+	timerIndex int
+
+	// rungLeases holds the time until which each rung is watched, and liveRungs the rungs that the parent pushes.
+	rungLeases [media.MaxRungCount]time.Duration
+	liveRungs  media.RungSet
+	fetches    []fetch
 }
 
 // watcher receives the state of a channel after each change.
@@ -86,28 +101,18 @@ func (c *channel) notifyWatchers() {
 
 func (t *tree) isRoot() bool { return t.self.Role == topology.RoleOrigin }
 
-func (t *tree) wakeAt(time time.Duration) { t.nextWake = min(t.nextWake, time) }
-
 // useChannel returns a channel's state, and creates it if necessary.
 func (t *tree) useChannel(now time.Duration, name string) *channel {
 	state := t.channels[name]
 	if state == nil {
-		state = &channel{name: name, route: route{changedAt: now}}
-		t.channels[name] = state
+		state = &channel{name: name, route: route{startedAt: now}}
+		state.liveRungs = t.selectLiveRungs(now, state)
+		t.channels[name], t.channelList = state, append(t.channelList, state)
 		t.metrics.channelCount.Inc()
-		t.wakeAt(now)
+		t.setTimer(state, now)
 	}
 	state.lastUsedAt = now
 	return state
-}
-
-// listChannels returns the channels in name order, which makes a simulation repeatable.
-func (t *tree) listChannels() []*channel {
-	channels := make([]*channel, 0, len(t.channels))
-	for _, name := range slices.Sorted(maps.Keys(t.channels)) {
-		channels = append(channels, t.channels[name])
-	}
-	return channels
 }
 
 func (t *tree) addWatcher(now time.Duration, name string, added *watcher) {
@@ -128,6 +133,10 @@ func (t *tree) removeWatcher(name string, removed *watcher) {
 func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) {
 	var added []*media.Record
 	state.window, added = state.window.merge(records...)
+	state.removeFinishedFetches()
+	if len(added) > 0 {
+		t.evictPayloads(state.window)
+	}
 	for _, subscription := range state.subscriptions {
 		subscription.forward(state, added, isLive)
 	}
@@ -147,13 +156,20 @@ func (t *tree) withdraw(name string) {
 	state.window, state.subscriptions = nil, nil
 }
 
-// advance runs the timers that are due, and sets nextWake.
+// advance runs the timers that are due. It visits every channel once per barrierInterval.
 func (t *tree) advance(now time.Duration) {
-	t.nextWake = now + barrierInterval
-	channels := slices.DeleteFunc(t.listChannels(), func(state *channel) bool { return t.removeIfIdle(now, state) })
-	if !t.isRoot() {
+	channels, isPeriodic := t.takeDueChannels(now), now >= t.schedule.nextPeriodicAt
+	if isPeriodic {
+		t.schedule.nextPeriodicAt = now + barrierInterval
+		t.channelList = slices.DeleteFunc(t.channelList, func(state *channel) bool { return t.removeIfIdle(now, state) })
 		t.refreshParents(now)
-		t.sendBarriers(now, channels)
+		channels, t.windowCount = t.channelList, 0
+		for _, state := range channels {
+			t.windowCount += min(len(state.window), 1)
+		}
+	}
+	if !t.isRoot() {
+		t.sendBarriers(now, channels, isPeriodic)
 	}
 }
 
@@ -161,7 +177,7 @@ func (t *tree) removeIfIdle(now time.Duration, state *channel) bool {
 	if state.needsMedia() || (t.isRoot() && len(state.window) > 0) || now-state.lastUsedAt < idleChannelTimeout {
 		return false
 	}
-	t.dropParent(now, state)
+	t.unsubscribeUpstream(state)
 	delete(t.channels, state.name)
 	t.metrics.channelCount.Dec()
 	return true

@@ -59,7 +59,7 @@ func TestLateSubscriberFetchesOldPayloadsOnlyOnRequest(t *testing.T) {
 	assert.False(t, state.window[len(state.window)-25].HasPayload())
 
 	old := state.window[20].Position
-	state.requestPayloads(old)
+	s.nodes["late-edge"].tree.requestRungs(s.now, state, media.AllRungs, old)
 	s.runFor(500 * time.Millisecond)
 	index, _ := state.window.Search(old)
 	assert.True(t, state.window[index].HasPayload())
@@ -279,5 +279,16 @@ func TestEdgesDiscardAWindowThatIsAheadOfTheLog(t *testing.T) {
 		s.electWriter(s.nodes["origin-001"])
 		s.runFor(2 * time.Second)
 		s.requireEdgesCurrent()
+	})
+}
+
+func TestEdgesReachTheWriterSoonAfterAllRelaysPause(t *testing.T) {
+	forEachSeed(t, 40, func(t *testing.T, seed uint64) {
+		s := startCluster(t, seed, 0, 2, 3)
+		for _, relay := range s.listNodes(topology.RoleRelay) {
+			relay.pausedUntil = s.now + time.Hour
+		}
+		s.runFor(5 * time.Second)
+		assert.Less(t, s.resetStaleness(), 2200*time.Millisecond)
 	})
 }

@@ -16,22 +16,20 @@ type View struct {
 	// IsAbsent reports that the channel does not exist or is not broadcasting. Window is then empty.
 	IsAbsent bool
 
-	requestPayloads func(start media.Position)
+	requestRungs func(rungs media.RungSet, start media.Position)
 }
 
-// RequestPayloads makes the node fetch the payloads that it lacks from start on. A later view holds them. Without a
-// request, a node that subscribes fetches only the newest few seconds.
-func (v View) RequestPayloads(start media.Position) {
-	index, _ := v.Window.Search(start)
-	isMissing := slices.ContainsFunc(v.Window[index:], func(record *media.Record) bool { return !record.HasPayload() })
-	if isMissing && v.requestPayloads != nil {
-		v.requestPayloads(start)
+// RequestRungs makes an edge receive rungs for RungLeaseDuration, and fetch what it lacks of them in the few seconds
+// from start on. A later view holds those payloads. Without a request, an edge receives only the lowest rung.
+func (v View) RequestRungs(rungs media.RungSet, start media.Position) {
+	if v.requestRungs != nil {
+		v.requestRungs(rungs, start)
 	}
 }
 
 // Window holds a channel's newest committed records, sorted by position, for media.Retention. It may span timelines.
-// A window is immutable. A record's Payload is nil until it has been fetched, and a later window then holds a new
-// Record for that position.
+// A window is immutable. A record may lack rungs. Once one has been fetched, a later window holds a new Record for
+// that position.
 type Window []*media.Record
 
 var retentionTicks = media.DurationToTicks(media.Retention)
@@ -79,8 +77,8 @@ func (w Window) merge(records ...*media.Record) (merged Window, added []*media.R
 		case !isFound:
 			merged = slices.Insert(merged, index, record)
 			added = append(added, record)
-		case !merged[index].HasPayload():
-			merged[index] = record
+		default:
+			merged[index] = merged[index].MergePayload(record)
 		}
 	}
 	merged = merged.trim()

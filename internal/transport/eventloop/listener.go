@@ -51,6 +51,12 @@ func (n *Listener) Close() {
 	n.loop.listeners = slices.DeleteFunc(n.loop.listeners, func(other *Listener) bool { return other == n })
 }
 
+// Pause leaves connections in the kernel's queue for duration.
+func (n *Listener) Pause(duration time.Duration) {
+	n.isPaused = true
+	n.retry.Reset(time.Now().Add(duration))
+}
+
 func (n *Listener) isReady() bool { return !n.backlogStart.IsZero() && !n.isPaused }
 
 func (n *Listener) acceptWaiting() {
@@ -61,8 +67,7 @@ func (n *Listener) acceptWaiting() {
 		case errors.Is(err, unix.EAGAIN):
 			n.backlogStart = time.Time{}
 		case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ECONNABORTED):
-			n.isPaused = true
-			n.retry.Reset(start.Add(acceptRetryDelay))
+			n.Pause(acceptRetryDelay)
 			n.handle(Socket{}, os.NewSyscallError("accept", err))
 		}
 		if time.Since(start) >= workSlice {

@@ -60,7 +60,6 @@ type connection struct {
 	readStart time.Time
 	// idleStart is when the last stream was removed.
 	idleStart time.Time
-	openedAt  time.Time
 	// index is the position in worker.connections.
 	index int
 
@@ -71,7 +70,7 @@ type connection struct {
 
 func newConnection(worker *loopWorker, isTLS bool) *connection {
 	c := &connection{worker: worker, isTLS: isTLS, batchLimit: initialBatchLimit, readStart: worker.loop.Now()}
-	c.streams, c.openedAt = c.initialSlots[:0], c.readStart
+	c.streams, c.idleStart = c.initialSlots[:0], c.readStart
 	for index := range c.initialStreams {
 		c.recycleStream(&c.initialStreams[index])
 	}

@@ -1,8 +1,13 @@
 package httpserver
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 const (
+	// evictionDelay is the pause of a listener whose connections arrive faster than the workers evict others.
+	evictionDelay = time.Millisecond
 	// evictionSampleCount finds a connection that is not admitted with a probability of 99.8%, if one in 20 is such.
 	evictionSampleCount = 128
 	// A worker that holds maxWorkerStreamCount requests allows each connection only minStreamCount, which is more than
@@ -11,12 +16,13 @@ const (
 	minStreamCount       = 8
 )
 
-// evictConnection frees a file descriptor. It resets the oldest of a sample of the connections that are not admitted.
+// evictConnection frees a file descriptor. Of a sample of the connections that are not admitted, it resets the one
+// that has gone longest without completing a request.
 func (w *loopWorker) evictConnection() {
 	var oldest *connection
 	for range min(evictionSampleCount, 4*len(w.connections)) {
 		c := w.connections[rand.IntN(len(w.connections))]
-		if !c.conn.IsClosed() && !c.session.IsAdmitted() && (oldest == nil || c.openedAt.Before(oldest.openedAt)) {
+		if !c.conn.IsClosed() && !c.session.IsAdmitted() && (oldest == nil || c.idleStart.Before(oldest.idleStart)) {
 			oldest = c
 		}
 	}

@@ -76,6 +76,8 @@ func (s *LoopServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 				s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
 			} else if !s.assignSocket(socket, tlsConfig) {
 				_ = syscall.Close(socket.Descriptor)
+			} else if s.connectionCount() >= s.connectionLimit-s.connectionLimit/100 {
+				acceptor.Pause(evictionDelay)
 			}
 		})
 	}) {

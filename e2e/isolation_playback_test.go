@@ -1,0 +1,160 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/node/launcher"
+)
+
+// descriptorLimit lets a test exhaust a node's file descriptors with few connections.
+const descriptorLimit = 1024
+
+// playbackClusterConfig has one edge, so that offender and bystanders share it.
+var playbackClusterConfig = launcher.Config{
+	NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleEdge: 1},
+	ConfigureNode: func(node *launcher.NodeConfig) {
+		if node.Role == topology.RoleEdge || node.Role == topology.RoleRouter {
+			node.CommandPrefix = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}
+			node.ExtraArguments = []string{"--workers=1", "--log-level=debug"}
+		}
+	},
+}
+
+func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
+	cluster := startIsolation(t, playbackClusterConfig)
+	edge, router := cluster.ListNodes(topology.RoleEdge)[0], cluster.ListNodes(topology.RoleRouter)[0]
+
+	t.Run("responses that are never read", func(t *testing.T) {
+		cluster.requireNoHarm(t, func(context.Context) {
+			for range 400 {
+				requestWithoutWindow(t, openConnection(t, router), "/assets/hls.js/hls.min.js", 250)
+			}
+		})
+	})
+	t.Run("scrapes and unknown channels", func(t *testing.T) {
+		cluster.requireNoHarm(t, func(ctx context.Context) {
+			var offenders sync.WaitGroup
+			defer offenders.Wait()
+			for _, node := range []*launcher.Node{edge, router} {
+				offenders.Go(func() { requestRepeatedly(ctx, t, 1, func() string { return node.URL + "/metrics" }) })
+				offenders.Go(func() {
+					requestRepeatedly(ctx, t, 12, func() string { return fmt.Sprintf("%s/live/u%x/index.m3u8", node.URL, rand.Uint64()) })
+				})
+			}
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				_, body := fetchURL(t, edge.URL+"/healthz")
+				assert.Equal(t, "ok\n", body)
+			}
+		})
+	})
+	t.Run("connections without a token", func(t *testing.T) {
+		token := requireTokens(t, cluster)
+		cluster.requireNoHarm(t, func(context.Context) {
+			for range descriptorLimit * 3 / 2 {
+				openConnection(t, router)
+				// The edge may already have closed the connection.
+				_, _ = io.WriteString(openConnection(t, edge), "GET /live/x/authorize HTTP/1.1\r\nHost: x\r\n\r\n")
+			}
+			for _, node := range []*launcher.Node{edge, router} {
+				for _, path := range []string{"/live/%s/index.m3u8", "/t/%[1]s/live/%[1]s/index.m3u8", "/%s", "/?token=%s"} {
+					statusCode, _ := fetchURL(t, node.URL+fmt.Sprintf(path, token))
+					assert.Contains(t, []int{http.StatusForbidden, http.StatusNotFound}, statusCode)
+				}
+			}
+		})
+		for _, node := range cluster.Nodes {
+			log, err := os.ReadFile(node.LogPath)
+			require.NoError(t, err)
+			assert.NotContains(t, string(log), token[strings.LastIndex(token, "."):], node.Name)
+		}
+	})
+}
+
+// requireTokens restarts the nodes that use playback keys with one, and returns the bystanders' token.
+func requireTokens(t *testing.T, cluster *isolation) string {
+	keyPath := filepath.Join(t.TempDir(), "playback-keys")
+	require.NoError(t, os.WriteFile(keyPath, bytes.Repeat([]byte("k"), 32), 0o600))
+	for _, role := range []topology.Role{topology.RoleControl, topology.RoleEdge, topology.RoleRouter} {
+		node := cluster.ListNodes(role)[0]
+		node.Kill()
+		node.Command = append(node.Command, "--playback-key-file", keyPath)
+		require.NoError(t, node.Start())
+		require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	}
+	token := strings.TrimSpace(runChannelCommand(t, cluster.Cluster, "token", bystanderChannel))
+	cluster.playbackURL += "/t/" + token
+	return token
+}
+
+// openConnection returns a connection to the node's cleartext listener, which stays open until the test ends.
+func openConnection(t *testing.T, node *launcher.Node) net.Conn {
+	conn, err := net.Dial("tcp", node.Address("http"))
+	require.NoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// requestWithoutWindow sends HTTP/2 requests whose flow control window admits one byte of each response.
+func requestWithoutWindow(t *testing.T, conn net.Conn, path string, requestCount uint32) {
+	output := bytes.NewBufferString(http2.ClientPreface)
+	framer := http2.NewFramer(output, nil)
+	require.NoError(t, framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1}))
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	for name, value := range map[string]string{":method": "GET", ":scheme": "http", ":authority": "x", ":path": path} {
+		require.NoError(t, encoder.WriteField(hpack.HeaderField{Name: name, Value: value, Sensitive: true}))
+	}
+	for index := range requestCount {
+		require.NoError(t, framer.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: 2*index + 1, BlockFragment: block.Bytes(), EndStream: true, EndHeaders: true,
+		}))
+	}
+	_, err := output.WriteTo(conn)
+	require.NoError(t, err)
+}
+
+// requestRepeatedly keeps 100 requests in progress on each of connectionCount HTTP/2 connections, until ctx ends.
+func requestRepeatedly(ctx context.Context, t *testing.T, connectionCount int, drawURL func() string) {
+	var clients sync.WaitGroup
+	var responseCount atomic.Int64
+	for range connectionCount {
+		transport := &http.Transport{Protocols: new(http.Protocols), MaxConnsPerHost: 1}
+		transport.Protocols.SetUnencryptedHTTP2(true)
+		defer transport.CloseIdleConnections()
+		for range 100 {
+			clients.Go(func() {
+				for ctx.Err() == nil {
+					request, _ := http.NewRequestWithContext(ctx, http.MethodGet, drawURL(), nil)
+					if response, err := transport.RoundTrip(request); err == nil {
+						_, _ = io.Copy(io.Discard, response.Body)
+						response.Body.Close()
+						responseCount.Add(1)
+					}
+				}
+			})
+		}
+	}
+	clients.Wait()
+	assert.Positive(t, responseCount.Load())
+}

@@ -1,0 +1,94 @@
+package edge
+
+import (
+	"math"
+	"time"
+
+	"vaselka/internal/transport/httpserver"
+)
+
+// CPU time is counted as work, in bits: sending a bit costs 1, and a response costs responseWork besides its body.
+const (
+	// responseWork lies between the measured values for TLS and cleartext. An error in it matters only until the
+	// mix of rungs has been measured.
+	responseWork = 320_000
+	// viewerResponseRate is one playlist and one part per part duration, in responses per second.
+	viewerResponseRate = 10
+	// viewerOverheadBitrate covers a viewer's playlists and response heads, in bit/s.
+	viewerOverheadBitrate = 50_000
+	// targetUtilization leaves room for the keyframe's burst, and for viewers whom another edge loses.
+	targetUtilization = 0.75
+	// The estimate includes an assumed load of priorUtilization at priorWorkRate per core, because the cost of a few
+	// viewers cannot be told from that of an idle worker.
+	priorUtilization = 0.1
+	priorWorkRate    = 12e9
+	// minWorkRate is the least estimate. Below it, the time went to something that a lower bitrate would not save.
+	minWorkRate      = 2e9
+	workTimeConstant = 2 * time.Second
+
+	// targetLinkUtilization leaves room for packet headers and for the keyframe's burst.
+	targetLinkUtilization = 0.8
+	// A viewer's own link congests its socket for some of the time. When minCongestedShare of the samples are
+	// congested, among at least minCongestedViewerCount viewers, the bottleneck is one that they share.
+	minCongestedShare       = 0.7
+	minCongestedViewerCount = 20
+	linkTimeConstant        = 500 * time.Millisecond
+	// linkProbeDuration is the time after congestion at which the edge again allows the rate that caused it.
+	linkProbeDuration = 20 * time.Second
+)
+
+// workerTotals holds a worker's counters at one time.
+type workerTotals struct {
+	httpserver.Egress
+	time          time.Time
+	spareDuration time.Duration
+	responseCount int
+}
+
+// capacityEstimator measures what one worker's processor and its share of the network can carry.
+type capacityEstimator struct {
+	previous workerTotals
+	// These are moving averages.
+	workRate, utilization, sentBitrate, congestedShare float64
+	// linkBitrate is the rate that the worker sent at congestedAt, which is zero until the first congestion.
+	linkBitrate float64
+	congestedAt time.Time
+}
+
+func (e *capacityEstimator) record(totals workerTotals, viewerCount int) {
+	previous := e.previous
+	if e.previous = totals; previous.time.IsZero() {
+		return
+	}
+	elapsed := totals.time.Sub(previous.time)
+	update := func(average *float64, value float64, timeConstant time.Duration) {
+		*average += (value - *average) * (1 - math.Exp(-elapsed.Seconds()/timeConstant.Seconds()))
+	}
+	bitrate := 8 * float64(totals.SentSize-previous.SentSize) / elapsed.Seconds()
+	responseRate := float64(totals.responseCount-previous.responseCount) / elapsed.Seconds()
+	update(&e.workRate, bitrate+responseWork*responseRate, workTimeConstant)
+	update(&e.utilization, max(1-(totals.spareDuration-previous.spareDuration).Seconds()/elapsed.Seconds(), 0), workTimeConstant)
+	update(&e.sentBitrate, bitrate, linkTimeConstant)
+	sampleCount := max(totals.SampleCount-previous.SampleCount, 1)
+	update(&e.congestedShare, float64(totals.CongestedCount-previous.CongestedCount)/float64(sampleCount), linkTimeConstant)
+	if e.congestedShare >= minCongestedShare && viewerCount >= minCongestedViewerCount {
+		e.linkBitrate, e.congestedAt = e.sentBitrate, totals.time
+	}
+}
+
+// processorBudget returns the work per second that would bring the worker to targetUtilization.
+func (e *capacityEstimator) processorBudget() budget {
+	workRatePerCore := (e.workRate + priorUtilization*priorWorkRate) / (e.utilization + priorUtilization)
+	return budget{total: max(targetUtilization*workRatePerCore, minWorkRate), perViewer: viewerResponseRate * responseWork}
+}
+
+// networkBudget returns the bitrate that the worker may send, given its share of a configured limit. After congestion
+// it grows with the cube of the time, so it stays below the link's rate for long, and then finds a higher one fast.
+func (e *capacityEstimator) networkBudget(limit float64) budget {
+	total := targetLinkUtilization * limit
+	if !e.congestedAt.IsZero() {
+		growth := math.Pow(e.previous.time.Sub(e.congestedAt).Seconds()/linkProbeDuration.Seconds(), 3)
+		total = min(total, e.linkBitrate*(targetLinkUtilization+(1-targetLinkUtilization)*growth))
+	}
+	return budget{total: total, perViewer: viewerOverheadBitrate}
+}

@@ -1,0 +1,77 @@
+package fanout
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
+	"vaselka/internal/transport/wire"
+)
+
+const upperRung media.RungSet = 1 << 1
+
+func TestEdgeReceivesARungOnlyWhileItIsRequested(t *testing.T) {
+	s := startCluster(t, 1, 0, 1, 1)
+	edge := s.nodes["edge-000"]
+	state := edge.channel()
+	clear(state.rungLeases[:])
+	s.runFor(5 * time.Second)
+	assert.Equal(t, upperRung, state.window.Last().MissingRungs())
+	assert.Equal(t, s.log.Records[state.window.Last().Index].PartPayload(0), state.window.Last().Payload)
+
+	startIndex := len(state.window) - 4
+	edge.tree.requestRungs(s.now, state, upperRung, state.window[startIndex].Position)
+	s.runFor(RungLeaseDuration)
+	assert.Equal(t, upperRung, state.window[startIndex-1].MissingRungs())
+	for _, record := range state.window[startIndex:] {
+		assert.Equal(t, s.log.Records[record.Index], record)
+	}
+	s.runFor(time.Second)
+	assert.Equal(t, upperRung, state.window.Last().MissingRungs())
+}
+
+func TestPayloadsBeyondTheBudgetAreFetchedAgain(t *testing.T) {
+	s := startCluster(t, 1, 0, 1, 1)
+	edge, relay := s.nodes["edge-000"], s.nodes["relay-000"]
+	budget := 20 * len(s.log.Records[0].Payload)
+	edge.tree.memoryBudget, relay.tree.memoryBudget = budget, budget
+	s.runFor(5 * time.Second)
+	for _, node := range []*simulatedNode{edge, relay} {
+		size := 0
+		for _, record := range node.channel().window {
+			size += len(record.Payload)
+		}
+		assert.Equal(t, budget, size)
+	}
+	var received []byte
+	edge.tree.addWatcher(s.now, simulatedChannel, &watcher{notify: func(state *channel) {
+		if oldest := state.window[0]; oldest.MissingRungs()&upperRung == 0 {
+			received = oldest.PartPayload(1)
+		}
+	}})
+	edge.tree.requestRungs(s.now, edge.channel(), upperRung, s.log.Records[0].Position)
+	s.runFor(100 * time.Millisecond)
+	assert.Equal(t, s.log.Records[0].PartPayload(1), received)
+}
+
+func TestRelayWithoutMemoryRefusesAChannel(t *testing.T) {
+	for _, fullName := range []string{"relay-000", "relay-001"} {
+		s := newSimulator(t, 1, 0, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 2, topology.RoleEdge: 1})
+		s.nodes[fullName].tree.memoryBudget = minChannelMemory - 1
+		s.runFor(time.Second)
+		s.requireEdgesCurrent()
+		assert.Empty(t, s.nodes[fullName].receivedRecordCount)
+	}
+}
+
+func TestChildOfAnEarlierReleaseGetsAllRungs(t *testing.T) {
+	body := bytes.Join((&message{messageType: typeFetch, channel: simulatedChannel}).encode(), nil)
+	decoded, err := decodeMessage(wire.Message{Type: typeFetch, Body: body[:len(body)-2]})
+	require.NoError(t, err)
+	assert.Equal(t, media.AllRungs, decoded.liveRungs&decoded.payload.rungs)
+}

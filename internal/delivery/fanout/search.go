@@ -1,0 +1,144 @@
+package fanout
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+)
+
+const (
+	// Probes start at the minimum interval, and slow down as an outage lasts. An edge probes less often than a relay,
+	// because a relay holds a barrier until it has found the writer.
+	minOriginProbeInterval = 25 * time.Millisecond
+	minRelayProbeInterval  = 100 * time.Millisecond
+	maxRelayProbeInterval  = time.Second
+	// Probes rotate among the first minCandidateCount usable nodes of a channel's order, and one more for each
+	// candidateGrowthInterval of an outage. Each new candidate costs two TLS handshakes, and a relay then probes origins
+	// in turn, so rotating through all nodes makes an overload spread.
+	minCandidateCount       = 2
+	candidateGrowthInterval = 4 * time.Second
+	// originFallbackDelay is how long an edge probes only relays before it also probes origins.
+	originFallbackDelay = 1500 * time.Millisecond
+	// relocationInterval separates the probes in routeRelocating.
+	relocationInterval = time.Second
+	// avoidanceDuration is how long a channel avoids a parent that refused it or failed it.
+	avoidanceDuration = 10 * time.Second
+)
+
+// search decides which nodes a channel probes, and when. It outlives the channel's routes.
+type search struct {
+	nextProbeAt, nextRelocationAt time.Duration
+	// A cursor counts the probes of one role.
+	relayCursor, originCursor int
+	// skippedRelayCount is how far refusalCount refusals have moved the start of the channel's order of relays.
+	skippedRelayCount, refusalCount int
+	// lastProbed is the node whose failure makes the next probe due at once.
+	lastProbed *parent
+	writerHint string
+	avoidUntil map[string]time.Duration
+}
+
+// endOutage makes the next outage start with a probe. Once the parent is settled, that is of the first candidate.
+func (s *search) endOutage(isParentSettled bool) {
+	s.nextProbeAt = 0
+	if isParentSettled {
+		s.relayCursor, s.originCursor, s.skippedRelayCount, s.refusalCount = 0, 0, 0, 0
+	}
+}
+
+func (s *search) avoid(now time.Duration, avoided *parent) {
+	if s.avoidUntil == nil {
+		s.avoidUntil = map[string]time.Duration{}
+	}
+	s.avoidUntil[avoided.node.Name] = now + avoidanceDuration
+}
+
+// skipRelays also adds a growing random jump, because a relay does not know how many later ones are full.
+func (t *tree) skipRelays(s *search, skipCount int) {
+	jump := t.random.IntN(1 << min(s.refusalCount, 8))
+	s.skippedRelayCount = min(s.skippedRelayCount+skipCount+jump, len(t.directory.ListNodes(topology.RoleRelay)))
+	s.relayCursor = 0
+	s.refusalCount++
+}
+
+func (t *tree) probeAt(at time.Duration, state *channel) {
+	state.search.nextProbeAt = at
+	t.setTimer(state, at)
+}
+
+// selectOutageProbes returns the nodes to probe now for a channel that has no working parent.
+func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []topology.Node) {
+	search, outageDuration := &state.search, now-state.route.outageStart()
+	if now < search.nextProbeAt {
+		t.setTimer(state, search.nextProbeAt)
+		return nil
+	}
+	interval := min(max(minOriginProbeInterval, outageDuration/10), barrierInterval)
+	if t.self.Role == topology.RoleEdge {
+		if targets = t.selectCandidate(now, state, topology.RoleRelay, &search.relayCursor); len(targets) > 0 {
+			interval = min(max(minRelayProbeInterval, outageDuration/2), maxRelayProbeInterval)
+		}
+	}
+	interval -= time.Duration(t.random.Int64N(int64(interval / 4)))
+	if len(targets) == 0 || outageDuration >= originFallbackDelay {
+		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &search.originCursor)...)
+		targets = append(targets, t.selectNamedNode(now, search.writerHint)...)
+	} else {
+		interval = min(interval, originFallbackDelay-outageDuration)
+	}
+	t.probeAt(now+interval, state)
+	return targets
+}
+
+// selectRelocationProbes returns a parent that would be better than the channel's own, which works, or none.
+func (t *tree) selectRelocationProbes(now time.Duration, state *channel) (targets []topology.Node) {
+	switch {
+	case state.route.state(now) != routeRelocating || now < state.search.nextRelocationAt:
+	case state.route.needsAnotherRelay():
+		targets = t.selectCandidate(now, state, topology.RoleRelay, &state.search.relayCursor)
+	default:
+		targets = t.selectOfferedWriter(now, state, state.route.offeredWriter)
+	}
+	if len(targets) > 0 {
+		state.search.nextRelocationAt = now + relocationInterval
+	}
+	return targets
+}
+
+func (t *tree) selectOfferedWriter(now time.Duration, state *channel, name string) []topology.Node {
+	if now < state.search.avoidUntil[name] {
+		return nil
+	}
+	return t.selectNamedNode(now, name)
+}
+
+// selectNamedNode returns the node with the given name, or none if it is unknown or its connection just failed.
+func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
+	if node, isFound := t.findNode(name); isFound && t.isReachable(now, name) {
+		return []topology.Node{node}
+	}
+	return nil
+}
+
+// selectCandidate returns the next of the first few usable nodes of a role in the channel's rendezvous order, or none.
+// The order alternates zones, because a zone that is cut off would otherwise hold all candidates of some channels.
+func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
+	ranked := topology.RankNodes(state.name, t.directory.ListNodes(role))
+	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
+	candidates := slices.DeleteFunc(ranked, func(node topology.Node) bool {
+		isParent := state.route.parent != nil && state.route.parent.node.Name == node.Name
+		isUnsuitableRelay := role == topology.RoleRelay && (node.IsDraining || now < state.search.avoidUntil[node.Name])
+		return isParent || isUnsuitableRelay || !t.isReachable(now, node.Name)
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	candidateCount := minCandidateCount + int(max(now-state.route.outageStart(), 0)/candidateGrowthInterval)
+	index := *cursor % candidateCount
+	*cursor++
+	if role == topology.RoleRelay {
+		index += state.search.skippedRelayCount
+	}
+	return []topology.Node{candidates[index%len(candidates)]}
+}
