@@ -276,13 +276,27 @@ components:
       description: Zero and false values are left out.
       properties:
         name: { type: string }
-        role: { type: string, enum: [origin, relay, edge] }
+        role: { type: string, enum: [ingest, origin, relay, edge] }
         parent: { type: string }
         child_count: { type: integer }
         viewer_count: { type: integer }
         stale: { type: boolean, description: The node cannot confirm that it has the newest part }
         player_report_count: { type: integer, description: Recent CMCD reports }
         player_stall_count: { type: integer, description: Those of them that reported a stall }
+        ingest:
+          type: object
+          description: "The host's stream, on the node that it is connected to"
+          properties:
+            protocol: { type: string, enum: [rtmp, srt, mp4] }
+            transcoded: { type: boolean }
+            problem: { type: string, description: Why the channel does not get its ladder }
+            transcoder_delay_seconds: { type: number }
+            keyframe_interval_seconds: { type: number }
+            has_reordering: { type: boolean }
+            lookahead_seconds: { type: number, description: "Video that the encoder holds, if it declares that" }
+            uplink_delay_seconds: { type: number, description: Time for which the newest frame was queued }
+            source_delay_seconds: { type: number, description: "From capture to the writer, as the dates assume" }
+            source_delay_measured: { type: boolean }
         writer:
           type: object
           properties:

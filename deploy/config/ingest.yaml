@@ -1,4 +1,11 @@
-# `vaselka ingest --help` lists all keys. Variables in the environment file take precedence.
+ingest-listen: :1935
+ingest-address: a1.example.com:1935
+# Stream keys are secrets, so encoders use rtmps:// or https://. SRT is off until srt-passphrase-file is set.
+require-ingest-tls: true
+tls-certificate: /etc/vaselka/public/fullchain.pem
+tls-key: /etc/vaselka/public/privkey.pem
 
-# Hosts connect from outside the private network. Set VASELKA_INGEST_ADDRESS to this machine's public host:port.
-ingest-listen: 0.0.0.0:1935
+# A ladder takes 1 core from 720p and 2 from 1080p. Remove this on a machine that runs no other role.
+transcode-cores: 4
+
+metrics-listen: HOST:8459

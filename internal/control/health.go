@@ -28,10 +28,10 @@ func (a *API) state(channel channelEntry) partlog.State {
 	return partlog.State{}
 }
 
-// buildTrees groups the nodes' reports by channel, origins first. onlyName, if not empty, selects one channel.
+// buildTrees groups the nodes' reports by channel, in the direction of the media. onlyName, if not empty, selects one channel.
 func (a *API) buildTrees(onlyName string) map[string][]admin.TreeNode {
 	trees := make(map[string][]admin.TreeNode)
-	for _, role := range []topology.Role{topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge} {
+	for _, role := range []topology.Role{topology.RoleIngest, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge} {
 		for _, node := range a.Directory.ListNodes(role) {
 			report := a.GetReport(node.Name)
 			if report == nil {
@@ -99,5 +99,5 @@ func diagnoseChannel(state partlog.State, tree []admin.TreeNode) admin.Health {
 	if stallShare := float64(stallCount) / float64(max(reportCount, minPlayerReportCount)); stallShare > maxStallShare {
 		return newHealth(admin.HealthNetwork, "parts reach the edges on time, but %.0f%% of player reports show a stall", 100*stallShare)
 	}
-	return admin.Health{State: admin.HealthOK}
+	return diagnoseIngest(tree)
 }

@@ -65,7 +65,7 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	}
 	source, err := fmp4.NewReader(request.Body)
 	if err == nil {
-		err = s.publishSource(ctx, encoder, fragmentSource{source})
+		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "mp4", source: fragmentSource{source}})
 	}
 	return s.describeAdapterError(encoder, err)
 }

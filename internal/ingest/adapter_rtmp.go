@@ -26,7 +26,7 @@ func (s *Server) publishRTMP(ctx context.Context, encoder credentials, conn *rtm
 	err := conn.StartPublish()
 	defer context.AfterFunc(s.drainContext, conn.RequestReconnect)()
 	if err == nil {
-		err = s.publishSource(ctx, encoder, conn)
+		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "rtmp", source: conn})
 	}
 	return err
 }

@@ -35,8 +35,8 @@ func parseCredentials(path string) credentials {
 
 // client is the remote end of a connection of any protocol.
 type client struct {
-	slot        *socketSlot
-	isEncrypted bool
+	slot             *socketSlot
+	lacksRequiredTLS bool
 }
 
 // authenticate returns the credentials with their channel resolved. It only spares the node the work for a host that
@@ -54,7 +54,7 @@ func (s *Server) authenticate(ctx context.Context, remote client, presented cred
 
 func (s *Server) checkCredentials(ctx context.Context, remote client, presented *credentials) (err error) {
 	switch {
-	case s.IsTLSRequired && !remote.isEncrypted:
+	case remote.lacksRequiredTLS:
 		return native.NewRefusal(native.ReasonUnauthorized, "the node requires TLS")
 	case s.drainContext.Err() != nil:
 		return fmt.Errorf("node %q is draining", s.Self.Name)

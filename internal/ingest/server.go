@@ -7,9 +7,11 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wire"
 )
@@ -37,12 +39,19 @@ type Config struct {
 	IsTLSRequired bool
 	PeerTLSConfig *tls.Config
 	Logger        *slog.Logger
+
+	// Transcoders is nil on a node that passes every stream through. Otherwise the two functions must be set.
+	Transcoders            *transcoder.Pool
+	PublishThumbnail       func(channel string, image []byte)
+	ObserveTranscoderDelay func(seconds float64)
 }
 
 // Server accepts encoders. One port serves every protocol, with and without TLS.
 type Server struct {
 	Config
 	sockets socketBudget
+	// hosts has a *host as the key for each stream that is being published.
+	hosts sync.Map
 	// drainContext ends when the node must take no more hosts.
 	drainContext context.Context
 	startDrain   context.CancelFunc
@@ -120,7 +129,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, slot *socketS
 	if isTLS {
 		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))
 	}
-	conn := &adapterConn{Conn: stream, client: client{slot: slot, isEncrypted: isTLS}}
+	conn := &adapterConn{Conn: stream, client: client{slot: slot, lacksRequiredTLS: s.IsTLSRequired && !isTLS}}
 	switch {
 	case err != nil:
 		s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)

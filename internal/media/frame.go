@@ -16,6 +16,8 @@ type VideoTrack struct {
 	// SPS and PPS are NAL units without a start code or length prefix.
 	SPS []byte
 	PPS []byte
+	// IsHEVC marks a host's H.265 track, whose parameter sets are in band. Only the transcoder accepts one.
+	IsHEVC bool
 }
 
 // Format describes the tracks of one encoder session.

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
+	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -11,8 +14,12 @@ import (
 	"github.com/spf13/pflag"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/ingest"
+	"vaselka/internal/ingest/srt"
+	"vaselka/internal/ingest/transcoder"
+	"vaselka/internal/node/config"
 	"vaselka/internal/origin"
 )
 
@@ -20,7 +27,10 @@ import (
 const ingestDrainTimeout = 4 * time.Hour
 
 type ingestRole struct {
-	port ingestPort
+	port                         ingestPort
+	srtListen, srtPassphrasePath string
+	srtLatency                   time.Duration
+	transcoders                  transcoder.Pool
 }
 
 func (r *ingestRole) addFlags(flags *pflag.FlagSet) {
@@ -28,9 +38,18 @@ func (r *ingestRole) addFlags(flags *pflag.FlagSet) {
 	drainTimeout.DefValue, drainTimeout.Usage = ingestDrainTimeout.String(), "longest time to wait for shows to end after SIGTERM"
 	_ = drainTimeout.Value.Set(drainTimeout.DefValue) // It is a valid duration.
 	r.port.addFlags(flags, topology.RoleIngest)
+	flags.StringVar(&r.srtListen, "srt-listen", "", "UDP `host:port` for SRT encoders (default: --ingest-listen, unless TLS is required and there is no passphrase)")
+	flags.StringVar(&r.srtPassphrasePath, "srt-passphrase-file", "", "`file` with the passphrase that SRT encoders must encrypt with")
+	flags.DurationVar(&r.srtLatency, "srt-latency", srt.DefaultLatency, "least time that SRT has to retransmit a packet")
+	flags.Float64Var(&r.transcoders.CapacityCores, "transcode-cores", float64(runtime.GOMAXPROCS(0)), "`number` of cores for transcoding, beyond which streams pass through; 0 turns it off")
+	flags.StringVar(&r.transcoders.Executable, "ffmpeg", "ffmpeg", "name or `path` of the ffmpeg program, version 5.1 or later")
+	flags.StringVar(&r.transcoders.Encoder, "video-encoder", transcoder.DefaultEncoder, "H.264 `encoder` of ffmpeg, followed by its options")
 }
 
 func (r *ingestRole) setUp(node *Node) error {
+	if r.transcoders.CapacityCores < 0 || r.srtLatency <= 0 || r.srtLatency > time.Minute {
+		return fmt.Errorf("--transcode-cores is %v and --srt-latency is %v, expected at least 0, and above 0 up to 1m", r.transcoders.CapacityCores, r.srtLatency)
+	}
 	if err := r.port.advertiseAddress(node); err != nil {
 		return err
 	}
@@ -40,7 +59,11 @@ func (r *ingestRole) setUp(node *Node) error {
 	refusals := origin.RefusalLog{Channels: channels, Logger: node.logger, Counter: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "vaselka_ingest_encoder_refusals_total", Help: "Encoder connections that were refused or stopped.",
 	}, []string{"reason"})}
-	server, err := r.port.addServer(node, ingest.Config{Channels: channels, RecordRefusal: refusals.Record})
+	thumbnails := status.NewThumbnailService(node.peerServer)
+	node.tasks = append(node.tasks, thumbnails.Run)
+	config := ingest.Config{Channels: channels, RecordRefusal: refusals.Record, PublishThumbnail: thumbnails.Publish}
+	r.setUpTranscoding(&config, factory)
+	server, err := r.port.addServer(node, config)
 	if err != nil {
 		return err
 	}
@@ -49,6 +72,44 @@ func (r *ingestRole) setUp(node *Node) error {
 	node.localDrainSteps = append(node.localDrainSteps, func(ctx context.Context) {
 		server.StartDrain()
 		waitUntil(ctx, func() bool { return server.HostCount() == 0 })
+	})
+	return r.setUpSRT(node, server)
+}
+
+func (r *ingestRole) setUpTranscoding(config *ingest.Config, factory promauto.Factory) {
+	pool := &r.transcoders
+	if pool.CapacityCores > 0 {
+		config.Transcoders = pool
+	}
+	factory.NewGauge(prometheus.GaugeOpts{Name: "vaselka_ingest_capacity_cores", Help: "The value of --transcode-cores."}).Set(pool.CapacityCores)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_reserved_cores", Help: "Estimated cost of the running transcoders."}, pool.ReservedCores)
+	pool.OnRestart = factory.NewCounter(prometheus.CounterOpts{
+		Name: "vaselka_ingest_transcoder_restarts_total", Help: "ffmpeg processes that exited or fell behind, and were replaced.",
+	}).Inc
+	config.ObserveTranscoderDelay = factory.NewHistogram(prometheus.HistogramOpts{
+		Name: "vaselka_ingest_transcoder_delay_seconds", Help: "Time from the arrival of a picture to its output on all rungs.",
+		Buckets: []float64{.01, .02, .035, .05, .075, .1, .15, .2, .25, .35, .5, 1, 2},
+	}).Observe
+}
+
+func (r *ingestRole) setUpSRT(node *Node, server *ingest.Server) (err error) {
+	var passphrase string
+	if r.srtPassphrasePath != "" {
+		if passphrase, err = config.ReadSecret(r.srtPassphrasePath); err != nil {
+			return fmt.Errorf("--srt-passphrase-file: %w", err)
+		}
+	} else if r.srtListen == "" && r.port.isTLSRequired {
+		return nil
+	}
+	listener, err := srt.Listen(cmp.Or(r.srtListen, r.port.listen), r.srtLatency)
+	if err != nil {
+		return fmt.Errorf("--srt-listen: %w", err)
+	}
+	node.closeSteps = append(node.closeSteps, listener.Close)
+	node.addTask(func(ctx context.Context) {
+		if waitUntil(ctx, node.isReady.Load) {
+			server.ServeSRT(ctx, listener, passphrase)
+		}
 	})
 	return nil
 }
@@ -79,6 +140,7 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	config.Self, config.Directory, config.PeerTLSConfig = node.self, node.directory, node.peerTLS
 	config.IsTLSRequired, config.Logger = p.isTLSRequired, node.logger
 	server := ingest.NewServer(config)
+	node.statusSources = append(node.statusSources, server)
 	node.addTask(func(ctx context.Context) {
 		// Placement needs the directory, so encoders wait in the accept queue until the node is ready.
 		if waitUntil(ctx, node.isReady.Load) {

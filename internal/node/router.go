@@ -33,7 +33,7 @@ func (r *routerRole) setUp(node *Node) error {
 		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
 	})
 	addWatchPage(node.endpoints)
-	node.httpServer, err = router.New(router.Config{
+	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		GetReport: func(nodeName string) (status.Report, bool) {
@@ -47,7 +47,13 @@ func (r *routerRole) setUp(node *Node) error {
 			return replication.FindLadder(ctx, broadcasts, channel)
 		},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	node.httpServer = server
+	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
+	node.addTask(status.NewThumbnailCollector(listIngestNodes, node.peerTLS, server.SetThumbnail).Run)
+	return nil
 }
 
 // addCollector subscribes to the status reports of the nodes that listNodes returns.

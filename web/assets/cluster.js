@@ -158,6 +158,7 @@ function createNodeTile(node) {
   if (node.reporting) {
     details.push(`${node.cpu_cores.toFixed(2)} cores`);
     if (node.role === "edge") details.push(formatCount(node.viewer_count, "connection"));
+    if (node.role === "ingest") details.push(formatCount(node.channel_count, "host"));
     if (node.role === "relay") details.push(formatCount(node.channel_count, "channel"));
     if (node.role === "origin") details.push(`${node.channel_count} written`);
   }

@@ -22,8 +22,11 @@ const (
 
 // Collector subscribes to a changing set of nodes, and keeps the newest report of each.
 type Collector struct {
-	listNodes func() []topology.Node
-	tlsConfig *tls.Config
+	listNodes   func() []topology.Node
+	tlsConfig   *tls.Config
+	serviceName string
+	// onReport, if it is set, is called with every report.
+	onReport func(*Report)
 
 	mutex         sync.RWMutex
 	subscriptions map[string]*subscription
@@ -40,7 +43,7 @@ type subscription struct {
 
 // NewCollector returns a collector of the reports of the nodes that listNodes returns.
 func NewCollector(listNodes func() []topology.Node, tlsConfig *tls.Config) *Collector {
-	return &Collector{listNodes: listNodes, tlsConfig: tlsConfig, subscriptions: make(map[string]*subscription)}
+	return &Collector{listNodes: listNodes, tlsConfig: tlsConfig, serviceName: serviceName, subscriptions: make(map[string]*subscription)}
 }
 
 // Report returns the named node's newest report, which the caller must not modify. It returns nil if the
@@ -93,7 +96,7 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 }
 
 func (c *Collector) subscribe(node topology.Node) *subscription {
-	conn := wire.Connect(node.PeerAddress, serviceName, c.tlsConfig, wire.Options{SilenceTimeout: silenceTimeout})
+	conn := wire.Connect(node.PeerAddress, c.serviceName, c.tlsConfig, wire.Options{SilenceTimeout: silenceTimeout})
 	result := &subscription{bootID: node.BootID, conn: conn, startedAt: time.Now()}
 	go func() {
 		_ = conn.ReceiveAll(func(message wire.Message) error { // reconcileSubscriptions replaces a failed connection.
@@ -103,6 +106,9 @@ func (c *Collector) subscribe(node topology.Node) *subscription {
 				}
 				return report
 			})
+			if c.onReport != nil && getReport() != nil {
+				c.onReport(getReport())
+			}
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			result.getReport, result.receivedAt = getReport, time.Now()

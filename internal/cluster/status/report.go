@@ -13,6 +13,8 @@ type Report struct {
 	IsMemoryFull bool `json:"memory_full,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`
+	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.
+	Thumbnails map[string][]byte `json:"thumbnails,omitempty"`
 }
 
 // Channel describes one channel on one node. Each component sets the fields that it knows.
@@ -28,6 +30,8 @@ type Channel struct {
 	PlayerStallCount  int `json:"player_stall_count,omitempty"`
 	// Writer is set only by the channel's writer.
 	Writer *Writer `json:"writer,omitempty"`
+	// Ingest is set only by the node that an RTMP, SRT or MP4 host is connected to.
+	Ingest *Ingest `json:"ingest,omitempty"`
 }
 
 // Writer describes the input and the commits of a channel's writer.

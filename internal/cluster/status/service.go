@@ -29,9 +29,13 @@ type Service struct {
 
 // NewService registers the status service on server.
 func NewService(server *wire.Server, sources ...Source) *Service {
+	return newNamedService(server, serviceName, sources...)
+}
+
+func newNamedService(server *wire.Server, name string, sources ...Source) *Service {
 	service := &Service{sources: sources, subscribers: make(map[*wire.Conn]struct{})}
 	// A subscriber that stops reading is dropped when its queue overflows.
-	server.Handle(serviceName, wire.Options{MaxMessageSize: 1, MaxQueuedBytes: 8 << 20}, service.serveSubscriber)
+	server.Handle(name, wire.Options{MaxMessageSize: 1, MaxQueuedBytes: 8 << 20}, service.serveSubscriber)
 	return service
 }
 

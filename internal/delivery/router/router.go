@@ -49,12 +49,14 @@ type Config struct {
 	Registerer  prometheus.Registerer
 }
 
-// Router is the HTTP server of /live/{channel}/index.m3u8.
+// Router is the HTTP server of /live/{channel}/index.m3u8 and thumbnail.jpg.
 type Router struct {
 	httpserver.Server
 	config          Config
 	responseCount   *prometheus.CounterVec
 	lookupSemaphore chan struct{}
+	// thumbnails maps channel names to responses.
+	thumbnails sync.Map
 
 	mutex    sync.Mutex
 	selector *selector

@@ -76,13 +76,16 @@ func (s *session) respond(stream httpserver.Stream, response *httpserver.Respons
 // startPlaybackRequest returns an immediate response, or nil once a lookup has taken over the stream.
 func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
 	config := &s.router.config
-	if target.Resource != hls.MultivariantName {
+	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName {
 		return frontend.UnknownPathResponse
 	}
 	if config.TokenKeys == nil {
 		target.Token = "" // Only a verified token may be written into a playlist.
 	} else if _, err := config.TokenKeys.Verify(target.Token, target.Channel, request.LatestArrival); err != nil {
 		return frontend.NewError(http.StatusForbidden, err.Error())
+	}
+	if target.Resource == thumbnailName {
+		return s.router.findThumbnail(target.Channel)
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip")}

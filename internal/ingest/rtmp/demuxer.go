@@ -3,6 +3,7 @@ package rtmp
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
@@ -24,6 +25,8 @@ type demuxer struct {
 	audioConfig []byte
 	// declaredBitrate is that of video track 0, from onMetaData.
 	declaredBitrate int
+	// clockOrigin is the capture time of timestamp 0, from onFI.
+	clockOrigin time.Time
 }
 
 func (d *demuxer) format() media.Format {
@@ -45,18 +48,23 @@ func (d *demuxer) addMessage(received *rawmessage.Message) ([]media.Frame, error
 	case message.TypeAudio:
 		return d.addAudio(received.Body, decodeTime)
 	case message.TypeDataAMF0:
-		d.addMetadata(received.Body)
+		d.addMetadata(received.Body, decodeTime)
 	}
 	return nil, nil
 }
 
 // addMetadata ignores what it cannot decode, because metadata is optional.
-func (d *demuxer) addMetadata(body []byte) {
+func (d *demuxer) addMetadata(body []byte, decodeTime int64) {
 	values, _ := decodeValues(body)
 	for index := range values {
 		if kilobits, _ := getProperties(values, index).GetFloat64("videodatarate"); kilobits > 0 && kilobits < 1e6 {
 			d.declaredBitrate = int(kilobits * 1000)
 		}
+	}
+	date, _ := getProperties(values, 1).GetString("sd")
+	timeOfDay, _ := getProperties(values, 1).GetString("st")
+	if captureTime, err := time.Parse("02-01-2006 15:04:05", date+" "+timeOfDay); err == nil {
+		d.clockOrigin = captureTime.Add(-media.TicksToDuration(decodeTime))
 	}
 }
 
@@ -72,15 +80,24 @@ func (d *demuxer) addVideo(body []byte, decodeTime int64) ([]media.Frame, error)
 		}
 		d.video = append(d.video, videoTrack{id: parsed.trackID})
 	}
+	parseConfiguration := fmp4.ParseAVCConfiguration
+	if d.video[index].IsHEVC = parsed.codecTag == hevcTag; d.video[index].IsHEVC {
+		parseConfiguration = fmp4.ParseHEVCConfiguration
+	}
 	// A sequence header that is not a configuration record may hold parameter sets with start codes, as a frame can.
 	if parsed.packetType == packetConfiguration {
-		if configuration, err := fmp4.ParseAVCConfiguration(parsed.payload); err == nil {
+		if configuration, err := parseConfiguration(parsed.payload); err == nil {
 			d.video[index].AVCConfiguration = configuration
 			return nil, nil
 		}
 	}
+	var captureTime time.Time
+	if !d.clockOrigin.IsZero() {
+		captureTime = d.clockOrigin.Add(media.TicksToDuration(decodeTime))
+	}
 	return []media.Frame{{
 		Track:             index,
+		CaptureTime:       captureTime,
 		DecodeTime:        decodeTime,
 		CompositionOffset: parsed.compositionOffset * ticksPerMillisecond,
 		IsKeyframe:        parsed.isKeyframe,

@@ -180,12 +180,11 @@ func TestContinuationChunksMayOmitTheExtendedTimestamp(t *testing.T) {
 
 func TestErrorsNameTheirCause(t *testing.T) {
 	for expected, bad := range map[string]*rawmessage.Message{
-		`codec "H.265" is not supported`: buildMessage(message.TypeVideo, 0, "\x90hvc1record"),
-		`codec "AV1" is not supported`:   buildMessage(message.TypeVideo, 0, "\x96\x00av01\x01record"),
-		`codec "MP3" is not supported`:   buildMessage(message.TypeAudio, 0, "\x2fframe"),
-		`codec "Opus" is not supported`:  buildMessage(message.TypeAudio, 0, "\x90Opushead"),
-		"chunk size is 0":                buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x00"),
-		"exceeds the limit":              buildMessage(message.TypeVideo, 0, string(make([]byte, maxIncompleteSize+8192))),
+		`codec "AV1" is not supported`:  buildMessage(message.TypeVideo, 0, "\x96\x00av01\x01record"),
+		`codec "MP3" is not supported`:  buildMessage(message.TypeAudio, 0, "\x2fframe"),
+		`codec "Opus" is not supported`: buildMessage(message.TypeAudio, 0, "\x90Opushead"),
+		"chunk size is 0":               buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x00"),
+		"exceeds the limit":             buildMessage(message.TypeVideo, 0, string(make([]byte, maxIncompleteSize+8192))),
 	} {
 		_, err := readUntilError(startSession(t, bad))
 		require.ErrorContains(t, err, expected)

@@ -3,6 +3,7 @@ package rtmp
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"vaselka/internal/media"
 )
@@ -25,12 +26,14 @@ const (
 	videoFrameIsKey     = 1
 	videoFrameIsCommand = 5
 	videoCodecAVC       = 7
+	videoCodecHEVC      = 12
 	audioCodecEnhanced  = 9
 	audioCodecAAC       = 10
+	hevcTag             = "hvc1"
 )
 
 var (
-	videoCodecNames = map[byte]string{2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: "VP6", 12: "H.265"}
+	videoCodecNames = map[byte]string{2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: "VP6"}
 	audioCodecNames = map[byte]string{
 		0: "PCM", 1: "ADPCM", 2: "MP3", 3: "PCM", 4: "Nellymoser", 5: "Nellymoser", 6: "Nellymoser",
 		7: "G.711", 8: "G.711", 11: "Speex", 14: "MP3",
@@ -42,6 +45,8 @@ type tag struct {
 	packetType packetType
 	trackID    byte
 	isKeyframe bool
+	// codecTag is set for an enhanced tag, and for H.265.
+	codecTag string
 	// compositionOffset is in milliseconds.
 	compositionOffset int32
 	payload           []byte
@@ -59,14 +64,16 @@ func parseVideoTag(body []byte) (tag, error) {
 	hasOffset := true
 	if body[0]&videoIsEnhanced != 0 {
 		var err error
-		if parsed, err = parseEnhancedTag(body, packetVideoMultitrack, "avc1"); err != nil {
+		if parsed, err = parseEnhancedTag(body, packetVideoMultitrack, "avc1", hevcTag); err != nil {
 			return tag{}, err
 		}
 		hasOffset = parsed.packetType == packetFrame
 		if parsed.packetType == packetFrameWithoutOffset {
 			parsed.packetType = packetFrame
 		}
-	} else if id := body[0] & 0x0f; id != videoCodecAVC {
+	} else if id := body[0] & 0x0f; id == videoCodecHEVC {
+		parsed.codecTag = hevcTag
+	} else if id != videoCodecAVC {
 		return tag{}, newLegacyCodecError(videoCodecNames, id)
 	}
 	parsed.isKeyframe = body[0]>>4&7 == videoFrameIsKey
@@ -95,7 +102,7 @@ func parseAudioTag(body []byte) (tag, error) {
 }
 
 // parseEnhancedTag reads the header that Enhanced RTMP audio and video share. body has at least two bytes.
-func parseEnhancedTag(body []byte, multitrackType packetType, expectedCodec string) (tag, error) {
+func parseEnhancedTag(body []byte, multitrackType packetType, expectedCodecs ...string) (tag, error) {
 	parsed := tag{packetType: packetType(body[0] & 0x0f)}
 	codecStart, payloadStart := 1, 5
 	if parsed.packetType == multitrackType {
@@ -107,8 +114,8 @@ func parseEnhancedTag(body []byte, multitrackType packetType, expectedCodec stri
 	if len(body) < payloadStart {
 		return tag{packetType: packetIgnored}, nil
 	}
-	if codecTag := string(body[codecStart : codecStart+4]); codecTag != expectedCodec {
-		return tag{}, media.NewCodecError(codecTag)
+	if parsed.codecTag = string(body[codecStart : codecStart+4]); !slices.Contains(expectedCodecs, parsed.codecTag) {
+		return tag{}, media.NewCodecError(parsed.codecTag)
 	}
 	if payloadStart > codecStart+4 {
 		parsed.trackID = body[codecStart+4]

@@ -113,13 +113,13 @@ func TestReaderNamesTheCauseOfAnError(t *testing.T) {
 		return slices.Concat(stream[:offset], []byte(value), stream[offset+len(value):])
 	}
 	for expected, input := range map[string][]byte{
-		`codec "H.265" is not supported`: replace("avc1", "hvc1"),
-		`codec "Opus" is not supported`:  replace("mp4a", "Opus"),
-		"not fragmented":                 replace("mvex", "free"),
-		`found box "moof"`:               replace("moov", "free"),
-		"has size 4294967295":            overwrite(0, "\xff\xff\xff\xff"),
-		"samples, limit":                 overwrite(runOffset+8, "\xff\xff\xff\xff"),
-		"is not within":                  overwrite(runOffset+12, "\x7f\xff\xff\xff"),
+		`codec "AV1" is not supported`:  replace("avc1", "av01"),
+		`codec "Opus" is not supported`: replace("mp4a", "Opus"),
+		"not fragmented":                replace("mvex", "free"),
+		`found box "moof"`:              replace("moov", "free"),
+		"has size 4294967295":           overwrite(0, "\xff\xff\xff\xff"),
+		"samples, limit":                overwrite(runOffset+8, "\xff\xff\xff\xff"),
+		"is not within":                 overwrite(runOffset+12, "\x7f\xff\xff\xff"),
 		`truncated 1 bytes before the end of the "mdat" box`: stream[:len(stream)-1],
 	} {
 		_, _, err := readAll(input)

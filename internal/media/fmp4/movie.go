@@ -144,12 +144,15 @@ func rejectCodec(entry *parser, tag string) {
 }
 
 func parseVideoEntry(entry *parser) AVCConfiguration {
-	if entry.boxType != "avc1" && entry.boxType != "avc3" {
+	configurationType, parse := "avcC", ParseAVCConfiguration
+	if entry.boxType == "hvc1" || entry.boxType == "hev1" {
+		configurationType, parse = "hvcC", ParseHEVCConfiguration
+	} else if entry.boxType != "avc1" && entry.boxType != "avc3" {
 		rejectCodec(entry, entry.boxType)
 		return AVCConfiguration{}
 	}
 	entry.readBytes(visualEntrySize)
-	track, err := ParseAVCConfiguration(entry.requireChild("avcC").remaining)
+	track, err := parse(entry.requireChild(configurationType).remaining)
 	if err != nil {
 		entry.fail("%v", err)
 	}

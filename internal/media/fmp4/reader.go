@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"time"
 
 	"vaselka/internal/media"
 )
@@ -26,6 +27,8 @@ type Reader struct {
 	offset int64
 	format media.Format
 	tracks map[uint64]*inputTrack
+	// clockOrigin is the capture time of decode time 0, if the stream declares one.
+	clockOrigin time.Time
 }
 
 // topLevelBox is a box and its offsets in the stream.
@@ -68,6 +71,9 @@ func (r *Reader) ReadFrames() ([]media.Frame, error) {
 			fragment.parseTrackFragment(box, r.tracks)
 		}
 	}
+	for index := 0; index < len(fragment.frames) && !r.clockOrigin.IsZero(); index++ {
+		fragment.frames[index].CaptureTime = r.clockOrigin.Add(media.TicksToDuration(fragment.frames[index].DecodeTime))
+	}
 	return fragment.frames, *root.err
 }
 
@@ -77,6 +83,8 @@ func (r *Reader) readMediaBox(expectedType string) (topLevelBox, error) {
 		box, err := r.readBox()
 		if err == nil && box.boxType == "moov" {
 			r.format, r.tracks, err = parseMovie(box.body)
+		} else if box.boxType == "prft" {
+			r.clockOrigin = parseReferenceTime(box.body, r.tracks)
 		}
 		switch {
 		case err != nil || box.boxType == expectedType:

@@ -14,8 +14,8 @@ const (
 	// An encoder with lookahead takes longer. Unlike that of a drifting clock, its delay stays near the session's least.
 	maxSteadyDelay = 2 * time.Second
 	maxSteadyDrift = 200 * time.Millisecond
-	// assumedDelay is the time from capture to arrival for an encoder that has no plausible clock and declares none.
-	assumedDelay = 300 * time.Millisecond
+	// AssumedSourceDelay is the time from capture to arrival for an encoder that has no plausible clock and declares none.
+	AssumedSourceDelay = 300 * time.Millisecond
 	// maxDateCorrection bounds the change of the date mapping from one segment to the next. HLS allows only a
 	// sub-second overlap, and players that steer by dates would seek after a larger step.
 	maxDateCorrection = 50 * time.Millisecond
@@ -60,7 +60,7 @@ func (c *captureClock) estimateSourceDelay(frame *media.Frame) (_ time.Duration,
 	if !frame.CaptureTime.IsZero() && delay >= minPlausibleDelay && (delay <= maxPlausibleDelay || isSteady) {
 		return delay, true
 	}
-	declared := cmp.Or(c.declaredDelay, media.SourceDelay{Duration: assumedDelay})
+	declared := cmp.Or(c.declaredDelay, media.SourceDelay{Duration: AssumedSourceDelay})
 	return declared.Duration, declared.IsMeasured
 }
 

@@ -1,0 +1,21 @@
+package status
+
+// Ingest describes a host's stream on the node that ends its connection.
+type Ingest struct {
+	// Protocol is "rtmp", "srt" or "mp4".
+	Protocol     string `json:"protocol"`
+	IsTranscoded bool   `json:"transcoded"`
+	// Problem says why the channel does not get the ladder that it should.
+	Problem                string  `json:"problem,omitempty"`
+	TranscoderDelaySeconds float64 `json:"transcoder_delay_seconds,omitempty"`
+
+	KeyframeIntervalSeconds float64 `json:"keyframe_interval_seconds"`
+	HasReordering           bool    `json:"has_reordering"`
+	// LookaheadSeconds is the video that the host's encoder holds, if it declares that.
+	LookaheadSeconds float64 `json:"lookahead_seconds,omitempty"`
+	// UplinkDelaySeconds is the time for which the newest frame was queued before it arrived.
+	UplinkDelaySeconds float64 `json:"uplink_delay_seconds"`
+	// SourceDelaySeconds is the time from capture to the writer, which the channel's dates assume.
+	SourceDelaySeconds    float64 `json:"source_delay_seconds"`
+	IsSourceDelayMeasured bool    `json:"source_delay_measured"`
+}

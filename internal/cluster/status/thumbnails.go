@@ -1,0 +1,49 @@
+package status
+
+import (
+	"crypto/tls"
+	"sync"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wire"
+)
+
+// thumbnailServiceName carries reports with only Thumbnails, which are too large to send to every subscriber.
+const thumbnailServiceName = "thumbnails/1"
+
+// ThumbnailService sends an ingest node's thumbnails to its subscribers.
+type ThumbnailService struct {
+	*Service
+	unsent sync.Map
+}
+
+// NewThumbnailService registers the thumbnail service on server.
+func NewThumbnailService(server *wire.Server) *ThumbnailService {
+	service := new(ThumbnailService)
+	service.Service = newNamedService(server, thumbnailServiceName, service)
+	return service
+}
+
+// Publish sends a channel's JPEG image with the next report.
+func (s *ThumbnailService) Publish(channel string, image []byte) { s.unsent.Store(channel, image) }
+
+// FillReport implements Source.
+func (s *ThumbnailService) FillReport(report *Report) {
+	report.Thumbnails = map[string][]byte{}
+	for channel := range s.unsent.Range {
+		image, _ := s.unsent.LoadAndDelete(channel)
+		report.Thumbnails[channel.(string)] = image.([]byte)
+	}
+}
+
+// NewThumbnailCollector returns a collector that passes each thumbnail of the listed nodes to onThumbnail.
+func NewThumbnailCollector(listNodes func() []topology.Node, tlsConfig *tls.Config, onThumbnail func(channel string, image []byte)) *Collector {
+	collector := NewCollector(listNodes, tlsConfig)
+	collector.serviceName = thumbnailServiceName
+	collector.onReport = func(report *Report) {
+		for channel, image := range report.Thumbnails {
+			onThumbnail(channel, image)
+		}
+	}
+	return collector
+}

@@ -1,0 +1,51 @@
+package control
+
+import (
+	"fmt"
+	"strings"
+
+	"vaselka/internal/control/admin"
+)
+
+// Thresholds of diagnoseIngest.
+const (
+	// maxQueueSeconds is a delay before the writer that uses up much of a viewer's buffer.
+	maxQueueSeconds = 0.5
+	// maxKeyframeIntervalSeconds is the longest interval at which every segment starts with a keyframe.
+	maxKeyframeIntervalSeconds = 2.3
+	maxLookaheadSeconds        = 0.2
+)
+
+// diagnoseIngest names every finding about a host's stream. The state is that of the first, and stays HealthOK for
+// encoder settings that only add a constant delay.
+func diagnoseIngest(tree []admin.TreeNode) admin.Health {
+	health, reasons := admin.Health{State: admin.HealthOK}, []string{}
+	addFinding := func(isFound bool, state admin.HealthState, format string, arguments ...any) {
+		if isFound {
+			if reasons = append(reasons, fmt.Sprintf(format, arguments...)); health.State == admin.HealthOK {
+				health.State = state
+			}
+		}
+	}
+	for _, node := range tree {
+		input := node.Ingest
+		if input == nil {
+			continue
+		}
+		addFinding(input.UplinkDelaySeconds > maxQueueSeconds, admin.HealthHost,
+			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
+		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
+			"the transcoder on %s is %.1f s behind", node.Name, input.TranscoderDelaySeconds)
+		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
+		hasLongInterval := input.KeyframeIntervalSeconds > maxKeyframeIntervalSeconds
+		addFinding(hasLongInterval && !input.IsTranscoded, admin.HealthHost,
+			"the keyframe interval is %.1f s, so viewers wait that long to join", input.KeyframeIntervalSeconds)
+		addFinding(hasLongInterval && input.IsTranscoded, admin.HealthOK,
+			"the keyframe interval is %.1f s, which transcoding shortens", input.KeyframeIntervalSeconds)
+		addFinding(input.HasReordering, admin.HealthOK, "frame reordering (B-frames) adds delay")
+		addFinding(input.LookaheadSeconds > maxLookaheadSeconds, admin.HealthOK,
+			"x264 holds %.1f s of video, which its tune zerolatency avoids", input.LookaheadSeconds)
+	}
+	health.Reason = strings.Join(reasons, "; ")
+	return health
+}

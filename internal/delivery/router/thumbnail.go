@@ -1,0 +1,36 @@
+package router
+
+import (
+	"net/http"
+	"time"
+
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	thumbnailName = "thumbnail.jpg"
+	// thumbnailLifetime outlasts a host's reconnection.
+	thumbnailLifetime = 15 * time.Second
+)
+
+var (
+	thumbnailHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
+		frontend.AllowOriginField, {Name: "Content-Type", Value: "image/jpeg"}, {Name: "Cache-Control", Value: "max-age=2"},
+	})
+	noThumbnailResponse = frontend.NewError(http.StatusNotFound, "the channel has no thumbnail: it is not broadcasting, or not transcoded")
+)
+
+// SetThumbnail replaces a channel's thumbnail with a JPEG image.
+func (r *Router) SetThumbnail(channel string, image []byte) {
+	response := thumbnailHead.NewResponse(image)
+	r.thumbnails.Store(channel, response)
+	time.AfterFunc(thumbnailLifetime, func() { r.thumbnails.CompareAndDelete(channel, response) })
+}
+
+func (r *Router) findThumbnail(channel string) *httpserver.Response {
+	if response, isFound := r.thumbnails.Load(channel); isFound && len(r.config.CachedLadder(channel)) > 0 {
+		return response.(*httpserver.Response)
+	}
+	return noThumbnailResponse
+}

@@ -1,0 +1,110 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/media"
+	"vaselka/internal/origin/packager"
+)
+
+// host is the stream of one authenticated connection. As a frameSource it passes that stream through.
+type host struct {
+	encoder  credentials
+	protocol string
+	source   frameSource
+	// transportDelay is the time for which the protocol holds every frame.
+	transportDelay time.Duration
+	getSettings    func() metadata.ChannelSettings
+	// unread holds frames that ReadFrames returns again.
+	unread []media.Frame
+
+	mutex sync.Mutex
+	meter meter
+	// transcoderDelays holds the delays of the transcoder's pictures. report holds the fields that describe it.
+	transcoderDelays media.DelayFilter
+	report           status.Ingest
+}
+
+// publishHost publishes a host's stream until reading or publishing fails.
+func (s *Server) publishHost(ctx context.Context, h *host) error {
+	h.getSettings = func() metadata.ChannelSettings { return s.Channels.Cached(h.encoder.channel).Value.Settings }
+	s.hosts.Store(h, nil)
+	defer s.hosts.Delete(h)
+	if s.Transcoders != nil && !h.getSettings().IsPassThrough {
+		err := s.publishTranscoded(ctx, h)
+		if _, isDeclined := errors.AsType[transcodingError](err); !isDeclined {
+			return err
+		}
+		s.Logger.Info("passing the stream through", "channel", h.encoder.channel, "cause", err)
+		h.recordPassThrough(err)
+	}
+	return s.publishSource(ctx, h.encoder, h)
+}
+
+func (h *host) Format() media.Format { return h.source.Format() }
+
+func (h *host) ReadFrames() (frames []media.Frame, err error) {
+	if frames, h.unread = h.unread, nil; len(frames) == 0 {
+		frames, err = h.readSource()
+	}
+	if err == nil && slices.ContainsFunc(h.Format().Video, func(track media.VideoTrack) bool { return track.IsHEVC }) {
+		err = fmt.Errorf("%w, or let an ingest node transcode it (%s)", media.NewCodecError("hvc1"), cmp.Or(h.report.Problem, "transcoding is off"))
+	}
+	return frames, err
+}
+
+func (h *host) readSource() ([]media.Frame, error) {
+	frames, err := h.source.ReadFrames()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.meter.addFrames(frames, time.Now())
+	return frames, err
+}
+
+// SourceDelay returns the time from the capture of a frame to its publication.
+func (h *host) SourceDelay() media.SourceDelay {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delay, isMeasured := h.meter.captureDelay()
+	if !isMeasured {
+		setting := time.Duration(h.getSettings().SourceDelaySeconds * float64(time.Second))
+		delay = cmp.Or(setting, packager.AssumedSourceDelay+h.transportDelay)
+	}
+	return media.SourceDelay{Duration: delay + time.Duration(h.transcoderDelays.Least()), IsMeasured: isMeasured}
+}
+
+func (h *host) recordPassThrough(cause error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.transcoderDelays, h.report = (media.DelayFilter{}), (status.Ingest{}); !errors.Is(cause, errOwnLadder) {
+		h.report.Problem = "the stream is passed through: " + cause.Error()
+	}
+}
+
+func (h *host) buildReport() *status.Ingest {
+	sourceDelay := h.SourceDelay()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	report := h.report
+	report.Protocol, report.HasReordering = h.protocol, h.meter.hasReordering
+	report.KeyframeIntervalSeconds, report.LookaheadSeconds = h.meter.keyframeInterval().Seconds(), h.meter.lookahead().Seconds()
+	report.UplinkDelaySeconds = h.meter.uplinkDelay.Seconds()
+	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds(), sourceDelay.IsMeasured
+	return &report
+}
+
+// FillReport implements status.Source.
+func (s *Server) FillReport(report *status.Report) {
+	for key := range s.hosts.Range {
+		h := key.(*host)
+		report.UpdateChannel(h.encoder.channel, func(channel *status.Channel) { channel.Ingest = h.buildReport() })
+	}
+}

@@ -1,0 +1,201 @@
+package transcoder
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"vaselka/internal/media"
+)
+
+// Times that ffmpeg sees are in milliseconds.
+const (
+	ticksPerMillisecond = media.Timescale / 1000
+	// A longer interval or composition offset is a jump of the host's clock. It is also the first time of each track, which
+	// keeps all times positive.
+	maxInterval = 10_000
+	// A stream is sparse from when its mean frame interval exceeds sparseInterval until that is under half of it.
+	sparseInterval = 150
+	// audioTolerance is above the rounding of times, and below the shortest AAC frame.
+	audioTolerance = 5
+	// audioPreroll is the audio that a new encoder gets again, so that its first new frame continues the old one's last.
+	audioPreroll = 200
+	// The limits of a history cover a keyframe interval of 20 s.
+	maxHistoryFrameCount = 2048
+	maxHistorySize       = 32 << 20
+)
+
+// inputFormat holds what ffmpeg cannot change while it runs.
+type inputFormat struct {
+	isHEVC                      bool
+	audioConfig                 string
+	sampleRate, samplesPerFrame int64
+	// isSparse reports a frame rate so low that ffmpeg must not hold a frame until the next.
+	isSparse bool
+}
+
+type inputFrame struct {
+	isAudio, isKeyframe bool
+	// time is the presentation time that ffmpeg sees, and sourceTime the host's own, in ticks.
+	time, sourceTime int64
+	arrivalTime      time.Time
+	data             []byte
+}
+
+// history holds the frames that a new ffmpeg process needs to continue the output of the previous one.
+//
+// It gives ffmpeg times without jumps, and restores the host's timestamps in the output. The normalizer thus sees a
+// transcoded stream with the timing of the original one.
+type history struct {
+	format   inputFormat
+	pictures pictureAssembler
+	frames   []inputFrame
+	size     int
+
+	hasKeyframe bool
+	// decodeTime is that of the newest picture, in ticks: its timestamp plus videoShift.
+	decodeTime, videoShift int64
+	meanInterval           int64
+	audioFrameCount        int64
+	// These are the times of the newest output.
+	videoOutputTime, audioOutputTime int64
+}
+
+// declare discards the frames of a track whose format has changed.
+func (h *history) declare(declared *media.Format) error {
+	if len(declared.Video) > 0 && declared.Video[0].IsHEVC != h.format.isHEVC {
+		*h = history{format: inputFormat{isHEVC: declared.Video[0].IsHEVC}}
+	}
+	if len(declared.AudioConfig) == 0 || string(declared.AudioConfig) == h.format.audioConfig {
+		return nil
+	}
+	var config mpeg4audio.AudioSpecificConfig
+	if err := config.Unmarshal(declared.AudioConfig); err != nil {
+		return fmt.Errorf("AAC configuration %.32x: %w", declared.AudioConfig, err)
+	}
+	h.format.audioConfig, h.format.sampleRate, h.format.samplesPerFrame = string(declared.AudioConfig), int64(max(config.SampleRate, 1)), 1024
+	if config.FrameLengthFlag {
+		h.format.samplesPerFrame = 960
+	}
+	h.audioFrameCount, h.audioOutputTime = 0, 0
+	h.removeFrames(func(_ int, frame *inputFrame) bool { return frame.isAudio })
+	return nil
+}
+
+// add returns the frame as ffmpeg is to get it, or nil if it gets nothing.
+func (h *history) add(declared *media.Format, frame *media.Frame, now time.Time) *inputFrame {
+	added := inputFrame{sourceTime: frame.DecodeTime, arrivalTime: now}
+	switch {
+	case frame.Track == media.AudioTrack && h.format.audioConfig != "" && len(frame.Data) > 0:
+		added.isAudio, added.data = true, frame.Data
+		added.time = maxInterval + h.audioFrameCount*h.format.samplesPerFrame*1000/h.format.sampleRate
+		h.audioFrameCount++
+	case frame.Track == 0:
+		added.data, added.isKeyframe = h.pictures.assemble(&declared.Video[0], frame)
+		if h.hasKeyframe = h.hasKeyframe || added.isKeyframe; added.data == nil || !h.hasKeyframe {
+			return nil
+		}
+		h.mapVideoTime(frame, &added)
+	default:
+		return nil
+	}
+	h.frames, h.size = append(h.frames, added), h.size+len(added.data)
+	if len(h.frames) > maxHistoryFrameCount || h.size > maxHistorySize {
+		count := len(h.frames) / 2
+		h.removeFrames(func(index int, _ *inputFrame) bool { return index < count || h.size > maxHistorySize })
+	}
+	return &added
+}
+
+func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
+	const limit, sparseTicks = maxInterval * ticksPerMillisecond, sparseInterval * ticksPerMillisecond
+	switch interval := frame.DecodeTime + h.videoShift - h.decodeTime; {
+	case h.decodeTime == 0:
+		h.videoShift = limit - frame.DecodeTime
+	case interval < ticksPerMillisecond || interval > limit:
+		h.videoShift = h.decodeTime + media.DurationToTicks(nominalFrameDuration) - frame.DecodeTime
+	}
+	h.meanInterval += (min(frame.DecodeTime+h.videoShift-max(h.decodeTime, limit), 3*sparseTicks) - h.meanInterval) / 8
+	h.format.isSparse = h.meanInterval > sparseTicks || h.format.isSparse && h.meanInterval > sparseTicks/2
+	h.decodeTime = frame.DecodeTime + h.videoShift
+	if offset := int64(frame.CompositionOffset); max(offset, -offset) < limit {
+		added.sourceTime += offset
+	}
+	added.time = (added.sourceTime + h.videoShift) / ticksPerMillisecond
+}
+
+func (h *history) removeFrames(isRemoved func(index int, frame *inputFrame) bool) {
+	index := -1
+	h.frames = slices.DeleteFunc(h.frames, func(frame inputFrame) bool {
+		if index++; !isRemoved(index, &frame) {
+			return false
+		}
+		h.size -= len(frame.data)
+		return true
+	})
+}
+
+// resolveVideo returns the input of a picture that ffmpeg has output, or nil.
+func (h *history) resolveVideo(outputTime int64) *inputFrame {
+	for _, frame := range slices.Backward(h.frames) {
+		if !frame.isAudio && frame.time == outputTime && outputTime > h.videoOutputTime {
+			if h.videoOutputTime = outputTime; frame.isKeyframe {
+				h.trim()
+			}
+			return &frame
+		}
+	}
+	return nil
+}
+
+// resolveAudio returns the host's timestamp of an audio frame that ffmpeg has output, unless it repeats an earlier one.
+func (h *history) resolveAudio(outputTime int64) (sourceTime int64, isNew bool) {
+	if outputTime <= h.audioOutputTime+audioTolerance {
+		return 0, false
+	}
+	for _, frame := range slices.Backward(h.frames) {
+		if frame.isAudio && frame.time <= outputTime+audioTolerance {
+			h.audioOutputTime = outputTime
+			return frame.sourceTime + (outputTime-frame.time)*ticksPerMillisecond, true
+		}
+	}
+	return 0, false
+}
+
+// trim removes the frames that a new process does not need. Its video starts at the newest keyframe that has been output.
+func (h *history) trim() {
+	startIndex := len(h.frames)
+	for index, frame := range h.frames {
+		if frame.isKeyframe && (frame.time <= h.videoOutputTime || startIndex == len(h.frames)) {
+			startIndex = index
+		}
+	}
+	h.removeFrames(func(index int, frame *inputFrame) bool {
+		if frame.isAudio {
+			return frame.time < h.audioOutputTime-audioPreroll
+		}
+		return index < startIndex
+	})
+}
+
+// skipBacklog treats every frame as output.
+func (h *history) skipBacklog() {
+	for _, frame := range h.frames {
+		if frame.isAudio {
+			h.audioOutputTime = frame.time
+		}
+	}
+	h.videoOutputTime = h.decodeTime / ticksPerMillisecond
+}
+
+// findBacklog returns the number of pictures without an output, and the first of them.
+func (h *history) findBacklog() (count int, first *inputFrame) {
+	for index := len(h.frames) - 1; index >= 0; index-- {
+		if frame := &h.frames[index]; !frame.isAudio && frame.time > h.videoOutputTime {
+			count, first = count+1, frame
+		}
+	}
+	return count, first
+}

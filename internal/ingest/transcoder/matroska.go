@@ -1,0 +1,82 @@
+package transcoder
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+)
+
+// Matroska (RFC 9559) is ffmpeg's input, because it carries both video codecs, and its demuxer returns a frame without
+// waiting for the next. These are its element IDs.
+const (
+	idHeader          = "\x1a\x45\xdf\xa3"
+	idDocumentType    = "\x42\x82"
+	idSegment         = "\x18\x53\x80\x67"
+	idInformation     = "\x15\x49\xa9\x66"
+	idTimestampScale  = "\x2a\xd7\xb1"
+	idTracks          = "\x16\x54\xae\x6b"
+	idTrackEntry      = "\xae"
+	idTrackNumber     = "\xd7"
+	idTrackType       = "\x83"
+	idCodec           = "\x86"
+	idCodecPrivate    = "\x63\xa2"
+	idDefaultDuration = "\x23\xe3\x83"
+	idVideo           = "\xe0"
+	idPixelWidth      = "\xb0"
+	idPixelHeight     = "\xba"
+	idAudio           = "\xe1"
+	idSampleRate      = "\xb5"
+	idCluster         = "\x1f\x43\xb6\x75"
+	idTimestamp       = "\xe7"
+	idSimpleBlock     = "\xa3"
+
+	unknownSize = "\xff"
+	// Each track's number is its TrackType value.
+	videoTrackNumber, audioTrackNumber = 1, 2
+	// nominalFrameDuration is what encoders divide their bitrate by.
+	nominalFrameDuration = time.Second / 30
+)
+
+func buildElement(id string, children ...[]byte) []byte {
+	const eightByteSizeMarker = 1 << 56
+	body := slices.Concat(children...)
+	return append(binary.BigEndian.AppendUint64([]byte(id), eightByteSizeMarker|uint64(len(body))), body...)
+}
+
+func buildNumber(id string, value uint64) []byte {
+	return buildElement(id, binary.BigEndian.AppendUint64(nil, value))
+}
+
+func buildTrack(number uint64, codec string, children ...[]byte) []byte {
+	return buildElement(idTrackEntry,
+		buildNumber(idTrackNumber, number), buildNumber(idTrackType, number), buildElement(idCodec, []byte(codec)), slices.Concat(children...))
+}
+
+// buildStreamHeader declares a picture size of 16x16, which the first SPS replaces.
+func buildStreamHeader(format inputFormat) []byte {
+	codec := "V_MPEG4/ISO/AVC"
+	if format.isHEVC {
+		codec = "V_MPEGH/ISO/HEVC"
+	}
+	tracks := buildTrack(videoTrackNumber, codec, buildNumber(idDefaultDuration, uint64(nominalFrameDuration)),
+		buildElement(idVideo, buildNumber(idPixelWidth, 16), buildNumber(idPixelHeight, 16)))
+	if format.audioConfig != "" {
+		tracks = append(tracks, buildTrack(audioTrackNumber, "A_AAC", buildElement(idCodecPrivate, []byte(format.audioConfig)),
+			buildElement(idAudio, buildNumber(idSampleRate, math.Float64bits(float64(format.sampleRate)))))...)
+	}
+	return slices.Concat(buildElement(idHeader, buildElement(idDocumentType, []byte("matroska"))), []byte(idSegment+unknownSize),
+		buildElement(idInformation, buildNumber(idTimestampScale, uint64(time.Millisecond))), buildElement(idTracks, tracks))
+}
+
+func buildCluster(frame *inputFrame) []byte {
+	const oneByteMarker, keyframeFlag = 0x80, 0x80
+	header := []byte{oneByteMarker | videoTrackNumber, 0, 0, 0}
+	if frame.isAudio {
+		header[0] = oneByteMarker | audioTrackNumber
+	}
+	if frame.isAudio || frame.isKeyframe {
+		header[3] = keyframeFlag
+	}
+	return buildElement(idCluster, buildNumber(idTimestamp, uint64(frame.time)), buildElement(idSimpleBlock, header, frame.data))
+}

@@ -1,0 +1,120 @@
+package transcoder
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"mime/multipart"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+)
+
+// runProcess runs ffmpeg until it has exited and every output has been read. The end of ctx kills it, and the closing of
+// input lets it finish. readOutput is called in one goroutine per pipe.
+func runProcess(ctx context.Context, executable string, run *job, input <-chan *inputFrame, readOutput func(pipe int, output io.Reader)) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var diagnostics lastLine
+	command := exec.CommandContext(ctx, executable, run.buildArguments()...)
+	// Its own process group keeps it running while the node drains after Ctrl-C. The node's exit closes its input.
+	command.Stderr, command.SysProcAttr = &diagnostics, &syscall.SysProcAttr{Setpgid: true}
+	for pipe := range firstRungPipe + len(run.rungs) {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			return err
+		}
+		defer writer.Close()
+		command.ExtraFiles = append(command.ExtraFiles, writer)
+		tasks.Go(func() {
+			defer reader.Close()
+			readOutput(pipe, reader)
+		})
+	}
+	stdin, err := command.StdinPipe()
+	if err != nil {
+		return err
+	}
+	tasks.Go(func() { writeInput(ctx, stdin, run.format, input) })
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("ffmpeg: %w: %s", err, diagnostics)
+	}
+	return nil
+}
+
+// writeInput leaves a failure to the exit status of ffmpeg.
+func writeInput(ctx context.Context, stdin io.WriteCloser, format inputFormat, input <-chan *inputFrame) {
+	defer stdin.Close()
+	_, err := stdin.Write(buildStreamHeader(format))
+	for err == nil {
+		select {
+		case frame, isOpen := <-input:
+			if !isOpen {
+				return
+			}
+			_, err = stdin.Write(buildCluster(frame))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// lastLine is an io.Writer that keeps the start of the last line of its newest write.
+type lastLine string
+
+func (l *lastLine) Write(text []byte) (int, error) {
+	if trimmed := bytes.TrimSpace(text); len(trimmed) > 0 {
+		*l = lastLine(fmt.Sprintf("%.200s", trimmed[bytes.LastIndexByte(trimmed, '\n')+1:]))
+	}
+	return len(text), nil
+}
+
+// packet is the content of an FLV tag with H.264 or AAC.
+type packet struct {
+	time            int64
+	isConfiguration bool
+	data            []byte
+}
+
+// readPackets calls handle for each packet of an FLV stream, until reading fails.
+func readPackets(output io.Reader, handle func(packet)) {
+	const fileHeaderSize, tagHeaderSize, tagTrailerSize = 13, 11, 4
+	const configurationType, frameType = 0, 1
+	// payloadOffsets is keyed by the tag types of audio and video.
+	payloadOffsets := map[byte]int{8: 2, 9: 5}
+	reader, header := bufio.NewReader(output), make([]byte, tagHeaderSize)
+	_, _ = reader.Discard(fileHeaderSize) // The next read fails too.
+	for {
+		if _, err := io.ReadFull(reader, header); err != nil {
+			return
+		}
+		size := int(binary.BigEndian.Uint32(header) & 0xffffff)
+		body := make([]byte, size+tagTrailerSize)
+		if _, err := io.ReadFull(reader, body); err != nil {
+			return
+		}
+		if offset, isMedia := payloadOffsets[header[0]]; isMedia && size > offset && body[1] <= frameType {
+			time := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
+			handle(packet{time: time, isConfiguration: body[1] == configurationType, data: body[offset:size]})
+		}
+	}
+}
+
+// readThumbnails calls handle for each image of ffmpeg's mpjpeg muxer, until reading fails.
+func readThumbnails(output io.Reader, handle func(image []byte)) {
+	for parts := multipart.NewReader(output, "ffmpeg"); ; {
+		part, err := parts.NextPart()
+		if err != nil {
+			return
+		}
+		if image, err := io.ReadAll(part); err == nil {
+			handle(image)
+		}
+	}
+}
