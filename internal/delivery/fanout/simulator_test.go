@@ -181,8 +181,9 @@ func (s *simulator) requireEdgesCurrent() {
 	s.runFor(time.Second)
 	for _, edge := range s.listNodes(topology.RoleEdge) {
 		state, name := edge.channel(), edge.tree.self.Name
-		expected, _ := Window{}.merge(s.log.Records[:state.window.Last().Index+1]...)
-		require.Equal(s.t, expected, state.window, name)
+		last := state.window.Last()
+		expected, _ := Window{}.merge(last.Position, s.log.Records[:last.Index+1]...)
+		require.Equal(s.t, expected, state.window[max(len(state.window)-len(expected), 0):], name)
 	}
 }
 

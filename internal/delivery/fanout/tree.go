@@ -52,6 +52,7 @@ type tree struct {
 type channel struct {
 	name     string
 	window   Window
+	arrivals arrivalHistory
 	isAbsent bool
 	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.
 	resultStart    time.Duration
@@ -132,7 +133,7 @@ func (t *tree) removeWatcher(name string, removed *watcher) {
 // of the payloads; otherwise children get headers and fetch payloads at their own rate.
 func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) {
 	var added []*media.Record
-	state.window, added = state.window.merge(records...)
+	state.window, added = state.window.merge(state.arrivals.lastExpired(), records...)
 	state.removeFinishedFetches()
 	if len(added) > 0 {
 		t.evictPayloads(state.window)
@@ -153,7 +154,7 @@ func (t *tree) withdraw(name string) {
 	for _, subscription := range state.subscriptions {
 		subscription.child.send(message{messageType: typeWithdrawn, channel: name})
 	}
-	state.window, state.subscriptions = nil, nil
+	state.window, state.arrivals, state.subscriptions = nil, nil, nil
 }
 
 // advance runs the timers that are due. It visits every channel once per barrierInterval.
@@ -165,7 +166,10 @@ func (t *tree) advance(now time.Duration) {
 		t.refreshParents(now)
 		channels, t.windowCount = t.channelList, 0
 		for _, state := range channels {
-			t.windowCount += min(len(state.window), 1)
+			if last := state.window.Last(); last != nil {
+				t.windowCount++
+				state.arrivals.record(now, last.Position)
+			}
 		}
 	}
 	if !t.isRoot() {

@@ -292,3 +292,16 @@ func TestEdgesReachTheWriterSoonAfterAllRelaysPause(t *testing.T) {
 		assert.Less(t, s.resetStaleness(), 2200*time.Millisecond)
 	})
 }
+
+func TestBurstOfMediaExpiresNoNameEarly(t *testing.T) {
+	s := startCluster(t, 1, 0, 1, 1)
+	listed := s.log.Records[len(s.log.Records)-1].Position
+	for range 150 {
+		s.writer.tree.addRecords(s.writer.channel(), []*media.Record{s.log.AppendParts(1)}, true)
+		s.commitTimes = append(s.commitTimes, s.now)
+	}
+	s.runFor(media.Retention - time.Second)
+	assert.NotNil(t, s.nodes["edge-000"].channel().window.FindRecord(listed))
+	s.runFor(3 * time.Second)
+	assert.Nil(t, s.nodes["edge-000"].channel().window.FindRecord(listed))
+}

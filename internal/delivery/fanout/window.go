@@ -32,8 +32,6 @@ func (v View) RequestRungs(rungs media.RungSet, start media.Position) {
 // that position.
 type Window []*media.Record
 
-var retentionTicks = media.DurationToTicks(media.Retention)
-
 // Last returns the newest record, or nil if the window is empty.
 func (w Window) Last() *media.Record {
 	if len(w) == 0 {
@@ -69,7 +67,7 @@ func (w Window) hasReached(position media.Position) bool {
 
 // merge returns a window that also holds records, and those of them whose position was new. Every record is a
 // committed fact, so records from any parent can be merged in any order.
-func (w Window) merge(records ...*media.Record) (merged Window, added []*media.Record) {
+func (w Window) merge(lastExpired media.Position, records ...*media.Record) (merged Window, added []*media.Record) {
 	merged = append(make(Window, 0, len(w)+len(records)), w...)
 	for _, record := range records {
 		index, isFound := merged.Search(record.Position)
@@ -81,20 +79,6 @@ func (w Window) merge(records ...*media.Record) (merged Window, added []*media.R
 			merged[index] = merged[index].MergePayload(record)
 		}
 	}
-	merged = merged.trim()
+	merged = merged.trim(lastExpired)
 	return merged, slices.DeleteFunc(added, func(record *media.Record) bool { return record.IsBefore(merged[0].Position) })
-}
-
-// trim drops the whole segments that are older than media.Retention. It counts media time and reads no clock, so
-// every replica keeps the same records, and a stalled channel keeps its window.
-func (w Window) trim() Window {
-	var duration int64
-	for index := len(w) - 1; index > 0; index-- {
-		duration += w[index].Duration
-		if duration >= retentionTicks && w[index].Part == 0 {
-			clear(w[:index]) // The backing array would otherwise keep these payloads alive.
-			return w[index:]
-		}
-	}
-	return w
 }

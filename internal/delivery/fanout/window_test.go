@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"testing"
 
@@ -20,7 +21,7 @@ func TestMergeIsIndependentOfOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var window Window
 		for _, record := range rapid.Permutation(log.Records).Draw(t, "records") {
-			window, _ = window.merge(record, &media.Record{Header: record.Header})
+			window, _ = window.merge(media.Position{Sequence: math.MaxUint64}, record, &media.Record{Header: record.Header})
 		}
 		// Sixteen whole segments and the one in progress.
 		require.Equal(t, Window(log.Records[20:]), window)
@@ -31,20 +32,20 @@ func TestOldTimelineStaysForOneRetentionPeriod(t *testing.T) {
 	previous, current := mediatest.NewLog(1, 1000), mediatest.NewLog(2, 5000)
 	lastPrevious := previous.AppendParts(100)
 	current.AppendParts(79)
-	window, _ := Window{}.merge(slices.Concat(previous.Records, current.Records)...)
+	window, _ := Window{}.merge(media.Position{Sequence: math.MaxUint64}, slices.Concat(previous.Records, current.Records)...)
 	assert.Same(t, lastPrevious, window.FindRecord(lastPrevious.Position))
 
-	window, _ = window.merge(current.AppendParts(1))
+	window, _ = window.merge(media.Position{Sequence: math.MaxUint64}, current.AppendParts(1))
 	assert.Nil(t, window.FindRecord(lastPrevious.Position))
 }
 
 func TestWindowWithAHoleHasNotReachedItsEnd(t *testing.T) {
 	log := mediatest.NewLog(7, 1000)
 	last := log.AppendParts(60)
-	window, _ := Window{}.merge(slices.Concat(log.Records[:40], log.Records[41:])...)
+	window, _ := Window{}.merge(media.Position{Sequence: math.MaxUint64}, slices.Concat(log.Records[:40], log.Records[41:])...)
 	assert.False(t, window.hasReached(last.Position))
 
-	window, _ = window.merge(log.Records[40])
+	window, _ = window.merge(media.Position{Sequence: math.MaxUint64}, log.Records[40])
 	assert.True(t, window.hasReached(last.Position))
 	assert.False(t, window.hasReached(last.NextPosition()))
 }
