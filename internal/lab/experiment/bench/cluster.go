@@ -20,8 +20,13 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount,
 		},
 	}
-	if r.injector != nil {
-		config.ConfigureNode = r.injector.ConfigureNode
+	config.ConfigureNode = func(node *launcher.NodeConfig) {
+		if r.injector != nil {
+			r.injector.ConfigureNode(node)
+		}
+		if node.Role == topology.RoleEdge {
+			node.ExtraArguments = append(node.ExtraArguments, shape.EdgeArguments...)
+		}
 	}
 	if r.cluster, err = launcher.Start(ctx, config); err != nil {
 		return err

@@ -168,6 +168,8 @@ type Cluster struct {
 	RelayCount   int `yaml:"relays"`
 	EdgeCount    int `yaml:"edges"`
 	RouterCount  int `yaml:"routers"`
+	// EdgeArguments are further flags of each edge, such as --workers=1.
+	EdgeArguments []string `yaml:"edge_arguments"`
 }
 
 // NewDefault returns the values of the keys that a file omits.

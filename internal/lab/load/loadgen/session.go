@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"net/url"
+	"strings"
 	"time"
 
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/content"
@@ -45,10 +47,14 @@ type session struct {
 func (c *Config) formatURL(planned scenario.Session) string {
 	baseURL := c.PlaybackURLs[planned.Viewer.Seed%uint64(len(c.PlaybackURLs))]
 	playlistURL := baseURL + hls.PathPrefix + c.Scenario.Channels.FormatName(planned.Channel) + "/" + hls.MultivariantName
+	query := url.Values{}
 	if c.Location != "" {
-		playlistURL += "?location=" + url.QueryEscape(c.Location)
+		query.Set("location", c.Location)
 	}
-	return playlistURL
+	if planned.IsSwipe {
+		query.Set(frontend.SwipeParameter, "1")
+	}
+	return strings.TrimSuffix(playlistURL+"?"+query.Encode(), "?")
 }
 
 func (c *Config) selectSourceAddress(planned scenario.Viewer) netip.Addr {
