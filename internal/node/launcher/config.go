@@ -44,6 +44,8 @@ type NodeConfig struct {
 	DataDirectory string        `json:"data_directory"`
 	// Host is the IP address that the node listens on and advertises.
 	Host string `json:"-"`
+	// HTTPHost replaces Host for the HTTP and HTTPS listeners.
+	HTTPHost string `json:"-"`
 	// Machine is the node's name by default, so that local origins count as separate copies.
 	Machine string `json:"-"`
 	// CommandPrefix, such as {"taskset", "-c", "0-3"}, must replace itself with the command that follows it.

@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -143,7 +144,11 @@ func assignRange(nodes []*Node, basePort int, pinnedPorts map[string]int) (raftP
 			if port < 1 || port > math.MaxUint16 {
 				return nil, fmt.Errorf("base port %d gives %s the port %d, expected 1 to 65535", basePort, node.Name, port)
 			}
-			address := net.JoinHostPort(node.Host, strconv.Itoa(port))
+			host := node.Host
+			if name == "http" || name == "https" {
+				host = cmp.Or(node.HTTPHost, host)
+			}
+			address := net.JoinHostPort(host, strconv.Itoa(port))
 			if isAddressInUse(address) {
 				return nil, fmt.Errorf("address %s, for the %s listener of %s, is in use: stop the program that listens on it, or choose another base port",
 					address, name, node.Name)

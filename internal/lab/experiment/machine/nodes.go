@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"net"
 	"os"
 	"slices"
 	"strings"
@@ -51,6 +52,10 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 		return
 	}
 	node.Machine, node.Location = m.machineName(), m.location()
+	// A router sends the viewers of full edges elsewhere. With this address, they still stay off the network.
+	if !m.CrossesNetwork && !net.ParseIP(m.Host).IsLoopback() {
+		node.HTTPHost = "127.0.0.1"
+	}
 	if node.Role != topology.RoleEdge {
 		node.Zone = launcher.FormatZone(m.Shard.Index)
 	}

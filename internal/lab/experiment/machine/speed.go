@@ -12,8 +12,10 @@ import (
 
 const (
 	speedMeasurementDuration = 3 * time.Second
-	// exchangeSize is about the size of a 720p part.
-	exchangeSize = 64 << 10
+	// exchangeSize is about the size of a 480p part.
+	exchangeSize = 32 << 10
+	// totalConnectionCount makes the bytes in flight exceed the processor's caches, as those of a real run do.
+	totalConnectionCount = 4000
 	// fixedLoadShare is the part of an average machine that its origin, relay, encoders and network use, whatever its
 	// number of viewers.
 	fixedLoadShare = 0.2
@@ -23,42 +25,59 @@ const (
 // measureSpeed returns the number of writes and reads of a part per second that all processors together make on
 // loopback sockets, which is most of what edges and viewers do.
 func measureSpeed(duration time.Duration) (float64, error) {
-	deadline := time.Now().Add(duration)
-	var exchangeCount atomic.Int64
+	processorCount := runtime.GOMAXPROCS(0)
+	var speed atomic.Int64
 	var group errgroup.Group
-	for range runtime.GOMAXPROCS(0) {
+	for range processorCount {
 		group.Go(func() error {
-			count, err := countExchanges(deadline)
-			exchangeCount.Add(count)
+			rate, err := measureExchangeRate(totalConnectionCount/processorCount, duration)
+			speed.Add(int64(rate))
 			return err
 		})
 	}
 	err := group.Wait()
-	return float64(exchangeCount.Load()) / duration.Seconds(), err
+	return float64(speed.Load()), err
 }
 
-func countExchanges(deadline time.Time) (exchangeCount int64, err error) {
+func measureExchangeRate(connectionCount int, duration time.Duration) (float64, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		return 0, err
 	}
 	defer listener.Close()
-	sender, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		return 0, err
+	senders, receivers := make([]net.Conn, connectionCount), make([]net.Conn, connectionCount)
+	for index := range connectionCount {
+		if senders[index], err = net.Dial("tcp", listener.Addr().String()); err != nil {
+			return 0, err
+		}
+		defer senders[index].Close()
+		if receivers[index], err = listener.Accept(); err != nil {
+			return 0, err
+		}
+		defer receivers[index].Close()
 	}
-	defer sender.Close()
-	receiver, err := listener.Accept()
-	if err != nil {
-		return 0, err
+	// The first round is not timed, because it touches new memory.
+	buffer := make([]byte, exchangeSize)
+	err = exchangeParts(senders, receivers, buffer)
+	start, exchangeCount := time.Now(), 0
+	for ; err == nil && time.Since(start) < duration; exchangeCount += connectionCount {
+		err = exchangeParts(senders, receivers, buffer)
 	}
-	defer receiver.Close()
-	for buffer := make([]byte, exchangeSize); err == nil && time.Now().Before(deadline); exchangeCount++ {
-		if _, err = sender.Write(buffer); err == nil {
-			_, err = io.ReadFull(receiver, buffer)
+	return float64(exchangeCount) / time.Since(start).Seconds(), err
+}
+
+func exchangeParts(senders, receivers []net.Conn, buffer []byte) error {
+	for _, sender := range senders {
+		if _, err := sender.Write(buffer); err != nil {
+			return err
 		}
 	}
-	return exchangeCount, err
+	for _, receiver := range receivers {
+		if _, err := io.ReadFull(receiver, buffer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // computeWeights returns each machine's relative number of viewers.
