@@ -29,21 +29,13 @@ func selectLowerLimit(a, b int) int {
 	return min(a, b)
 }
 
-// HandleBitrateCeiling reports the result of ParseBitrateCeiling for a RequestPlaylist, before HandlePlaylist. The
-// ceiling applies from the next segment, until a playlist arrives without it. It causes no action.
-func (p *Player) HandleBitrateCeiling(request RequestID, bitrate int) {
-	if index := p.findReload(request); index >= 0 {
-		p.reloads[index].bitrateCeiling = bitrate
-	}
-}
-
-// SetMaxBitrate changes Config.MaxBitrate from the next segment on. It causes no action.
-func (p *Player) SetMaxBitrate(bitrate int) { p.config.MaxBitrate = max(0, bitrate) }
-
 // findMaxRung returns the highest rung within the application's and the edge's limits, or else the lowest rung.
-func (p *Player) findMaxRung() int {
-	limit, rung := selectLowerLimit(p.config.MaxBitrate, p.bitrateCeiling), len(p.bitrates)-1
-	for limit > 0 && rung > 0 && p.bitrates[rung] > float64(limit) {
+func (s *session) findMaxRung() int {
+	if s.isPrefetching {
+		return 0
+	}
+	limit, rung := selectLowerLimit(s.config.MaxBitrate, s.bitrateCeiling), len(s.bitrates)-1
+	for limit > 0 && rung > 0 && s.bitrates[rung] > float64(limit) {
 		rung--
 	}
 	return rung

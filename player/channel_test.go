@@ -1,89 +1,81 @@
 package player_test
 
 import (
-	"slices"
+	"testing"
 	"time"
 
-	"vaselka/internal/media"
-	"vaselka/internal/media/hls"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/player"
 )
 
-const (
-	partDuration = media.PartTarget
-	sourceDelay  = 300 * time.Millisecond
-)
+const nextURL = router + "/live/next/index.m3u8"
 
-var testLadder = media.Ladder{
-	{Name: "240p", Bitrate: 300e3}, {Name: "360p", Bitrate: 700e3}, {Name: "480p", Bitrate: 1400e3},
-	{Name: "720p", Bitrate: 2800e3}, {Name: "1080p", Bitrate: 5000e3},
+func isForNextChannel(request player.Request) bool { return request.Source.Directory == "/live/next/" }
+
+func TestChangeOfChannelKeepsTheConnectionAndTheEstimate(t *testing.T) {
+	s := startSteadySession(t)
+	s.connectCount, s.requests = 0, nil
+	changeTime := s.now
+	s.changeChannel(nextURL)
+	s.runFor(3 * time.Second)
+	assert.Equal(t, 1, s.connectCount, "only the router needs a connection")
+	assert.Less(t, s.intervals[0].Start-changeTime, 5*s.roundTrip)
+	assert.Equal(t, topRung, s.status().Rung)
+	assert.Equal(t, len(s.requests), countRequests(s, isForNextChannel))
+	s.requireReach(5*time.Second, 0)
 }
 
-// channel is a broadcast whose next record a test can alter.
-type channel struct {
-	records []*media.Record
-	// captureTimes holds each record's true capture time on the test's clock.
-	captureTimes map[media.Position]time.Duration
-	// next is the template of the next record.
-	next media.Header
-	// dateOrigin is the encoder's wall clock at time 0.
-	dateOrigin       time.Time
-	segmentPartCount int
-	absentRungs      []int
-	isStopped        bool
+func TestChangeOfChannelClosesAnEdgeThatDoesNotServeIt(t *testing.T) {
+	s := startSteadySession(t)
+	s.edges = [2]string{spare, backup}
+	s.changeChannel(nextURL)
+	s.runFor(time.Second)
+	assert.Equal(t, spare, s.status().Server)
+	assert.Len(t, s.connections, 1)
 }
 
-func newChannel() *channel {
-	return &channel{
-		captureTimes: map[media.Position]time.Duration{}, segmentPartCount: 5,
-		dateOrigin: time.Date(2027, time.March, 1, 12, 0, 0, 0, time.UTC),
-		next: media.Header{
-			Timeline: 1, Position: media.Position{Sequence: 1000}, TargetDuration: 1, Ladder: testLadder, InitID: 1,
-			SourceDelay: sourceDelay, IsSourceDelayMeasured: true,
-		},
+func TestInvalidURLLeavesTheChannelPlaying(t *testing.T) {
+	s := startSteadySession(t)
+	require.ErrorContains(t, s.player.ChangeChannel(s.now, "next"), `playlist URL "next"`)
+	require.ErrorContains(t, s.player.Prefetch(s.now, "next"), `playlist URL "next"`)
+	s.requireReach(time.Second, 0)
+}
+
+func TestPrefetchedChannelPlaysAtOnce(t *testing.T) {
+	for _, edges := range [][2]string{{primary, backup}, {backup, primary}, {spare, backup}} {
+		s := startSteadySession(t)
+		s.edges, s.requests = edges, nil
+		s.prefetch(nextURL)
+		s.requireReach(time.Minute, 0)
+		assert.Equal(t, topRung, s.status().Rung)
+		assert.Zero(t, countRequests(s, func(r player.Request) bool { return isForNextChannel(r) && r.Rung > 0 }))
+		assert.Less(t, len(s.bodies), 20, "old parts are discarded")
+
+		s.changeChannel(nextURL)
+		assert.Equal(t, player.StatePlaying, s.status().State)
+		assert.Less(t, s.status().Latency, deadline)
+		s.requireReach(2*time.Second, 0)
+		assert.Equal(t, topRung, s.status().Rung)
+		assert.Len(t, s.connections, 1)
 	}
 }
 
-func (c *channel) append(kind media.Kind, captureTime, duration time.Duration) {
-	header := c.next
-	header.Kind, header.Duration, header.CaptureDate = kind, media.DurationToTicks(duration), c.dateOrigin.Add(captureTime)
-	if kind == media.KindPart {
-		header.EndsSegment = header.Part >= c.segmentPartCount-1
-		for index, rung := range header.Ladder {
-			part := media.RungPart{IsIndependent: header.Part == 0}
-			if !slices.Contains(c.absentRungs, index) {
-				part.Size = int(float64(rung.Bitrate) / 8 * duration.Seconds())
-			}
-			header.Parts = append(header.Parts, part)
-		}
+func TestPrefetchYieldsToASlowLinkAndToABitrateCeiling(t *testing.T) {
+	for name, restrict := range map[string]func(*session){
+		"link":    func(s *session) { s.bandwidth = 500e3 },
+		"ceiling": func(s *session) { s.bitrateCeiling = 1e6 },
+	} {
+		s := startSteadySession(t)
+		s.prefetch(nextURL)
+		restrict(s)
+		s.runFor(10 * time.Second)
+		s.requests = nil
+		s.requireReach(30*time.Second, 0)
+		assert.Zero(t, countRequests(s, isForNextChannel), name)
+		s.bandwidth, s.bitrateCeiling = 20e6, 0
+		s.runFor(10 * time.Second)
+		assert.Positive(t, countRequests(s, isForNextChannel), name)
 	}
-	c.records, c.captureTimes[header.Position] = append(c.records, &media.Record{Header: header}), captureTime
-	c.next.Index, c.next.Position, c.next.Cues = header.Index+1, header.NextPosition(), nil
-}
-
-func (c *channel) endSegment() {
-	if c.next.Part > 0 {
-		c.next.Position = media.Position{Sequence: c.next.Sequence + 1}
-	}
-}
-
-func (c *channel) last() *media.Record { return c.records[len(c.records)-1] }
-
-// hasReached reports whether the record at position exists or never will.
-func (c *channel) hasReached(position media.Position) bool {
-	return c.last().Kind == media.KindEnd || !hls.GetLastListedPart(&c.last().Header).IsBefore(position)
-}
-
-// findPart returns the record at position and the size of the rung's part, which is 0 if there is none.
-func (c *channel) findPart(timeline media.TimelineID, position media.Position, rung string) (*media.Record, int) {
-	index, isFound := slices.BinarySearchFunc(c.records, position, func(record *media.Record, position media.Position) int {
-		return record.Compare(position)
-	})
-	if !isFound || c.records[index].Timeline != timeline || c.records[index].Kind != media.KindPart {
-		return nil, 0
-	}
-	record := c.records[index]
-	if rungIndex := record.Ladder.FindRung(rung); rungIndex >= 0 {
-		return record, record.Parts[rungIndex].Size
-	}
-	return nil, 0
 }

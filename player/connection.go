@@ -23,67 +23,82 @@ type connection struct {
 	retryTime time.Duration
 }
 
-func (p *Player) findConnection(id ConnectionID) *connection {
-	for index := range p.connections {
-		if p.connections[index].id == id && id != 0 {
-			return &p.connections[index]
+func (s *session) findConnection(id ConnectionID) *connection {
+	for index := range s.connections {
+		if s.connections[index].id == id && id != 0 {
+			return &s.connections[index]
 		}
 	}
 	return nil
 }
 
-func (p *Player) findActive() *connection { return p.findConnection(p.failover.active) }
+func (s *session) findActive() *connection { return s.findConnection(s.failover.active) }
 
-func (p *Player) activate(now time.Duration, slot *connection) {
-	p.closeOthers(slot.id)
-	p.failover.active = slot.id
+func (s *session) activate(now time.Duration, slot *connection) {
+	s.closeOthers(slot.id)
+	s.failover.active = slot.id
 	// A slow handshake may mean a long round trip, which the first response needs too.
 	grace := min(now-slot.openTime, maxHandshakeGrace)
-	p.failover.receiveTime, p.failover.progressTime = now+grace, now+grace
-	p.fetchResumeTime = 0
-	p.scheduleFailback(now, slot)
+	s.failover.receiveTime, s.failover.progressTime = now+grace, now+grace
+	s.fetchResumeTime = 0
+	s.scheduleFailback(now, slot)
 }
 
-func (p *Player) closeOthers(kept ConnectionID) {
-	for index := range p.connections {
-		if slot := &p.connections[index]; slot.id != 0 && slot.id != kept {
-			p.closeConnection(slot)
+func (s *session) closeOthers(kept ConnectionID) {
+	for index := range s.connections {
+		if slot := &s.connections[index]; slot.id != 0 && slot.id != kept {
+			s.closeConnection(slot)
 		}
 	}
 }
 
-func (p *Player) closeConnection(slot *connection) {
-	p.driver.Close(slot.id)
-	p.releaseConnection(slot)
+func (s *session) closeConnection(slot *connection) {
+	if s.isShared(slot) {
+		s.cancelRequests(slot)
+	} else {
+		s.driver.Close(slot.id)
+	}
+	s.releaseConnection(slot)
+}
+
+func (s *session) cancelRequests(slot *connection) {
+	if slot.id == s.failover.active {
+		s.truncateQueue(s.findFirstOutstanding())
+	}
+	for _, outstanding := range s.reloads {
+		if outstanding.connection == slot.id {
+			s.driver.Cancel(outstanding.request)
+		}
+	}
 }
 
 // releaseConnection forgets a connection that has ended, and the requests on it.
-func (p *Player) releaseConnection(slot *connection) {
-	if slot.id == p.failover.active {
-		p.failover.active = 0
-		for index := range p.queue {
-			if !p.queue[index].isReceived {
-				p.queue[index].request = 0
+func (s *session) releaseConnection(slot *connection) {
+	if slot.id == s.failover.active {
+		s.failover.active = 0
+		for index := range s.queue {
+			if !s.queue[index].isReceived {
+				s.queue[index].request = 0
 			}
 		}
-		p.truncateQueue(p.findFirstOutstanding())
+		s.truncateQueue(s.findFirstOutstanding())
 	}
-	p.reloads = slices.DeleteFunc(p.reloads, func(r reload) bool { return r.connection == slot.id })
+	s.reloads = slices.DeleteFunc(s.reloads, func(r reload) bool { return r.connection == slot.id })
 	*slot = connection{}
 }
 
-func (p *Player) send(slot *connection, request Request) RequestID {
-	p.lastRequestID++
-	request.ID, request.Connection, request.Source = p.lastRequestID, slot.id, p.activeSource(slot.edgeIndex, request.Rung)
-	p.driver.Send(request)
+func (s *session) send(slot *connection, request Request) RequestID {
+	s.lastRequestID++
+	request.ID, request.Connection, request.Source = s.lastRequestID, slot.id, s.activeSource(slot.edgeIndex, request.Rung)
+	s.driver.Send(request)
 	return request.ID
 }
 
-func (p *Player) activeSource(edgeIndex, rung int) *Source {
+func (s *session) activeSource(edgeIndex, rung int) *Source {
 	if edgeIndex == routerIndex {
-		return &p.source
+		return s.source
 	}
-	return &p.multivariant.Rungs[rung].Sources[edgeIndex]
+	return &s.multivariant.Rungs[rung].Sources[edgeIndex]
 }
 
 func (c *connection) isEdge() bool { return c.isConnected && c.edgeIndex != routerIndex }

@@ -7,10 +7,10 @@ import (
 
 // collectCues keeps the starts and early ends that playlist adds to the previous one. Playback can trail a playlist's
 // window, so they are copied.
-func (p *Player) collectCues(playlist *Playlist) {
+func (s *session) collectCues(playlist *Playlist) {
 	var known []Cue
-	if p.playlist != nil {
-		known = p.playlist.Cues
+	if s.playlist != nil {
+		known = s.playlist.Cues
 	}
 	for _, cue := range playlist.Cues {
 		if slices.ContainsFunc(known, cue.HasSameState) {
@@ -18,23 +18,23 @@ func (p *Player) collectCues(playlist *Playlist) {
 		}
 		started := cue.WithoutEnd()
 		if !slices.ContainsFunc(known, started.HasSameState) {
-			p.pendingCues = append(p.pendingCues, started)
+			s.pendingCues = append(s.pendingCues, started)
 		}
 		if cue.EndReason != "" {
-			p.pendingCues = append(p.pendingCues, cue)
+			s.pendingCues = append(s.pendingCues, cue)
 		}
 	}
 }
 
 // reportCues reports the starts and early ends that playback has reached, and sets the timer for the next one. It
 // omits the start of a revision that is over by then.
-func (p *Player) reportCues(now time.Duration) {
-	if len(p.pendingCues) == 0 || p.playhead.rate == 0 {
+func (s *session) reportCues(now time.Duration) {
+	if len(s.pendingCues) == 0 || s.playhead.rate == 0 {
 		return
 	}
-	date := time.Unix(0, int64(p.playhead.part.Date+p.playheadOffset(now)))
-	remaining := p.pendingCues[:0]
-	for index, cue := range p.pendingCues {
+	date := time.Unix(0, int64(s.playhead.part.Date+s.playheadOffset(now)))
+	remaining := s.pendingCues[:0]
+	for index, cue := range s.pendingCues {
 		isEnd := cue.EndReason != ""
 		delay := cue.StartDate.Sub(date)
 		if isEnd {
@@ -43,11 +43,11 @@ func (p *Player) reportCues(now time.Duration) {
 		isReachedEnd := func(later Cue) bool { return cue.HasSameState(later.WithoutEnd()) && !later.IsActiveAt(date) }
 		switch {
 		case delay > 0:
-			p.wakeAt(now + time.Duration(float64(delay)/p.playhead.rate) + time.Microsecond)
+			s.wakeAt(now + time.Duration(float64(delay)/s.playhead.rate) + time.Microsecond)
 			remaining = append(remaining, cue)
-		case isEnd, cue.IsActiveAt(date) && !slices.ContainsFunc(p.pendingCues[index+1:], isReachedEnd):
-			p.driver.ReportCue(cue)
+		case isEnd, cue.IsActiveAt(date) && !slices.ContainsFunc(s.pendingCues[index+1:], isReachedEnd):
+			s.driver.ReportCue(cue)
 		}
 	}
-	p.pendingCues = remaining
+	s.pendingCues = remaining
 }

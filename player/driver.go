@@ -61,10 +61,10 @@ type Media struct {
 	Rung int
 }
 
-// MaxConnectionCount bounds a player's open and opening connections.
+// MaxConnectionCount bounds a player's open and opening connections for one channel.
 const MaxConnectionCount = 4
 
-// MaxRequestCount bounds a player's outstanding requests.
+// MaxRequestCount bounds a player's outstanding requests for one channel.
 const MaxRequestCount = 24
 
 // Interval is a piece of one part that was displayed at a constant rate.
@@ -120,6 +120,10 @@ type Status struct {
 	Throughput float64
 	// Server is the edge in use.
 	Server string
+	// IsHostAway reports that the broadcast continues, but that its host sends no media.
+	IsHostAway bool
+	// Cues lists the running and the recently ended cues. Cue.IsActiveAt(CaptureDate) selects those to display.
+	Cues []Cue
 	// RefusalStatus is the HTTP status with which a playlist was refused since the last new part, or 0. The player
 	// keeps retrying, so it is for the application to stop on 403 or 404.
 	RefusalStatus int

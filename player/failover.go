@@ -38,6 +38,8 @@ type failover struct {
 	// of media bytes.
 	receiveTime  time.Duration
 	progressTime time.Duration
+	// raceDelay is the retry budget's delay as of the newest part.
+	raceDelay    time.Duration
 	attemptCount int
 	// contactCount is the number of attempts that a server accepted or refused.
 	contactCount    int
@@ -46,117 +48,120 @@ type failover struct {
 
 // silenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
 // request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
-func (p *Player) silenceDeadline() time.Duration {
-	return p.failover.receiveTime + p.strategy.SilenceTimeout + p.roundTrip.minimum
+func (s *session) silenceDeadline() time.Duration {
+	return s.failover.receiveTime + s.strategy.SilenceTimeout + s.roundTrip.minimum
 }
 
 // failureDeadline returns the time from which other connections are attempted.
-func (p *Player) failureDeadline() time.Duration {
-	timeout := max(staleTimeout, p.strategy.SilenceTimeout)
-	if p.playlist != nil && p.playlist.lastPart().IsGap {
+func (s *session) failureDeadline() time.Duration {
+	timeout := max(staleTimeout, s.strategy.SilenceTimeout)
+	if s.playlist != nil && s.playlist.lastPart().IsGap {
 		timeout = max(timeout, gapStaleTimeout)
 	}
-	return min(p.silenceDeadline(), p.failover.progressTime+timeout+p.roundTrip.minimum)
+	return min(s.silenceDeadline(), s.failover.progressTime+timeout+s.roundTrip.minimum) + s.failover.raceDelay
 }
 
 // maintainConnections starts attempts while the active connection is failing, and ends them when it works. The
 // failing one stays open, because it is often the first to recover.
-func (p *Player) maintainConnections(now time.Duration) {
-	if deadline := p.failureDeadline(); p.failover.active != 0 && now < deadline {
-		p.maintainFailback(now)
-		p.wakeAt(deadline)
+func (s *session) maintainConnections(now time.Duration) {
+	if deadline := s.failureDeadline(); s.failover.active != 0 && now < deadline {
+		s.maintainMigration(now)
+		s.wakeAt(deadline)
 		return
 	}
-	if p.failover.active != 0 && p.failover.hasEdgeFailed && now >= p.silenceDeadline() {
-		for index := range p.connections {
-			if candidate := &p.connections[index]; candidate.isEdge() && candidate.id != p.failover.active {
-				p.activate(now, candidate)
-				p.maintainConnections(now)
+	if s.failover.active != 0 && s.failover.hasEdgeFailed && now >= s.silenceDeadline() {
+		for index := range s.connections {
+			if candidate := &s.connections[index]; candidate.isEdge() && candidate.id != s.failover.active {
+				s.activate(now, candidate)
+				s.maintainConnections(now)
 				return
 			}
 		}
 	}
-	if now >= p.failover.nextAttemptTime {
-		p.startAttempt(now)
+	if now >= s.failover.nextAttemptTime {
+		s.startAttempt(now)
 	}
-	p.wakeAt(p.failover.nextAttemptTime)
+	s.wakeAt(s.failover.nextAttemptTime)
 }
 
 // startAttempt connects to the next server in the order backup, primary, backup, router. A new handshake finds the
 // end of an outage within one interval, whereas the old connection's retransmission timer has doubled many times.
 // Until the current edge is known to have failed, each attempt on the backup races one on the current edge.
-func (p *Player) startAttempt(now time.Duration) {
-	p.failover.attemptCount++
-	p.failover.rotation = (p.failover.rotation + 1) % routerAttemptPeriod
-	if p.isStale(now) || p.failover.contactCount >= routerAttemptPeriod {
-		p.recordEdgeFailure()
+func (s *session) startAttempt(now time.Duration) {
+	s.failover.attemptCount++
+	s.failover.rotation = (s.failover.rotation + 1) % routerAttemptPeriod
+	if s.isStale(now) || s.failover.contactCount >= routerAttemptPeriod {
+		s.recordEdgeFailure()
 	}
-	if p.failover.rotation > 1 && p.isStale(now) {
-		p.failover.rotation = 0 // The backup is no better than the primary, which still answers.
+	if s.failover.rotation > 1 && s.isStale(now) {
+		s.failover.rotation = 0 // The backup is no better than the primary, which still answers.
 	}
 	edgeIndex := routerIndex
-	if p.multivariant != nil && p.failover.rotation != 0 {
-		edgeIndex = (p.failover.firstEdgeIndex + p.failover.rotation) % len(p.multivariant.Rungs[0].Sources)
+	if s.multivariant != nil && s.failover.rotation != 0 {
+		edgeIndex = (s.failover.firstEdgeIndex + s.failover.rotation) % len(s.multivariant.Rungs[0].Sources)
 	}
-	if p.isDelayedBackup(edgeIndex) {
-		p.connect(now, p.failover.firstEdgeIndex)
+	if s.failover.attemptCount == 1 && s.reuseConnection(now, edgeIndex) {
+		return
 	}
-	p.connect(now, edgeIndex)
+	if s.isDelayedBackup(edgeIndex) {
+		s.connect(now, s.failover.firstEdgeIndex)
+	}
+	s.connect(now, edgeIndex)
 }
 
 // isDelayedBackup reports whether a new connection to edgeIndex must wait for backupDelay.
-func (p *Player) isDelayedBackup(edgeIndex int) bool {
-	return !p.failover.hasEdgeFailed && edgeIndex != routerIndex && edgeIndex != p.failover.firstEdgeIndex
+func (s *session) isDelayedBackup(edgeIndex int) bool {
+	return !s.failover.hasEdgeFailed && edgeIndex != routerIndex && edgeIndex != s.failover.firstEdgeIndex
 }
 
 // recordEdgeFailure ends the preference for the current edge, and the delay of any connection to the backup.
-func (p *Player) recordEdgeFailure() {
-	for index := range p.connections {
-		if slot := &p.connections[index]; p.isDelayedBackup(slot.edgeIndex) {
+func (s *session) recordEdgeFailure() {
+	for index := range s.connections {
+		if slot := &s.connections[index]; s.isDelayedBackup(slot.edgeIndex) {
 			slot.retryTime = 0
 		}
 	}
-	p.failover.hasEdgeFailed = true
+	s.failover.hasEdgeFailed = true
 }
 
 // isStale reports, for a failing connection, that its edge answers but has no new part.
-func (p *Player) isStale(now time.Duration) bool {
-	return p.failover.active != 0 && now < p.silenceDeadline()
+func (s *session) isStale(now time.Duration) bool {
+	return s.failover.active != 0 && now < s.silenceDeadline()
 }
 
-func (p *Player) connect(now time.Duration, edgeIndex int) {
-	slot := p.findFreeSlot(now)
-	p.lastConnectionID++
-	*slot = connection{id: p.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
-	p.driver.Connect(slot.id, p.activeSource(edgeIndex, 0).Server)
+func (s *session) connect(now time.Duration, edgeIndex int) {
+	slot := s.findFreeSlot(now)
+	s.lastConnectionID++
+	*slot = connection{id: s.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
+	s.driver.Connect(slot.id, s.activeSource(edgeIndex, 0).Server)
 
-	interval := max(p.strategy.AttemptInterval, 2*p.roundTrip.minimum)
-	if p.playlist == nil {
-		interval = max(interval, p.strategy.SilenceTimeout)
+	interval := max(s.strategy.AttemptInterval, 2*s.roundTrip.minimum)
+	if s.playlist == nil {
+		interval = max(interval, s.strategy.SilenceTimeout)
 	}
-	if p.failover.attemptCount > fastAttemptCount {
+	if s.failover.attemptCount > fastAttemptCount {
 		interval = max(interval, slowAttemptInterval)
 	}
-	p.scheduleAttempt(now, interval)
+	s.scheduleAttempt(now, interval)
 }
 
 // scheduleAttempt sets the time of the next attempt, which is after delay or after the backoff.
-func (p *Player) scheduleAttempt(now, delay time.Duration) {
-	if excessCount := p.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
+func (s *session) scheduleAttempt(now, delay time.Duration) {
+	if excessCount := s.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
 		delay = max(delay, min(minBackoff<<min(excessCount, 8), maxBackoff))
 	}
-	p.failover.nextAttemptTime = now + p.addJitter(delay)
+	s.failover.nextAttemptTime = now + s.addJitter(delay)
 }
 
 // findFreeSlot returns an unused slot. If there is none, it closes the second-oldest attempt, or the oldest after
 // handshakeTimeout.
-func (p *Player) findFreeSlot(now time.Duration) *connection {
+func (s *session) findFreeSlot(now time.Duration) *connection {
 	var oldest, secondOldest *connection
-	for index := range p.connections {
-		switch slot := &p.connections[index]; {
+	for index := range s.connections {
+		switch slot := &s.connections[index]; {
 		case slot.id == 0:
 			return slot
-		case slot.id == p.failover.active:
+		case slot.id == s.failover.active:
 		case oldest == nil || slot.id < oldest.id:
 			oldest, secondOldest = slot, oldest
 		case secondOldest == nil || slot.id < secondOldest.id:
@@ -166,20 +171,20 @@ func (p *Player) findFreeSlot(now time.Duration) *connection {
 	if now-oldest.openTime < handshakeTimeout {
 		oldest = secondOldest
 	}
-	p.closeConnection(oldest)
+	s.closeConnection(oldest)
 	return oldest
 }
 
 // scheduleRetry follows an explicit refusal. Another server is tried at once, and the only one after a delay.
-func (p *Player) scheduleRetry(now time.Duration) {
-	if p.multivariant == nil {
-		p.scheduleAttempt(now, 2*refusalDelay)
+func (s *session) scheduleRetry(now time.Duration) {
+	if s.multivariant == nil {
+		s.scheduleAttempt(now, 2*refusalDelay)
 	} else {
-		p.scheduleAttempt(now, 0)
+		s.scheduleAttempt(now, 0)
 	}
 }
 
 // addJitter spreads a delay by 25% either way, so that the viewers of a failed server do not retry together.
-func (p *Player) addJitter(delay time.Duration) time.Duration {
-	return delay*3/4 + delay*time.Duration(p.random.Uint64()>>56)/512
+func (s *session) addJitter(delay time.Duration) time.Duration {
+	return delay*3/4 + delay*time.Duration(s.random.Uint64()>>56)/512
 }

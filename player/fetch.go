@@ -47,38 +47,38 @@ type absence struct {
 }
 
 // fetchMedia requests parts until the fetch mode's limit is reached.
-func (p *Player) fetchMedia(now time.Duration) {
-	for len(p.queue) < maxQueueLength {
-		part, isListed := p.playlist.part(p.cursor.position)
-		if (!isListed && p.playlist.HasEnded) || !p.mayRequest(now, &part, isListed) {
+func (s *session) fetchMedia(now time.Duration) {
+	for len(s.queue) < maxQueueLength {
+		part, isListed := s.playlist.part(s.cursor.position)
+		if (!isListed && s.playlist.HasEnded) || !s.mayRequest(now, &part, isListed) {
 			return
 		}
-		if part.Position.Sequence > p.cursor.position.Sequence+1 {
-			p.cursor.rung = noRung
+		if part.Position.Sequence > s.cursor.position.Sequence+1 {
+			s.cursor.rung = noRung
 		}
-		if p.skipLateSegment(now, &part) {
+		if s.skipLateSegment(now, &part) {
 			continue
 		}
-		if rung, isChosen := p.chooseRung(now, &part); isChosen {
-			if p.strategy.FetchMode == FetchListed && rung != p.playlistRung {
-				p.nextRung = rung
+		if rung, isChosen := s.chooseRung(now, &part); isChosen {
+			if s.strategy.FetchMode == FetchListed && rung != s.playlistRung {
+				s.nextRung = rung
 				return
 			}
-			p.requestPart(now, &part, isListed, rung)
+			s.requestPart(now, &part, isListed, rung)
 		}
 	}
 }
 
-func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
-	if now < p.fetchResumeTime {
-		p.wakeAt(p.fetchResumeTime)
+func (s *session) mayRequest(now time.Duration, part *Part, isListed bool) bool {
+	if now < s.fetchResumeTime {
+		s.wakeAt(s.fetchResumeTime)
 		return false
 	}
-	outstandingCount := len(p.queue) - p.findFirstOutstanding()
-	isAnnounced := isListed || part.Position == p.playlist.Hint
-	switch p.strategy.FetchMode {
+	outstandingCount := len(s.queue) - s.findFirstOutstanding()
+	isAnnounced := isListed || part.Position == s.playlist.Hint
+	switch s.strategy.FetchMode {
 	case FetchListed:
-		return outstandingCount == 0 && isListed && (p.nextRung == noRung || p.nextRung == p.playlistRung)
+		return outstandingCount == 0 && isListed && (s.nextRung == noRung || s.nextRung == s.playlistRung)
 	case FetchHinted, FetchSegment:
 		return outstandingCount == 0 && isAnnounced
 	}
@@ -86,54 +86,54 @@ func (p *Player) mayRequest(now time.Duration, part *Part, isListed bool) bool {
 	if part.IsGap && part.Position.Part == 1 && outstandingCount > 0 {
 		return false
 	}
-	lookahead := min(p.roundTrip.get()+p.strategy.Lookahead, maxLookahead)
-	isDue := isAnnounced || (p.canPredict && p.clock.earliestArrival(part)-now <= lookahead)
-	return isDue && outstandingCount < maxMediaRequestCount && p.isWindowOpen()
+	lookahead := min(s.roundTrip.get()+s.strategy.Lookahead, maxLookahead)
+	isDue := isAnnounced || (s.canPredict && s.clock.earliestArrival(part)-now <= lookahead)
+	return isDue && outstandingCount < maxMediaRequestCount && s.isWindowOpen()
 }
 
 // isWindowOpen bounds the outstanding bytes. Those that have left the edge cannot be cancelled, so after a sudden
 // drop in rate they delay everything behind them. Two requests are always allowed, to keep the link busy.
-func (p *Player) isWindowOpen() bool {
+func (s *session) isWindowOpen() bool {
 	requestCount, byteCount := 0, 0.0
-	for index := p.findFirstOutstanding(); index < len(p.queue); index++ {
-		if outstanding := &p.queue[index]; !outstanding.isReceived && !outstanding.isSuperseded {
+	for index := s.findFirstOutstanding(); index < len(s.queue); index++ {
+		if outstanding := &s.queue[index]; !outstanding.isReceived && !outstanding.isSuperseded {
 			requestCount, byteCount = requestCount+1, byteCount+outstanding.remainingByteCount()
 		}
 	}
 	if requestCount < 2 {
 		return true
 	}
-	throughput := max(p.strategy.Estimator.Throughput(), p.arrivals.recentThroughput)
-	return byteCount < p.strategy.MinWindowBytes+throughput/8*(p.roundTrip.minimum+p.strategy.WindowTime).Seconds() &&
-		byteCount < p.strategy.MaxWindowBytes+p.bitrates[p.rung]/8*p.roundTrip.get().Seconds()
+	throughput := max(s.strategy.Estimator.Throughput(), s.arrivals.recentThroughput)
+	return byteCount < s.strategy.MinWindowBytes+throughput/8*(s.roundTrip.minimum+s.strategy.WindowTime).Seconds() &&
+		byteCount < s.strategy.MaxWindowBytes+s.bitrates[s.rung]/8*s.roundTrip.get().Seconds()
 }
 
 // chooseRung returns the rung on which to request the part at the cursor. If it cannot be requested, chooseRung
 // moves the cursor instead.
-func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen bool) {
-	if part.Position.Sequence > p.absence.sequence+absentSegmentCount {
-		p.absence.rungs = 0
+func (s *session) chooseRung(now time.Duration, part *Part) (rung int, isChosen bool) {
+	if part.Position.Sequence > s.absence.sequence+absentSegmentCount {
+		s.absence.rungs = 0
 	}
 	nextSegment := Position{Sequence: part.Position.Sequence + 1}
 	switch {
-	case p.cursor.rung == noRung && part.Position.Part > 0:
-		p.cursor.position = Position{Sequence: part.Position.Sequence}
+	case s.cursor.rung == noRung && part.Position.Part > 0:
+		s.cursor.position = Position{Sequence: part.Position.Sequence}
 		return 0, false
 	case part.Position.Part > 0 || (!part.IsIndependent && !part.IsGap):
-		if rung = p.cursor.rung; rung == noRung {
-			p.cursor.position = nextSegment
+		if rung = s.cursor.rung; rung == noRung {
+			s.cursor.position = nextSegment
 			return 0, false
 		}
-	case p.nextRung != noRung:
-		rung = p.nextRung
+	case s.nextRung != noRung:
+		rung = s.nextRung
 	default:
-		rung = min(p.strategy.Selector.SelectRung(p.describeFetch(now, part)), p.findMaxRung())
+		rung = min(s.strategy.Selector.SelectRung(s.describeFetch(now, part)), s.findMaxRung())
 	}
-	if p.cursor.rung != rung || part.Position.Part == 0 {
-		rung = p.absence.rungs.FindNearestOther(rung, len(p.bitrates))
+	if s.cursor.rung != rung || part.Position.Part == 0 {
+		rung = s.absence.rungs.FindNearestOther(rung, len(s.bitrates))
 	}
-	if part.IsGap && rung == p.playlistRung {
-		p.markAbsent(rung, part.Position)
+	if part.IsGap && rung == s.playlistRung {
+		s.markAbsent(rung, part.Position)
 		return 0, false
 	}
 	return rung, true
@@ -141,51 +141,51 @@ func (p *Player) chooseRung(now time.Duration, part *Part) (rung int, isChosen b
 
 // markAbsent restarts the segment on another rung. It skips the segment if the loss is the channel's: no rung has
 // the part, or the playlist shows a gap from the segment's start that has already ended.
-func (p *Player) markAbsent(rung int, position Position) {
-	if position.Sequence != p.absence.sequence {
-		p.absence.sequence, p.absence.sequenceRungs = position.Sequence, 0
+func (s *session) markAbsent(rung int, position Position) {
+	if position.Sequence != s.absence.sequence {
+		s.absence.sequence, s.absence.sequenceRungs = position.Sequence, 0
 	}
-	p.absence.sequenceRungs.Add(rung)
-	p.absence.rungs.Add(rung)
-	if p.absence.rungs.Count() == len(p.bitrates) {
-		p.absence.rungs = p.absence.sequenceRungs
+	s.absence.sequenceRungs.Add(rung)
+	s.absence.rungs.Add(rung)
+	if s.absence.rungs.Count() == len(s.bitrates) {
+		s.absence.rungs = s.absence.sequenceRungs
 	}
-	p.cursor, p.nextRung = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}, 0
-	first, _ := p.playlist.part(p.cursor.position)
-	last := p.playlist.lastPart()
+	s.cursor, s.nextRung = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}, 0
+	first, _ := s.playlist.part(s.cursor.position)
+	last := s.playlist.lastPart()
 	isPastGap := first.IsGap && !last.IsGap && last.Position.Sequence > position.Sequence+1
-	if isPastGap || p.absence.sequenceRungs.Count() == len(p.bitrates) {
-		p.absence.rungs, p.nextRung = 0, noRung
-		p.cursor.position.Sequence++
+	if isPastGap || s.absence.sequenceRungs.Count() == len(s.bitrates) {
+		s.absence.rungs, s.nextRung = 0, noRung
+		s.cursor.position.Sequence++
 	}
 }
 
-func (p *Player) requestPart(now time.Duration, part *Part, isListed bool, rung int) {
-	if !isListed && p.strategy.FetchMode == FetchPipelined {
-		p.ensureListing(now, part)
+func (s *session) requestPart(now time.Duration, part *Part, isListed bool, rung int) {
+	if !isListed && s.strategy.FetchMode == FetchPipelined {
+		s.ensureListing(now, part)
 	}
 	next := entry{
-		Part: *part, requestTime: now, bitrate: int(p.bitrates[rung]),
-		rung: int8(rung), cursor: p.cursor, isListed: isListed, isHinted: !isListed,
+		Part: *part, requestTime: now, bitrate: int(s.bitrates[rung]),
+		rung: int8(rung), cursor: s.cursor, isListed: isListed, isHinted: !isListed,
 	}
-	if needed := (initSection{timeline: part.Timeline, id: part.InitID, isSet: true}); p.initSections[rung] != needed {
-		p.initSections[rung] = needed
-		p.sendMediaRequest(next, RequestInit)
+	if needed := (initSection{timeline: part.Timeline, id: part.InitID, isSet: true}); s.initSections[rung] != needed {
+		s.initSections[rung] = needed
+		s.sendMediaRequest(next, RequestInit)
 	}
-	p.cursor = cursor{position: getFollowingPosition(part.Position), rung: rung}
-	p.rung, p.nextRung = rung, noRung
-	if p.strategy.FetchMode == FetchSegment && part.Position.Part == 0 {
-		p.cursor.position = Position{Sequence: part.Position.Sequence + 1}
-		p.sendMediaRequest(next, RequestSegment)
+	s.cursor = cursor{position: getFollowingPosition(part.Position), rung: rung}
+	s.rung, s.nextRung = rung, noRung
+	if s.strategy.FetchMode == FetchSegment && part.Position.Part == 0 {
+		s.cursor.position = Position{Sequence: part.Position.Sequence + 1}
+		s.sendMediaRequest(next, RequestSegment)
 	} else {
-		p.sendMediaRequest(next, RequestPart)
+		s.sendMediaRequest(next, RequestPart)
 	}
 }
 
-func (p *Player) sendMediaRequest(next entry, kind RequestKind) {
+func (s *session) sendMediaRequest(next entry, kind RequestKind) {
 	next.kind, next.isListed = kind, next.isListed || kind == RequestInit
-	next.request = p.send(p.findActive(), Request{
+	next.request = s.send(s.findActive(), Request{
 		Kind: kind, Rung: int(next.rung), Position: next.Position, Timeline: next.Timeline, InitID: next.InitID,
 	})
-	p.queue = append(p.queue, next)
+	s.queue = append(s.queue, next)
 }

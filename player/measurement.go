@@ -18,7 +18,7 @@ type arrivals struct {
 	recentThroughput float64
 }
 
-func (p *Player) recordProgress(now time.Duration, transfer *entry, byteCount int) {
+func (s *session) recordProgress(now time.Duration, transfer *entry, byteCount int) {
 	received := int32(byteCount) - transfer.precedingByteCount
 	if received <= transfer.byteCount && (transfer.hasHeaders || transfer.precedingByteCount > 0) {
 		return
@@ -27,53 +27,53 @@ func (p *Player) recordProgress(now time.Duration, transfer *entry, byteCount in
 		transfer.hasHeaders, transfer.firstByteTime = true, now
 	}
 	transfer.byteCount = received
-	p.arrivals.followsOutage = p.arrivals.followsOutage || now-p.arrivals.lastByteTime > outageGap
-	p.arrivals.lastByteTime = now
+	s.arrivals.followsOutage = s.arrivals.followsOutage || now-s.arrivals.lastByteTime > outageGap
+	s.arrivals.lastByteTime = now
 	if now <= transfer.firstByteTime {
 		transfer.firstReadByteCount = received
 	}
-	p.failover.receiveTime = max(p.failover.receiveTime, now)
-	p.failover.progressTime = max(p.failover.progressTime, now)
+	s.failover.receiveTime = max(s.failover.receiveTime, now)
+	s.failover.progressTime = max(s.failover.progressTime, now)
 }
 
-func (p *Player) completeEntry(now time.Duration, transfer *entry, byteCount int) {
-	p.recordProgress(now, transfer, byteCount)
+func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount int) {
+	s.recordProgress(now, transfer, byteCount)
 	transfer.isReceived = true
 	if transfer.kind != RequestInit {
-		p.failover.contactCount = 0
-		p.fetchState.Transfer = p.describeTransfer(now, transfer)
-		p.addSample(&p.fetchState.Transfer)
+		s.failover.contactCount = 0
+		s.fetchState.Transfer = s.describeTransfer(now, transfer)
+		s.addSample(&s.fetchState.Transfer)
 	}
-	p.arrivals.lastCompletionTime = now
+	s.arrivals.lastCompletionTime = now
 }
 
-func (p *Player) addSample(sample *estimator.Sample) {
+func (s *session) addSample(sample *estimator.Sample) {
 	bitCount, busyTime := sample.MeasureService()
 	throughput := bitCount / busyTime
-	if p.arrivals.followsOutage {
+	if s.arrivals.followsOutage {
 		// The sample mostly measures the outage. Believing it would skip media that can still be on time.
-		throughput = max(throughput, 2*p.bitrates[0])
+		throughput = max(throughput, 2*s.bitrates[0])
 	}
-	p.arrivals.recentThroughput, p.arrivals.followsOutage = throughput, false
-	p.strategy.Estimator.AddSample(sample)
-	p.strategy.Selector.ObserveTransfer(sample)
+	s.arrivals.recentThroughput, s.arrivals.followsOutage = throughput, false
+	s.strategy.Estimator.AddSample(sample)
+	s.strategy.Selector.ObserveTransfer(sample)
 }
 
 // describeTransfer returns what has been observed of an entry's response up to now.
-func (p *Player) describeTransfer(now time.Duration, transfer *entry) estimator.Sample {
-	earliestArrival := p.clock.earliestArrival(&transfer.Part)
+func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator.Sample {
+	earliestArrival := s.clock.earliestArrival(&transfer.Part)
 	sample := estimator.Sample{
 		RequestTime:        transfer.requestTime.Seconds(),
 		FirstByteTime:      now.Seconds(),
 		EndTime:            now.Seconds(),
-		DueTime:            max(earliestArrival+p.sendClock.serverDelay, transfer.requestTime+p.roundTrip.minimum).Seconds(),
-		PreviousEndTime:    p.arrivals.lastCompletionTime.Seconds(),
-		PathLag:            min(p.roundTrip.meanLag, p.roundTrip.lastLag).Seconds(),
-		PlaylistLag:        p.roundTrip.lastLinkLag.Seconds(),
+		DueTime:            max(earliestArrival+s.sendClock.serverDelay, transfer.requestTime+s.roundTrip.minimum).Seconds(),
+		PreviousEndTime:    s.arrivals.lastCompletionTime.Seconds(),
+		PathLag:            min(s.roundTrip.meanLag, s.roundTrip.lastLag).Seconds(),
+		PlaylistLag:        s.roundTrip.lastLinkLag.Seconds(),
 		Lag:                (now - earliestArrival).Seconds(),
 		ByteCount:          float64(transfer.byteCount),
 		FirstReadByteCount: float64(transfer.firstReadByteCount),
-		EndsSegment:        transfer.Position.Part == p.playlist.segmentPartCount-1,
+		EndsSegment:        transfer.Position.Part == s.playlist.segmentPartCount-1,
 		IsHinted:           transfer.isHinted,
 	}
 	if transfer.hasHeaders {

@@ -99,6 +99,11 @@ var defaultPorts = map[string]string{"http": "80", "https": "443"}
 
 var errInvalidURL = errors.New("expected http(s)://host/live/{channel}/{name}.m3u8")
 
+func parseSource(playlistURL string) (*Source, error) {
+	source, err := resolveSource(&url.URL{}, playlistURL)
+	return &source, err
+}
+
 func resolveSource(base *url.URL, reference string) (Source, error) {
 	location, err := base.Parse(reference)
 	if err != nil {

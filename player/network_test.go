@@ -34,6 +34,11 @@ const (
 	faultCutOff
 	// faultUnknownChannel answers 404.
 	faultUnknownChannel
+	// faultDraining and faultStarved answer playlist requests with 503: all of them, or every third.
+	faultDraining
+	faultStarved
+	// faultSlow has each part one part duration late.
+	faultSlow
 )
 
 type testConnection struct {
@@ -50,7 +55,7 @@ type heldRequest struct {
 
 // Connect implements player.Driver.
 func (s *session) Connect(id player.ConnectionID, server string) {
-	require.Less(s.t, len(s.connections), player.MaxConnectionCount)
+	require.Less(s.t, len(s.connections), player.MaxConnectionCount*s.channelCount)
 	s.connections[id] = &testConnection{server: server, isSilenced: s.isOffline}
 	s.connectCount++
 	s.deliverAt(s.now+s.roundTrip, id, func() {
@@ -82,7 +87,7 @@ func (s *session) Close(id player.ConnectionID) {
 func (s *session) Send(request player.Request) {
 	require.Contains(s.t, s.connections, request.Connection)
 	require.Equal(s.t, s.connections[request.Connection].server, request.Source.Server)
-	require.Less(s.t, len(s.outstanding), player.MaxRequestCount)
+	require.Less(s.t, len(s.outstanding), player.MaxRequestCount*s.channelCount)
 	s.outstanding[request.ID] = request
 	s.requests = append(s.requests, request)
 	s.runAt(s.now+s.roundTrip/2, func() {
@@ -94,6 +99,10 @@ func (s *session) Send(request player.Request) {
 
 // Cancel implements player.Driver.
 func (s *session) Cancel(id player.RequestID) {
+	if s.bodies[id] {
+		delete(s.bodies, id)
+		return
+	}
 	require.Contains(s.t, s.outstanding, id)
 	delete(s.outstanding, id)
 }
@@ -142,7 +151,11 @@ func (s *session) serve(request *heldRequest) bool {
 	case request.Kind == player.RequestMultivariant:
 		s.serveMultivariant(request)
 	case request.Kind == player.RequestInit:
-		s.respond(request, 700, true, func() { s.player.HandleComplete(s.now, request.ID, 700) })
+		s.respond(request, 700, true, func() { s.completeBody(request.ID, 700) })
+	case request.Kind == player.RequestPlaylist && (fault == faultDraining || fault == faultStarved && request.ID%3 == 0):
+		s.refuse(request, http.StatusServiceUnavailable)
+	case fault == faultSlow && !request.Position.IsBefore(s.channel.last().Position):
+		return false
 	case fault != faultCutOff && s.channel.hasReached(request.Position):
 		if request.Kind != player.RequestPlaylist {
 			return s.serveMedia(request) || s.serve(request)
@@ -157,21 +170,34 @@ func (s *session) serve(request *heldRequest) bool {
 }
 
 func (s *session) serveMultivariant(request *heldRequest) {
-	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, s.edges[0]+"/live/demo/", s.edges[1]+"/live/demo/").Render()
+	directory := request.Source.Directory
+	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, s.edges[0]+directory, s.edges[1]+directory).Render()
 	multivariant, err := player.ParseMultivariant(text, routerURL)
 	require.NoError(s.t, err)
 	s.respond(request, 400, true, func() { s.player.HandleMultivariant(s.now, request.ID, multivariant) })
 }
 
 func (s *session) servePlaylist(request *heldRequest) {
-	built := hls.BuildMediaPlaylist(s.channel.records, request.Source.Name)
+	records, sendTime := s.channel.records, s.now
+	if s.faults[request.Source.Server] == faultSlow {
+		records = records[:len(records)-1]
+	}
+	built := hls.BuildMediaPlaylist(records, request.Source.Name)
 	if built == nil {
 		s.refuse(request, http.StatusNotFound)
 		return
 	}
-	playlist, err := player.ParsePlaylist(built.Render())
+	render := built.Render
+	if request.IsDelta {
+		render = built.RenderDelta
+	}
+	playlist, err := player.ParsePlaylist(render())
 	require.NoError(s.t, err)
-	s.respond(request, 500, true, func() { s.player.HandlePlaylist(s.now, request.ID, playlist) })
+	s.respond(request, 500, true, func() {
+		s.player.HandleSendTime(request.ID, sendTime)
+		s.player.HandleBitrateCeiling(request.ID, s.bitrateCeiling)
+		s.player.HandlePlaylist(s.now, request.ID, playlist)
+	})
 }
 
 // serveMedia sends one part, and reports whether that finishes the request.
@@ -190,7 +216,7 @@ func (s *session) serveMedia(request *heldRequest) bool {
 			if isChunk {
 				s.player.HandleChunk(s.now, request.ID, byteCount)
 			} else {
-				s.player.HandleComplete(s.now, request.ID, byteCount)
+				s.completeBody(request.ID, byteCount)
 			}
 		})
 		request.byteCount, request.Position = byteCount, media.Position{Sequence: record.Sequence, Part: record.Part + 1}
@@ -199,9 +225,15 @@ func (s *session) serveMedia(request *heldRequest) bool {
 	return true
 }
 
+func (s *session) completeBody(id player.RequestID, byteCount int) {
+	s.bodies[id] = true
+	s.player.HandleComplete(s.now, id, byteCount)
+}
+
 func (s *session) refuse(request *heldRequest, status int) {
+	reason := map[serverFault]string{faultDraining: "draining", faultStarved: "starved"}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
-		s.player.HandleHeaders(s.now, request.ID, status)
+		s.player.HandleRefusal(s.now, request.ID, status, reason)
 	})
 }
 

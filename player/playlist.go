@@ -18,10 +18,11 @@ type Playlist struct {
 	HasEnded bool
 	Cues     []Cue
 
-	partTarget            time.Duration
-	partHoldBack          time.Duration
-	sourceDelay           time.Duration
-	isSourceDelayMeasured bool
+	partTarget                  time.Duration
+	partHoldBack                time.Duration
+	sourceDelay                 time.Duration
+	isSourceDelayMeasured       bool
+	isHostAway, hasDeltaUpdates bool
 	// segmentDuration and segmentPartCount describe a typical segment, from which future positions are predicted.
 	segmentDuration  time.Duration
 	segmentPartCount int
@@ -55,6 +56,7 @@ func ParsePlaylist(body []byte) (*Playlist, error) {
 	playlist := &Playlist{
 		HasEnded: parsed.IsEnded, Cues: parsed.Cues, partTarget: parsed.PartTarget, partHoldBack: parsed.PartHoldBack,
 		sourceDelay: parsed.SourceDelay, isSourceDelayMeasured: parsed.IsSourceDelayMeasured,
+		isHostAway: parsed.IsHostAway, hasDeltaUpdates: parsed.SkipBoundary > 0,
 	}
 	for index := range parsed.Segments {
 		if err := playlist.appendSegment(&parsed.Segments[index]); err != nil {

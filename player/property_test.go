@@ -27,14 +27,17 @@ func TestRandomFaults(t *testing.T) {
 		require.NotEmpty(t, s.intervals)
 		require.Greater(t, s.intervals[len(s.intervals)-1].End, s.now-deadline)
 		require.Less(t, s.latency(), 40*time.Second)
+		s.player.Stop(s.now)
+		require.Empty(t, s.connections)
+		require.Empty(t, s.bodies)
 	})
 }
 
 func injectRandomFault(t *rapid.T, s *session) {
-	switch next := &s.channel.next; rapid.IntRange(0, 8).Draw(t, "fault") {
+	switch next := &s.channel.next; rapid.IntRange(0, 11).Draw(t, "fault") {
 	case 0:
 		server := rapid.SampledFrom([]string{primary, backup, router}).Draw(t, "server")
-		s.setFault(server, serverFault(rapid.IntRange(0, int(faultUnknownChannel)).Draw(t, "server fault")))
+		s.setFault(server, serverFault(rapid.IntRange(0, int(faultSlow)).Draw(t, "server fault")))
 	case 1:
 		s.silenceConnections()
 		s.isOffline = rapid.Bool().Draw(t, "offline")
@@ -57,5 +60,11 @@ func injectRandomFault(t *rapid.T, s *session) {
 		next.InitID++
 	case 8:
 		next.Timeline, next.Index, next.Position = next.Timeline+1, 0, media.Position{Sequence: next.Sequence + 3600}
+	case 9:
+		s.prefetch(rapid.SampledFrom([]string{nextURL, primary + "/live/other/index.m3u8", ""}).Draw(t, "prefetched URL"))
+	case 10:
+		s.changeChannel(rapid.SampledFrom([]string{nextURL, routerURL}).Draw(t, "URL"))
+	case 11:
+		s.bitrateCeiling = rapid.SampledFrom([]int{0, 1, 1e6}).Draw(t, "bitrate ceiling")
 	}
 }

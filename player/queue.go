@@ -59,9 +59,9 @@ type cursor struct {
 }
 
 // findEntry returns the index of the entry that awaits the request's bytes, or -1.
-func (p *Player) findEntry(request RequestID) int {
-	for index := len(p.queue) - 1; index >= 0; index-- {
-		if p.queue[index].request == request && !p.queue[index].isReceived {
+func (s *session) findEntry(request RequestID) int {
+	for index := len(s.queue) - 1; index >= 0; index-- {
+		if s.queue[index].request == request && !s.queue[index].isReceived {
 			return index
 		}
 	}
@@ -69,56 +69,62 @@ func (p *Player) findEntry(request RequestID) int {
 }
 
 // findFirstOutstanding returns the index of the first entry that is not received, or the queue's length.
-func (p *Player) findFirstOutstanding() int {
-	for index := range p.queue {
-		if !p.queue[index].isReceived {
+func (s *session) findFirstOutstanding() int {
+	for index := range s.queue {
+		if !s.queue[index].isReceived {
 			return index
 		}
 	}
-	return len(p.queue)
+	return len(s.queue)
 }
 
 // truncateQueue cancels and removes the entries from index on, and moves the cursor back to the first of them.
-func (p *Player) truncateQueue(index int) {
-	if index == len(p.queue) {
+func (s *session) truncateQueue(index int) {
+	if index == len(s.queue) {
 		return
 	}
-	p.cursor = p.queue[index].cursor
-	for _, removed := range p.queue[index:] {
-		if removed.request != 0 && (!removed.isReceived || p.decoder != nil) {
-			p.driver.Cancel(removed.request)
+	s.cursor = s.queue[index].cursor
+	s.discardEntries(s.queue[index:])
+	s.queue = s.queue[:index]
+}
+
+// discardEntries cancels the requests of entries that leave the queue before they are decoded.
+func (s *session) discardEntries(entries []entry) {
+	for _, removed := range entries {
+		isHeldByDecoder := s.decoder != nil && !removed.isDecoded && removed.kind != RequestSegment
+		if removed.request != 0 && (!removed.isReceived || isHeldByDecoder) {
+			s.driver.Cancel(removed.request)
 		}
 		if removed.kind == RequestInit {
-			p.initSections[removed.rung] = initSection{}
+			s.initSections[removed.rung] = initSection{}
 		}
 	}
-	p.queue = p.queue[:index]
 }
 
 // decodePlayable passes the entries that have become playable to the decoder.
-func (p *Player) decodePlayable() {
-	for index := 0; p.decoder != nil && index < len(p.queue) && p.queue[index].isPlayable(); index++ {
-		if next := &p.queue[index]; !next.isDecoded {
+func (s *session) decodePlayable() {
+	for index := 0; s.decoder != nil && index < len(s.queue) && s.queue[index].isPlayable(); index++ {
+		if next := &s.queue[index]; !next.isDecoded {
 			next.isDecoded = true
-			p.decoder.Decode(Media{Request: next.request, Kind: next.kind, Part: next.Part, Rung: int(next.rung)})
+			s.decoder.Decode(Media{Request: next.request, Kind: next.kind, Part: next.Part, Rung: int(next.rung)})
 		}
 	}
 }
 
 // reconcileQueue replaces predictions by what the newest playlist lists, and withdraws the wrong ones.
-func (p *Player) reconcileQueue() {
-	for index := range p.queue {
-		predicted := &p.queue[index]
+func (s *session) reconcileQueue() {
+	for index := range s.queue {
+		predicted := &s.queue[index]
 		if predicted.isListed {
 			continue
 		}
-		listed, isListed := p.playlist.part(predicted.cursor.position)
+		listed, isListed := s.playlist.part(predicted.cursor.position)
 		isFound := listed.Position == predicted.Position && listed.Timeline == predicted.Timeline
 		switch {
 		case predicted.kind == RequestSegment && predicted.Position.Part > 0 && !predicted.isReceived && !isFound:
 			// The end of the response removes this entry.
-		case !isFound, !isListed && p.playlist.HasEnded, isListed && !p.isDecodable(predicted, &listed):
-			p.truncateQueue(index)
+		case !isFound, !isListed && s.playlist.HasEnded, isListed && !s.isDecodable(predicted, &listed):
+			s.truncateQueue(index)
 			return
 		default:
 			listed.IsGap = false // The playlist may be another rung's. An absent part is answered with 404.
@@ -129,20 +135,20 @@ func (p *Player) reconcileQueue() {
 
 // isDecodable reports whether a part that was requested on a prediction has the init section and the reference
 // frames that it turned out to need.
-func (p *Player) isDecodable(predicted *entry, listed *Part) bool {
+func (s *session) isDecodable(predicted *entry, listed *Part) bool {
 	hasReference := predicted.cursor.rung == int(predicted.rung)
 	return listed.InitID == predicted.InitID && (hasReference || listed.IsIndependent || listed.IsGap)
 }
 
 // continueSegment adds the entry for the part that follows queue[index] in the same segment response.
-func (p *Player) continueSegment(now time.Duration, index int) {
-	previous := &p.queue[index]
+func (s *session) continueSegment(now time.Duration, index int) {
+	previous := &s.queue[index]
 	position := getFollowingPosition(previous.Position)
-	part, isListed := p.playlist.part(position)
+	part, isListed := s.playlist.part(position)
 	if part.Position != position {
 		part.Position, isListed = position, false
 	}
-	p.queue = slices.Insert(p.queue, index+1, entry{
+	s.queue = slices.Insert(s.queue, index+1, entry{
 		Part: part, requestTime: now, bitrate: previous.bitrate, request: previous.request, kind: RequestSegment,
 		precedingByteCount: previous.precedingByteCount + previous.byteCount,
 		rung:               previous.rung, cursor: cursor{position: position, rung: int(previous.rung)}, isListed: isListed, isHinted: !isListed,

@@ -31,6 +31,8 @@ type Request struct {
 	// IsBlocking reports that a playlist request carries Position as _HLS_msn and _HLS_part. A position in the past,
 	// such as the zero value, asks for the current playlist at once.
 	IsBlocking bool
+	// IsDelta reports that a blocking request asks for a delta update, which omits the older segments.
+	IsDelta bool
 	// Rung indexes Multivariant.Rungs.
 	Rung     int
 	Position Position
@@ -54,6 +56,9 @@ func (r *Request) AppendPath(buffer []byte) []byte {
 	if r.IsBlocking {
 		buffer = strconv.AppendUint(append(append(buffer, separator), "_HLS_msn="...), r.Position.Sequence, 10)
 		buffer = strconv.AppendInt(append(buffer, "&_HLS_part="...), int64(r.Position.Part), 10)
+		if r.IsDelta {
+			buffer = append(buffer, "&_HLS_skip=YES"...)
+		}
 	}
 	return buffer
 }

@@ -14,110 +14,116 @@ const (
 )
 
 // reviseFetch lets the selector abandon the segment that holds up playback, for a lower rung.
-func (p *Player) reviseFetch(now time.Duration) {
-	index := p.findFirstOutstanding()
-	for index < len(p.queue) && !p.queue[index].canBeAbandoned() {
+func (s *session) reviseFetch(now time.Duration) {
+	index := s.findFirstOutstanding()
+	for index < len(s.queue) && !s.queue[index].canBeAbandoned() {
 		index++
 	}
 	var pending entry
-	if index < len(p.queue) {
-		pending = p.queue[index]
+	if index < len(s.queue) {
+		pending = s.queue[index]
 	} else {
-		pending.Part, pending.isListed = p.playlist.part(p.cursor.position)
-		pending.rung = int8(p.cursor.rung)
+		pending.Part, pending.isListed = s.playlist.part(s.cursor.position)
+		pending.rung = int8(s.cursor.rung)
 	}
-	if reviewTime := p.clock.earliestArrival(&pending.Part) + overdueLag; now < reviewTime {
-		p.wakeAt(reviewTime)
+	if reviewTime := s.clock.earliestArrival(&pending.Part) + overdueLag; now < reviewTime {
+		s.wakeAt(reviewTime)
 		return
 	}
-	if pending.rung <= 0 || (!pending.isListed && (!p.canPredict || p.playlist.HasEnded)) {
+	if pending.rung <= 0 || (!pending.isListed && (!s.canPredict || s.playlist.HasEnded)) {
 		return // There is no lower rung, or it is the source that is late.
 	}
-	p.wakeAt(now + reviewInterval)
-	state := p.describeFetch(now, &pending.Part)
+	s.wakeAt(now + reviewInterval)
+	state := s.describeFetch(now, &pending.Part)
 	state.Rung = int(pending.rung)
 	if pending.request != 0 {
-		state.Transfer = p.describeTransfer(now, &pending)
+		state.Transfer = s.describeTransfer(now, &pending)
 	}
-	rung := p.absence.rungs.FindNearestOther(p.strategy.Selector.ReviseRung(state), len(p.bitrates))
+	rung := s.absence.rungs.FindNearestOther(s.strategy.Selector.ReviseRung(state), len(s.bitrates))
 	if rung >= state.Rung {
 		return
 	}
 	if pending.request != 0 {
 		state.Transfer.IsPartial = true
-		p.strategy.Estimator.AddSample(&state.Transfer)
+		s.strategy.Estimator.AddSample(&state.Transfer)
 	}
-	p.abandonFrom(now, index)
-	p.nextRung = rung
+	s.abandonFrom(now, index)
+	s.nextRung = rung
 }
 
 // abandonFrom cancels the requests from index on, and moves the cursor to the start of the first incomplete segment.
 // Parts that are already in the edge's socket arrive whether they are cancelled or not, so they are kept and played.
-func (p *Player) abandonFrom(now time.Duration, index int) {
-	for committed := p.strategy.CommittedBytes; index < len(p.queue); index++ {
-		outstanding := &p.queue[index]
+func (s *session) abandonFrom(now time.Duration, index int) {
+	for committed := s.strategy.CommittedBytes; index < len(s.queue); index++ {
+		outstanding := &s.queue[index]
 		committed -= outstanding.remainingByteCount()
-		if committed <= 0 || now < p.clock.earliestArrival(&outstanding.Part)-p.roundTrip.minimum {
+		if committed <= 0 || now < s.clock.earliestArrival(&outstanding.Part)-s.roundTrip.minimum {
 			break
 		}
 		outstanding.isSuperseded = true
 	}
-	p.truncateQueue(index)
-	next, _ := p.playlist.part(p.cursor.position)
-	p.cursor = cursor{position: Position{Sequence: next.Position.Sequence}, rung: noRung}
+	s.truncateQueue(index)
+	next, _ := s.playlist.part(s.cursor.position)
+	s.cursor = cursor{position: Position{Sequence: next.Position.Sequence}, rung: noRung}
 }
 
 // skipLateSegment moves the cursor to the next segment, if that has begun and the selector abandons the rest of
 // this one. Outstanding requests stay: their bytes have mostly left the edge, and a cancel would only waste them.
-func (p *Player) skipLateSegment(now time.Duration, part *Part) (isSkipped bool) {
-	if now < p.clock.earliestArrival(part)+overdueLag {
+func (s *session) skipLateSegment(now time.Duration, part *Part) (isSkipped bool) {
+	if now < s.clock.earliestArrival(part)+overdueLag {
 		return false
 	}
-	next, isListed := p.playlist.part(Position{Sequence: part.Position.Sequence + 1})
-	hasBegun := isListed || (p.canPredict && !p.playlist.HasEnded && now > p.clock.earliestArrival(&next))
-	if !hasBegun || !p.strategy.Selector.ShouldSkip(p.describeFetch(now, part)) {
+	next, isListed := s.playlist.part(Position{Sequence: part.Position.Sequence + 1})
+	hasBegun := isListed || (s.canPredict && !s.playlist.HasEnded && now > s.clock.earliestArrival(&next))
+	if !hasBegun || !s.strategy.Selector.ShouldSkip(s.describeFetch(now, part)) {
 		return false
 	}
-	p.cursor = cursor{position: next.Position, rung: noRung}
+	s.cursor = cursor{position: next.Position, rung: noRung}
 	return true
 }
 
 // jumpTo cancels the outstanding requests and continues from the start of a segment.
-func (p *Player) jumpTo(start Position) {
-	p.truncateQueue(p.findFirstOutstanding())
-	p.cursor = cursor{position: start, rung: noRung}
+func (s *session) jumpTo(start Position) {
+	s.truncateQueue(s.findFirstOutstanding())
+	s.cursor = cursor{position: start, rung: noRung}
 }
 
 // isAheadOfChannel reports whether the player waits for a part that is further away than it would ever request. A
 // skip converts a date to a sequence number, which is too high if an outage then turns out to have used no numbers.
-func (p *Player) isAheadOfChannel(now time.Duration) bool {
-	awaited, isListed := p.playlist.part(p.firstOutstandingPosition())
-	return !isListed && p.clock.earliestArrival(&awaited)-now > maxLookahead+p.playlist.segmentDuration
+func (s *session) isAheadOfChannel(now time.Duration) bool {
+	awaited, isListed := s.playlist.part(s.firstOutstandingPosition())
+	return !isListed && s.clock.earliestArrival(&awaited)-now > maxLookahead+s.playlist.segmentDuration
 }
 
-func (p *Player) firstOutstandingPosition() Position {
-	if index := p.findFirstOutstanding(); index < len(p.queue) {
-		return p.queue[index].Position
+func (s *session) firstOutstandingPosition() Position {
+	if index := s.findFirstOutstanding(); index < len(s.queue) {
+		return s.queue[index].Position
 	}
-	return p.cursor.position
+	return s.cursor.position
 }
 
 // describeFetch returns the selector's view of the decision about part. It is valid until the next call.
-func (p *Player) describeFetch(now time.Duration, part *Part) *abr.State {
-	p.fetchState = abr.State{
-		Now: now.Seconds(), Bitrates: p.bitrates, Rung: p.rung, MaxRung: p.findMaxRung(),
-		Throughput: p.strategy.Estimator.Throughput(), RoundTrip: p.roundTrip.get().Seconds(),
-		MinRoundTrip: p.roundTrip.minimum.Seconds(), ServerDelay: p.sendClock.peakServerDelay.Seconds(),
-		Buffer: p.playback.Buffer, Latency: p.playback.Latency, Rate: p.playback.Rate, StallCount: p.stallCount,
-		PartDuration: p.playlist.partDuration().Seconds(), SegmentPartCount: p.playlist.segmentPartCount,
-		PartIndex: part.Position.Part, Lag: (now - p.clock.earliestArrival(part)).Seconds(),
-		MinLatency: (p.pathDelay() + part.Duration + p.config.DisplayDelay).Seconds(), RecentThroughput: p.arrivals.recentThroughput,
+func (s *session) describeFetch(now time.Duration, part *Part) *abr.State {
+	s.fetchState = abr.State{
+		Now: now.Seconds(), Bitrates: s.bitrates, Rung: s.rung, MaxRung: s.findMaxRung(),
+		Throughput: s.strategy.Estimator.Throughput(), RoundTrip: s.roundTrip.get().Seconds(),
+		MinRoundTrip: s.roundTrip.minimum.Seconds(), ServerDelay: s.sendClock.peakServerDelay.Seconds(),
+		Buffer: s.playback.Buffer, Latency: s.playback.Latency, Rate: s.playback.Rate, StallCount: s.stallCount,
+		PartDuration: s.playlist.partDuration().Seconds(), SegmentPartCount: s.playlist.segmentPartCount,
+		PartIndex: part.Position.Part, Lag: (now - s.clock.earliestArrival(part)).Seconds(),
+		MinLatency: (s.pathDelay() + part.Duration + s.config.DisplayDelay).Seconds(), RecentThroughput: s.arrivals.recentThroughput,
 	}
-	for index := range p.queue {
-		p.fetchState.QueuedByteCount += p.queue[index].remainingByteCount()
+	for index := range s.queue {
+		s.fetchState.QueuedByteCount += s.queue[index].remainingByteCount()
 	}
-	if index := p.findFirstOutstanding(); index < len(p.queue) {
-		p.fetchState.OldestLag = max(0, now-p.clock.earliestArrival(&p.queue[index].Part)).Seconds()
+	s.fetchState.OldestLag = s.measureOldestLag(now).Seconds()
+	return &s.fetchState
+}
+
+// measureOldestLag returns the time since the earliest arrival of the oldest outstanding part, or 0.
+func (s *session) measureOldestLag(now time.Duration) time.Duration {
+	if index := s.findFirstOutstanding(); index < len(s.queue) {
+		return max(0, now-s.clock.earliestArrival(&s.queue[index].Part))
 	}
-	return &p.fetchState
+	return 0
 }

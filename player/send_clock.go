@@ -21,11 +21,9 @@ func ParseSendTime(serverTiming string) time.Duration {
 }
 
 const (
-	// Server delay counts as congestion beyond maxServerDelay, or when its mean exceeds maxMeanServerDelay. The edge
-	// is then overloaded and not merely busy, and a lower bitrate relieves it.
-	maxServerDelay     = 300 * time.Millisecond
-	maxMeanServerDelay = 90 * time.Millisecond
-	// meanSampleCount is the number of playlists over which that mean decays.
+	// Server delay counts as congestion beyond maxServerDelay. A full socket buffer delays the edge's send time too.
+	maxServerDelay = 300 * time.Millisecond
+	// meanSampleCount is the number of playlists over which the mean server delay decays.
 	meanSampleCount = 16
 	// peakDelayDecay is applied at each playlist, and halves the peak server delay in 14 s.
 	peakDelayDecay = 0.99
@@ -43,7 +41,7 @@ type sendClock struct {
 	serverDelay, peakServerDelay, meanServerDelay time.Duration
 }
 
-// measureLinkLag returns the share of lag that is due to the link or to an overload, for a playlist that arrived at
+// measureLinkLag returns the share of lag that is due to the link, for a playlist that arrived at
 // now, idleTime after a media byte.
 func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idleTime time.Duration) time.Duration {
 	linkLag := lag
@@ -64,5 +62,5 @@ func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idle
 		// The previous part left the edge later, so it occupied the link for that much longer.
 		linkLag = max(0, linkLag-(previousDelay-c.serverDelay))
 	}
-	return linkLag + max(0, c.meanServerDelay-maxMeanServerDelay)
+	return linkLag
 }

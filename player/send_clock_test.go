@@ -43,14 +43,3 @@ func TestSendClockSeparatesServerDelayFromLinkLag(t *testing.T) {
 	}
 	assert.Equal(t, 90*ms, clock.measureLinkLag(time.Minute, reload{connection: 2}, 90*ms, time.Second), "no send time")
 }
-
-func TestLastingServerDelayCountsAsCongestion(t *testing.T) {
-	const serverDelay = 200 * time.Millisecond
-	var clock sendClock
-	clock.measureLinkLag(time.Second, reload{connection: 1, sendTime: time.Second}, 0, time.Second)
-	var linkLag time.Duration
-	for range 100 {
-		linkLag = clock.measureLinkLag(time.Minute, reload{connection: 1, sendTime: time.Minute}, serverDelay, time.Second)
-	}
-	assert.InEpsilon(t, serverDelay-maxMeanServerDelay, linkLag, 0.01)
-}

@@ -33,9 +33,12 @@ type session struct {
 	now     time.Duration
 	events  []event
 
-	roundTrip    time.Duration
-	bandwidth    float64
-	linkFreeTime time.Duration
+	roundTrip      time.Duration
+	bandwidth      float64
+	linkFreeTime   time.Duration
+	bitrateCeiling int
+	// channelCount is 2 once the test has prefetched.
+	channelCount int
 	isOffline    bool
 	isSuspended  bool
 	edges        [2]string
@@ -44,13 +47,19 @@ type session struct {
 	outstanding  map[player.RequestID]player.Request
 	held         []*heldRequest
 
-	requests     []player.Request
-	received     map[receivedPart]bool
+	requests []player.Request
+	received map[receivedPart]bool
+	// bodies holds the responses that are neither decoded nor cancelled.
+	bodies       map[player.RequestID]bool
+	decoded      map[receivedPart]bool
+	initIDs      map[int]uint64
 	receiveTime  time.Duration
 	intervals    []player.Interval
 	cueTimes     map[string][]time.Duration
 	connectCount int
 	timerCount   int
+
+	isChangingChannel bool
 }
 
 // newSession returns a session whose player starts with the first call of runFor.
@@ -59,7 +68,8 @@ func newSession(t require.TestingT, algorithmName string) *session {
 		t: t, channel: newChannel(), roundTrip: 50 * time.Millisecond, bandwidth: 20e6, edges: [2]string{primary, backup},
 		faults: map[string]serverFault{}, connections: map[player.ConnectionID]*testConnection{},
 		outstanding: map[player.RequestID]player.Request{}, received: map[receivedPart]bool{},
-		cueTimes: map[string][]time.Duration{},
+		cueTimes: map[string][]time.Duration{}, channelCount: 1,
+		bodies: map[player.RequestID]bool{}, decoded: map[receivedPart]bool{}, initIDs: map[int]uint64{},
 	}
 	algorithm, err := baseline.Find(algorithmName)
 	require.NoError(t, err)
@@ -120,11 +130,41 @@ func (s *session) runUntilPart(partIndex int) {
 
 func (s *session) status() player.Status { return s.player.GetStatus(s.now) }
 
+// changeChannel resets the decoder. Every channel of the test has the same records.
+func (s *session) changeChannel(url string) {
+	s.isChangingChannel = true
+	s.decoded, s.initIDs = map[receivedPart]bool{}, map[int]uint64{}
+	require.NoError(s.t, s.player.ChangeChannel(s.now, url))
+	s.isChangingChannel, s.intervals = false, nil
+}
+
+func (s *session) prefetch(url string) {
+	s.channelCount = 2
+	require.NoError(s.t, s.player.Prefetch(s.now, url))
+}
+
+// Decode implements player.Decoder.
+func (s *session) Decode(body player.Media) {
+	require.True(s.t, s.bodies[body.Request] || body.Kind == player.RequestSegment, "request %d has no body", body.Request)
+	delete(s.bodies, body.Request)
+	if body.Kind == player.RequestInit {
+		s.initIDs[body.Rung] = body.Part.InitID
+		return
+	}
+	part := receivedPart{body.Part.Position, body.Rung}
+	require.True(s.t, s.received[part], "decoded %v before it arrived", part)
+	require.Equal(s.t, body.Part.InitID, s.initIDs[body.Rung], "init section of %v", part)
+	s.decoded[part] = true
+}
+
 // ReportInterval implements player.Driver.
 func (s *session) ReportInterval(interval player.Interval) {
+	if s.isChangingChannel {
+		return
+	}
 	for part := range interval.Position.Part + 1 {
 		reference := receivedPart{player.Position{Sequence: interval.Position.Sequence, Part: part}, interval.Rung}
-		require.True(s.t, s.received[reference], "displayed %v without %v", interval.Position, reference)
+		require.True(s.t, s.decoded[reference], "displayed %v without %v", interval.Position, reference)
 	}
 	if len(s.intervals) > 0 {
 		previous := s.intervals[len(s.intervals)-1]

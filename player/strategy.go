@@ -62,19 +62,13 @@ func ListParameters(algorithm Algorithm) (parameters []Parameter) {
 	return parameters
 }
 
-func buildStrategy(config Config, random *rand.Rand) (Strategy, error) {
-	algorithm := cmp.Or(config.Algorithm, DefaultAlgorithm)
-	if len(config.Parameters) > 0 {
-		if err := validateParameters(algorithm, config.Parameters); err != nil {
-			return Strategy{}, err
-		}
-	}
-	return algorithm.NewStrategy(func(name string, value, _, _ float64) float64 {
-		if override, isSet := config.Parameters[name]; isSet {
+func (c *Config) newStrategy(random *rand.Rand) Strategy {
+	return cmp.Or(c.Algorithm, DefaultAlgorithm).NewStrategy(func(name string, value, _, _ float64) float64 {
+		if override, isSet := c.Parameters[name]; isSet {
 			return override
 		}
 		return value
-	}, random), nil
+	}, random)
 }
 
 func validateParameters(algorithm Algorithm, values map[string]float64) error {

@@ -191,11 +191,12 @@ func (v *Viewer) deliver(piece *delivery, byteCount int, isComplete bool) {
 	now := v.scheduler.Now()
 	if status := piece.status; status != 0 {
 		piece.status = 0
-		v.player.HandleHeaders(now, piece.request, status)
 		if status != http.StatusOK {
+			v.player.HandleRefusal(now, piece.request, status, piece.reason)
 			v.scheduleWake()
 			return
 		}
+		v.player.HandleHeaders(now, piece.request, status)
 	} else if !isComplete {
 		v.player.HandleProgress(now, piece.request, byteCount)
 		return

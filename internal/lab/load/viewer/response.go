@@ -25,6 +25,7 @@ type delivery struct {
 	kind    player.RequestKind
 	// status is 0 if the player has seen the headers.
 	status int
+	reason string
 	// The piece holds the body bytes [startCount, endCount).
 	startCount, endCount int
 	// part is valid if endsPart is set.
@@ -75,6 +76,14 @@ func (v *Viewer) HandleHeaders(id player.RequestID, status int) {
 		if r.isLast || v.path == nil {
 			v.flush(r)
 		}
+	}
+}
+
+// HandleRefusal is HandleHeaders for a status other than 200, with the response's Vaselka-Reason field.
+func (v *Viewer) HandleRefusal(id player.RequestID, status int, reason string) {
+	if r := v.findResponse(id); r != nil {
+		r.reason = reason
+		v.HandleHeaders(id, status)
 	}
 }
 

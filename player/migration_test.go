@@ -61,3 +61,49 @@ func TestPlayerStaysOnTheBackupAfterALongFailureOfThePrimary(t *testing.T) {
 		assert.Equal(t, backup, s.status().Server, "fault %d", fault)
 	}
 }
+
+func TestPlayerLeavesAnEdgeThatDrainsOrLags(t *testing.T) {
+	for fault, timeout := range map[serverFault]time.Duration{
+		faultDraining: 700 * time.Millisecond, faultStarved: 1200 * time.Millisecond, faultSlow: 7 * time.Second,
+	} {
+		s := startSteadySession(t)
+		s.setFault(primary, fault)
+		s.connectCount = 0
+		s.runAt(s.now+timeout, func() { assert.Equal(t, backup, s.status().Server, "fault %d", fault) })
+		s.requireReach(30*time.Second, 0)
+		assert.Equal(t, 1, s.connectCount, "fault %d", fault)
+	}
+}
+
+func TestPlayerStaysWhenEveryEdgeIsEquallyLate(t *testing.T) {
+	s := startSteadySession(t)
+	s.setFault(primary, faultSlow)
+	s.setFault(backup, faultSlow)
+	s.connectCount = 0
+	s.requireReach(50*time.Second, 0)
+	assert.Equal(t, primary, s.status().Server)
+	assert.Equal(t, topRung, s.status().Rung)
+	assert.Equal(t, 1, s.connectCount)
+}
+
+func TestRetryBudgetBoundsConnectionsToStarvedEdges(t *testing.T) {
+	s := startSteadySession(t)
+	s.setFault(primary, faultStarved)
+	s.setFault(backup, faultStarved)
+	s.connectCount = 0
+	s.requireReach(time.Minute, 0)
+	assert.LessOrEqual(t, s.connectCount, 5)
+}
+
+func TestRetryBudgetBoundsConnectionsToIntermittentEdges(t *testing.T) {
+	s := startSteadySession(t)
+	s.connectCount = 0
+	for range 40 {
+		s.faults[primary], s.faults[backup] = faultPaused, faultPaused
+		s.runFor(1100 * time.Millisecond)
+		clear(s.faults)
+		s.serveHeld()
+		s.runFor(400 * time.Millisecond)
+	}
+	assert.LessOrEqual(t, s.connectCount, 10)
+}

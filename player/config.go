@@ -1,0 +1,40 @@
+package player
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Config selects a stream and the way to play it.
+type Config struct {
+	// URL is the multivariant playlist, on a router or an edge.
+	URL string
+	// Algorithm is DefaultAlgorithm if it is nil.
+	Algorithm Algorithm
+	// Parameters overrides values that ListParameters returns for the algorithm.
+	Parameters map[string]float64
+	// Seed initializes the player's random decisions. Players that may share a link need different seeds.
+	Seed uint64
+	// MaxBitrate, unless it is 0, excludes the rungs above that many bit/s, for a small screen or a data saver. The
+	// lowest rung is always allowed.
+	MaxBitrate int
+	// SourceDelay, unless it is 0, is the time from capture to ingest where the application knows it better than the
+	// playlist does. A playlist's measured value takes precedence.
+	SourceDelay time.Duration
+	// DisplayDelay is how far the renderer may trail the playhead, as after a seek. The deadline is that much earlier.
+	DisplayDelay time.Duration
+	// ResumeBuffer is the media that the renderer needs ahead of the playhead to start, to resume or to end a seek.
+	ResumeBuffer time.Duration
+}
+
+func (c *Config) validate() error {
+	if c.MaxBitrate < 0 || min(c.SourceDelay, c.DisplayDelay, c.ResumeBuffer) < 0 {
+		return fmt.Errorf("player.Config: MaxBitrate is %d, SourceDelay %v, DisplayDelay %v and ResumeBuffer %v, expected none below 0",
+			c.MaxBitrate, c.SourceDelay, c.DisplayDelay, c.ResumeBuffer)
+	}
+	if len(c.Parameters) == 0 {
+		return nil
+	}
+	return validateParameters(cmp.Or(c.Algorithm, DefaultAlgorithm), c.Parameters)
+}

@@ -1,0 +1,150 @@
+package player
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+	"vaselka/player/abr"
+	"vaselka/player/latency"
+)
+
+// session plays or prefetches one channel.
+type session struct {
+	*Player
+	strategy Strategy
+	// source locates the multivariant playlist.
+	source *Source
+	// isPrefetching keeps the session on the lowest rung, with nothing displayed.
+	isPrefetching bool
+
+	state    State
+	now      time.Duration
+	wakeTime time.Duration
+
+	connections    [MaxConnectionCount]connection
+	failover       failover
+	migration      migration
+	retryBudget    retryBudget
+	reloads        []reload
+	bitrateCeiling int
+	refusalStatus  int
+	roundTrip      roundTripEstimator
+	arrivals       arrivals
+
+	multivariant *Multivariant
+	bitrates     []float64
+	// playlist is the newest media playlist, which belongs to playlistRung.
+	playlist     *Playlist
+	playlistRung int
+	// partTime is when the newest part was first listed.
+	partTime    time.Duration
+	clock       liveClock
+	sendClock   sendClock
+	pendingCues []Cue
+
+	queue  []entry
+	cursor cursor
+	// rung is that of the newest request. nextRung, unless it is noRung, is already chosen for the next segment.
+	rung, nextRung  int
+	initSections    [media.MaxRungCount]initSection
+	absence         absence
+	canPredict      bool
+	fetchResumeTime time.Duration
+
+	playhead   playhead
+	stallCount int
+
+	// playback and fetchState are passed to interfaces, which would move local variables to the heap.
+	playback   latency.State
+	fetchState abr.State
+}
+
+func (s *session) start(now time.Duration) {
+	s.now, s.failover.nextAttemptTime = now, now
+	s.finishEvent(now)
+}
+
+// stop reports the last interval and closes every connection.
+func (s *session) stop(now time.Duration) {
+	now = s.advance(now)
+	s.reportInterval(now, s.playheadOffset(now))
+	s.closeOthers(0)
+	s.discardEntries(s.queue)
+	s.queue = nil
+	s.state, s.playhead.rate, s.wakeTime = StateEnded, 0, Never
+}
+
+func (s *session) readStatus(now time.Duration) Status {
+	now = s.advance(now)
+	status := Status{
+		State: s.state, Position: s.playhead.part.Position, Offset: s.playheadOffset(now), Rung: s.playhead.rung,
+		Rate: s.playhead.rate, Throughput: s.strategy.Estimator.Throughput(), RefusalStatus: s.refusalStatus,
+	}
+	if s.state == StatePlaying || s.state == StateStalled {
+		playback := s.measurePlayback(now)
+		status.Buffer, status.Latency = convertSeconds(playback.Buffer), convertSeconds(playback.Latency)
+		status.CaptureDate = time.Unix(0, int64(s.playhead.part.Date+status.Offset))
+		status.IsSourceDelayMeasured = s.playlist.isSourceDelayMeasured
+	}
+	if s.playlist != nil {
+		status.IsHostAway, status.Cues = s.playlist.isHostAway, s.playlist.Cues
+	}
+	if active := s.findActive(); active != nil {
+		status.Server = s.activeSource(active.edgeIndex, 0).Server
+	}
+	return status
+}
+
+// advance begins every event. It returns now, or the previous event's time if that is later.
+func (s *session) advance(now time.Duration) time.Duration {
+	s.now = max(s.now, now)
+	s.advancePlayback(s.now)
+	return s.now
+}
+
+// finishEvent ends every event handler: it takes the actions that the new state calls for, and computes the wake time.
+func (s *session) finishEvent(now time.Duration) {
+	if s.state == StateEnded {
+		return
+	}
+	s.wakeTime = Never
+	if s.playlist != nil && s.isPrefetching {
+		s.discardOldSegments(now)
+	} else if s.playlist != nil {
+		s.decodePlayable()
+		s.controlPlayback(now)
+		s.reportCues(now)
+	}
+	if s.hasFetchedEverything() {
+		s.finishPlayback(now)
+		return
+	}
+	s.maintainConnections(now)
+	if s.playlist != nil && s.failover.active != 0 {
+		s.reviseFetch(now)
+		s.fetchMedia(now)
+	}
+	s.requestPlaylists(now)
+	if !s.isPrefetching {
+		if s.previous.id != 0 && (s.multivariant != nil || s.failover.attemptCount > 1) {
+			s.releasePrevious()
+		}
+		s.maintainPrefetch(now)
+	}
+}
+
+func (s *session) hasFetchedEverything() bool {
+	return s.playlist != nil && s.playlist.HasEnded &&
+		s.playlist.lastPart().Position.IsBefore(s.firstOutstandingPosition())
+}
+
+func (s *session) finishPlayback(now time.Duration) {
+	s.closeOthers(0)
+	if s.playhead.rate == 0 {
+		s.stop(now)
+	} else {
+		s.wakeAt(now + s.playlist.partTarget)
+	}
+}
+
+func (s *session) wakeAt(wakeTime time.Duration) { s.wakeTime = min(s.wakeTime, wakeTime) }
