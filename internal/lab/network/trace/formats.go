@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"encoding/json"
 	"fmt"
 	"math"
 	"strings"
@@ -27,36 +26,6 @@ func readLines(text string, fieldNames []string, handle func(record) error) erro
 		}
 	}
 	return nil
-}
-
-// parseSabre reads the JSON of the Sabre simulator.
-func parseSabre(text string) ([]Row, error) {
-	var periods []struct {
-		Duration  *float64 `json:"duration_ms"`
-		Bandwidth *float64 `json:"bandwidth_kbps"`
-		Latency   float64  `json:"latency_ms"`
-	}
-	if err := json.Unmarshal([]byte(text), &periods); err != nil {
-		return nil, err
-	}
-	var rows []Row
-	for index, period := range periods {
-		if period.Duration == nil || period.Bandwidth == nil {
-			return nil, fmt.Errorf("entry %d lacks duration_ms or bandwidth_kbps", index+1)
-		}
-		duration, bandwidth := *period.Duration, *period.Bandwidth
-		if min(duration, bandwidth, period.Latency) < 0 ||
-			duration > maxDurationMilliseconds || bandwidth > maxBandwidthKbps || period.Latency > maxRTTMilliseconds {
-			return nil, fmt.Errorf("entry %d has duration_ms %v, bandwidth_kbps %v and latency_ms %v: one is negative or too large",
-				index+1, duration, bandwidth, period.Latency)
-		}
-		if duration >= 1 {
-			rows = append(rows, Row{
-				Duration: convertMilliseconds(duration), Bandwidth: bandwidth * 1000, RTT: convertMilliseconds(period.Latency),
-			})
-		}
-	}
-	return rows, nil
 }
 
 // parseMahimahi reads one time in milliseconds per line, at which a packet of 1,500 bytes can be delivered.

@@ -53,9 +53,13 @@ func TestImportNamesTheCauseOfRejection(t *testing.T) {
 		"5\n3\n":                      "mahimahi format: line 2: time is 3, expected a value from 5",
 		"1,Mbits/sec\n2,MBytes/sec\n": `iperf format: line 2: unit is "MBytes/sec"`,
 		"2.0 5\n1.0 5\n":              "lumos format: line 2: time is 1.0",
-		`[{"bandwidth_kbps": 5}]`:     "sabre format: entry 1 lacks duration_ms",
-		"64 bytes: icmp_seq=1 time=3": "a ping log has no bandwidth",
-		"hello":                       "the format is not recognized",
+		`[{"bandwidth_kbps": 5}]`:     "sabre format: line 1: entry 1 lacks duration_ms",
+		"[\n{\"duration_ms\": 1, \"bandwidth_kbps\": \"fast\"}]": `line 2: entry 1 has bandwidth_kbps "fast", expected`,
+		"[\n{\"bandwidth_kbps\": 5},\n]":                         "line 3: invalid character ']'",
+		`[7, {"bandwidth_kbps": 5}]`:                             "line 1: entry 1 is 7, expected an object",
+		`{"bandwidth_kbps": 5}`:                                  `line 1: the file starts with "{"`,
+		"64 bytes: icmp_seq=1 time=3":                            "a ping log has no bandwidth",
+		"hello":                                                  "the format is not recognized",
 
 		gNetTrackLogText + "2020.01.01_10.00.13,0,1.993,-,-": `line 12: DL_bitrate is "1.993"`,
 	} {
