@@ -23,9 +23,9 @@ const (
 	// balancingSetSize is the size that a set reaches with any spare capacity, if its audience justifies it. Such
 	// channels even out the load of the small ones, and their backups already hold the window.
 	balancingSetSize = 3
-	// minReliefViewerCount is the least product of a channel's viewers and the difference in spare share for which
+	// minRebalancingGain is the least product of a channel's viewers and the difference in spare share for which
 	// its set gains a less loaded edge. The largest channels therefore move first.
-	minReliefViewerCount = 100
+	minRebalancingGain = 100
 )
 
 // edgeSet holds the edges to which one channel's viewers in one location are sent. It is a prefix of an order that
@@ -34,7 +34,10 @@ const (
 type edgeSet struct {
 	channel, location string
 	fleetVersion      int
-	local, remote     []*edgeLoad
+	// order is the channel's rendezvous order, with the location's edges first.
+	order []*edgeLoad
+	// isOverflowing reports that the location has no spare capacity, and isConfirmed that some edge confirms the channel.
+	isOverflowing, isConfirmed bool
 
 	// recentJoinCount decays with joinRateTimeConstant.
 	recentJoinCount float64
@@ -43,7 +46,7 @@ type edgeSet struct {
 	// sizeNeededAt is the last time at which demand required the current size.
 	sizeNeededAt time.Time
 
-	// candidates is the start of the order, and members its prefix of length size and at most one relief edge.
+	// candidates is the start of the order, and members its prefix of length size and at most one underloaded edge.
 	candidates, members []*edgeLoad
 	// cumulativeWeights[i] is the sum of the weights of members[:i+1].
 	cumulativeWeights []float64
@@ -58,7 +61,7 @@ func (s *edgeSet) recordJoin(now time.Time) {
 // resize recomputes the members and their weights.
 func (s *edgeSet) resize(now time.Time, edges *fleet) {
 	if s.fleetVersion != edges.version {
-		s.local, s.remote = edges.rankEdges(s.channel, s.location)
+		s.order = edges.rankEdges(s.channel, s.location)
 		s.fleetVersion = edges.version
 	}
 	viewerCount := s.selectCandidates(edges.subscribersByChannel[s.channel])
@@ -66,8 +69,8 @@ func (s *edgeSet) resize(now time.Time, edges *fleet) {
 		s.size, s.sizeNeededAt = neededSize, now
 	}
 	s.members = slices.Clip(s.candidates[:min(s.size, len(s.candidates))])
-	if relief := s.selectReliefEdge(viewerCount); relief != nil {
-		s.members = append(s.members, relief)
+	if underloaded := s.selectUnderloadedEdge(viewerCount); underloaded != nil {
+		s.members = append(s.members, underloaded)
 	}
 	s.cumulativeWeights = s.cumulativeWeights[:0]
 	total := 0.0
@@ -79,56 +82,6 @@ func (s *edgeSet) resize(now time.Time, edges *fleet) {
 	}
 	s.resizedAt = now
 }
-
-// selectCandidates sets candidates, and returns their viewers of the channel. Other locations count only when this
-// one has no spare capacity. Edges that cannot confirm the channel count when the fault is probably its writer's or no
-// other is usable, and full edges that do not subscribe only when no edge has spare capacity.
-func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
-	isOverflowing := !slices.ContainsFunc(s.local, (*edgeLoad).hasSpareCapacity)
-	slices.SortStableFunc(subscribers, func(a, b subscriber) int { return cmp.Compare(b.viewerCount, a.viewerCount) })
-	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
-	isConfirmed := slices.ContainsFunc(subscribers, func(other subscriber) bool { return !other.isStale })
-	var candidates []*edgeLoad
-	for _, subscriber := range subscribers {
-		isHealthy := !subscriber.isStale || !isConfirmed && subscriber.edge.hasCurrentChannel
-		if isHealthy && (isOverflowing || subscriber.edge.isInLocation(s.location)) {
-			candidates, viewerCount = append(candidates, subscriber.edge), viewerCount+subscriber.viewerCount
-		}
-	}
-	order := s.local
-	if isOverflowing {
-		order = slices.Concat(s.local, s.remote)
-	}
-	// The limit lets a set double in each refreshInterval.
-	limit := len(candidates) + 2*max(s.size, balancingSetSize)
-	candidates = appendMatchingEdges(candidates, order, limit, func(edge *edgeLoad) bool {
-		_, isSubscribed := edge.report.Channels[s.channel]
-		return !isSubscribed && edge.hasSpareCapacity()
-	})
-	if len(candidates) == 0 {
-		candidates = appendMatchingEdges(nil, order, limit, func(edge *edgeLoad) bool { return edge.isUsable() && !s.isStale(edge) })
-	}
-	if len(candidates) == 0 {
-		candidates = appendMatchingEdges(nil, order, limit, (*edgeLoad).isUsable)
-	}
-	s.candidates = interleaveZones(candidates)
-	return viewerCount
-}
-
-// appendMatchingEdges appends the edges of order that match, until the result has limit elements.
-func appendMatchingEdges(result, order []*edgeLoad, limit int, isMatch func(*edgeLoad) bool) []*edgeLoad {
-	for _, edge := range order {
-		if len(result) == limit {
-			break
-		}
-		if isMatch(edge) {
-			result = append(result, edge)
-		}
-	}
-	return result
-}
-
-func (s *edgeSet) isStale(edge *edgeLoad) bool { return edge.report.Channels[s.channel].IsStale }
 
 // countNeededEdges returns the length of the shortest prefix of candidates that has spare capacity for the expected
 // joins, and that has headroom and balancingSetSize edges as far as the audience justifies more subscriptions.
@@ -149,53 +102,30 @@ func (s *edgeSet) countNeededEdges(viewerCount, routerCount int) int {
 	return len(s.candidates)
 }
 
-// selectReliefEdge returns a further member that is much less loaded than the others, or nil. Only large channels
+// selectUnderloadedEdge returns a further member that is much less loaded than the others, or nil. Only large channels
 // have one, so an empty edge takes load with few subscriptions.
-func (s *edgeSet) selectReliefEdge(viewerCount int) *edgeLoad {
+func (s *edgeSet) selectUnderloadedEdge(viewerCount int) *edgeLoad {
 	others := s.candidates[len(s.members):]
 	if len(others) == 0 || viewerCount < minViewersPerEdge {
 		return nil
 	}
 	compareSpareShares := func(a, b *edgeLoad) int { return cmp.Compare(a.spareShare(), b.spareShare()) }
-	relief := slices.MaxFunc(others[:min(len(others), balancingSetSize-1)], compareSpareShares)
-	difference := relief.spareShare() - slices.MaxFunc(s.members, compareSpareShares).spareShare()
-	if difference*float64(viewerCount) < minReliefViewerCount {
+	underloaded := slices.MaxFunc(others[:min(len(others), balancingSetSize-1)], compareSpareShares)
+	difference := underloaded.spareShare() - slices.MaxFunc(s.members, compareSpareShares).spareShare()
+	if difference*float64(viewerCount) < minRebalancingGain {
 		return nil
 	}
-	return relief
+	return underloaded
 }
 
-// drawEdges returns a primary and, if another edge exists, a backup. Both are members, weighted by spare capacity. If
-// no member suits as the backup, it is the edge that the set would gain next, so all viewers fail over to one edge.
+// drawEdges returns a primary and, if another edge exists, a backup.
 func (s *edgeSet) drawEdges(random *rand.Rand) []*edgeLoad {
 	if len(s.members) == 0 {
 		return nil
 	}
 	primary := s.drawMember(random)
-	isOther := func(edge *edgeLoad) bool { return edge.isUsable() && edge != primary }
-	isCurrent := func(edge *edgeLoad) bool { return isOther(edge) && (!s.isStale(edge) || s.isStale(primary)) }
-	isInOtherZone := func(edge *edgeLoad) bool { return isCurrent(edge) && edge.node.Zone != primary.node.Zone }
-	const drawCount = 8
-	for _, isAcceptable := range []func(*edgeLoad) bool{isInOtherZone, isCurrent, isOther} {
-		for range drawCount {
-			if backup := s.drawMember(random); isAcceptable(backup) {
-				return []*edgeLoad{primary, backup}
-			}
-		}
-		for _, order := range [][]*edgeLoad{s.candidates, s.local} {
-			if index := slices.IndexFunc(order, isAcceptable); index >= 0 {
-				return []*edgeLoad{primary, order[index]}
-			}
-		}
-	}
-	if index := slices.IndexFunc(s.remote, isOther); index >= 0 {
-		return []*edgeLoad{primary, s.remote[index]}
-	}
-	// A player keeps its list, and an edge without a report may only be unknown to a router that has just started.
-	for _, edge := range slices.Concat(s.local, s.remote) {
-		if edge != primary && !edge.node.IsDraining {
-			return []*edgeLoad{primary, edge}
-		}
+	if backup := s.selectBackup(primary, random); backup != nil {
+		return []*edgeLoad{primary, backup}
 	}
 	return []*edgeLoad{primary}
 }

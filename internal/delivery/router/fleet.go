@@ -100,6 +100,7 @@ func (f *fleet) update(config *Config) {
 			edge.isReporting = true
 		}
 	}
+	f.scaleCapacities()
 	f.indexSubscribers()
 	// Routers of one location are assumed to share its viewers equally.
 	f.routerCount = 0
@@ -109,6 +110,22 @@ func (f *fleet) update(config *Config) {
 		}
 	}
 	f.routerCount = max(f.routerCount, 1)
+}
+
+// scaleCapacities gives a full fleet a tenth of spare capacity. Edges report what they serve at full bitrate, and take
+// more viewers at a lower one, which should then be equal on all of them.
+func (f *fleet) scaleCapacities() {
+	var viewerCount, capacity int
+	for _, edge := range f.byName {
+		if edge.isUsable() {
+			viewerCount, capacity = viewerCount+edge.report.ViewerCount, capacity+edge.report.ViewerCapacity
+		}
+	}
+	if capacity > 0 && viewerCount >= capacity {
+		for _, edge := range f.byName {
+			edge.report.ViewerCapacity = edge.report.ViewerCapacity * (viewerCount + viewerCount/10) / capacity
+		}
+	}
 }
 
 // indexSubscribers rebuilds subscribersByChannel, so that the cost of resizing a set depends on its size and not on
@@ -129,8 +146,9 @@ func (f *fleet) indexSubscribers() {
 	}
 }
 
-// rankEdges returns the channel's order of edges, split into those in the location and the others.
-func (f *fleet) rankEdges(channel, location string) (local, remote []*edgeLoad) {
+// rankEdges returns the channel's order of edges, with those in the location first.
+func (f *fleet) rankEdges(channel, location string) []*edgeLoad {
+	var local, remote []*edgeLoad
 	for _, node := range topology.RankNodes(channel, f.nodes) {
 		if edge := f.byName[node.Name]; edge.isInLocation(location) {
 			local = append(local, edge)
@@ -138,7 +156,7 @@ func (f *fleet) rankEdges(channel, location string) (local, remote []*edgeLoad) 
 			remote = append(remote, edge)
 		}
 	}
-	return interleaveZones(local), interleaveZones(remote)
+	return append(interleaveZones(local), interleaveZones(remote)...)
 }
 
 func interleaveZones(edges []*edgeLoad) []*edgeLoad {

@@ -146,3 +146,22 @@ func TestStaleChannelLeavesItsEdgeOnlyIfAnotherConfirmsIt(t *testing.T) {
 	fleet.reports[edges[1].Name].Channels["deals"] = status.Channel{ViewerCount: 1}
 	assert.Equal(t, map[string]int{edges[1].Name: 100}, fleet.collectPrimaries(routing, ""))
 }
+
+func TestEdgeWithoutMemoryGetsNoNewChannel(t *testing.T) {
+	fleet := newTestFleet(3)
+	preferred := fleet.newSelector().selectEdges(fleet.now, "deals", "")[0]
+	fleet.reports[preferred.Name] = status.Report{ViewerCapacity: fleet.capacity, IsMemoryFull: true}
+	assert.NotContains(t, fleet.newSelector().selectEdges(fleet.now, "deals", ""), preferred)
+}
+
+func TestOverloadIsSpreadOverAllEdges(t *testing.T) {
+	fleet := newTestFleet(9)
+	for _, edge := range fleet.edges[1:] {
+		fleet.viewers[edge.Name]["other"] = fleet.capacity
+	}
+	fleet.publishReports()
+	fleet.joinViewers(fleet.newSelector(), 25, 2000, func() string { return "deals" })
+	for name, report := range fleet.reports {
+		assert.InEpsilon(t, 2*fleet.capacity, report.ViewerCount, 0.1, name)
+	}
+}

@@ -1,0 +1,102 @@
+package router
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// penalty is a set of reasons not to send a viewer to an edge. Each outweighs all that precede it, and among edges
+// with equal penalties the set's order decides.
+type penalty uint8
+
+const (
+	// penaltyNoRoom is for an edge that does not carry the channel, and lacks the capacity or the memory to add it.
+	penaltyNoRoom penalty = 1 << iota
+	// penaltySameZone is for a backup in its primary's zone.
+	penaltySameZone
+	// penaltyRemote is for another location, while the viewer's own has spare capacity.
+	penaltyRemote
+	// penaltyStale is for an edge that cannot confirm the channel, through a fault of its own.
+	penaltyStale
+	// penaltySilent is for an edge without a report. It can still be a backup, because a player keeps its list, and
+	// the edge may only be unknown to a router that has just started.
+	penaltySilent
+	// penaltyDraining excludes an edge.
+	penaltyDraining
+)
+
+// backupDrawCount finds a member in another zone, if a third of the weight is there, with a probability of 96%.
+const backupDrawCount = 8
+
+func (s *edgeSet) computePenalty(edge *edgeLoad) (sum penalty) {
+	add := func(reason penalty, applies bool) {
+		if applies {
+			sum |= reason
+		}
+	}
+	entry, isSubscribed := edge.report.Channels[s.channel]
+	add(penaltyNoRoom, !isSubscribed && (edge.spareCapacity() == 0 || edge.report.IsMemoryFull))
+	add(penaltyRemote, !s.isOverflowing && !edge.isInLocation(s.location))
+	// During a slow takeover no edge can confirm the channel, and another subscription would outlast it by minutes.
+	add(penaltyStale, entry.IsStale && (s.isConfirmed || !edge.hasCurrentChannel))
+	add(penaltySilent, !edge.isReporting)
+	add(penaltyDraining, edge.node.IsDraining)
+	return sum
+}
+
+// selectCandidates sets candidates to the first edges that have the lowest penalty, and returns their viewers of the
+// channel.
+func (s *edgeSet) selectCandidates(subscribers []subscriber) (viewerCount int) {
+	firstSpareIndex := slices.IndexFunc(s.order, (*edgeLoad).hasSpareCapacity)
+	s.isOverflowing = firstSpareIndex < 0 || !s.order[firstSpareIndex].isInLocation(s.location)
+	s.isConfirmed = slices.ContainsFunc(subscribers, func(other subscriber) bool { return !other.isStale })
+
+	var candidates []*edgeLoad
+	lowest := penaltySilent - 1
+	consider := func(edge *edgeLoad, edgeViewerCount int) {
+		edgePenalty := s.computePenalty(edge)
+		if edgePenalty < lowest {
+			lowest, candidates, viewerCount = edgePenalty, nil, 0
+		}
+		if edgePenalty == lowest {
+			candidates, viewerCount = append(candidates, edge), viewerCount+edgeViewerCount
+		}
+	}
+	slices.SortStableFunc(subscribers, func(a, b subscriber) int { return cmp.Compare(b.viewerCount, a.viewerCount) })
+	for _, subscriber := range subscribers {
+		consider(subscriber.edge, subscriber.viewerCount)
+	}
+	// The limit lets a set double in each refreshInterval.
+	limit := len(candidates) + 2*max(s.size, balancingSetSize)
+	for index := 0; index < len(s.order) && (lowest > 0 || len(candidates) < limit); index++ {
+		if _, isSubscribed := s.order[index].report.Channels[s.channel]; !isSubscribed {
+			consider(s.order[index], 0)
+		}
+	}
+	s.candidates = interleaveZones(candidates[:min(len(candidates), limit)])
+	return viewerCount
+}
+
+// selectBackup returns the other edge with the lowest penalty, or nil. Among equals it prefers a member, drawn by
+// weight, and then the edge that the set would gain next, so that all viewers fail over to the same one.
+func (s *edgeSet) selectBackup(primary *edgeLoad, random *rand.Rand) (backup *edgeLoad) {
+	var drawn [backupDrawCount]*edgeLoad
+	for index := range drawn {
+		drawn[index] = s.drawMember(random)
+	}
+	lowest := penaltyDraining
+	for _, edges := range [][]*edgeLoad{drawn[:], s.candidates, s.order} {
+		for index := 0; index < len(edges) && lowest > 0; index++ {
+			edge := edges[index]
+			edgePenalty := s.computePenalty(edge)
+			if edge.node.Zone == primary.node.Zone {
+				edgePenalty |= penaltySameZone
+			}
+			if edge != primary && edgePenalty < lowest {
+				lowest, backup = edgePenalty, edge
+			}
+		}
+	}
+	return backup
+}
