@@ -36,8 +36,9 @@ type admission struct {
 
 // shardLoad holds one worker's viewers. Only the atomic members are read by other goroutines.
 type shardLoad struct {
-	allocation atomic.Pointer[allocation]
-	isStarved  atomic.Bool
+	allocation       atomic.Pointer[allocation]
+	isStarved        atomic.Bool
+	congestedPercent atomic.Int64
 
 	estimator capacityEstimator
 	// viewers also holds the sessions that have closed since the last update.
@@ -106,6 +107,13 @@ func (a *admission) fairBitrate() float64 {
 	return bitrate
 }
 
+func (a *admission) congestedShare() (share float64) {
+	for index := range a.shards {
+		share += float64(a.shards[index].congestedPercent.Load()) / 100 / float64(len(a.shards))
+	}
+	return share
+}
+
 // hasRoom reports whether one more connection may play. isWatching selects the limit that includes the reserve.
 // Workers that ask at the same moment can each exceed it by one.
 func (a *admission) hasRoom(isWatching bool) bool {
@@ -143,6 +151,7 @@ func (a *admission) update(load *shardLoad, totals workerTotals, isUtilizationKn
 		return !viewer.hasSlot
 	})
 	load.estimator.record(totals, len(load.viewers))
+	load.congestedPercent.Store(int64(100 * load.estimator.congestedShare()))
 
 	viewerShare := float64(len(load.viewers)+1) / float64(a.currentViewerCount()+len(a.shards))
 	budgets, maxCapacity := []budget{load.estimator.networkBudget(viewerShare * a.egressLimit)}, float64(standardViewersPerWorker)

@@ -127,7 +127,10 @@ func TestProcessorBudgetFollowsTheMeasuredCost(t *testing.T) {
 
 func TestOnlySharedCongestionLimitsTheNetworkBudget(t *testing.T) {
 	var estimator capacityEstimator
-	readBudget := func() float64 { return estimator.networkBudget(math.Inf(1)).total }
+	readBudget := func() float64 {
+		network := estimator.networkBudget(math.Inf(1))
+		return network.total + network.trial
+	}
 	recordLoad(&estimator, 5*time.Second, 1e9, 0, 40, 1000)
 	recordLoad(&estimator, 5*time.Second, 1e9, 0, 100, 3)
 	require.True(t, math.IsInf(readBudget(), 1))
@@ -136,4 +139,5 @@ func TestOnlySharedCongestionLimitsTheNetworkBudget(t *testing.T) {
 	assert.InEpsilon(t, targetLinkUtilization*1e9, readBudget(), 0.02)
 	recordLoad(&estimator, 2*linkProbeDuration, 1e9, 0, 10, 1000)
 	assert.Greater(t, readBudget(), 2e9)
+	assert.Less(t, estimator.networkBudget(math.Inf(1)).total, 1e9)
 }

@@ -12,6 +12,8 @@ var typicalDemand = demand{weight: 1, minBitrate: 300e3, maxBitrate: 3e6}
 // budget is a resource, of which a viewer uses its bitrate plus perViewer.
 type budget struct {
 	total, perViewer float64
+	// trial is a further amount that may not exist. It raises ceilings, which can be undone, but admits no viewer.
+	trial float64
 }
 
 // demand is the range of bitrates that a ceiling can give one connection, in bit/s.
@@ -44,7 +46,7 @@ func allocate(demands []demand, budgets ...budget) allocation {
 		}
 		result.fullRateCapacity = min(result.fullRateCapacity, countConnections(maxBitrate+typicalDemand.maxBitrate))
 		result.minRateCapacity = min(result.minRateCapacity, countConnections(minBitrate+typicalDemand.minBitrate))
-		available = min(available, resource.total-weight*resource.perViewer)
+		available = min(available, resource.total+resource.trial-weight*resource.perViewer)
 	}
 	if maxBitrate > available {
 		result.fairBitrate = findFairBitrate(demands, available)

@@ -28,11 +28,13 @@ const (
 
 	// targetLinkUtilization leaves room for packet headers and for the keyframe's burst.
 	targetLinkUtilization = 0.8
-	// A viewer's own link congests its socket for some of the time. When minCongestedShare of the samples are
+	// A viewer's own link congests its socket for up to 30% of the time. When minCongestedShare of the samples are
 	// congested, among at least minCongestedViewerCount viewers, the bottleneck is one that they share.
-	minCongestedShare       = 0.7
-	minCongestedViewerCount = 20
+	minCongestedShare       = 0.6
+	minCongestedViewerCount = 32
 	linkTimeConstant        = 500 * time.Millisecond
+	// priorSampleRate is an assumed rate of uncongested samples per second, so that a few samples prove nothing.
+	priorSampleRate = 8
 	// linkProbeDuration is the time after congestion at which the edge again allows the rate that caused it.
 	linkProbeDuration = 20 * time.Second
 )
@@ -49,7 +51,7 @@ type workerTotals struct {
 type capacityEstimator struct {
 	previous workerTotals
 	// These are moving averages.
-	workRate, utilization, sentBitrate, congestedShare float64
+	workRate, utilization, sentBitrate, sampleRate, congestedRate float64
 	// linkBitrate is the rate that the worker sent at congestedAt, which is zero until the first congestion.
 	linkBitrate float64
 	congestedAt time.Time
@@ -69,11 +71,15 @@ func (e *capacityEstimator) record(totals workerTotals, viewerCount int) {
 	update(&e.workRate, bitrate+responseWork*responseRate, workTimeConstant)
 	update(&e.utilization, max(1-(totals.spareDuration-previous.spareDuration).Seconds()/elapsed.Seconds(), 0), workTimeConstant)
 	update(&e.sentBitrate, bitrate, linkTimeConstant)
-	sampleCount := max(totals.SampleCount-previous.SampleCount, 1)
-	update(&e.congestedShare, float64(totals.CongestedCount-previous.CongestedCount)/float64(sampleCount), linkTimeConstant)
-	if e.congestedShare >= minCongestedShare && viewerCount >= minCongestedViewerCount {
+	update(&e.sampleRate, float64(totals.SampleCount-previous.SampleCount)/elapsed.Seconds(), linkTimeConstant)
+	update(&e.congestedRate, float64(totals.CongestedCount-previous.CongestedCount)/elapsed.Seconds(), linkTimeConstant)
+	if e.congestedShare() >= minCongestedShare && viewerCount >= minCongestedViewerCount {
 		e.linkBitrate, e.congestedAt = e.sentBitrate, totals.time
 	}
+}
+
+func (e *capacityEstimator) congestedShare() float64 {
+	return e.congestedRate / (e.sampleRate + priorSampleRate)
 }
 
 // processorBudget returns the work per second that would bring the worker to targetUtilization.
@@ -83,12 +89,13 @@ func (e *capacityEstimator) processorBudget() budget {
 }
 
 // networkBudget returns the bitrate that the worker may send, given its share of a configured limit. After congestion
-// it grows with the cube of the time, so it stays below the link's rate for long, and then finds a higher one fast.
+// the trial grows with the cube of the time, so it stays below the link's rate for long, and then finds a higher one fast.
 func (e *capacityEstimator) networkBudget(limit float64) budget {
-	total := targetLinkUtilization * limit
-	if !e.congestedAt.IsZero() {
-		growth := math.Pow(e.previous.time.Sub(e.congestedAt).Seconds()/linkProbeDuration.Seconds(), 3)
-		total = min(total, e.linkBitrate*(targetLinkUtilization+(1-targetLinkUtilization)*growth))
+	result := budget{total: targetLinkUtilization * limit, perViewer: viewerOverheadBitrate}
+	if age := e.previous.time.Sub(e.congestedAt); !e.congestedAt.IsZero() && age < 3*linkProbeDuration && e.linkBitrate < limit {
+		growth := math.Pow(age.Seconds()/linkProbeDuration.Seconds(), 3)
+		result.trial = min((1-targetLinkUtilization)*e.linkBitrate*growth, targetLinkUtilization*(limit-e.linkBitrate))
+		result.total = targetLinkUtilization * e.linkBitrate
 	}
-	return budget{total: total, perViewer: viewerOverheadBitrate}
+	return result
 }

@@ -90,6 +90,9 @@ func newMetrics(registerer prometheus.Registerer, admission *admission, channels
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vaselka_edge_ceiling_bytes_per_second", Help: "Mean bitrate ceiling on the busiest worker, or +Inf.",
 	}, func() float64 { return admission.fairBitrate() / 8 })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vaselka_edge_congested_ratio", Help: "Share of viewers' sockets in which TCP holds data back or repairs a loss.",
+	}, admission.congestedShare)
 	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(channels.list()) })
 	rateBuckets := prometheus.ExponentialBuckets(32_000, 2, 8)
 	return &metrics{

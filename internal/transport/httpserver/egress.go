@@ -18,9 +18,13 @@ func (w *loopWorker) Egress() Egress { return w.egress }
 
 func (w *loopWorker) sampleSockets() {
 	for range min(socketSamplesPerTick, len(w.connections)) {
-		if c := w.connections[rand.IntN(len(w.connections))]; !c.conn.IsClosed() && c.session.IsAdmitted() {
+		c := w.connections[rand.IntN(len(w.connections))]
+		if c.conn.IsClosed() || !c.session.IsAdmitted() {
+			continue
+		}
+		if isCongested, isKnown := readCongestion(c.conn.Descriptor()); isKnown {
 			w.egress.SampleCount++
-			if isCongested(c.conn.Descriptor()) {
+			if isCongested {
 				w.egress.CongestedCount++
 			}
 		}

@@ -6,8 +6,18 @@ func setCongestionControl(descriptor int, algorithm string) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, algorithm)
 }
 
-// isCongested reports that TCP is repairing a loss, or holds back data for which the client's window has room.
-func isCongested(descriptor int) bool {
+const (
+	// slowStartSize is the output after which a small congestion window is no longer due to the connection's age.
+	slowStartSize = 128 << 10
+	// maxAcknowledgmentAgeMilliseconds separates a congested path from one that is down, which no lower bitrate helps.
+	maxAcknowledgmentAgeMilliseconds = 400
+)
+
+// readCongestion reports whether TCP is repairing a loss, or holds back data for which the client's window has room.
+func readCongestion(descriptor int) (isCongested, isKnown bool) {
 	info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && (info.Ca_state != 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= (info.Unacked+1)*info.Snd_mss)
+	if err != nil || info.Bytes_acked < slowStartSize || info.Last_ack_recv > maxAcknowledgmentAgeMilliseconds {
+		return false, false
+	}
+	return info.Ca_state != 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= (info.Unacked+1)*info.Snd_mss, true
 }

@@ -6,4 +6,4 @@ import "errors"
 
 func setCongestionControl(int, string) error { return errors.ErrUnsupported }
 
-func isCongested(int) bool { return false }
+func readCongestion(int) (isCongested, isKnown bool) { return false, false }
