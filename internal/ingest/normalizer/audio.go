@@ -43,6 +43,8 @@ type audioTrack struct {
 	// early holds frames with unmapped timestamps, until the timeline starts.
 	early queue
 	queue queue
+	// receivedDuration is that of all frames so far, whatever their timestamps.
+	receivedDuration int64
 
 	// The next frame follows frameCount frames after startTime.
 	startTime  int64
@@ -85,6 +87,7 @@ func (n *Normalizer) addAudio(frame media.Frame) {
 	if track.format == nil || len(frame.Data) == 0 {
 		return
 	}
+	track.receivedDuration += track.format.frameDuration()
 	track.early.push(queuedFrame{Frame: frame, audioFormat: track.format})
 	if !n.timeline.hasStarted {
 		if len(track.early.frames) > maxEarlyFrameCount {

@@ -127,8 +127,8 @@ func (n *Normalizer) addVideo(track *videoTrack, trackIndex int, frames []media.
 	}
 	if hasPicture {
 		track.batchDuration = track.latestTime - firstTime
-		track.audioTime = n.audio.latestTime
-		n.clock.observe(track.latestTime)
+		track.audioDuration = n.audio.receivedDuration
+		n.clock.observe(track.compressTime(track.latestTime))
 	}
 	if track.assembler.hasRecoveryPoint && track.latestTime-track.keyframeTime > maxRecoveryDuration {
 		return ErrUnjoinable
@@ -150,6 +150,9 @@ func (n *Normalizer) Flush() error {
 	}
 	for _, track := range n.video {
 		track.completePicture(track.interval)
+		if n.audio.hasStarted && n.audio.nextTime()-n.audio.format.frameDuration() >= track.endTime && !n.isStopped(track) {
+			track.holdPicture(n.audio.nextTime())
+		}
 	}
 	return n.releaseFrames(true)
 }

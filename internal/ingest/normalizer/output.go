@@ -139,7 +139,7 @@ func (n *Normalizer) releaseVideo(rungIndex int) {
 			frames = append(frames, next.Frame)
 		}
 	}
-	if isStale {
+	if rung.track.isDropping = isStale || (rung.track.isDropping && !frame.IsKeyframe); rung.track.isDropping {
 		return
 	}
 	if count := len(n.outputs); count == 0 || !n.outputs[count-1].LiveTime.Equal(liveTime) {

@@ -65,9 +65,10 @@ func (n *Normalizer) mapVideoTime(track *videoTrack, frame *media.Frame) {
 		}
 	case track.shift != line.shift && abs(sharedTime-expectedTime) <= maxJitter:
 		track.shift = line.shift
-	case ownTime < track.latestTime-maxJitter,
-		ownTime > max(n.liveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead,
-		ownTime < track.endTime-maxJitter && track.isBehind && n.clock.now-track.behindSince > maxCatchUpDuration:
+	case ownTime < track.endTime && track.isBehind && n.clock.now-track.behindSince > maxCatchUpDuration:
+		line.shift = max(expectedTime, n.liveEdge()) - frame.DecodeTime
+		track.shift = line.shift
+	case ownTime < track.latestTime-maxJitter, ownTime > max(n.liveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead:
 		if track.shift == line.shift || !n.isNearVideo(sharedTime) {
 			// Time that passed without a frame is kept, and the jitter of arrivals is not.
 			line.shift = max(expectedTime, track.latestTime+n.clock.now-track.arrivalTime-maxJitter) - frame.DecodeTime

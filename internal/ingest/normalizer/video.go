@@ -37,15 +37,17 @@ type videoTrack struct {
 	hasPicture bool
 	// isHolding reports that the newest queued frame is a skip picture.
 	isHolding bool
+	// isDropping reports that a frame was too old to be output, and that no keyframe has been output since.
+	isDropping bool
 	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
 	catchUpSource, catchUpTarget int64
 	// isBehind reports that every frame since the arrival time behindSince has been compressed.
 	isBehind    bool
 	behindSince int64
 
-	// These describe the newest picture: the interval before it, its arrival time, the time of the audio at that moment,
+	// These describe the newest picture: the interval before it, its arrival time, the audio received by then,
 	// and the duration of the batch that it ended.
-	previousTime, interval, arrivalTime, audioTime, batchDuration int64
+	previousTime, interval, arrivalTime, audioDuration, batchDuration int64
 	// sparseInterval is the newest interval that exceeded maxFrameDuration, and sparseTime is where it ended.
 	sparseInterval, sparseTime int64
 
@@ -161,16 +163,15 @@ func (t *videoTrack) holdPicture(endTime int64) {
 // audio continues, or in that the track has recently had such an interval.
 func (n *Normalizer) holdPictures() {
 	for _, track := range n.video {
-		var pauseDuration int64
-		switch {
-		case !track.hasPicture:
+		if !track.hasPicture {
 			continue
-		case track.latestTime-track.sparseTime < maxHoldDuration:
+		}
+		var pauseDuration int64
+		if track.latestTime-track.sparseTime < maxHoldDuration {
 			pauseDuration = track.sparseInterval
 		}
-		// One rung that stops is not held. Its gaps make players change to a rung that moves.
-		if n.timeline.videoTime-track.latestTime <= maxFrameDuration {
-			pauseDuration = max(pauseDuration, n.audio.latestTime-track.audioTime)
+		if !n.isStopped(track) {
+			pauseDuration = max(pauseDuration, n.audio.receivedDuration-track.audioDuration)
 		}
 		endTime := track.latestTime + min(pauseDuration, n.clock.now-track.arrivalTime) - holdDelay - track.batchDuration
 		if endTime-track.endTime >= skipDuration {
@@ -178,4 +179,10 @@ func (n *Normalizer) holdPictures() {
 			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)
 		}
 	}
+}
+
+// isStopped reports whether other rungs continue without the track. It is then not held, because its gaps make players
+// change to a rung that moves.
+func (n *Normalizer) isStopped(track *videoTrack) bool {
+	return n.timeline.videoTime-track.latestTime > maxFrameDuration
 }

@@ -71,6 +71,10 @@ func (h *History) BuildSkipPicture(presentationTime int64) []byte {
 	skipped := h.pictures[len(h.pictures)-1].Slice
 	// Frames have even order counts, so an odd one lies between two of them.
 	skipped.frameNumber, skipped.orderCount = references[0].frameNumber+1, displayed.orderCount|1
+	if displayed.presentationTime > presentationTime {
+		// With B-frames, the IDR picture after a pause is decoded before it, and has removed the earlier references.
+		skipped.orderCount = (displayed.orderCount&^1 - 1) & (1<<skipped.SPS.orderCountBitCount() - 1)
+	}
 	return skipped.encodeAsSkipped(source.frameNumber)
 }
 

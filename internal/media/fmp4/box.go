@@ -6,6 +6,12 @@ import (
 	"iter"
 )
 
+// boxHeader is the start of every box.
+type boxHeader [boxHeaderSize]byte
+
+func (h boxHeader) size() int       { return int(binary.BigEndian.Uint32(h[:])) }
+func (h boxHeader) boxType() string { return string(h[4:]) }
+
 // parser reads the fields and child boxes of one box's body. The parsers of a tree of boxes share their first
 // failure and return zero values after it, so a caller reads every field and checks the error once.
 type parser struct {
@@ -64,9 +70,9 @@ func (p *parser) listChildren() iter.Seq[*parser] {
 	return func(yield func(*parser) bool) {
 		// Some sample entries end with four zero bytes, which are not a box.
 		for cursor := *p; len(cursor.remaining) >= boxHeaderSize; {
-			size, boxType := int(cursor.readUint(4)), string(cursor.readBytes(4))
-			body := cursor.readBytes(size - boxHeaderSize)
-			if *p.err != nil || !yield(&parser{boxType: boxType, remaining: body, err: p.err}) {
+			header := boxHeader(cursor.readBytes(boxHeaderSize))
+			body := cursor.readBytes(header.size() - boxHeaderSize)
+			if *p.err != nil || !yield(&parser{boxType: header.boxType(), remaining: body, err: p.err}) {
 				return
 			}
 		}

@@ -98,19 +98,19 @@ func (r *Reader) readMediaBox(expectedType string) (topLevelBox, error) {
 
 func (r *Reader) readBox() (topLevelBox, error) {
 	const largeSizeMarker = 1
-	header := make([]byte, boxHeaderSize)
-	if _, err := io.ReadFull(r.source, header); errors.Is(err, io.ErrUnexpectedEOF) {
+	var header boxHeader
+	if _, err := io.ReadFull(r.source, header[:]); errors.Is(err, io.ErrUnexpectedEOF) {
 		return topLevelBox{}, r.newTruncationError("at the box header")
 	} else if err != nil {
 		return topLevelBox{}, err
 	}
-	box := topLevelBox{boxType: string(header[4:]), offset: r.offset}
-	size, headerSize := uint64(binary.BigEndian.Uint32(header)), uint64(boxHeaderSize)
+	box := topLevelBox{boxType: header.boxType(), offset: r.offset}
+	size, headerSize := uint64(header.size()), uint64(boxHeaderSize)
 	if size == largeSizeMarker {
-		if err := r.readRemainder(box.boxType, header); err != nil {
+		if err := r.readRemainder(box.boxType, header[:]); err != nil {
 			return box, err
 		}
-		size, headerSize = binary.BigEndian.Uint64(header), 2*boxHeaderSize
+		size, headerSize = binary.BigEndian.Uint64(header[:]), 2*boxHeaderSize
 	}
 	limit := uint64(maxMetadataSize)
 	if box.boxType == "mdat" {

@@ -2,9 +2,11 @@ package packager
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
 )
 
 const (
@@ -16,16 +18,19 @@ const (
 	periodSegmentCount = 16
 	maxMeanFactor      = 1.15
 	minMeanFactor      = 0.75
+	// A segment raises a rung's frame rate if it exceeds it by this factor.
+	maxFrameRateFactor = 1.15
 )
 
 // rendition is one rung of the broadcast's ladder.
 type rendition struct {
 	// trackIndex is that of the session's video track that the rung carries.
 	trackIndex int
-	// segmentSize counts the bytes of the frames of the current segment. The bitrates are those of the period's segments.
-	segmentSize int
-	bitrateSum  int
-	peakBitrate int
+	// These count the frames of the current segment. The bitrates are those of the period's segments.
+	segmentFrameCount int
+	segmentSize       int
+	bitrateSum        int
+	peakBitrate       int
 }
 
 // buildLadder returns a session's ladder. It has every name of the previous one, because viewers hold the URLs. A name
@@ -73,14 +78,15 @@ func (s *session) countCopies(trackIndex int) (count int) {
 	return count
 }
 
-// measureSegment corrects the ladder's bitrates with the segment that has ended. They are never below the declared ones.
+// measureSegment corrects the ladder with the segment that has ended. Bitrates are never below the declared ones.
 func (s *session) measureSegment(duration int64) {
 	s.measuredSegmentCount = (s.measuredSegmentCount + 1) % periodSegmentCount
 	lowerBitrate := 0
 	for index := range s.renditions {
 		measured, bitrate := &s.renditions[index], float64(s.ladder[index].Bitrate)
 		segmentBitrate := int(int64(measured.segmentSize) * 8 * media.Timescale / duration)
-		measured.segmentSize, measured.peakBitrate = 0, max(measured.peakBitrate, segmentBitrate)
+		frameRate := computeFrameRate(measured.segmentFrameCount, duration)
+		measured.peakBitrate = max(measured.peakBitrate, segmentBitrate)
 		measured.bitrateSum += segmentBitrate
 		if float64(segmentBitrate) > bitrate*peakFactor*peakFactor {
 			bitrate = float64(segmentBitrate)
@@ -93,9 +99,32 @@ func (s *session) measureSegment(duration int64) {
 			*measured = rendition{trackIndex: measured.trackIndex}
 		}
 		lowerBitrate = max(int(bitrate), lowerBitrate, s.format.Video[measured.trackIndex].Rung.Bitrate)
-		if lowerBitrate != s.ladder[index].Bitrate {
-			s.ladder = slices.Clone(s.ladder) // Headers share the old one.
-			s.ladder[index].Bitrate = lowerBitrate
-		}
+		s.updateRung(index, lowerBitrate, frameRate)
+	}
+}
+
+// measurePart adds a part to the segment of a rung. The first one gives the rung its frame rate.
+func (s *session) measurePart(rungIndex int, fragment *fmp4.Fragment) {
+	measured, frames := &s.renditions[rungIndex], fragment.Video
+	measured.segmentSize += fragment.DataSize()
+	measured.segmentFrameCount += len(frames)
+	duration := getEndTime(&frames[len(frames)-1]) - frames[0].DecodeTime
+	if rung := &s.ladder[rungIndex]; rung.FrameRate == 0 && duration >= int64(partTarget)/2 {
+		s.updateRung(rungIndex, rung.Bitrate, computeFrameRate(len(frames), duration))
+	}
+}
+
+func computeFrameRate(frameCount int, duration int64) float64 {
+	return math.Round(float64(frameCount) * media.Timescale / float64(duration))
+}
+
+func (s *session) updateRung(index, bitrate int, frameRate float64) {
+	rung := s.ladder[index]
+	if rung.Bitrate = bitrate; frameRate > rung.FrameRate*maxFrameRateFactor {
+		rung.FrameRate = frameRate
+	}
+	if rung != s.ladder[index] {
+		s.ladder = slices.Clone(s.ladder) // Headers share the old one.
+		s.ladder[index] = rung
 	}
 }

@@ -79,6 +79,7 @@ func TestOrdinaryVariationLeavesTheLadderAsDeclared(t *testing.T) {
 		frame := session.BuildFrame(0, index)
 		require.NoError(t, p.AddFrame(uint64(index), &frame, 0, session.CaptureTime(index)))
 		for _, output := range p.TakeOutputs() {
+			require.EqualValues(t, 30, output.Record.Ladder[0].FrameRate)
 			require.Equal(t, format.Video[0].Rung.Bitrate, output.Record.Ladder[0].Bitrate)
 		}
 	}

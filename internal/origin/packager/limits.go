@@ -13,8 +13,11 @@ import (
 const (
 	// DefaultMaxBitrate is the default of Config.MaxBitrate. It is six times the reference ladder, and above 4K at 60 frames/s.
 	DefaultMaxBitrate = 60_000_000
-	// maxBurstDuration of the highest bitrate may arrive at once. It exceeds the backlog of a native.Publisher.
-	maxBurstDuration = 8 * time.Second
+	// maxBurstDuration of the highest bitrate may arrive at once. It covers the replay of a native.Publisher.
+	maxBurstDuration = 4 * time.Second
+	// One part may hold maxPartShare of a second at the highest bitrate, which allows for a large keyframe. A far larger
+	// stream is thus refused before the stores have to write a burst of it.
+	maxPartShare = 1.2
 	// frameOverhead is charged for each frame, so that a flood of tiny ones is limited too.
 	frameOverhead = 128
 
@@ -55,9 +58,21 @@ func (l *limits) admitFrame(storedSize int, now time.Time) error {
 		return ErrTooFast
 	case l.bytes.AllowN(now, storedSize+frameOverhead):
 		return nil
-	case maxMediaBurst-l.ticks.TokensAt(now) > maxBurstDuration.Seconds()*media.Timescale:
+	case maxMediaBurst-l.ticks.TokensAt(now) > 2*maxBurstDuration.Seconds()*media.Timescale:
 		return ErrTooFast // The burst holds so much media that its bitrate is not the cause.
 	}
+	return l.newBitrateError()
+}
+
+// checkPartSize checks the size of the frames that wait for the next part.
+func (l *limits) checkPartSize(size int) error {
+	if float64(size) <= maxPartShare*float64(l.maxBitrate/8) {
+		return nil
+	}
+	return fmt.Errorf("%w (%d bytes): %w", ErrBufferFull, size, l.newBitrateError())
+}
+
+func (l *limits) newBitrateError() error {
 	return fmt.Errorf("%w: its rungs together exceed the limit of %g Mbit/s", ErrBitrateTooHigh, float64(l.maxBitrate)/1e6)
 }
 

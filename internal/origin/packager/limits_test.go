@@ -21,6 +21,7 @@ func TestLimitsBelongToTheBroadcast(t *testing.T) {
 		"100 times real time":    {3000, 100, 600, 3000, packager.ErrTooFast},
 		"unpaced at 10 Mbit/s":   {3000, 42_000, 600, 3000, packager.ErrTooFast},
 		"parts of a single tick": {100, 100, 1, 1, packager.ErrTooFast},
+		"100 Mbit/s":             {30, 100_000_000 / 8 / 30, 30, 3000, packager.ErrBitrateTooHigh},
 		"500 Mbit/s":             {30, 500_000_000 / 8 / 30, 30, 3000, packager.ErrBitrateTooHigh},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,7 +51,7 @@ func TestLimitsBelongToTheBroadcast(t *testing.T) {
 			require.ErrorIs(t, refusals[0], test.expectedError)
 			require.Less(t, media.TicksToDuration(duration), elapsed*5/4+31*time.Second)
 			require.Less(t, recordCount, 40*int(elapsed.Seconds()))
-			require.Less(t, size*8, packager.DefaultMaxBitrate*int(elapsed.Seconds()+9))
+			require.Less(t, size*8, packager.DefaultMaxBitrate*int(elapsed.Seconds()+5))
 		})
 	}
 }

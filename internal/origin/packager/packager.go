@@ -155,7 +155,7 @@ func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration,
 	if p.IsEnded() || !s.addFrame(entry, frame) {
 		return nil
 	}
-	if err := s.checkLimits(); err != nil {
+	if err := s.checkLimits(&p.limits); err != nil {
 		s.dropQueuedFrames()
 		return err
 	}

@@ -305,3 +305,18 @@ func TestEndKeepsTheRungsOfTheLastRecord(t *testing.T) {
 	require.Equal(t, media.KindEnd, s.lastRecord().Kind)
 	require.Len(t, s.lastRecord().Ladder, 3)
 }
+
+func TestStoppedRungReturnsWhenEachRungSendsWholeParts(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	for firstIndex := 0; firstIndex < 150; firstIndex += 6 {
+		for rung := range s.rungCount {
+			isStopped := rung == 2 && firstIndex >= 42 && firstIndex < 102
+			for index := firstIndex; index < firstIndex+6 && !isStopped; index++ {
+				s.writeFrame(media.Frame{Track: rung, DecodeTime: int64(index) * 3000, Duration: 3000, IsKeyframe: index%30 == 0}, index, s.now)
+			}
+		}
+		s.deliverEntries()
+	}
+	s.checkInvariants()
+	require.Positive(t, s.lastRecord().Parts[2].Size)
+}

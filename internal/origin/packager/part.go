@@ -114,13 +114,13 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 	for index := range s.renditions {
 		rendition := &s.renditions[index]
 		if header.Part == 0 {
-			rendition.segmentSize = 0
+			rendition.segmentSize, rendition.segmentFrameCount = 0, 0
 		}
 		if frames := video[rendition.trackIndex]; len(frames) > 0 {
 			fragment := fmp4.Fragment{SequenceNumber: getFragmentNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
 			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
 			record.Parts[index].IsIndependent = frames[0].IsKeyframe
-			rendition.segmentSize += fragment.DataSize()
+			s.measurePart(index, &fragment)
 		}
 	}
 	for index := range s.rungs {

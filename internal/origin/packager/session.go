@@ -104,16 +104,20 @@ func (s *session) countDroppedFrames() int {
 	return count
 }
 
-func (s *session) checkLimits() error {
+func (s *session) checkLimits(broadcast *limits) error {
+	partSize := 0
 	size, frameCount := s.audio.size*len(s.ladder), len(s.audio.frames)
 	for index := range s.rungs {
 		size, frameCount = size+s.rungs[index].size*s.countCopies(index), frameCount+len(s.rungs[index].frames)
+		if s.rungs[index].isPresent {
+			partSize += s.rungs[index].size * s.countCopies(index)
+		}
 	}
 	if size > maxQueuedSize || frameCount > maxQueuedFrameCount {
 		return fmt.Errorf("%w: %d bytes in %d frames are queued, limits %d and %d",
 			ErrBufferFull, size, frameCount, maxQueuedSize, maxQueuedFrameCount)
 	}
-	return nil
+	return broadcast.checkPartSize(partSize)
 }
 
 // nextEntryNumber returns the number of the first entry that is neither packaged nor dropped.

@@ -84,6 +84,7 @@ func (p *Packager) decodeState(state []byte) error {
 func (s *session) encodeRenditions(encoder *codec.Encoder) {
 	codec.EncodeList(encoder, s.renditions, func(encoder *codec.Encoder, rendition rendition) {
 		encoder.Count(rendition.trackIndex)
+		encoder.Count(rendition.segmentFrameCount)
 		encoder.Count(rendition.segmentSize)
 		encoder.Count(rendition.bitrateSum)
 		encoder.Count(rendition.peakBitrate)
@@ -94,10 +95,11 @@ func (s *session) encodeRenditions(encoder *codec.Encoder) {
 func decodeRenditions(decoder *codec.Decoder, trackCount int) (_ []rendition, measuredSegmentCount int) {
 	return codec.DecodeList(decoder, func(decoder *codec.Decoder) rendition {
 		return rendition{
-			trackIndex:  decoder.Count(trackCount - 1),
-			segmentSize: decoder.Count(math.MaxInt),
-			bitrateSum:  decoder.Count(math.MaxInt),
-			peakBitrate: decoder.Count(math.MaxInt),
+			trackIndex:        decoder.Count(trackCount - 1),
+			segmentFrameCount: decoder.Count(math.MaxInt),
+			segmentSize:       decoder.Count(math.MaxInt),
+			bitrateSum:        decoder.Count(math.MaxInt),
+			peakBitrate:       decoder.Count(math.MaxInt),
 		}
 	}), decoder.Count(periodSegmentCount)
 }

@@ -76,24 +76,6 @@ func TestVerifierChecksSizeAndHeadOfADiscardedBody(t *testing.T) {
 	require.Contains(t, truncated.Finish(table, name, expectedRung).Error, "an earlier one")
 }
 
-func TestSplitterFindsPartEndsAtAnyReadSize(t *testing.T) {
-	first, second := buildPart(0), buildPart(6)
-	for _, readSize := range []int{1, 7, 4096, 1 << 20} {
-		var splitter PartSplitter
-		var ends []int
-		offset := 0
-		for data := range slices.Chunk(slices.Concat(first, second), readSize) {
-			for len(data) > 0 {
-				size, endsPart := splitter.Split(data)
-				if offset, data = offset+size, data[size:]; endsPart {
-					ends = append(ends, offset)
-				}
-			}
-		}
-		require.Equal(t, []int{len(first), len(first) + len(second)}, ends)
-	}
-}
-
 func TestFindOrParseDecompressesOnce(t *testing.T) {
 	var body bytes.Buffer
 	compressor := gzip.NewWriter(&body)

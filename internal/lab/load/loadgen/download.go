@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/lab/load/content"
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/load/viewer"
+	"vaselka/internal/media/fmp4"
 	"vaselka/player"
 )
 
@@ -29,7 +30,7 @@ type download struct {
 	// text is the body of a playlist or an error.
 	text     []byte
 	verifier content.MediaVerifier
-	splitter content.PartSplitter
+	splitter fmp4.PartSplitter
 	// hasPartialPart reports that the body so far ends within a part of a segment.
 	hasPartialPart bool
 	// isSampled reports that every byte is verified even if the transport discards bodies.

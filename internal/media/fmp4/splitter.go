@@ -1,13 +1,9 @@
-package content
-
-import "encoding/binary"
-
-const boxHeaderSize = 8
+package fmp4
 
 // PartSplitter finds the ends of the parts in the body of a segment: a part ends with its mdat box. The zero value
 // is at the start of a body.
 type PartSplitter struct {
-	header     [boxHeaderSize]byte
+	header     boxHeader
 	headerSize int
 	// remainingSize counts the unread bytes of the box whose header is complete.
 	remainingSize int
@@ -23,12 +19,12 @@ func (s *PartSplitter) Split(data []byte) (size int, endsPart bool) {
 				break
 			}
 			// The verifier rejects a box whose size is less than its header's.
-			s.remainingSize = max(0, int(binary.BigEndian.Uint32(s.header[:]))-boxHeaderSize)
+			s.remainingSize = max(0, s.header.size()-boxHeaderSize)
 		}
 		skippedSize := min(s.remainingSize, len(data)-size)
 		size += skippedSize
 		if s.remainingSize -= skippedSize; s.remainingSize == 0 {
-			if s.headerSize = 0; string(s.header[4:]) == "mdat" {
+			if s.headerSize = 0; s.header.boxType() == "mdat" {
 				return size, true
 			}
 		}

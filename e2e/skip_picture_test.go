@@ -1,0 +1,83 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+var pictureChecksumPattern = regexp.MustCompile(`(?m)0x[0-9a-f]{8}$`)
+
+// pipeThroughFFmpeg returns the output of an ffmpeg run that must print no warning.
+func pipeThroughFFmpeg(t *testing.T, arguments string, input []byte) []byte {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-v warning "+arguments)...)
+	var warnings strings.Builder
+	command.Stdin, command.Stderr = bytes.NewReader(input), &warnings
+	output, err := command.Output()
+	require.Empty(t, warnings.String())
+	require.NoError(t, err)
+	return output
+}
+
+func listPictureChecksums(t *testing.T, movie []byte) []string {
+	const arguments = "-xerror -err_detect +explode+careful+compliant+aggressive -i - -fps_mode passthrough -enc_time_base 1/90000 -f framecrc -"
+	return pictureChecksumPattern.FindAllString(string(pipeThroughFFmpeg(t, arguments, movie)), -1)
+}
+
+// normalizeMovie passes the video of a fragmented MP4 stream through a normalizer, without its durations as RTMP would.
+func normalizeMovie(t *testing.T, movie []byte) (normalized []byte) {
+	reader, err := fmp4.NewReader(bytes.NewReader(movie))
+	require.NoError(t, err)
+	n, startTime := normalizer.New(), time.Now()
+	for frames, err := reader.ReadFrames(); err == nil; frames, err = reader.ReadFrames() {
+		for _, frame := range frames {
+			frame.Duration = 0
+			require.NoError(t, n.Add(reader.Format(), []media.Frame{frame}, startTime.Add(media.TicksToDuration(frame.DecodeTime))))
+		}
+	}
+	require.NoError(t, n.Flush())
+	outputs := n.TakeOutputs()
+	initSection, err := fmp4.BuildInitSection(&outputs[0].Format.Video[0], nil)
+	require.NoError(t, err)
+	var fragment fmp4.Fragment
+	for _, output := range outputs[1:] {
+		fragment.Video = append(fragment.Video, output.Frames...)
+	}
+	pieces, _ := fragment.AppendSlices([][]byte{initSection})
+	return slices.Concat(pieces...)
+}
+
+// A decoder must accept the skip pictures, and output the encoder's pictures unchanged and in order between them.
+func TestSkipPicturesChangeNoOtherPicture(t *testing.T) {
+	t.Parallel()
+	// The pauses fall on every position of a group of B-frames.
+	const source = `-f lavfi -i testsrc2=size=160x96:rate=30:duration=12 -vf select=lt(mod(n\,25)\,13) -fps_mode vfr -c:v libx264 -g 60 `
+	for _, options := range []string{
+		"-profile:v baseline",
+		"-tune zerolatency -refs 4 -slices 3",
+		"-bf 3 -b_strategy 0",
+		"-bf 2 -b_strategy 0 -coder cavlc -preset veryfast",
+		"-bf 1 -b_strategy 0 -flags +ildct -weightp 0",
+		"-bf 0 -s 1920x1080 -t 3 -preset superfast",
+	} {
+		t.Run(options, func(t *testing.T) {
+			movie := pipeThroughFFmpeg(t, source+options+" -f mp4 -movflags empty_moov+frag_keyframe -", nil)
+			expected, actual := listPictureChecksums(t, movie), listPictureChecksums(t, normalizeMovie(t, movie))
+			require.Greater(t, len(actual), len(expected)*11/10)
+			require.Equal(t, expected, slices.Compact(actual))
+		})
+	}
+}
