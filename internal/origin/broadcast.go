@@ -65,7 +65,7 @@ type broadcast struct {
 func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, error) {
 	now := time.Now()
 	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
-	config.InheritedCues = writer.Cues
+	config.InheritedCues, config.InheritedLadder = writer.Cues, writer.Ladder
 	config.MaxBitrate = service.config.MaxChannelBitrate
 	resumed, err := packager.New(config, now)
 	if err != nil {

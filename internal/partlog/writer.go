@@ -44,6 +44,8 @@ type WriterInfo struct {
 	Last *media.Header
 	// Cues are those of the state's Summary when the writer started.
 	Cues []media.Cue
+	// Ladder is the state's when the writer started.
+	Ladder media.Ladder
 }
 
 // FirstIndex returns the index of the writer's first record.
@@ -94,7 +96,7 @@ func (c *channel) startWriter() {
 	c.writer = &Writer{
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
-			Cues: state.Cues,
+			Cues: state.Cues, Ladder: state.Ladder,
 		},
 		node: c.node, channel: c,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,

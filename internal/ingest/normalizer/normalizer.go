@@ -43,16 +43,6 @@ type Output struct {
 	LiveTime time.Time
 }
 
-// Statistics describes the stream, for a channel's health.
-type Statistics struct {
-	// KeyframeInterval is the longer of the newest complete interval between IDR pictures and the current one.
-	KeyframeInterval  time.Duration
-	HasReordering     bool
-	HasRecoveryPoints bool
-	// Lateness is the time for which the newest video frame was queued before it arrived.
-	Lateness time.Duration
-}
-
 // Normalizer normalizes one connection's stream. It is not safe for concurrent use.
 type Normalizer struct {
 	video    []*videoTrack
@@ -162,18 +152,6 @@ func (n *Normalizer) TakeOutputs() []Output {
 	outputs := n.outputs
 	n.outputs = nil
 	return outputs
-}
-
-// Statistics returns the worst values of the video tracks.
-func (n *Normalizer) Statistics() Statistics {
-	statistics := Statistics{Lateness: media.TicksToDuration(n.clock.lateness)}
-	for _, track := range n.video {
-		interval := media.TicksToDuration(max(track.keyframeInterval, track.latestTime-track.keyframeTime))
-		statistics.KeyframeInterval = max(statistics.KeyframeInterval, interval)
-		statistics.HasReordering = statistics.HasReordering || track.hasReordering
-		statistics.HasRecoveryPoints = statistics.HasRecoveryPoints || track.assembler.hasRecoveryPoint
-	}
-	return statistics
 }
 
 func (n *Normalizer) checkQueueLimits() error {

@@ -51,10 +51,10 @@ type videoTrack struct {
 	// sparseInterval is the newest interval that exceeded maxFrameDuration, and sparseTime is where it ended.
 	sparseInterval, sparseTime int64
 
-	keyframeTime, keyframeInterval int64
-	presentationTime               int64
-	minCompositionOffset           int32
-	hasReordering                  bool
+	keyframeTime         int64
+	presentationTime     int64
+	minCompositionOffset int32
+	hasReordering        bool
 }
 
 func (t *videoTrack) addPicture(added picture, now int64) {
@@ -105,7 +105,7 @@ func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
 	}
 	presentationTime := frame.DecodeTime + int64(frame.CompositionOffset)
 	if frame.IsKeyframe {
-		t.keyframeInterval, t.keyframeTime = frame.DecodeTime-t.keyframeTime, frame.DecodeTime
+		t.keyframeTime = frame.DecodeTime
 	} else if presentationTime < t.presentationTime && t.interval > minFrameDuration {
 		t.hasReordering = true
 	}
@@ -184,5 +184,5 @@ func (n *Normalizer) holdPictures() {
 // isStopped reports whether other rungs continue without the track. It is then not held, because its gaps make players
 // change to a rung that moves.
 func (n *Normalizer) isStopped(track *videoTrack) bool {
-	return n.timeline.videoTime-track.latestTime > maxFrameDuration
+	return n.timeline.videoTime-track.compressTime(track.latestTime) > maxFrameDuration
 }

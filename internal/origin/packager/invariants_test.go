@@ -61,7 +61,7 @@ func (s *simulator) checkSuccession(previous, record *media.Record) {
 func (s *simulator) checkRungContent(rungIndex int) {
 	var lastVideo, lastAudio packagedFrame
 	var discontinuityCount uint64
-	isMarked := true
+	isMarked, sourceLadder := true, encoder.GetLadder()
 	for outputIndex, output := range s.outputs {
 		video, audio := s.readPart(outputIndex, rungIndex)
 		isMarked = isMarked || len(video) == 0 || output.Record.DiscontinuityCount != discontinuityCount
@@ -70,8 +70,10 @@ func (s *simulator) checkRungContent(rungIndex int) {
 			require.Equal(s.t, video[0].isKeyframe, output.Record.Parts[rungIndex].IsIndependent)
 		}
 		for _, frame := range video {
-			require.Equal(s.t, encoder.GetLadder()[frame.Track].Height, output.Record.Ladder[rungIndex].Height)
-			require.EqualValues(s.t, min(rungIndex, s.rungCounts[frame.SessionID-1]-1), frame.Track)
+			require.Equal(s.t, sourceLadder[frame.Track].Height, output.Record.Ladder[rungIndex].Height)
+			if named := sourceLadder.FindRung(output.Record.Ladder[rungIndex].Name); named < s.rungCounts[frame.SessionID-1] {
+				require.EqualValues(s.t, named, frame.Track)
+			}
 			if isMarked {
 				require.True(s.t, frame.isKeyframe, "frame %+v follows a loss in %v", frame, output.Record.Position)
 				require.Zero(s.t, output.Record.Part)

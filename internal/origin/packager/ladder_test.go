@@ -13,7 +13,7 @@ import (
 )
 
 func TestRungNamesLastForTheBroadcast(t *testing.T) {
-	p, err := packager.New(packager.Config{}, epoch)
+	p, err := packager.New(packager.Config{InheritedLadder: encoder.GetLadder()[3:4]}, epoch)
 	require.NoError(t, err)
 	session := encoder.NewSession("test", 1, epoch)
 	for index, step := range []struct {
@@ -21,7 +21,7 @@ func TestRungNamesLastForTheBroadcast(t *testing.T) {
 		// expected lists each name and the height of its picture.
 		expected string
 	}{
-		{3, 4, "720p:720 "},
+		{4, 5, "720p:1080 "},
 		{1, 2, "720p:360 "},
 		{0, 3, "240p:240 720p:360 480p:480 "},
 		{0, 5, "240p:240 360p:360 480p:480 720p:720 1080p:1080 "},

@@ -26,8 +26,9 @@ type Config struct {
 	// Last is the last committed header. It is nil for a new timeline, which starts at FirstSequence.
 	Last          *media.Header
 	FirstSequence uint64
-	// InheritedCues are those of the broadcast's previous timeline, which a new timeline continues.
-	InheritedCues []media.Cue
+	// InheritedCues and InheritedLadder are those of the broadcast's previous timeline, which a new timeline continues.
+	InheritedCues   []media.Cue
+	InheritedLadder media.Ladder
 	// IdleTimeout is the duration of consecutive gaps after which the broadcast ends.
 	IdleTimeout time.Duration
 	// MaxBitrate limits the sum of the rungs' bitrates, in bit/s.
@@ -123,7 +124,7 @@ func (p *Packager) countDroppedFrames() int {
 // StartSession replaces the current session, whose remaining frames are packaged first. The new session's media
 // follows a discontinuity. The format must be valid. An error leaves the current session in place.
 func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) error {
-	var previous media.Ladder
+	previous := p.config.InheritedLadder
 	if p.session != nil && p.session.isAnchored() {
 		previous = p.session.ladder // Flush may emit its first record.
 	} else if p.last != nil {
