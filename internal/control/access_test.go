@@ -110,5 +110,5 @@ func TestCatalogFollowsChannelsAndIsRepaired(t *testing.T) {
 	_, err = f.Channels.CompareAndDelete(ctx, "private", private.Revision)
 	require.NoError(t, err)
 	f.Channels.RepairCatalog(ctx)
-	assertCatalog(map[string]bool{"open": true, "old": false})
+	assertCatalog(map[string]bool{"open": true, "old": false, ".complete": false})
 }

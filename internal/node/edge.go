@@ -39,6 +39,9 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	node.addCache(broadcasts)
 	config.IsBroadcasting = func(channel string) bool { return broadcasts.Cached(channel).Exists() }
 	config.Name, config.MaxChannelCount = node.self.Name, fanout.ChannelCapacity(applyMemoryLimit())
+	if config.TokenKeys != nil {
+		node.addCatalog(config.TokenKeys)
+	}
 	config.Watcher = node.addFanout(fanout.Config{})
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	server, err := edge.New(config)
@@ -56,7 +59,7 @@ type playbackKeyFile struct {
 }
 
 func (f *playbackKeyFile) addFlag(flags *pflag.FlagSet) {
-	flags.StringVar(&f.path, "playback-key-file", "", "`file` of keys for playback tokens, one per line; with it, playback needs a token")
+	flags.StringVar(&f.path, "playback-key-file", "", "`file` of keys for playback tokens, one per line; with it, channels need a token unless they are public")
 }
 
 // load returns nil if playback needs no token.

@@ -2,23 +2,28 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/spf13/pflag"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/router"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog/replication"
 )
 
 type routerRole struct {
 	workerCount  uint
+	steeringTTL  time.Duration
 	playbackKeys playbackKeyFile
 }
 
 func (r *routerRole) addFlags(flags *pflag.FlagSet) {
 	flags.UintVar(&r.workerCount, "workers", 0, "`number` of HTTP workers (default: one per core)")
+	flags.DurationVar(&r.steeringTTL, "steering-ttl", time.Minute, "time after which stock players ask which edges to use; 0 disables content steering")
 	r.playbackKeys.addFlag(flags)
 }
 
@@ -32,6 +37,7 @@ func (r *routerRole) setUp(node *Node) error {
 	reports := node.addCollector(func() []topology.Node {
 		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
 	})
+	catalog := node.addCatalog(tokenKeys)
 	addWatchPage(node.endpoints)
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WorkerCount: int(r.workerCount), Logger: node.logger,
@@ -42,6 +48,7 @@ func (r *routerRole) setUp(node *Node) error {
 			}
 			return status.Report{}, false
 		},
+		HasChannel: catalog.HasChannel, SteeringTTL: r.steeringTTL,
 		CachedLadder: func(channel string) media.Ladder { return broadcasts.Cached(channel).Value.Ladder },
 		FindLadder: func(ctx context.Context, channel string) (media.Ladder, error) {
 			return replication.FindLadder(ctx, broadcasts, channel)
@@ -54,6 +61,16 @@ func (r *routerRole) setUp(node *Node) error {
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
 	node.addTask(status.NewThumbnailCollector(listIngestNodes, node.peerTLS, server.SetThumbnail).Run)
 	return nil
+}
+
+// addCatalog maintains the catalog of channels, and makes tokenKeys, which may be nil, allow its public ones.
+func (n *Node) addCatalog(tokenKeys *token.Keys) metadata.Catalog {
+	catalog := metadata.NewCatalog(n.etcd)
+	n.addCache(catalog)
+	if tokenKeys != nil {
+		tokenKeys.IsPublic = catalog.IsPublic
+	}
+	return catalog
 }
 
 // addCollector subscribes to the status reports of the nodes that listNodes returns.

@@ -7,6 +7,9 @@ import (
 	"github.com/cenkalti/backoff/v5"
 )
 
+// completionKey is no channel name. It exists once RepairCatalog has run, before which no absence is proven.
+const completionKey = ".complete"
+
 // CatalogEntry is what routers and edges, which must not read stream keys, know about a channel that exists.
 type CatalogEntry struct {
 	IsPublic bool `json:"public,omitempty"`
@@ -22,6 +25,17 @@ func NewCatalog(client *Client) Catalog { return Catalog{NewTable[CatalogEntry](
 
 // IsPublic reports whether the cache has the channel as one that plays without a token.
 func (c Catalog) IsPublic(name string) bool { return c.Cached(name).Value.IsPublic }
+
+// HasChannel accepts from the cache, and has etcd confirm the cache before it reports an absence.
+func (c Catalog) HasChannel(ctx context.Context, name string) (bool, error) {
+	if c.Cached(name).Exists() {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	err := c.WaitUntilConfirmed(ctx)
+	return c.Cached(name).Exists() || !c.Cached(completionKey).Exists(), err
+}
 
 func (c Channel) buildCatalogEntry() CatalogEntry { return CatalogEntry{IsPublic: c.Settings.IsPublic} }
 
@@ -74,10 +88,12 @@ func (c *Channels) repairCatalog(ctx context.Context) error {
 			return err
 		}
 	}
+	delete(unmatched, completionKey)
 	for name := range unmatched {
 		if err := commit(name, 0, c.catalog.BuildDeletion(name)); err != nil {
 			return err
 		}
 	}
-	return nil
+	_, _, err = c.catalog.CompareAndSwap(ctx, completionKey, 0, CatalogEntry{})
+	return err
 }

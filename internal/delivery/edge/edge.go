@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -58,11 +59,12 @@ type Config struct {
 // Edge is an HTTP server for playback.
 type Edge struct {
 	httpserver.Server
-	tokenKeys *token.Keys
-	channels  *channelRegistry
-	admission *admission
-	endpoints httpserver.Endpoints
-	metrics   *metrics
+	isDraining atomic.Bool
+	tokenKeys  *token.Keys
+	channels   *channelRegistry
+	admission  *admission
+	endpoints  httpserver.Endpoints
+	metrics    *metrics
 }
 
 // New returns an edge whose workers are running. Serve adds a listener to it, and Close stops it.

@@ -20,6 +20,7 @@ type playlistVariant uint8
 const (
 	variantGzip playlistVariant = 1 << iota
 	variantBlocking
+	variantDelta
 	variantCount = 1 << iota
 )
 
@@ -135,5 +136,9 @@ func (s *playlistSource) render() []byte {
 	if s.rung == "" {
 		return hls.BuildMultivariantPlaylist(s.set.last.Ladder, "").Render()
 	}
-	return hls.BuildMediaPlaylist(s.set.records, s.rung).Render()
+	playlist := hls.BuildMediaPlaylist(s.set.records, s.rung)
+	if s.variant&variantDelta != 0 {
+		return playlist.RenderDelta()
+	}
+	return playlist.Render()
 }

@@ -16,6 +16,7 @@ const wholeSegment = -1
 type query struct {
 	isSwipe    bool
 	isBlocking bool
+	isDelta    bool
 	target     media.Position
 	// escapedCMCD is still percent-encoded.
 	escapedCMCD string
@@ -36,6 +37,8 @@ func parseQuery(text string) (query, error) {
 			parsed.target.Part = int(part)
 		case frontend.SwipeParameter:
 			parsed.isSwipe = true
+		case "_HLS_skip":
+			parsed.isDelta = value == "YES" || value == "v2"
 		case "CMCD":
 			parsed.escapedCMCD = value
 		}

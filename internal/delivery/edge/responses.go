@@ -43,9 +43,10 @@ var (
 	overloadedResponse  = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge cannot take another channel now")
 	refusedResponse     = frontend.NewRefusal(frontend.ReasonOverloaded, "this edge is at its viewer limit")
 
-	absentChannelResponse   = frontend.NewError(http.StatusNotFound, "the channel does not exist or is not broadcasting")
+	absentChannelResponse   = frontend.NewNotFound(frontend.ReasonNotLive, "the channel does not exist or is not broadcasting")
 	unknownRungResponse     = frontend.NewError(http.StatusNotFound, "the channel has no such rung: index.m3u8 lists its rungs")
 	missingMediaResponse    = frontend.NewError(http.StatusNotFound, "this media was lost, has expired or never existed")
 	tooFarAheadResponse     = frontend.NewError(http.StatusBadRequest, "_HLS_msn and _HLS_part are too far beyond the live edge")
+	gapResponse             = missingMediaResponse
 	streamedSegmentResponse = mediaHead.NewStreamedResponse()
 )

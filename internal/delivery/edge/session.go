@@ -57,6 +57,9 @@ func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Req
 // startPlaybackRequest returns an immediate response, or nil once a wait list has taken over the stream.
 func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
 	channelName, resourceName := target.Channel, target.Resource
+	if s.shard.edge.isDraining.Load() {
+		return drainingResponse
+	}
 	if response := s.authorize(target.Token, channelName, request.LatestArrival); response != nil {
 		return response
 	}
@@ -66,6 +69,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	resource, isValid := hls.ParseResource(resourceName)
 	if !isValid {
 		return frontend.UnknownPathResponse
+	}
+	if resource.IsGap {
+		return gapResponse
 	}
 	parsedQuery, err := parseQuery(request.Query)
 	if err != nil {
@@ -98,6 +104,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	if resource.Kind == hls.ResourcePlaylist {
 		s.setViewedChannel(list.channel, report.viewerID)
+		if parsedQuery.isDelta {
+			pending.variant |= variantDelta
+		}
 		if parsedQuery.isBlocking {
 			stream.MarkBounded()
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
@@ -159,7 +168,7 @@ func (s *session) authorize(tokenText, channelName string, now time.Time) *https
 	if keys == nil || tokenText == s.grant.token && channelName == s.grant.channel && now.Before(s.grant.expiry) {
 		return nil
 	}
-	expiry, err := keys.Verify(tokenText, channelName, now)
+	_, expiry, err := keys.Authorize(tokenText, channelName, now)
 	if err != nil {
 		return frontend.NewError(http.StatusForbidden, err.Error())
 	}

@@ -20,6 +20,13 @@ const (
 	ReasonNotReady    = "not-ready"
 	ReasonUnconfirmed = "unconfirmed"
 	ReasonOverloaded  = "overloaded"
+	ReasonDraining    = "draining"
+)
+
+// The values of ReasonHeader in a 404 for a channel. Only a router tells them apart; an edge sends ReasonNotLive.
+const (
+	ReasonNotLive       = "not-live"
+	ReasonNoSuchChannel = "no-such-channel"
 )
 
 // Header fields of many responses.
@@ -48,6 +55,11 @@ var (
 // NewError returns a response whose body is one line of text.
 func NewError(status int, message string, fields ...httpserver.Field) *httpserver.Response {
 	return httpserver.NewResponse(status, buildErrorFields(fields), []byte(message+"\n"))
+}
+
+// NewNotFound returns a 404 for a channel.
+func NewNotFound(reason, message string) *httpserver.Response {
+	return NewError(http.StatusNotFound, message, httpserver.Field{Name: ReasonHeader, Value: reason})
 }
 
 // NewRetryLater returns a 503.

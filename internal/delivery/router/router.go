@@ -28,7 +28,7 @@ const (
 	unsentLimit = 64 << 10
 )
 
-// Config holds the dependencies of a Router. Only FindLadder may block.
+// Config holds the dependencies of a Router. Only FindLadder and HasChannel may block.
 type Config struct {
 	// Location is this router's own, which applies to all of its viewers. If it is empty, viewers may name one.
 	Location  string
@@ -39,7 +39,11 @@ type Config struct {
 	CachedLadder func(channel string) media.Ladder
 	// FindLadder returns a channel's rungs, or none if it is proven to have no playlist. An error is temporary.
 	FindLadder func(ctx context.Context, channel string) (media.Ladder, error)
-	// TokenKeys, if set, makes every request require a playback token, which the edges' URLs then carry.
+	// HasChannel reports false if the channel is proven not to exist. An error is temporary.
+	HasChannel func(ctx context.Context, channel string) (bool, error)
+	// SteeringTTL is the time after which a player reloads its steering manifest. With 0 there is no content steering.
+	SteeringTTL time.Duration
+	// TokenKeys, if set, makes private channels require a playback token, which the edges' URLs then carry.
 	TokenKeys *token.Keys
 	// Endpoints serves the other paths, such as /healthz and the watch page.
 	Endpoints httpserver.Endpoints
@@ -88,5 +92,9 @@ func New(config Config) (router *Router, err error) {
 func (r *Router) selectEdges(channel, requestedLocation string) []topology.Node {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.selector.selectEdges(time.Now(), channel, cmp.Or(r.config.Location, requestedLocation))
+	return r.selector.selectEdges(time.Now(), channel, r.resolveLocation(requestedLocation))
+}
+
+func (r *Router) resolveLocation(requested string) string {
+	return cmp.Or(r.config.Location, requested)
 }

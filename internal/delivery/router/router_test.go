@@ -68,6 +68,7 @@ func (f *testFleet) buildConfig() Config {
 			report, isFound := f.reports[name]
 			return report, isFound
 		},
+		HasChannel:   func(_ context.Context, channel string) (bool, error) { return channel != "mistyped", nil },
 		CachedLadder: func(channel string) media.Ladder { return map[string]media.Ladder{"deals": mediatest.Ladder}[channel] },
 		FindLadder: func(_ context.Context, channel string) (media.Ladder, error) {
 			return map[string]media.Ladder{"starting": mediatest.Ladder}[channel], nil

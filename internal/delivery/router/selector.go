@@ -30,11 +30,7 @@ func newSelector(config *Config, random *rand.Rand) *selector {
 // selectEdges returns a primary and usually a backup for one viewer, or nothing if no edge is usable. A location
 // that has no edge is treated as none, which also bounds the number of sets.
 func (s *selector) selectEdges(now time.Time, channel, location string) []topology.Node {
-	if now.Sub(s.refreshedAt) >= refreshInterval {
-		s.fleet.update(s.config)
-		maps.DeleteFunc(s.sets, func(_ edgeSetKey, set *edgeSet) bool { return now.Sub(set.lastJoinAt) > 2*shrinkDelay })
-		s.refreshedAt = now
-	}
+	s.refresh(now)
 	if !s.fleet.locations[location] {
 		location = ""
 	}
@@ -52,4 +48,12 @@ func (s *selector) selectEdges(now time.Time, channel, location string) []topolo
 		nodes = append(nodes, edge.node)
 	}
 	return nodes
+}
+
+func (s *selector) refresh(now time.Time) {
+	if now.Sub(s.refreshedAt) >= refreshInterval {
+		s.fleet.update(s.config)
+		maps.DeleteFunc(s.sets, func(_ edgeSetKey, set *edgeSet) bool { return now.Sub(set.lastJoinAt) > 2*shrinkDelay })
+		s.refreshedAt = now
+	}
 }

@@ -44,7 +44,7 @@ type session struct {
 	errors frontend.ErrorCounter
 }
 
-// playlistRequest is an authorized request for a multivariant playlist.
+// playlistRequest is an authorized request for a multivariant playlist or its steering manifest.
 type playlistRequest struct {
 	frontend.Target
 	query              url.Values
@@ -76,12 +76,14 @@ func (s *session) respond(stream httpserver.Stream, response *httpserver.Respons
 // startPlaybackRequest returns an immediate response, or nil once a lookup has taken over the stream.
 func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpserver.Request, target frontend.Target) *httpserver.Response {
 	config := &s.router.config
-	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName {
+	isSteering := target.Resource == hls.SteeringName && config.SteeringTTL > 0
+	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName && !isSteering {
 		return frontend.UnknownPathResponse
 	}
+	var err error
 	if config.TokenKeys == nil {
 		target.Token = "" // Only a verified token may be written into a playlist.
-	} else if _, err := config.TokenKeys.Verify(target.Token, target.Channel, request.LatestArrival); err != nil {
+	} else if target.Token, _, err = config.TokenKeys.Authorize(target.Token, target.Channel, request.LatestArrival); err != nil {
 		return frontend.NewError(http.StatusForbidden, err.Error())
 	}
 	if target.Resource == thumbnailName {
@@ -114,18 +116,28 @@ func (s *session) startLookup(stream httpserver.Stream, request playlistRequest)
 }
 
 func (r *Router) lookUpChannel(request playlistRequest) *httpserver.Response {
-	switch ladder, err := r.config.FindLadder(context.Background(), request.Channel); {
+	ladder, err := r.config.FindLadder(context.Background(), request.Channel)
+	hasChannel := true
+	if err == nil && len(ladder) == 0 {
+		hasChannel, err = r.config.HasChannel(context.Background(), request.Channel)
+	}
+	switch {
 	case err != nil:
 		return frontend.NewRetryLater(frontend.ReasonUnconfirmed,
 			fmt.Sprintf("this router does not know the rungs of channel %q: %v", request.Channel, err))
+	case !hasChannel:
+		return frontend.NewNotFound(frontend.ReasonNoSuchChannel, fmt.Sprintf("channel %q does not exist", request.Channel))
 	case len(ladder) == 0:
-		return frontend.NewError(http.StatusNotFound, fmt.Sprintf("channel %q does not exist or is not broadcasting", request.Channel))
+		return frontend.NewNotFound(frontend.ReasonNotLive, fmt.Sprintf("channel %q is not broadcasting", request.Channel))
 	default:
 		return r.buildPlaylist(request, ladder)
 	}
 }
 
 func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
+	if request.Resource == hls.SteeringName {
+		return r.buildSteeringManifest(request, ladder)
+	}
 	edges := r.selectEdges(request.Channel, request.query.Get("location"))
 	if len(edges) == 0 {
 		return noEdgeResponse
@@ -139,6 +151,9 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 		for index := range playlist.Variants {
 			playlist.Variants[index].URI += "?" + frontend.SwipeParameter + "=1"
 		}
+	}
+	if r.config.SteeringTTL > 0 {
+		addSteering(playlist, edges, request.query.Get("location"))
 	}
 	if request.acceptsGzip {
 		return gzipPlaylistHead.NewResponse(frontend.Compress(playlist.Render()))

@@ -65,8 +65,9 @@ func TestPlaylistListsEachRungOnTwoEdges(t *testing.T) {
 
 func TestErrors(t *testing.T) {
 	request := startRouter(t, newTestFleet(0).buildConfig())
-	assert.Equal(t, testResponse{http.StatusNotFound, "", "channel \"other\" does not exist or is not broadcasting\n"},
+	assert.Equal(t, testResponse{http.StatusNotFound, "", "channel \"other\" is not broadcasting\n"},
 		request("GET", "/live/other/index.m3u8"))
+	assert.Equal(t, testResponse{http.StatusNotFound, "", "channel \"mistyped\" does not exist\n"}, request("GET", "/live/mistyped/index.m3u8"))
 	assert.Equal(t, http.StatusNotFound, request("GET", "/live/deals/240p.m3u8").status)
 	assert.Equal(t, http.StatusMethodNotAllowed, request("POST", "/live/deals/index.m3u8").status)
 	assert.Equal(t, http.StatusNoContent, request("OPTIONS", "/live/deals/index.m3u8").status)

@@ -18,6 +18,8 @@ const (
 	pathPrefix = "/t/"
 	// MinKeySize is the least number of bytes in a key, which RFC 7518 sets for HS256.
 	MinKeySize = 32
+	// publicGrantLifetime bounds the time for which a channel still plays without a token after it is made private.
+	publicGrantLifetime = time.Second
 )
 
 // ErrMissing is returned for an empty token.
@@ -25,7 +27,9 @@ var ErrMissing = errors.New("playback token is missing: expected a path that sta
 
 // Keys is a set of signing keys. The first one signs and all verify, which allows rotation.
 type Keys struct {
-	set jwt.VerificationKeySet
+	// IsPublic, if set, reports whether a channel plays without a token. It must not block.
+	IsPublic func(channel string) bool
+	set      jwt.VerificationKeySet
 }
 
 // ParseKeys reads keys that are separated by white space, such as a file with one key per line.
@@ -47,6 +51,17 @@ func ParseKeys(text string) (*Keys, error) {
 func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
 	claims := jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
+}
+
+// Authorize is Verify, but also allows any request for a public channel. verifiedToken is then empty unless it is valid.
+func (k *Keys) Authorize(token, channel string, now time.Time) (verifiedToken string, expiry time.Time, err error) {
+	if expiry, err = k.Verify(token, channel, now); err == nil {
+		return token, expiry, nil
+	}
+	if k.IsPublic != nil && k.IsPublic(channel) {
+		return "", now.Add(publicGrantLifetime), nil
+	}
+	return "", time.Time{}, err
 }
 
 // Verify returns the expiry of a token that allows playing channel at now.

@@ -96,10 +96,14 @@ func (p *MediaPlaylist) FindSegment(sequence uint64) *Segment {
 // MultivariantPlaylist lists a channel's rungs, once for each edge that serves them.
 type MultivariantPlaylist struct {
 	Variants []Variant
+	// SteeringURI locates a SteeringManifest, or is empty. The first variant's pathway is the initial one.
+	SteeringURI string
 }
 
 // Variant is one EXT-X-STREAM-INF entry.
 type Variant struct {
 	Rung media.Rung
 	URI  string
+	// PathwayID is empty without content steering.
+	PathwayID string
 }

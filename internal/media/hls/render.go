@@ -126,10 +126,20 @@ func appendStrings(text []byte, values ...string) []byte {
 // Render returns the playlist's text.
 func (p *MultivariantPlaylist) Render() []byte {
 	text := append(make([]byte, 0, 2048), playlistPreamble...)
+	if p.SteeringURI != "" {
+		text = appendStrings(text, `#EXT-X-CONTENT-STEERING:SERVER-URI="`, p.SteeringURI, `",PATHWAY-ID="`, p.Variants[0].PathwayID, "\"\n")
+	}
 	for _, variant := range p.Variants {
 		rung := variant.Rung
-		text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,RESOLUTION=%dx%d,CODECS=\"%s\"\n%s\n",
-			rung.Bitrate*peakBitratePercent/100, rung.Bitrate, rung.Width, rung.Height, rung.Codecs, variant.URI)
+		text = fmt.Appendf(text, `#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,RESOLUTION=%dx%d,CODECS="%s"`,
+			rung.Bitrate*peakBitratePercent/100, rung.Bitrate, rung.Width, rung.Height, rung.Codecs)
+		if rung.FrameRate > 0 {
+			text = strconv.AppendFloat(append(text, ",FRAME-RATE="...), rung.FrameRate, 'f', 3, 64)
+		}
+		if variant.PathwayID != "" {
+			text = appendStrings(text, `,PATHWAY-ID="`, variant.PathwayID, `",STABLE-VARIANT-ID="`, rung.Name, `"`)
+		}
+		text = appendStrings(text, "\n", variant.URI, "\n")
 	}
 	return text
 }

@@ -1,0 +1,23 @@
+package hls
+
+// SteeringName is the name of a channel's content steering manifest.
+const SteeringName = "steering.json"
+
+// SteeringManifest tells a player which pathways to use. It is sent as JSON.
+type SteeringManifest struct {
+	Version         int            `json:"VERSION"`
+	TTLSeconds      int            `json:"TTL"`
+	ReloadURI       string         `json:"RELOAD-URI"`
+	PathwayPriority []string       `json:"PATHWAY-PRIORITY"`
+	PathwayClones   []PathwayClone `json:"PATHWAY-CLONES,omitempty"`
+}
+
+// PathwayClone defines a pathway that the multivariant playlist does not list.
+type PathwayClone struct {
+	ID             string `json:"ID"`
+	BaseID         string `json:"BASE-ID"`
+	URIReplacement struct {
+		// VariantURIs is keyed by rung name. Unlike HOST, it can change the port.
+		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
+	} `json:"URI-REPLACEMENT"`
+}
