@@ -85,13 +85,13 @@ func (s *fakeStream) body() string {
 // fixture is one shard in virtual time. Its channel starts with parts 100.0 to 107.1, just confirmed.
 type fixture struct {
 	*testing.T
-	edge      *Edge
-	shard     *shard
-	session   httpserver.Session
-	watcher   *fakeWatcher
-	log       *mediatest.Log
-	tasks     []func()
-	isStarved bool
+	edge    *Edge
+	shard   *shard
+	session httpserver.Session
+	watcher *fakeWatcher
+	log     *mediatest.Log
+	tasks   []func()
+	budget  time.Duration
 }
 
 func runFixture(t *testing.T, config Config, test func(f *fixture)) {
@@ -116,7 +116,7 @@ func (f *fixture) Post(task func()) bool {
 
 func (f *fixture) SpareDuration() (time.Duration, bool) { return 0, false }
 
-func (f *fixture) SetStarved(isStarved bool) { f.isStarved = isStarved }
+func (f *fixture) SetBudget(budget time.Duration) { f.budget = budget }
 
 func (f *fixture) Egress() httpserver.Egress { return httpserver.Egress{} }
 

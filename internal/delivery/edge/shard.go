@@ -13,8 +13,6 @@ const (
 	// poll a channel that has not started.
 	idleChannelTimeout   = 4 * time.Second
 	absentChannelTimeout = time.Second
-	// minRecordedStall exceeds the scheduling delays of an idle machine.
-	minRecordedStall = 20 * time.Millisecond
 	// reportInterval is the period at which a shard publishes its counters and its load.
 	reportInterval = 200 * time.Millisecond
 )
@@ -30,8 +28,7 @@ type shard struct {
 	load          *shardLoad
 	requestCounts requestCounts
 	lastReport    time.Time
-	lastTick      time.Time
-	stalls        stallHistory
+	stalls        holdEstimator
 }
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
@@ -46,7 +43,7 @@ func (s *shard) OpenSession() httpserver.Session { return &session{shard: s, ran
 
 // Tick implements httpserver.Handler.
 func (s *shard) Tick(now time.Time) {
-	s.recordStall(now)
+	s.updateHold(now)
 	s.dispatcher.Tick(now)
 	for _, list := range s.waitLists {
 		if len(list.waiters) > 0 && !now.Before(list.earliestDeadline) {
@@ -60,26 +57,6 @@ func (s *shard) Tick(now time.Time) {
 		spareDuration, isKnown := s.worker.SpareDuration()
 		s.edge.admission.update(s.load, workerTotals{s.worker.Egress(), now, spareDuration, s.responseCount}, isKnown)
 	}
-}
-
-func (s *shard) recordStall(now time.Time) {
-	if !s.lastTick.IsZero() {
-		elapsed := now.Sub(s.lastTick)
-		stall := elapsed - httpserver.TickInterval
-		if stall >= minRecordedStall {
-			s.edge.metrics.stalls.Observe(stall.Seconds())
-		}
-		previousHold := s.stalls.blockingHold()
-		s.stalls.record(elapsed, stall)
-		if reduction := previousHold - s.stalls.blockingHold(); reduction > 0 && s.stalls.isStarved() {
-			for _, list := range s.waitLists {
-				list.shortenBlockingHolds(reduction)
-			}
-		}
-		s.worker.SetStarved(s.stalls.isStarved())
-		s.load.isStarved.Store(s.stalls.isStarved())
-	}
-	s.lastTick = now
 }
 
 // openWaitList subscribes to a channel that has no list yet. It returns nil if that would exceed a limit.

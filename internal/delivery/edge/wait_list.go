@@ -85,7 +85,7 @@ func (l *waitList) evaluateAll(now time.Time) {
 }
 
 func (l *waitList) evaluate(request *waiter, current *snapshot, now time.Time) (isHeld bool) {
-	result := request.evaluate(current, now)
+	result := request.evaluate(current, now, l.shard.stalls.isStarved())
 	if result != outcomeHeld {
 		l.shard.requestCounts[request.resource.Kind][result]++
 		l.shard.responseCount++

@@ -9,13 +9,6 @@ import (
 )
 
 const (
-	// maxBlockingHold outlasts the takeover from a killed writer, and leaves 200 ms of the promised 600 ms for a
-	// stall. A worker that has stalled lately leaves more, but minBlockingHold still covers a part that is 100 ms late.
-	maxBlockingHold = 400 * time.Millisecond
-	minBlockingHold = 300 * time.Millisecond
-	// minStarvedHold is the shortest hold of a worker that stalls repeatedly. An immediate retry-later prevents few
-	// more late answers, and causes 75% more 503s (journal/edge-deadlines.md).
-	minStarvedHold = 100 * time.Millisecond
 	// plainHold outlasts a takeover, during which a 503 would end ffmpeg's input, and stays below the 2 s in which
 	// hls.js expects a first byte.
 	plainHold = 1800 * time.Millisecond
@@ -63,7 +56,7 @@ func (w *waiter) hold(blockingHold time.Duration) time.Duration {
 }
 
 // evaluate answers the request if current or the deadline allows it, and returns outcomeHeld otherwise.
-func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
+func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outcome {
 	var result outcome
 	switch {
 	case current.IsAbsent && current.isConfirmedAfter(w.arrival):
@@ -85,6 +78,8 @@ func (w *waiter) evaluate(current *snapshot, now time.Time) outcome {
 		return outcomeCanceled
 	case !w.isExpired(now):
 		return outcomeHeld
+	case isStarved && current.isFresh(now):
+		return w.fail(starvedResponse)
 	case current.isFresh(now):
 		return w.fail(notReadyResponse)
 	}

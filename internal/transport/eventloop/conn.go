@@ -53,6 +53,8 @@ type Conn struct {
 	closeError      error
 	// lastBurst is the number of the last burst that finished writing to the connection.
 	lastBurst uint64
+	// answerStart is the arrival of the oldest request whose answer is scheduled, or zero.
+	answerStart time.Time
 	// inputStart is a lower bound of the arrival of the unread input.
 	inputStart time.Time
 	// lastEventTime is the end of the last poll that reported the connection.
@@ -98,23 +100,6 @@ func (c *Conn) Write(buffers ...[]byte) {
 	}
 }
 
-// ScheduleWrite requests a call of HandleWritable, after those of the connections scheduled earlier. Output that
-// is produced in the meantime can then leave in one write.
-func (c *Conn) ScheduleWrite() {
-	if !c.isWriteScheduled {
-		c.isWriteScheduled = true
-		c.loop.scheduledWrites.push(queuedConn{c, c.loop.now})
-	}
-}
-
-// ScheduleUrgentWrite requests a call of HandleWritable ahead of all ScheduleWrite requests.
-func (c *Conn) ScheduleUrgentWrite() {
-	if !c.isWriteUrgent {
-		c.isWriteUrgent = true
-		c.loop.urgentWrites.push(c)
-	}
-}
-
 // SetReadingPaused stops or resumes reading from the socket, which applies TCP backpressure to the peer. A reset
 // still closes a paused connection.
 func (c *Conn) SetReadingPaused(isPaused bool) {
@@ -139,11 +124,13 @@ func (c *Conn) CloseWrite() {
 func (c *Conn) Close() { c.fail(nil) }
 
 // Reset is like Close, but also discards the kernel's unsent bytes and leaves no TIME-WAIT state.
-func (c *Conn) Reset() {
+func (c *Conn) Reset() { c.reset(nil) }
+
+func (c *Conn) reset(err error) {
 	if c.state != stateClosed {
 		// The connection is closed either way.
 		_ = unix.SetsockoptLinger(c.descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1})
-		c.Close()
+		c.fail(err)
 	}
 }
 
@@ -198,6 +185,7 @@ func (c *Conn) open() {
 }
 
 func (c *Conn) notifyWritable() {
+	c.answerStart = time.Time{}
 	if c.state == stateOpen && !c.IsBlocked() {
 		c.handler.HandleWritable()
 	}

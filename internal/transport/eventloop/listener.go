@@ -59,19 +59,14 @@ func (n *Listener) Pause(duration time.Duration) {
 
 func (n *Listener) isReady() bool { return !n.backlogStart.IsZero() && !n.isPaused }
 
-func (n *Listener) acceptWaiting() {
-	for start := time.Now(); n.isReady(); {
-		switch descriptor, err := acceptSocket(n.descriptor); {
-		case err == nil:
-			n.handle(Socket{descriptor, n.backlogStart}, nil)
-		case errors.Is(err, unix.EAGAIN):
-			n.backlogStart = time.Time{}
-		case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ECONNABORTED):
-			n.Pause(acceptRetryDelay)
-			n.handle(Socket{}, os.NewSyscallError("accept", err))
-		}
-		if time.Since(start) >= workSlice {
-			return
-		}
+func (n *Listener) acceptNext() {
+	switch descriptor, err := acceptSocket(n.descriptor); {
+	case err == nil:
+		n.handle(Socket{descriptor, n.backlogStart}, nil)
+	case errors.Is(err, unix.EAGAIN):
+		n.backlogStart = time.Time{}
+	case !errors.Is(err, unix.EINTR) && !errors.Is(err, unix.ECONNABORTED):
+		n.Pause(acceptRetryDelay)
+		n.handle(Socket{}, os.NewSyscallError("accept", err))
 	}
 }

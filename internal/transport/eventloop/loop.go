@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// scheduleEventCount bounds the events that are handled between two runs of a Schedule.
-	scheduleEventCount = 32
+	// scheduleTaskCount bounds the tasks between two runs of a Schedule.
+	scheduleTaskCount = 64
 	// readSize is the most that one connection reads before the next one has its turn.
 	readSize = 256 << 10
 	// An idle loop lets frequent events accumulate for a time that grows with its connections. In a virtual machine,
@@ -38,16 +38,10 @@ type Loop struct {
 	listeners       []*Listener
 	timers          timerHeap
 	schedule        Schedule
-	eventLimit      int
+	taskLimit       int
 
-	events          queue[queuedConn]
-	urgentWrites    queue[*Conn]
-	scheduledWrites queue[queuedConn]
-	deferredReads   queue[queuedConn]
-	handshakes      queue[*Conn]
-	closedConns     queue[*Conn]
-	// burstNumber identifies the current or next burst, and is never 0.
-	burstNumber uint64
+	scheduler
+	closedConns queue[*Conn]
 
 	now time.Time
 	// lastPoll is the start of the last poll that was not interrupted.
@@ -59,11 +53,10 @@ type Loop struct {
 	spareDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
 	hasFrequentEvents bool
-	isStarved         bool
 
 	// These buffers are shared by all connections, which keeps them in the processor's cache.
 	input, encryptedInput, encryptedOutput []byte
-	writer                                         vectorWriter
+	writer                                 vectorWriter
 
 	mutex       sync.Mutex
 	postedTasks []func()
@@ -83,7 +76,10 @@ func New() (*Loop, error) {
 		return nil, fmt.Errorf("create poller: %w", err)
 	}
 	now := time.Now()
-	return &Loop{poller: poller, eventLimit: math.MaxInt, burstNumber: 1, now: now, lastPoll: now, earliestArrival: now}, nil
+	return &Loop{
+		poller: poller, taskLimit: math.MaxInt, scheduler: scheduler{burstNumber: 1, budget: DefaultBudget},
+		now: now, lastPoll: now, earliestArrival: now,
+	}, nil
 }
 
 // Schedule is a source of timed work besides the loop's own timers.
@@ -96,7 +92,7 @@ type Schedule interface {
 
 // SetSchedule must be called before Run. Handlers may then rely on the schedule having reached Now.
 func (l *Loop) SetSchedule(schedule Schedule) {
-	l.schedule, l.eventLimit = schedule, scheduleEventCount
+	l.schedule, l.taskLimit = schedule, scheduleTaskCount
 }
 
 // Now returns the time at which the current iteration's poll returned.
@@ -107,7 +103,7 @@ func (l *Loop) Now() time.Time { return l.now }
 func (l *Loop) EarliestArrival() time.Time { return l.earliestArrival }
 
 // SpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
-// and on TLS handshakes, which yield to other work.
+// and on accepts and TLS handshakes, whose share is bounded.
 func (l *Loop) SpareDuration() time.Duration { return l.spareDuration }
 
 // Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.
@@ -153,7 +149,7 @@ func (l *Loop) Run() error {
 			return nil
 		}
 		l.runTimers()
-		l.runQueues()
+		l.runTasks()
 		l.reportClosedConns()
 	}
 }

@@ -116,7 +116,7 @@ func (c *Conn) scheduleHandshake() {
 	}
 	c.tls.isScheduled = true
 	c.updateInterest()
-	c.loop.handshakes.push(c)
+	c.loop.handshakes.push(queuedConn{c, c.loop.now})
 }
 
 func (c *Conn) advanceHandshake() {

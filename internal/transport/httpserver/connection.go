@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -48,10 +49,9 @@ type connection struct {
 	spareStreams *stream
 	batchLimit   int
 
-	isTLS     bool
-	isParsing bool
-	// isUrgent means that the next write holds only high-priority responses, and precedes all scheduled writes.
-	isUrgent bool
+	isTLS bool
+	// isWritePending means that requests are being parsed, and that a write follows at once.
+	isWritePending bool
 	// isClosing means that no further request is taken, and isLingering that the output has ended too.
 	isClosing   bool
 	isLingering bool
@@ -88,20 +88,18 @@ func (c *connection) HandleData(data []byte) int {
 	if c.protocol == nil && !c.selectProtocol(data) {
 		return 0
 	}
-	c.isParsing = true
+	c.isWritePending = !c.worker.loop.IsTaskDue()
 	consumedSize, isIncomplete := c.protocol.parse(data)
-	c.isParsing = false
+	c.isWritePending = false
 	switch {
 	case !isIncomplete:
 		c.readStart = time.Time{}
 	case c.readStart.IsZero():
 		c.readStart = c.worker.loop.Now()
 	}
-	switch {
-	case c.isUrgent:
-	case c.worker.isOverloaded || c.worker.isStarved:
+	if c.worker.loop.IsTaskDue() {
 		c.conn.ScheduleWrite()
-	default:
+	} else {
 		c.HandleWritable()
 	}
 	return consumedSize
@@ -126,8 +124,7 @@ func (c *connection) selectProtocol(data []byte) bool {
 
 // HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
 func (c *connection) HandleWritable() {
-	isPriorityOnly := c.isUrgent
-	c.isUrgent = false
+	isPriorityOnly := c.worker.loop.IsTaskDue()
 	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
 		return
 	}
@@ -157,13 +154,11 @@ func (c *connection) HandleWritable() {
 	}
 }
 
-func (c *connection) scheduleUrgentWrite() {
-	c.isUrgent = true
-	c.conn.ScheduleUrgentWrite()
-}
-
 // HandleClose implements eventloop.Handler.
-func (c *connection) HandleClose(error) {
+func (c *connection) HandleClose(err error) {
+	if errors.Is(err, eventloop.ErrHandshakeBacklog) {
+		c.worker.metrics.countClose(closeHandshakeBacklog)
+	}
 	c.removeAllStreams()
 	c.worker.removeConnection(c)
 	c.session.Close()

@@ -36,9 +36,9 @@ type Worker interface {
 	SpareDuration() (time.Duration, bool)
 	// Egress returns the worker's totals of output.
 	Egress() Egress
-	// SetStarved declares whether the worker may lose its processor at any moment. It then reads requests and sends
-	// high-priority responses before any other output, at the cost of more writes.
-	SetStarved(isStarved bool)
+	// SetBudget changes the time from a request's arrival in which the worker aims to send a high-priority response.
+	// A shorter one costs more writes.
+	SetBudget(budget time.Duration)
 }
 
 // Handler is the application's state on one worker. No method of it, or of its sessions, may block.
@@ -65,8 +65,8 @@ type Priority uint8
 const (
 	// PriorityNormal responses leave in request order.
 	PriorityNormal Priority = iota
-	// PriorityHigh responses overtake the normal ones of their connection. Once their request is 330 ms old, or on a
-	// starved worker, they also overtake the pending writes of other connections.
+	// PriorityHigh responses overtake the normal ones of their connection. Near the end of the worker's budget,
+	// they also overtake the pending writes of other connections.
 	PriorityHigh
 )
 

@@ -9,8 +9,12 @@ import (
 	"vaselka/internal/transport/eventloop"
 )
 
-// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
-const sweepTickCount = 25
+const (
+	// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
+	sweepTickCount = 25
+	// overloadDelay is the wait of a worker's oldest task from which the metrics count an overload.
+	overloadDelay = 220 * time.Millisecond
+)
 
 // loopWorker is one event loop with its connections, and the buffers that they share.
 type loopWorker struct {
@@ -26,11 +30,6 @@ type loopWorker struct {
 	sweepIndex      int
 	isDraining      bool
 	isOverloaded    bool
-	isStarved       bool
-	lastPromotion   time.Time
-	// oldestAnswerStart is a lower bound of the start of the requests whose high-priority answers wait in the
-	// loop's queues, and is zero if there are none.
-	oldestAnswerStart time.Time
 
 	request     Request
 	batch       batch
@@ -61,6 +60,8 @@ func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loo
 func (w *loopWorker) Post(task func()) bool { return w.loop.Post(task) }
 
 func (w *loopWorker) SpareDuration() (time.Duration, bool) { return w.loop.SpareDuration(), true }
+
+func (w *loopWorker) SetBudget(budget time.Duration) { w.loop.SetBudget(budget) }
 
 func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config) {
 	// The options are valid, so this fails only if the client has already gone, which the first read reports.
@@ -100,7 +101,7 @@ func (w *loopWorker) tick() {
 	now := time.Now()
 	w.ticker.Reset(now.Add(TickInterval))
 	w.updateDate(now)
-	w.checkOverload(now)
+	w.countOverload()
 	w.sampleSockets()
 	w.handler.Tick(now)
 	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
@@ -113,6 +114,13 @@ func (w *loopWorker) tick() {
 		w.metrics.sentBytes.Add(float64(w.sentSize))
 		w.egress.SentSize += int64(w.sentSize)
 		w.sentSize = 0
+	}
+}
+
+func (w *loopWorker) countOverload() {
+	wasOverloaded := w.isOverloaded
+	if w.isOverloaded = w.loop.Delay() > overloadDelay; w.isOverloaded && !wasOverloaded {
+		w.metrics.overloads.Inc()
 	}
 }
 

@@ -9,12 +9,13 @@ import (
 type closeReason string
 
 const (
-	closeConnectionLimit closeReason = "connection_limit"
-	closeIdleTimeout     closeReason = "idle_timeout"
-	closeReadTimeout     closeReason = "read_timeout"
-	closeWriteTimeout    closeReason = "write_timeout"
-	closeProtocolError   closeReason = "protocol_error"
-	closeFlood           closeReason = "flood"
+	closeConnectionLimit  closeReason = "connection_limit"
+	closeHandshakeBacklog closeReason = "handshake_backlog"
+	closeIdleTimeout      closeReason = "idle_timeout"
+	closeReadTimeout      closeReason = "read_timeout"
+	closeWriteTimeout     closeReason = "write_timeout"
+	closeProtocolError    closeReason = "protocol_error"
+	closeFlood            closeReason = "flood"
 )
 
 type metrics struct {

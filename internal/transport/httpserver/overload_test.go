@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"vaselka/internal/transport/eventloop"
+
 	"github.com/stretchr/testify/require"
 )
 
@@ -67,11 +69,11 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 }
 
 func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
-	requirePlaylistsBeforeMedia(t, func(*testServer) { time.Sleep(promotionAge) })
+	requirePlaylistsBeforeMedia(t, func(*testServer) { time.Sleep(eventloop.DefaultBudget * 5 / 6) })
 }
 
-func TestStarvedWorkerAnswersNewRequestsBeforeAnyMedia(t *testing.T) {
-	requirePlaylistsBeforeMedia(t, func(server *testServer) { server.run(func() { server.worker.SetStarved(true) }) })
+func TestShorterBudgetAppliesToHeldRequests(t *testing.T) {
+	requirePlaylistsBeforeMedia(t, func(server *testServer) { server.run(func() { server.worker.SetBudget(time.Microsecond) }) })
 }
 
 // requirePlaylistsBeforeMedia calls prepare while the requests are held.

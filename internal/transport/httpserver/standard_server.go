@@ -129,8 +129,8 @@ func (w *standardWorker) Post(task func()) bool {
 	return true
 }
 
-// SetStarved has no effect, because net/http does not order responses.
-func (w *standardWorker) SetStarved(bool) {}
+// SetBudget has no effect, because net/http does not order responses.
+func (w *standardWorker) SetBudget(time.Duration) {}
 
 func (w *standardWorker) SpareDuration() (time.Duration, bool) { return 0, false }
 

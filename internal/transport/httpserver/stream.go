@@ -78,15 +78,11 @@ func (s *stream) hasPriority() bool { return s.priority > PriorityNormal }
 func (s *stream) hasOutput() bool { return s.source != nil || s.unsentSize > 0 || s.isEnded }
 
 func (s *stream) scheduleWrite() {
-	c := s.connection
-	if s.isRemoved {
-		return
-	}
-	if s.hasPriority() {
-		c.worker.trackAnswer(s)
-	}
-	// A connection that is parsing writes afterwards.
-	if !c.isParsing {
+	switch c := s.connection; {
+	case s.isRemoved || c.isWritePending:
+	case s.hasPriority():
+		c.conn.ScheduleAnswer(s.start)
+	default:
 		c.conn.ScheduleWrite()
 	}
 }

@@ -47,11 +47,7 @@ type viewerGroup struct {
 func (g *viewerGroup) populate(viewerCount, frozenViewerCount int) {
 	g.isStarted, g.measurement = g.crowd.load.startsOnConnect, newMeasurement(time.Time{}, time.Time{})
 	for range viewerCount {
-		created := &viewer{group: g}
-		created.playlist.viewer, created.part.viewer = created, created
-		created.reconnection = g.loop.NewTimer(created.connect)
-		g.assignStream(created)
-		g.viewers = append(g.viewers, created)
+		g.addViewer()
 	}
 	for range frozenViewerCount {
 		frozen := new(frozenViewer)
@@ -59,6 +55,15 @@ func (g *viewerGroup) populate(viewerCount, frozenViewerCount int) {
 		g.frozenViewers = append(g.frozenViewers, frozen)
 	}
 	g.tickTime = time.Now()
+}
+
+func (g *viewerGroup) addViewer() *viewer {
+	created := &viewer{group: g}
+	created.playlist.viewer, created.part.viewer = created, created
+	created.reconnection = g.loop.NewTimer(created.connect)
+	g.assignStream(created)
+	g.viewers = append(g.viewers, created)
+	return created
 }
 
 func (g *viewerGroup) assignStream(target *viewer) {
@@ -137,7 +142,7 @@ func (g *viewerGroup) finishMeasurement() *measurement {
 		if viewer.listing != nil {
 			g.measurement.admittedCount++
 		}
-		if wasRefused := viewer.listing == nil && g.measurement.refusalCount > 0; !wasRefused {
+		if wasRefused := viewer.listing == nil && g.measurement.refusalCount > 0; !wasRefused && !viewer.isInherited {
 			g.measurement.addMissingParts(viewer.lastIngestTime)
 		}
 	}

@@ -19,13 +19,13 @@ type measurement struct {
 	// Parts count if their ingest time is in [start, end), so that late parts are not left out.
 	start, end time.Time
 
-	deliveryDelay, timerDelay *hdrhistogram.Histogram
-	maxBlockingTime           time.Duration
-	partCount, partBytes      int
-	errorCount                int
-	firstError                error
-	refusalCount, retryCount  int
-	admittedCount             int
+	deliveryDelay, timerDelay    *hdrhistogram.Histogram
+	maxBlockingTime, maxJoinTime time.Duration
+	partCount, partBytes         int
+	errorCount                   int
+	firstError                   error
+	refusalCount, retryCount     int
+	admittedCount                int
 }
 
 func newMeasurement(start, end time.Time) measurement {
@@ -60,6 +60,11 @@ func (m *measurement) addBlockingTime(duration time.Duration) {
 	m.maxBlockingTime = max(m.maxBlockingTime, duration)
 }
 
+// addJoinTime takes the time from dialing to the first playlist or to a refusal.
+func (m *measurement) addJoinTime(duration time.Duration) {
+	m.maxJoinTime = max(m.maxJoinTime, duration)
+}
+
 func (m *measurement) addError(err error) {
 	m.errorCount++
 	m.firstError = cmp.Or(m.firstError, err)
@@ -69,6 +74,7 @@ func (m *measurement) merge(other *measurement) {
 	m.deliveryDelay.Merge(other.deliveryDelay)
 	m.timerDelay.Merge(other.timerDelay)
 	m.addBlockingTime(other.maxBlockingTime)
+	m.addJoinTime(other.maxJoinTime)
 	m.partCount += other.partCount
 	m.partBytes += other.partBytes
 	m.errorCount += other.errorCount

@@ -53,6 +53,8 @@ type server struct {
 	admissionLimit int
 
 	address netip.AddrPort
+	// metricsURL is set for an edge.
+	metricsURL string
 	// playlistPath replaces the path of the reference stream on a server that has its own URL scheme.
 	playlistPath string
 	// publications is set for a server that cannot hold requests.
@@ -131,7 +133,7 @@ func (s *server) startEdge(ctx context.Context, arguments ...string) (err error)
 	if err := edge.Start(); err != nil {
 		return err
 	}
-	s.rootPIDs, s.cleanups = []int{edge.PID()}, []func(){edge.Kill}
+	s.rootPIDs, s.cleanups, s.metricsURL = []int{edge.PID()}, []func(){edge.Kill}, edge.URL
 	listenerName := "http"
 	if s.protocol.UsesTLS() {
 		listenerName = "https"

@@ -67,6 +67,8 @@ func planExperiments(tested Case, options StressOptions, stopEncoders func()) []
 		{"many-channels", Trial{Case: tested, ViewerCount: steadyCount, load: manyChannels}, options.ChannelCount},
 		{"overload", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(0)}, 1},
 		{"overload-fixed-limit", Trial{Case: tested, ViewerCount: 2 * options.Capacity, load: overload, admissionLimit: new(options.Capacity * 9 / 10)}, 1},
+		{"inherit", Trial{Case: tested, ViewerCount: options.Capacity * 6 / 10, load: load{expectsRetries: true, disturb: inheritViewers}}, 1},
+		{"starved", Trial{Case: tested, ViewerCount: options.Capacity / 4, load: load{expectsRetries: true, disturb: starveServer}}, 1},
 		{"small-audience", Trial{Case: tested, ViewerCount: smallAudience}, 1},
 		{"full-load", Trial{Case: tested, ViewerCount: options.Capacity}, 1},
 		{"retry-small-audience", Trial{Case: sequential, ViewerCount: smallAudience, load: silence}, 1},
@@ -117,10 +119,15 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 // WriteExperiments prints one row per experiment.
 func WriteExperiments(writer io.Writer, experiments []Experiment) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(table, "experiment\tviewers\tadmitted\tp99 ms\tblocked ms\tCPU µs\tpart kB\tretries\terrors\torigin ms\torigin MB")
+	fmt.Fprintln(table, "experiment\tviewers\tadmitted\tp99 ms\tmax ms\tjoin ms\tlate\tblocked ms\tCPU µs\tpart kB\tretries\terrors\torigin ms\torigin MB")
 	for _, e := range experiments {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%.3f\n", e.Name, e.ViewerCount, e.AdmittedCount,
-			e.DelayP99Milliseconds, e.MaxBlockingMilliseconds, e.ServerCPUMicroseconds, e.MeanPartBytes/1e3,
+		lateCount := "-"
+		if e.LateAnswerCount != nil {
+			lateCount = fmt.Sprint(*e.LateAnswerCount)
+		}
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%s\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%.3f\n", e.Name, e.ViewerCount, e.AdmittedCount,
+			e.DelayP99Milliseconds, e.MaxDelayMilliseconds, e.MaxJoinMilliseconds, lateCount,
+			e.MaxBlockingMilliseconds, e.ServerCPUMicroseconds, e.MeanPartBytes/1e3,
 			e.RetryCount, e.ErrorCount, e.Origins.CPUSeconds*1e3, e.Origins.SentBytes/1e6)
 	}
 	return table.Flush()

@@ -49,6 +49,8 @@ type load struct {
 	startsOnConnect bool
 	// prepareWindow runs after the warm-up.
 	prepareWindow func()
+	// disturb runs during the window, which ends its context.
+	disturb func(context.Context, *crowd)
 }
 
 // Outcome is the result of a Trial.
@@ -56,6 +58,8 @@ type Outcome struct {
 	Trial
 	DelayP50Milliseconds      float64 `json:"delay_p50_ms"`
 	DelayP99Milliseconds      float64 `json:"delay_p99_ms"`
+	MaxDelayMilliseconds      float64 `json:"max_delay_ms"`
+	MaxJoinMilliseconds       float64 `json:"max_join_ms"`
 	MaxBlockingMilliseconds   float64 `json:"max_blocking_ms"`
 	TimerDelayP99Milliseconds float64 `json:"timer_delay_p99_ms"`
 	// The CPU times are per viewer-part: one playlist and one part.
@@ -69,6 +73,8 @@ type Outcome struct {
 	RetryCount    int     `json:"retry_count"`
 	ErrorCount    int     `json:"error_count"`
 	FirstError    string  `json:"first_error,omitempty"`
+	// LateAnswerCount is an edge's own count since its start. Only the experiments that expect retries read it.
+	LateAnswerCount *int `json:"late_answer_count,omitempty"`
 	// Origins is the consumption of all origins in the window.
 	Origins usage.Usage `json:"origins"`
 }
@@ -173,6 +179,11 @@ func (t *Testbed) measureWindow(
 	end := start.Add(t.options.Window.Round(time.Second)) // Whole segments, because their first part is the largest.
 	viewers.runOnLoops(func(group *viewerGroup) { group.measurement = newMeasurement(start, end) })
 	first, firstErr := takeSnapshot(ctx, tested, pids)
+	if trial.load.disturb != nil {
+		windowContext, cancel := context.WithDeadline(ctx, end)
+		trial.load.disturb(windowContext, viewers)
+		cancel()
+	}
 	wait.SleepUntil(ctx, end)
 	last, lastErr := takeSnapshot(ctx, tested, pids)
 	wait.SleepUntil(ctx, end.Add(drainTime))
@@ -190,6 +201,8 @@ func (t *Testbed) measureWindow(
 		Trial:                     trial,
 		DelayP50Milliseconds:      float64(total.deliveryDelay.ValueAtQuantile(50)) / 1000,
 		DelayP99Milliseconds:      float64(total.deliveryDelay.ValueAtQuantile(99)) / 1000,
+		MaxDelayMilliseconds:      float64(total.deliveryDelay.Max()) / 1000,
+		MaxJoinMilliseconds:       convertToMilliseconds(total.maxJoinTime),
 		MaxBlockingMilliseconds:   convertToMilliseconds(total.maxBlockingTime),
 		TimerDelayP99Milliseconds: float64(total.timerDelay.ValueAtQuantile(99)) / 1000,
 		ServerCPUMicroseconds:     float64((last.server.cpuTime - first.server.cpuTime).Microseconds()) / partCount,
@@ -204,6 +217,11 @@ func (t *Testbed) measureWindow(
 	}
 	if total.firstError != nil {
 		outcome.FirstError = total.firstError.Error()
+	}
+	if trial.load.expectsRetries && tested.metricsURL != "" {
+		reading, err := usage.Read(ctx, tested.metricsURL)
+		outcome.LateAnswerCount = new(int(reading.LateAnswerCount))
+		return outcome, err
 	}
 	return outcome, nil
 }

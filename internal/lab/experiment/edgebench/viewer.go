@@ -26,6 +26,10 @@ type viewer struct {
 	expectation  content.Expectation
 	reconnection *eventloop.Timer
 
+	// isInherited leaves the viewer's parts out of the delivery delay.
+	isInherited bool
+	dialTime    time.Time
+
 	// conn is nil between two connections.
 	conn        httpclient.Conn
 	isConnected bool
@@ -55,7 +59,9 @@ type partDownload struct {
 	verifier content.MediaVerifier
 }
 
-func (v *viewer) connect() { v.conn = httpclient.Dial(v.group.loop, v.group.crowd.target, v) }
+func (v *viewer) connect() {
+	v.conn, v.dialTime = httpclient.Dial(v.group.loop, v.group.crowd.target, v), time.Now()
+}
 
 func (v *viewer) HandleConnected() {
 	v.isConnected = true
@@ -66,7 +72,15 @@ func (v *viewer) HandleConnected() {
 
 func (v *viewer) HandleReadable() {}
 
-func (v *viewer) HandleDisconnected(err error) { v.fail(fmt.Errorf("connection lost: %w", err)) }
+func (v *viewer) HandleDisconnected(err error) {
+	if v.isConnected || !v.group.crowd.load.expectsRetries {
+		v.fail(fmt.Errorf("connection lost: %w", err))
+		return
+	}
+	v.group.measurement.addJoinTime(time.Since(v.dialTime))
+	v.group.measurement.refusalCount++
+	v.reconnectLater()
+}
 
 func (v *viewer) disconnect() {
 	if v.conn != nil {
@@ -147,6 +161,8 @@ func (d *playlistDownload) HandleEnd(err error) {
 	v, measurement := d.viewer, &d.viewer.group.measurement
 	if v.listing != nil {
 		measurement.addBlockingTime(time.Since(d.sendTime))
+	} else {
+		measurement.addJoinTime(time.Since(v.dialTime))
 	}
 	switch {
 	case err != nil:

@@ -38,7 +38,7 @@ func TestStarvedWorkerAnswersInTimeDespiteLongStall(t *testing.T) {
 					f.advance(httpserver.TickInterval)
 				}
 			}
-			f.requireResponse(stream, notReadyResponse)
+			f.requireResponse(stream, starvedResponse)
 			require.LessOrEqual(t, time.Since(arrival), httpserver.AnswerBound, "stall at %v", offset)
 		})
 	}
@@ -51,7 +51,7 @@ func TestStarvationShortensHoldOfEarlierBlockingRequests(t *testing.T) {
 		f.stall(60 * time.Millisecond)
 		blocking, part := f.get(nextPartPath), f.get(mediaPath+"107.2.m4s")
 		f.stall(100 * time.Millisecond)
-		f.requireResponse(blocking, notReadyResponse)
+		f.requireResponse(blocking, starvedResponse)
 		f.advanceConfirmed(mediaHold - 200*time.Millisecond)
 		f.requireHeld(part)
 	})
@@ -61,14 +61,14 @@ func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.joinViewers(1)
 		f.stallRepeatedly()
-		require.True(t, f.isStarved)
+		require.Equal(t, minBlockingHold, f.budget)
 		require.Equal(t, 1, f.report().ViewerCapacity)
 		require.True(t, f.edge.admission.hasRoom(false))
 
 		f.advance(5 * time.Second)
-		require.False(t, f.isStarved)
+		require.False(t, f.shard.load.isStarved.Load())
 		require.Equal(t, standardViewersPerWorker, f.report().ViewerCapacity)
-		require.GreaterOrEqual(t, f.shard.stalls.blockingHold(), minBlockingHold)
+		require.GreaterOrEqual(t, f.shard.stalls.blockingHold(), 300*time.Millisecond)
 	})
 }
 
@@ -81,8 +81,8 @@ func TestIsolatedPauseAndLateTicksAreNotStarvation(t *testing.T) {
 		// The backlog of a pause causes a second, short stall.
 		for _, duration := range []time.Duration{3 * time.Second, 40 * time.Millisecond} {
 			f.stall(duration)
-			require.False(t, f.isStarved)
-			require.Equal(t, minBlockingHold, f.shard.stalls.blockingHold())
+			require.False(t, f.shard.load.isStarved.Load())
+			require.Equal(t, 300*time.Millisecond, f.shard.stalls.blockingHold())
 		}
 	})
 }

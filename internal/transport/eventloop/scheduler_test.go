@@ -19,7 +19,7 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 	defer unix.Close(sockets[1])
 	conn, handler := new(Conn), newRecordingHandler()
 	require.NoError(t, loop.Adopt(conn, Socket{sockets[0], time.Now()}, nil, handler))
-	loop.runEvents()
+	loop.runEvent()
 	sendAndPoll := func(text string) {
 		_, err := unix.Write(sockets[1], []byte(text))
 		require.NoError(t, err)
@@ -29,14 +29,15 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 
 	conn.lastBurst = loop.burstNumber
 	sendAndPoll("a")
-	loop.runEvents()
+	loop.runEvent()
 	secondPollStart := time.Now()
 	sendAndPoll("b")
-	loop.runDeferredReads()
+	loop.runDeferredRead()
 	require.Equal(t, "ab", string(handler.received))
-	loop.runEvents()
+	loop.runEvent()
 	sendAndPoll("c")
-	loop.runQueues()
+	loop.runEvent()
+	loop.runDeferredRead()
 	require.Equal(t, "abc", string(handler.received))
 	require.False(t, loop.EarliestArrival().Before(secondPollStart))
 }

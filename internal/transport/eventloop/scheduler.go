@@ -1,0 +1,157 @@
+package eventloop
+
+import (
+	"slices"
+	"time"
+)
+
+// This file decides the order of a loop's work; tasks.go does the work.
+//
+// Reading a request and writing its answer are due at fixed fractions of the loop's budget after the request's
+// arrival, and due tasks run oldest first. Until then they wait for their turn, where they cost less: an answer shares
+// a write with its media, and a read does not prolong a burst.
+//
+// The classes of work share the processor by start-time fair queueing, so none can starve another, and each may use
+// all the time that the others leave.
+
+const (
+	// DefaultBudget is the time in which a loop aims to answer a request, until SetBudget changes it.
+	DefaultBudget = 400 * time.Millisecond
+	// workSlice is the longest run of tasks between two polls, and so between two runs of the timers.
+	workSlice = time.Millisecond
+)
+
+type workClass int
+
+const (
+	// classDue is the input and the answers whose deadline has come.
+	classDue workClass = iota
+	classAccept
+	// classEvent is the sockets that have become writable or readable.
+	classEvent
+	// classBurst is the scheduled writes, and then the input that they caused.
+	classBurst
+	classHandshake
+	classCount
+)
+
+// classWeights gives handshakes an eighth of the time during a burst, and accepts half.
+var classWeights = [classCount]time.Duration{classDue: 35, classAccept: 7, classEvent: 7, classBurst: 7, classHandshake: 1}
+
+// queuedConn is a connection with the time from which its work has been waiting.
+type queuedConn struct {
+	conn  *Conn
+	start time.Time
+}
+
+// scheduler holds a loop's waiting work.
+type scheduler struct {
+	events, scheduledWrites, deferredReads, handshakes queue[queuedConn]
+	urgentWrites                                       queue[*Conn]
+	answers                                            answerHeap
+	// A burst is a period in which scheduled writes are waiting, as when one part goes to thousands of viewers.
+	// burstNumber identifies the current or next one, and is never 0.
+	burstNumber uint64
+
+	budget    time.Duration
+	isTaskDue bool
+	// virtualTimes holds each class's running time divided by its weight. virtualNow is that of the running class.
+	virtualTimes [classCount]time.Duration
+	virtualNow   time.Duration
+}
+
+// SetBudget changes the time in which the loop aims to answer a request, also for the work that is waiting.
+func (l *Loop) SetBudget(budget time.Duration) { l.budget = budget }
+
+// IsTaskDue reports that the handler is being called ahead of its turn, to meet a deadline. It should then write only
+// what it has announced with ScheduleAnswer, and schedule the rest.
+func (l *Loop) IsTaskDue() bool { return l.isTaskDue }
+
+// Delay returns the time for which the oldest event, scheduled write or unread input has waited.
+func (l *Loop) Delay() time.Duration {
+	return max(l.queueDelay(&l.events), l.queueDelay(&l.scheduledWrites), l.queueDelay(&l.deferredReads))
+}
+
+func (l *Loop) queueDelay(waiting *queue[queuedConn]) time.Duration {
+	if waiting.len() == 0 {
+		return 0
+	}
+	return l.now.Sub(waiting.peek().start)
+}
+
+func (l *Loop) runTasks() {
+	start := time.Now()
+	var elapsed time.Duration
+	for taskCount := 0; elapsed < workSlice && taskCount < l.taskLimit; taskCount++ {
+		class, runTask := l.selectTask()
+		if runTask == nil {
+			return
+		}
+		l.isTaskDue = class == classDue
+		runTask(l)
+		l.isTaskDue = false
+		duration := time.Since(start) - elapsed
+		elapsed += duration
+		l.chargeClass(class, duration)
+	}
+}
+
+func (l *Loop) chargeClass(class workClass, duration time.Duration) {
+	l.virtualNow = max(l.virtualNow, l.virtualTimes[class])
+	// No media may come between two due answers. Each needs a read first, which bounds their share.
+	if class != classDue || l.dueAnswerAge() == 0 {
+		// A longer task has most likely included a stall of the process.
+		l.virtualTimes[class] = l.virtualNow + min(duration, workSlice)/classWeights[class]
+	}
+	if class == classAccept || class == classHandshake {
+		l.spareDuration += duration
+	}
+}
+
+// selectTask returns the next task of the class with the lowest virtual time, or nil if there is no work.
+func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
+	consider := func(class workClass, isReady bool, candidate func(*Loop)) {
+		if isReady && (task == nil || max(l.virtualTimes[class], l.virtualNow) < l.virtualTimes[selected]) {
+			selected, task = class, candidate
+		}
+	}
+	selected, task = classDue, l.selectDueTask()
+	consider(classAccept, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
+	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
+	consider(classBurst, l.scheduledWrites.len() > 0, (*Loop).runScheduledWrite)
+	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
+	consider(classHandshake, l.handshakes.len() > 0, (*Loop).runHandshake)
+	return selected, task
+}
+
+// selectDueTask returns the due task of the oldest request, or nil.
+func (l *Loop) selectDueTask() func(*Loop) {
+	eventAge, readAge, answerAge := l.queueDelay(&l.events), l.queueDelay(&l.deferredReads), l.dueAnswerAge()
+	switch oldest := max(eventAge, readAge, answerAge); {
+	case l.urgentWrites.len() > 0:
+		return (*Loop).runUrgentWrites
+	case oldest < l.budget/2:
+		return nil
+	case oldest == answerAge:
+		return (*Loop).runAnswer
+	case oldest == eventAge:
+		return (*Loop).runEvent
+	}
+	return (*Loop).runDeferredRead
+}
+
+// dueAnswerAge returns the age of the oldest request whose answer is due, or 0. The last sixth of the budget is for
+// writing the answers that become due together.
+func (l *Loop) dueAnswerAge() time.Duration {
+	if len(l.answers) > 0 {
+		if age := l.now.Sub(l.answers[0].start); age >= l.budget-l.budget/6 {
+			return age
+		}
+	}
+	return 0
+}
+
+func (l *Loop) hasQueuedWork() bool {
+	_, task := l.selectTask()
+	return task != nil
+}

@@ -1,0 +1,147 @@
+package eventloop
+
+import (
+	"container/heap"
+	"errors"
+	"time"
+)
+
+// maxHandshakeWait lets a client learn within 1 s that the server has no time for it. A reset costs far less than a
+// handshake, so it also bounds the queue.
+const maxHandshakeWait = 700 * time.Millisecond
+
+// ErrHandshakeBacklog is passed to HandleClose for a connection that was reset after maxHandshakeWait.
+var ErrHandshakeBacklog = errors.New("too many TLS handshakes are waiting")
+
+// ScheduleWrite requests a call of HandleWritable, after those of the connections scheduled earlier. Output that
+// is produced in the meantime can then leave in one write.
+func (c *Conn) ScheduleWrite() {
+	if !c.isWriteScheduled {
+		c.isWriteScheduled = true
+		c.loop.scheduledWrites.push(queuedConn{c, c.loop.now})
+	}
+}
+
+// ScheduleAnswer is ScheduleWrite for the answer to a request that arrived at start. If the answer becomes due before
+// the connection's turn, HandleWritable is called then too.
+func (c *Conn) ScheduleAnswer(start time.Time) {
+	c.ScheduleWrite()
+	if c.answerStart.IsZero() || start.Before(c.answerStart) {
+		c.answerStart = start
+		c.loop.answers.push(queuedConn{c, start})
+	}
+}
+
+// ScheduleUrgentWrite requests a call of HandleWritable that is due at once.
+func (c *Conn) ScheduleUrgentWrite() {
+	if !c.isWriteUrgent {
+		c.isWriteUrgent = true
+		c.loop.urgentWrites.push(c)
+	}
+}
+
+func (l *Loop) runUrgentWrites() {
+	for range l.urgentWrites.len() {
+		conn := l.urgentWrites.pop()
+		conn.isWriteUrgent = false
+		conn.notifyWritable()
+	}
+}
+
+func (l *Loop) runAnswer() {
+	if next := l.answers.pop(); next.conn.answerStart.Equal(next.start) {
+		next.conn.notifyWritable()
+	}
+}
+
+func (l *Loop) runScheduledWrite() {
+	conn := l.scheduledWrites.pop().conn
+	conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
+	conn.notifyWritable()
+	if conn.isWriteScheduled {
+		// It has more to send, so its input may be a cancellation or a window update.
+		conn.lastBurst = 0
+	}
+	if l.scheduledWrites.len() == 0 {
+		l.burstNumber++
+		clear(l.answers)
+		l.answers = l.answers[:0]
+	}
+}
+
+func (l *Loop) runEvent() {
+	next := l.events.pop()
+	next.conn.handleEvent(next.start)
+}
+
+// isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
+// request for the next burst, and the last write of this one sets the tail latency.
+func (l *Loop) isReadDeferrable(conn *Conn) bool {
+	return conn.lastBurst == l.burstNumber && conn.state == stateOpen
+}
+
+// deferRead queues the unread input of conn. start is that of its event, so that no entry is younger than a later one.
+func (l *Loop) deferRead(conn *Conn, start time.Time) {
+	if !conn.isReadDeferred {
+		conn.isReadDeferred = true
+		l.deferredReads.push(queuedConn{conn, start})
+	}
+}
+
+// continueRead queues the input that a read has left in the socket, which no new event will report. Its deadline
+// counts from now, or a peer that never stops sending would always be due.
+func (l *Loop) continueRead(conn *Conn) {
+	if conn.conditions == 0 {
+		l.events.push(queuedConn{conn, l.now})
+	}
+	conn.hasUnreadInput, conn.conditions = true, conn.conditions|conditionReadable
+}
+
+func (l *Loop) runDeferredRead() {
+	conn := l.deferredReads.pop().conn
+	if conn.isReadDeferred = false; conn.hasUnreadInput {
+		conn.read()
+	}
+}
+
+func (l *Loop) runAccepts() {
+	for _, listener := range l.listeners {
+		if listener.isReady() {
+			listener.acceptNext()
+		}
+	}
+}
+
+func (l *Loop) runHandshake() {
+	next := l.handshakes.pop()
+	if next.conn.tls.isServer && l.now.Sub(next.start) > maxHandshakeWait {
+		next.conn.reset(ErrHandshakeBacklog)
+	}
+	next.conn.advanceHandshake()
+}
+
+// answerHeap orders scheduled answers by the arrival of their requests. An answer that has been written stays in it
+// until it is due or the burst ends.
+type answerHeap []queuedConn
+
+func (h answerHeap) Len() int           { return len(h) }
+func (h answerHeap) Less(a, b int) bool { return h[a].start.Before(h[b].start) }
+func (h answerHeap) Swap(a, b int)      { h[a], h[b] = h[b], h[a] }
+
+// Push and Pop leave the slice to push and pop, because passing an element in an interface would allocate.
+func (answerHeap) Push(any) {}
+func (answerHeap) Pop() any { return nil }
+
+func (h *answerHeap) push(answer queuedConn) {
+	*h = append(*h, answer)
+	heap.Push(h, nil)
+}
+
+func (h *answerHeap) pop() queuedConn {
+	heap.Pop(h)
+	lastIndex := len(*h) - 1
+	oldest := (*h)[lastIndex]
+	(*h)[lastIndex] = queuedConn{}
+	*h = (*h)[:lastIndex]
+	return oldest
+}
