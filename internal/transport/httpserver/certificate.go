@@ -18,13 +18,14 @@ const certificateReloadInterval = 10 * time.Second
 // through a renewal, the previous certificate stays in use.
 func WatchCertificate(ctx context.Context, certificatePath, keyPath string, logger *slog.Logger) (*tls.Config, error) {
 	var current atomic.Pointer[tls.Certificate]
+	tickets := new(ticketKeys)
 	load := func() error {
 		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
 		if err != nil {
 			return fmt.Errorf("load certificate %s with key %s: %w", certificatePath, keyPath, err)
 		}
 		current.Store(&certificate)
-		return nil
+		return tickets.rotate(certificate.PrivateKey, time.Now())
 	}
 	if err := load(); err != nil {
 		return nil, err
@@ -37,5 +38,8 @@ func WatchCertificate(ctx context.Context, certificatePath, keyPath string, logg
 		}
 	}()
 	getCertificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return current.Load(), nil }
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: getCertificate}, nil
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, GetCertificate: getCertificate,
+		WrapSession: tickets.wrapSession, UnwrapSession: tickets.unwrapSession,
+	}, nil
 }
