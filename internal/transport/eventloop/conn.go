@@ -63,7 +63,8 @@ type Conn struct {
 	conditions conditions
 
 	// readLimit is 0 for readSize.
-	readLimit int32
+	readLimit   int32
+	cipherSuite uint16
 
 	state            connState
 	hasArrivalTimes  bool

@@ -56,6 +56,9 @@ func newTLSClient(owner *Conn, config *tls.Config) *tlsSession {
 // NegotiatedProtocol returns the ALPN protocol of an open connection, or "" if there is none.
 func (c *Conn) NegotiatedProtocol() string { return c.negotiatedProtocol }
 
+// CipherSuite returns the TLS cipher suite of an open connection, or 0 for cleartext.
+func (c *Conn) CipherSuite() uint16 { return c.cipherSuite }
+
 func (s *tlsSession) Read(buffer []byte) (int, error) {
 	for s.yield != nil && len(s.input) == 0 {
 		if s.input = s.owner.readCiphertext(); len(s.input) == 0 && !s.yield(struct{}{}) {
@@ -116,7 +119,7 @@ func (c *Conn) scheduleHandshake() {
 	}
 	c.tls.isScheduled = true
 	c.updateInterest()
-	c.loop.handshakes.push(queuedConn{c, c.loop.now})
+	c.loop.handshakes.push(queuedConn{c, c.inputStart})
 }
 
 func (c *Conn) advanceHandshake() {
@@ -149,7 +152,8 @@ func (c *Conn) advanceHandshake() {
 
 func (c *Conn) finishHandshake() {
 	session := c.tls
-	c.negotiatedProtocol = session.stream.ConnectionState().NegotiatedProtocol
+	state := session.stream.ConnectionState()
+	c.negotiatedProtocol, c.cipherSuite = state.NegotiatedProtocol, state.CipherSuite
 	if c.records = session.stream.TakeOver(); c.records != nil {
 		c.tls = nil
 	}

@@ -12,6 +12,7 @@ import (
 var (
 	malformedRequestResponse = newProtocolError(http.StatusBadRequest, "malformed request line or header field")
 	missingHostResponse      = newProtocolError(http.StatusBadRequest, "expected exactly one Host header field")
+	invalidLengthResponse    = newProtocolError(http.StatusBadRequest, "invalid Content-Length, expected one decimal number")
 	headTooLargeResponse     = newProtocolError(http.StatusRequestHeaderFieldsTooLarge,
 		"request head exceeds "+strconv.Itoa(maxHeadSize)+" bytes")
 	unknownVersionResponse = newProtocolError(http.StatusHTTPVersionNotSupported,
@@ -71,6 +72,11 @@ func parseHTTP1Head(text string, request *Request) (http1Head, *Response) {
 	if head.hostCount > 1 || head.hostCount == 0 && !head.isHTTP10 {
 		return http1Head{}, missingHostResponse
 	}
+	bodySize, isLengthValid := request.parseContentLength()
+	if !isLengthValid {
+		return http1Head{}, invalidLengthResponse
+	}
+	head.isLast = head.isLast || bodySize > 0
 	return head, nil
 }
 
@@ -88,8 +94,6 @@ func (h *http1Head) addField(name, value string, request *Request) {
 		h.hostCount++
 	case "connection":
 		h.isLast = h.isLast || httpguts.HeaderValuesContainsToken([]string{value}, "close")
-	case "content-length":
-		h.isLast = h.isLast || value != "0"
 	case "transfer-encoding":
 		h.isLast = true
 	default:

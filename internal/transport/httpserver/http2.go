@@ -1,9 +1,11 @@
 package httpserver
 
 import (
+	"crypto/tls"
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -37,6 +39,8 @@ type http2Protocol struct {
 	maxFrameSize      int
 	// lastStreamID is the highest that the client has used, and lastAcceptedID the highest that was served.
 	lastStreamID, lastAcceptedID uint32
+	// lastResetID is the highest that the server has reset.
+	lastResetID uint32
 
 	hasPreface, hasSettings, hasSentHead, hasFailed bool
 
@@ -59,6 +63,15 @@ func (p *http2Protocol) initialize(c *connection) {
 	_ = p.controlFramer().WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
 		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeadSize})
+	if c.isTLS && isProhibitedSuite(c.conn.CipherSuite()) {
+		p.fail(http2.ErrCodeInadequateSecurity)
+	}
+}
+
+// isProhibitedSuite reports the lack of an ephemeral key exchange or of an AEAD (RFC 9113 section 9.2.2).
+func isProhibitedSuite(suite uint16) bool {
+	name := tls.CipherSuiteName(suite)
+	return strings.HasPrefix(name, "TLS_RSA_") || !strings.Contains(name, "_GCM_") && !strings.Contains(name, "_POLY1305_")
 }
 
 func (p *http2Protocol) parse(data []byte) (consumedSize int, isIncomplete bool) {
@@ -123,6 +136,10 @@ func (p *http2Protocol) handleFrame(frame http2.Frame) error {
 		}
 	case *http2.GoAwayFrame:
 		p.stopRequests()
+	case *http2.PriorityFrame:
+		if frame.StreamDep == frame.StreamID {
+			return http2.ConnectionError(http2.ErrCodeProtocol)
+		}
 	case *http2.PushPromiseFrame:
 		return http2.ConnectionError(http2.ErrCodeProtocol)
 	}
@@ -148,22 +165,6 @@ func growWindow(window *int, increment int64) bool {
 	size := int64(*window) + increment
 	*window = int(min(size, math.MaxInt32))
 	return size <= math.MaxInt32
-}
-
-// handleData discards a request body. It returns the connection's window, but never a stream's.
-func (p *http2Protocol) handleData(frame *http2.DataFrame) error {
-	if frame.Length > 0 {
-		_ = p.controlFramer().WriteWindowUpdate(0, frame.Length)
-	}
-	index, err := p.findStream(frame.StreamID)
-	if index < 0 {
-		return err
-	}
-	if !p.streams[index].hasRequestBody {
-		return http2.StreamError{StreamID: frame.StreamID, Code: http2.ErrCodeStreamClosed}
-	}
-	p.streams[index].hasRequestBody = !frame.StreamEnded()
-	return nil
 }
 
 func (p *http2Protocol) handleSettings(frame *http2.SettingsFrame) error {
@@ -224,7 +225,7 @@ func (p *http2Protocol) handleError(err error) {
 		case !p.allowOverhead():
 			p.fail(http2.ErrCodeEnhanceYourCalm)
 		default:
-			_ = p.controlFramer().WriteRSTStream(streamError.StreamID, streamError.Code)
+			p.resetStream(streamError.StreamID, streamError.Code)
 			if index >= 0 {
 				p.removeStream(index)
 			}
@@ -235,6 +236,11 @@ func (p *http2Protocol) handleError(err error) {
 		// The framer reports a frame that is too short for its own fields as an I/O error.
 		p.fail(http2.ErrCodeFrameSize)
 	}
+}
+
+func (p *http2Protocol) resetStream(id uint32, code http2.ErrCode) {
+	p.lastResetID = max(p.lastResetID, id)
+	_ = p.controlFramer().WriteRSTStream(id, code)
 }
 
 // fail ends the connection with GOAWAY, and abandons its streams.

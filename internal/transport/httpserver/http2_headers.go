@@ -21,6 +21,9 @@ type headerBlock struct {
 }
 
 func (p *http2Protocol) handleHeaders(frame *http2.HeadersFrame) error {
+	if frame.HasPriority() && frame.Priority.StreamDep == frame.StreamID {
+		return http2.ConnectionError(http2.ErrCodeProtocol)
+	}
 	block := headerBlock{streamID: frame.StreamID, endsRequest: frame.StreamEnded(), data: frame.HeaderBlockFragment()}
 	if frame.HeadersEnded() {
 		return p.handleHeaderBlock(block)
@@ -58,36 +61,28 @@ func (p *http2Protocol) handleHeaderBlock(block headerBlock) error {
 	}
 	p.lastStreamID = block.streamID
 	isTooLarge := fields.size > maxHeadSize
+	bodySize, isLengthValid := request.parseContentLength()
 	switch {
 	case p.abandonedCount >= maxAbandonedCount:
 		return http2.ConnectionError(http2.ErrCodeEnhanceYourCalm)
 	case p.isClosing || len(p.streams) >= p.worker.streamLimit():
 		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeRefusedStream}
-	case !isTooLarge && !fields.isValid():
+	case !isTooLarge && !fields.isValid() || block.endsRequest && bodySize > 0:
 		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeProtocol}
 	}
 	s := p.openStream(request)
-	s.id, s.sendWindow, s.hasRequestBody = block.streamID, p.initialSendWindow, !block.endsRequest
-	p.lastAcceptedID = block.streamID
-	if isTooLarge {
+	s.id, s.sendWindow, p.lastAcceptedID = block.streamID, p.initialSendWindow, block.streamID
+	if !block.endsRequest {
+		s.requestBody, s.hasWaitedForClient = &requestBody{expectedSize: bodySize}, true
+	}
+	switch {
+	case isTooLarge:
 		s.Respond(headTooLargeResponse, PriorityHigh)
-	} else {
+	case !isLengthValid:
+		s.Respond(invalidLengthResponse, PriorityHigh)
+	default:
 		p.serveRequest(s, request)
 	}
-	return nil
-}
-
-func (p *http2Protocol) handleTrailers(block headerBlock) error {
-	index, err := p.findStream(block.streamID)
-	switch {
-	case err != nil:
-		return err
-	case index < 0 || !p.streams[index].hasRequestBody:
-		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeStreamClosed}
-	case !block.endsRequest:
-		return http2.StreamError{StreamID: block.streamID, Code: http2.ErrCodeProtocol}
-	}
-	p.streams[index].hasRequestBody = false
 	return nil
 }
 

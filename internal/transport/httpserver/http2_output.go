@@ -49,8 +49,11 @@ func (p *http2Protocol) addControlFrames(output *batch) {
 // addStreamFrames adds what the stream has ready and flow control allows. It reports whether the stream is finished.
 func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 	if s.isAborted {
-		_ = p.controlFramer().WriteRSTStream(s.id, http2.ErrCodeInternal)
+		p.resetStream(s.id, http2.ErrCodeInternal)
 		return true
+	}
+	if s.requestBody.isAwaited() {
+		return false
 	}
 	isFinished := false
 	if s.source != nil {
@@ -68,8 +71,8 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		p.sendWindow -= size
 		p.windowUpdateCredit = min(p.windowUpdateCredit+2+size/minWindowUpdateSize, maxWindowUpdateCredit)
 	}
-	if isFinished && s.hasRequestBody {
-		_ = p.controlFramer().WriteRSTStream(s.id, http2.ErrCodeNo)
+	if isFinished && s.requestBody != nil {
+		p.resetStream(s.id, http2.ErrCodeNo)
 	}
 	return isFinished
 }

@@ -126,7 +126,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 	if _, err := d.decoder.Write(block); err != nil {
 		return err
 	}
-	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" {
+	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
 		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD}
 	}
 	return d.decoder.Close()

@@ -25,7 +25,11 @@ type frameClient struct {
 }
 
 func (s *testServer) dialFrames(settings ...http2.Setting) *frameClient {
-	c := &frameClient{t: s.t, conn: s.dial()}
+	return newFrameClient(s.t, s.dial(), settings...)
+}
+
+func newFrameClient(t testing.TB, conn net.Conn, settings ...http2.Setting) *frameClient {
+	c := &frameClient{t: t, conn: conn}
 	c.Framer = http2.NewFramer(&c.output, c.conn)
 	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(headerTableSize, nil)
 	c.output.WriteString(http2.ClientPreface)

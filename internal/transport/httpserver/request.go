@@ -1,6 +1,8 @@
 package httpserver
 
 import (
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -20,6 +22,8 @@ type Request struct {
 	// The request reached this machine between EarliestArrival and LatestArrival.
 	EarliestArrival time.Time
 	LatestArrival   time.Time
+
+	contentLengths []string
 }
 
 // setTarget returns false unless target is in origin form, absolute form or asterisk form.
@@ -46,6 +50,8 @@ func (r *Request) addField(name, value string) {
 	switch name {
 	case "accept-encoding":
 		r.AcceptEncoding = joinValues(r.AcceptEncoding, value)
+	case "content-length":
+		r.contentLengths = append(r.contentLengths, value)
 	case "if-none-match":
 		r.IfNoneMatch = joinValues(r.IfNoneMatch, value)
 	case "range":
@@ -53,6 +59,18 @@ func (r *Request) addField(name, value string) {
 	case "cmcd-object", "cmcd-request", "cmcd-session", "cmcd-status":
 		r.CMCD = joinValues(r.CMCD, value)
 	}
+}
+
+// parseContentLength returns -1 if there is no such field. Repeated fields must be equal (RFC 9110 section 8.6).
+func (r *Request) parseContentLength() (size int64, isValid bool) {
+	if r.contentLengths == nil {
+		return -1, true
+	}
+	value, err := strconv.ParseUint(r.contentLengths[0], 10, 63)
+	if r.contentLengths = slices.Compact(r.contentLengths); err != nil || len(r.contentLengths) > 1 {
+		return -1, false
+	}
+	return int64(value), true
 }
 
 func joinValues(list, value string) string {

@@ -16,10 +16,10 @@ type stream struct {
 	start     time.Time
 	nextSpare *stream
 
-	// id and sendWindow are HTTP/2 state, and hasRequestBody means that the client has not ended its side.
-	id             uint32
-	sendWindow     int
-	hasRequestBody bool
+	// id and sendWindow are HTTP/2 state, and requestBody is nil once the client has ended its side.
+	id          uint32
+	sendWindow  int
+	requestBody *requestBody
 	// isHTTP10 means that the client cannot decode chunks, and isChunked that the body uses them.
 	isHTTP10  bool
 	isChunked bool
