@@ -8,16 +8,13 @@ import (
 	"strings"
 	"time"
 
+	"vaselka/internal/transport/http2frame"
+
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 )
 
 const (
-	// These are the initial values of RFC 9113. The server keeps them for what it receives.
-	initialWindowSize   = 65535
-	initialMaxFrameSize = 16384
-	headerTableSize     = 4096
-
 	// maxOverheadRate bounds, per second, the frames that cost work and request nothing: resets, pings, settings,
 	// priorities, continuations, request bodies, refused streams, and window updates that no data explains.
 	maxOverheadRate = 1000
@@ -55,10 +52,10 @@ type http2Protocol struct {
 func (p *http2Protocol) initialize(c *connection) {
 	*p = http2Protocol{
 		connection:        c,
-		headers:           headerDecoder{decoder: hpack.NewDecoder(headerTableSize, c.worker.fields.addField)},
-		sendWindow:        initialWindowSize,
-		initialSendWindow: initialWindowSize,
-		maxFrameSize:      initialMaxFrameSize,
+		headers:           headerDecoder{decoder: hpack.NewDecoder(http2frame.InitialHeaderTableSize, c.worker.fields.addField)},
+		sendWindow:        http2frame.InitialWindowSize,
+		initialSendWindow: http2frame.InitialWindowSize,
+		maxFrameSize:      http2frame.InitialMaxFrameSize,
 	}
 	_ = p.controlFramer().WriteSettings(
 		http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: maxStreamCount},
@@ -82,16 +79,11 @@ func (p *http2Protocol) parse(data []byte) (consumedSize int, isIncomplete bool)
 		}
 	}
 	for !p.hasFailed {
-		frame, frameSize, err := p.worker.frames.readFrame(data[consumedSize:])
+		frameSize, err := p.parseFrame(data[consumedSize:])
 		if frameSize == 0 && err == nil {
 			return consumedSize, consumedSize < len(data) || p.partialHeaders != nil
 		}
 		consumedSize += frameSize
-		if err == nil {
-			err = p.handleFrame(frame)
-		} else if p.partialHeaders != nil {
-			err = http2.ConnectionError(http2.ErrCodeProtocol)
-		}
 		if err != nil {
 			p.handleError(err)
 		}
@@ -100,6 +92,25 @@ func (p *http2Protocol) parse(data []byte) (consumedSize int, isIncomplete bool)
 		}
 	}
 	return len(data), false
+}
+
+// parseFrame handles the frame that starts data, and returns its size, or 0 if it is incomplete.
+func (p *http2Protocol) parseFrame(data []byte) (int, error) {
+	// A player's usual frame is a whole request, which the codec would copy and allocate for.
+	header, _ := http2frame.ParseHeader(data)
+	if size := http2frame.HeaderSize + int(header.Length); header.Type == http2.FrameHeaders && http2frame.HasPlainPayload(header) &&
+		header.Flags.Has(http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream) &&
+		size <= min(len(data), http2frame.InitialMaxFrameSize) && p.hasSettings && p.partialHeaders == nil {
+		return size, p.handleHeaderBlock(headerBlock{streamID: header.StreamID, endsRequest: true, data: data[http2frame.HeaderSize:size]})
+	}
+	frame, size, err := p.worker.frames.ReadFrame(data)
+	switch {
+	case err == nil && size > 0:
+		return size, p.handleFrame(frame)
+	case err != nil && p.partialHeaders != nil:
+		return size, http2.ConnectionError(http2.ErrCodeProtocol)
+	}
+	return size, err
 }
 
 func (p *http2Protocol) handleFrame(frame http2.Frame) error {
@@ -264,5 +275,5 @@ func (p *http2Protocol) announceClose() {
 
 // controlFramer returns a framer that appends to p.control. Its writes of valid frames cannot fail.
 func (p *http2Protocol) controlFramer() *http2.Framer {
-	return p.worker.frames.writer(&p.control)
+	return p.worker.frames.Writer(&p.control)
 }

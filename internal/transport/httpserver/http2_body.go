@@ -1,6 +1,10 @@
 package httpserver
 
-import "golang.org/x/net/http2"
+import (
+	"golang.org/x/net/http2"
+
+	"vaselka/internal/transport/http2frame"
+)
 
 // requestBody counts an HTTP/2 request body, which no resource takes. The response waits for its end, because only
 // then is the request known to be well-formed (RFC 9113 section 8.1.1).
@@ -12,7 +16,9 @@ type requestBody struct {
 }
 
 // isAwaited is false without an open body, and for one that has used up its stream's window, which never grows.
-func (b *requestBody) isAwaited() bool { return b != nil && b.usedWindow < initialWindowSize }
+func (b *requestBody) isAwaited() bool {
+	return b != nil && b.usedWindow < http2frame.InitialWindowSize
+}
 
 // handleData discards a part of a request body, and returns the connection's window.
 func (p *http2Protocol) handleData(frame *http2.DataFrame) error {

@@ -1,6 +1,10 @@
 package httpserver
 
-import "golang.org/x/net/http2"
+import (
+	"golang.org/x/net/http2"
+
+	"vaselka/internal/transport/http2frame"
+)
 
 const (
 	// A client may acknowledge each DATA frame on its stream and on the connection, and also in pieces of this size.
@@ -65,7 +69,7 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		if size == 0 && !isFinished {
 			return false
 		}
-		addFrameHeader(output, http2.FrameData, getEndStreamFlag(isFinished), s.id, size)
+		addFrameHeader(output, http2.FrameData, selectEndStreamFlag(isFinished), s.id, size)
 		s.moveBody(output, size)
 		s.sendWindow -= size
 		p.sendWindow -= size
@@ -91,14 +95,18 @@ func (p *http2Protocol) addHeadersFrame(output *batch, s *stream) (isFinished bo
 		block = append(block, p.worker.timing.update().http2Field...)
 	}
 	p.worker.headerBlock = block
-	flags := http2.FlagHeadersEndHeaders | getEndStreamFlag(s.isSent())
+	flags := http2.FlagHeadersEndHeaders | selectEndStreamFlag(s.isSent())
 	addFrameHeader(output, http2.FrameHeaders, flags, s.id, len(block))
 	output.addCopy(block)
 	return s.isSent()
 }
 
-// getEndStreamFlag serves HEADERS and DATA frames, whose END_STREAM flags are equal.
-func getEndStreamFlag(isEnd bool) http2.Flags {
+func addFrameHeader(output *batch, frameType http2.FrameType, flags http2.Flags, streamID uint32, size int) {
+	output.addCopy(http2frame.AppendHeader(make([]byte, 0, http2frame.HeaderSize), frameType, flags, streamID, size))
+}
+
+// selectEndStreamFlag serves HEADERS and DATA frames, whose END_STREAM flags are equal.
+func selectEndStreamFlag(isEnd bool) http2.Flags {
 	if isEnd {
 		return http2.FlagDataEndStream
 	}

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"vaselka/internal/transport/http2frame"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2/hpack"
 )
@@ -25,7 +27,7 @@ type blockDecoder struct {
 
 func newBlockDecoder() *blockDecoder {
 	d := &blockDecoder{}
-	d.decoder = hpack.NewDecoder(headerTableSize, d.fields.addField)
+	d.decoder = hpack.NewDecoder(http2frame.InitialHeaderTableSize, d.fields.addField)
 	return d
 }
 

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"vaselka/internal/transport/http2frame"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -31,7 +33,7 @@ func (s *testServer) dialFrames(settings ...http2.Setting) *frameClient {
 func newFrameClient(t testing.TB, conn net.Conn, settings ...http2.Setting) *frameClient {
 	c := &frameClient{t: t, conn: conn}
 	c.Framer = http2.NewFramer(&c.output, c.conn)
-	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(headerTableSize, nil)
+	c.AllowIllegalWrites, c.ReadMetaHeaders = true, hpack.NewDecoder(http2frame.InitialHeaderTableSize, nil)
 	c.output.WriteString(http2.ClientPreface)
 	_ = c.WriteSettings(settings...)
 	return c
@@ -42,12 +44,12 @@ func encodeRequest(target string, fields ...Field) []byte {
 }
 
 func (c *frameClient) writeBlock(id uint32, block []byte) {
-	size := min(len(block), initialMaxFrameSize)
+	size := min(len(block), http2frame.InitialMaxFrameSize)
 	_ = c.WriteHeaders(http2.HeadersFrameParam{
 		StreamID: id, BlockFragment: block[:size], EndStream: true, EndHeaders: size == len(block),
 	})
 	for block = block[size:]; len(block) > 0; block = block[size:] {
-		size = min(len(block), initialMaxFrameSize)
+		size = min(len(block), http2frame.InitialMaxFrameSize)
 		_ = c.WriteContinuation(id, size == len(block), block[:size])
 	}
 }
@@ -98,7 +100,7 @@ func TestFlowControlLimitsStreamsAndConnection(t *testing.T) {
 	require.Equal(t, map[uint32]int{3: 5}, client.readDataUntilPing())
 
 	_ = client.WriteWindowUpdate(1, 1<<20)
-	require.Equal(t, map[uint32]int{1: initialWindowSize - 25}, client.readDataUntilPing())
+	require.Equal(t, map[uint32]int{1: http2frame.InitialWindowSize - 25}, client.readDataUntilPing())
 }
 
 func TestPlaylistsPrecedeMediaAndMediaKeepsRequestOrder(t *testing.T) {

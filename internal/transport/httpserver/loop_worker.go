@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vaselka/internal/transport/eventloop"
+	"vaselka/internal/transport/http2frame"
 )
 
 const (
@@ -34,7 +35,7 @@ type loopWorker struct {
 	request     Request
 	batch       batch
 	headerBlock []byte
-	frames      *frameCodec
+	frames      *http2frame.Codec
 	fields      fieldCollector
 	answers     answerTimer
 	// sentSize is the output since the last tick.
@@ -48,7 +49,7 @@ type loopWorker struct {
 }
 
 func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loopWorker {
-	w := &loopWorker{loop: loop, options: options, metrics: metrics, frames: newFrameCodec()}
+	w := &loopWorker{loop: loop, options: options, metrics: metrics, frames: http2frame.NewCodec(http2frame.InitialMaxFrameSize)}
 	w.fields.request = &w.request
 	w.handler = options.NewHandler(w)
 	w.updateDate(loop.Now())
