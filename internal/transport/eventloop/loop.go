@@ -49,7 +49,6 @@ type Loop struct {
 	earliestArrival time.Time
 	latestArrival   time.Time
 	eventTime       time.Time
-	lastHandshake   time.Time
 	spareDuration   time.Duration
 	// hasFrequentEvents reports that events were less than the coalescing delay apart when the loop was last idle.
 	hasFrequentEvents bool

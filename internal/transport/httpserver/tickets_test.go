@@ -1,6 +1,7 @@
 package httpserver
 
 import (
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -21,9 +22,10 @@ func TestTicketsResumeAtNodesWithTheSameKeyForADay(t *testing.T) {
 		for _, directory := range directories {
 			require.NoError(t, pki.WriteDirectory(directory, []string{"localhost"}))
 		}
+		ctx, stopNodes := context.WithCancel(t.Context())
 		startNode := func(directory string) *tls.Config {
 			files := pki.GetServerFiles(directory)
-			config, err := WatchCertificate(t.Context(), files.Certificate, files.Key, slog.New(slog.DiscardHandler))
+			config, err := WatchCertificate(ctx, files.Certificate, files.Key, slog.New(slog.DiscardHandler))
 			require.NoError(t, err)
 			return prepareTLSConfig(config)
 		}
@@ -42,10 +44,12 @@ func TestTicketsResumeAtNodesWithTheSameKeyForADay(t *testing.T) {
 		require.False(t, isResumedAt(foreign))
 		require.False(t, isResumedAt(first))
 		require.True(t, isResumedAt(second))
+		stopNodes()
 		time.Sleep(23 * time.Hour)
-		require.True(t, isResumedAt(first))
-		time.Sleep(31 * time.Hour)
-		require.False(t, isResumedAt(first))
+		require.True(t, isResumedAt(startNode(directories[0])))
+		require.False(t, isResumedAt(first), "the key has not rotated")
+		time.Sleep(8 * time.Hour)
+		require.False(t, isResumedAt(startNode(directories[0])), "the first key has not expired")
 
 		client.MaxVersion = tls.VersionTLS12
 		require.False(t, isResumedAt(first))
