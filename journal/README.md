@@ -8,6 +8,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Whole system | [Baseline](baseline.md) | What did the first complete pipeline achieve? |
 | | [Peak load](peak-load.md) | What did each large run break? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
+| | [Normalizer](normalizer.md) | What happens to pauses, jumps, backlogs and changes of format? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
 | | [Loss marking](loss-marking.md) | When is media lost, and how are frames dated? |

@@ -16,6 +16,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"vaselka/internal/media"
@@ -170,4 +171,5 @@ func (n *Normalizer) checkQueueLimits() error {
 		media.TicksToDuration(duration).Round(time.Millisecond), size, frameCount, maxQueuedSize, maxQueuedFrameCount)
 }
 
-func abs(value int64) int64 { return max(value, -value) }
+// abs saturates, because the difference of two timestamps may be any value.
+func abs(value int64) int64 { return max(value, -max(value, -math.MaxInt64)) }

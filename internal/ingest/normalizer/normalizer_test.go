@@ -102,6 +102,8 @@ func TestIrregularStreamsLoseNothing(t *testing.T) {
 		{name: "interval of 300 ms", edits: []edit{applyToVideo(applyBetween(2.3, 2.6, removeMessage))}, rungCount: 2},
 		{name: "congested encoder", edits: []edit{applyIf(func(m *message) bool { return m.isVideo() && m.captureTime%second > second/3 }, removeMessage)}},
 		{name: "video pauses for 12 s", edits: []edit{applyToVideo(applyBetween(2.5, 14.5, removeMessage))}, rungCount: 2},
+		{name: "video and its clock pause", edits: []edit{applyToVideo(applyBetween(2.5, 8.5, removeMessage)), applyToVideo(applyFrom(8.5, shiftTimestamp(-6*second)))},
+			maxTimeError: 800 * millisecond},
 		{name: "one picture", edits: []edit{applyToVideo(applyBetween(0.01, 19.9, removeMessage))}},
 		{name: "1 frame/s", edits: []edit{keepOneFramePer(second)}},
 		{name: "a frame every 3 s without audio", edits: []edit{keepOneFramePer(3 * second), removeAudio}},

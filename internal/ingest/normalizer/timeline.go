@@ -8,8 +8,8 @@ const (
 	// maxVideoLead is how far a timestamp may be ahead of the elapsed time without being a jump.
 	maxVideoLead = 1500 * millisecond
 	// maxCatchUpDuration is how long a track's timestamps may stay behind its output before its clock is taken to
-	// have paused.
-	maxCatchUpDuration = 1000 * millisecond
+	// have paused. Together with holdDelay and one part, it is within the packager's loss timeout.
+	maxCatchUpDuration = 600 * millisecond
 	// A track that is further behind or ahead of the video has another time origin. The lag exceeds the longest MP4
 	// fragment, and the lead the lookahead of a video encoder.
 	maxTrackLag  = 1500 * millisecond
@@ -57,7 +57,7 @@ func (n *Normalizer) mapVideoTime(track *videoTrack, frame *media.Frame) {
 		line.hasStarted, line.shift = true, -frame.DecodeTime
 	}
 	ownTime, sharedTime := frame.DecodeTime+track.shift, frame.DecodeTime+line.shift
-	expectedTime := max(track.latestTime+track.interval, track.endTime)
+	expectedTime := max(track.latestTime+min(track.interval, maxFrameDuration), track.endTime)
 	switch {
 	case !track.hasStarted:
 		if track.shift = line.shift; !n.isNearVideo(sharedTime) {

@@ -60,7 +60,6 @@ type videoTrack struct {
 func (t *videoTrack) addPicture(added picture, now int64) {
 	if !t.hasPicture {
 		t.hasPicture, t.endTime, t.previousTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
-		t.catchUpSource, t.catchUpTarget = added.DecodeTime, added.DecodeTime
 	}
 	if abs(int64(added.CompositionOffset)) > maxHoldDuration {
 		added.CompositionOffset = 0 // The timestamps jumped between this picture's decode time and its presentation.
@@ -71,8 +70,8 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	if t.pending.Data != nil {
 		earliestTime += minFrameDuration
 	}
-	if t.compressTime(added.DecodeTime) < earliestTime {
-		t.catchUpSource, t.catchUpTarget = added.DecodeTime, earliestTime
+	if added.DecodeTime >= earliestTime || t.compressTime(added.DecodeTime) < earliestTime {
+		t.catchUpSource, t.catchUpTarget = added.DecodeTime, max(added.DecodeTime, earliestTime)
 	}
 	startTime := t.compressTime(added.DecodeTime)
 	if !t.isBehind {
@@ -173,7 +172,7 @@ func (n *Normalizer) holdPictures() {
 		if !n.isStopped(track) {
 			pauseDuration = max(pauseDuration, n.audio.receivedDuration-track.audioDuration)
 		}
-		endTime := track.latestTime + min(pauseDuration, n.clock.now-track.arrivalTime) - holdDelay - track.batchDuration
+		endTime := track.compressTime(track.latestTime) + min(pauseDuration, n.clock.now-track.arrivalTime) - holdDelay - track.batchDuration
 		if endTime-track.endTime >= skipDuration {
 			track.completePicture(skipDuration)
 			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)

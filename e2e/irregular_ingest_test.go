@@ -1,0 +1,59 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/node/launcher"
+)
+
+func TestIrregularEncodersPlayInABrowser(t *testing.T) {
+	t.Parallel()
+	const (
+		source = "-re -f lavfi -i testsrc2=size=256x144:rate=30" + audioInput + videoOptions + " -c:a aac -fps_mode vfr"
+		output = " -max_interleave_delta 100000 -f flv rtmp"
+		video  = `document.querySelector("video")`
+	)
+	cluster := startCluster(t, launcher.Config{})
+	for name, arguments := range map[string]string{
+		"pauses-with-b-frames":   source + ` -vf select=lt(mod(n\,25)\,15) -g 15 -bf 2 -coder cabac -threads 1`,
+		"one-frame-per-second":   source + ` -vf select=not(mod(n\,30)) -g 2 -tune zerolatency`,
+		"stills-of-four-seconds": source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			channel := createIngestChannel(t, cluster, name)
+			startFFmpeg(t, arguments+output+channel.ingestPath)
+			channel.waitForSegments(t, "144p", 2)
+			page := openWatchPage(t, cluster, name)
+			waitForScript(t, page, `(({played}) => played.length > 0 && played.end(played.length - 1) - played.start(played.length - 1) > 7)(`+video+`)`)
+			assert.True(t, evaluateScript[bool](t, page, video+".error === null"))
+			body := channel.waitForSegments(t, "144p", 2)
+			assert.NotContains(t, body, "GAP")
+			assert.NotRegexp(t, "DISCONTINUITY(\n|-SEQUENCE:[1-9])", body)
+		})
+	}
+	t.Run("size changes in band", func(t *testing.T) {
+		t.Parallel()
+		encode := func(settings string) []byte {
+			return pipeThroughFFmpeg(t, "-f lavfi -i testsrc2=rate=25:"+settings+videoOptions+" -g 25 -f h264 -", nil)
+		}
+		path := filepath.Join(t.TempDir(), "source.h264")
+		require.NoError(t, os.WriteFile(path, slices.Concat(encode("size=144x256:duration=3"), encode("size=320x180:duration=10")), 0o600))
+		channel := createIngestChannel(t, cluster, "in-band")
+		startFFmpeg(t, "-re -i "+path+" -c copy"+output+channel.ingestPath)
+		body := channel.waitForPlaylist(t, "144p", "two init sections", func(body string) bool { return strings.Count(body, "#EXT-X-MAP") == 2 })
+		assert.Contains(t, body, "#EXT-X-DISCONTINUITY\n")
+		assert.NotContains(t, body, "GAP")
+		_, multivariant := fetchURL(t, channel.playbackURL+"index.m3u8")
+		assert.Regexp(t, `RESOLUTION=320x180.*\n144p.m3u8`, multivariant)
+	})
+}
