@@ -106,7 +106,7 @@ func NewHost(ctx context.Context, cluster *launcher.Cluster, channel string, sta
 	}
 	return encoder.NewHost(encoder.HostConfig{
 		Channel: channel, StreamKey: key.StreamKey, Addresses: cluster.ListIngestAddresses(),
-		AnnouncementInterval: announcementInterval, StartDelay: startDelay, Logger: slog.New(slog.DiscardHandler),
+		HasAudio: true, AnnouncementInterval: announcementInterval, StartDelay: startDelay, Logger: slog.New(slog.DiscardHandler),
 	}), nil
 }
 

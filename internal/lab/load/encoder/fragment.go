@@ -92,7 +92,7 @@ func cutBoxes(data []byte, bodies [][]byte, boxTypes ...string) (rest []byte, er
 	return data, nil
 }
 
-// visitSamples calls visit for each sample of a sequence of single-track fragments.
+// visitSamples calls visit for each video sample of a sequence of fragments. A second track must be the synthetic audio.
 func visitSamples(data []byte, visit func(sample) error) error {
 	for len(data) > 0 {
 		var fragment, movie [2][]byte
@@ -101,13 +101,14 @@ func visitSamples(data []byte, visit func(sample) error) error {
 		if data, err = cutBoxes(data, fragment[:], "moof", "mdat"); err != nil {
 			return err
 		}
-		if _, err = cutBoxes(fragment[0], movie[:], "mfhd", "traf"); err != nil {
+		audioTrack, err := cutBoxes(fragment[0], movie[:], "mfhd", "traf")
+		if err != nil {
 			return err
 		}
 		if _, err = cutBoxes(movie[1], track[:], "tfhd", "tfdt", "trun"); err != nil {
 			return err
 		}
-		if err = visitRun(track, len(fragment[0])+2*boxHeaderSize, fragment[1], visit); err != nil {
+		if err = visitRun(track, len(fragment[0])+2*boxHeaderSize, fragment[1], len(audioTrack) > 0, visit); err != nil {
 			return err
 		}
 	}
@@ -115,7 +116,7 @@ func visitSamples(data []byte, visit func(sample) error) error {
 }
 
 // visitRun reads the tfhd, tfdt and trun bodies in track. mediaData starts dataOffset bytes after the moof box.
-func visitRun(track [3][]byte, dataOffset int, mediaData []byte, visit func(sample) error) error {
+func visitRun(track [3][]byte, dataOffset int, mediaData []byte, hasAudio bool, visit func(sample) error) error {
 	header, timing, run := newFieldReader(track[0]), newFieldReader(track[1]), newFieldReader(track[2])
 	if header.flags&headerHasBaseOffset != 0 {
 		return errors.New("tfhd box has a base data offset, which HLS forbids")
@@ -151,8 +152,8 @@ func visitRun(track [3][]byte, dataOffset int, mediaData []byte, visit func(samp
 		}
 		mediaData, decodeTime, flags = mediaData[size:], decodeTime+int64(duration), defaultFlags
 	}
-	if len(mediaData) > 0 || sampleCount == 0 {
+	if (len(mediaData) > 0) != hasAudio || sampleCount == 0 {
 		return fmt.Errorf("mdat box has %d bytes after its %d samples", len(mediaData), sampleCount)
 	}
-	return nil
+	return verifyAudio(mediaData)
 }

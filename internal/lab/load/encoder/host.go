@@ -31,6 +31,8 @@ type HostConfig struct {
 	NearbyAddresses []string
 	// FrameRate is in frames/s. The default is DefaultFrameRate.
 	FrameRate float64
+	// HasAudio adds a tone to every rung, which costs 11 kbit/s with its sample tables.
+	HasAudio bool
 	// AnnouncementInterval is the time between deal announcements, or 0 for none.
 	AnnouncementInterval time.Duration
 	// ClockOffset and DriftPPM make the host's clock wrong by a constant and by a rate.
@@ -114,6 +116,9 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 		Addresses: config.rankAddresses(),
 		Format:    session.Format(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
 	}
+	if config.HasAudio {
+		addAudioTrack(&publisherConfig.Format)
+	}
 	if config.HasUplinkFaults {
 		publisherConfig.Dial = uplink.dial
 	}
@@ -161,7 +166,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 // publishFrames sends the frame with the given index on every rung, after its cue if it announces a deal.
 func (h *Host) publishFrames(publisher *native.Publisher, index int, clockOffset time.Duration) error {
 	h.mutex.Lock()
-	session, isRungStopped := h.session, h.isRungStopped
+	session, isRungStopped, hasAudio := h.session, h.isRungStopped, h.config.HasAudio
 	h.nextIndex = index + 1
 	h.mutex.Unlock()
 
@@ -182,6 +187,10 @@ func (h *Host) publishFrames(publisher *native.Publisher, index int, clockOffset
 			frame.CaptureTime = session.StartTime.Add(session.mediaTime(index) + clockOffset)
 			frames = append(frames, frame)
 		}
+	}
+	if hasAudio && len(frames) > 0 {
+		// A part is cut at its last video frame, so its audio goes first.
+		frames = append(session.buildAudioFrames(index), frames...)
 	}
 	return publisher.WriteFrames(frames...)
 }

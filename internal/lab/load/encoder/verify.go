@@ -70,3 +70,9 @@ func VerifyFrame(data []byte) (FrameInfo, error) {
 		IsAnnouncement: session.IsAnnouncement(index),
 	}, nil
 }
+
+// ReadCaptureTime returns the true capture time of the first frame whose identity is in data, without verifying it.
+func ReadCaptureTime(data []byte) (time.Time, error) {
+	session, _, index, err := decodeIdentity(data)
+	return session.CaptureTime(index), err
+}
