@@ -72,6 +72,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 		config := encoder.HostConfig{
 			Channel: name, StreamKey: key.StreamKey, Addresses: addresses, NearbyAddresses: nearbyAddresses,
 			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
+			HasAudio: r.scenario.HasBrowsers(),
 		}
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.

@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/chaos"
+	"vaselka/internal/lab/load/browser/audience"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/lab/load/viewer"
@@ -195,6 +196,9 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 			return nil, err
 		}
 		r.options.StartTime = time.Now().Add(prerollTime)
+		if r.scenario.HasBrowsers() {
+			r.options.StartTime = r.options.StartTime.Add(audience.LaunchTime)
+		}
 	}
 	// The history's clock, which the encoders' capture times use too, ignores steps of the wall clock.
 	r.startTime = time.Now().Add(history.Time(r.options.StartTime.UnixMicro()).Sub(history.Now()))
@@ -214,13 +218,16 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	if r.injector != nil {
 		tasks.Go(func() { r.injectFaults(runContext) })
 	}
-	if r.options.RunsViewers {
+	switch {
+	case r.scenario.HasBrowsers():
+		result.Load, err = r.runBrowsers(ctx)
+	case r.options.RunsViewers:
 		result.Load, err = loadgen.Run(ctx, loadgen.Config{
 			Scenario: r.scenario, Population: r.population, Shard: r.options.Shard, StartTime: r.startTime,
 			PlaybackURLs: r.endpoints.PlaybackURLs, Location: r.options.Location, SourcePrefix: r.options.SourcePrefix, TLSConfig: r.tlsConfig,
 			WorkerCount: r.options.WorkerCount, Recorder: r.recorder, Progress: r.options.Progress,
 		})
-	} else {
+	default:
 		<-runContext.Done()
 	}
 	if result.ElapsedSeconds = min(time.Since(r.startTime), r.scenario.Duration).Seconds(); result.ElapsedSeconds <= 0 {

@@ -132,6 +132,13 @@ type Audience struct {
 	ABR map[string]float64 `yaml:"abr"`
 	// Link names the entry of Scenario.Links that the audience shares.
 	Link string `yaml:"link"`
+	// Client is ClientBrowser, or empty for the Go player.
+	Client string `yaml:"client"`
+	// Page is an HTML file, relative to the scenario file, that browsers open in place of the watch page. It receives
+	// the multivariant playlist's URL as ?src=.
+	Page string `yaml:"page"`
+	// IsCached makes each browser load the watch page once before the start.
+	IsCached bool `yaml:"cached"`
 }
 
 // SharedLink is a bottleneck with a finite queue, in series with each viewer's own trace.
@@ -204,7 +211,7 @@ func Load(path string) (*Scenario, error) {
 	if directory := scenario.Traces.Directory; directory != "" && !filepath.IsAbs(directory) {
 		scenario.Traces.Directory = filepath.Join(filepath.Dir(path), directory)
 	}
-	return scenario, nil
+	return scenario, scenario.resolvePages(filepath.Dir(path))
 }
 
 // Parse decodes and validates a scenario. An error names the line, the field and the value.

@@ -91,6 +91,7 @@ func (s *Scenario) validate(lines fieldLines) error {
 	v.require(len(s.Audiences) > 0, "audiences", "empty", "a list of at least one audience")
 	for index := range s.Audiences {
 		s.validateAudience(v, index)
+		s.validateClient(v, index)
 	}
 	for index := range s.Links {
 		s.validateLink(v, index)

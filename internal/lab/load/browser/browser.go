@@ -37,9 +37,9 @@ type Browser struct {
 // Start starts the Chromium on PATH with an empty profile. extraArguments follow its default flags.
 func Start(ctx context.Context, extraArguments ...string) (*Browser, error) {
 	browser := new(Browser)
-	err := browser.startProcess(extraArguments)
-	if err == nil {
-		err = browser.openPage(ctx)
+	var err error
+	if browser.profileDirectory, err = os.MkdirTemp("", "vaselka-browser-"); err == nil {
+		err = browser.openPage(ctx, extraArguments)
 	}
 	if err != nil {
 		browser.Close()
@@ -55,9 +55,6 @@ func (b *Browser) startProcess(extraArguments []string) (err error) {
 	})
 	if index < 0 {
 		return fmt.Errorf("none of %q is on PATH", executableNames)
-	}
-	if b.profileDirectory, err = os.MkdirTemp("", "vaselka-browser-"); err != nil {
-		return err
 	}
 	arguments := append([]string{
 		executableNames[index], "--headless", "--remote-debugging-pipe", "--user-data-dir=" + b.profileDirectory,
@@ -83,7 +80,20 @@ func (b *Browser) startProcess(extraArguments []string) (err error) {
 	return b.command.Start()
 }
 
-func (b *Browser) openPage(ctx context.Context) error {
+// Restart replaces the process by one with other arguments. It keeps the profile, and so the HTTP cache.
+func (b *Browser) Restart(ctx context.Context, extraArguments ...string) error {
+	// Chromium saves its state and exits when the pipe closes.
+	if err := errors.Join(b.requestPipe.Close(), b.command.Wait(), b.responsePipe.Close()); err != nil {
+		return fmt.Errorf("stop Chromium: %w", err)
+	}
+	b.sessionID = ""
+	return b.openPage(ctx, extraArguments)
+}
+
+func (b *Browser) openPage(ctx context.Context, extraArguments []string) error {
+	if err := b.startProcess(extraArguments); err != nil {
+		return err
+	}
 	var page struct{ TargetID, SessionID string }
 	if err := b.Call(ctx, "Target.createTarget", map[string]any{"url": "about:blank"}, &page); err != nil {
 		return err

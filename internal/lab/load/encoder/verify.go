@@ -71,8 +71,8 @@ func VerifyFrame(data []byte) (FrameInfo, error) {
 	}, nil
 }
 
-// ReadCaptureTime returns the true capture time of the first frame whose identity is in data, without verifying it.
-func ReadCaptureTime(data []byte) (time.Time, error) {
+// ReadIdentity returns the channel and the true capture time of the first frame in data, without verifying it.
+func ReadIdentity(data []byte) (ChannelID, time.Time, error) {
 	session, _, index, err := decodeIdentity(data)
-	return session.CaptureTime(index), err
+	return session.Channel, session.CaptureTime(index), err
 }

@@ -1,0 +1,66 @@
+// Records the frames that a page presents, whatever its player. It runs before the page's own scripts. Capture times
+// come from the synthetic encoder's bytes on their way to the decoder, and never from the player.
+
+/** @typedef {{mediaTime: number, identityIndex: number}} Fragment The first frame of one append. */
+{
+  const identityMarker = "vaselka.frame";
+  const [maxHeadSize, identitySize, timescale] = [8192, 128, 90000];
+  /** @type {{identities: string[], frames: object[]}} */
+  const recording = { identities: [], frames: [] };
+  /** The fragments of each MediaSource, which its SourceBuffers and its URL share. @type {Map<unknown, Fragment[]>} */
+  const fragmentLists = new Map();
+  const observedVideos = new WeakSet();
+  const { createObjectURL } = URL;
+  const { addSourceBuffer } = MediaSource.prototype;
+  const { appendBuffer } = SourceBuffer.prototype;
+
+  URL.createObjectURL = (source) => {
+    const url = createObjectURL(source);
+    /** @type {Fragment[]} */
+    const fragments = [];
+    fragmentLists.set(source, fragments).set(url, fragments);
+    return url;
+  };
+
+  MediaSource.prototype.addSourceBuffer = function (type) {
+    const buffer = addSourceBuffer.call(this, type);
+    fragmentLists.set(buffer, fragmentLists.get(this) ?? []);
+    return buffer;
+  };
+
+  SourceBuffer.prototype.appendBuffer = function (data) {
+    const size = Math.min(data.byteLength, maxHeadSize);
+    const head = ArrayBuffer.isView(data) ? new DataView(data.buffer, data.byteOffset, size) : new DataView(data, 0, size);
+    const text = new TextDecoder("latin1").decode(head);
+    const [boxOffset, identityOffset] = [text.indexOf("tfdt"), text.indexOf(identityMarker)];
+    if (boxOffset >= 0 && identityOffset > boxOffset) {
+      fragmentLists.get(this)?.push({
+        mediaTime: Number(head.getBigUint64(boxOffset + 8)) / timescale + this.timestampOffset,
+        identityIndex: recording.identities.push(text.slice(identityOffset, identityOffset + identitySize)) - 1,
+      });
+    }
+    appendBuffer.call(this, data);
+  };
+
+  /** @param {HTMLVideoElement} video */
+  const observeNextFrame = (video) => video.requestVideoFrameCallback((_, frame) => {
+    observeNextFrame(video);
+    const fragment = fragmentLists.get(video.currentSrc)?.findLast(({ mediaTime }) => mediaTime < frame.mediaTime + 0.001);
+    if (!fragment || !video.checkVisibility({ opacityProperty: true, visibilityProperty: true })) return;
+    recording.frames.push({
+      displayTimeMs: performance.timeOrigin + frame.expectedDisplayTime,
+      identityIndex: fragment.identityIndex,
+      offsetSeconds: frame.mediaTime - fragment.mediaTime,
+      height: frame.height,
+      rate: video.playbackRate || 1,
+      presentedCount: frame.presentedFrames,
+    });
+  });
+
+  document.addEventListener("loadstart", ({ target }) => {
+    if (!(target instanceof HTMLVideoElement) || observedVideos.has(target)) return;
+    observedVideos.add(target);
+    observeNextFrame(target);
+  }, { capture: true });
+  Object.assign(globalThis, { recording });
+}

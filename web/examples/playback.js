@@ -1,0 +1,224 @@
+// Plays one channel with hls.js, and keeps it playing when an edge fails or the broadcast restarts.
+
+import { EdgeList } from "./edges.js";
+
+/** @typedef {"connecting" | "live" | "buffering" | "paused" | "offline" | "refused"} State */
+/** @typedef {{id: string, startTime: number, attributes: Record<string, string>}} Cue */
+
+/** hls.js, loaded as a classic script. */
+const Hls = /** @type {any} */ (globalThis).Hls;
+
+/** docs/watch-page.md gives the reason for each setting, and for leaving backBufferLength unset. */
+const settings = {
+  maxLiveSyncPlaybackRate: 1.1,
+  liveSyncDuration: 1.5,
+  liveMaxLatencyDuration: 3,
+  liveSyncOnStallIncrease: 0,
+  errorPenaltyExpireMs: 3000,
+  cmcd: { includeKeys: ["bl", "br", "bs", "mtp", "sid", "su"] },
+};
+
+const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500, backoff: "linear" };
+
+/** A working edge sends a playlist about every 0.7 s at worst, even while the host is silent. */
+const edgeTimeoutMs = 1000;
+/** The time without progress after which playback starts afresh. */
+const sessionTimeoutMs = 10000;
+const offlineRetryMs = 2000;
+const watchdogIntervalMs = 100;
+
+export class Playback {
+  /** @type {State} */
+  state = "connecting";
+  stallCount = 0;
+  /** The host of the edge that sent the newest playlist. */
+  edgeHost = "";
+  /** The cues of the newest playlist. @type {Cue[]} */
+  cues = [];
+  /** The current hls.js instance, or null between sessions. @type {any} */
+  hls = null;
+
+  #video;
+  #url;
+  #edges;
+  /** The number of edges tried since the last playlist. */
+  #attemptCount = 0;
+  #playlistLoadedAt = 0;
+  #edgeSelectedAt = 0;
+  #progressedAt = 0;
+  #playhead = 0;
+  #hasEnded = false;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {string} url The multivariant playlist on a router.
+   */
+  constructor(video, url) {
+    this.#video = video;
+    this.#url = url;
+    this.#edges = new EdgeList(url);
+    if (!Hls.isSupported()) {
+      // iPhones before iOS 17.1 have no Media Source API, and play HLS themselves.
+      video.src = url;
+      this.state = "live";
+      return;
+    }
+    video.addEventListener("ended", () => this.#restartSession("offline", offlineRetryMs));
+    setInterval(() => this.#checkProgress(), watchdogIntervalMs);
+    this.#startSession();
+  }
+
+  /** @returns {number | undefined} The capture time of the frame on the screen, in Unix milliseconds. */
+  getCaptureTime() {
+    return this.hls?.playingDate?.getTime();
+  }
+
+  /** @returns {string | undefined} The name of the rung on the screen. */
+  getRungName() {
+    return this.hls?.levels[this.hls.currentLevel]?.uri.match(/([^/]+)\.m3u8/)[1];
+  }
+
+  /** @returns {number | undefined} */
+  getBufferSeconds() {
+    return this.hls?.mainForwardBufferInfo?.len;
+  }
+
+  #startSession() {
+    const edges = (this.#edges = new EdgeList(this.#url));
+    const hls = new Hls({ ...settings, ...this.#buildLoaderSettings(edges) });
+    this.hls = hls;
+    this.#playlistLoadedAt = 0;
+    this.#hasEnded = false;
+    this.#edgeSelectedAt = this.#progressedAt = performance.now();
+    this.#attemptCount = 1;
+    hls.on(Hls.Events.MANIFEST_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => edges.addEdges(event.networkDetails.responseText));
+    hls.on(Hls.Events.LEVEL_LOADED, (/** @type {string} */ _, /** @type {any} */ event) => this.#handlePlaylist(event.details));
+    hls.on(Hls.Events.ERROR, (/** @type {string} */ _, /** @type {any} */ error) => this.#handleError(error));
+    hls.attachMedia(this.#video);
+    hls.loadSource(this.#url);
+  }
+
+  /**
+   * Sends every request to the current edge, and repeats one that could not connect. hls.js's own failover is not
+   * used: it stays with an edge that is silent or answers 503, and works once in five minutes.
+   * @param {EdgeList} edges
+   */
+  #buildLoaderSettings(edges) {
+    /** @type {(policy: any, retryCount: number, isTimeout: boolean, response: any, isRetried: boolean) => boolean} */
+    const shouldRetry = (policy, retryCount, _, response, isRetried) => isRetried || (response?.code === 0 && retryCount < policy.maxNumRetry);
+    const errorRetry = { ...retryPolicy, shouldRetry };
+    const timeoutRetry = { ...retryPolicy, retryDelayMs: 0, maxRetryDelayMs: 0 };
+    const partPolicy = Hls.DefaultConfig.fragLoadPolicy.default;
+    return {
+      playlistLoadPolicy: { default: { maxTimeToFirstByteMs: 2000, maxLoadTimeMs: 5000, errorRetry, timeoutRetry } },
+      fragLoadPolicy: { default: { ...partPolicy, errorRetry: { ...errorRetry, maxNumRetry: partPolicy.errorRetry.maxNumRetry } } },
+      /** @type {(request: XMLHttpRequest, url: string) => void} */
+      xhrSetup: (request, url) => {
+        const host = edges.getHost();
+        request.open("GET", edges.resolveURL(url));
+        request.addEventListener("error", () => {
+          if (host === edges.getHost()) this.#switchEdge();
+        });
+      },
+    };
+  }
+
+  /**
+   * @param {State} state What to show until the next session plays.
+   * @param {number} meanDelayMs It is randomized, so that the viewers of a failed edge do not return at once.
+   */
+  #restartSession(state, meanDelayMs) {
+    const hls = this.hls;
+    if (!hls) return;
+    this.hls = null;
+    this.state = state;
+    this.cues = [];
+    // hls.js may be in the middle of the event that led here.
+    queueMicrotask(() => hls.destroy());
+    if (state !== "refused") setTimeout(() => this.#startSession(), meanDelayMs * (0.5 + Math.random()));
+  }
+
+  /** @param {any} details hls.js's LevelDetails. */
+  #handlePlaylist(details) {
+    if (!details.live && !this.#playlistLoadedAt) {
+      // An ended broadcast stays listed for one window, and must not be replayed as if it were live.
+      this.#restartSession("offline", offlineRetryMs);
+      return;
+    }
+    this.#playlistLoadedAt = this.#edgeSelectedAt = performance.now();
+    this.#hasEnded = !details.live;
+    this.#attemptCount = 0;
+    this.edgeHost = new URL(details.url).host;
+    this.cues = Object.values(details.dateRanges).map(parseCue);
+  }
+
+  /** @param {any} error hls.js's ErrorData. */
+  #handleError(error) {
+    if (!error.fatal) return;
+    const statusCode = error.response?.code;
+    if (statusCode === 401 || statusCode === 403) this.#restartSession("refused", 0);
+    else if (statusCode === 404) this.#restartSession("offline", offlineRetryMs);
+    else this.#restartSession("connecting", offlineRetryMs / 4);
+  }
+
+  #checkProgress() {
+    if (!this.hls) return;
+    const now = performance.now();
+    const video = this.#video;
+    const hasData = video.readyState >= HTMLMediaElement.HAVE_FUTURE_DATA;
+    if (video.paused && hasData) {
+      this.state = "paused";
+      this.#progressedAt = now;
+    } else if (hasData && video.currentTime !== this.#playhead) {
+      this.state = "live";
+      this.#progressedAt = now;
+    } else if (this.state === "live" && !hasData && !this.#hasEnded) {
+      this.state = "buffering";
+      this.stallCount++;
+    }
+    this.#playhead = video.currentTime;
+
+    // A silent host stops the picture but not the playlists, and a new session would not help.
+    const isHostSilent = now - this.#playlistLoadedAt < edgeTimeoutMs && this.hls.latestLevelDetails?.fragments.at(-1)?.gap;
+    if (isHostSilent) this.#progressedAt = now;
+    // The timeout grows, because on a slow link each new connection costs several round trips.
+    const isEdgeSilent = now - this.#edgeSelectedAt > edgeTimeoutMs * Math.min(1 + this.#attemptCount, 4);
+    if (now - this.#progressedAt > sessionTimeoutMs) {
+      this.#restartSession("connecting", 0);
+    } else if (isEdgeSilent && !this.#hasEnded && this.#switchEdge()) {
+      // Requests to a silent edge never fail, so they are canceled. The buffer is kept.
+      this.hls.stopLoad();
+      this.hls.startLoad();
+    }
+  }
+
+  /** @returns {boolean} Whether there was another edge. */
+  #switchEdge() {
+    this.#edgeSelectedAt = performance.now();
+    this.#attemptCount++;
+    return this.#edges.advance();
+  }
+}
+
+/**
+ * @param {any} range hls.js's DateRange.
+ * @returns {Cue} Attribute names are in lower case, without "X-".
+ */
+function parseCue(range) {
+  const attributes = Object.entries(range.attr)
+    .filter(([name]) => name.startsWith("X-"))
+    .map(([name, value]) => [name.slice(2).toLowerCase(), decodeText(value)]);
+  return { id: decodeText(range.id), startTime: range.startDate.getTime(), attributes: Object.fromEntries(attributes) };
+}
+
+/**
+ * Reverses the playlist's percent-encoding. An encoder's cue may hold bytes that are not UTF-8.
+ * @param {string} text
+ */
+function decodeText(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text;
+  }
+}

@@ -1,0 +1,32 @@
+// Shaka Player with the settings that gave it the highest deal reach (journal/browser-player.md).
+
+const retryDelayMs = 500;
+const maxLagSeconds = 1.5;
+const retryParameters = { maxAttempts: 20, baseDelay: 100, backoffFactor: 1.1 };
+const player = new /** @type {any} */ (globalThis).shaka.Player();
+player.configure(player.getConfigurationForLowLatency());
+player.configurationForLowLatency({});
+player.configure({
+  manifest: { retryParameters, defaultPresentationDelay: 2 },
+  streaming: {
+    lowLatencyMode: true,
+    retryParameters,
+    liveSync: { enabled: true, targetLatency: 0.2, targetLatencyTolerance: 0.2, maxPlaybackRate: 1.2, minPlaybackRate: 0.95 },
+  },
+  abr: { defaultBandwidthEstimate: 400e3, useNetworkInformation: false },
+});
+
+/** Loads the stream afresh until that succeeds. */
+function loadStream() {
+  player.load(new URLSearchParams(location.search).get("src")).catch(() => setTimeout(loadStream, retryDelayMs));
+}
+
+const video = /** @type {HTMLVideoElement} */ (document.getElementById("video"));
+// Shaka Player only speeds up after a stall, so the page seeks.
+video.addEventListener("timeupdate", () => {
+  if (!video.seeking && player.seekRange().end - video.currentTime > maxLagSeconds) player.goToLive();
+});
+await player.attach(video);
+loadStream();
+
+export {};
