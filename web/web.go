@@ -17,9 +17,6 @@ import (
 // HLSScriptPath is the path in Files of hls.js 1.7.4, unmodified from its npm package. Its licence is beside it.
 const HLSScriptPath = "assets/hls.js/hls.min.js"
 
-// WatchPathPrefix precedes the channel name in the watch page's path.
-const WatchPathPrefix = "/watch/"
-
 // Files holds the pages and their assets.
 //
 //go:embed *.html assets
