@@ -27,6 +27,7 @@ import (
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper/tun"
 	"vaselka/internal/transport/wait"
+	"vaselka/player"
 )
 
 const (
@@ -64,6 +65,14 @@ type audience struct {
 	mutex  sync.Mutex
 	result *loadgen.Result
 }
+
+// pageAlgorithm gives the player of another page its own name in the report.
+type pageAlgorithm struct {
+	player.Algorithm
+	name string
+}
+
+func (p pageAlgorithm) Name() string { return p.name }
 
 // listViewers returns the sessions of each viewer. All but the first are swipes.
 func listViewers(description *scenario.Scenario) (viewers [][]scenario.Session) {
@@ -135,7 +144,7 @@ func (a *audience) runViewer(ctx context.Context, sessions []scenario.Session) e
 	for _, session := range sessions {
 		config := a.Population.NewConfig(session, "", nil)
 		if group.Page != "" {
-			config.Player.Algorithm = filepath.Base(group.Page)
+			config.Player.Algorithm = pageAlgorithm{name: filepath.Base(group.Page)}
 		}
 		firstIndex, _ := slices.BinarySearchFunc(frames, session.Join, func(frame presentedFrame, join time.Duration) int {
 			return cmp.Compare(frame.displayTime, join)
