@@ -15,7 +15,7 @@ const (
 	causeSegmentEnded = "part beyond the end of its segment"
 	causeNeverListed  = "name never listed"
 	causeOtherRungs   = "part listed only on other rungs"
-	causeExpired      = "name listed more than 12 s before"
+	causeExpired      = "name older than the window"
 	causeDestroyed    = "disks destroyed"
 	causeViolation    = "WRONG"
 	causeUnknown      = "UNEXPLAINED"

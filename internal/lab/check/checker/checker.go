@@ -49,6 +49,8 @@ type exchange struct {
 	source  int
 	channel *channelState
 	viewer  *viewerState
+	// backoffEnd is that of the connection's state.
+	backoffEnd history.Time
 }
 
 func (e *exchange) sendInstant() instant { return instant{e.source, e.SendTime} }
@@ -111,6 +113,12 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 		c.addCopy(source, event.Copy)
 	case event.Audit != nil:
 		c.addAudit(source, event.Audit)
+	case event.Revocation != nil:
+		c.channel(event.Revocation.Channel).revoked = period{c.now.Add(revocationDeadline), c.now.Add(event.Revocation.Duration)}
+	case event.Cue != nil:
+		channel := c.channel(event.Cue.Channel)
+		channel.unlistedCues = append(channel.unlistedCues, acknowledgedCue{event.Cue.ID, c.now})
+		c.report.CueCount++
 	case event.Level != nil:
 		c.levels.add(event.Level, event.Time)
 	case event.Fault != nil:
@@ -136,6 +144,7 @@ func (c *checker) handleResponse(source int, response *history.Response) {
 		Response: response, resource: resource, source: source,
 		channel: c.channel(resource.channelName), viewer: c.viewer(source, response.Viewer),
 	}
+	c.trackConnection(e)
 	if e.Status == http.StatusNotFound {
 		c.absences = append(c.absences, e)
 	}
@@ -175,6 +184,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		c.playlists[e.Text] = playlist
 		c.addListings(e, playlist)
 	}
+	e.channel.markListedCues(e.Text)
 	e.viewer.hasEnded = e.viewer.hasEnded || playlist.IsEnded
 	if len(playlist.Segments) > 0 {
 		c.checkPlaylistOrder(e, playlist)
@@ -226,6 +236,7 @@ func (c *checker) finish() *Report {
 			c.retireOldestSegment(channel)
 		}
 		c.measureFinalOutage(channel)
+		c.checkCues(channel)
 	}
 	c.checkQuality()
 	c.report.Faults, c.report.faultLog = c.faults.summarize(), c.faults

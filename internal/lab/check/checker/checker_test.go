@@ -52,6 +52,9 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
 			response.Status, response.HasLinkDelay = http.StatusNotFound, true
 		}},
+		"not found at the end of the window": {ruleNotRetrievable, func(f *fixture) {
+			f.addResponse(formatPartName("240p", 12), getPartTime(12).Add(15900*millisecond)).Status = http.StatusNotFound
+		}},
 		"listed part never served": {ruleNotRetrievable, func(f *fixture) {
 			response := f.addResponse(formatPartName("240p", 12), getPartTime(20))
 			response.Status, response.IsLastAttempt = http.StatusServiceUnavailable, true
@@ -106,6 +109,21 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			f.parts[14].Status = 0
 		}},
 
+		"loss behind a new timeline": {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30); f.startTimeline() }},
+		"discontinuity sequence falls": {ruleDiscontinuityBackwards, func(f *fixture) {
+			f.startTimeline()
+			for _, playlist := range f.playlists[:partAfterLoss] {
+				playlist.Text = strings.Replace(playlist.Text, "\n", "\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n", 1)
+			}
+		}},
+		"old video dated as live": {ruleWrongDate, func(f *fixture) { f.addDate(2 * time.Second) }},
+		"part after a revocation": {ruleRevokedMedia, func(f *fixture) { f.addRevocation(getPartTime(15)) }},
+		"cue never listed": {ruleUnlistedCue, func(f *fixture) {
+			f.add(getPartTime(12), history.Event{Cue: &history.Cue{Channel: "shop", ID: "deal"}})
+		}},
+		"no answer on a connection that has recovered": {ruleLateAnswer, func(f *fixture) { f.addRequestAfterPartition(1, http.StatusBadGateway) }},
+		"no answer on a connection after a partition":  {ruleLateAnswer, func(f *fixture) { f.addRequestAfterPartition(2, 0) }},
+
 		"far behind live": {ruleHighLatency, func(f *fixture) {
 			for _, part := range f.parts {
 				part.Media.Runs[0].CaptureTime -= 2_000_000
@@ -151,6 +169,9 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			response.ArrivalTime = response.SendTime.Add(450 * millisecond)
 		},
+		"true date":                       func(f *fixture) { f.addDate(0) },
+		"last parts of a revoked channel": func(f *fixture) { f.addRevocation(getPartTime(20)) },
+		"connection in TCP's backoff":     func(f *fixture) { f.addRequestAfterPartition(1, 0) },
 		"edge paused": func(f *fixture) {
 			f.addBlockingResponse(0, time.Second)
 			f.addFault(getPartTime(13), getPartTime(20), history.Fault{UnreachableServers: []string{"edge:80"}})
@@ -231,7 +252,7 @@ func TestPartIsUnauditedWhileOneOriginIsNotScanned(t *testing.T) {
 func TestEveryNotFoundHasACause(t *testing.T) {
 	f := newFixture(90)
 	for name, number := range map[string]int{
-		fixtureTimeline + "/240p/102.5.m4s": 20, fixtureTimeline + "/240p/900.0.m4s": 20, formatPartName("240p", 1): 80, "index.m3u8": 20,
+		fixtureTimeline + "/240p/102.5.m4s": 20, fixtureTimeline + "/240p/900.0.m4s": 20, formatPartName("240p", 1): 85, "index.m3u8": 20,
 		formatPartName("360p", 12): 20,
 	} {
 		f.addResponse(name, getPartTime(number)).Status = http.StatusNotFound

@@ -32,6 +32,9 @@ type Coverage struct {
 	// whose encoder was not recorded.
 	RecomputedBodyCount    int `json:"recomputed_body_count"`
 	UnknownSenderBodyCount int `json:"unknown_sender_body_count"`
+	// DateCount counts the dates that were compared with a capture time, and CueCount the acknowledged cues.
+	DateCount int `json:"date_count"`
+	CueCount  int `json:"cue_count"`
 }
 
 func (r *Report) listUncheckedClauses() {
@@ -58,4 +61,5 @@ func (c *Coverage) writeCoverage(table io.Writer) {
 		c.TimedAnswerCount, c.TimedAnswerCount+c.UntimedAnswerCount, c.UnreachableAnswerCount, c.UndecidedAnswerCount)
 	fmt.Fprintf(table, "content\t%d bodies were recomputed, %d of them without their encoder's record\n",
 		c.RecomputedBodyCount, c.UnknownSenderBodyCount)
+	fmt.Fprintf(table, "dates and cues\t%d dates were compared with capture times, and %d acknowledged cues looked up\n", c.DateCount, c.CueCount)
 }

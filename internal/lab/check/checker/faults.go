@@ -20,12 +20,16 @@ type faultEntry struct {
 type faultLog struct {
 	entries []*faultEntry
 	// causes omits the background faults.
-	causes []*faultEntry
+	causes     []*faultEntry
+	partitions []*faultEntry
 }
 
 func (l *faultLog) add(fault *history.Fault, at history.Time) {
 	if !fault.IsEnd {
 		entry := &faultEntry{Fault: fault, period: period{at, endOfTime}}
+		if fault.DropsPackets && len(fault.UnreachableServers) > 0 {
+			l.partitions = append(l.partitions, entry)
+		}
 		if l.entries = append(l.entries, entry); !fault.IsBackground {
 			l.causes = append(l.causes, entry)
 		}
@@ -65,7 +69,7 @@ func (r *Report) WasUnreachable(servers []string, start, end history.Time) bool 
 }
 
 func (l *faultLog) isDeleted(channel string, span period) bool {
-	return l.hasOverlap(span, func(fault *history.Fault) bool { return fault.DeletedChannel == channel })
+	return l.hasOverlap(span, func(fault *history.Fault) bool { return fault.DeletedChannel == channel || fault.DeletesAllChannels })
 }
 
 func (l *faultLog) mayDestroyMedia(channel string, span period) bool {

@@ -161,6 +161,41 @@ func (f *fixture) markDiscontinuity() {
 	}
 }
 
+// startTimeline moves every part from partAfterLoss on to a new timeline, whose playlists list nothing older.
+func (f *fixture) startTimeline() {
+	const timeline = "00000000000000bb"
+	tag := fmt.Sprintf("#EXT-X-PART:DURATION=0.2,URI=%q", formatPartName("240p", partAfterLoss))
+	for number := partAfterLoss; number < len(f.parts); number++ {
+		_, rest, _ := strings.Cut(f.playlists[number].Text, tag)
+		text := fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:%d\n%s%s", firstSequence+partAfterLoss/partsPerSegment, tag, rest)
+		f.playlists[number].Text = strings.ReplaceAll(text, fixtureTimeline, timeline)
+		f.parts[number].Path = strings.ReplaceAll(f.parts[number].Path, fixtureTimeline, timeline)
+		f.copies[number][0].Timeline, f.copies[number][1].Timeline = timeline, timeline
+	}
+}
+
+// addDate dates the first segment, offset later than its capture.
+func (f *fixture) addDate(offset time.Duration) {
+	tag := fmt.Sprintf("#EXT-X-PART:DURATION=0.2,URI=%q", formatPartName("240p", 0))
+	date := time.UnixMicro(int64(f.parts[0].Media.Runs[0].CaptureTime)).Add(offset).Format(time.RFC3339Nano)
+	for _, playlist := range f.playlists {
+		playlist.Text = strings.Replace(playlist.Text, tag, "#EXT-X-PROGRAM-DATE-TIME:"+date+"\n"+tag, 1)
+	}
+}
+
+func (f *fixture) addRevocation(at history.Time) {
+	f.add(at, history.Event{Revocation: &history.Revocation{Channel: "shop", Duration: time.Minute}})
+}
+
+// addRequestAfterPartition adds a partition, a request on connection 1 that outlasts it and ends with earlierStatus,
+// and then a blocking request on the given connection that gets no answer.
+func (f *fixture) addRequestAfterPartition(connection, earlierStatus int) {
+	f.addFault(getPartTime(1), getPartTime(10), history.Fault{UnreachableServers: []string{"edge:80"}, DropsPackets: true})
+	earlier := f.addResponse("240p.m3u8", getPartTime(11))
+	earlier.Viewer, earlier.Connection, earlier.SendTime, earlier.Status = 2, 1, getPartTime(2), earlierStatus
+	f.addBlockingResponse(0, time.Second).Connection = connection
+}
+
 // feed passes the events to a checker. Viewer 3 belongs to a second file, and so has another clock.
 func (f *fixture) feed(c *checker) {
 	slices.SortStableFunc(f.events, func(a, b *history.Event) int { return int(a.Time - b.Time) })

@@ -17,13 +17,13 @@ var (
 	ruleNotRetrievable = rule{P1, "advertised name not retrievable"}
 )
 
-// retrievalWindow is how long after its first listing a name must be retrievable: one playlist duration while it
-// is listed, and another after that.
-const retrievalWindow = 12 * time.Second
+// retrievalWindow is how long after its first listing a name must be retrievable, in elapsed time.
+const retrievalWindow = 16 * time.Second
 
 func (c *checker) markAdvertised(e *exchange, part *partState, position m3u8.Position) {
 	if part.advertised.time == 0 {
 		part.advertised = e.endInstant()
+		c.checkNotRevoked(e)
 		c.measurePartInterval(e.channel, observation{position, part.advertised})
 	}
 }

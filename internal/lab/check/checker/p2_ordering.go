@@ -11,10 +11,11 @@ import (
 // P2: a viewer sees media sequence and part numbers only move forward, and one number means one capture interval
 // on every replica and rung.
 var (
-	rulePlaylistBackwards = rule{P2, "playlist went backwards"}
-	ruleDisplayBackwards  = rule{P2, "display went backwards"}
-	ruleListingChanged    = rule{P2, "number changed meaning"}
-	ruleRungsDiverge      = rule{P2, "rungs diverge"}
+	rulePlaylistBackwards      = rule{P2, "playlist went backwards"}
+	ruleDisplayBackwards       = rule{P2, "display went backwards"}
+	ruleListingChanged         = rule{P2, "number changed meaning"}
+	ruleDiscontinuityBackwards = rule{P2, "discontinuity sequence went backwards"}
+	ruleRungsDiverge           = rule{P2, "rungs diverge"}
 )
 
 // durationTolerance covers the rounding of durations in playlists and players. A frame is at least 16 ms.
@@ -62,13 +63,14 @@ func (c *checker) addListings(e *exchange, playlist *m3u8.Playlist) {
 		listed := &playlist.Segments[index]
 		if segment := c.segment(e.channel, listed.Sequence); segment != nil {
 			c.addSegmentListing(e, segment, listed)
+			segment.isLast = segment.isLast || playlist.IsEnded && index == len(playlist.Segments)-1
 		}
 	}
 }
 
 func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *m3u8.Segment) {
 	if !segment.isListed {
-		segment.isListed, segment.discontinuity, segment.date = true, listed.Discontinuity, listed.Date
+		segment.isListed, segment.listTime, segment.discontinuity, segment.date = true, e.EndTime, listed.Discontinuity, listed.Date
 	}
 	if listed.URI != "" {
 		c.checkListedName(e, segment, listed.URI, m3u8.Position{Sequence: listed.Sequence}, listed.IsGap)

@@ -16,11 +16,14 @@ var (
 	ruleRepeatedFrame = rule{P4, "frame repeated or reordered"}
 	ruleUnmarkedLoss  = rule{P4, "unmarked loss or session change"}
 	ruleUndecodable   = rule{P4, "no keyframe after a mark"}
+	ruleWrongDate     = rule{P4, "wrong date"}
 )
 
 const (
 	ticksPerSecond  = 90000
 	partTargetTicks = ticksPerSecond / 5
+	// dateTolerance covers the unknown source delay of an encoder without a usable clock.
+	dateTolerance = time.Second
 )
 
 // continuityState is the result of walking a channel's retired parts in order.
@@ -35,6 +38,8 @@ type continuityState struct {
 	skippedDuration time.Duration
 	hasGap          bool
 	hasUnknown      bool
+	// hasEnd reports that a playlist has ended since frames.
+	hasEnd bool
 	// previousPart is nil if the part before the current one is unknown or precedes a discontinuity.
 	previousPart *partState
 }
@@ -78,7 +83,13 @@ func (c *checker) checkContinuity(channel *channelState, segment *segmentState) 
 	if !isAdjacent || isAfterMark {
 		state.previousPart = nil
 	}
+	if previous := state.segment; previous != nil && segment.discontinuity < previous.discontinuity {
+		c.reportViolation(ruleDiscontinuityBackwards, segment.listTime, "%s segment %d has discontinuity number %d, but segment %d had %d",
+			channel.name, segment.sequence, segment.discontinuity, previous.sequence, previous.discontinuity)
+	}
+	state.hasEnd = state.hasEnd || state.segment != nil && state.segment.isLast
 	state.segment = segment
+	c.checkDate(channel, segment)
 
 	var partsDuration time.Duration
 	for index, part := range segment.parts {
@@ -99,6 +110,20 @@ func (c *checker) checkContinuity(channel *channelState, segment *segmentState) 
 	}
 	if segment.duration == 0 || (partsDuration-segment.duration).Abs() > durationTolerance {
 		state.hasUnknown, state.previousPart = true, nil
+	}
+}
+
+// checkDate compares a segment's date with the true capture time of its first frame.
+func (c *checker) checkDate(channel *channelState, segment *segmentState) {
+	if segment.date == "" || len(segment.parts) == 0 || segment.parts[0].frames == nil {
+		return
+	}
+	c.report.DateCount++
+	date, err := time.Parse(time.RFC3339, segment.date)
+	captureTime := segment.parts[0].frames.CaptureTime
+	if offset := history.Time(date.UnixMicro()).Sub(captureTime); err != nil || offset.Abs() > dateTolerance {
+		c.reportViolation(ruleWrongDate, segment.listTime, "%s segment %d has date %s, but was captured at %v",
+			channel.name, segment.sequence, segment.date, captureTime)
 	}
 }
 
@@ -147,7 +172,7 @@ func (c *checker) checkFrames(channel *channelState, part *partState, position m
 			lostCount = 0
 		}
 		isSameSession := frames.Session == previous.Session
-		isMarked := state.segment.timeline != state.framesSegment.timeline || state.segment.discontinuity != state.framesSegment.discontinuity
+		isMarked := state.hasEnd || state.segment.discontinuity != state.framesSegment.discontinuity
 		isInStep := frames.DecodeTime-previous.DecodeTime == int64((frames.FirstIndex-previous.FirstIndex)*frames.FrameDuration)
 		if !isMarked && (!isSameSession || !isInStep || lostCount != 0 && !state.hasGap && !state.hasUnknown) {
 			report(ruleUnmarkedLoss, "after %s and %v of other listed media", describeRuns(*previous), state.skippedDuration)
@@ -158,7 +183,7 @@ func (c *checker) checkFrames(channel *channelState, part *partState, position m
 	}
 	state.nextIndexes[frames.Session] = getEndIndex(frames)
 	state.frames, state.framesSegment = frames, state.segment
-	state.skippedDuration, state.hasGap, state.hasUnknown = 0, false, false
+	state.skippedDuration, state.hasGap, state.hasUnknown, state.hasEnd = 0, false, false, false
 }
 
 func getEndIndex(run *history.FrameRun) int { return run.FirstIndex + run.FrameCount }

@@ -65,8 +65,11 @@ type segmentState struct {
 	sequence      uint64
 	timeline      string
 	isListed      bool
+	listTime      history.Time
 	discontinuity uint64
 	date          string
+	// isLast reports that a playlist has ended with the segment.
+	isLast bool
 	// duration and partCount are 0 until the segment is listed as complete, and as complete with parts.
 	duration  time.Duration
 	partCount int
@@ -90,6 +93,7 @@ type channelState struct {
 	// sentFrameCounts is keyed by session, and is empty if the channel's encoder was not recorded.
 	sentFrameCounts map[uint64]int
 	continuity      continuityState
+	adminState
 
 	// isProbed reports that an unshaped client follows the channel throughout, so that its intervals are meaningful.
 	isProbed        bool
@@ -186,6 +190,7 @@ type viewerKey struct {
 type viewerState struct {
 	history.Viewer
 	lastEventTime history.Time
+	connections   map[int]connectionState
 	newest        progress
 	lastDisplay   *history.Display
 	lastMediaTime history.Time
@@ -198,7 +203,7 @@ func (c *checker) viewer(source int, id uint64) *viewerState {
 	key := viewerKey{source, id}
 	if c.viewers[key] == nil {
 		// A viewer without a description may be shaped, so its intervals say nothing about the servers.
-		c.viewers[key] = &viewerState{Viewer: history.Viewer{ID: id, IsShaped: true}}
+		c.viewers[key] = &viewerState{Viewer: history.Viewer{ID: id, IsShaped: true}, connections: map[int]connectionState{}}
 	}
 	viewer := c.viewers[key]
 	viewer.lastEventTime = c.now

@@ -38,15 +38,17 @@ type Event struct {
 	// Time is when the event was recorded. The Recorder sets it.
 	Time Time `json:"time"`
 	// Version is set in the first event of a file.
-	Version  int       `json:"version,omitempty"`
-	Response *Response `json:"response,omitempty"`
-	Display  *Display  `json:"display,omitempty"`
-	Viewer   *Viewer   `json:"viewer,omitempty"`
-	Sent     *Sent     `json:"sent,omitempty"`
-	Copy     *Copy     `json:"copy,omitempty"`
-	Audit    *Audit    `json:"audit,omitempty"`
-	Fault    *Fault    `json:"fault,omitempty"`
-	Level    *Level    `json:"level,omitempty"`
+	Version    int         `json:"version,omitempty"`
+	Response   *Response   `json:"response,omitempty"`
+	Display    *Display    `json:"display,omitempty"`
+	Viewer     *Viewer     `json:"viewer,omitempty"`
+	Sent       *Sent       `json:"sent,omitempty"`
+	Copy       *Copy       `json:"copy,omitempty"`
+	Audit      *Audit      `json:"audit,omitempty"`
+	Fault      *Fault      `json:"fault,omitempty"`
+	Level      *Level      `json:"level,omitempty"`
+	Revocation *Revocation `json:"revocation,omitempty"`
+	Cue        *Cue        `json:"cue,omitempty"`
 	// DelayStart is set if the recording process did not run from then until Time or, with DelayLoop, if that event
 	// loop was behind with its timers.
 	DelayStart Time `json:"delay_start,omitempty"`
@@ -57,6 +59,8 @@ type Event struct {
 type Response struct {
 	// Viewer identifies one viewing session of one channel, uniquely within a file.
 	Viewer uint64 `json:"viewer"`
+	// Connection identifies one of the viewer's connections, or is 0.
+	Connection int `json:"connection,omitempty"`
 	// Server is the host:port that was asked, and Path includes the query.
 	Server string `json:"server"`
 	Path   string `json:"path"`
@@ -185,6 +189,19 @@ type Level struct {
 	Values map[string]float64 `json:"values"`
 }
 
+// Revocation reports that the admin API has confirmed the deletion of a channel, or the revocation of all keys that its
+// encoders will have for Duration.
+type Revocation struct {
+	Channel  string        `json:"channel"`
+	Duration time.Duration `json:"duration"`
+}
+
+// Cue reports that the admin API has acknowledged a cue.
+type Cue struct {
+	Channel string `json:"channel"`
+	ID      string `json:"id"`
+}
+
 // Fault reports the start of a fault, or its end.
 type Fault struct {
 	// ID pairs the two events of a fault.
@@ -195,6 +212,10 @@ type Fault struct {
 	Detail string `json:"detail,omitempty"`
 	// UnreachableServers lists the host:port of each server that cannot answer viewers during the fault.
 	UnreachableServers []string `json:"unreachable_servers,omitempty"`
+	// DropsPackets reports that the connections of UnreachableServers enter TCP's retransmission backoff.
+	DropsPackets bool `json:"drops_packets,omitempty"`
+	// DeletesAllChannels reports that no channel exists during the fault.
+	DeletesAllChannels bool `json:"deletes_all_channels,omitempty"`
 	// DeletedChannel names a channel that does not exist during the fault.
 	DeletedChannel string `json:"deleted_channel,omitempty"`
 	// IsBackground reports that the fault concerns only DeletedChannel, and that no effect is attributed to it.

@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/check/m3u8"
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -26,6 +27,10 @@ const (
 	segmentOdds = 4
 	// maxQueuedURLCount bounds the media requests that wait. When the queue is full, the client skips media.
 	maxQueuedURLCount = 16
+	// lateFetchDelay is just under the 16 s for which a listed name must stay retrievable.
+	lateFetchDelay = 15500 * time.Millisecond
+	// lateFetchOdds is the mean number of parts per one that is fetched again after lateFetchDelay.
+	lateFetchOdds = 10
 )
 
 // Config configures one viewer.
@@ -52,6 +57,8 @@ type client struct {
 	nextMedia m3u8.Position
 	mapURI    string
 	mediaURLs chan *url.URL
+	// fetchLater does not block.
+	fetchLater func(*url.URL)
 }
 
 // Run watches a channel and records every request until ctx ends. It outlasts errors and the end of a broadcast.
@@ -67,6 +74,13 @@ func Run(ctx context.Context, config Config) {
 			c.fetch(ctx, target, requestTimeout)
 		}
 	})
+	c.fetchLater = func(target *url.URL) {
+		downloads.Go(func() {
+			if wait.Sleep(ctx, lateFetchDelay) {
+				c.fetch(ctx, target, requestTimeout)
+			}
+		})
+	}
 	for isReloaded := false; ctx.Err() == nil; {
 		isBlocking := isReloaded
 		if !isReloaded {
@@ -155,6 +169,9 @@ func (c *client) queueSegment(segment *m3u8.Segment) {
 
 func (c *client) queueMedia(uri string) {
 	if target, err := c.variant.Parse(uri); err == nil {
+		if c.random.IntN(lateFetchOdds) == 0 {
+			c.fetchLater(target)
+		}
 		select {
 		case c.mediaURLs <- target:
 		default:

@@ -65,6 +65,9 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 		Viewer: f.viewerID, Server: target.Host, Path: target.RequestURI(),
 		SendTime: history.Time(sendTime.Load()), EndTime: history.Now(),
 	}
+	if conn != nil {
+		response.Connection = conn.LocalAddr().(*net.TCPAddr).Port
+	}
 	if err != nil {
 		// An HTTP/2 connection outlives its request. After a partition, TCP's backoff would delay the next request on
 		// it by seconds, and the history would blame the server.

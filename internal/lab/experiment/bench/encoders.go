@@ -74,6 +74,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
 			HasAudio: r.scenario.HasBrowsers(),
 		}
+		config.UsesFFmpeg = r.scenario.Channels.UsesRTMP(name)
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.
 			_, phase := math.Modf(float64(index) * math.Phi)

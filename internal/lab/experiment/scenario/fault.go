@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"vaselka/internal/cluster/topology"
 )
 
 // Action is the kind of a fault.
@@ -19,6 +21,9 @@ const (
 	ActionFullDisk  Action = "full_disk"
 	ActionSlowDisk  Action = "slow_disk"
 	ActionBacklog   Action = "backlog"
+	ActionDelay     Action = "delay"
+	ActionThrottle  Action = "throttle"
+	ActionRestore   Action = "restore"
 )
 
 // Faults of a channel's host; ActionChurn, which runs short broadcasts on other channels; and ActionRandom, which
@@ -31,6 +36,8 @@ const (
 	ActionStopRung        Action = "stop_rung"
 	ActionOmitKeyframe    Action = "omit_keyframe"
 	ActionRecreateChannel Action = "recreate_channel"
+	ActionRotateKey       Action = "rotate_key"
+	ActionPostCues        Action = "post_cues"
 	ActionChurn           Action = "churn"
 	ActionRandom          Action = "random"
 )
@@ -38,10 +45,11 @@ const (
 var (
 	nodeActions = []Action{
 		ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionDrain, ActionFullDisk, ActionSlowDisk, ActionBacklog,
+		ActionDelay, ActionThrottle, ActionRestore,
 	}
 	otherActions = []Action{
 		ActionStallUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
-		ActionOmitKeyframe, ActionRecreateChannel, ActionChurn, ActionRandom,
+		ActionOmitKeyframe, ActionRecreateChannel, ActionRotateKey, ActionPostCues, ActionChurn, ActionRandom,
 	}
 )
 
@@ -51,17 +59,19 @@ func (a Action) HasTargets() bool { return slices.Contains(nodeActions, a) }
 // Target selects nodes when a fault starts. A target that is listed twice selects two nodes.
 type Target string
 
-// The targets. The first three are relative to the fault's channel.
+// The targets. The first four are relative to the fault's channel.
 const (
 	TargetWriter Target = "writer"
 	// TargetStore is a store other than the writer.
 	TargetStore Target = "store"
 	// TargetSuccessor is the origin to which the encoder connects next. It is hit during its takeover.
 	TargetSuccessor Target = "successor"
-	TargetRelay     Target = "relay"
-	TargetEdge      Target = "edge"
-	TargetRouter    Target = "router"
-	TargetControl   Target = "control"
+	// TargetIngest is the node to which the host is connected.
+	TargetIngest  Target = "ingest"
+	TargetRelay   Target = "relay"
+	TargetEdge    Target = "edge"
+	TargetRouter  Target = "router"
+	TargetControl Target = "control"
 	// TargetZone is every node in the writer's zone.
 	TargetZone Target = "zone"
 	TargetAll  Target = "all"
@@ -103,6 +113,12 @@ type Fault struct {
 	Channel   int       `yaml:"channel"`
 	Direction Direction `yaml:"direction"`
 	Disk      DiskState `yaml:"disk"`
+	// Peers limits a partition or a delay to the traffic between the targets and the nodes of these roles.
+	Peers []topology.Role `yaml:"peers"`
+	// Delay is what ActionDelay adds to each packet.
+	Delay time.Duration `yaml:"delay"`
+	// During is an action on the channel that starts with a partition or a delay, and lasts half as long.
+	During Action `yaml:"during"`
 	// FrameRate, ClockOffset and DriftPPM describe the session that ActionRestartEncoder starts.
 	FrameRate   float64       `yaml:"frame_rate"`
 	ClockOffset time.Duration `yaml:"clock_offset"`
@@ -125,7 +141,7 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
-			TargetSuccessor, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetAll)
+			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetAll)
 	}
 	isSet := func(key string, actions ...Action) bool {
 		_, isPresent := v.lines[path+key]
@@ -134,8 +150,22 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	}
 	isSet("targets", nodeActions...)
 	isSet("clock_offset", ActionRestartEncoder)
-	if isSet("direction", ActionPartition) {
+	if isSet("direction", ActionPartition, ActionDelay) {
 		requireOneOf(v, path+"direction", fault.Direction, DirectionBoth, DirectionInbound, DirectionOutbound, DirectionCluster)
+	}
+	isSet("peers", ActionPartition, ActionDelay)
+	for peerIndex, role := range fault.Peers {
+		requireOneOf(v, fmt.Sprintf("%speers[%d]", path, peerIndex), role,
+			topology.RoleControl, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge, topology.RoleRouter)
+	}
+	if isSet("during", ActionPartition, ActionDelay) {
+		requireOneOf(v, path+"during", fault.During, ActionRecreateChannel, ActionRotateKey, ActionPostCues)
+	}
+	if isSet("delay", ActionDelay) || fault.Action == ActionDelay {
+		requireRange(v, path+"delay", fault.Delay, time.Millisecond, s.Duration)
+	}
+	if fault.Action == ActionRestore {
+		v.require(slices.Equal(fault.Targets, []Target{TargetAll}), path+"targets", fault.Targets, "[all]")
 	}
 	if isSet("disk", ActionKill) {
 		requireOneOf(v, path+"disk", fault.Disk, DiskIntact, DiskEmpty, DiskOld, DiskCorrupt)

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
 
 	"vaselka/internal/delivery/edge"
@@ -82,10 +83,18 @@ type Channels struct {
 	ZipfExponent float64 `yaml:"zipf_exponent"`
 	// IsSynchronized makes all channels of an encoder process end their parts in the same instant.
 	IsSynchronized bool `yaml:"synchronized"`
+	// RTMPCount is the number of channels, the last ones, that ffmpeg publishes over RTMP. Each has one rung.
+	RTMPCount int `yaml:"rtmp"`
 }
 
 // FormatName returns the name of the channel with the given number.
 func (c Channels) FormatName(number int) string { return c.Prefix + "-" + strconv.Itoa(number) }
+
+// UsesRTMP reports whether ffmpeg publishes the channel with the given name.
+func (c Channels) UsesRTMP(name string) bool {
+	number, err := strconv.Atoi(strings.TrimPrefix(name, c.Prefix+"-"))
+	return err == nil && number > c.Count-c.RTMPCount
+}
 
 // Traces selects the network traces that shaped viewers replay.
 type Traces struct {

@@ -14,9 +14,12 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func TestRandomLanesDrawEveryActionButDrain(t *testing.T) {
+func TestRandomLanesDrawEveryActionButTheScriptedOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	drawn := map[scenario.Action]bool{scenario.ActionDrain: true}
+	drawn := map[scenario.Action]bool{
+		scenario.ActionDrain: true, scenario.ActionDelay: true, scenario.ActionThrottle: true,
+		scenario.ActionRestore: true, scenario.ActionRotateKey: true, scenario.ActionPostCues: true,
+	}
 	for range 1000 {
 		for _, drawFault := range lanes {
 			fault := drawFault(random)
@@ -46,7 +49,7 @@ func TestLimitsFollowWhatTheFaultHits(t *testing.T) {
 		{scenario.ActionPartition, cluster.Nodes[3:4], history.Limits{ViewerInterval: 1500 * time.Millisecond, IsLossless: true}},
 		{scenario.ActionKill, cluster.Nodes[5:], history.Limits{PartInterval: 3 * time.Second}},
 	} {
-		j := &injection{Injector: &Injector{Testbed: Testbed{Cluster: cluster}}, fault: scenario.Fault{Action: test.action}, nodes: test.nodes}
+		j := &injection{Injector: &Injector{scenario: scenario.NewDefault(), Testbed: Testbed{Cluster: cluster}}, fault: scenario.Fault{Action: test.action}, nodes: test.nodes}
 		require.Equal(t, test.expected, j.limits(), "%s of %d nodes", test.action, len(test.nodes))
 	}
 }

@@ -2,7 +2,6 @@ package chaos
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -72,27 +71,5 @@ func (j *injection) omitKeyframe(ctx context.Context) error {
 	j.begin(ctx)
 	j.host.OmitKeyframe()
 	wait.Sleep(ctx, maxDuration)
-	return nil
-}
-
-// recreateChannel deletes the channel under its encoder, and after the fault's duration creates it again.
-func (j *injection) recreateChannel(ctx context.Context) error {
-	j.host.ExpectRefusal()
-	j.begin(ctx)
-	if err := j.Cluster.Admin.DeleteChannel(ctx, j.channel); err != nil && !j.isOverlapping {
-		return fmt.Errorf("delete channel %s: %w", j.channel, err)
-	}
-	j.waitForDuration(ctx)
-	key, err := j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
-	for err != nil && j.isOverlapping && ctx.Err() == nil { // etcd may be without a quorum.
-		wait.Sleep(ctx, pollInterval)
-		key, err = j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
-	}
-	if err != nil {
-		return fmt.Errorf("create channel %s: %w", j.channel, err)
-	}
-	config := j.host.Config()
-	config.StreamKey = key.StreamKey
-	j.host.RestartSession(config)
 	return nil
 }

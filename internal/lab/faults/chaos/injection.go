@@ -40,6 +40,8 @@ var actions = map[scenario.Action]func(*injection, context.Context) error{
 	scenario.ActionPause:           (*injection).pauseNodes,
 	scenario.ActionPartition:       (*injection).partitionNodes,
 	scenario.ActionBacklog:         (*injection).backlogNodes,
+	scenario.ActionDelay:           (*injection).delayNodes,
+	scenario.ActionThrottle:        (*injection).throttleNodes,
 	scenario.ActionDrain:           (*injection).drainNodes,
 	scenario.ActionFullDisk:        (*injection).fillDisks,
 	scenario.ActionSlowDisk:        (*injection).slowDisks,
@@ -49,7 +51,10 @@ var actions = map[scenario.Action]func(*injection, context.Context) error{
 	scenario.ActionSecondEncoder:   (*injection).runSecondEncoder,
 	scenario.ActionStopRung:        (*injection).stopRung,
 	scenario.ActionOmitKeyframe:    (*injection).omitKeyframe,
-	scenario.ActionRecreateChannel: (*injection).recreateChannel,
+	scenario.ActionRecreateChannel: (*injection).runAdminAction,
+	scenario.ActionRotateKey:       (*injection).runAdminAction,
+	scenario.ActionPostCues:        (*injection).runAdminAction,
+	scenario.ActionRestore:         (*injection).restoreCluster,
 }
 
 func (i *Injector) newInjection(fault scenario.Fault, random *rand.Rand, isOverlapping bool) *injection {
@@ -87,8 +92,10 @@ func (j *injection) begin(ctx context.Context) {
 		Detail:             strings.TrimSpace(fmt.Sprintf("%s at part %d of %s", strings.Join(names, ", "), j.partIndex, j.channel)),
 		UnreachableServers: j.listUnreachableServers(),
 		MayDestroyMedia:    j.recordDiskLoss(),
+		DropsPackets:       j.fault.Action == scenario.ActionPartition,
+		DeletesAllChannels: j.fault.Action == scenario.ActionRestore,
 	}
-	if j.fault.Action == scenario.ActionRecreateChannel {
+	if j.fault.Action == scenario.ActionRecreateChannel || j.fault.During == scenario.ActionRecreateChannel {
 		event.DeletedChannel = j.channel
 	}
 	if j.isOverlapping {
@@ -133,7 +140,13 @@ func describeFault(fault scenario.Fault) string {
 	for _, target := range fault.Targets {
 		words = append(words, string(target))
 	}
-	for _, option := range []string{string(fault.Direction), string(fault.Disk)} {
+	if len(fault.Peers) > 0 {
+		words = append(words, fmt.Sprint("from ", fault.Peers))
+	}
+	if fault.Delay != 0 {
+		words = append(words, fmt.Sprint("by ", fault.Delay))
+	}
+	for _, option := range []string{string(fault.Direction), string(fault.Disk), string(fault.During)} {
 		if option != "" {
 			words = append(words, "("+option+")")
 		}

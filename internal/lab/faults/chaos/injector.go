@@ -63,6 +63,7 @@ type Injector struct {
 	background  sync.WaitGroup
 	churn       *errgroup.Group
 	lastFaultID atomic.Int64
+	backup      admin.Backup
 
 	mutex sync.Mutex
 	// busyNodes are the targets of the faults in progress.
@@ -84,8 +85,9 @@ func (i *Injector) ConfigureNode(node *launcher.NodeConfig) {
 	number := len(i.nodeNumbers) + 1
 	i.nodeNumbers[node.Name] = number
 	if node.Role == topology.RoleOrigin {
-		// A channel with few edges would bypass the relays, and their faults would have no effect.
-		node.ExtraArguments = append(node.ExtraArguments, "--direct-edge-limit=0")
+		// A channel with few edges would bypass the relays, and their faults would have no effect. A short idle timeout
+		// lets a stalled uplink end a broadcast.
+		node.ExtraArguments = append(node.ExtraArguments, "--direct-edge-limit=0", "--idle-timeout=30s")
 	}
 	if needsNetwork(i.scenario.Faults) && i.setupErr == nil {
 		i.setupErr = identifyNode(node, number)
@@ -120,7 +122,10 @@ func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 	if err := i.startObservers(ctx); err != nil {
 		return err
 	}
-	err := i.runFaults(ctx)
+	var err error
+	if i.backup, err = i.Cluster.Admin.Backup(ctx); err == nil {
+		err = i.runFaults(ctx)
+	}
 	if err == nil {
 		i.Logger.Info("all faults were injected")
 		<-ctx.Done()

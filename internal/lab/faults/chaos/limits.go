@@ -10,11 +10,12 @@ import (
 
 // The targets that docs/promises.md states.
 const (
-	crashPartInterval   = 400 * time.Millisecond
-	silencePartInterval = 800 * time.Millisecond
-	edgeFailoverTime    = 1500 * time.Millisecond
-	recoveryTime        = 3 * time.Second
-	fencedRecoveryTime  = 15 * time.Second
+	crashPartInterval    = 400 * time.Millisecond
+	silencePartInterval  = 800 * time.Millisecond
+	edgeFailoverTime     = 1500 * time.Millisecond
+	recoveryTime         = 3 * time.Second
+	overloadRecoveryTime = 10 * time.Second
+	fencedRecoveryTime   = 15 * time.Second
 )
 
 // limits returns the targets for the injection's effect.
@@ -25,8 +26,14 @@ func (j *injection) limits() history.Limits {
 	switch {
 	case action == scenario.ActionDrain:
 		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: edgeFailoverTime, IsLossless: true}
-	case !action.HasTargets():
+	case !action.HasTargets(), j.fault.During == scenario.ActionRecreateChannel, j.fault.During == scenario.ActionRotateKey:
 		return history.Limits{Recovery: recoveryTime}
+	case action == scenario.ActionThrottle:
+		return history.Limits{Recovery: overloadRecoveryTime}
+	case len(j.fault.Peers) > 0, action == scenario.ActionDelay:
+		return history.Limits{PartInterval: recoveryTime}
+	case originCount == 1 && j.scenario.Channels.RTMPCount > 0:
+		return history.Limits{Recovery: recoveryTime} // An RTMP host depends on the origin that it is connected to.
 	case originCount > 1 && isCrash && !j.isRoleLost(topology.RoleOrigin):
 		return history.Limits{Recovery: fencedRecoveryTime}
 	case originCount > 1, originCount == 1 && len(filterRole(j.nodes, topology.RoleControl)) > 1, j.isRoleLost(topology.RoleEdge):
@@ -50,7 +57,7 @@ func (j *injection) isRoleLost(role topology.Role) bool {
 // listUnreachableServers returns the listeners that the fault keeps from answering viewers.
 func (j *injection) listUnreachableServers() []string {
 	if j.fault.Direction == scenario.DirectionCluster || j.fault.Action == scenario.ActionDrain ||
-		j.fault.Action == scenario.ActionBacklog {
+		j.fault.Action == scenario.ActionBacklog || len(j.fault.Peers) > 0 {
 		return nil
 	}
 	var servers []string

@@ -2,14 +2,18 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/namespace"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
 )
 
 // All nodes share one private loopback interface. A connection's server is identified by its address, because each
@@ -40,25 +44,29 @@ func identifyNode(node *launcher.NodeConfig, number int) error {
 	groupID := strconv.Itoa(groupIDBase + number)
 	node.Host = fmt.Sprintf("127.1.%d.%d", number/250, number%250+1)
 	node.CommandPrefix = append(node.CommandPrefix, "setpriv", "--regid", groupID, "--clear-groups", "--pdeathsig", "keep")
-	return addTable("node"+groupID, "output", "ct state new meta skgid "+groupID+" ct mark set "+groupID)
+	return addTable("node"+groupID, "filter hook output", "ct state new meta skgid "+groupID+" ct mark set "+groupID)
+}
+
+// describeNodes returns the nftables sets of the nodes' connection marks and of their addresses.
+func (i *Injector) describeNodes(nodes []*launcher.Node) (clients, servers string) {
+	var groupIDs, addresses []string
+	for _, node := range nodes {
+		groupIDs = append(groupIDs, strconv.Itoa(groupIDBase+i.nodeNumbers[node.Name]))
+		addresses = append(addresses, node.Host)
+	}
+	return "{" + strings.Join(groupIDs, ",") + "}", "{" + strings.Join(addresses, ",") + "}"
 }
 
 // describeConnections returns nftables matches for the connections that the targets opened to others, and for those
-// that others opened to the targets.
+// that others opened to the targets. The fault's peers and direction narrow them.
 func (j *injection) describeConnections() (opened, accepted string) {
-	var groupIDs, addresses []string
-	for _, node := range j.nodes {
-		groupIDs = append(groupIDs, strconv.Itoa(groupIDBase+j.nodeNumbers[node.Name]))
-		addresses = append(addresses, node.Host)
+	clients, servers := j.describeNodes(j.nodes)
+	opened = "ct mark " + clients + " ct original ip daddr != " + servers
+	accepted = "ct mark != " + clients + " ct original ip daddr " + servers
+	if len(j.fault.Peers) > 0 {
+		clients, servers = j.describeNodes(j.filterNodes(func(node *launcher.Node) bool { return slices.Contains(j.fault.Peers, node.Role) }))
+		opened, accepted = opened+" ct original ip daddr "+servers, accepted+" ct mark "+clients
 	}
-	clients, servers := "{"+strings.Join(groupIDs, ",")+"}", "{"+strings.Join(addresses, ",")+"}"
-	return "ct mark " + clients + " ct original ip daddr != " + servers,
-		"ct mark != " + clients + " ct original ip daddr " + servers
-}
-
-// partitionNodes drops packets on arrival. Dropping them on departure would report the failure to the sender.
-func (j *injection) partitionNodes(ctx context.Context) error {
-	opened, accepted := j.describeConnections()
 	switch j.fault.Direction {
 	case scenario.DirectionInbound:
 		opened, accepted = opened+" ct direction reply", accepted+" ct direction original"
@@ -67,14 +75,31 @@ func (j *injection) partitionNodes(ctx context.Context) error {
 	case scenario.DirectionCluster:
 		accepted += " ct mark != 0"
 	}
-	return j.applyRules(ctx, "input", opened+" drop", accepted+" drop")
+	return opened, accepted
+}
+
+// partitionNodes drops packets on arrival. Dropping them on departure would report the failure to the sender.
+func (j *injection) partitionNodes(ctx context.Context) error {
+	opened, accepted := j.describeConnections()
+	return j.applyRules(ctx, "filter hook input", opened+" drop", accepted+" drop")
+}
+
+// delayNodes routes packets through the delay device.
+func (j *injection) delayNodes(ctx context.Context) error {
+	device, err := openDelayDevice()
+	if err != nil {
+		return err
+	}
+	device.delay.Store(int64(j.fault.Delay))
+	opened, accepted := j.describeConnections()
+	return j.applyRules(ctx, "route hook output", opened+" meta mark set "+delayMark, accepted+" meta mark set "+delayMark)
 }
 
 // backlogNodes queues the media that flows to the targets, and lets their small connections pass. The targets keep
 // receiving heartbeats and barrier replies, and deliver steadily but late.
 func (j *injection) backlogNodes(ctx context.Context) error {
 	opened, accepted := j.describeConnections()
-	return j.applyRules(ctx, "output",
+	return j.applyRules(ctx, "filter hook output",
 		fmt.Sprintf("%s ct direction reply ct reply bytes > %d meta priority set 1:1", opened, bulkConnectionSize),
 		fmt.Sprintf("%s ct direction original ct original bytes > %d meta priority set 1:1", accepted, bulkConnectionSize))
 }
@@ -85,11 +110,13 @@ func (j *injection) applyRules(ctx context.Context, hook string, rules ...string
 	if err := addTable(table, hook, rules...); err != nil {
 		return err
 	}
-	j.waitForDuration(ctx)
-	return namespace.RunCommand("", "nft", "delete", "table", "ip", table)
+	endTime := time.Now().Add(j.fault.Duration)
+	err := j.runNestedAction(ctx)
+	wait.SleepUntil(ctx, endTime)
+	return errors.Join(err, namespace.RunCommand("", "nft", "delete", "table", "ip", table))
 }
 
 func addTable(name, hook string, rules ...string) error {
-	return namespace.RunCommand(fmt.Sprintf("table ip %s {\nchain faults {\ntype filter hook %s priority 0\n%s\n}\n}\n",
+	return namespace.RunCommand(fmt.Sprintf("table ip %s {\nchain faults {\ntype %s priority 0\n%s\n}\n}\n",
 		name, hook, strings.Join(rules, "\n")), "nft", "--file", "-")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"syscall"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -87,6 +89,9 @@ func (j *injection) listRetrievals(ctx context.Context) []*minimalclient.Retriev
 	var retrievals []*minimalclient.Retrieval
 	for index, edge := range j.Cluster.ListNodes(topology.RoleEdge) {
 		rung := encoder.GetLadder()[(j.id+index)%encoder.RungCount].Name
+		if j.host.Config().UsesFFmpeg {
+			rung = encoder.GetLadder()[encoder.FFmpegRungIndex].Name
+		}
 		playlistURL := &url.URL{Scheme: "http", Host: edge.Address("http"), Path: "/live/" + j.channel + "/" + rung + ".m3u8"}
 		retrievals = append(retrievals, minimalclient.NewRetrieval(ctx, playlistURL, j.Recorder))
 	}
@@ -98,6 +103,26 @@ func (j *injection) pauseNodes(ctx context.Context) error {
 	err := signalNodes(j.nodes, syscall.SIGSTOP)
 	j.waitForDuration(ctx)
 	return errors.Join(err, signalNodes(j.nodes, syscall.SIGCONT))
+}
+
+// throttleNodes withholds nine tenths of the targets' CPU time, in pauses whose length and phase differ between nodes.
+func (j *injection) throttleNodes(ctx context.Context) error {
+	const minPause, maxPause = 50 * time.Millisecond, 700 * time.Millisecond
+	seed := j.random.Uint64()
+	j.begin(ctx)
+	ctx, cancel := context.WithTimeout(ctx, j.fault.Duration)
+	defer cancel()
+	return forEachNode(j.nodes, func(node *launcher.Node) (err error) {
+		random := rand.New(rand.NewPCG(seed, uint64(j.nodeNumbers[node.Name])))
+		for err == nil && ctx.Err() == nil {
+			pause := drawDuration(random, minPause, maxPause)
+			err = node.Signal(syscall.SIGSTOP)
+			wait.Sleep(ctx, pause)
+			err = errors.Join(err, node.Signal(syscall.SIGCONT))
+			wait.Sleep(ctx, pause/9)
+		}
+		return err
+	})
 }
 
 // drainNodes is a rolling restart: each target is drained and started again once the previous one is healthy.

@@ -16,7 +16,7 @@ func hasAction(faults []scenario.Fault, actions ...scenario.Action) bool {
 }
 
 func needsNetwork(faults []scenario.Fault) bool {
-	return hasAction(faults, scenario.ActionPartition, scenario.ActionBacklog)
+	return hasAction(faults, scenario.ActionPartition, scenario.ActionBacklog, scenario.ActionDelay)
 }
 
 func needsDisks(faults []scenario.Fault) bool {

@@ -86,6 +86,10 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 		return j.filterNodes(func(node *launcher.Node) bool {
 			return writer != nil && node.IngestAddress == addresses[(slices.Index(addresses, writer.IngestAddress)+1)%len(addresses)]
 		})
+	case scenario.TargetIngest:
+		return j.filterNodes(func(node *launcher.Node) bool {
+			return node.IngestAddress != "" && node.IngestAddress == j.host.ServerAddress()
+		})
 	case scenario.TargetZone:
 		return j.filterNodes(func(node *launcher.Node) bool { return writer != nil && node.Zone == writer.Zone })
 	case scenario.TargetAll:

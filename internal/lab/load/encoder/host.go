@@ -42,6 +42,8 @@ type HostConfig struct {
 	StartDelay time.Duration
 	// HasUplinkFaults enables Host.SetUplinkStalled and Host.ResetConnection, at the cost of vectored writes.
 	HasUplinkFaults bool
+	// UsesFFmpeg publishes one rung over RTMP through ffmpeg. When ffmpeg exits, a new session starts at the next address.
+	UsesFFmpeg bool
 	// OnAcknowledgement, Recorder and Logger may be nil.
 	OnAcknowledgement func(native.Acknowledgement)
 	Recorder          *history.Recorder
@@ -58,6 +60,8 @@ func (c HostConfig) rankAddresses() []string {
 type Host struct {
 	// restart is signalled when config must take effect in a new session.
 	restart chan struct{}
+	// ffmpegExitCount belongs to the goroutine that calls Run.
+	ffmpegExitCount int
 
 	mutex             sync.Mutex
 	config            HostConfig
@@ -91,6 +95,11 @@ func (h *Host) RunFrom(ctx context.Context, startTime time.Time) error {
 		if errors.Is(err, errRestarted) || ctx.Err() != nil {
 			continue
 		}
+		if errors.Is(err, errFFmpegExited) {
+			h.ffmpegExitCount++
+			wait.Sleep(ctx, ffmpegRestartDelay)
+			continue
+		}
 		h.mutex.Lock()
 		isRefusalExpected := h.isRefusalExpected
 		h.mutex.Unlock()
@@ -111,18 +120,7 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 	if err := session.validate(); err != nil {
 		return err
 	}
-	publisherConfig := native.PublisherConfig{
-		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
-		Addresses: config.rankAddresses(),
-		Format:    session.Format(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
-	}
-	if config.HasAudio {
-		addAudioTrack(&publisherConfig.Format)
-	}
-	if config.HasUplinkFaults {
-		publisherConfig.Dial = uplink.dial
-	}
-	publisher, err := native.NewPublisher(publisherConfig)
+	publisher, err := h.startPublisher(ctx, config, session, uplink)
 	if err != nil {
 		return err
 	}
@@ -150,10 +148,38 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 	}
 }
 
+// framePublisher is the sending side of one session.
+type framePublisher interface {
+	WriteFrames(frames ...media.Frame) error
+	WriteCue(cue media.Cue, decodeTime int64) error
+	Abort()
+}
+
+func (h *Host) startPublisher(ctx context.Context, config HostConfig, session Session, uplink *uplink) (framePublisher, error) {
+	if config.UsesFFmpeg {
+		return startFFmpegPublisher(ctx, config, config.rankAddresses()[h.ffmpegExitCount%len(config.Addresses)], uplink)
+	}
+	publisherConfig := native.PublisherConfig{
+		Channel: config.Channel, StreamKey: config.StreamKey, TLSConfig: config.TLSConfig,
+		Addresses: config.rankAddresses(),
+		Format:    session.Format(), SessionID: session.ID, OnAcknowledgement: config.OnAcknowledgement, Logger: config.Logger,
+	}
+	if config.HasAudio {
+		addAudioTrack(&publisherConfig.Format)
+	}
+	if config.HasUplinkFaults {
+		publisherConfig.Dial = uplink.dial
+	}
+	return native.NewPublisher(publisherConfig)
+}
+
 func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	frameRate := cmp.Or(h.config.FrameRate, DefaultFrameRate)
+	if h.config.UsesFFmpeg {
+		frameRate = ffmpegFrameRate
+	}
 	captureTime := history.Now().Add(-IngestDelay - time.Since(startTime))
 	h.session = NewSession(h.config.Channel, rand.Uint64()|1, time.UnixMicro(int64(captureTime)))
 	h.session.SetFrameRate(frameRate)
@@ -164,7 +190,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 }
 
 // publishFrames sends the frame with the given index on every rung, after its cue if it announces a deal.
-func (h *Host) publishFrames(publisher *native.Publisher, index int, clockOffset time.Duration) error {
+func (h *Host) publishFrames(publisher framePublisher, index int, clockOffset time.Duration) error {
 	h.mutex.Lock()
 	session, isRungStopped, hasAudio := h.session, h.isRungStopped, h.config.HasAudio
 	h.nextIndex = index + 1

@@ -54,6 +54,17 @@ func (h *Host) SetUplinkStalled(isStalled bool) { h.currentUplink().setStalled(i
 // ResetConnection ends the current connection with a TCP reset.
 func (h *Host) ResetConnection() { h.currentUplink().reset() }
 
+// ServerAddress returns the address of the host's newest connection, or "".
+func (h *Host) ServerAddress() string {
+	link := h.currentUplink()
+	link.mutex.Lock()
+	defer link.mutex.Unlock()
+	if link.latestSocket == nil {
+		return ""
+	}
+	return link.latestSocket.RemoteAddr().String()
+}
+
 func (h *Host) currentUplink() *uplink {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

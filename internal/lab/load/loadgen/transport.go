@@ -199,6 +199,7 @@ func (t *transport) Send(request player.Request) {
 	t.network.traffic.RequestCount++
 	if t.recording != nil {
 		d.record = t.recording.startResponse(d.connection.target.Authority, d.name)
+		d.record.response.Connection = 1 + int(d.connection.id)
 	}
 	t.sink.send(d.connection.conn, d)
 }

@@ -36,10 +36,30 @@ type kernelDevice struct {
 	descriptor int
 }
 
-func openKernelDevice(name string, subnet netip.Prefix, congestionControl shaper.CongestionControl) (*kernelDevice, error) {
-	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+// OpenDevice creates a TUN device that can carry loopback addresses, and returns its non-blocking descriptor.
+func OpenDevice(name string) (descriptor int, err error) {
+	request, err := unix.NewIfreq(name)
 	if err != nil {
-		return nil, fmt.Errorf("open /dev/net/tun: %w", err)
+		return 0, err
+	}
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
+	if descriptor, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+		return 0, fmt.Errorf("open /dev/net/tun: %w", err)
+	}
+	if err = unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request); err == nil {
+		// Servers listen on 127.0.0.0/8, which the kernel otherwise refuses to route over a device.
+		err = os.WriteFile("/proc/sys/net/ipv4/conf/"+name+"/route_localnet", []byte("1"), 0)
+	}
+	if err != nil {
+		return 0, errors.Join(fmt.Errorf("create %s: %w", name, err), unix.Close(descriptor))
+	}
+	return descriptor, nil
+}
+
+func openKernelDevice(name string, subnet netip.Prefix, congestionControl shaper.CongestionControl) (*kernelDevice, error) {
+	descriptor, err := OpenDevice(name)
+	if err != nil {
+		return nil, err
 	}
 	opened := &kernelDevice{name: name, descriptor: descriptor}
 	if err := opened.configure(subnet, cmp.Or(congestionControl, shaper.CongestionControlBBR)); err != nil {
@@ -49,19 +69,7 @@ func openKernelDevice(name string, subnet netip.Prefix, congestionControl shaper
 }
 
 func (d *kernelDevice) configure(subnet netip.Prefix, congestionControl shaper.CongestionControl) error {
-	request, err := unix.NewIfreq(d.name)
-	if err != nil {
-		return err
-	}
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
-	if err := unix.IoctlIfreq(d.descriptor, unix.TUNSETIFF, request); err != nil {
-		return err
-	}
-	// Servers listen on 127.0.0.0/8, which the kernel otherwise refuses to route over a device.
-	if err := os.WriteFile("/proc/sys/net/ipv4/conf/"+d.name+"/route_localnet", []byte("1"), 0); err != nil {
-		return err
-	}
-	_, err = runIP(
+	_, err := runIP(
 		fmt.Sprintf("link set %s mtu %d txqueuelen %d up", d.name, shaper.MaxPacketSize, deviceQueueLength),
 		fmt.Sprintf("address add %v dev %s noprefixroute", subnet, d.name),
 		fmt.Sprintf("route add %v dev %s src %v congctl %s", subnet.Masked(), d.name, subnet.Addr(), congestionControl))

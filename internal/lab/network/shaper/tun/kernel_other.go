@@ -24,3 +24,6 @@ func (*kernelDevice) waitUntilReadable(time.Duration) {}
 func (*kernelDevice) close() (int64, error)           { return 0, errUnsupported }
 
 func sleep(duration time.Duration) { time.Sleep(duration) }
+
+// OpenDevice needs Linux.
+func OpenDevice(string) (descriptor int, err error) { return 0, errors.ErrUnsupported }

@@ -1,0 +1,122 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
+)
+
+// adminActions holds the actions that consist of calls to the admin API. Each lasts for the given duration.
+var adminActions = map[scenario.Action]func(*injection, context.Context, time.Duration) error{
+	scenario.ActionRecreateChannel: (*injection).recreateChannel,
+	scenario.ActionRotateKey:       (*injection).rotateKey,
+	scenario.ActionPostCues:        (*injection).postCues,
+}
+
+func (j *injection) runAdminAction(ctx context.Context) error {
+	j.begin(ctx)
+	return adminActions[j.fault.Action](j, ctx, j.fault.Duration)
+}
+
+// runNestedAction runs the action, if any, that the scenario places inside a network fault.
+func (j *injection) runNestedAction(ctx context.Context) error {
+	if j.fault.During == "" {
+		return nil
+	}
+	return adminActions[j.fault.During](j, ctx, j.fault.Duration/2)
+}
+
+// recreateChannel deletes the channel under its encoder, and after duration creates it again.
+func (j *injection) recreateChannel(ctx context.Context, duration time.Duration) error {
+	j.host.ExpectRefusal()
+	err := j.Cluster.Admin.DeleteChannel(ctx, j.channel)
+	if err != nil && !j.isOverlapping {
+		return fmt.Errorf("delete channel %s: %w", j.channel, err)
+	}
+	j.waitWhileRevoked(ctx, duration, err == nil)
+	key, err := j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
+	for err != nil && j.isOverlapping && ctx.Err() == nil { // etcd may be without a quorum.
+		wait.Sleep(ctx, pollInterval)
+		key, err = j.Cluster.Admin.ProvisionChannel(ctx, j.channel, "")
+	}
+	if err != nil {
+		return fmt.Errorf("create channel %s: %w", j.channel, err)
+	}
+	j.restartWithKey(key)
+	return nil
+}
+
+// rotateKey revokes the encoder's stream key, and gives it the new one after duration.
+func (j *injection) rotateKey(ctx context.Context, duration time.Duration) error {
+	j.host.ExpectRefusal()
+	key, err := j.Cluster.Admin.CreateKey(ctx, j.channel, admin.CreateKeyRequest{RevokesOthers: true})
+	if err != nil {
+		return fmt.Errorf("rotate the key of channel %s: %w", j.channel, err)
+	}
+	j.waitWhileRevoked(ctx, duration, true)
+	j.restartWithKey(key)
+	return nil
+}
+
+// waitWhileRevoked sleeps for duration. If the API has confirmed the revocation, the history says so.
+func (j *injection) waitWhileRevoked(ctx context.Context, duration time.Duration, isConfirmed bool) {
+	if isConfirmed {
+		j.Recorder.Record(history.Event{Revocation: &history.Revocation{Channel: j.channel, Duration: duration}})
+	}
+	wait.Sleep(ctx, duration)
+}
+
+func (j *injection) restartWithKey(key admin.IssuedKey) {
+	config := j.host.Config()
+	config.StreamKey = key.StreamKey
+	j.host.RestartSession(config)
+}
+
+// postCues posts a cue each second, and records those that the API acknowledges.
+func (j *injection) postCues(ctx context.Context, duration time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, duration)
+	defer cancel()
+	for number := 0; ctx.Err() == nil; number++ {
+		id := fmt.Sprintf("fault-%d-%d", j.id, number)
+		if _, err := j.Cluster.Admin.CreateCue(ctx, j.channel, admin.CreateCueRequest{ID: id}); err == nil {
+			j.Recorder.Record(history.Event{Cue: &history.Cue{Channel: j.channel, ID: id}})
+		}
+		wait.Sleep(ctx, time.Second)
+	}
+	return nil
+}
+
+// restoreCluster follows the documented recovery from the loss of etcd: it erases every disk, and restores a backup
+// from before the first fault.
+func (j *injection) restoreCluster(ctx context.Context) error {
+	for _, host := range j.Hosts {
+		host.ExpectRefusal()
+		defer host.RestartSession(host.Config())
+	}
+	j.begin(ctx)
+	err := forEachNode(j.nodes, func(node *launcher.Node) error {
+		node.Kill()
+		erase := func() error { return clearDirectory(node.DataDirectory) }
+		if auditor := j.auditors[node.Name]; auditor != nil {
+			return auditor.DamageFiles(erase)
+		}
+		if node.Role == topology.RoleControl {
+			return erase()
+		}
+		return nil
+	})
+	j.waitForDuration(ctx)
+	if err := errors.Join(err, restartNodes(ctx, j.nodes)); err != nil {
+		return err
+	}
+	_, err = j.Cluster.Admin.RestoreBackup(ctx, j.backup)
+	return err
+}
