@@ -50,7 +50,8 @@ paths:
       operationId: deleteChannel
       summary: Delete a channel and end its broadcast
       responses:
-        "204": { description: Deleted }
+        "204": { description: "Deleted, and off the air within 2 s" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/keys:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -61,6 +62,7 @@ paths:
       requestBody: { content: { application/json: { schema: { $ref: "#/components/schemas/CreateKeyRequest" } } } }
       responses:
         "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/keys/{id}:
     parameters:
@@ -70,7 +72,8 @@ paths:
       operationId: revokeKey
       summary: Revoke a stream key, and end a broadcast that uses it
       responses:
-        "204": { description: Revoked }
+        "204": { description: "Revoked, and off the air within 2 s" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/end:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -209,12 +212,16 @@ components:
   parameters:
     Name: { name: name, in: path, required: true, schema: { type: string } }
   responses:
+    Pending:
+      description: The change is recorded, but no writer confirmed it within 5 s, so the broadcast may still be on the air
+      content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Error: { description: A refusal or a failure, content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
   schemas:
     Error:
       type: object
       properties:
         error: { type: string }
+        pending: { type: boolean, description: Set with status 202 }
     ChannelList:
       type: object
       properties:
@@ -327,6 +334,7 @@ components:
         name: { type: string, description: The channel }
         key_id: { type: string }
         stream_key: { type: string, description: "Only its hash is stored, so it cannot be shown again" }
+        pending: { type: boolean, description: A broadcast may still be using a revoked key }
     CreateCueRequest:
       type: object
       required: [id]
@@ -390,7 +398,9 @@ components:
       type: object
       required: [version]
       properties:
-        version: { type: integer, const: 1 }
+        version: { type: integer, enum: [1, 2] }
+        created_at: { type: string, format: date-time }
+        sequence_limit: { type: integer, description: A restore numbers all media above it }
         channels:
           type: object
           description: Keyed by channel name

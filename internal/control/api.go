@@ -160,6 +160,9 @@ func (r route) authorizeAndHandle(request *http.Request) (any, error) {
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
 	result, err := route.authorizeAndHandle(request)
 	statusCode := route.statusCode
+	if key, isKey := result.(admin.IssuedKey); isKey && key.IsPending {
+		statusCode = http.StatusAccepted
+	}
 	if err != nil {
 		refusal, isRefusal := errors.AsType[*admin.Error](err)
 		if !isRefusal {

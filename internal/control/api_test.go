@@ -38,8 +38,9 @@ type fixture struct {
 	client  *admin.Client
 	reports map[string]*status.Report
 	// writerErrors answers the next commands, and cues collects those that succeed.
-	writerErrors []error
-	cues         []media.Cue
+	writerErrors  []error
+	revocationErr error
+	cues          []media.Cue
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -69,6 +70,10 @@ func (f *fixture) RunCueCommand(_ context.Context, _ topology.Node, _ string, co
 }
 
 func (f *fixture) EndBroadcast(context.Context, topology.Node, string) error { return nil }
+
+func (f *fixture) ApplyRevocations(context.Context, topology.Node, string, bool) error {
+	return f.revocationErr
+}
 
 func waitUntil(t *testing.T, condition func() bool) {
 	t.Helper()
@@ -164,7 +169,7 @@ func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"a\"b":""}}`, 400, `attribute name "A\"B"`},
 		{"POST /v1/channels/a/tokens", `{"lifetime_seconds":-1}`, 400, `lifetime_seconds is -1`},
 		{"POST /v1/channels/a/tokens", ``, 409, `--playback-key-file`},
-		{"POST /v1/restore", `{"version":2}`, 400, `version 2`},
+		{"POST /v1/restore", `{"version":3}`, 400, `version 3`},
 		{"POST /v1/restore", `{"version":1,"channels":{"a":{"id":"1"},"b":{"id":"2","stream_keys":[{"sha256":"ab"}]}}}`, 400, `sha256 "ab"`},
 		{"PUT /v1/channels", ``, 405, `expected GET, POST`},
 		{"GET /v1/channel", ``, 404, `path "/v1/channel"`},

@@ -5,15 +5,20 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog/replication"
 )
 
 const (
-	backupVersion = 1
+	// Version 1 has no time and no sequence limit.
+	backupVersion = 2
+	// maxSequenceLimit keeps media times, which follow sequence numbers, exact in JavaScript.
+	maxSequenceLimit uint64 = 1 << 36
 	// restoreConcurrency lets etcd commit many channels with one fsync.
 	restoreConcurrency = 32
 )
@@ -28,6 +33,10 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	for _, entry := range entries {
 		backup.Channels[entry.Key] = entry.Value
 	}
+	backup.CreatedAt = time.Now().UTC().Truncate(time.Second)
+	if backup.SequenceLimit, err = replication.ReadSequenceLimit(request.Context(), a.States); err != nil {
+		return admin.Backup{}, err
+	}
 	tokens, err := a.listValidTokens(request)
 	backup.ScopedTokens = make(map[string]admin.StoredToken, len(tokens))
 	for _, entry := range tokens {
@@ -39,8 +48,11 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 // restoreBackup never overwrites a channel, so it cannot bring back one of its revoked keys, and can be repeated
 // after a failure.
 func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.RestoreResult, error) {
-	if backup.Version != backupVersion {
-		return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup has version %d, expected %d", backup.Version, backupVersion)
+	if backup.Version < 1 || backup.Version > backupVersion {
+		return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup has version %d, expected 1 to %d", backup.Version, backupVersion)
+	}
+	if backup.SequenceLimit > maxSequenceLimit {
+		return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup has sequence_limit %d, expected at most %d", backup.SequenceLimit, maxSequenceLimit)
 	}
 	names := slices.Sorted(maps.Keys(backup.Channels))
 	for _, name := range names {
@@ -58,7 +70,24 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, err
 		}
 	}
+	if err := replication.RestoreSequenceLimit(request.Context(), a.States, backup.SequenceLimit, estimateBackupTime(backup)); err != nil {
+		return admin.RestoreResult{}, err
+	}
 	return a.createChannels(request.Context(), names, backup.Channels)
+}
+
+// estimateBackupTime returns the latest time that a backup mentions, or the present if it mentions none.
+func estimateBackupTime(backup admin.Backup) time.Time {
+	latest := backup.CreatedAt
+	for _, channel := range backup.Channels {
+		if channel.CreatedAt.After(latest) {
+			latest = channel.CreatedAt
+		}
+	}
+	if latest.IsZero() {
+		return time.Now()
+	}
+	return latest
 }
 
 func (a *API) createChannels(ctx context.Context, names []string, channels map[string]metadata.Channel) (admin.RestoreResult, error) {

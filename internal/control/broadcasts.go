@@ -31,6 +31,7 @@ var errNoPlaybackKeys = newError(http.StatusConflict, "playback tokens are off: 
 type Writers interface {
 	RunCueCommand(ctx context.Context, writer topology.Node, channel string, command *packager.CueCommand) ([]media.Cue, error)
 	EndBroadcast(ctx context.Context, writer topology.Node, channel string) error
+	ApplyRevocations(ctx context.Context, writer topology.Node, channel string, areAllKeysNew bool) error
 }
 
 // callWriter repeats command with the channel's current writer until one gives a final answer.
@@ -82,6 +83,20 @@ func (a *API) endBroadcast(request *http.Request) error {
 		return err
 	}
 	return nil
+}
+
+// confirmRevocation waits until the channel's writer has applied the change that etcd now holds. A writer that cannot
+// reach etcd hands the channel over within writerTimeout, if a member can. Its only error says that the change is pending.
+func (a *API) confirmRevocation(ctx context.Context, channelName string, areAllKeysNew bool) error {
+	err := a.callWriter(ctx, channelName, func(ctx context.Context, writer topology.Node) error {
+		return a.Writers.ApplyRevocations(ctx, writer, channelName, areAllKeysNew)
+	})
+	if err == nil || errors.Is(err, origin.ErrNotLive) {
+		return nil
+	}
+	pending := newError(http.StatusAccepted, "pending: the change is recorded, but the broadcast may still be on the air: %v", err)
+	pending.IsPending = true
+	return pending
 }
 
 func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin.Token, error) {

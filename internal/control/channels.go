@@ -74,10 +74,12 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 	return issued, err
 }
 
-// deleteChannel leaves the end of the broadcast to its writer, which watches the table.
 func (a *API) deleteChannel(request *http.Request) error {
 	name := request.PathValue("name")
 	isFound, err := a.Channels.Delete(request.Context(), name)
+	if err == nil {
+		err = a.confirmRevocation(request.Context(), name, false) // A repeated request learns whether it is still pending.
+	}
 	if err == nil && !isFound {
 		return newUnknownChannelError(name)
 	}
@@ -101,24 +103,32 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 	if err != nil {
 		return admin.IssuedKey{}, err
 	}
-	return issued, a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+	err = a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
 		keys = slices.DeleteFunc(keys, func(other metadata.StreamKey) bool { return body.RevokesOthers || other.SHA256 == key.SHA256 })
 		if len(keys) >= maxKeyCount {
 			return nil, newError(http.StatusConflict, "channel %q has the maximum of %d stream keys", issued.ChannelName, maxKeyCount)
 		}
 		return append(keys, key), nil
 	})
+	if err == nil && body.RevokesOthers {
+		issued.IsPending = a.confirmRevocation(request.Context(), issued.ChannelName, body.StreamKey == "") != nil
+	}
+	return issued, err
 }
 
 func (a *API) revokeKey(request *http.Request) error {
 	keyID := request.PathValue("id")
-	return a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
+	err := a.updateKeys(request, func(keys []metadata.StreamKey) ([]metadata.StreamKey, error) {
 		index := slices.IndexFunc(keys, func(key metadata.StreamKey) bool { return key.ID() == keyID })
 		if index < 0 {
 			return nil, newError(http.StatusNotFound, "channel %q has no stream key with the ID %.80q", request.PathValue("name"), keyID)
 		}
 		return slices.Delete(keys, index, index+1), nil
 	})
+	if err != nil {
+		return err
+	}
+	return a.confirmRevocation(request.Context(), request.PathValue("name"), false)
 }
 
 // updateKeys replaces a channel's keys with the result of modify, which receives a copy of them.

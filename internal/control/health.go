@@ -55,6 +55,7 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 		State: classifyBroadcast(state), RequiresToken: a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
 		Health: diagnoseChannel(state, tree),
 	}
+	channel.Health = a.attributeToDisk(channel.Health, channel.Stores)
 	for _, key := range entry.Value.StreamKeys {
 		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.ID(), CreatedAt: key.CreatedAt})
 	}
@@ -62,6 +63,16 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 		channel.ViewerCount += node.ViewerCount
 	}
 	return channel
+}
+
+// attributeToDisk names a store's disk as the cause of a fault of the cluster, if it cannot be written.
+func (a *API) attributeToDisk(health admin.Health, storeNames []string) admin.Health {
+	for _, name := range storeNames {
+		if report := a.GetReport(name); health.State == admin.HealthCluster && report != nil && report.DiskFault != "" {
+			return admin.Health{State: health.State, Reason: fmt.Sprintf("the disk of %s %s", name, report.DiskFault)}
+		}
+	}
+	return health
 }
 
 // diagnoseChannel attributes a problem to one stage. A fault also shows in every later stage, so the first one counts.

@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/control"
 	"vaselka/internal/node/config"
 	"vaselka/internal/origin"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 	"vaselka/web"
 )
@@ -59,6 +60,8 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(channels)
 	node.addCache(states)
 	node.addTask(channels.RepairCatalog)
+	node.addTask(channels.ReclaimTombstones)
+	node.addTask(func(ctx context.Context) { replication.ReclaimStates(ctx, states, partlog.StateRetention) })
 	scopedTokens := control.NewScopedTokens(node.etcd)
 	node.addCache(scopedTokens)
 	node.mux.Handle("/v1/", control.NewAPI(control.Config{

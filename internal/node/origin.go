@@ -28,7 +28,7 @@ func (r *originRole) addFlags(flags *pflag.FlagSet) {
 	r.port.addFlags(flags, topology.RoleOrigin)
 	flags.Uint16Var(&r.maxChannelMbps, "max-channel-mbps", packager.DefaultMaxBitrate/1e6, "limit on the sum of a channel's rungs, in Mbit/s")
 	flags.DurationVar(&r.idleTimeout, "idle-timeout", packager.DefaultIdleTimeout, "time without frames after which a broadcast ends")
-	flags.IntVar(&r.storeCapacity, "store-capacity", replication.DefaultCapacity, "`number` of stored channels above which this origin takes no third copy")
+	flags.IntVar(&r.storeCapacity, "store-capacity", replication.DefaultCapacity, "`number` of stored channels above which this origin takes no third copy; it starts half as many broadcasts")
 	flags.IntVar(&r.directEdgeLimit, "direct-edge-limit", 2, "`number` of edges that receive a channel from its writer before relays take over")
 }
 
@@ -65,7 +65,7 @@ func (r *originRole) setUp(node *Node) error {
 	tree.RegisterServices(node.peerServer)
 	broadcasts.RegisterServices(node.peerServer)
 	node.addTask(func(ctx context.Context) { logs.Run(ctx, tree, broadcasts.StartBroadcast) })
-	node.statusSources = append(node.statusSources, broadcasts)
+	node.statusSources = append(node.statusSources, logs, broadcasts)
 	node.drainSteps = append(node.drainSteps, func(ctx context.Context) {
 		hosts.StartDrain()
 		broadcasts.Drain()

@@ -11,6 +11,9 @@ import (
 // authorizationTimeout bounds a read of etcd, and is the delay before a failed one is repeated.
 const authorizationTimeout = 500 * time.Millisecond
 
+// deletedRetention is how long a deleted channel's media outlasts its end, so that viewers see that end.
+const deletedRetention = time.Second
+
 // requestAuthorizationCheck never blocks. Requests that arrive before the next check starts are coalesced.
 func (b *broadcast) requestAuthorizationCheck() {
 	select {
@@ -35,6 +38,29 @@ func (b *broadcast) watchAuthorization() {
 	}
 }
 
+// applyRevocations serves Client.ApplyRevocations.
+func (b *broadcast) applyRevocations(areAllKeysNew bool) error {
+	ctx, cancel := context.WithTimeout(context.Background(), authorizationTimeout)
+	defer cancel()
+	if err := b.service.config.Channels.WaitUntilConfirmed(ctx); err != nil {
+		return err
+	}
+	if err := b.checkAuthorization(); err != nil {
+		return err
+	}
+	endIfInherited := func() error {
+		if areAllKeysNew && b.session.streamKey == "" { // The encoder of an earlier writer cannot return.
+			b.endBroadcast(b.newRevokedKeyRefusal())
+		}
+		return nil
+	}
+	return b.callAndWait(endIfInherited, func() bool { return b.isEndCommitted || !b.packager.IsEnded() })
+}
+
+func (b *broadcast) newRevokedKeyRefusal() *native.Refusal {
+	return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
+}
+
 func (b *broadcast) checkAuthorization() error {
 	var streamKey string
 	if err := b.call(func() error { streamKey = b.session.streamKey; return nil }); err != nil {
@@ -54,6 +80,11 @@ func (b *broadcast) checkAuthorization() error {
 	return b.call(func() error {
 		// An encoder with another key has requested a check of its own.
 		if cause := b.findRevocation(entry, streamKey); cause != nil && streamKey == b.session.streamKey {
+			if cause.Reason == native.ReasonUnknownChannel && b.retention != deletedRetention {
+				if b.retention = deletedRetention; b.isEndCommitted {
+					b.releaseWriter()
+				}
+			}
 			b.endBroadcast(cause)
 		}
 		return nil
@@ -66,7 +97,7 @@ func (b *broadcast) findRevocation(entry metadata.Entry[metadata.Channel], strea
 	case !entry.Exists() || entry.Value.ID != b.writer.ChannelID:
 		return native.NewRefusal(native.ReasonUnknownChannel, "channel %q was deleted", b.writer.Channel)
 	case streamKey != "" && !entry.Value.AcceptsStreamKey(streamKey):
-		return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
+		return b.newRevokedKeyRefusal()
 	}
 	return nil
 }

@@ -60,12 +60,14 @@ type broadcast struct {
 	// releaseTime is when the writer of an ended or empty timeline is released.
 	releaseTime    time.Time
 	isEndCommitted bool
+	// retention is the time from the commit of the end to the release.
+	retention time.Duration
 }
 
 func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, error) {
 	now := time.Now()
 	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
-	config.InheritedCues, config.InheritedLadder = writer.Cues, writer.Ladder
+	config.InheritedCues, config.InheritedLadder, config.FirstDiscontinuityCount = writer.Cues, writer.Ladder, writer.FirstDiscontinuityCount
 	config.MaxBitrate = service.config.MaxChannelBitrate
 	resumed, err := packager.New(config, now)
 	if err != nil {
@@ -82,6 +84,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		packager:            resumed,
 		committed:           resumed.Progress(),
 		cueLimiter:          rate.NewLimiter(cueRatePerSecond, cueBurst),
+		retention:           media.Retention,
 		releaseTime:         now.Add(config.IdleTimeout),
 	}
 	b.health.lastFrameTime = now
@@ -229,7 +232,7 @@ func (b *broadcast) handleCommit(header *media.Header) {
 		b.packager.RestartLossTimeout(now)
 	}
 	if header.Kind == media.KindEnd {
-		b.isEndCommitted, b.releaseTime = true, now.Add(media.Retention)
+		b.isEndCommitted, b.releaseTime = true, now.Add(b.retention)
 	}
 	b.acknowledgeRecord(header, record.Progress)
 	b.waiters = slices.DeleteFunc(b.waiters, func(waiter func() bool) bool { return waiter() })

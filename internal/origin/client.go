@@ -23,6 +23,15 @@ func (c Client) EndBroadcast(ctx context.Context, writer topology.Node, channel 
 	return c.sendCommand(ctx, writer, typeEndBroadcast, request.Buffer)
 }
 
+// ApplyRevocations returns once the writer knows every earlier change of the channel, and has committed the end of a
+// broadcast that is no longer authorized. areAllKeysNew says that no encoder can have used any of the current keys.
+func (c Client) ApplyRevocations(ctx context.Context, writer topology.Node, channel string, areAllKeysNew bool) error {
+	var request codec.Encoder
+	request.Text(channel)
+	request.Bool(areAllKeysNew)
+	return c.sendCommand(ctx, writer, typeApplyRevocations, request.Buffer)
+}
+
 func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandType wire.MessageType, body []byte) error {
 	switch reply, err := c.exchangeMessages(ctx, writer, commandService, commandOptions, wire.Message{Type: commandType, Body: body}); {
 	case err != nil:

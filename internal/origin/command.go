@@ -23,6 +23,8 @@ const (
 	typeNotLive
 	typeTooManyCues
 	typeUnavailable
+
+	typeApplyRevocations
 )
 
 const (
@@ -71,6 +73,9 @@ func (s *Service) runCommand(message wire.Message) error {
 	}
 	if message.Type == typeEndBroadcast {
 		return broadcast.commitEnd()
+	}
+	if message.Type == typeApplyRevocations {
+		return broadcast.applyRevocations(decoder.Bool())
 	}
 	cue := media.DecodeCue(decoder)
 	if err := errors.Join(decoder.Err(), cue.Validate()); err != nil {

@@ -154,6 +154,9 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 		defer s.metrics.forwardedCount.Dec()
 		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerTLSConfig)
 	}
+	if errors.Is(err, partlog.ErrAtCapacity) {
+		return native.NewRefusal(native.ReasonAtCapacity, "%v", err)
+	}
 	if errors.Is(err, partlog.ErrPending) {
 		return native.NewRefusal(native.ReasonPending, "%v", err)
 	}

@@ -7,15 +7,15 @@ import (
 	"time"
 )
 
-// acquireTimeout bounds an Acquire. A takeover that has sealed stores continues after it.
-const acquireTimeout = time.Second
-
 // ErrUnavailable is wrapped by the error of an Acquire that may succeed later or on another origin.
 var ErrUnavailable = errors.New("the channel log is unavailable")
 
 // ErrPending is wrapped by the error of an Acquire that waits only for etcd, which has answered lately. Another origin
 // would wait too, and its takeover would compete.
 var ErrPending = fmt.Errorf("%w: etcd is slow", ErrUnavailable)
+
+// ErrAtCapacity is wrapped by the error of an Acquire for a new broadcast that no known origin has room for.
+var ErrAtCapacity = errors.New("the cluster is at capacity")
 
 // RemoteWriterError is the result of an Acquire when another origin is the writer and can commit.
 type RemoteWriterError struct {
@@ -53,10 +53,11 @@ type acquisition struct {
 }
 
 // Acquire passes done a local writer that accepts records, after a takeover or on a new timeline if necessary.
+// It fails after failureTimeout, but a takeover that has sealed stores continues.
 // done may run before Acquire returns, and must not call the Node.
 func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c := n.channel(request.Channel)
-	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock() + acquireTimeout, done})
+	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock() + failureTimeout, done})
 	c.activate()
 	c.watchState()
 	c.advance()
@@ -81,7 +82,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	w := c.writer
 	isWritable := w != nil && w.ChannelID == request.ChannelID && (request.KeepsEnd || !w.isEndAppended())
 	switch {
-	case c.revision != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
+	case c.state.ChannelID != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
 	case isWritable && w.isStalled():
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
@@ -92,7 +93,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose()) {
 			reason = ErrPending
 		}
-		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, acquireTimeout))
+		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, failureTimeout))
 	default:
 		return false
 	}
@@ -113,4 +114,27 @@ func (c *channel) requestedChannelID() uint64 {
 		return c.acquisitions[0].ChannelID
 	}
 	return c.state.ChannelID
+}
+
+// checkAdmission returns nil if the node may start another broadcast. The takeover of a running one is never refused.
+func (n *Node) checkAdmission() error {
+	writerCount := n.load.WriterCount
+	for _, c := range n.activeChannels {
+		if c.takeover != nil && c.takeover.isAdmitted {
+			writerCount++
+		}
+	}
+	hasRoom := func(p *peer) bool {
+		return n.isResponsive(p) && p.health <= HealthDegraded && p.load.WriterCount*copyCount < p.capacity
+	}
+	switch {
+	case !n.config.HasAdmissionControl:
+		return nil
+	case writerCount*copyCount < n.config.Capacity && !n.congestion.slowCommits.hasLasted(progressTimeout, n.readClock()):
+		return nil
+	case slices.ContainsFunc(n.peers, hasRoom) || writerCount*copyCount < n.config.Capacity:
+		return fmt.Errorf("%w: origin %q is full or overloaded with %d broadcasts", ErrUnavailable, n.self.Name, writerCount)
+	}
+	return fmt.Errorf("%w: origin %q writes %d broadcasts, half of its --store-capacity, and its peers are full too",
+		ErrAtCapacity, n.self.Name, writerCount)
 }

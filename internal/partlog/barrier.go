@@ -5,19 +5,8 @@ import (
 	"time"
 )
 
-const (
-	// probeInterval is the longest time between two rounds of probes.
-	probeInterval = 100 * time.Millisecond
-	// barrierTimeout is the age at which a barrier is of no use to an edge.
-	barrierTimeout = 600 * time.Millisecond
-	// maxBarrierCount bounds the barriers that wait at one writer. Further ones are unavailable at once.
-	maxBarrierCount = 4096
-
-	// leaseDuration is how long a writer continues after it has lost both etcd and one of its members.
-	leaseDuration = 5 * time.Second
-	// fenceDelay is how long a takeover waits for that lease to expire. The factor of two covers the clocks' rates.
-	fenceDelay = 2 * leaseDuration
-)
+// maxBarrierCount bounds the barriers that wait at one writer. Further ones are unavailable at once.
+const maxBarrierCount = 4096
 
 // barrierState is the part of a Writer that proves that it is still the writer. Barriers share rounds of probes, and
 // only one round is started ahead of its interval, so the traffic to the stores does not grow with the requests.
@@ -29,6 +18,12 @@ type barrierState struct {
 	// leaseStart is the last time at which no takeover can have started its fence delay.
 	leaseStart time.Duration
 	barriers   []barrier
+	// barrierAt is the arrival of the last barrier.
+	barrierAt time.Duration
+	referrals symptom
+	// While barriers arrive, referrals that begin before referralsIgnoredUntil are a fault of the child: they have
+	// outlasted a change of writer, or keep recurring.
+	referralsIgnoredUntil time.Duration
 }
 
 type barrier struct {
@@ -48,6 +43,7 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 		n.startAbsenceCheck(channelName, reply)
 	case c.isLoaded && c.state.HasWriter() && c.state.WriterName() != n.self.Name:
 		c.watchState()
+		c.reportReferral()
 		reply(Confirmation{Status: BarrierMoved, Writer: c.state.WriterName()})
 	default:
 		c.watchState()
@@ -56,6 +52,7 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 }
 
 func (w *Writer) startBarrier(reply func(Confirmation)) {
+	w.barrierAt = w.node.readClock()
 	if w.lastCommitted == nil || len(w.barriers) == maxBarrierCount {
 		reply(Confirmation{Status: BarrierUnavailable})
 		return
@@ -74,12 +71,17 @@ func (w *Writer) startRound() {
 
 // answerBarriers answers the barriers whose round is confirmed, and starts a round for the others if none is in flight.
 func (w *Writer) answerBarriers() {
-	if !w.isAuthorized() {
+	if w.isFrozen() {
 		return
 	}
+	isAuthorized := w.isAuthorized()
 	confirmedRound := w.selectQuorumValue(func(f *follower) uint64 { return f.confirmed.Round })
 	confirmedAt := w.selectQuorumValue(func(f *follower) uint64 { return uint64(f.confirmed.SentAt) })
-	w.confirmedAt = max(w.confirmedAt, time.Duration(confirmedAt))
+	// A writer that waits only for etcd keeps its encoder for progressTimeout. A successor would wait too.
+	w.confirmedAt = max(w.confirmedAt, min(time.Duration(confirmedAt), w.leaseStart+leaseDuration+progressTimeout))
+	if !isAuthorized {
+		return
+	}
 	count := 0
 	for ; count < len(w.barriers) && w.barriers[count].round <= confirmedRound; count++ {
 		w.barriers[count].reply(Confirmation{Status: BarrierConfirmed, Position: w.lastCommitted.Position})
@@ -98,6 +100,9 @@ func (w *Writer) tickBarriers() {
 	w.failBarriers(expiredCount)
 	if now-w.probedAt >= probeInterval {
 		w.startRound()
+		if now-w.leaseStart > leaseDuration/3 {
+			w.node.environment.RequestStateConfirmation()
+		}
 	}
 }
 
@@ -110,7 +115,7 @@ func (w *Writer) failBarriers(count int) {
 }
 
 // isAuthorized reports whether the writer may commit and confirm. A takeover that reaches only one member starts a
-// new timeline fenceDelay after it has set the intent and sealed that member. The writer therefore needs recent
+// new timeline State.fenceDelay after it has set the intent and sealed that member. The writer therefore needs recent
 // evidence that there is no intent, or that no member is sealed.
 func (w *Writer) isAuthorized() bool {
 	if w.isFrozen() {
@@ -123,6 +128,9 @@ func (w *Writer) isAuthorized() bool {
 	for _, f := range w.followers {
 		allConfirmedAt = min(allConfirmedAt, f.confirmed.SentAt)
 	}
-	w.leaseStart = max(w.leaseStart, allConfirmedAt)
+	// A dropped follower is a member until etcd knows, and a member forgets its seal after StateRetention.
+	if len(w.followers) == len(w.channel.state.Members) && allConfirmedAt-w.leaseStart < StateRetention/2 {
+		w.leaseStart = max(w.leaseStart, allConfirmedAt)
+	}
 	return w.node.readClock()-w.leaseStart < leaseDuration
 }

@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// swapRetryDelay follows an etcd request that failed.
-const swapRetryDelay = 50 * time.Millisecond
-
 // ErrSuperseded is wrapped by the reason of a writer that stopped because a takeover replaced it.
 var ErrSuperseded = errors.New("the writer was superseded")
 
@@ -31,6 +28,7 @@ type channel struct {
 	proposedAt         time.Duration
 	// writerSeenAt is the time of the last evidence that the state's writer is running.
 	writerSeenAt time.Duration
+	referredAt   time.Duration
 
 	replica      *replica
 	writer       *Writer
@@ -73,6 +71,10 @@ func (c *channel) receive(message *Message) {
 		if c.writer != nil && message.Key == c.writer.key {
 			c.writer.handleAcknowledgement(message)
 		}
+	case TypeReferral:
+		if c.writer != nil {
+			c.writer.handleReferral()
+		}
 	case TypeListReply, TypeFetchReply:
 		if c.writer != nil && c.writer.history != nil {
 			c.writer.history.receive(message)
@@ -91,9 +93,9 @@ func (c *channel) observeState(state State, revision int64) {
 	}
 	previous := c.state
 	c.state, c.revision = state, revision
+	c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
+	c.node.addLoad(state.Members, 1, c.isNamedAsWriter())
 	if state.Generation != previous.Generation {
-		c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
-		c.node.addLoad(state.Members, 1, c.isNamedAsWriter())
 		c.enterGeneration()
 	}
 	c.advance()
@@ -113,6 +115,9 @@ func (c *channel) enterGeneration() {
 	if w := c.writer; w != nil && (!c.isNamedAsWriter() || w.Timeline != c.state.Timeline || w.committedCount != c.state.FirstIndex) {
 		w.stop(fmt.Errorf("%w by generation %d of %q", ErrSuperseded, c.state.Generation, c.state.WriterName()))
 	}
+	if c.isReleasing {
+		c.finalReport = &report{status: StatusFinal, syncedCount: c.state.FirstIndex, committedCount: c.state.FirstIndex, last: c.state.decodePreviousHeader()}
+	}
 	if !c.isNamedAsWriter() || c.isReleasing {
 		return
 	}
@@ -131,7 +136,7 @@ func (c *channel) advance() {
 	c.answerAcquisitions()
 	switch {
 	case c.isReleasing:
-		c.propose(c.state.release())
+		c.propose(c.state.release(c.finalReport.last))
 	case c.takeover != nil:
 		c.takeover.advance()
 	case c.writer != nil:
@@ -140,7 +145,7 @@ func (c *channel) advance() {
 }
 
 func (c *channel) canPropose() bool {
-	return !c.isSwapping && c.node.readClock()-c.swapFailAt >= swapRetryDelay
+	return !c.isSwapping && c.node.readClock()-c.swapFailAt >= probeInterval/2
 }
 
 // propose replaces the observed state, unless a proposal is in flight. advance repeats it until it is observed.
@@ -155,8 +160,8 @@ func (c *channel) propose(state State) {
 	}
 	c.node.environment.SwapState(c.name, c.revision, c.state, state, func(current State, revision int64, err error) {
 		c.isSwapping = false
-		if c.node.readClock()-startedAt > slowSwapThreshold {
-			c.node.delayChanges(slowSwapDelay)
+		if now := c.node.readClock(); now-startedAt > probeInterval {
+			c.node.budget.limitTokens(slowSwapTokenCount, now)
 		}
 		if err != nil || revision < c.revision {
 			c.swapFailAt = c.node.readClock()

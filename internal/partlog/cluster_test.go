@@ -30,6 +30,7 @@ type largeCluster struct {
 	revisions  map[string]int64
 	isEtcdDown bool
 	swapDelay  time.Duration
+	capacity   int
 	// writeCount counts the writes of states, and eventCount their deliveries to watchers.
 	writeCount, eventCount int
 }
@@ -38,16 +39,23 @@ type testNode struct {
 	*Node
 	Environment
 	Observer
-	cluster    *largeCluster
-	isDown     bool
-	hasStalled bool
-	isWatching map[string]bool
+	cluster *largeCluster
+	isDown  bool
+	// isUnconfirmed withholds etcd's confirmations from the node.
+	isUnconfirmed bool
+	hasStalled    bool
+	isWatching    map[string]bool
 }
 
 // startLargeCluster gives each origin channelsPerOrigin channels to write.
 func startLargeCluster(t *testing.T, originCount, channelsPerOrigin int) *largeCluster {
+	return startClusterWithCapacity(t, originCount, channelsPerOrigin, 1000)
+}
+
+func startClusterWithCapacity(t *testing.T, originCount, channelsPerOrigin, capacity int) *largeCluster {
 	c := &largeCluster{
-		t: t, nodes: map[string]*testNode{}, origins: buildOrigins(originCount), events: map[time.Duration][]func(){},
+		capacity: capacity,
+		t:        t, nodes: map[string]*testNode{}, origins: buildOrigins(originCount), events: map[time.Duration][]func(){},
 		getDelay: func(string, *Message) time.Duration { return 0 }, states: map[string]State{}, revisions: map[string]int64{},
 	}
 	c.startStoppedNodes()
@@ -69,7 +77,7 @@ func (c *largeCluster) startStoppedNodes() {
 		origin, n := &c.origins[index], &testNode{cluster: c, isWatching: map[string]bool{}}
 		origin.BootID += uint64(c.now)
 		n.Node = NewNode(Config{
-			Self: *origin, Capacity: 1000, LocatorCount: DefaultLocatorCount, Environment: n, Observer: n,
+			Self: *origin, Capacity: c.capacity, LocatorCount: DefaultLocatorCount, Environment: n, Observer: n,
 			Random: rand.New(rand.NewPCG(uint64(index), 0)),
 		})
 		c.nodes[origin.Name] = n
@@ -98,7 +106,7 @@ func (c *largeCluster) runFor(duration time.Duration) {
 		for index := range c.origins {
 			n := c.node(index)
 			n.schedule(0, func() {
-				if !c.isEtcdDown {
+				if !c.isEtcdDown && !n.isUnconfirmed {
 					n.ConfirmStates(c.now - TickInterval)
 					n.ConfirmBroadcasts(c.now - TickInterval)
 				}
@@ -169,6 +177,7 @@ func (n *testNode) WatchState(name string) {
 
 func (n *testNode) UnwatchState(name string)                              { delete(n.isWatching, name) }
 func (*testNode) RequestBroadcastConfirmation()                           {}
+func (*testNode) RequestStateConfirmation()                               {}
 func (*testNode) ListEntries(Key) []Entry                                 { return nil }
 func (*testNode) OnWriterStarted(*Writer)                                 {}
 func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}

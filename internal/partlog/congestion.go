@@ -8,10 +8,9 @@ const (
 	backlogDivisor  = 4
 	// spareWindow bounds the records in flight to a spare, so that its catching up does not start the next backlog.
 	spareWindow = 2
-	// hedgeDelay is how long a member may acknowledge nothing, on any channel, before the spare is used in its place.
-	hedgeDelay = 100 * time.Millisecond
-	// overloadPeriod is how long a node adds no third store after one has fallen too far behind.
-	overloadPeriod = 30 * time.Second
+	// sharedWindow is the number of records that a node's waiting writers share, per member. It keeps what a slow store
+	// must queue below its limit, beyond which a write fails and a new generation sends everything again.
+	sharedWindow = 128
 )
 
 // congestion is a node's evidence that its links or its stores' disks are saturated. A commit needs two copies, so the
@@ -23,8 +22,11 @@ type congestion struct {
 	// progressAt holds, by node name, the time of the last acknowledgement of a record.
 	progressAt map[string]time.Duration
 	// committedAt is the time of the last commit on any channel.
-	committedAt  time.Duration
+	committedAt time.Duration
+	// overloadedAt is when a spare last fell too far behind. The node then adds no third store for a while.
 	overloadedAt time.Duration
+	// slowCommits lasts while no commit is timely.
+	slowCommits symptom
 }
 
 func (c *congestion) recordProgress(nodeName string, now time.Duration) { c.progressAt[nodeName] = now }
@@ -33,7 +35,7 @@ func (c *congestion) isBacklogged() bool {
 	return c.waitingCount >= max(minBacklogCount, c.writerCount/backlogDivisor)
 }
 
-func (n *Node) isOverloaded() bool { return n.readClock()-n.congestion.overloadedAt < overloadPeriod }
+func (n *Node) isOverloaded() bool { return n.readClock()-n.congestion.overloadedAt < recoveryPeriod/2 }
 
 // updateCongestion keeps the node's count of waiting writers in step with this writer.
 func (w *Writer) updateCongestion() {
@@ -50,7 +52,7 @@ func (w *Writer) updateCongestion() {
 func (w *Writer) window(f *follower) uint64 {
 	switch {
 	case !w.isSpare(f):
-		return maxInFlightCount
+		return uint64(min(max(sharedWindow/max(w.node.congestion.waitingCount, 1), spareWindow), maxInFlightCount))
 	case w.node.congestion.isBacklogged():
 		return 0
 	default:
@@ -76,5 +78,5 @@ func (w *Writer) isProgressing(f *follower) bool {
 		return false
 	}
 	return f.sentCount == f.syncedCount ||
-		w.node.measureSilence(max(f.progressAt, w.node.congestion.progressAt[f.Name])) < hedgeDelay
+		w.node.measureSilence(max(f.progressAt, w.node.congestion.progressAt[f.Name])) < probeInterval
 }

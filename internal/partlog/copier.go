@@ -8,13 +8,6 @@ import (
 	"vaselka/internal/media"
 )
 
-const (
-	// copyRetryInterval doubles with each attempt, because the previous copy may only be queued.
-	copyRetryInterval = 250 * time.Millisecond
-	// sourceTimeout is how long a sealed member may take to supply its tail before the timeline is abandoned.
-	sourceTimeout = 2 * time.Second
-)
-
 // tailCopier puts the records that a takeover commits on two machines. They are the ones between the writer's last
 // known commit and the highest report: usually none or one, whatever the size of the window.
 type tailCopier struct {
@@ -43,11 +36,11 @@ func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uin
 			continue
 		case tail.record == nil:
 			isFetched = false
-			if now-tail.fetchedAt >= copyRetryInterval {
+			if now-tail.fetchedAt >= pingInterval {
 				tail.fetchedAt = now
 				t.node.send(sourceName, &Message{Type: TypeFetchTail, Key: t.key, Index: index})
 			}
-		case now-tail.sentAt >= backOff(copyRetryInterval, tail.sendCount):
+		case now-tail.sentAt >= backOff(pingInterval, tail.sendCount):
 			tail.sentAt = now
 			tail.sendCount++
 			tail.sendCopies(t)
@@ -62,7 +55,8 @@ func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uin
 	return isComplete
 }
 
-// backOff returns the timeout of an attempt, counted from 1. It doubles up to four times the first.
+// backOff returns the timeout of an attempt, counted from 1. It doubles up to four times the first, because the
+// previous request may only be queued.
 func backOff(first time.Duration, attemptCount int) time.Duration {
 	return first << min(max(attemptCount-1, 0), 2)
 }
@@ -78,7 +72,7 @@ func (c *tailCopier) record(index uint64) *tailRecord {
 }
 
 func (c *tailCopier) isSourceLost(t *takeover) bool {
-	return c.missingSince != 0 && t.node.measureSilence(c.missingSince) > sourceTimeout
+	return c.missingSince != 0 && t.node.measureSilence(c.missingSince) > progressTimeout
 }
 
 func (c *tailCopier) receive(message *Message) {

@@ -28,6 +28,8 @@ type Environment interface {
 	UnwatchState(channelName string)
 	// RequestBroadcastConfirmation asks for a Node.ConfirmBroadcasts with a later time than the present.
 	RequestBroadcastConfirmation()
+	// RequestStateConfirmation asks for an early Node.ConfirmStates.
+	RequestStateConfirmation()
 }
 
 // Observer receives the events of a Node. Its methods must not call the Node or a Writer.

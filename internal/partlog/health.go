@@ -4,13 +4,8 @@ import (
 	"time"
 )
 
-const (
-	// slowWriteThreshold is the duration of a write from which a disk counts as degraded.
-	slowWriteThreshold = 500 * time.Millisecond
-	// failedPeriod and degradedPeriod are how long a failed or slow write affects the node's health.
-	failedPeriod   = time.Second
-	degradedPeriod = 10 * time.Second
-)
+// slowWriteThreshold is the duration of a write from which a disk counts as degraded.
+const slowWriteThreshold = failureTimeout / 2
 
 // Health is a node's own assessment of its fitness as a store. Lower is better.
 type Health uint8
@@ -38,11 +33,11 @@ type diskHealth struct {
 func (n *Node) health() Health {
 	now, disk := n.readClock(), &n.disk
 	switch {
-	case now-disk.failedAt < failedPeriod:
+	case now-disk.failedAt < failureTimeout:
 		return HealthFailed
 	case n.isDraining:
 		return HealthDraining
-	case now-max(disk.failedAt, disk.slowAt) < degradedPeriod,
+	case now-max(disk.failedAt, disk.slowAt) < holdDownPeriod,
 		disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > slowWriteThreshold:
 		return HealthDegraded
 	default:

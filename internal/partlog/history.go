@@ -8,10 +8,6 @@ import (
 )
 
 const (
-	listRetryInterval = 250 * time.Millisecond
-	fetchTimeout      = 500 * time.Millisecond
-	// historyTimeout is how long a new writer waits for holders that are down.
-	historyTimeout = time.Minute
 	// maxFetchCount bounds a node's payload requests in flight, so that history leaves bandwidth for live records.
 	maxFetchCount = 4
 	// urgentRecordCount is how many payloads a channel loads while live records are backlogged: the 3 s that players buffer.
@@ -79,15 +75,15 @@ func (l *historyLoader) requestLists() {
 func (l *historyLoader) tick() {
 	now := l.writer.node.readClock()
 	isListed := !slices.ContainsFunc(l.generations, func(g *generationHistory) bool { return len(g.unlistedHolders) > 0 })
-	if now-l.startedAt > historyTimeout || isListed && len(l.pending) == 0 {
+	if now-l.startedAt > recoveryPeriod || isListed && len(l.pending) == 0 {
 		l.writer.history = nil
 		return
 	}
-	if now-l.listedAt >= listRetryInterval {
+	if now-l.listedAt >= pingInterval {
 		l.requestLists()
 	}
 	for _, record := range l.pending {
-		if record.requestedAt != 0 && now-record.requestedAt > backOff(fetchTimeout, record.requestCount) {
+		if record.requestedAt != 0 && now-record.requestedAt > backOff(2*pingInterval, record.requestCount) {
 			record.requestedAt, record.holders = 0, append(record.holders[1:], record.holders[0])
 		}
 	}

@@ -1,46 +1,8 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
-	"time"
-
-	"vaselka/internal/media"
-)
-
-const (
-	// followerTimeout is the silence after which a member is presumed dead.
-	followerTimeout = 300 * time.Millisecond
-	// repairInterval is the shortest time between two attempts of a writer to restore its quorum or to hand over.
-	// It doubles up to maxRepairDelay while the quorum keeps failing.
-	repairInterval = 300 * time.Millisecond
-	maxRepairDelay = 2400 * time.Millisecond
-	// settlingPeriod is how long a generation, and a fault of its spare member, must last before a change that is not
-	// urgent. It exceeds pingTimeout, so that a member which was presumed dead is not chosen again at once.
-	settlingPeriod = time.Second
-	// maintenanceInterval limits a node to 10 changes per second that are not urgent. clusterChangeInterval limits all
-	// origins together to about 50, so that loads are known between placements and new copies are added gradually.
-	maintenanceInterval   = 100 * time.Millisecond
-	clusterChangeInterval = 20 * time.Millisecond
-	// maxRemovalInterval bounds a node's wait before it removes the next failed member, whatever the cluster's size.
-	// Until then, the loss of the writer would end the channel's timeline.
-	maxRemovalInterval = 400 * time.Millisecond
-	// massFailureDelay leaves etcd and the network to the channels without a writer after many peers have failed.
-	massFailureDelay = 4 * time.Second
-	// zoneReturnDelay lets a lost zone's etcd members rejoin, and its other nodes start, before it receives stores.
-	zoneReturnDelay = 10 * time.Second
-	// A change stops its channel for one write to etcd, so a slow write delays those that are not urgent.
-	slowSwapThreshold = 100 * time.Millisecond
-	slowSwapDelay     = 2 * time.Second
-	// costlyChangeInterval applies instead to a writer with more than maxResendCount uncommitted records, since a new
-	// generation sends them again.
-	costlyChangeInterval = time.Second
-	maxResendCount       = 2
-
-	// adoptionDelay is the writer's silence after which a member takes a channel over without an encoder. It exceeds
-	// settlingPeriod, so that a writer which cannot reach one member replaces that member first.
-	adoptionDelay = 1500 * time.Millisecond
-	// fastAdoptionDelay applies when the connection to the writer has failed.
-	fastAdoptionDelay = 400 * time.Millisecond
 )
 
 // assessMember returns what the writer knows about the health of a process. Late acknowledgements do not count: the
@@ -51,192 +13,113 @@ func (w *Writer) assessMember(member Member) Health {
 		case !f.isSameProcess(member):
 		case f.isLost:
 			return HealthDegraded
-		case w.node.isDisconnected(f.Name), w.measureSilence(f) > followerTimeout:
+		case w.node.isDisconnected(f.Name), w.measureSilence(f) > suspicionTimeout:
 			return HealthFailed
 		}
 	}
 	return HealthGood
 }
 
-// repairQuorum starts a takeover at once if the writer cannot commit without one, or if another node has left its
-// takeover unfinished.
-func (w *Writer) repairQuorum() {
-	c, now := w.channel, w.node.readClock()
-	if w.closingAt == 0 && c.state.IsClosing {
-		w.closingAt = now
+// maintainWriters makes the urgent changes that the budget allows, and at most one other.
+func (n *Node) maintainWriters() {
+	now := n.readClock()
+	isTurnDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh()
+	if isTurnDue {
+		n.maintainedAt = now
 	}
-	if c.takeover != nil || now-w.repairedAt < w.repairDelay {
-		return
-	}
-	if c.state.IsClosing {
-		if now-w.closingAt >= repairInterval {
-			w.replaceStores()
+	start, channelCount := n.maintenanceIndex, len(n.activeChannels)
+	for offset := range channelCount {
+		index := (start + 1 + offset) % channelCount
+		w := n.activeChannels[index].writer
+		if w == nil || w.channel.takeover != nil || now-w.changedAt < suspicionTimeout {
+			continue
 		}
-		return
+		level, isDue := w.selectPriority()
+		if !isDue || level != priorityUrgent && !isTurnDue || !n.budget.allows(level, now) || !w.changeMembers(level) {
+			continue
+		}
+		w.changedAt = now
+		n.budget.spend(level, len(n.origins), now)
+		if level != priorityUrgent {
+			isTurnDue, n.maintenanceIndex = false, index
+		}
 	}
-	goodCount := 0
+}
+
+// selectPriority returns the priority that a change would have, and whether this is a time for one.
+func (w *Writer) selectPriority() (level priority, isDue bool) {
+	n, state := w.node, &w.channel.state
+	if state.IsClosing { // Another node may have left its takeover unfinished.
+		w.closingAt = cmp.Or(w.closingAt, n.readClock())
+		return priorityUrgent, n.measureSilence(w.closingAt) >= suspicionTimeout
+	}
+	usableCount, isDraining := 0, false
+	level, isDue = priorityOptional, n.readClock()-max(w.openedAt, w.changedAt) >= failureTimeout
 	for _, f := range w.followers {
+		isGood := w.assessMember(f.Member) == HealthGood
 		// A new generation is quicker than sending a starved spare all that it has missed.
-		if w.assessMember(f.Member) == HealthGood && f.syncedCount+maxInFlightCount >= w.committedCount {
-			goodCount++
+		if isGood && f.syncedCount+maxInFlightCount >= w.committedCount {
+			usableCount++
+		}
+		p := n.peersByName[f.Name]
+		isDraining = isDraining || isGood && p != nil && p.health == HealthDraining
+		if !isGood || p != nil && p.health != HealthGood {
+			level = priorityRepair
+			isDue = isDue && (isGood || f.isLost || w.measureSilence(f) >= failureTimeout)
 		}
 	}
-	if goodCount < copyCount && w.hasBetterPlacement() {
-		if w.repairDelay = min(max(2*w.repairDelay, repairInterval), maxRepairDelay); now-w.repairedAt > 2*maxRepairDelay {
-			w.repairDelay = repairInterval
+	switch {
+	case usableCount < copyCount:
+		return priorityUrgent, true
+	case n.isDraining || isDraining:
+		return priorityUrgent, n.areStatesFresh()
+	case w.findSuccessor() != nil:
+		return priorityUrgent, true
+	}
+	// A generation that starts between two records delays neither, and sends none again.
+	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0)
+}
+
+// changeMembers hands the channel over or changes its stores if either is an improvement, and reports whether one is.
+func (w *Writer) changeMembers(level priority) bool {
+	c := w.channel
+	if !c.state.IsClosing {
+		successor := w.findSuccessor()
+		if level == priorityOptional {
+			successor = w.findIdleSuccessor()
 		}
-		w.replaceStores()
-	}
-}
-
-func (w *Writer) replaceStores() {
-	w.repairedAt = w.node.readClock()
-	w.channel.startTakeover(CauseStores)
-}
-
-// hasBetterPlacement reports whether a new generation would have other members, or would bring a lost one back.
-func (w *Writer) hasBetterPlacement() bool {
-	members := w.channel.placeMembers(w.assessMember)
-	isChanged := func(f *follower) bool { return f.isLost || !slices.ContainsFunc(members, f.isSameProcess) }
-	return members != nil && (len(members) != len(w.followers) || slices.ContainsFunc(w.followers, isChanged))
-}
-
-// maintainOneWriter makes at most one change that is not urgent. A draining node hands over all of its channels.
-func (n *Node) maintainOneWriter() {
-	if !n.areStatesFresh() {
-		return
-	}
-	for range n.activeChannels {
-		n.maintenanceIndex = (n.maintenanceIndex + 1) % len(n.activeChannels)
-		c := n.activeChannels[n.maintenanceIndex]
-		if c.writer != nil && c.takeover == nil && !c.state.IsClosing && c.writer.isChangeDue() && c.writer.maintain() && !n.isDraining {
-			n.changedAt = n.readClock()
-			return
+		if successor != nil {
+			w.sendToFollower(successor, &Message{Type: TypeHandover})
+			return true
+		}
+		members := c.placeMembers(w.assessMember)
+		isNew := func(member Member) bool {
+			return !slices.ContainsFunc(w.followers, func(f *follower) bool { return !f.isLost && f.isSameProcess(member) })
+		}
+		hasNewMember := slices.ContainsFunc(members, isNew)
+		switch {
+		case members == nil || !hasNewMember && len(members) == len(w.followers):
+			return false
+		case level == priorityOptional && !c.drawOptionalChange(members):
+			return true
+		case !hasNewMember && (w.dropFollower(members) || level == priorityOptional):
+			return true
 		}
 	}
-}
-
-// isChangeDue applies the rate limits. A drain has a timeout, so none applies to it.
-func (w *Writer) isChangeDue() bool {
-	n, now := w.node, w.node.readClock()
-	interval := time.Duration(len(n.peers)) * clusterChangeInterval
-	if slices.ContainsFunc(w.followers, func(f *follower) bool { return w.assessMember(f.Member) != HealthGood }) {
-		interval = min(interval, maxRemovalInterval)
-	}
-	return w.hasDrainingMember() || now >= n.nextChangeAt && now-n.changedAt >= interval
-}
-
-// hasDrainingMember includes the writer's own node.
-func (w *Writer) hasDrainingMember() bool {
-	return w.node.isDraining || slices.ContainsFunc(w.followers, func(f *follower) bool {
-		p := w.node.peersByName[f.Name]
-		return p != nil && p.health == HealthDraining && w.node.isResponsive(p)
-	})
-}
-
-// delayChanges postpones the changes that are not urgent.
-func (n *Node) delayChanges(delay time.Duration) {
-	n.nextChangeAt = max(n.nextChangeAt, n.readClock()+delay)
-}
-
-// maintain hands the channel over or replaces a store if that is due, and reports whether it did.
-func (w *Writer) maintain() bool {
-	now := w.node.readClock()
-	if now-w.repairedAt < repairInterval || !w.node.isDraining && !w.isSettled() {
-		return false
-	}
-	isCostly := w.uncommittedCount() > maxResendCount && !w.hasDrainingMember()
-	if isCostly && now-w.node.costlyChangeAt < costlyChangeInterval {
-		return false
-	}
-	if successor := w.chooseSuccessor(); successor != nil {
-		w.repairedAt = now
-		w.sendToFollower(successor, &Message{Type: TypeHandover})
-	} else if w.hasBetterPlacement() {
-		w.replaceStores()
-		w.channel.advance()
-	} else {
-		return false
-	}
-	if isCostly {
-		w.node.costlyChangeAt = now
-	}
+	c.startTakeover(CauseStores)
+	c.advance()
 	return true
 }
 
-// isSettled reports whether the generation is not new, and no member has a silence that may be about to pass.
-func (w *Writer) isSettled() bool {
-	return w.node.readClock()-w.openedAt >= settlingPeriod && !slices.ContainsFunc(w.followers, func(f *follower) bool {
-		silence := w.measureSilence(f)
-		return !f.isLost && silence > followerTimeout && silence < settlingPeriod
-	})
-}
-
-// chooseSuccessor returns the member that should become the writer, or nil if this node should remain it.
-func (w *Writer) chooseSuccessor() (successor *follower) {
-	n := w.node
-	var successorLoad Load
-	for _, f := range w.followers[1:] {
-		p := n.peersByName[f.Name]
-		if p == nil || !p.isRegistered || w.assessMember(f.Member) != HealthGood {
-			continue
-		}
-		if isFit := p.health == HealthGood || p.health == HealthDegraded && n.isDraining; !isFit {
-			continue
-		}
-		if successor == nil || p.load.WriterCount < successorLoad.WriterCount {
-			successor, successorLoad = f, p.load
-		}
-	}
-	if successor == nil || n.isDraining || w.assessMember(n.self) != HealthGood {
-		return successor
-	}
-	// A handover makes the encoder reconnect, so it is worth only a large difference. It waits until the successor has
-	// the whole window on its own disk.
-	if n.load.WriterCount > 2*successorLoad.WriterCount+16 && n.readClock()-w.openedAt > media.Retention && !n.isOverloaded() {
-		return successor
-	}
-	return nil
-}
-
-func (c *channel) handleHandover(request *Message) {
-	if request.Key.Generation == c.state.Generation && c.takeover == nil && c.node.canBecomeWriter() {
-		c.startTakeover(CauseHandover)
-		c.advance()
-	}
-}
-
-// adoptAbandonedChannels takes over the channels whose writer is gone and whose encoder has not come back, so that
-// viewers see the loss marked and the broadcast end.
-func (n *Node) adoptAbandonedChannels() {
-	if !n.areStatesFresh() || !n.canBecomeWriter() {
-		return
-	}
-	for _, c := range n.channels {
-		if c.isLoaded && c.state.HasWriter() && c.writer == nil && c.takeover == nil && !c.isReleasing && c.isAbandoned() {
-			c.startTakeover(CauseAbandoned)
-		}
-	}
-}
-
-// isAbandoned reports whether it is this node's turn to query the writer. Members go first, since they hold the window.
-func (c *channel) isAbandoned() bool {
-	n, writer := c.node, c.state.Members[0]
-	silence := n.measureSilence(c.writerSeenAt)
-	if rank := slices.IndexFunc(c.state.Members, n.self.isSameProcess); rank >= 0 {
-		delay := adoptionDelay
-		if n.isDisconnected(writer.Name) {
-			delay = fastAdoptionDelay
-		}
-		return rank == 0 || silence > delay+time.Duration(rank-1)*pingInterval
-	}
-	// Other nodes hear nothing from a healthy writer. They act only on the directory, which a partition between two
-	// origins does not affect, so those two do not take the channel from each other in turns.
-	if p := n.peersByName[writer.Name]; p != nil && p.isRegistered && p.BootID == writer.BootID {
-		c.writerSeenAt = n.readClock()
+// dropFollower continues the generation with only members, if each of them has every committed record. Commits then
+// need them all, so the report of any one determines the end. updateState tells etcd, and the channel never stops.
+func (w *Writer) dropFollower(members []Member) (isDropped bool) {
+	kept := slices.DeleteFunc(slices.Clone(w.followers), func(f *follower) bool { return !slices.ContainsFunc(members, f.isSameProcess) })
+	if slices.ContainsFunc(kept, func(f *follower) bool { return f.syncedCount < w.committedCount }) {
 		return false
 	}
-	return silence > adoptionDelay+time.Duration(c.seed%uint64(time.Second))
+	w.followers = kept
+	return true
 }
 
 // StartDrain makes the node hand over its channels and refuse new ones.

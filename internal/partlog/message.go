@@ -16,6 +16,7 @@ type MessageType uint8
 // The types of message.
 const (
 	// TypePing asks for TypePong, which has Capacity and Load, and echoes Probe.SentAt. Neither has a Key.
+	// Its Status is StatusOK if the sender is fit to be a writer.
 	TypePing MessageType = iota + 1
 	TypePong
 
@@ -59,6 +60,9 @@ const (
 	// TypeFetch asks for the stored record at Index. TypeFetchReply has Index, and the Record if it is intact.
 	TypeFetch
 	TypeFetchReply
+
+	// TypeReferral tells a writer that a fan-out child has asked the sender for it.
+	TypeReferral
 )
 
 // Lane is one of the connections from a node to a peer. Each keeps its own order and has its own queue.

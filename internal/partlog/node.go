@@ -13,22 +13,16 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-const (
-	// TickInterval is how often Node.Tick must be called.
-	TickInterval = 20 * time.Millisecond
-	// pauseThreshold is the interval between ticks from which a node assumes that it was not running.
-	pauseThreshold = 200 * time.Millisecond
-	// clockOffset is added to the uptime, so that the zero value of a timestamp is older than every timeout.
-	clockOffset = time.Hour
-	// stateFreshness is the age of the states' last confirmation from which etcd counts as unavailable.
-	stateFreshness = 2500 * time.Millisecond
-)
+// clockOffset is added to the uptime, so that the zero value of a timestamp is older than every timeout.
+const clockOffset = time.Hour
 
 // Config holds the dependencies of a Node.
 type Config struct {
 	Self topology.Node
 	// Capacity is the number of channels from which the node is no longer chosen as a third store.
 	Capacity int
+	// HasAdmissionControl refuses new broadcasts whose required copies would exceed Capacity, or while commits are slow.
+	HasAdmissionControl bool
 	// LocatorCount is the number of origins that watch a channel without storing it. It must be equal on all nodes.
 	LocatorCount int
 	Environment  Environment
@@ -60,25 +54,23 @@ type Node struct {
 	disk       diskHealth
 	isDraining bool
 	congestion congestion
+	writerFitness
 	// stateConfirmedAt is a time such that the states that were watched before it reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
 	resumedAt time.Duration
-	// commonDelay is twice the median round trip. Without it, an overloaded cluster would take its own delays for
+	// commonDelay is twice the median of the peers' high round trips. Without it, an overloaded cluster would take its own delays for
 	// faults, and add takeovers to its load.
-	commonDelay    time.Duration
-	tickedAt       time.Duration
-	pingedAt       time.Duration
-	costlyChangeAt time.Duration
+	commonDelay time.Duration
+	tickedAt    time.Duration
+	pingedAt    time.Duration
 	// answeredPingAt is when the newest ping that any peer has answered was sent.
 	answeredPingAt time.Duration
 	// massFailureAt is when many peers were last seen to fail together.
 	massFailureAt time.Duration
 	// historyPacedAt is the time from which the next payload that is not urgent may be requested.
-	historyPacedAt time.Duration
-	// changedAt is the time of the last change that was not urgent, and nextChangeAt the earliest of the next.
-	changedAt        time.Duration
-	nextChangeAt     time.Duration
+	historyPacedAt   time.Duration
+	budget           changeBudget
 	maintainedAt     time.Duration
 	maintenanceIndex int
 }
@@ -99,7 +91,7 @@ func NewNode(config Config) *Node {
 // Tick runs the timeouts.
 func (n *Node) Tick() {
 	now := n.readClock()
-	if now-n.tickedAt > pauseThreshold {
+	if now-n.tickedAt > delayLimit {
 		n.resumedAt = now
 	}
 	n.tickedAt = now
@@ -110,6 +102,7 @@ func (n *Node) Tick() {
 		n.endUnusedWatches()
 	}
 	n.expireAbsenceChecks()
+	n.maintainWriters()
 	for _, c := range n.activeChannels {
 		if c.writer != nil {
 			c.writer.tick()
@@ -120,10 +113,6 @@ func (n *Node) Tick() {
 		c.isActive = c.writer != nil || c.takeover != nil || len(c.acquisitions) > 0 || c.isReleasing
 		return !c.isActive
 	})
-	if now-n.maintainedAt >= maintenanceInterval {
-		n.maintainedAt = now
-		n.maintainOneWriter()
-	}
 	n.fetchHistory()
 }
 
@@ -132,7 +121,11 @@ func (n *Node) Receive(message *Message) {
 	n.observeSender(message)
 	switch message.Type {
 	case TypePing:
-		n.reply(message, &Message{Type: TypePong, Capacity: n.config.Capacity, Load: n.load, Probe: message.Probe})
+		pong := &Message{Type: TypePong, Capacity: n.config.Capacity, Load: n.load, Probe: message.Probe}
+		if !n.isFitWriter() {
+			pong.Status = StatusRefused
+		}
+		n.reply(message, pong)
 	case TypePong:
 	case TypeCopy:
 		n.handleCopy(message)
@@ -145,8 +138,8 @@ func (n *Node) Receive(message *Message) {
 	}
 }
 
-// ObserveState passes a channel's value from etcd, with revision 0 if it has none. Values may arrive more than once
-// and out of order.
+// ObserveState passes a channel's value from etcd, or the zero State if it had none at that revision. Values may
+// arrive more than once and out of order.
 func (n *Node) ObserveState(channelName string, state State, revision int64) {
 	c := n.channel(channelName)
 	if !c.isWatched {
@@ -171,7 +164,7 @@ func (n *Node) CountChannels() (storeCount, writerCount int) {
 	return n.load.StoreCount, n.load.WriterCount
 }
 
-func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt < stateFreshness }
+func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt < progressTimeout }
 
 func (n *Node) readClock() time.Duration { return n.environment.Uptime() + clockOffset }
 

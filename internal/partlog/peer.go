@@ -9,16 +9,10 @@ import (
 )
 
 const (
-	pingInterval = 250 * time.Millisecond
-	// pingTimeout is the time without a pong after which a peer receives no new generation.
-	pingTimeout = 800 * time.Millisecond
-	// maxCommonDelay bounds how far overload extends the timeouts.
-	maxCommonDelay = 2 * time.Second
-
-	// massFailureCount peers that fail within massFailureWindow suggest the loss of a zone.
-	massFailureCount  = 4
-	massFailureWindow = 2 * time.Second
-
+	// massFailureCount peers that fail within progressTimeout suggest the loss of a zone.
+	massFailureCount = 4
+	// roundTripSampleCount is the number of ping intervals for which slow round trips keep the timeouts raised.
+	roundTripSampleCount = 12
 	// candidateCount is how many usable peers per zone a node monitors and places channels on, so that its
 	// connections do not grow with the cluster. As many again may be monitored while they are unusable.
 	candidateCount = 6
@@ -37,15 +31,18 @@ type peer struct {
 	// unansweredSince is the time of the first ping since the last pong, or 0.
 	unansweredSince time.Duration
 	roundTrip       time.Duration
-	health          Health
-	capacity        int
-	load            Load
+	// roundTripSamples holds the highest round trip that ended in each of the last ping intervals, newest first.
+	roundTripSamples [roundTripSampleCount]time.Duration
+	isFitWriter      bool
+	health           Health
+	capacity         int
+	load             Load
 }
 
 func (p *peer) member() Member { return Member{Name: p.Name, BootID: p.BootID} }
 
 func (n *Node) isResponsive(p *peer) bool {
-	return !p.isDisconnected && n.readClock()-p.answeredAt < pingTimeout+n.commonDelay
+	return !p.isDisconnected && n.readClock()-p.answeredAt < failureTimeout+n.commonDelay
 }
 
 // SetOrigins passes the registered origins.
@@ -63,7 +60,8 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 			p = new(peer)
 			n.peersByName[origin.Name] = p
 			if n.isZoneMissing() {
-				n.delayChanges(zoneReturnDelay)
+				// The zone's etcd members must rejoin, and its other nodes start, before it receives stores.
+				n.budget.limitTokens(massFailureTokenCount, n.readClock())
 			}
 		}
 		p.Node, p.isRegistered = origin, true
@@ -100,7 +98,7 @@ func (n *Node) selectMonitoredPeers() {
 		isCandidate := usableCounts[p.Zone] < candidateCount && totalCounts[p.Zone] < 2*candidateCount
 		if isCandidate {
 			totalCounts[p.Zone]++
-			if p.health == HealthGood && (p.unansweredSince == 0 || n.measureSilence(p.unansweredSince) < pingTimeout) {
+			if p.health == HealthGood && (p.unansweredSince == 0 || n.measureSilence(p.unansweredSince) < failureTimeout) {
 				usableCounts[p.Zone]++
 			}
 		}
@@ -132,7 +130,7 @@ func (n *Node) isDisconnected(nodeName string) bool {
 
 func (n *Node) pingPeers() {
 	n.peers = slices.DeleteFunc(n.peers, func(p *peer) bool {
-		isGone := !p.isRegistered && n.measureSilence(p.answeredAt) > pingTimeout
+		isGone := !p.isRegistered && n.measureSilence(p.answeredAt) > failureTimeout
 		if isGone {
 			delete(n.peersByName, p.Name)
 			delete(n.congestion.progressAt, p.Name)
@@ -141,33 +139,52 @@ func (n *Node) pingPeers() {
 	})
 	n.selectMonitoredPeers()
 	n.detectMassFailure()
-	var roundTrips []time.Duration
+	var latestRoundTrips, highRoundTrips []time.Duration
 	for _, p := range n.peers {
 		if !p.isMonitored {
 			continue
 		}
 		n.sendPing(p)
 		if n.isResponsive(p) {
-			roundTrips = append(roundTrips, p.roundTrip)
+			latestRoundTrips, highRoundTrips = append(latestRoundTrips, p.roundTrip), append(highRoundTrips, p.takeHighRoundTrip())
 		}
 	}
-	if n.commonDelay = 0; len(roundTrips) > 0 {
-		slices.Sort(roundTrips)
-		n.commonDelay = min(2*roundTrips[(len(roundTrips)-1)/2], maxCommonDelay)
+	n.commonDelay = min(2*selectMedian(highRoundTrips), progressTimeout)
+	if selectMedian(latestRoundTrips) > delayLimit || n.stateConfirmedAt != 0 && !n.areStatesFresh() {
+		n.isolation.record(n.readClock())
 	}
+}
+
+// takeHighRoundTrip starts a new sample, and returns the second highest. An overload delays pongs again and again, but
+// the pongs that one pause or partition has delayed arrive together, and fall into one sample.
+func (p *peer) takeHighRoundTrip() time.Duration {
+	sorted := p.roundTripSamples
+	slices.Sort(sorted[:])
+	copy(p.roundTripSamples[1:], p.roundTripSamples[:])
+	p.roundTripSamples[0] = 0
+	return max(p.roundTrip, sorted[roundTripSampleCount-2])
+}
+
+// selectMedian returns the lower median, or 0 if there are no values.
+func selectMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }
 
 func (n *Node) detectMassFailure() {
 	now, failedCount := n.readClock(), 0
 	for _, p := range n.peers {
-		isFailed := p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > followerTimeout
-		if isFailed && now-p.answeredAt < massFailureWindow {
+		isFailed := p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > suspicionTimeout
+		if isFailed && now-p.answeredAt < progressTimeout {
 			failedCount++
 		}
 	}
-	if failedCount >= massFailureCount && now-n.massFailureAt > massFailureWindow {
+	if failedCount >= massFailureCount && now-n.massFailureAt > progressTimeout {
 		n.massFailureAt = now
-		n.delayChanges(massFailureDelay)
+		n.budget.limitTokens(massFailureTokenCount, now)
 	}
 }
 
@@ -186,6 +203,7 @@ func (n *Node) observeSender(message *Message) {
 	if message.Type == TypePong {
 		p.answeredAt, p.isDisconnected, p.capacity, p.load = n.readClock(), false, message.Capacity, message.Load
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
+		p.roundTripSamples[0], p.isFitWriter = max(p.roundTripSamples[0], p.roundTrip), message.Status == StatusOK
 		n.answeredPingAt = max(n.answeredPingAt, message.Probe.SentAt)
 	}
 }

@@ -4,14 +4,9 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"vaselka/internal/cluster/topology"
 )
-
-// zoneReturnTimeout is how long after a mass failure a new third store must add a zone. Third copies in the remaining
-// zones add half to their traffic when they can least carry it, and have to move again if the lost zone returns.
-const zoneReturnTimeout = time.Minute
 
 // Load counts the open generations that name a node.
 type Load struct {
@@ -40,8 +35,8 @@ func (n *Node) addLoad(members []Member, delta int, isOwnPlacement bool) {
 type candidate struct {
 	*peer
 	health Health
-	// otherStoreCount excludes the channel that is being placed.
-	otherStoreCount int
+	// excessCount is 1 for a peer that has no room for the channel.
+	excessCount int
 	// moveCount is 1 for a peer that is no member while a zone is missing, when no store moves for balance alone.
 	moveCount int
 	cost      float64
@@ -58,7 +53,7 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	for len(members) < storeCount {
 		candidates = slices.DeleteFunc(candidates, func(option candidate) bool {
 			isAvoided := c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
-			isUnfitAsThird := option.health != HealthGood || option.otherStoreCount >= option.capacity ||
+			isUnfitAsThird := option.health != HealthGood || option.excessCount > 0 ||
 				isAvoided && c.state.findMember(option.Name) < 0
 			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isUnfitAsThird
 		})
@@ -69,6 +64,7 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 			return cmp.Or(
 				cmp.Compare(a.health, b.health),
 				cmp.Compare(countInZone(chosen, a.Zone), countInZone(chosen, b.Zone)),
+				cmp.Compare(a.excessCount, b.excessCount),
 				cmp.Compare(a.moveCount, b.moveCount),
 				cmp.Compare(a.cost, b.cost))
 		})
@@ -84,19 +80,24 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 	n := c.node
 	candidates := make([]candidate, 0, len(n.peers))
 	for _, p := range n.peers {
-		option := candidate{peer: p, health: max(p.health, assess(p.member())), otherStoreCount: p.load.StoreCount}
+		option := candidate{peer: p, health: max(p.health, assess(p.member()))}
 		if option.health == HealthFailed || !n.isResponsive(p) {
 			continue
 		}
 		if c.state.findMember(p.Name) >= 0 {
 			// A member keeps the channel unless another peer has clearly less load, so that rebalancing ends.
-			option.otherStoreCount--
-			option.cost = 0.9*float64(option.otherStoreCount) - 1
+			option.cost = 0.9*float64(p.load.StoreCount-1) - 1
+			if p.load.StoreCount > p.capacity {
+				option.excessCount = 1
+			}
 		} else {
 			// Without the random term, every node that places a channel in the same instant would pick the same peer.
 			// The term grows with the number of nodes that have this peer as a candidate.
 			random := float64(rand.NewPCG(c.seed, p.BootID).Uint64()>>11) / (1 << 53)
-			option.cost = float64(option.otherStoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
+			option.cost = float64(p.load.StoreCount) + random*(1+float64(min(len(n.peers), 3*candidateCount))/4)
+			if p.countFreeSlots() <= 0 {
+				option.excessCount = 1
+			}
 			if n.isZoneMissing() {
 				option.moveCount = 1
 			}
@@ -106,7 +107,40 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 	return candidates
 }
 
-func (n *Node) isZoneMissing() bool { return n.readClock()-n.massFailureAt < zoneReturnTimeout }
+// countFreeSlots returns how many more optional copies the peer takes. It takes none in the last tenth of its capacity
+// and loses none up to its capacity, so a load in between is stable.
+func (p *peer) countFreeSlots() int { return p.capacity - p.capacity/10 - p.load.StoreCount }
+
+// drawOptionalChange reports whether to change the channel's stores to members now. All writers see the same loads
+// until the next pongs, and together they would overshoot and then reverse the change, without end. The probability
+// therefore shares the changes that are needed among those that they could make. See journal/placement.md.
+func (c *channel) drawOptionalChange(members []Member) bool {
+	n := c.node
+	var added, removed *peer
+	for _, p := range n.peers {
+		wasMember, isMember := c.state.findMember(p.Name) >= 0, slices.Contains(members, p.member())
+		if isMember && !wasMember {
+			added = p
+		} else if wasMember && !isMember {
+			removed = p
+		}
+	}
+	var neededCount int
+	switch {
+	case added == nil && removed != nil:
+		neededCount = removed.load.StoreCount - removed.capacity
+	case added != nil && removed != nil && removed.load.StoreCount > added.load.StoreCount:
+		neededCount = min(added.countFreeSlots(), removed.load.StoreCount-added.load.StoreCount)
+	case added != nil:
+		neededCount = added.countFreeSlots()
+	}
+	possibleCount := float64(min(len(n.peers), 3*candidateCount)) * calculateOptionalRate(len(n.origins)) * (2 * pingInterval).Seconds()
+	return n.config.Random.Float64()*possibleCount < float64(max(neededCount, 1))
+}
+
+// isZoneMissing reports whether a new third store must add a zone. Third copies in the remaining zones add half to
+// their traffic when they can least carry it, and have to move again if the lost zone returns.
+func (n *Node) isZoneMissing() bool { return n.readClock()-n.massFailureAt < recoveryPeriod }
 
 func countInZone(nodes []topology.Node, zone string) int {
 	count := 0

@@ -2,19 +2,11 @@ package partlog
 
 import "time"
 
-const (
-	// queryTimeout is how long a writer has to say that it can commit.
-	queryTimeout = 120 * time.Millisecond
-	// witnessTimeout replaces it until another member has answered, since the delay may be this node's own.
-	witnessTimeout = 400 * time.Millisecond
-	// maxQueryDuration replaces it while members report that the writer works. This node may be cut off from it.
-	maxQueryDuration = 700 * time.Millisecond
-	// witnessedAge is the age up to which a writer's last confirmed round, and then its probe, shows that it works.
-	witnessedAge = probeInterval * 3 / 2
-)
+// witnessedAge is the age up to which a writer's last confirmed round, and then its probe, shows that it works.
+const witnessedAge = probeInterval * 3 / 2
 
 // writerQuery decides whether a takeover is needed. On a loaded machine the connections for a query can take longer
-// than queryTimeout, and a needless takeover adds to the load. So the other members, which are already connected to
+// than probeInterval, and a needless takeover adds to the load. So the other members, which are already connected to
 // the writer, are asked as witnesses.
 type writerQuery struct {
 	isWriterUnavailable bool
@@ -52,10 +44,11 @@ func (t *takeover) isQueryOverdue() bool {
 	if p := n.peersByName[t.channel.state.WriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
 		askedAt = min(askedAt, p.unansweredSince)
 	}
-	age := n.readClock() - t.startedAt
-	isUndecided := !t.hasWitness && age < witnessTimeout || n.measureSilence(t.witnessedAt) < queryTimeout && t.witnessedAt != 0
+	age := n.measureSilence(t.startedAt)
+	// Until a member has answered, the delay may be this node's own. While one hears the writer, this node may be cut off.
+	isUndecided := !t.hasWitness && age < suspicionTimeout || n.measureSilence(t.witnessedAt) < witnessedAge && t.witnessedAt != 0
 	// The query and its reply may each have to open a connection, which takes several round trips.
-	return n.measureSilence(askedAt) >= queryTimeout+2*n.commonDelay && (!isUndecided || age >= maxQueryDuration)
+	return n.measureSilence(askedAt) >= probeInterval+2*n.commonDelay && (!isUndecided || age >= barrierTimeout)
 }
 
 func (t *takeover) handleQueryReply(message *Message) {

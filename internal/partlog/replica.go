@@ -11,6 +11,7 @@ import (
 // another boot ID, and is no member of any earlier generation.
 type replica struct {
 	key           Key
+	createdAt     time.Duration
 	receivedCount uint64
 	syncedCount   uint64
 	// committedCount is the writer's, as last heard.
@@ -43,7 +44,7 @@ func (c *channel) joinGeneration(request *Message) (*replica, Status) {
 		return nil, StatusRefused
 	case c.replica == nil || generation > c.replica.key.Generation:
 		first := request.FirstIndex
-		c.replica = &replica{key: request.Key, receivedCount: first, syncedCount: first, committedCount: first}
+		c.replica = &replica{key: request.Key, createdAt: c.node.readClock(), receivedCount: first, syncedCount: first, committedCount: first}
 	}
 	return c.replica, StatusOK
 }

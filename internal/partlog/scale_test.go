@@ -49,7 +49,7 @@ func TestWatchOnDemandNamesTheWriterAndEnds(t *testing.T) {
 	require.Equal(t, BarrierUnavailable, n.runBarrier(name).Status)
 	c.runFor(TickInterval)
 	require.Equal(t, Confirmation{Status: BarrierMoved, Writer: "origin-7"}, n.runBarrier(name))
-	c.runFor(watchRetention + time.Second)
+	c.runFor(holdDownPeriod + time.Second)
 	require.False(t, n.isWatching[name])
 
 	require.Equal(t, BarrierAbsent, n.runBarrier("unknown").Status)
@@ -86,7 +86,7 @@ func TestWitnessesDoNotDelayTheTakeoverOfASilentWriter(t *testing.T) {
 	c.runFor(300 * time.Millisecond)
 	startedAt := c.now
 	require.NoError(t, n.acquire(request))
-	require.LessOrEqual(t, c.now-startedAt, queryTimeout+2*TickInterval)
+	require.LessOrEqual(t, c.now-startedAt, probeInterval+2*TickInterval)
 }
 
 func TestEncoderStaysWhileEtcdIsSlowAndLeavesWhenItIsDown(t *testing.T) {
@@ -94,7 +94,7 @@ func TestEncoderStaysWhileEtcdIsSlowAndLeavesWhenItIsDown(t *testing.T) {
 	c, request := startLargeCluster(t, 60, 1), buildRequest(1000)
 	c.isEtcdDown = true
 	require.ErrorIs(t, c.node(0).acquire(request), ErrPending)
-	c.runFor(stateFreshness)
+	c.runFor(progressTimeout)
 	err := c.node(0).acquire(request)
 	require.ErrorIs(t, err, ErrUnavailable)
 	require.NotErrorIs(t, err, ErrPending)
@@ -113,9 +113,9 @@ func TestLostZoneIsRemovedAtOnceAndReplacedLater(t *testing.T) {
 	t.Parallel()
 	c := startLargeCluster(t, 18, 4)
 	c.stopZone("zone-0")
-	c.runFor(massFailureDelay + 5*time.Second)
+	c.runFor(9 * time.Second)
 	c.requireLiveStoreCount(copyCount)
-	c.runFor(zoneReturnTimeout)
+	c.runFor(recoveryPeriod)
 	c.requireLiveStoreCount(storeCount)
 }
 
@@ -123,9 +123,9 @@ func TestReturningZoneReceivesStoresAfterADelay(t *testing.T) {
 	t.Parallel()
 	c := startLargeCluster(t, 18, 4)
 	c.stopZone("zone-0")
-	c.runFor(massFailureDelay + 5*time.Second)
+	c.runFor(9 * time.Second)
 	c.startStoppedNodes()
-	c.runFor(zoneReturnDelay - time.Second)
+	c.runFor(9 * time.Second)
 	c.requireLiveStoreCount(copyCount)
 	c.runFor(6 * time.Second)
 	c.requireLiveStoreCount(storeCount)
@@ -139,7 +139,7 @@ func TestWriterKeepsItsEncoderWhileItReplacesItsStores(t *testing.T) {
 	for _, member := range previous.Members[1:] {
 		c.nodes[member.Name].isDown = true
 	}
-	c.runFor(replacementTimeout)
+	c.runFor(failureTimeout)
 	require.Greater(t, c.states[name].Generation, previous.Generation)
 	require.False(t, c.node(7).hasStalled)
 }
@@ -153,6 +153,6 @@ func TestWriterThatIsCutOffLetsItsEncoderGo(t *testing.T) {
 		}
 		return 0
 	}
-	c.runFor(stallTimeout + TickInterval)
+	c.runFor(suspicionTimeout + TickInterval)
 	require.True(t, c.node(7).hasStalled)
 }

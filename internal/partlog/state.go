@@ -1,20 +1,26 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 )
 
-// State is the etcd value of one channel name. It outlives the channel, because the sequence limit and the
-// generation number must never decrease. A State is immutable once it has been proposed.
+// State is the etcd value of one channel name. Sequence and generation numbers must never decrease, so a name without
+// a State starts from the highest ones of all deleted States. A State is immutable once it has been proposed.
 type State struct {
 	// ChannelID distinguishes a channel from a deleted one of the same name.
 	ChannelID uint64           `json:"channel_id,string"`
 	Timeline  media.TimelineID `json:"timeline,string"`
 	// FirstSequence is the media sequence number at which the timeline starts.
 	FirstSequence uint64 `json:"first_sequence"`
+	// FirstDiscontinuityCount is the discontinuity sequence number at which the timeline starts.
+	FirstDiscontinuityCount uint64 `json:"first_discontinuity_count,omitempty"`
+	// IsRestored reports that viewers may have seen timelines of which etcd has lost the record.
+	IsRestored bool `json:"restored,omitempty"`
 	// SequenceLimit is the highest media sequence number that a writer may send to a store.
 	SequenceLimit uint64 `json:"sequence_limit"`
 
@@ -22,6 +28,8 @@ type State struct {
 	Generation uint64 `json:"generation"`
 	// Members are the stores of the open generation, and the first is its writer. It is empty between broadcasts.
 	Members []Member `json:"members,omitempty"`
+	// LeaseDuration is that of the open generation's writer, or 0 for unstatedLeaseDuration.
+	LeaseDuration time.Duration `json:"lease_nanoseconds,omitempty"`
 	// FirstIndex is the index of the open generation's first record.
 	FirstIndex uint64 `json:"first_index"`
 	// PreviousHeader is the encoded header of the record before FirstIndex, if there is one, without InitSections.
@@ -97,6 +105,11 @@ func (s State) MarkRemoved(nodeName string) (State, bool) {
 	s.Members = slices.Clone(s.Members)
 	s.Members[index].IsRemoved = true
 	return s, true
+}
+
+// fenceDelay returns the time in which the writer's lease expires, on any node's clock.
+func (s State) fenceDelay() time.Duration {
+	return cmp.Or(s.LeaseDuration, unstatedLeaseDuration) * 5 / 4
 }
 
 // findMember returns the index in Members of the named node, or -1.

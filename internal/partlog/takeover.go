@@ -7,13 +7,6 @@ import (
 	"vaselka/internal/media"
 )
 
-const (
-	// sealRetryInterval is the interval between seals of a member that has not answered.
-	sealRetryInterval = 100 * time.Millisecond
-	// reportTimeout is how long a silent member may take to save the timeline, once the old writer is fenced.
-	reportTimeout = time.Second
-)
-
 // Cause is the reason for a takeover.
 type Cause string
 
@@ -40,8 +33,11 @@ type takeover struct {
 	startedAt time.Duration
 	timing    TakeoverTiming
 
+	// isAdmitted reports that the takeover starts a broadcast, which counts towards the node's capacity.
+	isAdmitted bool
+
 	writerQuery
-	// reports has one entry per member, which is nil until it answers.
+	// reports has one entry per member, which is nil until it answers. It is empty until the intent has fixed the members.
 	reports    []*report
 	sealSentAt time.Duration
 	// firstReportAt is when the first member was known to refuse the writer.
@@ -53,7 +49,6 @@ func (c *channel) startTakeover(cause Cause) {
 	state := c.state
 	t := &takeover{
 		channel: c, node: c.node, key: state.key(c.name), cause: cause, startedAt: c.node.readClock(),
-		reports: make([]*report, len(state.Members)),
 	}
 	c.takeover = t
 	c.activate()
@@ -74,7 +69,7 @@ func (t *takeover) receive(message *Message) {
 		t.handleQueryReply(message)
 	case TypeReport:
 		// A refusal comes from a member that knows a later generation, which this node is about to observe.
-		if index := c.state.findMember(message.Sender.Name); index >= 0 && message.Status != StatusRefused {
+		if index := c.state.findMember(message.Sender.Name); index >= 0 && t.reports != nil && message.Status != StatusRefused {
 			t.addReport(index, decodeReport(message))
 		}
 	default:
@@ -112,10 +107,10 @@ func (t *takeover) advance() {
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
-	case len(c.acquisitions) == 0 && (age > acquireTimeout || !c.state.HasWriter()):
+	case len(c.acquisitions) == 0 && (age > failureTimeout || !c.state.HasWriter()):
 		c.takeover = nil // Nothing is sealed, and the reason for the takeover may have passed.
 	case !c.state.HasWriter():
-		t.openGeneration(c.state, true)
+		t.startBroadcast()
 	case c.canPropose() && t.placeMembers() != nil:
 		// The intent shows that etcd is reachable. A seal without it would stop a channel that could have continued.
 		state := c.state
@@ -124,8 +119,22 @@ func (t *takeover) advance() {
 	}
 }
 
+func (t *takeover) startBroadcast() {
+	if !t.isAdmitted {
+		if err := t.node.checkAdmission(); err != nil {
+			t.channel.cancelTakeover(err)
+			return
+		}
+		t.isAdmitted = true
+	}
+	t.openGeneration(t.channel.state, true)
+}
+
 func (t *takeover) sealMembers() {
 	c, now := t.channel, t.node.readClock()
+	if t.reports == nil {
+		t.reports = make([]*report, len(c.state.Members))
+	}
 	if c.writer != nil {
 		c.writer.freeze()
 	}
@@ -133,7 +142,7 @@ func (t *takeover) sealMembers() {
 		t.addReport(0, c.finalReport)
 		return
 	}
-	isDue := now-t.sealSentAt >= sealRetryInterval
+	isDue := now-t.sealSentAt >= probeInterval
 	if isDue {
 		t.sealSentAt = now
 	}
@@ -204,8 +213,8 @@ func (t *takeover) shouldAbandon() bool {
 	}
 	waited := t.node.readClock() - t.firstReportAt
 	isWriterGone := t.reports[0] != nil && t.reports[0].status == StatusRestarted
-	isFenced := isWriterGone || answerCount > len(t.reports)-copyCount || waited >= fenceDelay
-	return isFenced && (restartedCount >= copyCount || waited >= reportTimeout)
+	isFenced := isWriterGone || answerCount > len(t.reports)-copyCount || waited >= t.channel.state.fenceDelay()
+	return isFenced && (restartedCount >= copyCount || t.node.measureSilence(t.firstReportAt) >= failureTimeout)
 }
 
 func (t *takeover) openGeneration(closed State, isNewTimeline bool) {

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -63,6 +64,10 @@ func (s State) extendHistory(closed ClosedGeneration, copyHolders []string) []Cl
 
 // startTimeline returns the state of an empty timeline that is numbered above everything before it.
 func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTime time.Time) State {
+	isFirst, followsLoss := s.ChannelID == 0 && !s.IsRestored, s.HasWriter() && !s.IsEnded
+	if last := s.decodePreviousHeader(); isEnd(last) {
+		s.SequenceLimit = last.Sequence
+	}
 	s.Summary = s.inheritSummary(channelID)
 	if channelID != s.ChannelID {
 		s.History = nil
@@ -71,20 +76,42 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 		s.Ladder = nil
 	}
 	s.ChannelID, s.Timeline = channelID, timeline
-	s.FirstSequence = max(s.SequenceLimit+1, uint64(max(wallTime.Sub(sequenceEpoch), 0)/time.Second))
+	s.FirstSequence = max(s.SequenceLimit+1, countSecondsSinceEpoch(wallTime))
 	s.SequenceLimit = s.FirstSequence + sequenceReserve
-	s.FirstIndex, s.PreviousHeader, s.IsEnded = 0, nil, false
+	s.FirstIndex, s.PreviousHeader, s.IsEnded, s.IsRestored = 0, nil, false, false
+	if !isFirst {
+		s.FirstDiscontinuityCount = media.CalculateFirstDiscontinuityCount(s.FirstSequence, followsLoss)
+	}
 	return s
 }
 
 // openGeneration returns the state in which members store the next generation.
 func (s State) openGeneration(members []Member) State {
 	s.Generation++
-	s.Members, s.IsClosing = members, false
+	s.Members, s.IsClosing, s.LeaseDuration = members, false, leaseDuration
 	return s
 }
 
-// release returns the state between broadcasts.
-func (s State) release() State {
-	return State{ChannelID: s.ChannelID, SequenceLimit: s.SequenceLimit, Generation: s.Generation + 1}
+// release returns the state between broadcasts. last is the last committed record, or nil. The reserve is given back,
+// so that sequence numbers do not outrun the clock.
+func (s State) release(last *media.Header) State {
+	released := State{ChannelID: s.ChannelID, SequenceLimit: s.FirstSequence, Generation: s.Generation + 1}
+	if last != nil {
+		released.SequenceLimit = last.Sequence
+	}
+	return released
+}
+
+func countSecondsSinceEpoch(wallTime time.Time) uint64 {
+	return uint64(max(wallTime.Sub(sequenceEpoch), 0) / time.Second)
+}
+
+// EstimateSequenceLimit returns a bound on the sequence numbers of a cluster whose highest limit was backupLimit at
+// backupTime. The fixed margin covers 115 days of segments or 2,700 abandoned timelines, whatever the clocks say. The
+// second one grows with the backup's age, so that a repeated restore starts above what followed the previous one. It
+// grows as a square root, because some players need numbers below 2^31.
+func EstimateSequenceLimit(backupLimit uint64, backupTime, now time.Time) uint64 {
+	const fixedMargin, ageFactor = 10_000_000, 50_000
+	ageSeconds := max(now.Sub(backupTime).Seconds(), 0)
+	return max(backupLimit+uint64(ageSeconds), countSecondsSinceEpoch(now)) + fixedMargin + uint64(ageFactor*math.Sqrt(ageSeconds))
 }

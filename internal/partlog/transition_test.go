@@ -13,7 +13,7 @@ func TestTimelineStartsAboveTheLimitAndTheClock(t *testing.T) {
 	const day = 24 * 3600
 	wallTime := sequenceEpoch.Add(day * time.Second)
 	require.EqualValues(t, day, State{}.startTimeline(1, 2, wallTime).FirstSequence)
-	require.EqualValues(t, 2*day+1, State{SequenceLimit: 2 * day}.release().startTimeline(1, 2, wallTime).FirstSequence)
+	require.EqualValues(t, 2*day+1, State{SequenceLimit: 2 * day}.startTimeline(1, 2, wallTime).FirstSequence)
 	require.EqualValues(t, 1, State{}.startTimeline(1, 2, time.Unix(0, 0)).FirstSequence)
 }
 
@@ -32,4 +32,11 @@ func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
 		Timeline: 2, Generation: 50, EndIndex: 501, SegmentCount: 10, Holders: []string{"a", "b", "c"},
 	}, state.History[0])
 	require.Equal(t, state, state.closeAt(last, nil), "an empty generation is not listed")
+}
+
+func TestRepeatedRestoreStartsAboveWhatFollowedThePreviousOne(t *testing.T) {
+	const age, interval = 24 * time.Hour, 10 * time.Minute
+	first := EstimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age))
+	require.Greater(t, EstimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), first+10*sequenceReserve)
+	require.Less(t, EstimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.AddDate(10, 0, 0)), uint64(1<<31))
 }

@@ -10,10 +10,6 @@ import (
 const (
 	// DefaultLocatorCount leaves 99.9% of channels a live locator after the loss of one zone of three.
 	DefaultLocatorCount = 6
-	// watchRetention is how long a node keeps watching a channel after its last use of the state.
-	watchRetention = 10 * time.Second
-	// locateInterval separates the requests to a channel's locators.
-	locateInterval = 250 * time.Millisecond
 	// maxAbsenceCheckCount bounds the barriers that wait for etcd. Further ones are unavailable at once.
 	maxAbsenceCheckCount = 16384
 )
@@ -102,7 +98,7 @@ func (c *channel) updateLocator() {
 	}
 }
 
-// watchState keeps the state current for at least watchRetention.
+// watchState keeps the state current for at least holdDownPeriod.
 func (c *channel) watchState() {
 	c.usedAt = c.node.tickedAt
 	if !c.isWatched {
@@ -111,18 +107,24 @@ func (c *channel) watchState() {
 	}
 }
 
-// endUnusedWatches keeps the channels themselves: a state, however old, refuses the writers of earlier generations.
+// endUnusedWatches also forgets the channels that have been unused for StateRetention.
 func (n *Node) endUnusedWatches() {
-	for _, c := range n.channels {
-		switch {
-		case !c.isWatched:
-		case c.isLocator || c.isActive || c.replica != nil || c.isMember():
-			c.usedAt = n.tickedAt
-		case n.tickedAt-c.usedAt > watchRetention:
-			c.isWatched, c.isLoaded = false, false
-			n.environment.UnwatchState(c.name)
+	n.channels = slices.DeleteFunc(n.channels, func(c *channel) bool {
+		if c.replica != nil && !c.isMember() && c.isLoaded && c.confirmationTime() > c.replica.createdAt {
+			c.replica = nil // The writer has dropped this member, or the replica is the result of a late message.
 		}
-	}
+		switch {
+		case c.isWatched && (c.isLocator || c.isActive || c.replica != nil || c.isMember()):
+			c.usedAt = n.tickedAt
+		case c.isWatched && n.tickedAt-c.usedAt > holdDownPeriod:
+			c.isWatched, c.isLoaded, c.usedAt = false, false, n.tickedAt
+			n.environment.UnwatchState(c.name)
+		case !c.isWatched && !c.isBroadcast && n.tickedAt-c.usedAt > StateRetention:
+			delete(n.channelsByName, c.name)
+			return true
+		}
+		return false
+	})
 }
 
 func (c *channel) isMember() bool {
@@ -140,7 +142,7 @@ func (c *channel) confirmationTime() time.Duration {
 // locateWriter asks the locators for the writer during an etcd outage, so that an encoder can still be forwarded.
 func (c *channel) locateWriter() {
 	n := c.node
-	if n.areStatesFresh() || n.readClock()-c.locatedAt < locateInterval {
+	if n.areStatesFresh() || n.readClock()-c.locatedAt < pingInterval {
 		return
 	}
 	c.locatedAt = n.readClock()

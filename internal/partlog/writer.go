@@ -14,15 +14,6 @@ const (
 	// a generation has.
 	copyCount  = 2
 	storeCount = 3
-
-	// stallTimeout is the time without a confirmed probe after which a writer lets its encoder go.
-	stallTimeout = 350 * time.Millisecond
-	// replacementTimeout applies instead to a writer that still reaches other peers. It replaces its stores after
-	// followerTimeout, and another writer would need the same writes to etcd, and the whole window besides.
-	replacementTimeout = time.Second
-	// commitTimeout does the same when the stores answer, but no channel of the node commits. A node that commits
-	// slowly keeps its encoders, because moving them adds to the load.
-	commitTimeout = 2 * time.Second
 )
 
 // Reasons for which a writer stops, besides ErrSuperseded.
@@ -39,6 +30,8 @@ type WriterInfo struct {
 	Timeline  media.TimelineID
 	// FirstSequence is the media sequence number at which the timeline starts.
 	FirstSequence uint64
+	// FirstDiscontinuityCount is the discontinuity sequence number at which it starts.
+	FirstDiscontinuityCount uint64
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
 	// It has no InitSections.
 	Last *media.Header
@@ -78,11 +71,9 @@ type Writer struct {
 	lastAppended   *media.Header
 
 	barrierState
-	// repairedAt is the time of the last attempt to change the members.
-	repairedAt time.Duration
-	// repairDelay grows while urgent repairs follow each other.
-	repairDelay time.Duration
-	closingAt   time.Duration
+	// changedAt is the time of the last attempt to change the members.
+	changedAt time.Duration
+	closingAt time.Duration
 }
 
 type queuedRecord struct {
@@ -96,11 +87,11 @@ func (c *channel) startWriter() {
 	c.writer = &Writer{
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
-			Cues: state.Cues, Ladder: state.Ladder,
+			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Cues: state.Cues,
 		},
 		node: c.node, channel: c,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
-		barrierState: barrierState{confirmedAt: now},
+		barrierState: barrierState{confirmedAt: now, referralsIgnoredUntil: now + progressTimeout},
 	}
 	c.activate()
 	c.node.congestion.writerCount++
@@ -180,6 +171,9 @@ func (w *Writer) commitRecords() {
 		record := w.queuedRecord(w.committedCount)
 		w.committedCount++
 		w.lastCommitted, w.node.congestion.committedAt = &record.Header, now
+		if w.node.congestion.slowCommits.record(now); now-record.appendedAt < delayLimit {
+			w.node.congestion.slowCommits = symptom{}
+		}
 		w.node.observer.OnCommitted(w, record.Record, now-record.appendedAt)
 	}
 	w.updateCongestion()
@@ -219,7 +213,6 @@ func (w *Writer) tick() {
 	w.sendRecords()
 	w.probeForLoss()
 	w.commitRecords()
-	w.repairQuorum()
 	if w.isStalled() {
 		w.node.observer.OnWriterStalled(w)
 	}
@@ -228,9 +221,15 @@ func (w *Writer) tick() {
 	}
 }
 
-// updateState proposes a change of the sequence limit, the ladder or the end mark, if one is due.
+// updateState proposes a change of the members, the sequence limit, the ladder or the end mark, if one is due.
 func (w *Writer) updateState() {
 	state, last := w.channel.state, w.lastAppended
+	if !state.IsClosing && len(w.followers) < len(state.Members) {
+		state.Members = slices.DeleteFunc(slices.Clone(state.Members), func(member Member) bool {
+			return !slices.ContainsFunc(w.followers, func(f *follower) bool { return f.isSameProcess(member) })
+		})
+		w.channel.propose(state)
+	}
 	if last == nil || state.IsClosing {
 		return
 	}
@@ -244,19 +243,21 @@ func (w *Writer) updateState() {
 	w.channel.propose(state)
 }
 
-// isStalled reports whether another origin would be a better writer.
+// isStalled reports whether another origin would be a better writer. One that can replace its stores gets longer,
+// because a successor would need the same writes to etcd and the whole window besides. A node that commits slowly keeps
+// its encoders, because moving them adds to the load.
 func (w *Writer) isStalled() bool {
-	if silence := w.node.measureSilence(w.confirmedAt); silence > replacementTimeout || silence > stallTimeout && !w.canReplaceStores() {
+	if silence := w.node.measureSilence(w.confirmedAt); silence > failureTimeout || silence > suspicionTimeout && !w.canReplaceStores() {
 		return true
 	}
 	return w.uncommittedCount() > 0 &&
-		w.node.measureSilence(max(w.node.congestion.committedAt, w.queuedRecord(w.committedCount).appendedAt)) > commitTimeout
+		w.node.measureSilence(max(w.node.congestion.committedAt, w.queuedRecord(w.committedCount).appendedAt)) > progressTimeout
 }
 
 // canReplaceStores reports whether the writer reaches peers and etcd, and no other node has begun to take over.
 func (w *Writer) canReplaceStores() bool {
 	n, c := w.node, w.channel
-	return n.measureSilence(n.answeredPingAt) < followerTimeout && n.areStatesFresh() && (c.takeover != nil || !c.state.IsClosing)
+	return n.measureSilence(n.answeredPingAt) < suspicionTimeout && n.areStatesFresh() && (c.takeover != nil || !c.state.IsClosing)
 }
 
 func (w *Writer) isStopped() bool      { return w.channel.writer != w }

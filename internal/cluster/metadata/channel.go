@@ -87,7 +87,7 @@ func hashSecret(secret string) string {
 // Channels is the table of channels, keyed by name.
 type Channels struct {
 	*Table[Channel]
-	// tombstones has a key for each name that has been deleted.
+	// tombstones has a key for each name that has been deleted lately.
 	tombstones *Table[struct{}]
 	catalog    Catalog
 	// readLimiter bounds the etcd reads that encoders with wrong keys can cause.
@@ -106,6 +106,10 @@ func NewChannels(client *Client) *Channels {
 // Create adds a channel, unless its name exists at some time during the call. The write depends on the name's
 // tombstone, so a duplicate that a paused member applies after the channel's deletion does not create it again.
 func (c *Channels) Create(ctx context.Context, name string, channel Channel) (isCreated bool, err error) {
+	floor, err := c.tombstones.ReadFloor(ctx)
+	if err != nil {
+		return false, err
+	}
 	tombstone, err := c.tombstones.Get(ctx, name)
 	if err != nil {
 		return false, err
@@ -115,9 +119,22 @@ func (c *Channels) Create(ctx context.Context, name string, channel Channel) (is
 		return false, err
 	}
 	transaction := c.buildTransaction(name, 0, []Write{catalogWrite})
-	transaction.Compare = append(transaction.Compare, c.tombstones.buildComparison(name, tombstone.Revision))
-	_, isCreated, err = c.swapValue(ctx, name, channel, 0, transaction)
-	return isCreated, err
+	floors, floorKey := c.tombstones.floors()
+	transaction.Compare = append(transaction.Compare,
+		c.tombstones.buildComparison(name, tombstone.Revision), floors.buildComparison(floorKey, floor.Revision))
+	current, isCreated, err := c.swapValue(ctx, name, channel, 0, transaction)
+	if err != nil || current.Exists() {
+		return isCreated, err
+	}
+	if latest, err := c.tombstones.Get(ctx, name); err != nil || latest.Revision > tombstone.Revision {
+		return false, err
+	}
+	return c.Create(ctx, name, channel) // Tombstones were reclaimed during the call.
+}
+
+// ReclaimTombstones deletes the tombstones that are older than any call of Create, until ctx ends.
+func (c *Channels) ReclaimTombstones(ctx context.Context) {
+	c.tombstones.RunReclaimer(ctx, time.Minute, func(struct{}) bool { return true }, func(floor, _ struct{}) struct{} { return floor })
 }
 
 // Delete removes a channel, and reports whether it existed.

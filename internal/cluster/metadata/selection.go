@@ -14,8 +14,9 @@ const maxOperationCount = 128
 // Selection watches a changing set of a Table's keys, so that etcd sends a write only to the nodes that need it.
 // All of its watches share one stream, and it has at most one read in flight.
 type Selection[T any] struct {
-	table   *Table[T]
-	deliver func(Entry[T])
+	table                *Table[T]
+	deliver              func(entry Entry[T], revision int64)
+	confirmationRequests chan struct{}
 	// hasUnreadKeys wakes the goroutine that reads keys.
 	hasUnreadKeys chan struct{}
 
@@ -44,10 +45,11 @@ type selectedKey struct {
 func (k *selectedKey) needsRead() bool { return k.revision == 0 || k.revision < k.watchRevision }
 
 // NewSelection returns an empty selection. It passes deliver the entry of each key that is added, whether or not the
-// key exists, and then its changes. Entries may be repeated or out of order. deliver must not block.
-func NewSelection[T any](table *Table[T], deliver func(Entry[T])) *Selection[T] {
+// key exists, and then its changes. Entries may be repeated or out of order, so each comes with a revision at which it
+// was current. deliver must not block.
+func NewSelection[T any](table *Table[T], deliver func(entry Entry[T], revision int64)) *Selection[T] {
 	return &Selection[T]{
-		table: table, deliver: deliver, hasUnreadKeys: make(chan struct{}, 1),
+		table: table, deliver: deliver, hasUnreadKeys: make(chan struct{}, 1), confirmationRequests: make(chan struct{}, 1),
 		keys: map[string]*selectedKey{}, keysByID: map[int64]*selectedKey{},
 	}
 }
@@ -57,7 +59,7 @@ func (s *Selection[T]) Run(ctx context.Context) {
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	reader.Go(func() { s.runReads(ctx) })
-	watcher := watcher{client: s.table.client, prefix: s.table.prefix, target: s}
+	watcher := watcher{client: s.table.client, prefix: s.table.prefix, target: s, probeRequests: s.confirmationRequests}
 	watcher.run(ctx)
 }
 
@@ -91,6 +93,9 @@ func (s *Selection[T]) ConfirmationTime() time.Time {
 	defer s.mutex.Unlock()
 	return s.confirmedAt
 }
+
+// RequestConfirmation makes ConfirmationTime advance early. It does not block.
+func (s *Selection[T]) RequestConfirmation() { signal(s.confirmationRequests) }
 
 func (s *Selection[T]) requestWatch(key *selectedKey) {
 	key.watchRevision = 0
@@ -142,7 +147,7 @@ func (s *Selection[T]) sendRequests(ctx context.Context, stream *watchStream, ha
 
 func (s *Selection[T]) applyResponse(response *etcdserverpb.WatchResponse) error {
 	for _, event := range response.Events {
-		s.table.deliverEvent(event, s.deliver)
+		s.table.deliverEvent(event, func(entry Entry[T]) { s.deliver(entry, event.Kv.ModRevision) })
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -227,9 +232,9 @@ func (s *Selection[T]) readKeys(ctx context.Context, keys []*selectedKey, reques
 	for index, key := range keys {
 		// Count includes a value that MinModRevision has filtered out as unchanged.
 		if result := response.Responses[index].GetResponseRange(); result.Count == 0 {
-			s.deliver(Entry[T]{Key: key.name})
+			s.deliver(Entry[T]{Key: key.name}, response.Header.Revision)
 		} else if len(result.Kvs) > 0 {
-			s.table.deliverWrite(result.Kvs[0], s.deliver)
+			s.table.deliverWrite(result.Kvs[0], func(entry Entry[T]) { s.deliver(entry, entry.Revision) })
 		}
 	}
 	s.mutex.Lock()

@@ -23,7 +23,7 @@ type selectionRecorder struct {
 
 func startSelection(t *testing.T, client *metadata.Client) *selectionRecorder {
 	r := &selectionRecorder{entries: map[string]metadata.Entry[int]{}}
-	r.Selection = metadata.NewSelection(metadata.NewTable[int](client, "numbers"), func(entry metadata.Entry[int]) {
+	r.Selection = metadata.NewSelection(metadata.NewTable[int](client, "numbers"), func(entry metadata.Entry[int], _ int64) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if entry.Revision >= r.entries[entry.Key].Revision {

@@ -11,6 +11,8 @@ type Report struct {
 	ViewerCapacity int `json:"viewer_capacity,omitempty"`
 	// IsMemoryFull reports that an edge refuses the channels that it does not carry yet.
 	IsMemoryFull bool `json:"memory_full,omitempty"`
+	// DiskFault completes "the disk ..." if an origin's last write failed.
+	DiskFault string `json:"disk_fault,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`
 	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.

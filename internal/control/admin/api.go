@@ -2,6 +2,7 @@
 package admin
 
 import (
+	"errors"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -109,6 +110,8 @@ type IssuedKey struct {
 	ChannelName string `json:"name"`
 	KeyID       string `json:"key_id"`
 	StreamKey   string `json:"stream_key"`
+	// IsPending reports that the other keys are revoked, but that a broadcast may still be using one.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // TokenRequest is the body of POST /v1/channels/{name}/tokens.
@@ -143,9 +146,12 @@ type NodeList struct {
 
 // Backup holds the state that cannot be recomputed.
 type Backup struct {
-	Version      int                         `json:"version"`
-	Channels     map[string]metadata.Channel `json:"channels"`
-	ScopedTokens map[string]StoredToken      `json:"admin_tokens,omitempty"`
+	CreatedAt time.Time `json:"created_at,omitzero"`
+	// SequenceLimit is at least the media sequence number of every channel.
+	SequenceLimit uint64                      `json:"sequence_limit"`
+	Version       int                         `json:"version"`
+	Channels      map[string]metadata.Channel `json:"channels"`
+	ScopedTokens  map[string]StoredToken      `json:"admin_tokens,omitempty"`
 }
 
 // RestoreResult is the response of POST /v1/restore.
@@ -183,6 +189,14 @@ const (
 type Error struct {
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
+	// IsPending reports that a deletion or revocation is recorded, but that the broadcast may still be on the air.
+	IsPending bool `json:"pending,omitempty"`
+}
+
+// IsPending reports whether err is an Error with IsPending.
+func IsPending(err error) bool {
+	refusal, isRefusal := errors.AsType[*Error](err)
+	return isRefusal && refusal.IsPending
 }
 
 // Error returns the message.

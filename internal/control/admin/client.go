@@ -176,8 +176,8 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, body []
 		return err
 	}
 	defer response.Body.Close()
-	switch {
-	case response.StatusCode >= http.StatusBadRequest:
+	switch _, hasNoResult := result.(*struct{}); {
+	case response.StatusCode >= http.StatusBadRequest, response.StatusCode == http.StatusAccepted && hasNoResult:
 		refusal := &Error{StatusCode: response.StatusCode, Message: fmt.Sprintf("%s %s: %s", method, target, response.Status)}
 		_ = json.NewDecoder(response.Body).Decode(refusal) // A proxy's error page keeps the message above.
 		return refusal

@@ -90,10 +90,11 @@ func sumDurations(records []*media.Record) int64 {
 func buildSegment(records []*media.Record, rung string, isComplete bool) Segment {
 	first := records[0]
 	segment := Segment{
-		Sequence:           first.Sequence,
-		DiscontinuityCount: first.DiscontinuityCount,
-		Date:               first.CaptureDate.Truncate(time.Millisecond),
-		Duration:           convertTicks(sumDurations(records)),
+		Sequence:            first.Sequence,
+		DiscontinuityCount:  first.DiscontinuityCount,
+		FollowsLostTimeline: first.FollowsLostTimeline(),
+		Date:                first.CaptureDate.Truncate(time.Millisecond),
+		Duration:            convertTicks(sumDurations(records)),
 	}
 	if isComplete {
 		segment.IsGap = !slices.ContainsFunc(records, func(record *media.Record) bool {

@@ -29,7 +29,8 @@ func (p *MediaPlaylist) RenderDelta() []byte {
 	delta := *p
 	for p.SkipBoundary > 0 && !p.IsEnded && len(delta.Segments) > 1 {
 		first, second := &delta.Segments[0], &delta.Segments[1]
-		if remainingDuration -= first.Duration; remainingDuration < p.SkipBoundary || first.DiscontinuityCount != second.DiscontinuityCount {
+		isMarked := first.FollowsLostTimeline || first.DiscontinuityCount != second.DiscontinuityCount
+		if remainingDuration -= first.Duration; remainingDuration < p.SkipBoundary || isMarked {
 			break
 		}
 		delta.Segments, delta.SkippedCount = delta.Segments[1:], delta.SkippedCount+1

@@ -44,7 +44,9 @@ type Segment struct {
 	Sequence uint64
 	// DiscontinuityCount is the segment's discontinuity sequence number.
 	DiscontinuityCount uint64
-	MapURI             string
+	// FollowsLostTimeline puts EXT-X-DISCONTINUITY before the segment, although it is the playlist's first.
+	FollowsLostTimeline bool
+	MapURI              string
 	// Date is the capture time of the first sample, with millisecond precision.
 	Date time.Time
 	// URI is empty while the segment is in progress, and Duration is then the sum of the parts so far.

@@ -21,6 +21,9 @@ func (p *MediaPlaylist) Render() []byte {
 	var previous Segment
 	if len(p.Segments) > 0 {
 		previous = Segment{Sequence: p.Segments[0].Sequence, DiscontinuityCount: p.Segments[0].DiscontinuityCount}
+		if p.Segments[0].FollowsLostTimeline {
+			previous.DiscontinuityCount--
+		}
 	}
 	text := p.appendHead(make([]byte, 0, 4096), &previous)
 	for _, segment := range p.Segments {

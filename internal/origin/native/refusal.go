@@ -20,6 +20,7 @@ const (
 	ReasonUnknownChannel Reason = "unknown_channel"
 	ReasonUnauthorized   Reason = "unauthorized"
 	ReasonInvalidInput   Reason = "invalid_input"
+	ReasonAtCapacity     Reason = "at_capacity"
 	ReasonEnded          Reason = "ended"
 )
 

@@ -26,6 +26,8 @@ type Config struct {
 	// Last is the last committed header. It is nil for a new timeline, which starts at FirstSequence.
 	Last          *media.Header
 	FirstSequence uint64
+	// FirstDiscontinuityCount is that of a new timeline's first record.
+	FirstDiscontinuityCount uint64
 	// InheritedCues and InheritedLadder are those of the broadcast's previous timeline, which a new timeline continues.
 	InheritedCues   []media.Cue
 	InheritedLadder media.Ladder

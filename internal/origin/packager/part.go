@@ -66,9 +66,10 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 		// Media time follows the sequence number, so it rises across timelines for players that ignore their change.
 		sequence := p.config.FirstSequence
 		return media.Header{
-			Position:    media.Position{Sequence: sequence},
-			MediaTime:   int64(sequence) * media.Timescale,
-			CaptureDate: s.clock.estimateDate(frame, now),
+			Position:           media.Position{Sequence: sequence},
+			DiscontinuityCount: p.config.FirstDiscontinuityCount,
+			MediaTime:          int64(sequence) * media.Timescale,
+			CaptureDate:        s.clock.estimateDate(frame, now),
 		}
 	}
 	header := media.Header{Position: p.last.NextPosition(), DiscontinuityCount: p.last.DiscontinuityCount}

@@ -40,6 +40,8 @@ type disk struct {
 	writes      chan diskWrite
 	queuedBytes atomic.Int64
 	reads       chan func()
+	// writeErr is set from a failed write until one succeeds.
+	writeErr atomic.Pointer[error]
 }
 
 func openDisk(s *Service) (*disk, error) {
@@ -53,6 +55,11 @@ func openDisk(s *Service) (*disk, error) {
 	}
 	if count := records.DamagedFileCount(); count > 0 {
 		s.config.Logger.Warn("skipped torn or corrupt records", "file_count", count)
+	}
+	if isDirect, err := directory.ProbeDirectIO(); err != nil {
+		s.config.Logger.Warn("the store cannot create a file", "error", err)
+	} else {
+		s.config.Logger.Info("store opened", "O_DIRECT", isDirect)
 	}
 	return &disk{
 		service: s, directory: directory, store: records,
@@ -108,6 +115,11 @@ func (d *disk) writeBatch(first diskWrite) {
 	startedAt := time.Now()
 	err := d.store.WriteBatch(entries, startedAt.Sub(d.service.startedAt))
 	d.queuedBytes.Add(-int64(size))
+	if err != nil {
+		d.writeErr.Store(&err)
+	} else {
+		d.writeErr.Store(nil)
+	}
 	d.service.post(func() {
 		for _, write := range batch {
 			write.done(err)

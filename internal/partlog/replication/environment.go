@@ -52,7 +52,9 @@ func (e environment) SwapState(channelName string, expectedRevision int64, previ
 		defer cancel()
 		var current metadata.Entry[partlog.State]
 		writes, err := buildBroadcastWrites(e.config.Broadcasts, channelName, previous, next)
-		if err == nil {
+		if previous.Generation == 0 { // The node repeats its proposal, with numbers above the floor.
+			current, err = e.config.States.CreateFromFloor(ctx, channelName, buildInitialState)
+		} else if err == nil {
 			current, _, err = e.config.States.CompareAndSwap(ctx, channelName, expectedRevision, next, writes...)
 		}
 		if err != nil {
@@ -67,6 +69,8 @@ func (e environment) WatchState(channelName string) { e.watchedStates.AddKey(cha
 func (e environment) UnwatchState(channelName string) { e.watchedStates.RemoveKey(channelName) }
 
 func (e environment) RequestBroadcastConfirmation() { e.config.Broadcasts.RequestConfirmation() }
+
+func (e environment) RequestStateConfirmation() { e.watchedStates.RequestConfirmation() }
 
 // observer implements partlog.Observer.
 type observer struct {

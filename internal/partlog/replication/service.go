@@ -13,11 +13,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
@@ -43,8 +45,8 @@ type Config struct {
 	TLSConfig  *tls.Config
 	// DataDirectory receives the subdirectory "records".
 	DataDirectory string
-	// Capacity is the number of channels from which this node is no longer chosen as a third store. The default is
-	// DefaultCapacity.
+	// Capacity is the number of channels from which this node is no longer chosen as a third store. It starts no
+	// broadcast while it writes half as many. The default is DefaultCapacity.
 	Capacity   int
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -104,12 +106,13 @@ func New(config Config) (*Service, error) {
 		return nil, fmt.Errorf("open the store in %s: %w", config.DataDirectory, err)
 	}
 	s.node = partlog.NewNode(partlog.Config{
-		Self:         config.Self,
-		Capacity:     cmp.Or(config.Capacity, DefaultCapacity),
-		LocatorCount: partlog.DefaultLocatorCount,
-		Environment:  environment{s},
-		Observer:     observer{s},
-		Random:       rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Self:                config.Self,
+		Capacity:            cmp.Or(config.Capacity, DefaultCapacity),
+		HasAdmissionControl: true,
+		LocatorCount:        partlog.DefaultLocatorCount,
+		Environment:         environment{s},
+		Observer:            observer{s},
+		Random:              rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	})
 	s.watchedStates = metadata.NewSelection(config.States, s.queueState)
 	config.Broadcasts.Subscribe(s.queueBroadcast)
@@ -197,7 +200,8 @@ func callInLoop[T any](ctx context.Context, s *Service, start func(deliver func(
 	}
 }
 
-func (s *Service) queueState(entry metadata.Entry[partlog.State]) {
+func (s *Service) queueState(entry metadata.Entry[partlog.State], revision int64) {
+	entry.Revision = revision // An absence is ordered among the values too.
 	s.queueChange(func() {
 		if entry.Revision >= s.stateChanges[entry.Key].Revision {
 			s.stateChanges[entry.Key] = entry
@@ -248,6 +252,17 @@ func (s *Service) Confirm(channels []string, reply func(channel string, confirma
 	}:
 	default:
 		s.metrics.overflows.WithLabelValues("barriers").Inc()
+	}
+}
+
+// FillReport implements status.Source.
+func (s *Service) FillReport(report *status.Report) {
+	switch err := s.disk.writeErr.Load(); {
+	case err == nil:
+	case errors.Is(*err, syscall.ENOSPC), errors.Is(*err, syscall.EDQUOT):
+		report.DiskFault = "is full"
+	default:
+		report.DiskFault = "fails: " + (*err).Error()
 	}
 }
 

@@ -85,6 +85,7 @@ func (c *channel) markCommitted(record *recordFacts) {
 	w.require(len(record.machines) >= 2, "two copies: index %d was committed with copies on %v", record.Index, record.machines)
 	w.require(log.sequenceBound == 0 || record.Sequence < log.sequenceBound,
 		"increasing positions: %v was committed, and the next timeline starts at %d", record.Position, log.sequenceBound)
+	w.require(record.Sequence <= c.state.SequenceLimit, "increasing positions: %v was committed above the limit", record.Position)
 	log.committed = append(log.committed, record)
 	if log.sequenceBound == 0 && c.state.HasWriter() {
 		c.window = append(c.window, record)
@@ -106,7 +107,8 @@ func (c *channel) checkServedRecord(record *media.Record, channelID uint64) *rec
 // checkTransition checks a write to etcd.
 func (c *channel) checkTransition(next partlog.State) {
 	w, previous := c.world, c.state
-	w.require(next.SequenceLimit >= previous.SequenceLimit && next.Generation >= previous.Generation, "a counter decreased")
+	w.require(next.Generation >= previous.Generation, "the generation decreased")
+	w.require(c.newest == nil || c.newest.Sequence <= next.SequenceLimit, "increasing positions: the limit fell below a committed record")
 	w.require(next.ChannelID >= previous.ChannelID, "a deleted channel replaced its successor")
 	machines := map[string]bool{}
 	for _, member := range next.Members {
@@ -121,6 +123,8 @@ func (c *channel) checkTransition(next partlog.State) {
 		c.checkNewTimeline(next)
 	case next.Generation != previous.Generation:
 		c.checkNewGeneration(next)
+	case len(next.Members) < len(previous.Members):
+		w.outcomes["dropped member"]++
 	case next.SequenceLimit != previous.SequenceLimit:
 		w.outcomes["raised sequence limit"]++
 	}

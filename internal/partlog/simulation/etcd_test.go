@@ -108,6 +108,8 @@ func (p *process) UnwatchState(name string) {
 	delete(p.isWatching, name)
 }
 
+func (p *process) RequestStateConfirmation() { p.RequestBroadcastConfirmation() }
+
 func (p *process) RequestBroadcastConfirmation() {
 	if !p.isPollRequested {
 		p.isPollRequested = true

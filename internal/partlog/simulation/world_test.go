@@ -89,8 +89,11 @@ func (w *world) run() {
 	}
 	w.scheduleFaults()
 	w.runUntil(w.faultsEndedAt)
+	w.requireRecovery(w.now + w.endFaults())
+}
 
-	deadline := w.now + w.endFaults()
+// requireRecovery runs until every channel works, which must be before deadline.
+func (w *world) requireRecovery(deadline time.Duration) {
 	for slices.ContainsFunc(w.channels, func(c *channel) bool { return c.describeMissingRecovery() != "" }) {
 		if w.now > deadline {
 			for _, c := range w.channels {

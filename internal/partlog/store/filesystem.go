@@ -77,6 +77,16 @@ func createDurableDirectory(path string) error {
 	return errors.Join(parent.Sync(), parent.Close())
 }
 
+// ProbeDirectIO reports whether the directory's files will use O_DIRECT.
+func (d *Directory) ProbeDirectIO() (bool, error) {
+	file, err := os.Create(d.path("probe"))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	return enableDirectIO(file), os.Remove(file.Name())
+}
+
 // Close releases the lock.
 func (d *Directory) Close() error { return d.handle.Close() }
 

@@ -15,6 +15,7 @@ func (f diskFile) Sync() error {
 }
 
 // enableDirectIO sets O_DIRECT. A file system that refuses it works through the page cache.
-func enableDirectIO(file *os.File) {
-	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+func enableDirectIO(file *os.File) (isEnabled bool) {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
+	return err == nil
 }

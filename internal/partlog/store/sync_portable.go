@@ -5,4 +5,4 @@ package store
 import "os"
 
 // enableDirectIO does nothing: only Linux is supported in production.
-func enableDirectIO(*os.File) {}
+func enableDirectIO(*os.File) (isEnabled bool) { return false }

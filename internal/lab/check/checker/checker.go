@@ -184,6 +184,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		c.playlists[e.Text] = playlist
 		c.addListings(e, playlist)
 	}
+	e.channel.lastPlaylistTime = e.EndTime
 	e.channel.markListedCues(e.Text)
 	e.viewer.hasEnded = e.viewer.hasEnded || playlist.IsEnded
 	if len(playlist.Segments) > 0 {

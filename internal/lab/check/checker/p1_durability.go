@@ -90,10 +90,27 @@ func (c *checker) checkRetrievable(e *exchange) {
 
 // getListingAge returns the time from a name's first listing to a request for it.
 func getListingAge(e *exchange, listing *rendition) time.Duration {
-	if e.HasLinkDelay {
-		return e.EndTime.Sub(listing.listInstant.time) // An outage can hold the request until the name has expired.
+	start := listing.listInstant.time
+	if index, isFound := e.channel.searchSegment(e.position.Sequence); isFound && e.kind != kindInit {
+		segment := e.channel.segments[index]
+		start = segment.windowStart
+		if e.kind == kindPart {
+			start = segment.part(e.position.Part).windowStart
+		}
 	}
-	return e.SendTime.Sub(listing.listInstant.time)
+	if e.HasLinkDelay {
+		return e.EndTime.Sub(start) // An outage can hold the request until the name has expired.
+	}
+	return e.SendTime.Sub(start)
+}
+
+// findWindowStart returns the start of the window of a part that e is the first to list, on any rung. If no client had a
+// playlist just before, that is the time at which the part was stored.
+func findWindowStart(e *exchange, part *partState) history.Time {
+	if e.EndTime.Sub(e.channel.lastPlaylistTime) > freshnessBound && len(part.copies) > 1 {
+		return min(e.EndTime, part.copies[1].reported.time)
+	}
+	return e.EndTime
 }
 
 func findRendition(e *exchange) *rendition {

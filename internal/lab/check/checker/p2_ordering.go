@@ -75,6 +75,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 	if listed.URI != "" {
 		c.checkListedName(e, segment, listed.URI, m3u8.Position{Sequence: listed.Sequence}, listed.IsGap)
 		c.addRenditionListing(e, segment.rendition(e.rung), listed.URI, listed.IsGap)
+		segment.windowStart = cmp.Or(segment.windowStart, findWindowStart(e, segment.part(max(len(segment.parts)-1, 0))))
 		segment.duration = cmp.Or(segment.duration, listed.Duration)
 		segment.partCount = cmp.Or(segment.partCount, len(listed.Parts))
 	}
@@ -95,6 +96,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 
 func (c *checker) addPartListing(e *exchange, segment *segmentState, position m3u8.Position, listed m3u8.Part) {
 	part := segment.part(position.Part)
+	part.windowStart = cmp.Or(part.windowStart, findWindowStart(e, part))
 	part.duration = cmp.Or(part.duration, listed.Duration)
 	if listed.Duration != part.duration {
 		c.reportExchange(ruleListingChanged, e, "part %v has duration %v, but had %v", position, listed.Duration, part.duration)

@@ -24,6 +24,8 @@ const (
 	partTargetTicks = ticksPerSecond / 5
 	// dateTolerance covers the unknown source delay of an encoder without a usable clock.
 	dateTolerance = time.Second
+	// endedPlaylistLifetime is how long after its end a playlist's discontinuity sequence binds the next broadcast.
+	endedPlaylistLifetime = time.Minute
 )
 
 // continuityState is the result of walking a channel's retired parts in order.
@@ -83,7 +85,9 @@ func (c *checker) checkContinuity(channel *channelState, segment *segmentState) 
 	if !isAdjacent || isAfterMark {
 		state.previousPart = nil
 	}
-	if previous := state.segment; previous != nil && segment.discontinuity < previous.discontinuity {
+	previous := state.segment
+	isSameResource := previous != nil && (!previous.isLast || segment.listTime.Sub(previous.listTime) < endedPlaylistLifetime)
+	if isSameResource && segment.discontinuity < previous.discontinuity {
 		c.reportViolation(ruleDiscontinuityBackwards, segment.listTime, "%s segment %d has discontinuity number %d, but segment %d had %d",
 			channel.name, segment.sequence, segment.discontinuity, previous.sequence, previous.discontinuity)
 	}

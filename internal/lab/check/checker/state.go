@@ -54,7 +54,8 @@ type partState struct {
 	// duration is 0 until the part is listed.
 	duration time.Duration
 	// advertised is when a client first saw the part as media, in a playlist or as a body.
-	advertised instant
+	advertised  instant
+	windowStart history.Time
 	// frames are those of the first rung that was received.
 	frames *history.FrameRun
 	copies []storedCopy
@@ -71,9 +72,10 @@ type segmentState struct {
 	// isLast reports that a playlist has ended with the segment.
 	isLast bool
 	// duration and partCount are 0 until the segment is listed as complete, and as complete with parts.
-	duration  time.Duration
-	partCount int
-	parts     []*partState
+	duration    time.Duration
+	partCount   int
+	windowStart history.Time
+	parts       []*partState
 }
 
 func (s *segmentState) part(index int) *partState {
@@ -96,9 +98,10 @@ type channelState struct {
 	adminState
 
 	// isProbed reports that an unshaped client follows the channel throughout, so that its intervals are meaningful.
-	isProbed        bool
-	lastRequestTime history.Time
-	lastAdvance     observation
+	isProbed         bool
+	lastRequestTime  history.Time
+	lastPlaylistTime history.Time
+	lastAdvance      observation
 }
 
 func (c *checker) channel(name string) *channelState {

@@ -38,7 +38,7 @@ func (j *injection) runNestedAction(ctx context.Context) error {
 func (j *injection) recreateChannel(ctx context.Context, duration time.Duration) error {
 	j.host.ExpectRefusal()
 	err := j.Cluster.Admin.DeleteChannel(ctx, j.channel)
-	if err != nil && !j.isOverlapping {
+	if err != nil && !j.isOverlapping && !admin.IsPending(err) {
 		return fmt.Errorf("delete channel %s: %w", j.channel, err)
 	}
 	j.waitWhileRevoked(ctx, duration, err == nil)
@@ -61,13 +61,14 @@ func (j *injection) rotateKey(ctx context.Context, duration time.Duration) error
 	if err != nil {
 		return fmt.Errorf("rotate the key of channel %s: %w", j.channel, err)
 	}
-	j.waitWhileRevoked(ctx, duration, true)
+	j.waitWhileRevoked(ctx, duration, !key.IsPending)
 	j.restartWithKey(key)
 	return nil
 }
 
 // waitWhileRevoked sleeps for duration. If the API has confirmed the revocation, the history says so.
 func (j *injection) waitWhileRevoked(ctx context.Context, duration time.Duration, isConfirmed bool) {
+	j.Logger.Info("revocation answered", "channel", j.channel, "is_confirmed", isConfirmed)
 	if isConfirmed {
 		j.Recorder.Record(history.Event{Revocation: &history.Revocation{Channel: j.channel, Duration: duration}})
 	}

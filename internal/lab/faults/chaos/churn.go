@@ -153,7 +153,7 @@ func retryAdminCall(ctx context.Context, call func(context.Context) error) error
 	for isRepeated := false; ; isRepeated = true {
 		err := call(ctx)
 		refusal, isRefusal := errors.AsType[*admin.Error](err)
-		if isRefusal && isRepeated && refusal.StatusCode == http.StatusNotFound {
+		if admin.IsPending(err) || isRefusal && isRepeated && refusal.StatusCode == http.StatusNotFound {
 			return nil
 		}
 		if err == nil || isRefusal && refusal.StatusCode < http.StatusInternalServerError || !wait.Sleep(ctx, pollInterval) {

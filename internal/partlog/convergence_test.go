@@ -1,0 +1,105 @@
+package partlog
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"vaselka/internal/media"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPlacementConvergesAtAnyRatioOfReplicasToCapacity(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct{ originCount, channelsPerOrigin, capacity int }{
+		{6, 50, 120}, {6, 20, 24}, {6, 20, 40}, {6, 20, 60}, {4, 38, 120}, {12, 4, 10}, {3, 1, 1},
+	} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			t.Parallel()
+			c := startClusterWithCapacity(t, test.originCount, test.channelsPerOrigin, test.capacity)
+			c.runFor(time.Minute)
+			c.writeCount = 0
+			c.runFor(10 * time.Second)
+			require.Zero(t, c.writeCount, "writes to etcd in the steady state")
+			for _, n := range c.nodes {
+				if 2*test.channelsPerOrigin < test.capacity {
+					require.LessOrEqual(t, n.load.StoreCount, test.capacity)
+				}
+			}
+		})
+	}
+}
+
+func TestBroadcastsPastCapacityAreRefusedAndTakeoversAreNot(t *testing.T) {
+	t.Parallel()
+	c := startClusterWithCapacity(t, 3, 1, 4)
+	for index := range c.origins {
+		c.node(index).config.HasAdmissionControl = true
+	}
+	require.NoError(t, c.node(0).acquire(buildRequest(3)))
+	require.ErrorIs(t, c.node(0).acquire(buildRequest(4)), ErrUnavailable)
+	require.NoError(t, c.node(1).acquire(buildRequest(4)))
+	require.NoError(t, c.node(2).acquire(buildRequest(5)))
+	c.runFor(time.Second)
+	require.ErrorIs(t, c.node(0).acquire(buildRequest(6)), ErrAtCapacity)
+
+	c.node(1).isDown = true
+	c.runFor(suspicionTimeout)
+	require.NoError(t, c.node(0).acquire(buildRequest(4)))
+}
+
+func TestNodesForgetEndedBroadcasts(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 9, 2)
+	for _, n := range c.nodes {
+		for _, active := range n.activeChannels {
+			active.writer.Release()
+		}
+	}
+	c.runFor(holdDownPeriod + StateRetention + time.Second)
+	for _, n := range c.nodes {
+		require.Empty(t, n.channels)
+		require.Empty(t, n.channelsByName)
+		require.Empty(t, n.isWatching)
+	}
+	require.NoError(t, c.node(0).acquire(buildRequest(1)))
+}
+
+func TestWriterWithoutEtcdHandsOverUnlessAllAreWithout(t *testing.T) {
+	t.Parallel()
+	c, name := startLargeCluster(t, 4, 1), buildRequest(0).Channel
+	c.isEtcdDown, c.writeCount = true, 0
+	c.runFor(5 * time.Second)
+	c.isEtcdDown = false
+	c.runFor(holdDownPeriod + time.Second)
+	require.Zero(t, c.writeCount)
+
+	c.node(0).isUnconfirmed = true
+	c.runFor(4 * time.Second)
+	require.NotEqual(t, "origin-0", c.states[name].WriterName())
+}
+
+func TestWriterThatChildrenCannotReachHandsOver(t *testing.T) {
+	t.Parallel()
+	c, name := startLargeCluster(t, 4, 1), buildRequest(0).Channel
+	c.node(0).channel(name).writer.lastCommitted = new(media.Header)
+	for startedAt := c.now; c.states[name].WriterName() == "origin-0"; c.runFor(200 * time.Millisecond) {
+		require.Less(t, c.now-startedAt, 2*time.Second)
+		c.node(1).runBarrier(name)
+	}
+}
+
+func TestLossOfWriterAndStoreCostsUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 4, 1), buildRequest(0)
+	previous := c.states[request.Channel]
+	c.node(0).isDown, c.nodes[previous.Members[1].Name].isDown = true, true
+	c.runFor(suspicionTimeout)
+	require.ErrorIs(t, c.nodes[previous.Members[2].Name].acquire(request), ErrUnavailable)
+	c.runFor(3*time.Second - failureTimeout - suspicionTimeout - 2*TickInterval)
+	state := c.states[request.Channel]
+	require.Greater(t, state.FirstSequence, previous.SequenceLimit)
+	first := media.Header{Position: media.Position{Sequence: state.FirstSequence}, DiscontinuityCount: state.FirstDiscontinuityCount}
+	require.True(t, first.FollowsLostTimeline())
+}

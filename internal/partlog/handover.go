@@ -1,0 +1,108 @@
+package partlog
+
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// symptom is a condition that counts only while it keeps recurring.
+type symptom struct {
+	firstAt, lastAt time.Duration
+}
+
+func (s *symptom) record(now time.Duration) {
+	if now-s.lastAt > barrierTimeout {
+		s.firstAt = now
+	}
+	s.lastAt = now
+}
+
+func (s *symptom) hasLasted(duration, now time.Duration) bool {
+	return now-s.lastAt <= barrierTimeout && s.lastAt-s.firstAt >= duration
+}
+
+// writerFitness is a node's evidence that it makes a poor writer, although it can commit. A writer acts on it only if a
+// member has no such evidence, so a fault that all nodes share moves nothing.
+type writerFitness struct {
+	// isolation is the loss of etcd, which hides revocations, or slow round trips to most peers.
+	isolation symptom
+	// unreachableAt is the last time that a fan-out child kept looking elsewhere for one of the node's channels.
+	unreachableAt time.Duration
+}
+
+func (n *Node) isFitWriter() bool {
+	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt) > holdDownPeriod
+}
+
+// reportReferral tells the writer that a fan-out child has asked this node for it. A child does that once when it
+// subscribes, and repeatedly while its barriers through the writer fail or are late.
+func (c *channel) reportReferral() {
+	if now := c.node.readClock(); now-c.referredAt >= probeInterval {
+		c.referredAt = now
+		c.node.send(c.state.WriterName(), &Message{Type: TypeReferral, Key: c.state.key(c.name)})
+	}
+}
+
+func (w *Writer) handleReferral() {
+	// A writer without a record or a quorum passes no barrier, however well it is connected.
+	if w.lastCommitted == nil || w.probeStatus() != StatusOK {
+		return
+	}
+	now := w.node.readClock()
+	if previous := w.referrals; now-previous.lastAt > barrierTimeout && previous.lastAt-previous.firstAt >= failureTimeout {
+		w.referralsIgnoredUntil = previous.lastAt + holdDownPeriod
+	}
+	if w.referrals.record(now); w.referrals.hasLasted(barrierTimeout, now) {
+		w.node.unreachableAt = now
+	}
+}
+
+// findSuccessor returns the member that must become the writer, or nil.
+func (w *Writer) findSuccessor() *follower {
+	n, now := w.node, w.node.readClock()
+	isUnreachable := w.referrals.hasLasted(failureTimeout, now)
+	switch {
+	case n.isDraining:
+		return w.selectFollower(func(p *peer) bool { return p.health <= HealthDegraded })
+	case w.followers[0].isLost, isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
+		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood })
+	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil, n.isolation.hasLasted(failureTimeout, now):
+		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isFitWriter })
+	}
+	return nil
+}
+
+// findIdleSuccessor returns a member with far fewer writers, or nil. A handover makes the encoder reconnect, so it is
+// worth only a large difference. It waits until the successor has the whole window on its own disk.
+func (w *Writer) findIdleSuccessor() *follower {
+	n := w.node
+	if n.readClock()-w.openedAt <= media.Retention || n.isOverloaded() {
+		return nil
+	}
+	return w.selectFollower(func(p *peer) bool {
+		return p.health == HealthGood && p.isFitWriter && n.load.WriterCount > 2*p.load.WriterCount+16
+	})
+}
+
+// selectFollower returns the eligible member with the fewest writers, or nil. A fit writer comes before any other.
+func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower) {
+	var best *peer
+	for _, f := range w.followers[1:] {
+		p := w.node.peersByName[f.Name]
+		if p == nil || !p.isRegistered || w.assessMember(f.Member) != HealthGood || !isEligible(p) {
+			continue
+		}
+		if best == nil || p.isFitWriter && !best.isFitWriter || p.isFitWriter == best.isFitWriter && p.load.WriterCount < best.load.WriterCount {
+			selected, best = f, p
+		}
+	}
+	return selected
+}
+
+func (c *channel) handleHandover(request *Message) {
+	if request.Key.Generation == c.state.Generation && c.takeover == nil && c.node.canBecomeWriter() && c.node.areStatesFresh() {
+		c.startTakeover(CauseHandover)
+		c.advance()
+	}
+}

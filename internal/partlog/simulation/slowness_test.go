@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (w *world) countTakeovers() (count int) {
+	for name, outcomeCount := range w.outcomes {
+		if strings.HasPrefix(name, "takeover: ") {
+			count += outcomeCount
+		}
+	}
+	return count
+}
+
+// startFaultlessWorld returns a world whose channels are running.
+func startFaultlessWorld(seed uint64) *world {
+	w := newWorld(seed)
+	w.faultsEndedAt = 1
+	for _, h := range w.hosts {
+		h.start()
+	}
+	for _, c := range w.channels {
+		c.skipsSequences = false
+		c.startWorkload()
+	}
+	w.runUntil(5 * time.Second)
+	return w
+}
+
+// throttle lets a process run for a tenth of the time until endTime.
+func (p *process) throttle(maxPause, endTime time.Duration) {
+	if w := p.world; w.now < endTime {
+		pause := min(w.drawDuration(maxPause/10, maxPause), endTime-w.now)
+		p.isPaused = true
+		w.schedule(pause, p.resume)
+		w.schedule(pause*10/9, func() { p.throttle(maxPause, endTime) })
+	}
+}
+
+// No takeover can help while every node is equally slow, and each one adds to the load.
+func TestUniformSlownessCausesFewTakeoversAndPasses(t *testing.T) {
+	const seedCount, duration, maxTakeoversPerChannel = 200, 20 * time.Second, 1.5
+	for name, slowDown := range map[string]func(w *world){
+		"slow network, disks and etcd": func(w *world) { w.latency = w.drawDuration(100*time.Millisecond, time.Second) },
+		"withheld CPU": func(w *world) {
+			maxPause := w.drawDuration(200*time.Millisecond, time.Second)
+			for _, h := range w.hosts {
+				h.process.throttle(maxPause, w.now+duration)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			takeoverCount, channelCount := 0, 0
+			for seed := range uint64(seedCount) {
+				w := startFaultlessWorld(seed)
+				latency, initialCount := w.latency, w.countTakeovers()
+				slowDown(w)
+				w.runUntil(w.now + duration)
+				w.latency, w.faultsEndedAt = latency, w.now
+				w.requireRecovery(w.now + 10*time.Second)
+				w.runUntil(w.faultsEndedAt + 10*time.Second)
+				takeoverCount, channelCount = takeoverCount+w.countTakeovers()-initialCount, channelCount+len(w.channels)
+			}
+			t.Logf("%d takeovers of %d channels", takeoverCount, channelCount)
+			require.LessOrEqual(t, float64(takeoverCount)/float64(channelCount), maxTakeoversPerChannel)
+		})
+	}
+}

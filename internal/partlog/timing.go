@@ -1,0 +1,39 @@
+package partlog
+
+import "time"
+
+// Safety depends on these three. They assume that monotonic clocks differ in rate by less than a quarter.
+const (
+	// leaseDuration is how long a writer continues after it has lost both etcd and one of its members. It outlasts an
+	// election of etcd, and a takeover that reaches only that member waits for it. See journal/fencing.md.
+	leaseDuration = 1800 * time.Millisecond
+	// unstatedLeaseDuration is the lease of a generation whose State has none, which an earlier version opened.
+	unstatedLeaseDuration = 5 * time.Second
+	// StateRetention is how long a node or etcd keeps an unused State, which refuses the writers of earlier generations.
+	// Members cannot renew a lease that is half as old.
+	StateRetention = time.Minute
+)
+
+// The others affect only liveness. Timeouts apply to Node.measureSilence, so they grow when all nodes are slow.
+const (
+	// TickInterval is how often Node.Tick must be called.
+	TickInterval = 20 * time.Millisecond
+	// probeInterval is the period of a writer's probes and of maintenance, and the time in which a member normally answers.
+	probeInterval = 100 * time.Millisecond
+	// delayLimit is the interval between ticks from which a node was paused, and the round trip from which it is slow.
+	delayLimit = 200 * time.Millisecond
+	// pingInterval is the period of pings, and of repeated requests to nodes that need not be members.
+	pingInterval = 250 * time.Millisecond
+	// suspicionTimeout is the silence after which a node is replaced if a channel cannot commit without it.
+	suspicionTimeout = 300 * time.Millisecond
+	// barrierTimeout is the age at which a barrier is of no use to an edge.
+	barrierTimeout = 600 * time.Millisecond
+	// failureTimeout is the silence, or the duration of a fault, after which a node is replaced in any case.
+	failureTimeout = time.Second
+	// progressTimeout bounds work that may be queued behind other work: a commit, a copy, or a confirmation by etcd.
+	progressTimeout = 2 * time.Second
+	// holdDownPeriod is how long a node avoids work after a fault of its own, and keeps a watch after its last use.
+	holdDownPeriod = 10 * time.Second
+	// recoveryPeriod is how long lost machines are expected to take to return, and an overload to pass.
+	recoveryPeriod = time.Minute
+)
