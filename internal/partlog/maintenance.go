@@ -23,7 +23,7 @@ func (w *Writer) assessMember(member Member) Health {
 // maintainWriters makes the urgent changes that the budget allows, and at most one other.
 func (n *Node) maintainWriters() {
 	now := n.readClock()
-	isTurnDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh()
+	isTurnDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh() && !n.isolation.hasLasted(0, now)
 	if isTurnDue {
 		n.maintainedAt = now
 	}

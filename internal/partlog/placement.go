@@ -53,8 +53,10 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	for len(members) < storeCount {
 		candidates = slices.DeleteFunc(candidates, func(option candidate) bool {
 			isAvoided := c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
-			isUnfitAsThird := option.health != HealthGood || option.excessCount > 0 ||
-				isAvoided && c.state.findMember(option.Name) < 0
+			isUnfitAsThird := option.excessCount > 0 || option.health != HealthGood || isAvoided
+			if c.state.findMember(option.Name) >= 0 { // A member whose disk is no slower than this node's stays.
+				isUnfitAsThird = option.excessCount > 0 || option.health > min(c.node.health(), HealthDegraded) || assess(option.member()) != HealthGood
+			}
 			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isUnfitAsThird
 		})
 		if len(candidates) == 0 {
