@@ -24,6 +24,7 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/node/launcher"
 )
 
@@ -36,6 +37,7 @@ var playbackClusterConfig = launcher.Config{
 	ConfigureNode: func(node *launcher.NodeConfig) {
 		if node.Role == topology.RoleEdge || node.Role == topology.RoleRouter {
 			node.CommandPrefix = []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"}
+			node.Environment = []string{"GOMEMLIMIT=128MiB"} // That leaves room for 16 channels.
 			node.ExtraArguments = []string{"--workers=1", "--log-level=debug"}
 		}
 	},
@@ -66,6 +68,18 @@ func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 				_, body := fetchURL(t, edge.URL+"/healthz")
 				assert.Equal(t, "ok\n", body)
 			}
+		})
+	})
+	t.Run("one connection for more channels than fit", func(t *testing.T) {
+		const channelCount = 16
+		for index := range channelCount {
+			startHost(t, cluster.Cluster, fmt.Sprint("other-", index))
+		}
+		cluster.requireNoHarm(t, func(ctx context.Context) {
+			requestRepeatedly(ctx, t, 1, func() string { return fmt.Sprintf("%s/live/other-%d/1080p.m3u8", edge.URL, rand.IntN(channelCount)) })
+			metrics, err := usage.ScrapeMetrics(t.Context(), http.DefaultClient, edge.URL)
+			require.NoError(t, err)
+			assert.InDelta(t, 9, metrics["vaselka_edge_channels"], 1)
 		})
 	})
 	t.Run("connections without a token", func(t *testing.T) {

@@ -14,8 +14,10 @@ const (
 	maxViewersPerWorker = 6000
 	// standardViewersPerWorker applies to net/http, whose CPU time cannot be attributed to a worker.
 	standardViewersPerWorker = 800
-	// reserveShare is the part by which viewers who are already watching may exceed the limit.
-	reserveShare = 0.1
+	// Viewers who are already watching may exceed the limit by these shares. One who reconnects gets less, because
+	// another edge may have refused it after its first playlist.
+	reconnectionReserve = 0.05
+	swipeReserve        = 0.1
 	// slotTimeout is the time without a media request after which a connection is not playing.
 	slotTimeout = 5 * time.Second
 )
@@ -114,14 +116,11 @@ func (a *admission) congestedShare() (share float64) {
 	return share
 }
 
-// hasRoom reports whether one more connection may play. isWatching selects the limit that includes the reserve.
-// Workers that ask at the same moment can each exceed it by one.
-func (a *admission) hasRoom(isWatching bool) bool {
+// hasRoom reports whether one more connection may play, if it may exceed the limit by the share reserve. Workers
+// that ask at the same moment can each exceed it by one.
+func (a *admission) hasRoom(reserve float64) bool {
 	limit := a.limit()
-	if isWatching {
-		limit = min(limit+int(reserveShare*float64(limit)), a.descriptorLimit)
-	}
-	return a.currentViewerCount() < limit
+	return a.currentViewerCount() < min(limit+int(reserve*float64(limit)), a.descriptorLimit)
 }
 
 func (a *admission) acquireSlot(viewer *session, now time.Time) {

@@ -45,11 +45,11 @@ func TestFullEdgeAdmitsViewersWhoAreAlreadyWatching(t *testing.T) {
 			return f.get(playlistPath + query)
 		}
 		f.requireResponse(join("?_HLS_msn=0"), refusedResponse)
-		for _, query := range []string{"?swipe=1&_HLS_msn=0", "?_HLS_msn=107&_HLS_part=1"} {
+		for _, query := range []string{"?_HLS_msn=107&_HLS_part=1", "?swipe=1&_HLS_msn=0"} {
 			f.requirePlaylist(join(query), "107.1")
 			f.requireBody(f.get(mediaPath+"107.1.m4s"), http.StatusOK, formatParts("107.1"))
+			f.requireResponse(join(query), refusedResponse)
 		}
-		f.requireResponse(join("?swipe=1"), refusedResponse)
 	})
 }
 

@@ -63,7 +63,7 @@ func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
 		f.stallRepeatedly()
 		require.Equal(t, minBlockingHold, f.budget)
 		require.Equal(t, 1, f.report().ViewerCapacity)
-		require.True(t, f.edge.admission.hasRoom(false))
+		require.True(t, f.edge.admission.hasRoom(0))
 
 		f.advance(5 * time.Second)
 		require.False(t, f.shard.load.isStarved.Load())

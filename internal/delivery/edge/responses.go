@@ -42,6 +42,8 @@ var (
 	unconfirmedResponse = frontend.NewRetryLater(frontend.ReasonUnconfirmed, "this edge cannot confirm that the channel is current")
 	overloadedResponse  = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge cannot take another channel now")
 	refusedResponse     = frontend.NewRefusal(frontend.ReasonOverloaded, "this edge is at its viewer limit")
+	// refusedTLSResponse keeps the connection, so that a retry costs no handshake.
+	refusedTLSResponse = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge is at its viewer limit")
 
 	absentChannelResponse   = frontend.NewNotFound(frontend.ReasonNotLive, "the channel does not exist or is not broadcasting")
 	unknownRungResponse     = frontend.NewError(http.StatusNotFound, "the channel has no such rung: index.m3u8 lists its rungs")

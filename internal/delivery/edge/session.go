@@ -24,11 +24,12 @@ type session struct {
 	shard *shard
 	// rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
 	rank float64
-	// hasPassedAdmission and isWatching are the state of admit. playback is valid while the connection has a slot.
-	hasPassedAdmission, isWatching, hasSlot bool
-	playback                                playback
-	openedListCount                         int
-	errors                                  frontend.ErrorCounter
+	// hasPassedAdmission and reserve are the state of admit. playback is valid while the connection has a slot.
+	reserve                     float64
+	hasPassedAdmission, hasSlot bool
+	playback                    playback
+	openedListCount             int
+	errors                      frontend.ErrorCounter
 	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
 	viewedChannel *channel
 	viewerID      viewerID
@@ -80,6 +81,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	now := request.LatestArrival
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, rank: s.rank}
 	if !s.admit(!pending.isPlaylist(), &parsedQuery, now) {
+		if request.IsTLS {
+			return refusedTLSResponse
+		}
 		return refusedResponse
 	}
 	list := s.shard.waitLists[channelName]
@@ -124,15 +128,19 @@ func (s *session) admit(isMedia bool, parsedQuery *query, now time.Time) bool {
 		return true
 	}
 	if !s.hasPassedAdmission {
-		// Only a playlist on another connection can have named media or a position.
-		s.isWatching = isMedia || parsedQuery.isSwipe || parsedQuery.target.Sequence > 0
+		switch {
+		case isMedia || parsedQuery.target.Sequence > 0: // Only a playlist on another connection can have named these.
+			s.reserve = reconnectionReserve
+		case parsedQuery.isSwipe:
+			s.reserve = swipeReserve
+		}
 	}
 	admission := s.shard.edge.admission
-	if !admission.hasRoom(s.isWatching) {
+	if !admission.hasRoom(s.reserve) {
 		return false
 	}
 	if s.hasPassedAdmission = true; isMedia {
-		s.isWatching = true
+		s.reserve = swipeReserve
 		admission.acquireSlot(s, now)
 	}
 	return true

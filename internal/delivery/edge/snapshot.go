@@ -41,7 +41,8 @@ func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot
 	next.responses = make([]*recordResponses, len(view.Window))
 	previousIndex := 0
 	for index, record := range view.Window {
-		for previousIndex < len(previous.Window) && previous.Window[previousIndex].IsBefore(record.Position) {
+		for previousIndex < len(previous.Window) && previous.Window[previousIndex] != record &&
+			previous.Window[previousIndex].IsBefore(record.Position) {
 			previousIndex++
 		}
 		if previousIndex < len(previous.Window) && previous.Window[previousIndex] == record {

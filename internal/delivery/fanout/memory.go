@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"math"
+	"slices"
 
 	"vaselka/internal/media"
 )
@@ -35,5 +36,17 @@ func (t *tree) evictPayloads(window Window) {
 			window[index] = &media.Record{Header: record.Header}
 		}
 		newerDuration += record.Duration
+	}
+}
+
+// shareLadder makes records that have just been decoded use one copy of an unchanged ladder. Rendering a playlist
+// reads the ladder of every record, and would otherwise miss the processor's cache for each.
+func (w Window) shareLadder(records []*media.Record) {
+	previous := w.Last()
+	for _, record := range records {
+		if previous != nil && slices.Equal(record.Ladder, previous.Ladder) {
+			record.Ladder = previous.Ladder
+		}
+		previous = record
 	}
 }

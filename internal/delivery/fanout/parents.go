@@ -112,6 +112,7 @@ func (t *tree) handleParentMessage(now time.Duration, sender *parent, received m
 	if state.route.parent != sender || !state.route.isSubscribed {
 		return
 	}
+	state.window.shareLadder(received.records)
 	switch received.messageType {
 	case typeHeaders:
 		t.addRecords(state, received.records, false)

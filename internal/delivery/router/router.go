@@ -62,8 +62,9 @@ type Router struct {
 	// thumbnails maps channel names to responses.
 	thumbnails sync.Map
 
-	mutex    sync.Mutex
-	selector *selector
+	mutex     sync.Mutex
+	selector  *selector
+	playlists map[playlistKey]*httpserver.Response
 }
 
 // New returns a router whose workers are running. Serve adds a listener to it, and Close stops it.
@@ -73,6 +74,7 @@ func New(config Config) (router *Router, err error) {
 		responseCount: promauto.With(config.Registerer).NewCounterVec(prometheus.CounterOpts{
 			Name: "vaselka_router_responses_total", Help: "Responses to playback requests, by status code.",
 		}, []string{"code"}),
+		playlists:       map[playlistKey]*httpserver.Response{},
 		lookupSemaphore: make(chan struct{}, maxLookupCount),
 	}
 	router.selector = newSelector(&router.config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -9,21 +8,13 @@ import (
 	"strconv"
 	"time"
 
-	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/frontend"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
 
 var (
-	playlistFields = []httpserver.Field{
-		frontend.AllowOriginField, frontend.NoStoreField, frontend.VaryField, {Name: "Content-Type", Value: hls.ContentType},
-	}
-	playlistHead     = httpserver.NewHead(http.StatusOK, playlistFields)
-	gzipPlaylistHead = httpserver.NewHead(http.StatusOK, append(playlistFields, frontend.GzipField))
-
 	noEdgeResponse     = frontend.NewRetryLater(frontend.ReasonOverloaded, "no edge is available")
 	overloadedResponse = frontend.NewRetryLater(frontend.ReasonOverloaded,
 		"this router has too many requests for channels that are not broadcasting")
@@ -132,43 +123,4 @@ func (r *Router) lookUpChannel(request playlistRequest) *httpserver.Response {
 	default:
 		return r.buildPlaylist(request, ladder)
 	}
-}
-
-func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
-	if request.Resource == hls.SteeringName {
-		return r.buildSteeringManifest(request, ladder)
-	}
-	edges := r.selectEdges(request.Channel, request.query.Get("location"))
-	if len(edges) == 0 {
-		return noEdgeResponse
-	}
-	baseURLs := make([]string, len(edges))
-	for index, edge := range edges {
-		baseURLs[index] = request.formatBaseURL(edge)
-	}
-	playlist := hls.BuildMultivariantPlaylist(ladder, baseURLs...)
-	if request.query.Has(frontend.SwipeParameter) {
-		for index := range playlist.Variants {
-			playlist.Variants[index].URI += "?" + frontend.SwipeParameter + "=1"
-		}
-	}
-	if r.config.SteeringTTL > 0 {
-		addSteering(playlist, edges, request.query.Get("location"))
-	}
-	if request.acceptsGzip {
-		return gzipPlaylistHead.NewResponse(frontend.Compress(playlist.Render()))
-	}
-	return playlistHead.NewResponse(playlist.Render())
-}
-
-// formatBaseURL keeps the viewer's scheme if the edge has it, because browsers block cleartext media on a TLS page.
-func (r *playlistRequest) formatBaseURL(edge topology.Node) string {
-	baseURL := cmp.Or(edge.URL, edge.TLSURL)
-	if r.isTLS {
-		baseURL = cmp.Or(edge.TLSURL, edge.URL)
-	}
-	if r.Token != "" {
-		baseURL += token.FormatPathPrefix(r.Token)
-	}
-	return baseURL + hls.PathPrefix + r.Channel + "/"
 }
