@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxViewersPerWorker is the most that a worker was measured to sustain, with a margin.
-	maxViewersPerWorker = 6000
+	// maxViewersPerWorker bounds the estimate, which clients that ask for many cheap responses would inflate.
+	maxViewersPerWorker = 10_000
 	// standardViewersPerWorker applies to net/http, whose CPU time cannot be attributed to a worker.
 	standardViewersPerWorker = 800
 	// Viewers who are already watching may exceed the limit by these shares. One who reconnects gets less, because

@@ -78,11 +78,11 @@ func TestEgressLimitLowersTheCeilingBeforeItRefuses(t *testing.T) {
 func TestAllocationIsMaxMinFair(t *testing.T) {
 	slow, fast, unresponsive := demand{1, 300e3, 700e3}, demand{1, 300e3, 5e6}, demand{1, 5e6, 5e6}
 	demands := slices.Repeat([]demand{slow, fast, unresponsive}, 1000)
-	result := allocate(demands, budget{total: 8e9, perViewer: 100e3}, budget{total: 1e12})
+	result := allocate(demands, budget{target: 8e9, limit: 9e9, perViewer: 100e3}, budget{target: 1e12, limit: 1e12})
 	assert.InEpsilon(t, 2e6, result.fairBitrate, 0.01)
 	assert.InEpsilon(t, 3000*8/11.0, result.fullRateCapacity, 0.01)
-	assert.InEpsilon(t, 3000*8/5.9, result.minRateCapacity, 0.01)
-	assert.True(t, math.IsInf(allocate(demands, budget{total: 11e9}).fairBitrate, 1))
+	assert.InEpsilon(t, 3000*9/5.9, result.minRateCapacity, 0.01)
+	assert.True(t, math.IsInf(allocate(demands, budget{target: 11e9}).fairBitrate, 1))
 }
 
 func TestCeilingsAverageTheFairBitrate(t *testing.T) {
@@ -121,16 +121,13 @@ func TestProcessorBudgetFollowsTheMeasuredCost(t *testing.T) {
 	for _, bitrate := range []int64{5e9, 20e9} {
 		var estimator capacityEstimator
 		recordLoad(&estimator, 20*time.Second, bitrate, targetUtilization, 0, 1000)
-		assert.InEpsilon(t, bitrate, estimator.processorBudget().total, 0.1)
+		assert.InEpsilon(t, bitrate, estimator.processorBudget().target, 0.1)
 	}
 }
 
 func TestOnlySharedCongestionLimitsTheNetworkBudget(t *testing.T) {
 	var estimator capacityEstimator
-	readBudget := func() float64 {
-		network := estimator.networkBudget(math.Inf(1))
-		return network.total + network.trial
-	}
+	readBudget := func() float64 { return estimator.networkBudget(math.Inf(1)).target }
 	recordLoad(&estimator, 5*time.Second, 1e9, 0, 40, 1000)
 	recordLoad(&estimator, 5*time.Second, 1e9, 0, 100, 3)
 	require.True(t, math.IsInf(readBudget(), 1))
@@ -139,5 +136,5 @@ func TestOnlySharedCongestionLimitsTheNetworkBudget(t *testing.T) {
 	assert.InEpsilon(t, targetLinkUtilization*1e9, readBudget(), 0.02)
 	recordLoad(&estimator, 2*linkProbeDuration, 1e9, 0, 10, 1000)
 	assert.Greater(t, readBudget(), 2e9)
-	assert.Less(t, estimator.networkBudget(math.Inf(1)).total, 1e9)
+	assert.Less(t, estimator.networkBudget(math.Inf(1)).limit, 1e9)
 }

@@ -11,9 +11,9 @@ var typicalDemand = demand{weight: 1, minBitrate: 300e3, maxBitrate: 3e6}
 
 // budget is a resource, of which a viewer uses its bitrate plus perViewer.
 type budget struct {
-	total, perViewer float64
-	// trial is a further amount that may not exist. It raises ceilings, which can be undone, but admits no viewer.
-	trial float64
+	// Ceilings keep the use at target, and admission keeps it below limit.
+	target, limit float64
+	perViewer     float64
 }
 
 // demand is the range of bitrates that a ceiling can give one connection, in bit/s.
@@ -41,12 +41,12 @@ func allocate(demands []demand, budgets ...budget) allocation {
 	}
 	result, available := allocation{math.Inf(1), math.Inf(1), math.Inf(1)}, math.Inf(1)
 	for _, resource := range budgets {
-		countConnections := func(bitrate float64) float64 {
-			return float64(len(demands)+1) * resource.total / (bitrate + (weight+1)*resource.perViewer)
+		countConnections := func(total, bitrate float64) float64 {
+			return float64(len(demands)+1) * total / (bitrate + (weight+1)*resource.perViewer)
 		}
-		result.fullRateCapacity = min(result.fullRateCapacity, countConnections(maxBitrate+typicalDemand.maxBitrate))
-		result.minRateCapacity = min(result.minRateCapacity, countConnections(minBitrate+typicalDemand.minBitrate))
-		available = min(available, resource.total+resource.trial-weight*resource.perViewer)
+		result.fullRateCapacity = min(result.fullRateCapacity, countConnections(resource.target, maxBitrate+typicalDemand.maxBitrate))
+		result.minRateCapacity = min(result.minRateCapacity, countConnections(resource.limit, minBitrate+typicalDemand.minBitrate))
+		available = min(available, resource.target-weight*resource.perViewer)
 	}
 	if maxBitrate > available {
 		result.fairBitrate = findFairBitrate(demands, available)

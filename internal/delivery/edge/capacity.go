@@ -18,12 +18,14 @@ const (
 	viewerOverheadBitrate = 50_000
 	// targetUtilization leaves room for the keyframe's burst, and for viewers whom another edge loses.
 	targetUtilization = 0.75
+	// maxUtilization is where refusals start. A refused viewer misses every deal, and a late part rarely costs one.
+	maxUtilization = 0.95
 	// The estimate includes an assumed load of priorUtilization at priorWorkRate per core, because the cost of a few
 	// viewers cannot be told from that of an idle worker.
 	priorUtilization = 0.1
 	priorWorkRate    = 12e9
 	// minWorkRate is the least estimate. Below it, the time went to something that a lower bitrate would not save.
-	minWorkRate      = 2e9
+	minWorkRate      = 3e9
 	workTimeConstant = 2 * time.Second
 
 	// targetLinkUtilization leaves room for packet headers and for the keyframe's burst.
@@ -82,20 +84,22 @@ func (e *capacityEstimator) congestedShare() float64 {
 	return e.congestedRate / (e.sampleRate + priorSampleRate)
 }
 
-// processorBudget returns the work per second that would bring the worker to targetUtilization.
+// processorBudget returns the work that the worker can do per second.
 func (e *capacityEstimator) processorBudget() budget {
 	workRatePerCore := (e.workRate + priorUtilization*priorWorkRate) / (e.utilization + priorUtilization)
-	return budget{total: max(targetUtilization*workRatePerCore, minWorkRate), perViewer: viewerResponseRate * responseWork}
+	workRatePerCore = max(workRatePerCore, minWorkRate)
+	return budget{targetUtilization * workRatePerCore, maxUtilization * workRatePerCore, viewerResponseRate * responseWork}
 }
 
-// networkBudget returns the bitrate that the worker may send, given its share of a configured limit. After congestion
-// the trial grows with the cube of the time, so it stays below the link's rate for long, and then finds a higher one fast.
-func (e *capacityEstimator) networkBudget(limit float64) budget {
-	result := budget{total: targetLinkUtilization * limit, perViewer: viewerOverheadBitrate}
-	if age := e.previous.time.Sub(e.congestedAt); !e.congestedAt.IsZero() && age < 3*linkProbeDuration && e.linkBitrate < limit {
+// networkBudget returns the bitrate that the worker may send, given its share of a configured rate. After congestion
+// the target grows with the cube of the time, so it stays below the link's rate for long, and then finds a higher one
+// fast. The limit does not grow, because an admission cannot be undone.
+func (e *capacityEstimator) networkBudget(configuredBitrate float64) budget {
+	result := budget{targetLinkUtilization * configuredBitrate, targetLinkUtilization * configuredBitrate, viewerOverheadBitrate}
+	if age := e.previous.time.Sub(e.congestedAt); !e.congestedAt.IsZero() && age < 3*linkProbeDuration {
 		growth := math.Pow(age.Seconds()/linkProbeDuration.Seconds(), 3)
-		result.trial = min((1-targetLinkUtilization)*e.linkBitrate*growth, targetLinkUtilization*(limit-e.linkBitrate))
-		result.total = targetLinkUtilization * e.linkBitrate
+		result.target = min(result.target, (targetLinkUtilization+(1-targetLinkUtilization)*growth)*e.linkBitrate)
+		result.limit = min(result.limit, targetLinkUtilization*e.linkBitrate)
 	}
 	return result
 }
