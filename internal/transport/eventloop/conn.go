@@ -38,8 +38,10 @@ const (
 
 // Conn is a non-blocking connection that belongs to one loop.
 type Conn struct {
-	loop       *Loop
-	handler    Handler
+	loop    *Loop
+	handler Handler
+	// prefetcher is the handler, or nil.
+	prefetcher Prefetcher
 	descriptor int
 	// A TLS connection has tls during its handshake, and then either that or records.
 	tls     *tlsSession
@@ -154,7 +156,7 @@ func (c *Conn) release() {
 	c.handler.HandleClose(c.closeError)
 }
 
-func (c *Conn) handleEvent(start time.Time) {
+func (c *Conn) handleEvent() {
 	reported := c.conditions
 	c.conditions = 0
 	if c.state == stateConnecting {
@@ -166,11 +168,7 @@ func (c *Conn) handleEvent(start time.Time) {
 		c.fail(c.socketError(io.EOF))
 	default:
 		// Reading comes first, so that a cancellation takes effect before more is written.
-		switch {
-		case !c.hasUnreadInput:
-		case c.loop.isReadDeferrable(c):
-			c.loop.deferRead(c, start)
-		default:
+		if c.hasUnreadInput {
 			c.read()
 		}
 		if reported&conditionWritable != 0 && c.state != stateClosed && c.IsBlocked() {

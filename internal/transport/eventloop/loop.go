@@ -197,10 +197,12 @@ func (l *Loop) queueEvent(event event, earliestArrival time.Time) {
 		}
 	}
 	conn := l.connections[event.descriptor]
-	if conn.conditions == 0 {
-		l.events.push(queuedConn{conn, earliestArrival})
+	if event.conditions == conditionReadable && l.isReadDeferrable(conn) {
+		l.deferRead(conn, earliestArrival)
+	} else {
+		l.addConditions(conn, event.conditions, earliestArrival)
 	}
-	conn.conditions, conn.lastEventTime = conn.conditions|event.conditions, l.now
+	conn.lastEventTime = l.now
 	conn.hasInputEnded = conn.hasInputEnded || event.conditions&(conditionInputEnded|conditionFailed) != 0
 	if event.conditions&(conditionReadable|conditionFailed) != 0 && !conn.hasUnreadInput {
 		conn.hasUnreadInput, conn.inputStart = true, earliestArrival

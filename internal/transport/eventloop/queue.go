@@ -24,6 +24,8 @@ func (q *queue[T]) push(item T) {
 
 func (q *queue[T]) peek() T { return q.items[q.head] }
 
+func (q *queue[T]) at(index int) T { return q.items[(q.head+index)&(len(q.items)-1)] }
+
 func (q *queue[T]) pop() T {
 	var zero T
 	item := q.items[q.head]

@@ -29,15 +29,15 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 
 	conn.lastBurst = loop.burstNumber
 	sendAndPoll("a")
-	loop.runEvent()
+	conn.lastBurst = 0
 	secondPollStart := time.Now()
 	sendAndPoll("b")
 	loop.runDeferredRead()
 	require.Equal(t, "ab", string(handler.received))
+	conn.lastBurst = loop.burstNumber
 	loop.runEvent()
 	sendAndPoll("c")
-	loop.runEvent()
-	loop.runDeferredRead()
+	loop.runTasks()
 	require.Equal(t, "abc", string(handler.received))
 	require.False(t, loop.EarliestArrival().Before(secondPollStart))
 }

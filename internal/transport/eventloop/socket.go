@@ -95,6 +95,7 @@ func (l *Loop) register(conn *Conn, descriptor int, required interest, handler H
 		l.connections = append(l.connections, make([]*Conn, missingCount)...)
 	}
 	*conn = Conn{loop: l, handler: handler, descriptor: descriptor, interest: required, inputStart: l.now}
+	conn.prefetcher, _ = handler.(Prefetcher)
 	l.connections[descriptor] = conn
 	l.connectionCount++
 	return nil

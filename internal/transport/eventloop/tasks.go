@@ -55,7 +55,7 @@ func (l *Loop) runAnswer() {
 }
 
 func (l *Loop) runScheduledWrite() {
-	conn := l.scheduledWrites.pop().conn
+	conn := popPrefetching(&l.scheduledWrites).conn
 	conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
 	conn.notifyWritable()
 	if conn.isWriteScheduled {
@@ -69,10 +69,7 @@ func (l *Loop) runScheduledWrite() {
 	}
 }
 
-func (l *Loop) runEvent() {
-	next := l.events.pop()
-	next.conn.handleEvent(next.start)
-}
+func (l *Loop) runEvent() { popPrefetching(&l.events).conn.handleEvent() }
 
 // isReadDeferrable reports whether conn has had its turn in the current burst. Its input is then most likely the
 // request for the next burst, and the last write of this one sets the tail latency.
@@ -80,7 +77,7 @@ func (l *Loop) isReadDeferrable(conn *Conn) bool {
 	return conn.lastBurst == l.burstNumber && conn.state == stateOpen
 }
 
-// deferRead queues the unread input of conn. start is that of its event, so that no entry is younger than a later one.
+// deferRead queues the unread input of conn.
 func (l *Loop) deferRead(conn *Conn, start time.Time) {
 	if !conn.isReadDeferred {
 		conn.isReadDeferred = true
@@ -91,14 +88,19 @@ func (l *Loop) deferRead(conn *Conn, start time.Time) {
 // continueRead queues the input that a read has left in the socket, which no new event will report. Its deadline
 // counts from now, or a peer that never stops sending would always be due.
 func (l *Loop) continueRead(conn *Conn) {
+	conn.hasUnreadInput = true
+	l.addConditions(conn, conditionReadable, l.now)
+}
+
+func (l *Loop) addConditions(conn *Conn, added conditions, start time.Time) {
 	if conn.conditions == 0 {
-		l.events.push(queuedConn{conn, l.now})
+		l.events.push(queuedConn{conn, start})
 	}
-	conn.hasUnreadInput, conn.conditions = true, conn.conditions|conditionReadable
+	conn.conditions |= added
 }
 
 func (l *Loop) runDeferredRead() {
-	conn := l.deferredReads.pop().conn
+	conn := popPrefetching(&l.deferredReads).conn
 	if conn.isReadDeferred = false; conn.hasUnreadInput {
 		conn.read()
 	}

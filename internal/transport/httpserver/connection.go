@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/http2"
 
 	"vaselka/internal/transport/eventloop"
+	"vaselka/internal/transport/prefetch"
 )
 
 const (
@@ -79,6 +80,9 @@ func newConnection(worker *loopWorker, isTLS bool) *connection {
 
 // HandleOpen implements eventloop.Handler.
 func (c *connection) HandleOpen(*eventloop.Conn) { c.idleStart = c.worker.loop.Now() }
+
+// Prefetch implements eventloop.Prefetcher.
+func (c *connection) Prefetch() { prefetch.LoadValue(c) }
 
 // HandleData implements eventloop.Handler.
 func (c *connection) HandleData(data []byte) int {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
-	"vaselka/internal/lab/network/prefetch"
+	"vaselka/internal/transport/prefetch"
 )
 
 const (

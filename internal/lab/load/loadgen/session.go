@@ -14,9 +14,9 @@ import (
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/load/viewer"
-	"vaselka/internal/lab/network/prefetch"
 	"vaselka/internal/lab/network/shaper"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/prefetch"
 	"vaselka/player"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"vaselka/internal/lab/experiment/report"
-	"vaselka/internal/lab/network/prefetch"
 	"vaselka/internal/lab/network/ring"
 	"vaselka/internal/lab/network/shaper"
 	"vaselka/internal/media"
+	"vaselka/internal/transport/prefetch"
 	"vaselka/player"
 )
 

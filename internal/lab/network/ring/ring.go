@@ -1,7 +1,7 @@
 // Package ring provides a first-in, first-out queue that does not allocate once it has reached its working size.
 package ring
 
-import "vaselka/internal/lab/network/prefetch"
+import "vaselka/internal/transport/prefetch"
 
 // Queue is a ring buffer that grows on demand; its owner bounds it. The zero value is empty.
 type Queue[T any] struct {

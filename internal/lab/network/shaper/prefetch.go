@@ -3,7 +3,7 @@ package shaper
 import (
 	"math"
 
-	"vaselka/internal/lab/network/prefetch"
+	"vaselka/internal/transport/prefetch"
 )
 
 // Prefetch starts to load the scheduler's queue into the processor's cache.

@@ -1,6 +1,6 @@
 // Package prefetch starts to load memory into the processor's cache, and has no other effect.
 //
-// A simulated viewer's state is spread over about a hundred cache lines, which are evicted between two parts. Loading
+// The state of a viewer or of its connection fills dozens of cache lines, which are evicted between two parts. Loading
 // them in parallel takes a fraction of the time of missing each in turn (journal/load-generator.md).
 package prefetch
 
