@@ -14,6 +14,7 @@ import (
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/livetest"
+	"vaselka/internal/transport/aesgcm"
 )
 
 func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
@@ -28,6 +29,9 @@ func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
 	require.NoError(t, err)
 	for _, tested := range cases {
 		t.Run(fmt.Sprint(tested), func(t *testing.T) {
+			if tested.Server == PeerRoofline && tested.Protocol.UsesTLS() && !aesgcm.IsSupported() {
+				t.Skip("the processor lacks AVX-512 with VAES")
+			}
 			peer := &server{cluster: &cluster{clientTLSConfig: &tls.Config{RootCAs: roots}}}
 			if tested.Server == PeerGohlslib {
 				peer.playlistPath = gohlslibPlaylistPath

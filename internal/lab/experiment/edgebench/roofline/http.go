@@ -93,11 +93,16 @@ func (l *loop) parseFrames(client *connection, input []byte) {
 	for len(input) >= frameHeaderSize {
 		end := min(len(input), frameHeaderSize+int(binary.BigEndian.Uint32(input)>>8))
 		if http2.FrameType(input[3]) == http2.FrameHeaders {
-			if _, err := client.decoder.Write(input[frameHeaderSize:end]); err != nil {
-				l.remove(client)
-				return
+			streamID, block := binary.BigEndian.Uint32(input[streamIDOffset:]), input[frameHeaderSize:end]
+			path, isKnown := l.paths[string(block)]
+			if !isKnown || streamID == 1 {
+				if _, err := client.decoder.Write(block); err != nil {
+					l.remove(client)
+					return
+				}
+				path, l.paths[string(block)] = l.decodedPath, l.decodedPath
 			}
-			l.handleRequest(client, binary.BigEndian.Uint32(input[streamIDOffset:]), l.decodedPath)
+			l.handleRequest(client, streamID, path)
 		}
 		input = input[end:]
 	}

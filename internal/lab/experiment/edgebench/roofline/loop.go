@@ -12,7 +12,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"vaselka/internal/lab/experiment/edgebench/mirror"
+	"vaselka/internal/transport/prefetch"
 )
+
+// maxDescriptorCount exceeds the sockets of any trial.
+const maxDescriptorCount = 1 << 16
 
 // connection is one client. A stream ID of 0 means that no request is held; HTTP/1.1 requests have ID 1.
 type connection struct {
@@ -30,14 +34,16 @@ type loop struct {
 	config                         Config
 	pollDescriptor, wakeDescriptor int
 	tasks                          chan func()
-	connections                    map[int32]*connection
+	connections                    []*connection // It is indexed by file descriptor.
 	waiters                        []*connection
 
 	listing  *mirror.Listing
 	playlist *response
 	parts    map[string]*response
 
-	input, encryptedOutput []byte
+	input, plaintext, encryptedOutput []byte
+	// paths maps header blocks to their paths. After its first request, every client sends the same blocks.
+	paths map[string]string
 	// decodedPath is set by the connections' HPACK decoders.
 	decodedPath string
 }
@@ -47,7 +53,8 @@ func newLoop(config Config) (*loop, error) {
 	wakeDescriptor, wakeErr := unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	l := &loop{
 		config: config, pollDescriptor: pollDescriptor, wakeDescriptor: wakeDescriptor, tasks: make(chan func(), 1024),
-		connections: map[int32]*connection{}, parts: map[string]*response{}, input: make([]byte, 64<<10),
+		connections: make([]*connection, maxDescriptorCount), parts: map[string]*response{}, paths: map[string]string{},
+		input: make([]byte, 64<<10), plaintext: make([]byte, 64<<10),
 	}
 	return l, errors.Join(pollErr, wakeErr, l.watch(unix.EPOLL_CTL_ADD, wakeDescriptor, unix.EPOLLIN))
 }
@@ -87,7 +94,7 @@ func (l *loop) run() {
 }
 
 func (l *loop) add(client *connection) {
-	l.connections[int32(client.descriptor)] = client
+	l.connections[client.descriptor] = client
 	if l.listing == nil || l.watch(unix.EPOLL_CTL_ADD, client.descriptor, unix.EPOLLIN) != nil {
 		l.remove(client)
 	}
@@ -95,7 +102,7 @@ func (l *loop) add(client *connection) {
 
 func (l *loop) remove(client *connection) {
 	if client.descriptor >= 0 {
-		delete(l.connections, int32(client.descriptor))
+		l.connections[client.descriptor] = nil
 		_ = unix.Close(client.descriptor)
 		client.descriptor = -1
 	}
@@ -109,7 +116,7 @@ func (l *loop) receive(client *connection) {
 	}
 	input, isValid := l.input[:size], size > 0
 	if isValid && client.records != nil {
-		input, isValid = client.records.open(input)
+		input, isValid = client.records.open(l.plaintext[:0], input)
 	}
 	switch {
 	case !isValid:
@@ -151,12 +158,17 @@ func (l *loop) publish(update *mirror.Update) {
 		both = joinResponses(l.playlist, hinted)
 	}
 	l.listing = update.Listing
+	clear(l.paths)
 	for path := range l.parts {
 		if !slices.Contains(l.listing.PartPaths, path) {
 			delete(l.parts, path)
 		}
 	}
-	for _, client := range l.waiters {
+	for index, client := range l.waiters {
+		if index+2 < len(l.waiters) {
+			prefetch.LoadValue(l.waiters[index+2])
+			prefetch.LoadValue(l.waiters[index+1].records)
+		}
 		switch {
 		case client.heldPartStream == 0:
 			l.respond(client, l.playlist, client.heldPlaylistStream)

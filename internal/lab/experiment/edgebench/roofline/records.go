@@ -4,8 +4,6 @@ package roofline
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
@@ -14,7 +12,10 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strings"
+
+	"vaselka/internal/transport/aesgcm"
 )
 
 const (
@@ -24,16 +25,15 @@ const (
 	nonceSize           = 12
 )
 
-// recordLayer is the TLS 1.3 record protocol (RFC 8446 section 5) for AES-128-GCM. Unlike crypto/tls, it encrypts
-// straight from the shared response.
+// recordLayer is the TLS 1.3 record protocol (RFC 8446 section 5) for AES-128-GCM.
 type recordLayer struct {
 	inbound, outbound trafficKey
 }
 
 type trafficKey struct {
-	cipher    cipher.AEAD
-	iv, nonce [nonceSize]byte
-	sequence  uint64
+	cipher   aesgcm.Key
+	iv       [nonceSize]byte
+	sequence uint64
 }
 
 // performHandshake lets crypto/tls negotiate, and takes the traffic secrets from its key log.
@@ -65,51 +65,41 @@ func performHandshake(conn net.Conn, config *tls.Config) (*recordLayer, error) {
 func (k *trafficKey) derive(secret []byte) error {
 	key, keyErr := hkdf.Expand(sha256.New, secret, "\x00\x10\x09tls13 key\x00", 16)
 	iv, ivErr := hkdf.Expand(sha256.New, secret, "\x00\x0c\x08tls13 iv\x00", nonceSize)
-	block, blockErr := aes.NewCipher(key)
-	err := errors.Join(keyErr, ivErr, blockErr)
+	err := errors.Join(keyErr, ivErr)
 	if err == nil {
 		copy(k.iv[:], iv)
-		k.cipher, err = cipher.NewGCM(block)
+		k.cipher.Expand([aesgcm.KeySize]byte(key))
 	}
 	return err
 }
 
-func (k *trafficKey) advanceNonce() []byte {
-	k.nonce = k.iv
-	binary.BigEndian.PutUint64(k.nonce[4:], binary.BigEndian.Uint64(k.iv[4:])^k.sequence)
+func (k *trafficKey) advanceNonce() [nonceSize]byte {
+	nonce := k.iv
+	binary.BigEndian.PutUint64(nonce[4:], binary.BigEndian.Uint64(k.iv[4:])^k.sequence)
 	k.sequence++
-	return k.nonce[:]
+	return nonce
 }
 
-// seal appends the records of data to output. It borrows the byte after each record's plaintext for the content
-// type, so data needs one byte of spare capacity.
+// seal appends the records of data to output.
 func (r *recordLayer) seal(output, data []byte) []byte {
-	for len(data) > 0 {
-		size := min(len(data), maxRecordSize)
-		plaintext := data[:size+1]
-		borrowed := plaintext[size]
-		plaintext[size] = applicationDataType
+	for content := range slices.Chunk(data, maxRecordSize) {
 		output = append(output, applicationDataType, 3, 3)
-		output = binary.BigEndian.AppendUint16(output, uint16(len(plaintext)+r.outbound.cipher.Overhead()))
-		output = r.outbound.cipher.Seal(output, r.outbound.advanceNonce(), plaintext, output[len(output)-recordHeaderSize:])
-		plaintext[size] = borrowed
-		data = data[size:]
+		output = binary.BigEndian.AppendUint16(output, uint16(len(content)+1+aesgcm.TagSize))
+		output = r.outbound.cipher.Seal(output, r.outbound.advanceNonce(),
+			[][]byte{content, {applicationDataType}}, output[len(output)-recordHeaderSize:])
 	}
 	return output
 }
 
-// open decrypts whole records of application data in place.
-func (r *recordLayer) open(input []byte) (data []byte, isValid bool) {
-	data = input[:0]
+// open appends the application data of whole records to data.
+func (r *recordLayer) open(data, input []byte) (extended []byte, isValid bool) {
 	for len(input) > recordHeaderSize {
 		end := min(len(input), recordHeaderSize+int(binary.BigEndian.Uint16(input[3:])))
-		ciphertext := input[recordHeaderSize:end]
-		plaintext, err := r.inbound.cipher.Open(ciphertext[:0], r.inbound.advanceNonce(), ciphertext, input[:recordHeaderSize])
-		plaintext, isData := bytes.CutSuffix(plaintext, []byte{applicationDataType})
-		if err != nil || !isData {
+		plaintext, isAuthentic := r.inbound.cipher.Open(data, r.inbound.advanceNonce(), input[recordHeaderSize:end], input[:recordHeaderSize])
+		if data, isValid = bytes.CutSuffix(plaintext, []byte{applicationDataType}); !isAuthentic || !isValid {
 			return nil, false
 		}
-		data, input = append(data, plaintext...), input[end:]
+		input = input[end:]
 	}
 	return data, len(input) == 0
 }

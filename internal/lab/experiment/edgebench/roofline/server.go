@@ -1,19 +1,21 @@
 //go:build linux
 
 // Package roofline is the cheapest server that the edge benchmark's clients accept: the system calls, the
-// encryption and little else. It has no flow control, timeouts, freshness checks or input validation, shares no
-// code with the edge, and must never face a network.
+// encryption and little else. It has no flow control, timeouts, freshness checks or input validation, shares only
+// the cipher with the edge, and must never face a network.
 package roofline
 
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"runtime"
 
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/lab/experiment/edgebench/mirror"
+	"vaselka/internal/transport/aesgcm"
 	"vaselka/internal/transport/eventloop"
 )
 
@@ -29,6 +31,9 @@ type Config struct {
 
 // Serve runs one loop per available core, until ctx ends. The loops then stay blocked, so the process should exit.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
+	if config.TLSConfig != nil && !aesgcm.IsSupported() {
+		return errors.New("the roofline over TLS needs a processor with AVX-512 and VAES")
+	}
 	loops := make([]*loop, runtime.NumCPU())
 	// The loops never yield, and the mirror must not wait for one.
 	runtime.GOMAXPROCS(len(loops) + 2)
