@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"unsafe"
 
+	"vaselka/internal/transport/http2frame"
+
 	"golang.org/x/net/http2/hpack"
 )
 
@@ -33,7 +35,7 @@ type requestEncoder struct {
 }
 
 func (e *requestEncoder) limitTable(size uint32) {
-	if size < initialHeaderTableSize && !e.isTableOff {
+	if size < http2frame.InitialHeaderTableSize && !e.isTableOff {
 		*e = requestEncoder{isTableOff: true, needsTableUpdate: true}
 	}
 }

@@ -4,13 +4,15 @@ import (
 	"strings"
 	"testing"
 
+	"vaselka/internal/transport/http2frame"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/http2/hpack"
 )
 
 func TestRequestsDecodeBeforeAndAfterTheTableShrinks(t *testing.T) {
 	var encoder requestEncoder
-	decoder := hpack.NewDecoder(initialHeaderTableSize, nil)
+	decoder := hpack.NewDecoder(http2frame.InitialHeaderTableSize, nil)
 	target := &Target{Authority: "edge.example:8080", AcceptsGzip: true}
 	for length := range 600 {
 		if length == 300 {

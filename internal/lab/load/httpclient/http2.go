@@ -2,7 +2,6 @@ package httpclient
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,17 +10,13 @@ import (
 	"golang.org/x/net/http2/hpack"
 
 	"vaselka/internal/transport/eventloop"
+	"vaselka/internal/transport/http2frame"
 )
 
 const (
 	// receiveWindow applies to each stream and to the connection. It exceeds any body, so only the connection's
 	// window is ever replenished.
 	receiveWindow = 1 << 30
-	// These are the initial values of RFC 9113.
-	initialWindow          = 65535
-	initialHeaderTableSize = 4096
-	maxFrameSize           = 16384
-	frameHeaderSize        = 9
 	// With Target.DiscardsBodies, a part fits in one frame, and a read that starts between bodies takes in a playlist
 	// and the first bytes of a part.
 	largeFrameSize = 1 << 20
@@ -62,7 +57,7 @@ type http2Conn struct {
 func dialHTTP2(loop *eventloop.Loop, target *Target, handler ConnHandler) *http2Conn {
 	c := &http2Conn{target: *target, handler: handler, nextStreamID: 1}
 	c.observer, _ = handler.(ReadObserver)
-	c.decoder = hpack.NewDecoder(initialHeaderTableSize, c.handleField)
+	c.decoder = hpack.NewDecoder(http2frame.InitialHeaderTableSize, c.handleField)
 	c.decoder.SetMaxStringLength(maxHeaderSize)
 	c.dial(loop, target, c)
 	return c
@@ -74,18 +69,17 @@ func (c *http2Conn) HandleOpen(conn *eventloop.Conn) {
 		return
 	}
 	c.output = append(c.output, http2.ClientPreface...)
-	settings := appendSetting(appendSetting(nil, http2.SettingEnablePush, 0), http2.SettingInitialWindowSize, receiveWindow)
-	if c.frameSizeLimit = maxFrameSize; c.target.DiscardsBodies {
+	if c.frameSizeLimit = http2frame.InitialMaxFrameSize; c.target.DiscardsBodies {
 		c.frameSizeLimit = largeFrameSize
-		settings = appendSetting(settings, http2.SettingMaxFrameSize, largeFrameSize)
 	}
-	c.writeFrame(http2.FrameSettings, 0, 0, settings)
-	c.writeUint32Frame(http2.FrameWindowUpdate, 0, receiveWindow-initialWindow)
+	c.writeFrame(func(framer *http2.Framer) error {
+		return framer.WriteSettings(
+			http2.Setting{ID: http2.SettingEnablePush, Val: 0},
+			http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindow},
+			http2.Setting{ID: http2.SettingMaxFrameSize, Val: c.frameSizeLimit})
+	})
+	c.growWindow(receiveWindow - http2frame.InitialWindowSize)
 	c.handler.HandleConnected()
-}
-
-func appendSetting(buffer []byte, id http2.SettingID, value uint32) []byte {
-	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(buffer, uint16(id)), value)
 }
 
 func (c *http2Conn) Send(path []byte, receiver Receiver) {
@@ -105,16 +99,15 @@ func (c *http2Conn) SendLater(path []byte, receiver Receiver) {
 		return
 	}
 	c.streams = append(c.streams, stream{id: c.nextStreamID, receiver: receiver})
-	start := len(c.output)
-	c.appendFrame(http2.FrameHeaders, http2.FlagHeadersEndHeaders|http2.FlagHeadersEndStream, c.nextStreamID, nil)
-	c.nextStreamID += 2
-	c.output = c.encoder.appendRequest(c.output, &c.target, path)
-	frame := c.output[start:]
-	if len(frame) > maxFrameSize {
+	var buffer [typicalOutputSize]byte
+	block := c.encoder.appendRequest(buffer[:0], &c.target, path)
+	if len(block) > http2frame.InitialMaxFrameSize {
 		c.fail(fmt.Errorf("a path of %d bytes does not fit in one frame", len(path)))
 		return
 	}
-	binary.BigEndian.PutUint16(frame[1:], uint16(len(frame)-frameHeaderSize))
+	const flags = http2.FlagHeadersEndHeaders | http2.FlagHeadersEndStream
+	c.output = append(http2frame.AppendHeader(c.output, http2.FrameHeaders, flags, c.nextStreamID, len(block)), block...)
+	c.nextStreamID += 2
 }
 
 func (c *http2Conn) Cancel(receiver Receiver) {
@@ -125,7 +118,9 @@ func (c *http2Conn) Cancel(receiver Receiver) {
 func (c *http2Conn) CancelLater(receiver Receiver) {
 	index := slices.IndexFunc(c.streams, func(s stream) bool { return s.receiver == receiver })
 	if index >= 0 {
-		c.appendUint32Frame(http2.FrameRSTStream, c.streams[index].id, uint32(http2.ErrCodeCancel))
+		c.appendFrame(func(framer *http2.Framer) error {
+			return framer.WriteRSTStream(c.streams[index].id, http2.ErrCodeCancel)
+		})
 		c.streams = slices.Delete(c.streams, index, index+1)
 	}
 }
@@ -157,27 +152,19 @@ func (c *http2Conn) HandleWritable() {
 	}
 }
 
-func (c *http2Conn) writeFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
-	c.appendFrame(frameType, flags, streamID, payload)
+func (c *http2Conn) growWindow(increment uint32) {
+	c.writeFrame(func(framer *http2.Framer) error { return framer.WriteWindowUpdate(0, increment) })
+}
+
+func (c *http2Conn) writeFrame(write func(*http2.Framer) error) {
+	c.appendFrame(write)
 	c.conn.ScheduleUrgentWrite()
 }
 
-func (c *http2Conn) appendFrame(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) {
-	header := [frameHeaderSize]byte{3: byte(frameType), 4: byte(flags)}
-	binary.BigEndian.PutUint16(header[1:], uint16(len(payload)))
-	binary.BigEndian.PutUint32(header[5:], streamID)
-	c.output = append(append(c.output, header[:]...), payload...)
-}
-
-func (c *http2Conn) writeUint32Frame(frameType http2.FrameType, streamID, value uint32) {
-	c.appendUint32Frame(frameType, streamID, value)
-	c.conn.ScheduleUrgentWrite()
-}
-
-func (c *http2Conn) appendUint32Frame(frameType http2.FrameType, streamID, value uint32) {
-	var payload [4]byte
-	binary.BigEndian.PutUint32(payload[:], value)
-	c.appendFrame(frameType, 0, streamID, payload[:])
+func (c *http2Conn) appendFrame(write func(*http2.Framer) error) {
+	codec := codecPool.Get().(*http2frame.Codec)
+	defer codecPool.Put(codec)
+	_ = write(codec.Writer(&c.output))
 }
 
 func (c *http2Conn) findStream(id uint32) int {

@@ -2,26 +2,30 @@ package httpclient
 
 import (
 	"bytes"
-	"encoding/binary"
 	"fmt"
 	"net/http"
-	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"vaselka/internal/transport/http2frame"
 	"vaselka/internal/transport/prefetch"
 )
 
 const (
-	streamIDMask = 1<<31 - 1
 	// typicalOutputSize holds a playlist request and a part request.
 	typicalOutputSize = 128
+	// indexedStatusOK is entry 8 of HPACK's static table.
+	indexedStatusOK = 0x88
 )
 
-// frameReader is the state of an http2Conn's input. http2.Framer is not used, because it would copy every DATA
-// frame once more and cannot pass on a frame before its end has arrived.
+var encodedCMSDName = hpack.AppendHuffmanString(nil, cmsdName)
+
+var codecPool = sync.Pool{New: func() any { return http2frame.NewCodec(largeFrameSize) }}
+
+// frameReader is the state of an http2Conn's input. It passes on the payload of a DATA frame as it arrives.
 type frameReader struct {
 	// dataFrame is the DATA frame of which remainingSize bytes have not been read.
 	dataFrame     http2.FrameHeader
@@ -31,6 +35,8 @@ type frameReader struct {
 	frameSizeLimit uint32
 
 	decoder *hpack.Decoder
+	// isTableEmpty means that the server has set its dynamic table's size to 0, so that no block depends on another.
+	isTableEmpty bool
 	// header and endsStream describe the header block that is being decoded.
 	header     Header
 	endsStream bool
@@ -42,7 +48,6 @@ func (c *http2Conn) HandleData(data []byte) int {
 	prefetch.LoadValue(c)
 	prefetch.LoadSlice(c.streams)
 	prefetch.LoadSlice(c.output[:min(cap(c.output), typicalOutputSize)])
-	prefetch.LoadValue(c.decoder)
 	c.handler.HandleReadable()
 	input := data
 	for !c.conn.IsClosed() {
@@ -101,7 +106,7 @@ func (c *http2Conn) deliverData(frame http2.FrameHeader, data []byte, endsFrame 
 		return
 	}
 	if c.consumedWindow += frame.Length; c.consumedWindow >= receiveWindow/2 {
-		c.writeUint32Frame(http2.FrameWindowUpdate, 0, c.consumedWindow)
+		c.growWindow(c.consumedWindow)
 		c.consumedWindow = 0
 	}
 	if frame.Flags.Has(http2.FlagDataEndStream) {
@@ -111,101 +116,83 @@ func (c *http2Conn) deliverData(frame http2.FrameHeader, data []byte, endsFrame 
 
 // readFrame consumes the header of an unpadded DATA frame, or the whole of any other frame, or nothing.
 func (c *http2Conn) readFrame(input []byte) int {
-	if len(input) < frameHeaderSize {
-		return 0
-	}
-	frame := http2.FrameHeader{
-		Length:   binary.BigEndian.Uint32(input) >> 8,
-		Type:     http2.FrameType(input[3]),
-		Flags:    http2.Flags(input[4]),
-		StreamID: binary.BigEndian.Uint32(input[5:]) & streamIDMask,
-	}
-	end := frameHeaderSize + int(frame.Length)
+	header, isComplete := http2frame.ParseHeader(input)
+	end, isPlain := http2frame.HeaderSize+int(header.Length), http2frame.HasPlainPayload(header)
 	switch {
-	case frame.Length > c.frameSizeLimit:
+	case !isComplete:
+		return 0
+	case header.Length > c.frameSizeLimit:
 		c.fail(fmt.Errorf("a frame has %d bytes, expected at most %d; is the server speaking HTTP/2?",
-			frame.Length, c.frameSizeLimit))
+			header.Length, c.frameSizeLimit))
 		return len(input)
-	case frame.Type == http2.FrameData && frame.Length > 0 && !frame.Flags.Has(http2.FlagDataPadded):
-		c.dataFrame, c.remainingSize = frame, int(frame.Length)
-		return frameHeaderSize
+	case header.Type == http2.FrameData && header.Length > 0 && isPlain:
+		c.dataFrame, c.remainingSize = header, int(header.Length)
+		return http2frame.HeaderSize
 	case len(input) < end:
 		return 0
+	case header.Type == http2.FrameHeaders && isPlain:
+		c.startHeaderBlock(header, input[http2frame.HeaderSize:end])
+		return end
 	}
-	if payload, isValid := trimPayload(frame, input[frameHeaderSize:end]); isValid {
-		c.handleFrame(frame, payload)
+	codec := codecPool.Get().(*http2frame.Codec)
+	defer codecPool.Put(codec)
+	if frame, _, err := codec.ReadFrame(input); err == nil {
+		c.handleFrame(frame)
 	} else {
-		c.fail(fmt.Errorf("a %v frame of %d bytes is too short", frame.Type, frame.Length))
+		c.fail(fmt.Errorf("parse a %v frame of %d bytes: %w", header.Type, header.Length, err))
 	}
 	return end
 }
 
-// trimPayload removes padding and priority fields, and checks that the fields that are read later are present.
-func trimPayload(frame http2.FrameHeader, payload []byte) ([]byte, bool) {
-	const prioritySize = 5
-	start, end := 0, len(payload)
-	switch frame.Type {
-	case http2.FrameRSTStream, http2.FrameGoAway:
-		return payload, len(payload) >= 4
-	case http2.FrameSettings:
-		return payload, len(payload)%6 == 0
-	case http2.FrameData, http2.FrameHeaders:
-		if frame.Flags.Has(http2.FlagDataPadded) && len(payload) > 0 {
-			start, end = 1, end-int(payload[0])
+func (c *http2Conn) handleFrame(frame http2.Frame) {
+	switch frame := frame.(type) {
+	case *http2.DataFrame:
+		c.deliverData(frame.FrameHeader, frame.Data(), true)
+	case *http2.HeadersFrame:
+		c.startHeaderBlock(frame.FrameHeader, frame.HeaderBlockFragment())
+	case *http2.ContinuationFrame:
+		c.decodeHeaderFragment(frame.FrameHeader, frame.HeaderBlockFragment())
+	case *http2.RSTStreamFrame:
+		c.endStream(frame.StreamID, fmt.Errorf("the server reset the stream with %v", frame.ErrCode))
+	case *http2.SettingsFrame:
+		if size, isSet := frame.Value(http2.SettingHeaderTableSize); isSet {
+			c.encoder.limitTable(size)
 		}
-		if frame.Type == http2.FrameHeaders && frame.Flags.Has(http2.FlagHeadersPriority) {
-			start += prioritySize
+		if !frame.IsAck() {
+			c.writeFrame((*http2.Framer).WriteSettingsAck)
 		}
-	}
-	if start > end {
-		return nil, false
-	}
-	return payload[start:end], true
-}
-
-func (c *http2Conn) handleFrame(frame http2.FrameHeader, payload []byte) {
-	switch frame.Type {
-	case http2.FrameData:
-		c.deliverData(frame, payload, true)
-	case http2.FrameHeaders:
-		c.header, c.endsStream = Header{}, frame.Flags.Has(http2.FlagHeadersEndStream)
-		c.decoder.SetEmitEnabled(true)
-		c.decodeHeaderFragment(frame, payload)
-	case http2.FrameContinuation:
-		c.decodeHeaderFragment(frame, payload)
-	case http2.FrameRSTStream:
-		code := http2.ErrCode(binary.BigEndian.Uint32(payload))
-		c.endStream(frame.StreamID, fmt.Errorf("the server reset the stream with %v", code))
-	case http2.FrameSettings:
-		if !frame.Flags.Has(http2.FlagSettingsAck) {
-			c.applySettings(payload)
+	case *http2.PingFrame:
+		if !frame.IsAck() {
+			c.writeFrame(func(framer *http2.Framer) error { return framer.WritePing(true, frame.Data) })
 		}
-	case http2.FramePing:
-		if !frame.Flags.Has(http2.FlagPingAck) {
-			c.writeFrame(http2.FramePing, http2.FlagPingAck, 0, payload)
-		}
-	case http2.FrameGoAway:
+	case *http2.GoAwayFrame:
 		c.hasGoneAway = true
-		lastStreamID := binary.BigEndian.Uint32(payload) & streamIDMask
-		if len(c.streams) == 0 || c.streams[len(c.streams)-1].id > lastStreamID {
+		if len(c.streams) == 0 || c.streams[len(c.streams)-1].id > frame.LastStreamID {
 			c.fail(ErrGoAway)
 		}
 	}
 }
 
-func (c *http2Conn) applySettings(payload []byte) {
-	for setting := range slices.Chunk(payload, 6) {
-		if http2.SettingID(binary.BigEndian.Uint16(setting)) == http2.SettingHeaderTableSize {
-			c.encoder.limitTable(binary.BigEndian.Uint32(setting[2:]))
-		}
+func (c *http2Conn) startHeaderBlock(frame http2.FrameHeader, fragment []byte) {
+	c.header, c.endsStream = Header{}, frame.Flags.Has(http2.FlagHeadersEndStream)
+	c.readsAllFields = c.target.ReadsAllHeaders || bytes.Contains(fragment, encodedCMSDName)
+	isWhole := frame.Flags.Has(http2.FlagHeadersEndHeaders) && len(fragment) > 1
+	if isWhole && c.isTableEmpty && fragment[0] == indexedStatusOK && !c.readsAllFields {
+		c.header.Status = http.StatusOK
+		c.deliverHeader(frame.StreamID)
+		return
 	}
-	c.writeFrame(http2.FrameSettings, http2.FlagSettingsAck, 0, nil)
+	// Only the start of a block can change the table's size (RFC 7541 section 4.2).
+	if !isWhole || isTableUpdate(fragment[0]) {
+		c.isTableEmpty = isWhole && fragment[0] == emptyTableUpdate && !isTableUpdate(fragment[1])
+	}
+	c.decoder.SetEmitEnabled(true)
+	c.decodeHeaderFragment(frame, fragment)
 }
 
-var encodedCMSDName = hpack.AppendHuffmanString(nil, cmsdName)
+func isTableUpdate(first byte) bool { return first&0xe0 == emptyTableUpdate }
 
 func (c *http2Conn) decodeHeaderFragment(frame http2.FrameHeader, fragment []byte) {
-	c.readsAllFields = c.target.ReadsAllHeaders || bytes.Contains(fragment, encodedCMSDName)
 	_, err := c.decoder.Write(fragment)
 	endsBlock := frame.Flags.Has(http2.FlagHeadersEndHeaders)
 	if err == nil && endsBlock {
@@ -215,15 +202,18 @@ func (c *http2Conn) decodeHeaderFragment(frame http2.FrameHeader, fragment []byt
 		c.fail(fmt.Errorf("decode the headers of stream %d: %w", frame.StreamID, err))
 		return
 	}
-	if !endsBlock {
-		return
+	if endsBlock {
+		c.deliverHeader(frame.StreamID)
 	}
+}
+
+func (c *http2Conn) deliverHeader(streamID uint32) {
 	// Trailers have no status, and an informational response precedes the final one.
-	if index := c.findStream(frame.StreamID); index >= 0 && c.header.Status >= http.StatusOK {
+	if index := c.findStream(streamID); index >= 0 && c.header.Status >= http.StatusOK {
 		c.streams[index].receiver.HandleHeader(c.header)
 	}
 	if c.endsStream {
-		c.endStream(frame.StreamID, nil)
+		c.endStream(streamID, nil)
 	}
 }
 
