@@ -86,6 +86,8 @@ func New(config Config) (router *Router, err error) {
 		Socket:      httpserver.SocketOptions{UnsentLimit: unsentLimit},
 		Logger:      config.Logger,
 		Registerer:  config.Registerer,
+		// A router holds no request with a deadline.
+		TickInterval: 10 * httpserver.TickInterval,
 	})
 	return router, err
 }

@@ -3,6 +3,7 @@
 package eventloop
 
 import (
+	"crypto/tls"
 	"testing"
 	"time"
 
@@ -11,17 +12,11 @@ import (
 )
 
 func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
-	loop, err := New()
-	require.NoError(t, err)
-	defer loop.release()
-	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
-	require.NoError(t, err)
-	defer unix.Close(sockets[1])
-	conn, handler := new(Conn), newRecordingHandler()
-	require.NoError(t, loop.Adopt(conn, Socket{sockets[0], time.Now()}, nil, handler))
+	loop, handler := newManualLoop(t), newRecordingHandler()
+	conn, peer := adoptSocketPair(t, loop, time.Now(), nil, handler)
 	loop.runEvent()
 	sendAndPoll := func(text string) {
-		_, err := unix.Write(sockets[1], []byte(text))
+		_, err := unix.Write(peer, []byte(text))
 		require.NoError(t, err)
 		_, err = loop.poll()
 		require.NoError(t, err)
@@ -40,4 +35,70 @@ func TestEventThatADeferredReadHasServedDoesNotAgeLaterInput(t *testing.T) {
 	loop.runTasks()
 	require.Equal(t, "abc", string(handler.received))
 	require.False(t, loop.EarliestArrival().Before(secondPollStart))
+}
+
+// busyHandler always has more to write.
+type busyHandler struct {
+	*recordingHandler
+	writeCount int
+}
+
+func (h *busyHandler) HandleWritable() {
+	h.writeCount++
+	h.conn.ScheduleWrite()
+}
+
+func TestHandshakesGetAnEighthOfABurst(t *testing.T) {
+	loop := newManualLoop(t)
+	busy := &busyHandler{recordingHandler: newRecordingHandler()}
+	busy.onOpen = (*Conn).ScheduleWrite
+	adoptSocketPair(t, loop, time.Now(), nil, busy)
+	loop.runEvent()
+	const handshakeCount = 10
+	var writeCounts []int
+	for range handshakeCount {
+		loop.handshakes.push(queuedConn{})
+	}
+	// Each task is charged one slice, so that the result does not depend on the machine.
+	for loop.handshakes.len() > 0 {
+		class, runTask := loop.selectTask()
+		if loop.chargeClass(class, workSlice); class != classHandshake {
+			runTask(loop)
+			continue
+		}
+		loop.handshakes.pop()
+		writeCounts, busy.writeCount = append(writeCounts, busy.writeCount), 0
+	}
+	for _, writeCount := range writeCounts[1:] {
+		require.InDelta(t, 7, writeCount, 1)
+	}
+}
+
+func TestHandshakeThatWaitedTooLongIsReset(t *testing.T) {
+	loop, expired, recent := newManualLoop(t), newRecordingHandler(), newRecordingHandler()
+	adoptSocketPair(t, loop, loop.Now().Add(-maxHandshakeWait-time.Millisecond), new(tls.Config), expired)
+	adoptSocketPair(t, loop, loop.Now().Add(-maxHandshakeWait), new(tls.Config), recent)
+	for loop.hasQueuedWork() {
+		loop.runTasks()
+	}
+	loop.reportClosedConns()
+	require.ErrorIs(t, <-expired.closed, ErrHandshakeBacklog)
+	require.Empty(t, recent.closed)
+}
+
+// newManualLoop returns a loop whose steps the test runs.
+func newManualLoop(t *testing.T) *Loop {
+	loop, err := New()
+	require.NoError(t, err)
+	t.Cleanup(loop.release)
+	return loop
+}
+
+func adoptSocketPair(t *testing.T, loop *Loop, arrival time.Time, config *tls.Config, handler Handler) (conn *Conn, peer int) {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_NONBLOCK, 0)
+	require.NoError(t, err)
+	t.Cleanup(func() { unix.Close(sockets[1]) })
+	conn = new(Conn)
+	require.NoError(t, loop.Adopt(conn, Socket{sockets[0], arrival}, config, handler))
+	return conn, sockets[1]
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// TickInterval is the period of Handler.Tick.
+// TickInterval is the default period of Handler.Tick.
 const TickInterval = 10 * time.Millisecond
 
 // Server is an HTTP server.
@@ -45,7 +45,7 @@ type Worker interface {
 type Handler interface {
 	// OpenSession is called for each new connection.
 	OpenSession() Session
-	// Tick is called every TickInterval, so that one timer serves all deadlines.
+	// Tick is called every Options.TickInterval, so that one timer serves all deadlines.
 	Tick(now time.Time)
 }
 

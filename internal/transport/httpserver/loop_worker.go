@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// sweepTickCount is the number of ticks in which every connection's timeouts are checked once.
-	sweepTickCount = 25
+	// sweepPeriod is the time in which every connection's timeouts are checked once.
+	sweepPeriod = time.Second
 	// overloadDelay is the wait of a worker's oldest task from which the metrics count an overload.
 	overloadDelay = 220 * time.Millisecond
 )
@@ -100,11 +100,12 @@ func (w *loopWorker) drain() {
 
 func (w *loopWorker) tick() {
 	now := time.Now()
-	w.ticker.Reset(now.Add(TickInterval))
+	w.ticker.Reset(now.Add(w.options.TickInterval))
 	w.updateDate(now)
 	w.countOverload()
 	w.sampleSockets()
 	w.handler.Tick(now)
+	sweepTickCount := max(int(sweepPeriod/w.options.TickInterval), 1)
 	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
 		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
 		w.connections[w.sweepIndex].checkTimeouts(now)

@@ -32,6 +32,8 @@ type Options struct {
 	IdleTimeout  time.Duration
 	ReadTimeout  time.Duration
 	WriteTimeout time.Duration
+	// TickInterval replaces the default period of Handler.Tick, which costs an idle worker 1% of a core.
+	TickInterval time.Duration
 	Logger       *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -52,6 +54,7 @@ func (o Options) applyDefaults() Options {
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, defaultIdleTimeout)
 	o.ReadTimeout = cmp.Or(o.ReadTimeout, defaultReadTimeout)
 	o.WriteTimeout = cmp.Or(o.WriteTimeout, defaultWriteTimeout)
+	o.TickInterval = cmp.Or(o.TickInterval, TickInterval)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }

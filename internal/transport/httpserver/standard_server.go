@@ -64,7 +64,7 @@ func NewStandardServer(options Options) *StandardServer {
 		worker := &standardWorker{ctx: ctx}
 		worker.handler = options.NewHandler(worker)
 		s.workers = append(s.workers, worker)
-		go worker.runTicker()
+		go worker.runTicker(options.TickInterval)
 	}
 	return s
 }
@@ -136,8 +136,8 @@ func (w *standardWorker) SpareDuration() (time.Duration, bool) { return 0, false
 
 func (w *standardWorker) Egress() Egress { return w.egress }
 
-func (w *standardWorker) runTicker() {
-	ticker := time.NewTicker(TickInterval)
+func (w *standardWorker) runTicker(interval time.Duration) {
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	for w.ctx.Err() == nil {
 		<-ticker.C
