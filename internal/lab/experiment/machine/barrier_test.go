@@ -25,8 +25,6 @@ func TestBarrierWaitsForAQuorumAndThenLeavesOutStragglers(t *testing.T) {
 	})
 }
 
-func TestSlowMachinesGetFewerViewersButNeverNone(t *testing.T) {
-	weights := computeWeights([]participant{{Speed: 200}, {Speed: 100}, {Speed: 0}})
-	require.Greater(t, weights[0], 2*weights[1])
-	require.Positive(t, weights[2])
+func TestOnlySlowMachinesGetAnotherShare(t *testing.T) {
+	require.Equal(t, []float64{1, 1, 0.4}, computeWeights([]participant{{Speed: 200}, {Speed: 100}, {Speed: 40}}))
 }

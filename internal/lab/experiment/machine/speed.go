@@ -16,10 +16,6 @@ const (
 	exchangeSize = 32 << 10
 	// totalConnectionCount makes the bytes in flight exceed the processor's caches, as those of a real run do.
 	totalConnectionCount = 4000
-	// fixedLoadShare is the part of an average machine that its origin, relay, encoders and network use, whatever its
-	// number of viewers.
-	fixedLoadShare = 0.2
-	minWeight      = 0.02
 )
 
 // measureSpeed returns the number of writes and reads of a part per second that all processors together make on
@@ -80,15 +76,13 @@ func exchangeParts(senders, receivers []net.Conn, buffer []byte) error {
 	return nil
 }
 
-// computeWeights returns each machine's relative number of viewers.
+// computeWeights returns each machine's relative number of viewers, given the machines by descending speed. Speed
+// above the median earns nothing, because it ends when the host's other guests become busy.
 func computeWeights(participants []participant) []float64 {
-	meanSpeed := 0.0
-	for _, machine := range participants {
-		meanSpeed += machine.Speed / float64(len(participants))
-	}
+	medianSpeed := participants[len(participants)/2].Speed
 	weights := make([]float64, len(participants))
 	for index, machine := range participants {
-		weights[index] = max(minWeight, machine.Speed/meanSpeed-fixedLoadShare)
+		weights[index] = min(1, machine.Speed/medianSpeed)
 	}
 	return weights
 }
