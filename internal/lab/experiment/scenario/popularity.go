@@ -9,8 +9,7 @@ import (
 //
 // If every shard drew from the whole Zipf distribution, every edge would subscribe to nearly every channel. Each
 // shard therefore has its own channels, whose probabilities sum to its share of the viewers, so the sum over shards is
-// still Zipf. There are fewer than Channels.Count + Shard.Count pairs of a channel and a shard, and the channel counts
-// of two shards differ little.
+// still Zipf. A shard has about Channels.Count / Shard.Count + Channels.PopularPerShard channels.
 type popularity struct {
 	// channelNumbers is ascending. cumulative[i] is the shard's probability of channelNumbers[:i+1].
 	channelNumbers []int
@@ -20,7 +19,7 @@ type popularity struct {
 func newPopularity(channels Channels, shard Shard) popularity {
 	var result popularity
 	sum, ownShare := 0.0, shard.listShares()[shard.Index]
-	for index, share := range assignChannelShares(computeZipfProbabilities(channels), shard) {
+	for index, share := range assignChannelShares(computeZipfProbabilities(channels), shard, max(1, channels.PopularPerShard)) {
 		if share > 0 {
 			sum += share / ownShare
 			result.channelNumbers, result.cumulative = append(result.channelNumbers, index+1), append(result.cumulative, sum)
@@ -51,13 +50,13 @@ func normalize(weights []float64) []float64 {
 
 // assignChannelShares returns the part of each channel's probability that belongs to shard.
 //
-// Channels are assigned whole and round-robin, from the least popular. Those that exceed their shard's unassigned
-// probability are concatenated, and divided among the shards' unassigned probabilities.
-func assignChannelShares(probabilities []float64, shard Shard) []float64 {
+// Channels are assigned whole and round-robin, from the least popular. Those that exceed a round's part of their shard's unassigned
+// probability are concatenated, and divided among the shards' unassigned probabilities in roundCount rounds.
+func assignChannelShares(probabilities []float64, shard Shard, roundCount int) []float64 {
 	shares, divided := make([]float64, len(probabilities)), make([]float64, len(probabilities))
 	unassigned := shard.listShares()
 	for index, probability := range slices.Backward(probabilities) {
-		if probability > unassigned[index%shard.Count] {
+		if probability*float64(roundCount) > unassigned[index%shard.Count] {
 			divided[index] = probability
 			continue
 		}
@@ -66,13 +65,20 @@ func assignChannelShares(probabilities []float64, shard Shard) []float64 {
 			shares[index] = probability
 		}
 	}
-	shardStart, channelStart := 0.0, 0.0
-	for _, probability := range unassigned[:shard.Index] {
-		shardStart += probability
+	offset, roundSize := 0.0, 0.0
+	for index, probability := range unassigned {
+		if index == shard.Index {
+			offset = roundSize
+		}
+		roundSize += probability / float64(roundCount)
 	}
-	for index, probability := range divided {
-		shares[index] += max(0, min(channelStart+probability, shardStart+unassigned[shard.Index])-max(channelStart, shardStart))
-		channelStart += probability
+	for round := range roundCount {
+		start, channelStart := float64(round)*roundSize+offset, 0.0
+		end := start + unassigned[shard.Index]/float64(roundCount)
+		for index, probability := range divided {
+			shares[index] += max(0, min(channelStart+probability, end)-max(channelStart, start))
+			channelStart += probability
+		}
 	}
 	return shares
 }

@@ -81,6 +81,9 @@ type Channels struct {
 	Prefix string `yaml:"prefix"`
 	// ZipfExponent makes the audience of channel k proportional to k to the power of -ZipfExponent.
 	ZipfExponent float64 `yaml:"zipf_exponent"`
+	// PopularPerShard is the number of popular channels among which a shard divides most of its viewers, 1 by default.
+	// More make its load smoother, and cost its edges more subscriptions.
+	PopularPerShard int `yaml:"popular_per_shard"`
 	// IsSynchronized makes all channels of an encoder process end their parts in the same instant.
 	IsSynchronized bool `yaml:"synchronized"`
 	// RTMPCount is the number of channels, the last ones, that ffmpeg publishes over RTMP. Each has one rung.

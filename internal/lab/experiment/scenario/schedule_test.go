@@ -118,7 +118,7 @@ func TestFewerRecordedViewersThanShardsAreAllRecorded(t *testing.T) {
 }
 
 func TestWeightedShardsKeepEveryViewerAndThePopularity(t *testing.T) {
-	scenario := parseScenario(t, "{duration: 9s, channels: {count: 40}, audiences: [{viewers: 200000}]}")
+	scenario := parseScenario(t, "{duration: 9s, channels: {count: 40, popular_per_shard: 3}, audiences: [{viewers: 200000}]}")
 	weights, viewerCountByChannel := []float64{0.1, 4, 2.9, 3}, make([]float64, 40)
 	for index, weight := range weights {
 		sessions := slices.Collect(scenario.NewSchedule(Shard{Index: index, Count: 4, Weights: weights}).Sessions())
