@@ -20,6 +20,7 @@ import (
 	"vaselka/internal/lab/check/storeaudit"
 	"vaselka/internal/lab/experiment/bench"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
 )
@@ -27,6 +28,8 @@ import (
 const (
 	// startDelay lets the viewer processes load their traces, and the newest channel gain enough media to be joined.
 	startDelay = 4 * time.Second
+	// baseMemorySize is what a viewer process needs besides its viewers.
+	baseMemorySize = 96 << 20
 	// controlOverrun keeps etcd running until the other machines have stopped.
 	controlOverrun = 4 * time.Second
 )
@@ -176,6 +179,7 @@ func (m *machine) runViewerProcess(ctx context.Context, index int) error {
 	if !m.CrossesNetwork {
 		command.Args = append(command.Args, "--source-prefix=127.64.0.0/10")
 	}
+	command.Env = append(os.Environ(), "GOGC=off", fmt.Sprint("GOMEMLIMIT=", baseMemorySize+loadgen.EstimateHeapSize(m.scenario, shard)))
 	command.Stderr, command.Cancel = m.Progress, func() error { return command.Process.Signal(os.Interrupt) }
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("viewer shard %v: %w", shard, err)

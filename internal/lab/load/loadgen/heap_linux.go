@@ -1,7 +1,11 @@
 package loadgen
 
 import (
+	"math"
 	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,8 +13,18 @@ import (
 // reserveHugePages asks for huge pages under size bytes of the heap. A loop visits its viewers in no order, so with
 // small pages nearly every access misses the TLB, and most distributions grant huge pages only on request.
 //
-// The block is never touched. Once it has been collected, the allocator reuses its addresses with the advice.
+// Once the block has been collected, the allocator reuses its addresses with the advice. Under a GOMEMLIMIT, which keeps
+// the runtime from returning them, they are also faulted in: in a virtual machine, one such fault can take milliseconds.
 func reserveHugePages(size int) {
-	_ = unix.Madvise(make([]byte, size), unix.MADV_HUGEPAGE) // Without huge pages, the run is only slower.
+	block := make([]byte, size)
+	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Without this or the next advice, the run is only slower.
+	if debug.SetMemoryLimit(-1) != math.MaxInt64 {
+		const chunkSize = 64 << 20
+		var tasks sync.WaitGroup
+		for chunk := range slices.Chunk(block, chunkSize) {
+			tasks.Go(func() { _ = unix.Madvise(chunk, unix.MADV_POPULATE_WRITE) })
+		}
+		tasks.Wait()
+	}
 	runtime.GC()
 }

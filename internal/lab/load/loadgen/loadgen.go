@@ -28,7 +28,7 @@ import (
 const (
 	progressInterval = 5 * time.Second
 	// heapSizePerViewer includes the garbage collector's headroom.
-	heapSizePerViewer = 128 << 10
+	heapSizePerViewer = 80 << 10
 	maxHugePageSize   = 2 << 30
 )
 
@@ -60,6 +60,11 @@ type Config struct {
 	packetLinks []*shaper.SharedLink
 }
 
+// EstimateHeapSize returns the bytes of heap that a shard's viewers need.
+func EstimateHeapSize(description *scenario.Scenario, shard scenario.Shard) int {
+	return description.CountViewers() / shard.Count * heapSizePerViewer
+}
+
 // Run plays the shard's sessions until the scenario or ctx ends, and returns what was measured until then.
 func Run(ctx context.Context, config Config) (*Result, error) {
 	threadCount := config.WorkerCount + observerCount
@@ -75,7 +80,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	// A busy loop does not yield, and must not delay the process's encoders.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
-	reserveHugePages(min(config.Scenario.CountViewers()/config.Shard.Count*heapSizePerViewer, maxHugePageSize))
+	reserveHugePages(min(EstimateHeapSize(config.Scenario, config.Shard), maxHugePageSize))
 	workers, err := createWorkers(&config)
 	if err == nil {
 		err = runWorkers(ctx, &config, workers)
