@@ -12,7 +12,7 @@ var (
 	underReplicatedDescription = prometheus.NewDesc("vaselka_cluster_under_replicated_channels",
 		"Live channels with fewer than three running stores.", nil, nil)
 	viewersDescription  = prometheus.NewDesc("vaselka_cluster_viewers", "Viewers on all edges.", nil, nil)
-	capacityDescription = prometheus.NewDesc("vaselka_cluster_viewer_capacity", "Viewers that the edges which are not draining can admit.", nil, nil)
+	capacityDescription = prometheus.NewDesc("vaselka_cluster_viewer_capacity", "Viewers that the edges which are not draining can serve at full bitrate.", nil, nil)
 )
 
 // clusterCollector exports what the admin API shows, summed so that no label names a channel. Every control node

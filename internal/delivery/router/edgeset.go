@@ -18,7 +18,7 @@ const (
 	// headroomFactor is the set's capacity over its demand. At 1.5, two zones of three can carry the channel.
 	headroomFactor = 1.5
 	// minViewersPerEdge is the audience that justifies a subscription which capacity does not require. At 3 Mbit/s per
-	// viewer, the subscription's 10.2 Mbit/s is under 2% of the egress. journal/routing.md compares other values.
+	// viewer, at most 10.2 Mbit/s for the subscription is under 2% of the egress. journal/routing.md compares other values.
 	minViewersPerEdge = 250
 	// balancingSetSize is the size that a set reaches with any spare capacity, if its audience justifies it. Such
 	// channels even out the load of the small ones, and their backups already hold the window.
