@@ -8,9 +8,45 @@ import (
 
 // GHASH is computed as POLYVAL of byte-reversed blocks (RFC 8452 appendix A), which needs no bit reflection.
 
-// productSum is a sum of unreduced 256-bit products in each lane. middle overlaps both halves by 64 bits.
+// productSum is a sum of unreduced 256-bit products in each lane, as Karatsuba's three partial products.
 type productSum struct {
-	low, middle, high VecVirtual
+	low, middle, high termSum
+}
+
+// termSum adds its terms in pairs, with one instruction per pair.
+type termSum struct {
+	sum, pending VecVirtual
+}
+
+func (s *termSum) add(term VecVirtual) {
+	switch {
+	case s.sum == nil:
+		s.sum = term
+	case s.pending == nil:
+		s.pending = term
+	default:
+		VPTERNLOGQ(Imm(threeWayXOR), s.pending, term, s.sum)
+		s.pending = nil
+	}
+}
+
+func (s *termSum) finish() VecVirtual {
+	if s.pending != nil {
+		VPXORQ(s.pending, s.sum, s.sum)
+	}
+	return s.sum
+}
+
+func (f *function) loadPower(index int) VecVirtual {
+	return broadcastBlock(f.key.Offset(vectorPowersOffset + index*blockSize))
+}
+
+// foldHalves returns the sum of each lane's halves, in both of them.
+func foldHalves(vector VecVirtual) VecVirtual {
+	folded := ZMM()
+	VPSHUFD(Imm(swapHalves), vector, folded)
+	VPXORQ(vector, folded, folded)
+	return folded
 }
 
 // listHashSteps returns the steps that add the vectors v0 to v7 of a batch to sums, each lane by itself:
@@ -20,7 +56,9 @@ type productSum struct {
 // They clear f.hash, so that only the first batch includes it.
 func (f *function) listHashSteps(sums VecVirtual, ciphertext Mem) []func() {
 	var total productSum
-	loadPower := func(index int) VecVirtual { return broadcastBlock(f.key.Offset(vectorPowersOffset + index*blockSize)) }
+	addProduct := func(vector VecVirtual, index int) {
+		total.addProduct(vector, f.loadPower(index), f.foldedPowers[index])
+	}
 	loadVector := func(index int) VecVirtual {
 		vector := ZMM()
 		VMOVDQU64(ciphertext.Offset(index*vectorSize), vector)
@@ -34,17 +72,17 @@ func (f *function) listHashSteps(sums VecVirtual, ciphertext Mem) []func() {
 	const lastIndex = batchVectorCount - 1
 	var steps []func()
 	for index := range lastIndex {
-		steps = append(steps, func() { total.addProduct(loadVector(index), loadPower(lastIndex-1-index)) })
+		steps = append(steps, func() { addProduct(loadVector(index), lastIndex-1-index) })
 	}
 	return append(steps,
-		func() { total.addProduct(sums, loadPower(lastIndex)) },
+		func() { addProduct(sums, lastIndex) },
 		func() { VPXORQ(loadVector(lastIndex), total.reduce(f.polynomial), sums) })
 }
 
 // combineLanes sets f.hash to the sum over the lanes of blocks*powers.
 func (f *function) combineLanes(blocks, powers VecVirtual) {
 	var total productSum
-	total.addProduct(blocks, powers)
+	total.addProduct(blocks, powers, foldHalves(powers))
 	products, upper := total.reduce(f.polynomial), YMM()
 	VEXTRACTI64X4(Imm(1), products, upper)
 	VPXORQ(upper, products.AsY(), products.AsY())
@@ -52,28 +90,23 @@ func (f *function) combineLanes(blocks, powers VecVirtual) {
 	VPXORQ(upper.AsX(), products.AsX(), f.hash.AsX())
 }
 
-func (s *productSum) addProduct(a, b VecVirtual) {
-	low, high := multiplyHalves(0x00, a, b), multiplyHalves(0x11, a, b)
-	firstMiddle, secondMiddle := multiplyHalves(0x01, a, b), multiplyHalves(0x10, a, b)
-	if s.low == nil {
-		VPXORQ(firstMiddle, secondMiddle, secondMiddle)
-		*s = productSum{low, secondMiddle, high}
-		return
-	}
-	VPXORQ(low, s.low, s.low)
-	VPXORQ(high, s.high, s.high)
-	VPTERNLOGQ(Imm(threeWayXOR), firstMiddle, secondMiddle, s.middle)
+func (s *productSum) addProduct(a, b, foldedB VecVirtual) {
+	s.low.add(multiplyHalves(0x00, a, b))
+	s.high.add(multiplyHalves(0x11, a, b))
+	s.middle.add(multiplyHalves(0x00, foldHalves(a), foldedB))
 }
 
 // reduce is a Montgomery reduction: it divides by x^64 twice, modulo the field's polynomial.
 func (s *productSum) reduce(polynomial VecVirtual) VecVirtual {
-	for _, pair := range [][2]VecVirtual{{s.low, s.middle}, {s.middle, s.high}} {
+	low, middle, high := s.low.finish(), s.middle.finish(), s.high.finish()
+	VPTERNLOGQ(Imm(threeWayXOR), low, high, middle)
+	for _, pair := range [][2]VecVirtual{{low, middle}, {middle, high}} {
 		lower, upper := pair[0], pair[1]
 		product := multiplyHalves(0x00, lower, polynomial)
 		VPSHUFD(Imm(swapHalves), lower, lower)
 		VPTERNLOGQ(Imm(threeWayXOR), product, lower, upper)
 	}
-	return s.high
+	return high
 }
 
 func multiplyHalves(selector uint64, a, b VecVirtual) VecVirtual {

@@ -85,7 +85,8 @@ type function struct {
 	byteReversal, polynomial  VecVirtual
 	counters, laneCount       VecVirtual
 	// hash has the GHASH value in its first lane, and zero in the others.
-	hash VecVirtual
+	hash         VecVirtual
+	foldedPowers [batchVectorCount]VecVirtual
 }
 
 func emitFunction(emitted operation) {
@@ -115,6 +116,9 @@ func emitFunction(emitted operation) {
 func (f *function) emitBatchLoop() {
 	CMPQ(f.size, U32(batchSize))
 	JB(LabelRef("vectors"))
+	for index := range f.foldedPowers {
+		f.foldedPowers[index] = foldHalves(f.loadPower(index))
+	}
 	sums := ZMM()
 	VPXORQ(sums, sums, sums)
 	ciphertext := f.input
