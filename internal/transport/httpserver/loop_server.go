@@ -72,11 +72,12 @@ func (s *LoopServer) Serve(listener net.Listener, tlsConfig *tls.Config) error {
 	var acceptor *eventloop.Listener
 	if !runOnLoop(loop, func() {
 		acceptor, err = loop.Listen(descriptor, func(socket eventloop.Socket, err error) {
-			if err != nil {
+			switch {
+			case err != nil:
 				s.options.Logger.Warn("cannot accept a connection", "address", listener.Addr(), "error", err)
-			} else if !s.assignSocket(socket, tlsConfig) {
+			case !s.assignSocket(socket, tlsConfig):
 				_ = syscall.Close(socket.Descriptor)
-			} else if s.connectionCount() >= s.connectionLimit-s.connectionLimit/100 {
+			case s.connectionCount() >= s.connectionLimit-s.connectionLimit/100:
 				acceptor.Pause(evictionDelay)
 			}
 		})
