@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,9 @@ type simulateFlags struct {
 	seed                            uint64
 	listsViewers                    bool
 	jitter                          scenario.Jitter
+	sourceClock                     string
+	sourceDelay                     time.Duration
+	hasSourceDelay                  bool
 }
 
 func newSimulateCommand() *cobra.Command {
@@ -45,6 +49,9 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.listsViewers, "viewers", false, "list every viewer in the JSON report")
 	command.Flags().DurationVar(&flags.jitter.Edge, "edge-jitter", 0, "mean delay of parts at a busy edge (default: the scenario's)")
 	command.Flags().DurationVar(&flags.jitter.Client, "client-jitter", 0, "maximum delay at a busy client (default: the scenario's)")
+	command.Flags().DurationVar(&flags.sourceDelay, "source-delay", 0, "true time from capture to ingest (default: the scenario's, or 300ms)")
+	command.Flags().StringVar(&flags.sourceClock, "source-clock", "",
+		"`trusted` if the encoder reports capture times, or none (default: the scenario's, or trusted)")
 	return command
 }
 
@@ -57,6 +64,7 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	f.hasSourceDelay = command.Flags().Changed("source-delay")
 	simulation, err := f.prepare(arguments)
 	if err != nil {
 		return err
@@ -91,11 +99,30 @@ func parseParameters(texts map[string]string) (map[string]float64, error) {
 	return parameters, nil
 }
 
-func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error) {
+// override replaces the settings of description that flags give.
+func (f *simulateFlags) override(description *scenario.Scenario) error {
 	if min(f.jitter.Edge, f.jitter.Client) < 0 || max(f.jitter.Edge, f.jitter.Client) > scenario.MaxJitter {
-		return nil, fmt.Errorf("--edge-jitter is %v and --client-jitter is %v, expected 0s to %v",
+		return fmt.Errorf("--edge-jitter is %v and --client-jitter is %v, expected 0s to %v",
 			f.jitter.Edge, f.jitter.Client, scenario.MaxJitter)
 	}
+	if f.sourceDelay < 0 || f.sourceDelay > scenario.MaxSourceDelay {
+		return fmt.Errorf("--source-delay is %v, expected 0s to %v", f.sourceDelay, scenario.MaxSourceDelay)
+	}
+	channels := &description.Channels
+	if f.hasSourceDelay {
+		channels.SourceDelay = scenario.DurationRange{Min: f.sourceDelay, Max: f.sourceDelay}
+	}
+	channels.SourceClock = cmp.Or(scenario.SourceClock(f.sourceClock), channels.SourceClock)
+	if channels.SourceClock != scenario.SourceClockTrusted && channels.SourceClock != scenario.SourceClockNone {
+		return fmt.Errorf("--source-clock is %q, expected trusted or none", f.sourceClock)
+	}
+	description.Seed = cmp.Or(f.seed, description.Seed)
+	description.Jitter.Edge = cmp.Or(f.jitter.Edge, description.Jitter.Edge)
+	description.Jitter.Client = cmp.Or(f.jitter.Client, description.Jitter.Client)
+	return nil
+}
+
+func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error) {
 	if len(arguments) == 1 {
 		description, err := scenario.Load(arguments[0])
 		if err != nil {
@@ -107,9 +134,10 @@ func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error
 		if f.traceDirectory != "" {
 			description.Traces.Directory, description.Traces.Steady = f.traceDirectory, nil
 		}
-		description.Seed, description.Traces.Half = cmp.Or(f.seed, description.Seed), cmp.Or(f.half, description.Traces.Half)
-		description.Jitter.Edge = cmp.Or(f.jitter.Edge, description.Jitter.Edge)
-		description.Jitter.Client = cmp.Or(f.jitter.Client, description.Jitter.Client)
+		description.Traces.Half = cmp.Or(f.half, description.Traces.Half)
+		if err := f.override(description); err != nil {
+			return nil, err
+		}
 		return simulate.New(description)
 	}
 	if f.traceDirectory == "" {
@@ -123,6 +151,8 @@ func (f *simulateFlags) prepare(arguments []string) (*simulate.Simulation, error
 		return nil, err
 	}
 	description := scenario.NewDefault()
-	description.Seed, description.Jitter = cmp.Or(f.seed, description.Seed), f.jitter
+	if err := f.override(description); err != nil {
+		return nil, err
+	}
 	return simulate.NewReplay(description, sets)
 }

@@ -38,7 +38,7 @@ type client struct {
 }
 
 func newClient(replayed *trace.Trace, index int) *client {
-	bitrate := max(300e3, 0.6*replayed.ComputeCeiling(0, *duration).CappedBitrate)
+	bitrate := max(300e3, 0.6*replayed.ComputeCeiling(trace.ReferenceStream, 0, *duration).CappedBitrate)
 	startTime := time.Duration(index) * 7 * time.Millisecond % time.Second
 	return &client{
 		path:     shaper.PathConfig{Trace: replayed, StartTime: startTime, Seed: uint64(index)},

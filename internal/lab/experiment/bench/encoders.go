@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/transport/wait"
 )
@@ -74,6 +75,8 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
 			HasAudio: r.scenario.HasBrowsers(),
 		}
+		config.ExtraSourceDelay = r.scenario.Channels.SelectSourceDelay(r.scenario.Channels.ParseName(name)) - encoder.IngestDelay
+		config.OmitsCaptureTimes = r.scenario.Channels.SourceClock == scenario.SourceClockNone
 		config.UsesFFmpeg = r.scenario.Channels.UsesRTMP(name)
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.

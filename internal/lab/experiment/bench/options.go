@@ -78,6 +78,8 @@ func (o *Options) validate(description *scenario.Scenario) error {
 	switch {
 	case o.WorkerCount < 1:
 		return fmt.Errorf("--workers is %d, expected at least 1", o.WorkerCount)
+	case len(description.Channels.LadderKbps) > 0 || description.Channels.AudioKbps > 0:
+		return errors.New("channels.ladder_kbps and channels.audio_kbps need `vaselka simulate`: the synthetic encoder has one ladder")
 	case o.SourcePrefix.Addr().Is6():
 		return fmt.Errorf("--source-prefix is %v, expected IPv4", o.SourcePrefix)
 	case !o.isWholeRun() && o.Existing == nil:

@@ -86,6 +86,12 @@ type Channels struct {
 	PopularPerShard int `yaml:"popular_per_shard"`
 	// IsSynchronized makes all channels of an encoder process end their parts in the same instant.
 	IsSynchronized bool `yaml:"synchronized"`
+	// SourceDelay is the range of the channels' true times from capture to ingest.
+	SourceDelay DurationRange `yaml:"source_delay"`
+	SourceClock SourceClock   `yaml:"source_clock"`
+	// LadderKbps replaces the video bitrates of the reference ladder in a simulation, and AudioKbps adds to each.
+	LadderKbps []int `yaml:"ladder_kbps"`
+	AudioKbps  int   `yaml:"audio_kbps"`
 	// RTMPCount is the number of channels, the last ones, that ffmpeg publishes over RTMP. Each has one rung.
 	RTMPCount int `yaml:"rtmp"`
 }
@@ -95,8 +101,13 @@ func (c Channels) FormatName(number int) string { return c.Prefix + "-" + strcon
 
 // UsesRTMP reports whether ffmpeg publishes the channel with the given name.
 func (c Channels) UsesRTMP(name string) bool {
-	number, err := strconv.Atoi(strings.TrimPrefix(name, c.Prefix+"-"))
-	return err == nil && number > c.Count-c.RTMPCount
+	return c.ParseName(name) > c.Count-c.RTMPCount
+}
+
+// ParseName is the inverse of FormatName. It returns 0 for any other name.
+func (c Channels) ParseName(name string) (number int) {
+	number, _ = strconv.Atoi(strings.TrimPrefix(name, c.Prefix+"-"))
+	return number
 }
 
 // Traces selects the network traces that shaped viewers replay.
@@ -142,6 +153,8 @@ type Audience struct {
 	MeanSwipeInterval time.Duration `yaml:"mean_swipe_interval"`
 	// ABR weights the bitrate selection algorithms by name. Without it, every viewer runs the default player.
 	ABR map[string]float64 `yaml:"abr"`
+	// MaxBitrateKbps, unless it is 0, excludes the rungs above it, as a small screen or a data saver does.
+	MaxBitrateKbps int `yaml:"max_bitrate_kbps"`
 	// Link names the entry of Scenario.Links that the audience shares.
 	Link string `yaml:"link"`
 	// Client is ClientBrowser, or empty for the Go player.
@@ -191,6 +204,11 @@ type Cluster struct {
 	EdgeArguments []string `yaml:"edge_arguments"`
 }
 
+var defaultChannels = Channels{
+	Count: 1, Prefix: "bench", ZipfExponent: 0.78,
+	SourceDelay: DurationRange{Min: ReferenceSourceDelay, Max: ReferenceSourceDelay}, SourceClock: SourceClockTrusted,
+}
+
 // NewDefault returns the values of the keys that a file omits.
 func NewDefault() *Scenario {
 	return &Scenario{
@@ -198,7 +216,7 @@ func NewDefault() *Scenario {
 		Protocol:      ProtocolHTTP2,
 		Shaper:        ShaperStream,
 		TCP:           TCP{CongestionControl: shaper.CongestionControlBBR, UnsentLimit: edge.DefaultUnsentLimit},
-		Channels:      Channels{Count: 1, Prefix: "bench", ZipfExponent: 0.78},
+		Channels:      defaultChannels,
 		ProbeCount:    20,
 		VerifiedShare: 1,
 		History:       History{ViewerCount: 100, HasProbes: true},

@@ -15,7 +15,10 @@ const minimalText = "duration: 30s\naudiences:\n  - viewers: 10\n"
 func TestParseAppliesDefaults(t *testing.T) {
 	scenario, err := Parse([]byte(minimalText + "channels: {count: 5}\n"))
 	require.NoError(t, err)
-	require.Equal(t, Channels{Count: 5, Prefix: "bench", ZipfExponent: 0.78}, scenario.Channels)
+	require.Equal(t, Channels{
+		Count: 5, Prefix: "bench", ZipfExponent: 0.78, SourceClock: "trusted",
+		SourceDelay: DurationRange{Min: 300 * time.Millisecond, Max: 300 * time.Millisecond},
+	}, scenario.Channels)
 	require.Equal(t, []Audience{{Name: "audience-1", ViewerCount: 10, End: 30 * time.Second}}, scenario.Audiences)
 }
 

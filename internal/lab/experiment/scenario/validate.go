@@ -80,6 +80,7 @@ func (s *Scenario) validate(lines fieldLines) error {
 	requireRange(v, "channels.zipf_exponent", s.Channels.ZipfExponent, 0, 10)
 	v.require(channelPrefixPattern.MatchString(s.Channels.Prefix), "channels.prefix",
 		fmt.Sprintf("%q", s.Channels.Prefix), "1 to 40 lowercase letters, digits and hyphens")
+	s.Channels.validateSource(v)
 	s.Traces.validate(v)
 	requireOneOf(v, "tcp.congestion_control", s.TCP.CongestionControl,
 		shaper.CongestionControlBBR, shaper.CongestionControlCUBIC)
@@ -140,6 +141,7 @@ func (s *Scenario) validateAudience(v *validator, index int) {
 	if audience.MeanSwipeInterval != 0 {
 		requireRange(v, path+"mean_swipe_interval", audience.MeanSwipeInterval, minMeanInterval, maxDuration)
 	}
+	requireRange(v, path+"max_bitrate_kbps", audience.MaxBitrateKbps, 0, maxKbps)
 	v.requireWeights(path+"abr", audience.ABR)
 	if audience.Link != "" {
 		v.require(s.FindLink(audience.Link) >= 0, path+"link", audience.Link, "the name of an entry of links")

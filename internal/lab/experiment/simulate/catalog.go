@@ -8,7 +8,6 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/player"
@@ -29,13 +28,13 @@ const (
 
 var firstCaptureDate = time.Date(2027, time.January, 1, 12, 34, 56, 789e6, time.UTC)
 
-// catalog holds the playlists that all virtual channels share: channels differ in their phase and their part sizes,
-// neither of which is in a playlist. They are rendered and parsed by the real code. It is safe for concurrent use.
+// catalog holds the playlists of the virtual channels that list one source delay. Their phases and part sizes are not
+// in a playlist. Playlists are rendered and parsed by the real code. It is safe for concurrent use.
 type catalog struct {
 	records      []*media.Record
 	multivariant document[player.Multivariant]
-	// playlists is indexed by the newest part. A parsed playlist does not depend on its rung.
-	playlists []func() document[player.Playlist]
+	// playlists and their delta updates are indexed by the newest part. A parsed playlist does not depend on its rung.
+	playlists, deltas []func() document[player.Playlist]
 }
 
 // document is a parsed playlist with its compressed size.
@@ -44,8 +43,11 @@ type document[T any] struct {
 	size  int
 }
 
-func newCatalog(duration time.Duration) *catalog {
-	ladder := encoder.GetLadder()
+func newCatalog(duration time.Duration, rungs []rung, sourceDelay time.Duration, isSourceDelayMeasured bool) *catalog {
+	var ladder media.Ladder
+	for _, current := range rungs {
+		ladder = append(ladder, current.Rung)
+	}
 	c := &catalog{records: make([]*media.Record, historyPartCount+int((duration+2*time.Second)/media.PartTarget))}
 	text := hls.BuildMultivariantPlaylist(ladder,
 		"http://edge-1.test:8080/live/channel/", "http://edge-2.test:8080/live/channel/").Render()
@@ -54,8 +56,12 @@ func newCatalog(duration time.Duration) *catalog {
 	})
 	for index := range c.records {
 		c.records[index] = buildRecord(index, ladder)
+		c.records[index].SourceDelay, c.records[index].IsSourceDelayMeasured = sourceDelay, isSourceDelayMeasured
 		c.playlists = append(c.playlists, sync.OnceValue(func() document[player.Playlist] {
 			return parseDocument(hls.BuildMediaPlaylist(c.records[:index+1], ladder[0].Name).Render(), player.ParsePlaylist)
+		}))
+		c.deltas = append(c.deltas, sync.OnceValue(func() document[player.Playlist] {
+			return parseDocument(hls.BuildMediaPlaylist(c.records[:index+1], ladder[0].Name).RenderDelta(), player.ParsePlaylist)
 		}))
 	}
 	return c
@@ -70,7 +76,6 @@ func buildRecord(index int, ladder media.Ladder) *media.Record {
 	return &media.Record{Header: media.Header{
 		Timeline: timelineID, Index: uint64(index), Position: position, EndsSegment: position.Part == segmentPartCount-1,
 		TargetDuration: 1, Duration: media.DurationToTicks(media.PartTarget), Ladder: ladder, InitID: initID, Parts: parts,
-		SourceDelay: encoder.IngestDelay, IsSourceDelayMeasured: true,
 		CaptureDate: firstCaptureDate.Add(time.Duration(index) * media.PartTarget),
 	}}
 }

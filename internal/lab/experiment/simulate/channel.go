@@ -14,8 +14,8 @@ const (
 	frameDuration  = time.Second / encoder.DefaultFrameRate
 	// pipelineDelay is the time from a part's last frame at the origin to its publication at an idle edge.
 	pipelineDelay = 8 * time.Millisecond
-	// publicationDelay counts from the capture of a part's first frame.
-	publicationDelay = media.PartTarget - frameDuration + encoder.IngestDelay + pipelineDelay
+	// publicationDelay counts from the capture of a part's first frame, without the source delay.
+	publicationDelay = media.PartTarget - frameDuration + pipelineDelay
 
 	// fragmentHeaderSize is a part's moof box and mdat header.
 	fragmentHeaderSize = 96 + 16*partFrameCount
@@ -24,15 +24,18 @@ const (
 
 // channel is a broadcast that never fails, with the synthetic encoder's frame sizes.
 type channel struct {
-	session encoder.Session
+	session     encoder.Session
+	catalog     *catalog
+	sourceDelay time.Duration
+	rungs       []rung
 	// startTime is the capture time of part 0.
 	startTime time.Duration
 }
 
-func newChannel(description *scenario.Scenario, number int) *channel {
+func newChannel(description *scenario.Scenario, number int, rungs []rung) *channel {
 	created := &channel{
 		session:   encoder.NewSession(description.Channels.FormatName(number), description.Seed, firstCaptureDate),
-		startTime: -media.Retention,
+		startTime: -media.Retention, sourceDelay: description.Channels.SelectSourceDelay(number), rungs: rungs,
 	}
 	if !description.Channels.IsSynchronized {
 		random := rand.New(rand.NewPCG(description.Seed, uint64(created.session.Channel)))
@@ -46,7 +49,7 @@ func (c *channel) captureTime(partIndex int) time.Duration {
 }
 
 func (c *channel) publicationTime(partIndex int) time.Duration {
-	return c.captureTime(partIndex) + publicationDelay
+	return c.captureTime(partIndex) + c.sourceDelay + publicationDelay
 }
 
 func (c *channel) findNewestPart(now time.Duration) int {
@@ -54,9 +57,9 @@ func (c *channel) findNewestPart(now time.Duration) int {
 }
 
 func (c *channel) partSize(rungIndex, partIndex int) int {
-	size := fragmentHeaderSize
+	selected, videoSize := &c.rungs[rungIndex], 0
 	for frameIndex := range partFrameCount {
-		size += c.session.FrameSize(rungIndex, partIndex*partFrameCount+frameIndex)
+		videoSize += c.session.FrameSize(selected.referenceIndex, partIndex*partFrameCount+frameIndex)
 	}
-	return size
+	return fragmentHeaderSize + int(selected.videoScale*float64(videoSize)) + selected.audioSize
 }

@@ -21,6 +21,7 @@ type heldRequest struct {
 	id         player.RequestID
 	connection player.ConnectionID
 	kind       player.RequestKind
+	isDelta    bool
 	rungIndex  int
 	partIndex  int
 	// The edge does not know of the request before readTime.
@@ -55,7 +56,7 @@ func (e *virtualEdge) Cancel(id player.RequestID) {
 func (e *virtualEdge) Send(request player.Request) {
 	now := e.scheduler.Now()
 	held := heldRequest{
-		id: request.ID, connection: request.Connection, kind: request.Kind, rungIndex: request.Rung,
+		id: request.ID, connection: request.Connection, kind: request.Kind, rungIndex: request.Rung, isDelta: request.IsDelta,
 		partIndex: getPartIndex(request.Position), readTime: e.jitter.drawReadTime(now), deadline: now + mediaHold,
 	}
 	switch request.Kind {
@@ -101,7 +102,11 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 	}
 	for ; request.partIndex <= e.newestIndex; request.partIndex++ {
 		if request.kind == player.RequestPlaylist {
-			playlist := e.catalog.playlists[e.newestIndex]()
+			playlists := e.catalog.playlists
+			if request.isDelta {
+				playlists = e.catalog.deltas
+			}
+			playlist := playlists[e.newestIndex]()
 			_, clientDelay := e.jitter.partDelays(e.newestIndex)
 			e.respond(request.id, playlist.size, viewer.Document{Playlist: playlist.value, SendTime: -clientDelay})
 			return true

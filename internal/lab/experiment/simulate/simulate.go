@@ -31,7 +31,6 @@ const (
 type Simulation struct {
 	scenario   *scenario.Scenario
 	population *viewer.Population
-	catalog    *catalog
 	channels   []*channel
 }
 
@@ -87,9 +86,20 @@ func newSimulation(description *scenario.Scenario, population *viewer.Population
 	if description.Shaper == scenario.ShaperNone {
 		return nil, errors.New("shaper is none, expected stream or packet: virtual time needs a network to model")
 	}
-	s := &Simulation{scenario: description, population: population, catalog: newCatalog(description.Duration)}
+	s := &Simulation{scenario: description, population: population}
+	rungs, catalogs := buildRungs(&description.Channels), map[time.Duration]*catalog{}
+	isMeasured := description.Channels.SourceClock == scenario.SourceClockTrusted
 	for number := 1; number <= description.Channels.Count; number++ {
-		s.channels = append(s.channels, newChannel(description, number))
+		created := newChannel(description, number, rungs)
+		listedDelay := scenario.ReferenceSourceDelay
+		if isMeasured {
+			listedDelay = created.sourceDelay
+		}
+		if catalogs[listedDelay] == nil {
+			catalogs[listedDelay] = newCatalog(description.Duration, rungs, listedDelay, isMeasured)
+		}
+		created.catalog = catalogs[listedDelay]
+		s.channels = append(s.channels, created)
 	}
 	return s, nil
 }
@@ -178,7 +188,7 @@ func (p *partition) run(ctx context.Context, scheduler *shaper.Scheduler, sessio
 }
 
 func (p *partition) startViewer(scheduler *shaper.Scheduler, config viewer.Config, watched *channel) {
-	edge := &virtualEdge{scheduler: scheduler, catalog: p.simulation.catalog, channel: watched}
+	edge := &virtualEdge{scheduler: scheduler, catalog: watched.catalog, channel: watched}
 	edge.jitter = newJitter(p.simulation.scenario.Jitter, config.Player.Seed)
 	edge.newestIndex = watched.findNewestPart(scheduler.Now()) - 1
 	edge.timer = scheduler.NewTimer(edge.serveHeld)

@@ -3,6 +3,7 @@ package simulate
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -126,4 +127,35 @@ func TestRunReportsCancellationAndUnknownParameter(t *testing.T) {
 func TestFragmentHeaderSizeIsThePackagers(t *testing.T) {
 	_, size := (&fmp4.Fragment{Video: make([]media.Frame, partFrameCount)}).AppendSlices(nil)
 	require.Equal(t, fragmentHeaderSize, size)
+}
+
+func runSteadyScenario(t *testing.T, channels, audience string) *Outcome {
+	description, err := scenario.Parse(fmt.Appendf(nil, `
+duration: 60s
+channels: {count: 9, zipf_exponent: 0, %s}
+traces: {steady: {min_mbps: 20, max_mbps: 20, min_rtt: 50ms, max_rtt: 50ms}}
+audiences: [{viewers: 30, ramp: 1s, %s}]
+`, channels, audience))
+	require.NoError(t, err)
+	simulation, err := New(description)
+	require.NoError(t, err)
+	outcome, err := simulation.Run(t.Context(), Options{})
+	require.NoError(t, err)
+	return outcome
+}
+
+func TestDealReachSurvivesSourceDelaysWithinTheMargin(t *testing.T) {
+	for channels, expected := range map[string]float64{
+		"source_delay: {min: 0s, max: 2s}":                 1,
+		"source_delay: [100ms, 900ms], source_clock: none": 1,
+		"source_delay: 2s, source_clock: none":             0,
+	} {
+		require.InDelta(t, expected, runSteadyScenario(t, channels, "").DealReach, 0.001, channels)
+	}
+}
+
+func TestLadderAudioAndMaxBitrateDetermineTheBitrate(t *testing.T) {
+	outcome := runSteadyScenario(t, "ladder_kbps: [150, 900, 2000], audio_kbps: 100", "max_bitrate_kbps: 2000")
+	require.InEpsilon(t, 1000, outcome.MeanBitrateKbps, 0.05)
+	require.InEpsilon(t, 2100, outcome.CappedCapacityKbps, 0.001)
 }

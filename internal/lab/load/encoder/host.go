@@ -35,6 +35,9 @@ type HostConfig struct {
 	HasAudio bool
 	// AnnouncementInterval is the time between deal announcements, or 0 for none.
 	AnnouncementInterval time.Duration
+	// ExtraSourceDelay is added to IngestDelay. OmitsCaptureTimes leaves the origin to guess that sum.
+	ExtraSourceDelay  time.Duration
+	OmitsCaptureTimes bool
 	// ClockOffset and DriftPPM make the host's clock wrong by a constant and by a rate.
 	ClockOffset time.Duration
 	DriftPPM    int
@@ -141,7 +144,7 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 			sent := history.Sent{Channel: config.Channel, Session: session.ID, FrameCount: index + session.KeyframeInterval}
 			config.Recorder.Record(history.Event{Sent: &sent})
 		}
-		if err := h.publishFrames(publisher, index, config.ClockOffset); err != nil {
+		if err := h.publishFrames(publisher, index, &config); err != nil {
 			return err
 		}
 		timer.Reset(session.CaptureTime(index+1).Sub(session.StartTime) - time.Since(startTime))
@@ -180,7 +183,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 	if h.config.UsesFFmpeg {
 		frameRate = ffmpegFrameRate
 	}
-	captureTime := history.Now().Add(-IngestDelay - time.Since(startTime))
+	captureTime := history.Now().Add(-IngestDelay - h.config.ExtraSourceDelay - time.Since(startTime))
 	h.session = NewSession(h.config.Channel, rand.Uint64()|1, time.UnixMicro(int64(captureTime)))
 	h.session.SetFrameRate(frameRate)
 	h.session.AnnouncementInterval = int(h.config.AnnouncementInterval.Seconds() * frameRate)
@@ -190,7 +193,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 }
 
 // publishFrames sends the frame with the given index on every rung, after its cue if it announces a deal.
-func (h *Host) publishFrames(publisher framePublisher, index int, clockOffset time.Duration) error {
+func (h *Host) publishFrames(publisher framePublisher, index int, config *HostConfig) error {
 	h.mutex.Lock()
 	session, isRungStopped, hasAudio := h.session, h.isRungStopped, h.config.HasAudio
 	h.nextIndex = index + 1
@@ -210,7 +213,9 @@ func (h *Host) publishFrames(publisher framePublisher, index int, clockOffset ti
 	for rungIndex, isStopped := range isRungStopped {
 		if !isStopped {
 			frame := session.BuildFrame(rungIndex, index)
-			frame.CaptureTime = session.StartTime.Add(session.mediaTime(index) + clockOffset)
+			if !config.OmitsCaptureTimes {
+				frame.CaptureTime = session.StartTime.Add(session.mediaTime(index) + config.ClockOffset)
+			}
 			frames = append(frames, frame)
 		}
 	}

@@ -131,7 +131,7 @@ func (d *download) HandleEnd(err error) {
 		t.network.traffic.addStatus(header.Status, header.Reason)
 		d.record.setText(string(d.text))
 		d.finish()
-		t.sink.HandleHeaders(id, header.Status)
+		t.sink.HandleRefusal(id, header.Status, header.Reason)
 	default:
 		document, err := d.finishBody()
 		if err != nil {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"net/url"
 	"path"
 	"slices"
@@ -209,10 +208,12 @@ func (w *watcher) HandleDisconnected(id player.ConnectionID) {
 }
 
 func (w *watcher) HandleHeaders(id player.RequestID, status int) {
-	if status != http.StatusOK {
-		delete(w.requests, id)
-	}
 	w.player.HandleHeaders(w.time(), id, status)
+}
+
+func (w *watcher) HandleRefusal(id player.RequestID, status int, reason string) {
+	delete(w.requests, id)
+	w.player.HandleRefusal(w.time(), id, status, reason)
 }
 
 func (w *watcher) HandleBody(id player.RequestID, byteCount int) {

@@ -36,6 +36,9 @@ type session struct {
 	// runsAhead is off for a recorded session, whose send times must be those of the socket.
 	runsAhead bool
 	lookahead lookahead
+	// extraSourceDelay is the channel's source delay beyond encoder.IngestDelay, and extraDateDelay the share of it
+	// that program dates show.
+	extraSourceDelay, extraDateDelay time.Duration
 	// measuresDelay is set for an unshaped viewer. It measures each part from nextPosition on, if its last frame was
 	// due at the origin after measurementStart.
 	measuresDelay    bool
@@ -71,6 +74,10 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 	s := &session{
 		worker: w, measuresDelay: config.Path.Trace == nil,
 		measurementStart: config.Join + startupTime, leaveTime: config.Leave,
+	}
+	s.extraSourceDelay = w.config.Scenario.Channels.SelectSourceDelay(planned.Channel) - encoder.IngestDelay
+	if w.config.Scenario.Channels.SourceClock == scenario.SourceClockTrusted {
+		s.extraDateDelay = s.extraSourceDelay
 	}
 	s.transport = transport{
 		network: &w.network, sink: s, url: config.Player.URL, aliases: w.config.PlaybackURLs,
@@ -176,7 +183,7 @@ func (s *session) cancel(conn httpclient.Conn, d *download) {
 
 func (s *session) HandleEnd(id player.RequestID, document viewer.Document) {
 	if s.runsAhead && document.Playlist != nil {
-		s.lookahead.observePlaylist(document.Playlist, s.worker.now, s.worker.config.StartTime)
+		s.lookahead.observePlaylist(document.Playlist, s.worker.now, s.worker.config.StartTime.Add(-s.extraDateDelay))
 	}
 	s.Viewer.HandleEnd(id, document)
 }
@@ -201,7 +208,7 @@ func (w *worker) startRecording(planned scenario.Session, config viewer.Config) 
 
 func (s *session) handlePart(d *download, part *history.Media) {
 	w, position := s.worker, d.request.Position
-	ingestTime := content.GetIngestTime(part).Sub(w.config.StartTime)
+	ingestTime := content.GetIngestTime(part).Sub(w.config.StartTime) + s.extraSourceDelay
 	if ingestTime > d.sendTime && s.transport.attachment == nil {
 		w.result.SocketDelays.add(ingestTime, w.now, socketDelayResolution)
 	}

@@ -25,6 +25,7 @@ type sink interface {
 	HandleConnected(player.ConnectionID)
 	HandleDisconnected(player.ConnectionID)
 	HandleHeaders(id player.RequestID, status int)
+	HandleRefusal(id player.RequestID, status int, reason string)
 	HandleBody(id player.RequestID, byteCount int)
 	HandleEnd(player.RequestID, viewer.Document)
 	HandleFailure(player.RequestID)

@@ -46,5 +46,5 @@ func (c *Config) computeCeiling(endTime time.Duration) trace.Ceiling {
 	if c.Path.Trace == nil {
 		return trace.Ceiling{DealReach: 1}
 	}
-	return c.Path.Trace.ComputeCeiling(c.Path.Offset+c.Join-c.Path.StartTime, endTime-c.Join)
+	return c.Path.Trace.ComputeCeiling(cmp.Or(c.Stream, trace.ReferenceStream), c.Path.Offset+c.Join-c.Path.StartTime, endTime-c.Join)
 }

@@ -134,9 +134,11 @@ func (p *Population) AddLinkResults(result *report.Result, links []*shaper.Share
 // the session's audience. The caller must use the returned Leave, which is earlier when a whole trace ends.
 func (p *Population) NewConfig(session scenario.Session, url string, links []*shaper.SharedLink) Config {
 	seed := session.Viewer.Seed + uint64(session.Ordinal)
+	audience := &p.scenario.Audiences[session.Audience]
 	algorithm, _ := baseline.Find(session.Viewer.ABR) // NewPopulation has checked the name.
 	config := Config{
-		Player: player.Config{URL: url, Algorithm: algorithm, Seed: seed},
+		Player: player.Config{URL: url, Algorithm: algorithm, Seed: seed, MaxBitrate: 1000 * audience.MaxBitrateKbps},
+		Stream: p.describeStream(session.Channel),
 		Join:   session.Join, Leave: session.Leave,
 		IsModelled: p.scenario.Shaper == scenario.ShaperStream,
 		TCP: shaper.TCPConfig{
@@ -149,7 +151,7 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 		return config
 	}
 	config.Path = shaper.PathConfig{StartTime: session.Viewer.Arrival, Seed: seed}
-	if index := p.scenario.FindLink(p.scenario.Audiences[session.Audience].Link); index >= 0 {
+	if index := p.scenario.FindLink(audience.Link); index >= 0 {
 		config.Path.SharedLink = links[index]
 	}
 	if p.scenario.Traces.IsWhole {
@@ -163,6 +165,17 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 		config.Path.Offset = time.Duration(session.Viewer.TraceOffsetDraw * float64(config.Path.Trace.Duration()))
 	}
 	return config
+}
+
+func (p *Population) describeStream(channelNumber int) trace.Stream {
+	stream, channels := trace.ReferenceStream, &p.scenario.Channels
+	stream.SourceDelay = channels.SelectSourceDelay(channelNumber)
+	if ladder := channels.LadderKbps; len(ladder) > 0 {
+		stream.LowestBitrate, stream.HighestBitrate = 1000*float64(ladder[0]), 1000*float64(ladder[len(ladder)-1])
+	}
+	stream.LowestBitrate += 1000 * float64(channels.AudioKbps)
+	stream.HighestBitrate += 1000 * float64(channels.AudioKbps)
+	return stream
 }
 
 // selectTrace maps a draw in [0, 1) to a set by weight, and to one of its traces uniformly.

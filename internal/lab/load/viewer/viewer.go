@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/network/ring"
 	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/lab/network/trace"
 	"vaselka/internal/media"
 	"vaselka/internal/transport/prefetch"
 	"vaselka/player"
@@ -38,6 +39,8 @@ type Config struct {
 	// because the viewer is unshaped or the packet-level shaper applies Path.
 	IsModelled bool
 	TCP        shaper.TCPConfig
+	// Stream describes the channel to the ceiling. The default is trace.ReferenceStream.
+	Stream trace.Stream
 	// HasTimeline adds the session's course over time to the result.
 	HasTimeline bool
 	// OnInterval, if set, receives what the player has displayed.

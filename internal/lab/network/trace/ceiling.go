@@ -5,13 +5,18 @@ import "time"
 // Deadline is the longest latency at which a frame counts towards deal reach.
 const Deadline = 3 * time.Second
 
-// The ideal player receives the lowest rung of the synthetic ladder, 300 ms after each part's last frame.
-const (
-	lowestRungBytesPerSegment = 300_000 / 8
-	highestRungBitrate        = 5_000_000
-	partDuration              = 200 * time.Millisecond
-	ingestDelay               = 300 * time.Millisecond
-)
+const partDuration = 200 * time.Millisecond
+
+// Stream is what a ceiling depends on besides the trace.
+type Stream struct {
+	// LowestBitrate and HighestBitrate are those of the ladder, in bit/s.
+	LowestBitrate, HighestBitrate float64
+	// SourceDelay is the time from the end of a part's capture until an edge has it.
+	SourceDelay time.Duration
+}
+
+// ReferenceStream is the synthetic encoder's ladder with the reference source delay.
+var ReferenceStream = Stream{LowestBitrate: 300e3, HighestBitrate: 5e6, SourceDelay: 300 * time.Millisecond}
 
 // partShares divides a segment whose keyframe is six times as large as a delta frame.
 var partShares = [...]float64{11.0 / 35, 6.0 / 35, 6.0 / 35, 6.0 / 35, 6.0 / 35}
@@ -27,11 +32,13 @@ type Ceiling struct {
 }
 
 // ComputeCeiling returns the ceiling of a session that starts at offset and lasts for duration.
-func (t *Trace) ComputeCeiling(offset, duration time.Duration) Ceiling {
-	return Ceiling{DealReach: t.computeIdealReach(offset, duration), CappedBitrate: t.computeCappedBitrate(offset, duration)}
+func (t *Trace) ComputeCeiling(stream Stream, offset, duration time.Duration) Ceiling {
+	return Ceiling{
+		DealReach: t.computeIdealReach(stream, offset, duration), CappedBitrate: t.computeCappedBitrate(stream, offset, duration),
+	}
 }
 
-func (t *Trace) computeIdealReach(offset, duration time.Duration) float64 {
+func (t *Trace) computeIdealReach(stream Stream, offset, duration time.Duration) float64 {
 	segmentCount := int((duration - Deadline - time.Second) / time.Second)
 	if segmentCount <= 0 {
 		return 1
@@ -42,8 +49,8 @@ func (t *Trace) computeIdealReach(offset, duration time.Duration) float64 {
 	for segmentIndex := range segmentCount {
 		for partIndex, share := range partShares {
 			captureTime := time.Duration(segmentIndex)*time.Second + time.Duration(partIndex)*partDuration
-			availableTime, deadline := captureTime+partDuration+ingestDelay, captureTime+Deadline
-			endBytes := max(consumedBytes, availableCursor.BytesUntil(availableTime)) + share*lowestRungBytesPerSegment
+			availableTime, deadline := captureTime+partDuration+stream.SourceDelay, captureTime+Deadline
+			endBytes := max(consumedBytes, availableCursor.BytesUntil(availableTime)) + share*stream.LowestBitrate/8
 			// Send deadlines do not increase when the RTT jumps, so each is looked up from a copy.
 			sendCursor := availableCursor
 			if endBytes > sendCursor.BytesUntil(max(availableTime, deadline-deadlineCursor.SeekTime(deadline).RTT/2)) {
@@ -56,7 +63,7 @@ func (t *Trace) computeIdealReach(offset, duration time.Duration) float64 {
 	return float64(deliveredCount) / float64(segmentCount*len(partShares))
 }
 
-func (t *Trace) computeCappedBitrate(offset, duration time.Duration) float64 {
+func (t *Trace) computeCappedBitrate(stream Stream, offset, duration time.Duration) float64 {
 	if duration <= 0 {
 		return 0
 	}
@@ -64,7 +71,7 @@ func (t *Trace) computeCappedBitrate(offset, duration time.Duration) float64 {
 	bitCount := 0.0
 	for now := time.Duration(0); now < duration; now = cursor.endTime {
 		row := cursor.SeekTime(now)
-		bitCount += min(row.Bandwidth*(1-row.LossRate), highestRungBitrate) * (min(cursor.endTime, duration) - now).Seconds()
+		bitCount += min(row.Bandwidth*(1-row.LossRate), stream.HighestBitrate) * (min(cursor.endTime, duration) - now).Seconds()
 	}
 	return bitCount / duration.Seconds()
 }

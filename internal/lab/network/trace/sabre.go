@@ -13,7 +13,8 @@ import (
 func parseSabre(text string) ([]Row, error) {
 	findLine := func(offset int64) int { return 1 + strings.Count(text[:max(0, offset)], "\n") }
 	if err, isInvalid := errors.AsType[*json.SyntaxError](json.Unmarshal([]byte(text), new(json.RawMessage))); isInvalid {
-		return nil, fmt.Errorf("line %d: %w", findLine(err.Offset-1), err)
+		const excerptSize = 24
+		return nil, fmt.Errorf("line %d: %w, at the end of %q", findLine(err.Offset-1), err, text[max(0, err.Offset-excerptSize):err.Offset])
 	}
 	decoder := json.NewDecoder(strings.NewReader(text))
 	if token, _ := decoder.Token(); token != json.Delim('[') {

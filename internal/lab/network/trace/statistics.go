@@ -18,7 +18,7 @@ func WriteStatistics(writer io.Writer, sets []Set) error {
 		var rows []Row
 		var seconds, cappedBits, reachedSeconds, lostSeconds float64
 		for _, current := range set.Traces {
-			duration, ceiling := current.Duration().Seconds(), current.ComputeCeiling(0, current.Duration())
+			duration, ceiling := current.Duration().Seconds(), current.ComputeCeiling(ReferenceStream, 0, current.Duration())
 			seconds += duration
 			cappedBits += ceiling.CappedBitrate * duration
 			reachedSeconds += ceiling.DealReach * duration

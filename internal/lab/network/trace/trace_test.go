@@ -27,7 +27,7 @@ func TestCeiling(t *testing.T) {
 	const rtt = 100 * time.Millisecond
 	good := Row{Duration: 20 * time.Second, Bandwidth: 20e6, RTT: rtt}
 	computeWith := func(middle Row) Ceiling {
-		return New("", "", []Row{good, middle, good, good}).ComputeCeiling(0, 54*time.Second)
+		return New("", "", []Row{good, middle, good, good}).ComputeCeiling(ReferenceStream, 0, 54*time.Second)
 	}
 	require.Equal(t, 1.0, computeWith(Row{Duration: 2 * time.Second, RTT: rtt}).DealReach)
 	// The parts captured from 19.6 s become available in the outage, and segment 28 is the first that can be on time.
