@@ -102,7 +102,7 @@ func (l *Loop) Now() time.Time { return l.now }
 func (l *Loop) EarliestArrival() time.Time { return l.earliestArrival }
 
 // SpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
-// and on accepts and TLS handshakes, whose share is bounded.
+// and on accepts and TLS handshakes between bursts.
 func (l *Loop) SpareDuration() time.Duration { return l.spareDuration }
 
 // Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.

@@ -103,7 +103,7 @@ func (l *Loop) chargeClass(class workClass, duration time.Duration) {
 		// A longer task has most likely included a stall of the process.
 		l.virtualTimes[class] = l.virtualNow + min(duration, workSlice)/classWeights[class]
 	}
-	if class == classAccept || class == classHandshake {
+	if (class == classAccept || class == classHandshake) && l.scheduledWrites.len()+l.deferredReads.len() == 0 {
 		l.spareDuration += duration
 	}
 }

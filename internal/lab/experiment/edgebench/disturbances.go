@@ -20,8 +20,8 @@ func inheritViewers(ctx context.Context, viewers *crowd) {
 	viewers.runOnLoops(func(group *viewerGroup) {
 		for range len(group.viewers) / 2 {
 			joining := group.addViewer()
-			joining.isInherited = true
-			joining.reconnection.Reset(group.loop.Now().Add(time.Duration(group.random.Int64N(int64(inheritTime)))))
+			joining.joinTime = group.loop.Now().Add(time.Duration(group.random.Int64N(int64(inheritTime))))
+			joining.reconnection.Reset(joining.joinTime)
 		}
 		group.dialedCount, group.settledCount = len(group.viewers), len(group.viewers)
 	})

@@ -142,7 +142,7 @@ func (g *viewerGroup) finishMeasurement() *measurement {
 		if viewer.listing != nil {
 			g.measurement.admittedCount++
 		}
-		if wasRefused := viewer.listing == nil && g.measurement.refusalCount > 0; !wasRefused && !viewer.isInherited {
+		if wasRefused := viewer.listing == nil && g.measurement.refusalCount > 0; !wasRefused || viewer.isInherited() {
 			g.measurement.addMissingParts(viewer.lastIngestTime)
 		}
 	}

@@ -21,6 +21,7 @@ type measurement struct {
 
 	deliveryDelay, timerDelay    *hdrhistogram.Histogram
 	maxBlockingTime, maxJoinTime time.Duration
+	maxRefusalTime               time.Duration
 	partCount, partBytes         int
 	errorCount                   int
 	firstError                   error
@@ -60,7 +61,13 @@ func (m *measurement) addBlockingTime(duration time.Duration) {
 	m.maxBlockingTime = max(m.maxBlockingTime, duration)
 }
 
-// addJoinTime takes the time from dialing to the first playlist or to a refusal.
+// addRefusal takes the time from dialing to a 503 or a reset handshake.
+func (m *measurement) addRefusal(duration time.Duration) {
+	m.refusalCount++
+	m.maxRefusalTime = max(m.maxRefusalTime, duration)
+}
+
+// addJoinTime takes the time from the arrival of an inherited viewer to its first part.
 func (m *measurement) addJoinTime(duration time.Duration) {
 	m.maxJoinTime = max(m.maxJoinTime, duration)
 }
@@ -75,6 +82,7 @@ func (m *measurement) merge(other *measurement) {
 	m.timerDelay.Merge(other.timerDelay)
 	m.addBlockingTime(other.maxBlockingTime)
 	m.addJoinTime(other.maxJoinTime)
+	m.maxRefusalTime = max(m.maxRefusalTime, other.maxRefusalTime)
 	m.partCount += other.partCount
 	m.partBytes += other.partBytes
 	m.errorCount += other.errorCount

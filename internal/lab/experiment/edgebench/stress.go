@@ -119,14 +119,14 @@ func (t *Testbed) Stress(ctx context.Context, tested Case, options StressOptions
 // WriteExperiments prints one row per experiment.
 func WriteExperiments(writer io.Writer, experiments []Experiment) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 1, ' ', 0)
-	fmt.Fprintln(table, "experiment\tviewers\tadmitted\tp99 ms\tmax ms\tjoin ms\tlate\tblocked ms\tCPU µs\tpart kB\tretries\terrors\torigin ms\torigin MB")
+	fmt.Fprintln(table, "experiment\tviewers\tadmitted\tp99 ms\tmax ms\tjoin ms\trefusal ms\tlate\tblocked ms\tCPU µs\tpart kB\tretries\terrors\torigin ms\torigin MB")
 	for _, e := range experiments {
 		lateCount := "-"
 		if e.LateAnswerCount != nil {
 			lateCount = fmt.Sprint(*e.LateAnswerCount)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%s\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%.3f\n", e.Name, e.ViewerCount, e.AdmittedCount,
-			e.DelayP99Milliseconds, e.MaxDelayMilliseconds, e.MaxJoinMilliseconds, lateCount,
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%.3f\n", e.Name, e.ViewerCount, e.AdmittedCount,
+			e.DelayP99Milliseconds, e.MaxDelayMilliseconds, e.MaxJoinMilliseconds, e.MaxRefusalMilliseconds, lateCount,
 			e.MaxBlockingMilliseconds, e.ServerCPUMicroseconds, e.MeanPartBytes/1e3,
 			e.RetryCount, e.ErrorCount, e.Origins.CPUSeconds*1e3, e.Origins.SentBytes/1e6)
 	}

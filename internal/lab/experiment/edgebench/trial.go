@@ -60,6 +60,7 @@ type Outcome struct {
 	DelayP99Milliseconds      float64 `json:"delay_p99_ms"`
 	MaxDelayMilliseconds      float64 `json:"max_delay_ms"`
 	MaxJoinMilliseconds       float64 `json:"max_join_ms"`
+	MaxRefusalMilliseconds    float64 `json:"max_refusal_ms"`
 	MaxBlockingMilliseconds   float64 `json:"max_blocking_ms"`
 	TimerDelayP99Milliseconds float64 `json:"timer_delay_p99_ms"`
 	// The CPU times are per viewer-part: one playlist and one part.
@@ -203,6 +204,7 @@ func (t *Testbed) measureWindow(
 		DelayP99Milliseconds:      float64(total.deliveryDelay.ValueAtQuantile(99)) / 1000,
 		MaxDelayMilliseconds:      float64(total.deliveryDelay.Max()) / 1000,
 		MaxJoinMilliseconds:       convertToMilliseconds(total.maxJoinTime),
+		MaxRefusalMilliseconds:    convertToMilliseconds(total.maxRefusalTime),
 		MaxBlockingMilliseconds:   convertToMilliseconds(total.maxBlockingTime),
 		TimerDelayP99Milliseconds: float64(total.timerDelay.ValueAtQuantile(99)) / 1000,
 		ServerCPUMicroseconds:     float64((last.server.cpuTime - first.server.cpuTime).Microseconds()) / partCount,

@@ -26,9 +26,8 @@ type viewer struct {
 	expectation  content.Expectation
 	reconnection *eventloop.Timer
 
-	// isInherited leaves the viewer's parts out of the delivery delay.
-	isInherited bool
-	dialTime    time.Time
+	// joinTime is set for a viewer that arrives during the window.
+	joinTime, dialTime time.Time
 
 	// conn is nil between two connections.
 	conn        httpclient.Conn
@@ -55,7 +54,7 @@ type partDownload struct {
 	viewer   *viewer
 	path     string
 	name     []byte
-	status   int
+	header   httpclient.Header
 	verifier content.MediaVerifier
 }
 
@@ -77,9 +76,7 @@ func (v *viewer) HandleDisconnected(err error) {
 		v.fail(fmt.Errorf("connection lost: %w", err))
 		return
 	}
-	v.group.measurement.addJoinTime(time.Since(v.dialTime))
-	v.group.measurement.refusalCount++
-	v.reconnectLater()
+	v.handleRefusal()
 }
 
 func (v *viewer) disconnect() {
@@ -96,10 +93,17 @@ func (v *viewer) fail(err error) {
 	v.reconnectLater()
 }
 
+func (v *viewer) handleRefusal() {
+	v.group.measurement.addRefusal(time.Since(v.dialTime))
+	v.reconnectLater()
+}
+
 func (v *viewer) reconnectLater() {
 	v.disconnect()
 	v.reconnection.Reset(v.group.loop.Now().Add(reconnectDelay))
 }
+
+func (v *viewer) isInherited() bool { return !v.joinTime.IsZero() }
 
 // isIdle reports that the viewer waits for the start or for a publication.
 func (v *viewer) isIdle() bool { return v.isConnected && v.pendingCount == 0 }
@@ -161,8 +165,6 @@ func (d *playlistDownload) HandleEnd(err error) {
 	v, measurement := d.viewer, &d.viewer.group.measurement
 	if v.listing != nil {
 		measurement.addBlockingTime(time.Since(d.sendTime))
-	} else {
-		measurement.addJoinTime(time.Since(v.dialTime))
 	}
 	switch {
 	case err != nil:
@@ -170,8 +172,7 @@ func (d *playlistDownload) HandleEnd(err error) {
 	case d.header.Status == http.StatusOK:
 		v.finishRequest(d.acceptListing())
 	case d.header.Status == http.StatusServiceUnavailable && d.header.Reason == "overloaded" && v.listing == nil:
-		measurement.refusalCount++
-		v.reconnectLater()
+		v.handleRefusal()
 	case d.header.Status == http.StatusServiceUnavailable && v.group.crowd.load.expectsRetries:
 		measurement.retryCount++
 		v.finishRequest(nil)
@@ -197,7 +198,7 @@ func (d *playlistDownload) acceptListing() error {
 	return nil
 }
 
-func (d *partDownload) HandleHeader(header httpclient.Header) { d.status = header.Status }
+func (d *partDownload) HandleHeader(header httpclient.Header) { d.header = header }
 
 func (d *partDownload) HandleBody(data []byte) {
 	d.verifier.Write(&d.viewer.group.crowd.media, d.name, data)
@@ -205,8 +206,12 @@ func (d *partDownload) HandleBody(data []byte) {
 
 func (d *partDownload) HandleEnd(err error) {
 	v := d.viewer
-	if err == nil && d.status != http.StatusOK {
-		err = fmt.Errorf("a part has status %d", d.status)
+	if err == nil && d.header.Reason == "overloaded" && v.lastIngestTime.IsZero() {
+		v.handleRefusal()
+		return
+	}
+	if err == nil && d.header.Status != http.StatusOK {
+		err = fmt.Errorf("a part has status %d", d.header.Status)
 	}
 	if err != nil {
 		v.fail(err)
@@ -216,6 +221,9 @@ func (d *partDownload) HandleEnd(err error) {
 	if part.Error != "" {
 		v.fail(errors.New(part.Error))
 		return
+	}
+	if v.isInherited() && v.lastIngestTime.IsZero() {
+		v.group.measurement.addJoinTime(time.Since(v.joinTime))
 	}
 	v.lastPart, v.lastIngestTime = d.path, content.GetIngestTime(part)
 	v.group.measurement.addPart(v.lastIngestTime, part.Size)
