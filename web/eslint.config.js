@@ -1,8 +1,11 @@
 import js from "@eslint/js";
 import globals from "globals";
+import typescript from "typescript-eslint";
 
 export default [
-  { ignores: ["assets/hls.js/", "examples/hls.js/"] },
+  { ignores: ["built/", "examples/hls.js/", "**/dist/"] },
   js.configs.recommended,
+  ...typescript.configs.recommended,
   { languageOptions: { globals: globals.browser } },
+  { files: ["build.js"], languageOptions: { globals: globals.node } },
 ];

@@ -1,0 +1,52 @@
+// One MediaSource with one SourceBuffer, which accepts only one operation at a time.
+
+/** iPhones have only the managed kind. It is undefined in a browser without either. */
+export const MediaSourceClass: typeof MediaSource | undefined =
+  (globalThis as { ManagedMediaSource?: typeof MediaSource }).ManagedMediaSource ?? globalThis.MediaSource;
+
+export class SourceWriter {
+  /** Set once the browser has refused an operation, as it does for an unsupported codec. */
+  error?: Error;
+
+  #source = new MediaSourceClass!();
+  #buffer?: SourceBuffer;
+  #operations: ((buffer: SourceBuffer) => void)[] = [];
+  #type;
+
+  /** Attaches a new source to video. offsetSeconds is added to every timestamp. */
+  constructor(video: HTMLVideoElement, codecs: string, offsetSeconds: number) {
+    const url = URL.createObjectURL(this.#source);
+    this.#type = `video/mp4; codecs="${codecs}"`;
+    this.#operations.push((buffer) => (buffer.timestampOffset = offsetSeconds));
+    this.#source.addEventListener("sourceopen", () => {
+      URL.revokeObjectURL(url);
+      this.#runOperations();
+    });
+    // Without this, a ManagedMediaSource does not open.
+    video.disableRemotePlayback = true;
+    video.src = url;
+  }
+
+  appendData(data: Uint8Array<ArrayBuffer>): void {
+    this.#operations.push((buffer) => buffer.appendBuffer(data));
+    this.#runOperations();
+  }
+
+  removeBefore(time: number): void {
+    this.#operations.push((buffer) => buffer.remove(0, time));
+    this.#runOperations();
+  }
+
+  #runOperations(): void {
+    if (this.#source.readyState !== "open" || this.error) return;
+    try {
+      if (!this.#buffer) {
+        this.#buffer = this.#source.addSourceBuffer(this.#type);
+        this.#buffer.addEventListener("updateend", () => this.#runOperations());
+      }
+      while (!this.#buffer.updating && this.#operations.length > 0) this.#operations.shift()!(this.#buffer);
+    } catch (error) {
+      this.error = error as Error;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+/**
+ * - `connecting`: no frame has been displayed yet.
+ * - `live`, `buffering`, `paused`: the picture moves, waits for media, or is held by the viewer.
+ * - `away`: the broadcast continues, but its host sends no media.
+ * - `ended`, `offline`: the broadcast has ended, or the channel has none. Playback starts with the next one.
+ * - `missing`, `refused`: the channel does not exist, or needs a valid token. The player has stopped.
+ * - `failed`: the player or the media cannot be loaded. It keeps trying.
+ */
+export type State = "connecting" | "live" | "buffering" | "paused" | "away" | "ended" | "offline" | "missing" | "refused" | "failed";
+
+/** The optional fields describe the frame on the screen, and are undefined without one. */
+export interface Status {
+  state: State;
+  /** In Unix milliseconds. */
+  captureDate?: number;
+  /** From capture to the screen. */
+  latencySeconds?: number;
+  /** The encoder reports no capture times, so the latency rests on the channel's setting of the source delay. */
+  isLatencyEstimated: boolean;
+  rungName?: string;
+  /** The rung's nominal rate in bit/s. */
+  bitrate?: number;
+  bufferSeconds: number;
+  stallCount: number;
+  /** The link's estimated rate in bit/s, or 0. */
+  throughput: number;
+  /** The origin of the edge in use, or "". */
+  edge: string;
+  /** The cause of the state `failed`, or "". */
+  errorMessage: string;
+}
