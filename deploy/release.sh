@@ -20,8 +20,6 @@ for platform in "${platforms[@]}"; do
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
     go build -buildvcs=auto -trimpath -ldflags=-s -o "$staging_directory/$name/vaselka" ./cmd/vaselka
   cp -R CHANGELOG.md README.md deploy docs journal scenarios "$staging_directory/$name"
-  mkdir "$staging_directory/$name/hls.js"
-  cp web/assets/hls.js/{LICENSE,Apache-2.0.txt} "$staging_directory/$name/hls.js"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 done
 

@@ -71,7 +71,7 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 	startFFmpeg(t, obsArguments+"rtmp://"+writer.IngestAddress+"/shop/"+key)
 	page := openWatchPage(t, cluster, "shop")
 	runChannel("cue", "shop", "deal-1", "title=Linen shirt")
-	waitForText(t, page, "deal-title", "Linen shirt")
+	waitForText(t, page, "deals", "Linen shirt")
 
 	for _, node := range run.Nodes {
 		if node.Name == writer.Name {
@@ -92,8 +92,8 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 		return err == nil && channel.IsLive && channel.Writer != writer.Name
 	})
 	runChannel("cue", "shop", "deal-2", "title=Wool socks")
-	waitForText(t, page, "deal-title", "Wool socks")
-	waitForPlayback(t, page, 3)
+	waitForText(t, page, "deals", "Wool socks")
+	waitForLivePicture(t, page)
 	assertPlaysForNewViewer(t, cluster, "demo-1")
 	assertPlaysForNewViewer(t, cluster, "demo-2")
 }

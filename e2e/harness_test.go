@@ -149,13 +149,13 @@ func openWatchPage(t *testing.T, cluster *launcher.Cluster, channel string) *bro
 }
 
 // waitForScript waits until a JavaScript expression is truthy.
-func waitForScript(t *testing.T, page *browser.Browser, expression string) {
+func waitForScript(t *testing.T, page browser.Page, expression string) {
 	t.Helper()
-	require.NoError(t, page.WaitUntil(t.Context(), expression, waitTimeout))
+	require.NoError(t, browser.WaitUntil(t.Context(), page, expression, waitTimeout))
 }
 
 // evaluateScript returns the value of a JavaScript expression.
-func evaluateScript[T any](t *testing.T, page *browser.Browser, expression string) T {
+func evaluateScript[T any](t *testing.T, page browser.Page, expression string) T {
 	t.Helper()
 	var result T
 	require.NoError(t, page.Evaluate(t.Context(), expression, &result))

@@ -172,8 +172,7 @@ func TestRealEncoders(t *testing.T) {
 			page := openWatchPage(t, cluster, test.name)
 			waitForScript(t, page, "video.getVideoPlaybackQuality().totalVideoFrames > 100")
 			assert.Equal(t, hasAudio, evaluateScript[bool](t, page, "video.webkitAudioDecodedByteCount > 0"))
-			t.Logf("hls.js latency %.2f s, %d stalls",
-				evaluateScript[float64](t, page, "getLatencySeconds()"), evaluateScript[int](t, page, "playback.stallCount"))
+			t.Log(evaluateScript[string](t, page, "JSON.stringify(playback.getStatus())"))
 		})
 	}
 	t.Run("refusals", func(t *testing.T) {
@@ -268,7 +267,7 @@ func TestBrowserPlaysOnWhenAudioStops(t *testing.T) {
 			startFFmpeg(t, "-re -f lavfi -i testsrc2=size=256x144:rate=30"+audioInput+":duration=6"+videoOptions+
 				" -g 30 -c:a aac -ac "+channelCount+" -max_interleave_delta 100000 -f flv rtmp"+channel.ingestPath)
 			channel.waitForSegments(t, "144p", 2)
-			page := openWatchPage(t, cluster, channel.ChannelName)
+			page := openRecipePage(t, cluster, channel.ChannelName)
 			require.NoError(t, page.Evaluate(t.Context(), `void (globalThis.firstSession = playback.hls)`, nil))
 			waitForScript(t, page, "video.getVideoPlaybackQuality().totalVideoFrames > 300")
 			assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "one hls.js session plays throughout")

@@ -50,7 +50,7 @@ func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 	t.Run("responses that are never read", func(t *testing.T) {
 		cluster.requireNoHarm(t, func(context.Context) {
 			for range 400 {
-				requestWithoutWindow(t, openConnection(t, router), "/assets/hls.js/hls.min.js", 250)
+				requestWithoutWindow(t, openConnection(t, router), "/player/core.wasm", 250)
 			}
 		})
 	})

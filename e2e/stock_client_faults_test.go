@@ -28,7 +28,7 @@ func TestStockClientsPlayThroughFaults(t *testing.T) {
 	cluster := startCluster(t, launcher.Config{})
 	host := startChannel(t, cluster, "shop")
 	playlistURL := cluster.ListNodes(topology.RoleEdge)[0].URL + "/live/shop/240p.m3u8"
-	page := openWatchPage(t, cluster, "shop")
+	page := openRecipePage(t, cluster, "shop")
 	require.NoError(t, page.Evaluate(t.Context(), `void (globalThis.firstSession = playback.hls)`, nil))
 	reader := startFFmpegReader(t, playlistURL)
 	waitUntilBothPlayPast(t, time.Now(), page, reader)

@@ -52,7 +52,7 @@ func testFFmpegDecoding(t *testing.T, channelURL string) {
 }
 
 func testLowLatencyPlayback(t *testing.T, cluster *launcher.Cluster) {
-	page := openWatchPage(t, cluster, "shop")
+	page := openRecipePage(t, cluster, "shop")
 	require.NoError(t, page.Evaluate(t.Context(), `{
 		globalThis.observed = { partCount: 0, blockingReloadCount: 0, fatalErrors: [] };
 		globalThis.firstSession = playback.hls;
@@ -67,7 +67,7 @@ func testLowLatencyPlayback(t *testing.T, cluster *launcher.Cluster) {
 		PartCount, BlockingReloadCount int
 		FatalErrors                    []string
 	}](t, page, "observed")
-	t.Logf("%+v, latency %.2f s, %d stalls, rung %s", observed, evaluateScript[float64](t, page, "getLatencySeconds()"),
+	t.Logf("%+v, latency %.2f s, %d stalls, rung %s", observed, evaluateScript[float64](t, page, "(Date.now() - playback.getCaptureTime()) / 1000"),
 		evaluateScript[int](t, page, "playback.stallCount"), evaluateScript[string](t, page, "playback.getRungName()"))
 	assert.Empty(t, observed.FatalErrors)
 	assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "one session plays throughout")

@@ -1,4 +1,4 @@
-// Package web holds the watch page and the cluster page, which are served from the binary.
+// Package web holds the browser player, the watch page and the cluster page, which are served from the binary.
 package web
 
 import (
@@ -14,25 +14,10 @@ import (
 	"github.com/klauspost/compress/gzhttp"
 )
 
-// HLSScriptPath is the path in Files of hls.js 1.7.4, unmodified from its npm package. Its licence is beside it.
-const HLSScriptPath = "assets/hls.js/hls.min.js"
-
-// Files holds the pages and their assets.
+// Files holds the cluster page and its assets.
 //
 //go:embed *.html assets
 var Files embed.FS
-
-// contentPolicy allows no inline script, so text from a cue or a node can never run. Edges may be on any host.
-const contentPolicy = "default-src 'self'; connect-src *; media-src * blob:; worker-src blob:; base-uri 'none'"
-
-// RegisterWatchPage serves /watch/{channel}, and the clock that the page measures latency against.
-func RegisterWatchPage(mux *http.ServeMux) {
-	registerPage(mux, "GET /watch/{channel}", "watch.html", contentPolicy)
-	mux.HandleFunc("GET /time", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Cache-Control", "no-store")
-		fmt.Fprintln(writer, time.Now().UnixMilli())
-	})
-}
 
 // RegisterClusterPage serves /. The page holds no data: it calls the admin API with the token that it is given.
 func RegisterClusterPage(mux *http.ServeMux) {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -32,7 +33,6 @@ import (
 	"vaselka/internal/lab/network/shaper/tun"
 	"vaselka/internal/lab/network/trace"
 	"vaselka/internal/node/launcher"
-	"vaselka/web"
 )
 
 const (
@@ -122,7 +122,7 @@ func startEdge(t *testing.T) netip.AddrPort {
 
 // openRecorder loads a page with hls.js and the recorder, which is not shaped.
 func openRecorder(t *testing.T) *browser.Browser {
-	library, err := web.Files.ReadFile(web.HLSScriptPath)
+	library, err := os.ReadFile("../../web/examples/hls.js/hls.min.js")
 	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "<!doctype html><body>") // Navigate reports a failure.

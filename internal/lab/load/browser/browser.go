@@ -1,4 +1,4 @@
-// Package browser drives one page of headless Chromium through the DevTools protocol. It talks over a pipe, so it
+// Package browser drives one page of headless Chromium or Firefox. It talks to Chromium over a DevTools pipe, which
 // needs no port and works across network namespaces.
 package browser
 
@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -18,8 +17,6 @@ import (
 
 // callTimeout bounds a call whose context has no earlier deadline.
 const callTimeout = 30 * time.Second
-
-var executableNames = []string{"chromium", "chromium-browser", "google-chrome"}
 
 // Browser is a Chromium process with one page. Its methods are safe for concurrent use.
 type Browser struct {
@@ -49,15 +46,12 @@ func Start(ctx context.Context, extraArguments ...string) (*Browser, error) {
 }
 
 func (b *Browser) startProcess(extraArguments []string) (err error) {
-	index := slices.IndexFunc(executableNames, func(name string) bool {
-		_, err := exec.LookPath(name)
-		return err == nil
-	})
-	if index < 0 {
-		return fmt.Errorf("none of %q is on PATH", executableNames)
+	executable, err := findExecutable("chromium", "chromium-browser", "google-chrome")
+	if err != nil {
+		return err
 	}
 	arguments := append([]string{
-		executableNames[index], "--headless", "--remote-debugging-pipe", "--user-data-dir=" + b.profileDirectory,
+		executable, "--headless", "--remote-debugging-pipe", "--user-data-dir=" + b.profileDirectory,
 		"--autoplay-policy=no-user-gesture-required", "--mute-audio", "--hide-scrollbars", "--no-first-run", "--disable-gpu",
 		"--disable-quic", "--disable-background-networking", "--disable-component-update", "--disable-sync",
 	}, extraArguments...)
@@ -105,11 +99,25 @@ func (b *Browser) openPage(ctx context.Context, extraArguments []string) error {
 
 // Close ends the browser's processes and deletes its profile.
 func (b *Browser) Close() {
-	if b.command != nil && b.command.Process != nil {
-		_ = syscall.Kill(-b.command.Process.Pid, syscall.SIGKILL)
-		_ = b.command.Wait() // It reports the signal.
+	removeBrowser(b.command, b.profileDirectory)
+	_, _ = b.requestPipe.Close(), b.responsePipe.Close()
+}
+
+func removeBrowser(command *exec.Cmd, profileDirectory string) {
+	if command != nil && command.Process != nil {
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		_ = command.Wait() // It reports the signal.
 	}
-	_, _, _ = b.requestPipe.Close(), b.responsePipe.Close(), os.RemoveAll(b.profileDirectory)
+	_ = os.RemoveAll(profileDirectory)
+}
+
+func findExecutable(names ...string) (string, error) {
+	for _, name := range names {
+		if path, err := exec.LookPath(name); err == nil {
+			return path, nil
+		}
+	}
+	return "", fmt.Errorf("none of %q is on PATH", names)
 }
 
 // Call sends a DevTools command to the page, and decodes its result unless result is nil. Events are discarded.

@@ -7,7 +7,17 @@ import (
 	"time"
 )
 
-// Navigate loads url and waits until its scripts have run.
+const pollInterval = 25 * time.Millisecond
+
+// Page is a page of either browser.
+type Page interface {
+	// Navigate loads url and waits until its scripts have run.
+	Navigate(ctx context.Context, url string) error
+	// Evaluate runs a JavaScript expression, awaits it if it is a promise, and decodes its value unless result is nil.
+	Evaluate(ctx context.Context, expression string, result any) error
+}
+
+// Navigate implements Page.
 func (b *Browser) Navigate(ctx context.Context, url string) error {
 	var result struct{ ErrorText string }
 	if err := b.Call(ctx, "Page.navigate", map[string]any{"url": url}, &result); err != nil {
@@ -19,7 +29,7 @@ func (b *Browser) Navigate(ctx context.Context, url string) error {
 	return b.WaitUntil(ctx, `document.readyState === "complete"`, callTimeout)
 }
 
-// Evaluate runs a JavaScript expression, awaits it if it is a promise, and decodes its value unless result is nil.
+// Evaluate implements Page.
 func (b *Browser) Evaluate(ctx context.Context, expression string, result any) error {
 	var response struct {
 		Result           struct{ Value json.RawMessage }
@@ -42,9 +52,14 @@ func (b *Browser) Evaluate(ctx context.Context, expression string, result any) e
 
 // WaitUntil polls a JavaScript expression until it is truthy.
 func (b *Browser) WaitUntil(ctx context.Context, expression string, timeout time.Duration) error {
-	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(25 * time.Millisecond) {
+	return WaitUntil(ctx, b, expression, timeout)
+}
+
+// WaitUntil is Browser.WaitUntil for any page.
+func WaitUntil(ctx context.Context, page Page, expression string, timeout time.Duration) error {
+	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		var isTrue bool
-		if err := b.Evaluate(ctx, "Boolean("+expression+")", &isTrue); err != nil || isTrue {
+		if err := page.Evaluate(ctx, "Boolean("+expression+")", &isTrue); err != nil || isTrue {
 			return err
 		}
 	}

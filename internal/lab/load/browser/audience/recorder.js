@@ -22,13 +22,13 @@
     return url;
   };
 
-  MediaSource.prototype.addSourceBuffer = function (type) {
+  MediaSource.prototype.addSourceBuffer = function (/** @type {string} */ type) {
     const buffer = addSourceBuffer.call(this, type);
     fragmentLists.set(buffer, fragmentLists.get(this) ?? []);
     return buffer;
   };
 
-  SourceBuffer.prototype.appendBuffer = function (data) {
+  SourceBuffer.prototype.appendBuffer = function (/** @type {BufferSource} */ data) {
     const size = Math.min(data.byteLength, maxHeadSize);
     const head = ArrayBuffer.isView(data) ? new DataView(data.buffer, data.byteOffset, size) : new DataView(data, 0, size);
     const text = new TextDecoder("latin1").decode(head);

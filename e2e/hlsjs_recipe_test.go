@@ -1,0 +1,107 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
+)
+
+// serveExamples returns the URL of web/examples.
+func serveExamples(t *testing.T) string {
+	server := httptest.NewServer(http.FileServer(http.Dir("../web/examples")))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// openRecipePage plays a channel with the documented hls.js recipe, and waits until it plays.
+func openRecipePage(t *testing.T, cluster *launcher.Cluster, channel string) *browser.Browser {
+	t.Helper()
+	page := openPage(t, serveExamples(t)+"/hlsjs.html?src="+cluster.PlaybackURL+"/live/"+channel+"/index.m3u8")
+	waitForScript(t, page, `playback.state === "live"`)
+	return page
+}
+
+func TestHLSJSRecipeLeavesAFailedEdge(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleEdge: 3}})
+	startChannel(t, cluster, "shop")
+	page := openRecipePage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), "void (globalThis.firstSession = playback.hls)", nil))
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGSTOP, syscall.SIGKILL} {
+		waitForPlayback(t, page, 3)
+		host := evaluateScript[string](t, page, "playback.edgeHost")
+		var edge *launcher.Node
+		for _, node := range cluster.Nodes {
+			if node.URL == "http://"+host {
+				edge = node
+			}
+		}
+		stallCount, startedAt := evaluateScript[int](t, page, "playback.stallCount"), time.Now()
+		require.NoError(t, edge.Signal(signal))
+		waitForScript(t, page, fmt.Sprintf("playback.edgeHost !== %q", host))
+		switchDuration := time.Since(startedAt)
+		waitForPlayback(t, page, 2)
+		t.Logf("edge %v: a playlist from another after %v, %d stalls", signal, switchDuration, evaluateScript[int](t, page, "playback.stallCount")-stallCount)
+		edge.Kill()
+		require.NoError(t, edge.Start())
+	}
+	assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "the player keeps its buffer")
+}
+
+// An edge that is cut off from its parents answers 503, which a proxy in front of each edge imitates here.
+func TestHLSJSRecipeLeavesAnEdgeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	var cluster atomic.Pointer[launcher.Cluster]
+	var cutOffHost atomic.Value
+	cluster.Store(startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
+		if node.Role != topology.RoleEdge {
+			return
+		}
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Host == cutOffHost.Load() {
+				writer.Header().Set("Access-Control-Allow-Origin", "*")
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			target := &url.URL{Scheme: "http", Host: cluster.Load().FindNode(node.Name).Address("http")}
+			forwarder := httputil.NewSingleHostReverseProxy(target)
+			forwarder.ErrorLog = log.New(io.Discard, "", 0) // The page cancels requests.
+			forwarder.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(proxy.Close)
+		node.ExtraArguments = []string{"--url=" + proxy.URL}
+	}}))
+	startChannel(t, cluster.Load(), "shop")
+	page := openRecipePage(t, cluster.Load(), "shop")
+	waitForPlayback(t, page, 2)
+	host, startedAt := evaluateScript[string](t, page, "globalThis.firstSession = playback.hls, playback.edgeHost"), time.Now()
+	cutOffHost.Store(host)
+	waitForScript(t, page, fmt.Sprintf("playback.edgeHost !== %q", host))
+	t.Logf("a playlist from another edge after %v", time.Since(startedAt))
+	waitForPlayback(t, page, 2)
+	assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "the player keeps its buffer")
+}
+
+// waitForPlayback waits until the page has played the given number of further seconds.
+func waitForPlayback(t *testing.T, page *browser.Browser, seconds int) {
+	t.Helper()
+	waitForScript(t, page, `playback.state === "live" && (globalThis.firstCaptureTime = playback.getCaptureTime())`)
+	waitForScript(t, page, fmt.Sprintf(`playback.state === "live" && playback.getCaptureTime() - firstCaptureTime > %d`, seconds*1000))
+}
