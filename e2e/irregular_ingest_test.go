@@ -33,7 +33,7 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 			channel := createIngestChannel(t, cluster, name)
 			startFFmpeg(t, arguments+output+channel.ingestPath)
 			channel.waitForSegments(t, "144p", 2)
-			page := openWatchPage(t, cluster, name)
+			page := openRecipePage(t, cluster, name)
 			waitForScript(t, page, `(({played}) => played.length > 0 && played.end(played.length - 1) - played.start(played.length - 1) > 7)(`+video+`)`)
 			assert.True(t, evaluateScript[bool](t, page, video+".error === null"))
 			body := channel.waitForSegments(t, "144p", 2)

@@ -39,7 +39,7 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	}})
 	runChannelCommand(t, cluster, "create", "shop")
 	runChannelCommand(t, cluster, "create", "deleted")
-	startChannel(t, cluster, "garden")
+	startHost(t, cluster, "garden")
 	issueToken := func(channel string) string { return strings.TrimSpace(runChannelCommand(t, cluster, "token", channel)) }
 	pageURL := cluster.PlaybackURL + "/watch/shop?token=" + issueToken("shop") + "&feed=garden:" + issueToken("garden")
 	deletedURL := cluster.PlaybackURL + "/watch/deleted?token=" + issueToken("deleted")
@@ -113,7 +113,7 @@ func testPageDeals(t *testing.T, cluster *launcher.Cluster, page *browser.Browse
 	waitForText(t, page, "deals", "€24")
 	assert.Equal(t, 2, evaluateScript[int](t, page, "deals.children.length"), "deals overlap, and an update replaces its deal")
 	checkLayouts(t, page, "watch")
-	runChannelCommand(t, cluster, "end-cue", "shop", "deal-7", "--sold-out")
+	runChannelCommand(t, cluster, "end-cue", "shop", "deal-7", "--reason=sold-out")
 	waitForText(t, page, "deals", "Sold out")
 	waitForScript(t, page, "deals.children.length === 1")
 

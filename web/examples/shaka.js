@@ -7,13 +7,14 @@ const player = new /** @type {any} */ (globalThis).shaka.Player();
 player.configure(player.getConfigurationForLowLatency());
 player.configurationForLowLatency({});
 player.configure({
-  manifest: { retryParameters, defaultPresentationDelay: 2 },
+  manifest: { retryParameters, defaultPresentationDelay: 1.5 },
   streaming: {
     lowLatencyMode: true,
     retryParameters,
     liveSync: { enabled: true, targetLatency: 0.2, targetLatencyTolerance: 0.2, maxPlaybackRate: 1.2, minPlaybackRate: 0.95 },
   },
-  abr: { defaultBandwidthEstimate: 400e3, useNetworkInformation: false },
+  // By default it measures no response under 16 kB, and so never leaves the lowest rung.
+  abr: { defaultBandwidthEstimate: 400e3, useNetworkInformation: false, switchInterval: 2, advanced: { minBytes: 2e3, minTotalBytes: 20e3 } },
 });
 
 /** Loads the stream afresh until that succeeds. */

@@ -76,6 +76,8 @@ func (b *Browser) startProcess(extraArguments []string) (err error) {
 
 // Restart replaces the process by one with other arguments. It keeps the profile, and so the HTTP cache.
 func (b *Browser) Restart(ctx context.Context, extraArguments ...string) error {
+	process := b.command.Process
+	defer time.AfterFunc(callTimeout, func() { _ = process.Kill() }).Stop()
 	// Chromium saves its state and exits when the pipe closes.
 	if err := errors.Join(b.requestPipe.Close(), b.command.Wait(), b.responsePipe.Close()); err != nil {
 		return fmt.Errorf("stop Chromium: %w", err)

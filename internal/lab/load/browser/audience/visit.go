@@ -74,7 +74,7 @@ func (a *audience) startBrowser(ctx context.Context, group *scenario.Audience, s
 		return nil, err
 	}
 	err = errors.Join(page.Navigate(ctx, pageURL),
-		page.WaitUntil(ctx, `performance.getEntriesByType("resource").some(({ name }) => name.endsWith(".wasm"))`, LaunchTime),
+		page.WaitUntil(ctx, "playback.getStatus().throughput", LaunchTime),
 		page.Restart(ctx, a.trustArgument, linkArgument))
 	if err != nil {
 		page.Close()
