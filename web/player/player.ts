@@ -187,17 +187,18 @@ export class Player extends EventTarget {
     this.#core.call("prefetch", this.#nextURL);
   }
 
-  /** A core that is not in the cache is downloaded only once the preview has filled the buffer. */
+  /** The preview runs until the core is ready. One that is not in the cache is downloaded once the buffer is full. */
   async #startWithoutCore(): Promise<void> {
     const { signal } = (this.#preview = new AbortController());
     const multivariant = (this.#driver.earlyResponse = fetch(this.#url, requestOptions));
     multivariant.then((response) => signal.aborted || this.#handlePlaylistResponse(response), () => {});
+    const preview = new Promise<void>((resolve) => {
+      const options = { buffer: this.#buffer, signal, addReport: this.#addReport, onBuffered: resolve };
+      multivariant.then((response) => playPreview(response.clone(), options)).then(resolve, () => resolve());
+    });
     if (await this.#loadCore({ cache: "only-if-cached", mode: "same-origin" }).catch(() => false)) return;
     this.#driver.earlyResponse = undefined;
-    await new Promise<void>((resolve) => {
-      const options = { buffer: this.#buffer, signal, addReport: this.#addReport, onBuffered: resolve };
-      multivariant.then((response) => playPreview(response, options)).then(resolve, () => resolve());
-    });
+    await preview;
     await this.#loadCore({ priority: "low" }).catch((error: Error) => this.#isRunning && this.#restartLater("failed", error.message));
   }
 
