@@ -28,20 +28,24 @@ type arrival struct {
 	position media.Position
 }
 
-// arrivalHistory starts with the newest arrival that is media.Retention old, or with the subscription's first.
+// arrivalHistory starts with the newest arrival that is media.Retention old, or with the window's first.
 type arrivalHistory []arrival
 
-func (h *arrivalHistory) record(now time.Duration, position media.Position) {
-	*h = append(*h, arrival{now, position})
-	for len(*h) > 1 && now-(*h)[1].at >= media.Retention {
-		*h = (*h)[1:]
+func (t *tree) recordArrival(now time.Duration, state *channel) {
+	if len(state.arrivals) == 0 && !t.isRoot() {
+		// Only the parent knows the age of the records that a subscription starts with, so they count as new.
+		state.arrivals = arrivalHistory{{}}
+	}
+	state.arrivals = append(state.arrivals, arrival{now, state.window.Last().Position})
+	for len(state.arrivals) > 1 && now-state.arrivals[1].at >= media.Retention {
+		state.arrivals = state.arrivals[1:]
 	}
 }
 
 // lastExpired returns the newest position that elapsed time does not require the window to keep.
-func (h *arrivalHistory) lastExpired() media.Position {
-	if len(*h) == 0 {
+func (h arrivalHistory) lastExpired() media.Position {
+	if len(h) == 0 {
 		return media.Position{}
 	}
-	return (*h)[0].position
+	return h[0].position
 }

@@ -166,9 +166,9 @@ func (t *tree) advance(now time.Duration) {
 		t.refreshParents(now)
 		channels, t.windowCount = t.channelList, 0
 		for _, state := range channels {
-			if last := state.window.Last(); last != nil {
+			if len(state.window) > 0 {
 				t.windowCount++
-				state.arrivals.record(now, last.Position)
+				t.recordArrival(now, state)
 			}
 		}
 	}

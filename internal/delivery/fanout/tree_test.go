@@ -300,7 +300,9 @@ func TestBurstOfMediaExpiresNoNameEarly(t *testing.T) {
 		s.writer.tree.addRecords(s.writer.channel(), []*media.Record{s.log.AppendParts(1)}, true)
 		s.commitTimes = append(s.commitTimes, s.now)
 	}
+	s.startNode(topology.Node{Name: "late-edge", Role: topology.RoleEdge}, 0)
 	s.runFor(media.Retention - time.Second)
+	assert.NotNil(t, s.nodes["late-edge"].channel().window.FindRecord(listed))
 	assert.NotNil(t, s.nodes["edge-000"].channel().window.FindRecord(listed))
 	s.runFor(3 * time.Second)
 	assert.Nil(t, s.nodes["edge-000"].channel().window.FindRecord(listed))
