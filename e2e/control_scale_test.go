@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -19,7 +18,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/metadata"
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/encoder"
@@ -44,7 +42,6 @@ type lightNode struct {
 
 type fleet struct {
 	cluster    *launcher.Cluster
-	tlsConfig  *tls.Config
 	nodes      []*lightNode
 	nodeCounts map[topology.Role]int
 	tasks      sync.WaitGroup
@@ -55,9 +52,6 @@ func BenchmarkControlPlane(b *testing.B) {
 	counts := map[topology.Role]int{topology.RoleOrigin: 0, topology.RoleRelay: 0, topology.RoleEdge: 0, topology.RoleRouter: 0}
 	f := &fleet{cluster: startCluster(b, launcher.Config{NodeCounts: counts}), nodeCounts: counts}
 	b.Cleanup(f.tasks.Wait)
-	var err error
-	f.tlsConfig, err = pki.LoadNodeConfig(pki.GetNodeFiles(filepath.Dir(f.cluster.AuthorityPath)))
-	require.NoError(b, err)
 	runStep := func(description string, step func()) {
 		before, startedAt := sumControlMetrics(b, f.cluster), time.Now()
 		step()
@@ -88,9 +82,9 @@ func (f *fleet) addNodes(b *testing.B, nodeCount int) {
 	f.waitForAll(b, "complete directories", f.hasCompleteDirectory)
 }
 
-func newEtcdClient(b *testing.B, cluster *launcher.Cluster, tlsConfig *tls.Config) *metadata.Client {
+func newEtcdClient(b testing.TB, cluster *launcher.Cluster, tlsConfig *tls.Config) *metadata.Client {
 	var addresses []string
-	for _, control := range cluster.Nodes {
+	for _, control := range cluster.ListNodes(topology.RoleControl) {
 		addresses = append(addresses, control.Address("etcd"))
 	}
 	client, err := metadata.NewClient(addresses, tlsConfig, slog.New(slog.DiscardHandler))
@@ -100,10 +94,11 @@ func newEtcdClient(b *testing.B, cluster *launcher.Cluster, tlsConfig *tls.Confi
 }
 
 func (f *fleet) startNode(b *testing.B, name string, role topology.Role) *lightNode {
-	client, logger := newEtcdClient(b, f.cluster, f.tlsConfig), slog.New(slog.DiscardHandler)
+	tlsConfig := loadRoleCertificate(b, f.cluster, role)
+	client, logger := newEtcdClient(b, f.cluster, tlsConfig), slog.New(slog.DiscardHandler)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	node, server := &lightNode{role: role, directory: metadata.NewDirectory(client)}, wire.NewServer(f.tlsConfig, logger)
+	node, server := &lightNode{role: role, directory: metadata.NewDirectory(client)}, wire.NewServer(tlsConfig, logger)
 	if node.watchesOnlyUpstream() {
 		node.directory = metadata.NewUpstreamDirectory(client)
 	}

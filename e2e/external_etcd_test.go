@@ -44,7 +44,7 @@ func TestExternalEtcd(t *testing.T) {
 	t.Parallel()
 	certificateDirectory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(certificateDirectory, []string{"127.0.0.1"}))
-	etcd, clientFiles := startExternalEtcd(t, certificateDirectory), pki.GetNodeFiles(certificateDirectory)
+	etcd, clientFiles := startExternalEtcd(t, certificateDirectory), pki.GetRoleFiles(certificateDirectory, topology.RoleControl)
 	cluster := startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
 		node.ExtraArguments = []string{"--etcd-ca", clientFiles.Authority, "--etcd-certificate", clientFiles.Certificate, "--etcd-key", clientFiles.Key}
 		if node.Role == topology.RoleControl {

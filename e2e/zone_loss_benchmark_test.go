@@ -24,7 +24,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/encoder"
@@ -131,9 +130,7 @@ func startLogFleet(b *testing.B) *logFleet {
 		b: b, cluster: startCluster(b, launcher.Config{NodeCounts: buildControlOnlyCounts(5)}), registry: prometheus.NewRegistry(),
 		ladder: format.Ladder(), origins: make([]atomic.Pointer[logOrigin], *logOriginCount),
 	}
-	var err error
-	f.tlsConfig, err = pki.LoadNodeConfig(pki.GetNodeFiles(filepath.Dir(f.cluster.AuthorityPath)))
-	require.NoError(b, err)
+	f.tlsConfig = loadRoleCertificate(b, f.cluster, topology.RoleOrigin)
 	for index := range f.origins {
 		f.startOrigin(index)
 	}

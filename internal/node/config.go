@@ -69,7 +69,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.location, "location", "", "`name` of the group of viewers that this node is near")
 	flags.StringVar(&c.host, "host", "127.0.0.1", "this machine's `address` in the private network, which replaces HOST in other addresses")
 	flags.StringVar(&c.dataDirectory, "data-dir", "", "`directory` of an origin's records or a control node's etcd data (default: vaselka-data/<name>)")
-	flags.StringVar(&c.certificateDirectory, "certificate-dir", "", "`directory` with ca.crt, node.crt and node.key, from \"vaselka certificate\" (required)")
+	flags.StringVar(&c.certificateDirectory, "certificate-dir", "", "`directory` with ca.crt, "+string(role)+".crt and "+string(role)+".key, from \"vaselka certificate\" (required)")
 	flags.StringSliceVar(&c.etcdAddresses, "etcd", []string{formatDefaultAddress(topology.RoleControl, 2)}, "`host:port,...` of the etcd members")
 	flags.StringVar(&c.etcdAuthority, "etcd-ca", "", "CA `file` of an external etcd (default: the cluster's CA and node certificate)")
 	flags.StringVar(&c.etcdCertificate, "etcd-certificate", "", "client certificate `file` for an external etcd")

@@ -12,7 +12,6 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/etcdserver"
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control"
 	"vaselka/internal/node/config"
@@ -107,7 +106,8 @@ func (r *controlRole) setUpEtcd(node *Node) error {
 	config := etcdserver.Config{
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen,
-		Certificate: pki.GetNodeFiles(node.config.certificateDirectory), Logger: node.logger,
+		Certificate: node.authorizer.Files, RaftCommonNames: node.authorizer.ListRaftCommonNames(),
+		Interceptors: node.authorizer.NewEtcdInterceptors(), Logger: node.logger,
 	}
 	// etcd registers its own metrics globally.
 	node.metrics = prometheus.Gatherers{node.registry, prometheus.GathererFunc(etcdserver.GatherMetrics)}

@@ -52,7 +52,7 @@ func (n *Node) setUpPeerServer() error {
 	if err != nil {
 		return err
 	}
-	n.peerServer = wire.NewServer(n.peerTLS, n.logger)
+	n.peerServer = wire.NewServer(n.authorizer.NewServerConfig(), n.logger)
 	n.addTask(func(ctx context.Context) { n.peerServer.Serve(ctx, listener) })
 	n.self.PeerAddress, err = selectAdvertisedAddress("peer-address", n.config.peerAddress, n.config.peerListen)
 	return err

@@ -14,7 +14,6 @@ import (
 )
 
 func (n *Node) setUpMonitoring() {
-	n.registry = prometheus.NewRegistry()
 	n.metrics = n.registry
 	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	factory := promauto.With(n.registry)

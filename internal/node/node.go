@@ -18,6 +18,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"vaselka/internal/cluster/access"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
@@ -45,6 +46,7 @@ type Node struct {
 	self       topology.Node
 	logger     *slog.Logger
 	registry   *prometheus.Registry
+	authorizer *access.Authorizer
 	peerTLS    *tls.Config
 	etcd       *metadata.Client
 	directory  *metadata.Directory
@@ -123,9 +125,11 @@ func (n *Node) setUp() (err error) {
 	n.logger = config.newLogger(os.Stderr)
 	n.self.Name, n.self.BootID = config.name, rand.Uint64()
 	n.self.Zone, n.self.Machine, n.self.Location = config.zone, config.machine, config.location
-	if n.peerTLS, err = pki.LoadNodeConfig(pki.GetNodeFiles(config.certificateDirectory)); err != nil {
+	n.registry = prometheus.NewRegistry()
+	if n.authorizer, err = access.NewAuthorizer(config.certificateDirectory, n.self.Role, n.logger, n.registry); err != nil {
 		return fmt.Errorf("--certificate-dir: %w", err)
 	}
+	n.peerTLS = n.authorizer.NewClientConfig()
 	if err := n.connectToEtcd(); err != nil {
 		return err
 	}
@@ -137,11 +141,11 @@ func (n *Node) setUp() (err error) {
 		return err
 	}
 	n.tasks = append(n.tasks, status.NewService(n.peerServer, n.statusSources...).Run)
-	return nil
+	return access.CheckServices(n.self.Role, n.peerServer.ListServices())
 }
 
 func (n *Node) connectToEtcd() (err error) {
-	config, tlsConfig := &n.config, n.peerTLS
+	config, tlsConfig := &n.config, n.authorizer.NewEtcdClientConfig()
 	if config.etcdAuthority != "" {
 		files := pki.Files{Authority: config.etcdAuthority, Certificate: config.etcdCertificate, Key: config.etcdKey}
 		if tlsConfig, err = pki.LoadMutualConfig(files); err != nil {

@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const historyTableName, historyKey = "history", "id"
+
 // probe is a linearizable read of etcd's revision. A cache that reaches the revision was current at startedAt.
 // A watch on a paused or partitioned member stays open and silent, and a probe is what detects it.
 type probe struct {
@@ -19,19 +21,18 @@ type probe struct {
 }
 
 func (c *Client) sendProbe(ctx context.Context) (probe, error) {
-	const key = "id"
-	table := NewTable[string](c, "history")
+	table := NewTable[string](c, historyTableName)
 	for {
 		startedAt := time.Now()
-		response, member, err := c.readRange(ctx, table.buildGetRequest(key))
+		response, member, err := c.readRange(ctx, table.buildGetRequest(historyKey))
 		if err != nil {
 			return probe{}, err
 		}
-		entry, err := table.decodeResponse(key, response)
+		entry, err := table.decodeResponse(historyKey, response)
 		if err != nil || entry.Exists() {
 			return probe{startedAt: startedAt, revision: response.Header.Revision, historyID: entry.Value, member: member}, err
 		}
-		if _, _, err := table.CompareAndSwap(ctx, key, 0, rand.Text()); err != nil {
+		if _, _, err := table.CompareAndSwap(ctx, historyKey, 0, rand.Text()); err != nil {
 			return probe{}, err
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"vaselka/internal/cluster/topology"
 )
@@ -44,7 +46,9 @@ func NewRegistration(client *Client, node topology.Node) *Registration {
 func (r *Registration) Run(ctx context.Context) {
 	for {
 		delay := renewalInterval
-		if r.refresh(ctx) != nil {
+		if err := r.refresh(ctx); status.Code(err) == codes.PermissionDenied {
+			r.client.logger.Error("etcd refused the node's registration", "error", err)
+		} else if err != nil {
 			delay = retryDelay // The directory's watch logs the outage.
 		}
 		if !sleepWithJitter(ctx, delay) {
@@ -56,6 +60,9 @@ func (r *Registration) Run(ctx context.Context) {
 	defer cancel()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.leaseID == 0 {
+		return
+	}
 	request := &etcdserverpb.LeaseRevokeRequest{ID: r.leaseID}
 	_, _, _ = callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseRevokeResponse, error) {
 		return member.LeaseRevoke(ctx, request)
@@ -88,7 +95,7 @@ func (r *Registration) refresh(ctx context.Context) error {
 	}
 	if r.leaseID == 0 {
 		response, _, err := callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseGrantResponse, error) {
-			return member.LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{TTL: int64(leaseDuration.Seconds())})
+			return member.LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{ID: generateLeaseID(r.node.Role), TTL: int64(leaseDuration.Seconds())})
 		})
 		if err != nil {
 			return err

@@ -3,11 +3,14 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"vaselka/internal/cluster/topology"
 )
 
 // Files holds the paths of a PEM certificate, its private key, and the authority that it is verified against.
@@ -17,8 +20,13 @@ type Files struct {
 	Key         string
 }
 
-// GetNodeFiles returns the paths of the node certificate in a certificate directory.
-func GetNodeFiles(directory string) Files { return getFiles(directory, "node") }
+// GetRoleFiles returns the paths of a role's node certificate in a certificate directory.
+func GetRoleFiles(directory string, role topology.Role) Files {
+	return getFiles(directory, string(role))
+}
+
+// GetSharedFiles returns the paths of the node certificate that the first release issued for all roles.
+func GetSharedFiles(directory string) Files { return getFiles(directory, "node") }
 
 // GetServerFiles returns the paths of the HTTPS certificate in a certificate directory.
 func GetServerFiles(directory string) Files { return getFiles(directory, "server") }
@@ -31,8 +39,8 @@ func getFiles(directory, name string) Files {
 	}
 }
 
-// WriteDirectory issues a node certificate into directory, and an HTTPS certificate if hosts is not empty. It reuses
-// the directory's authority if there is one, so that certificates issued earlier stay valid.
+// WriteDirectory issues each role's certificate into directory, and an HTTPS certificate if hosts is not empty. It
+// reuses the directory's authority if there is one, so that certificates issued earlier stay valid.
 func WriteDirectory(directory string, hosts []string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -41,12 +49,17 @@ func WriteDirectory(directory string, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	node, err := authority.IssueNode()
-	if err != nil {
-		return err
+	for _, role := range topology.ListRoles() {
+		node, err := authority.IssueNode(role)
+		if err != nil {
+			return err
+		}
+		if err := writeKeyPair(GetRoleFiles(directory, role), node); err != nil {
+			return err
+		}
 	}
-	if err := writeKeyPair(GetNodeFiles(directory), node); err != nil || len(hosts) == 0 {
-		return err
+	if len(hosts) == 0 {
+		return nil
 	}
 	server, err := authority.IssueServer(hosts)
 	if err != nil {
@@ -79,6 +92,19 @@ func writeKeyPair(files Files, pair KeyPair) error {
 		return err
 	}
 	return os.WriteFile(files.Certificate, pair.Certificate, 0o644)
+}
+
+// ReadCertificate returns the first certificate of a PEM file.
+func ReadCertificate(path string) (*x509.Certificate, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil, fmt.Errorf("%s contains no PEM certificate", path)
+	}
+	return x509.ParseCertificate(block.Bytes)
 }
 
 // LoadRoots reads a PEM file of certificate authorities.

@@ -1,7 +1,7 @@
 // Package pki issues and loads the certificates of a cluster.
 //
-// All nodes share one certificate authority. A node certificate proves membership of the cluster, not an address:
-// it has the DNS name NodeName, so a node can change its address without a new certificate.
+// All nodes share one certificate authority. A node certificate proves a role in the cluster, not an address:
+// its common name has the role and its DNS name is NodeName, so a node can change its address without a new certificate.
 package pki
 
 import (
@@ -14,7 +14,11 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"slices"
+	"strings"
 	"time"
+
+	"vaselka/internal/cluster/topology"
 )
 
 // NodeName is the DNS name in every node certificate.
@@ -27,6 +31,20 @@ const (
 	// clockSkewAllowance backdates certificates for machines whose clocks run behind the issuer's.
 	clockSkewAllowance = 24 * time.Hour
 )
+
+const commonNamePrefix = "vaselka-"
+
+// FormatCommonName returns the common name of a role's certificates.
+func FormatCommonName(role topology.Role) string { return commonNamePrefix + string(role) }
+
+// ParseRole returns the role that a certificate's common name has, or "" if it has none.
+func ParseRole(certificate *x509.Certificate) topology.Role {
+	name, hasPrefix := strings.CutPrefix(certificate.Subject.CommonName, commonNamePrefix)
+	if role := topology.Role(name); hasPrefix && slices.Contains(topology.ListRoles(), role) {
+		return role
+	}
+	return ""
+}
 
 // KeyPair is a PEM-encoded certificate and its private key.
 type KeyPair struct {
@@ -63,10 +81,10 @@ func parseAuthority(pair KeyPair) (*Authority, error) {
 	return &Authority{KeyPair: pair, parsed: parsed}, nil
 }
 
-// IssueNode issues a certificate for both sides of node-to-node connections.
-func (a *Authority) IssueNode() (KeyPair, error) {
+// IssueNode issues a role's certificate for both sides of node-to-node connections.
+func (a *Authority) IssueNode(role topology.Role) (KeyPair, error) {
 	return issueCertificate(&x509.Certificate{
-		Subject:     pkix.Name{CommonName: NodeName},
+		Subject:     pkix.Name{CommonName: FormatCommonName(role)},
 		DNSNames:    []string{NodeName},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
@@ -91,9 +109,9 @@ func (a *Authority) IssueServer(hosts []string) (KeyPair, error) {
 	return issueCertificate(template, leafLifetime, a)
 }
 
-// NewNodeConfig issues a node certificate and returns its mutual TLS configuration, without using files.
+// NewNodeConfig issues a control node's certificate and returns its mutual TLS configuration, without using files.
 func (a *Authority) NewNodeConfig() (*tls.Config, error) {
-	pair, err := a.IssueNode()
+	pair, err := a.IssueNode(topology.RoleControl)
 	if err != nil {
 		return nil, err
 	}

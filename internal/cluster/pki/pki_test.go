@@ -9,11 +9,13 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
 )
 
 func writeAndLoad(t *testing.T, directory string) *tls.Config {
 	require.NoError(t, WriteDirectory(directory, []string{"localhost", "127.0.0.1"}))
-	config, err := LoadNodeConfig(GetNodeFiles(directory))
+	config, err := LoadNodeConfig(GetRoleFiles(directory, topology.RoleEdge))
 	require.NoError(t, err)
 	return config
 }
@@ -38,7 +40,7 @@ func TestRenewedCertificateWorksWithThePreviousOne(t *testing.T) {
 	previous, renewed := writeAndLoad(t, directory), writeAndLoad(t, directory)
 	assert.NotEqual(t, previous.Certificates[0].Certificate, renewed.Certificates[0].Certificate)
 	assert.NoError(t, performHandshake(t, previous, renewed))
-	for _, name := range []string{"ca.key", "node.key", "server.key"} {
+	for _, name := range []string{"ca.key", "edge.key", "server.key"} {
 		information, err := os.Stat(filepath.Join(directory, name))
 		require.NoError(t, err)
 		assert.Equal(t, os.FileMode(0o600), information.Mode(), name)
@@ -62,8 +64,8 @@ func TestLoadNodeConfigRefusesACertificateThatPeersWould(t *testing.T) {
 	directory, otherDirectory := t.TempDir(), t.TempDir()
 	writeAndLoad(t, directory)
 	writeAndLoad(t, otherDirectory)
-	mismatched := GetNodeFiles(directory)
-	mismatched.Authority = GetNodeFiles(otherDirectory).Authority
+	mismatched := GetRoleFiles(directory, topology.RoleEdge)
+	mismatched.Authority = GetServerFiles(otherDirectory).Authority
 	for _, files := range []Files{mismatched, GetServerFiles(directory)} {
 		_, err := LoadNodeConfig(files)
 		assert.ErrorContains(t, err, files.Certificate+` must be a server and client certificate for "vaselka-node"`)
@@ -75,7 +77,7 @@ func TestDirectoryWithoutTheAuthorityKeyIsLeftUnchanged(t *testing.T) {
 	before := writeAndLoad(t, directory)
 	require.NoError(t, os.Remove(filepath.Join(directory, "ca.key")))
 	assert.ErrorContains(t, WriteDirectory(directory, nil), "ca.key")
-	after, err := LoadNodeConfig(GetNodeFiles(directory))
+	after, err := LoadNodeConfig(GetRoleFiles(directory, topology.RoleEdge))
 	require.NoError(t, err)
 	assert.Equal(t, before.Certificates[0].Certificate, after.Certificates[0].Certificate)
 }

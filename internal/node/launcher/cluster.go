@@ -82,7 +82,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if c.AdminToken, err = c.directory.writeCredentials(c.Nodes); err != nil {
 		return err
 	}
-	c.AuthorityPath = pki.GetNodeFiles(c.directory.certificateDirectory()).Authority
+	c.AuthorityPath = pki.GetServerFiles(c.directory.certificateDirectory()).Authority
 	for _, node := range c.Nodes {
 		node.URL = "http://" + node.addresses["http"]
 		if address := node.addresses["https"]; address != "" {

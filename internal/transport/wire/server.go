@@ -46,6 +46,9 @@ func (s *Server) Handle(name string, options Options, handler func(*Conn)) {
 	s.config.NextProtos = append(s.config.NextProtos, name)
 }
 
+// ListServices returns the names of the registered services.
+func (s *Server) ListServices() []string { return s.config.NextProtos }
+
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when all handlers have returned.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {

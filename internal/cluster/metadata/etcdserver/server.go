@@ -3,8 +3,10 @@ package etcdserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/url"
 	"slices"
 	"strings"
@@ -14,6 +16,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
@@ -33,7 +36,11 @@ type Config struct {
 	// Members maps the name of every member, which must include this one, to its Raft address.
 	Members     map[string]string
 	Certificate pki.Files
-	Logger      *slog.Logger
+	// RaftCommonNames, unless it is empty, lists the certificates that other members may have.
+	RaftCommonNames []string
+	// Interceptors authorize the requests of clients.
+	Interceptors []grpc.ServerOption
+	Logger       *slog.Logger
 
 	// isJoining makes a member without data join a running cluster, to which it has been added as memberID.
 	isJoining bool
@@ -73,16 +80,22 @@ func GatherMetrics() ([]*dto.MetricFamily, error) {
 
 // Start starts the member. It does not wait for a quorum.
 func Start(config Config) (*embed.Etcd, error) {
+	// etcd binds only to IP addresses.
+	clientAddress, clientError := net.ResolveTCPAddr("tcp", config.ClientListen)
+	raftAddress, raftError := net.ResolveTCPAddr("tcp", config.RaftListen)
+	if err := errors.Join(clientError, raftError); err != nil {
+		return nil, fmt.Errorf("resolve etcd's listen addresses %s and %s: %w", config.ClientListen, config.RaftListen, err)
+	}
 	etcdConfig := embed.NewConfig()
 	etcdConfig.Name = config.Name
 	etcdConfig.Dir = config.DataDirectory
-	etcdConfig.ListenClientUrls = buildURLs(config.ClientListen)
+	etcdConfig.ListenClientUrls = buildURLs(clientAddress.String())
 	etcdConfig.AdvertiseClientUrls = buildURLs(config.ClientListen)
 	// While one port serves both protocols, etcd runs gRPC inside net/http, which is slower and starves watches.
 	if config.ClientListen != AnyLoopbackPort {
 		etcdConfig.ListenClientHttpUrls = buildURLs(AnyLoopbackPort)
 	}
-	etcdConfig.ListenPeerUrls = buildURLs(config.RaftListen)
+	etcdConfig.ListenPeerUrls = buildURLs(raftAddress.String())
 	etcdConfig.AdvertisePeerUrls = buildURLs(config.Members[config.Name])
 	var members []string
 	for name, address := range config.Members {
@@ -104,6 +117,8 @@ func Start(config Config) (*embed.Etcd, error) {
 		SkipClientSANVerify: true,
 	}
 	etcdConfig.PeerTLSInfo = etcdConfig.ClientTLSInfo
+	etcdConfig.PeerTLSInfo.AllowedCNs = config.RaftCommonNames
+	etcdConfig.GRPCAdditionalServerOptions = config.Interceptors
 	etcdConfig.EnableGRPCGateway = false
 
 	// Takeovers need etcd, so its own failover is twice as fast as the default. It suits an RTT of up to 50 ms.

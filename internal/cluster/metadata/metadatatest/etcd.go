@@ -14,6 +14,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/etcdserver"
 	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
 )
 
 // Etcd is a cluster of one member, which stops when the test ends.
@@ -31,7 +32,7 @@ func StartEtcd(t testing.TB) *Etcd {
 	t.Helper()
 	directory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(directory, nil))
-	return StartEtcdWithCertificate(t, pki.GetNodeFiles(directory))
+	return StartEtcdWithCertificate(t, pki.GetRoleFiles(directory, topology.RoleControl))
 }
 
 // StartEtcdWithCertificate is StartEtcd for a member that the clients of another one trust.

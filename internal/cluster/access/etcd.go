@@ -1,0 +1,89 @@
+package access
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
+)
+
+// NewEtcdClientConfig returns the TLS configuration for an etcd that has a certificate of the cluster's authority. An
+// external one has no role.
+func (a *Authorizer) NewEtcdClientConfig() *tls.Config {
+	config := a.tlsConfig.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if role := pki.ParseRole(state.PeerCertificates[0]); role != "" && role != control {
+			return fmt.Errorf("the etcd member's certificate has the role %s, expected %s", role, control)
+		}
+		return nil
+	}
+	return config
+}
+
+// ListRaftCommonNames returns the common names of the certificates that may connect to a member's Raft listener.
+func (a *Authorizer) ListRaftCommonNames() []string {
+	names := []string{pki.FormatCommonName(control)}
+	if a.sharedCertificate != nil {
+		names = append(names, a.sharedCertificate.Subject.CommonName)
+	}
+	return names
+}
+
+// NewEtcdInterceptors returns the options that make an embedded member authorize each request. Responses, and so
+// watch events, pass no check. See journal/role-certificates.md.
+func (a *Authorizer) NewEtcdInterceptors() []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+			store, _ := info.Server.(etcdserverpb.KVServer) // Only a transaction needs it.
+			if err := a.authorizeEtcdRequest(ctx, request, store); err != nil {
+				return nil, err
+			}
+			return handle(ctx, request)
+		}),
+		grpc.ChainStreamInterceptor(func(server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+			return handle(server, authorizedStream{stream, a})
+		}),
+	}
+}
+
+type authorizedStream struct {
+	grpc.ServerStream
+	authorizer *Authorizer
+}
+
+func (s authorizedStream) RecvMsg(request any) error {
+	if err := s.ServerStream.RecvMsg(request); err != nil {
+		return err
+	}
+	return s.authorizer.authorizeEtcdRequest(s.Context(), request, nil)
+}
+
+func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, store etcdserverpb.KVServer) error {
+	client, _ := peer.FromContext(ctx)
+	certificate := client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0] // The listener requires one.
+	var storeError error
+	denial := a.authorizeCertificate(certificate, func(role topology.Role) (err error) {
+		if role != control {
+			err = policy[role].Authorize(ctx, role, request, store)
+		}
+		if errors.Is(err, metadata.ErrUnavailable) {
+			storeError, err = status.Error(codes.Unavailable, err.Error()), nil
+		}
+		return err
+	})
+	if denial != nil {
+		return status.Error(codes.PermissionDenied, denial.Error())
+	}
+	return storeError
+}

@@ -1,0 +1,67 @@
+// Package access decides what the certificate of each role may do in etcd and on the peer services.
+package access
+
+import (
+	"fmt"
+	"slices"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
+)
+
+const (
+	control = topology.RoleControl
+	ingest  = topology.RoleIngest
+	origin  = topology.RoleOrigin
+	relay   = topology.RoleRelay
+	edge    = topology.RoleEdge
+	router  = topology.RoleRouter
+)
+
+// services maps the name of a peer service to the roles on which it may be called.
+type services map[string][]topology.Role
+
+// policy is all that a role may do, besides registering nodes of its own role. Control nodes run etcd, and so have
+// every permission in it. docs/deployment.md repeats the tables, for the operators of an external etcd.
+var policy = map[topology.Role]struct {
+	metadata.Permissions
+	calls services
+}{
+	control: {
+		calls: services{"status/1": topology.ListRoles(), "broadcast/1": {origin}, "cues/1": {origin}},
+	},
+	ingest: {
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels"}},
+		services{"ingest/1": {origin}},
+	},
+	origin: {
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels", "floors"}, WriteTables: []string{"broadcasts", "logs"}},
+		services{"ingest/1": {origin}, "ingest-forward/1": {origin}, "log/1": {origin}},
+	},
+	relay: {
+		metadata.Permissions{ReadTables: []string{"nodes"}},
+		services{"fanout-media/1": {origin}, "fanout-barrier/1": {origin}},
+	},
+	edge: {
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "broadcasts", "catalog"}},
+		services{"fanout-media/1": {origin, relay}, "fanout-barrier/1": {origin, relay}},
+	},
+	router: {
+		metadata.Permissions{ReadTables: []string{"nodes", "broadcasts", "catalog"}},
+		services{"status/1": {edge}, "thumbnails/1": {ingest}},
+	},
+}
+
+func canCall(client, server topology.Role, service string) bool {
+	return slices.Contains(policy[client].calls[service], server)
+}
+
+// CheckServices returns an error if a role serves a peer service that the policy lets no role call.
+func CheckServices(server topology.Role, names []string) error {
+	for _, name := range names {
+		if !slices.ContainsFunc(topology.ListRoles(), func(client topology.Role) bool { return canCall(client, server, name) }) {
+			return fmt.Errorf("the policy in package access has no entry for the service %q of the role %s", name, server)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package metadata
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"vaselka/internal/cluster/topology"
+)
+
+const (
+	maxRegistrationSize = 8 << 10
+	leaseTagMask        = 0xff
+)
+
+// leaseTags are the low bits of lease IDs. They show whose lease a request names, without a read.
+var leaseTags = map[topology.Role]int64{
+	topology.RoleControl: 1, topology.RoleIngest: 2, topology.RoleOrigin: 3, topology.RoleRelay: 4, topology.RoleEdge: 5, topology.RoleRouter: 6,
+}
+
+func generateLeaseID(role topology.Role) int64 { return rand.Int64()&^leaseTagMask | leaseTags[role] }
+
+// Permissions names the tables that a role may read, and those that it may read and write.
+type Permissions struct {
+	ReadTables, WriteTables []string
+}
+
+// Authorize returns an error unless a message of etcd's gRPC API stays within the permissions, or is part of a probe or
+// of the Registration of a node of role. If store cannot be read, the error wraps ErrUnavailable.
+func (p Permissions) Authorize(ctx context.Context, role topology.Role, request any, store etcdserverpb.KVServer) error {
+	switch request := request.(type) {
+	case *etcdserverpb.RangeRequest:
+		return p.authorizeRead(role, request)
+	case *etcdserverpb.WatchRequest:
+		if creation := request.GetCreateRequest(); creation != nil {
+			return p.authorizeRead(role, creation)
+		}
+		return nil
+	case *etcdserverpb.TxnRequest:
+		return p.authorizeTransaction(ctx, role, request, store)
+	case *etcdserverpb.LeaseGrantRequest:
+		if request.TTL > int64(leaseDuration.Seconds()) {
+			return fmt.Errorf("the role %s may not have a lease of %d s, expected at most %v", role, request.TTL, leaseDuration)
+		}
+		return authorizeLease(role, request.ID)
+	case *etcdserverpb.LeaseKeepAliveRequest:
+		return authorizeLease(role, request.ID)
+	case *etcdserverpb.LeaseRevokeRequest:
+		return authorizeLease(role, request.ID)
+	default:
+		return fmt.Errorf("the role %s may not send a %T", role, request)
+	}
+}
+
+func (p Permissions) authorizeTransaction(ctx context.Context, role topology.Role, transaction *etcdserverpb.TxnRequest, store etcdserverpb.KVServer) (err error) {
+	for _, comparison := range transaction.Compare {
+		if err := p.authorizeRead(role, comparison); err != nil {
+			return err
+		}
+	}
+	for _, operation := range slices.Concat(transaction.Success, transaction.Failure) {
+		switch read, put, deletion := operation.GetRequestRange(), operation.GetRequestPut(), operation.GetRequestDeleteRange(); {
+		case read != nil:
+			err = p.authorizeRead(role, read)
+		case put != nil && isInTables(put.Key, nil, selectNodeTable(role)):
+			err = authorizeRegistration(ctx, role, put, store)
+		case put != nil:
+			if !isInTables(put.Key, nil, p.WriteTables...) && !isHistoryCreation(transaction, operation) {
+				err = fmt.Errorf("the role %s may not write the etcd key %.200q", role, put.Key)
+			}
+		case deletion != nil:
+			if !isInTables(deletion.Key, deletion.RangeEnd, p.WriteTables...) {
+				err = fmt.Errorf("the role %s may not delete the etcd key %.200q", role, deletion.Key)
+			}
+		default:
+			err = fmt.Errorf("the role %s may not nest transactions", role)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type keyRange interface {
+	GetKey() []byte
+	GetRangeEnd() []byte
+}
+
+func (p Permissions) authorizeRead(role topology.Role, keys keyRange) error {
+	key, end := keys.GetKey(), keys.GetRangeEnd()
+	if isInTables(key, end, historyTableName) || isInTables(key, end, p.ReadTables...) || isInTables(key, end, p.WriteTables...) ||
+		len(end) == 0 && isInTables(key, nil, selectNodeTable(role)) {
+		return nil
+	}
+	return fmt.Errorf("the role %s may not read the etcd keys from %.200q to %.200q", role, key, end)
+}
+
+// isInTables reports whether one table has all keys from key to the exclusive end, which is empty for a single key.
+func isInTables(key, end []byte, tableNames ...string) bool {
+	return slices.ContainsFunc(tableNames, func(name string) bool {
+		// "0" follows "/". The lower bound on end excludes "\x00", which etcd takes as no bound.
+		first, limit := keyPrefix+name+"/", keyPrefix+name+"0"
+		return strings.HasPrefix(string(key), first) && (len(end) == 0 || string(end) >= first && string(end) <= limit)
+	})
+}
+
+func authorizeLease(role topology.Role, leaseID int64) error {
+	if leaseID&leaseTagMask != leaseTags[role] {
+		return fmt.Errorf("the role %s may not use the lease %x", role, leaseID)
+	}
+	return nil
+}
+
+// isHistoryCreation reports whether operation writes the history ID on the condition that there is none.
+func isHistoryCreation(transaction *etcdserverpb.TxnRequest, operation *etcdserverpb.RequestOp) bool {
+	isAbsent, put := NewTable[string](nil, historyTableName).buildComparison(historyKey, 0), operation.GetRequestPut()
+	return slices.Equal(put.Key, isAbsent.Key) && put.Lease == 0 && slices.Contains(transaction.Success, operation) &&
+		len(transaction.Compare) == 1 && proto.Equal(transaction.Compare[0], isAbsent)
+}
+
+// authorizeRegistration permits a leased node of role, under its own name, unless a node of another role has that name.
+func authorizeRegistration(ctx context.Context, role topology.Role, put *etcdserverpb.PutRequest, store etcdserverpb.KVServer) error {
+	node := decodeNode(put.Value)
+	if node.Role != role || strings.Contains(node.Name, "/") || string(put.Key) != keyPrefix+selectNodeTable(role)+"/"+node.Name {
+		return fmt.Errorf("the role %s may not register the node %.200q with the role %.20q at the etcd key %.200q", role, node.Name, node.Role, put.Key)
+	}
+	if len(put.Value) > maxRegistrationSize {
+		return fmt.Errorf("the role %s may not register %d bytes, expected at most %d", role, len(put.Value), maxRegistrationSize)
+	}
+	for _, tableName := range []string{upstreamTableName, otherTableName} {
+		existing, err := store.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + tableName + "/" + node.Name)})
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		if len(existing.Kvs) > 0 && decodeNode(existing.Kvs[0].Value).Role != role {
+			return fmt.Errorf("the role %s may not register the name %q, which a node of another role has", role, node.Name)
+		}
+	}
+	return authorizeLease(role, put.Lease)
+}
+
+// decodeNode returns a node without a role if value is not a registration.
+func decodeNode(value []byte) topology.Node {
+	var stored envelope[topology.Node]
+	if json.Unmarshal(value, &stored) != nil || stored.Version != formatVersion {
+		return topology.Node{}
+	}
+	return stored.Value
+}
