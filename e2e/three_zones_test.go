@@ -24,7 +24,7 @@ import (
 )
 
 // metricsPorts are those of deploy/config, by role.
-var metricsPorts = map[string]int{"router": 8409, "edge": 8449, "relay": 8439, "origin": 8429, "control": 8419}
+var metricsPorts = map[string]int{"router": 8409, "edge": 8449, "relay": 8439, "origin": 8429, "control": 8419, "ingest": 8459}
 
 // zoneMachine is a machine of docs/deployment.md: a loopback address, and a directory in place of /etc/vaselka.
 type zoneMachine struct {
@@ -116,12 +116,12 @@ func TestDeploymentGuide(t *testing.T) {
 	t.Setenv("VASELKA_ADMIN_URL", "https://"+strings.Join(addresses, ":8410,https://")+":8410")
 	t.Setenv("VASELKA_ADMIN_CA", secretDirectory+"/certificates/ca.crt")
 	t.Setenv("VASELKA_ADMIN_TOKEN_FILE", secretDirectory+"/admin-token")
-	waitUntil(t, "15 nodes", func() bool { return strings.Count(runVaselka(t, "node", "list"), " up ") == 15 })
+	waitUntil(t, "18 nodes", func() bool { return strings.Count(runVaselka(t, "node", "list"), " up ") == 18 })
 	key := strings.TrimSpace(runVaselka(t, "channel", "create", "shop"))
 	host := startFFmpeg(t, obsArguments+"rtmps://"+addresses[2]+":1935/shop/"+key)
 	waitForCue(t, viewer, machines[0], "deal-1")
 
-	for _, role := range []string{"router", "edge", "relay", "origin", "control"} {
+	for _, role := range []string{"router", "edge", "relay", "origin", "control", "ingest"} {
 		require.NoError(t, machines[0].processes[role].Process.Signal(syscall.SIGTERM))
 		require.NoError(t, machines[0].processes[role].Wait(), "%s exits with status 0 after its drain", role)
 		machines[0].startRole(t, role)
