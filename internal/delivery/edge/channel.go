@@ -14,6 +14,7 @@ type channel struct {
 	snapshot       atomic.Pointer[snapshot]
 	viewers        viewerCounter
 	playerReports  playerReportCounter
+	placeholders   [media.MaxRungCount]atomic.Pointer[cachedPlaceholder]
 	// waitLists is replaced, never modified, and only with the registry's lock held.
 	waitLists atomic.Pointer[[]*waitList]
 

@@ -49,6 +49,5 @@ var (
 	unknownRungResponse     = frontend.NewError(http.StatusNotFound, "the channel has no such rung: index.m3u8 lists its rungs")
 	missingMediaResponse    = frontend.NewError(http.StatusNotFound, "this media was lost, has expired or never existed")
 	tooFarAheadResponse     = frontend.NewError(http.StatusBadRequest, "_HLS_msn and _HLS_part are too far beyond the live edge")
-	gapResponse             = missingMediaResponse
 	streamedSegmentResponse = mediaHead.NewStreamedResponse()
 )

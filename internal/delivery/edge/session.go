@@ -71,9 +71,6 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if !isValid {
 		return frontend.UnknownPathResponse
 	}
-	if resource.IsGap {
-		return gapResponse
-	}
 	parsedQuery, err := parseQuery(request.Query)
 	if err != nil {
 		return frontend.NewError(http.StatusBadRequest, err.Error())

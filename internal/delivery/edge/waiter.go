@@ -63,6 +63,8 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		result = w.fail(absentChannelResponse)
 	case w.isPlaylist():
 		result = w.evaluatePlaylist(current, now)
+	case w.resource.IsGap:
+		result = w.evaluateGap(current)
 	case w.resource.Kind == hls.ResourcePart:
 		result = w.evaluatePart(current, now)
 	case w.resource.Kind == hls.ResourceSegment:

@@ -118,7 +118,7 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 			rendition.segmentSize, rendition.segmentFrameCount = 0, 0
 		}
 		if frames := video[rendition.trackIndex]; len(frames) > 0 {
-			fragment := fmp4.Fragment{SequenceNumber: getFragmentNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
+			fragment := fmp4.Fragment{SequenceNumber: fmp4.CalculateSequenceNumber(header.Position), TimeOffset: timeOffset, Video: frames, Audio: audio}
 			p.payloadSlices, record.Parts[index].Size = fragment.AppendSlices(p.payloadSlices)
 			record.Parts[index].IsIndependent = frames[0].IsKeyframe
 			s.measurePart(index, &fragment)
@@ -136,10 +136,4 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 		record.Parts[index].Checksum = media.Checksum(record.PartPayload(index))
 	}
 	return record
-}
-
-// getFragmentNumber returns the mfhd sequence number, which increases with the position until it wraps.
-func getFragmentNumber(position media.Position) uint32 {
-	const partBitCount = 4
-	return uint32(position.Sequence<<partBitCount) + uint32(position.Part)
 }

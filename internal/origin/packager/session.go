@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 	"vaselka/internal/media/fmp4"
 )
 
@@ -61,7 +62,7 @@ type session struct {
 
 func newSession(id uint64, format media.Format, ladder media.Ladder, renditions []rendition) (*session, error) {
 	s := &session{id: id, format: format, ladder: ladder, renditions: renditions, rungs: make([]track, len(format.Video))}
-	s.silentFrame = buildSilentFrame(format.AudioConfig)
+	s.silentFrame = aac.BuildSilentFrame(format.AudioConfig)
 	hash := sha256.New()
 	for index, rendition := range renditions {
 		section, err := fmp4.BuildInitSection(&format.Video[rendition.trackIndex], format.AudioConfig)
