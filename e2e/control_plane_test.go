@@ -64,6 +64,7 @@ func TestChannelOperations(t *testing.T) {
 		startChannel(t, cluster, channel)
 		expectEvent(admin.EventStarted, channel)
 		runChannelCommand(t, cluster, "cue", channel, "deal-7", "title=Linen shirt")
+		expectEvent(admin.EventCueStarted, channel)
 		var urls []string
 		for _, edge := range cluster.ListNodes(topology.RoleEdge) {
 			urls = append(urls, edge.URL+"/live/"+channel+"/480p.m3u8")
@@ -83,6 +84,7 @@ func TestChannelOperations(t *testing.T) {
 			waitUntil(t, "the end on "+url, func() bool { return fetchMediaPlaylist(t, url).Endlist })
 		}
 		t.Logf("%s stopped the broadcast on every edge in %v", verb, time.Since(startedAt))
+		expectEvent(admin.EventCueEnded, channel)
 		expectEvent(admin.EventEnded, channel)
 	}
 

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/browser"
 	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media/avc"
 	"vaselka/internal/node/launcher"
 )
 
@@ -84,12 +86,20 @@ func startFFmpegReader(t *testing.T, playlistURL string) *ffmpegReader {
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
 
+	var grayPictures [2][]byte
+	for index := range grayPictures {
+		grayPictures[index], err = avc.BuildGrayPicture(new(encoder.NewSession("shop", 1, time.Now())).Format().Video[0].SPS, index)
+		require.NoError(t, err)
+	}
 	reader := new(ffmpegReader)
 	var task sync.WaitGroup
 	task.Go(func() {
 		scanner := bufio.NewScanner(output)
 		scanner.Split(splitFrames)
 		for scanner.Scan() {
+			if slices.ContainsFunc(grayPictures[:], func(picture []byte) bool { return bytes.Equal(picture, scanner.Bytes()) }) {
+				continue // ffmpeg loads gaps. countJumps still counts the frames that they replace.
+			}
 			frame, err := encoder.VerifyFrame(scanner.Bytes())
 			reader.mutex.Lock()
 			reader.frames, reader.err = append(reader.frames, frame), errors.Join(reader.err, err)

@@ -27,10 +27,10 @@ var (
 // playlistKey holds everything that a multivariant playlist without a token depends on.
 type playlistKey struct {
 	// ladder identifies an immutable ladder by its first element.
-	ladder               *media.Rung
-	edgeNames, baseURLs  [pathwayCount]string
-	location             string
-	isSwipe, acceptsGzip bool
+	ladder                          *media.Rung
+	edgeNames, baseURLs             [pathwayCount]string
+	location                        string
+	isSwipe, acceptsGzip, isSteered bool
 }
 
 func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
@@ -43,7 +43,7 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 	}
 	key := playlistKey{
 		ladder: &ladder[0], location: request.query.Get("location"),
-		isSwipe: request.query.Has(frontend.SwipeParameter), acceptsGzip: request.acceptsGzip,
+		isSwipe: request.query.Has(frontend.SwipeParameter), acceptsGzip: request.acceptsGzip, isSteered: request.isSteered,
 	}
 	for index, edge := range edges {
 		key.edgeNames[index], key.baseURLs[index] = edge.Name, request.formatBaseURL(edge)
@@ -79,7 +79,7 @@ func (r *Router) renderPlaylist(key *playlistKey, ladder media.Ladder, edges []t
 			playlist.Variants[index].URI += "?" + frontend.SwipeParameter + "=1"
 		}
 	}
-	if r.config.SteeringTTL > 0 {
+	if r.config.SteeringTTL > 0 && key.isSteered {
 		addSteering(playlist, edges, key.location)
 	}
 	if key.acceptsGzip {

@@ -38,8 +38,8 @@ type session struct {
 // playlistRequest is an authorized request for a multivariant playlist or its steering manifest.
 type playlistRequest struct {
 	frontend.Target
-	query              url.Values
-	isTLS, acceptsGzip bool
+	query                         url.Values
+	isTLS, acceptsGzip, isSteered bool
 }
 
 // IsAdmitted implements httpserver.Session. A viewer needs the router for one request, so no connection is protected.
@@ -81,7 +81,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		return s.router.findThumbnail(target.Channel)
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip")}
+	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request.UserAgent)}
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
 		return s.router.buildPlaylist(parsed, ladder)
 	}

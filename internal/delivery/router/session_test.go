@@ -2,11 +2,14 @@ package router
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -78,4 +81,34 @@ func TestUnprovenAbsenceIsRetryLater(t *testing.T) {
 	config := newTestFleet(2).buildConfig()
 	config.FindLadder = func(context.Context, string) (media.Ladder, error) { return nil, context.DeadlineExceeded }
 	assert.Equal(t, http.StatusServiceUnavailable, startRouter(t, config)("GET", "/live/other/index.m3u8").status)
+}
+
+func TestSteeringReplacesADrainingEdge(t *testing.T) {
+	fleet := newTestFleet(3)
+	fleet.edges[0].IsDraining = true
+	config := fleet.buildConfig()
+	config.SteeringTTL = time.Minute
+	request := startRouter(t, config)
+	assert.Regexp(t, `#EXT-X-CONTENT-STEERING:SERVER-URI="steering.json\?listed=edge-00[12]&listed=edge-00[12]",PATHWAY-ID="edge-00`,
+		request("GET", "/live/deals/index.m3u8").body)
+	loadManifest := func(uri string) (manifest hls.SteeringManifest) {
+		require.NoError(t, json.Unmarshal([]byte(request("GET", "/live/deals/"+uri).body), &manifest))
+		return manifest
+	}
+	manifest := loadManifest("steering.json?listed=edge-000&listed=edge-001&_HLS_pathway=edge-000")
+	assert.Equal(t, []string{"edge-001", "edge-002"}, manifest.PathwayPriority)
+	require.Len(t, manifest.PathwayClones, 1)
+	assert.Equal(t, "https://edge-002/live/deals/480p.m3u8", manifest.PathwayClones[0].URIReplacement.VariantURIs["480p"])
+
+	reloaded := loadManifest(manifest.ReloadURI + `&_HLS_pathway=%22edge-002%22`)
+	assert.Equal(t, []string{"edge-002", "edge-001"}, reloaded.PathwayPriority)
+	assert.Equal(t, manifest.PathwayClones, reloaded.PathwayClones)
+	assert.Equal(t, http.StatusBadRequest, request("GET", "/live/deals/steering.json").status)
+}
+
+func TestBrowsersAreSteeredOnlyOnRequest(t *testing.T) {
+	assert.False(t, shouldSteer(nil, "Mozilla/5.0 (X11; Linux x86_64)"))
+	assert.True(t, shouldSteer(url.Values{"steering": {"1"}}, "Mozilla/5.0 (X11; Linux x86_64)"))
+	assert.True(t, shouldSteer(nil, "AppleCoreMedia/1.0.0"))
+	assert.False(t, shouldSteer(url.Values{"steering": {"0"}}, "AppleCoreMedia/1.0.0"))
 }

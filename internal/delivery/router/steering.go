@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -28,6 +30,16 @@ const (
 var steeringHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
 	frontend.AllowOriginField, frontend.NoStoreField, {Name: "Content-Type", Value: "application/json"},
 })
+
+// shouldSteer leaves browsers out unless the query decides. Shaka and video.js change to a redundant variant at once,
+// but stall on a failed pathway (journal/stock-players.md).
+func shouldSteer(query url.Values, userAgent string) bool {
+	if value := query.Get("steering"); value != "" {
+		isRequested, _ := strconv.ParseBool(value) // Any other text is false.
+		return isRequested
+	}
+	return !strings.HasPrefix(userAgent, "Mozilla/")
+}
 
 // addSteering makes each edge of playlist a pathway.
 func addSteering(playlist *hls.MultivariantPlaylist, edges []topology.Node, location string) {
@@ -64,8 +76,10 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 	if query.Has(edgeParameter) {
 		previousNames = query[edgeParameter]
 	}
+	// Some players quote the pathway.
+	previousNames = append([]string{strings.Trim(query.Get("_HLS_pathway"), `"`)}, previousNames...)
 	r.mutex.Lock()
-	edges := r.selector.renewEdges(time.Now(), request.Channel, r.resolveLocation(location), slices.Concat(query["_HLS_pathway"], previousNames))
+	edges := r.selector.renewEdges(time.Now(), request.Channel, r.resolveLocation(location), previousNames)
 	r.mutex.Unlock()
 	if len(edges) == 0 {
 		return noEdgeResponse
@@ -80,6 +94,9 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 		}
 		clone := hls.PathwayClone{ID: edge.Name, BaseID: listedNames[0]}
 		clone.URIReplacement.VariantURIs = map[string]string{}
+		if baseURL, err := url.Parse(request.formatBaseURL(edge)); err == nil {
+			clone.URIReplacement.Host = baseURL.Hostname()
+		}
 		for _, variant := range hls.BuildMultivariantPlaylist(ladder, request.formatBaseURL(edge)).Variants {
 			clone.URIReplacement.VariantURIs[variant.Rung.Name] = variant.URI
 		}

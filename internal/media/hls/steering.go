@@ -17,6 +17,9 @@ type PathwayClone struct {
 	ID             string `json:"ID"`
 	BaseID         string `json:"BASE-ID"`
 	URIReplacement struct {
+		// Host and the empty Parameters serve players that ignore VariantURIs.
+		Host       string   `json:"HOST"`
+		Parameters struct{} `json:"PARAMS"`
 		// VariantURIs is keyed by rung name. Unlike HOST, it can change the port.
 		VariantURIs map[string]string `json:"PER-VARIANT-URIS"`
 	} `json:"URI-REPLACEMENT"`

@@ -77,8 +77,8 @@ func cutString(block []byte) (literal encodedPath, remainder []byte, isComplete 
 type requestTemplate struct {
 	shape blockShape
 	// sizeWithoutPath is the header list size less the length of the path's value.
-	sizeWithoutPath                      int
-	method, acceptEncoding, ranges, cmcd string
+	sizeWithoutPath                                 int
+	method, acceptEncoding, ranges, cmcd, userAgent string
 }
 
 // pathCache maps Huffman-coded paths to their text. A path replaces any other with the same index.
@@ -119,7 +119,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		fields.size, fields.hasMethod, fields.hasScheme = template.sizeWithoutPath+len(text), true, true
 		fields.isMalformed = !fields.addPseudoField(hpack.HeaderField{Name: ":path", Value: text})
 		request.Method, request.AcceptEncoding = template.method, template.acceptEncoding
-		request.Range, request.CMCD = template.ranges, template.cmcd
+		request.Range, request.CMCD, request.UserAgent = template.ranges, template.cmcd, template.userAgent
 		return err
 	}
 	*template = requestTemplate{}
@@ -127,7 +127,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		return err
 	}
 	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
-		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD}
+		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent}
 	}
 	return d.decoder.Close()
 }

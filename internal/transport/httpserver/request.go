@@ -18,6 +18,7 @@ type Request struct {
 	Range          string
 	CMCD           string
 	IfNoneMatch    string
+	UserAgent      string
 	IsTLS, IsHTTP2 bool
 	// The request reached this machine between EarliestArrival and LatestArrival.
 	EarliestArrival time.Time
@@ -54,6 +55,8 @@ func (r *Request) addField(name, value string) {
 		r.contentLengths = append(r.contentLengths, value)
 	case "if-none-match":
 		r.IfNoneMatch = joinValues(r.IfNoneMatch, value)
+	case "user-agent":
+		r.UserAgent = value
 	case "range":
 		r.Range = joinValues(r.Range, value)
 	case "cmcd-object", "cmcd-request", "cmcd-session", "cmcd-status":

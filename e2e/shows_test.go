@@ -1,0 +1,254 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/node/launcher"
+)
+
+// show is the channel "shop" in a cluster that has playback keys and a webhook receiver.
+type show struct {
+	*launcher.Cluster
+	host *encoder.Host
+	// routerURL and edgeURL end with "/live/shop/".
+	routerURL, edgeURL string
+
+	mutex  sync.Mutex
+	events []admin.Event
+}
+
+// TestShow follows one show. Each step starts from the state that the previous one leaves.
+func TestShow(t *testing.T) {
+	t.Parallel()
+	s := startShow(t)
+	for _, step := range []struct {
+		name string
+		run  func(*testing.T)
+	}{
+		{"tokens are required per channel", s.testPublicChannel},
+		{"a scoped token manages overlapping deals", s.testDeals},
+		{"viewers and backends learn of an absence", s.testAbsence},
+		{"deals outlive a takeover and a new timeline", s.testFailover},
+		{"a draining edge answers 503", s.testDrain},
+		{"deals end with the broadcast and media with the channel", s.testEnd},
+	} {
+		if !t.Run(step.name, step.run) {
+			return
+		}
+	}
+}
+
+func startShow(t *testing.T) *show {
+	s := new(show)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var event admin.Event
+		assert.NoError(t, json.NewDecoder(request.Body).Decode(&event))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.events = append(s.events, event)
+	}))
+	t.Cleanup(receiver.Close)
+	keyPath := writeTemporaryFile(t, "playback.keys", strings.Repeat("k", 32))
+	s.Cluster = startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
+		switch node.Role {
+		case topology.RoleControl:
+			node.ExtraArguments = []string{"--playback-key-file", keyPath, "--webhook-url", receiver.URL}
+		case topology.RoleRouter, topology.RoleEdge:
+			node.ExtraArguments = []string{"--playback-key-file", keyPath}
+		}
+	}})
+	s.routerURL, s.edgeURL = s.PlaybackURL+"/live/shop/", s.FindNode("edge-1").URL+"/live/shop/"
+	s.host = startHost(t, s.Cluster, "shop")
+	s.waitForEvent(t, admin.EventStarted, "")
+	return s
+}
+
+func (s *show) listEvents(eventType, cueID string) []admin.Event {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.events), func(event admin.Event) bool {
+		return event.Type != eventType || event.Cue != nil && event.Cue.ID != cueID
+	})
+}
+
+func (s *show) waitForEvent(t *testing.T, eventType, cueID string) admin.Event {
+	t.Helper()
+	waitUntil(t, eventType+" "+cueID, func() bool { return len(s.listEvents(eventType, cueID)) > 0 })
+	return s.listEvents(eventType, cueID)[0]
+}
+
+// waitForAnswer waits until url has the given status code and Vaselka-Reason.
+func waitForAnswer(t *testing.T, url string, statusCode int, reason string) {
+	t.Helper()
+	waitUntil(t, http.StatusText(statusCode)+" "+reason+" from "+url, func() bool {
+		response, err := http.Get(url)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		return response.StatusCode == statusCode && response.Header.Get("Vaselka-Reason") == reason
+	})
+}
+
+func (s *show) waitForPlaylist(t *testing.T, description string, condition func(*hls.MediaPlaylist) bool) (playlist *hls.MediaPlaylist) {
+	t.Helper()
+	waitUntil(t, description, func() bool {
+		_, body := fetchURL(t, s.edgeURL+"240p.m3u8")
+		playlist, _ = hls.ParseMediaPlaylist([]byte(body))
+		return playlist != nil && condition(playlist)
+	})
+	return playlist
+}
+
+// listDeals returns the cues that a new viewer gets, without the synthetic host's own.
+func (s *show) listDeals(t *testing.T) []media.Cue {
+	t.Helper()
+	playlist := s.waitForPlaylist(t, "a playlist", func(*hls.MediaPlaylist) bool { return true })
+	return slices.DeleteFunc(playlist.Cues, func(cue media.Cue) bool { return strings.HasPrefix(cue.ID, "deal-") })
+}
+
+func (s *show) waitForState(t *testing.T, expected admin.BroadcastState) {
+	t.Helper()
+	waitUntil(t, "the state "+string(expected), func() bool {
+		channel, err := s.Admin.Channel(t.Context(), "shop")
+		require.NoError(t, err)
+		return channel.State == expected
+	})
+}
+
+func (s *show) issuePathPrefix(t *testing.T) string {
+	return "/t/" + strings.TrimSpace(runChannelCommand(t, s.Cluster, "token", "shop")) + "/live/shop/"
+}
+
+func (s *show) testPublicChannel(t *testing.T) {
+	runChannelCommand(t, s.Cluster, "create", "members")
+	pathPrefix := s.issuePathPrefix(t)
+	for _, baseURL := range []string{s.PlaybackURL, s.FindNode("edge-1").URL} {
+		waitForAnswer(t, baseURL+"/live/shop/index.m3u8", http.StatusForbidden, "")
+		waitForAnswer(t, baseURL+pathPrefix+"index.m3u8", http.StatusOK, "")
+		runChannelCommand(t, s.Cluster, "set", "shop", "--public")
+		waitForAnswer(t, baseURL+"/live/shop/index.m3u8", http.StatusOK, "")
+		waitForAnswer(t, baseURL+"/live/members/index.m3u8", http.StatusForbidden, "")
+		_, body := fetchURL(t, baseURL+"/t/invalid/live/shop/index.m3u8")
+		assert.Contains(t, body, "FRAME-RATE=30.000")
+		assert.NotContains(t, body, "invalid")
+		runChannelCommand(t, s.Cluster, "set", "shop", "--public=false")
+	}
+	waitForAnswer(t, s.edgeURL+"240p.m3u8", http.StatusForbidden, "")
+	runChannelCommand(t, s.Cluster, "set", "shop", "--public")
+}
+
+func (s *show) testDeals(t *testing.T) {
+	token := runVaselka(t, "admin-token", "--admin-url", s.Admin.URLs[0], "--admin-token", s.AdminToken, "create", "deal-service", "cues")
+	command := []string{"channel", "--json", "--admin-url", s.Admin.URLs[1], "--admin-token", strings.TrimSpace(token)}
+	var shirt admin.Cue
+	require.NoError(t, json.Unmarshal([]byte(runVaselka(t, append(command, "cue", "shop", "shirt", "price=19", "duration=10m")...)), &shirt))
+	assert.Equal(t, shirt, *s.waitForEvent(t, admin.EventCueStarted, "shirt").Cue)
+	runVaselka(t, append(command, "cue", "shop", "socks/wool #2", "duration=600")...)
+	runVaselka(t, append(command, "update-cue", "shop", "shirt", "price=15")...)
+	runVaselka(t, append(command, "end-cue", "shop", "socks/wool #2")...)
+	assert.Equal(t, media.CueSoldOut, s.waitForEvent(t, admin.EventCueEnded, "socks/wool #2").Cue.EndReason)
+	assert.Contains(t, runFailingVaselka(t, append(command, "cue", "shop", "shirt", "price=1")...), "exists with other attributes")
+	assert.Contains(t, runFailingVaselka(t, append(command, "delete", "shop")...), `needs "channels"`)
+
+	deals := s.listDeals(t)
+	require.Len(t, deals, 3)
+	assert.Equal(t, shirt.StartDate, deals[0].StartDate)
+	assert.Equal(t, []string{media.CueUpdated, media.CueSoldOut, ""}, []string{deals[0].EndReason, deals[1].EndReason, deals[2].EndReason})
+	assert.Equal(t, shirt.StartDate.Add(10*time.Minute), deals[2].PlannedEndDate())
+	var list admin.CueList
+	require.NoError(t, json.Unmarshal([]byte(runVaselka(t, append(command, "cues", "shop")...)), &list))
+	running := slices.DeleteFunc(list.Cues, func(cue admin.Cue) bool { return strings.HasPrefix(cue.ID, "deal-") })
+	assert.Equal(t, []admin.Cue{*s.waitForEvent(t, admin.EventCueUpdated, "shirt").Cue}, running)
+}
+
+func (s *show) testAbsence(t *testing.T) {
+	stopTime := time.Now()
+	s.host.SetUplinkStalled(true)
+	s.waitForPlaylist(t, "the absence", func(playlist *hls.MediaPlaylist) bool { return playlist.IsHostAway })
+	playlistDelay := time.Since(stopTime)
+	s.waitForEvent(t, admin.EventHostAway, "")
+	t.Logf("the absence reached a playlist after %v, and the webhook after %v", playlistDelay, time.Since(stopTime))
+	s.waitForState(t, admin.BroadcastAway)
+	s.host.SetUplinkStalled(false)
+	s.waitForEvent(t, admin.EventHostReturned, "")
+	s.waitForPlaylist(t, "the host's return", func(playlist *hls.MediaPlaylist) bool { return !playlist.IsHostAway })
+}
+
+func (s *show) testFailover(t *testing.T) {
+	expected := s.listDeals(t)
+	expected = expected[len(expected)-1:]
+	channel, err := s.Admin.Channel(t.Context(), "shop")
+	require.NoError(t, err)
+	s.FindNode(channel.Writer).Kill()
+	waitUntil(t, "the ended revisions to leave the window", func() bool { return len(s.listDeals(t)) <= 1 })
+	require.Equal(t, expected, s.listDeals(t))
+
+	before := s.waitForPlaylist(t, "a playlist", func(*hls.MediaPlaylist) bool { return true })
+	timeline, _, _ := strings.Cut(before.PreloadHint, "/")
+	last, err := s.Admin.CreateCue(t.Context(), "shop", admin.CreateCueRequest{ID: "last", Attributes: admin.CueAttributes{"duration": "10m"}})
+	require.NoError(t, err)
+	for _, origin := range s.ListNodes(topology.RoleOrigin) {
+		origin.Kill()
+	}
+	for _, origin := range s.ListNodes(topology.RoleOrigin) {
+		require.NoError(t, origin.Start())
+	}
+	s.waitForPlaylist(t, "a new timeline", func(playlist *hls.MediaPlaylist) bool { return !strings.HasPrefix(playlist.PreloadHint, timeline) })
+	deals := s.listDeals(t)
+	require.Len(t, deals, 2)
+	assert.Equal(t, expected[0], deals[0])
+	assert.Equal(t, last.EndDate, deals[1].PlannedEndDate())
+	assert.Empty(t, s.listEvents(admin.EventEnded, ""))
+}
+
+func (s *show) testDrain(t *testing.T) {
+	edge := s.FindNode("edge-2")
+	playlist := s.waitForPlaylist(t, "a playlist", func(*hls.MediaPlaylist) bool { return true })
+	statusCode, _ := fetchURL(t, edge.URL+"/live/shop/"+playlist.Segments[len(playlist.Segments)-1].MapURI)
+	require.Equal(t, http.StatusOK, statusCode)
+	require.NoError(t, edge.Signal(syscall.SIGTERM))
+	waitUntil(t, "the drain", func() bool {
+		_, body := fetchURL(t, edge.URL+"/live/shop/240p.m3u8")
+		return strings.Contains(body, "draining")
+	})
+	assert.Contains(t, runClient(t, "curl", "-sSI", edge.URL+"/live/shop/240p.m3u8"), "503", "a new connection is answered too")
+}
+
+func (s *show) testEnd(t *testing.T) {
+	pathPrefix := s.issuePathPrefix(t)
+	runChannelCommand(t, s.Cluster, "end", "shop")
+	assert.Equal(t, media.CueBroadcastEnded, s.waitForEvent(t, admin.EventCueEnded, "shirt").Cue.EndReason)
+	s.waitForState(t, admin.BroadcastEnded)
+	startHost(t, s.Cluster, "shop")
+	playlist := s.waitForPlaylist(t, "the next show", func(playlist *hls.MediaPlaylist) bool { return !playlist.IsEnded })
+	assert.Empty(t, s.listDeals(t))
+
+	mediaURL := s.FindNode("edge-1").URL + pathPrefix + playlist.PreloadHint
+	waitForAnswer(t, mediaURL, http.StatusOK, "")
+	deletionTime := time.Now()
+	runChannelCommand(t, s.Cluster, "delete", "shop")
+	waitForAnswer(t, mediaURL, http.StatusNotFound, "not-live")
+	t.Logf("media stopped %v after the deletion was requested", time.Since(deletionTime))
+	assert.Less(t, time.Since(deletionTime), media.Retention/2, "the media did not merely expire")
+	waitForAnswer(t, s.PlaybackURL+pathPrefix+"index.m3u8", http.StatusNotFound, "no-such-channel")
+	runChannelCommand(t, s.Cluster, "create", "shop")
+	waitForAnswer(t, s.PlaybackURL+pathPrefix+"index.m3u8", http.StatusNotFound, "not-live")
+	s.waitForState(t, admin.BroadcastNotStarted)
+}

@@ -1,0 +1,59 @@
+package edge
+
+import (
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+func TestSkipDirectiveSelectsTheDeltaUpdate(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.publishParts(30)
+		for directive, expected := range map[string]int{"YES": 6, "v2": 6, "NO": 0} {
+			playlist := f.requirePlaylist(f.get("/live/shoes/480p.m3u8?_HLS_msn=113&_HLS_part=1&_HLS_skip="+directive), "113.1")
+			require.Equal(f, expected, playlist.SkippedCount, directive)
+		}
+	})
+}
+
+func TestGapSegmentIsItsPartsAndCoversItsDuration(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		initSection, err := fmp4.BuildInitSection(&new(encoder.NewSession("shop", 1, time.Now())).Format().Video[2], []byte{0x11, 0x90})
+		require.NoError(f, err)
+		gap := f.log.AppendGap()
+		gap.InitSections[1] = initSection
+		f.setWindow(f.log.Records)
+		var parts string
+		for _, number := range "01234" {
+			parts += f.get(mediaPath + "gap-108." + string(number) + ".m4s").body()
+		}
+		f.requireBody(f.get(mediaPath+"gap-108.m4s"), http.StatusOK, parts)
+		for _, name := range []string{"gap-108.5.m4s", "gap-106.m4s", "gap-106.1.m4s", "108.0.m4s"} {
+			f.requireResponse(f.get(mediaPath+name), missingMediaResponse)
+		}
+
+		reader, err := fmp4.NewReader(strings.NewReader(string(initSection) + parts))
+		require.NoError(f, err)
+		endTimes := map[int]int64{0: gap.MediaTime, media.AudioTrack: gap.MediaTime}
+		for range 5 {
+			frames, err := reader.ReadFrames()
+			require.NoError(f, err)
+			for _, frame := range frames {
+				require.InDelta(f, endTimes[frame.Track], frame.DecodeTime, 1920)
+				endTimes[frame.Track] += int64(frame.Duration)
+			}
+		}
+		_, err = reader.ReadFrames()
+		require.ErrorIs(f, err, io.EOF)
+		require.Equal(f, gap.MediaTime+gap.Duration, endTimes[0])
+		require.InDelta(f, gap.MediaTime+gap.Duration, endTimes[media.AudioTrack], 1920)
+	})
+}
