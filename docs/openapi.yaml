@@ -241,7 +241,7 @@ components:
               created_at: { type: string, format: date-time }
         settings: { $ref: "#/components/schemas/Settings" }
         live: { type: boolean, description: True in the states live and away }
-        state: { type: string, enum: [not-started, live, away, ended] }
+        state: { type: string, enum: [offline, live, away, ended] }
         requires_token: { type: boolean }
         writer: { type: string, description: "A node name, or empty without a broadcast" }
         stores: { type: array, items: { type: string }, description: "Node names, the writer's first" }

@@ -250,5 +250,5 @@ func (s *show) testEnd(t *testing.T) {
 	waitForAnswer(t, s.PlaybackURL+pathPrefix+"index.m3u8", http.StatusNotFound, "no-such-channel")
 	runChannelCommand(t, s.Cluster, "create", "shop")
 	waitForAnswer(t, s.PlaybackURL+pathPrefix+"index.m3u8", http.StatusNotFound, "not-live")
-	s.waitForState(t, admin.BroadcastNotStarted)
+	s.waitForState(t, admin.BroadcastOffline)
 }

@@ -72,7 +72,7 @@ func classifyBroadcast(state partlog.State) admin.BroadcastState {
 	case state.IsLive():
 		return admin.BroadcastLive
 	case state.ChannelID == 0, state.HasWriter() && !state.IsEnded:
-		return admin.BroadcastNotStarted
+		return admin.BroadcastOffline
 	}
 	return admin.BroadcastEnded
 }

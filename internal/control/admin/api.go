@@ -38,10 +38,10 @@ type BroadcastState string
 
 // The broadcast states. A broadcast is away while no media arrives, until the idle timeout ends it.
 const (
-	BroadcastNotStarted BroadcastState = "not-started"
-	BroadcastLive       BroadcastState = "live"
-	BroadcastAway       BroadcastState = "away"
-	BroadcastEnded      BroadcastState = "ended"
+	BroadcastOffline BroadcastState = "offline"
+	BroadcastLive    BroadcastState = "live"
+	BroadcastAway    BroadcastState = "away"
+	BroadcastEnded   BroadcastState = "ended"
 )
 
 // Health says whether a channel has a problem, and whose it is.
