@@ -179,14 +179,19 @@ func (s *show) testDeals(t *testing.T) {
 }
 
 func (s *show) testAbsence(t *testing.T) {
+	setStopped := func(isStopped bool) {
+		for rungIndex := range encoder.RungCount {
+			s.host.SetRungStopped(rungIndex, isStopped)
+		}
+	}
 	stopTime := time.Now()
-	s.host.SetUplinkStalled(true)
+	setStopped(true)
 	s.waitForPlaylist(t, "the absence", func(playlist *hls.MediaPlaylist) bool { return playlist.IsHostAway })
 	playlistDelay := time.Since(stopTime)
 	s.waitForEvent(t, admin.EventHostAway, "")
 	t.Logf("the absence reached a playlist after %v, and the webhook after %v", playlistDelay, time.Since(stopTime))
 	s.waitForState(t, admin.BroadcastAway)
-	s.host.SetUplinkStalled(false)
+	setStopped(false)
 	s.waitForEvent(t, admin.EventHostReturned, "")
 	s.waitForPlaylist(t, "the host's return", func(playlist *hls.MediaPlaylist) bool { return !playlist.IsHostAway })
 }

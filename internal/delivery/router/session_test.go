@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,7 +45,7 @@ func startRouter(t *testing.T, config Config) func(method, target string) testRe
 		require.NoError(t, err)
 		assert.Equal(t, "*", response.Header.Get("Access-Control-Allow-Origin"))
 		assert.Equal(t, method != http.MethodOptions, response.Header.Get("Cache-Control") == "no-store")
-		assert.Equal(t, response.StatusCode == http.StatusOK, response.Uncompressed)
+		assert.Equal(t, response.StatusCode == http.StatusOK && !strings.Contains(target, hls.SteeringName), response.Uncompressed)
 		return testResponse{response.StatusCode, response.Header.Get("Retry-After"), string(body)}
 	}
 }
