@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -49,6 +50,10 @@ type cluster struct {
 
 func startCluster(ctx context.Context, executable, directory string, cores coreAssignment) (*cluster, error) {
 	const testedEdgeName, sourceEdgeName = "edge-1", "edge-2"
+	// Another version may need other certificates than this launcher issues.
+	if output, err := exec.CommandContext(ctx, executable, "certificate", filepath.Join(directory, "certificates")).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("issue certificates with %s: %w: %s", executable, err, output)
+	}
 	launched, err := launcher.Start(ctx, launcher.Config{
 		Executable:    executable,
 		DataDirectory: directory,
