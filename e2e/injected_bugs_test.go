@@ -43,7 +43,7 @@ var injectedBugs = []injectedBug{{
 	edits: []sourceEdit{
 		{"internal/partlog/store/sync_linux.go", "Sync() error {", "Sync() error { if BUG { return nil }"},
 		// A loop device has no volatile cache, so only the page cache can lose an unsynced write.
-		{"internal/partlog/store/sync_linux.go", "enableDirectIO(file *os.File) {", "enableDirectIO(file *os.File) { if BUG { return }"},
+		{"internal/partlog/store/sync_linux.go", "(isEnabled bool) {", "(isEnabled bool) { if BUG { return }"},
 	},
 	fault: "{action: power_loss, targets: [all]}", needsRoot: true, duration: 18 * time.Second,
 	promise: checker.P1, rule: "advertised name not retrievable",

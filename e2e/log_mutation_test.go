@@ -45,7 +45,7 @@ var logMutations = []struct {
 	{"ignore the lease", "partlog/barrier.go",
 		"return w.node.readClock()-w.leaseStart < leaseDuration", "return true", "fresh barriers"},
 	{"skip the fence delay", "partlog/takeover.go",
-		"waited >= t.channel.state.fenceDelay()", "true", "fresh barriers"},
+		"waited >= t.channel.state.fenceDelay()", "waited >= 0", "fresh barriers"},
 	{"pass the sequence limit", "partlog/follower.go",
 		"record.Sequence > w.channel.state.SequenceLimit", "false", "increasing positions"},
 	{"serve history beyond the end", "partlog/history.go",

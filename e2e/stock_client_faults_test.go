@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -53,6 +54,18 @@ func TestStockClientsPlayThroughFaults(t *testing.T) {
 	}
 	waitUntilBothPlayPast(t, time.Now().Add(2*time.Second), page, reader)
 	assert.Equal(t, 1, reader.countJumps(), "frames jump once, at the marked loss")
+
+	require.NoError(t, cluster.FindNode(channel.Writer).Start())
+	require.NoError(t, cluster.FindNode(channel.Writer).WaitUntilHealthy(t.Context()))
+	waitUntil(t, "three stores", func() bool {
+		channel, err = cluster.Admin.Channel(t.Context(), "shop")
+		return err == nil && len(channel.Stores) == 3
+	})
+	for _, name := range channel.Stores[:2] {
+		require.NoError(t, cluster.FindNode(name).Signal(syscall.SIGKILL))
+	}
+	waitUntilBothPlayPast(t, time.Now().Add(5*time.Second), page, reader)
+	assert.LessOrEqual(t, reader.countJumps(), 2, "frames jump at most once more, at the new timeline")
 	assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "one hls.js session plays throughout")
 }
 
