@@ -58,7 +58,7 @@ type ffmpegHost struct {
 	output strings.Builder
 }
 
-func startFFmpeg(t *testing.T, arguments string) *ffmpegHost {
+func startFFmpeg(t testing.TB, arguments string) *ffmpegHost {
 	t.Helper()
 	host := &ffmpegHost{exited: make(chan struct{})}
 	host.command = exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-nostdin -v warning "+arguments)...)
@@ -92,7 +92,7 @@ type ingestChannel struct {
 	playbackURL string
 }
 
-func createIngestChannel(t *testing.T, cluster *launcher.Cluster, name string) ingestChannel {
+func createIngestChannel(t testing.TB, cluster *launcher.Cluster, name string) ingestChannel {
 	t.Helper()
 	key, err := cluster.Admin.ProvisionChannel(t.Context(), name, "")
 	require.NoError(t, err)

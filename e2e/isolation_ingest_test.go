@@ -1,0 +1,88 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/node/launcher"
+	"vaselka/internal/origin/native"
+)
+
+func TestIsolationAtIngestPorts(t *testing.T) {
+	config := configureIngestNodes(nil)
+	config.ConfigureNode = func(node *launcher.NodeConfig) { node.ExtraArguments = []string{"--log-level=debug"} }
+	cluster := startIsolation(t, config)
+	ingestNode := cluster.FindNode("ingest-1")
+
+	t.Run("idle unauthenticated sockets", func(t *testing.T) {
+		newcomer := startShow(t, cluster.Cluster, "newcomer", "144p")
+		cluster.requireNoHarm(t, func(context.Context) {
+			for range 8400 {
+				socket, err := net.Dial("tcp", ingestNode.IngestAddress)
+				require.NoError(t, err)
+				t.Cleanup(func() { _ = socket.Close() })
+			}
+			startFFmpeg(t, phoneArguments+newcomer.formatOutput("rtmp", ingestNode.Name))
+			newcomer.waitForParts(t, 1)
+		})
+		assert.Contains(t, readTextFile(t, ingestNode.LogPath), "closing unauthenticated ingest connections")
+	})
+
+	t.Run("misplaced stream keys", func(t *testing.T) {
+		// This key is a valid channel name too.
+		const key = "secret-key-0123456789"
+		_, err := cluster.Admin.ProvisionChannel(t.Context(), "shop", key)
+		require.NoError(t, err)
+		cluster.requireNoHarm(t, func(context.Context) {
+			for _, address := range []string{ingestNode.IngestAddress, cluster.ListIngestAddresses()[0]} {
+				sendMisplacedKey(t, address, key)
+			}
+			assert.Error(t, cluster.Admin.RevokeKey(t.Context(), "shop", key))
+			assert.Error(t, cluster.Admin.DeleteChannel(t.Context(), key))
+			assert.Error(t, cluster.Admin.DeleteChannel(t.Context(), cluster.AdminToken))
+			for _, node := range cluster.Nodes {
+				statusCode, _ := fetchURL(t, fmt.Sprintf("%s/t/%s/live/%[2]s/index.m3u8?token=%[2]s", node.URL, key))
+				assert.NotEqual(t, http.StatusOK, statusCode)
+			}
+		})
+		assert.Contains(t, readTextFile(t, ingestNode.LogPath), "encoder refused")
+		for _, node := range cluster.Nodes {
+			for line := range strings.Lines(readTextFile(t, node.LogPath)) {
+				assert.NotContains(t, line, key)
+				assert.NotContains(t, line, cluster.AdminToken)
+			}
+		}
+	})
+}
+
+// sendMisplacedKey sends key in the channel's position with every protocol, and waits for the refusals.
+func sendMisplacedKey(t *testing.T, address, key string) {
+	source := formatSilentArguments(30, 30)
+	for _, arguments := range []string{
+		source + " -f flv rtmp://%s/%s/shop", source + mp4Options + "http://%s/%s/shop",
+		source + " -f mpegts srt://%s?connect_timeout=300&streamid=%s/shop", "-i rtmp://%s/%s/shop -f null -",
+	} {
+		waitUntil(t, "the refusal of "+arguments, startFFmpeg(t, fmt.Sprintf(arguments, address, key)).hasExited)
+	}
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	defer socket.Close()
+	fmt.Fprintf(socket, "PUT /shop/%s\r\n\r\n", key)
+
+	publisher, err := native.NewPublisher(native.PublisherConfig{
+		Channel: key, StreamKey: "shop", Addresses: []string{address}, Format: new(encoder.NewSession("shop", 1, time.Now())).Format(),
+	})
+	require.NoError(t, err)
+	assert.Error(t, publisher.WaitUntilAccepted(t.Context()))
+}
