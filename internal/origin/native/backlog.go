@@ -26,8 +26,7 @@ type queuedBatch struct {
 	Batch
 	writeTime time.Time
 	size      int
-	// sendTime is that of the newest transmission, or zero.
-	sendTime time.Time
+	isSent    bool
 }
 
 // backlog holds a session's unacknowledged batches in order.
@@ -63,19 +62,14 @@ func (b *backlog) takeDueBatches(now time.Time) (due []queuedBatch, delay time.D
 				return unsent[:index], delay
 			}
 		}
-		queued.Age, queued.sendTime, b.unsentEntry = now.Sub(queued.writeTime), now, queued.endEntry()
+		queued.Age, queued.isSent, b.unsentEntry = now.Sub(queued.writeTime), true, queued.endEntry()
 	}
 	return unsent, 0
 }
 
-// release removes the batches whose entries all precede nextEntry, and returns the send time of the last one.
-func (b *backlog) release(nextEntry uint64) (sendTime time.Time) {
-	count := b.countBatchesBefore(nextEntry)
-	if count > 0 {
-		sendTime = b.batches[count-1].sendTime
-	}
+// release removes the batches whose entries all precede nextEntry.
+func (b *backlog) release(nextEntry uint64) {
 	b.removeWhile(func(queued *queuedBatch) bool { return queued.endEntry() <= nextEntry })
-	return sendTime
 }
 
 func (b *backlog) countBatchesBefore(entry uint64) int {
@@ -88,7 +82,7 @@ func (b *backlog) prepareReplay(acceptance Acceptance, maxAge time.Duration, now
 	if acceptance.IsResumed {
 		b.release(acceptance.NextEntry)
 	} else {
-		b.discardWhile(func(queued *queuedBatch) bool { return !queued.sendTime.IsZero() })
+		b.discardWhile(func(queued *queuedBatch) bool { return queued.isSent })
 	}
 	b.discardOlderThan(now.Add(-maxAge))
 	b.unsentEntry, b.replayStartTime, b.burstEndTime = acceptance.ResumeEntry, time.Time{}, time.Time{}

@@ -22,6 +22,8 @@ const (
 	// busyTimeout is how long a Publisher retries while another session holds the channel. It covers the time that
 	// a writer needs to notice that the other session has stopped.
 	busyTimeout = 3 * time.Second
+	// maxPendingCount is how many consecutive attempts wait for one origin's takeover.
+	maxPendingCount = 4
 	// minForwardedDuration is how long a forwarded connection lasts before the Publisher dials the writer itself.
 	minForwardedDuration = 5 * time.Second
 )
@@ -33,6 +35,8 @@ type connector struct {
 
 	attempt uint64
 	retry   retryPolicy
+	// pendingCount counts the attempts since the last accepted connection that ended with ReasonPending.
+	pendingCount int
 	// silentWriter is the address of the last connection's writer, if this node or a forwarder timed out on it.
 	silentWriter string
 	// busySince is the time of the first ReasonBusy since the last accepted connection.
@@ -57,7 +61,7 @@ func (c *connector) run(ctx context.Context) error {
 		case reason == ReasonUnavailable:
 		case reason == ReasonPending:
 			// Another origin would start a competing takeover, and add to the load that makes this one slow.
-			if c.retry.recordPendingTakeover() {
+			if c.pendingCount++; c.pendingCount%maxPendingCount != 0 {
 				c.nextAddress.Store(new(address))
 			}
 		case reason == ReasonBusy && c.busySince.IsZero():
@@ -111,23 +115,24 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := c.connect(ctx, address)
-	if err != nil {
-		return err
+	if err == nil {
+		defer conn.Close()
+		context.AfterFunc(ctx, conn.Close)
+		var acceptance Acceptance
+		if acceptance, err = c.sendHello(conn); err == nil {
+			return c.runAcceptedConnection(ctx, conn, address, acceptance)
+		}
 	}
-	defer conn.Close()
-	context.AfterFunc(ctx, conn.Close)
-
-	acceptance, err := c.sendHello(conn)
-	if err != nil {
-		return err
+	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
+		c.retry.recordAttemptTimeout()
 	}
-	return c.runAcceptedConnection(ctx, conn, address, acceptance)
+	return err
 }
 
 func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, address string, acceptance Acceptance) error {
-	if c.silentWriter != "" && c.silentWriter == acceptance.WriterAddress {
-		c.retry.recordFalseTimeout()
-		conn.SetSilenceTimeout(c.retry.silenceTimeout())
+	// The timeout was false if the same writer answers. A needless takeover hides that, but not that timeouts recur.
+	if c.silentWriter != "" && (c.silentWriter == acceptance.WriterAddress || c.retry.isOverloaded()) {
+		c.retry.recordSilence(c.retry.timeout)
 	}
 	replayAge := maxReplayAge
 	if acceptance.IsLossMarked || c.retry.isOverloaded() {
@@ -143,7 +148,7 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 	startTime := time.Now()
 	err := conn.ReceiveAll(func(message wire.Message) error { return c.handleMessage(conn, message) })
 	c.retry.recordConnection(time.Since(startTime))
-	c.silentWriter, c.busySince = "", time.Time{}
+	c.silentWriter, c.busySince, c.pendingCount = "", time.Time{}, 0
 	isTimeout := errors.Is(err, os.ErrDeadlineExceeded)
 	if isTimeout || (acceptance.isForwarded && errors.Is(err, io.EOF)) {
 		c.silentWriter = acceptance.WriterAddress
@@ -157,7 +162,7 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 
 // moveToWriter closes a forwarded connection if the writer is reachable. Forwarding doubles the ingest traffic.
 func (c *connector) moveToWriter(ctx context.Context, forwarded *wire.Conn, address string) {
-	ctx, cancel := context.WithTimeout(ctx, maxDialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, maxSilenceTimeout)
 	defer cancel()
 	if socket, err := c.dialSocket(ctx, address); err == nil {
 		_ = socket.Close()
@@ -174,20 +179,17 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 }
 
 func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
-	dialContext, cancel := context.WithTimeout(ctx, c.retry.dialTimeout())
+	dialContext, cancel := context.WithTimeout(ctx, c.retry.timeout)
 	defer cancel()
 	options := encoderOptions
-	options.SilenceTimeout = c.retry.silenceTimeout()
+	options.SilenceTimeout = c.retry.timeout
 	if c.config.ListOrigins != nil {
 		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
 	}
-	startTime := time.Now()
 	socket, err := c.dialSocket(dialContext, address)
 	if err != nil {
 		return nil, err
 	}
-	// The first answer takes a round trip. The first acknowledgement replaces this timeout.
-	options.SilenceTimeout = max(options.SilenceTimeout, silenceFactor*time.Since(startTime))
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		// Otherwise the kernel keeps sending the frames of a closed connection, beside their replay.
 		_ = tcpSocket.SetLinger(0)
@@ -196,11 +198,12 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 		socket = wire.NewTLSClient(socket, getClientTLSConfig(c.config.TLSConfig, address))
 	}
 	// The write runs the TLS handshake, which a paused origin does not answer.
-	defer time.AfterFunc(options.SilenceTimeout, func() { _ = socket.Close() }).Stop()
+	_ = socket.SetDeadline(time.Now().Add(options.SilenceTimeout)) // The write reports a closed socket.
 	if _, err := io.WriteString(socket, preface); err != nil {
 		_ = socket.Close()
 		return nil, describeHandshakeError(address, err)
 	}
+	_ = socket.SetDeadline(time.Time{})
 	return wire.NewConn(socket, options), nil
 }
 
@@ -225,7 +228,7 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	config := c.config
 	hello := Hello{
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
-		Format: config.Format, IsFinishing: c.publisher.isFinishing(), silenceTimeout: c.retry.silenceTimeout(),
+		Format: config.Format, IsFinishing: c.publisher.isFinishing(), silenceTimeout: c.retry.timeout,
 	}
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)
@@ -247,9 +250,9 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 	case typeAcknowledgement:
 		acknowledgement, err := unmarshalAcknowledgement(message.Body)
 		if err == nil {
-			c.retry.recordCommitDelay(c.publisher.handleAcknowledgement(acknowledgement))
-			c.retry.recordSilence(conn.TakeLongestSilence())
-			conn.SetSilenceTimeout(c.retry.silenceTimeout())
+			c.publisher.handleAcknowledgement(acknowledgement)
+			c.retry.recordAcknowledgement(conn.TakeLongestSilence())
+			conn.SetSilenceTimeout(c.retry.timeout)
 		}
 		return err
 	case typeRefusal:

@@ -117,60 +117,6 @@ func TestReplayIsPacedAfterItsBurst(t *testing.T) {
 	require.Len(t, due, batchCount)
 }
 
-func TestRepeatedLongSilencesRaiseTheSilenceTimeout(t *testing.T) {
-	var retry retryPolicy
-	retry.recordSilence(290 * time.Millisecond)
-	require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
-	retry.recordSilence(200 * time.Millisecond)
-	require.Equal(t, 400*time.Millisecond, retry.silenceTimeout())
-	retry.recordSilence(390 * time.Millisecond)
-	require.Equal(t, maxAnticipatedTimeout, retry.silenceTimeout())
-	for range silenceSampleCount {
-		retry.recordSilence(writerHeartbeatInterval)
-	}
-	require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
-}
-
-func recordCommitDelays(retry *retryPolicy, delay, duration time.Duration) {
-	for range duration / media.PartTarget {
-		retry.recordCommitDelay(delay)
-	}
-}
-
-func TestOneStallLeavesTheSilenceTimeoutAlone(t *testing.T) {
-	var retry retryPolicy
-	for range 3 {
-		recordCommitDelays(&retry, 10*time.Millisecond, 6*time.Second)
-		retry.recordFalseTimeout()
-		recordCommitDelays(&retry, time.Second, packager.LossTimeout)
-		require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
-	}
-}
-
-func TestSilenceTimeoutFollowsCongestion(t *testing.T) {
-	var retry retryPolicy
-	retry.recordFalseTimeout()
-	retry.recordFalseTimeout()
-	require.Equal(t, 2*minSilenceTimeout, retry.silenceTimeout())
-	recordCommitDelays(&retry, time.Minute, 2*time.Second)
-	require.Equal(t, maxSilenceTimeout, retry.silenceTimeout())
-	recordCommitDelays(&retry, 10*time.Millisecond, 10*time.Second)
-	require.Equal(t, minSilenceTimeout, retry.silenceTimeout())
-}
-
-func TestOnlyRepeatedFailuresBackOff(t *testing.T) {
-	var retry retryPolicy
-	for range 20 {
-		retry.recordConnection(time.Second)
-	}
-	require.GreaterOrEqual(t, retry.recordFailure(), maxOverloadDelay/2)
-	retry.recordConnection(time.Minute)
-	for range immediateAttemptCount {
-		require.Zero(t, retry.recordFailure())
-	}
-	require.Positive(t, retry.recordFailure())
-}
-
 func FuzzSession(f *testing.F) {
 	hello, batch := Hello{SessionID: 1, Format: getTestFormat()}, buildTestBatch()
 	f.Add(hello.marshal(), slices.Concat(batch.marshal()...))

@@ -93,7 +93,7 @@ func NewPublisher(config PublisherConfig) (*Publisher, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	publisher := &Publisher{config: config, ctx: ctx, cancel: cancel, firstAcceptance: make(chan struct{}), done: make(chan struct{})}
 	go func() {
-		cancel((&connector{publisher: publisher, config: &publisher.config}).run(ctx))
+		cancel((&connector{publisher: publisher, config: &publisher.config, retry: newRetryPolicy()}).run(ctx))
 		publisher.mutex.Lock()
 		publisher.backlog.batches = nil
 		publisher.mutex.Unlock()
@@ -279,18 +279,11 @@ func (p *Publisher) detachConnection() {
 	}
 }
 
-// handleAcknowledgement returns the time since the newest acknowledged batch was sent, or 0 if there is none.
-func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) time.Duration {
+func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
 	p.mutex.Lock()
-	var delay time.Duration
-	// A gap's acknowledgement waits for the loss timeout, so it says nothing about the network.
-	sendTime := p.backlog.release(acknowledgement.NextEntry)
-	if !sendTime.IsZero() && acknowledgement.EndTime > acknowledgement.StartTime {
-		delay = time.Since(sendTime)
-	}
+	p.backlog.release(acknowledgement.NextEntry)
 	p.mutex.Unlock()
 	if p.config.OnAcknowledgement != nil {
 		p.config.OnAcknowledgement(acknowledgement)
 	}
-	return delay
 }
