@@ -52,7 +52,7 @@ type showPart struct {
 	position   media.Position
 	segment    hls.Segment
 	listedTime time.Time
-	// frames is empty for a gap, or if the part could not be fetched.
+	// frames is empty for a gap.
 	frames []media.Frame
 }
 
@@ -92,6 +92,9 @@ func (s *show) recordNewParts(ctx context.Context, rung string) {
 			}
 			if reader, err := fmp4.NewReader(bytes.NewReader(append(fetchResource(segment.MapURI), fetchResource(part.URI)...))); err == nil {
 				part.frames, _ = reader.ReadFrames()
+			}
+			if len(part.frames) == 0 && !part.IsGap {
+				return
 			}
 			s.mutex.Lock()
 			s.parts = append(s.parts, part)
@@ -144,7 +147,7 @@ func findLoss(parts []showPart) error {
 	previousTimes := map[int]int64{}
 	for _, part := range parts {
 		if len(part.frames) == 0 || part.segment.DiscontinuityCount != parts[0].segment.DiscontinuityCount {
-			return fmt.Errorf("part %v is a gap, or follows a discontinuity", part.position)
+			return fmt.Errorf("part %v has %d frames and discontinuity sequence %d", part.position, len(part.frames), part.segment.DiscontinuityCount)
 		}
 		for _, frame := range part.frames {
 			previousTime, hasPrevious := previousTimes[frame.Track]

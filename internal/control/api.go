@@ -159,11 +159,13 @@ func (r route) authorizeAndHandle(request *http.Request) (any, error) {
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
 	result, err := route.authorizeAndHandle(request)
-	statusCode := route.statusCode
+	statusCode, loggedPath := route.statusCode, request.URL.Path
 	if key, isKey := result.(admin.IssuedKey); isKey && key.IsPending {
 		statusCode = http.StatusAccepted
 	}
 	if err != nil {
+		// A name that was not found may be a secret in the wrong position.
+		_, loggedPath, _ = strings.Cut(route.pattern, " ")
 		refusal, isRefusal := errors.AsType[*admin.Error](err)
 		if !isRefusal {
 			// Every other failure is one of etcd or of an origin, and ends when the cluster recovers.
@@ -173,7 +175,7 @@ func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, rout
 		statusCode, result = refusal.StatusCode, refusal
 	}
 	if request.Method != http.MethodGet {
-		a.Logger.Info("admin request", "method", request.Method, "path", request.URL.Path,
+		a.Logger.Info("admin request", "method", request.Method, "path", loggedPath,
 			"status", statusCode, "remote_address", request.RemoteAddr)
 	}
 	writeJSON(writer, statusCode, result)
