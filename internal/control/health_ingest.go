@@ -35,7 +35,7 @@ func diagnoseIngest(tree []admin.TreeNode) admin.Health {
 		addFinding(input.UplinkDelaySeconds > maxQueueSeconds, admin.HealthHost,
 			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
-			"the transcoder on %s is %.1f s behind", node.Name, input.TranscoderDelaySeconds)
+			"the transcoder on %s is %.1f s behind, and lowers the frame rate", node.Name, input.TranscoderDelaySeconds)
 		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
 		hasLongInterval := input.KeyframeIntervalSeconds > maxKeyframeIntervalSeconds
 		addFinding(hasLongInterval && !input.IsTranscoded, admin.HealthHost,

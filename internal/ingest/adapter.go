@@ -45,6 +45,8 @@ func (c *adapterConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
+func (c *adapterConn) interruptRead() { _ = c.SetReadDeadline(time.Now()) }
+
 // linger discards input until the encoder closes the connection or lingerTimeout passes.
 func (c *adapterConn) linger() {
 	_ = c.SetDeadline(time.Now().Add(lingerTimeout))

@@ -66,7 +66,7 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	}
 	source, err := fmp4.NewReader(request.Body)
 	if err == nil {
-		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "mp4", source: fragmentSource{source}})
+		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "mp4", source: fragmentSource{source}, interrupt: stream.interruptRead})
 	}
 	return s.describeAdapterError(encoder, err)
 }

@@ -14,21 +14,14 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 	}
 	defer stream.linger()
 	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(conn.Path))
-	if refusal == nil {
-		refusal = s.describeAdapterError(encoder, s.publishRTMP(ctx, encoder, conn))
+	if refusal == nil && conn.StartPublish() == nil {
+		defer context.AfterFunc(s.drainContext, conn.RequestReconnect)()
+		err := s.publishHost(ctx, &host{encoder: encoder, protocol: "rtmp", source: conn, interrupt: stream.interruptRead})
+		refusal = s.describeAdapterError(encoder, err)
 	}
 	if refusal != nil {
 		conn.Refuse(selectRTMPStatus(refusal.Reason), refusal.Error())
 	}
-}
-
-func (s *Server) publishRTMP(ctx context.Context, encoder credentials, conn *rtmp.Conn) error {
-	err := conn.StartPublish()
-	defer context.AfterFunc(s.drainContext, conn.RequestReconnect)()
-	if err == nil {
-		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "rtmp", source: conn})
-	}
-	return err
 }
 
 func selectRTMPStatus(reason native.Reason) rtmp.StatusCode {

@@ -53,7 +53,9 @@ func (s *Server) serveSRTRequest(ctx context.Context, request gosrt.ConnRequest,
 	defer conn.Close()
 	source, err := srt.NewDemuxer(conn)
 	if err == nil {
-		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "srt", source: source, transportDelay: srt.ReadLatency(conn)})
+		err = s.publishHost(ctx, &host{
+			encoder: encoder, protocol: "srt", source: source, interrupt: func() { _ = conn.Close() }, transportDelay: srt.ReadLatency(conn),
+		})
 	}
 	// SRT cannot give a reason after its handshake, so the refusal is only logged.
 	_ = s.describeAdapterError(encoder, err)

@@ -6,20 +6,23 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/packager"
 )
 
 // host is the stream of one authenticated connection. As a frameSource it passes that stream through.
 type host struct {
-	encoder  credentials
-	protocol string
-	source   frameSource
+	encoder   credentials
+	protocol  string
+	source    frameSource
+	interrupt func()
 	// transportDelay is the time for which the protocol holds every frame.
 	transportDelay time.Duration
 	getSettings    func() metadata.ChannelSettings
@@ -28,6 +31,8 @@ type host struct {
 
 	mutex sync.Mutex
 	meter meter
+	// encodesLive reports that the encoder's lookahead delays the stream, which it does not for a recording.
+	encodesLive bool
 	// transcoderDelays holds the delays of the transcoder's pictures. report holds the fields that describe it.
 	transcoderDelays media.DelayFilter
 	report           status.Ingest
@@ -51,6 +56,8 @@ func (s *Server) publishHost(ctx context.Context, h *host) error {
 
 func (h *host) Format() media.Format { return h.source.Format() }
 
+func (h *host) Interrupt() { h.interrupt() }
+
 func (h *host) ReadFrames() (frames []media.Frame, err error) {
 	if frames, h.unread = h.unread, nil; len(frames) == 0 {
 		frames, err = h.readSource()
@@ -66,6 +73,9 @@ func (h *host) readSource() ([]media.Frame, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.meter.addFrames(frames, time.Now())
+	if conn, isRTMP := h.source.(*rtmp.Conn); isRTMP {
+		h.encodesLive = strings.HasPrefix(conn.EncoderName(), "obs-output")
+	}
 	return frames, err
 }
 
@@ -75,8 +85,10 @@ func (h *host) SourceDelay() media.SourceDelay {
 	defer h.mutex.Unlock()
 	delay, isMeasured := h.meter.captureDelay()
 	if !isMeasured {
-		setting := time.Duration(h.getSettings().SourceDelaySeconds * float64(time.Second))
-		delay = cmp.Or(setting, packager.AssumedSourceDelay+h.transportDelay)
+		if delay = packager.AssumedSourceDelay + h.transportDelay; h.encodesLive {
+			delay += h.meter.lookahead()
+		}
+		delay = cmp.Or(time.Duration(h.getSettings().SourceDelaySeconds*float64(time.Second)), delay)
 	}
 	return media.SourceDelay{Duration: delay + time.Duration(h.transcoderDelays.Least()), IsMeasured: isMeasured}
 }

@@ -85,8 +85,9 @@ func (m *meter) keyframeInterval() time.Duration {
 	return media.TicksToDuration(max(m.previousKeyframeInterval, m.keyframeAge))
 }
 
+// lookahead is rounded, so that the jitter of timestamps does not move the dates.
 func (m *meter) lookahead() time.Duration {
-	return media.TicksToDuration(int64(m.lookaheadFrameCount) * m.frameInterval)
+	return media.TicksToDuration(int64(m.lookaheadFrameCount) * m.frameInterval).Round(media.PartTarget / 2)
 }
 
 // captureDelay returns the least recent time from capture to arrival, if the stream has a plausible clock.

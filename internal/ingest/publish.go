@@ -21,11 +21,17 @@ type frameSource interface {
 	Format() media.Format
 }
 
-// delayedSource is a frameSource that knows the time from the capture of its frames to the return of ReadFrames.
-type delayedSource interface{ SourceDelay() media.SourceDelay }
+// hostSource is the stream of a host, as it arrives or after transcoding.
+type hostSource interface {
+	frameSource
+	// SourceDelay returns the time from the capture of a frame to its return by ReadFrames.
+	SourceDelay() media.SourceDelay
+	// Interrupt makes a ReadFrames fail that waits for a silent host.
+	Interrupt()
+}
 
 // publishSource publishes source until reading or publishing fails. Each of its formats is one session.
-func (s *Server) publishSource(ctx context.Context, encoder credentials, source frameSource) error {
+func (s *Server) publishSource(ctx context.Context, encoder credentials, source hostSource) error {
 	stream := &publishedStream{normalizer: normalizer.New(), config: native.PublisherConfig{
 		Channel:     encoder.channel,
 		StreamKey:   encoder.streamKey,
@@ -49,8 +55,8 @@ type publishedStream struct {
 	err error
 }
 
-func (p *publishedStream) run(ctx context.Context, source frameSource) error {
-	stopTicks := p.startTicks(ctx)
+func (p *publishedStream) run(ctx context.Context, source hostSource) error {
+	stopTicks := p.startTicks(ctx, source)
 	err := p.copyFrames(ctx, source)
 	stopTicks()
 	if flushError := p.publishResult(ctx, func(time.Time) error { return p.normalizer.Flush() }); errors.Is(err, io.EOF) {
@@ -60,17 +66,14 @@ func (p *publishedStream) run(ctx context.Context, source frameSource) error {
 	return cmp.Or(p.closeSession(ctx), err)
 }
 
-func (p *publishedStream) copyFrames(ctx context.Context, source frameSource) error {
-	delayed, isDelayed := source.(delayedSource)
+func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) error {
 	for {
 		frames, err := source.ReadFrames()
 		if err != nil {
 			return err
 		}
 		err = p.publishResult(ctx, func(now time.Time) error {
-			if isDelayed {
-				p.sourceDelay = delayed.SourceDelay()
-			}
+			p.sourceDelay = source.SourceDelay()
 			return p.normalizer.Add(source.Format(), frames, now)
 		})
 		if err != nil {
@@ -79,14 +82,20 @@ func (p *publishedStream) copyFrames(ctx context.Context, source frameSource) er
 	}
 }
 
-// startTicks lets the normalizer hold a still picture while the source is silent.
-func (p *publishedStream) startTicks(ctx context.Context) (stop func()) {
+// startTicks lets the normalizer hold a still picture while the source is silent. It also releases a silent source
+// whose session is over, such as the dead connection of a host who has reconnected.
+func (p *publishedStream) startTicks(ctx context.Context, source hostSource) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		for ticks := time.Tick(normalizer.TickInterval); ; {
 			select {
 			case <-ticks:
-				_ = p.publishResult(ctx, p.normalizer.Tick) // The next frame reports the failure.
+				_ = p.publishResult(ctx, func(now time.Time) error { // The next frame, or closeSession, reports the failure.
+					if p.publisher != nil && p.publisher.Err() != nil {
+						source.Interrupt()
+					}
+					return p.normalizer.Tick(now)
+				})
 			case <-stopped:
 				return
 			}

@@ -18,10 +18,7 @@ const maxLeadInSize, frameOverhead = 16 << 20, 8 << 10
 // transcodingError is a reason to pass a stream through.
 type transcodingError struct{ error }
 
-var (
-	errOwnLadder     = transcodingError{errors.New("the host sends its own ladder")}
-	errLadderReduced = errors.New("the transcoder has removed a rung")
-)
+var errOwnLadder = transcodingError{errors.New("the host sends its own ladder")}
 
 // publishTranscoded returns a transcodingError if the rest of the stream is to be passed through.
 func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
@@ -36,10 +33,7 @@ func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 	}
 	inputResult := make(chan error)
 	go func() { inputResult <- source.copyInput() }()
-	err := errLadderReduced
-	for errors.Is(err, errLadderReduced) {
-		err = s.publishSource(ctx, h.encoder, source)
-	}
+	err := s.publishSource(ctx, h.encoder, source)
 	source.transcoder.Close()
 	if inputError := <-inputResult; errors.Is(err, io.EOF) {
 		return cmp.Or(inputError, err)
@@ -53,8 +47,6 @@ type transcodedSource struct {
 	transcoder   *transcoder.Transcoder
 	observeDelay func(seconds float64)
 	format       media.Format
-	// held is the first output of a reduced ladder, until the next session reads it.
-	held *transcoder.Output
 }
 
 // start reads up to the first keyframe, when the tracks and the picture's size are known. If transcoding cannot start, it
@@ -101,33 +93,18 @@ func (t *transcodedSource) copyInput() error {
 func (t *transcodedSource) Format() media.Format { return t.format }
 
 func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
-	if t.held == nil {
-		output, err := t.transcoder.Read()
-		if errors.Is(err, io.EOF) {
-			return nil, err
-		} else if err != nil {
-			return nil, transcodingError{err}
-		}
-		isReduced := len(output.Format.Video) < len(t.format.Video)
-		t.held, t.format = &output, output.Format
-		if t.recordOutput(&output, isReduced); isReduced {
-			return nil, errLadderReduced
-		}
+	output, err := t.transcoder.Read()
+	if errors.Is(err, io.EOF) {
+		return nil, err
+	} else if err != nil {
+		return nil, transcodingError{err}
 	}
-	frames := t.held.Frames
-	t.held = nil
-	return frames, nil
-}
-
-func (t *transcodedSource) recordOutput(output *transcoder.Output, isReduced bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if isReduced {
-		t.report.Problem = fmt.Sprintf("the ladder is reduced to %d rungs, because the transcoder lacked CPU", len(output.Format.Video))
-	}
-	if output.Delay > 0 {
+	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		t.transcoderDelays.Observe(int64(output.Delay), time.Now())
 		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.Delay.Seconds()
 	}
+	return output.Frames, nil
 }

@@ -84,7 +84,7 @@ func (r *ingestRole) setUpTranscoding(config *ingest.Config, factory promauto.Fa
 	factory.NewGauge(prometheus.GaugeOpts{Name: "vaselka_ingest_capacity_cores", Help: "The value of --transcode-cores."}).Set(pool.CapacityCores)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_reserved_cores", Help: "Estimated cost of the running transcoders."}, pool.ReservedCores)
 	pool.OnRestart = factory.NewCounter(prometheus.CounterOpts{
-		Name: "vaselka_ingest_transcoder_restarts_total", Help: "ffmpeg processes that exited or fell behind, and were replaced.",
+		Name: "vaselka_ingest_transcoder_restarts_total", Help: "ffmpeg processes that exited or hung, and were replaced.",
 	}).Inc
 	config.ObserveTranscoderDelay = factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "vaselka_ingest_transcoder_delay_seconds", Help: "Time from the arrival of a picture to its output on all rungs.",

@@ -75,6 +75,7 @@ func (n *Normalizer) Add(declared media.Format, frames []media.Frame, now time.T
 	if err := n.audio.declare(declared.AudioConfig); err != nil {
 		return err
 	}
+	n.probe.declaredInterval = media.DurationToTicks(declared.KeyframeInterval)
 	n.clock.advance(now)
 	for index, track := range n.video {
 		if err := n.addVideo(track, index, frames); err != nil {

@@ -21,6 +21,8 @@ type probe struct {
 	latestTime     int64
 	hasFrame       bool
 
+	// A source that declares its keyframe interval also declares true bitrates, with audio, and needs no measurement.
+	declaredInterval int64
 	keyframeInterval int64
 	audioBitrate     int
 	videoBitrates    [media.MaxRungCount]int
@@ -58,6 +60,10 @@ func (n *Normalizer) completeProbe() (isComplete bool) {
 			continue
 		}
 		startTime := track.queue.frames[0].DecodeTime
+		if n.probe.declaredInterval > 0 && track.endTime-startTime >= maxFrameDuration {
+			n.probe.keyframeInterval = n.probe.declaredInterval
+			return true
+		}
 		if track.keyframeTime-startTime < minProbeDuration && track.endTime-startTime < maxProbeDuration {
 			continue
 		}

@@ -204,3 +204,6 @@ func (c *Conn) ReadFrames() ([]media.Frame, error) {
 		}
 	}
 }
+
+// EncoderName returns the name that the client has declared in onMetaData, if any.
+func (c *Conn) EncoderName() string { return c.demuxer.encoderName }

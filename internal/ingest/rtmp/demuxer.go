@@ -12,7 +12,11 @@ import (
 	"vaselka/internal/media/fmp4"
 )
 
-const ticksPerMillisecond = media.Timescale / 1000
+const (
+	ticksPerMillisecond = media.Timescale / 1000
+	typeAggregate       = 22
+	maxAggregatedCount  = 4096
+)
 
 type videoTrack struct {
 	fmp4.AVCConfiguration
@@ -25,6 +29,7 @@ type demuxer struct {
 	audioConfig []byte
 	// declaredBitrate is that of video track 0, from onMetaData.
 	declaredBitrate int
+	encoderName     string
 	// clockOrigin is the capture time of timestamp 0, from onFI.
 	clockOrigin time.Time
 }
@@ -42,15 +47,54 @@ func (d *demuxer) format() media.Format {
 
 func (d *demuxer) addMessage(received *rawmessage.Message) ([]media.Frame, error) {
 	decodeTime := received.Timestamp.Milliseconds() * ticksPerMillisecond
-	switch message.Type(received.Type) {
-	case message.TypeVideo:
-		return d.addVideo(received.Body, decodeTime)
-	case message.TypeAudio:
-		return d.addAudio(received.Body, decodeTime)
-	case message.TypeDataAMF0:
-		d.addMetadata(received.Body, decodeTime)
+	if received.Type == typeAggregate {
+		return d.addAggregate(received.Body, decodeTime)
 	}
-	return nil, nil
+	return d.appendFrames(nil, message.Type(received.Type), received.Body, decodeTime)
+}
+
+// addAggregate reads a sequence of FLV tags, the first of which has the message's time.
+func (d *demuxer) addAggregate(body []byte, decodeTime int64) (frames []media.Frame, err error) {
+	const streamIDSize, trailerSize = 3, 4
+	var firstTimestamp int32
+	for index := 0; len(body) > 0 && err == nil; index++ {
+		if index == maxAggregatedCount {
+			return nil, fmt.Errorf("RTMP aggregate message has more than %d tags", maxAggregatedCount)
+		}
+		tagType, size, timestamp := cutNumber(&body, 1), cutNumber(&body, 3), int32(cutNumber(&body, 3))
+		if timestamp |= int32(cutNumber(&body, 1)) << 24; index == 0 {
+			firstTimestamp = timestamp
+		}
+		cutBytes(&body, streamIDSize)
+		frames, err = d.appendFrames(frames, message.Type(tagType), cutBytes(&body, size), decodeTime+int64(timestamp-firstTimestamp)*ticksPerMillisecond)
+		cutBytes(&body, trailerSize)
+	}
+	return frames, err
+}
+
+func (d *demuxer) appendFrames(frames []media.Frame, messageType message.Type, body []byte, decodeTime int64) (_ []media.Frame, err error) {
+	var tags []tag
+	switch messageType {
+	case message.TypeVideo:
+		tags, err = parseVideoTags(body)
+	case message.TypeAudio:
+		tags, err = parseAudioTags(body)
+	case message.TypeDataAMF0:
+		d.addMetadata(body, decodeTime)
+	}
+	for _, parsed := range tags {
+		switch {
+		case err != nil || parsed.packetType > packetFrame || len(parsed.payload) == 0:
+		case messageType == message.TypeVideo:
+			frames, err = d.appendVideo(frames, parsed, decodeTime)
+		case parsed.trackID != 0:
+		case parsed.packetType == packetConfiguration:
+			d.audioConfig = parsed.payload
+		default:
+			frames = append(frames, media.Frame{Track: media.AudioTrack, DecodeTime: decodeTime, IsKeyframe: true, Data: parsed.payload})
+		}
+	}
+	return frames, err
 }
 
 // addMetadata ignores what it cannot decode, because metadata is optional.
@@ -60,6 +104,9 @@ func (d *demuxer) addMetadata(body []byte, decodeTime int64) {
 		if kilobits, _ := getProperties(values, index).GetFloat64("videodatarate"); kilobits > 0 && kilobits < 1e6 {
 			d.declaredBitrate = int(kilobits * 1000)
 		}
+		if name, isNamed := getProperties(values, index).GetString("encoder"); isNamed {
+			d.encoderName = name
+		}
 	}
 	date, _ := getProperties(values, 1).GetString("sd")
 	timeOfDay, _ := getProperties(values, 1).GetString("st")
@@ -68,11 +115,7 @@ func (d *demuxer) addMetadata(body []byte, decodeTime int64) {
 	}
 }
 
-func (d *demuxer) addVideo(body []byte, decodeTime int64) ([]media.Frame, error) {
-	parsed, err := parseVideoTag(body)
-	if err != nil || parsed.packetType > packetFrame || len(parsed.payload) == 0 {
-		return nil, err
-	}
+func (d *demuxer) appendVideo(frames []media.Frame, parsed tag, decodeTime int64) ([]media.Frame, error) {
 	index := slices.IndexFunc(d.video, func(track videoTrack) bool { return track.id == parsed.trackID })
 	if index < 0 {
 		if index = len(d.video); index == media.MaxRungCount {
@@ -88,31 +131,19 @@ func (d *demuxer) addVideo(body []byte, decodeTime int64) ([]media.Frame, error)
 	if parsed.packetType == packetConfiguration {
 		if configuration, err := parseConfiguration(parsed.payload); err == nil {
 			d.video[index].AVCConfiguration = configuration
-			return nil, nil
+			return frames, nil
 		}
 	}
 	var captureTime time.Time
 	if !d.clockOrigin.IsZero() {
 		captureTime = d.clockOrigin.Add(media.TicksToDuration(decodeTime))
 	}
-	return []media.Frame{{
+	return append(frames, media.Frame{
 		Track:             index,
 		CaptureTime:       captureTime,
 		DecodeTime:        decodeTime,
 		CompositionOffset: parsed.compositionOffset * ticksPerMillisecond,
 		IsKeyframe:        parsed.isKeyframe,
 		Data:              d.video[index].ConvertSample(parsed.payload, parsed.isKeyframe),
-	}}, nil
-}
-
-func (d *demuxer) addAudio(body []byte, decodeTime int64) ([]media.Frame, error) {
-	switch parsed, err := parseAudioTag(body); {
-	case err != nil || parsed.trackID != 0 || parsed.packetType > packetFrame || len(parsed.payload) == 0:
-		return nil, err
-	case parsed.packetType == packetConfiguration:
-		d.audioConfig = parsed.payload
-		return nil, nil
-	default:
-		return []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, IsKeyframe: true, Data: parsed.payload}}, nil
-	}
+	}), nil
 }

@@ -49,7 +49,7 @@ func encodeSession(t testing.TB, messages ...*rawmessage.Message) []byte {
 		buildAMFMessage(t, message.TypeCommandAMF0, "releaseStream", 2.0, nil, "key"),
 		buildAMFMessage(t, message.TypeCommandAMF0, "FCPublish", 3.0, nil, "key"),
 		buildAMFMessage(t, message.TypeCommandAMF0, "createStream", 4.0, nil),
-		buildAMFMessage(t, message.TypeCommandAMF0, "publish", 5.0, nil, "key", "live"),
+		buildAMFMessage(t, message.TypeCommandAMF0, "publish", 5.0, nil, "key?clientConfigId=a/b", "live"),
 	}, messages...) {
 		require.NoError(t, writer.Write(outgoing))
 	}
@@ -122,6 +122,27 @@ func listMultitrackMessages() []*rawmessage.Message {
 		buildMessage(message.TypeVideo, 0, "\x96\x01avc1\x05\x00\x00\x28"+keyframeData),
 		buildMessage(message.TypeVideo, 40, "\xa3avc1"+deltaData),
 		buildMessage(message.TypeVideo, 40, "\xa6\x03avc1\x05"+deltaData),
+	}
+}
+
+func TestOtherFramingsGiveTheSameFrames(t *testing.T) {
+	expected, _ := readUntilError(startSession(t, listMultitrackMessages()...))
+	prefixSize := func(data string) string { return "\x00\x00" + string(byte(len(data))) + data }
+	var aggregate string
+	for _, inner := range listMultitrackMessages() {
+		aggregate += string([]byte{inner.Type, 0, 0, byte(len(inner.Body)), 0, 7, byte(inner.Timestamp.Milliseconds()), 0, 0, 0, 0}) + string(inner.Body) + "size"
+	}
+	for name, messages := range map[string][]*rawmessage.Message{
+		"aggregate": {buildMessage(typeAggregate, 0, aggregate)},
+		"many tracks, many codecs and a modifier": {
+			buildMessage(message.TypeVideo, 0, "\x96\x10avc1\x00"+prefixSize(avcRecord)+"\x05"+prefixSize(avcRecord)),
+			buildMessage(message.TypeVideo, 0, "\x96\x21avc1\x00"+prefixSize("\x00\x00\x00"+keyframeData)+"avc1\x05"+prefixSize("\x00\x00\x28"+keyframeData)),
+			buildMessage(message.TypeVideo, 40, "\xa7\x02\x00\x01\xf4\x06\x13avc1\x00"+prefixSize(deltaData)+"\x05"+prefixSize(deltaData)),
+		},
+	} {
+		frames, err := readUntilError(startSession(t, messages...))
+		require.ErrorIs(t, err, io.EOF, name)
+		require.Equal(t, expected, frames, name)
 	}
 }
 

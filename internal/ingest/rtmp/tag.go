@@ -18,7 +18,15 @@ const (
 	packetFrameWithoutOffset packetType = 3
 	packetAudioMultitrack    packetType = 5
 	packetVideoMultitrack    packetType = 6
-	packetIgnored            packetType = 0xff
+	// packetModifier precedes another type with data that refines it, such as nanoseconds.
+	packetModifier packetType = 7
+)
+
+// The layouts of a multitrack message.
+const (
+	layoutOneTrack = iota
+	layoutManyTracks
+	layoutManyCodecs
 )
 
 const (
@@ -40,7 +48,7 @@ var (
 	}
 )
 
-// tag is the body of an audio or video message.
+// tag is one track's share of an audio or video message.
 type tag struct {
 	packetType packetType
 	trackID    byte
@@ -56,70 +64,97 @@ func newLegacyCodecError(names map[byte]string, id byte) error {
 	return media.NewCodecError(cmp.Or(names[id], fmt.Sprintf("FLV codec %d", id)))
 }
 
-func parseVideoTag(body []byte) (tag, error) {
+// parseVideoTags omits truncated tags, as parseAudioTags does.
+func parseVideoTags(body []byte) (tags []tag, err error) {
 	if len(body) < 2 || body[0]>>4&7 == videoFrameIsCommand {
-		return tag{packetType: packetIgnored}, nil
+		return nil, nil
 	}
-	parsed := tag{packetType: packetType(body[1]), payload: body[2:]}
-	hasOffset := true
-	if body[0]&videoIsEnhanced != 0 {
-		var err error
-		if parsed, err = parseEnhancedTag(body, packetVideoMultitrack, "avc1", hevcTag); err != nil {
-			return tag{}, err
-		}
-		hasOffset = parsed.packetType == packetFrame
-		if parsed.packetType == packetFrameWithoutOffset {
+	isEnhanced := body[0]&videoIsEnhanced != 0
+	switch id := body[0] & 0x0f; {
+	case isEnhanced:
+		tags, err = parseEnhancedTags(body, packetVideoMultitrack, "avc1", hevcTag)
+	case id == videoCodecAVC:
+		tags = []tag{{packetType: packetType(body[1]), payload: body[2:]}}
+	case id == videoCodecHEVC:
+		tags = []tag{{packetType: packetType(body[1]), payload: body[2:], codecTag: hevcTag}}
+	default:
+		return nil, newLegacyCodecError(videoCodecNames, id)
+	}
+	for index := range tags {
+		parsed := &tags[index]
+		parsed.isKeyframe = body[0]>>4&7 == videoFrameIsKey
+		if !isEnhanced || parsed.packetType == packetFrame {
+			parsed.compositionOffset = int32(cutNumber(&parsed.payload, 3)) << 8 >> 8
+		} else if parsed.packetType == packetFrameWithoutOffset {
 			parsed.packetType = packetFrame
 		}
-	} else if id := body[0] & 0x0f; id == videoCodecHEVC {
-		parsed.codecTag = hevcTag
-	} else if id != videoCodecAVC {
-		return tag{}, newLegacyCodecError(videoCodecNames, id)
 	}
-	parsed.isKeyframe = body[0]>>4&7 == videoFrameIsKey
-	if hasOffset {
-		offset := parsed.payload
-		if len(offset) < 3 {
-			return tag{packetType: packetIgnored}, nil
-		}
-		parsed.compositionOffset = int32(int8(offset[0]))<<16 | int32(offset[1])<<8 | int32(offset[2])
-		parsed.payload = offset[3:]
-	}
-	return parsed, nil
+	return tags, err
 }
 
-func parseAudioTag(body []byte) (tag, error) {
+func parseAudioTags(body []byte) ([]tag, error) {
 	switch {
 	case len(body) < 2:
-		return tag{packetType: packetIgnored}, nil
+		return nil, nil
 	case body[0]>>4 == audioCodecEnhanced:
-		return parseEnhancedTag(body, packetAudioMultitrack, "mp4a")
+		return parseEnhancedTags(body, packetAudioMultitrack, "mp4a")
 	case body[0]>>4 == audioCodecAAC:
-		return tag{packetType: packetType(body[1]), payload: body[2:]}, nil
+		return []tag{{packetType: packetType(body[1]), payload: body[2:]}}, nil
 	default:
-		return tag{}, newLegacyCodecError(audioCodecNames, body[0]>>4)
+		return nil, newLegacyCodecError(audioCodecNames, body[0]>>4)
 	}
 }
 
-// parseEnhancedTag reads the header that Enhanced RTMP audio and video share. body has at least two bytes.
-func parseEnhancedTag(body []byte, multitrackType packetType, expectedCodecs ...string) (tag, error) {
-	parsed := tag{packetType: packetType(body[0] & 0x0f)}
-	codecStart, payloadStart := 1, 5
-	if parsed.packetType == multitrackType {
-		if layout := body[1] >> 4; layout != 0 {
-			return tag{}, fmt.Errorf("RTMP multitrack message has layout %d, expected one track per message", layout)
+// parseEnhancedTags reads the headers that Enhanced RTMP audio and video share.
+func parseEnhancedTags(body []byte, multitrackType packetType, expectedCodecs ...string) (tags []tag, _ error) {
+	const longModifierMarker = 0xff
+	parsed := tag{packetType: packetType(cutNumber(&body, 1) & 0x0f)}
+	for parsed.packetType == packetModifier {
+		size := cutNumber(&body, 1)
+		if size == longModifierMarker {
+			size = cutNumber(&body, 2)
 		}
-		parsed.packetType, codecStart, payloadStart = packetType(body[1]&0x0f), 2, 7
+		cutBytes(&body, size+1)
+		parsed.packetType = packetType(cutNumber(&body, 1) & 0x0f)
 	}
-	if len(body) < payloadStart {
-		return tag{packetType: packetIgnored}, nil
+	layout, isMultitrack := layoutOneTrack, parsed.packetType == multitrackType
+	if isMultitrack {
+		header := cutNumber(&body, 1)
+		layout, parsed.packetType = header>>4, packetType(header&0x0f)
 	}
-	if parsed.codecTag = string(body[codecStart : codecStart+4]); !slices.Contains(expectedCodecs, parsed.codecTag) {
-		return tag{}, media.NewCodecError(parsed.codecTag)
+	for len(body) > 0 && len(tags) <= media.MaxRungCount && layout <= layoutManyCodecs {
+		if len(tags) == 0 || layout == layoutManyCodecs {
+			if parsed.codecTag = string(cutBytes(&body, 4)); len(body) > 0 && !slices.Contains(expectedCodecs, parsed.codecTag) {
+				return nil, media.NewCodecError(parsed.codecTag)
+			}
+		}
+		if isMultitrack {
+			parsed.trackID = byte(cutNumber(&body, 1))
+		}
+		size := len(body)
+		if layout >= layoutManyTracks {
+			size = cutNumber(&body, 3)
+		}
+		parsed.payload = cutBytes(&body, size)
+		tags = append(tags, parsed)
 	}
-	if payloadStart > codecStart+4 {
-		parsed.trackID = body[codecStart+4]
+	return tags, nil
+}
+
+// cutBytes removes size bytes from the start of data. If there are fewer, it removes all and returns nil.
+func cutBytes(data *[]byte, size int) (removed []byte) {
+	if size > len(*data) {
+		*data = nil
+		return nil
 	}
-	parsed.payload = body[payloadStart:]
-	return parsed, nil
+	removed, *data = (*data)[:size:size], (*data)[size:]
+	return removed
+}
+
+// cutNumber is cutBytes for an unsigned big-endian number.
+func cutNumber(data *[]byte, size int) (number int) {
+	for _, digit := range cutBytes(data, size) {
+		number = number<<8 | int(digit)
+	}
+	return number
 }

@@ -19,10 +19,10 @@ const (
 
 	// keyframeExpression has a tolerance of under one frame at 60 frames/s, for rounded timestamps.
 	keyframeExpression = "expr:isnan(prev_forced_t)+gte(t-prev_forced_t,0.985)"
-	// frameSelection passes the frames after a given time, with increasing timestamps. Variable 0 is the recent share of
+	// frameSelection passes the pictures without decodeOnlyFlag, if their times increase. Variable 0 is the recent share of
 	// intervals under 24 ms: a source of 50 or 60 frames/s is halved, and a slower one with jitter loses nothing.
 	frameSelection = "select='st(0,0.9*ld(0)+0.1*lt(t-prev_t,0.024));" +
-		"gt(pts,%d)*not(lte(t,prev_selected_t))*not(gt(ld(0),0.7)*lt(t-prev_selected_t,0.024))'"
+		"not(mod(pts,2))*not(lte(t,prev_selected_t))*not(gt(ld(0),0.7)*lt(t-prev_selected_t,0.024))'"
 )
 
 // The output pipes of ffmpeg. Each has one stream, so that no muxer delays a frame to interleave it.
@@ -40,8 +40,6 @@ type job struct {
 	format  inputFormat
 	source  pictureSize
 	rungs   []rung
-	// Video up to resumeTime is only decoded.
-	resumeTime int64
 }
 
 func (j *job) buildArguments() []string {
@@ -79,7 +77,7 @@ func (j *job) formatThreadOptions(size pictureSize, minCount int) string {
 // shape changes gets borders.
 func (j *job) buildFilterGraph() string {
 	top := j.rungs[len(j.rungs)-1]
-	graph := fmt.Sprintf("sws_flags=area;[0:v]"+frameSelection, j.resumeTime)
+	graph := "sws_flags=area;[0:v]" + frameSelection
 	// A side that is within 1% of the rung's is stretched.
 	graph += fmt.Sprintf(",scale=w='if(gt(a,0.99*%[1]d/%[2]d),%[1]d,2*round(a*%[2]d/2))':h='if(lt(a,1.01*%[1]d/%[2]d),%[2]d,2*round(%[1]d/a/2))'"+
 		",format=yuv420p,pad=%[1]d:%[2]d:-1:-1", top.width, top.height)

@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ const (
 	maxInterval = 10_000
 	// A stream is sparse from when its mean frame interval exceeds sparseInterval until that is under half of it.
 	sparseInterval = 150
+	// decodeOnlyFlag is set in the time of a picture that ffmpeg is not to encode.
+	decodeOnlyFlag = 1
 	// audioTolerance is above the rounding of times, and below the shortest AAC frame.
 	audioTolerance = 5
 	// audioPreroll is the audio that a new encoder gets again, so that its first new frame continues the old one's last.
@@ -114,7 +117,7 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 	switch interval := frame.DecodeTime + h.videoShift - h.decodeTime; {
 	case h.decodeTime == 0:
 		h.videoShift = limit - frame.DecodeTime
-	case interval < ticksPerMillisecond || interval > limit:
+	case interval < 2*ticksPerMillisecond || interval > limit:
 		h.videoShift = h.decodeTime + media.DurationToTicks(nominalFrameDuration) - frame.DecodeTime
 	}
 	h.meanInterval += (min(frame.DecodeTime+h.videoShift-max(h.decodeTime, limit), 3*sparseTicks) - h.meanInterval) / 8
@@ -123,7 +126,7 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 	if offset := int64(frame.CompositionOffset); max(offset, -offset) < limit {
 		added.sourceTime += offset
 	}
-	added.time = (added.sourceTime + h.videoShift) / ticksPerMillisecond
+	added.time = (added.sourceTime + h.videoShift) / ticksPerMillisecond &^ decodeOnlyFlag
 }
 
 func (h *history) removeFrames(isRemoved func(index int, frame *inputFrame) bool) {
@@ -137,10 +140,16 @@ func (h *history) removeFrames(isRemoved func(index int, frame *inputFrame) bool
 	})
 }
 
-// resolveVideo returns the input of a picture that ffmpeg has output, or nil.
+// resolveVideo returns the input of a picture that ffmpeg has output, or nil. Its arrival time is when every picture up to
+// it in presentation order had arrived, because no decoder could have output it sooner.
 func (h *history) resolveVideo(outputTime int64) *inputFrame {
+	var arrivalTime time.Time
 	for _, frame := range slices.Backward(h.frames) {
-		if !frame.isAudio && frame.time == outputTime && outputTime > h.videoOutputTime {
+		if frame.isAudio || frame.time > outputTime || outputTime <= h.videoOutputTime {
+			continue
+		}
+		if arrivalTime = cmp.Or(arrivalTime, frame.arrivalTime); frame.time == outputTime {
+			frame.arrivalTime = arrivalTime
 			if h.videoOutputTime = outputTime; frame.isKeyframe {
 				h.trim()
 			}
@@ -180,22 +189,23 @@ func (h *history) trim() {
 	})
 }
 
-// skipBacklog treats every frame as output.
-func (h *history) skipBacklog() {
-	for _, frame := range h.frames {
-		if frame.isAudio {
-			h.audioOutputTime = frame.time
-		}
-	}
-	h.videoOutputTime = h.decodeTime / ticksPerMillisecond
+// backlog describes the pictures after the newest output.
+type backlog struct {
+	count, size int
+	// arrivalTime is that of the first.
+	arrivalTime time.Time
 }
 
-// findBacklog returns the number of pictures without an output, and the first of them.
-func (h *history) findBacklog() (count int, first *inputFrame) {
+// isTooLarge reports that a history may be unable to hold the backlog.
+func (b backlog) isTooLarge() bool {
+	return b.count > maxHistoryFrameCount/8 || b.size > maxHistorySize/2
+}
+
+func (h *history) measureBacklog() (waiting backlog) {
 	for index := len(h.frames) - 1; index >= 0; index-- {
 		if frame := &h.frames[index]; !frame.isAudio && frame.time > h.videoOutputTime {
-			count, first = count+1, frame
+			waiting = backlog{waiting.count + 1, waiting.size + len(frame.data), frame.arrivalTime}
 		}
 	}
-	return count, first
+	return waiting
 }

@@ -21,8 +21,7 @@ type Output struct {
 
 // collector joins the pipes of one ffmpeg process into Outputs.
 type collector struct {
-	transcoder *Transcoder
-	job        *job
+	process *process
 
 	mutex  sync.Mutex
 	format media.Format
@@ -30,14 +29,15 @@ type collector struct {
 	queues [][]packet
 }
 
-func newCollector(transcoder *Transcoder, run *job) *collector {
-	count := len(run.rungs)
-	return &collector{transcoder: transcoder, job: run, format: media.Format{Video: make([]media.VideoTrack, count)}, queues: make([][]packet, count)}
+func newCollector(source *process) *collector {
+	count := len(source.rungs)
+	format := media.Format{Video: make([]media.VideoTrack, count), KeyframeInterval: time.Second}
+	return &collector{process: source, format: format, queues: make([][]packet, count)}
 }
 
 func (c *collector) readOutput(pipe int, output io.Reader) {
 	if pipe == thumbnailPipe {
-		readThumbnails(output, c.transcoder.config.OnThumbnail)
+		readThumbnails(output, c.process.transcoder.config.OnThumbnail)
 		return
 	}
 	readPackets(output, func(received packet) {
@@ -66,7 +66,7 @@ func (c *collector) addAudio(received packet) {
 func (c *collector) addVideo(rungIndex int, received packet) {
 	if received.isConfiguration {
 		configuration, _ := fmp4.ParseAVCConfiguration(received.data) // Without one, the parameter sets are in band.
-		configuration.Rung.Bitrate = c.job.rungs[rungIndex].videoBitrate
+		configuration.Rung.Bitrate = c.process.rungs[rungIndex].videoBitrate + audioBitrate
 		c.format.Video = slices.Clone(c.format.Video)
 		c.format.Video[rungIndex] = configuration.VideoTrack
 		return
@@ -90,13 +90,13 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 
 // emit sends the Output that fill completes, unless it has no frames or its process is obsolete.
 func (c *collector) emit(fill func(*history, *Output)) {
-	t, output := c.transcoder, Output{Format: c.format}
+	t, output := c.process.transcoder, Output{Format: c.format}
 	t.mutex.Lock()
-	if t.history.format == c.job.format {
+	if t.history.format == c.process.format {
 		fill(&t.history, &output)
 	}
-	if output.Delay > 0 {
-		t.failureCount, t.pictureDelay = 0, output.Delay
+	if output.Delay > 0 && c.process.shedder.firstOutputTime.IsZero() {
+		t.failureCount, c.process.shedder.firstOutputTime = 0, time.Now()
 	}
 	t.mutex.Unlock()
 	if len(output.Frames) > 0 {

@@ -12,20 +12,37 @@ import (
 	"os/exec"
 	"sync"
 	"syscall"
+	"time"
 )
 
-// runProcess runs ffmpeg until it has exited and every output has been read. The end of ctx kills it, and the closing of
-// input lets it finish. readOutput is called in one goroutine per pipe.
-func runProcess(ctx context.Context, executable string, run *job, input <-chan *inputFrame, readOutput func(pipe int, output io.Reader)) error {
+// writeTimeout is the time without reading after which ffmpeg is taken to hang.
+const writeTimeout = 2 * time.Second
+
+var errHung = fmt.Errorf("ffmpeg has read no input for %v", writeTimeout)
+
+// process is one run of ffmpeg.
+type process struct {
+	job
+	transcoder *Transcoder
+	// The closing of input lets ffmpeg finish, and stop kills it.
+	input chan *inputFrame
+	stop  context.CancelCauseFunc
+	// shedder is guarded by the Transcoder's mutex.
+	shedder shedder
+}
+
+// run returns when ffmpeg has exited and every output has been read. ctx is the one that stop ends.
+func (p *process) run(ctx context.Context) error {
+	outputs := newCollector(p)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var diagnostics lastLine
-	command := exec.CommandContext(ctx, executable, run.buildArguments()...)
+	command := exec.CommandContext(ctx, p.transcoder.config.Pool.Executable, p.buildArguments()...)
 	// Its own process group keeps it running while the node drains after Ctrl-C. The node's exit closes its input.
 	command.Stderr, command.SysProcAttr = &diagnostics, &syscall.SysProcAttr{Setpgid: true}
-	for pipe := range firstRungPipe + len(run.rungs) {
+	for pipe := range firstRungPipe + len(p.rungs) {
 		reader, writer, err := os.Pipe()
 		if err != nil {
 			return err
@@ -34,14 +51,14 @@ func runProcess(ctx context.Context, executable string, run *job, input <-chan *
 		command.ExtraFiles = append(command.ExtraFiles, writer)
 		tasks.Go(func() {
 			defer reader.Close()
-			readOutput(pipe, reader)
+			outputs.readOutput(pipe, reader)
 		})
 	}
 	stdin, err := command.StdinPipe()
 	if err != nil {
 		return err
 	}
-	tasks.Go(func() { writeInput(ctx, stdin, run.format, input) })
+	tasks.Go(func() { p.writeInput(ctx, stdin) })
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("ffmpeg: %w: %s", err, diagnostics)
 	}
@@ -49,20 +66,32 @@ func runProcess(ctx context.Context, executable string, run *job, input <-chan *
 }
 
 // writeInput leaves a failure to the exit status of ffmpeg.
-func writeInput(ctx context.Context, stdin io.WriteCloser, format inputFormat, input <-chan *inputFrame) {
+func (p *process) writeInput(ctx context.Context, stdin io.WriteCloser) {
 	defer stdin.Close()
-	_, err := stdin.Write(buildStreamHeader(format))
+	_, err := stdin.Write(buildStreamHeader(p.format))
 	for err == nil {
 		select {
-		case frame, isOpen := <-input:
+		case frame, isOpen := <-p.input:
 			if !isOpen {
 				return
 			}
-			_, err = stdin.Write(buildCluster(frame))
+			watchdog := time.AfterFunc(writeTimeout, func() { p.stop(errHung) })
+			_, err = stdin.Write(buildCluster(p.markFrame(*frame)))
+			watchdog.Stop()
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+func (p *process) markFrame(frame inputFrame) *inputFrame {
+	t := p.transcoder
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !frame.isAudio && !p.shedder.shouldEncode(&t.history, &frame, time.Now()) {
+		frame.time |= decodeOnlyFlag
+	}
+	return &frame
 }
 
 // lastLine is an io.Writer that keeps the start of the last line of its newest write.
@@ -100,8 +129,8 @@ func readPackets(output io.Reader, handle func(packet)) {
 			return
 		}
 		if offset, isMedia := payloadOffsets[header[0]]; isMedia && size > offset && body[1] <= frameType {
-			time := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
-			handle(packet{time: time, isConfiguration: body[1] == configurationType, data: body[offset:size]})
+			timestamp := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
+			handle(packet{time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]})
 		}
 	}
 }

@@ -1,5 +1,5 @@
 // Package transcoder turns a host's single rendition into a ladder, with ffmpeg as a child process. A process that exits
-// or falls behind is replaced, and the next one continues its output.
+// or hangs is replaced, and the next one continues its output.
 package transcoder
 
 import (
@@ -16,11 +16,6 @@ import (
 )
 
 const (
-	// maxBacklog is the video without an output at which a process is replaced by one that starts at the live edge. It
-	// exceeds the time that a new process needs to decode a long keyframe interval.
-	maxBacklog = 2500 * time.Millisecond
-	// maxReorderCount is the number of pictures that a healthy decoder may hold, for however long.
-	maxReorderCount = 16
 	// maxFailureCount is the number of consecutive processes that may fail without a picture.
 	maxFailureCount = 3
 	minShortSide    = 16
@@ -28,8 +23,7 @@ const (
 
 var (
 	errFormatChanged = errors.New("the input's format changed")
-	errBehind        = fmt.Errorf("ffmpeg is over %v behind its input", maxBacklog)
-	errOverloaded    = fmt.Errorf("%w for lack of CPU", errBehind)
+	errBehind        = errors.New("ffmpeg outputs no pictures, or cannot decode in real time")
 )
 
 // Config describes one Transcoder.
@@ -58,10 +52,7 @@ type Transcoder struct {
 	rungs         []rung
 	isInputClosed bool
 	failureCount  int
-	// These belong to the current process. pictureDelay is that of its newest output.
-	input        chan *inputFrame
-	stopProcess  context.CancelCauseFunc
-	pictureDelay time.Duration
+	process       *process
 }
 
 // New returns a Transcoder that starts ffmpeg at its first keyframe.
@@ -69,7 +60,7 @@ func New(config Config) *Transcoder {
 	if len(config.Ladder) == 0 {
 		config.Ladder = DefaultLadder
 	}
-	t := &Transcoder{config: config, outputs: make(chan Output), stopProcess: func(error) {}}
+	t := &Transcoder{config: config, outputs: make(chan Output), process: &process{stop: func(error) {}}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t
 }
@@ -84,22 +75,24 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 		t.cancel(err)
 		return false, err
 	}
-	if t.history.format != previousFormat {
-		t.stopProcess(errFormatChanged)
-	}
 	for index := range frames {
 		if frame := t.history.add(&declared, &frames[index], now); frame != nil {
 			select {
-			case t.input <- frame:
+			case t.process.input <- frame:
 			default:
-				t.stopProcess(errBehind)
+				t.process.stop(errBehind)
 			}
 		}
 	}
-	if t.rungs == nil && t.history.hasKeyframe {
+	switch {
+	case t.rungs == nil && t.history.hasKeyframe:
 		return true, t.start()
+	case t.history.format != previousFormat:
+		t.process.stop(errFormatChanged)
+	case t.history.measureBacklog().isTooLarge():
+		t.process.stop(errBehind)
+		t.history.videoOutputTime = t.history.decodeTime / ticksPerMillisecond
 	}
-	t.checkBacklog(now)
 	return t.rungs != nil, nil
 }
 
@@ -123,41 +116,25 @@ func (t *Transcoder) start() error {
 	return nil
 }
 
-func (t *Transcoder) checkBacklog(now time.Time) {
-	count, first := t.history.findBacklog()
-	if count <= maxReorderCount || media.TicksToDuration(t.history.decodeTime-first.time*ticksPerMillisecond) < maxBacklog {
-		return
-	}
-	// After a burst from the host the backlog is new, and the last output of a hung process was on time.
-	if min(now.Sub(first.arrivalTime), t.pictureDelay) > maxBacklog*4/5 {
-		t.stopProcess(errOverloaded)
-	}
-	t.stopProcess(errBehind)
-	t.history.skipBacklog()
-}
-
 func (t *Transcoder) runNextProcess() error {
 	ctx, stop := context.WithCancelCause(t.ctx)
 	defer stop(nil)
-	input := make(chan *inputFrame, 2*maxHistoryFrameCount)
+	next := &process{transcoder: t, input: make(chan *inputFrame, 2*maxHistoryFrameCount), stop: stop}
 	t.mutex.Lock()
+	next.job = job{encoder: t.config.Pool.Encoder, format: t.history.format, source: t.history.pictures.size, rungs: t.rungs}
 	t.history.trim()
 	for _, frame := range t.history.frames {
-		input <- &frame
+		next.input <- &frame
 	}
-	if t.input, t.stopProcess, t.pictureDelay = input, stop, 0; t.isInputClosed {
-		close(input)
-	}
-	run := &job{
-		encoder: t.config.Pool.Encoder, format: t.history.format, source: t.history.pictures.size,
-		rungs: t.rungs, resumeTime: t.history.videoOutputTime,
+	if t.process = next; t.isInputClosed {
+		close(next.input)
 	}
 	t.mutex.Unlock()
-	err := runProcess(ctx, t.config.Pool.Executable, run, input, newCollector(t, run).readOutput)
+	err := next.run(ctx)
 	return cmp.Or(context.Cause(ctx), err, errors.New("ffmpeg exited"))
 }
 
-// handleExit decides whether another process follows, and with which rungs.
+// handleExit decides whether another process follows.
 func (t *Transcoder) handleExit(cause error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -168,16 +145,13 @@ func (t *Transcoder) handleExit(cause error) {
 	case t.failureCount > maxFailureCount:
 		t.cancel(cause)
 	case !errors.Is(cause, errFormatChanged):
-		if errors.Is(cause, errOverloaded) && len(t.rungs) > 1 {
-			t.rungs = t.rungs[:len(t.rungs)-1]
-		}
 		t.config.Pool.OnRestart()
-		t.config.Logger.Warn("restarting the transcoder", "channel", t.config.Channel, "error", cause, "rung_count", len(t.rungs))
+		t.config.Logger.Warn("restarting the transcoder", "channel", t.config.Channel, "error", cause)
 	}
 }
 
-// Read returns the next output. It has fewer rungs than the previous one if the node could not sustain those. The error
-// is io.EOF after the last output of a closed input, and otherwise the reason for which transcoding has stopped.
+// Read returns the next output. The error is io.EOF after the last output of a closed input, and
+// otherwise the reason for which transcoding has stopped.
 func (t *Transcoder) Read() (Output, error) {
 	select {
 	case output := <-t.outputs:
@@ -191,10 +165,10 @@ func (t *Transcoder) Read() (Output, error) {
 func (t *Transcoder) CloseInput() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isInputClosed = true; t.input != nil {
-		close(t.input)
+	if t.isInputClosed = true; t.process.input != nil {
+		close(t.process.input)
 	}
-	time.AfterFunc(maxBacklog, func() { t.cancel(io.EOF) })
+	time.AfterFunc(writeTimeout, func() { t.cancel(io.EOF) })
 }
 
 // Close kills ffmpeg, and returns once its capacity is free.

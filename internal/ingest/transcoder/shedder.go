@@ -1,0 +1,36 @@
+package transcoder
+
+import "time"
+
+const (
+	// Above sheddingDelay, encoded pictures are spaced by a quarter of the excess, and by at most maxSpacing.
+	sheddingDelay = 500 * time.Millisecond
+	maxSpacing    = 150 * time.Millisecond
+	// A picture that is maxAge behind the newest one is no longer live.
+	maxAge = 2500 * time.Millisecond
+	// maxHeldCount is the number of pictures that a healthy process may hold, for however long.
+	maxHeldCount = 16
+)
+
+// shedder chooses the pictures that one process encodes. The others are only decoded, which costs about a fifth. A process
+// that lacks CPU thus lowers its frame rate and stays live. It has no I/O and no clock.
+type shedder struct {
+	// firstOutputTime is zero until the process has started. It then gets time to encode the backlog of its start.
+	firstOutputTime time.Time
+	// encodedTime is the latest time of an encoded picture.
+	encodedTime int64
+}
+
+func (s *shedder) shouldEncode(input *history, picture *inputFrame, now time.Time) bool {
+	if picture.time <= input.videoOutputTime || input.decodeTime/ticksPerMillisecond-picture.time > maxAge.Milliseconds() {
+		return false
+	}
+	if waiting := input.measureBacklog(); waiting.count > maxHeldCount && !s.firstOutputTime.IsZero() {
+		excess := min(now.Sub(waiting.arrivalTime), now.Sub(s.firstOutputTime)/2) - sheddingDelay
+		if spacing := min(excess/4, maxSpacing); spacing > nominalFrameDuration && picture.time < s.encodedTime+spacing.Milliseconds() {
+			return false
+		}
+	}
+	s.encodedTime = max(s.encodedTime, picture.time)
+	return true
+}
