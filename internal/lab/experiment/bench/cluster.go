@@ -17,12 +17,15 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		Executable: r.options.Executable, DataDirectory: filepath.Join(r.directory, "cluster"), BasePort: r.options.BasePort,
 		NodeCounts: map[topology.Role]int{
 			topology.RoleControl: shape.ControlCount, topology.RoleOrigin: shape.OriginCount, topology.RoleRelay: shape.RelayCount,
-			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount,
+			topology.RoleEdge: shape.EdgeCount, topology.RoleRouter: shape.RouterCount, topology.RoleIngest: shape.IngestCount,
 		},
 	}
 	config.ConfigureNode = func(node *launcher.NodeConfig) {
 		if r.injector != nil {
 			r.injector.ConfigureNode(node)
+		}
+		if node.Role == topology.RoleIngest {
+			node.ExtraArguments = append(node.ExtraArguments, "--transcode-cores=0") // Viewers verify each byte of the hosts.
 		}
 		if node.Role == topology.RoleEdge {
 			node.ExtraArguments = append(node.ExtraArguments, shape.EdgeArguments...)

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/encoder"
@@ -78,6 +79,12 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 		config.ExtraSourceDelay = r.scenario.Channels.SelectSourceDelay(r.scenario.Channels.ParseName(name)) - encoder.IngestDelay
 		config.OmitsCaptureTimes = r.scenario.Channels.SourceClock == scenario.SourceClockNone
 		config.UsesFFmpeg = r.scenario.Channels.UsesRTMP(name)
+		if config.UsesFFmpeg && r.cluster != nil && r.scenario.Cluster.IngestCount > 0 {
+			config.Addresses = nil
+			for _, node := range r.cluster.ListNodes(topology.RoleIngest) {
+				config.Addresses = append(config.Addresses, node.IngestAddress)
+			}
+		}
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.
 			_, phase := math.Modf(float64(index) * math.Phi)

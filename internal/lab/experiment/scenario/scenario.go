@@ -200,6 +200,8 @@ type Cluster struct {
 	RelayCount   int `yaml:"relays"`
 	EdgeCount    int `yaml:"edges"`
 	RouterCount  int `yaml:"routers"`
+	// IngestCount is the number of ingest nodes. If there are none, RTMP hosts connect to origins.
+	IngestCount int `yaml:"ingests"`
 	// EdgeArguments are further flags of each edge, such as --workers=1.
 	EdgeArguments []string `yaml:"edge_arguments"`
 }

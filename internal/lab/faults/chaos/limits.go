@@ -23,6 +23,7 @@ func (j *injection) limits() history.Limits {
 	action := j.fault.Action
 	isCrash := action == scenario.ActionKill || action == scenario.ActionPowerLoss
 	originCount := len(filterRole(j.nodes, topology.RoleOrigin))
+	hasIngestNodes := j.scenario.Cluster.IngestCount > 0
 	switch {
 	case action == scenario.ActionDrain:
 		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: edgeFailoverTime, IsLossless: true}
@@ -30,10 +31,12 @@ func (j *injection) limits() history.Limits {
 		return history.Limits{Recovery: recoveryTime}
 	case action == scenario.ActionThrottle:
 		return history.Limits{Recovery: overloadRecoveryTime}
+	case action == scenario.ActionDelay && len(j.fault.Peers) == 0 && originCount == 1 && hasIngestNodes:
+		return history.Limits{PartInterval: silencePartInterval, IsLossless: true}
 	case len(j.fault.Peers) > 0, action == scenario.ActionDelay:
 		return history.Limits{PartInterval: recoveryTime}
-	case originCount == 1 && j.scenario.Channels.RTMPCount > 0:
-		return history.Limits{Recovery: recoveryTime} // An RTMP host depends on the origin that it is connected to.
+	case originCount == 1 && j.scenario.Channels.RTMPCount > 0 && !hasIngestNodes, originCount <= 1 && len(filterRole(j.nodes, topology.RoleIngest)) > 0:
+		return history.Limits{Recovery: recoveryTime} // An RTMP host depends on the node that it is connected to.
 	case originCount > 1 && isCrash && !j.isRoleLost(topology.RoleOrigin):
 		return history.Limits{Recovery: fencedRecoveryTime}
 	case originCount > 1, originCount == 1 && len(filterRole(j.nodes, topology.RoleControl)) > 1, j.isRoleLost(topology.RoleEdge):

@@ -93,7 +93,10 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 	case scenario.TargetZone:
 		return j.filterNodes(func(node *launcher.Node) bool { return writer != nil && node.Zone == writer.Zone })
 	case scenario.TargetAll:
-		return slices.Clone(j.Cluster.Nodes)
+		// An ingest node's drain lasts until its shows end.
+		return j.filterNodes(func(node *launcher.Node) bool {
+			return node.Role != topology.RoleIngest || j.fault.Action != scenario.ActionDrain
+		})
 	}
 	// Prefer the nodes of the role that carry the channel.
 	role := topology.Role(target)
