@@ -51,8 +51,8 @@ func (d *Demuxer) addTrack(track *mpegts.Track) (err error) {
 		d.reader.OnDataH265(track, d.addVideoTrack(media.VideoTrack{IsHEVC: true}, h265.IsRandomAccess))
 	case *codecs.MPEG4Audio:
 		if d.format.AudioConfig == nil {
-			d.format.AudioConfig, err = codec.Config.Marshal()
-			d.reader.OnDataMPEG4Audio(track, d.newAudioHandler(int64(max(codec.Config.SampleRate, 1))))
+			d.format.AudioConfig, err = codec.Marshal()
+			d.reader.OnDataMPEG4Audio(track, d.newAudioHandler(int64(max(codec.SampleRate, 1))))
 		}
 	case *codecs.Unsupported, *codecs.KLV, *codecs.DVBSubtitle:
 	default:
