@@ -12,7 +12,7 @@ import (
 
 // Output is one picture of every rung, or one audio frame.
 type Output struct {
-	// Format has no rung names, and omits the audio until there is some.
+	// Format has no rung names. It has a keyframe interval once it has all tracks.
 	Format media.Format
 	Frames []media.Frame
 	// Delay is the time since the picture's input was written. It is 0 for audio.
@@ -31,7 +31,7 @@ type collector struct {
 
 func newCollector(source *process) *collector {
 	count := len(source.rungs)
-	format := media.Format{Video: make([]media.VideoTrack, count), KeyframeInterval: time.Second}
+	format := media.Format{Video: make([]media.VideoTrack, count)}
 	return &collector{process: source, format: format, queues: make([][]packet, count)}
 }
 
@@ -91,6 +91,9 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 // emit sends the Output that fill completes, unless it has no frames or its process is obsolete.
 func (c *collector) emit(fill func(*history, *Output)) {
 	t, output := c.process.transcoder, Output{Format: c.format}
+	if c.format.AudioConfig != nil || c.process.format.audioConfig == "" {
+		output.Format.KeyframeInterval = time.Second
+	}
 	t.mutex.Lock()
 	if t.history.format == c.process.format {
 		fill(&t.history, &output)
