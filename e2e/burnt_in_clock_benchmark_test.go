@@ -21,7 +21,7 @@ import (
 // formatClockInput returns ffmpeg's input of a moving picture whose top eighth shows the wall clock: 16 bits of hundredths
 // of a second, with the lowest on the left.
 func formatClockInput(width, height int) string {
-	return fmt.Sprintf("-f lavfi -i color=size=16x2:rate=30,realtime,settb=1/1000,setpts=RTCTIME/1000,format=gray,"+
+	return fmt.Sprintf("-filter_complex_threads 1 -filter_complex color=size=16x2:rate=30,realtime,settb=1/1000,setpts=RTCTIME/1000,format=gray,"+
 		"geq='255*mod(floor(T*100/pow(2,X)),2)',settb=1/30,setpts=N,scale=%[1]d:%[2]d/8:flags=neighbor[clock];"+
 		"testsrc2=size=%[1]dx%[2]d:rate=30[picture];[picture][clock]overlay", width, height)
 }
@@ -53,7 +53,7 @@ func startBackgroundCommand(b *testing.B, environment []string, arguments string
 
 // startOBS streams a 1280x720 screen that shows the clock. It sets only the scene and the server. x264 holds one and a half
 // frames for each processor, so OBS is confined to the 8 of a laptop.
-func startOBS(b *testing.B, current *show) {
+func startOBS(b *testing.B, current *recordedChannel) {
 	startDisplay := func() string {
 		output := startBackgroundCommand(b, nil, "Xvfb -displayfd 1 -screen 0 1280x720x24")
 		require.True(b, output.Scan())
@@ -86,18 +86,18 @@ func startOBS(b *testing.B, current *show) {
 	}()
 }
 
-func startPhone(b *testing.B, current *show) {
-	startFFmpeg(b, formatClockInput(720, 1280)+" -f lavfi -i sine -c:v libx264 -preset veryfast -tune zerolatency -g 60 -b:v 2500k"+
+func startPhone(b *testing.B, current *recordedChannel) {
+	startFFmpeg(b, formatClockInput(720, 1280)+";sine -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 60 -b:v 2500k"+
 		" -pix_fmt yuv420p -c:a aac"+current.formatOutput("rtmp", "ingest-1"))
 }
 
 // BenchmarkBurntInClock measures the age of the picture on the watch page, on two links that Chromium throttles, first
 // without and then through faults. It needs obs-studio and xvfb. Run it with -benchtime 1x.
 func BenchmarkBurntInClock(b *testing.B) {
-	for name, startHost := range map[string]func(*testing.B, *show){"obs": startOBS, "phone": startPhone} {
+	for name, startHost := range map[string]func(*testing.B, *recordedChannel){"obs": startOBS, "phone": startPhone} {
 		b.Run(name, func(b *testing.B) {
 			cluster := startCluster(b, configureIngestNodes(nil))
-			current := startShow(b, cluster, name, "240p")
+			current := recordChannel(b, cluster, name, "240p")
 			startHost(b, current)
 			current.waitForParts(b, 20)
 			pages := map[int]*browser.Browser{}

@@ -23,7 +23,7 @@ import (
 )
 
 // measureInterruption returns the longest time between two parts that are not gaps, and the duration of the gaps.
-func measureInterruption(parts []showPart) (longestInterval, gapDuration time.Duration) {
+func measureInterruption(parts []recordedPart) (longestInterval, gapDuration time.Duration) {
 	previous := parts[0]
 	for _, part := range parts {
 		if part.IsGap {
@@ -36,7 +36,7 @@ func measureInterruption(parts []showPart) (longestInterval, gapDuration time.Du
 }
 
 // reportFault prints what a fault does to the next partCount parts.
-func (s *show) reportFault(b *testing.B, name string, partCount int, inject func()) {
+func (s *recordedChannel) reportFault(b *testing.B, name string, partCount int, inject func()) {
 	start := len(s.listParts()) - 1
 	inject()
 	for range partCount / 5 {
@@ -48,7 +48,7 @@ func (s *show) reportFault(b *testing.B, name string, partCount int, inject func
 }
 
 // injectFaults kills, pauses and drains the writer, and then kills the transcoder of ingest-1.
-func (s *show) injectFaults(b *testing.B, report func(name string, inject func())) {
+func (s *recordedChannel) injectFaults(b *testing.B, report func(name string, inject func())) {
 	restart := func(node *launcher.Node) {
 		require.NoError(b, node.Start())
 		require.NoError(b, node.WaitUntilHealthy(b.Context()))
@@ -84,7 +84,7 @@ func encodeRecording(b *testing.B, size, bitrate string) string {
 // BenchmarkIngestFaults measures the faults of a 1080p host with a keyframe every 8.3 s. Run it with -benchtime 1x.
 func BenchmarkIngestFaults(b *testing.B) {
 	recording, cluster := encodeRecording(b, "1920x1080", "6M"), startCluster(b, configureIngestNodes(nil, nil))
-	current := startShow(b, cluster, "shop", "1080p")
+	current := recordChannel(b, cluster, "shop", "1080p")
 	host := startFFmpeg(b, recording+current.formatOutput("rtmp", "ingest-1"))
 	current.waitForParts(b, 25)
 	before := fetchTranscoderDelayCounts(b, cluster)
@@ -106,7 +106,7 @@ func BenchmarkIngestFaults(b *testing.B) {
 	})
 	connectionTime, start := time.Now(), len(current.listParts())
 	current.waitForParts(b, 15)
-	resumed := slices.DeleteFunc(slices.Clone(current.listParts()[start:]), func(part showPart) bool { return part.IsGap })
+	resumed := slices.DeleteFunc(slices.Clone(current.listParts()[start:]), func(part recordedPart) bool { return part.IsGap })
 	fmt.Printf("ingest node killed: first part %v after the reconnection\n", resumed[0].listedTime.Sub(connectionTime).Round(time.Millisecond))
 }
 
@@ -135,7 +135,7 @@ func printTranscoderDelay(before, after []histogramBucket) {
 // BenchmarkIngestSRTLoss sends 720p for a minute, with a round trip of 100 ms and 5% loss in each direction.
 func BenchmarkIngestSRTLoss(b *testing.B) {
 	recording, cluster := encodeRecording(b, "1280x720", "2500k"), startCluster(b, configureIngestNodes(nil))
-	current, address := startShow(b, cluster, "shop", "720p"), cluster.FindNode("ingest-1").IngestAddress
+	current, address := recordChannel(b, cluster, "shop", "720p"), cluster.FindNode("ingest-1").IngestAddress
 	startFFmpeg(b, recording+strings.Replace(current.formatOutput("srt", "ingest-1"), address, startLossyLink(b, address), 1))
 	current.waitForParts(b, 1)
 	current.reportFault(b, "SRT with loss", 300, func() {})

@@ -37,23 +37,23 @@ func TestIngestRole(t *testing.T) {
 	}
 }
 
-func (s *show) updateSettings(t *testing.T, patch admin.SettingsPatch) {
+func (s *recordedChannel) updateSettings(t *testing.T, patch admin.SettingsPatch) {
 	_, err := s.cluster.Admin.UpdateSettings(t.Context(), s.ChannelName, patch)
 	require.NoError(t, err)
 }
 
 func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
 	const hevcOptions = " -c:v libx265 -x265-params log-level=0:pools=1"
-	var shows []*show
+	var channels []*recordedChannel
 	for protocol, options := range map[string]string{
 		"rtmp": " -x264-params open-gop=1:keyint=45", "rtmps": " -bf 0 -x264-params intra-refresh=1:keyint=45", "srt": hevcOptions, "mp4": hevcOptions,
 	} {
-		current := startShow(t, cluster, protocol, "144p")
+		current := recordChannel(t, cluster, protocol, "144p")
 		current.updateSettings(t, admin.SettingsPatch{Ladder: &smallLadder, SourceDelaySeconds: new(1.5)})
 		startFFmpeg(t, phoneArguments+options+current.formatOutput(protocol, "ingest-1"))
-		shows = append(shows, current)
+		channels = append(channels, current)
 	}
-	for _, current := range shows {
+	for _, current := range channels {
 		waitUntil(t, "parts of "+current.ChannelName, func() bool { return len(current.listParts()) >= 25 })
 		require.NoError(t, findLoss(current.listParts()), current.ChannelName)
 		for _, part := range current.listParts() {
@@ -79,17 +79,17 @@ func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
 }
 
 func testPassThrough(t *testing.T, cluster *launcher.Cluster) {
-	expectedReasons := map[*show]string{}
+	expectedReasons := map[*recordedChannel]string{}
 	for nodeName, reason := range map[string]string{
 		"ingest-1": "so viewers wait that long to join; frame reordering", "ingest-2": "ffmpeg is not installed",
 		"ingest-3": "no spare CPU", "ingest-4": "passed through: ffmpeg: exit status",
 	} {
-		current := startShow(t, cluster, nodeName, "144p")
+		current := recordChannel(t, cluster, nodeName, "144p")
 		current.updateSettings(t, admin.SettingsPatch{IsPassThrough: new(nodeName == "ingest-1")})
 		startFFmpeg(t, phoneArguments+" -g 90"+current.formatOutput("rtmp", nodeName))
 		expectedReasons[current] = reason
 	}
-	ownLadder := startShow(t, cluster, "own-ladder", "36p")
+	ownLadder := recordChannel(t, cluster, "own-ladder", "36p")
 	startFFmpeg(t, strings.TrimSuffix(formatLadderArguments(2), mp4Options)+ownLadder.formatOutput("mp4", "ingest-1"))
 
 	for current, expected := range expectedReasons {
@@ -105,7 +105,7 @@ func testPassThrough(t *testing.T, cluster *launcher.Cluster) {
 }
 
 func testHostOutlivesFaults(t *testing.T, cluster *launcher.Cluster) {
-	current, ingestNode := startShow(t, cluster, "faults", "144p"), cluster.FindNode("ingest-1")
+	current, ingestNode := recordChannel(t, cluster, "faults", "144p"), cluster.FindNode("ingest-1")
 	host := startFFmpeg(t, phoneArguments+current.formatOutput("rtmp", ingestNode.Name))
 	current.waitForParts(t, 10)
 	current.findWriter(t).Kill()

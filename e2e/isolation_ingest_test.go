@@ -26,7 +26,7 @@ func TestIsolationAtIngestPorts(t *testing.T) {
 	ingestNode := cluster.FindNode("ingest-1")
 
 	t.Run("idle unauthenticated sockets", func(t *testing.T) {
-		newcomer := startShow(t, cluster.Cluster, "newcomer", "144p")
+		newcomer := recordChannel(t, cluster.Cluster, "newcomer", "144p")
 		cluster.requireNoHarm(t, func(context.Context) {
 			for range 8400 {
 				socket, err := net.Dial("tcp", ingestNode.IngestAddress)

@@ -38,16 +38,16 @@ func configureIngestNodes(arguments ...[]string) launcher.Config {
 	}
 }
 
-// show is a channel whose parts of one rung are being recorded from an edge.
-type show struct {
+// recordedChannel is a channel whose parts of one rung are being recorded from an edge.
+type recordedChannel struct {
 	ingestChannel
 	cluster *launcher.Cluster
 
 	mutex sync.Mutex
-	parts []showPart
+	parts []recordedPart
 }
 
-type showPart struct {
+type recordedPart struct {
 	hls.Part
 	position   media.Position
 	segment    hls.Segment
@@ -56,8 +56,8 @@ type showPart struct {
 	frames []media.Frame
 }
 
-func startShow(t testing.TB, cluster *launcher.Cluster, name, rung string) *show {
-	s := &show{ingestChannel: createIngestChannel(t, cluster, name), cluster: cluster}
+func recordChannel(t testing.TB, cluster *launcher.Cluster, name, rung string) *recordedChannel {
+	s := &recordedChannel{ingestChannel: createIngestChannel(t, cluster, name), cluster: cluster}
 	var task sync.WaitGroup
 	task.Go(func() {
 		for wait.Sleep(t.Context(), 10*time.Millisecond) {
@@ -68,7 +68,7 @@ func startShow(t testing.TB, cluster *launcher.Cluster, name, rung string) *show
 	return s
 }
 
-func (s *show) recordNewParts(ctx context.Context, rung string) {
+func (s *recordedChannel) recordNewParts(ctx context.Context, rung string) {
 	fetchResource := func(name string) []byte {
 		body, _ := launcher.FetchBody(ctx, http.DefaultClient, s.playbackURL+name) // An empty body fails to parse.
 		return body
@@ -86,7 +86,7 @@ func (s *show) recordNewParts(ctx context.Context, rung string) {
 	listedTime := time.Now()
 	for _, segment := range playlist.Segments {
 		for index, listed := range segment.Parts {
-			part := showPart{Part: listed, position: media.Position{Sequence: segment.Sequence, Part: index}, segment: segment, listedTime: listedTime}
+			part := recordedPart{Part: listed, position: media.Position{Sequence: segment.Sequence, Part: index}, segment: segment, listedTime: listedTime}
 			if part.position.Compare(last) <= 0 {
 				continue
 			}
@@ -103,14 +103,14 @@ func (s *show) recordNewParts(ctx context.Context, rung string) {
 	}
 }
 
-func (s *show) listParts() []showPart {
+func (s *recordedChannel) listParts() []recordedPart {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.parts
 }
 
 // waitForParts returns the next count parts.
-func (s *show) waitForParts(t testing.TB, count int) []showPart {
+func (s *recordedChannel) waitForParts(t testing.TB, count int) []recordedPart {
 	t.Helper()
 	start := len(s.listParts())
 	waitUntil(t, "parts of "+s.ChannelName, func() bool { return len(s.listParts()) >= start+count })
@@ -118,7 +118,7 @@ func (s *show) waitForParts(t testing.TB, count int) []showPart {
 }
 
 // formatOutput returns ffmpeg's arguments for publishing to the named node with only the key.
-func (s *show) formatOutput(protocol, nodeName string) string {
+func (s *recordedChannel) formatOutput(protocol, nodeName string) string {
 	return fmt.Sprintf(map[string]string{
 		"rtmp": " -f flv rtmp://%s/app/%s", "rtmps": " -f flv rtmps://%s/live/%s?clientConfigId=1",
 		"srt": " -f mpegts srt://%s?streamid=%s", "mp4": mp4Options + "http://%s/%s",
@@ -126,7 +126,7 @@ func (s *show) formatOutput(protocol, nodeName string) string {
 }
 
 // fetchHealth returns the channel's health, and the report of its host's stream.
-func (s *show) fetchHealth(t testing.TB) (health admin.Health, input status.Ingest) {
+func (s *recordedChannel) fetchHealth(t testing.TB) (health admin.Health, input status.Ingest) {
 	channel, err := s.cluster.Admin.Channel(t.Context(), s.ChannelName)
 	require.NoError(t, err)
 	if len(channel.Tree) > 0 && channel.Tree[0].Ingest != nil {
@@ -135,14 +135,14 @@ func (s *show) fetchHealth(t testing.TB) (health admin.Health, input status.Inge
 	return channel.Health, input
 }
 
-func (s *show) findWriter(t testing.TB) *launcher.Node {
+func (s *recordedChannel) findWriter(t testing.TB) *launcher.Node {
 	channel, err := s.cluster.Admin.Channel(t.Context(), s.ChannelName)
 	require.NoError(t, err)
 	return s.cluster.FindNode(channel.Writer)
 }
 
 // findLoss returns an error unless parts hold every frame of a stream with 30 frames/s, in one session.
-func findLoss(parts []showPart) error {
+func findLoss(parts []recordedPart) error {
 	const maxFrameInterval = 40 * time.Millisecond
 	previousTimes := map[int]int64{}
 	for _, part := range parts {
