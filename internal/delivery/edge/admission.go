@@ -51,7 +51,7 @@ type shardLoad struct {
 func newAdmission(config *Config, workerCount int) *admission {
 	a := &admission{
 		fixedLimit:      config.MaxViewerCount,
-		descriptorLimit: httpserver.GetConnectionLimit() / 20 * 19,
+		descriptorLimit: httpserver.ReadConnectionLimit() / 20 * 19,
 		egressLimit:     math.Inf(1),
 		shards:          make([]shardLoad, workerCount),
 	}

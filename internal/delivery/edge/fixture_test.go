@@ -193,13 +193,13 @@ func (f *fixture) requireBody(stream *fakeStream, expectedStatus int, expectedBo
 	f.Helper()
 	require.True(f, stream.isEnded)
 	require.Equal(f, expectedBody, stream.body())
-	require.Equal(f, expectedStatus, stream.response().GetStatus())
+	require.Equal(f, expectedStatus, stream.response().Status())
 }
 
 func (f *fixture) requirePlaylist(stream *fakeStream, expectedLastPart string) *hls.MediaPlaylist {
 	f.Helper()
 	require.True(f, stream.isEnded)
-	require.Equal(f, http.StatusOK, stream.response().GetStatus(), stream.body())
+	require.Equal(f, http.StatusOK, stream.response().Status(), stream.body())
 	playlist, err := hls.ParseMediaPlaylist([]byte(stream.body()))
 	require.NoError(f, err)
 	lastPart, _ := playlist.FindLastPart()

@@ -50,7 +50,7 @@ var resourceLabels = [...]string{
 type requestCounts [len(resourceLabels)][len(outcomeLabels)]int
 
 func classifyResponse(response *httpserver.Response) outcome {
-	switch status := response.GetStatus(); {
+	switch status := response.Status(); {
 	case status < http.StatusBadRequest:
 		return outcomeServed
 	case status == http.StatusNotFound:

@@ -208,7 +208,7 @@ func TestHoldingAndWakingDoNotAllocatePerRequest(t *testing.T) {
 			}
 			f.publishParts(1)
 			for index := range streams {
-				if streams[index].response().GetStatus() != http.StatusOK {
+				if streams[index].response().Status() != http.StatusOK {
 					t.Error(streams[index].body())
 				}
 			}

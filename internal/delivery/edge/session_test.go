@@ -113,7 +113,7 @@ func TestTokensGuardEveryResourceAndShareResponses(t *testing.T) {
 		}
 		requireForbidden := func(target, expectedMessage string) {
 			stream := f.get(target)
-			require.Equal(t, http.StatusForbidden, stream.response().GetStatus())
+			require.Equal(t, http.StatusForbidden, stream.response().Status())
 			require.Contains(t, stream.body(), expectedMessage)
 		}
 		long, short, blockingPath := sign(time.Hour), sign(2*time.Second), playlistPath+"?_HLS_msn=100"

@@ -71,7 +71,7 @@ func (d *Dispatcher) Dispatch(stream httpserver.Stream, request *httpserver.Requ
 
 // Respond answers a stream of the connection that owns errors.
 func (d *Dispatcher) Respond(stream httpserver.Stream, response *httpserver.Response, errors *ErrorCounter, now time.Time) {
-	if response.GetStatus() >= http.StatusBadRequest {
+	if response.Status() >= http.StatusBadRequest {
 		if errors.second != now.Unix() {
 			*errors = ErrorCounter{second: now.Unix()}
 		}

@@ -60,7 +60,7 @@ func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Req
 }
 
 func (s *session) respond(stream httpserver.Stream, response *httpserver.Response) {
-	s.router.responseCount.WithLabelValues(strconv.Itoa(response.GetStatus())).Inc()
+	s.router.responseCount.WithLabelValues(strconv.Itoa(response.Status())).Inc()
 	s.Respond(stream, response, &s.errors, time.Now())
 }
 

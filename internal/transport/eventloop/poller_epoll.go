@@ -40,7 +40,7 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) add(descriptor int, required interest) error {
-	err := p.callEpollControl(unix.EPOLL_CTL_ADD, descriptor, getEventMask(required))
+	err := p.callEpollControl(unix.EPOLL_CTL_ADD, descriptor, buildEventMask(required))
 	if err == nil {
 		p.kernelEvents = append(p.kernelEvents, unix.EpollEvent{})
 	}
@@ -48,7 +48,7 @@ func (p *poller) add(descriptor int, required interest) error {
 }
 
 func (p *poller) modify(descriptor int, required interest) error {
-	return p.callEpollControl(unix.EPOLL_CTL_MOD, descriptor, getEventMask(required))
+	return p.callEpollControl(unix.EPOLL_CTL_MOD, descriptor, buildEventMask(required))
 }
 
 // remove must precede closing the socket: a child process between fork and exec would keep it registered.
@@ -62,7 +62,7 @@ func (p *poller) callEpollControl(operation, descriptor int, mask uint32) error 
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.epollDescriptor, operation, descriptor, &kernelEvent))
 }
 
-func getEventMask(required interest) uint32 {
+func buildEventMask(required interest) uint32 {
 	mask := uint32(unix.EPOLLET)
 	if required&interestRead != 0 {
 		mask |= unix.EPOLLIN | unix.EPOLLRDHUP

@@ -33,7 +33,7 @@ type LoopServer struct {
 // NewLoopServer starts the workers, raises GOMAXPROCS above their number, and shortens the process's time slices.
 func NewLoopServer(options Options) (*LoopServer, error) {
 	options = options.applyDefaults()
-	s := &LoopServer{options: options, metrics: newMetrics(options.Registerer), connectionLimit: GetConnectionLimit()}
+	s := &LoopServer{options: options, metrics: newMetrics(options.Registerer), connectionLimit: ReadConnectionLimit()}
 	s.acceptContext, s.stopAccepting = context.WithCancel(context.Background())
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), options.WorkerCount+spareProcessorCount))
 	if err := requestShortTimeSlices(); err != nil {
@@ -155,9 +155,9 @@ func (s *LoopServer) Close() {
 	s.running.Wait()
 }
 
-// GetConnectionLimit returns the number of connections that the process can hold while it keeps file descriptors
+// ReadConnectionLimit returns the number of connections that the process can hold while it keeps file descriptors
 // for its links to other nodes.
-func GetConnectionLimit() int {
+func ReadConnectionLimit() int {
 	var limit syscall.Rlimit
 	// This fails only for an invalid resource or address.
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)

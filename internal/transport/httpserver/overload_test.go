@@ -69,7 +69,13 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 }
 
 func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
-	requirePlaylistsBeforeMedia(t, func(*testServer) { time.Sleep(eventloop.DefaultBudget * 5 / 6) })
+	requirePlaylistsBeforeMedia(t, func(server *testServer) {
+		server.run(func() {
+			for _, c := range server.worker.(*loopWorker).connections {
+				c.streams[0].start = c.streams[0].start.Add(-eventloop.DefaultBudget * 5 / 6)
+			}
+		})
+	})
 }
 
 func TestShorterBudgetAppliesToHeldRequests(t *testing.T) {

@@ -30,7 +30,7 @@ func TestSelectRange(t *testing.T) {
 		"parts=0-1":                      {200, "0123456789"},
 	} {
 		response := digitsResponse.SelectRange(value)
-		require.Equal(t, expected.status, response.GetStatus(), value)
+		require.Equal(t, expected.status, response.Status(), value)
 		require.Equal(t, expected.body, string(bytes.Join(response.Body(), nil)), value)
 	}
 }
@@ -44,7 +44,7 @@ func FuzzSelectRange(f *testing.F) {
 		request, expected := httptest.NewRequest(http.MethodGet, "/", nil), httptest.NewRecorder()
 		request.Header.Set("Range", value)
 		http.ServeContent(expected, request, "", time.Time{}, strings.NewReader("0123456789"))
-		if response.GetStatus() == http.StatusPartialContent && expected.Code == http.StatusPartialContent {
+		if response.Status() == http.StatusPartialContent && expected.Code == http.StatusPartialContent {
 			require.Equal(t, expected.Body.Bytes(), bytes.Join(response.Body(), nil))
 			require.Contains(t, response.fields, Field{"Content-Range", expected.Header().Get("Content-Range")})
 		}

@@ -83,8 +83,8 @@ func (h *Head) NewStreamedResponse() *Response { return &Response{Head: h, bodyS
 // Response implements ResponseSource.
 func (r *Response) Response() *Response { return r }
 
-// GetStatus returns the status code.
-func (h *Head) GetStatus() int { return h.status }
+// Status returns the status code.
+func (h *Head) Status() int { return h.status }
 
 // Body returns the body's non-empty chunks, which the caller must not modify.
 func (r *Response) Body() [][]byte { return r.body }
