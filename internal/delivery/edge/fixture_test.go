@@ -68,6 +68,7 @@ func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response 
 func (s *fakeStream) Append(chunk []byte)                 { s.chunks = append(s.chunks, chunk) }
 func (s *fakeStream) End()                                { s.isEnded = true }
 func (s *fakeStream) Abort()                              { s.isEnded, s.isAborted = true, true }
+func (s *fakeStream) Prefetch()                           {}
 func (s *fakeStream) IsCanceled() bool                    { return s.isCanceled }
 
 // response returns nil while the request is held.

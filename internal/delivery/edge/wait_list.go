@@ -73,12 +73,15 @@ func (l *waitList) shortenBlockingHolds(reduction time.Duration) {
 }
 
 func (l *waitList) evaluateAll(now time.Time) {
+	const prefetchDistance = 8
 	current := l.channel.snapshot.Load()
 	waiters := l.waiters
 	l.waiters = waiters[:0]
 	for index := range waiters {
 		if l.evaluate(&waiters[index], current, now) {
 			l.hold(&waiters[index])
+		} else if index+prefetchDistance < len(waiters) {
+			waiters[index+prefetchDistance].stream.Prefetch()
 		}
 	}
 	clear(waiters[len(l.waiters):])

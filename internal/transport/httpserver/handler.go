@@ -88,6 +88,8 @@ type Stream interface {
 	Abort()
 	// IsCanceled reports that the client has left. The other methods then send nothing.
 	IsCanceled() bool
+	// Prefetch starts to load the stream into the processor's cache.
+	Prefetch()
 }
 
 // ResponseSource chooses a response at the moment when its first byte can be written, which for a slow client is

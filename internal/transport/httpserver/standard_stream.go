@@ -137,6 +137,8 @@ func (s *standardStream) Abort() {
 	s.signal()
 }
 
+func (*standardStream) Prefetch() {}
+
 func (s *standardStream) IsCanceled() bool { return s.ctx.Err() != nil }
 
 func (s *standardStream) signal() {

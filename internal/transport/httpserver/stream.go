@@ -1,6 +1,10 @@
 package httpserver
 
-import "time"
+import (
+	"time"
+
+	"vaselka/internal/transport/prefetch"
+)
 
 // stream is the Stream of both protocols. The handler holds it until it ends it, and the connection until it is sent
 // or canceled; whichever lets go last recycles it.
@@ -72,6 +76,8 @@ func (s *stream) Abort() {
 }
 
 func (s *stream) IsCanceled() bool { return s.isRemoved }
+
+func (s *stream) Prefetch() { prefetch.LoadValue(s) }
 
 func (s *stream) hasPriority() bool { return s.priority > PriorityNormal }
 
