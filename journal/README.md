@@ -16,6 +16,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Store format](store-format.md) | How are records laid out on disk? |
 | | [Data path](origin-data-path.md) | Where do a commit's time and an origin's CPU go? |
 | | [Placement](placement.md) | Who chooses a channel's stores? |
+| | [Fencing](fencing.md) | How soon may a writer be replaced, and how do numbers keep rising? |
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
 | | [Routing](routing.md) | Which edges serve a channel? |
 | | [Playlist shape](playlist-shape.md) | What does a playlist list? |

@@ -221,4 +221,129 @@ overtake its TCP's timer.
 Two replacements of the rule were written, and a model that had not written them rejected each with a history that it would
 wrongly pass. The first exempted any request that was abandoned together with one that a fault had cut off. The second also
 needed a partition, and ended after its duration plus 200 ms. Both hide an edge that answers on a recovered connection and then
-hangs. An exact rule needs each request's connection, which histories lack. **The rule is unchanged, and the report stands.**
+hangs. An exact rule needs each request's connection, which histories lack. Histories now have it. A request's time counts from the
+first complete response on its connection after a partition, and at the latest from when TCP must have retransmitted. An edge
+that answers on a recovered connection and then hangs is reported, and so is any other connection. The old history has no
+connections, so it was not judged again.
+
+## Figures before the token bucket and the short lease
+
+The figures are the worst of all repetitions in `scenarios/faults/`, at commit `77db2d4`, with new seeds. Most scenarios
+have 4 channels, 200 shaped viewers and 20 unshaped ones. Each ran once, on 4 to 6 cores of a shared 32-core AMD EPYC
+virtual machine at load averages of 16 to 63, with its disks in memory. Parts normally arrive 200 ms apart. Every run was
+valid, and every channel resumed without an operator. Figures in bold miss their target. The times need spare CPU.
+
+### One origin fails
+
+No frame is lost, and no viewer on a good link stalls.
+
+| Fault | Repetitions | Longest interval between parts | Target |
+|---|---|---|---|
+| Writer killed | 20 | 332 ms | 400 ms |
+| Writer loses power, or comes back with an empty, old or corrupt disk | 11 | 349 ms | 400 ms |
+| Writer paused | 26 | **899 ms**; 2 were above the target, while the machine was short of CPU | 800 ms |
+| Writer partitioned | 20 | 667 ms | 800 ms |
+| Writer unable to send, or cut off from all but its encoder | 10 | 649 ms | 800 ms |
+| Writer unable to receive | 5 | **854 ms**; 2 were above the target | 800 ms |
+| Another store killed | 11 | 242 ms | 400 ms |
+| Another store paused or partitioned | 20 | 727 ms | 800 ms |
+| Full or slow disk | 4 | 230 ms | 3 s |
+
+A takeover writes to etcd twice, so it also waits for an election if etcd's leader is lost with the writer. After
+repeated false alarms, an encoder [waits longer](../docs/ingest.md) for a silent writer.
+
+### Other nodes fail
+
+No frame is lost, and no viewer on a good link stalled in these runs. A repetition at `6addfb8` had stalls of 1.2 and 13 s
+in two zone faults. The long ones came from a router that listed no backup edge, which has been fixed without a further run.
+
+| Fault | What happens | Longest interval between parts at a viewer |
+|---|---|---|
+| Edge killed | The player moves to its backup edge. | 247 ms (target 1.5 s) |
+| Edge paused or partitioned | The same, after a timeout. | 955 ms (target 1.5 s) |
+| Edge cut off from the cluster only | It answers 503, and the player moves. | 905 ms (target 1.5 s) |
+| Relay killed, paused or partitioned | Its edges change parent. | 657 ms |
+| Relay backlogged | The same. | 620 ms |
+| Every relay paused, without etcd's quorum | Edges subscribe to the writers. | 2,102 ms |
+| Router fails | Only its new viewers are affected. | 310 ms |
+| One control node fails or loses its disk, or etcd has no quorum for 60 s | Channels play and accept viewers. No takeover is possible without a quorum. | 329 ms |
+| One zone of three is killed, and returns with empty disks, those of two etcd members of five included | All of the above at once. | 1,694 ms |
+| One zone of three loses power, or is paused or partitioned | The same. | 1,353 ms |
+| Every node is drained and restarted in turn | Channels and viewers are handed over. | 387 ms; once **509 ms**, in a 286 ms stall of the machine (target 400 ms) |
+
+### A channel loses its quorum
+
+Viewers stall, blocking requests get 503, and playback resumes near live, usually on a new timeline: new part names, and
+higher sequence numbers. The frames of the outage may be lost. The targets are 3 s from the return of the nodes that the
+channel needs, and 15 s where the old writer must first be fenced.
+
+| Fault | The channel resumes |
+|---|---|
+| Writer killed, and its successor during the takeover | 423 ms after they restart; 1.8 s in all |
+| Writer and one store killed or paused, and they stay down | after 11.3 s, by fencing |
+| Writer and one store cut off with their own edge and viewers | They continue for 5 s and stop; the others resume 8.2 s later |
+| Two or three stores killed, with intact or empty disks | 249 ms after they restart |
+| Writer killed while etcd has no quorum | 116 ms after etcd returns |
+| Power loss of every node | 360 ms after they are healthy; names listed before it are served |
+| Every node paused for 20 s | 895 ms after they resume |
+
+When every edge of a channel refuses connections, the player backs off from 1 s to 8 s between attempts.
+
+### The host fails
+
+| Fault | What a viewer sees | Parts resume after the fault's end in |
+|---|---|---|
+| Uplink stall of 1 s; connection reset | Nothing; no frame is lost. | 21 ms |
+| Uplink stall of 2 to 10 s | Gap segments from 1.5 s on, then a discontinuity. | 148 ms |
+| Uplink stall of 35 s | The broadcast ends, and a new one starts. | 352 ms |
+| New session, with any frame rate from 15 to 60 or a wrong clock | A discontinuity. | 1.2 s |
+| A second encoder with the same key | Nothing; it is refused. | |
+| One rung stops | That rung lists gaps, and the player changes rung. One part is 300 ms late. | |
+| A keyframe is missing | Nothing, except that no viewer can start or change rung there. | |
+| Channel deleted and created again | The playlist ends or is not found. A new viewer gets higher sequence numbers. | 536 ms |
+
+### Evidence
+
+| Run | Commit | Faults | Parts found on two disks (looked up again after a power loss) | Blocking requests timed | Violations |
+|---|---|---|---|---|---|
+| The 15 short scenarios | `77db2d4` | 455 | 82,952 (3,399) | 1,473,523 | 0 |
+| `random.yaml`: 30 minutes, 500 viewers | `77db2d4` | 635 | 55,164 (9,214) | 599,590 | **1** of P3; see below |
+| 12 of the short scenarios, after the last fix | `eaab893` | 264 | 60,890 (1,393) | 1,102,387 | 0 |
+| `random.yaml` for 23 minutes, with a new seed, after the last fix | `eaab893` | 486 | 44,616 (6,383) | 464,967 | 0 |
+| 11 virtual machines, with real power loss and partitions | `ed8cc3b` | 14 | 6,787 (1,343) | 125,753 | 0 |
+| [Simulation](../docs/storage.md#tests-and-measurements) of the log, seeds 5,000,001 to 6,000,000 | `c0bf53a` | 6.8 million | | | 0 |
+
+On the separate machines, the power loss of one origin cost at most 648 ms between parts, because a machine without
+power sends no reset, and the partition of a zone 1,049 ms. Neither lost a frame. For P5, `vaselka simulate` on the
+reference traces gives a median latency of 2.47 s and a median stall ratio of 0.62 to 0.74% (four seeds, `6addfb8`).
+hls.js and ffmpeg play through a takeover and through a marked loss (`e2e/stock_client_faults_test.go`).
+[The journal](independent-check.md#the-second-check) lists every run, the invalid ones too.
+
+### Known misses
+
+- **P3 after a partition.** One request had no answer after 962 ms, on a connection that was still in TCP's backoff from its
+  edge's partition. The edge counted no late answer, but the checker cannot tell such a delay from the edge's own
+  ([journal](independent-check.md#a-report-that-tcp-caused)).
+- **Failover times under a redeployment or without etcd.** Once each, parts were 616 ms apart in a drain of every node (target
+  400 ms), and 3.6 s apart while all relays and etcd's quorum were paused (target 3 s).
+- **P3 without CPU.** Three invalid runs, in which the machine stalled for up to 390 ms, had 14 late answers.
+  [Capacity](../docs/capacity.md#measured-runs) has the counts at peak load.
+
+### One hour of channel churn
+
+`soak.yaml` at `c0bf53a`, on 2 cores and a real disk: 12 nodes, 2 permanent channels, 571 short broadcasts and 19,209
+viewing sessions. It had no violation in 65,223 parts and 1.6 million blocking requests, and no player had a failed
+request. The only 404s were 233 for channels that were not broadcasting. Each cell is the mean over the first 10 minutes,
+and then over the last 10.
+
+| Role | Resident memory, MB | Goroutines | Open files | Disk, MB |
+|---|---|---|---|---|
+| Control | 65, 73 | 225, 197 | 67, 57 | 145, 145 |
+| Origin | 75, 78 | 89, 85 | 45, 44 | 101, 107 |
+| Relay | 115, 124 | 61, 55 | 28, 26 | |
+| Edge | 171, 181 | 59, 53 | 84, 82 | |
+| Router | 47, 48 | 60, 53 | 27, 24 | |
+
+Latency was 2.46 s in both, and the p99 delivery delay 38 and 26 ms. The control nodes' memory was still rising at the
+end, by about 1 MB in 10 minutes.
+

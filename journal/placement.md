@@ -62,3 +62,45 @@ Origins [no longer watch every log state](zone-loss.md), so a peer's load now co
 a node adds its own placements in between. The two extra peers with little load are gone, since nothing is known about a
 peer that is not pinged. A new origin is among the six candidates of about 18 others, which fill it. The cluster's rate
 went from 20 to 50 changes a second, and neither a drain nor the removal of a dead store waits for it.
+
+## A collapse with no fault
+
+300 synchronized channels on 6 origins made thousands of takeovers a minute, and one run in four never recovered. There
+were two causes.
+
+**Placement had no stable state near the capacity.** A third store was added below 120 and removed above it, by writers
+that all saw the same 250 ms old load. This needs no CPU shortage: in virtual time without records, these are the writes to
+etcd from 40 to 60 s after the start.
+
+| Origins, channels, capacity | Before | After the band and the draw |
+|---|---|---|
+| 6, 300, 120 | 2,366 | 0 |
+| 6, 300, 150 | 1,360 | 0 |
+| 6, 300, 100 | 620 | 2, and 0 after 60 s |
+| 6, 300, 200 | 0 | 0 |
+| 4, 152, 120 | 978 | 0 |
+
+The band is 90 to 100% of the capacity. A small capacity has no band, so a writer also draws whether to act, with the needed
+changes over the possible ones as its probability. Permits from the store would be exact, but need a protocol (on paper).
+
+**Repair fed the overload.** In one collapsed run a channel went through six generations in 10 s without a commit. Each new
+generation discards the records in flight and sends up to 16 again, and 120 channels of those exceed a store's 256 MiB
+queue, whose overflow counts as a failed disk (calculated; the overflow counter was not read). Waiting writers now share 128
+records. Timeouts followed the latest median round trip, which is small whenever the peers have just run; they now follow
+each peer's second highest of 3 s. The highest would let one pause slow the next failover.
+
+| Takeovers of 267 simulated channels, in 20 s of slowness and 10 s after | Slow network, disks and etcd | A tenth of the CPU |
+|---|---|---|
+| Before | 736 | 1,741 |
+| Token bucket, shared window and high round trips (not measured apart) | 501 | 343 |
+| Referrals that a handover did not end are ignored | 422 | |
+| No optional change while round trips are slow, and a slow disk stays if the writer's is slow too | 362 | 316 |
+
+## One token bucket
+
+Eleven durations limited repairs: per writer, per node, per cluster, after a slow write, after a zone's loss and its return.
+One bucket with a reserve per priority replaces them, and the three events only lower its level.
+
+A zone loss made three takeovers per lost writer, because removing a dead store was one too: two writes, and a stop for the
+second. Once the other two members have every committed record, the writer now stops counting the third and removes it from the
+same generation. Any one report then determines the end. The simulation detects the removal of that condition.

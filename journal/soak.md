@@ -60,7 +60,7 @@ The first soak was a script outside the repository, and recorded too few viewers
 `scenarios/faults/soak.yaml`: the `churn` action runs the short broadcasts, every viewer is recorded, and the checker
 reports each role's resources and the cause of each 404. It ran at `c0bf53a` with seed 7730021, on 2 cores of the shared
 machine, and used 1.2 of them. The run was valid, with a p99 timer delay of 8 ms.
-[Promises](../docs/promises.md#one-hour-of-channel-churn) has the result.
+[The independent check](independent-check.md#one-hour-of-channel-churn) has the result.
 
 | Minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
 |---|---|---|---|---|---|---|

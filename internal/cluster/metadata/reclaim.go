@@ -90,7 +90,7 @@ func (t *Table[T]) reclaimKeys(ctx context.Context, oldRevision int64, isUnused 
 			return page.Header.Revision, nil
 		}
 		request = t.buildListRequest()
-		request.Key, request.Limit = append(page.Kvs[len(page.Kvs)-1].Key, 0), reclaimPageSize
+		request.Key, request.Limit = slices.Concat(page.Kvs[len(page.Kvs)-1].Key, []byte{0}), reclaimPageSize
 	}
 }
 
