@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"vaselka/internal/transport/eventloop"
 	"vaselka/internal/transport/wait"
 )
@@ -39,7 +41,7 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 	if err := requestShortTimeSlices(); err != nil {
 		options.Logger.Warn("cannot request short time slices", "error", err)
 	}
-	for range options.WorkerCount {
+	for index := range options.WorkerCount {
 		loop, err := eventloop.New()
 		if err != nil {
 			s.Close()
@@ -47,6 +49,9 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 		}
 		s.workers = append(s.workers, newLoopWorker(loop, options, s.metrics))
 		s.running.Go(func() {
+			if options.WorkerCount > 1 {
+				eventloop.PinThread(index)
+			}
 			if err := loop.Run(); err != nil {
 				// Polling fails only if its descriptor was closed by mistake, and then no state can be trusted.
 				panic(fmt.Errorf("event loop failed: %w", err))
@@ -116,6 +121,10 @@ func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config
 		if other.connectionCount.Load() < worker.connectionCount.Load() {
 			worker = other
 		}
+	}
+	if eventloop.IsPinned {
+		processor, _ := unix.GetsockoptInt(socket.Descriptor, unix.SOL_SOCKET, unix.SO_INCOMING_CPU)
+		worker = s.workers[max(0, processor)%len(s.workers)]
 	}
 	if connectionCount >= s.connectionLimit-s.connectionLimit/50 {
 		worker.Post(worker.evictConnection)
