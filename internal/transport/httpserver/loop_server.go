@@ -10,8 +10,6 @@ import (
 	"sync"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"vaselka/internal/transport/eventloop"
 	"vaselka/internal/transport/wait"
 )
@@ -41,7 +39,7 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 	if err := requestShortTimeSlices(); err != nil {
 		options.Logger.Warn("cannot request short time slices", "error", err)
 	}
-	for index := range options.WorkerCount {
+	for range options.WorkerCount {
 		loop, err := eventloop.New()
 		if err != nil {
 			s.Close()
@@ -49,9 +47,6 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 		}
 		s.workers = append(s.workers, newLoopWorker(loop, options, s.metrics))
 		s.running.Go(func() {
-			if options.WorkerCount > 1 {
-				eventloop.PinThread(index)
-			}
 			if err := loop.Run(); err != nil {
 				// Polling fails only if its descriptor was closed by mistake, and then no state can be trusted.
 				panic(fmt.Errorf("event loop failed: %w", err))
@@ -121,10 +116,6 @@ func (s *LoopServer) assignSocket(socket eventloop.Socket, tlsConfig *tls.Config
 		if other.connectionCount.Load() < worker.connectionCount.Load() {
 			worker = other
 		}
-	}
-	if eventloop.IsPinned {
-		processor, _ := unix.GetsockoptInt(socket.Descriptor, unix.SOL_SOCKET, unix.SO_INCOMING_CPU)
-		worker = s.workers[max(0, processor)%len(s.workers)]
 	}
 	if connectionCount >= s.connectionLimit-s.connectionLimit/50 {
 		worker.Post(worker.evictConnection)

@@ -22,7 +22,6 @@ import (
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/lab/network/shaper"
 	"vaselka/internal/lab/network/shaper/tun"
-	"vaselka/internal/transport/eventloop"
 	"vaselka/internal/transport/wait"
 )
 
@@ -102,12 +101,7 @@ func runWorkers(ctx context.Context, config *Config, workers []*worker) error {
 	var loops sync.WaitGroup
 	for index, w := range workers {
 		defer context.AfterFunc(ctx, func() { w.network.loop.Post(w.stop) })()
-		loops.Go(func() {
-			if index < config.WorkerCount {
-				eventloop.PinThread(2*config.Shard.Index/config.Shard.Count*config.WorkerCount + index)
-			}
-			errs[index] = errors.Join(w.network.loop.Run(), w.err)
-		})
+		loops.Go(func() { errs[index] = errors.Join(w.network.loop.Run(), w.err) })
 	}
 	progressContext, stopProgress := context.WithCancel(ctx)
 	var progressTask sync.WaitGroup
