@@ -7,8 +7,7 @@ import type { MediaBuffer } from "./media-buffer.js";
 export const requestOptions: RequestInit = { cache: "no-store", referrerPolicy: "no-referrer" };
 
 export interface RequestObserver {
-  /** Returns the URL to request for a media playlist. */
-  addReport(url: string): string;
+  fetchPlaylist(url: string, signal: AbortSignal): Promise<Response>;
   handlePlaylistResponse(response: Response): void;
 }
 
@@ -74,8 +73,7 @@ export class FetchDriver implements Driver {
     const [core, earlyResponse, path] = [this.#core, this.earlyResponse, new URL(url).pathname];
     this.earlyResponse = undefined;
     const [isPlaylist, isMultivariant] = [path.endsWith(".m3u8"), path.endsWith("/index.m3u8")];
-    if (isPlaylist && !isMultivariant) url = this.#observer.addReport(url);
-    const response = await (earlyResponse ?? fetch(url, { ...requestOptions, signal }));
+    const response = await (earlyResponse ?? (isPlaylist ? this.#observer.fetchPlaylist(url, signal) : fetch(url, { ...requestOptions, signal })));
     const getField = (name: string) => response.headers.get(name) ?? "";
     signal.throwIfAborted();
     if (isPlaylist) this.#observer.handlePlaylistResponse(response);

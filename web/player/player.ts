@@ -29,8 +29,8 @@ function resolveURL(reference: string): string {
   return url.href;
 }
 
-function getChannelName(playlistURL: string): string | undefined {
-  return new URL(playlistURL).pathname.split("/").at(-2);
+function isSameChannel(...playlistURLs: string[]): boolean {
+  return new Set(playlistURLs.map((url) => new URL(url).pathname.split("/").at(-2))).size === 1;
 }
 
 /** Plays Vaselka Live channels in a video element. It dispatches `statechange` when `state` changes. */
@@ -67,7 +67,7 @@ export class Player extends EventTarget {
     this.#options = { ...options };
     this.#buffer = new MediaBuffer(video);
     this.#playhead = new Playhead(video, this.#buffer, signal);
-    this.#driver = new FetchDriver(this.#core, this.#buffer, { addReport: this.#addReport, handlePlaylistResponse: this.#handlePlaylistResponse });
+    this.#driver = new FetchDriver(this.#core, this.#buffer, { fetchPlaylist: this.#fetchPlaylist, handlePlaylistResponse: this.#handlePlaylistResponse });
     video.addEventListener("loadstart", () => this.#startElement(), { signal });
     for (const type of ["play", "pause", "volumechange"]) video.addEventListener(type, () => this.#updateActivity(), { signal });
     document.addEventListener("visibilitychange", () => this.#updateActivity(), { signal });
@@ -130,10 +130,12 @@ export class Player extends EventTarget {
     return this.#liveDateOffsetMs && this.#liveDateOffsetMs + performance.now();
   }
 
-  #addReport = (url: string) => this.#reporter.addReport(url, this.getStatus());
+  /** A prefetch is no viewing, and has no report. */
+  #fetchPlaylist = (url: string, signal?: AbortSignal) =>
+    isSameChannel(url, this.#url) ? this.#reporter.fetchPlaylist(url, this.getStatus(), signal) : fetch(url, { ...requestOptions, signal });
 
   #handlePlaylistResponse = ({ url, status, headers }: Response) => {
-    if (getChannelName(url) !== getChannelName(this.#url)) return;
+    if (!isSameChannel(url, this.#url)) return;
     if (status === 403 || headers.get("Vaselka-Reason") === "no-such-channel") {
       this.#stopSession();
       this.#clearPicture(status === 403 ? "refused" : "missing");
@@ -190,10 +192,10 @@ export class Player extends EventTarget {
   /** The preview runs until the core is ready. One that is not in the cache is downloaded once the buffer is full. */
   async #startWithoutCore(): Promise<void> {
     const { signal } = (this.#preview = new AbortController());
-    const multivariant = (this.#driver.earlyResponse = fetch(this.#url, requestOptions));
+    const multivariant = (this.#driver.earlyResponse = this.#fetchPlaylist(this.#url));
     multivariant.then((response) => signal.aborted || this.#handlePlaylistResponse(response), () => {});
     const preview = new Promise<void>((resolve) => {
-      const options = { buffer: this.#buffer, signal, addReport: this.#addReport, onBuffered: resolve };
+      const options = { buffer: this.#buffer, signal, fetchPlaylist: this.#fetchPlaylist, onBuffered: resolve };
       multivariant.then((response) => playPreview(response.clone(), options)).then(resolve, () => resolve());
     });
     if (await this.#loadCore({ cache: "only-if-cached", mode: "same-origin" }).catch(() => false)) return;

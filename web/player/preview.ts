@@ -12,7 +12,7 @@ function findAttribute(text: string, name: string): string {
   return match?.[1] ?? match?.[2] ?? "";
 }
 
-/** Returns the parts after the last gap or change of format, and their init section. */
+/** Returns the parts after the last gap or change of format, and their init section. An ended playlist has none. */
 function parsePlaylist(text: string): { initURI: string; parts: (ListedPart & { uri: string })[] } {
   let [initURI, sequence, partIndex, date] = ["", 0, 0, 0];
   const parts = [];
@@ -22,6 +22,7 @@ function parsePlaylist(text: string): { initURI: string; parts: (ListedPart & { 
     if (tag === "#EXT-X-PROGRAM-DATE-TIME") date = Date.parse(value);
     if (tag === "#EXTINF") [sequence, partIndex] = [sequence + 1, 0];
     if (tag === "#EXT-X-MAP") [initURI, parts.length] = [findAttribute(value, "URI"), 0];
+    if (tag === "#EXT-X-ENDLIST") parts.length = 0;
     if (tag !== "#EXT-X-PART") continue;
     parts.push({ sequence, partIndex: partIndex++, date, uri: findAttribute(value, "URI") });
     date += 1000 * Number(findAttribute(value, "DURATION"));
@@ -33,13 +34,13 @@ function parsePlaylist(text: string): { initURI: string; parts: (ListedPart & { 
 export interface PreviewOptions {
   buffer: MediaBuffer;
   signal: AbortSignal;
-  addReport(url: string): string;
+  fetchPlaylist(url: string, signal: AbortSignal): Promise<Response>;
   /** Called when the buffer has reached the live edge, after which the link has room for the core. */
   onBuffered(): void;
 }
 
 /** Runs until signal aborts it or it cannot go on. */
-export async function playPreview(multivariant: Response, { buffer, signal, addReport, onBuffered }: PreviewOptions): Promise<void> {
+export async function playPreview(multivariant: Response, { buffer, signal, fetchPlaylist, onBuffered }: PreviewOptions): Promise<void> {
   const [, attributes, uri, name] = (await multivariant.text()).match(/#EXT-X-STREAM-INF:(.*)\n(.*?([^/\n]+)\.m3u8.*)/)!;
   const url = new URL(uri, multivariant.url);
   const fetchMedia = async (reference: string) => {
@@ -60,7 +61,7 @@ export async function playPreview(multivariant: Response, { buffer, signal, addR
   do {
     url.searchParams.set("_HLS_msn", String(last.sequence));
     url.searchParams.set("_HLS_part", String(last.partIndex + 1));
-    const response = await fetch(addReport(url.href), { ...requestOptions, signal });
+    const response = await fetchPlaylist(url.href, signal);
     if (response.headers.get("Vaselka-Reason") === "not-ready" && firstInitURI) continue;
     const { initURI, parts } = parsePlaylist(await response.text());
     let firstIndex = parts.findIndex((part) => comparePositions(part, last) === 0) + 1;

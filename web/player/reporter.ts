@@ -1,6 +1,7 @@
-// Common Media Client Data (CTA-5004) for media playlist requests. A query parameter needs no CORS preflight.
+// Common Media Client Data (CTA-5004) for playlist requests. A query parameter needs no CORS preflight.
 
 import { deadlineMs } from "./cues.js";
+import { requestOptions } from "./fetch-driver.js";
 import type { Status } from "./status.js";
 
 const reportIntervalMs = 1000;
@@ -30,22 +31,31 @@ export class Reporter {
     if (state === "live" && 1000 * latencySeconds <= deadlineMs) this.#onTimeMs += elapsedMs;
   }
 
-  /** Returns url, with a report if one is due. */
-  addReport(url: string, status: Status): string {
-    const now = performance.now();
-    if (now < this.#reportTime + reportIntervalMs) return url;
+  /** Every request to a router has a report, so that a viewer who reaches no edge is counted. */
+  fetchPlaylist(url: string, status: Status, signal?: AbortSignal): Promise<Response> {
+    const [now, watchedMs, onTimeMs, options] = [performance.now(), this.#watchedMs, this.#onTimeMs, { ...requestOptions, signal }];
+    if (!url.includes("/index.m3u8")) {
+      if (now < this.#reportTime + reportIntervalMs) return fetch(url, options);
+      this.#reportTime = now;
+    }
     const roundToHundred = (value: number) => 100 * Math.round(value / 100);
     const members = [
       `bl=${roundToHundred(1000 * status.bufferSeconds)}`,
       status.bitrate && `br=${Math.round(status.bitrate / 1000)}`,
       this.#hasStalled && "bs",
-      `com.vaselka-ot=${Math.round(this.#onTimeMs)}`,
-      `com.vaselka-wt=${Math.round(this.#watchedMs)}`,
+      `com.vaselka-ot=${Math.round(onTimeMs)}`,
+      `com.vaselka-wt=${Math.round(watchedMs)}`,
       status.throughput && `mtp=${roundToHundred(status.throughput / 1000)}`,
       `sid="${this.#sessionID}"`,
       status.state === "connecting" && "su",
     ];
-    [this.#reportTime, this.#watchedMs, this.#onTimeMs, this.#hasStalled] = [now, 0, 0, false];
-    return `${url}${url.includes("?") ? "&" : "?"}CMCD=${encodeURIComponent(members.filter(Boolean).join())}`;
+    [this.#watchedMs, this.#onTimeMs, this.#hasStalled] = [0, 0, false];
+    const query = `${url.includes("?") ? "&" : "?"}CMCD=${encodeURIComponent(members.filter(Boolean).join())}`;
+    return fetch(url + query, options).catch((error) => {
+      // The report was probably lost, so the next one includes its times.
+      this.#watchedMs += watchedMs;
+      this.#onTimeMs += onTimeMs;
+      throw error;
+    });
   }
 }

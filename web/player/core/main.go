@@ -114,6 +114,11 @@ func handlePlaylist(now float64, request player.RequestID, body, serverTiming, s
 		viewer.HandleFailure(convertMilliseconds(now), request)
 		return
 	}
+	// An ended broadcast stays listed for a while, and must not be replayed as if it were live.
+	if playlist.HasEnded && viewer.GetStatus(convertMilliseconds(now)).State == player.StateStarting {
+		stop(now)
+		return
+	}
 	viewer.HandleSendTime(request, player.ParseSendTime(serverTiming))
 	viewer.HandleBitrateCeiling(request, player.ParseBitrateCeiling(serverData))
 	viewer.HandlePlaylist(convertMilliseconds(now), request, playlist)

@@ -1,0 +1,31 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { selectCues, type ListedCue } from "../player/cues.js";
+
+const deal: ListedCue = {
+  id: "shirt", firstStartDate: 10000, startDate: 10000, plannedEndDate: 70000, endDate: 70000, endReason: "", attributes: { price: "29" },
+};
+
+test("a cue opens on its frame, with its whole duration", () => {
+  assert.deepEqual(selectCues([deal], 9990, 12000), []);
+  assert.equal(selectCues([deal], 10000, 12000)[0].remainingSeconds, 60);
+});
+
+test("viewers with different latencies have the same countdown, and a stalled one too", () => {
+  for (const frameDate of [39000, 37500, 5000]) assert.equal(selectCues([deal], frameDate, 40000)[0].remainingSeconds, 33);
+  for (const frameDate of [72000, 5000]) assert.deepEqual(selectCues([deal], frameDate, 73000), []);
+});
+
+test("an update replaces its revision on one frame", () => {
+  const listed = [{ ...deal, endDate: 30000, endReason: "updated" }, { ...deal, startDate: 30000, attributes: { price: "24" } }];
+  const listPrices = (frameDate: number) => selectCues(listed, frameDate, frameDate + 2000).map((cue) => cue.attributes.price);
+  assert.deepEqual([listPrices(29999), listPrices(30000)], [["29"], ["24"]]);
+});
+
+test("a cue that sold out stays briefly, and a withdrawn one does not", () => {
+  const selectEnded = (endReason: string, frameDate: number) =>
+    selectCues([{ ...deal, endDate: 30000, endReason }], frameDate, frameDate + 2000).map((cue) => cue.isSoldOut);
+  assert.deepEqual([29000, 31000, 40000].map((frameDate) => selectEnded("sold-out", frameDate)), [[false], [true], []]);
+  assert.deepEqual(selectEnded("withdrawn", 31000), []);
+});

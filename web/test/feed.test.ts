@@ -1,0 +1,18 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { parseFeed } from "../watch/feed.js";
+
+test("each channel of a feed has only its own token, also after a reload", () => {
+  const { channels, index } = parseFeed(new URL("https://live.example/watch/b?token=B&location=oslo&feed=a:A, b,,c"));
+  assert.equal(index, 1);
+  assert.deepEqual(channels.map((channel) => channel.playlistURL),
+    ["/t/A/live/a/index.m3u8?location=oslo", "/t/B/live/b/index.m3u8?location=oslo", "/live/c/index.m3u8?location=oslo"]);
+  const reloaded = parseFeed(new URL(channels[2].pageURL));
+  assert.equal(reloaded.channels[reloaded.index].playlistURL, channels[2].playlistURL);
+});
+
+test("an unlisted channel comes first, and a name stays one path segment", () => {
+  const { channels } = parseFeed(new URL("https://live.example/watch/shop/?feed=../x"));
+  assert.deepEqual(channels.map((channel) => channel.playlistURL), ["/live/shop/index.m3u8", "/live/..%2Fx/index.m3u8"]);
+});
