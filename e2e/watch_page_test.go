@@ -57,6 +57,8 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	waitForScript(t, page, "video.webkitAudioDecodedByteCount > 0")
 	_, metrics := fetchURL(t, evaluateScript[string](t, page, "playback.getStatus().edge")+"/metrics")
 	assert.Regexp(t, `\nvaselka_player_reports_total [1-9]`, metrics, "the player sends CMCD, and the edge counts it")
+	waitForScript(t, page, `performance.getEntriesByType("resource").some(({ name }) => /com.vaselka-ot%3D[1-9]/.test(name)) ||
+		performance.clearResourceTimings()`)
 
 	t.Run("deals", func(t *testing.T) { testPageDeals(t, cluster, page, pageURL) })
 	t.Run("pause and a hidden tab stop the downloads", func(t *testing.T) { testPageSuspension(t, page) })

@@ -56,9 +56,9 @@ export class Core {
   #status!: CoreStatus;
 
   /** No other method may be called until this one has resolved. */
-  async instantiate(module: WebAssembly.Module, driver: Driver): Promise<void> {
+  async instantiate(response: Promise<Response>, driver: Driver): Promise<void> {
     const imports = { driver: this.#buildDriverImports(driver), wasi_snapshot_preview1: this.#buildSystemImports() };
-    this.#exports = (await WebAssembly.instantiate(module, imports)).exports as never;
+    this.#exports = (await WebAssembly.instantiateStreaming(response, imports)).instance.exports as never;
     this.#exports._initialize();
   }
 

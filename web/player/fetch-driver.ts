@@ -12,8 +12,8 @@ export interface RequestObserver {
 }
 
 export class FetchDriver implements Driver {
-  /** The first multivariant playlist, which is requested before the core has loaded. */
-  earlyResponse?: Promise<Response>;
+  /** Playlists that were requested before the core had loaded. They answer its first requests, in order. */
+  earlyResponses: Promise<Response>[] = [];
 
   #core;
   #buffer;
@@ -70,8 +70,7 @@ export class FetchDriver implements Driver {
   }
 
   async #receiveResponse(request: number, url: string, signal: AbortSignal): Promise<void> {
-    const [core, earlyResponse, path] = [this.#core, this.earlyResponse, new URL(url).pathname];
-    this.earlyResponse = undefined;
+    const [core, earlyResponse, path] = [this.#core, this.earlyResponses.shift(), new URL(url).pathname];
     const [isPlaylist, isMultivariant] = [path.endsWith(".m3u8"), path.endsWith("/index.m3u8")];
     const response = await (earlyResponse ?? (isPlaylist ? this.#observer.fetchPlaylist(url, signal) : fetch(url, { ...requestOptions, signal })));
     const getField = (name: string) => response.headers.get(name) ?? "";

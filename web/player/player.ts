@@ -44,7 +44,9 @@ export class Player extends EventTarget {
   #reporter = new Reporter();
   #lifetime = new AbortController();
   #preview?: AbortController;
-  #coreState: "absent" | "loading" | "ready" = "absent";
+  #coreLoad?: Promise<void>;
+  #isCoreReady = false;
+  /** It is undefined until the core has first started. */
   #coreStatus?: CoreStatus;
   #url = "";
   #nextURL = "";
@@ -178,55 +180,73 @@ export class Player extends EventTarget {
     this.#preview?.abort();
     this.#isRunning = true;
     this.#reporter.restartJoin();
-    if (this.#coreState === "ready") this.#startCore();
+    if (this.#isCoreReady) this.#startCore([]);
     else void this.#startWithoutCore();
     this.#update();
   }
 
-  #startCore(): void {
+  #startCore(earlyResponses: Promise<Response>[]): void {
+    this.#driver.earlyResponses = earlyResponses;
     this.#core.call("start", this.#url, Math.random() * 2 ** 32, displayDelayMs, resumeBufferMs);
     this.#core.call("setMaxBitrate", this.#options.maxBitrate ?? 0);
     this.#core.call("prefetch", this.#nextURL);
+    this.#coreStatus = this.#core.getStatus();
   }
 
-  /** The preview runs until the core is ready. One that is not in the cache is downloaded once the buffer is full. */
+  /**
+   * The preview and the loading of a cached core race. A core that is ready before the first media playlist takes over
+   * the requests. Otherwise the preview fills the buffer first, and only then is an uncached core downloaded.
+   */
   async #startWithoutCore(): Promise<void> {
     const { signal } = (this.#preview = new AbortController());
-    const multivariant = (this.#driver.earlyResponse = this.#fetchPlaylist(this.#url));
-    multivariant.then((response) => signal.aborted || this.#handlePlaylistResponse(response), () => {});
-    const preview = new Promise<void>((resolve) => {
-      const options = { buffer: this.#buffer, signal, fetchPlaylist: this.#fetchPlaylist, onBuffered: resolve };
-      multivariant.then((response) => playPreview(response.clone(), options)).then(resolve, () => resolve());
+    const responses: Promise<Response>[] = [];
+    let answerCount = 0;
+    const fetchPlaylist = async (url: string) => {
+      const request = this.#fetchPlaylist(url);
+      if (answerCount < 2) responses.push(request);
+      const response = await request;
+      signal.throwIfAborted();
+      answerCount++;
+      this.#handlePlaylistResponse(response);
+      return response.clone();
+    };
+    const preview = new Promise<void>((onBuffered) => {
+      const options = { buffer: this.#buffer, signal, fetchPlaylist, onBuffered };
+      fetchPlaylist(this.#url).then((response) => playPreview(response, options)).then(onBuffered, () => onBuffered());
     });
-    if (await this.#loadCore({ cache: "only-if-cached", mode: "same-origin" }).catch(() => false)) return;
-    this.#driver.earlyResponse = undefined;
-    await preview;
-    await this.#loadCore({ priority: "low" }).catch((error: Error) => this.#isRunning && this.#restartLater("failed", error.message));
+    await this.#loadCore({ cache: "only-if-cached", mode: "same-origin" }).catch(() => {});
+    try {
+      if (!this.#isCoreReady || answerCount > 1) {
+        await preview;
+        await this.#loadCore({ priority: "low" });
+        responses.length = 1;
+      }
+      signal.throwIfAborted();
+      this.#preview.abort();
+      this.#startCore(responses);
+    } catch (error) {
+      if (!signal.aborted) this.#restartLater("failed", (error as Error).message);
+    }
   }
 
-  /** Returns false if another call has loaded the core, or is loading it. */
-  async #loadCore(options: RequestInit): Promise<boolean> {
-    if (this.#coreState !== "absent") return false;
-    this.#coreState = "loading";
-    try {
-      const response = fetch(this.#options.coreURL ?? new URL("./core.wasm", import.meta.url), { ...options, signal: this.#lifetime.signal });
-      await this.#core.instantiate(await WebAssembly.compileStreaming(response), this.#driver);
-    } catch (error) {
-      this.#coreState = "absent";
+  /** Concurrent calls share one attempt. */
+  #loadCore(options: RequestInit): Promise<void> {
+    const url = this.#options.coreURL ?? new URL("./core.wasm", import.meta.url);
+    this.#coreLoad ??= this.#core.instantiate(fetch(url, { ...options, signal: this.#lifetime.signal }), this.#driver).then(() => {
+      this.#isCoreReady = true;
+    }, (error) => {
+      this.#coreLoad = undefined;
       throw error;
-    }
-    this.#coreState = "ready";
-    this.#preview?.abort();
-    if (this.#isRunning) this.#startCore();
-    return true;
+    });
+    return this.#coreLoad;
   }
 
   #stopSession(): void {
     clearTimeout(this.#updateTimer);
     clearTimeout(this.#restartTimer);
     this.#preview?.abort();
-    if (this.#isRunning && this.#coreState === "ready") this.#core.call("stop");
-    [this.#isRunning, this.#liveDateOffsetMs, this.#driver.earlyResponse] = [false, undefined, undefined];
+    if (this.#isRunning && this.#coreStatus) this.#core.call("stop");
+    [this.#isRunning, this.#liveDateOffsetMs] = [false, undefined];
   }
 
   #restartLater(state: State, errorMessage = ""): void {
@@ -247,7 +267,7 @@ export class Player extends EventTarget {
     const [video, now, error] = [this.#video, performance.now(), this.#buffer.error];
     if (error) return this.#restartLater("failed", error.message);
     let delayMs = updateIntervalMs;
-    if (this.#coreState === "ready") {
+    if (this.#coreStatus) {
       if (this.#core.call("getWakeDelay") <= 0) this.#core.call("handleTimer");
       delayMs = Math.min(delayMs, Math.ceil(this.#core.call("getWakeDelay")));
       const status = (this.#coreStatus = this.#core.getStatus());
@@ -261,6 +281,7 @@ export class Player extends EventTarget {
     if (this.#coreStatus?.isHostAway) this.#setState("away");
     else if (this.#progressTime === undefined) this.#setState(this.#idleState);
     else this.#setState(now - this.#progressTime < minStallMs ? "live" : "buffering");
+    this.#reporter.addSample(this.getStatus());
   };
 
   #setState(state: State): void {

@@ -57,7 +57,7 @@ export class Playhead {
       if (target >= earliest && target > time - minSeekLagSeconds / 2) return this.#seekTo(target);
     }
     const tolerance = video.playbackRate === rate ? lagToleranceSeconds : lagToleranceSeconds / 3;
-    if (lag > tolerance) rate = Math.max(rate, 1) + fastRateStep;
+    if (lag > tolerance) rate = rate < 1 ? 1 : rate + fastRateStep;
     if (lag < -tolerance) rate = rate > 1 ? 1 : slowRate;
     if (video.playbackRate !== rate) video.playbackRate = rate;
   }

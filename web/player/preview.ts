@@ -34,7 +34,7 @@ function parsePlaylist(text: string): { initURI: string; parts: (ListedPart & { 
 export interface PreviewOptions {
   buffer: MediaBuffer;
   signal: AbortSignal;
-  fetchPlaylist(url: string, signal: AbortSignal): Promise<Response>;
+  fetchPlaylist(url: string): Promise<Response>;
   /** Called when the buffer has reached the live edge, after which the link has room for the core. */
   onBuffered(): void;
 }
@@ -59,9 +59,10 @@ export async function playPreview(multivariant: Response, { buffer, signal, fetc
   };
   let [last, firstInitURI]: [Position, string?] = [{ sequence: 0, partIndex: -1 }];
   do {
+    signal.throwIfAborted();
     url.searchParams.set("_HLS_msn", String(last.sequence));
     url.searchParams.set("_HLS_part", String(last.partIndex + 1));
-    const response = await fetchPlaylist(url.href, signal);
+    const response = await fetchPlaylist(url.href);
     if (response.headers.get("Vaselka-Reason") === "not-ready" && firstInitURI) continue;
     const { initURI, parts } = parsePlaylist(await response.text());
     let firstIndex = parts.findIndex((part) => comparePositions(part, last) === 0) + 1;

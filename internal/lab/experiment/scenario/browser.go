@@ -31,6 +31,8 @@ func (s *Scenario) validateClient(v *validator, index int) {
 	v.require(s.Shaper == ShaperPacket, "shaper", s.Shaper, "packet"+reason)
 	v.require(s.Protocol == ProtocolHTTP2TLS, "protocol", s.Protocol, "http2-tls"+reason)
 	requireRange(v, path+"viewers", audience.ViewerCount, 1, maxBrowserCount)
+	v.require(len(audience.ABR) == 0, path+"abr", audience.ABR, "no abr"+reason)
+	v.require(audience.MaxBitrateKbps == 0, path+"max_bitrate_kbps", audience.MaxBitrateKbps, "0"+reason)
 	v.require(audience.Link == "", path+"link", audience.Link, "no link"+reason)
 	v.require(audience.Page == "" || !audience.IsCached && audience.MeanSwipeInterval == 0, path+"page", audience.Page,
 		"no page, because cached and mean_swipe_interval need the watch page")
