@@ -74,13 +74,17 @@ type pageAlgorithm struct {
 
 func (p pageAlgorithm) Name() string { return p.name }
 
-// listViewers returns the sessions of each viewer. All but the first are swipes.
+// listViewers returns the sessions of each viewer. All but the first are swipes. A viewer who draws the same channel
+// again stays on it, because its running picture would count as an instant start.
 func listViewers(description *scenario.Scenario) (viewers [][]scenario.Session) {
 	for session := range description.NewSchedule(scenario.Shard{Count: 1}).Sessions() {
 		if !session.IsSwipe {
-			viewers = append(viewers, nil)
+			viewers = append(viewers, []scenario.Session{session})
+		} else if own := viewers[len(viewers)-1]; own[len(own)-1].Channel == session.Channel {
+			own[len(own)-1].Leave = session.Leave
+		} else {
+			viewers[len(viewers)-1] = append(own, session)
 		}
-		viewers[len(viewers)-1] = append(viewers[len(viewers)-1], session)
 	}
 	return viewers
 }
