@@ -141,3 +141,19 @@ func TestWatchPagePlaysThroughFaultsInChromiumAndFirefox(t *testing.T) {
 	setHostStopped(host, false)
 	requireRecovery("a host restart")
 }
+
+const browserScenario = `
+duration: 10s
+shaper: packet
+protocol: http2-tls
+cluster: {controls: 1, origins: 3, relays: 0, edges: 1}
+traces: {steady: {min_mbps: 20, max_mbps: 20, min_rtt: 100ms, max_rtt: 100ms}}
+audiences: [{viewers: 1, client: browser}]
+`
+
+func TestBenchCountsTheFramesThatABrowserPresents(t *testing.T) {
+	result := runForReport(t, "bench", writeBenchScenario(t, browserScenario))
+	assert.Zero(t, result.NeverStartedCount)
+	assert.Positive(t, result.DealReach)
+	assert.GreaterOrEqual(t, result.StartupP50Seconds, 0.8, "two TLS connections, the page, two playlists and a part are eight round trips")
+}

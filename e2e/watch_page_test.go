@@ -17,6 +17,15 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+// startHostWithoutDeals starts a host that announces no deal of its own.
+func startHostWithoutDeals(t *testing.T, cluster *launcher.Cluster, channel string) *encoder.Host {
+	host := startHost(t, cluster, channel)
+	config := host.Config()
+	config.AnnouncementInterval = 0
+	host.RestartSession(config)
+	return host
+}
+
 func setHostStopped(host *encoder.Host, isStopped bool) {
 	for rungIndex := range encoder.RungCount {
 		host.SetRungStopped(rungIndex, isStopped)
@@ -39,7 +48,7 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	}})
 	runChannelCommand(t, cluster, "create", "shop")
 	runChannelCommand(t, cluster, "create", "deleted")
-	startHost(t, cluster, "garden")
+	startHostWithoutDeals(t, cluster, "garden")
 	issueToken := func(channel string) string { return strings.TrimSpace(runChannelCommand(t, cluster, "token", channel)) }
 	pageURL := cluster.PlaybackURL + "/watch/shop?token=" + issueToken("shop") + "&feed=garden:" + issueToken("garden")
 	deletedURL := cluster.PlaybackURL + "/watch/deleted?token=" + issueToken("deleted")
@@ -51,7 +60,7 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	waitForText(t, page, "notice", "no such channel")
 	require.NoError(t, page.Navigate(t.Context(), pageURL))
 	waitForText(t, page, "notice", "not live")
-	host := startHost(t, cluster, "shop")
+	host := startHostWithoutDeals(t, cluster, "shop")
 	clickButton(t, page, "statistics-button")
 	waitForScript(t, page, `playback.state === "live" && /^\d\.\d s$/.test(latency.innerText) && rung.innerText.endsWith("p")`)
 	waitForScript(t, page, "video.webkitAudioDecodedByteCount > 0")
@@ -78,7 +87,7 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 		t.Logf("the page showed that the host is away after %v", time.Since(stopTime))
 		runChannelCommand(t, cluster, "end", "shop")
 		waitForText(t, page, "notice", "has ended")
-		startHost(t, cluster, "shop")
+		startHostWithoutDeals(t, cluster, "shop")
 		waitForLivePicture(t, page)
 		assert.Empty(t, evaluateScript[string](t, page, "deals.innerText"), "a deal ends with its show")
 	})
