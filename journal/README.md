@@ -38,6 +38,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
 | | [Load generator](load-generator.md) | How does one machine run thousands of players? |
+| | [Shard density](shard-density.md) | Why did generators fall behind while cores were idle? |
 | | [TCP model](tcp-model.md) | How cheap can a faithful model of TCP be? |
 | | [Packet shaper](packet-shaper.md) | How is the kernel's TCP shaped? |
 | | [History checker](history-checker.md) | How are the promises checked from outside? |
