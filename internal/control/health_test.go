@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/control/admin"
@@ -34,4 +35,15 @@ func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
 	}
 	state.IsEnded = true
 	assert.Equal(t, admin.HealthOffline, diagnoseChannel(state, nil).State)
+}
+
+func TestHealthNamesAFullDisk(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startBroadcast(t)
+	f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{CommitDelaySeconds: 6.4}}}}
+	f.reports["origin-2"] = &status.Report{DiskFault: "is full"}
+	channel, err := f.client.Channel(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Equal(t, "the disk of origin-2 is full", channel.Health.Reason)
 }

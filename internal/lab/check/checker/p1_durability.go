@@ -20,6 +20,9 @@ var (
 // retrievalWindow is how long after its first listing a name must be retrievable, in elapsed time.
 const retrievalWindow = 16 * time.Second
 
+// maxQueueingTime is how long a slow answer may have waited for its edge to run, while its name expired.
+const maxQueueingTime = 4 * time.Second
+
 func (c *checker) markAdvertised(e *exchange, part *partState, position m3u8.Position) {
 	if part.advertised.time == 0 {
 		part.advertised = e.endInstant()
@@ -101,7 +104,7 @@ func getListingAge(e *exchange, listing *rendition) time.Duration {
 	if e.HasLinkDelay {
 		return e.EndTime.Sub(start) // An outage can hold the request until the name has expired.
 	}
-	return e.SendTime.Sub(start)
+	return min(e.EndTime, e.SendTime.Add(maxQueueingTime)).Sub(start)
 }
 
 // findWindowStart returns the start of the window of a part that e is the first to list, on any rung. If no client had a
