@@ -83,12 +83,17 @@ func (p *Player) maintainPrefetch(now time.Duration) {
 			p.stopPrefetch(now)
 			p.prefetch.resumeTime = now + prefetchPause
 		}
-	case !isCongested && now >= p.prefetch.resumeTime && current.state != StateStarting &&
+	case !isCongested && now >= p.prefetch.resumeTime && current.hasCaughtUp() &&
 		current.strategy.Estimator.Throughput() > minPrefetchThroughput*current.bitrates[0]:
 		p.prefetch.session = new(p.newSession(p.prefetch.source))
 		p.prefetch.session.isPrefetching = true
 		p.prefetch.session.start(now)
 	}
+}
+
+// hasCaughtUp reports whether the session has received the backlog with which it started, and every part since.
+func (s *session) hasCaughtUp() bool {
+	return !s.firstOutstandingPosition().IsBefore(s.playlist.Hint)
 }
 
 func (p *Player) stopPrefetch(now time.Duration) {

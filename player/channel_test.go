@@ -21,7 +21,8 @@ func TestChangeOfChannelKeepsTheConnectionAndTheEstimate(t *testing.T) {
 	s.changeChannel(nextURL)
 	s.runFor(3 * time.Second)
 	assert.Equal(t, 1, s.connectCount, "only the router needs a connection")
-	assert.Less(t, s.intervals[0].Start-changeTime, 5*s.roundTrip)
+	assert.Less(t, s.intervals[0].Start-changeTime, 6*s.roundTrip)
+	assert.Equal(t, topRung, s.intervals[0].Rung)
 	assert.Equal(t, topRung, s.status().Rung)
 	assert.Equal(t, len(s.requests), countRequests(s, isForNextChannel))
 	s.requireReach(5*time.Second, 0)
@@ -78,4 +79,13 @@ func TestPrefetchYieldsToASlowLinkAndToABitrateCeiling(t *testing.T) {
 		s.runFor(10 * time.Second)
 		assert.Positive(t, countRequests(s, isForNextChannel), name)
 	}
+}
+
+func TestPrefetchIsReadySoonAfterASwipe(t *testing.T) {
+	s := startSteadySession(t)
+	s.changeChannel(nextURL)
+	s.prefetch(routerURL)
+	s.runFor(2 * time.Second)
+	s.changeChannel(routerURL)
+	assert.Equal(t, player.StatePlaying, s.status().State)
 }

@@ -92,7 +92,7 @@ func (s *session) mayRequest(now time.Duration, part *Part, isListed bool) bool 
 }
 
 // isWindowOpen bounds the outstanding bytes. Those that have left the edge cannot be cancelled, so after a sudden
-// drop in rate they delay everything behind them. Two requests are always allowed, to keep the link busy.
+// drop in rate they delay everything behind them.
 func (s *session) isWindowOpen() bool {
 	requestCount, byteCount := 0, 0.0
 	for index := s.findFirstOutstanding(); index < len(s.queue); index++ {
@@ -100,7 +100,7 @@ func (s *session) isWindowOpen() bool {
 			requestCount, byteCount = requestCount+1, byteCount+outstanding.remainingByteCount()
 		}
 	}
-	if requestCount < 2 {
+	if requestCount < max(1, s.strategy.MinRequestCount) {
 		return true
 	}
 	throughput := max(s.strategy.Estimator.Throughput(), s.arrivals.recentThroughput)

@@ -107,3 +107,16 @@ func TestRetryBudgetBoundsConnectionsToIntermittentEdges(t *testing.T) {
 	}
 	assert.LessOrEqual(t, s.connectCount, 10)
 }
+
+func TestPlayerThatBothEdgesRefuseFindsAnEdgeWithRoom(t *testing.T) {
+	for _, s := range []*session{newSession(t, ""), startSteadySession(t)} {
+		s.setFault(primary, faultOverloaded)
+		s.setFault(backup, faultOverloaded)
+		s.connectCount = 0
+		s.runFor(time.Minute)
+		assert.LessOrEqual(t, s.connectCount, 18)
+		s.edges = [2]string{spare, primary}
+		s.runFor(11 * time.Second)
+		assert.Equal(t, spare, s.status().Server)
+	}
+}

@@ -37,6 +37,8 @@ const (
 	// faultDraining and faultStarved answer playlist requests with 503: all of them, or every third.
 	faultDraining
 	faultStarved
+	// faultOverloaded refuses playlist requests, and keeps the connection open.
+	faultOverloaded
 	// faultSlow has each part one part duration late.
 	faultSlow
 )
@@ -152,7 +154,8 @@ func (s *session) serve(request *heldRequest) bool {
 		s.serveMultivariant(request)
 	case request.Kind == player.RequestInit:
 		s.respond(request, 700, true, func() { s.completeBody(request.ID, 700) })
-	case request.Kind == player.RequestPlaylist && (fault == faultDraining || fault == faultStarved && request.ID%3 == 0):
+	case request.Kind == player.RequestPlaylist && (fault == faultDraining || fault == faultOverloaded ||
+		fault == faultStarved && request.ID%3 == 0):
 		s.refuse(request, http.StatusServiceUnavailable)
 	case fault == faultSlow && !request.Position.IsBefore(s.channel.last().Position):
 		return false
@@ -231,7 +234,9 @@ func (s *session) completeBody(id player.RequestID, byteCount int) {
 }
 
 func (s *session) refuse(request *heldRequest, status int) {
-	reason := map[serverFault]string{faultDraining: "draining", faultStarved: "starved"}[s.faults[request.Source.Server]]
+	reason := map[serverFault]string{
+		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded",
+	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
 		s.player.HandleRefusal(s.now, request.ID, status, reason)
 	})

@@ -103,7 +103,8 @@ func (s *session) measurePlayback(now time.Duration) latency.State {
 		StallCount: s.stallCount, Rate: s.playhead.rate,
 		Latency: (now - s.captureTime(&s.playhead.part) - offset).Seconds(),
 		Margin:  s.deadlineMargin().Seconds(), ResumeBuffer: s.config.ResumeBuffer.Seconds(),
-		HoldBack: (s.playlist.partHoldBack + s.pathDelay()).Seconds(),
+		MinLatency: (s.pathDelay() + s.playlist.partTarget).Seconds(),
+		HoldBack:   (s.playlist.partHoldBack + s.pathDelay()).Seconds(),
 	}
 	last, buffer := &s.playhead.part, time.Duration(0)
 	for index := 0; index < len(s.queue) && s.queue[index].isPlayable(); index++ {

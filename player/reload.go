@@ -174,6 +174,9 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 	s.collectCues(playlist)
 	s.playlist, s.playlistRung = playlist, answered.rung
 	s.reconcileQueue()
+	if isFirst {
+		s.joinPosition = playlist.Hint
+	}
 	if isFirst || s.isAheadOfChannel(now) {
 		s.jumpTo(s.findStartSegment(now))
 	}

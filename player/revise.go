@@ -54,10 +54,9 @@ func (s *session) reviseFetch(now time.Duration) {
 // abandonFrom cancels the requests from index on, and moves the cursor to the start of the first incomplete segment.
 // Parts that are already in the edge's socket arrive whether they are cancelled or not, so they are kept and played.
 func (s *session) abandonFrom(now time.Duration, index int) {
-	for committed := s.strategy.CommittedBytes; index < len(s.queue); index++ {
+	for ; s.strategy.KeepsSentParts && index < len(s.queue); index++ {
 		outstanding := &s.queue[index]
-		committed -= outstanding.remainingByteCount()
-		if committed <= 0 || now < s.clock.earliestArrival(&outstanding.Part)-s.roundTrip.minimum {
+		if now < s.clock.earliestArrival(&outstanding.Part)-s.roundTrip.minimum {
 			break
 		}
 		outstanding.isSuperseded = true
@@ -116,6 +115,7 @@ func (s *session) describeFetch(now time.Duration, part *Part) *abr.State {
 	for index := range s.queue {
 		s.fetchState.QueuedByteCount += s.queue[index].remainingByteCount()
 	}
+	s.fetchState.PrecedesJoin = part.Position.IsBefore(s.joinPosition)
 	s.fetchState.OldestLag = s.measureOldestLag(now).Seconds()
 	return &s.fetchState
 }

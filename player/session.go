@@ -36,6 +36,8 @@ type session struct {
 	// playlist is the newest media playlist, which belongs to playlistRung.
 	playlist     *Playlist
 	playlistRung int
+	// joinPosition follows the parts of the first playlist.
+	joinPosition Position
 	// partTime is when the newest part was first listed.
 	partTime    time.Duration
 	clock       liveClock

@@ -31,8 +31,10 @@ type Strategy struct {
 	// and at most MaxWindowBytes plus one round trip of the rung.
 	Lookahead, WindowTime          time.Duration
 	MinWindowBytes, MaxWindowBytes float64
-	// CommittedBytes is the size of the outstanding parts that are kept when a segment is abandoned.
-	CommittedBytes float64
+	// MinRequestCount requests may be outstanding whatever their size.
+	MinRequestCount int
+	// KeepsSentParts plays the parts that have left the edge when their segment is abandoned.
+	KeepsSentParts bool
 	// Other connections are attempted every AttemptInterval after one round trip plus SilenceTimeout without a byte.
 	SilenceTimeout, AttemptInterval time.Duration
 }

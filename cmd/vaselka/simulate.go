@@ -23,7 +23,7 @@ type simulateFlags struct {
 	seed                            uint64
 	listsViewers                    bool
 	jitter                          scenario.Jitter
-	sourceClock                     string
+	sourceClock, client             string
 	sourceDelay                     time.Duration
 	hasSourceDelay                  bool
 }
@@ -52,6 +52,7 @@ func newSimulateCommand() *cobra.Command {
 	command.Flags().DurationVar(&flags.sourceDelay, "source-delay", 0, "true time from capture to ingest (default: the scenario's, or 300ms)")
 	command.Flags().StringVar(&flags.sourceClock, "source-clock", "",
 		"`trusted` if the encoder reports capture times, or none (default: the scenario's, or trusted)")
+	command.Flags().StringVar(&flags.client, "client", "", "`browser` charges every viewer with the costs of the watch page in Chromium")
 	return command
 }
 
@@ -64,6 +65,9 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 	if err != nil {
 		return err
 	}
+	if f.client != "" && f.client != scenario.ClientBrowser {
+		return fmt.Errorf("--client is %q, expected browser", f.client)
+	}
 	f.hasSourceDelay = command.Flags().Changed("source-delay")
 	simulation, err := f.prepare(arguments)
 	if err != nil {
@@ -72,6 +76,9 @@ func (f *simulateFlags) run(command *cobra.Command, arguments []string) error {
 	outcome, err := simulation.Run(command.Context(), simulate.Options{
 		KeepsViewers: f.listsViewers,
 		Configure: func(_ scenario.Session, config *viewer.Config) {
+			if f.client == scenario.ClientBrowser {
+				config.ModelBrowser()
+			}
 			if config.Player.Parameters = parameters; f.algorithm != "" {
 				config.Player.Algorithm = algorithm
 			}

@@ -1,5 +1,4 @@
-// Package abr holds the adaptive bitrate rules: the player's own, and the baselines that it is compared with. Times
-// are in seconds and rates in bit/s.
+// Package abr chooses rungs. Times are in seconds and rates in bit/s.
 package abr
 
 import (
@@ -34,6 +33,8 @@ type State struct {
 	PartIndex int
 	// Lag is the time since the part's earliest possible arrival. It is negative for a future part.
 	Lag float64
+	// PrecedesJoin reports that the part existed when the player joined the channel.
+	PrecedesJoin bool
 	// OldestLag is the lag of the oldest outstanding part, or 0.
 	OldestLag float64
 	// ServerDelay is the most lag that recent playlists had before they left the edge.

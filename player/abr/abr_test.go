@@ -18,7 +18,7 @@ func newState(rung int, throughput float64) *State {
 }
 
 func TestDeadlineAbandonsOnlyWhenARefetchIsSooner(t *testing.T) {
-	selector := &Deadline{Deadline: 3, AbandonMargin: 1}
+	selector := &Deadline{Deadline: 3}
 	newLateState := func(partIndex int, byteCount float64) *State {
 		state := newState(4, 8e6)
 		state.PartIndex, state.Lag = partIndex, 0.8
@@ -46,11 +46,12 @@ func TestCongestionLimitsConvergeOnTwoAdjacentRungs(t *testing.T) {
 	const playerCount, fairShare = 200, 2e6
 	limits, rungs, state := make([]CongestionLimit, playerCount), make([]int, playerCount), newState(0, 0)
 	for index := range limits {
-		limits[index].CongestionSettings = CongestionSettings{
-			StandingLag: 0.06, StandingSpan: 0.15, MeanLag: 0.02, MeanSpan: 0.3, StartLevel: float64(index % 5), Onset: 0.1,
-			StartRise: 0.4, Rise: 0.02, MaxRise: 0.07, Fall: 0.7, FallExponent: 1.1, SlackWeight: 1,
+		limits[index] = CongestionLimit{
+			CongestionSettings: CongestionSettings{
+				OnsetLag: 0.02, IncreaseRate: 0.06, DecreaseGain: 4, DecreaseExponent: 1.25,
+			},
+			level: float64(index % 5), offset: math.Mod(float64(index)*math.Phi, 1),
 		}
-		limits[index].start(state.Now, math.Mod(float64(index)*math.Phi, 1))
 	}
 	var load float64
 	for range 200 {
@@ -59,7 +60,7 @@ func TestCongestionLimitsConvergeOnTwoAdjacentRungs(t *testing.T) {
 		for index := range limits {
 			limits[index].addLag(lag)
 			state.Rung = rungs[index]
-			rungs[index] = min(limits[index].update(state), len(state.Bitrates)-1)
+			rungs[index] = min(limits[index].update(state, 1), len(state.Bitrates)-1)
 			load += state.Bitrates[rungs[index]] / playerCount
 		}
 	}
@@ -67,20 +68,20 @@ func TestCongestionLimitsConvergeOnTwoAdjacentRungs(t *testing.T) {
 	assert.InEpsilon(t, fairShare, load, 0.1)
 }
 
-func TestOnlyCongestionPullsTheLimitTowardsTheRungInUse(t *testing.T) {
-	for lag, expectedLimit := range map[float64]int{0: 3, 0.3: 1} {
-		limit := CongestionLimit{CongestionSettings: CongestionSettings{
-			StandingSpan: 0.1, MeanSpan: 0.1, StartLevel: 3, SlackWeight: 1, Pull: 0.2,
-		}}
-		state := newState(1, 0)
-		limit.start(state.Now, 0.5)
-		for range 20 {
-			state.Now++
-			limit.addLag(lag)
-			limit.update(state)
+func TestStepUpWaitsLongerForAMarginalRung(t *testing.T) {
+	bitrates := newState(0, 0).Bitrates
+	countSeconds := func(credit *stepUpCredit, rung int, throughput float64) (secondCount int) {
+		for secondCount = 1; !credit.update(bitrates, rung, 4, throughput, 1); {
+			secondCount++
 		}
-		assert.Equal(t, expectedLimit, limit.update(state), "lag %v", lag)
+		return secondCount
 	}
+	assert.Equal(t, 1, countSeconds(&stepUpCredit{cost: 7}, 0, 20e6))
+	assert.Equal(t, 16, countSeconds(&stepUpCredit{cost: 7}, 3, 5e6))
+	interrupted := &stepUpCredit{cost: 7}
+	interrupted.update(bitrates, 3, 4, 5e6, 10)
+	interrupted.update(bitrates, 3, 3, 4e6, 1)
+	assert.Equal(t, 16, countSeconds(interrupted, 3, 5e6), "a dip erases the credit")
 }
 
 func TestRungSetFindsTheNearestOtherRung(t *testing.T) {
@@ -88,4 +89,18 @@ func TestRungSetFindsTheNearestOtherRung(t *testing.T) {
 	set.Add(0)
 	set.Add(3)
 	assert.Equal(t, []int{1, 2, 4}, []int{set.FindNearestOther(0, 5), set.FindNearestOther(3, 5), set.FindNearestOther(4, 5)})
+}
+
+func TestProbeBacksOffUnlessThroughputGrowsWithTheRung(t *testing.T) {
+	for gain, expectedTimes := range map[float64][]float64{1: {10, 50}, 2: {10, 20, 30, 40, 50, 60}} {
+		var tested probe
+		var probeTimes []float64
+		state := newState(0, 600e3)
+		for state.Now = 1; state.Now <= 60; state.Now++ {
+			if tested.update(state, 2, 1, 40) {
+				probeTimes, state.Throughput = append(probeTimes, state.Now), gain*state.Throughput
+			}
+		}
+		assert.Equal(t, expectedTimes, probeTimes, "gain %v", gain)
+	}
 }

@@ -7,10 +7,12 @@ import (
 )
 
 const (
-	// A transfer tells its own rate after minMeasuredTime.
-	minMeasuredTime = 0.2
-	// The factor for a step up has grown by Probe after probeTime without congestion.
-	probeTime = 20.0
+	// A transfer tells its own rate after minMeasuredSeconds.
+	minMeasuredSeconds = 0.2
+	// maxElapsedSeconds keeps the time without decisions, in an outage, from counting as experience of the link.
+	maxElapsedSeconds = 1.5
+	// catchUpSpeed is how much faster than real time the buffer must fill after a change of channel.
+	catchUpSpeed = 3
 	// minSkipThroughput, relative to the lowest rung, keeps an estimate near zero from skipping everything.
 	minSkipThroughput = 0.3
 )
@@ -20,64 +22,75 @@ const (
 type Deadline struct {
 	// Deadline is the latency within which a frame must be displayed.
 	Deadline float64
-	// A rung is entered up to UpFactor times the throughput. A sender that paces by the rate in use makes the
-	// throughput read low, so the factor grows by the share Probe while there is no congestion.
-	UpFactor, Probe float64
-	// Caution lowers the probability of a step up after congestion, so that a crowd does not return all at once.
-	Caution float64
-	// While parts lag by more than KeepLag, a rung is kept only up to KeepFactor times the throughput.
-	KeepFactor, KeepLag float64
-	// MaxLag plus two round trips bounds the predicted lag of a segment on any rung but the lowest. The prediction
-	// starts from at least BacklogWeight times the lag of the oldest outstanding part.
-	MaxLag, BacklogWeight float64
-	// MaxLimitedLag replaces MaxLag while Limit determines the rung. The lag is then a shared queue's, and if all
-	// players reacted to it at once they would also return at once.
-	MaxLimitedLag float64
+	// A rung is entered up to UpFactor times the throughput, once it has earned a credit of about SwitchCost.
+	UpFactor, SwitchCost float64
+	// MaxLag plus two round trips bounds the predicted lag of a segment on any rung but the lowest.
+	MaxLag float64
+	// ProbeInterval is the mean time without congestion after which a rung just under the limit is left by a probe.
+	ProbeInterval float64
 	// A part that lags by less than AbandonLag is not abandoned. Most such delays are one retransmission or a short
 	// dip, after which the part arrives sooner than a refetch would.
 	AbandonLag float64
-	// AbandonMargin is the predicted time to spare below which a segment is refetched on the lowest rung.
-	AbandonMargin float64
 	// SkipMargin is the predicted time to spare below which a segment is not begun.
 	SkipMargin float64
 	Limit      CongestionLimit
 	Random     *rand.Rand
 
-	hasStarted bool
-	meanLag    float64
+	hasStarted   bool
+	decisionTime float64
+	// rung and maxRung are the result and the State.MaxRung of the last decision.
+	rung, maxRung int
+	stepUp        stepUpCredit
+	probe         probe
 }
 
 // ObserveTransfer implements Selector.
-func (d *Deadline) ObserveTransfer(sample *estimator.Sample) {
-	const gain = 1.0 / 3
-	d.meanLag += gain * (sample.Lag - d.meanLag)
-	d.Limit.addLag(sample.PlaylistLag)
-}
+func (d *Deadline) ObserveTransfer(sample *estimator.Sample) { d.Limit.addLag(sample.PlaylistLag) }
 
 // SelectRung implements Selector.
 func (d *Deadline) SelectRung(state *State) int {
+	elapsed := min(state.Now-d.decisionTime, maxElapsedSeconds)
+	if state.MaxRung > d.maxRung {
+		// Playback starts, or a ceiling has risen. Any congestion so far was probably the edge's, which has ended.
+		d.Limit.enterSlowStart()
+		d.stepUp.cost = 0
+	}
+	d.decisionTime, d.maxRung = state.Now, state.MaxRung
 	if !d.hasStarted {
-		d.hasStarted = true
-		d.Limit.start(state.Now, d.Random.Float64())
+		d.hasStarted, d.Limit.offset = true, d.Random.Float64()
 		return 0 // The first frame comes soonest on the lowest rung, and the backlog measures the link.
 	}
-	limit, rung := d.Limit.update(state), state.Rung
-	if d.meanLag > d.KeepLag {
-		rung = min(rung, state.FindHighestRung(d.KeepFactor*state.Throughput))
-	} else if caution := d.Caution * d.Limit.meanCongestion; d.Random.Float64()*(1+caution*caution) < 1 {
-		factor := d.UpFactor * (1 + d.Probe*min(1, d.Limit.calmTime(state)/probeTime))
-		rung = max(rung, state.FindHighestRung(factor*state.Throughput))
+	if state.PrecedesJoin && state.Lag < state.allowedLag(d.Deadline) {
+		// After a change of channel the link is known, and this lag is no queue.
+		d.rung = min(d.rung, state.FindHighestRung(state.Throughput/catchUpSpeed))
+		return d.rung
 	}
-	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
-	maxLag := d.MaxLag + 2*state.MinRoundTrip
-	if state.Rung >= limit && limit < len(state.Bitrates)-1 {
-		maxLag = max(maxLag, d.MaxLimitedLag)
+	limit, usableThroughput := min(d.Limit.update(state, elapsed), state.MaxRung), d.UpFactor*state.Throughput
+	rung := d.findTimelyRung(state, min(limit, state.Rung))
+	safeRung := d.findTimelyRung(state, min(limit, state.FindHighestRung(usableThroughput)))
+	if rung < d.rung {
+		// The cost is random, so that a crowd that stepped down together does not return together.
+		d.stepUp.cost = d.SwitchCost * (0.5 + d.Random.Float64())
 	}
-	rung = min(rung, limit)
+	if d.rung = rung; d.stepUp.update(state.Bitrates, rung, safeRung, usableThroughput, elapsed) {
+		d.rung = safeRung
+	}
+	distance := limit - rung
+	if d.rung != state.Rung || d.Limit.isCongested {
+		distance = 0
+	}
+	if d.probe.update(state, distance, elapsed, d.ProbeInterval*(1.5-d.Limit.offset)) {
+		d.rung++
+	}
+	return d.rung
+}
+
+// findTimelyRung returns the highest rung up to rung whose predicted lag is within MaxLag, or the lowest.
+func (d *Deadline) findTimelyRung(state *State, rung int) int {
 	// The edge may not have sent the outstanding parts yet.
-	startLag := max(0, d.BacklogWeight*(state.OldestLag-state.MinRoundTrip-state.ServerDelay),
-		state.predictStartLag(state.Throughput)-state.ServerDelay)
-	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > maxLag {
+	startLag := max(0, state.OldestLag-state.MinRoundTrip-state.ServerDelay, state.predictStartLag(state.Throughput)-state.ServerDelay)
+	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
+	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > d.MaxLag+2*state.MinRoundTrip {
 		rung--
 	}
 	return rung
@@ -101,15 +114,12 @@ func (d *Deadline) ReviseRung(state *State) int {
 	}
 	throughput, startLag := state.Throughput, state.Lag+state.RoundTrip
 	if isRequested := state.Transfer.EndTime > 0; isRequested {
-		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > minMeasuredTime {
+		if bitCount, busyTime := state.Transfer.MeasureService(); busyTime > minMeasuredSeconds {
 			throughput = min(throughput, max(bitCount/busyTime, state.Bitrates[0]))
 		}
 		startLag = state.Lag - 8*state.Transfer.ByteCount/throughput
 	}
 	continuedLag := state.predictPeakLag(state.Rung, startLag, throughput)
-	if continuedLag < state.allowedLag(d.Deadline)-d.AbandonMargin {
-		return state.Rung
-	}
 	// The parts before this one are needed again, as references.
 	startLag = state.Lag + state.RoundTrip + state.predictTransferTime(0, 0, state.PartIndex, throughput)
 	if state.predictPeakLag(0, startLag, throughput) < continuedLag {

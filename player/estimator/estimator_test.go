@@ -22,7 +22,7 @@ func TestMeasureServiceExcludesTimeThatTheLinkDidNotSpend(t *testing.T) {
 		"held request":     {Sample{RequestTime: 0, DueTime: 1, FirstByteTime: 1, EndTime: 1.1}, 0.1},
 		"longer RTT":       {Sample{DueTime: 1, FirstByteTime: 1.2, EndTime: 1.3}, 0.1},
 		"behind a part":    {Sample{DueTime: 1, PreviousEndTime: 2, FirstByteTime: 2, EndTime: 2.1}, 0.1},
-		"outage":           {Sample{DueTime: 1, FirstByteTime: 3, EndTime: 3.1}, 2.1 - jitterAllowance},
+		"outage":           {Sample{DueTime: 1, FirstByteTime: 3, EndTime: 3.1}, 2.1 - jitterAllowanceSeconds},
 		"whole TLS record": {Sample{DueTime: 1, PathLag: 0.05, FirstByteTime: 1.25, EndTime: 1.25, FirstReadByteCount: 16e3}, 0.2},
 	} {
 		_, busyTime := test.sample.MeasureService()
@@ -30,16 +30,26 @@ func TestMeasureServiceExcludesTimeThatTheLinkDidNotSpend(t *testing.T) {
 	}
 }
 
-func TestPooledFallsFastAndRisesSlowly(t *testing.T) {
-	pooled := Pooled{FastHalfLife: 0.2, SlowHalfLife: 3}
-	addSecond := func(startTime, throughput float64) {
-		for index := range 5 {
-			pooled.AddSample(newSample(startTime+0.2*float64(index), 0, 20e3, throughput))
+func TestGeometricFollowsADropAndForgetsAnOutage(t *testing.T) {
+	tested := Geometric{HalfLife: 1}
+	addSeconds := func(startTime float64, secondCount int, throughput float64) {
+		for index := range 5 * secondCount {
+			tested.AddSample(newSample(startTime+0.2*float64(index), 0, 20e3, throughput))
 		}
 	}
-	addSecond(1, 8e6)
-	addSecond(2, 1e6)
-	assert.InEpsilon(t, 1e6, pooled.Throughput(), 0.05)
-	addSecond(3, 8e6)
-	assert.Less(t, pooled.Throughput(), 3e6)
+	addSeconds(0, 5, 8e6)
+	tested.AddSample(newSample(5, 0, 20e3, 40e3))
+	addSeconds(9, 2, 8e6)
+	assert.Greater(t, tested.Throughput(), 6e6)
+	addSeconds(11, 3, 1e6)
+	assert.Less(t, tested.Throughput(), 1.3e6)
+}
+
+func TestGeometricMeasuresPartsThatArriveTogetherAsOne(t *testing.T) {
+	tested := Geometric{HalfLife: 1}
+	tested.AddSample(newSample(1, 0, 20e3, 160e3))
+	for range 4 {
+		tested.AddSample(&Sample{PreviousEndTime: 2, FirstByteTime: 2, EndTime: 2, ByteCount: 20e3})
+	}
+	assert.Less(t, tested.Throughput(), 800e3)
 }

@@ -1,53 +1,58 @@
 package latency
 
 const (
-	// Speech tolerates these rates with pitch correction.
-	starvedRate = 0.96
-	slowRate    = 0.96
-	fastRate    = 1.1
-	// tolerance is the latency error at which a correction starts. It ends within a third of that.
-	tolerance = 0.045
-	// slowdownReserve is the latency that slow playback may add before the next event.
-	slowdownReserve = 0.1
-	// speedUpBuffer is the buffer above LowBuffer that fast playback needs.
-	speedUpBuffer = 0.4
-	// seekStep is how far within the deadline a seek lands, and the buffer that it needs there.
-	seekStep = 0.02
+	// Speech tolerates these rates with pitch correction. Slow speech is the more noticeable.
+	slowRate = 0.97
+	fastRate = 1.1
+	// toleranceSeconds is the latency error at which a correction starts. It ends within a third of that.
+	toleranceSeconds = 0.045
+	// seekStepSeconds is how far within the deadline a seek lands, and the buffer that it needs there.
+	seekStepSeconds = 0.02
+	// A link is unsteady for holdSeconds after a part has been unsteadyLagSeconds late.
+	unsteadyLagSeconds = 0.4
+	holdSeconds        = 180
+	// startupSeconds is the time that the buffer takes to fill, in which a low one says nothing about the link.
+	startupSeconds = 3
 )
 
-// Deadline plays at Target, spends the time up to Deadline to avoid a stall, and skips a late frame as soon as a
-// frame within Deadline is buffered. Late frames are still displayed when there is nothing newer.
+// Deadline plays at Target while the link is steady, and at UnsteadyTarget while it is not. The rest of Deadline
+// covers what no player can observe, such as the time from origin to edge. It skips a late frame as soon as a timely
+// one is buffered. Late frames are still displayed when there is nothing newer.
 type Deadline struct {
-	Target, Deadline float64
-	// LowBuffer is the buffer under which playback slows down.
-	LowBuffer float64
+	Target, UnsteadyTarget, Deadline float64
+
+	startTime, holdEndTime float64
 }
 
 // StartLatency implements Controller. A segment starts up to 1 s earlier, and its first part has to arrive.
-func (d *Deadline) StartLatency(float64) float64 { return d.Target - 0.9 }
+func (d *Deadline) StartLatency(float64) float64 { return d.Target - 0.7 }
 
 // Decide implements Controller.
 func (d *Deadline) Decide(state *State) Decision {
-	deadline := d.Deadline - state.Margin
-	if state.Latency > deadline && state.BufferEndLatency < deadline-seekStep-max(seekStep, state.ResumeBuffer) {
-		return Decision{Rate: 1, SeekLatency: deadline - seekStep}
+	if !state.HasStarted {
+		d.startTime = state.Now
 	}
-	return Decision{Rate: d.chooseRate(state, deadline)}
-}
-
-func (d *Deadline) chooseRate(state *State, deadline float64) float64 {
-	excess, threshold := state.Latency-min(d.Target, deadline-slowdownReserve), tolerance
+	isLagging := state.BufferEndLatency > state.MinLatency+unsteadyLagSeconds
+	if isLagging && state.Now > d.startTime+startupSeconds {
+		d.holdEndTime = state.Now + holdSeconds
+	}
+	deadline := d.Deadline - state.Margin
+	if state.Latency > deadline && state.BufferEndLatency < deadline-seekStepSeconds-max(seekStepSeconds, state.ResumeBuffer) {
+		return Decision{Rate: 1, SeekLatency: deadline - seekStepSeconds}
+	}
+	target := max(d.Target, d.UnsteadyTarget) - state.Margin
+	if state.Now >= d.holdEndTime {
+		target = min(target, d.Target)
+	}
+	excess, tolerance := state.Latency-target, toleranceSeconds
 	if state.Rate != 1 {
-		threshold /= 3
+		tolerance /= 3
 	}
 	switch {
-	// Slowing down costs no frame, unless it takes the playhead across the deadline.
-	case state.Buffer < d.LowBuffer && (state.Latency < deadline-slowdownReserve || state.Latency > deadline):
-		return starvedRate
-	case excess < -threshold:
-		return slowRate
-	case excess > threshold && state.Buffer > d.LowBuffer+speedUpBuffer:
-		return fastRate
+	case excess < -tolerance:
+		return Decision{Rate: slowRate}
+	case excess > tolerance && !isLagging:
+		return Decision{Rate: fastRate}
 	}
-	return 1
+	return Decision{Rate: 1}
 }

@@ -1,4 +1,4 @@
-// Package latency holds the controllers that set the playback rate and decide when to seek. Times are in seconds.
+// Package latency sets the playback rate and decides when to seek. Times are in seconds.
 package latency
 
 // State describes playback while at least one frame is buffered.
@@ -7,6 +7,8 @@ type State struct {
 	// Latency is the age of the frame at the playhead, and BufferEndLatency that of the newest playable frame.
 	Latency          float64
 	BufferEndLatency float64
+	// MinLatency is the most that BufferEndLatency reaches when every part arrives at its earliest time.
+	MinLatency float64
 	// Buffer is the playable media ahead of the playhead.
 	Buffer float64
 	// HoldBack is the latency that the playlist's PART-HOLD-BACK recommends.

@@ -6,30 +6,41 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-func newState(latency, buffer float64) *State {
+func newState(now, latency, buffer float64) *State {
 	return &State{
-		Now: 10, Latency: latency, Buffer: buffer, BufferEndLatency: latency - buffer, HoldBack: 1.8,
+		Now: now, Latency: latency, Buffer: buffer, BufferEndLatency: latency - buffer, MinLatency: 0.5,
 		HasStarted: true, IsPlaying: true, Rate: 1,
 	}
 }
 
+func newController() *Deadline { return &Deadline{Target: 2.45, UnsteadyTarget: 2.8, Deadline: 3} }
+
 func TestDecisions(t *testing.T) {
-	ours := &Deadline{Target: 2.45, Deadline: 3, LowBuffer: 1.5}
 	for name, test := range map[string]struct {
-		controller Controller
-		state      *State
-		expected   Decision
+		latency, buffer, margin, resumeBuffer float64
+		expected                              Decision
 	}{
-		"on target":                    {ours, newState(2.46, 2), Decision{Rate: 1}},
-		"early":                        {ours, newState(2.2, 1.8), Decision{Rate: slowRate}},
-		"late with buffer":             {ours, newState(2.8, 2.3), Decision{Rate: fastRate}},
-		"starving":                     {ours, newState(2.5, 0.5), Decision{Rate: starvedRate}},
-		"starving before the deadline": {ours, newState(2.95, 0.5), Decision{Rate: 1}},
-		"only late frames":             {ours, newState(4, 0.5), Decision{Rate: starvedRate}},
-		"timely frame buffered":        {ours, newState(4, 1.5), Decision{Rate: 1, SeekLatency: 3 - seekStep}},
+		"on target":                    {latency: 2.46, buffer: 2, expected: Decision{Rate: 1}},
+		"early":                        {latency: 2.2, buffer: 1.8, expected: Decision{Rate: slowRate}},
+		"late with buffer":             {latency: 2.8, buffer: 2.3, expected: Decision{Rate: fastRate}},
+		"low buffer":                   {latency: 2.5, buffer: 0.5, expected: Decision{Rate: slowRate}},
+		"low buffer near the deadline": {latency: 2.8, buffer: 0.5, expected: Decision{Rate: 1}},
+		"only late frames":             {latency: 4, buffer: 0.5, expected: Decision{Rate: 1}},
+		"timely frame buffered":        {latency: 4, buffer: 1.2, expected: Decision{Rate: 1, SeekLatency: 2.98}},
+		"too little buffer for a seek": {latency: 4, buffer: 1.2, resumeBuffer: 0.25, expected: Decision{Rate: 1}},
+		"source delay is not measured": {latency: 2.45, buffer: 2, margin: 0.6, expected: Decision{Rate: 1, SeekLatency: 2.38}},
 	} {
-		decision := test.controller.Decide(test.state)
+		state := newState(10, test.latency, test.buffer)
+		state.Margin, state.ResumeBuffer = test.margin, test.resumeBuffer
+		decision := newController().Decide(state)
 		assert.InDelta(t, test.expected.Rate, decision.Rate, 1e-9, name)
 		assert.InDelta(t, test.expected.SeekLatency, decision.SeekLatency, 1e-9, name)
 	}
+}
+
+func TestLatencyReturnsToTargetAfterTheLinkHasBeenSteady(t *testing.T) {
+	controller := newController()
+	controller.Decide(newState(10, 2.45, 1))
+	assert.Equal(t, 1.0, controller.Decide(newState(9+holdSeconds, 2.8, 2.3)).Rate)
+	assert.Equal(t, fastRate, controller.Decide(newState(11+holdSeconds, 2.8, 2.3)).Rate)
 }

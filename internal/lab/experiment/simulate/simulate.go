@@ -175,6 +175,9 @@ func (p *partition) run(ctx context.Context, scheduler *shaper.Scheduler, sessio
 	for _, session := range sessions {
 		config := p.simulation.population.NewConfig(session, routerURL, links)
 		config.IsModelled = true
+		if p.simulation.scenario.HasBrowsers() {
+			config.ModelBrowser()
+		}
 		if p.options.Configure != nil {
 			p.options.Configure(session, &config)
 		}

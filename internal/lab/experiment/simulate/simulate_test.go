@@ -159,3 +159,13 @@ func TestLadderAudioAndMaxBitrateDetermineTheBitrate(t *testing.T) {
 	require.InEpsilon(t, 1000, outcome.MeanBitrateKbps, 0.05)
 	require.InEpsilon(t, 2100, outcome.CappedCapacityKbps, 0.001)
 }
+
+func TestBrowserLosesMoreInAnOutage(t *testing.T) {
+	good := trace.Row{Duration: 20 * time.Second, Bandwidth: 20e6, RTT: 50 * time.Millisecond}
+	sets := newSet(good, trace.Row{Duration: 5 * time.Second, RTT: good.RTT}, good)
+	options := Options{Configure: func(_ scenario.Session, config *viewer.Config) { config.ModelBrowser() }}
+	native, browser := replay(t, sets, Options{}), replay(t, sets, options)
+	require.Zero(t, browser.ViolationCount)
+	require.Less(t, browser.DealReach, native.DealReach)
+	require.InDelta(t, 1, replay(t, newSet(good), options).DealReach, 1e-9)
+}

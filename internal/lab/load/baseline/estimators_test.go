@@ -19,7 +19,7 @@ func newSample(startTime, holdTime, byteCount, throughput float64) *estimator.Sa
 func TestEstimatorsMeasureASteadyLink(t *testing.T) {
 	average := DualAverage{FastHalfLife: 3, SlowHalfLife: 9}
 	for name, tested := range map[string]estimator.Estimator{
-		"pooled": &estimator.Pooled{FastHalfLife: 1, SlowHalfLife: 3}, "hls.js": &HLSJSEstimator{DualAverage: average},
+		"geometric": &estimator.Geometric{HalfLife: 1}, "hls.js": &HLSJSEstimator{DualAverage: average},
 		"dash.js": &DashJSEstimator{DualAverage: average}, "ExoPlayer": &ExoPlayerEstimator{MaxWeight: 2000},
 		"RobustMPC": &RobustHarmonic{WindowLength: 5},
 	} {

@@ -126,11 +126,12 @@ func buildL2A(read player.ParameterReader) player.Strategy {
 // buildRobustMPC completes a rule that comes without a live player with our pipelined fetch and dash.js's catch-up.
 func buildRobustMPC(read player.ParameterReader) player.Strategy {
 	return withTimeout(read, 10, player.Strategy{
-		FetchMode:      player.FetchPipelined,
-		Lookahead:      read.Duration("lookahead", 0.25, 0, 1),
-		WindowTime:     read.Duration("window_time", 0.4, 0.1, 2),
-		MaxWindowBytes: 200e3,
-		Estimator:      &RobustHarmonic{WindowLength: int(read("window_length", 5, 1, 10))},
+		FetchMode:       player.FetchPipelined,
+		Lookahead:       read.Duration("lookahead", 0.25, 0, 1),
+		WindowTime:      read.Duration("window_time", 0.4, 0.1, 2),
+		MaxWindowBytes:  200e3,
+		MinRequestCount: 2,
+		Estimator:       &RobustHarmonic{WindowLength: int(read("window_length", 5, 1, 10))},
 		Selector: &RobustMPC{
 			Horizon:       int(read("horizon", 5, 1, 5)),
 			StallPenalty:  read("stall_penalty", 5, 1, 100),

@@ -12,6 +12,9 @@ type driver Viewer
 
 // Connect makes the transport's connection after the modelled handshake, so attempts during an outage use no socket.
 func (d *driver) Connect(id player.ConnectionID, server string) {
+	if !(*Viewer)(d).canConnect(server) {
+		return
+	}
 	c := &connection{viewer: (*Viewer)(d), id: id, server: server}
 	d.connections = append(d.connections, c)
 	if d.path == nil {
@@ -56,6 +59,12 @@ func (d *driver) Cancel(id player.RequestID) {
 	}
 }
 
-func (d *driver) ReportInterval(interval player.Interval) { (*Viewer)(d).recordInterval(&interval) }
+func (d *driver) ReportInterval(interval player.Interval) {
+	if d.config.isBrowser {
+		(*Viewer)(d).renderInBrowser(new(interval))
+	} else {
+		(*Viewer)(d).recordInterval(&interval)
+	}
+}
 
 func (d *driver) ReportCue(player.Cue) {}

@@ -45,6 +45,7 @@ type Config struct {
 	HasTimeline bool
 	// OnInterval, if set, receives what the player has displayed.
 	OnInterval func(player.Interval)
+	isBrowser  bool
 }
 
 // maxReceivedPartCount is more than any player buffers. On overflow the oldest part is forgotten.
@@ -74,8 +75,10 @@ type Viewer struct {
 	responses   []response
 
 	receivedParts ring.Queue[receivedPart]
-	meter         meter
-	timeline      *timelineRecorder
+	// pendingInterval is nil except in a modelled browser.
+	pendingInterval *player.Interval
+	meter           meter
+	timeline        *timelineRecorder
 }
 
 // New returns a viewer that adds its measurements to result. The owner calls Start at Join and Stop at Leave.
@@ -108,6 +111,7 @@ func (v *Viewer) Stop() report.ViewerResult {
 	now := v.scheduler.Now()
 	v.meter.session.end = max(v.config.Join, min(v.config.Leave, now))
 	v.player.Stop(now)
+	v.renderInBrowser(nil)
 	v.isStopped, v.responses = true, nil
 	v.wakeTimer.Set(shaper.Never)
 	if v.timeline != nil {

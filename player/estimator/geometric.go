@@ -1,0 +1,56 @@
+package estimator
+
+import (
+	"cmp"
+	"math"
+)
+
+const (
+	initialThroughput = 1e6
+	// minThroughput stands for a response that was abandoned without a byte.
+	minThroughput = 1e3
+	// Parts that end within maxBurstGapSeconds of each other were held up together, by a retransmission or a busy
+	// reader, and are measured together.
+	maxBurstGapSeconds = 0.002
+	// jitterAllowanceSeconds is the delay of a first byte that is put down to the round trip and not to the link's rate.
+	jitterAllowanceSeconds = 0.3
+	// A first read above maxPacketReadSize, such as a whole TLS record, hides when the first packet arrived.
+	maxPacketReadSize = 3000
+	// minBusySeconds keeps a burst that arrived in one read from counting as infinitely fast.
+	minBusySeconds = 0.001
+)
+
+// Geometric is the geometric mean of the parts' throughputs, with weights that halve every HalfLife seconds. A part
+// that spanned an outage counts as one sample, whereas it would dominate a ratio of total bytes to total time.
+type Geometric struct {
+	HalfLife float64
+
+	logSum, weightSum, throughput, updateTime float64
+	burstBitCount, burstTime                  float64
+}
+
+// AddSample implements Estimator.
+func (g *Geometric) AddSample(sample *Sample) {
+	bitCount, busyTime := sample.MeasureService()
+	if sample.EndTime-g.updateTime < maxBurstGapSeconds {
+		bitCount, busyTime = bitCount+g.burstBitCount, busyTime+g.burstTime
+	}
+	g.burstBitCount, g.burstTime = bitCount, busyTime
+	decay := math.Exp2((g.updateTime - sample.EndTime) / g.HalfLife)
+	g.logSum, g.weightSum = decay*g.logSum+math.Log(max(bitCount/busyTime, minThroughput)), decay*g.weightSum+1
+	g.throughput, g.updateTime = math.Exp(g.logSum/g.weightSum), sample.EndTime
+}
+
+// Throughput implements Estimator.
+func (g *Geometric) Throughput() float64 { return cmp.Or(g.throughput, initialThroughput) }
+
+// MeasureService returns the bits that the link delivered for this response and the time that it spent on them,
+// without the time for which the server held the request or the link served the previous response.
+func (s *Sample) MeasureService() (bitCount, busyTime float64) {
+	allowance := jitterAllowanceSeconds
+	if s.FirstReadByteCount > maxPacketReadSize {
+		allowance = s.PathLag
+	}
+	start := max(s.PreviousEndTime, min(s.FirstByteTime, s.DueTime+allowance))
+	return 8 * s.ByteCount, max(s.EndTime-start, minBusySeconds)
+}
