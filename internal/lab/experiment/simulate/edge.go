@@ -39,9 +39,6 @@ type virtualEdge struct {
 	jitter    *jitter
 	// newestIndex is the newest part that the edge has released to this viewer.
 	newestIndex int
-	prefix      *prefixController
-	offset      float64
-	ceilingRung int
 }
 
 func (e *virtualEdge) Connect(connection player.ConnectionID, _ string) {
@@ -111,13 +108,7 @@ func (e *virtualEdge) serve(request *heldRequest) bool {
 			}
 			playlist := playlists[e.newestIndex]()
 			_, clientDelay := e.jitter.partDelays(e.newestIndex)
-			document := viewer.Document{Playlist: playlist.value, SendTime: -clientDelay}
-			if e.prefix != nil {
-				delay, hasLoss := e.viewer.QueueDelay(request.connection)
-				e.ceilingRung = e.prefix.selectCeiling(now, delay, hasLoss, e.offset, e.ceilingRung, e.channel.rungs)
-				document.BitrateCeiling = e.channel.rungs[e.ceilingRung].Bitrate
-			}
-			e.respond(request.id, playlist.size, document)
+			e.respond(request.id, playlist.size, viewer.Document{Playlist: playlist.value, SendTime: -clientDelay})
 			return true
 		}
 		isPart := request.kind == player.RequestPart

@@ -40,8 +40,6 @@ type Options struct {
 	Configure func(session scenario.Session, config *viewer.Config)
 	// KeepsViewers fills Outcome.Viewers.
 	KeepsViewers bool
-	// PrefixCeiling is nil for edges that set no ceiling.
-	PrefixCeiling *PrefixCeiling
 }
 
 // Outcome is the result of a run.
@@ -149,7 +147,6 @@ type partition struct {
 	result     report.Result
 	viewers    []report.ViewerResult
 	err        error
-	prefixes   map[*channel]*prefixController
 }
 
 // runIndependently gives each session its own scheduler, whose few timers stay in the processor's cache.
@@ -196,19 +193,6 @@ func (p *partition) run(ctx context.Context, scheduler *shaper.Scheduler, sessio
 func (p *partition) startViewer(scheduler *shaper.Scheduler, config viewer.Config, watched *channel) {
 	edge := &virtualEdge{scheduler: scheduler, catalog: watched.catalog, channel: watched}
 	edge.jitter = newJitter(p.simulation.scenario.Jitter, config.Player.Seed)
-	if settings := p.options.PrefixCeiling; settings != nil {
-		var key *channel
-		if settings.IsPerChannel {
-			key = watched
-		}
-		if p.prefixes == nil {
-			p.prefixes = map[*channel]*prefixController{}
-		}
-		if p.prefixes[key] == nil {
-			p.prefixes[key] = &prefixController{PrefixCeiling: *settings, level: 2}
-		}
-		edge.prefix, edge.offset = p.prefixes[key], float64(config.Player.Seed%1000)/1000
-	}
 	edge.newestIndex = watched.findNewestPart(scheduler.Now()) - 1
 	edge.timer = scheduler.NewTimer(edge.serveHeld)
 	var err error

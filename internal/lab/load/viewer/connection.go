@@ -58,11 +58,6 @@ func (v *Viewer) findConnection(id player.ConnectionID) *connection {
 	return nil
 }
 
-// QueueDelay returns the modelled socket's smoothed RTT minus its least one.
-func (v *Viewer) QueueDelay(id player.ConnectionID) (_ time.Duration, hasLoss bool) {
-	return v.findConnection(id).model.QueueDelay()
-}
-
 // HandleConnected reports that a connection of the transport is ready for requests.
 func (v *Viewer) HandleConnected(id player.ConnectionID) {
 	if c := v.findConnection(id); c != nil {

@@ -56,17 +56,6 @@ type Connection struct {
 	reportedOffset                      int64
 	writeTime                           time.Duration
 	isInTLSHandshake, isRunning, isOpen bool
-	minRTT                              time.Duration
-	lostTotal                           int
-}
-
-// QueueDelay returns the smoothed RTT minus the least one that it has returned.
-func (c *Connection) QueueDelay() (_ time.Duration, hasLoss bool) {
-	hasLoss, c.lostTotal = c.sender.lostTotal > c.lostTotal, c.sender.lostTotal
-	if c.minRTT == 0 || c.sender.rtt.smoothed < c.minRTT {
-		c.minRTT = c.sender.rtt.smoothed
-	}
-	return c.sender.rtt.smoothed - c.minRTT, hasLoss
 }
 
 // Connect sends the SYN of a new connection over path.
