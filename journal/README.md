@@ -29,11 +29,13 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |
+| | [Deals](deals.md) | Where does a running deal live? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |
 | Players | [Fetching](player-fetching.md) | What is requested, and when? |
 | | [Deal reach](player-deal-reach.md) | Where do missed frames come from? |
 | | [Crowds](player-crowd.md) | How do thousands of players share one link? |
 | | [Server delay](player-server-delay.md) | How does a player tell a late edge from a congested link? |
+| | [Stock players](stock-players.md) | What do other players need during an absence or a drain? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |

@@ -41,3 +41,30 @@ their number.
 
 Lazy decoding was expected to remove most of the control nodes' steady CPU, and did not: 1,000 nodes still cost 2.5 to 3.5
 cores over the three. That was not profiled.
+
+## etcd's load before edges watched broadcasts
+
+etcd's load depends on nodes and channels, and not on viewers or parts. A node renews its lease, and confirms each table
+that it watches, once a second. A broadcast writes when it starts, ends or changes a store. Requests for channels that
+are not live add at most ten reads a second per router and origin.
+
+| Three control nodes with | etcd writes/s | Reads/s | kB/s |
+|---|---|---|---|
+| 12 nodes, idle | 0 | 30 | 6 |
+| 12 nodes, and 200 viewers who keep joining a live channel | 0 | 33 | 7 |
+| 12 nodes, and 200 viewers who keep asking for unknown channels | 0 | 72 | 13 |
+| 250 nodes | 0 | 311 | 71 |
+| 500 nodes | 0 | 610 | 140 |
+| 1,000 nodes | 0 | 1,191 | 274 |
+| 1,000 nodes and 4,000 live channels | 0 | 1,189 | 274 |
+
+With 1,000 nodes, creating 2,000 channels took 2.4 s, and starting 4,000 broadcasts 3.9 s. Every node's cache was confirmed
+again 0.5 to 1.7 s after the death of a control node. The three used 3 cores in all. Give them cores of their own: where
+other work had saturated the cores, 500 further nodes that started at once were not all registered within 30 s.
+
+Measured in one run on an AMD EPYC virtual machine with 8 cores, at commit `6addfb8`. From 250 on, the nodes run in one
+process, without media.
+
+```sh
+go test -tags e2e ./e2e -v -run NoEtcdTraffic -bench ControlPlane -benchtime 1x
+```

@@ -16,3 +16,5 @@ sent five times a second to every viewer, so its size is part of the lowest rung
 | Delta updates (`EXT-X-SKIP`) | Offer; omit | Omit. They apply only beyond six target durations, which is the whole window. |
 | Cue text | Reject special characters; escape | Percent-encode quotes, controls, non-ASCII bytes and `{`. A `{$name}` in a quoted string is a variable reference in HLS, and an undefined one makes the playlist invalid, so one deal title could have stopped a channel. |
 | URL spelling | Lenient; canonical | Only the canonical spelling parses (no leading zeros, lower-case hexadecimal), so a CDN holds each part under one key. |
+
+The window later grew to 12 s, with delta updates: see [stock players](stock-players.md#the-window).

@@ -171,6 +171,9 @@ func (w *watcher) ReportCue(cue player.Cue) {
 	for _, attribute := range cue.Attributes {
 		fmt.Fprintf(w.config.Output, " %s=%q", attribute.Name, attribute.Value)
 	}
+	if cue.EndReason != "" {
+		fmt.Fprint(w.config.Output, " ended: ", cue.EndReason)
+	}
 	fmt.Fprintln(w.config.Output)
 }
 

@@ -1,0 +1,59 @@
+# Stock players through absences and drains
+
+## Problem
+
+VLC and GStreamer exited when the host was away, video.js never resumed, and ExoPlayer ended playback at a drain.
+
+Players ran with their defaults (Shaka in low-latency mode): hls.js 1.7.5, Shaka 5.3.8, video.js 8, ffmpeg 5.1, VLC 3.0.24
+and GStreamer 1.22 (`playbin3`). Each cell is one run on a loaded machine. ExoPlayer was read, not run.
+
+## What a gap's name returns
+
+An ffmpeg RTMP host was killed, and started again 20 s later.
+
+| Answer | ffmpeg | video.js | GStreamer | VLC |
+|---|---|---|---|---|
+| 404 under the hinted name, 6 s window (`310412d`) | Resumes | Never resumes | Aborts | Exits |
+| 404 under its own name, 12 s window (`c15ae0d`) | Resumes | 11 s late | Aborts on an assertion | Exits |
+| An empty body | Resumes | 12 s late | 25 s late | Exits |
+| A `free` box | Resumes | Never resumes | Never resumes | No valid run |
+| A `moof` without tracks | Resumes | Never resumes | Never resumes | Stays, without full video |
+| **A gray IDR picture per part, and silence** | Resumes | 4 s late | 4 s late | Plays the gap, and exits at the return |
+
+These three players load gaps in spite of the mark, so our 404 caused the exits. The guess that any valid box would
+satisfy them was wrong: their clocks need samples. VLC's last exit is its own. It restarts its demuxer at a discontinuity
+without the init section, and stops in the same way on an fMP4 playlist that ffmpeg wrote, even with `EXT-X-MAP` repeated.
+
+The edge builds the picture from the init section, so the log stores nothing. A gap's own name is for ExoPlayer:
+`HlsChunkSource.getChunkPublicationState` discards a hinted part that is listed under another URI, and otherwise takes
+its 404 for the failure of a published part.
+
+Gaps arrive once a second, so about half of the blocking reloads during an absence get a 503, and hints get a 404. Shaka
+reports those as errors, and plays on. Gap records of one part each would remove the 503s, and were not built.
+
+## Leaving a draining edge
+
+| The edge | hls.js | Shaka | video.js |
+|---|---|---|---|
+| Closes (`310412d`) | No stall | No stall | No stall |
+| 503 with CORS fields, content steering | Stalls for 2 s | Does not recover in 25 s | Does not recover in 25 s |
+| 503 without them, content steering (`c15ae0d`) | No stall | The same | The same |
+| **503 without them, no steering for browsers** | No stall | No stall | No stall |
+
+ExoPlayer needs the status code, and hls.js retries it. A page cannot read a response without CORS fields, so both get
+what they need. Shaka bans a pathway by host name, which these edges shared, so it may do better in production. video.js
+excludes a failed pathway but does not leave it. hls.js followed a cloned pathway through a drain without a stall.
+
+With steering, ExoPlayer's default policy excludes rungs for 60 s before it changes pathway. Without steering it changes
+only the failed rung's location, and never learns of a new edge. The documented policy prefers the location.
+
+## The window
+
+The 6 s window came from reading HLS as keeping a segment for a playlist's duration after its *removal*. The second
+edition counts from its *first listing*, so 12 s fits the same 16 s of retention, and costs no disk or memory.
+
+| Playlist of a two-rung channel | Bytes | With gzip |
+|---|---|---|
+| 6 s | 2,260 | 466 |
+| 12 s | 2,881 | 533 |
+| 12 s, delta update | 2,336 | 506 |
