@@ -9,6 +9,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Peak load](peak-load.md) | What did each large run break? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
 | | [Normalizer](normalizer.md) | What happens to pauses, jumps, backlogs and changes of format? |
+| | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
 | | [Loss marking](loss-marking.md) | When is media lost, and how are frames dated? |

@@ -25,7 +25,7 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 }
 
 func selectRTMPStatus(reason native.Reason) rtmp.StatusCode {
-	if reason == native.ReasonUnavailable {
+	if reason == native.ReasonUnavailable || reason == native.ReasonAtCapacity {
 		return rtmp.StatusFailed
 	}
 	return rtmp.StatusBadName

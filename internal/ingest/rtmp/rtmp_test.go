@@ -237,3 +237,18 @@ func FuzzConn(f *testing.F) {
 		}
 	})
 }
+
+func TestHEVCKeyframeWithACaptureTime(t *testing.T) {
+	// The record has one array, with a 2-byte VPS.
+	record := "\x01" + strings.Repeat("\x00", 20) + "\x03\x01\x20\x00\x01\x00\x02\x40\x01"
+	for _, headers := range [][2]string{{"\x90hvc1", "\x93hvc1"}, {"\x1c\x00\x00\x00\x00", "\x1c\x01\x00\x00\x00"}} {
+		conn := startSession(t,
+			buildAMFMessage(t, message.TypeDataAMF0, "onFI", amf0.ECMAArray{{Key: "sd", Value: "31-01-2027"}, {Key: "st", Value: "13:04:05.250"}}),
+			buildMessage(message.TypeVideo, 0, headers[0]+record), buildMessage(message.TypeVideo, 750, headers[1]+"slices"))
+		frames, _ := readUntilError(conn)
+		require.True(t, conn.Format().Video[0].IsHEVC)
+		require.Equal(t, []media.Frame{{
+			DecodeTime: 750 * 90, IsKeyframe: true, CaptureTime: time.Date(2027, 1, 31, 13, 4, 6, 0, time.UTC), Data: []byte("\x00\x00\x00\x02\x40\x01slices"),
+		}}, frames)
+	}
+}

@@ -1,0 +1,28 @@
+package ingest
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestFloodEvictsOnlyItsOwnOldestSockets(t *testing.T) {
+	budget := socketBudget{logger: slog.New(slog.DiscardHandler)}
+	floodAddress, hostAddress := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)}, &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}
+	budget.add(hostAddress, func() { t.Error("another address's handshake was evicted") })
+	authenticated := budget.add(floodAddress, func() { t.Error("an authenticated host was evicted") })
+	require.NoError(t, authenticated.markAuthenticated())
+	closedCount := 0
+	for index := range 3 * maxUnauthenticatedCount {
+		budget.add(floodAddress, func() {
+			require.Equal(t, closedCount, index)
+			closedCount++
+		})
+	}
+	require.Equal(t, 2*maxUnauthenticatedCount+1, closedCount)
+	require.Equal(t, 1, budget.countAuthenticated())
+	authenticated.release()
+	require.Zero(t, budget.countAuthenticated())
+}

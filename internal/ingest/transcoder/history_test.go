@@ -1,0 +1,129 @@
+package transcoder
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+)
+
+const frameTicks = media.Timescale / 30
+
+var startTime = time.Unix(1_800_000_000, 0)
+
+// testHost adds pictures with a keyframe each second to a history, in real time.
+type testHost struct {
+	history
+	pictures []*inputFrame
+}
+
+func (h *testHost) now() time.Time {
+	return startTime.Add(time.Duration(len(h.pictures)) * nominalFrameDuration)
+}
+
+func (h *testHost) addPictures(count int, shift int64) {
+	for range count {
+		h.addPicture(shift, 0)
+	}
+}
+
+func (h *testHost) addPicture(shift int64, compositionOffset int32) {
+	session := encoder.NewSession("shop", 1, startTime)
+	frame := session.BuildFrame(0, len(h.pictures))
+	frame.DecodeTime, frame.CompositionOffset = int64(len(h.pictures))*frameTicks+shift, compositionOffset
+	h.pictures = append(h.pictures, h.add(new(session.Format()), &frame, h.now()))
+}
+
+func TestTimestampJumpsAreHiddenFromFFmpegAndRestored(t *testing.T) {
+	var host testHost
+	shifts := []int64{1 << 40, -5, 1 << 33, 1<<33 + 2*media.Timescale}
+	for _, shift := range shifts {
+		host.addPictures(10, shift)
+	}
+	var previousTime int64
+	for index, picture := range host.pictures {
+		require.Greater(t, picture.time, previousTime)
+		require.LessOrEqual(t, picture.time, previousTime+maxInterval)
+		require.Equal(t, int64(index)*frameTicks+shifts[index/10], host.resolveVideo(picture.time).sourceTime)
+		require.Nil(t, host.resolveVideo(picture.time), "a picture is output once")
+		previousTime = picture.time
+	}
+}
+
+func TestReorderingIsNotTheTranscodersDelay(t *testing.T) {
+	var host testHost
+	for _, offset := range []int32{1, 3, 0, 0} {
+		host.addPicture(0, offset*frameTicks)
+	}
+	for _, picture := range slices.SortedFunc(slices.Values(host.pictures), func(a, b *inputFrame) int { return cmp.Compare(a.time, b.time) })[:3] {
+		require.Equal(t, picture.arrivalTime, host.resolveVideo(picture.time).arrivalTime)
+	}
+	require.Equal(t, host.pictures[3].arrivalTime, host.resolveVideo(host.pictures[1].time).arrivalTime)
+}
+
+func TestNewProcessDecodesFromAKeyframeAndEncodesOnlyNewPictures(t *testing.T) {
+	var host testHost
+	host.addPictures(65, 0)
+	host.resolveVideo(host.pictures[57].time)
+	host.trim()
+	require.Equal(t, *host.pictures[30], host.frames[0])
+	var next shedder
+	for index := range host.frames {
+		require.Equal(t, 30+index > 57, next.shouldEncode(&host.history, &host.frames[index], host.now().Add(time.Minute)), index)
+	}
+}
+
+func TestHistoryIsBoundedWithoutOutput(t *testing.T) {
+	var host testHost
+	host.addPictures(3*maxHistoryFrameCount, 0)
+	require.LessOrEqual(t, len(host.frames), maxHistoryFrameCount)
+	require.True(t, host.measureBacklog().isTooLarge())
+}
+
+func TestProcessWithHalfOfItsCPUStaysLiveAndRecovers(t *testing.T) {
+	var host testHost
+	process, busyUntil, nextIndex := shedder{firstOutputTime: startTime}, startTime, 0
+	// run simulates 20 s, and returns the number of encoded pictures and their longest delay.
+	run := func(pictureCost time.Duration) (encodedCount int, longestDelay time.Duration) {
+		for range 600 {
+			for host.addPicture(0, 0); nextIndex < len(host.pictures) && busyUntil.Before(host.now()); nextIndex++ {
+				picture, cost := host.pictures[nextIndex], pictureCost/5
+				if process.shouldEncode(&host.history, picture, host.now()) {
+					cost, encodedCount = pictureCost, encodedCount+1
+					longestDelay = max(longestDelay, host.now().Sub(host.resolveVideo(picture.time).arrivalTime))
+				}
+				busyUntil = slices.MaxFunc([]time.Time{busyUntil, picture.arrivalTime}, time.Time.Compare).Add(cost)
+			}
+		}
+		return encodedCount, longestDelay
+	}
+	encodedCount, longestDelay := run(2 * nominalFrameDuration)
+	require.Greater(t, encodedCount, 200)
+	require.Less(t, longestDelay, 1200*time.Millisecond)
+	run(nominalFrameDuration / 2)
+	encodedCount, _ = run(nominalFrameDuration / 2)
+	require.Equal(t, 600, encodedCount)
+}
+
+func TestAudioOfANewProcessContinuesWithoutRepetition(t *testing.T) {
+	var input history
+	format := media.Format{AudioConfig: []byte{0x11, 0x90}}
+	require.NoError(t, input.declare(&format))
+	var times []int64
+	for index := range int64(20) {
+		times = append(times, input.add(&format, &media.Frame{Track: media.AudioTrack, DecodeTime: 7 + index*1920, Data: []byte{1}}, startTime).time)
+	}
+	var sourceTimes []int64
+	for _, outputTime := range slices.Concat([]int64{times[0] - 21}, times[:12], times[8:]) {
+		if sourceTime, isNew := input.resolveAudio(outputTime); isNew {
+			require.Equal(t, 7+int64(len(sourceTimes))*1920, sourceTime)
+			sourceTimes = append(sourceTimes, sourceTime)
+		}
+	}
+	require.Len(t, sourceTimes, 20)
+}

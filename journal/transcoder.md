@@ -1,0 +1,82 @@
+# From one rendition to a ladder
+
+## Problem
+
+A real host sends one rendition. At 2.5 Mbit/s it caps an ideal player at 82% deal reach with equal weights, against
+93.6%. The default keyframe interval of OBS is 8.3 s, and an open GOP cannot be joined at all. A host that was connected
+to an origin also lost its show with that origin.
+
+Unless stated, the figures are from a shared machine whose run queue was 20 to 350 on 26 cores, with one run each.
+
+## Where the transcoder sits
+
+| Option | Result |
+|---|---|
+| A normalizer before ffmpeg and another after it | Not built. The first knows no H.265, and each delays the start by its probe. |
+| ffmpeg's `fps` filter, for a constant frame rate | Not built. It repeats a still picture only when the next one arrives. |
+| **ffmpeg sees times without jumps, and its output gets the host's timestamps back** | Chosen. One normalizer handles every stream. |
+
+The input is Matroska. MPEG-TS needs the next frame to delimit one, and ffmpeg 5.1 reads no H.265 from FLV. Each output has
+its own FLV pipe, so no muxer waits to interleave. Audio times follow the count of samples. A flash and a tone were 0.3 ms
+apart after 1 minute, and 21 ms, one AAC frame, after 20 minutes and five restarts of ffmpeg.
+
+## Threads
+
+ffmpeg 5.1 calls its encoders in turn from one thread. Slice threads, which `zerolatency` selects, were the first choice
+because they hold no frame. Five rungs from 8 s of noisy 1080p:
+
+| Threads | Scaler | Preset | CPU seconds | Elapsed seconds |
+|---|---|---|---|---|
+| 1 to 7 slices | bicubic | veryfast | 28.3 | 27.4 |
+| 1 to 7 slices | bilinear | superfast | 21.4 | 21.0 |
+| 2 frames per encoder | bilinear | veryfast | 25.2 | 12.0 |
+| 2 frames per encoder | bilinear | superfast | 18.3 | 9.0 |
+| **2 frames per encoder and for the decoder** | bilinear | veryfast | 25.3 | 10.1 |
+| 3 frames for the two largest encoders | bilinear | veryfast | 24.4 | 10.3 |
+
+Frame threads let the rungs run side by side, for one frame of delay, and one more to decode 1080p. At 1 frame/s that
+would be seconds, so a stream under 7 frames/s gets a process without threads. The scaler is now `area`, which was not timed.
+Admission charges 1.9 cores for this ladder, which fits ordinary pictures. Noise costs 3.2.
+
+## A crash
+
+A new process would wait up to 8.3 s for the host's next keyframe. The node therefore keeps the frames since the last one,
+and the new process decodes them without encoding. It gets 200 ms of audio again, and the repeated output is dropped. The
+lowest bit of a picture's time tells ffmpeg's `select` filter whether to encode it.
+
+## Overload
+
+| Option | Result at a run queue of 100 to 270 |
+|---|---|
+| Restart at the live edge when 2.5 s behind, with one rung less (commit 9119c84) | A 720p host had no parts for 21.6 and 22.3 s in two runs. Each restart decoded a keyframe interval again and fell behind at once, until the stream passed through. |
+| **Keep the process, and encode fewer pictures** | A 720p portrait host had no restart, and a median latency of 2.3 to 2.4 s on the watch page. The frame rate returns by itself. |
+
+The two hosts differed in protocol and keyframe interval, so this shows the failure and is no comparison of figures.
+
+## The default ladder
+
+Simulated deal reach on all 310 traces, with the other four rungs unchanged:
+
+| Lowest rung: video + audio, kbit/s | Reference mix | Equal weights |
+|---|---|---|
+| 300 + 0, the reference ladder | 94.79% | 92.34% |
+| 150 + 0 | 95.47% | 93.37% |
+| 300 + 128 | 94.35% | 91.61% |
+| 300 + 64 | 94.55% | 91.94% |
+| 150 + 128 | 94.87% | 92.46% |
+| 150 + 64 | 95.10% | 92.80% |
+| 150 + 32 | 95.23% | 92.99% |
+| 100 + 32 | 95.49% | 93.44% |
+
+The lower rung alone gains 0.7 and 1.0 points. Only its total matters, and a sixth rung gained nothing more. So audio is
+encoded again, where OBS sends 160 kbit/s. The default is 152 + 48. Going lower gains 0.3 points, but a viewer on
+500 kbit/s watches that rung throughout; picture and sound quality were not measured.
+
+## Wrong guesses
+
+- The delay was first timed from each picture's own arrival, which gave up to 250 ms on an idle transcoder. A P picture
+  arrives three frames before the B pictures that precede it, and that wait is the host's.
+- A transcoded session first started after 200 ms of video. MPEG-TS delivers audio later than that, so the session was
+  replaced behind a discontinuity. It now waits for the audio's configuration.
+- x264 writes its options into the first frame, which gives its lookahead: 0.83 s for OBS on 8 processors. A recording has
+  the same text and no such delay, so the dates use it only if the encoder is OBS.
