@@ -6,6 +6,8 @@ import { comparePositions, type ListedPart, type MediaBuffer, type Position } fr
 
 /** It starts with the newest segment that leaves at least this many parts in the buffer. */
 const minStartPartCount = 6;
+/** With more parts than this outstanding, it leaves the link to the core's download. */
+const maxPendingCount = 20;
 
 function findAttribute(text: string, name: string): string {
   const match = text.match(`${name}=(?:"([^"]*)"|([^,\n]*))`);
@@ -49,12 +51,13 @@ export async function playPreview(multivariant: Response, { buffer, signal, fetc
     return body && new Uint8Array(body);
   };
   // Requests run in parallel, and this chain appends their bodies in order.
-  let appends = Promise.resolve(true);
+  let [appends, pendingCount, hasFailed] = [Promise.resolve(), 0, false];
   const enqueueMedia = (reference: string, append: (data: Uint8Array<ArrayBuffer>) => void) => {
-    appends = Promise.all([appends, fetchMedia(reference)]).then(([isContinuous, data]) => {
-      if (!isContinuous || !data || signal.aborted) return false;
-      append(data);
-      return true;
+    pendingCount++;
+    appends = Promise.all([fetchMedia(reference), appends]).then(([data]) => {
+      pendingCount--;
+      hasFailed ||= !data || signal.aborted;
+      if (!hasFailed) append(data!);
     });
   };
   let [last, firstInitURI]: [Position, string?] = [{ sequence: 0, partIndex: -1 }];
@@ -78,5 +81,5 @@ export async function playPreview(multivariant: Response, { buffer, signal, fetc
     for (const part of parts.slice(firstIndex)) enqueueMedia(part.uri, (data) => buffer.addPart(name, part, data));
     last = parts.at(-1)!;
     void appends.then(onBuffered);
-  } while (await appends);
+  } while (!hasFailed && pendingCount <= maxPendingCount);
 }
