@@ -40,6 +40,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
+| | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
 | | [Load generator](load-generator.md) | How does one machine run thousands of players? |
 | | [Shard density](shard-density.md) | Why did generators fall behind while cores were idle? |

@@ -1,5 +1,6 @@
 # The watch page
 
+The page first used hls.js, whose recipe is now in `web/examples`; see [the browser player](browser-player.md).
 All figures are from headless Chromium 156 and hls.js 1.7.4, on loopback on a busy shared machine.
 
 ## Leaving a failed edge

@@ -1,6 +1,6 @@
 import { Core, type CoreStatus } from "./core.js";
 import { selectCues, type Cue } from "./cues.js";
-import { FetchDriver, requestOptions } from "./fetch-driver.js";
+import { FetchDriver } from "./fetch-driver.js";
 import { MediaBuffer } from "./media-buffer.js";
 import { displayDelayMs, findBufferedRange, Playhead, resumeBufferMs } from "./playhead.js";
 import { playPreview } from "./preview.js";
@@ -134,7 +134,7 @@ export class Player extends EventTarget {
 
   /** A prefetch is no viewing, and has no report. */
   #fetchPlaylist = (url: string, signal?: AbortSignal) =>
-    isSameChannel(url, this.#url) ? this.#reporter.fetchPlaylist(url, this.getStatus(), signal) : fetch(url, { ...requestOptions, signal });
+    this.#reporter.fetchPlaylist(url, isSameChannel(url, this.#url) ? this.getStatus() : undefined, signal);
 
   #handlePlaylistResponse = ({ url, status, headers }: Response) => {
     if (!isSameChannel(url, this.#url)) return;

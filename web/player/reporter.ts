@@ -8,6 +8,11 @@ const reportIntervalMs = 1000;
 /** The time after a join in which a missing picture is not yet a missed deal. */
 const joinGraceMs = 2000;
 
+/** Omits the members that are falsy. */
+function addMembers(url: string, members: unknown[]): string {
+  return `${url}${url.includes("?") ? "&" : "?"}CMCD=${encodeURIComponent(members.filter(Boolean).join())}`;
+}
+
 export class Reporter {
   #sessionID = crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
   #reportTime = -Infinity;
@@ -31,13 +36,15 @@ export class Reporter {
     if (state === "live" && 1000 * latencySeconds <= deadlineMs) this.#onTimeMs += elapsedMs;
   }
 
-  /** Every request to a router has a report, so that a viewer who reaches no edge is counted. */
-  fetchPlaylist(url: string, status: Status, signal?: AbortSignal): Promise<Response> {
+  /** Reports status, if given, once per interval to an edge. A router always gets it, and so counts viewers who reach no edge. */
+  fetchPlaylist(url: string, status?: Status, signal?: AbortSignal): Promise<Response> {
     const [now, watchedMs, onTimeMs, options] = [performance.now(), this.#watchedMs, this.#onTimeMs, { ...requestOptions, signal }];
-    if (!url.includes("/index.m3u8")) {
-      if (now < this.#reportTime + reportIntervalMs) return fetch(url, options);
-      this.#reportTime = now;
+    const [isRouter, session] = [url.includes("/index.m3u8"), `sid="${this.#sessionID}"`];
+    if (!status || (!isRouter && now < this.#reportTime + reportIntervalMs)) {
+      // Without TLS a browser uses several connections, which only the session ID makes one viewer.
+      return fetch(url.startsWith("http:") ? addMembers(url, [session]) : url, options);
     }
+    if (!isRouter) this.#reportTime = now;
     const roundToHundred = (value: number) => 100 * Math.round(value / 100);
     const members = [
       `bl=${roundToHundred(1000 * status.bufferSeconds)}`,
@@ -46,12 +53,11 @@ export class Reporter {
       `com.vaselka-ot=${Math.round(onTimeMs)}`,
       `com.vaselka-wt=${Math.round(watchedMs)}`,
       status.throughput && `mtp=${roundToHundred(status.throughput / 1000)}`,
-      `sid="${this.#sessionID}"`,
+      session,
       status.state === "connecting" && "su",
     ];
     [this.#watchedMs, this.#onTimeMs, this.#hasStalled] = [0, 0, false];
-    const query = `${url.includes("?") ? "&" : "?"}CMCD=${encodeURIComponent(members.filter(Boolean).join())}`;
-    return fetch(url + query, options).catch((error) => {
+    return fetch(addMembers(url, members), options).catch((error) => {
       // The report was probably lost, so the next one includes its times.
       this.#watchedMs += watchedMs;
       this.#onTimeMs += onTimeMs;
