@@ -56,7 +56,7 @@ func (l *slowLink) forward(destination, source net.Conn) {
 		for next := range chunks {
 			time.Sleep(time.Until(next.arrivalTime))
 			l.outage.RLock()
-			l.outage.RUnlock()                  //nolint:gocritic,staticcheck // It only waits for the outage's end.
+			l.outage.RUnlock()                  //nolint:staticcheck // It only waits for the outage's end.
 			_, _ = destination.Write(next.data) // The opposite direction sees the failure too, and closes source.
 		}
 	}()
