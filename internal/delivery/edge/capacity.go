@@ -93,13 +93,13 @@ func (e *capacityEstimator) processorBudget() budget {
 
 // networkBudget returns the bitrate that the worker may send, given its share of a configured rate. After congestion
 // the target grows with the cube of the time, so it stays below the link's rate for long, and then finds a higher one
-// fast. The limit does not grow, because an admission cannot be undone.
+// fast. The limit follows only rates that were really sent, because an admission cannot be undone.
 func (e *capacityEstimator) networkBudget(configuredBitrate float64) budget {
 	result := budget{targetLinkUtilization * configuredBitrate, targetLinkUtilization * configuredBitrate, viewerOverheadBitrate}
 	if age := e.previous.time.Sub(e.congestedAt); !e.congestedAt.IsZero() && age < 3*linkProbeDuration {
 		growth := math.Pow(age.Seconds()/linkProbeDuration.Seconds(), 3)
 		result.target = min(result.target, (targetLinkUtilization+(1-targetLinkUtilization)*growth)*e.linkBitrate)
-		result.limit = min(result.limit, targetLinkUtilization*e.linkBitrate)
+		result.limit = min(result.limit, targetLinkUtilization*max(e.linkBitrate, e.sentBitrate))
 	}
 	return result
 }

@@ -75,3 +75,19 @@ func TestChildOfAnEarlierReleaseGetsAllRungs(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, media.AllRungs, decoded.liveRungs&decoded.payload.rungs)
 }
+
+func TestEdgeDropsAPlayedPayloadOnce(t *testing.T) {
+	s := newSimulator(t, 1, 0, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 1, topology.RoleEdge: 1})
+	s.runFor(8 * time.Second)
+	edge := s.nodes["edge-000"]
+	state := edge.channel()
+	assert.True(t, state.window[len(state.window)-25].HasPayload())
+	old := state.window[len(state.window)-26]
+	assert.Nil(t, old.Payload)
+	for range 5 {
+		edge.tree.requestRungs(s.now, state, media.AllRungs, old.Position)
+		s.runFor(time.Second)
+		assert.Equal(t, s.log.Records[old.Index], state.window.FindRecord(old.Position))
+	}
+	assert.Equal(t, 2, edge.receivedRecordCount[old.Position])
+}

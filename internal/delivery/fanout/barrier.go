@@ -157,6 +157,7 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 func (t *tree) discardWindow(state *channel) {
 	t.unsubscribeUpstream(state)
 	state.window, state.arrivals, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
+	state.lastPlayed = media.Position{}
 }
 
 func (c *channel) recordWindowEnd(barrierStart time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 )
 
@@ -12,6 +13,8 @@ const (
 	minChannelMemory = 4 << 20
 	// minKeptDuration is the newest media that is kept whatever its size, because viewers are waiting for it.
 	minKeptDuration = 2 * media.Timescale
+	// playedSegmentCount is the age, in target durations, of media that players have fetched. They start three back.
+	playedSegmentCount = 5
 )
 
 // ChannelCapacity returns the number of channels that fit into a Config.MemoryBudget.
@@ -20,6 +23,25 @@ func ChannelCapacity(memoryBudget int) int {
 		return math.MaxInt32
 	}
 	return memoryBudget / minChannelMemory
+}
+
+// evictPlayedPayloads drops, at an edge, each payload that reaches the age of playedSegmentCount. One that a late
+// viewer has fetched again stays, so that no client can make the edge fetch it more than twice.
+func (t *tree) evictPlayedPayloads(state *channel) {
+	if t.self.Role != topology.RoleEdge {
+		return
+	}
+	window, index := state.window, len(state.window)-1
+	for room := int64(playedSegmentCount * window.Last().TargetDuration * media.Timescale); index >= 0 && room > 0; index-- {
+		room -= window[index].Duration
+	}
+	previous := state.lastPlayed
+	if index < 0 || !previous.IsBefore(window[index].Position) {
+		return
+	}
+	for state.lastPlayed = window[index].Position; index >= 0 && previous.IsBefore(window[index].Position); index-- {
+		window[index] = &media.Record{Header: window[index].Header}
+	}
 }
 
 // evictPayloads drops the oldest payloads that exceed the channel's equal share of the budget. A request fetches them

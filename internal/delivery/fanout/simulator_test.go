@@ -174,6 +174,7 @@ func (s *simulator) requireEdgesCurrent() {
 	s.t.Helper()
 	for _, edge := range s.listNodes(topology.RoleEdge) {
 		require.Less(s.t, s.now-edge.channel().confirmedAt, staleAfter, edge.tree.self.Name)
+		edge.channel().lastPlayed = media.Position{Sequence: math.MaxUint64} // The edge keeps what it obtains.
 		for _, record := range edge.channel().window {
 			edge.tree.requestRungs(s.now, edge.channel(), media.AllRungs, record.Position)
 		}

@@ -84,6 +84,8 @@ type channel struct {
 	// rungLeases holds the time until which each rung is watched, and liveRungs the rungs that the parent pushes.
 	rungLeases [media.MaxRungCount]time.Duration
 	liveRungs  media.RungSet
+	// lastPlayed is the newest position whose payload an edge has dropped for its age.
+	lastPlayed media.Position
 	fetches    []fetch
 }
 
@@ -136,6 +138,7 @@ func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) 
 	state.window, added = state.window.merge(state.arrivals.lastExpired(), records...)
 	state.removeFinishedFetches()
 	if len(added) > 0 {
+		t.evictPlayedPayloads(state)
 		t.evictPayloads(state.window)
 	}
 	for _, subscription := range state.subscriptions {
