@@ -21,7 +21,7 @@ func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
 	case rungIndex < 0:
 		return w.fail(missingMediaResponse)
 	case record.MissingRungs().Contains(rungIndex):
-		w.list.requestRung(rungIndex, record.Position, now)
+		w.requestPayload(rungIndex, record.Position, now)
 		return outcomeHeld
 	}
 	cached := &current.responses[index].parts[rungIndex]
@@ -62,7 +62,7 @@ func (w *waiter) evaluateSegment(current *snapshot, now time.Time) outcome {
 	records, isComplete := takeSegment(current.Window[index:], rungIndex)
 	if !isComplete || w.isStreaming {
 		if next := index + len(records); next < len(current.Window) && current.Window[next].MissingRungs().Contains(rungIndex) {
-			w.list.requestRung(rungIndex, current.Window[next].Position, now)
+			w.requestPayload(rungIndex, current.Window[next].Position, now)
 		}
 		return w.streamSegment(records, isComplete, now)
 	}
@@ -103,10 +103,18 @@ func (w *waiter) streamSegment(records []*media.Record, isComplete bool, now tim
 	return outcomeServed
 }
 
+func (w *waiter) requestPayload(rungIndex int, start media.Position, now time.Time) {
+	w.hasRequestedPayload = true
+	w.list.requestRung(rungIndex, start, now)
+}
+
 // evaluateMissingRecord decides on a position that the window lacks. index is where it would be inserted.
 func (w *waiter) evaluateMissingRecord(current *snapshot, index int) outcome {
 	window, timeline := current.Window, w.resource.Timeline
 	switch {
+	case w.hasRequestedPayload && len(window) > 0:
+		// The media existed when it was requested, and expired while this edge could not reach its parent.
+		return w.fail(unconfirmedResponse)
 	case isExcluded(window, index, timeline, w.resource.Position):
 		return w.fail(missingMediaResponse)
 	case index < len(window):

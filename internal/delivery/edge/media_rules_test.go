@@ -157,3 +157,16 @@ func TestAbsenceProvesMediaMissingOnlyAfterALaterBarrier(t *testing.T) {
 		f.requireResponse(stream, absentChannelResponse)
 	})
 }
+
+func TestMediaThatExpiresWhileItIsFetchedIsRetryLater(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.setWindow([]*media.Record{{Header: f.log.Records[0].Header}}, f.log.Records[1:])
+		streams := []*fakeStream{f.get(mediaPath + "100.0.m4s"), f.get(mediaPath + "100.m4s")}
+		f.log.AppendParts(50)
+		f.setWindow(f.log.Records[5:])
+		f.confirm()
+		for _, stream := range streams {
+			f.requireResponse(stream, unconfirmedResponse)
+		}
+	})
+}

@@ -35,7 +35,8 @@ type waiter struct {
 	// rank is that of the session.
 	rank float64
 
-	rangeValue string
+	rangeValue          string
+	hasRequestedPayload bool
 	// nextPart is the first part of an in-progress segment that has not been streamed.
 	nextPart    int
 	isStreaming bool
