@@ -29,6 +29,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Benchmark](edge-benchmark.md) | How is the edge compared with other servers? |
 | Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
+| | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |
 | | [Deals](deals.md) | Where does a running deal live? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |

@@ -58,6 +58,13 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 		return err
 	}
 	defer server.Close() // It passes the leadership to another member first.
+	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
+	if err != nil {
+		return err
+	}
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
+	go leaderMonitor{server.Server, tlsConfig}.run(monitorContext)
 	for ready := server.Server.ReadyNotify(); ; ready = nil {
 		select {
 		case <-ready:

@@ -1,0 +1,94 @@
+package etcdserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"syscall"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"vaselka/internal/transport/wait"
+)
+
+// Raft notices a dead leader only by its silence, after 0.5 to 1 s, and every takeover of a lost zone waits for that.
+// A port that refuses connections shows at once that the leader's process has ended. See journal/etcd-election.md.
+
+const (
+	// campaignInterval is the time that one member has to win before the next tries. One with a shorter log loses.
+	campaignInterval = 150 * time.Millisecond
+	redialDelay      = 10 * time.Millisecond
+)
+
+// leaderMonitor starts an election when the leader's process has ended. An election is safe at any time.
+type leaderMonitor struct {
+	server    *etcdserver.EtcdServer
+	tlsConfig *tls.Config
+}
+
+func (m leaderMonitor) run(ctx context.Context) {
+	for wait.Sleep(ctx, redialDelay) {
+		leaderChanged, leader := m.server.LeaderChangedNotify(), m.server.Leader()
+		leaderContext, cancel := context.WithCancel(ctx)
+		if leader != 0 && leader != m.server.MemberID() {
+			go m.replaceAfterExit(leaderContext, leader)
+		}
+		select {
+		case <-leaderChanged:
+		case <-ctx.Done():
+		}
+		cancel()
+	}
+}
+
+// replaceAfterExit lets the running members campaign once each, in the order of their IDs, until ctx ends.
+func (m leaderMonitor) replaceAfterExit(ctx context.Context, leader types.ID) {
+	m.waitForExit(ctx, leader)
+	for _, member := range m.server.Cluster().Members() {
+		if member.ID == m.server.MemberID() {
+			break
+		}
+		if conn, err := m.dial(ctx, member.ID); err == nil {
+			_ = conn.Close()
+			wait.Sleep(ctx, campaignInterval)
+		}
+	}
+	if ctx.Err() == nil {
+		m.server.Logger().Warn("the leader's process has ended; starting an election")
+		// After a failure, Raft's own timeout starts the election.
+		_ = m.server.Process(ctx, &raftpb.Message{
+			Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(leader)), To: new(uint64(m.server.MemberID())), Term: new(m.server.Term()),
+		})
+	}
+}
+
+// waitForExit holds a connection to the member until its port refuses one, or ctx ends.
+func (m leaderMonitor) waitForExit(ctx context.Context, id types.ID) {
+	for {
+		conn, err := m.dial(ctx, id)
+		if err == nil {
+			stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+			_, _ = io.Copy(io.Discard, conn) // The member sends nothing.
+			stop()
+			_ = conn.Close()
+		}
+		if errors.Is(err, syscall.ECONNREFUSED) || !wait.Sleep(ctx, redialDelay) {
+			return
+		}
+	}
+}
+
+func (m leaderMonitor) dial(ctx context.Context, id types.ID) (net.Conn, error) {
+	member := m.server.Cluster().Member(id)
+	if member == nil {
+		return nil, net.ErrClosed
+	}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: campaignInterval}, Config: m.tlsConfig}
+	return dialer.DialContext(ctx, "tcp", strings.TrimPrefix(member.PeerURLs[0], raftScheme))
+}
