@@ -1,4 +1,4 @@
-// Package aesgcm implements AES-128-GCM (NIST SP 800-38D) with the 512-bit VAES and VPCLMULQDQ instructions, which
+// Package aesgcm implements AES-128-GCM (NIST SP 800-38D) with the vector instructions VAES and VPCLMULQDQ, which
 // crypto/cipher does not use. It also seals a plaintext that is scattered over several buffers without joining them.
 //
 // No branch or address depends on a key or on the data. journal/record-layer.md compares the alternatives.
@@ -16,11 +16,17 @@ const (
 	NonceSize = 12
 	TagSize   = 16
 
-	blockSize = 16
-	laneCount = 4
-	// batchSize is the input of one iteration of the assembly's main loop. A remainder takes a slower loop.
+	blockSize    = 16
+	maxLaneCount = 4
+	// batchSize is a multiple of the input of the assembly's main loop. A remainder takes a slower loop.
 	batchSize = 512
 )
+
+// laneCount is the number of blocks in one of the processor's vectors, or 0 if it lacks the instructions.
+var laneCount = detectLaneCount()
+
+// IsSupported reports whether the processor has the instructions: AMD from Zen 3, and Intel from Ice Lake.
+func IsSupported() bool { return laneCount > 0 }
 
 // fieldElement is an element of POLYVAL's field (RFC 8452), with its low half first.
 type fieldElement [2]uint64
@@ -29,8 +35,8 @@ type fieldElement [2]uint64
 // its layout.
 type Key struct {
 	roundKeys [11][blockSize]byte
-	// lanePowers is H^4, H^3, H^2 and H. vectorPowers is H^4, H^8, and so on to H^32.
-	lanePowers   [laneCount]fieldElement
+	// lanePowers is H^4, H^3, H^2 and H. vectorPowers is the first powers of H^laneCount.
+	lanePowers   [maxLaneCount]fieldElement
 	vectorPowers [8]fieldElement
 }
 
@@ -45,7 +51,7 @@ type state struct {
 func (k *Key) Expand(key [KeySize]byte) {
 	*k = Key{roundKeys: [11][blockSize]byte{key}}
 	expandKey(&k.roundKeys)
-	var zeros [laneCount * blockSize]byte
+	var zeros [maxLaneCount * blockSize]byte
 	var hashKey [blockSize]byte
 	encrypt(k, new(state), hashKey[:], zeros[:blockSize])
 	// POLYVAL's key is GHASH's, reversed and multiplied by x.
@@ -53,14 +59,15 @@ func (k *Key) Expand(key [KeySize]byte) {
 	carryMask := -(high >> 63)
 	power := state{hash: fieldElement{low<<1 ^ carryMask&1, (high<<1 | low>>63) ^ carryMask&(0xc2<<56)}}
 	// Hashing n blocks of zeros multiplies by H^n.
-	k.lanePowers[laneCount-1] = power.hash
-	for index := laneCount - 2; index >= 0; index-- {
+	k.lanePowers[maxLaneCount-1] = power.hash
+	for index := maxLaneCount - 2; index >= 0; index-- {
 		authenticate(k, &power, zeros[:blockSize])
 		k.lanePowers[index] = power.hash
 	}
+	power.hash = k.lanePowers[maxLaneCount-laneCount]
 	for index := range k.vectorPowers {
 		k.vectorPowers[index] = power.hash
-		authenticate(k, &power, zeros[:])
+		authenticate(k, &power, zeros[:laneCount*blockSize])
 	}
 }
 

@@ -23,7 +23,7 @@ type keyPair struct {
 
 func newKeyPair(t testing.TB, seed []byte) *keyPair {
 	if !IsSupported() {
-		t.Skip("the processor lacks AVX-512 with VAES")
+		t.Skip("the processor lacks VAES")
 	}
 	var paddedSeed [32]byte
 	copy(paddedSeed[:], seed)
@@ -63,15 +63,26 @@ func (p *keyPair) checkAgainstReference(t *testing.T, buffers [][]byte, addition
 	require.Equal(t, make([]byte, len(plaintext)), opened[len(prefix):], "unauthenticated plaintext remains")
 }
 
-func TestEverySizeMatchesCryptoCipher(t *testing.T) {
-	for size := range 4 * batchSize {
-		pair := newKeyPair(t, fmt.Append(nil, size))
-		pair.checkAgainstReference(t, [][]byte{pair.drawBytes(size)}, pair.drawBytes(size%150))
+// forEachLaneCount runs test with each implementation that the processor supports.
+func forEachLaneCount(test func()) {
+	test()
+	if laneCount == maxLaneCount {
+		laneCount = 2
+		defer func() { laneCount = maxLaneCount }()
+		test()
 	}
 }
 
+func TestEverySizeMatchesCryptoCipher(t *testing.T) {
+	forEachLaneCount(func() {
+		for size := range 4 * batchSize {
+			pair := newKeyPair(t, fmt.Append(nil, size))
+			pair.checkAgainstReference(t, [][]byte{pair.drawBytes(size)}, pair.drawBytes(size%150))
+		}
+	})
+}
+
 func TestNoAccessPastTheEndOfABuffer(t *testing.T) {
-	pair := newKeyPair(t, nil)
 	pageSize := os.Getpagesize()
 	mapGuardedPage := func() []byte {
 		pages, err := unix.Mmap(-1, 0, 2*pageSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
@@ -81,12 +92,15 @@ func TestNoAccessPastTheEndOfABuffer(t *testing.T) {
 		return pages[:pageSize:pageSize]
 	}
 	first, second := mapGuardedPage(), mapGuardedPage()
-	for size := range 3 * batchSize {
-		plaintext := first[pageSize-size:]
-		sealed := pair.Seal(second[pageSize-size-TagSize:][:0], pair.nonce, [][]byte{plaintext}, plaintext)
-		_, isAuthentic := pair.Open(plaintext[:0], pair.nonce, sealed, make([]byte, size))
-		require.True(t, isAuthentic)
-	}
+	forEachLaneCount(func() {
+		pair := newKeyPair(t, nil)
+		for size := range 3 * batchSize {
+			plaintext := first[pageSize-size:]
+			sealed := pair.Seal(second[pageSize-size-TagSize:][:0], pair.nonce, [][]byte{plaintext}, plaintext)
+			_, isAuthentic := pair.Open(plaintext[:0], pair.nonce, sealed, make([]byte, size))
+			require.True(t, isAuthentic)
+		}
+	})
 }
 
 func FuzzSealMatchesCryptoCipher(f *testing.F) {
@@ -94,9 +108,11 @@ func FuzzSealMatchesCryptoCipher(f *testing.F) {
 	f.Add([]byte("two frames"), []byte{}, uint16(5000), uint16(9), uint16(11375), []byte{23})
 	f.Add([]byte("batches"), make([]byte, 65), uint16(batchSize), uint16(0), uint16(65535), bytes.Repeat([]byte{0xff}, 1100))
 	f.Fuzz(func(t *testing.T, seed, additionalData []byte, firstSize, secondSize, thirdSize uint16, last []byte) {
-		pair := newKeyPair(t, seed)
-		buffers := [][]byte{pair.drawBytes(int(firstSize)), pair.drawBytes(int(secondSize)), pair.drawBytes(int(thirdSize)), last}
-		pair.checkAgainstReference(t, buffers, additionalData)
+		forEachLaneCount(func() {
+			pair := newKeyPair(t, seed)
+			buffers := [][]byte{pair.drawBytes(int(firstSize)), pair.drawBytes(int(secondSize)), pair.drawBytes(int(thirdSize)), last}
+			pair.checkAgainstReference(t, buffers, additionalData)
+		})
 	})
 }
 

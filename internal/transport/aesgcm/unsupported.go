@@ -4,8 +4,7 @@ package aesgcm
 
 const unsupportedMessage = "aesgcm: a key is used although IsSupported is false"
 
-// IsSupported reports whether the processor has the instructions.
-func IsSupported() bool { return false }
+func detectLaneCount() int { return 0 }
 
 func expandKey(*[11][blockSize]byte)       { panic(unsupportedMessage) }
 func encrypt(*Key, *state, []byte, []byte) { panic(unsupportedMessage) }

@@ -6,11 +6,23 @@
 
 DATA byteReversal<>+0(SB)/8, $0x08090a0b0c0d0e0f
 DATA byteReversal<>+8(SB)/8, $0x0001020304050607
-GLOBL byteReversal<>(SB), RODATA|NOPTR, $16
+DATA byteReversal<>+16(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+24(SB)/8, $0x0001020304050607
+DATA byteReversal<>+32(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+40(SB)/8, $0x0001020304050607
+DATA byteReversal<>+48(SB)/8, $0x08090a0b0c0d0e0f
+DATA byteReversal<>+56(SB)/8, $0x0001020304050607
+GLOBL byteReversal<>(SB), RODATA|NOPTR, $64
 
 DATA polynomial<>+0(SB)/8, $0xc200000000000000
 DATA polynomial<>+8(SB)/8, $0x0000000000000000
-GLOBL polynomial<>(SB), RODATA|NOPTR, $16
+DATA polynomial<>+16(SB)/8, $0xc200000000000000
+DATA polynomial<>+24(SB)/8, $0x0000000000000000
+DATA polynomial<>+32(SB)/8, $0xc200000000000000
+DATA polynomial<>+40(SB)/8, $0x0000000000000000
+DATA polynomial<>+48(SB)/8, $0xc200000000000000
+DATA polynomial<>+56(SB)/8, $0x0000000000000000
+GLOBL polynomial<>(SB), RODATA|NOPTR, $64
 
 DATA laneIndex<>+0(SB)/8, $0x0000000000000000
 DATA laneIndex<>+8(SB)/8, $0x0000000000000000
@@ -22,9 +34,24 @@ DATA laneIndex<>+48(SB)/8, $0x0000000000000003
 DATA laneIndex<>+56(SB)/8, $0x0000000000000000
 GLOBL laneIndex<>(SB), RODATA|NOPTR, $64
 
-DATA laneCount<>+0(SB)/8, $0x0000000000000004
-DATA laneCount<>+8(SB)/8, $0x0000000000000000
-GLOBL laneCount<>(SB), RODATA|NOPTR, $16
+DATA one<>+0(SB)/8, $0x0000000000000001
+DATA one<>+8(SB)/8, $0x0000000000000000
+DATA one<>+16(SB)/8, $0x0000000000000001
+DATA one<>+24(SB)/8, $0x0000000000000000
+DATA one<>+32(SB)/8, $0x0000000000000001
+DATA one<>+40(SB)/8, $0x0000000000000000
+DATA one<>+48(SB)/8, $0x0000000000000001
+DATA one<>+56(SB)/8, $0x0000000000000000
+GLOBL one<>(SB), RODATA|NOPTR, $64
+
+// func readExtendedFeatures() uint32
+// Requires: CPUID
+TEXT ·readExtendedFeatures(SB), NOSPLIT, $0-4
+	MOVL $0x00000007, AX
+	XORL CX, CX
+	CPUID
+	MOVL CX, ret+0(FP)
+	RET
 
 // func expandKey(roundKeys *byte)
 // Requires: AES, AVX
@@ -113,22 +140,969 @@ TEXT ·expandKey(SB), NOSPLIT, $0-8
 	VMOVDQU          X0, 160(AX)
 	RET
 
-// func encrypt(key *byte, state *byte, output []byte, input []byte)
+DATA laneCount256<>+0(SB)/8, $0x0000000000000002
+DATA laneCount256<>+8(SB)/8, $0x0000000000000000
+DATA laneCount256<>+16(SB)/8, $0x0000000000000002
+DATA laneCount256<>+24(SB)/8, $0x0000000000000000
+DATA laneCount256<>+32(SB)/8, $0x0000000000000002
+DATA laneCount256<>+40(SB)/8, $0x0000000000000000
+DATA laneCount256<>+48(SB)/8, $0x0000000000000002
+DATA laneCount256<>+56(SB)/8, $0x0000000000000000
+GLOBL laneCount256<>(SB), RODATA|NOPTR, $64
+
+// func encrypt256(key *byte, state *byte, output []byte, input []byte)
+// Requires: AVX, AVX2, VAES, VPCLMULQDQ
+TEXT ·encrypt256(SB), NOSPLIT, $0-64
+	MOVQ           output_base+16(FP), AX
+	MOVQ           key+0(FP), CX
+	MOVQ           state+8(FP), DX
+	MOVQ           input_base+40(FP), BX
+	MOVQ           input_len+48(FP), SI
+	VPXOR          Y0, Y0, Y0
+	VMOVDQU        16(DX), X0
+	VBROADCASTI128 (DX), Y1
+	VPADDD         laneIndex<>+0(SB), Y1, Y1
+	CMPQ           SI, $0x00000100
+	JB             remainder
+	VPXOR          Y2, Y2, Y2
+	VBROADCASTI128 (CX), Y3
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y4
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y4, Y4
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y5
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y5, Y5
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y6
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y6, Y6
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y7
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y7, Y7
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y8
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y8, Y8
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y9
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y9, Y9
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y10
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y10, Y10
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y11
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y11, Y11
+	VBROADCASTI128 16(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 32(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 48(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 64(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 80(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 96(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 112(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 128(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 144(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 160(CX), Y3
+	VAESENCLAST    Y3, Y4, Y4
+	VAESENCLAST    Y3, Y5, Y5
+	VAESENCLAST    Y3, Y6, Y6
+	VAESENCLAST    Y3, Y7, Y7
+	VAESENCLAST    Y3, Y8, Y8
+	VAESENCLAST    Y3, Y9, Y9
+	VAESENCLAST    Y3, Y10, Y10
+	VAESENCLAST    Y3, Y11, Y11
+	VPXOR          (BX), Y4, Y4
+	VMOVDQU        Y4, (AX)
+	VPXOR          32(BX), Y5, Y5
+	VMOVDQU        Y5, 32(AX)
+	VPXOR          64(BX), Y6, Y6
+	VMOVDQU        Y6, 64(AX)
+	VPXOR          96(BX), Y7, Y7
+	VMOVDQU        Y7, 96(AX)
+	VPXOR          128(BX), Y8, Y8
+	VMOVDQU        Y8, 128(AX)
+	VPXOR          160(BX), Y9, Y9
+	VMOVDQU        Y9, 160(AX)
+	VPXOR          192(BX), Y10, Y10
+	VMOVDQU        Y10, 192(AX)
+	VPXOR          224(BX), Y11, Y11
+	VMOVDQU        Y11, 224(AX)
+	ADDQ           $0x00000100, AX
+	ADDQ           $0x00000100, BX
+	SUBQ           $0x00000100, SI
+	CMPQ           SI, $0x00000100
+	JB             last_batch
+
+batches:
+	VBROADCASTI128 (CX), Y3
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y4
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y4, Y4
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y5
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y5, Y5
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y6
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y6, Y6
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y7
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y7, Y7
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y8
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y8, Y8
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y9
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y9, Y9
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y10
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y10, Y10
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y11
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y11, Y11
+	VBROADCASTI128 16(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 352(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 32(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -256(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPXOR          Y0, Y2, Y2
+	VPXOR          Y0, Y0, Y0
+	VBROADCASTI128 336(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 48(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -224(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 320(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 64(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -192(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 304(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 80(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -160(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 288(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 96(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -128(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 272(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 112(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -96(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 256(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 128(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -64(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 240(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 144(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        -32(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y12, Y3
+	VPSHUFD        $0x4e, Y12, Y12
+	VPXOR          Y3, Y14, Y14
+	VPXOR          Y12, Y14, Y14
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y14, Y3
+	VPSHUFD        $0x4e, Y14, Y14
+	VPXOR          Y3, Y13, Y13
+	VPXOR          Y14, Y13, Y13
+	VPXOR          Y2, Y13, Y2
+	VBROADCASTI128 160(CX), Y3
+	VAESENCLAST    Y3, Y4, Y4
+	VAESENCLAST    Y3, Y5, Y5
+	VAESENCLAST    Y3, Y6, Y6
+	VAESENCLAST    Y3, Y7, Y7
+	VAESENCLAST    Y3, Y8, Y8
+	VAESENCLAST    Y3, Y9, Y9
+	VAESENCLAST    Y3, Y10, Y10
+	VAESENCLAST    Y3, Y11, Y11
+	VPXOR          (BX), Y4, Y4
+	VMOVDQU        Y4, (AX)
+	VPXOR          32(BX), Y5, Y5
+	VMOVDQU        Y5, 32(AX)
+	VPXOR          64(BX), Y6, Y6
+	VMOVDQU        Y6, 64(AX)
+	VPXOR          96(BX), Y7, Y7
+	VMOVDQU        Y7, 96(AX)
+	VPXOR          128(BX), Y8, Y8
+	VMOVDQU        Y8, 128(AX)
+	VPXOR          160(BX), Y9, Y9
+	VMOVDQU        Y9, 160(AX)
+	VPXOR          192(BX), Y10, Y10
+	VMOVDQU        Y10, 192(AX)
+	VPXOR          224(BX), Y11, Y11
+	VMOVDQU        Y11, 224(AX)
+	ADDQ           $0x00000100, AX
+	ADDQ           $0x00000100, BX
+	SUBQ           $0x00000100, SI
+	CMPQ           SI, $0x00000100
+	JAE            batches
+
+last_batch:
+	VBROADCASTI128 352(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -256(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPXOR          Y0, Y2, Y2
+	VPXOR          Y0, Y0, Y0
+	VBROADCASTI128 336(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -224(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 320(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -192(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 304(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -160(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 288(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -128(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 272(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -96(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 256(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -64(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 240(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y7
+	VPXOR          Y7, Y4, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y7
+	VPXOR          Y7, Y5, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y7
+	VPXOR          Y7, Y6, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VMOVDQU        -32(AX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y4, Y3
+	VPSHUFD        $0x4e, Y4, Y4
+	VPXOR          Y3, Y6, Y6
+	VPXOR          Y4, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y6, Y3
+	VPSHUFD        $0x4e, Y6, Y6
+	VPXOR          Y3, Y5, Y5
+	VPXOR          Y6, Y5, Y5
+	VPXOR          Y2, Y5, Y2
+	VMOVDQU        208(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y4, Y2
+	VPSHUFD        $0x4e, Y4, Y4
+	VPXOR          Y2, Y6, Y6
+	VPXOR          Y4, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y6, Y2
+	VPSHUFD        $0x4e, Y6, Y6
+	VPXOR          Y2, Y5, Y5
+	VPXOR          Y6, Y5, Y5
+	VEXTRACTI128   $0x01, Y5, X0
+	VPXOR          X0, X5, X0
+
+remainder:
+	TESTQ          SI, SI
+	JLE            done
+	VPXOR          Y2, Y2, Y2
+	VMOVDQU        (BX), X2
+	VBROADCASTI128 (CX), Y3
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y4
+	VPADDD         one<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y4, Y4
+	VBROADCASTI128 16(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 32(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 48(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 64(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 80(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 96(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 112(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 128(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 144(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 160(CX), Y3
+	VAESENCLAST    Y3, Y4, Y4
+	VPXOR          X2, X4, X4
+	VMOVDQU        X4, (AX)
+	VPSHUFB        byteReversal<>+0(SB), Y4, Y4
+	VPXOR          Y0, Y4, Y4
+	VBROADCASTI128 224(CX), Y2
+	VPCLMULQDQ     $0x00, Y4, Y2, Y3
+	VPCLMULQDQ     $0x11, Y4, Y2, Y5
+	VPCLMULQDQ     $0x01, Y4, Y2, Y6
+	VPCLMULQDQ     $0x10, Y4, Y2, Y2
+	VPXOR          Y2, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y3, Y2
+	VPSHUFD        $0x4e, Y3, Y3
+	VPXOR          Y2, Y6, Y6
+	VPXOR          Y3, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y6, Y2
+	VPSHUFD        $0x4e, Y6, Y6
+	VPXOR          Y2, Y5, Y5
+	VPXOR          Y6, Y5, Y5
+	VEXTRACTI128   $0x01, Y5, X0
+	VPXOR          X0, X5, X0
+	ADDQ           $0x00000010, AX
+	ADDQ           $0x00000010, BX
+	SUBQ           $0x00000010, SI
+	JMP            remainder
+
+done:
+	VMOVDQU X0, 16(DX)
+	VZEROUPPER
+	RET
+
+// func decrypt256(key *byte, state *byte, output []byte, input []byte)
+// Requires: AVX, AVX2, VAES, VPCLMULQDQ
+TEXT ·decrypt256(SB), NOSPLIT, $0-64
+	MOVQ           output_base+16(FP), AX
+	MOVQ           key+0(FP), CX
+	MOVQ           state+8(FP), DX
+	MOVQ           input_base+40(FP), BX
+	MOVQ           input_len+48(FP), SI
+	VPXOR          Y0, Y0, Y0
+	VMOVDQU        16(DX), X0
+	VBROADCASTI128 (DX), Y1
+	VPADDD         laneIndex<>+0(SB), Y1, Y1
+	CMPQ           SI, $0x00000100
+	JB             remainder
+	VPXOR          Y2, Y2, Y2
+
+batches:
+	VBROADCASTI128 (CX), Y3
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y4
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y4, Y4
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y5
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y5, Y5
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y6
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y6, Y6
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y7
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y7, Y7
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y8
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y8, Y8
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y9
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y9, Y9
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y10
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y10, Y10
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y11
+	VPADDD         laneCount256<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y11, Y11
+	VBROADCASTI128 16(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VAESENC        Y3, Y5, Y5
+	VAESENC        Y3, Y6, Y6
+	VAESENC        Y3, Y7, Y7
+	VAESENC        Y3, Y8, Y8
+	VAESENC        Y3, Y9, Y9
+	VAESENC        Y3, Y10, Y10
+	VAESENC        Y3, Y11, Y11
+	VBROADCASTI128 352(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 32(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        (BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPXOR          Y0, Y2, Y2
+	VPXOR          Y0, Y0, Y0
+	VBROADCASTI128 336(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 48(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        32(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 320(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 64(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        64(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 304(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 80(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        96(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 288(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 96(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        128(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 272(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 112(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        160(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 256(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 128(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        192(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VBROADCASTI128 240(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y15
+	VPXOR          Y15, Y12, Y12
+	VPCLMULQDQ     $0x11, Y2, Y3, Y15
+	VPXOR          Y15, Y13, Y13
+	VPCLMULQDQ     $0x01, Y2, Y3, Y15
+	VPXOR          Y15, Y14, Y14
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y14, Y14
+	VBROADCASTI128 144(CX), Y2
+	VAESENC        Y2, Y4, Y4
+	VAESENC        Y2, Y5, Y5
+	VAESENC        Y2, Y6, Y6
+	VAESENC        Y2, Y7, Y7
+	VAESENC        Y2, Y8, Y8
+	VAESENC        Y2, Y9, Y9
+	VAESENC        Y2, Y10, Y10
+	VAESENC        Y2, Y11, Y11
+	VMOVDQU        224(BX), Y2
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y12, Y3
+	VPSHUFD        $0x4e, Y12, Y12
+	VPXOR          Y3, Y14, Y14
+	VPXOR          Y12, Y14, Y14
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y14, Y3
+	VPSHUFD        $0x4e, Y14, Y14
+	VPXOR          Y3, Y13, Y13
+	VPXOR          Y14, Y13, Y13
+	VPXOR          Y2, Y13, Y2
+	VBROADCASTI128 160(CX), Y3
+	VAESENCLAST    Y3, Y4, Y4
+	VAESENCLAST    Y3, Y5, Y5
+	VAESENCLAST    Y3, Y6, Y6
+	VAESENCLAST    Y3, Y7, Y7
+	VAESENCLAST    Y3, Y8, Y8
+	VAESENCLAST    Y3, Y9, Y9
+	VAESENCLAST    Y3, Y10, Y10
+	VAESENCLAST    Y3, Y11, Y11
+	VPXOR          (BX), Y4, Y4
+	VMOVDQU        Y4, (AX)
+	VPXOR          32(BX), Y5, Y5
+	VMOVDQU        Y5, 32(AX)
+	VPXOR          64(BX), Y6, Y6
+	VMOVDQU        Y6, 64(AX)
+	VPXOR          96(BX), Y7, Y7
+	VMOVDQU        Y7, 96(AX)
+	VPXOR          128(BX), Y8, Y8
+	VMOVDQU        Y8, 128(AX)
+	VPXOR          160(BX), Y9, Y9
+	VMOVDQU        Y9, 160(AX)
+	VPXOR          192(BX), Y10, Y10
+	VMOVDQU        Y10, 192(AX)
+	VPXOR          224(BX), Y11, Y11
+	VMOVDQU        Y11, 224(AX)
+	ADDQ           $0x00000100, AX
+	ADDQ           $0x00000100, BX
+	SUBQ           $0x00000100, SI
+	CMPQ           SI, $0x00000100
+	JAE            batches
+	VMOVDQU        208(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y4, Y2
+	VPSHUFD        $0x4e, Y4, Y4
+	VPXOR          Y2, Y6, Y6
+	VPXOR          Y4, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y6, Y2
+	VPSHUFD        $0x4e, Y6, Y6
+	VPXOR          Y2, Y5, Y5
+	VPXOR          Y6, Y5, Y5
+	VEXTRACTI128   $0x01, Y5, X0
+	VPXOR          X0, X5, X0
+
+remainder:
+	TESTQ          SI, SI
+	JLE            done
+	VPXOR          Y2, Y2, Y2
+	VMOVDQU        (BX), X2
+	VBROADCASTI128 (CX), Y3
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y4
+	VPADDD         one<>+0(SB), Y1, Y1
+	VPXOR          Y3, Y4, Y4
+	VBROADCASTI128 16(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 32(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 48(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 64(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 80(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 96(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 112(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 128(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 144(CX), Y3
+	VAESENC        Y3, Y4, Y4
+	VBROADCASTI128 160(CX), Y3
+	VAESENCLAST    Y3, Y4, Y4
+	VPXOR          X2, X4, X4
+	VMOVDQU        X4, (AX)
+	VPSHUFB        byteReversal<>+0(SB), Y2, Y2
+	VPXOR          Y0, Y2, Y2
+	VBROADCASTI128 224(CX), Y3
+	VPCLMULQDQ     $0x00, Y2, Y3, Y4
+	VPCLMULQDQ     $0x11, Y2, Y3, Y5
+	VPCLMULQDQ     $0x01, Y2, Y3, Y6
+	VPCLMULQDQ     $0x10, Y2, Y3, Y2
+	VPXOR          Y2, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y4, Y2
+	VPSHUFD        $0x4e, Y4, Y4
+	VPXOR          Y2, Y6, Y6
+	VPXOR          Y4, Y6, Y6
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y6, Y2
+	VPSHUFD        $0x4e, Y6, Y6
+	VPXOR          Y2, Y5, Y5
+	VPXOR          Y6, Y5, Y5
+	VEXTRACTI128   $0x01, Y5, X0
+	VPXOR          X0, X5, X0
+	ADDQ           $0x00000010, AX
+	ADDQ           $0x00000010, BX
+	SUBQ           $0x00000010, SI
+	JMP            remainder
+
+done:
+	VMOVDQU X0, 16(DX)
+	VZEROUPPER
+	RET
+
+// func authenticate256(key *byte, state *byte, input []byte)
+// Requires: AVX, AVX2, VPCLMULQDQ
+TEXT ·authenticate256(SB), NOSPLIT, $0-40
+	MOVQ    key+0(FP), AX
+	MOVQ    state+8(FP), CX
+	MOVQ    input_base+16(FP), DX
+	MOVQ    input_len+24(FP), BX
+	VPXOR   Y0, Y0, Y0
+	VMOVDQU 16(CX), X0
+
+remainder:
+	TESTQ          BX, BX
+	JLE            done
+	VPXOR          Y1, Y1, Y1
+	VMOVDQU        (DX), X1
+	VPSHUFB        byteReversal<>+0(SB), Y1, Y1
+	VPXOR          Y0, Y1, Y1
+	VBROADCASTI128 224(AX), Y2
+	VPCLMULQDQ     $0x00, Y1, Y2, Y3
+	VPCLMULQDQ     $0x11, Y1, Y2, Y4
+	VPCLMULQDQ     $0x01, Y1, Y2, Y5
+	VPCLMULQDQ     $0x10, Y1, Y2, Y1
+	VPXOR          Y1, Y5, Y5
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y3, Y1
+	VPSHUFD        $0x4e, Y3, Y3
+	VPXOR          Y1, Y5, Y5
+	VPXOR          Y3, Y5, Y5
+	VPCLMULQDQ     $0x00, polynomial<>+0(SB), Y5, Y1
+	VPSHUFD        $0x4e, Y5, Y5
+	VPXOR          Y1, Y4, Y4
+	VPXOR          Y5, Y4, Y4
+	VEXTRACTI128   $0x01, Y4, X0
+	VPXOR          X0, X4, X0
+	ADDQ           $0x00000010, DX
+	SUBQ           $0x00000010, BX
+	JMP            remainder
+
+done:
+	VMOVDQU X0, 16(CX)
+	VZEROUPPER
+	RET
+
+DATA laneCount512<>+0(SB)/8, $0x0000000000000004
+DATA laneCount512<>+8(SB)/8, $0x0000000000000000
+DATA laneCount512<>+16(SB)/8, $0x0000000000000004
+DATA laneCount512<>+24(SB)/8, $0x0000000000000000
+DATA laneCount512<>+32(SB)/8, $0x0000000000000004
+DATA laneCount512<>+40(SB)/8, $0x0000000000000000
+DATA laneCount512<>+48(SB)/8, $0x0000000000000004
+DATA laneCount512<>+56(SB)/8, $0x0000000000000000
+GLOBL laneCount512<>(SB), RODATA|NOPTR, $64
+
+// func encrypt512(key *byte, state *byte, output []byte, input []byte)
 // Requires: AVX, AVX512BW, AVX512F, AVX512VL, BMI2, CMOV, VAES, VPCLMULQDQ
-TEXT ·encrypt(SB), NOSPLIT, $0-64
+TEXT ·encrypt512(SB), NOSPLIT, $0-64
 	MOVQ            output_base+16(FP), AX
 	MOVQ            key+0(FP), CX
 	MOVQ            state+8(FP), DX
 	MOVQ            input_base+40(FP), BX
 	MOVQ            input_len+48(FP), SI
-	VBROADCASTI32X4 byteReversal<>+0(SB), Z0
-	VBROADCASTI32X4 polynomial<>+0(SB), Z1
+	VMOVDQU64       byteReversal<>+0(SB), Z0
+	VMOVDQU64       polynomial<>+0(SB), Z1
+	VPXORQ          Z2, Z2, Z2
 	VMOVDQU64       16(DX), X2
 	VBROADCASTI32X4 (DX), Z3
-	VBROADCASTI32X4 laneCount<>+0(SB), Z4
+	VMOVDQU64       laneCount512<>+0(SB), Z4
 	VPADDD          laneIndex<>+0(SB), Z3, Z3
 	CMPQ            SI, $0x00000200
-	JB              vectors
+	JB              remainder
 	VBROADCASTI32X4 240(CX), Z5
 	VPSHUFD         $0x4e, Z5, Z6
 	VPXORQ          Z5, Z6, Z6
@@ -326,142 +1300,142 @@ batches:
 	VAESENC         Z5, Z20, Z20
 	VAESENC         Z5, Z21, Z21
 	VAESENC         Z5, Z22, Z22
-	VMOVDQU64       -512(AX), Z5
-	VPSHUFB         Z0, Z5, Z5
-	VPXORQ          Z2, Z5, Z5
+	VBROADCASTI32X4 352(CX), Z5
+	VPCLMULQDQ      $0x00, Z7, Z5, Z23
+	VPCLMULQDQ      $0x11, Z7, Z5, Z5
+	VPSHUFD         $0x4e, Z7, Z24
+	VPXORQ          Z7, Z24, Z24
+	VPCLMULQDQ      $0x00, Z24, Z14, Z7
+	VBROADCASTI32X4 32(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       -512(AX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VPXORQ          Z2, Z24, Z24
 	VPXORQ          Z2, Z2, Z2
-	VBROADCASTI32X4 336(CX), Z23
-	VPCLMULQDQ      $0x00, Z5, Z23, Z24
-	VPCLMULQDQ      $0x11, Z5, Z23, Z23
-	VPSHUFD         $0x4e, Z5, Z25
-	VPXORQ          Z5, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z13, Z5
-	VBROADCASTI32X4 32(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VMOVDQU64       -448(AX), Z25
-	VPSHUFB         Z0, Z25, Z25
-	VBROADCASTI32X4 320(CX), Z26
-	VPCLMULQDQ      $0x00, Z25, Z26, Z27
-	VPCLMULQDQ      $0x11, Z25, Z26, Z26
-	VPSHUFD         $0x4e, Z25, Z28
-	VPXORQ          Z25, Z28, Z28
-	VPCLMULQDQ      $0x00, Z28, Z12, Z25
-	VBROADCASTI32X4 48(CX), Z28
-	VAESENC         Z28, Z15, Z15
-	VAESENC         Z28, Z16, Z16
-	VAESENC         Z28, Z17, Z17
-	VAESENC         Z28, Z18, Z18
-	VAESENC         Z28, Z19, Z19
-	VAESENC         Z28, Z20, Z20
-	VAESENC         Z28, Z21, Z21
-	VAESENC         Z28, Z22, Z22
-	VMOVDQU64       -384(AX), Z28
-	VPSHUFB         Z0, Z28, Z28
-	VBROADCASTI32X4 304(CX), Z29
-	VPCLMULQDQ      $0x00, Z28, Z29, Z30
-	VPTERNLOGQ      $0x96, Z27, Z30, Z24
-	VPCLMULQDQ      $0x11, Z28, Z29, Z27
-	VPTERNLOGQ      $0x96, Z26, Z27, Z23
-	VPSHUFD         $0x4e, Z28, Z26
-	VPXORQ          Z28, Z26, Z26
-	VPCLMULQDQ      $0x00, Z26, Z11, Z26
+	VBROADCASTI32X4 336(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z13, Z24
+	VBROADCASTI32X4 48(CX), Z27
+	VAESENC         Z27, Z15, Z15
+	VAESENC         Z27, Z16, Z16
+	VAESENC         Z27, Z17, Z17
+	VAESENC         Z27, Z18, Z18
+	VAESENC         Z27, Z19, Z19
+	VAESENC         Z27, Z20, Z20
+	VAESENC         Z27, Z21, Z21
+	VAESENC         Z27, Z22, Z22
+	VMOVDQU64       -448(AX), Z27
+	VPSHUFB         Z0, Z27, Z27
+	VBROADCASTI32X4 320(CX), Z28
+	VPCLMULQDQ      $0x00, Z27, Z28, Z29
+	VPTERNLOGQ      $0x96, Z26, Z29, Z23
+	VPCLMULQDQ      $0x11, Z27, Z28, Z26
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
-	VBROADCASTI32X4 64(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VMOVDQU64       -320(AX), Z25
-	VPSHUFB         Z0, Z25, Z25
-	VBROADCASTI32X4 288(CX), Z26
-	VPCLMULQDQ      $0x00, Z25, Z26, Z27
-	VPCLMULQDQ      $0x11, Z25, Z26, Z26
-	VPSHUFD         $0x4e, Z25, Z28
-	VPXORQ          Z25, Z28, Z28
-	VPCLMULQDQ      $0x00, Z28, Z10, Z25
-	VBROADCASTI32X4 80(CX), Z28
-	VAESENC         Z28, Z15, Z15
-	VAESENC         Z28, Z16, Z16
-	VAESENC         Z28, Z17, Z17
-	VAESENC         Z28, Z18, Z18
-	VAESENC         Z28, Z19, Z19
-	VAESENC         Z28, Z20, Z20
-	VAESENC         Z28, Z21, Z21
-	VAESENC         Z28, Z22, Z22
-	VMOVDQU64       -256(AX), Z28
-	VPSHUFB         Z0, Z28, Z28
-	VBROADCASTI32X4 272(CX), Z29
-	VPCLMULQDQ      $0x00, Z28, Z29, Z30
-	VPTERNLOGQ      $0x96, Z27, Z30, Z24
-	VPCLMULQDQ      $0x11, Z28, Z29, Z27
-	VPTERNLOGQ      $0x96, Z26, Z27, Z23
-	VPSHUFD         $0x4e, Z28, Z26
-	VPXORQ          Z28, Z26, Z26
-	VPCLMULQDQ      $0x00, Z26, Z9, Z26
+	VPSHUFD         $0x4e, Z27, Z25
+	VPXORQ          Z27, Z25, Z25
+	VPCLMULQDQ      $0x00, Z25, Z12, Z25
+	VPTERNLOGQ      $0x96, Z24, Z25, Z7
+	VBROADCASTI32X4 64(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       -384(AX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VBROADCASTI32X4 304(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z11, Z24
+	VBROADCASTI32X4 80(CX), Z27
+	VAESENC         Z27, Z15, Z15
+	VAESENC         Z27, Z16, Z16
+	VAESENC         Z27, Z17, Z17
+	VAESENC         Z27, Z18, Z18
+	VAESENC         Z27, Z19, Z19
+	VAESENC         Z27, Z20, Z20
+	VAESENC         Z27, Z21, Z21
+	VAESENC         Z27, Z22, Z22
+	VMOVDQU64       -320(AX), Z27
+	VPSHUFB         Z0, Z27, Z27
+	VBROADCASTI32X4 288(CX), Z28
+	VPCLMULQDQ      $0x00, Z27, Z28, Z29
+	VPTERNLOGQ      $0x96, Z26, Z29, Z23
+	VPCLMULQDQ      $0x11, Z27, Z28, Z26
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
-	VBROADCASTI32X4 96(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VMOVDQU64       -192(AX), Z25
-	VPSHUFB         Z0, Z25, Z25
-	VBROADCASTI32X4 256(CX), Z26
-	VPCLMULQDQ      $0x00, Z25, Z26, Z27
-	VPCLMULQDQ      $0x11, Z25, Z26, Z26
-	VPSHUFD         $0x4e, Z25, Z28
-	VPXORQ          Z25, Z28, Z28
-	VPCLMULQDQ      $0x00, Z28, Z8, Z25
-	VBROADCASTI32X4 112(CX), Z28
-	VAESENC         Z28, Z15, Z15
-	VAESENC         Z28, Z16, Z16
-	VAESENC         Z28, Z17, Z17
-	VAESENC         Z28, Z18, Z18
-	VAESENC         Z28, Z19, Z19
-	VAESENC         Z28, Z20, Z20
-	VAESENC         Z28, Z21, Z21
-	VAESENC         Z28, Z22, Z22
-	VMOVDQU64       -128(AX), Z28
-	VPSHUFB         Z0, Z28, Z28
-	VBROADCASTI32X4 240(CX), Z29
-	VPCLMULQDQ      $0x00, Z28, Z29, Z30
-	VPTERNLOGQ      $0x96, Z27, Z30, Z24
-	VPCLMULQDQ      $0x11, Z28, Z29, Z27
-	VPTERNLOGQ      $0x96, Z26, Z27, Z23
-	VPSHUFD         $0x4e, Z28, Z26
-	VPXORQ          Z28, Z26, Z26
-	VPCLMULQDQ      $0x00, Z26, Z6, Z26
+	VPSHUFD         $0x4e, Z27, Z25
+	VPXORQ          Z27, Z25, Z25
+	VPCLMULQDQ      $0x00, Z25, Z10, Z25
+	VPTERNLOGQ      $0x96, Z24, Z25, Z7
+	VBROADCASTI32X4 96(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       -256(AX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VBROADCASTI32X4 272(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z9, Z24
+	VBROADCASTI32X4 112(CX), Z27
+	VAESENC         Z27, Z15, Z15
+	VAESENC         Z27, Z16, Z16
+	VAESENC         Z27, Z17, Z17
+	VAESENC         Z27, Z18, Z18
+	VAESENC         Z27, Z19, Z19
+	VAESENC         Z27, Z20, Z20
+	VAESENC         Z27, Z21, Z21
+	VAESENC         Z27, Z22, Z22
+	VMOVDQU64       -192(AX), Z27
+	VPSHUFB         Z0, Z27, Z27
+	VBROADCASTI32X4 256(CX), Z28
+	VPCLMULQDQ      $0x00, Z27, Z28, Z29
+	VPTERNLOGQ      $0x96, Z26, Z29, Z23
+	VPCLMULQDQ      $0x11, Z27, Z28, Z26
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
-	VBROADCASTI32X4 128(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VBROADCASTI32X4 352(CX), Z25
-	VPCLMULQDQ      $0x00, Z7, Z25, Z26
-	VPCLMULQDQ      $0x11, Z7, Z25, Z25
-	VPSHUFD         $0x4e, Z7, Z27
-	VPXORQ          Z7, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z14, Z7
+	VPSHUFD         $0x4e, Z27, Z25
+	VPXORQ          Z27, Z25, Z25
+	VPCLMULQDQ      $0x00, Z25, Z8, Z25
+	VPTERNLOGQ      $0x96, Z24, Z25, Z7
+	VBROADCASTI32X4 128(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       -128(AX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VBROADCASTI32X4 240(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z6, Z24
 	VBROADCASTI32X4 144(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -473,17 +1447,17 @@ batches:
 	VAESENC         Z27, Z22, Z22
 	VMOVDQU64       -64(AX), Z27
 	VPSHUFB         Z0, Z27, Z27
-	VPXORQ          Z26, Z24, Z24
-	VPXORQ          Z7, Z5, Z5
-	VPXORQ          Z25, Z23, Z23
-	VPTERNLOGQ      $0x96, Z24, Z23, Z5
-	VPCLMULQDQ      $0x00, Z24, Z1, Z7
-	VPSHUFD         $0x4e, Z24, Z24
-	VPTERNLOGQ      $0x96, Z7, Z24, Z5
-	VPCLMULQDQ      $0x00, Z5, Z1, Z7
-	VPSHUFD         $0x4e, Z5, Z5
-	VPTERNLOGQ      $0x96, Z7, Z5, Z23
-	VPXORQ          Z27, Z23, Z7
+	VPXORQ          Z26, Z23, Z23
+	VPXORQ          Z24, Z7, Z7
+	VPXORQ          Z25, Z5, Z5
+	VPTERNLOGQ      $0x96, Z23, Z5, Z7
+	VPCLMULQDQ      $0x00, Z1, Z23, Z24
+	VPSHUFD         $0x4e, Z23, Z23
+	VPTERNLOGQ      $0x96, Z24, Z23, Z7
+	VPCLMULQDQ      $0x00, Z1, Z7, Z23
+	VPSHUFD         $0x4e, Z7, Z7
+	VPTERNLOGQ      $0x96, Z23, Z7, Z5
+	VPXORQ          Z27, Z5, Z7
 	VBROADCASTI32X4 160(CX), Z5
 	VAESENCLAST     Z5, Z15, Z15
 	VAESENCLAST     Z5, Z16, Z16
@@ -516,113 +1490,110 @@ batches:
 	JAE             batches
 
 last_batch:
-	VMOVDQU64       -512(AX), Z5
-	VPSHUFB         Z0, Z5, Z5
-	VPXORQ          Z2, Z5, Z5
-	VPXORQ          Z2, Z2, Z2
-	VBROADCASTI32X4 336(CX), Z15
-	VPCLMULQDQ      $0x00, Z5, Z15, Z16
-	VPCLMULQDQ      $0x11, Z5, Z15, Z15
-	VPSHUFD         $0x4e, Z5, Z17
-	VPXORQ          Z5, Z17, Z17
-	VPCLMULQDQ      $0x00, Z17, Z13, Z5
-	VMOVDQU64       -448(AX), Z13
-	VPSHUFB         Z0, Z13, Z13
-	VBROADCASTI32X4 320(CX), Z17
-	VPCLMULQDQ      $0x00, Z13, Z17, Z18
-	VPCLMULQDQ      $0x11, Z13, Z17, Z17
-	VPSHUFD         $0x4e, Z13, Z19
-	VPXORQ          Z13, Z19, Z19
-	VPCLMULQDQ      $0x00, Z19, Z12, Z12
-	VMOVDQU64       -384(AX), Z13
-	VPSHUFB         Z0, Z13, Z13
-	VBROADCASTI32X4 304(CX), Z19
-	VPCLMULQDQ      $0x00, Z13, Z19, Z20
-	VPTERNLOGQ      $0x96, Z18, Z20, Z16
-	VPCLMULQDQ      $0x11, Z13, Z19, Z18
-	VPTERNLOGQ      $0x96, Z17, Z18, Z15
-	VPSHUFD         $0x4e, Z13, Z17
-	VPXORQ          Z13, Z17, Z17
-	VPCLMULQDQ      $0x00, Z17, Z11, Z11
-	VPTERNLOGQ      $0x96, Z12, Z11, Z5
-	VMOVDQU64       -320(AX), Z11
-	VPSHUFB         Z0, Z11, Z11
-	VBROADCASTI32X4 288(CX), Z12
-	VPCLMULQDQ      $0x00, Z11, Z12, Z13
-	VPCLMULQDQ      $0x11, Z11, Z12, Z12
-	VPSHUFD         $0x4e, Z11, Z17
-	VPXORQ          Z11, Z17, Z17
-	VPCLMULQDQ      $0x00, Z17, Z10, Z10
-	VMOVDQU64       -256(AX), Z11
-	VPSHUFB         Z0, Z11, Z11
-	VBROADCASTI32X4 272(CX), Z17
-	VPCLMULQDQ      $0x00, Z11, Z17, Z18
-	VPTERNLOGQ      $0x96, Z13, Z18, Z16
-	VPCLMULQDQ      $0x11, Z11, Z17, Z13
-	VPTERNLOGQ      $0x96, Z12, Z13, Z15
-	VPSHUFD         $0x4e, Z11, Z12
-	VPXORQ          Z11, Z12, Z12
-	VPCLMULQDQ      $0x00, Z12, Z9, Z9
-	VPTERNLOGQ      $0x96, Z10, Z9, Z5
-	VMOVDQU64       -192(AX), Z9
-	VPSHUFB         Z0, Z9, Z9
-	VBROADCASTI32X4 256(CX), Z10
-	VPCLMULQDQ      $0x00, Z9, Z10, Z11
-	VPCLMULQDQ      $0x11, Z9, Z10, Z10
-	VPSHUFD         $0x4e, Z9, Z12
-	VPXORQ          Z9, Z12, Z12
-	VPCLMULQDQ      $0x00, Z12, Z8, Z8
-	VMOVDQU64       -128(AX), Z9
-	VPSHUFB         Z0, Z9, Z9
-	VBROADCASTI32X4 240(CX), Z12
-	VPCLMULQDQ      $0x00, Z9, Z12, Z13
-	VPTERNLOGQ      $0x96, Z11, Z13, Z16
-	VPCLMULQDQ      $0x11, Z9, Z12, Z11
-	VPTERNLOGQ      $0x96, Z10, Z11, Z15
-	VPSHUFD         $0x4e, Z9, Z10
-	VPXORQ          Z9, Z10, Z10
-	VPCLMULQDQ      $0x00, Z10, Z6, Z6
-	VPTERNLOGQ      $0x96, Z8, Z6, Z5
-	VBROADCASTI32X4 352(CX), Z6
-	VPCLMULQDQ      $0x00, Z7, Z6, Z8
-	VPCLMULQDQ      $0x11, Z7, Z6, Z6
-	VPSHUFD         $0x4e, Z7, Z9
-	VPXORQ          Z7, Z9, Z9
-	VPCLMULQDQ      $0x00, Z9, Z14, Z7
-	VMOVDQU64       -64(AX), Z9
-	VPSHUFB         Z0, Z9, Z9
-	VPXORQ          Z8, Z16, Z16
-	VPXORQ          Z7, Z5, Z5
-	VPXORQ          Z6, Z15, Z15
-	VPTERNLOGQ      $0x96, Z16, Z15, Z5
-	VPCLMULQDQ      $0x00, Z16, Z1, Z6
-	VPSHUFD         $0x4e, Z16, Z16
-	VPTERNLOGQ      $0x96, Z6, Z16, Z5
-	VPCLMULQDQ      $0x00, Z5, Z1, Z6
-	VPSHUFD         $0x4e, Z5, Z5
-	VPTERNLOGQ      $0x96, Z6, Z5, Z15
-	VPXORQ          Z9, Z15, Z7
-	VMOVDQU64       176(CX), Z5
-	VPSHUFD         $0x4e, Z5, Z6
-	VPXORQ          Z5, Z6, Z6
-	VPCLMULQDQ      $0x00, Z7, Z5, Z8
+	VBROADCASTI32X4 352(CX), Z5
+	VPCLMULQDQ      $0x00, Z7, Z5, Z15
 	VPCLMULQDQ      $0x11, Z7, Z5, Z5
-	VPSHUFD         $0x4e, Z7, Z9
-	VPXORQ          Z7, Z9, Z9
-	VPCLMULQDQ      $0x00, Z9, Z6, Z6
-	VPTERNLOGQ      $0x96, Z8, Z5, Z6
-	VPCLMULQDQ      $0x00, Z8, Z1, Z7
-	VPSHUFD         $0x4e, Z8, Z8
-	VPTERNLOGQ      $0x96, Z7, Z8, Z6
-	VPCLMULQDQ      $0x00, Z6, Z1, Z7
+	VPSHUFD         $0x4e, Z7, Z16
+	VPXORQ          Z7, Z16, Z16
+	VPCLMULQDQ      $0x00, Z16, Z14, Z7
+	VMOVDQU64       -512(AX), Z14
+	VPSHUFB         Z0, Z14, Z14
+	VPXORQ          Z2, Z14, Z14
+	VPXORQ          Z2, Z2, Z2
+	VBROADCASTI32X4 336(CX), Z16
+	VPCLMULQDQ      $0x00, Z14, Z16, Z17
+	VPCLMULQDQ      $0x11, Z14, Z16, Z16
+	VPSHUFD         $0x4e, Z14, Z18
+	VPXORQ          Z14, Z18, Z18
+	VPCLMULQDQ      $0x00, Z18, Z13, Z13
+	VMOVDQU64       -448(AX), Z14
+	VPSHUFB         Z0, Z14, Z14
+	VBROADCASTI32X4 320(CX), Z18
+	VPCLMULQDQ      $0x00, Z14, Z18, Z19
+	VPTERNLOGQ      $0x96, Z17, Z19, Z15
+	VPCLMULQDQ      $0x11, Z14, Z18, Z17
+	VPTERNLOGQ      $0x96, Z16, Z17, Z5
+	VPSHUFD         $0x4e, Z14, Z16
+	VPXORQ          Z14, Z16, Z16
+	VPCLMULQDQ      $0x00, Z16, Z12, Z12
+	VPTERNLOGQ      $0x96, Z13, Z12, Z7
+	VMOVDQU64       -384(AX), Z12
+	VPSHUFB         Z0, Z12, Z12
+	VBROADCASTI32X4 304(CX), Z13
+	VPCLMULQDQ      $0x00, Z12, Z13, Z14
+	VPCLMULQDQ      $0x11, Z12, Z13, Z13
+	VPSHUFD         $0x4e, Z12, Z16
+	VPXORQ          Z12, Z16, Z16
+	VPCLMULQDQ      $0x00, Z16, Z11, Z11
+	VMOVDQU64       -320(AX), Z12
+	VPSHUFB         Z0, Z12, Z12
+	VBROADCASTI32X4 288(CX), Z16
+	VPCLMULQDQ      $0x00, Z12, Z16, Z17
+	VPTERNLOGQ      $0x96, Z14, Z17, Z15
+	VPCLMULQDQ      $0x11, Z12, Z16, Z14
+	VPTERNLOGQ      $0x96, Z13, Z14, Z5
+	VPSHUFD         $0x4e, Z12, Z13
+	VPXORQ          Z12, Z13, Z13
+	VPCLMULQDQ      $0x00, Z13, Z10, Z10
+	VPTERNLOGQ      $0x96, Z11, Z10, Z7
+	VMOVDQU64       -256(AX), Z10
+	VPSHUFB         Z0, Z10, Z10
+	VBROADCASTI32X4 272(CX), Z11
+	VPCLMULQDQ      $0x00, Z10, Z11, Z12
+	VPCLMULQDQ      $0x11, Z10, Z11, Z11
+	VPSHUFD         $0x4e, Z10, Z13
+	VPXORQ          Z10, Z13, Z13
+	VPCLMULQDQ      $0x00, Z13, Z9, Z9
+	VMOVDQU64       -192(AX), Z10
+	VPSHUFB         Z0, Z10, Z10
+	VBROADCASTI32X4 256(CX), Z13
+	VPCLMULQDQ      $0x00, Z10, Z13, Z14
+	VPTERNLOGQ      $0x96, Z12, Z14, Z15
+	VPCLMULQDQ      $0x11, Z10, Z13, Z12
+	VPTERNLOGQ      $0x96, Z11, Z12, Z5
+	VPSHUFD         $0x4e, Z10, Z11
+	VPXORQ          Z10, Z11, Z11
+	VPCLMULQDQ      $0x00, Z11, Z8, Z8
+	VPTERNLOGQ      $0x96, Z9, Z8, Z7
+	VMOVDQU64       -128(AX), Z8
+	VPSHUFB         Z0, Z8, Z8
+	VBROADCASTI32X4 240(CX), Z9
+	VPCLMULQDQ      $0x00, Z8, Z9, Z10
+	VPCLMULQDQ      $0x11, Z8, Z9, Z9
+	VPSHUFD         $0x4e, Z8, Z11
+	VPXORQ          Z8, Z11, Z11
+	VPCLMULQDQ      $0x00, Z11, Z6, Z6
+	VMOVDQU64       -64(AX), Z8
+	VPSHUFB         Z0, Z8, Z8
+	VPXORQ          Z10, Z15, Z15
+	VPXORQ          Z6, Z7, Z7
+	VPXORQ          Z9, Z5, Z5
+	VPTERNLOGQ      $0x96, Z15, Z5, Z7
+	VPCLMULQDQ      $0x00, Z1, Z15, Z6
+	VPSHUFD         $0x4e, Z15, Z15
+	VPTERNLOGQ      $0x96, Z6, Z15, Z7
+	VPCLMULQDQ      $0x00, Z1, Z7, Z6
+	VPSHUFD         $0x4e, Z7, Z7
+	VPTERNLOGQ      $0x96, Z6, Z7, Z5
+	VPXORQ          Z8, Z5, Z7
+	VMOVDQU64       176(CX), Z5
+	VPCLMULQDQ      $0x00, Z7, Z5, Z6
+	VPCLMULQDQ      $0x11, Z7, Z5, Z8
+	VPCLMULQDQ      $0x01, Z7, Z5, Z9
+	VPCLMULQDQ      $0x10, Z7, Z5, Z5
+	VPXORQ          Z5, Z9, Z9
+	VPCLMULQDQ      $0x00, Z1, Z6, Z5
 	VPSHUFD         $0x4e, Z6, Z6
-	VPTERNLOGQ      $0x96, Z7, Z6, Z5
-	VEXTRACTI64X4   $0x01, Z5, Y6
-	VPXORQ          Y6, Y5, Y5
-	VEXTRACTI32X4   $0x01, Y5, X6
-	VPXORQ          X6, X5, X2
+	VPTERNLOGQ      $0x96, Z5, Z6, Z9
+	VPCLMULQDQ      $0x00, Z1, Z9, Z5
+	VPSHUFD         $0x4e, Z9, Z9
+	VPTERNLOGQ      $0x96, Z5, Z9, Z8
+	VEXTRACTI64X4   $0x01, Z8, Y5
+	VPXORQ          Y5, Y8, Y8
+	VEXTRACTI32X4   $0x01, Y8, X5
+	VPXORQ          X5, X8, X2
 
-vectors:
+remainder:
 	TESTQ           SI, SI
 	JLE             done
 	MOVQ            $0x00000040, DI
@@ -666,50 +1637,48 @@ vectors:
 	NEGQ          DI
 	ANDQ          $-16, DI
 	VMOVDQU64     240(CX)(DI*1), Z6
-	VPSHUFD       $0x4e, Z6, Z7
-	VPXORQ        Z6, Z7, Z7
-	VPCLMULQDQ    $0x00, Z5, Z6, Z8
-	VPCLMULQDQ    $0x11, Z5, Z6, Z6
-	VPSHUFD       $0x4e, Z5, Z9
+	VPCLMULQDQ    $0x00, Z5, Z6, Z7
+	VPCLMULQDQ    $0x11, Z5, Z6, Z8
+	VPCLMULQDQ    $0x01, Z5, Z6, Z9
+	VPCLMULQDQ    $0x10, Z5, Z6, Z5
 	VPXORQ        Z5, Z9, Z9
-	VPCLMULQDQ    $0x00, Z9, Z7, Z5
-	VPTERNLOGQ    $0x96, Z8, Z6, Z5
-	VPCLMULQDQ    $0x00, Z8, Z1, Z7
-	VPSHUFD       $0x4e, Z8, Z8
-	VPTERNLOGQ    $0x96, Z7, Z8, Z5
-	VPCLMULQDQ    $0x00, Z5, Z1, Z7
-	VPSHUFD       $0x4e, Z5, Z5
-	VPTERNLOGQ    $0x96, Z7, Z5, Z6
-	VEXTRACTI64X4 $0x01, Z6, Y5
-	VPXORQ        Y5, Y6, Y6
-	VEXTRACTI32X4 $0x01, Y6, X5
-	VPXORQ        X5, X6, X2
+	VPCLMULQDQ    $0x00, Z1, Z7, Z5
+	VPSHUFD       $0x4e, Z7, Z7
+	VPTERNLOGQ    $0x96, Z5, Z7, Z9
+	VPCLMULQDQ    $0x00, Z1, Z9, Z5
+	VPSHUFD       $0x4e, Z9, Z9
+	VPTERNLOGQ    $0x96, Z5, Z9, Z8
+	VEXTRACTI64X4 $0x01, Z8, Y5
+	VPXORQ        Y5, Y8, Y8
+	VEXTRACTI32X4 $0x01, Y8, X5
+	VPXORQ        X5, X8, X2
 	ADDQ          $0x00000040, AX
 	ADDQ          $0x00000040, BX
 	SUBQ          $0x00000040, SI
-	JMP           vectors
+	JMP           remainder
 
 done:
 	VMOVDQU64 X2, 16(DX)
 	VZEROUPPER
 	RET
 
-// func decrypt(key *byte, state *byte, output []byte, input []byte)
+// func decrypt512(key *byte, state *byte, output []byte, input []byte)
 // Requires: AVX, AVX512BW, AVX512F, AVX512VL, BMI2, CMOV, VAES, VPCLMULQDQ
-TEXT ·decrypt(SB), NOSPLIT, $0-64
+TEXT ·decrypt512(SB), NOSPLIT, $0-64
 	MOVQ            output_base+16(FP), AX
 	MOVQ            key+0(FP), CX
 	MOVQ            state+8(FP), DX
 	MOVQ            input_base+40(FP), BX
 	MOVQ            input_len+48(FP), SI
-	VBROADCASTI32X4 byteReversal<>+0(SB), Z0
-	VBROADCASTI32X4 polynomial<>+0(SB), Z1
+	VMOVDQU64       byteReversal<>+0(SB), Z0
+	VMOVDQU64       polynomial<>+0(SB), Z1
+	VPXORQ          Z2, Z2, Z2
 	VMOVDQU64       16(DX), X2
 	VBROADCASTI32X4 (DX), Z3
-	VBROADCASTI32X4 laneCount<>+0(SB), Z4
+	VMOVDQU64       laneCount512<>+0(SB), Z4
 	VPADDD          laneIndex<>+0(SB), Z3, Z3
 	CMPQ            SI, $0x00000200
-	JB              vectors
+	JB              remainder
 	VBROADCASTI32X4 240(CX), Z5
 	VPSHUFD         $0x4e, Z5, Z6
 	VPXORQ          Z5, Z6, Z6
@@ -771,142 +1740,142 @@ batches:
 	VAESENC         Z5, Z20, Z20
 	VAESENC         Z5, Z21, Z21
 	VAESENC         Z5, Z22, Z22
-	VMOVDQU64       (BX), Z5
-	VPSHUFB         Z0, Z5, Z5
-	VPXORQ          Z2, Z5, Z5
+	VBROADCASTI32X4 352(CX), Z5
+	VPCLMULQDQ      $0x00, Z7, Z5, Z23
+	VPCLMULQDQ      $0x11, Z7, Z5, Z5
+	VPSHUFD         $0x4e, Z7, Z24
+	VPXORQ          Z7, Z24, Z24
+	VPCLMULQDQ      $0x00, Z24, Z14, Z7
+	VBROADCASTI32X4 32(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       (BX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VPXORQ          Z2, Z24, Z24
 	VPXORQ          Z2, Z2, Z2
-	VBROADCASTI32X4 336(CX), Z23
-	VPCLMULQDQ      $0x00, Z5, Z23, Z24
-	VPCLMULQDQ      $0x11, Z5, Z23, Z23
-	VPSHUFD         $0x4e, Z5, Z25
-	VPXORQ          Z5, Z25, Z25
-	VPCLMULQDQ      $0x00, Z25, Z13, Z5
-	VBROADCASTI32X4 32(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VMOVDQU64       64(BX), Z25
-	VPSHUFB         Z0, Z25, Z25
-	VBROADCASTI32X4 320(CX), Z26
-	VPCLMULQDQ      $0x00, Z25, Z26, Z27
-	VPCLMULQDQ      $0x11, Z25, Z26, Z26
-	VPSHUFD         $0x4e, Z25, Z28
-	VPXORQ          Z25, Z28, Z28
-	VPCLMULQDQ      $0x00, Z28, Z12, Z25
-	VBROADCASTI32X4 48(CX), Z28
-	VAESENC         Z28, Z15, Z15
-	VAESENC         Z28, Z16, Z16
-	VAESENC         Z28, Z17, Z17
-	VAESENC         Z28, Z18, Z18
-	VAESENC         Z28, Z19, Z19
-	VAESENC         Z28, Z20, Z20
-	VAESENC         Z28, Z21, Z21
-	VAESENC         Z28, Z22, Z22
-	VMOVDQU64       128(BX), Z28
-	VPSHUFB         Z0, Z28, Z28
-	VBROADCASTI32X4 304(CX), Z29
-	VPCLMULQDQ      $0x00, Z28, Z29, Z30
-	VPTERNLOGQ      $0x96, Z27, Z30, Z24
-	VPCLMULQDQ      $0x11, Z28, Z29, Z27
-	VPTERNLOGQ      $0x96, Z26, Z27, Z23
-	VPSHUFD         $0x4e, Z28, Z26
-	VPXORQ          Z28, Z26, Z26
-	VPCLMULQDQ      $0x00, Z26, Z11, Z26
+	VBROADCASTI32X4 336(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z13, Z24
+	VBROADCASTI32X4 48(CX), Z27
+	VAESENC         Z27, Z15, Z15
+	VAESENC         Z27, Z16, Z16
+	VAESENC         Z27, Z17, Z17
+	VAESENC         Z27, Z18, Z18
+	VAESENC         Z27, Z19, Z19
+	VAESENC         Z27, Z20, Z20
+	VAESENC         Z27, Z21, Z21
+	VAESENC         Z27, Z22, Z22
+	VMOVDQU64       64(BX), Z27
+	VPSHUFB         Z0, Z27, Z27
+	VBROADCASTI32X4 320(CX), Z28
+	VPCLMULQDQ      $0x00, Z27, Z28, Z29
+	VPTERNLOGQ      $0x96, Z26, Z29, Z23
+	VPCLMULQDQ      $0x11, Z27, Z28, Z26
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
-	VBROADCASTI32X4 64(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VMOVDQU64       192(BX), Z25
-	VPSHUFB         Z0, Z25, Z25
-	VBROADCASTI32X4 288(CX), Z26
-	VPCLMULQDQ      $0x00, Z25, Z26, Z27
-	VPCLMULQDQ      $0x11, Z25, Z26, Z26
-	VPSHUFD         $0x4e, Z25, Z28
-	VPXORQ          Z25, Z28, Z28
-	VPCLMULQDQ      $0x00, Z28, Z10, Z25
-	VBROADCASTI32X4 80(CX), Z28
-	VAESENC         Z28, Z15, Z15
-	VAESENC         Z28, Z16, Z16
-	VAESENC         Z28, Z17, Z17
-	VAESENC         Z28, Z18, Z18
-	VAESENC         Z28, Z19, Z19
-	VAESENC         Z28, Z20, Z20
-	VAESENC         Z28, Z21, Z21
-	VAESENC         Z28, Z22, Z22
-	VMOVDQU64       256(BX), Z28
-	VPSHUFB         Z0, Z28, Z28
-	VBROADCASTI32X4 272(CX), Z29
-	VPCLMULQDQ      $0x00, Z28, Z29, Z30
-	VPTERNLOGQ      $0x96, Z27, Z30, Z24
-	VPCLMULQDQ      $0x11, Z28, Z29, Z27
-	VPTERNLOGQ      $0x96, Z26, Z27, Z23
-	VPSHUFD         $0x4e, Z28, Z26
-	VPXORQ          Z28, Z26, Z26
-	VPCLMULQDQ      $0x00, Z26, Z9, Z26
+	VPSHUFD         $0x4e, Z27, Z25
+	VPXORQ          Z27, Z25, Z25
+	VPCLMULQDQ      $0x00, Z25, Z12, Z25
+	VPTERNLOGQ      $0x96, Z24, Z25, Z7
+	VBROADCASTI32X4 64(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       128(BX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VBROADCASTI32X4 304(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z11, Z24
+	VBROADCASTI32X4 80(CX), Z27
+	VAESENC         Z27, Z15, Z15
+	VAESENC         Z27, Z16, Z16
+	VAESENC         Z27, Z17, Z17
+	VAESENC         Z27, Z18, Z18
+	VAESENC         Z27, Z19, Z19
+	VAESENC         Z27, Z20, Z20
+	VAESENC         Z27, Z21, Z21
+	VAESENC         Z27, Z22, Z22
+	VMOVDQU64       192(BX), Z27
+	VPSHUFB         Z0, Z27, Z27
+	VBROADCASTI32X4 288(CX), Z28
+	VPCLMULQDQ      $0x00, Z27, Z28, Z29
+	VPTERNLOGQ      $0x96, Z26, Z29, Z23
+	VPCLMULQDQ      $0x11, Z27, Z28, Z26
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
-	VBROADCASTI32X4 96(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VMOVDQU64       320(BX), Z25
-	VPSHUFB         Z0, Z25, Z25
-	VBROADCASTI32X4 256(CX), Z26
-	VPCLMULQDQ      $0x00, Z25, Z26, Z27
-	VPCLMULQDQ      $0x11, Z25, Z26, Z26
-	VPSHUFD         $0x4e, Z25, Z28
-	VPXORQ          Z25, Z28, Z28
-	VPCLMULQDQ      $0x00, Z28, Z8, Z25
-	VBROADCASTI32X4 112(CX), Z28
-	VAESENC         Z28, Z15, Z15
-	VAESENC         Z28, Z16, Z16
-	VAESENC         Z28, Z17, Z17
-	VAESENC         Z28, Z18, Z18
-	VAESENC         Z28, Z19, Z19
-	VAESENC         Z28, Z20, Z20
-	VAESENC         Z28, Z21, Z21
-	VAESENC         Z28, Z22, Z22
-	VMOVDQU64       384(BX), Z28
-	VPSHUFB         Z0, Z28, Z28
-	VBROADCASTI32X4 240(CX), Z29
-	VPCLMULQDQ      $0x00, Z28, Z29, Z30
-	VPTERNLOGQ      $0x96, Z27, Z30, Z24
-	VPCLMULQDQ      $0x11, Z28, Z29, Z27
-	VPTERNLOGQ      $0x96, Z26, Z27, Z23
-	VPSHUFD         $0x4e, Z28, Z26
-	VPXORQ          Z28, Z26, Z26
-	VPCLMULQDQ      $0x00, Z26, Z6, Z26
+	VPSHUFD         $0x4e, Z27, Z25
+	VPXORQ          Z27, Z25, Z25
+	VPCLMULQDQ      $0x00, Z25, Z10, Z25
+	VPTERNLOGQ      $0x96, Z24, Z25, Z7
+	VBROADCASTI32X4 96(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       256(BX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VBROADCASTI32X4 272(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z9, Z24
+	VBROADCASTI32X4 112(CX), Z27
+	VAESENC         Z27, Z15, Z15
+	VAESENC         Z27, Z16, Z16
+	VAESENC         Z27, Z17, Z17
+	VAESENC         Z27, Z18, Z18
+	VAESENC         Z27, Z19, Z19
+	VAESENC         Z27, Z20, Z20
+	VAESENC         Z27, Z21, Z21
+	VAESENC         Z27, Z22, Z22
+	VMOVDQU64       320(BX), Z27
+	VPSHUFB         Z0, Z27, Z27
+	VBROADCASTI32X4 256(CX), Z28
+	VPCLMULQDQ      $0x00, Z27, Z28, Z29
+	VPTERNLOGQ      $0x96, Z26, Z29, Z23
+	VPCLMULQDQ      $0x11, Z27, Z28, Z26
 	VPTERNLOGQ      $0x96, Z25, Z26, Z5
-	VBROADCASTI32X4 128(CX), Z25
-	VAESENC         Z25, Z15, Z15
-	VAESENC         Z25, Z16, Z16
-	VAESENC         Z25, Z17, Z17
-	VAESENC         Z25, Z18, Z18
-	VAESENC         Z25, Z19, Z19
-	VAESENC         Z25, Z20, Z20
-	VAESENC         Z25, Z21, Z21
-	VAESENC         Z25, Z22, Z22
-	VBROADCASTI32X4 352(CX), Z25
-	VPCLMULQDQ      $0x00, Z7, Z25, Z26
-	VPCLMULQDQ      $0x11, Z7, Z25, Z25
-	VPSHUFD         $0x4e, Z7, Z27
-	VPXORQ          Z7, Z27, Z27
-	VPCLMULQDQ      $0x00, Z27, Z14, Z7
+	VPSHUFD         $0x4e, Z27, Z25
+	VPXORQ          Z27, Z25, Z25
+	VPCLMULQDQ      $0x00, Z25, Z8, Z25
+	VPTERNLOGQ      $0x96, Z24, Z25, Z7
+	VBROADCASTI32X4 128(CX), Z24
+	VAESENC         Z24, Z15, Z15
+	VAESENC         Z24, Z16, Z16
+	VAESENC         Z24, Z17, Z17
+	VAESENC         Z24, Z18, Z18
+	VAESENC         Z24, Z19, Z19
+	VAESENC         Z24, Z20, Z20
+	VAESENC         Z24, Z21, Z21
+	VAESENC         Z24, Z22, Z22
+	VMOVDQU64       384(BX), Z24
+	VPSHUFB         Z0, Z24, Z24
+	VBROADCASTI32X4 240(CX), Z25
+	VPCLMULQDQ      $0x00, Z24, Z25, Z26
+	VPCLMULQDQ      $0x11, Z24, Z25, Z25
+	VPSHUFD         $0x4e, Z24, Z27
+	VPXORQ          Z24, Z27, Z27
+	VPCLMULQDQ      $0x00, Z27, Z6, Z24
 	VBROADCASTI32X4 144(CX), Z27
 	VAESENC         Z27, Z15, Z15
 	VAESENC         Z27, Z16, Z16
@@ -918,17 +1887,17 @@ batches:
 	VAESENC         Z27, Z22, Z22
 	VMOVDQU64       448(BX), Z27
 	VPSHUFB         Z0, Z27, Z27
-	VPXORQ          Z26, Z24, Z24
-	VPXORQ          Z7, Z5, Z5
-	VPXORQ          Z25, Z23, Z23
-	VPTERNLOGQ      $0x96, Z24, Z23, Z5
-	VPCLMULQDQ      $0x00, Z24, Z1, Z7
-	VPSHUFD         $0x4e, Z24, Z24
-	VPTERNLOGQ      $0x96, Z7, Z24, Z5
-	VPCLMULQDQ      $0x00, Z5, Z1, Z7
-	VPSHUFD         $0x4e, Z5, Z5
-	VPTERNLOGQ      $0x96, Z7, Z5, Z23
-	VPXORQ          Z27, Z23, Z7
+	VPXORQ          Z26, Z23, Z23
+	VPXORQ          Z24, Z7, Z7
+	VPXORQ          Z25, Z5, Z5
+	VPTERNLOGQ      $0x96, Z23, Z5, Z7
+	VPCLMULQDQ      $0x00, Z1, Z23, Z24
+	VPSHUFD         $0x4e, Z23, Z23
+	VPTERNLOGQ      $0x96, Z24, Z23, Z7
+	VPCLMULQDQ      $0x00, Z1, Z7, Z23
+	VPSHUFD         $0x4e, Z7, Z7
+	VPTERNLOGQ      $0x96, Z23, Z7, Z5
+	VPXORQ          Z27, Z5, Z7
 	VBROADCASTI32X4 160(CX), Z5
 	VAESENCLAST     Z5, Z15, Z15
 	VAESENCLAST     Z5, Z16, Z16
@@ -960,26 +1929,23 @@ batches:
 	CMPQ            SI, $0x00000200
 	JAE             batches
 	VMOVDQU64       176(CX), Z5
-	VPSHUFD         $0x4e, Z5, Z6
-	VPXORQ          Z5, Z6, Z6
-	VPCLMULQDQ      $0x00, Z7, Z5, Z8
-	VPCLMULQDQ      $0x11, Z7, Z5, Z5
-	VPSHUFD         $0x4e, Z7, Z9
-	VPXORQ          Z7, Z9, Z9
-	VPCLMULQDQ      $0x00, Z9, Z6, Z6
-	VPTERNLOGQ      $0x96, Z8, Z5, Z6
-	VPCLMULQDQ      $0x00, Z8, Z1, Z7
-	VPSHUFD         $0x4e, Z8, Z8
-	VPTERNLOGQ      $0x96, Z7, Z8, Z6
-	VPCLMULQDQ      $0x00, Z6, Z1, Z7
+	VPCLMULQDQ      $0x00, Z7, Z5, Z6
+	VPCLMULQDQ      $0x11, Z7, Z5, Z8
+	VPCLMULQDQ      $0x01, Z7, Z5, Z9
+	VPCLMULQDQ      $0x10, Z7, Z5, Z5
+	VPXORQ          Z5, Z9, Z9
+	VPCLMULQDQ      $0x00, Z1, Z6, Z5
 	VPSHUFD         $0x4e, Z6, Z6
-	VPTERNLOGQ      $0x96, Z7, Z6, Z5
-	VEXTRACTI64X4   $0x01, Z5, Y6
-	VPXORQ          Y6, Y5, Y5
-	VEXTRACTI32X4   $0x01, Y5, X6
-	VPXORQ          X6, X5, X2
+	VPTERNLOGQ      $0x96, Z5, Z6, Z9
+	VPCLMULQDQ      $0x00, Z1, Z9, Z5
+	VPSHUFD         $0x4e, Z9, Z9
+	VPTERNLOGQ      $0x96, Z5, Z9, Z8
+	VEXTRACTI64X4   $0x01, Z8, Y5
+	VPXORQ          Y5, Y8, Y8
+	VEXTRACTI32X4   $0x01, Y8, X5
+	VPXORQ          X5, X8, X2
 
-vectors:
+remainder:
 	TESTQ           SI, SI
 	JLE             done
 	MOVQ            $0x00000040, DI
@@ -1022,46 +1988,44 @@ vectors:
 	NEGQ          DI
 	ANDQ          $-16, DI
 	VMOVDQU64     240(CX)(DI*1), Z6
-	VPSHUFD       $0x4e, Z6, Z7
-	VPXORQ        Z6, Z7, Z7
-	VPCLMULQDQ    $0x00, Z5, Z6, Z8
-	VPCLMULQDQ    $0x11, Z5, Z6, Z6
-	VPSHUFD       $0x4e, Z5, Z9
+	VPCLMULQDQ    $0x00, Z5, Z6, Z7
+	VPCLMULQDQ    $0x11, Z5, Z6, Z8
+	VPCLMULQDQ    $0x01, Z5, Z6, Z9
+	VPCLMULQDQ    $0x10, Z5, Z6, Z5
 	VPXORQ        Z5, Z9, Z9
-	VPCLMULQDQ    $0x00, Z9, Z7, Z5
-	VPTERNLOGQ    $0x96, Z8, Z6, Z5
-	VPCLMULQDQ    $0x00, Z8, Z1, Z7
-	VPSHUFD       $0x4e, Z8, Z8
-	VPTERNLOGQ    $0x96, Z7, Z8, Z5
-	VPCLMULQDQ    $0x00, Z5, Z1, Z7
-	VPSHUFD       $0x4e, Z5, Z5
-	VPTERNLOGQ    $0x96, Z7, Z5, Z6
-	VEXTRACTI64X4 $0x01, Z6, Y5
-	VPXORQ        Y5, Y6, Y6
-	VEXTRACTI32X4 $0x01, Y6, X5
-	VPXORQ        X5, X6, X2
+	VPCLMULQDQ    $0x00, Z1, Z7, Z5
+	VPSHUFD       $0x4e, Z7, Z7
+	VPTERNLOGQ    $0x96, Z5, Z7, Z9
+	VPCLMULQDQ    $0x00, Z1, Z9, Z5
+	VPSHUFD       $0x4e, Z9, Z9
+	VPTERNLOGQ    $0x96, Z5, Z9, Z8
+	VEXTRACTI64X4 $0x01, Z8, Y5
+	VPXORQ        Y5, Y8, Y8
+	VEXTRACTI32X4 $0x01, Y8, X5
+	VPXORQ        X5, X8, X2
 	ADDQ          $0x00000040, AX
 	ADDQ          $0x00000040, BX
 	SUBQ          $0x00000040, SI
-	JMP           vectors
+	JMP           remainder
 
 done:
 	VMOVDQU64 X2, 16(DX)
 	VZEROUPPER
 	RET
 
-// func authenticate(key *byte, state *byte, input []byte)
+// func authenticate512(key *byte, state *byte, input []byte)
 // Requires: AVX, AVX512BW, AVX512F, AVX512VL, BMI2, CMOV, VPCLMULQDQ
-TEXT ·authenticate(SB), NOSPLIT, $0-40
-	MOVQ            key+0(FP), AX
-	MOVQ            state+8(FP), CX
-	MOVQ            input_base+16(FP), DX
-	MOVQ            input_len+24(FP), BX
-	VBROADCASTI32X4 byteReversal<>+0(SB), Z0
-	VBROADCASTI32X4 polynomial<>+0(SB), Z1
-	VMOVDQU64       16(CX), X2
+TEXT ·authenticate512(SB), NOSPLIT, $0-40
+	MOVQ      key+0(FP), AX
+	MOVQ      state+8(FP), CX
+	MOVQ      input_base+16(FP), DX
+	MOVQ      input_len+24(FP), BX
+	VMOVDQU64 byteReversal<>+0(SB), Z0
+	VMOVDQU64 polynomial<>+0(SB), Z1
+	VPXORQ    Z2, Z2, Z2
+	VMOVDQU64 16(CX), X2
 
-vectors:
+remainder:
 	TESTQ      BX, BX
 	JLE        done
 	MOVQ       $0x00000040, SI
@@ -1078,27 +2042,24 @@ vectors:
 	NEGQ          SI
 	ANDQ          $-16, SI
 	VMOVDQU64     240(AX)(SI*1), Z4
-	VPSHUFD       $0x4e, Z4, Z5
-	VPXORQ        Z4, Z5, Z5
-	VPCLMULQDQ    $0x00, Z3, Z4, Z6
-	VPCLMULQDQ    $0x11, Z3, Z4, Z4
-	VPSHUFD       $0x4e, Z3, Z7
+	VPCLMULQDQ    $0x00, Z3, Z4, Z5
+	VPCLMULQDQ    $0x11, Z3, Z4, Z6
+	VPCLMULQDQ    $0x01, Z3, Z4, Z7
+	VPCLMULQDQ    $0x10, Z3, Z4, Z3
 	VPXORQ        Z3, Z7, Z7
-	VPCLMULQDQ    $0x00, Z7, Z5, Z3
-	VPTERNLOGQ    $0x96, Z6, Z4, Z3
-	VPCLMULQDQ    $0x00, Z6, Z1, Z5
-	VPSHUFD       $0x4e, Z6, Z6
-	VPTERNLOGQ    $0x96, Z5, Z6, Z3
-	VPCLMULQDQ    $0x00, Z3, Z1, Z5
-	VPSHUFD       $0x4e, Z3, Z3
-	VPTERNLOGQ    $0x96, Z5, Z3, Z4
-	VEXTRACTI64X4 $0x01, Z4, Y3
-	VPXORQ        Y3, Y4, Y4
-	VEXTRACTI32X4 $0x01, Y4, X3
-	VPXORQ        X3, X4, X2
+	VPCLMULQDQ    $0x00, Z1, Z5, Z3
+	VPSHUFD       $0x4e, Z5, Z5
+	VPTERNLOGQ    $0x96, Z3, Z5, Z7
+	VPCLMULQDQ    $0x00, Z1, Z7, Z3
+	VPSHUFD       $0x4e, Z7, Z7
+	VPTERNLOGQ    $0x96, Z3, Z7, Z6
+	VEXTRACTI64X4 $0x01, Z6, Y3
+	VPXORQ        Y3, Y6, Y6
+	VEXTRACTI32X4 $0x01, Y6, X3
+	VPXORQ        X3, X6, X2
 	ADDQ          $0x00000040, DX
 	SUBQ          $0x00000040, BX
-	JMP           vectors
+	JMP           remainder
 
 done:
 	VMOVDQU64 X2, 16(CX)

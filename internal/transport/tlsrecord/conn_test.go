@@ -19,7 +19,7 @@ import (
 
 func requireSupport(t testing.TB) {
 	if !aesgcm.IsSupported() {
-		t.Skip("the processor lacks AVX-512 with VAES")
+		t.Skip("the processor lacks VAES")
 	}
 }
 

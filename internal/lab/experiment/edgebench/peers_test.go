@@ -30,7 +30,7 @@ func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
 	for _, tested := range cases {
 		t.Run(fmt.Sprint(tested), func(t *testing.T) {
 			if tested.Server == PeerRoofline && tested.Protocol.UsesTLS() && !aesgcm.IsSupported() {
-				t.Skip("the processor lacks AVX-512 with VAES")
+				t.Skip("the processor lacks VAES")
 			}
 			peer := &server{cluster: &cluster{clientTLSConfig: &tls.Config{RootCAs: roots}}}
 			if tested.Server == PeerGohlslib {

@@ -3,6 +3,9 @@
 package main
 
 import (
+	"fmt"
+	"slices"
+
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 	. "github.com/mmcloughlin/avo/reg"
@@ -10,22 +13,17 @@ import (
 
 const (
 	blockSize = 16
-	// A vector holds one block in each of its four lanes. A batch is the input of one iteration of the main loop.
-	vectorSize       = 4 * blockSize
+	// A batch is the input of one iteration of the main loop.
 	batchVectorCount = 8
-	batchSize        = batchVectorCount * vectorSize
 	roundCount       = 10
 
 	// These are the offsets of the members of aesgcm.Key and aesgcm.state.
 	lanePowersOffset   = (roundCount + 1) * blockSize
-	vectorPowersOffset = lanePowersOffset + vectorSize
+	vectorPowersOffset = lanePowersOffset + int(avx512)*blockSize
 	hashOffset         = blockSize
-
-	// threeWayXOR is the truth table of a^b^c for VPTERNLOGQ.
-	threeWayXOR = 0x96
-	// swapHalves makes VPSHUFD exchange the 64-bit halves of each lane.
-	swapHalves = 0x4e
 )
+
+func batchSize() int { return batchVectorCount * vectorSize() }
 
 type operation string
 
@@ -35,19 +33,29 @@ const (
 	authenticate operation = "authenticate"
 )
 
-var byteReversalData, polynomialData, laneIndexData, laneCountData Mem
+var byteReversalData, polynomialData, laneIndexData, laneCountData, oneData Mem
 
 func main() {
 	ConstraintExpr("!purego")
-	byteReversalData = declareConstant("byteReversal", 0x08090a0b0c0d0e0f, 0x0001020304050607)
-	polynomialData = declareConstant("polynomial", 0xc200000000000000, 0)
+	byteReversalData = declareLanes("byteReversal", 0x08090a0b0c0d0e0f, 0x0001020304050607)
+	polynomialData = declareLanes("polynomial", 0xc200000000000000, 0)
 	laneIndexData = declareConstant("laneIndex", 0, 0, 1, 0, 2, 0, 3, 0)
-	laneCountData = declareConstant("laneCount", 4, 0)
+	oneData = declareLanes("one", 1, 0)
+	emitFeatureQuery()
 	emitKeyExpansion()
-	for _, emitted := range []operation{encrypt, decrypt, authenticate} {
-		emitFunction(emitted)
+	for _, target = range []instructionSet{avx2, avx512} {
+		laneCountData = declareLanes(formatName("laneCount"), uint64(target), 0)
+		for _, emitted := range []operation{encrypt, decrypt, authenticate} {
+			emitFunction(emitted)
+		}
 	}
 	Generate()
+}
+
+func formatName(prefix string) string { return fmt.Sprint(prefix, 8*vectorSize()) }
+
+func declareLanes(name string, low, high uint64) Mem {
+	return declareConstant(name, slices.Repeat([]uint64{low, high}, int(avx512))...)
 }
 
 func declareConstant(name string, words ...uint64) Mem {
@@ -56,6 +64,16 @@ func declareConstant(name string, words ...uint64) Mem {
 		DATA(8*index, U64(word))
 	}
 	return address
+}
+
+func emitFeatureQuery() {
+	const extendedFeaturesLeaf = 7
+	TEXT("readExtendedFeatures", NOSPLIT, "func() uint32")
+	MOVL(U32(extendedFeaturesLeaf), EAX)
+	XORL(ECX, ECX)
+	CPUID()
+	Store(ECX, ReturnIndex(0))
+	RET()
 }
 
 // emitKeyExpansion implements FIPS 197 section 5.2.
@@ -82,8 +100,10 @@ type function struct {
 	operation                 operation
 	key, state, output, input Mem
 	size                      Register
-	byteReversal, polynomial  VecVirtual
-	counters, laneCount       VecVirtual
+	byteReversal, polynomial  Op
+	// counters advance by counterStep.
+	counters    VecVirtual
+	counterStep Op
 	// hash has the GHASH value in its first lane, and zero in the others.
 	hash         VecVirtual
 	foldedPowers [batchVectorCount]VecVirtual
@@ -92,38 +112,49 @@ type function struct {
 func emitFunction(emitted operation) {
 	f := &function{operation: emitted}
 	if emitted == authenticate {
-		TEXT(string(emitted), NOSPLIT, "func(key, state *byte, input []byte)")
+		TEXT(formatName(string(emitted)), NOSPLIT, "func(key, state *byte, input []byte)")
 	} else {
-		TEXT(string(emitted), NOSPLIT, "func(key, state *byte, output, input []byte)")
+		TEXT(formatName(string(emitted)), NOSPLIT, "func(key, state *byte, output, input []byte)")
 		f.output = Mem{Base: Load(Param("output").Base(), GP64())}
 	}
 	f.key, f.state = Mem{Base: Load(Param("key"), GP64())}, Mem{Base: Load(Param("state"), GP64())}
 	f.input, f.size = Mem{Base: Load(Param("input").Base(), GP64())}, Load(Param("input").Len(), GP64())
-	f.byteReversal, f.polynomial, f.hash = broadcastBlock(byteReversalData), broadcastBlock(polynomialData), ZMM()
-	VMOVDQU64(f.state.Offset(hashOffset), f.hash.AsX())
+	f.byteReversal, f.polynomial = loadConstant(byteReversalData), loadConstant(polynomialData)
+	f.hash = loadBlock(f.state.Offset(hashOffset))
 	if emitted != authenticate {
-		f.counters, f.laneCount = broadcastBlock(f.state), broadcastBlock(laneCountData)
+		f.counters, f.counterStep = broadcastBlock(f.state), loadConstant(laneCountData)
 		VPADDD(laneIndexData, f.counters, f.counters)
 		f.emitBatchLoop()
 	}
-	f.emitVectorLoop()
-	VMOVDQU64(f.hash.AsX(), f.state.Offset(hashOffset))
+	Label("remainder")
+	TESTQ(f.size, f.size)
+	JLE(LabelRef("done"))
+	if target == avx2 {
+		f.emitSingleBlock()
+	} else {
+		f.emitMaskedVector()
+	}
+	JMP(LabelRef("remainder"))
+	Label("done")
+	emitMove(f.hash.AsX(), f.state.Offset(hashOffset))
 	VZEROUPPER()
 	RET()
 }
 
 // emitBatchLoop interleaves AES and GHASH. Encryption hashes the previous batch, so that neither waits for the other.
 func (f *function) emitBatchLoop() {
-	CMPQ(f.size, U32(batchSize))
-	JB(LabelRef("vectors"))
-	for index := range f.foldedPowers {
-		f.foldedPowers[index] = foldHalves(f.loadPower(index))
+	CMPQ(f.size, U32(batchSize()))
+	JB(LabelRef("remainder"))
+	if target == avx512 {
+		for index := range f.foldedPowers {
+			f.foldedPowers[index] = foldHalves(f.loadPower(index))
+		}
 	}
-	sums := ZMM()
-	VPXORQ(sums, sums, sums)
+	sums := newVector()
+	emitXOR(sums, sums, sums)
 	ciphertext := f.input
 	if f.operation == encrypt {
-		ciphertext = f.output.Offset(-batchSize)
+		ciphertext = f.output.Offset(-batchSize())
 		f.emitBatch(nil)
 		JB(LabelRef("last_batch"))
 	}
@@ -136,28 +167,23 @@ func (f *function) emitBatchLoop() {
 			emitStep()
 		}
 	}
-	powers := ZMM()
-	VMOVDQU64(f.key.Offset(lanePowersOffset), powers)
-	f.combineLanes(sums, powers)
+	f.combineLanes(sums, loadVector(f.key.Offset(vectorPowersOffset-vectorSize())))
 }
 
 // emitBatch ends by comparing the remaining size with that of a batch.
 func (f *function) emitBatch(hashSteps []func()) {
 	for index, vector := range f.computeKeystream(batchVectorCount, hashSteps) {
-		VPXORQ(f.input.Offset(index*vectorSize), vector, vector)
-		VMOVDQU64(vector, f.output.Offset(index*vectorSize))
+		emitXOR(f.input.Offset(index*vectorSize()), vector, vector)
+		emitMove(vector, f.output.Offset(index*vectorSize()))
 	}
-	f.advance(batchSize)
-	CMPQ(f.size, U32(batchSize))
+	f.advance(batchSize())
+	CMPQ(f.size, U32(batchSize()))
 }
 
-// emitVectorLoop handles any size, with masks that keep it from accessing memory past the end.
-func (f *function) emitVectorLoop() {
-	Label("vectors")
-	TESTQ(f.size, f.size)
-	JLE(LabelRef("done"))
-	size, data := GP64(), ZMM()
-	MOVQ(U32(vectorSize), size)
+// emitMaskedVector handles any size, with masks that keep it from accessing memory past the end.
+func (f *function) emitMaskedVector() {
+	size, data := GP64(), newVector()
+	MOVQ(U32(vectorSize()), size)
 	CMPQ(f.size, size)
 	CMOVQLT(f.size, size)
 	bits, mask := GP64(), K()
@@ -167,31 +193,45 @@ func (f *function) emitVectorLoop() {
 	VMOVDQU8_Z(f.input, mask, data)
 	if f.operation != authenticate {
 		result := f.computeKeystream(1, nil)[0]
-		VPXORQ(data, result, result)
+		emitXOR(data, result, result)
 		VMOVDQU8(result, mask, f.output)
 		if f.operation == encrypt {
 			VMOVDQU8_Z(result, mask, data)
 		}
 	}
 	VPSHUFB(f.byteReversal, data, data)
-	VPXORQ(f.hash, data, data)
+	emitXOR(f.hash, data, data)
 	Comment("n blocks take H^n to H^1. The other lanes of the data are zero, so their factors do not matter.")
 	NEGQ(size)
 	ANDQ(I8(-blockSize), size)
-	powers := ZMM()
-	VMOVDQU64(f.key.Offset(vectorPowersOffset).Idx(size, 1), powers)
-	f.combineLanes(data, powers)
-	f.advance(vectorSize)
-	JMP(LabelRef("vectors"))
-	Label("done")
+	f.combineLanes(data, loadVector(f.key.Offset(vectorPowersOffset).Idx(size, 1)))
+	f.advance(vectorSize())
 }
 
-func (f *function) advance(size U32) {
+// emitSingleBlock uses only the first lane, and needs a whole block.
+func (f *function) emitSingleBlock() {
+	data := loadBlock(f.input)
 	if f.operation != authenticate {
-		ADDQ(size, f.output.Base)
+		f.counterStep = oneData
+		result := f.computeKeystream(1, nil)[0]
+		VPXOR(data.AsX(), result.AsX(), result.AsX())
+		VMOVDQU(result.AsX(), f.output)
+		if f.operation == encrypt {
+			data = result
+		}
 	}
-	ADDQ(size, f.input.Base)
-	SUBQ(size, f.size)
+	VPSHUFB(f.byteReversal, data, data)
+	VPXOR(f.hash, data, data)
+	f.combineLanes(data, broadcastBlock(f.key.Offset(vectorPowersOffset-blockSize)))
+	f.advance(blockSize)
+}
+
+func (f *function) advance(size int) {
+	if f.operation != authenticate {
+		ADDQ(U32(size), f.output.Base)
+	}
+	ADDQ(U32(size), f.input.Base)
+	SUBQ(U32(size), f.size)
 }
 
 // computeKeystream encrypts the next counters, and emits one of hashSteps after each round.
@@ -199,10 +239,10 @@ func (f *function) computeKeystream(vectorCount int, hashSteps []func()) []VecVi
 	vectors := make([]VecVirtual, vectorCount)
 	roundKey := broadcastBlock(f.key)
 	for index := range vectors {
-		vectors[index] = ZMM()
+		vectors[index] = newVector()
 		VPSHUFB(f.byteReversal, f.counters, vectors[index])
-		VPADDD(f.laneCount, f.counters, f.counters)
-		VPXORQ(roundKey, vectors[index], vectors[index])
+		VPADDD(f.counterStep, f.counters, f.counters)
+		emitXOR(roundKey, vectors[index], vectors[index])
 	}
 	for round := 1; round <= roundCount; round++ {
 		roundKey, emitRound := broadcastBlock(f.key.Offset(round*blockSize)), VAESENC
@@ -217,10 +257,4 @@ func (f *function) computeKeystream(vectorCount int, hashSteps []func()) []VecVi
 		}
 	}
 	return vectors
-}
-
-func broadcastBlock(block Mem) VecVirtual {
-	vector := ZMM()
-	VBROADCASTI32X4(block, vector)
-	return vector
 }

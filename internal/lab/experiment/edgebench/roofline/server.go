@@ -32,7 +32,7 @@ type Config struct {
 // Serve runs one loop per available core, until ctx ends. The loops then stay blocked, so the process should exit.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.TLSConfig != nil && !aesgcm.IsSupported() {
-		return errors.New("the roofline over TLS needs a processor with AVX-512 and VAES")
+		return errors.New("the roofline over TLS needs a processor with VAES")
 	}
 	loops := make([]*loop, runtime.NumCPU())
 	// The loops never yield, and the mirror must not wait for one.
