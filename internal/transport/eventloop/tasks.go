@@ -8,7 +8,7 @@ import (
 
 // maxHandshakeWait lets a client learn within 1 s that the server has no time for it. A reset costs far less than a
 // handshake, so it also bounds the queue.
-const maxHandshakeWait = 700 * time.Millisecond
+const maxHandshakeWait = 600 * time.Millisecond
 
 // ErrHandshakeBacklog is passed to HandleClose for a connection that was reset after maxHandshakeWait.
 var ErrHandshakeBacklog = errors.New("too many TLS handshakes are waiting")
