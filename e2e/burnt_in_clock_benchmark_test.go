@@ -122,9 +122,26 @@ func BenchmarkBurntInClock(b *testing.B) {
 				})
 			})
 			_, input := current.fetchHealth(b)
-			fmt.Printf("%s: source delay %.2f s, lookahead %.2f s, loss %v\n", name, input.SourceDelaySeconds, input.LookaheadSeconds, findLoss(current.listParts()))
+			fmt.Printf("%s: source delay %.2f s, dates %v after the clock, loss %v\n", name, input.SourceDelaySeconds, current.measureDateError(b), findLoss(current.listParts()))
 		})
 	}
+}
+
+// measureDateError returns the date of a recent segment, less the clock in its first picture.
+func (s *recordedChannel) measureDateError(b *testing.B) time.Duration {
+	parts := s.waitForParts(b, 6)
+	part := parts[slices.IndexFunc(parts, func(part recordedPart) bool { return part.position.Part == 0 })]
+	_, section := fetchURL(b, s.playbackURL+part.segment.MapURI)
+	_, fragment := fetchURL(b, s.playbackURL+part.URI)
+	command := exec.Command("ffmpeg", strings.Fields("-i pipe: -frames:v 1 -vf crop=iw:ih/16:0:0,scale=16:1:flags=area,format=gray -f rawvideo pipe:")...)
+	command.Stdin = strings.NewReader(section + fragment)
+	pixels, err := command.Output()
+	require.NoError(b, err)
+	difference := int16(part.segment.Date.UnixMilli() / 10)
+	for bit, pixel := range pixels {
+		difference -= int16(pixel>>7) << bit
+	}
+	return time.Duration(difference) * 10 * time.Millisecond
 }
 
 func openThrottledPage(b *testing.B, url string, kilobits int) *browser.Browser {

@@ -37,6 +37,8 @@ type inputFormat struct {
 	sampleRate, samplesPerFrame int64
 	// isSparse reports a frame rate so low that ffmpeg must not hold a frame until the next.
 	isSparse bool
+	// hasSplitPictures reports that a picture can span messages, so that only the next one shows that it is complete.
+	hasSplitPictures bool
 }
 
 type inputFrame struct {
@@ -57,6 +59,8 @@ type history struct {
 	frames   []inputFrame
 	size     int
 
+	// incomplete is the newest picture of a stream with split pictures.
+	incomplete  inputFrame
 	hasKeyframe bool
 	// decodeTime is that of the newest picture, in ticks: its timestamp plus videoShift.
 	decodeTime, videoShift int64
@@ -96,11 +100,20 @@ func (h *history) add(declared *media.Format, frame *media.Frame, now time.Time)
 		added.time = maxInterval + h.audioFrameCount*h.format.samplesPerFrame*1000/h.format.sampleRate
 		h.audioFrameCount++
 	case frame.Track == 0:
-		added.data, added.isKeyframe = h.pictures.assemble(&declared.Video[0], frame)
+		var isContinuation bool
+		added.data, added.isKeyframe, isContinuation = h.pictures.assemble(&declared.Video[0], frame)
 		if h.hasKeyframe = h.hasKeyframe || added.isKeyframe; added.data == nil || !h.hasKeyframe {
 			return nil
 		}
-		h.mapVideoTime(frame, &added)
+		if isContinuation {
+			h.appendSlices(added.data)
+			return nil
+		}
+		if h.mapVideoTime(frame, &added); h.format.hasSplitPictures {
+			if added, h.incomplete = h.incomplete, added; added.data == nil {
+				return nil
+			}
+		}
 	default:
 		return nil
 	}
@@ -110,6 +123,19 @@ func (h *history) add(declared *media.Format, frame *media.Frame, now time.Time)
 		h.removeFrames(func(index int, _ *inputFrame) bool { return index < count || h.size > maxHistorySize })
 	}
 	return &added
+}
+
+// appendSlices completes the newest picture. The first call takes that back from the frames, and changes the format.
+func (h *history) appendSlices(data []byte) {
+	for index := len(h.frames) - 1; index >= 0 && !h.format.hasSplitPictures; index-- {
+		if !h.frames[index].isAudio {
+			h.incomplete, h.format.hasSplitPictures = h.frames[index], true
+			h.removeFrames(func(other int, _ *inputFrame) bool { return other == index })
+		}
+	}
+	if h.incomplete.data != nil && len(h.incomplete.data) < media.MaxFrameSize {
+		h.incomplete.data = append(h.incomplete.data, data...)
+	}
 }
 
 func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {

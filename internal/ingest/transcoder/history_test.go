@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"testing"
@@ -126,4 +127,18 @@ func TestAudioOfANewProcessContinuesWithoutRepetition(t *testing.T) {
 		}
 	}
 	require.Len(t, sourceTimes, 20)
+}
+
+func TestSlicesInSeparateMessagesBecomeOnePicture(t *testing.T) {
+	var host testHost
+	secondSlice := media.Frame{Data: []byte{0, 0, 0, 2, 0x65, 0x40}}
+	for range 3 {
+		host.addPicture(0, 0)
+		require.Nil(t, host.add(&media.Format{Video: []media.VideoTrack{host.history.pictures.declared}}, &secondSlice, startTime))
+	}
+	require.Len(t, host.frames, 2)
+	require.True(t, host.frames[0].isKeyframe)
+	for _, picture := range host.frames {
+		require.True(t, bytes.HasSuffix(picture.data, []byte(startCode+"\x65\x40")))
+	}
 }

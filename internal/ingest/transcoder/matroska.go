@@ -59,7 +59,11 @@ func buildStreamHeader(format inputFormat) []byte {
 	if format.isHEVC {
 		codec = "V_MPEGH/ISO/HEVC"
 	}
-	tracks := buildTrack(videoTrackNumber, codec, buildNumber(idDefaultDuration, uint64(nominalFrameDuration)),
+	frameDuration := nominalFrameDuration
+	if format.isSparse {
+		frameDuration = sparseInterval * time.Millisecond
+	}
+	tracks := buildTrack(videoTrackNumber, codec, buildNumber(idDefaultDuration, uint64(frameDuration)),
 		buildElement(idVideo, buildNumber(idPixelWidth, 16), buildNumber(idPixelHeight, 16)))
 	if format.audioConfig != "" {
 		tracks = append(tracks, buildTrack(audioTrackNumber, "A_AAC", buildElement(idCodecPrivate, []byte(format.audioConfig)),

@@ -60,6 +60,20 @@ func classifyUnit(unit []byte, isHEVC bool) unitKind {
 
 func readHEVCUnitType(unit []byte) h265.NALUType { return h265.NALUType(unit[0] >> 1 & 0x3f) }
 
+// startsPicture reads the first bit of a slice header, which in both codecs is set only in a picture's first slice.
+func startsPicture(slice []byte, isHEVC bool) bool {
+	headerSize := 1
+	if isHEVC {
+		headerSize = 2
+	}
+	return len(slice) > headerSize && slice[headerSize]&0x80 != 0
+}
+
+// isReference reports whether any unit of an H.264 picture has a nal_ref_idc above 0.
+func isReference(picture []byte) bool {
+	return slices.ContainsFunc(bytes.Split(picture, []byte(startCode)), func(unit []byte) bool { return len(unit) > 0 && unit[0]&0x60 != 0 })
+}
+
 // parsePictureSize returns the size that a unit declares, if it is an SPS.
 func parsePictureSize(unit []byte, isHEVC bool) (_ pictureSize, isValid bool) {
 	var sps interface {
@@ -90,8 +104,9 @@ type pictureAssembler struct {
 	size       pictureSize
 }
 
-// assemble returns nil for a message without a slice. A recovery point counts as a keyframe.
-func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Frame) (data []byte, isKeyframe bool) {
+// assemble returns nil for a message without a slice. A recovery point counts as a keyframe. isContinuation
+// reports that the message holds further slices of the previous picture.
+func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Frame) (data []byte, isKeyframe, isContinuation bool) {
 	units := avc.SplitUnits(frame.Data, avc.LengthSize)
 	if len(declared.SPS) > 0 && len(declared.PPS) > 0 && (!bytes.Equal(declared.SPS, a.declared.SPS) || !bytes.Equal(declared.PPS, a.declared.PPS)) {
 		units = slices.Insert(units, 0, declared.SPS, declared.PPS)
@@ -101,7 +116,9 @@ func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Fra
 	for _, unit := range units {
 		data = append(append(data, startCode...), unit...)
 		kind := classifyUnit(unit, declared.IsHEVC)
-		hasSlice = hasSlice || kind >= unitSlice
+		if kind >= unitSlice && !hasSlice {
+			hasSlice, isContinuation = true, !startsPicture(unit, declared.IsHEVC)
+		}
 		a.isKeyframe = a.isKeyframe || kind == unitKeyframeSlice || kind == unitRecoveryPoint
 		if kind == unitFirstSet && !hasSets {
 			a.parameterSets, hasSets = nil, true
@@ -117,10 +134,10 @@ func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Fra
 		if len(data) < maxPrefixSize {
 			a.prefix = data
 		}
-		return nil, false
+		return nil, false, false
 	}
-	if isKeyframe, a.isKeyframe = a.isKeyframe && a.size != (pictureSize{}), false; isKeyframe {
+	if isKeyframe, a.isKeyframe = a.isKeyframe && !isContinuation && a.size != (pictureSize{}), false; isKeyframe {
 		data = slices.Concat(a.parameterSets, data)
 	}
-	return data, isKeyframe
+	return data, isKeyframe, isContinuation
 }

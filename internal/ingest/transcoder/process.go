@@ -76,7 +76,7 @@ func (p *process) writeInput(ctx context.Context, stdin io.WriteCloser) {
 				return
 			}
 			watchdog := time.AfterFunc(writeTimeout, func() { p.stop(errHung) })
-			_, err = stdin.Write(buildCluster(p.markFrame(*frame)))
+			_, err = stdin.Write(p.marshalFrame(*frame))
 			watchdog.Stop()
 		case <-ctx.Done():
 			return
@@ -84,14 +84,18 @@ func (p *process) writeInput(ctx context.Context, stdin io.WriteCloser) {
 	}
 }
 
-func (p *process) markFrame(frame inputFrame) *inputFrame {
+// marshalFrame returns nothing for a picture that is neither output nor a reference.
+func (p *process) marshalFrame(frame inputFrame) []byte {
 	t := p.transcoder
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !frame.isAudio && !p.shedder.shouldEncode(&t.history, &frame, time.Now()) {
-		frame.time |= decodeOnlyFlag
+	isOutput := frame.isAudio || p.shedder.shouldEncode(&t.history, &frame, time.Now())
+	t.mutex.Unlock()
+	if !isOutput {
+		if frame.time |= decodeOnlyFlag; !p.format.isHEVC && !isReference(frame.data) {
+			return nil
+		}
 	}
-	return &frame
+	return buildCluster(&frame)
 }
 
 // lastLine is an io.Writer that keeps the start of the last line of its newest write.

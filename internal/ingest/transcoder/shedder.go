@@ -1,13 +1,19 @@
 package transcoder
 
-import "time"
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
 
 const (
 	// Above sheddingDelay, encoded pictures are spaced by a quarter of the excess, and by at most maxSpacing.
 	sheddingDelay = 500 * time.Millisecond
 	maxSpacing    = 150 * time.Millisecond
-	// A picture that is maxAge behind the newest one is no longer live.
-	maxAge = 2500 * time.Millisecond
+	// The writer has marked a gap by the time that a picture is staleAge behind the newest one, and would drop it. Encoding
+	// then resumes at liveAge.
+	staleAge = 1400 * time.Millisecond
+	liveAge  = 200 * time.Millisecond
 	// maxHeldCount is the number of pictures that a healthy process may hold, for however long.
 	maxHeldCount = 16
 )
@@ -19,10 +25,15 @@ type shedder struct {
 	firstOutputTime time.Time
 	// encodedTime is the latest time of an encoded picture.
 	encodedTime int64
+	isStale     bool
 }
 
 func (s *shedder) shouldEncode(input *history, picture *inputFrame, now time.Time) bool {
-	if picture.time <= input.videoOutputTime || input.decodeTime/ticksPerMillisecond-picture.time > maxAge.Milliseconds() {
+	if picture.time <= input.videoOutputTime {
+		return false
+	}
+	age := media.TicksToDuration(input.decodeTime - picture.time*ticksPerMillisecond)
+	if s.isStale = age > staleAge || s.isStale && age > liveAge; s.isStale {
 		return false
 	}
 	if waiting := input.measureBacklog(); waiting.count > maxHeldCount && !s.firstOutputTime.IsZero() {
