@@ -136,7 +136,7 @@ paths:
   /v1/nodes:
     get:
       operationId: listNodes
-      summary: List the registered nodes with their load
+      summary: List the nodes with their state and load
       responses:
         "200": { description: The nodes, content: { application/json: { schema: { $ref: "#/components/schemas/NodeList" } } } }
         default: { $ref: "#/components/responses/Error" }
@@ -144,8 +144,8 @@ paths:
     parameters: [{ $ref: "#/components/parameters/Name" }]
     delete:
       operationId: removeNode
-      summary: Declare that a stopped origin will never return
-      description: Needed only when all stores of a channel are gone. 409 while the node is registered.
+      summary: Declare that a node that is down will never return
+      description: It leaves the list, and a channel whose stores are all gone starts again. 409 while the node is registered.
       responses:
         "204": { description: Channels no longer wait for the node }
         default: { $ref: "#/components/responses/Error" }
@@ -247,6 +247,8 @@ components:
         stores: { type: array, items: { type: string }, description: "Node names, the writer's first" }
         ladder: { type: array, items: { $ref: "#/components/schemas/Rung" } }
         viewer_count: { type: integer }
+        deal_reach: { type: number, description: "From 0 to 1, estimated from recent player reports; absent without any" }
+        unstarted_viewer_count: { type: integer, description: Viewers that joined over 2 s ago and report no picture }
         health:
           type: object
           properties:
@@ -283,13 +285,16 @@ components:
       description: Zero and false values are left out.
       properties:
         name: { type: string }
-        role: { type: string, enum: [ingest, origin, relay, edge] }
+        role: { type: string, enum: [ingest, origin, relay, edge, router] }
         parent: { type: string }
         child_count: { type: integer }
         viewer_count: { type: integer }
         stale: { type: boolean, description: The node cannot confirm that it has the newest part }
         player_report_count: { type: integer, description: Recent CMCD reports }
         player_stall_count: { type: integer, description: Those of them that reported a stall }
+        timed_viewer_count: { type: number, description: Mean number of viewers that report their viewing time here }
+        on_time_viewer_count: { type: number, description: Those of them with a picture within 3 s of its capture }
+        unstarted_viewer_count: { type: number }
         ingest:
           type: object
           description: "The host's stream, on the node that it is connected to"
@@ -389,6 +394,7 @@ components:
         tls_url: { type: string }
         ingest_address: { type: string }
         draining: { type: boolean }
+        state: { type: string, enum: [up, draining, unreachable, down] }
         reporting: { type: boolean, description: False if this control node receives no status from the node }
         cpu_cores: { type: number }
         channel_count: { type: integer }

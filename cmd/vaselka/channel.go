@@ -119,6 +119,12 @@ func printChannel(output io.Writer, channel admin.Channel) {
 	fmt.Fprintf(output, "Name\t%s\nHealth\t%s\nViewers\t%d\n", channel.Name, formatHealth(channel.Health), channel.ViewerCount)
 	fmt.Fprintf(output, "State\t%s\n", channel.State)
 	fmt.Fprintf(output, "Writer\t%s\nStores\t%s\n", cmp.Or(channel.Writer, "-"), cmp.Or(strings.Join(channel.Stores, ", "), "-"))
+	if channel.DealReach != nil {
+		fmt.Fprintf(output, "Deal reach\t%.1f%%\n", 100**channel.DealReach)
+	}
+	if channel.UnstartedViewerCount > 0 {
+		fmt.Fprintf(output, "No picture\t%d\n", channel.UnstartedViewerCount)
+	}
 	printSettings(output, channel.Settings)
 	for _, rung := range channel.Ladder {
 		fmt.Fprintf(output, "Rung\t%s, %dx%d, %d kbit/s\n", rung.Name, rung.Width, rung.Height, rung.Bitrate/1000)

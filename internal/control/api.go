@@ -12,6 +12,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -34,6 +35,7 @@ type Config struct {
 	AdminToken   string
 	ScopedTokens *metadata.Table[admin.StoredToken]
 	Directory    *metadata.Directory
+	Roster       *metadata.Roster
 	Channels     *metadata.Channels
 	States       *replication.States
 	Writers      Writers
@@ -50,6 +52,8 @@ type Config struct {
 type API struct {
 	Config
 	mux *http.ServeMux
+	// hostConnections maps channel names to a hostConnection.
+	hostConnections sync.Map
 }
 
 // noBody is the type of a request or response without a body.

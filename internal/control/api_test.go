@@ -48,10 +48,10 @@ func newFixture(t *testing.T) *fixture {
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
-		States: replication.NewStates(etcd), Writers: f, Logger: slog.New(slog.DiscardHandler),
+		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), Writers: f, Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
-	for _, run := range []func(context.Context){f.Directory.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run} {
+	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run} {
 		metadatatest.RunInBackground(t, run)
 	}
 	server := httptest.NewServer(f.API)
@@ -258,6 +258,8 @@ func TestChannelIsDescribedFromReportsAndDuringAnEtcdOutage(t *testing.T) {
 	f := newFixture(t)
 	f.startBroadcast(t)
 	f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: true}}}}
+	f.registerNode(t, "router-1", topology.RoleRouter)
+	f.reports["router-1"] = &status.Report{}
 	for _, name := range []string{"edge-1", "edge-2"} {
 		f.registerNode(t, name, topology.RoleEdge)
 		f.reports[name] = &status.Report{Channels: map[string]status.Channel{"shop": {ViewerCount: 20}, "other": {ViewerCount: 1}}}

@@ -2,11 +2,13 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
 )
@@ -14,27 +16,80 @@ import (
 func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
 	state := partlog.State{Members: []partlog.Member{{Name: "origin-1"}}, Ladder: testLadder}
 	healthy := &status.Writer{HasEncoder: true, FrameAgeSeconds: 0.2, CommitDelaySeconds: 0.01}
-	stalling := status.Channel{PlayerReportCount: 1000, PlayerStallCount: 200}
+	stalling := status.Channel{Audience: status.Audience{PlayerReportCount: 1000, PlayerStallCount: 200}}
 	for name, test := range map[string]struct {
 		writer   *status.Writer
 		edge     status.Channel
 		expected admin.HealthState
 	}{
-		"healthy":                    {healthy, status.Channel{PlayerReportCount: 1000, PlayerStallCount: 10}, admin.HealthOK},
-		"one viewer stalls":          {healthy, status.Channel{PlayerReportCount: 5, PlayerStallCount: 2}, admin.HealthOK},
+		"healthy":                    {healthy, status.Channel{Audience: status.Audience{PlayerReportCount: 1000, PlayerStallCount: 10}}, admin.HealthOK},
+		"one viewer stalls":          {healthy, status.Channel{Audience: status.Audience{PlayerReportCount: 5, PlayerStallCount: 2}}, admin.HealthOK},
 		"writer is silent":           {nil, stalling, admin.HealthCluster},
 		"slow commits drop the host": {&status.Writer{CommitDelaySeconds: 2}, stalling, admin.HealthCluster},
 		"encoder is gone":            {&status.Writer{}, stalling, admin.HealthHost},
 		"uplink is stalled":          {&status.Writer{HasEncoder: true, FrameAgeSeconds: 3}, stalling, admin.HealthHost},
 		"uplink is bursty":           {&status.Writer{HasEncoder: true, LongestFrameIntervalSeconds: 2}, stalling, admin.HealthHost},
-		"edge is stale":              {healthy, status.Channel{IsStale: true, PlayerStallCount: 200}, admin.HealthCluster},
+		"edge is stale":              {healthy, status.Channel{IsStale: true, Audience: stalling.Audience}, admin.HealthCluster},
 		"only viewers have problems": {healthy, stalling, admin.HealthNetwork},
 	} {
 		tree := []admin.TreeNode{{Name: "origin-1", Channel: status.Channel{Writer: test.writer}}, {Name: "edge-1", Channel: test.edge}}
-		assert.Equal(t, test.expected, diagnoseChannel(state, tree).State, name)
+		assert.Equal(t, test.expected, diagnoseChannel(channelEvidence{state: state, tree: tree}).State, name)
 	}
 	state.IsEnded = true
-	assert.Equal(t, admin.HealthOffline, diagnoseChannel(state, nil).State)
+	assert.Equal(t, admin.HealthOffline, diagnoseChannel(channelEvidence{state: state}).State)
+}
+
+func TestDescribeAudienceProblem(t *testing.T) {
+	for _, test := range []struct {
+		audience       status.Audience
+		connectedCount int
+		expected       string
+	}{
+		{status.Audience{}, 0, ""},
+		{status.Audience{TimedViewerCount: 0.9, UnstartedViewerCount: 0.9}, 0, "1 of 1 viewers have had no picture"},
+		{status.Audience{UnstartedViewerCount: 1}, 10, ""},
+		{status.Audience{UnstartedViewerCount: 40}, 1000, ""},
+		{status.Audience{UnstartedViewerCount: 60}, 1000, "60 of 1000 viewers have had no picture"},
+		{status.Audience{TimedViewerCount: 2, OnTimeViewerCount: 1}, 2, ""},
+		{status.Audience{TimedViewerCount: 100, OnTimeViewerCount: 88}, 100, ""},
+		{status.Audience{TimedViewerCount: 100, OnTimeViewerCount: 60}, 100, "the estimated deal reach is 60%"},
+	} {
+		assert.Equal(t, test.expected, describeAudienceProblem(test.audience, test.connectedCount), "%+v", test)
+	}
+}
+
+func TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst(t *testing.T) {
+	t.Parallel()
+	f, now := newFixture(t), time.Now()
+	f.startBroadcast(t)
+	for _, role := range []topology.Role{topology.RoleIngest, topology.RoleEdge, topology.RoleRouter} {
+		f.registerNode(t, string(role), role)
+		f.reports[string(role)] = &status.Report{}
+	}
+	withHost := &status.Report{Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{}}}}
+	for _, step := range []struct {
+		description  string
+		ingestReport *status.Report
+		hasEncoder   bool
+		expected     admin.HealthState
+	}{
+		{"the host connects", withHost, true, admin.HealthOK},
+		{"the host leaves", &status.Report{}, false, admin.HealthHost},
+		{"its former node fails", nil, false, admin.HealthHost},
+		{"the host returns", withHost, true, admin.HealthOK},
+		{"its node fails", nil, false, admin.HealthCluster},
+		{"its node stays down", nil, false, admin.HealthCluster},
+		{"a native encoder connects to the writer", nil, true, admin.HealthOK},
+		{"that encoder leaves", nil, false, admin.HealthHost},
+	} {
+		f.reports["ingest"] = step.ingestReport
+		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: step.hasEncoder}}}}
+		now = now.Add(2 * maxReportSkew)
+		f.updateHostConnections(now)
+		channel, err := f.client.Channel(t.Context(), "shop")
+		require.NoError(t, err)
+		assert.Equal(t, step.expected, channel.Health.State, step.description)
+	}
 }
 
 func TestHealthNamesAFullDisk(t *testing.T) {

@@ -3,6 +3,8 @@ package control
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 )
 
@@ -11,8 +13,13 @@ var (
 		"Channels by health: offline, ok, host, cluster or network.", []string{"health"}, nil)
 	underReplicatedDescription = prometheus.NewDesc("vaselka_cluster_under_replicated_channels",
 		"Live channels with fewer than three running stores.", nil, nil)
-	viewersDescription  = prometheus.NewDesc("vaselka_cluster_viewers", "Viewers on all edges.", nil, nil)
-	capacityDescription = prometheus.NewDesc("vaselka_cluster_viewer_capacity", "Viewers that the edges which are not draining can serve at full bitrate.", nil, nil)
+	nodesDescription = prometheus.NewDesc("vaselka_cluster_nodes",
+		"Nodes by state: up, draining, unreachable or down.", []string{"role", "state"}, nil)
+	unstartedDescription = prometheus.NewDesc("vaselka_cluster_unstarted_viewers", "Viewers that joined over 2 s ago and report no picture.", nil, nil)
+	timedDescription     = prometheus.NewDesc("vaselka_cluster_timed_viewers", "Viewers that report their viewing time.", nil, nil)
+	onTimeDescription    = prometheus.NewDesc("vaselka_cluster_on_time_viewers", "Viewers that report a picture within 3 s of its capture.", nil, nil)
+	viewersDescription   = prometheus.NewDesc("vaselka_cluster_viewers", "Viewers on all edges.", nil, nil)
+	capacityDescription  = prometheus.NewDesc("vaselka_cluster_viewer_capacity", "Viewers that the edges which are not draining can serve at full bitrate.", nil, nil)
 )
 
 // clusterCollector exports what the admin API shows, summed so that no label names a channel. Every control node
@@ -26,17 +33,20 @@ func (c clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
 }
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
-	sendGauge := func(description *prometheus.Desc, value int, labels ...string) {
-		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(value), labels...)
+	sendGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
-	channelCounts := map[admin.HealthState]int{
+	channelCounts := map[admin.HealthState]float64{
 		admin.HealthOffline: 0, admin.HealthOK: 0, admin.HealthHost: 0, admin.HealthCluster: 0, admin.HealthNetwork: 0,
 	}
-	underReplicatedCount := 0
+	underReplicatedCount := 0.0
+	var total status.Audience
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
 		state := c.api.state(entry)
-		channelCounts[diagnoseChannel(state, trees[entry.Key]).State]++
+		channelCounts[c.api.diagnoseHealth(entry.Key, state, trees[entry.Key]).State]++
+		audience, _ := sumAudience(trees[entry.Key])
+		total.Add(audience)
 		runningCount := 0
 		for _, member := range state.Members {
 			if node, _ := c.api.Directory.FindNode(member.Name); node.BootID == member.BootID {
@@ -51,14 +61,24 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(channelsDescription, count, string(health))
 	}
 	sendGauge(underReplicatedDescription, underReplicatedCount)
+	sendGauge(unstartedDescription, total.UnstartedViewerCount)
+	sendGauge(timedDescription, total.TimedViewerCount)
+	sendGauge(onTimeDescription, total.OnTimeViewerCount)
 
-	viewerCount, capacity := 0, 0
+	viewerCount, capacity, nodeCounts := 0, 0, map[[2]string]float64{}
 	for _, node := range c.api.describeNodes().Nodes {
+		nodeCounts[[2]string{string(node.Role), string(node.State)}]++
 		viewerCount += node.ViewerCount
 		if !node.IsDraining {
 			capacity += node.ViewerCapacity
 		}
 	}
-	sendGauge(viewersDescription, viewerCount)
-	sendGauge(capacityDescription, capacity)
+	for _, role := range topology.ListRoles() {
+		for _, state := range []admin.NodeState{admin.NodeUp, admin.NodeDraining, admin.NodeUnreachable, admin.NodeDown} {
+			labels := [2]string{string(role), string(state)}
+			sendGauge(nodesDescription, nodeCounts[labels], labels[:]...)
+		}
+	}
+	sendGauge(viewersDescription, float64(viewerCount))
+	sendGauge(capacityDescription, float64(capacity))
 }

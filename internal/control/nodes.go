@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"net/http"
+	"slices"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -11,30 +13,60 @@ import (
 func (a *API) listNodes(*http.Request, noBody) (admin.NodeList, error) { return a.describeNodes(), nil }
 
 func (a *API) describeNodes() admin.NodeList {
-	list := admin.NodeList{Nodes: []admin.Node{}, IsCurrent: a.Directory.IsCurrent()}
-	for _, role := range topology.ListRoles() {
+	nodes, roles, isRegistered := []admin.Node{}, topology.ListRoles(), map[string]bool{}
+	for _, role := range roles {
 		for _, registration := range a.Directory.ListNodes(role) {
-			node := admin.Node{Node: registration}
-			if report := a.GetReport(node.Name); report != nil {
-				node.IsReporting, node.CPUCores, node.ChannelCount = true, report.CPUCores, len(report.Channels)
-				node.ViewerCount, node.ViewerCapacity = report.ViewerCount, report.ViewerCapacity
-			}
-			list.Nodes = append(list.Nodes, node)
+			nodes, isRegistered[registration.Name] = append(nodes, a.describeNode(registration)), true
 		}
 	}
-	return list
+	for _, entry := range a.Roster.ListCached() {
+		if !isRegistered[entry.Value.Name] {
+			nodes = append(nodes, admin.Node{Node: entry.Value, State: admin.NodeDown})
+		}
+	}
+	slices.SortFunc(nodes, func(a, b admin.Node) int {
+		return cmp.Or(slices.Index(roles, a.Role)-slices.Index(roles, b.Role), cmp.Compare(a.Name, b.Name))
+	})
+	return admin.NodeList{Nodes: nodes, IsCurrent: a.Directory.IsCurrent()}
 }
 
-// removeNode records that an origin is permanently lost. Doing so for a running one would defeat the fencing of its
+func (a *API) describeNode(registration topology.Node) admin.Node {
+	node := admin.Node{Node: registration, State: admin.NodeUnreachable}
+	if report := a.GetReport(node.Name); report != nil {
+		node.State, node.IsReporting, node.CPUCores, node.ChannelCount = admin.NodeUp, true, report.CPUCores, len(report.Channels)
+		node.ViewerCount, node.ViewerCapacity = report.ViewerCount, report.ViewerCapacity
+	}
+	if node.IsDraining {
+		node.State = admin.NodeDraining
+	}
+	return node
+}
+
+// removeNode records that a node is permanently lost. Doing so for a running origin would defeat the fencing of its
 // writers, so a registered node is refused.
 func (a *API) removeNode(request *http.Request) error {
-	name := request.PathValue("name")
+	ctx, name := request.Context(), request.PathValue("name")
+	errRegistered := newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
+	roster := a.Roster.ListCached()
 	if _, isListed := a.Directory.FindNode(name); isListed {
-		return newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
+		return errRegistered
 	}
-	channelCount, err := replication.RemoveStore(request.Context(), a.States, name)
-	if err == nil && channelCount == 0 {
-		err = newError(http.StatusNotFound, "no channel is waiting for a store named %.200q", name)
+	removedCount, err := replication.RemoveStore(ctx, a.States, name)
+	if err != nil {
+		return err
 	}
-	return err
+	for _, entry := range roster {
+		if entry.Value.Name != name {
+			continue
+		}
+		if isAbsent, err := a.Roster.CompareAndDelete(ctx, entry.Key, entry.Revision); !isAbsent {
+			return cmp.Or[error](err, errRegistered)
+		}
+		removedCount++
+	}
+	if removedCount == 0 {
+		return newError(http.StatusNotFound, "no node named %.200q is down, and no channel is waiting for it", name)
+	}
+	_ = waitUntilConfirmed(ctx, a.Roster) // The next list omits the node, unless etcd has just failed.
+	return nil
 }

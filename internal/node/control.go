@@ -63,11 +63,15 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { replication.ReclaimStates(ctx, states, partlog.StateRetention) })
 	scopedTokens := control.NewScopedTokens(node.etcd)
 	node.addCache(scopedTokens)
-	node.mux.Handle("/v1/", control.NewAPI(control.Config{
+	roster := metadata.NewRoster(node.etcd)
+	node.addCache(roster)
+	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(node.listAllNodes).Report,
-		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
-	}))
+		Roster: roster, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
+	})
+	node.addTask(api.TrackHosts)
+	node.mux.Handle("/v1/", api)
 	web.RegisterClusterPage(node.mux)
 	return errors.Join(r.setUpWebhooks(node, states), r.setUpEtcd(node))
 }

@@ -58,6 +58,7 @@ func (r *routerRole) setUp(node *Node) error {
 		return err
 	}
 	node.httpServer = server
+	node.statusSources = append(node.statusSources, server)
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
 	node.addTask(status.NewThumbnailCollector(listIngestNodes, node.peerTLS, server.SetThumbnail).Run)
 	return nil

@@ -1,60 +1,21 @@
-// The cluster page. It polls the admin API, whose messages docs/openapi.yaml describes.
+// The cluster page: signing in, and polling the admin API.
 
-import { createElement, getElement, setText } from "./dom.js";
+import { fetchJSON, sendRequest, TokenError } from "./admin-api.js";
+import { compareChannels, healthLabels, renderChannels, renderDetail } from "./channels.js";
+import { createElement, getElement, setText, updateChildren } from "./dom.js";
+import { hasFailed, renderNodes } from "./nodes.js";
 
-/** @typedef {{state: "offline" | "ok" | "host" | "cluster" | "network", reason?: string}} Health */
-/** @typedef {{has_encoder: boolean, ingest_bitrate: number, commit_delay_seconds: number, gap_count: number}} Writer */
-/** @typedef {{name: string, role: string, parent?: string, viewer_count?: number, stale?: boolean, writer?: Writer}} TreeNode */
-/** @typedef {{name: string, live: boolean, writer: string, stores: string[], viewer_count: number, health: Health, ladder?: {name: string}[], tree?: TreeNode[]}} Channel */
-/** @typedef {{name: string, role: string, zone: string, url?: string, tls_url?: string, draining?: boolean, reporting: boolean, cpu_cores: number, channel_count: number, viewer_count: number}} ClusterNode */
+/** @import { Channel, ClusterNode, Health } from "./admin-api.js" */
 
 const pollIntervalMs = 1000;
-const maxRowCount = 200;
-/** In the order in which channels are listed. */
-const healthLabels = { cluster: "Cluster", host: "Host", network: "Network", ok: "Healthy", offline: "Offline" };
-const healthOrder = Object.keys(healthLabels);
 
-const filter = /** @type {HTMLInputElement} */ (getElement("filter"));
+const filterInput = /** @type {HTMLInputElement} */ (getElement("filter"));
+const tokenInput = /** @type {HTMLInputElement} */ (getElement("token"));
 let selectedName = "";
-let pollTimer = 0;
-
-class UnauthorizedError extends Error {}
-
-/** @param {string} path */
-async function fetchJSON(path) {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
-  const response = await fetch(path, { headers, signal: AbortSignal.timeout(5000) });
-  if (response.status === 401) throw new UnauthorizedError();
-  if (response.status === 404) return undefined;
-  if (!response.ok) throw new Error(`GET ${path}: ${response.status}`);
-  return response.json();
-}
-
-/**
- * @param {number} count
- * @param {string} noun
- */
-function formatCount(count, noun) {
-  return `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
-}
-
-/** @param {Health} health */
-function createHealthBadge(health) {
-  const badge = createElement("span", `badge ${health.state}`, healthLabels[health.state]);
-  badge.title = health.reason ?? "";
-  return badge;
-}
-
-/**
- * Leaves equal content in place, so that focus, selection and scroll position survive a poll.
- * @param {string} id
- * @param {(Node | string)[]} children
- */
-function updateChildren(id, children) {
-  const element = getElement(id);
-  const replacement = createElement("div", "", ...children);
-  if (replacement.innerHTML !== element.innerHTML) element.replaceChildren(...replacement.childNodes);
-}
+/** @type {Channel[]} */
+let listedChannels = [];
+/** Identifies the newest poll. The answers to an older one may belong to another token or channel. */
+let pollCount = 0;
 
 /**
  * @param {Channel[]} channels
@@ -67,109 +28,16 @@ function renderSummary(channels, nodes) {
   /** @type {(state: Health["state"], note: string) => HTMLElement} */
   const createProblemCard = (state, note) =>
     createCard(`${healthLabels[state]} problems`, channels.filter((channel) => channel.health.state === state).length, note, state);
-  const edges = nodes.filter((node) => node.role === "edge");
+  /** @type {(field: "viewer_count" | "unstarted_viewer_count") => number} */
+  const sumField = (field) => channels.reduce((sum, channel) => sum + channel[field], 0);
   updateChildren("summary", [
-    createCard("Viewers", channels.reduce((sum, channel) => sum + channel.viewer_count, 0), `on ${formatCount(edges.length, "edge")}`),
+    createCard("Viewers", sumField("viewer_count"), `${sumField("unstarted_viewer_count").toLocaleString()} without a picture`),
     createCard("Live channels", channels.filter((channel) => channel.live).length, `of ${channels.length.toLocaleString()}`),
-    createProblemCard("host", "Frames do not reach origins"),
-    createProblemCard("cluster", "Parts do not reach edges"),
-    createProblemCard("network", "Only players stall"),
+    createCard("Failed nodes", nodes.filter(hasFailed).length, `of ${nodes.length.toLocaleString()}`, "cluster"),
+    createProblemCard("host", "Frames do not arrive"),
+    createProblemCard("cluster", "Nodes fail or lag"),
+    createProblemCard("network", "Only players report them"),
   ]);
-}
-
-/** @param {Channel[]} channels */
-function renderChannels(channels) {
-  const matches = channels.filter((channel) => channel.name.includes(filter.value.trim().toLowerCase()));
-  updateChildren("channels", matches.slice(0, maxRowCount).map((channel) => {
-    const row = createElement("tr", channel.name === selectedName ? "selected" : "",
-      createElement("td", "", createElement("button", "", channel.name)),
-      createElement("td", "", createHealthBadge(channel.health)),
-      createElement("td", "number", channel.viewer_count.toLocaleString()),
-      createElement("td", "", channel.writer || "–"));
-    row.addEventListener("click", () => {
-      selectedName = channel.name;
-      poll();
-    });
-    return row;
-  }));
-  let note = matches.length > maxRowCount ? `The first ${maxRowCount} of ${formatCount(matches.length, "channel")}, problems first.` : "";
-  if (channels.length === 0) note = "There are no channels. “vaselka channel create NAME” adds one.";
-  setText("channel-note", note);
-}
-
-/**
- * @param {TreeNode[]} tree
- * @param {TreeNode} node
- * @returns {HTMLElement}
- */
-function createBranch(tree, node) {
-  const description = node.role === "edge" ? formatCount(node.viewer_count ?? 0, "viewer") : node.writer ? "writer" : node.role;
-  const children = tree.filter((child) => child.parent === node.name).map((child) => createBranch(tree, child));
-  return createElement("li", "", `${node.name} `, createElement("small", "", node.stale ? `${description}, stale` : description),
-    createElement("ul", "", ...children));
-}
-
-/**
- * @param {Channel | undefined} channel
- * @param {ClusterNode[]} nodes
- */
-function renderDetail(channel, nodes) {
-  if (!channel) {
-    updateChildren("detail", [createElement("p", "note", "Select a channel to see its writer, stores and fan-out tree.")]);
-    return;
-  }
-  const tree = channel.tree ?? [];
-  const writer = tree.find((node) => node.name === channel.writer)?.writer;
-  const facts = {
-    Encoder: writer && (writer.has_encoder ? `${(writer.ingest_bitrate / 1e6).toFixed(1)} Mbit/s` : "Not connected"),
-    "Commit delay": writer && `${Math.round(writer.commit_delay_seconds * 1000)} ms`,
-    "Lost segments": writer && writer.gap_count.toLocaleString(),
-    Stores: channel.stores.join(", "),
-    Rungs: channel.ladder?.map((rung) => rung.name).join(", "),
-  };
-  const roots = tree.filter((node) => !tree.some((parent) => parent.name === node.parent));
-  updateChildren("detail", [
-    createElement("div", "heading", createElement("strong", "", channel.name), createHealthBadge(channel.health)),
-    createElement("p", "reason", channel.health.reason?.replace(/^the/, "The") ?? ""),
-    createElement("dl", "facts", ...Object.entries(facts).map(([name, value]) =>
-      createElement("div", "", createElement("dt", "", name), createElement("dd", "", value || "–")))),
-    createElement("h2", "", "Fan-out tree"),
-    createElement("ul", "tree", ...roots.map((root) => createBranch(tree, root))),
-    createWatchLink(channel, nodes),
-  ]);
-}
-
-/**
- * @param {Channel} channel
- * @param {ClusterNode[]} nodes
- */
-function createWatchLink(channel, nodes) {
-  const baseURL = nodes.filter((node) => node.role === "router").map((node) => node.url ?? node.tls_url).find(Boolean);
-  if (!baseURL) return "";
-  const link = createElement("a", "", "Open the watch page");
-  Object.assign(link, { href: `${baseURL}/watch/${channel.name}`, target: "_blank" });
-  return createElement("p", "note", link);
-}
-
-/** @param {ClusterNode} node */
-function createNodeTile(node) {
-  const [className, label] = node.draining ? ["host", "Draining"] : node.reporting ? ["ok", "Up"] : ["cluster", "Unreachable"];
-  const details = [node.zone];
-  if (node.reporting) {
-    details.push(`${node.cpu_cores.toFixed(2)} cores`);
-    if (node.role === "edge") details.push(formatCount(node.viewer_count, "connection"));
-    if (node.role === "ingest") details.push(formatCount(node.channel_count, "host"));
-    if (node.role === "relay") details.push(formatCount(node.channel_count, "channel"));
-    if (node.role === "origin") details.push(`${node.channel_count} written`);
-  }
-  return createElement("div", "node", createElement("strong", "", node.name), createElement("span", `badge ${className}`, label),
-    createElement("small", "", details.join(" · ")));
-}
-
-/** @param {ClusterNode[]} nodes */
-function renderNodes(nodes) {
-  updateChildren("nodes", [...new Set(nodes.map((node) => node.role))].map((role) => createElement("div", "role",
-    createElement("h3", "", role), createElement("div", "", ...nodes.filter((node) => node.role === role).map(createNodeTile)))));
 }
 
 /**
@@ -181,56 +49,109 @@ function renderConnection(className, text) {
   setText("connection", text);
 }
 
-async function refresh() {
+function renderChannelList() {
+  renderChannels(listedChannels, filterInput.value, selectedName);
+}
+
+async function fetchCluster() {
   /** @type {[{channels: Channel[]}, {nodes: ClusterNode[], current: boolean}]} */
   const [{ channels }, { nodes, current }] = await Promise.all([fetchJSON("/v1/channels"), fetchJSON("/v1/nodes")]);
-  channels.sort((a, b) => healthOrder.indexOf(a.health.state) - healthOrder.indexOf(b.health.state) || b.viewer_count - a.viewer_count);
+  channels.sort(compareChannels);
   selectedName ||= channels[0]?.name ?? "";
-  renderDetail(selectedName ? await fetchJSON(`/v1/channels/${selectedName}`) : undefined, nodes);
+  /** @type {Channel | undefined} */
+  const selectedChannel = selectedName ? await fetchJSON(`/v1/channels/${selectedName}`) : undefined;
+  return { channels, nodes, current, selectedChannel };
+}
+
+/** @param {Awaited<ReturnType<fetchCluster>>} cluster */
+function renderCluster({ channels, nodes, current, selectedChannel }) {
   renderSummary(channels, nodes);
-  renderChannels(channels);
+  listedChannels = channels;
+  renderChannelList();
+  renderDetail(selectedChannel, nodes);
   renderNodes(nodes);
   renderConnection(current ? "ok" : "cluster", current ? "etcd available" : "etcd unavailable");
   getElement("content").hidden = false;
 }
 
-async function poll() {
+async function pollCluster() {
+  const pollNumber = ++pollCount;
   const hasToken = sessionStorage.getItem("token") !== null;
   getElement("login").hidden = hasToken;
+  getElement("sign-out").hidden = !hasToken;
   if (!hasToken) {
     getElement("content").hidden = getElement("connection").hidden = true;
     return;
   }
-  try {
-    await refresh();
-  } catch (error) {
-    if (error instanceof UnauthorizedError) {
-      sessionStorage.removeItem("token");
-      setText("login-error", "The token was refused.");
-      return poll();
-    }
-    console.warn(error);
+  const [result] = await Promise.allSettled([fetchCluster()]);
+  if (pollNumber !== pollCount) return;
+  setTimeout(() => pollNumber === pollCount && pollCluster(), pollIntervalMs);
+  if (result.status === "fulfilled") {
+    renderCluster(result.value);
+  } else if (result.reason instanceof TokenError) {
+    signOut(result.reason.message);
+  } else {
+    console.warn(result.reason);
     renderConnection("cluster", "No answer; data is old");
   }
-  clearTimeout(pollTimer);
-  pollTimer = setTimeout(poll, pollIntervalMs);
+}
+
+/** @param {string} pastedText */
+function signIn(pastedText) {
+  sessionStorage.setItem("token", pastedText.replace(/^[\s\p{Quotation_Mark}\p{Cf}]+|[\s\p{Quotation_Mark}\p{Cf}]+$/gu, ""));
+  tokenInput.value = "";
+}
+
+/** @param {string} message */
+function signOut(message) {
+  sessionStorage.removeItem("token");
+  for (const id of ["summary", "failed-nodes", "channels", "detail", "nodes"]) updateChildren(id, []);
+  setText("login-error", message);
+  pollCluster();
 }
 
 /** Takes the token from a link such as the one that `vaselka up` prints. A fragment is never sent to a server. */
 function readTokenFromURL() {
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (token) {
-    sessionStorage.setItem("token", token);
+    signIn(token);
     history.replaceState(null, "", location.pathname);
   }
-  poll();
+  pollCluster();
+}
+
+/** @param {string} name */
+async function removeNode(name) {
+  if (!confirm(`Remove ${name}? Do so only if it is stopped and will never return with its data.`)) return;
+  const message = await sendRequest("DELETE", `/v1/nodes/${encodeURIComponent(name)}`)
+    .then(async (response) => response.ok ? "" : (await response.json()).error).catch(String);
+  setText("removal-error", message && `${name} was not removed: ${message}`);
+}
+
+/**
+ * Calls handle with the data-name of the clicked descendant of an element.
+ * @param {string} id
+ * @param {(name: string) => unknown} handle
+ */
+function addItemListener(id, handle) {
+  getElement(id).addEventListener("click", async ({ target }) => {
+    const name = /** @type {Element} */ (target).closest("[data-name]")?.getAttribute("data-name");
+    if (name) await handle(name);
+    pollCluster();
+  });
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", /** @type {HTMLInputElement} */ (getElement("token")).value.trim());
-  poll();
+  signIn(tokenInput.value);
+  pollCluster();
 });
-filter.addEventListener("input", poll);
+getElement("sign-out").addEventListener("click", () => signOut(""));
+addItemListener("channels", (name) => {
+  selectedName = name;
+  renderChannelList();
+});
+addItemListener("failed-nodes", removeNode);
+filterInput.addEventListener("input", renderChannelList);
 addEventListener("hashchange", readTokenFromURL);
 readTokenFromURL();

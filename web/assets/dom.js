@@ -30,3 +30,22 @@ export function createElement(tag, className, ...children) {
   element.append(...children);
   return element;
 }
+
+/**
+ * Leaves equal content in place, so that focus, selection and scroll position survive a poll.
+ * @param {string} id
+ * @param {(Node | string)[]} children
+ */
+export function updateChildren(id, children) {
+  const element = getElement(id);
+  const replacement = createElement("div", "", ...children);
+  if (replacement.innerHTML !== element.innerHTML) element.replaceChildren(...replacement.childNodes);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun
+ */
+export function formatCount(count, noun) {
+  return `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
+}

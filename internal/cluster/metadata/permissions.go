@@ -70,12 +70,14 @@ func (p Permissions) authorizeTransaction(ctx context.Context, role topology.Rol
 			err = p.authorizeRead(role, read)
 		case put != nil && isInTables(put.Key, nil, selectNodeTable(role)):
 			err = authorizeRegistration(ctx, role, put, store)
+		case put != nil && isInTables(put.Key, nil, selectRosterTable(role)):
+			_, err = authorizeNodeValue(role, selectRosterTable(role), put)
 		case put != nil:
 			if !isInTables(put.Key, nil, p.WriteTables...) && !isHistoryCreation(transaction, operation) {
 				err = fmt.Errorf("the role %s may not write the etcd key %.200q", role, put.Key)
 			}
 		case deletion != nil:
-			if !isInTables(deletion.Key, deletion.RangeEnd, p.WriteTables...) {
+			if !isInTables(deletion.Key, deletion.RangeEnd, p.WriteTables...) && !isInTables(deletion.Key, deletion.RangeEnd, selectRosterTable(role)) {
 				err = fmt.Errorf("the role %s may not delete the etcd key %.200q", role, deletion.Key)
 			}
 		default:
@@ -125,14 +127,23 @@ func isHistoryCreation(transaction *etcdserverpb.TxnRequest, operation *etcdserv
 		len(transaction.Compare) == 1 && proto.Equal(transaction.Compare[0], isAbsent)
 }
 
-// authorizeRegistration permits a leased node of role, under its own name, unless a node of another role has that name.
-func authorizeRegistration(ctx context.Context, role topology.Role, put *etcdserverpb.PutRequest, store etcdserverpb.KVServer) error {
+// authorizeNodeValue permits a node of role, under its own name.
+func authorizeNodeValue(role topology.Role, tableName string, put *etcdserverpb.PutRequest) (topology.Node, error) {
 	node := decodeNode(put.Value)
-	if node.Role != role || strings.Contains(node.Name, "/") || string(put.Key) != keyPrefix+selectNodeTable(role)+"/"+node.Name {
-		return fmt.Errorf("the role %s may not register the node %.200q with the role %.20q at the etcd key %.200q", role, node.Name, node.Role, put.Key)
+	if node.Role != role || strings.Contains(node.Name, "/") || string(put.Key) != keyPrefix+tableName+"/"+node.Name {
+		return node, fmt.Errorf("the role %s may not register the node %.200q with the role %.20q at the etcd key %.200q", role, node.Name, node.Role, put.Key)
 	}
 	if len(put.Value) > maxRegistrationSize {
-		return fmt.Errorf("the role %s may not register %d bytes, expected at most %d", role, len(put.Value), maxRegistrationSize)
+		return node, fmt.Errorf("the role %s may not register %d bytes, expected at most %d", role, len(put.Value), maxRegistrationSize)
+	}
+	return node, nil
+}
+
+// authorizeRegistration permits a leased node of role, unless a node of another role has its name.
+func authorizeRegistration(ctx context.Context, role topology.Role, put *etcdserverpb.PutRequest, store etcdserverpb.KVServer) error {
+	node, err := authorizeNodeValue(role, selectNodeTable(role), put)
+	if err != nil {
+		return err
 	}
 	for _, tableName := range []string{upstreamTableName, otherTableName} {
 		existing, err := store.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + tableName + "/" + node.Name)})

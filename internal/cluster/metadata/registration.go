@@ -112,6 +112,10 @@ func (r *Registration) refresh(ctx context.Context) error {
 // resumes from a pause, would displace its successor.
 func (r *Registration) writeNode(ctx context.Context) error {
 	table := NewTable[topology.Node](r.client, selectNodeTable(r.node.Role))
+	rosterWrite, err := buildRosterWrite(r.client, r.node)
+	if err != nil {
+		return err
+	}
 	entry, err := table.Get(ctx, r.node.Name)
 	if err == nil {
 		r.isWritten, r.verifiedAt = r.isWritten && entry.Exists() && entry.Value.BootID == r.node.BootID, time.Now()
@@ -121,7 +125,7 @@ func (r *Registration) writeNode(ctx context.Context) error {
 			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
 			return nil
 		}
-		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, nil))
+		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, []Write{rosterWrite}))
 	}
 	r.wasWritten.CompareAndSwap(false, r.isWritten)
 	return err

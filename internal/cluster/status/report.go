@@ -27,9 +27,8 @@ type Channel struct {
 	ChildCount int    `json:"child_count,omitempty"`
 	// IsStale reports that the node cannot confirm that its window is current.
 	IsStale bool `json:"stale,omitempty"`
-	// PlayerReportCount and PlayerStallCount count an edge's recent CMCD reports, and those that reported a stall.
-	PlayerReportCount int `json:"player_report_count,omitempty"`
-	PlayerStallCount  int `json:"player_stall_count,omitempty"`
+	// Audience is set by edges and routers.
+	Audience
 	// Writer is set only by the channel's writer.
 	Writer *Writer `json:"writer,omitempty"`
 	// Ingest is set only by the node that an RTMP, SRT or MP4 host is connected to.

@@ -29,6 +29,9 @@ type Channel struct {
 	Ladder      media.Ladder `json:"ladder,omitempty"`
 	ViewerCount int          `json:"viewer_count"`
 	Health      Health       `json:"health"`
+	// DealReach is estimated from the players' reports, and is nil without any.
+	DealReach            *float64 `json:"deal_reach,omitempty"`
+	UnstartedViewerCount int      `json:"unstarted_viewer_count"`
 	// Tree lists the nodes that carry the channel. Only the request for a single channel fills it.
 	Tree []TreeNode `json:"tree,omitempty"`
 }
@@ -129,6 +132,7 @@ type Token struct {
 // Node is the registration and the load of a node.
 type Node struct {
 	topology.Node
+	State NodeState `json:"state"`
 	// IsReporting is false if this control node receives no status reports from the node.
 	IsReporting    bool    `json:"reporting"`
 	CPUCores       float64 `json:"cpu_cores"`

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 )
@@ -13,7 +14,7 @@ type channel struct {
 	name, edgeName string
 	snapshot       atomic.Pointer[snapshot]
 	viewers        viewerCounter
-	playerReports  playerReportCounter
+	playerReports  cmcd.Counter
 	placeholders   [media.MaxRungCount]atomic.Pointer[cachedPlaceholder]
 	// waitLists is replaced, never modified, and only with the registry's lock held.
 	waitLists atomic.Pointer[[]*waitList]

@@ -117,7 +117,7 @@ func (e *Edge) FillReport(report *status.Report) {
 		}
 		report.UpdateChannel(channel.name, func(entry *status.Channel) {
 			entry.ViewerCount = channel.viewers.count()
-			entry.PlayerReportCount, entry.PlayerStallCount = channel.playerReports.counts(now)
+			entry.Audience = channel.playerReports.Summarize(now)
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
@@ -124,21 +125,21 @@ func (m *metrics) addRequestCounts(counts *requestCounts) {
 	*counts = requestCounts{}
 }
 
-func (m *metrics) observePlayerReport(report playerReport) {
+func (m *metrics) observePlayerReport(report cmcd.Report) {
 	const bytesPerKilobit = 125
 	observe := func(histogram prometheus.Histogram, value int, scale float64) {
-		if value != notReported {
+		if value != cmcd.NotReported {
 			histogram.Observe(float64(value) * scale)
 		}
 	}
 	m.playerReports.Inc()
-	observe(m.playerBuffer, report.bufferMilliseconds, 0.001)
-	observe(m.playerBitrate, report.bitrateKbps, bytesPerKilobit)
-	observe(m.playerThroughput, report.throughputKbps, bytesPerKilobit)
-	if report.hasStalled {
+	observe(m.playerBuffer, report.BufferMilliseconds, 0.001)
+	observe(m.playerBitrate, report.BitrateKbps, bytesPerKilobit)
+	observe(m.playerThroughput, report.ThroughputKbps, bytesPerKilobit)
+	if report.HasStalled {
 		m.playerStalls.Inc()
 	}
-	if report.isStarting {
+	if report.IsStarting {
 		m.playerStartups.Inc()
 	}
 }

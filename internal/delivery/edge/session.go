@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
 
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
@@ -33,6 +35,7 @@ type session struct {
 	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
 	viewedChannel *channel
 	viewerID      viewerID
+	startupTimer  cmcd.StartupTimer
 	// grant is the last token that was verified, so that a viewer's signature is checked once.
 	grant grant
 }
@@ -97,14 +100,18 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	} else if request.AcceptsEncoding("gzip") {
 		pending.variant = variantGzip
 	}
-	var report playerReport
+	var report cmcd.Report
 	if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
-		report = parsePlayerReport(request.CMCD, parsedQuery.escapedCMCD)
+		report = cmcd.Parse(request.CMCD, parsedQuery.escapedCMCD)
+		if pending.isPlaylist() {
+			s.startupTimer.CompleteReport(&report, now)
+		}
 		s.shard.edge.metrics.observePlayerReport(report)
-		list.channel.playerReports.add(report, now)
+		list.channel.playerReports.Add(report, now)
 	}
 	if resource.Kind == hls.ResourcePlaylist {
-		s.setViewedChannel(list.channel, report.viewerID)
+		// A player may report on only some of its requests.
+		s.setViewedChannel(list.channel, cmp.Or(viewerID(report.SessionHash), s.viewerID))
 		if parsedQuery.isDelta {
 			pending.variant |= variantDelta
 		}

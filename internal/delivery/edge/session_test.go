@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/delivery/token"
@@ -148,13 +149,13 @@ func TestCMCDBecomesMetrics(t *testing.T) {
 	runFixture(t, Config{Registerer: registry}, func(f *fixture) {
 		f.get(mediaPath + "107.1.m4s?CMCD=" + url.QueryEscape(`bl=1200,br=1400,cid="a,bs,\"b",mtp=oops`))
 		f.get(mediaPath+"107.1.m4s", func(request *httpserver.Request) { request.CMCD = "bl=0,bs,su" })
-		require.Equal(t, status.Channel{PlayerReportCount: 2, PlayerStallCount: 1}, f.report().Channels["shoes"])
+		require.Equal(t, status.Channel{Audience: status.Audience{PlayerReportCount: 2, PlayerStallCount: 1}}, f.report().Channels["shoes"])
 		require.InDelta(t, 1, testutil.ToFloat64(f.edge.metrics.playerStartups), 0)
 		f.advance(httpserver.TickInterval)
 		require.InDelta(t, 2, testutil.ToFloat64(f.edge.metrics.requests.WithLabelValues("part", "served")), 0)
 	})
-	require.Equal(t, playerReport{bufferMilliseconds: 1200, bitrateKbps: 1400, throughputKbps: notReported},
-		parsePlayerReport(`bl=1200, br=1400,cid="a,bs,\"b",mtp=-5,bs=?0`, ""))
+	require.Equal(t, cmcd.Report{BufferMilliseconds: 1200, BitrateKbps: 1400, ThroughputKbps: cmcd.NotReported},
+		cmcd.Parse(`bl=1200, br=1400,cid="a,bs,\"b",mtp=-5,bs=?0`, ""))
 }
 
 func TestAcceptsGzip(t *testing.T) {

@@ -61,6 +61,8 @@ type Router struct {
 	lookupSemaphore chan struct{}
 	// thumbnails maps channel names to responses.
 	thumbnails sync.Map
+	// playerReports maps the names of channels with recent reports to a *cmcd.Counter.
+	playerReports sync.Map
 
 	mutex     sync.Mutex
 	selector  *selector

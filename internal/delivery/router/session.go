@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -83,6 +84,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request.UserAgent)}
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
+		s.router.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
 		return s.router.buildPlaylist(parsed, ladder)
 	}
 	return s.startLookup(stream, parsed)

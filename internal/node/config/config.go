@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -25,7 +26,7 @@ func ApplyEnvironment(flags *pflag.FlagSet, environment []string, isKnownFlag fu
 	for _, assignment := range environment {
 		variable, value, _ := strings.Cut(assignment, "=")
 		suffix, hasPrefix := strings.CutPrefix(variable, VariablePrefix)
-		if !hasPrefix {
+		if !hasPrefix || serviceLinkPattern.MatchString(assignment) {
 			continue
 		}
 		name := normalizeName(suffix)
@@ -40,6 +41,10 @@ func ApplyEnvironment(flags *pflag.FlagSet, environment []string, isKnownFlag fu
 	}
 	return nil
 }
+
+// serviceLinkPattern matches the variables that Kubernetes sets for each Service, whose name may start with "vaselka".
+var serviceLinkPattern = regexp.MustCompile(
+	`^\w+_((SERVICE_HOST|SERVICE_PORT(_\w+)?|PORT_\d+_(TCP|UDP|SCTP)(_PROTO|_PORT|_ADDR)?)=|PORT=(tcp|udp|sctp)://)`)
 
 // ApplyFile sets each flag that is still unset from a YAML mapping whose keys are flag names.
 func ApplyFile(flags *pflag.FlagSet, path string) error {

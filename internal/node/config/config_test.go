@@ -79,6 +79,20 @@ func TestBadEnvironmentNamesTheVariable(t *testing.T) {
 	assert.ErrorContains(t, ApplyEnvironment(flags, []string{"VASELKA_DRAIN_TIMEOUT=soon"}, isKnown), `VASELKA_DRAIN_TIMEOUT: invalid argument "soon"`)
 }
 
+func TestKubernetesServiceVariablesAreIgnored(t *testing.T) {
+	flags, _ := newFlags()
+	isKnown := func(name string) bool { return flags.Lookup(name) != nil }
+	for _, service := range []string{"VASELKA", "VASELKA_EDGE_EU"} {
+		for _, suffix := range []string{
+			"_SERVICE_HOST=10.0.0.1", "_SERVICE_PORT=443", "_SERVICE_PORT_HTTP_METRICS=8449", "_PORT=tcp://10.0.0.1:443",
+			"_PORT_443_TCP=tcp://10.0.0.1:443", "_PORT_443_TCP_PROTO=tcp", "_PORT_1935_UDP_PORT=1935", "_PORT_443_TCP_ADDR=10.0.0.1",
+		} {
+			assert.NoError(t, ApplyEnvironment(flags, []string{service + suffix}, isKnown))
+		}
+	}
+	assert.ErrorContains(t, ApplyEnvironment(flags, []string{"VASELKA_PORT=8080"}, isKnown), "unknown environment variable VASELKA_PORT")
+}
+
 func TestReadSecret(t *testing.T) {
 	const expected = "0123456789abcdef"
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expected + "\r\n")

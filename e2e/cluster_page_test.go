@@ -1,0 +1,125 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
+)
+
+func openClusterPage(t *testing.T, cluster *launcher.Cluster) *browser.Browser {
+	return openPage(t, cluster.AdminURL+"/#token="+cluster.AdminToken)
+}
+
+func selectChannel(t *testing.T, page *browser.Browser, name string) {
+	t.Helper()
+	waitForScript(t, page, fmt.Sprintf(`document.querySelector("#detail strong")?.textContent === %q || document.querySelector('tr[data-name=%[1]q]:not(.selected)')?.click()`, name))
+}
+
+func TestClusterPageLocatesAProblem(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleIngest: 1}})
+	runChannelCommand(t, cluster, "create", strings.Repeat("garden", 10))
+	startHost(t, cluster, "kitchen")
+	host := startChannel(t, cluster, "fashion")
+	openWatchPage(t, cluster, "fashion")
+
+	page := openPage(t, cluster.AdminURL+"/#token=wr—ong")
+	waitForText(t, page, "login-error", "refused")
+	evaluateScript[bool](t, page, fmt.Sprintf(`token.value = " “%s” ", login.requestSubmit(), true`, cluster.AdminToken))
+	selectChannel(t, page, "fashion")
+	waitForText(t, page, "detail", " 1 viewer")
+	waitForText(t, page, "detail", "Healthy")
+	waitForText(t, page, "channels", "100%")
+
+	for rungIndex := range rungNames {
+		host.SetRungStopped(rungIndex, true)
+	}
+	waitForText(t, page, "detail", "The encoder has sent no frame")
+	waitForText(t, page, "channels", "Host away")
+	cluster.FindNode("relay-2").Kill()
+	waitForText(t, page, "nodes", "Unreachable")
+	checkLayouts(t, page, "cluster")
+	require.NoError(t, page.SetViewport(t.Context(), 360, 800))
+	assert.LessOrEqual(t, evaluateScript[float64](t, page, `channels.getBoundingClientRect().right`), 360.0, "a long name widens the table")
+
+	evaluateScript[bool](t, page, `document.getElementById("sign-out").click(), true`)
+	assert.True(t, evaluateScript[bool](t, page, `!login.hidden && sessionStorage.length === 0 && !document.body.textContent.includes("fashion")`))
+}
+
+func TestClusterPageBlamesFailedNodes(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleIngest: 1}})
+	hostNodeNames := []string{"ingest-1", "origin-1"}
+	for _, name := range hostNodeNames {
+		key := strings.TrimSpace(runChannelCommand(t, cluster, "create", "via-"+name))
+		startFFmpeg(t, obsArguments+"rtmp://"+cluster.FindNode(name).IngestAddress+"/app/"+key)
+	}
+	page := openClusterPage(t, cluster)
+	for _, name := range hostNodeNames {
+		waitUntilPlaying(t, cluster, "via-"+name)
+		selectChannel(t, page, "via-"+name)
+		waitForText(t, page, "detail", "RTMP")
+	}
+	selectChannel(t, page, "via-ingest-1")
+	checkLayouts(t, page, "cluster-ingest")
+	assertNoDenials(t, cluster)
+
+	require.NoError(t, cluster.FindNode("relay-2").Drain(t.Context()))
+	for _, name := range hostNodeNames {
+		cluster.FindNode(name).Kill()
+	}
+	waitForScript(t, page, `document.querySelectorAll("#failed-nodes button").length === 2`)
+	assert.NotContains(t, evaluateScript[string](t, page, "nodes.innerText"), "relay-2", "a node that drained is listed")
+	for _, name := range hostNodeNames {
+		selectChannel(t, page, "via-"+name)
+		waitForText(t, page, "detail", "The host lost its connection when "+name+" stopped")
+	}
+	checkLayouts(t, page, "cluster-down")
+
+	control := cluster.FindNode("control-3")
+	control.Kill()
+	require.NoError(t, control.Start())
+	require.NoError(t, control.WaitUntilHealthy(t.Context()))
+	_, metrics := fetchURL(t, control.URL+"/metrics")
+	assert.Contains(t, metrics, `vaselka_cluster_nodes{role="origin",state="down"} 1`, "a restarted control node forgot the failure")
+
+	cluster.FindNode("router-1").Kill()
+	waitForText(t, page, "detail", "No router is up")
+	require.NoError(t, cluster.FindNode("router-1").Start())
+	for _, edge := range cluster.ListNodes(topology.RoleEdge) {
+		edge.Kill()
+	}
+	waitForText(t, page, "detail", "No edge is up")
+	for _, name := range []string{"edge-1", "edge-2", "origin-1"} {
+		require.NoError(t, cluster.FindNode(name).Start())
+	}
+	evaluateScript[bool](t, page, `confirm = () => true, document.querySelector("#failed-nodes [data-name=ingest-1]").click(), true`)
+	waitForScript(t, page, `failures.hidden && !nodes.innerText.includes("ingest-1")`)
+}
+
+func TestClusterPageCountsAViewerWhoReachesNoEdge(t *testing.T) {
+	t.Parallel()
+	brokenProxy := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	t.Cleanup(brokenProxy.Close)
+	cluster := startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
+		if node.Role == topology.RoleEdge {
+			node.ExtraArguments = []string{"--url", brokenProxy.URL + "/" + node.Name}
+		}
+	}})
+	startHost(t, cluster, "shop")
+	openPage(t, cluster.PlaybackURL+"/watch/shop")
+	page := openClusterPage(t, cluster)
+	waitForText(t, page, "detail", "1 of 1 viewers have had no picture")
+	assert.Regexp(t, `Deal reach +0.0%`, runChannelCommand(t, cluster, "show", "shop"))
+}

@@ -1,0 +1,32 @@
+package status
+
+// Audience sums up the players' reports of the last 5 to 10 s. Its viewer counts are means over that time, so those of
+// several nodes add up even if one player reports to all of them.
+type Audience struct {
+	// PlayerReportCount and PlayerStallCount count the CMCD reports, and those that reported a stall.
+	PlayerReportCount int `json:"player_report_count,omitempty"`
+	PlayerStallCount  int `json:"player_stall_count,omitempty"`
+	// TimedViewerCount counts the viewers that report their viewing time, and OnTimeViewerCount those of them whose
+	// picture is within the deadline of a deal.
+	TimedViewerCount  float64 `json:"timed_viewer_count,omitempty"`
+	OnTimeViewerCount float64 `json:"on_time_viewer_count,omitempty"`
+	// UnstartedViewerCount counts the viewers that joined over 2 s ago and have had no picture.
+	UnstartedViewerCount float64 `json:"unstarted_viewer_count,omitempty"`
+}
+
+// Add adds the counts of other.
+func (a *Audience) Add(other Audience) {
+	a.PlayerReportCount += other.PlayerReportCount
+	a.PlayerStallCount += other.PlayerStallCount
+	a.TimedViewerCount += other.TimedViewerCount
+	a.OnTimeViewerCount += other.OnTimeViewerCount
+	a.UnstartedViewerCount += other.UnstartedViewerCount
+}
+
+// EstimateDealReach returns the share of the reported viewing time that was on time, or nil if there is none.
+func (a *Audience) EstimateDealReach() *float64 {
+	if a.TimedViewerCount == 0 {
+		return nil
+	}
+	return new(a.OnTimeViewerCount / a.TimedViewerCount)
+}

@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog"
+)
+
+// Thresholds of diagnoseChannel.
+const (
+	// maxCommitDelaySeconds is ten times the usual p99, and a visible share of a viewer's buffer.
+	maxCommitDelaySeconds = 0.3
+	// maxFrameAgeSeconds exceeds two fragments of an encoder that sends every 200 ms.
+	maxFrameAgeSeconds = 0.5
+	// maxImpairedShare is taken of at least minSampleCount reports or viewers, so that one viewer is not an incident.
+	maxImpairedShare = 0.05
+	minSampleCount   = 100
+	// maxLateShare is over twice what mobile networks cause. It is taken of at least minTimedViewerCount viewers.
+	maxLateShare        = 0.25
+	minTimedViewerCount = 10
+)
+
+// channelEvidence is what a control node knows about one channel.
+type channelEvidence struct {
+	state partlog.State
+	tree  []admin.TreeNode
+	// missingRole is a role that viewers need, and of which no node is up.
+	missingRole topology.Role
+	// stoppedHostNode names the node whose stop disconnected the host.
+	stoppedHostNode string
+}
+
+func newHealth(state admin.HealthState, format string, arguments ...any) admin.Health {
+	return admin.Health{State: state, Reason: fmt.Sprintf(format, arguments...)}
+}
+
+func isReceivingFrames(writer *status.Writer) bool {
+	return writer.HasEncoder && writer.FrameAgeSeconds <= maxFrameAgeSeconds
+}
+
+// diagnoseChannel attributes a problem to one stage. A fault also shows in every later stage, so the first one counts.
+func diagnoseChannel(evidence channelEvidence) admin.Health {
+	if !evidence.state.IsLive() {
+		return admin.Health{State: admin.HealthOffline}
+	}
+	tree, writerName := evidence.tree, evidence.state.WriterName()
+	index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.Name == writerName && node.Writer != nil })
+	if index < 0 {
+		return newHealth(admin.HealthCluster, "the writer %s is not reporting", writerName)
+	}
+	// Slow commits come before the host, because a writer that cannot commit disconnects its encoder.
+	switch writer := tree[index].Writer; {
+	case writer.CommitDelaySeconds > maxCommitDelaySeconds:
+		return newHealth(admin.HealthCluster, "commits on %s take %.1f s", writerName, writer.CommitDelaySeconds)
+	case evidence.missingRole != "":
+		return newHealth(admin.HealthCluster, "no %s is up", evidence.missingRole)
+	case evidence.stoppedHostNode != "" && !isReceivingFrames(writer):
+		return newHealth(admin.HealthCluster, "the host lost its connection when %s stopped", evidence.stoppedHostNode)
+	case !writer.HasEncoder:
+		return newHealth(admin.HealthHost, "the encoder is not connected")
+	case writer.FrameAgeSeconds > maxFrameAgeSeconds:
+		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s", writer.FrameAgeSeconds)
+	case writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds:
+		return newHealth(admin.HealthHost, "the encoder's frames arrive in bursts, up to %.1f s apart", writer.LongestFrameIntervalSeconds)
+	}
+	if index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.IsStale }); index >= 0 {
+		return newHealth(admin.HealthCluster, "%s cannot confirm that it has the newest part", tree[index].Name)
+	}
+	health := diagnoseIngest(tree)
+	if problem := describeAudienceProblem(sumAudience(tree)); problem != "" && health.State == admin.HealthOK {
+		return newHealth(admin.HealthNetwork, "parts are committed on time, but %s", problem)
+	}
+	return health
+}
+
+func sumAudience(tree []admin.TreeNode) (audience status.Audience, viewerCount int) {
+	for _, node := range tree {
+		audience.Add(node.Audience)
+		viewerCount += node.ViewerCount
+	}
+	return audience, viewerCount
+}
+
+func describeAudienceProblem(audience status.Audience, connectedCount int) string {
+	// Viewers who reach no edge are not connected, but report to a router.
+	unstartedCount := math.Round(audience.UnstartedViewerCount)
+	viewerCount := max(float64(connectedCount), math.Round(audience.TimedViewerCount), unstartedCount)
+	stallShare := float64(audience.PlayerStallCount) / float64(max(audience.PlayerReportCount, minSampleCount))
+	switch {
+	case unstartedCount > min(viewerCount/2, maxImpairedShare*max(viewerCount, minSampleCount)):
+		return fmt.Sprintf("%.0f of %.0f viewers have had no picture", unstartedCount, viewerCount)
+	case stallShare > maxImpairedShare:
+		return fmt.Sprintf("%.0f%% of player reports show a stall", 100*stallShare)
+	case audience.TimedViewerCount-audience.OnTimeViewerCount > maxLateShare*max(audience.TimedViewerCount, minTimedViewerCount):
+		return fmt.Sprintf("the estimated deal reach is %.0f%%", 100**audience.EstimateDealReach())
+	}
+	return ""
+}

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	hostTrackingInterval = 500 * time.Millisecond
+	// maxReportSkew bounds the time for which a writer's report shows frames of a connection that has ended.
+	maxReportSkew = 3 * time.Second
+)
+
+// hostConnection names the process that ends a host's connection, or did so until that process failed or drained. A
+// writer cannot tell such a failure from a host that has left.
+type hostConnection struct {
+	node       topology.Node
+	reportedAt time.Time
+}
+
+// TrackHosts follows the hosts' connections until ctx ends.
+func (a *API) TrackHosts(ctx context.Context) {
+	for wait.Sleep(ctx, hostTrackingInterval) {
+		a.updateHostConnections(time.Now())
+	}
+}
+
+func (a *API) updateHostConnections(now time.Time) {
+	hasFrames := map[string]bool{}
+	for node, report := range a.listReports(topology.RoleIngest, topology.RoleOrigin) {
+		for name, channel := range report.Channels {
+			if channel.Ingest != nil {
+				a.hostConnections.Store(name, hostConnection{node, now})
+			}
+			hasFrames[name] = hasFrames[name] || channel.Writer != nil && isReceivingFrames(channel.Writer)
+		}
+	}
+	for key, value := range a.hostConnections.Range {
+		name, connection := key.(string), value.(hostConnection)
+		isExplained := hasFrames[name] || !a.hasStopped(connection.node) || !a.States.Cached(name).Value.IsLive()
+		if isExplained && now.Sub(connection.reportedAt) > maxReportSkew {
+			a.hostConnections.Delete(name)
+		}
+	}
+}
+
+func (a *API) hasStopped(node topology.Node) bool {
+	current, isListed := a.Directory.FindNode(node.Name)
+	return !isListed || current.BootID != node.BootID || a.GetReport(node.Name) == nil
+}
+
+// findStoppedHostNode returns the name of the node whose stop disconnected the channel's host, or "".
+func (a *API) findStoppedHostNode(channelName string) string {
+	if value, isFound := a.hostConnections.Load(channelName); isFound && a.hasStopped(value.(hostConnection).node) {
+		return value.(hostConnection).node.Name
+	}
+	return ""
+}

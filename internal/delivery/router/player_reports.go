@@ -1,0 +1,31 @@
+package router
+
+import (
+	"strings"
+	"time"
+
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/delivery/cmcd"
+)
+
+// recordPlayerReport counts the CMCD of a request for a broadcasting channel. A viewer who reaches no edge can report
+// only here.
+func (r *Router) recordPlayerReport(channel, text string, now time.Time) {
+	if report := cmcd.Parse(text, ""); report.WatchedTime > 0 {
+		// The name is a substring of a request, which must not stay in memory.
+		counter, _ := r.playerReports.LoadOrStore(strings.Clone(channel), new(cmcd.Counter))
+		counter.(*cmcd.Counter).Add(report, now)
+	}
+}
+
+// FillReport implements status.Source.
+func (r *Router) FillReport(report *status.Report) {
+	now := time.Now()
+	for channel, counter := range r.playerReports.Range {
+		if audience := counter.(*cmcd.Counter).Summarize(now); audience.PlayerReportCount == 0 {
+			r.playerReports.Delete(channel)
+		} else {
+			report.UpdateChannel(channel.(string), func(entry *status.Channel) { entry.Audience = audience })
+		}
+	}
+}
