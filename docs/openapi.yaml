@@ -149,6 +149,13 @@ paths:
       responses:
         "204": { description: Channels no longer wait for the node }
         default: { $ref: "#/components/responses/Error" }
+  /v1/etcd/defragment:
+    post:
+      operationId: defragmentEtcd
+      summary: Shrink each etcd member's database, and clear the alarm of a full one
+      responses:
+        "204": { description: Every member is defragmented }
+        default: { $ref: "#/components/responses/Error" }
   /v1/backup:
     get:
       operationId: getBackup

@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -17,8 +19,15 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func openClusterPage(t *testing.T, cluster *launcher.Cluster) *browser.Browser {
-	return openPage(t, cluster.AdminURL+"/#token="+cluster.AdminToken)
+func openClusterPage(t *testing.T, cluster *launcher.Cluster, token string) *browser.Browser {
+	page := openPage(t, cluster.AdminURL+"/#token="+token)
+	t.Cleanup(func() {
+		if t.Failed() {
+			channels, _ := cluster.Admin.ListChannels(context.Background())
+			_ = json.NewEncoder(t.Output()).Encode(channels)
+		}
+	})
+	return page
 }
 
 func selectChannel(t *testing.T, page *browser.Browser, name string) {
@@ -34,7 +43,7 @@ func TestClusterPageLocatesAProblem(t *testing.T) {
 	host := startChannel(t, cluster, "fashion")
 	openWatchPage(t, cluster, "fashion")
 
-	page := openPage(t, cluster.AdminURL+"/#token=wr—ong")
+	page := openClusterPage(t, cluster, "wr—ong")
 	waitForText(t, page, "login-error", "refused")
 	evaluateScript[bool](t, page, fmt.Sprintf(`token.value = " “%s” ", login.requestSubmit(), true`, cluster.AdminToken))
 	selectChannel(t, page, "fashion")
@@ -65,7 +74,7 @@ func TestClusterPageBlamesFailedNodes(t *testing.T) {
 		key := strings.TrimSpace(runChannelCommand(t, cluster, "create", "via-"+name))
 		startFFmpeg(t, obsArguments+"rtmp://"+cluster.FindNode(name).IngestAddress+"/app/"+key)
 	}
-	page := openClusterPage(t, cluster)
+	page := openClusterPage(t, cluster, cluster.AdminToken)
 	for _, name := range hostNodeNames {
 		waitUntilPlaying(t, cluster, "via-"+name)
 		selectChannel(t, page, "via-"+name)
@@ -119,7 +128,7 @@ func TestClusterPageCountsAViewerWhoReachesNoEdge(t *testing.T) {
 	}})
 	startHost(t, cluster, "shop")
 	openPage(t, cluster.PlaybackURL+"/watch/shop")
-	page := openClusterPage(t, cluster)
+	page := openClusterPage(t, cluster, cluster.AdminToken)
 	waitForText(t, page, "detail", "1 of 1 viewers have had no picture")
 	assert.Regexp(t, `Deal reach +0.0%`, runChannelCommand(t, cluster, "show", "shop"))
 }

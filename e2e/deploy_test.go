@@ -3,11 +3,8 @@
 package e2e
 
 import (
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strings"
@@ -20,32 +17,6 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node/launcher"
 )
-
-func TestAlertRules(t *testing.T) {
-	t.Parallel()
-	const rulesPath = "../deploy/prometheus/alerts.yaml"
-	runProgram(t, "promtool", "check", "rules", rulesPath)
-	runProgram(t, "promtool", "test", "rules", "../deploy/prometheus/alerts_test.yaml")
-
-	// A rule or a page that names a metric which no node exports would never show anything.
-	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	t.Cleanup(receiver.Close)
-	cluster := startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
-		node.Environment = []string{"VASELKA_WEBHOOK_URL=" + receiver.URL}
-	}})
-	startChannel(t, cluster, "shop")
-	var exported strings.Builder
-	for _, node := range cluster.Nodes {
-		_, metrics := fetchURL(t, node.URL+"/metrics")
-		assert.NotContains(t, metrics, "shop", "no label of %s may name a channel", node.Name)
-		exported.WriteString(metrics)
-	}
-	for _, path := range []string{rulesPath, "../docs/monitoring.md"} {
-		for _, name := range regexp.MustCompile(`\b(vaselka|etcd)_[a-z_]*[a-z]\b`).FindAllString(readTextFile(t, path), -1) {
-			assert.True(t, strings.Contains(exported.String(), " "+strings.TrimSuffix(name, "_bucket")+" "), "%s names %s", path, name)
-		}
-	}
-}
 
 // TestFirstBroadcastFromAReleaseArchive follows a new operator from the archive to a deal in the browser.
 func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {

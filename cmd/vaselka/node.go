@@ -24,6 +24,8 @@ func newNodeCommand() *cobra.Command {
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.RemoveNode(ctx, arguments[0])
 			}),
+		newAdminAction(options, "defragment", "Shrink the control nodes' etcd databases, so that a full one accepts writes again", cobra.NoArgs,
+			func(ctx context.Context, client *admin.Client, _ []string) error { return client.DefragmentEtcd(ctx) }),
 	)
 	return command
 }

@@ -49,6 +49,53 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      - alert: VaselkaNodesFailed
+        expr: max by (role) (sum by (instance, role) (vaselka_cluster_nodes{state=~"down|unreachable"})) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: '{{ $value }} {{ $labels.role }} nodes have failed. Restart them, or run "vaselka node remove".'
+
+      - alert: VaselkaViewersDoNotStart
+        expr: max(vaselka_cluster_unstarted_viewers) > clamp_min(0.05 * max(vaselka_cluster_viewers), 5)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value | humanize }} viewers get no picture. Check the edges' public URLs and certificates."
+
+      - alert: VaselkaDealReachLow
+        expr: max(vaselka_cluster_on_time_viewers / (vaselka_cluster_timed_viewers > 20)) < 0.75
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of viewers would see a deal within 3 s."
+
+      - alert: VaselkaEtcdQuotaLow
+        expr: max(etcd_mvcc_db_total_size_in_bytes / etcd_server_quota_backend_bytes) > 0.7 <= 0.9
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: &quota 'etcd uses {{ $value | humanizePercentage }} of its quota. Run "vaselka node defragment".'
+
+      - alert: VaselkaEtcdQuotaExhausted
+        expr: max(etcd_mvcc_db_total_size_in_bytes / etcd_server_quota_backend_bytes) > 0.9
+        labels: { severity: page }
+        annotations:
+          summary: *quota
+
+      - alert: VaselkaAccessDenied
+        expr: increase(vaselka_access_denials_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} refused what a peer's certificate does not permit. Its log has the request."
+
+      - alert: VaselkaSharedCertificateAccepted
+        expr: sum(vaselka_access_shared_certificate_accepted) > 0
+        for: 1d
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} nodes give a certificate without a role every permission. Delete node.crt, and restart them."
+
       - alert: VaselkaNodeCutOffFromEtcd
         expr: vaselka_etcd_current == 0 and on () avg(vaselka_etcd_current) >= 0.5
         for: 2m

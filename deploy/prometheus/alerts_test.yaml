@@ -39,3 +39,45 @@ tests:
         eval_time: 5m
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaEdgeRefusesViewers",alertstate="firing",instance="e2",severity="page"}' }
+
+  - name: a failed node is one alert, whichever state each control node sees
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_nodes{instance="c1",role="edge",state="down"}', values: 1x5 }
+      - { series: 'vaselka_cluster_nodes{instance="c2",role="edge",state="unreachable"}', values: 1x5 }
+      - { series: 'vaselka_cluster_nodes{instance="c1",role="ingest",state="draining"}', values: 1x5 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaNodesFailed",alertstate="firing",role="edge",severity="warning"}' }
+
+  - name: etcd's quota warns first, and then pages
+    interval: 1m
+    input_series:
+      - { series: 'etcd_server_quota_backend_bytes{instance="c1"}', values: 100x40 }
+      - { series: 'etcd_mvcc_db_total_size_in_bytes{instance="c1"}', values: 60+1x40 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 9m, exp_samples: [] }
+      - expr: ALERTS
+        eval_time: 20m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaEtcdQuotaLow",alertstate="firing",severity="warning"}' }
+      - expr: ALERTS
+        eval_time: 35m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaEtcdQuotaExhausted",alertstate="firing",severity="page"}' }
+
+  - name: viewers who reach no edge are counted
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_viewers{instance="c1"}', values: 0x6 }
+      - { series: 'vaselka_cluster_unstarted_viewers{instance="c1"}', values: 50x6 }
+      - { series: 'vaselka_cluster_timed_viewers{instance="c1"}', values: 50x6 }
+      - { series: 'vaselka_cluster_on_time_viewers{instance="c1"}', values: 0x6 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 6m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaViewersDoNotStart",alertstate="firing",severity="page"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaDealReachLow",alertstate="firing",severity="warning"}' }

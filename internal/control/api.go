@@ -40,7 +40,8 @@ type Config struct {
 	States       *replication.States
 	Writers      Writers
 	// GetReport returns a node's current status report, or nil.
-	GetReport func(nodeName string) *status.Report
+	GetReport      func(nodeName string) *status.Report
+	DefragmentEtcd func(context.Context) error
 	// TokenKeys is nil if playback needs no token.
 	TokenKeys *token.Keys
 	Logger    *slog.Logger
@@ -104,6 +105,7 @@ func (a *API) listRoutes() []route {
 		newRoute("POST /v1/channels/{name}/tokens", admin.ScopePlayback, http.StatusCreated, a.createToken),
 		newRoute("GET /v1/nodes", admin.ScopeRead, http.StatusOK, a.listNodes),
 		newActionRoute("DELETE /v1/nodes/{name}", admin.ScopeAdmin, a.removeNode),
+		newActionRoute("POST /v1/etcd/defragment", admin.ScopeAdmin, func(request *http.Request) error { return a.DefragmentEtcd(request.Context()) }),
 		newRoute("GET /v1/backup", admin.ScopeAdmin, http.StatusOK, a.backup),
 		newRoute("POST /v1/restore", admin.ScopeAdmin, http.StatusOK, a.restoreBackup),
 		newRoute("GET /v1/admin-tokens", admin.ScopeAdmin, http.StatusOK, a.listScopedTokens),

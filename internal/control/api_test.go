@@ -48,7 +48,8 @@ func newFixture(t *testing.T) *fixture {
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
-		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), Writers: f, Logger: slog.New(slog.DiscardHandler),
+		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: etcd.Defragment,
+		Writers: f, Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
 	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run} {

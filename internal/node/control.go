@@ -28,6 +28,7 @@ type controlRole struct {
 	isEtcdExternal    bool
 	etcdListen        string
 	raftListen        string
+	etcdQuotaMiB      uint16
 	etcdMembers       []string
 	playbackKeys      playbackKeyFile
 }
@@ -40,6 +41,7 @@ func (r *controlRole) addFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&r.isEtcdExternal, "external-etcd", false, "run no etcd member; --etcd names an existing cluster")
 	flags.StringVar(&r.etcdListen, "etcd-listen", formatDefaultAddress(topology.RoleControl, 2), "`host:port` of this etcd member's listener for nodes")
 	flags.StringVar(&r.raftListen, "raft-listen", formatDefaultAddress(topology.RoleControl, 3), "`host:port` of this etcd member's listener for other members")
+	flags.Uint16Var(&r.etcdQuotaMiB, "etcd-quota-mib", 2048, "`size` of this etcd member's database above which the cluster refuses writes")
 	flags.StringSliceVar(&r.etcdMembers, "etcd-members", nil, "`name=host:port,...` of every control node's Raft listener (default: this node alone)")
 }
 
@@ -68,7 +70,7 @@ func (r *controlRole) setUp(node *Node) error {
 	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: node.addCollector(node.listAllNodes).Report,
-		Roster: roster, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
+		Roster: roster, DefragmentEtcd: node.etcd.Defragment, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.TrackHosts)
 	node.mux.Handle("/v1/", api)
@@ -109,7 +111,7 @@ func (r *controlRole) setUpEtcd(node *Node) error {
 	}
 	config := etcdserver.Config{
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
-		ClientListen: r.etcdListen, RaftListen: r.raftListen,
+		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
 		Certificate: node.authorizer.Files, RaftCommonNames: node.authorizer.ListRaftCommonNames(),
 		Interceptors: node.authorizer.NewEtcdInterceptors(), Logger: node.logger,
 	}

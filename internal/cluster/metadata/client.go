@@ -52,6 +52,7 @@ type member struct {
 	etcdserverpb.ClusterClient
 	etcdserverpb.MaintenanceClient
 	connection *grpc.ClientConn
+	address    string
 }
 
 // NewClient returns a client of the members at the given host:port addresses. It connects on first use.
@@ -83,6 +84,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 			ClusterClient:     etcdserverpb.NewClusterClient(connection),
 			MaintenanceClient: etcdserverpb.NewMaintenanceClient(connection),
 			connection:        connection,
+			address:           address,
 		})
 	}
 	return client, nil

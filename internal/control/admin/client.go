@@ -131,6 +131,12 @@ func (c *Client) RemoveNode(ctx context.Context, name string) error {
 	return err
 }
 
+// DefragmentEtcd frees the space of etcd's history, so that a full etcd accepts writes again.
+func (c *Client) DefragmentEtcd(ctx context.Context) error {
+	_, err := callAPI[struct{}](ctx, c, http.MethodPost, "/v1/etcd/defragment", nil)
+	return err
+}
+
 // Backup returns all channels with their hashed keys.
 func (c *Client) Backup(ctx context.Context) (Backup, error) {
 	return callAPI[Backup](ctx, c, http.MethodGet, "/v1/backup", nil)

@@ -38,6 +38,8 @@ type Config struct {
 	Certificate pki.Files
 	// RaftCommonNames, unless it is empty, lists the certificates that other members may have.
 	RaftCommonNames []string
+	// QuotaBytes is the size of the database above which writes are refused, or 0 for etcd's default.
+	QuotaBytes int64
 	// Interceptors authorize the requests of clients.
 	Interceptors []grpc.ServerOption
 	Logger       *slog.Logger
@@ -132,6 +134,7 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.TickMs, etcdConfig.ElectionMs = 50, 500
 	etcdConfig.AutoCompactionMode = embed.CompactorModePeriodic
 	etcdConfig.AutoCompactionRetention = (5 * time.Minute).String()
+	etcdConfig.QuotaBackendBytes = config.QuotaBytes
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger))
 
 	server, err := embed.StartEtcd(etcdConfig)
