@@ -72,7 +72,8 @@ export function renderDetail(channel, nodes) {
     .map((node) => node.name === channel.writer && node !== hostNode ? { ...node, parent: hostNode?.name } : node);
   const [ingest, writer] = [hostNode?.ingest, tree.find((node) => node.name === channel.writer)?.writer];
   const facts = {
-    Broadcast: channel.state === "away" ? "host away" : channel.state.replace("-", " "),
+    Broadcast: channel.state === "away" ? "host away" : channel.state,
+    Viewers: channel.viewer_count.toLocaleString(),
     "Deal reach": formatDealReach(channel),
     "No picture": channel.live && formatCount(channel.unstarted_viewer_count, "viewer"),
     Input: ingest && `${ingest.protocol.toUpperCase()}${ingest.transcoded ? ", transcoded" : ""}`,

@@ -20,7 +20,9 @@ var sessionHashSeed = maphash.MakeSeed()
 // Report holds the keys that the cluster uses. No ID becomes a metric label, since its cardinality is unbounded.
 type Report struct {
 	// SessionHash is 0 without a session ID.
-	SessionHash        uint64
+	SessionHash uint64
+	// HasMeasurements is false if the session ID is the only key.
+	HasMeasurements    bool
 	BufferMilliseconds int
 	BitrateKbps        int
 	ThroughputKbps     int
@@ -43,6 +45,7 @@ func Parse(text, escapedText string) Report {
 		var member string
 		member, text = cutMember(text)
 		key, value, _ := strings.Cut(strings.TrimSpace(member), "=")
+		report.HasMeasurements = report.HasMeasurements || key != "sid"
 		switch key {
 		case "sid":
 			report.SessionHash = maphash.String(sessionHashSeed, value)

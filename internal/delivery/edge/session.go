@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -103,6 +102,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	var report cmcd.Report
 	if request.CMCD != "" || parsedQuery.escapedCMCD != "" {
 		report = cmcd.Parse(request.CMCD, parsedQuery.escapedCMCD)
+	}
+	if report.HasMeasurements {
 		if pending.isPlaylist() {
 			s.startupTimer.CompleteReport(&report, now)
 		}
@@ -110,8 +111,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		list.channel.playerReports.Add(report, now)
 	}
 	if resource.Kind == hls.ResourcePlaylist {
-		// A player may report on only some of its requests.
-		s.setViewedChannel(list.channel, cmp.Or(viewerID(report.SessionHash), s.viewerID))
+		s.setViewedChannel(list.channel, viewerID(report.SessionHash))
 		if parsedQuery.isDelta {
 			pending.variant |= variantDelta
 		}

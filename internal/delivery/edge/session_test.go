@@ -154,7 +154,7 @@ func TestCMCDBecomesMetrics(t *testing.T) {
 		f.advance(httpserver.TickInterval)
 		require.InDelta(t, 2, testutil.ToFloat64(f.edge.metrics.requests.WithLabelValues("part", "served")), 0)
 	})
-	require.Equal(t, cmcd.Report{BufferMilliseconds: 1200, BitrateKbps: 1400, ThroughputKbps: cmcd.NotReported},
+	require.Equal(t, cmcd.Report{HasMeasurements: true, BufferMilliseconds: 1200, BitrateKbps: 1400, ThroughputKbps: cmcd.NotReported},
 		cmcd.Parse(`bl=1200, br=1400,cid="a,bs,\"b",mtp=-5,bs=?0`, ""))
 }
 
