@@ -75,7 +75,8 @@ func TestUpgradeFromASharedCertificate(t *testing.T) {
 			require.NoError(t, os.Symlink(filepath.Join(issuedDirectory, fileName), formatInstalledPath(nodeName, fileName)))
 		}
 	}
-	cluster := startIsolation(t, launcher.Config{DataDirectory: directory, ConfigureNode: func(node *launcher.NodeConfig) {
+	counts := map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: 1}
+	cluster := startIsolation(t, launcher.Config{DataDirectory: directory, NodeCounts: counts, ConfigureNode: func(node *launcher.NodeConfig) {
 		installFiles(node.Name, "ca.crt", "node.crt", "node.key", "server.crt", "server.key")
 		node.ExtraArguments = []string{"--certificate-dir", formatInstalledPath(node.Name, "")}
 		node.ConfigureCommand = func(command *exec.Cmd) { command.Path = executable }
@@ -92,6 +93,7 @@ func TestUpgradeFromASharedCertificate(t *testing.T) {
 		for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleControl} {
 			for _, node := range cluster.ListNodes(role) {
 				prepare(node)
+				t.Log(time.Now().Format("04:05.0"), node.Name) //DEBUG
 				require.NoError(t, node.Drain(ctx))
 				require.NoError(t, node.Start())
 				require.NoError(t, node.WaitUntilHealthy(ctx))

@@ -6,15 +6,18 @@ import (
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/authpb"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
@@ -39,13 +42,49 @@ func startExternalEtcd(t *testing.T, certificateDirectory string) *embed.Etcd {
 	return server
 }
 
+// enableAuthorization makes each role a user of etcd, with the prefixes that docs/deployment.md lists.
+func enableAuthorization(t *testing.T, etcd *embed.Etcd) {
+	requireSuccess := func(_ any, err error) { require.NoError(t, err) }
+	ctx, server := t.Context(), etcd.Server
+	addUser := func(name string) {
+		requireSuccess(server.RoleAdd(ctx, &etcdserverpb.AuthRoleAddRequest{Name: name}))
+		requireSuccess(server.UserAdd(ctx, &etcdserverpb.AuthUserAddRequest{Name: name, Options: &authpb.UserAddOptions{NoPassword: true}}))
+		requireSuccess(server.UserGrantRole(ctx, &etcdserverpb.AuthUserGrantRoleRequest{User: name, Role: name}))
+	}
+	addUser("root")
+	for _, role := range topology.ListRoles() {
+		name := pki.FormatCommonName(role)
+		addUser(name)
+		grantPrefixes := func(kind authpb.Permission_Type, cell string) {
+			for _, match := range regexp.MustCompile("`(.*?)`").FindAllStringSubmatch(cell, -1) {
+				prefix := "/vaselka/v1/" + match[1]
+				permission := &authpb.Permission{PermType: kind, Key: []byte(prefix), RangeEnd: []byte(prefix + "\xff")}
+				if trimmed, isTable := strings.CutSuffix(prefix, "/"); isTable {
+					permission.RangeEnd = []byte(trimmed + "0")
+				}
+				requireSuccess(server.RoleGrantPermission(ctx, &etcdserverpb.AuthRoleGrantPermissionRequest{Name: name, Perm: permission}))
+			}
+		}
+		if role == topology.RoleControl {
+			grantPrefixes(authpb.Permission_READWRITE, "``")
+			continue
+		}
+		row := regexp.MustCompile(`\| ` + string(role) + ` \|(.*)\|(.*)\|.*\|`).FindStringSubmatch(readTextFile(t, "../docs/deployment.md"))
+		grantPrefixes(authpb.Permission_READ, row[1])
+		grantPrefixes(authpb.Permission_READWRITE, row[2]+"`roster/"+string(role)+"/` `history/id`")
+	}
+	requireSuccess(server.AuthEnable(ctx, &etcdserverpb.AuthEnableRequest{}))
+}
+
 // TestExternalEtcd uses the settings of docs/deployment.md for a broadcast and a takeover.
 func TestExternalEtcd(t *testing.T) {
 	t.Parallel()
 	certificateDirectory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(certificateDirectory, []string{"127.0.0.1"}))
-	etcd, clientFiles := startExternalEtcd(t, certificateDirectory), pki.GetRoleFiles(certificateDirectory, topology.RoleControl)
+	etcd := startExternalEtcd(t, certificateDirectory)
+	enableAuthorization(t, etcd)
 	cluster := startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
+		clientFiles := pki.GetRoleFiles(certificateDirectory, node.Role)
 		node.ExtraArguments = []string{"--etcd-ca", clientFiles.Authority, "--etcd-certificate", clientFiles.Certificate, "--etcd-key", clientFiles.Key}
 		if node.Role == topology.RoleControl {
 			node.ExtraArguments = append(node.ExtraArguments, "--external-etcd")
@@ -68,11 +107,10 @@ func TestExternalEtcd(t *testing.T) {
 	for _, control := range cluster.ListNodes(topology.RoleControl) {
 		assert.NoDirExists(t, filepath.Join(control.DataDirectory, "etcd"))
 	}
-	allKeys := &etcdserverpb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, KeysOnly: true}
-	stored, err := etcd.Server.Range(t.Context(), allKeys)
+	stored, err := etcd.Server.KV().Range(t.Context(), []byte{0}, []byte{0xff}, mvcc.RangeOptions{})
 	require.NoError(t, err)
-	require.NotEmpty(t, stored.Kvs)
-	for _, entry := range stored.Kvs {
+	require.NotEmpty(t, stored.KVs)
+	for _, entry := range stored.KVs {
 		assert.Regexp(t, "^/vaselka/", string(entry.Key))
 	}
 }

@@ -165,7 +165,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		readTimer := time.AfterFunc(c.hedgeDelay()<<repeatCount, func() {
 			defer close(readEnded)
 			// etcd fails the reads that wait when its leader changes, so an error is a reason to repeat too.
-			_, _, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + historyTableName + "/")})
+			_, _, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + historyTableName + "/" + historyKey)})
 		})
 		select {
 		case <-readEnded:
