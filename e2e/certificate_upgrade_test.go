@@ -93,7 +93,6 @@ func TestUpgradeFromASharedCertificate(t *testing.T) {
 		for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleControl} {
 			for _, node := range cluster.ListNodes(role) {
 				prepare(node)
-				t.Log(time.Now().Format("04:05.0"), node.Name) //DEBUG
 				require.NoError(t, node.Drain(ctx))
 				require.NoError(t, node.Start())
 				require.NoError(t, node.WaitUntilHealthy(ctx))

@@ -44,6 +44,8 @@ type Config struct {
 	Interceptors []grpc.ServerOption
 	Logger       *slog.Logger
 
+	// onServe is called with the server of the clients' requests.
+	onServe func(*grpc.Server)
 	// isJoining makes a member without data join a running cluster, to which it has been added as memberID.
 	isJoining bool
 	memberID  uint64
@@ -52,6 +54,8 @@ type Config struct {
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
 // It closes joined when the member has caught up with a quorum.
 func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
+	// Otherwise Close waits 6 s for watches, which never end. Clients repeat their requests at another member.
+	config.onServe = func(server *grpc.Server) { context.AfterFunc(ctx, server.Stop) }
 	server, err := startOrJoin(ctx, config, client)
 	if err != nil && ctx.Err() != nil {
 		return nil // The node is exiting, and the member has not started.
@@ -74,7 +78,9 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 		case <-ctx.Done():
 			return nil
 		case err := <-server.Err():
-			return fmt.Errorf("etcd failed: %w", err)
+			if ctx.Err() == nil {
+				return fmt.Errorf("etcd failed: %w", err)
+			}
 		case <-server.Server.StopNotify():
 			return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
 		}
@@ -128,6 +134,7 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.PeerTLSInfo = etcdConfig.ClientTLSInfo
 	etcdConfig.PeerTLSInfo.AllowedCNs = config.RaftCommonNames
 	etcdConfig.GRPCAdditionalServerOptions = config.Interceptors
+	etcdConfig.ServiceRegister = config.onServe
 	etcdConfig.EnableGRPCGateway = false
 
 	// Takeovers need etcd, so its own failover is twice as fast as the default. It suits an RTT of up to 50 ms.
