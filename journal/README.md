@@ -28,6 +28,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [TLS records](tls-records.md) | Why does each response end its record? |
 | | [Benchmark](edge-benchmark.md) | How is the edge compared with other servers? |
 | Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |
+| | [Role certificates](role-certificates.md) | How is each role limited in etcd and on peer services? |
+| | [Health](health.md) | How are failed nodes and viewers without a picture found? |
 | | [Scale](control-plane-scale.md) | What do 1,000 nodes cost? |
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |

@@ -87,7 +87,7 @@ export function renderDetail(channel, nodes) {
   const roots = tree.filter((node) => !tree.some((parent) => parent.name === node.parent));
   updateChildren("detail", [
     createElement("div", "heading", createElement("strong", "", channel.name), createHealthBadge(channel)),
-    createElement("p", "reason", channel.health.reason?.replace(/^(the|no|parts) /, (word) => word[0].toUpperCase() + word.slice(1)) ?? ""),
+    createElement("p", "reason", channel.health.reason?.replace(/^[a-z]+ /, (word) => word[0].toUpperCase() + word.slice(1)) ?? ""),
     createElement("dl", "facts", ...Object.entries(facts).map(([name, value]) =>
       createElement("div", "", createElement("dt", "", name), createElement("dd", "", value || "–")))),
     createElement("h2", "", "Media path"),

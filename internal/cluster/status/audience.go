@@ -1,6 +1,6 @@
 package status
 
-// Audience sums up the players' reports of the last 5 to 10 s. Its viewer counts are means over that time, so those of
+// Audience sums up the players' reports of the last 8 s. Its viewer counts are means over that time, so those of
 // several nodes add up even if one player reports to all of them.
 type Audience struct {
 	// PlayerReportCount and PlayerStallCount count the CMCD reports, and those that reported a stall.

@@ -30,7 +30,17 @@ func TestCounterAveragesViewingTime(t *testing.T) {
 	assert.InDelta(t, 3, audience.TimedViewerCount, 0.01)
 	assert.InDelta(t, 0.5, *audience.EstimateDealReach(), 0.01)
 	assert.InDelta(t, 2, audience.UnstartedViewerCount, 0.01, "one reports its viewing time, and one is a stock player")
-	assert.Zero(t, counter.Summarize(now.Add(2*periodDuration)))
+	assert.Zero(t, counter.Summarize(now.Add(10*time.Second)))
+}
+
+func TestRareReportCountsAsOneViewerForTheTimeThatItCovers(t *testing.T) {
+	var counter Counter
+	now := reportEachSecond(&counter, 1, "com.vaselka-wt=30000,su")
+	for _, age := range []time.Duration{10 * time.Second, 20 * time.Second, 30 * time.Second} {
+		assert.InDelta(t, 1, counter.Summarize(now.Add(age-time.Millisecond)).UnstartedViewerCount, 0.01, age)
+		assert.LessOrEqual(t, counter.Summarize(now.Add(age)).UnstartedViewerCount, 1.01, age)
+	}
+	assert.Zero(t, counter.Summarize(now.Add(40*time.Second)))
 }
 
 func TestUsualStartupIsNotCounted(t *testing.T) {

@@ -7,34 +7,39 @@ import (
 	"vaselka/internal/cluster/status"
 )
 
-// periodDuration is the length of the periods that a channel's recent reports are counted in.
-const periodDuration = 5 * time.Second
+// A summary covers the last windowPeriodCount periods that have ended.
+const (
+	periodDuration    = time.Second
+	windowPeriodCount = 8
+)
 
-// Counter sums up one channel's reports in the current and the previous period. It is safe for concurrent use.
+// Counter sums up one channel's reports of the last 8 s. It is safe for concurrent use.
 type Counter struct {
-	mutex             sync.Mutex
-	current, previous period
-}
-
-type period struct {
+	mutex sync.Mutex
+	// periods are those of the window, which began at startTime, the current one, and later ones. They have
+	// viewer-seconds in place of viewer counts.
+	periods   [windowPeriodCount + maxReportedTime/periodDuration]status.Audience
 	startTime time.Time
-	// sums has viewer-seconds in place of viewer counts.
-	sums status.Audience
 }
 
-// Add counts a report.
+// Add counts a report. A failing player backs off, and so reports rarely. The time that its report covers is therefore
+// spread over as many periods, in each of which it counts as one viewer.
 func (c *Counter) Add(report Report, now time.Time) {
-	sums := status.Audience{
-		PlayerReportCount: 1, TimedViewerCount: report.WatchedTime.Seconds(), OnTimeViewerCount: report.OnTime.Seconds(),
-		UnstartedViewerCount: report.UnstartedTime.Seconds(),
-	}
-	if report.HasStalled {
-		sums.PlayerStallCount = 1
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.rotatePeriods(now)
-	c.current.sums.Add(sums)
+	c.periods[windowPeriodCount].PlayerReportCount++
+	if report.HasStalled {
+		c.periods[windowPeriodCount].PlayerStallCount++
+	}
+	coveredTime := max(report.WatchedTime, report.UnstartedTime)
+	for index, remainingTime := windowPeriodCount, coveredTime; remainingTime > 0; index, remainingTime = index+1, remainingTime-periodDuration {
+		share := float64(min(remainingTime, periodDuration)) / float64(coveredTime)
+		c.periods[index].Add(status.Audience{
+			TimedViewerCount: share * report.WatchedTime.Seconds(), OnTimeViewerCount: share * report.OnTime.Seconds(),
+			UnstartedViewerCount: share * report.UnstartedTime.Seconds(),
+		})
+	}
 }
 
 // Summarize returns the recent reports.
@@ -42,8 +47,12 @@ func (c *Counter) Summarize(now time.Time) status.Audience {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.rotatePeriods(now)
-	audience, elapsedSeconds := c.current.sums, now.Sub(c.previous.startTime).Seconds()
-	audience.Add(c.previous.sums)
+	// The current period's times extend into the future, so only its counts are included.
+	current, elapsedSeconds := c.periods[windowPeriodCount], (windowPeriodCount * periodDuration).Seconds()
+	audience := status.Audience{PlayerReportCount: current.PlayerReportCount, PlayerStallCount: current.PlayerStallCount}
+	for _, period := range c.periods[:windowPeriodCount] {
+		audience.Add(period)
+	}
 	audience.TimedViewerCount /= elapsedSeconds
 	audience.OnTimeViewerCount /= elapsedSeconds
 	audience.UnstartedViewerCount /= elapsedSeconds
@@ -51,10 +60,12 @@ func (c *Counter) Summarize(now time.Time) status.Audience {
 }
 
 func (c *Counter) rotatePeriods(now time.Time) {
-	switch age := now.Sub(c.current.startTime); {
-	case age >= 2*periodDuration:
-		c.current, c.previous = period{startTime: now}, period{startTime: now.Add(-periodDuration)}
-	case age >= periodDuration:
-		c.current, c.previous = period{startTime: now}, c.current
+	if c.startTime.IsZero() {
+		c.startTime = now.Add(-windowPeriodCount * periodDuration)
+	}
+	if endedCount := now.Sub(c.startTime)/periodDuration - windowPeriodCount; endedCount > 0 {
+		keptCount := copy(c.periods[:], c.periods[min(int(endedCount), len(c.periods)):])
+		clear(c.periods[keptCount:])
+		c.startTime = c.startTime.Add(endedCount * periodDuration)
 	}
 }

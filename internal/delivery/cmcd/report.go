@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// maxReportedTime bounds the weight of one report.
-const maxReportedTime = 10 * time.Second
+// maxReportedTime bounds the weight of one report. It exceeds the interval at which a failing player asks a router.
+const maxReportedTime = time.Minute
 
 // NotReported marks a number that a report lacks.
 const NotReported = -1

@@ -20,6 +20,6 @@ func (t *StartupTimer) CompleteReport(report *Report, now time.Time) {
 	case t.countedUntil.IsZero():
 		t.countedUntil = now.Add(startupAllowance)
 	case now.After(t.countedUntil):
-		report.UnstartedTime, t.countedUntil = min(now.Sub(t.countedUntil), maxReportedTime), now
+		report.UnstartedTime, t.countedUntil = min(now.Sub(t.countedUntil), windowPeriodCount*periodDuration), now
 	}
 }

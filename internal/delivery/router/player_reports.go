@@ -22,7 +22,7 @@ func (r *Router) recordPlayerReport(channel, text string, now time.Time) {
 func (r *Router) FillReport(report *status.Report) {
 	now := time.Now()
 	for channel, counter := range r.playerReports.Range {
-		if audience := counter.(*cmcd.Counter).Summarize(now); audience.PlayerReportCount == 0 {
+		if audience := counter.(*cmcd.Counter).Summarize(now); audience == (status.Audience{}) {
 			r.playerReports.Delete(channel)
 		} else {
 			report.UpdateChannel(channel.(string), func(entry *status.Channel) { entry.Audience = audience })

@@ -1,0 +1,30 @@
+# Health
+
+**Problem.** A dead node left the list with its lease, so a cluster without edges looked healthy. A host whose origin died was
+blamed for it. A viewer without a picture reports no stall, so such channels were `ok`.
+
+## Failed nodes
+
+| Option | Finding |
+|---|---|
+| Each control node remembers expired leases | Not built: it forgets at a restart, and a lost machine often has a control node. |
+| Control nodes write a record at each expiry | Not built: three writers race with each other and with a removal. |
+| **The node writes a key without a lease in its registration's transaction, and deletes it in its drain's** | No further Raft proposal and no race. A node that is stopped while etcd is down is listed as down. |
+
+A new writer cannot know why its encoder is missing. Control nodes therefore follow which process reports each host's
+connection, and blame it if it stopped before the connection left its report. That is in memory only: a control node that starts
+after the failure blames the host until the broadcast ends.
+
+## Viewers without a picture
+
+Comparing routers' joins with edges' starts would need no player's help, but a prefetch is a join without a start, and a CDN hides
+starts. It was not built. Players report their viewing time and the part of it that was on time. Times add up across edges and
+routers, which sets of session IDs would not.
+
+The first version counted a report in the period of its arrival, up to 10 s. With every edge's URL broken, Chromium showed as 0.18
+viewers after 12 s, and health stayed `ok` for the test's 30 s: the player backs off to 8 s and asks the router every fourth time.
+More frequent reports would load the routers during an outage, so a report's time is now spread over the following periods. The
+count lags by about one such interval, in both directions.
+
+A player that sent its session ID once a second counted as two or three viewers over HTTP/1.1. Keeping the ID per connection did
+not help, because some connections never carried it. Every playlist request now has it.
