@@ -40,6 +40,7 @@ func installMachine(t *testing.T, zone, address, addressPrefix, secretDirectory 
 	replacer := strings.NewReplacer(
 		"VASELKA_HOST=10.0.1.10", "VASELKA_HOST="+address, "MACHINE=a1", "MACHINE="+machine.name, "ZONE=a", "ZONE="+zone,
 		"10.0.", addressPrefix, "a1.example.com", address, "live.example.com", address, "listen: :", "listen: HOST:",
+		"/etc/vaselka/control/", secretDirectory+"/certificates/",
 		"/etc/vaselka/public/fullchain.pem", secretDirectory+"/public/server.crt",
 		"/etc/vaselka/public/privkey.pem", secretDirectory+"/public/server.key", "/etc/vaselka", secretDirectory)
 	readFile := func(name string) string { return replacer.Replace(readTextFile(t, "../deploy/config/"+name)) }

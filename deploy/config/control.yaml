@@ -8,6 +8,8 @@ etcd-members:
 admin-token-file: /etc/vaselka/admin-token
 http-listen: ""
 https-listen: HOST:8410
+tls-certificate: /etc/vaselka/control/server.crt
+tls-key: /etc/vaselka/control/server.key
 metrics-listen: HOST:8419
 
 # webhook-url: https://shop.example.com/hooks/live
