@@ -1,4 +1,4 @@
-# One edge with 200 Mbit/s, which carries 30 viewers at 1080p and 450 at 240p. Run it with --by-second.
+# One edge with 200 Mbit/s, which carries 30 viewers at 1080p and 400 at 240p. Run it with --by-second.
 duration: 65s
 channels: {count: 2}
 cluster: {controls: 1, origins: 3, relays: 1, edges: 1, edge_arguments: [--workers=1, --max-egress-mbps=200]}

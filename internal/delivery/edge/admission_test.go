@@ -61,7 +61,7 @@ func TestEgressLimitLowersTheCeilingBeforeItRefuses(t *testing.T) {
 		}
 		f.joinViewers(5)
 		require.Zero(t, readCeilingKbps())
-		f.joinViewers(40) // 80% of the limit holds 45 viewers of 350 kbit/s.
+		f.joinViewers(35) // 80% of the limit holds 40 viewers of 400 kbit/s.
 		require.Equal(t, 850, readCeilingKbps())
 		require.Less(t, f.report().ViewerCapacity, 12)
 		admitted := f.session

@@ -14,8 +14,8 @@ const (
 	responseWork = 320_000
 	// viewerResponseRate is one playlist and one part per part duration, in responses per second.
 	viewerResponseRate = 10
-	// viewerOverheadBitrate covers a viewer's playlists and response heads, in bit/s.
-	viewerOverheadBitrate = 50_000
+	// viewerOverheadBitrate covers a viewer's playlists, MP4 boxes and response heads, in bit/s.
+	viewerOverheadBitrate = 100_000
 	// targetUtilization leaves room for the keyframe's burst, and for viewers whom another edge loses.
 	targetUtilization = 0.75
 	// maxUtilization is where refusals start. A refused viewer misses every deal, and a late part rarely costs one.
