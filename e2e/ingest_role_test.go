@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/node/launcher"
@@ -91,6 +92,11 @@ func testPassThrough(t *testing.T, cluster *launcher.Cluster) {
 	}
 	ownLadder := recordChannel(t, cluster, "own-ladder", "36p")
 	startFFmpeg(t, strings.TrimSuffix(formatLadderArguments(2), mp4Options)+ownLadder.formatOutput("mp4", "ingest-1"))
+	proxied := recordChannel(t, cluster, "native", "240p")
+	nativeHost := encoder.NewHost(encoder.HostConfig{
+		Channel: "native", StreamKey: proxied.StreamKey, Addresses: []string{cluster.FindNode("ingest-1").IngestAddress},
+	})
+	go func() { _ = nativeHost.Run(t.Context()) }()
 
 	for current, expected := range expectedReasons {
 		waitUntil(t, fmt.Sprintf("the health reason %q", expected), func() bool {
@@ -98,6 +104,7 @@ func testPassThrough(t *testing.T, cluster *launcher.Cluster) {
 			return strings.Contains(health.Reason, expected) && !input.IsTranscoded && len(current.listParts()) > 0
 		})
 	}
+	proxied.waitForParts(t, 1)
 	ownLadder.waitForParts(t, 1)
 	_, input := ownLadder.fetchHealth(t)
 	assert.False(t, input.IsTranscoded)

@@ -12,6 +12,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"vaselka/internal/cluster/topology"
 )
 
 // Client calls the admin API. A refusal is returned as an *Error.
@@ -112,7 +114,7 @@ func (c *Client) ListIngestAddresses(ctx context.Context, location string) ([]st
 	}
 	var addresses []string
 	for _, node := range list.Nodes {
-		if node.IngestAddress != "" && (location == "" || node.Location == location) {
+		if node.Role == topology.RoleOrigin && (location == "" || node.Location == location) {
 			addresses = append(addresses, node.IngestAddress)
 		}
 	}
