@@ -22,7 +22,6 @@ import (
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/node/launcher"
-	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -82,8 +81,10 @@ func (m *machine) runControl(ctx context.Context) error {
 	if err := m.learnStartTime(ctx, nil); err != nil {
 		return err
 	}
-	err := m.injectFaults(ctx, nil)
-	wait.SleepUntil(ctx, m.startTime.Add(m.scenario.Duration+controlOverrun))
+	runContext, stop := context.WithDeadline(ctx, m.startTime.Add(m.scenario.Duration+controlOverrun))
+	defer stop()
+	err := m.injectFaults(runContext, nil)
+	<-runContext.Done()
 	return err
 }
 
