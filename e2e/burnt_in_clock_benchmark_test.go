@@ -129,14 +129,15 @@ func BenchmarkBurntInClock(b *testing.B) {
 
 // measureDateError returns the date of a recent segment, less the clock in its first picture.
 func (s *recordedChannel) measureDateError(b *testing.B) time.Duration {
-	parts := s.waitForParts(b, 6)
-	part := parts[slices.IndexFunc(parts, func(part recordedPart) bool { return part.position.Part == 0 })]
+	parts := s.waitForParts(b, 12)
+	part := parts[slices.IndexFunc(parts, func(part recordedPart) bool { return part.position.Part == 0 && part.IsIndependent })]
 	_, section := fetchURL(b, s.playbackURL+part.segment.MapURI)
 	_, fragment := fetchURL(b, s.playbackURL+part.URI)
 	command := exec.Command("ffmpeg", strings.Fields("-i pipe: -frames:v 1 -vf crop=iw:ih/16:0:0,scale=16:1:flags=area,format=gray -f rawvideo pipe:")...)
 	command.Stdin = strings.NewReader(section + fragment)
 	pixels, err := command.Output()
 	require.NoError(b, err)
+	require.Len(b, pixels, 16)
 	difference := int16(part.segment.Date.UnixMilli() / 10)
 	for bit, pixel := range pixels {
 		difference -= int16(pixel>>7) << bit
