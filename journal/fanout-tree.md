@@ -145,3 +145,20 @@ acknowledgements that is of the order of 1,000 packets/s, against a limit of 25,
 An edge allocates each record afresh. With five channels it took 200 to 550 page faults a second, and 200 to 300 with
 `GODEBUG=madvdontneed=0` (one run each). Reusing payloads would need reference counts across windows, responses and
 socket queues, where a mistake serves wrong bytes, so it was not built.
+
+### Explicit states
+
+The choice of parent was implied by 20 fields. It is now five states, a `route` that each change of parent replaces, and
+a `search` that outlives it. Each channel has a timer in a heap, where every event used to visit all channels.
+
+The rewrite showed why a pause of all relays was slow. Probes had backed off to 750 ms by the time that origins became
+eligible, so the first one came up to that much too late. It now comes on time, and goes to the first locator. The longest
+age of a confirmation, as the median and the worst of 60 simulated seeds:
+
+| Fault | Before | After |
+|---|---|---|
+| Relay killed | 238, 301 ms | 238, 301 ms |
+| Relay paused | 482, 513 ms | 482, 515 ms |
+| Relay backlogged | 482, 511 ms | 482, 511 ms |
+| All relays paused | 2,306, 2,690 ms | 1,959, 1,961 ms |
+| 375 edges subscribe at once (time until ready, 2 seeds) | 810, 1,470 ms | 805, 1,595 ms |

@@ -127,3 +127,15 @@ start used a new connection, as a viewer's does. The host was busy, so the three
 The difference between the first two rows is within the noise. In a profile the handler is 20% of the time, and most of
 the rest is connection set-up, so it was not tuned further. 30,000 starts/s need about 17 cores, or 35 with TLS
 (extrapolated).
+
+## One ranking
+
+Primary and backup each had their own chain of fallbacks, five tiers in all. An edge now has a set of penalties, ordered by
+weight, and both take the lowest. In `TestSubscriptionsStayFewThroughFlashCrowdAndZoneLoss`:
+
+| Subscriptions; most viewers on an edge | Peak | Zone lost | Zone back for 45 s |
+|---|---|---|---|
+| Tiers | 249; 1,545 | 236; 2,225 | 266; 2,055 |
+| Ranking | 250; 1,543 | 243; 2,237 | 273; 2,014 |
+
+One order changed: a current edge in another location now precedes a stale one in the viewer's own.
