@@ -53,6 +53,9 @@ no acknowledgement for 400 ms does not count either, or a partition would set th
 The first version raised the admission limit together with the probing rate. Behind a 200 Mbit/s link it went from 398 to
 538 viewers, who then did not fit even on 240p. A ceiling can be lowered again and an admission cannot, so only ceilings probe.
 
+With `scenarios/overload-egress.yaml` behind a real 200 Mbit/s link, reach in the first three seconds of the step was 97, 100
+and 100% with `--max-egress-mbps`, and 83, 92 and 93% with detection alone (one valid run each).
+
 ## Swipes
 
 | Option | Why not |

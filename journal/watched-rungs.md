@@ -15,6 +15,9 @@ Relays still take all rungs, so that a rung switch costs one round trip and no o
 which a worker renews once a second, so no path has to remember to release one. A simple limit of bytes per channel was
 rejected for normal operation: a client that asks for old segments would make the edge fetch them again after every part.
 
+The price is that an edge without a parent cannot serve old media. The fault test found a wrong answer in that: a part was
+requested 15.5 s after its listing at a partitioned edge, expired during the hold, and got a 404. It now gets a 503.
+
 The goal of 1.2 times the CPU was missed. In a profile of 20 channels with 40 viewers each, receiving took 12.7% (the
 kernel's copy, decryption, a checksum and a fresh buffer), rendering 7.8%, and the runtime's scheduling and collection
 about 7%. Those alone make 1.4. The rest is lost batching: a wake-up serves 40 viewers instead of thousands, and a part is
