@@ -76,3 +76,62 @@ needs all packets in order of time, so successive events belong to different vie
 Huge pages gave 21.7 and 21.7 s against 20.5 and 28.4 s, which is noise. Splitting the link into independent slices
 would be faster, but is no longer one queue. We tune on small crowds and confirm on large ones. The size matters:
 with one early player, 500 viewers switched 26 times a minute and 5,000 only 10 times.
+
+## Calibration
+
+These runs used the first release's player or its predecessors. Each real-time figure is one run, on six to twelve cores of a 32-core AMD EPYC virtual machine that had other load.
+The edges use BBR.
+
+### Reference traces
+
+Each model's difference from the packet-level figures of `scenarios/replay-packet.yaml` with seed 1,
+in points of deal reach and in bitrate. The column for `shaper: stream` on sockets compares two runs of an earlier
+player.
+
+| Set | Stream level on sockets | `simulate` |
+|---|---|---|
+| `ghent-4g` | +0.04, +1.6% | +0.06, +0.8% |
+| `lumos-5g` | -0.07, +1.1% | -0.01, 0.0% |
+| `mahimahi-3g-4g` | +0.02, -3.4% | +0.12, -0.2% |
+| `norway-3g` | -0.04, +0.5% | -0.09, -0.7% |
+| `nyu-mets-4g` | -0.08, -0.8% | +0.01, +0.3% |
+| `ucc-5g` | 0.00, +0.1% | +0.07, +0.2% |
+| Reference mix | -0.03, +0.4% | +0.02, +0.3% |
+
+With `protocol: http2-tls`, the first 200 s of the three slowest sets agree within 0.2 points and 2.3%.
+
+`go test -tags e2e ./e2e/calibration` compares TCP alone with the kernel, for BBR and CUBIC, on synthetic traces.
+
+### A shared link
+
+`scenarios/crowd-packet.yaml` with a quarter of its viewers and capacity: 500 viewers on 500 and then 300 Mbit/s. At
+its full 2,000 viewers, the packet-level shaper was late on twelve shared cores, so that size is not calibrated.
+These runs used an earlier player.
+
+| Player | Instrument | Deal reach | kbit/s | Peak stalled | Peak step-ups | Switches/min | Jain's index | Dropped |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| Ours | Packet level | 99.94% | 718 | 0.6% | 13.8% | 6.9 | 0.66 | 1.3% |
+| | `simulate` | 99.97% | 722 | 0.6% | 12.4% | 5.8 | 0.68 | 1.6% |
+| hls.js baseline | Packet level | 0.4% | 686 | 75% | 21.8% | 9.3 | 0.39 | 1.4% |
+| | `simulate` | 0.8% | 708 | 54% | 11.2% | 3.6 | 0.30 | 0.4% |
+
+On a link that is overloaded permanently, the model understates loss and oscillation.
+
+### The hls.js baseline
+
+hls.js 1.7.4 in Chromium through the packet-level shaper, against `--abr hlsjs` in `simulate`: the first 120 s of 20
+reference traces with equal weights, over TLS. The ceiling is 93.8%.
+
+```sh
+go test -tags e2e -v -run HLSJS ./e2e/calibration -args -traces "$PWD/traces" -duration 120s
+```
+
+| Settings | Player | Deal reach | kbit/s | Median latency | Mean stall ratio |
+|---|---|--:|--:|--:|--:|
+| Defaults | Chromium | 8.5% | 2,946 | 5.3 s | 9.7% |
+| | Baseline | 39.0% | 3,157 | 3.2 s | 12.9% |
+| Catch-up at 1.1x, a seek at 1.5 s of drift | Chromium | 64.3% | 2,863 | 1.9 s | 27.1% |
+| | Baseline | 78.1% | 3,049 | 1.9 s | 16.7% |
+
+The baseline's bitrate is 7% high, and its deal reach is well above the real player's, so a comparison with it favours
+hls.js. Its one disadvantage is more stall time with the defaults, on the 3G traces.

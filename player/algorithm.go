@@ -30,7 +30,6 @@ func (deadlineAlgorithm) NewStrategy(read ParameterReader, random *rand.Rand) St
 			SwitchCost: read("switch_cost", 4.3, 0, 30),
 			MaxLag:     read("max_lag", 0.42, 0.1, 2),
 			AbandonLag: read("abandon_lag", 1, 0.3, 2),
-			SkipMargin: read("skip_margin", 0.2, -0.5, 1.5),
 			Limit: abr.CongestionLimit{CongestionSettings: abr.CongestionSettings{
 				OnsetLag:         read("onset_lag", 0.02, 0, 0.2),
 				IncreaseRate:     read("increase_rate", 0.055, 0.005, 1),

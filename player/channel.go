@@ -116,4 +116,5 @@ func (s *session) discardOldSegments(now time.Duration) {
 		}
 		return isOld
 	})
+	s.receivedCount = 0
 }

@@ -46,6 +46,13 @@ type failover struct {
 	nextAttemptTime time.Duration
 }
 
+// endFailover records that the active connection, in slot, has delivered the newest part.
+func (s *session) endFailover(now time.Duration, slot *connection) {
+	s.failover = failover{
+		active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now, raceDelay: s.retryBudget.delay(),
+	}
+}
+
 // silenceDeadline returns the time at which the active connection counts as dead. An edge answers every playlist
 // request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address.
 func (s *session) silenceDeadline() time.Duration {

@@ -87,6 +87,7 @@ func (s *session) finishMigration(now time.Duration, slot *connection, order int
 	}
 	if isFinished {
 		s.activate(now, slot)
+		s.endFailover(now, slot)
 		return true
 	}
 	if slot.retryTime = now + minLeadTime; order > 0 {

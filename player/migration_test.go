@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"vaselka/player"
 )
@@ -118,5 +119,22 @@ func TestPlayerThatBothEdgesRefuseFindsAnEdgeWithRoom(t *testing.T) {
 		s.edges = [2]string{spare, primary}
 		s.runFor(11 * time.Second)
 		assert.Equal(t, spare, s.status().Server)
+	}
+}
+
+func TestRetryBudgetDoesNotDelaySuccessiveFailovers(t *testing.T) {
+	for _, fault := range []serverFault{faultPaused, faultCutOff} {
+		for period := 3200 * time.Millisecond; period < 8*time.Second; period += 900 * time.Millisecond {
+			s := startSteadySession(t)
+			for range 6 {
+				failed := s.status().Server
+				s.setFault(failed, fault)
+				s.runFor(1500 * time.Millisecond)
+				require.NotEqual(t, failed, s.status().Server, "fault %d every %v", fault, period)
+				s.runFor(1500 * time.Millisecond)
+				s.setFault(failed, faultNone)
+				s.runFor(period - 3*time.Second)
+			}
+		}
 	}
 }

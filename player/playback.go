@@ -53,7 +53,7 @@ func (s *session) loadNextPart() (isLoaded bool) {
 		s.playhead.part, s.playhead.rung, isLoaded = next.Part, int(next.rung), true
 		break
 	}
-	s.queue = slices.Delete(s.queue, 0, passedCount)
+	s.queue, s.receivedCount = slices.Delete(s.queue, 0, passedCount), max(0, s.receivedCount-passedCount)
 	return isLoaded
 }
 

@@ -70,12 +70,10 @@ func (s *session) findEntry(request RequestID) int {
 
 // findFirstOutstanding returns the index of the first entry that is not received, or the queue's length.
 func (s *session) findFirstOutstanding() int {
-	for index := range s.queue {
-		if !s.queue[index].isReceived {
-			return index
-		}
+	for s.receivedCount < len(s.queue) && s.queue[s.receivedCount].isReceived {
+		s.receivedCount++
 	}
-	return len(s.queue)
+	return s.receivedCount
 }
 
 // truncateQueue cancels and removes the entries from index on, and moves the cursor back to the first of them.
@@ -85,7 +83,7 @@ func (s *session) truncateQueue(index int) {
 	}
 	s.cursor = s.queue[index].cursor
 	s.discardEntries(s.queue[index:])
-	s.queue = s.queue[:index]
+	s.queue, s.receivedCount = s.queue[:index], min(s.receivedCount, index)
 }
 
 // discardEntries cancels the requests of entries that leave the queue before they are decoded.

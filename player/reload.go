@@ -165,9 +165,8 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		// On a long round trip the request comes after the part, which is no sign of a queue.
 		waitTime := max(0, now-answered.requestTime-s.roundTrip.minimum)
 		s.roundTrip.addLag(min(lag, waitTime), min(linkLag, waitTime))
-		s.failover = failover{active: slot.id, firstEdgeIndex: slot.edgeIndex, receiveTime: now, progressTime: now}
+		s.endFailover(now, slot)
 		s.reviewEdge(now)
-		s.failover.raceDelay = s.retryBudget.delay()
 		s.bitrateCeiling = answered.bitrateCeiling
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}

@@ -4,13 +4,13 @@ import "time"
 
 const (
 	// freeRaceCount connections may race an open one without delay. Each further one waits a second longer.
-	freeRaceCount = 2
-	maxRaceCount  = 4
-	// Each new part refills the budget by a share of a connection: one per minute, or one per second once
+	freeRaceCount = 3
+	maxRaceCount  = 5
+	// Each new part refills the budget by a share of a connection: one per minute, or one per two parts once
 	// minTimelyPartCount consecutive parts have been timely.
 	slowRefill         = 1.0 / 300
-	fastRefill         = 1.0 / 5
-	minTimelyPartCount = 15
+	fastRefill         = 1.0 / 2
+	minTimelyPartCount = 10
 )
 
 // retryBudget limits the connections that reach a server while the active one is still open. An overloaded edge is

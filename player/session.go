@@ -44,8 +44,10 @@ type session struct {
 	sendClock   sendClock
 	pendingCues []Cue
 
-	queue  []entry
-	cursor cursor
+	queue []entry
+	// The first receivedCount entries of queue, at least, are received.
+	receivedCount int
+	cursor        cursor
 	// rung is that of the newest request. nextRung, unless it is noRung, is already chosen for the next segment.
 	rung, nextRung  int
 	initSections    [media.MaxRungCount]initSection
@@ -72,7 +74,7 @@ func (s *session) stop(now time.Duration) {
 	s.reportInterval(now, s.playheadOffset(now))
 	s.closeOthers(0)
 	s.discardEntries(s.queue)
-	s.queue = nil
+	s.queue, s.receivedCount = nil, 0
 	s.state, s.playhead.rate, s.wakeTime = StateEnded, 0, Never
 }
 

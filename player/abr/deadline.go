@@ -13,6 +13,8 @@ const (
 	maxElapsedSeconds = 1.5
 	// catchUpSpeed is how much faster than real time the buffer must fill after a change of channel.
 	catchUpSpeed = 3
+	// skipMarginSeconds is the predicted time to spare below which a segment is not begun.
+	skipMarginSeconds = 0.2
 	// minSkipThroughput, relative to the lowest rung, keeps an estimate near zero from skipping everything.
 	minSkipThroughput = 0.3
 )
@@ -31,8 +33,6 @@ type Deadline struct {
 	// A part that lags by less than AbandonLag is not abandoned. Most such delays are one retransmission or a short
 	// dip, after which the part arrives sooner than a refetch would.
 	AbandonLag float64
-	// SkipMargin is the predicted time to spare below which a segment is not begun.
-	SkipMargin float64
 	Limit      CongestionLimit
 	Random     *rand.Rand
 
@@ -102,7 +102,7 @@ func (d *Deadline) ShouldSkip(state *State) bool {
 	throughput := max(state.Throughput, state.RecentThroughput, minSkipThroughput*state.Bitrates[0])
 	first, last := state.predictLags(0, state.predictStartLag(throughput), throughput)
 	if state.PartIndex == 0 {
-		return last > state.allowedLag(d.Deadline)-d.SkipMargin
+		return last > state.allowedLag(d.Deadline)-skipMarginSeconds
 	}
 	return min(first, last) > state.allowedLag(d.Deadline)
 }
