@@ -95,6 +95,8 @@ each peer's second highest of 3 s. The highest would let one pause slow the next
 | Token bucket, shared window and high round trips (not measured apart) | 501 | 343 |
 | Referrals that a handover did not end are ignored | 422 | |
 | No optional change while round trips are slow, and a slow disk stays if the writer's is slow too | 362 | 316 |
+| Third stores return after 10 s instead of 30, which had kept them out of the count | 436 | |
+| A spare keeps a round trip of records in flight | 346 | 312 |
 
 ## One token bucket
 

@@ -1,6 +1,10 @@
 package partlog
 
-import "time"
+import (
+	"time"
+
+	"vaselka/internal/media"
+)
 
 const (
 	// minBacklogCount and backlogDivisor define a backlog: at least 4, and a quarter, of a node's writers are waiting.
@@ -35,7 +39,7 @@ func (c *congestion) isBacklogged() bool {
 	return c.waitingCount >= max(minBacklogCount, c.writerCount/backlogDivisor)
 }
 
-func (n *Node) isOverloaded() bool { return n.readClock()-n.congestion.overloadedAt < recoveryPeriod/2 }
+func (n *Node) isOverloaded() bool { return n.readClock()-n.congestion.overloadedAt < holdDownPeriod }
 
 // updateCongestion keeps the node's count of waiting writers in step with this writer.
 func (w *Writer) updateCongestion() {
@@ -50,13 +54,14 @@ func (w *Writer) updateCongestion() {
 
 // window returns the number of records that may be in flight to a member.
 func (w *Writer) window(f *follower) uint64 {
+	share := uint64(min(max(sharedWindow/max(w.node.congestion.waitingCount, 1), spareWindow), maxInFlightCount))
 	switch {
 	case !w.isSpare(f):
-		return uint64(min(max(sharedWindow/max(w.node.congestion.waitingCount, 1), spareWindow), maxInFlightCount))
+		return share
 	case w.node.congestion.isBacklogged():
 		return 0
-	default:
-		return spareWindow
+	default: // A spare needs a round trip of records in flight to keep up.
+		return min(share, spareWindow+uint64(w.node.commonDelay/media.PartTarget))
 	}
 }
 

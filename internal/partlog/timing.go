@@ -34,6 +34,6 @@ const (
 	progressTimeout = 2 * time.Second
 	// holdDownPeriod is how long a node avoids work after a fault of its own, and keeps a watch after its last use.
 	holdDownPeriod = 10 * time.Second
-	// recoveryPeriod is how long lost machines are expected to take to return, and an overload to pass.
+	// recoveryPeriod is how long lost machines are expected to take to return.
 	recoveryPeriod = time.Minute
 )

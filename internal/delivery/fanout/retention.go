@@ -8,6 +8,9 @@ import (
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
+// maxListingDelay covers the time from a record's arrival until a barrier lets an edge list it.
+const maxListingDelay = time.Second
+
 // trim drops the whole segments that are older than media.Retention in media time, and that end by lastExpired. So a
 // stalled channel keeps its window, and a burst of media does not shorten the life of a listed name.
 func (w Window) trim(lastExpired media.Position) Window {
@@ -37,7 +40,7 @@ func (t *tree) recordArrival(now time.Duration, state *channel) {
 		state.arrivals = arrivalHistory{{}}
 	}
 	state.arrivals = append(state.arrivals, arrival{now, state.window.Last().Position})
-	for len(state.arrivals) > 1 && now-state.arrivals[1].at >= media.Retention {
+	for len(state.arrivals) > 1 && now-state.arrivals[1].at >= media.Retention+maxListingDelay {
 		state.arrivals = state.arrivals[1:]
 	}
 }
