@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"strings"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -122,6 +123,7 @@ func printSummary(config Config, cluster *launcher.Cluster, descriptionPath stri
 	ingestNodes := cluster.ListNodes(topology.RoleIngest)
 	fmt.Fprintf(table, "  Ingest\trtmp://%s/app/KEY, or http:// for fragmented MP4\n", ingestNodes[0].IngestAddress)
 	fmt.Fprintf(table, "  Backup ingest\t%s\n", ingestNodes[1].IngestAddress)
+	fmt.Fprintf(table, "  Without transcoding\t%s\n", strings.Join(cluster.ListIngestAddresses(), ", "))
 	fmt.Fprintf(table, "  Nodes and token\t%s\n\n", descriptionPath)
 	_ = table.Flush() // A closed terminal is no reason to stop the cluster.
 }
