@@ -28,6 +28,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Watched rungs](watched-rungs.md) | What do a channel, a session start and an unknown name cost? |
 | | [Deadlines](edge-deadlines.md) | Why were answers late on busy machines? |
 | | [TLS records](tls-records.md) | Why does each response end its record? |
+| | [Record layer](record-layer.md) | Why our own AES-GCM, and what limits a core now? |
+| | [Scheduler](deadline-scheduler.md) | In which order does a worker do its work? |
 | | [Benchmark](edge-benchmark.md) | How is the edge compared with other servers? |
 | Control plane | [etcd client](etcd-client.md) | How do caches stay current when members fail? |
 | | [Role certificates](role-certificates.md) | How is each role limited in etcd and on peer services? |

@@ -102,3 +102,68 @@ gohlslib is the safer one.
 - A 5 s window holds five keyframe parts, which set the p99, so three pairs (+12%, −18%, +3%) could not decide the 10% bound
   for viewers that do not read. Windows of 20 s were no steadier (−30% to +44%), so more pairs were needed, not longer ones.
   Twelve give −4%, with a 95% interval of −15% to +8%: met, if pairs that shared a machine count as independent.
+
+## The first release at 480p
+
+The figures are from commit `c0bf53a`, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs,
+on loopback, with the server on one core. The four combinations of protocol and style ran at once, on 8 cores each. A
+cell lists three interleaved rounds. The host has other tenants, so compare within a round.
+
+| HTTP/2 over TLS | Hinted | CPU µs | Sequential | CPU µs | KiB per viewer |
+|---|---|---|---|---|---|
+| Roofline | 4,956 4,460 4,343 | 29–33 | 3,728 3,200 3,680 | 43–51 | 5–6 |
+| **Edge** | **3,410 4,173 3,344** | 36–42 | **2,970 2,697 2,719** | 51–55 | 16–18 |
+| nginx, static files | 1,393 1,228 1,467 | 94–112 | 1,203 1,180 1,380 | 97–128 | 24 |
+| Edge at the `baseline` tag | 776 853 823 | 183–199 | 660 670 611 | 229–252 | 156–167 |
+| Edge, `--server standard` | 704 643 775 | 230–248 | 523 714 580 | 229–256 | 125–139 |
+| gohlslib | 638 673 703 | 221–237 | 583 632 735 | 216–285 | 118–143 |
+| Varnish and hitch | 638 577 643 | 264–294 | 566 515 585 | 293–333 | 335–446 |
+
+| HTTP/1.1, cleartext | Hinted (two sockets) | CPU µs | Sequential | CPU µs | KiB per viewer |
+|---|---|---|---|---|---|
+| Roofline | 6,407 5,962 6,735 | 24–29 | 5,650 6,856 7,171 | 23–28 | 1–3 |
+| **Edge** | **6,311 4,279 5,263** | 30–33 | **4,242 5,085 4,708** | 29–35 | 5–7 |
+| nginx, static files | at least 2,780 2,459 2,994 | 48–57 | 3,488 2,939 3,731 | 43–53 | 1 |
+| Edge at the `baseline` tag | 1,755 1,755 1,681 | 91–102 | 1,850 1,636 1,804 | 84–94 | 53–95 |
+| Edge, `--server standard` | 1,558 2,000 1,859 | 90–105 | 1,493 1,853 1,973 | 91–102 | 40–77 |
+| gohlslib | 1,593 1,523 1,431 | 116–130 | 1,362 1,395 1,328 | 110–116 | 40–85 |
+| Varnish | 798 1,110 1,177 | 151–179 | 1,025 1,260 1,188 | 125–133 | 68–207 |
+
+| Server | Set-up |
+|---|---|
+| Edge | In a real cluster, with the freshness checks on and admission unlimited |
+| Roofline | A bare epoll loop with prebuilt responses and its own TLS records; no flow control, timeouts or validation |
+| nginx 1.22.1 | Files in memory. It cannot hold requests, so viewers are told of each part at no cost to it. "At least" means that the viewers' timers were late in the next trial, in two rounds of three |
+| Varnish 7.1.1, hitch 1.7.2 | Coalescing in front of an edge on other cores; parameters are in `internal/lab/experiment/edgebench/varnish.go` |
+| gohlslib 2.4.3 | One track in memory behind `net/http`. It gets each frame one early, because it ends a part only on the next frame |
+
+Memory is the growth of the resident size, without the kernel's socket buffers.
+
+### Stress
+
+`edgebench stress --vaselka bin/vaselka --capacity 3000` runs these experiments; `--experiments` selects some. The figures
+are three rounds of hinted HTTP/2 over TLS at the same commit, with the edge on one core of the same kind of machine.
+No trial had an error or late timers.
+
+| Experiment | Load | Result |
+|---|---|---|
+| `overload` | 6,000 viewers, six rounds | 3,971–4,947 admitted; p99 164–283 ms, above 200 ms in three; longest blocking request 342 ms |
+| `overload-fixed-limit` | The same with `--max-viewers 2700` | 2,700 admitted; p99 92–147 ms; longest blocking request 265 ms |
+| `small-audience`, `full-load` | 1,000 and 3,000 viewers | Origins in 5 s: 320–380 and 350–370 ms of CPU, 6.4–6.8 and 6.4–6.9 MB sent |
+| `retry-small-audience`, `retry-full-load` | The same counts, sequential, told to retry because the host is silent | Origins: 240–280 and 270–280 ms, 0.02 MB each |
+
+`not-reading` adds 222 clients that request and never read to the 2,000 viewers of `steady`. These are 12 pairs of trials
+with `--window 20s`, four at a time:
+
+| p99 of `steady` | p99 of `not-reading` | Ratio per pair | Geometric mean (95% interval) |
+|---|---|---|---|
+| 94–162 ms | 81–142 ms | 0.77–1.36 | 0.95 (0.85–1.05) |
+
+`many-channels` has 200 Zipf channels and mixed rungs, and replaces 1% of the viewers each second. These are six rounds
+of 8,000 viewers with `--server-cores 4 --cluster-cores 12 --capacity 12000`:
+
+| Experiment | CPU µs | p99 ms | Mean part, kB | Growth of the edge's memory |
+|---|---|---|---|---|
+| `steady` | 46.8, 45.6, 43.0, 42.5, 44.9, 42.8 | 137, 123, 167, 124, 206, 170 | 34–37 | 0.1 GiB |
+| `many-channels` | 87.0, 66.8, 75.1, 88.0, 61.3, 70.5 | 275, 230, 362, 1,036, 34, 132 | 35–36 | 6.0–6.2 GiB |
+| Ratio | 1.86, 1.46, 1.75, 2.07, 1.37, 1.65 | | | |
