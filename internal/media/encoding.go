@@ -8,10 +8,10 @@ import (
 	"vaselka/internal/media/codec"
 )
 
-// headerFormatVersion is the first field of an encoded header. Headers are stored on disk and in etcd, so a
+// HeaderFormatVersion is the first field of an encoded header. Headers are stored on disk and in etcd, so a
 // decoder must keep accepting every released version. Version 2 appends the source delay, the cues' states and the
 // frame rates.
-const headerFormatVersion = 2
+const HeaderFormatVersion = 2
 
 // frameRateScale gives an encoded frame rate the three decimals of FRAME-RATE.
 const frameRateScale = 1000
@@ -21,7 +21,11 @@ const MaxPayloadSize = 32 << 20
 
 // Encode appends the header's fields to encoder.
 func (h *Header) Encode(encoder *codec.Encoder) {
-	encoder.Uint(headerFormatVersion)
+	if h.IsVersion1 {
+		encoder.Uint(1)
+	} else {
+		encoder.Uint(HeaderFormatVersion)
+	}
 	encoder.Uint(uint64(h.Timeline))
 	encoder.Uint(h.Index)
 	h.Position.Encode(encoder)
@@ -38,6 +42,9 @@ func (h *Header) Encode(encoder *codec.Encoder) {
 	codec.EncodeList(encoder, h.Cues, EncodeCue)
 	encoder.Bytes(h.ResumeState)
 	codec.EncodeList(encoder, h.Parts, encodeRungPart)
+	if h.IsVersion1 {
+		return
+	}
 	encoder.Int(h.SourceDelay.Microseconds())
 	encoder.Bool(h.IsSourceDelayMeasured)
 	encodeCueStates(encoder, h.Cues)
@@ -49,8 +56,8 @@ func (h *Header) Encode(encoder *codec.Encoder) {
 // DecodeHeader reads a header. The result does not alias the decoder's input.
 func DecodeHeader(decoder *codec.Decoder) Header {
 	version := decoder.Uint()
-	if version < 1 || version > headerFormatVersion {
-		decoder.Fail("record header has format version %d, expected 1 to %d", version, headerFormatVersion)
+	if version < 1 || version > HeaderFormatVersion {
+		decoder.Fail("record header has format version %d, expected 1 to %d", version, HeaderFormatVersion)
 	}
 	header := Header{
 		Timeline:           TimelineID(decoder.Uint()),
@@ -69,6 +76,7 @@ func DecodeHeader(decoder *codec.Decoder) Header {
 		Cues:               codec.DecodeList(decoder, DecodeCue),
 		ResumeState:        decodeOwnedBytes(decoder),
 		Parts:              codec.DecodeList(decoder, decodeRungPart),
+		IsVersion1:         version == 1,
 	}
 	if version >= 2 {
 		header.SourceDelay = time.Duration(decoder.Int()) * time.Microsecond

@@ -23,6 +23,7 @@ import (
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
@@ -76,7 +77,7 @@ type Node struct {
 
 // New returns a node of the given role, whose settings it declares in flags.
 func New(name topology.Role, flags *pflag.FlagSet) *Node {
-	node := &Node{flags: flags, self: topology.Node{Role: name}}
+	node := &Node{flags: flags, self: topology.Node{Role: name, HeaderVersion: media.HeaderFormatVersion}}
 	node.role = map[topology.Role]role{
 		topology.RoleControl: new(controlRole),
 		topology.RoleIngest:  new(ingestRole),

@@ -71,7 +71,7 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 	peerListener, ingestListener := listen(t), listen(t)
 	n := &node{Node: topology.Node{
 		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name,
-		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(),
+		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(), HeaderVersion: media.HeaderFormatVersion,
 	}}
 	client, logger := c.etcd.NewClient(t), slog.New(slog.DiscardHandler)
 	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)

@@ -82,6 +82,9 @@ func (s *Service) runCommand(message wire.Message) error {
 		return err
 	}
 	_, err := broadcast.runCueCommand(&packager.CueCommand{Action: packager.CueStart, Cue: cue})
+	if errors.Is(err, packager.ErrCueConflict) {
+		return nil // The sender expects that a repeated ID is ignored.
+	}
 	return err
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	IdleTimeout time.Duration
 	// MaxBitrate limits the sum of the rungs' bitrates, in bit/s.
 	MaxBitrate int
+	// RequiresVersion1, if set, reports whether the first release must be able to store and resume the next record.
+	RequiresVersion1 func() bool
 }
 
 // Progress is how far a session has got, once a record is committed.
@@ -76,6 +78,8 @@ type Packager struct {
 	outputs        []Output
 	// earlierDroppedCount counts the video frames that earlier sessions dropped.
 	earlierDroppedCount int
+	// isVersion1 reports that the timeline still has the formats of the first release.
+	isVersion1 bool
 	// payloadSlices is reused for each record.
 	payloadSlices [][]byte
 }
@@ -85,6 +89,7 @@ type Packager struct {
 func New(config Config, now time.Time) (*Packager, error) {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
 	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate))}
+	p.isVersion1 = config.RequiresVersion1 != nil && (config.Last == nil || config.Last.IsVersion1)
 	p.RestartLossTimeout(now)
 	if config.Last != nil {
 		if err := p.decodeState(config.Last.ResumeState); err != nil {
@@ -127,7 +132,9 @@ func (p *Packager) countDroppedFrames() int {
 // follows a discontinuity. The format must be valid. An error leaves the current session in place.
 func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) error {
 	previous := p.config.InheritedLadder
-	if p.session != nil && p.session.isAnchored() {
+	if p.updateVersion(); p.isVersion1 {
+		previous = nil // State version 1 has one rung for each track.
+	} else if p.session != nil && p.session.isAnchored() {
 		previous = p.session.ladder // Flush may emit its first record.
 	} else if p.last != nil {
 		previous = p.last.Ladder
@@ -217,6 +224,9 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 		record.Ladder = p.last.Ladder
 	}
 	record.Cues = p.takeCues(&record.Header, progress.StartTime)
+	if p.updateVersion(); p.isVersion1 {
+		convertToVersion1(&record.Header)
+	}
 	record.ResumeState = p.encodeState()
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header

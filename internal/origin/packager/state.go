@@ -15,10 +15,16 @@ const stateFormatVersion = 2
 func (p *Packager) encodeState() []byte {
 	s := p.session
 	encoder := &codec.Encoder{Buffer: make([]byte, 0, 512)}
-	encoder.Uint(stateFormatVersion)
+	if p.isVersion1 {
+		encoder.Uint(1)
+	} else {
+		encoder.Uint(stateFormatVersion)
+	}
 	encoder.Uint(s.id)
 	s.format.Encode(encoder)
-	s.encodeRenditions(encoder)
+	if !p.isVersion1 {
+		s.encodeRenditions(encoder)
+	}
 	encoder.Bool(s.hasStarted)
 	encoder.Int(s.cutTime)
 	encoder.Int(s.audioStartTime - s.cutTime)
