@@ -24,7 +24,7 @@ import (
 // runChannelCommand runs `vaselka channel` against any of the cluster's control nodes.
 func runChannelCommand(t *testing.T, cluster *launcher.Cluster, arguments ...string) string {
 	t.Helper()
-	return runVaselka(t, append([]string{"channel", "--admin-url", strings.Join(cluster.Admin.URLs, ","), "--admin-token", cluster.AdminToken}, arguments...)...)
+	return runVaselka(t, append([]string{"channel"}, buildAdminArguments(cluster, arguments...)...)...)
 }
 
 // assertPlaysForNewViewer follows the router to an edge, and waits there for the next part.
@@ -46,7 +46,7 @@ func TestChannelOperations(t *testing.T) {
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		var event admin.Event
 		assert.NoError(t, json.NewDecoder(request.Body).Decode(&event))
-		if event.Type == admin.EventStarted || event.Type == admin.EventEnded {
+		if event.Type != admin.EventCueStarted && event.Type != admin.EventCueEnded {
 			events <- event
 		}
 	}))

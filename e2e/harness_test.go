@@ -5,6 +5,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -57,7 +58,7 @@ func TestMain(m *testing.M) {
 // startCluster starts a cluster on free ports. If the test fails, it prints the end of each node's log.
 func startCluster(t testing.TB, config launcher.Config) *launcher.Cluster {
 	t.Helper()
-	config.Executable = executablePath
+	config.Executable = cmp.Or(config.Executable, executablePath)
 	if config.DataDirectory == "" {
 		config.DataDirectory = t.TempDir()
 	}

@@ -56,4 +56,5 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [History checker](history-checker.md) | How are the promises checked from outside? |
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and what did they find? |
 | | [Independent check](independent-check.md) | What did a check that started from the documents find? |
+| | [Rolling upgrade](rolling-upgrade.md) | How do origins of two versions share a channel? |
 | | [Soak](soak.md) | What grows in an hour of channel churn? |
