@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -66,7 +67,7 @@ func TestHLSJSRecipeLeavesAFailedEdge(t *testing.T) {
 }
 
 // An edge that is cut off from its parents answers 503, which a proxy in front of each edge imitates here.
-func TestHLSJSRecipeLeavesAnEdgeThatIsCutOff(t *testing.T) {
+func TestHLSJSRecipeAndWatchPageLeaveAnEdgeThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	var cluster atomic.Pointer[launcher.Cluster]
 	var cutOffHost atomic.Value
@@ -97,6 +98,15 @@ func TestHLSJSRecipeLeavesAnEdgeThatIsCutOff(t *testing.T) {
 	t.Logf("a playlist from another edge after %v", time.Since(startedAt))
 	waitForPlayback(t, page, 2)
 	assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "the player keeps its buffer")
+
+	cutOffHost.Store("")
+	require.NoError(t, page.Navigate(t.Context(), cluster.Load().PlaybackURL+"/watch/shop"))
+	waitForLivePicture(t, page)
+	edgeURL := evaluateScript[string](t, page, "globalThis.firstSource = video.src, playback.getStatus().edge")
+	cutOffHost.Store(strings.TrimPrefix(edgeURL, "http://"))
+	waitForScript(t, page, fmt.Sprintf("playback.getStatus().edge !== %q", edgeURL))
+	waitForLivePicture(t, page)
+	assert.True(t, evaluateScript[bool](t, page, "video.src === firstSource"), "the watch page keeps its buffer")
 }
 
 // waitForPlayback waits until the page has played the given number of further seconds.

@@ -18,6 +18,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/browser"
 	"vaselka/internal/node/launcher"
 )
 
@@ -260,18 +261,24 @@ func TestRealEncodersSurviveAWriterCrash(t *testing.T) {
 func TestBrowserPlaysOnWhenAudioStops(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{})
-	for _, channelCount := range []string{"1", "2", "6"} {
-		t.Run("channels-"+channelCount, func(t *testing.T) {
-			t.Parallel()
-			channel := createIngestChannel(t, cluster, "audio-"+channelCount)
-			startFFmpeg(t, "-re -f lavfi -i testsrc2=size=256x144:rate=30"+audioInput+":duration=6"+videoOptions+
-				" -g 30 -c:a aac -ac "+channelCount+" -max_interleave_delta 100000 -f flv rtmp"+channel.ingestPath)
-			channel.waitForSegments(t, "144p", 2)
-			page := openRecipePage(t, cluster, channel.ChannelName)
-			require.NoError(t, page.Evaluate(t.Context(), `void (globalThis.firstSession = playback.hls)`, nil))
-			waitForScript(t, page, "video.getVideoPlaybackQuality().totalVideoFrames > 300")
-			assert.True(t, evaluateScript[bool](t, page, "playback.hls === firstSession"), "one hls.js session plays throughout")
-			channel.checkDecoding(t, "144p", "1/30", true)
-		})
+	for _, player := range []struct {
+		name, sessionExpression string
+		openPage                func(*testing.T, *launcher.Cluster, string) *browser.Browser
+	}{{"watch", "video.src", openWatchPage}, {"hlsjs", "playback.hls", openRecipePage}} {
+		for _, channelCount := range []string{"1", "2", "6"} {
+			name := player.name + "-channels-" + channelCount
+			t.Run(name, func(t *testing.T) {
+				t.Parallel()
+				channel := createIngestChannel(t, cluster, name)
+				startFFmpeg(t, "-re -f lavfi -i testsrc2=size=256x144:rate=30"+audioInput+":duration=6"+videoOptions+
+					" -g 30 -c:a aac -ac "+channelCount+" -max_interleave_delta 100000 -f flv rtmp"+channel.ingestPath)
+				channel.waitForSegments(t, "144p", 2)
+				page := player.openPage(t, cluster, name)
+				require.NoError(t, page.Evaluate(t.Context(), "void (globalThis.firstSession = "+player.sessionExpression+")", nil))
+				waitForScript(t, page, "video.getVideoPlaybackQuality().totalVideoFrames > 300")
+				assert.True(t, evaluateScript[bool](t, page, player.sessionExpression+" === firstSession"), "one session plays throughout")
+				channel.checkDecoding(t, "144p", "1/30", true)
+			})
+		}
 	}
 }

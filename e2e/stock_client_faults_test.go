@@ -109,12 +109,18 @@ func startFFmpegReader(t *testing.T, playlistURL string) *ffmpegReader {
 	task.Go(func() {
 		scanner := bufio.NewScanner(output)
 		scanner.Split(splitFrames)
+		followsGray := false
 		for scanner.Scan() {
 			if slices.ContainsFunc(grayPictures[:], func(picture []byte) bool { return bytes.Equal(picture, scanner.Bytes()) }) {
-				continue // ffmpeg loads gaps. countJumps still counts the frames that they replace.
+				followsGray = true // ffmpeg loads gaps.
+				continue
 			}
 			frame, err := encoder.VerifyFrame(scanner.Bytes())
 			reader.mutex.Lock()
+			if count := len(reader.frames); followsGray && (count == 0 || frame.Index == reader.frames[count-1].Index+1) {
+				err = errors.Join(err, fmt.Errorf("a gray picture precedes frame %d, but no frame was lost", frame.Index))
+			}
+			followsGray = false
 			reader.frames, reader.err = append(reader.frames, frame), errors.Join(reader.err, err)
 			reader.mutex.Unlock()
 		}

@@ -108,6 +108,7 @@ func (c *channel) checkServedRecord(record *media.Record, channelID uint64) *rec
 func (c *channel) checkTransition(next partlog.State) {
 	w, previous := c.world, c.state
 	w.require(next.Generation >= previous.Generation, "the generation decreased")
+	w.require(next.SequenceLimit >= previous.SequenceLimit || next.IsEnded || !next.HasWriter(), "the limit of an open timeline decreased")
 	w.require(c.newest == nil || c.newest.Sequence <= next.SequenceLimit, "increasing positions: the limit fell below a committed record")
 	w.require(next.ChannelID >= previous.ChannelID, "a deleted channel replaced its successor")
 	machines := map[string]bool{}
