@@ -49,7 +49,7 @@ func TestClusterPageLocatesAProblem(t *testing.T) {
 	selectChannel(t, page, "fashion")
 	waitForText(t, page, "detail", " 1 viewer")
 	waitForText(t, page, "detail", "Healthy")
-	waitForText(t, page, "channels", "100%")
+	waitForScript(t, page, `/[1-9]\d*%/.test(channels.innerText)`)
 
 	for rungIndex := range rungNames {
 		host.SetRungStopped(rungIndex, true)

@@ -23,6 +23,11 @@ Key prefixes were not enough:
 A certificate names a role, not a node, so that nodes can be added without the authority's key. The price is that one edge's
 key can replace another edge's registration, or register without limit.
 
+With 1,500 of `BenchmarkControlPlane`'s light nodes starting at once, authorization was 0.7% of a control node's profile and TLS
+handshakes 22%. All directories were complete after 23 s, with all nodes in one process on a machine that was 85% busy before. With
+`GOMAXPROCS=4`, alternating runs took over 70, 35 and 46 s, against over 70, 29 and 43 s with the unrestricted control certificate. The
+load varied too much to attribute that difference; two more linearizable reads per registration are the candidate.
+
 ## Peer services
 
 ALPN names the service before the certificates are verified, so `VerifyConnection` decides during the handshake, at both
@@ -32,8 +37,8 @@ ends, and package `wire` knows no roles.
 
 A flag that accepts the old certificate would be unsafe if on by default, and would break a rolling upgrade if off. A node
 instead accepts it exactly while its own directory has `node.crt`, which a new cluster never has. From the first release's
-binary, with 20 viewers at a time, both rolling restarts gave a deal reach of 95.4% in the 8 s that included the only router's
-restart, and 100% in the other ten (`-run TestUpgradeFromASharedCertificate -previous-release PATH`, one run).
+binary, with 20 viewers at a time, both rolling restarts gave a deal reach of 95.4% in the first 8 s, when the only router
+restarted, and 100% in the other ten (`-run TestUpgradeFromASharedCertificate -previous-release PATH`, one run).
 
 That test showed each control node's restart taking 7.5 s. etcd's graceful stop waited for watch streams, which never end.
 Closing them first cut the test from 78 s to 46 s.
