@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -26,6 +27,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/node/launcher"
+	"vaselka/web"
 )
 
 // descriptorLimit lets a test exhaust a node's file descriptors with few connections.
@@ -48,9 +50,10 @@ func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 	edge, router := cluster.ListNodes(topology.RoleEdge)[0], cluster.ListNodes(topology.RoleRouter)[0]
 
 	t.Run("responses that are never read", func(t *testing.T) {
+		largest := slices.MaxFunc(web.WatchAssets(), func(a, b web.Asset) int { return len(a.Bodies[""]) - len(b.Bodies[""]) })
 		cluster.requireNoHarm(t, func(context.Context) {
 			for range 400 {
-				requestWithoutWindow(t, openConnection(t, router), "/player/core.wasm", 250)
+				requestWithoutWindow(t, openConnection(t, router), largest.Path, 250)
 			}
 		})
 	})

@@ -42,7 +42,7 @@ func (r *routerRole) setUp(node *Node) error {
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
-		GetReport: func(nodeName string) (status.Report, bool) {
+		FindReport: func(nodeName string) (status.Report, bool) {
 			if report := reports.Report(nodeName); report != nil {
 				return *report, true
 			}

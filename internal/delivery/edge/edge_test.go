@@ -101,3 +101,12 @@ func TestHeadersOnBothServers(t *testing.T) {
 		})
 	}
 }
+
+func TestCeilingIsACMSDField(t *testing.T) {
+	baseURL := startEdge(t, Config{Name: "edge-1", MaxEgressMbps: 1, MaxViewerCount: 10})
+	require.Eventually(t, func() bool {
+		fetch(t, http.MethodGet, baseURL+mediaPath+"106.1.m4s")
+		response, _ := fetch(t, http.MethodGet, baseURL+playlistPath+"?_HLS_msn=106")
+		return response.Header.Get("CMSD-Dynamic") == `"edge-1";mb=850`
+	}, 20*time.Second, 10*time.Millisecond)
+}

@@ -91,7 +91,7 @@ func (f *fleet) update(config *Config) {
 	}
 	isAnyReporting := false
 	for name, edge := range f.byName {
-		edge.report, edge.isReporting = config.GetReport(name)
+		edge.report, edge.isReporting = config.FindReport(name)
 		isAnyReporting = isAnyReporting || edge.isReporting
 	}
 	// A router that hears no edge is the one at fault, and registered edges are still the best answer.

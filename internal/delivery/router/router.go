@@ -33,8 +33,8 @@ type Config struct {
 	// Location is this router's own, which applies to all of its viewers. If it is empty, viewers may name one.
 	Location  string
 	Directory topology.Directory
-	// GetReport returns an edge's newest load report, and false if the edge has stopped reporting.
-	GetReport func(nodeName string) (status.Report, bool)
+	// FindReport returns an edge's newest load report, and false if the edge has stopped reporting.
+	FindReport func(nodeName string) (status.Report, bool)
 	// CachedLadder returns the rungs of a channel that is known to be broadcasting, and none otherwise.
 	CachedLadder func(channel string) media.Ladder
 	// FindLadder returns a channel's rungs, or none if it is proven to have no playlist. An error is temporary.

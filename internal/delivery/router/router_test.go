@@ -64,7 +64,7 @@ func (f *testFleet) publishReports() {
 func (f *testFleet) buildConfig() Config {
 	return Config{
 		Directory: f,
-		GetReport: func(name string) (status.Report, bool) {
+		FindReport: func(name string) (status.Report, bool) {
 			report, isFound := f.reports[name]
 			return report, isFound
 		},
