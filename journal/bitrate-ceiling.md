@@ -23,7 +23,11 @@ line rate therefore raises both the work and the busy time, and lowers nobody's 
 **A wrong first version** (4975fd3) refused at the ceiling's own target of 75%. With 12,000 viewers at 360p on three
 edges of an 8-core machine, and one edge killed, the ceiling raised reach from 76% to 94%. But the survivors refused
 36,000 to 51,000 requests at a delivery p99 of 110 ms: the room that was kept for a lost edge's viewers was denied to
-them. Refusals now start at 95%.
+them.
+
+The second version (f2f28ed) refused at 95%, which the reserves took past saturation. With 8,000 TLS viewers of 240p
+offered to one core, it admitted 4,129 to 4,682, whose p99 delay was 320 ms to over 500 ms. A limit of 80% admitted 3,234
+to 4,041, at 163 to 173 ms. The limit is 85%, so that viewers who fail over fit up to 89% and those who swipe up to 94%.
 
 **A step over TLS is bound by handshakes.** 2,400 joins in a second are 1.2 s of one core. Three seconds after that step,
 reach was 78.0, 93.8 and 99.2%, and it passed 99% after 6, 5 and 3 s. A ceiling cannot help much: it acts a segment

@@ -18,8 +18,8 @@ const (
 	viewerOverheadBitrate = 100_000
 	// targetUtilization leaves room for the keyframe's burst, and for viewers whom another edge loses.
 	targetUtilization = 0.75
-	// maxUtilization is where refusals start. A refused viewer misses every deal, and a late part rarely costs one.
-	maxUtilization = 0.95
+	// maxUtilization is where refusals start. With admission's reserves, a worker then stays just below saturation.
+	maxUtilization = 0.85
 	// The estimate includes an assumed load of priorUtilization at priorWorkRate per core, because the cost of a few
 	// viewers cannot be told from that of an idle worker.
 	priorUtilization = 0.1
