@@ -172,6 +172,12 @@ func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration,
 	if frame.Track == media.AudioTrack {
 		return nil
 	}
+	if s.clock.delays == (media.DelayFilter{}) && s.hasStarted && p.last != nil && frame.CaptureTime.IsZero() {
+		// The first frames after a takeover are often delayed, so the predecessor's mapping of media time counts too.
+		_, date := p.end()
+		sourceDelay, _ := s.clock.estimateSourceDelay(frame)
+		s.clock.delays.Observe(date.Add(sourceDelay).UnixMicro()-readEncoderClock(&media.Frame{DecodeTime: s.cutTime}), now)
+	}
 	s.clock.observeFrame(frame, now.Add(-age))
 	s.recordArrival(now)
 	s.markStalledRungs()
