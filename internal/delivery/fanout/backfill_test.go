@@ -91,3 +91,49 @@ func TestEdgeDropsAPlayedPayloadOnce(t *testing.T) {
 	}
 	assert.Equal(t, 2, edge.receivedRecordCount[old.Position])
 }
+
+// TestRandomFaultsWithChangingRungs is TestRandomFaults for edges whose viewers come, go and seek.
+func TestRandomFaultsWithChangingRungs(t *testing.T) {
+	forEachSeed(t, 100, func(t *testing.T, seed uint64) {
+		s := startCluster(t, seed, int(seed%3), 3, 4)
+		requestRandomRungs := func() {
+			for _, edge := range s.listNodes(topology.RoleEdge) {
+				edge.schedule(s.now, func() {
+					if state := edge.channel(); state != nil {
+						state.rungLeases, state.lastPlayed = [media.MaxRungCount]time.Duration{}, media.Position{}
+						start := s.log.Records[s.random.IntN(len(s.log.Records))].Position
+						edge.tree.requestRungs(s.now, state, media.RungSet(s.random.IntN(4)), start)
+						requirePartsMatchLog(s, state.window)
+					}
+				})
+			}
+		}
+		for range 25 {
+			injectRandomFault(s)
+			requestRandomRungs()
+			s.runFor(s.drawDuration(time.Second))
+		}
+		for _, node := range s.nodes {
+			node.mediaDelay, node.barrierDelay = 0, 0
+		}
+		s.runFor(4 * time.Second)
+		requestRandomRungs() // An edge that has just restarted holds every lease.
+		s.runFor(4 * time.Second)
+		for _, edge := range s.listNodes(topology.RoleEdge) {
+			require.Equal(t, upperRung, edge.channel().window.Last().MissingRungs())
+			edge.tree.requestRungs(s.now, edge.channel(), upperRung, media.Position{})
+		}
+		s.runFor(media.PartTarget) // A record that was in flight lacks the rung, and needs a request of its own.
+		s.requireEdgesCurrent()
+	})
+}
+
+func requirePartsMatchLog(s *simulator, window Window) {
+	for _, record := range window {
+		for index := range record.Parts {
+			if !record.MissingRungs().Contains(index) {
+				require.Equal(s.t, s.log.Records[record.Index].PartPayload(index), record.PartPayload(index))
+			}
+		}
+	}
+}
