@@ -48,7 +48,8 @@ type broadcast struct {
 	health              health
 
 	packager *packager.Packager
-	session  encoderSession
+	lostTimeline
+	session encoderSession
 	// uncommitted is in log order. Its first appendedCount records are in the writer.
 	uncommitted   []uncommittedRecord
 	appendedCount int
@@ -88,6 +89,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		releaseTime:         now.Add(config.IdleTimeout),
 	}
 	b.health.lastFrameTime = now
+	b.lostTimeline = newLostTimeline(config, now)
 	if resumed.IsEnded() {
 		b.isEndCommitted, b.releaseTime = true, now.Add(media.Retention)
 	} else if writer.Last != nil && writer.Last.Kind == media.KindPart {
@@ -153,6 +155,8 @@ func (b *broadcast) deadline() time.Time {
 	switch {
 	case len(b.uncommitted) > 0:
 		return time.Time{}
+	case b.isLossUnmarked():
+		return b.lossDeadline
 	case b.packager.IsEmpty() || b.packager.IsEnded():
 		return b.releaseTime
 	default:
@@ -164,6 +168,8 @@ func (b *broadcast) handleTimer() {
 	now, deadline := b.time(), b.deadline()
 	switch {
 	case deadline.IsZero() || now.Before(deadline):
+	case b.isLossUnmarked():
+		b.markLostTimeline(now)
 	case b.packager.IsEmpty() || b.packager.IsEnded():
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()

@@ -101,6 +101,12 @@ func (o observer) OnCommitted(log *partlog.Writer, record *media.Record, latency
 
 func (o observer) OnHistoryLoaded(log *partlog.Writer, records []*media.Record) {
 	o.sink.Backfill(log.Channel, records)
+	writer := o.writers[log]
+	for _, record := range records {
+		if newest := writer.NewestLoaded(); newest == nil || newest.IsBefore(record.Position) {
+			writer.newestLoaded.Store(new(record.Header))
+		}
+	}
 }
 
 // OnWriterStalled does not queue the signal, which would then outlive the stall.

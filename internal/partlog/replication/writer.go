@@ -29,6 +29,7 @@ type Writer struct {
 	stalled          chan struct{}
 	done             chan struct{}
 	err              error
+	newestLoaded     atomic.Pointer[media.Header]
 }
 
 // Append sets the record's Timeline and Index and starts its replication, without waiting for it. The record is
@@ -51,6 +52,9 @@ func (w *Writer) Append(record *media.Record) error {
 
 // Committed delivers the header of each appended record, in order, once two nodes store it.
 func (w *Writer) Committed() <-chan *media.Header { return w.committed }
+
+// NewestLoaded returns the newest header that has been loaded from before the writer started, or nil.
+func (w *Writer) NewestLoaded() *media.Header { return w.newestLoaded.Load() }
 
 // Stalled is signalled repeatedly while the writer cannot commit. The caller then disconnects its encoder, whose next
 // origin takes the channel over if it can. The writer keeps trying, and Acquire returns it again if it recovers.
