@@ -44,6 +44,9 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Crowds](player-crowd.md) | How do thousands of players share one link? |
 | | [Server delay](player-server-delay.md) | How does a player tell a late edge from a congested link? |
 | | [Stock players](stock-players.md) | What do other players need during an absence or a drain? |
+| | [Switching](player-switching.md) | Which parameters matter, and should edges steer a crowd? |
+| | [Source delay](player-source-delay.md) | How much margin does the deadline need? |
+| | [Retry budget](player-retry-budget.md) | When does a player race or leave its edge? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
