@@ -98,3 +98,10 @@ that missed one, and messages would rise sixfold, which costs the most in the us
 The first synchronized runs ranged from 4 ms to 33 ms with the same code, and that was the benchmark's fault: each
 encoder read the clock when its goroutine first ran. They now share one start time. The old store's three runs, with
 that fault, had means of 12.5 ms, 36 ms and 3.6 s, so they support no comparison.
+
+## Where the CPU goes with few channels
+
+With 8 channels per origin, cheaper sealing and sending only watched rungs left the cost unchanged: 1.20 to 1.32 cores for 32
+channels, before and after, in three pairs of runs. In a profile on a busy machine, the scheduler's wake-ups took 20%, sending 19%,
+receiving 16%, the store 12% and allocation 10%. The cost follows messages, not bytes: 50 synchronized channels per origin share
+their wake-ups and cost a third as much each. Batching frames and probes across channels is the untried next step.

@@ -106,3 +106,12 @@ One bucket with a reserve per priority replaces them, and the three events only 
 A zone loss made three takeovers per lost writer, because removing a dead store was one too: two writes, and a stop for the
 second. Once the other two members have every committed record, the writer now stops counting the third and removes it from the
 same generation. Any one report then determines the end. The simulation detects the removal of that condition.
+
+| `many-channels.yaml`, three alternating runs on 14 cores | Store replacements from the start | Takeovers in the 75 s | Deal reach, worst second |
+|---|---|---|---|
+| Before | 4,808; 3,439; 230 | 513; 3,334; 128 | 90.1 to 97.4% |
+| After | 0; 0; 5 | 0; 0; 5 | 98.2 to 98.3% |
+
+Six fault scenarios of each version, run all at once, saturated the machine and were invalid. The new version made 101 to 161
+takeovers against 65 to 242, and had the lower deal reach in each. Its player and edge had
+changed too, and the cause was not found.
