@@ -126,6 +126,11 @@ raises the worst link's Jain index from 0.51 to 0.68.
 The credit costs fairness, because a viewer that fell to a low rung returns slowly. A credit that ignores the size of the
 step gave a mean index of 0.80 in place of 0.76, and cost 0.05 points of deal reach alone. Deal reach decided.
 
+| 1,000 viewers per link, seed 1: mean and worst link | Jain | Step-ups | Switches | Utilization |
+|---|--:|--:|--:|--:|
+| 42 parameters | 0.80, 0.60 | 9%, 11% | 2.6, 4.7 | 85%, 69% |
+| 17 parameters | 0.77, 0.70 | 11%, 19% | 1.9, 3.3 | 88%, 76% |
+
 ### A ceiling per client prefix
 
 `f59b77d` simulates the edge-side design. Edges raise a common level for a prefix until its sockets' least queueing
