@@ -20,7 +20,7 @@ answers, and a flood of accepts would always be the oldest work.
 
 | Experiment | 310412d | Now |
 |---|---|---|
-| `overload`, 8,000 viewers of 240p: longest wait for a refusal, ms | 6,684, 10,312, 8,848 | 764, 985, 1,056 |
+| `overload`, 8,000 viewers of 240p: longest wait for a refusal, ms | 6,684, 10,312, 8,848 | 798, 1,130, 1,051 |
 | `inherit`, 1,560 viewers of 480p: longest delivery delay, ms | 532, 1,391, 756 | 209, 180, 171 |
 | `inherit`, 2,400 viewers of 240p: the same | 283, 221, 204 | 158, 148, 147 |
 | The last newcomer's first part, s | 3.4, 6.2, 2.6 | 6.1, 6.1, 7.2 |
@@ -44,8 +44,10 @@ and the queue runs empty meanwhile. The `starved` pattern has clusters of over 5
   bursts counts now.
 - **Admitting viewers up to 95% of a core** leaves too little under a stream of refused handshakes. The admitted viewers' p99
   was over 500, 320 and over 500 ms, and a refusal took up to 1,184, 1,074 and 1,113 ms. At 80% these were 163, 168 and 173 ms,
-  and 912, 802 and 753 ms, with 4,041, 3,898 and 3,234 viewers in place of 4,129, 4,682 and 4,538.
+  and 912, 802 and 753 ms, with 4,041, 3,898 and 3,234 viewers in place of 4,129, 4,682 and 4,538. At 85%, the
+  present limit, they were 620, 334 and 167 ms, and 798, 1,130 and 1,051 ms.
 - **A limit of 700 ms** let a refusal take up to 1,084 ms, because a viewer can pass at its playlist and fail at its first part.
+  It is now 600 ms, which still leaves the longest near 1 s.
 
 ## The hold
 
