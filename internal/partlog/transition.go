@@ -65,8 +65,9 @@ func (s State) extendHistory(closed ClosedGeneration, copyHolders []string) []Cl
 // startTimeline returns the state of an empty timeline that is numbered above everything before it.
 func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTime time.Time) State {
 	isFirst, followsLoss := s.ChannelID == 0 && !s.IsRestored, s.HasWriter() && !s.IsEnded
+	highestSequence := s.SequenceLimit
 	if last := s.decodePreviousHeader(); isEnd(last) {
-		s.SequenceLimit = last.Sequence
+		highestSequence = last.Sequence
 	}
 	s.Summary = s.inheritSummary(channelID)
 	if channelID != s.ChannelID {
@@ -76,8 +77,8 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 		s.Ladder = nil
 	}
 	s.ChannelID, s.Timeline = channelID, timeline
-	s.FirstSequence = max(s.SequenceLimit+1, countSecondsSinceEpoch(wallTime))
-	s.SequenceLimit = s.FirstSequence + sequenceReserve
+	s.FirstSequence = max(highestSequence+1, countSecondsSinceEpoch(wallTime))
+	s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)
 	s.FirstIndex, s.PreviousHeader, s.IsEnded, s.IsRestored = 0, nil, false, false
 	if !isFirst {
 		s.FirstDiscontinuityCount = media.CalculateFirstDiscontinuityCount(s.FirstSequence, followsLoss)
