@@ -49,7 +49,8 @@ type exchange struct {
 	source  int
 	channel *channelState
 	viewer  *viewerState
-	// backoffEnd is that of the connection's state.
+	// connection is nil if the history does not identify it. backoffEnd is its value when the exchange ended.
+	connection *connectionState
 	backoffEnd history.Time
 }
 

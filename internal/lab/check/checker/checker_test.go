@@ -123,6 +123,12 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		}},
 		"no answer on a connection that has recovered": {ruleLateAnswer, func(f *fixture) { f.addRequestAfterPartition(1, http.StatusBadGateway) }},
 		"no answer on a connection after a partition":  {ruleLateAnswer, func(f *fixture) { f.addRequestAfterPartition(2, 0) }},
+		"no answer on a connection that was idle during a partition": {ruleLateAnswer, func(f *fixture) {
+			earlier := f.addResponse("240p.m3u8", getPartTime(1))
+			earlier.Viewer, earlier.Connection, earlier.Status = 2, 1, http.StatusBadGateway
+			f.addFault(getPartTime(3), getPartTime(10), history.Fault{UnreachableServers: []string{"edge:80"}, DropsPackets: true})
+			f.addBlockingResponse(0, time.Second).Connection = 1
+		}},
 
 		"far behind live": {ruleHighLatency, func(f *fixture) {
 			for _, part := range f.parts {

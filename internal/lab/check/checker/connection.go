@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,6 +17,8 @@ type connectionState struct {
 	answeredAt history.Time
 	// backoffEnd is the latest time until which a partition can have blocked the connection.
 	backoffEnd history.Time
+	// hasLostPackets reports that a request was in progress during a partition. An idle connection retransmits nothing.
+	hasLostPackets bool
 }
 
 // trackConnection sets e.backoffEnd. A connection is in backoff only from a partition until its next complete response.
@@ -26,14 +27,27 @@ func (c *checker) trackConnection(e *exchange) {
 		return
 	}
 	state := e.viewer.connections[e.Connection]
-	state.answeredAt = cmp.Or(state.answeredAt, e.SendTime)
+	if state == nil {
+		state = &connectionState{answeredAt: e.SendTime}
+		e.viewer.connections[e.Connection] = state
+	}
 	for _, fault := range c.faults.partitions {
-		if fault.end < e.EndTime && state.answeredAt < fault.end && slices.Contains(fault.UnreachableServers, e.Server) {
+		if !slices.Contains(fault.UnreachableServers, e.Server) {
+			continue
+		}
+		// A response's last acknowledgement may be delayed.
+		state.hasLostPackets = state.hasLostPackets || e.SendTime <= fault.end && fault.start <= e.EndTime.Add(minRetransmissionTimeout)
+		if fault.end < e.EndTime && state.answeredAt < fault.end {
 			state.backoffEnd = min(e.EndTime, fault.end.Add(fault.end.Sub(fault.start)+minRetransmissionTimeout))
 		}
 	}
 	if e.Status != 0 {
 		state.answeredAt = e.EndTime
 	}
-	e.backoffEnd, e.viewer.connections[e.Connection] = state.backoffEnd, state
+	e.backoffEnd, e.connection = state.backoffEnd, state
+}
+
+// isDelayedByBackoff must be called after the requests that shared e's connection have ended.
+func (e *exchange) isDelayedByBackoff() bool {
+	return e.connection != nil && e.connection.hasLostPackets && e.arrivalTime().Sub(e.backoffEnd) <= answerDeadline
 }

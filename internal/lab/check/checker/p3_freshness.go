@@ -74,7 +74,7 @@ func (c *checker) checkLateAnswers(limit history.Time) {
 			return false
 		}
 		request := period{e.SendTime.Add(-c.options.ClockTolerance), e.EndTime.Add(c.options.ClockTolerance)}
-		if c.faults.isUnreachable(e.Server, request) || e.arrivalTime().Sub(e.backoffEnd) <= answerDeadline {
+		if c.faults.isUnreachable(e.Server, request) || e.isDelayedByBackoff() {
 			c.report.UnreachableAnswerCount++
 			return true
 		}

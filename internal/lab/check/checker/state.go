@@ -193,7 +193,7 @@ type viewerKey struct {
 type viewerState struct {
 	history.Viewer
 	lastEventTime history.Time
-	connections   map[int]connectionState
+	connections   map[int]*connectionState
 	newest        progress
 	lastDisplay   *history.Display
 	lastMediaTime history.Time
@@ -206,7 +206,7 @@ func (c *checker) viewer(source int, id uint64) *viewerState {
 	key := viewerKey{source, id}
 	if c.viewers[key] == nil {
 		// A viewer without a description may be shaped, so its intervals say nothing about the servers.
-		c.viewers[key] = &viewerState{Viewer: history.Viewer{ID: id, IsShaped: true}, connections: map[int]connectionState{}}
+		c.viewers[key] = &viewerState{Viewer: history.Viewer{ID: id, IsShaped: true}, connections: map[int]*connectionState{}}
 	}
 	viewer := c.viewers[key]
 	viewer.lastEventTime = c.now
