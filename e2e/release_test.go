@@ -5,6 +5,7 @@ package e2e
 import (
 	"encoding/json"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -20,19 +21,18 @@ import (
 
 const firstReleaseCommit = "310412d8a408fc771e996b1855b671952aae6250"
 
-func TestFirstReleaseCompatibility(t *testing.T) {
-	releasedExecutable := buildCommit(t, firstReleaseCommit)
-	t.Run("stored data", func(t *testing.T) { checkStoredData(t, releasedExecutable) })
-	t.Run("rolling upgrade", func(t *testing.T) { checkRollingUpgrade(t, releasedExecutable) })
-}
-
-// buildCommit returns the path of the binary of an earlier commit, with that commit's dependencies.
+// buildCommit returns the path of the binary of an earlier commit, with that commit's dependencies. Call it before
+// t.Parallel, because tests share the binary.
 func buildCommit(t *testing.T, commit string) string {
+	executable := executablePath + "-" + commit
+	if _, err := os.Stat(executable); err == nil {
+		return executable
+	}
 	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
 		t.Skipf("this checkout lacks commit %s, expected a clone with the full history", commit)
 	}
 	directory := t.TempDir()
-	archivePath, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "vaselka")
+	archivePath := filepath.Join(directory, "source.tar")
 	runProgram(t, "git", "-C", "..", "archive", "--output", archivePath, commit)
 	runProgram(t, "tar", "-xf", archivePath, "-C", directory)
 	runProgram(t, "go", "build", "-C", directory, "-ldflags=-s", "-o", executable, "./cmd/vaselka")
@@ -51,9 +51,11 @@ func buildAdminArguments(cluster *launcher.Cluster, arguments ...string) []strin
 	return append(arguments, "--admin-url", strings.Join(cluster.Admin.URLs, ","), "--admin-token", cluster.AdminToken)
 }
 
-// checkStoredData kills a released cluster during a broadcast. It starts the binary under test on those data
-// directories, and then on empty ones with the release's backup.
-func checkStoredData(t *testing.T, releasedExecutable string) {
+// TestDataOfFirstReleaseOpens kills a released cluster during a broadcast. It starts the binary under test on those
+// data directories, and then on empty ones with the release's backup.
+func TestDataOfFirstReleaseOpens(t *testing.T) {
+	releasedExecutable := buildCommit(t, firstReleaseCommit)
+	t.Parallel()
 	config := launcher.Config{DataDirectory: t.TempDir(), NodeCounts: map[topology.Role]int{
 		topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleRelay: 0, topology.RoleEdge: 1,
 	}}

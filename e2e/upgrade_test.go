@@ -9,19 +9,24 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/check/checker"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/node/launcher"
 )
 
-const upgradeChannelCount = 4
+const (
+	upgradeChannelCount = 4
+	// stableConnectionDuration ends an encoder's backoff, which grows with each shorter connection in a row.
+	stableConnectionDuration = 4 * time.Second
+)
 
 // rollingUpgrade is a cluster whose hosts, viewers and stores are recorded while its nodes restart.
 type rollingUpgrade struct {
@@ -33,8 +38,9 @@ type rollingUpgrade struct {
 	faultCount int
 }
 
-// checkRollingUpgrade follows the procedure of CHANGELOG.md, with a failover from each version to the other.
-func checkRollingUpgrade(t *testing.T, releasedExecutable string) {
+// TestRollingUpgradeFromFirstRelease follows the procedure of CHANGELOG.md, with a failover from each version to the other.
+func TestRollingUpgradeFromFirstRelease(t *testing.T) {
+	releasedExecutable := buildCommit(t, firstReleaseCommit)
 	cluster := startReleasedCluster(t, releasedExecutable, launcher.Config{
 		DataDirectory: t.TempDir(),
 		// With three origins, every channel has stores of both versions.
@@ -108,6 +114,7 @@ func (u *rollingUpgrade) failOverThrough(t *testing.T, upgraded *launcher.Node) 
 		return u.findWrittenChannel(t, upgraded) != ""
 	})
 	u.postCue(t, u.findWrittenChannel(t, upgraded), "mixed")
+	time.Sleep(stableConnectionDuration)
 	u.killWriter(t, upgraded)
 }
 
@@ -148,8 +155,8 @@ func (u *rollingUpgrade) restartNode(t *testing.T, node *launcher.Node, action s
 	u.recorder.Record(history.Event{Fault: &history.Fault{ID: u.faultCount, IsEnd: true}})
 	if node.Role == topology.RoleOrigin {
 		waitUntil(t, "three stores for every channel after the restart of "+node.Name, func() bool {
-			channels, err := u.cluster.Admin.ListChannels(t.Context())
-			return err == nil && !slices.ContainsFunc(channels, func(channel admin.Channel) bool { return len(channel.Stores) < 3 })
+			_, metrics := fetchURL(t, u.cluster.AdminURL+"/metrics")
+			return strings.Contains(metrics, "\nvaselka_cluster_under_replicated_channels 0\n")
 		})
 	}
 }

@@ -20,7 +20,7 @@ alone would have passed.
 | Version 1 while a released origin is registered | By role, with three writers killed on the way | 4 | 1.6 s | 0 |
 
 The first three runs waited 4 s after each origin, because a channel with an upgraded writer could not regain three stores.
-The last waited for three stores. It is `TestFirstReleaseCompatibility`.
+The last waited for three stores. It became `TestRollingUpgradeFromFirstRelease`.
 
 ## Options
 
@@ -36,7 +36,12 @@ A timeline never returns to version 1, which cannot hold a running cue or a rung
 Origins do not watch the edges' registrations, so edges must still be upgraded before origins. Control nodes come last,
 because their cue service and their deletion of log states need upgraded origins.
 
-## A wrong guess
+## Wrong guesses
 
-The test of stored data first expected the old window right after a restart of all nodes, without a host. Both versions answer
-503 then: the new timeline has no record, so no barrier passes. The stored bytes are served once the host is back.
+The test first waited until the admin API listed three stores, and one run in five lost 30 frames. That list still names a
+killed process, so the next kill was a double fault. In a loop of kills, 2 of 36 took 1.2 s, both on a channel with such a
+member. With the documented wait for `vaselka_cluster_under_replicated_channels`, which compares boot IDs, 20 of 20 took
+at most 0.52 s.
+
+The test of stored data first expected the old window right after a restart of all nodes, without a host. Neither version served
+it then: the new timeline had no record, so no barrier passed. The test therefore lets the host return first.
