@@ -53,6 +53,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
 | | [Load generator](load-generator.md) | How does one machine run thousands of players? |
+| | [Peak load of the first release](peak-load-first-release.md) | What did its largest runs measure? |
 | | [Shard density](shard-density.md) | Why did generators fall behind while cores were idle? |
 | | [TCP model](tcp-model.md) | How cheap can a faithful model of TCP be? |
 | | [Packet shaper](packet-shaper.md) | How is the kernel's TCP shaped? |

@@ -51,3 +51,26 @@ Half of the gain in reach is from `norway-3g`, a tenth of the audience. The two 
 bitrate, and skips, switches and the median latency are slightly worse. Each commit used its own shaper, so these runs do
 not separate the player's gain from changes to the model. The p99 delivery delay of 70 ms above was the busy machine's:
 on a quiet one the baseline has 13 to 17 ms.
+
+## Playback against the baseline
+
+The `baseline` tag is the first complete pipeline, with a `net/http` edge and an untuned player. Each commit ran
+`vaselka bench scenarios/reference.yaml --traces traces` with its own binary, alternately, on an otherwise idle virtual
+machine with 32 AMD EPYC vCPUs. A cell lists three runs or their range. All six were valid and had no violation.
+
+| | `baseline` | Commit `c0bf53a` |
+|---|---|---|
+| Deal reach, of a ceiling of 95.51% | 93.20%, 93.17%, 93.28% | 94.30%, 94.30%, 94.23% |
+| Mean bitrate, kbit/s | 3,142, 3,137, 3,145 | 3,184, 3,186, 3,179 |
+| p99 delivery delay, ms | 17, 13, 14 | 8, 8, 7 |
+| Stall ratio, median and mean | 0.25–0.29%, 6.2–6.5% | 0.00%, 4.9% |
+| Median latency | 2.43 s | 2.46 s |
+| Skip ratio | 3.5–3.8% | 4.0–4.1% |
+| Rung switches per viewer and minute | 5.2–5.3 | 6.0 |
+| Connections per viewer | 26 | 2.7 |
+| Cores of the edges | 2.9–3.0 | 1.2–1.3 |
+| p99 timer delay | 2 ms | 3 ms |
+
+The test equipment differs too. At `c0bf53a` the stream shaper models the edge's output queue, and a probe takes the
+kernel's arrival time, which leaves its own read delay out of the delivery delay. Player compares players
+under one model, and with the current defaults: three of them have changed since `c0bf53a`, to favour reach over bitrate.

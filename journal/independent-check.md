@@ -327,7 +327,7 @@ hls.js and ffmpeg play through a takeover and through a marked loss (`e2e/stock_
 - **Failover times under a redeployment or without etcd.** Once each, parts were 616 ms apart in a drain of every node (target
   400 ms), and 3.6 s apart while all relays and etcd's quorum were paused (target 3 s).
 - **P3 without CPU.** Three invalid runs, in which the machine stalled for up to 390 ms, had 14 late answers.
-  [Capacity](../docs/capacity.md#measured-runs) has the counts at peak load.
+  [Capacity](peak-load-first-release.md#measured-runs) has the counts at peak load.
 
 ### One hour of channel churn
 

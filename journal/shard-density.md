@@ -39,7 +39,7 @@ We expected pinning to halve the kernel's cache misses. It needs eight workers i
 cost more than it saved, and a pinned loop cannot leave a busy core.
 
 The edges also refused viewers after the zone loss while each worker used under half a core: their utilization counts
-time in the run queue, and refusals began at the 75% that was meant as room for a lost edge's viewers. They now begin at 95%.
+time in the run queue, and refusals began at the 75% that was meant as room for a lost edge's viewers. The limit is now higher.
 
 ## Sizing shards
 
@@ -53,3 +53,24 @@ A third of a machine's viewers reconnect within 200 ms. In that second, 12 to 25
 `post_alloc_hook`: socket queues grow into pages that the virtual machine must first get back from its host. The
 generator's heap did the same, for 4 to 5% of its time in faults of 2 MiB, and is now faulted in before the start. The
 kernel's share stays, because it depends on the hosts' memory policy.
+
+## At full size
+
+`docs/measurements.md` has the three runs of `3038e36` on 250 machines. None collapsed, and none was valid.
+
+| | First release (other traces) | Now |
+|---|---|---|
+| 3,000,000 at 360p: deal reach at peak, and its distance from the ceiling | 86.0%, 8.8 points | 92.5%, 3.4 points |
+| 2,000,000: the same | 90.7%, 4.1 points | 94.4%, 1.5 points, at a third less bitrate |
+| Takeovers for 667 lost writers | about 1,990 | 652 to 697 |
+
+- **Rehearsals flatter.** Six machines with equal channels held 12,000 viewers each at 360p in a valid run (94.8%, timer
+  p99 9 ms, 173 ms after the loss), at 73 µs per part for edge and generator. The full size cost 82 µs.
+- **The player's new rung logic probably costs the generator.** Over TLS, timer runs per part rose from 0.88 to 1.32 across
+  that change, and each is a visit with a cold cache. It was not isolated, and is the first thing to profile.
+- **Edges refused 3.8 million requests at 3,000,000.** Their limit had gone back to 85% for dedicated cores. With
+  `--max-viewers`, a rehearsal kept 94.7% through the loss.
+- **The returning zone costs as much as its absence**: delivery p99 doubles, and subscriptions rise by 40%.
+- **The audit reported ten parts of one channel with one copy.** Before the loss it had found that channel on only two of
+  three stores, in two zones. The files of one machine in the third zone were never collected, so its store is the likely
+  holder, but this is not proven.
