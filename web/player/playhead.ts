@@ -31,6 +31,8 @@ export class Playhead {
   /** The mean duration of recent seeks, by which the next one aims ahead. */
   #seekSeconds = 0.05;
   #seekStartTime = 0;
+  /** A time within the frame on the screen. After a replaced segment, that can be the next keyframe, ahead of currentTime. */
+  #presentedTime = 0;
 
   constructor(video: HTMLVideoElement, buffer: MediaBuffer, signal: AbortSignal) {
     this.#video = video;
@@ -38,6 +40,13 @@ export class Playhead {
     video.addEventListener("seeked", () => {
       this.#seekSeconds += (Math.min((performance.now() - this.#seekStartTime) / 1000, 0.5) - this.#seekSeconds) / 2;
     }, { signal });
+    video.addEventListener("emptied", () => (this.#presentedTime = 0), { signal });
+    const observeNextFrame = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => {
+      if (signal.aborted) return;
+      if (video.readyState > video.HAVE_NOTHING) this.#presentedTime = mediaTime + 0.001;
+      observeNextFrame();
+    });
+    observeNextFrame();
   }
 
   /** Moves the element towards time, which advances at rate. It never moves it back. */
@@ -51,10 +60,13 @@ export class Playhead {
     if ((this.#buffer.replacedTime ?? 0) > currentTime + decodeAheadSeconds) this.#buffer.replacedTime = undefined;
     // Each underflow doubles the media that Chromium wants before it resumes by itself, and a seek resets that.
     const hasUnderflowed = video.readyState < video.HAVE_FUTURE_DATA && video.played.length > 0;
-    if (lag > minSeekLagSeconds || isAcrossHole || hasUnderflowed || this.#buffer.replacedTime !== undefined) {
-      const earliest = Math.max(currentTime, range.start);
+    const isReplaced = this.#buffer.replacedTime !== undefined;
+    if (lag > minSeekLagSeconds || isAcrossHole || hasUnderflowed || isReplaced) {
+      const earliest = Math.max(currentTime, this.#presentedTime, range.start);
       const target = Math.min(Math.max(time + this.#seekSeconds, earliest), range.end - resumeBufferMs / 1000);
       if (target >= earliest && target > time - minSeekLagSeconds / 2) return this.#seekTo(target);
+      // This seek cannot wait for more media, because the decoder would meanwhile skip the rest of the segment.
+      if (isReplaced) return this.#seekTo(Math.max(target, earliest));
     }
     const tolerance = video.playbackRate === rate ? lagToleranceSeconds : lagToleranceSeconds / 3;
     if (lag > tolerance) rate = rate < 1 ? 1 : rate + fastRateStep;
