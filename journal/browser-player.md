@@ -45,3 +45,18 @@ Two mistakes of the harness: the wait for a warm cache matched the failed cache 
 visitors; and a swipe to the same channel counted the old picture as a start in 10 ms.
 
 A browser costs 0.6 cores at 1080p without a GPU, spread over its threads; one decoder thread or no audio output changed nothing.
+
+## Results
+
+[The figures](../docs/measurements.md#deal-reach-in-a-browser) are for `3a83995`. The page is 2.2 points under the ceiling, against a goal
+of 1.5: the simulated player loses 1.4, and the real browser 0.8 more. One viewer whose link stayed near the lowest rung's
+rate accounts for 0.5. Cached startup misses its 0.6 s: the simulated player needs 0.55 s, and the rest is the page and the decoder.
+
+The stock players were tuned only on an overloaded machine, so better settings probably exist. The best of four for hls.js adds
+`liveSyncDuration: 2.1`, `startLevel: 0`, `abrBandWidthFactor: 0.7`, `abrBandWidthUpFactor: 0.5` and a rate of 1.2 to the recipe.
+Shaka Player stayed near the lowest rung with each of six settings.
+
+Those runs found 10 frames presented out of order. When a lower rung replaces the segment on the screen, Chromium skips to the
+next keyframe and may present it early. The seek that prevents this waited for `ResumeBuffer`, and then went back behind that
+frame. It now happens at once, and no seek goes behind the last presented frame. A replay of the two affected seeds had three
+such frames before the change, and none after it.

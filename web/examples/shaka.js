@@ -1,4 +1,4 @@
-// Shaka Player with the settings that gave it the highest deal reach (journal/browser-player.md).
+// Shaka Player in low-latency mode, lightly tuned for deal reach (journal/browser-player.md).
 
 const retryDelayMs = 500;
 const maxLagSeconds = 1.5;
