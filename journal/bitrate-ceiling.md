@@ -57,8 +57,17 @@ no acknowledgement for 400 ms does not count either, or a partition would set th
 The first version raised the admission limit together with the probing rate. Behind a 200 Mbit/s link it went from 398 to
 538 viewers, who then did not fit even on 240p. A ceiling can be lowered again and an admission cannot, so only ceilings probe.
 
-With `scenarios/overload-egress.yaml` behind a real 200 Mbit/s link, reach in the first three seconds of the step was 97, 100
-and 100% with `--max-egress-mbps`, and 83, 92 and 93% with detection alone (one valid run each).
+`scenarios/overload-egress.yaml` behind a real 200 Mbit/s link, with the same player, on a busy machine. Runs whose timers
+were late are left out.
+
+| Reach, % | 3 s after the step | Of the first viewers, who swipe, over the run |
+|---|---|---|
+| 310412d | 83.9, 87.1 | 80.5, 75.7 |
+| `--max-egress-mbps` | 100, 100, 100, 100 | 99.95, 99.99, **72.1**, 99.5 |
+| Detection alone | 99.1, 99.8, 97.0, 96.9 | 99.5, 99.7, **90.0**, 99.97 |
+
+The two bad runs were simultaneous, and both refused viewers who fit. The likely cause is that a stall of the machine
+slowed the link, and that the edge kept that rate as its limit for a minute. It was not verified.
 
 ## Swipes
 

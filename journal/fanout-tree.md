@@ -162,3 +162,6 @@ age of a confirmation, as the median and the worst of 60 simulated seeds:
 | Relay backlogged | 482, 511 ms | 482, 511 ms |
 | All relays paused | 2,306, 2,690 ms | 1,959, 1,961 ms |
 | 375 edges subscribe at once (time until ready, 2 seeds) | 810, 1,470 ms | 805, 1,595 ms |
+
+On real processes, `relay.yaml` passed with parts at most 574 ms apart. In `etcd-outage.yaml`, the pause of all relays took
+1,998 and 1,851 ms instead of 3.6 s; both runs were invalid by their timer delay.
