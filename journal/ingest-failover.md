@@ -87,3 +87,24 @@ takeover, with its own etcd writes. The refusal `pending` keeps the encoder at t
 **Every channel replayed its backlog at line rate.** 4 s are 5 MB, which the writer sends to two stores and each
 subscriber. A replay now sends 1 s at once, which covers any normal takeover, and the rest at twice real time. A 4 s
 backlog thus takes 3 s to reach the live edge. Discarding it would be faster, but loses frames that a host has delivered.
+
+## One estimator and one backoff
+
+The rules above had grown to three estimators, two backoffs and nine named durations. They also missed a case: with 450 ms
+added to an origin's traffic, its adapter's 400 ms dial timeout reached no other origin, and its RTMP channel was down for 18 s.
+
+Commit 64724b4 replaces them with the RTO of RFC 6298 over the longest silence of each second, which doubles when an attempt
+times out, and one exponential backoff. Two named durations remain. Its parent holds the earlier design. One run each, on
+the same later commit with and without it, on an idle machine. No run lost a frame:
+
+| Scenario | Longest interval between parts: before, after | Faults over their target: before, after |
+|---|---|---|
+| `origin-crash.yaml` | 278 ms, 282 ms | 0, 0 of 30 |
+| `origin-pause.yaml` | 602 ms, 605 ms | 0, 0 of 31 |
+| `writer-partition.yaml` | 1,069 ms, 1,548 ms | 8, 12 of 35 |
+| `ingest.yaml`, writer faults | 1,056 ms, 602 ms | 1, 0 of 13 |
+
+Partitions miss their 800 ms with both designs, and more often with the new one; the cause is not known. On a busy machine,
+`host.yaml` lost the same frames with both, and the slow origin's channel was down for 3.9 s, against a target of 3 s. A new
+connection needs four one-way delays and then a keyframe, so only keeping the old one would help. Comparisons at a run queue
+of over 100 were all invalid, and the shaped ingest links of the table above were not run again.
