@@ -39,3 +39,9 @@ timeline starts there. A channel that etcd does not know starts at 0, as clients
 Revocation lists on edges were the alternative for the last (on paper). They need a watch on every edge, and leave the writer
 accepting the key. One handover serves all three. It needs a member without the symptom, so a shared fault moves nothing. The
 first version moved a channel every 10 s while a faulty child kept asking, which the simulation of uniform slowness found.
+
+## What became slower
+
+In valid runs, a zone loss cost up to 3.1 s between parts (1.7 s before), and a partitioned writer up to 1.2 s (0.85 s before).
+Neither cause is proven. The suspects are the short lease and the 2 s after which etcd counts as unavailable, during an election;
+and timeouts that stay raised after an earlier partition. With the publisher's earlier timeouts, the partition cost 1.07 s.

@@ -115,3 +115,6 @@ same generation. Any one report then determines the end. The simulation detects 
 Six fault scenarios of each version, run all at once, saturated the machine and were invalid. The new version made 101 to 161
 takeovers against 65 to 242, and had the lower deal reach in each. Its player and edge had
 changed too, and the cause was not found.
+
+Of five later runs in a row, the first made 181 takeovers, with a deal reach of 83.9% and 3.9% in its worst second. The others made
+0 to 2. The first run on a new virtual machine also took the old version 38 s longer, so first-touch page faults are the guess.
