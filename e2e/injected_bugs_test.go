@@ -56,8 +56,8 @@ var injectedBugs = []injectedBug{{
 	promise: checker.P2, rule: "number changed meaning",
 }, {
 	name: "renumber",
-	edits: []sourceEdit{{"internal/partlog/transition.go", "s.SequenceLimit = s.FirstSequence + sequenceReserve",
-		"if BUG { s.FirstSequence, s.History = 1000, nil }; s.SequenceLimit = s.FirstSequence + sequenceReserve"}},
+	edits: []sourceEdit{{"internal/partlog/transition.go", "s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)",
+		"if BUG { s.FirstSequence, s.History = 1000, nil }; s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)"}},
 	fault:   "{action: kill, targets: [writer, store, relay, edge]}",
 	promise: checker.P2, rule: "playlist went backwards",
 }, {
