@@ -125,6 +125,7 @@ func peekFirstByte(socket net.Conn) (net.Conn, byte, error) {
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn, slot *socketSlot) {
 	_ = socket.SetDeadline(time.Now().Add(handshakeTimeout)) // A failure means a closed socket, which the read reports.
 	stream, firstByte, err := peekFirstByte(socket)
+	slot.hasSentData.Store(err == nil)
 	isTLS := err == nil && firstByte == firstByteOfTLS && s.TLSConfig != nil
 	if isTLS {
 		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/bits"
@@ -34,11 +35,13 @@ type socketSlot struct {
 	budget          *socketBudget
 	address         string
 	closeSocket     func()
+	hasSentData     atomic.Bool
 	isAuthenticated atomic.Bool
 }
 
 // add always admits a connection. At the limit it closes the oldest unauthenticated one of the addresses that have the
-// most, so that one address's flood never displaces another's handshake.
+// most, so that one address's flood never displaces another's handshake. Among those, silent ones go first, so that
+// idle sockets do not displace the handshake of a host behind the same proxy.
 func (b *socketBudget) add(remoteAddress net.Addr, closeSocket func()) *socketSlot {
 	slot := &socketSlot{budget: b, closeSocket: closeSocket}
 	slot.address, _, _ = net.SplitHostPort(remoteAddress.String())
@@ -57,7 +60,7 @@ func (b *socketBudget) add(remoteAddress net.Addr, closeSocket func()) *socketSl
 
 func (b *socketBudget) evictSocket() {
 	evicted := slices.MaxFunc(b.unauthenticated, func(first, second *socketSlot) int {
-		return b.countByAddress[first.address] - b.countByAddress[second.address]
+		return cmp.Or(b.countByAddress[first.address]-b.countByAddress[second.address], first.evictionRank()-second.evictionRank())
 	})
 	b.removeUnauthenticated(evicted)
 	evicted.closeSocket()
@@ -81,6 +84,13 @@ func (b *socketBudget) countAuthenticated() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.authenticatedCount
+}
+
+func (s *socketSlot) evictionRank() int {
+	if s.hasSentData.Load() {
+		return 0
+	}
+	return 1
 }
 
 func (s *socketSlot) markAuthenticated() error {

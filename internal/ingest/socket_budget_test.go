@@ -14,6 +14,7 @@ func TestFloodEvictsOnlyItsOwnOldestSockets(t *testing.T) {
 	budget.add(hostAddress, func() { t.Error("another address's handshake was evicted") })
 	authenticated := budget.add(floodAddress, func() { t.Error("an authenticated host was evicted") })
 	require.NoError(t, authenticated.markAuthenticated())
+	budget.add(floodAddress, func() { t.Error("a handshake was evicted before a silent socket") }).hasSentData.Store(true)
 	closedCount := 0
 	for index := range 3 * maxUnauthenticatedCount {
 		budget.add(floodAddress, func() {
@@ -21,7 +22,7 @@ func TestFloodEvictsOnlyItsOwnOldestSockets(t *testing.T) {
 			closedCount++
 		})
 	}
-	require.Equal(t, 2*maxUnauthenticatedCount+1, closedCount)
+	require.Equal(t, 2*maxUnauthenticatedCount+2, closedCount)
 	require.Equal(t, 1, budget.countAuthenticated())
 	authenticated.release()
 	require.Zero(t, budget.countAuthenticated())
