@@ -11,8 +11,8 @@ const (
 	// loss, and keeps playlists changing within the 1.5 target durations that HLS requires.
 	LossTimeout = 1500 * time.Millisecond
 	gapDuration = time.Second
-	// catchUpTimeout is how long frames may arrive for an interval that is already marked. After that the encoder's
-	// clock is taken to have paused or jumped, and any keyframe becomes the anchor.
+	// catchUpTimeout is how long frames may arrive for an interval that is already marked, without catching up.
+	// After that the encoder's clock is taken to have paused or jumped, and any keyframe becomes the anchor.
 	catchUpTimeout = 1500 * time.Millisecond
 	// anchorGracePeriod postpones a gap once, while the first part after an anchor is arriving.
 	anchorGracePeriod = 2 * media.PartTarget
@@ -70,8 +70,10 @@ func (p *Packager) startEmptySegment(kind media.Kind) media.Header {
 
 // recordArrival records the arrival of a video frame.
 func (s *session) recordArrival(now time.Time) {
-	if !s.isAnchored() && (s.resumptionTime.IsZero() || now.Sub(s.lastArrivalTime) >= gapDuration) {
-		s.resumptionTime = now
+	// A backlog's delay falls as it drains. That of a paused clock is constant.
+	isCatchingUp := s.clock.latestDelay <= s.resumptionDelay-media.PartTarget.Microseconds()
+	if !s.isAnchored() && (s.resumptionTime.IsZero() || now.Sub(s.lastArrivalTime) >= gapDuration || isCatchingUp) {
+		s.resumptionTime, s.resumptionDelay = now, s.clock.latestDelay
 	}
 	s.lastArrivalTime = now
 }

@@ -90,6 +90,33 @@ func TestLongStallIsMarkedAndLatencyReturnsToNormal(t *testing.T) {
 	}
 }
 
+func TestSlowlyDrainingBacklogKeepsItsDates(t *testing.T) {
+	settings := getDefaultSettings()
+	settings.hasNoClock = true
+	s := newSimulator(t, settings)
+	s.runFor(2500 * time.Millisecond)
+	s.isStalled = true
+	s.runFor(4 * time.Second)
+	// The uplink now carries twice the stream's rate, and the frames do not say how long they waited.
+	for s.sentCount < len(s.unacknowledged) {
+		firstEntry := s.nextEntry
+		s.step()
+		for range min(2*int(s.nextEntry-firstEntry), len(s.unacknowledged)-s.sentCount) {
+			next := s.unacknowledged[s.sentCount]
+			s.sentCount++
+			require.NoError(t, s.packager.AddFrame(next.number, &next.frame, 0, s.now))
+			if s.collectOutputs(); s.lastRecord().Kind == media.KindPart {
+				_, dateError := s.measureLastPart()
+				require.Less(t, dateError, media.PartTarget)
+			}
+		}
+	}
+	s.isStalled = false
+	s.runFor(time.Second)
+	s.checkInvariants()
+	s.checkLive()
+}
+
 func TestPausedEncoderClockIsReanchoredWithinTwoSeconds(t *testing.T) {
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(2500 * time.Millisecond)

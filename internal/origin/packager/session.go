@@ -56,7 +56,9 @@ type session struct {
 
 	clock captureClock
 	// resumptionTime is the arrival time of the first frame of the current burst after a loss.
-	resumptionTime  time.Time
+	resumptionTime time.Time
+	// resumptionDelay is the clock's latestDelay at resumptionTime.
+	resumptionDelay int64
 	lastArrivalTime time.Time
 }
 
