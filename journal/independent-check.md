@@ -347,3 +347,18 @@ and then over the last 10.
 Latency was 2.46 s in both, and the p99 delivery delay 38 and 26 ms. The control nodes' memory was still rising at the
 end, by about 1 MB in 10 minutes.
 
+
+## The third check
+
+A reviewer that wrote none of the code ran 20 fault scenarios once each on `86c7010`; 18 runs were valid. P1 and P2 held in all.
+
+| Scenario | Finding | Cause | State |
+|---|---|---|---|
+| `unreachable-writer` | P4: three segments dated 1.2 to 1.8 s late | The packager took a backlog that drained for over 1.5 s for a paused clock. | `e9e5175` fixes that in virtual time. One of two further runs still had four late dates, after the session resumed at the same writer. We suspect a backlog that grows before it drains. **Open.** |
+| `writer-partition` | P3: five answers at 660 to 687 ms | Probably the checker: its client stopped for 391 ms and was credited 50. The edges counted none. | Open |
+| `writer-partition` | 5 of 35 faults took 889 to 1,561 ms (800) | Unknown | Open |
+| `host`, `redeploy` | 443 to 587 ms (400) | The publisher's backoff carries over connections shorter than 4 s. | Open |
+| `edge`; `storage` | 1,676 ms (1,500); 413 ms (400) | A slow handshake counted twice; not examined | Open |
+| `new-timeline` | A viewer stalled for 5.8 s, although parts were 1.8 s apart | Unknown | Open |
+| `zone-loss` (invalid) | P3: one request unanswered after 725 ms | Unknown | Needs a valid run |
+| 8,400 idle ingest sockets | A host with the same address failed 7 of 7 times | Its handshake was the oldest socket after 130 ms. | Fixed: silent sockets go first, and 9 of 9 succeed. |
