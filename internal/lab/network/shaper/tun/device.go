@@ -149,7 +149,7 @@ func (d *device) shapeBatch() {
 
 // shape reports whether it has kept the packet for delivery.
 func (d *device) shape(now time.Duration, received *packet) bool {
-	if !received.isTCP() {
+	if !received.isTCPOrUDP() {
 		return false
 	}
 	destination := received.destination()
@@ -157,13 +157,18 @@ func (d *device) shape(now time.Duration, received *packet) bool {
 	if found == nil {
 		return false
 	}
-	attachment := found.attachment
-	if received.source() == d.localAddress {
+	attachment, isFromClient := found.attachment, received.source() == d.localAddress
+	if isFromClient {
 		received.reflect(found.host)
-		return attachment.uplink.add(attachment.path.SendUplink(now), received)
+	} else {
+		received.reflect(d.localAddress)
 	}
-	received.reflect(d.localAddress)
-	return attachment.downlink.add(attachment.path.SendDownlink(now, received.size), received)
+	// A Path limits its downlink, so a host's path is used in reverse.
+	path := attachment.path.Load()
+	if isFromClient == d.network.isUplink {
+		return attachment.limited.add(path.SendDownlink(now, received.size), received)
+	}
+	return attachment.unlimited.add(path.SendUplink(now), received)
 }
 
 func (d *device) deliver(due delayedPacket) {

@@ -1,4 +1,4 @@
-// Package tun is the packet-level shaper: it passes the kernel's real TCP packets through a shaper.Path.
+// Package tun is the packet-level shaper: it passes the kernel's real TCP and UDP packets through a shaper.Path.
 //
 // Servers and clients stay in one network namespace, which namespace.Enter creates. A client dials a virtual address
 // that is routed to a TUN device. The shaper delays or drops each packet, and hands it back to the kernel as one from
@@ -18,9 +18,10 @@ import (
 	"time"
 
 	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/lab/network/trace"
 )
 
-// maxDeviceCount keeps the devices' subnets within 10.64.0.0/12.
+// maxDeviceCount keeps the subnets of viewers within 10.64.0.0/12, and those of hosts within 10.80.0.0/12.
 const maxDeviceCount = 16
 
 // Config describes a Network.
@@ -31,6 +32,8 @@ type Config struct {
 	DeviceCount int
 	// CongestionControl applies to both ends of each connection, unless a server sets its own.
 	CongestionControl shaper.CongestionControl
+	// IsUplink makes the traces limit what the clients send, as for hosts. A process can open one network of each kind.
+	IsUplink bool
 }
 
 // Statistics shows whether the shaper itself distorted a run.
@@ -55,6 +58,7 @@ func (s *Statistics) Add(other Statistics) {
 // Network shapes the traffic of any number of viewers. It is safe for concurrent use.
 type Network struct {
 	startTime time.Time
+	isUplink  bool
 	devices   []*device
 	// attachmentCount deals viewers to the devices in turn.
 	attachmentCount atomic.Uint32
@@ -69,8 +73,11 @@ type Network struct {
 
 // Open creates the devices and starts forwarding. The process must have called namespace.Enter.
 func Open(config Config) (*Network, error) {
-	network := &Network{startTime: config.StartTime}
+	network := &Network{startTime: config.StartTime, isUplink: config.IsUplink}
 	for index := range min(max(1, config.DeviceCount), maxDeviceCount) {
+		if config.IsUplink {
+			index += maxDeviceCount
+		}
 		created, err := newDevice(network, index, config.CongestionControl)
 		if err != nil {
 			_, closeError := network.Close()
@@ -105,22 +112,34 @@ func (n *Network) NewSharedLink(create func(*shaper.Scheduler) *shaper.SharedLin
 
 func (n *Network) time() time.Duration { return time.Since(n.startTime) }
 
-// Attachment is one viewer's link. Its methods must be called from one goroutine.
+// Attachment is one client's link. It is safe for concurrent use.
 type Attachment struct {
-	device *device
-	routes []*route
-	// The remaining fields belong to the device's thread.
-	path             *shaper.Path
-	uplink, downlink delayLine
+	device     *device
+	routeMutex sync.Mutex
+	routes     []*route
+	// Only the device's thread uses the path and the delay lines, which hold the packets of one direction each.
+	path               atomic.Pointer[shaper.Path]
+	limited, unlimited delayLine
 }
 
-// Attach adds a viewer.
+// Attach adds a client.
 func (n *Network) Attach(config shaper.PathConfig) *Attachment {
 	owner := n.devices[int(n.attachmentCount.Add(1))%len(n.devices)]
-	attachment := &Attachment{device: owner, path: shaper.NewPath(config)}
-	attachment.uplink.initialize(owner)
-	attachment.downlink.initialize(owner)
+	attachment := &Attachment{device: owner}
+	attachment.SetPath(config)
+	attachment.limited.initialize(owner)
+	attachment.unlimited.initialize(owner)
 	return attachment
+}
+
+// SetPath replaces the link. Packets that are already queued keep their arrival times, and later ones follow them.
+func (a *Attachment) SetPath(config shaper.PathConfig) { a.path.Store(shaper.NewPath(config)) }
+
+// ReplayTrace is SetPath with the current seed and a trace that is at offset now.
+func (a *Attachment) ReplayTrace(replayed *trace.Trace, offset time.Duration) {
+	config := a.path.Load().Config()
+	config.Trace, config.StartTime, config.Offset = replayed, a.device.network.time(), offset
+	a.SetPath(config)
 }
 
 // Translate returns the address that the viewer must dial to reach server through its link. server must be an IPv4
@@ -130,6 +149,8 @@ func (a *Attachment) Translate(server netip.AddrPort) (netip.AddrPort, error) {
 	if !host.Is4() {
 		return netip.AddrPort{}, fmt.Errorf("the packet-level shaper needs an IPv4 server, not %v", server)
 	}
+	a.routeMutex.Lock()
+	defer a.routeMutex.Unlock()
 	for _, existing := range a.routes {
 		if existing.host == host.As4() {
 			return netip.AddrPortFrom(netip.AddrFrom4(existing.virtual), server.Port()), nil
@@ -145,6 +166,8 @@ func (a *Attachment) Translate(server netip.AddrPort) (netip.AddrPort, error) {
 
 // Detach lets other viewers reuse the attachment's addresses. Until one does, its last packets are still forwarded.
 func (a *Attachment) Detach() {
+	a.routeMutex.Lock()
+	defer a.routeMutex.Unlock()
 	for _, released := range a.routes {
 		released.isReleased.Store(true)
 	}

@@ -8,7 +8,7 @@ import (
 
 type address = [4]byte
 
-// Offsets in the IPv4 and TCP headers.
+// Offsets in the IPv4, TCP and UDP headers.
 const (
 	protocolOffset    = 9
 	ipChecksumOffset  = 10
@@ -17,7 +17,10 @@ const (
 	minIPHeaderSize   = 20
 	tcpChecksumOffset = 16
 	minTCPHeaderSize  = 20
+	udpChecksumOffset = 6
+	udpHeaderSize     = 8
 	protocolTCP       = 6
+	protocolUDP       = 17
 )
 
 // packet is one IP packet.
@@ -28,10 +31,11 @@ type packet struct {
 
 func (p *packet) ipHeaderSize() int { return 4 * int(p.data[0]&0x0f) }
 
-func (p *packet) isTCP() bool {
+func (p *packet) isTCPOrUDP() bool {
 	const version = 4
-	return p.size >= minIPHeaderSize && p.data[0]>>4 == version && p.data[protocolOffset] == protocolTCP &&
-		p.size >= p.ipHeaderSize()+minTCPHeaderSize
+	protocol, payloadSize := p.data[protocolOffset], p.size-p.ipHeaderSize()
+	return p.size >= minIPHeaderSize && p.data[0]>>4 == version &&
+		(protocol == protocolTCP && payloadSize >= minTCPHeaderSize || protocol == protocolUDP && payloadSize >= udpHeaderSize)
 }
 
 func (p *packet) source() address      { return address(p.data[sourceOffset:]) }
@@ -44,7 +48,11 @@ func (p *packet) reflect(destination address) {
 	copy(p.data[destinationOffset:], destination[:])
 	// Both checksums cover the sum of the addresses, in which only the former source has been replaced.
 	updateChecksum(p.data[ipChecksumOffset:], source, destination)
-	updateChecksum(p.data[p.ipHeaderSize()+tcpChecksumOffset:], source, destination)
+	if header := p.data[p.ipHeaderSize():]; p.data[protocolOffset] == protocolTCP {
+		updateChecksum(header[tcpChecksumOffset:], source, destination)
+	} else {
+		clear(header[udpChecksumOffset:udpHeaderSize]) // The checksum of UDP is optional in IPv4.
+	}
 }
 
 // updateChecksum is equation 3 of RFC 1624.

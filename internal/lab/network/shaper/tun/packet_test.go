@@ -34,7 +34,7 @@ func TestReflectKeepsChecksumsValid(t *testing.T) {
 		ip, tcp := p.computeChecksums()
 		binary.BigEndian.PutUint16(ipField, ip)
 		binary.BigEndian.PutUint16(tcpField, tcp)
-		require.True(t, p.isTCP())
+		require.True(t, p.isTCPOrUDP())
 
 		virtual, host := p.destination(), address(rapid.SliceOfN(rapid.Byte(), 4, 4).Draw(t, "host"))
 		p.reflect(host)
