@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -62,8 +61,8 @@ func (h *host) ReadFrames() (frames []media.Frame, err error) {
 	if frames, h.unread = h.unread, nil; len(frames) == 0 {
 		frames, err = h.readSource()
 	}
-	if err == nil && slices.ContainsFunc(h.Format().Video, func(track media.VideoTrack) bool { return track.IsHEVC }) {
-		err = fmt.Errorf("%w, or let an ingest node transcode it (%s)", media.NewCodecError("hvc1"), cmp.Or(h.report.Problem, "transcoding is off"))
+	if codecError := new(h.Format()).CheckCodecs(); err == nil && codecError != nil {
+		err = fmt.Errorf("%w, or let an ingest node transcode it (%s)", codecError, cmp.Or(h.report.Problem, "transcoding is off"))
 	}
 	return frames, err
 }

@@ -17,6 +17,22 @@ func (f *Format) Ladder() Ladder {
 	return ladder
 }
 
+// HasAudio reports whether the format has an audio track.
+func (f *Format) HasAudio() bool { return f.AudioCodec != AudioAAC || len(f.AudioConfig) > 0 }
+
+// CheckCodecs returns an error if the format has a codec that must be transcoded.
+func (f *Format) CheckCodecs() error {
+	for index := range f.Video {
+		if name := f.Video[index].Codec; name != VideoH264 {
+			return NewCodecError(string(name))
+		}
+	}
+	if f.AudioCodec != AudioAAC {
+		return NewCodecError(string(f.AudioCodec))
+	}
+	return nil
+}
+
 // Encode appends the format's fields to encoder.
 func (f *Format) Encode(encoder *codec.Encoder) {
 	codec.EncodeList(encoder, f.Video, func(encoder *codec.Encoder, track VideoTrack) {

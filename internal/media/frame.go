@@ -10,27 +10,48 @@ const Timescale = 90000
 // AudioTrack is the Frame.Track value of audio, which is multiplexed into every rung.
 const AudioTrack = -1
 
-// VideoTrack describes the H.264 stream of one rung.
+// VideoCodec names the codec of a video track. Origins accept only H.264; an ingest node transcodes the others.
+type VideoCodec string
+
+// The parameter sets of H.265 are in band, and VP8 has none.
+const (
+	VideoH264 VideoCodec = ""
+	VideoH265 VideoCodec = "H.265"
+	VideoVP8  VideoCodec = "VP8"
+)
+
+// AudioCodec names the codec of an audio track. Origins accept only AAC; an ingest node transcodes the others.
+type AudioCodec string
+
+// Frames of every codec but AAC must declare their Duration.
+const (
+	AudioAAC  AudioCodec = ""
+	AudioOpus AudioCodec = "Opus"
+)
+
+// VideoTrack describes the video stream of one rung.
 type VideoTrack struct {
 	Rung Rung
 	// SPS and PPS are NAL units without a start code or length prefix.
-	SPS []byte
-	PPS []byte
-	// IsHEVC marks a host's H.265 track, whose parameter sets are in band. Only the transcoder accepts one.
-	IsHEVC bool
+	SPS   []byte
+	PPS   []byte
+	Codec VideoCodec
 }
 
 // Format describes the tracks of one encoder session.
 type Format struct {
 	// Video lists one track per rung, in ascending order of bitrate.
 	Video []VideoTrack
-	// AudioConfig is the AAC AudioSpecificConfig, or nil for a session without audio.
+	// AudioConfig is the codec's private data. For AAC it is the AudioSpecificConfig, or nil for a session without audio.
 	AudioConfig []byte
+	AudioCodec  AudioCodec
+	// AudioSampleRate and AudioChannelCount are set for every codec but AAC.
+	AudioSampleRate, AudioChannelCount int
 	// KeyframeInterval is the interval that the encoder declares, or 0 if it is unknown.
 	KeyframeInterval time.Duration
 }
 
-// Frame is one encoded picture of one rung, or one AAC frame.
+// Frame is one encoded picture of one rung, or one audio frame.
 type Frame struct {
 	// Track is an index into Format.Video, or AudioTrack.
 	Track int
@@ -40,9 +61,12 @@ type Frame struct {
 	CompositionOffset int32
 	Duration          uint32
 	IsKeyframe        bool
-	// CaptureTime is read from the encoder's wall clock, which may be wrong. It is zero if the protocol has none.
+	// FollowsLoss reports that video of this track was lost since the previous frame.
+	FollowsLoss bool
+	// CaptureTime is the wall-clock time of DecodeTime. A demultiplexer or native encoder sets it from the encoder's clock,
+	// which may be wrong, or leaves it zero. The first node that receives a video frame replaces it with the frame's date.
 	CaptureTime time.Time
-	// Data holds NAL units with 4-byte length prefixes, or one raw AAC frame.
+	// Data holds NAL units with 4-byte length prefixes, or one raw frame of another codec.
 	Data []byte
 }
 

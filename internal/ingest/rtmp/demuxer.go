@@ -124,8 +124,8 @@ func (d *demuxer) appendVideo(frames []media.Frame, parsed tag, decodeTime int64
 		d.video = append(d.video, videoTrack{id: parsed.trackID})
 	}
 	parseConfiguration := fmp4.ParseAVCConfiguration
-	if d.video[index].IsHEVC = parsed.codecTag == hevcTag; d.video[index].IsHEVC {
-		parseConfiguration = fmp4.ParseHEVCConfiguration
+	if d.video[index].Codec = media.VideoH264; parsed.codecTag == hevcTag {
+		d.video[index].Codec, parseConfiguration = media.VideoH265, fmp4.ParseHEVCConfiguration
 	}
 	// A sequence header that is not a configuration record may hold parameter sets with start codes, as a frame can.
 	if parsed.packetType == packetConfiguration {

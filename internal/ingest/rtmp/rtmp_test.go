@@ -246,7 +246,7 @@ func TestHEVCKeyframeWithACaptureTime(t *testing.T) {
 			buildAMFMessage(t, message.TypeDataAMF0, "onFI", amf0.ECMAArray{{Key: "sd", Value: "31-01-2027"}, {Key: "st", Value: "13:04:05.250"}}),
 			buildMessage(message.TypeVideo, 0, headers[0]+record), buildMessage(message.TypeVideo, 750, headers[1]+"slices"))
 		frames, _ := readUntilError(conn)
-		require.True(t, conn.Format().Video[0].IsHEVC)
+		require.Equal(t, media.VideoH265, conn.Format().Video[0].Codec)
 		require.Equal(t, []media.Frame{{
 			DecodeTime: 750 * 90, IsKeyframe: true, CaptureTime: time.Date(2027, 1, 31, 13, 4, 6, 0, time.UTC), Data: []byte("\x00\x00\x00\x02\x40\x01slices"),
 		}}, frames)

@@ -48,7 +48,7 @@ func (d *Demuxer) addTrack(track *mpegts.Track) (err error) {
 	case *codecs.H264:
 		d.reader.OnDataH264(track, d.addVideoTrack(media.VideoTrack{}, h264.IsRandomAccess))
 	case *codecs.H265:
-		d.reader.OnDataH265(track, d.addVideoTrack(media.VideoTrack{IsHEVC: true}, h265.IsRandomAccess))
+		d.reader.OnDataH265(track, d.addVideoTrack(media.VideoTrack{Codec: media.VideoH265}, h265.IsRandomAccess))
 	case *codecs.MPEG4Audio:
 		if d.format.AudioConfig == nil {
 			d.format.AudioConfig, err = codec.Marshal()

@@ -72,8 +72,8 @@ type history struct {
 
 // declare discards the frames of a track whose format has changed.
 func (h *history) declare(declared *media.Format) error {
-	if len(declared.Video) > 0 && declared.Video[0].IsHEVC != h.format.isHEVC {
-		*h = history{format: inputFormat{isHEVC: declared.Video[0].IsHEVC}}
+	if len(declared.Video) > 0 && (declared.Video[0].Codec == media.VideoH265) != h.format.isHEVC {
+		*h = history{format: inputFormat{isHEVC: (declared.Video[0].Codec == media.VideoH265)}}
 	}
 	if len(declared.AudioConfig) == 0 || string(declared.AudioConfig) == h.format.audioConfig {
 		return nil

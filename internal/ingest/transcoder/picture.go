@@ -115,9 +115,9 @@ func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Fra
 	hasSlice, hasSets := false, false
 	for _, unit := range units {
 		data = append(append(data, startCode...), unit...)
-		kind := classifyUnit(unit, declared.IsHEVC)
+		kind := classifyUnit(unit, declared.Codec == media.VideoH265)
 		if kind >= unitSlice && !hasSlice {
-			hasSlice, isContinuation = true, !startsPicture(unit, declared.IsHEVC)
+			hasSlice, isContinuation = true, !startsPicture(unit, declared.Codec == media.VideoH265)
 		}
 		a.isKeyframe = a.isKeyframe || kind == unitKeyframeSlice || kind == unitRecoveryPoint
 		if kind == unitFirstSet && !hasSets {
@@ -125,7 +125,7 @@ func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Fra
 		}
 		if (kind == unitFirstSet || kind == unitParameterSet) && len(a.parameterSets)+len(unit) < maxPrefixSize {
 			a.parameterSets = append(append(a.parameterSets, startCode...), unit...)
-			if size, isValid := parsePictureSize(unit, declared.IsHEVC); isValid {
+			if size, isValid := parsePictureSize(unit, declared.Codec == media.VideoH265); isValid {
 				a.size = size
 			}
 		}

@@ -15,7 +15,7 @@ func ParseHEVCConfiguration(record []byte) (AVCConfiguration, error) {
 	}
 	fields.readBytes(profileFieldsSize)
 	configuration := AVCConfiguration{
-		VideoTrack: media.VideoTrack{IsHEVC: true}, shortLengthSize: int(fields.readUint(1)&lengthSizeMask+1) % avc.LengthSize,
+		VideoTrack: media.VideoTrack{Codec: media.VideoH265}, shortLengthSize: int(fields.readUint(1)&lengthSizeMask+1) % avc.LengthSize,
 	}
 	for range fields.readUint(1) {
 		fields.readUint(1) // NAL unit type
