@@ -1,4 +1,4 @@
-// Package browser drives one page of headless Chromium or Firefox. It talks to Chromium over a DevTools pipe, which
+// Package browser drives one page of Chromium, Firefox or WebKit. It talks to Chromium over a DevTools pipe, which
 // needs no port and works across network namespaces.
 package browser
 

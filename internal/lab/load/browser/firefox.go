@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,10 +31,10 @@ type Firefox struct {
 	lastRequestID    int
 }
 
-// StartFirefox starts the Firefox on PATH with an empty profile.
-func StartFirefox(ctx context.Context) (*Firefox, error) {
+// StartFirefox starts the Firefox on PATH with an empty profile. extraPreferences are lines of its user.js.
+func StartFirefox(ctx context.Context, extraPreferences ...string) (*Firefox, error) {
 	firefox := new(Firefox)
-	err := firefox.startProcess()
+	err := firefox.startProcess(firefoxPreferences + strings.Join(extraPreferences, "\n"))
 	if err == nil {
 		err = firefox.openSession(ctx)
 	}
@@ -44,7 +45,7 @@ func StartFirefox(ctx context.Context) (*Firefox, error) {
 	return firefox, nil
 }
 
-func (f *Firefox) startProcess() error {
+func (f *Firefox) startProcess(preferences string) error {
 	executable, err := findExecutable("firefox", "firefox-esr")
 	if err != nil {
 		return err
@@ -52,7 +53,7 @@ func (f *Firefox) startProcess() error {
 	if f.profileDirectory, err = os.MkdirTemp("", "vaselka-firefox-"); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(f.profileDirectory, "user.js"), []byte(firefoxPreferences), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(f.profileDirectory, "user.js"), []byte(preferences), 0o600); err != nil {
 		return err
 	}
 	f.command = exec.Command(executable, "--headless", "--no-remote", "--profile", f.profileDirectory, "--remote-debugging-port", "0")

@@ -9,7 +9,7 @@ import (
 
 const pollInterval = 25 * time.Millisecond
 
-// Page is a page of either browser.
+// Page is a page of any of the browsers.
 type Page interface {
 	// Navigate loads url and waits until its scripts have run.
 	Navigate(ctx context.Context, url string) error
