@@ -22,6 +22,7 @@ func TestBenchOnSeveralMachinesLosesAZone(t *testing.T) {
 	scenarioPath := writeBenchScenario(t, `
 duration: 18s
 channels: {count: 4}
+cluster: {ingests: 1}
 probes: 1
 history: {viewers: 3, probes: false}
 audiences: [{viewers: 41, ramp: 1s}]
@@ -48,7 +49,9 @@ faults: [{action: kill, targets: [zone], disk: empty, at: 5s, duration: 4s}]`)
 	require.NoError(t, report.WriteSummary(t.Output()))
 	require.Zero(t, report.FailureCount)
 	require.Equal(t, 41, report.ViewerCount)
-	require.Len(t, report.Machines, machineCount)
+	require.Len(t, report.Machines, machineCount+1)
+	require.Positive(t, report.Roles["control"].Cores)
+	require.Equal(t, machineCount, report.Roles["ingest"].ProcessCount)
 	require.Equal(t, 3*machineCount, report.Roles["edge"].ProcessCount)
 	require.Positive(t, report.Windows[0].TakeoverCount)
 	require.Positive(t, report.Check.AuditedPartCount)

@@ -35,7 +35,8 @@ func newBenchMachineCommand() *cobra.Command {
 	flags.StringVar(&options.TraceDirectory, "traces", "", "directory of trace sets, in place of the scenario's")
 	flags.IntVar(&options.BasePort, "base-port", 8400, "first port of the nodes; the first control machine also uses the one below")
 	flags.IntVar(&options.ViewerProcessCount, "viewer-processes", 2, "processes for the viewers")
-	flags.IntVar(&options.WorkerCount, "workers", 4, "event loops of each viewer process")
+	flags.IntVar(&options.WorkerCount, "workers", 0, "event loops of each viewer process (default: one per core in all)")
+	flags.IntVar(&options.ViewerCoreCount, "viewer-cores", 0, "cores for the viewers, which the nodes do not use (default: half)")
 	flags.BoolVar(&options.CrossesNetwork, "cross-network", false, "let viewers and encoders use the nodes of all machines")
 	flags.StringArrayVar(&options.NodeFlags, "node-flag", nil, "a flag for the nodes of a role, such as edge:--workers=2; may be repeated")
 	for _, name := range []string{"shard", "host", "control-hosts", "credentials", "data-dir", "output-dir"} {

@@ -1,9 +1,9 @@
-# 1,000,000 viewers at any bitrate, over TLS.
+# 1,000,000 viewers at any bitrate, over TLS, with hosts behind ingest nodes.
 # Each second, 1% of the browsing viewers swipe or are replaced. The peak lasts from 50 s. Run it with `vaselka bench machine`.
 duration: 96s
 protocol: http2-tls
 channels: {count: 2000}
-verified_share: 0.02
+cluster: {ingests: 1}
 probes: 2
 history: {viewers: 150, probes: false}
 audiences:

@@ -25,7 +25,7 @@ func summarizeDelays(histogram report.Histogram) Delay {
 	return summary
 }
 
-// summarizeSeconds summarizes the parts that were ingested in the given seconds.
+// summarizeSeconds summarizes the delays of the given seconds.
 func summarizeSeconds(series loadgen.DelaySeries, seconds []int) Delay {
 	selected := report.Histogram{}
 	for _, second := range seconds {

@@ -58,8 +58,8 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	var nearbyAddresses []string
-	if r.options.Location != "" && !r.options.RunsViewers {
+	nearbyAddresses := r.endpoints.NearbyIngestAddresses
+	if nearbyAddresses == nil && r.options.Location != "" && !r.options.RunsViewers {
 		nearbyAddresses, err = retryAdminCall(ctx, func() ([]string, error) { return r.admin.ListIngestAddresses(ctx, r.options.Location) })
 		if err != nil {
 			return nil, err

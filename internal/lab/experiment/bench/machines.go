@@ -63,7 +63,7 @@ func (r *Report) addMachines(results []*ShardResult) {
 		viewers := report.Build(sum.load.Viewers, r.Weights)
 		machine := MachineReport{
 			Name: name, ViewerCount: viewers.ViewerCount, DealReach: viewers.DealReach, MeanBitrateKbps: viewers.MeanBitrateKbps,
-			TimerDelay: summarizeDelays(sum.load.TimerDelays), DeliveryDelay: summarizeSeconds(sum.load.DeliveryDelays, seconds),
+			TimerDelay: summarizeDelays(sum.load.TimerDelays.Sum()), DeliveryDelay: summarizeDelays(sum.load.DeliveryDelays.Sum()),
 			LateAnswerCount: int(sum.lateAnswerCount),
 		}
 		busy, stolen := sum.times.Sum(usage.MetricMachineBusy, seconds), sum.times.Sum(usage.MetricMachineStolen, seconds)

@@ -23,9 +23,10 @@ var testIdentity = RunIdentity{Scenario: "test", StartTime: time.Unix(1_800_000_
 // newResult describes a shard whose timers and whose one delivered part, in second index, are late by delay.
 func newResult(index, count int, delay time.Duration) *ShardResult {
 	load := loadgen.NewResult()
-	load.TimerDelays.Add(delay.Seconds())
+	load.TimerDelays = loadgen.DelaySeries{{}}
+	load.TimerDelays[0].Add(delay.Seconds())
 	load.DeliveryDelays = make([]report.Histogram, index+1)
-	load.DeliveryDelays[index] = load.TimerDelays
+	load.DeliveryDelays[index] = load.TimerDelays[0]
 	load.Traffic.BodyBytes, load.SessionStarts = 1000, []int{9, 2, 3}
 	return &ShardResult{
 		Version: resultFormatVersion, RunIdentity: testIdentity, Shard: scenario.Shard{Index: index, Count: count},

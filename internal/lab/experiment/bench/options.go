@@ -69,6 +69,8 @@ type Endpoints struct {
 	AdminURLs       []string
 	AdminToken      string
 	IngestAddresses []string
+	// NearbyIngestAddresses are tried first. The default is those of the origins in Options.Location.
+	NearbyIngestAddresses []string
 }
 
 // isWholeRun reports that this process is the only one of its run.

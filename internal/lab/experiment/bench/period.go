@@ -42,10 +42,15 @@ type Period struct {
 	// The delays are those of the parts that were ingested in the period.
 	DeliveryDelay Delay `json:"delivery_delay"`
 	SocketDelay   Delay `json:"socket_delay"`
+	// TimerDelay is that of the load generator's timers that were due in the period.
+	TimerDelay Delay `json:"timer_delay"`
 	// CommitP50 and CommitP99 are upper bounds of the time from a part's last frame to its commit, in milliseconds. They
 	// are 0 without commits, and -1 above the origins' last histogram bucket.
 	CommitP50 float64 `json:"commit_p50_ms"`
 	CommitP99 float64 `json:"commit_p99_ms"`
+	// TakeoverP50 and TakeoverP99 are the same bounds of the takeovers' duration.
+	TakeoverP50 float64 `json:"takeover_p50_ms"`
+	TakeoverP99 float64 `json:"takeover_p99_ms"`
 	// SubscriptionCount is the mean number of (edge, channel) pairs.
 	SubscriptionCount int                 `json:"subscription_count"`
 	TakeoverCount     int                 `json:"takeover_count"`
@@ -72,14 +77,16 @@ func (r *Report) selectSeconds(isSelected func(start time.Duration) bool) (secon
 func (r *Report) summarizePeriod(name string, seconds []int) Period {
 	secondCount := float64(max(1, len(seconds)))
 	origins, edges := r.roleSeries[string(topology.RoleOrigin)], r.roleSeries[string(topology.RoleEdge)]
-	getCommitDelay := func(fraction float64) float64 {
-		if bound := origins.CommitDelayBound(fraction, seconds); !math.IsInf(bound, 1) {
+	findBound := func(histogram string, fraction float64) float64 {
+		if bound := origins.FindQuantileBound(histogram, fraction, seconds); !math.IsInf(bound, 1) {
 			return 1000 * bound
 		}
 		return -1
 	}
 	period := Period{
-		Name: name, Period: r.SummarizePeriod(seconds), CommitP50: getCommitDelay(0.5), CommitP99: getCommitDelay(0.99),
+		Name: name, Period: r.SummarizePeriod(seconds), TimerDelay: summarizeSeconds(r.load.TimerDelays, seconds),
+		CommitP50: findBound(usage.MetricCommitDelays, 0.5), CommitP99: findBound(usage.MetricCommitDelays, 0.99),
+		TakeoverP50: findBound(usage.MetricTakeoverDurations, 0.5), TakeoverP99: findBound(usage.MetricTakeoverDurations, 0.99),
 		DeliveryDelay: summarizeSeconds(r.load.DeliveryDelays, seconds), SocketDelay: summarizeSeconds(r.load.SocketDelays, seconds),
 		SubscriptionCount: int(math.Round(edges.Sum(usage.MetricChannels, seconds) / secondCount)),
 		TakeoverCount:     int(math.Round(origins.Sum(usage.MetricTakeovers, seconds))),
@@ -128,7 +135,7 @@ func (r *Report) AddWindows(windows []Window) {
 func (r *Report) WriteSeconds(output io.Writer) error { return writePeriods(output, r.Seconds) }
 
 func writePeriods(output io.Writer, periods []Period) error {
-	formatCommitDelay := func(bound float64) string {
+	formatBound := func(bound float64) string {
 		if bound < 0 {
 			return "over"
 		}
@@ -136,16 +143,16 @@ func writePeriods(output io.Writer, periods []Period) error {
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "\n\tviewers\tpeak starts/s\tdeal reach\tworst second\tkbit/s\tdelivery p50/p99 ms\tsocket p99\t"+
-		"commit p50/p99 ms <=\tsubscriptions\ttakeovers\tgaps\t")
+		"timer p99\tcommit p50/p99 <=\tsubscriptions\ttakeovers\ttheir p50/p99 <=\tgaps\t")
 	for _, period := range periods {
 		reach := "-\t-"
 		if period.DealReach != nil {
 			reach = fmt.Sprintf("%.2f%%\t%.2f%%", 100**period.DealReach, 100*period.WorstSecondDealReach)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%.0f\t%.0f/%.0f\t%.0f\t%s/%s\t%d\t%d\t%d\t\n", period.Name, period.ViewerCount,
+		fmt.Fprintf(table, "%s\t%d\t%d\t%s\t%.0f\t%.0f/%.0f\t%.0f\t%.0f\t%s/%s\t%d\t%d\t%s/%s\t%d\t\n", period.Name, period.ViewerCount,
 			period.PeakSessionStartRate, reach, period.MeanBitrateKbps, period.DeliveryDelay.P50, period.DeliveryDelay.P99,
-			period.SocketDelay.P99, formatCommitDelay(period.CommitP50), formatCommitDelay(period.CommitP99),
-			period.SubscriptionCount, period.TakeoverCount, period.GapSegmentCount)
+			period.SocketDelay.P99, period.TimerDelay.P99, formatBound(period.CommitP50), formatBound(period.CommitP99),
+			period.SubscriptionCount, period.TakeoverCount, formatBound(period.TakeoverP50), formatBound(period.TakeoverP99), period.GapSegmentCount)
 	}
 	return table.Flush()
 }

@@ -92,7 +92,7 @@ func buildReport(results []*ShardResult) *Report {
 		built.elapsedSeconds, shortestSeconds = max(built.elapsedSeconds, result.ElapsedSeconds), min(shortestSeconds, result.ElapsedSeconds)
 		if result.Load != nil {
 			load.Merge(result.Load)
-			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays).exceedsTimerLimit() {
+			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays.Sum()).exceedsTimerLimit() {
 				built.LateShardCount++
 				lateLoad.Merge(result.Load)
 			}
@@ -100,7 +100,7 @@ func buildReport(results []*ShardResult) *Report {
 	}
 	built.Report, built.Traffic = report.Build(load.Viewers, weights), load.Traffic
 	built.ViolationCount += load.Traffic.InvalidBodies.Count() + built.LateAnswerCount
-	built.TimerDelay = summarizeDelays(load.TimerDelays)
+	built.TimerDelay = summarizeDelays(load.TimerDelays.Sum())
 	built.addPeriods()
 	built.addMachines(results)
 	built.DeliveryDelay, built.SocketDelay = built.Windows[0].DeliveryDelay, built.Windows[0].SocketDelay
@@ -110,7 +110,7 @@ func buildReport(results []*ShardResult) *Report {
 	built.LateViewerShare = float64(lateLoad.CountSessions()) / float64(max(1, load.CountSessions()))
 	if built.LateViewerShare > maxLateViewerShare {
 		built.invalidate(fmt.Sprintf("for %.0f%% of the viewers, the load generator's p99 timer delay is %.0f ms, above %v",
-			100*built.LateViewerShare, summarizeDelays(lateLoad.TimerDelays).P99, timerDelayLimit))
+			100*built.LateViewerShare, summarizeDelays(lateLoad.TimerDelays.Sum()).P99, timerDelayLimit))
 	}
 	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
 		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",
@@ -149,11 +149,11 @@ func (r *Report) addUsage(result *ShardResult) {
 		r.LateAnswerCount += int(node.LateAnswerCount)
 	}
 	switch {
-	case result.Load == nil:
-		add("encoders", result.Generator)
-	case result.RunsEncoders:
+	case result.RunsEncoders && result.Load != nil:
 		add("encoders+viewers", result.Generator)
-	default:
+	case result.RunsEncoders:
+		add("encoders", result.Generator)
+	case result.Load != nil:
 		add("viewers", result.Generator)
 	}
 }

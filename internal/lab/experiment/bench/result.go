@@ -21,7 +21,7 @@ import (
 
 const (
 	resultFileName      = "result.json.zst"
-	resultFormatVersion = 1
+	resultFormatVersion = 2
 )
 
 // RunIdentity is equal in all processes of one run.

@@ -14,6 +14,7 @@ import (
 
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/node/launcher"
@@ -37,7 +38,7 @@ func (s stream) formatPlaylistPath() string {
 type cluster struct {
 	*launcher.Cluster
 	executable             string
-	cores                  coreSet
+	cores                  affinity.Cores
 	testedEdge, sourceEdge *launcher.Node
 	testedEdgeCommand      []string
 	serverFiles            pki.Files
@@ -61,8 +62,8 @@ func startCluster(ctx context.Context, executable, directory string, cores coreA
 			topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleRelay: 0, topology.RoleEdge: 2,
 		},
 		ConfigureNode: func(node *launcher.NodeConfig) {
-			if node.CommandPrefix = cores.cluster.buildCommandPrefix(); node.Name == testedEdgeName {
-				node.CommandPrefix = cores.server.buildCommandPrefix()
+			if node.CommandPrefix = cores.cluster.BuildCommandPrefix(); node.Name == testedEdgeName {
+				node.CommandPrefix = cores.server.BuildCommandPrefix()
 			}
 		},
 	})
@@ -105,7 +106,7 @@ func (c *cluster) startEncoders(ctx context.Context, channelCount int) error {
 	if err := os.WriteFile(scenarioPath, text, 0o600); err != nil {
 		return err
 	}
-	_, c.stopEncoders, err = c.cores.startProcess(filepath.Join(directory, "logs", "encoders.log"),
+	_, c.stopEncoders, err = startProcess(c.cores, filepath.Join(directory, "logs", "encoders.log"),
 		c.executable, "bench", scenarioPath, "--only=encoders", "--cluster="+descriptionPath, "--data-dir="+directory,
 		"--output-dir="+directory, "--start-time="+time.Now().AddDate(1, 0, 0).Format(time.RFC3339))
 	if err == nil {

@@ -4,60 +4,20 @@ package edgebench
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"vaselka/internal/lab/experiment/affinity"
 )
 
 // clockTick is the unit of CPU times in /proc, on every Linux architecture.
 const clockTick = 10 * time.Millisecond
-
-// coreSet lists CPU numbers.
-type coreSet []int
-
-func listAllowedCores() (coreSet, error) {
-	var mask unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &mask); err != nil {
-		return nil, fmt.Errorf("read CPU affinity: %w", err)
-	}
-	var cores coreSet
-	for core := 0; len(cores) < mask.Count(); core++ {
-		if mask.IsSet(core) {
-			cores = append(cores, core)
-		}
-	}
-	return cores, nil
-}
-
-// buildCommandPrefix returns the arguments that run a command on the cores.
-func (c coreSet) buildCommandPrefix() []string {
-	return []string{"taskset", "-c", strings.ReplaceAll(strings.Trim(fmt.Sprint([]int(c)), "[]"), " ", ",")}
-}
-
-// pinProcess moves every thread of a process to the cores.
-func (c coreSet) pinProcess(pid int) error {
-	var mask unix.CPUSet
-	for _, core := range c {
-		mask.Set(core)
-	}
-	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		threadID, _ := strconv.Atoi(thread.Name())
-		if err := unix.SchedSetaffinity(threadID, &mask); err != nil && !errors.Is(err, unix.ESRCH) {
-			return fmt.Errorf("pin thread %d to cores %v: %w", threadID, c, err)
-		}
-	}
-	return err
-}
 
 // listProcessTree returns the given processes and all their descendants.
 func listProcessTree(roots []int) []int {
@@ -113,7 +73,7 @@ func readProcessUsage(pids []int) (processUsage, error) {
 
 // startProcess runs a program on the cores, with its output appended to logPath. The result kills it and its
 // descendants.
-func (c coreSet) startProcess(logPath string, arguments ...string) (pid int, kill func(), err error) {
+func startProcess(cores affinity.Cores, logPath string, arguments ...string) (pid int, kill func(), err error) {
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return 0, nil, err
 	}
@@ -122,7 +82,7 @@ func (c coreSet) startProcess(logPath string, arguments ...string) (pid int, kil
 		return 0, nil, err
 	}
 	defer logFile.Close()
-	arguments = append(c.buildCommandPrefix(), arguments...)
+	arguments = append(cores.BuildCommandPrefix(), arguments...)
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

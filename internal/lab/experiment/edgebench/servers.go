@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 
+	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/scenario"
 )
 
@@ -45,7 +46,7 @@ func validateServerName(name string) error {
 // server is the server of one trial.
 type server struct {
 	cluster   *cluster
-	cores     coreSet
+	cores     affinity.Cores
 	protocol  scenario.Protocol
 	rung      string
 	directory string
@@ -114,7 +115,7 @@ func (s *server) stop() {
 func (s *server) path(name string) string { return filepath.Join(s.directory, name) }
 
 func (s *server) startProcess(arguments ...string) error {
-	pid, kill, err := s.cores.startProcess(s.path("output.log"), arguments...)
+	pid, kill, err := startProcess(s.cores, s.path("output.log"), arguments...)
 	if err == nil {
 		s.rootPIDs, s.cleanups = append(s.rootPIDs, pid), append(s.cleanups, kill)
 	}

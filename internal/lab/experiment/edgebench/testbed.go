@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"time"
+
+	"vaselka/internal/lab/experiment/affinity"
 )
 
 // Options are the settings that all trials share.
@@ -28,7 +30,7 @@ type Options struct {
 }
 
 type coreAssignment struct {
-	server, cluster, viewers coreSet
+	server, cluster, viewers affinity.Cores
 }
 
 // Testbed owns the cores, the files and the clusters of a series of trials.
@@ -42,7 +44,7 @@ type Testbed struct {
 
 // NewTestbed divides the cores, and pins the calling process to those of the viewers.
 func NewTestbed(options Options) (*Testbed, error) {
-	cores, err := listAllowedCores()
+	cores, err := affinity.ListAllowedCores()
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +61,7 @@ func NewTestbed(options Options) (*Testbed, error) {
 		cores:    coreAssignment{server: cores[:serverEnd], cluster: cores[serverEnd:clusterEnd], viewers: cores[clusterEnd:]},
 		clusters: map[string]*cluster{},
 	}
-	if err := testbed.cores.viewers.pinProcess(os.Getpid()); err != nil {
+	if err := testbed.cores.viewers.PinProcess(os.Getpid()); err != nil {
 		return nil, err
 	}
 	// The viewers' loops do not yield, and must not delay the mirror.

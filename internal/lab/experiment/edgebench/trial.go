@@ -122,7 +122,7 @@ func (t *Testbed) RunTrial(ctx context.Context, trial Trial) (outcome *Outcome, 
 	}
 	pids := listProcessTree(tested.rootPIDs)
 	for _, pid := range pids { // The workers of hitch replace the affinity that they inherit.
-		err = errors.Join(err, tested.cores.pinProcess(pid))
+		err = errors.Join(err, tested.cores.PinProcess(pid))
 	}
 	idle, idleErr := readProcessUsage(pids)
 	if err := errors.Join(err, idleErr); err != nil {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,12 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/check/storeaudit"
+	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/bench"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -37,7 +40,9 @@ type machine struct {
 	Options
 	scenario *scenario.Scenario
 	cluster  *launcher.Cluster
-	self     participant
+	// nodeCores and viewerCores are disjoint, unless the machine has only one.
+	nodeCores, viewerCores affinity.Cores
+	self                   participant
 	// participants are the machines that carry load, and rank is this one's index among them.
 	participants []participant
 	rank         int
@@ -50,8 +55,15 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) e
 		return err
 	}
 	m := &machine{Options: options, scenario: description, self: participant{Index: options.Shard.Index}}
-	if m.isControl() {
+	cores, err := affinity.ListAllowedCores()
+	if err != nil {
+		return err
+	}
+	if m.nodeCores = cores; m.isControl() {
 		return m.runControl(ctx)
+	}
+	if m.nodeCores, m.viewerCores, err = m.divideCores(cores); err != nil {
+		return err
 	}
 	return m.runLoad(ctx)
 }
@@ -78,14 +90,11 @@ func (m *machine) runControl(ctx context.Context) error {
 		return err
 	}
 	defer m.cluster.Stop()
-	if err := m.learnStartTime(ctx, nil); err != nil {
+	if err := m.runBench(ctx, bench.Options{Existing: bench.ListEndpoints(m.cluster, m.scenario.Protocol), Shard: m.Shard}); err != nil {
 		return err
 	}
-	runContext, stop := context.WithDeadline(ctx, m.startTime.Add(m.scenario.Duration+controlOverrun))
-	defer stop()
-	err := m.injectFaults(runContext, nil)
-	<-runContext.Done()
-	return err
+	wait.Sleep(ctx, controlOverrun)
+	return nil
 }
 
 func (m *machine) runLoad(ctx context.Context) (err error) {
@@ -101,7 +110,7 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 	}
 	defer m.cluster.Stop()
 	endpoints := bench.ListEndpoints(m.cluster, m.scenario.Protocol)
-	m.self.PlaybackURL, endpoints.IngestAddresses = endpoints.PlaybackURLs[0], nil
+	m.self.PlaybackURL, m.self.IngestAddress = endpoints.PlaybackURLs[0], m.selectIngestAddress()
 	healthy, err := waitAtBarrier(ctx, m.barrierAddress(), barrierNodesHealthy, &m.self)
 	if err != nil {
 		return err
@@ -111,31 +120,45 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 	}
 	fmt.Fprintf(m.Progress, "%s makes %.0f exchanges/s, and is number %d of %d by speed\n",
 		m.machineName(), m.self.Speed, m.rank+1, len(m.participants))
-	report, err := bench.Run(ctx, m.scenario, bench.Options{
-		Existing: endpoints, Shard: scenario.Shard{Index: m.rank, Count: len(m.participants)}, RunsEncoders: true, WorkerCount: 1,
-		Location: m.location(), Machine: m, MachineName: m.machineName(), DataDirectory: m.DataDirectory,
-		OutputDirectory: m.OutputDirectory, Progress: m.Progress,
-	})
+	endpoints.IngestAddresses = nil
+	for _, other := range m.participants {
+		endpoints.IngestAddresses = append(endpoints.IngestAddresses, other.IngestAddress)
+	}
+	if !m.CrossesNetwork {
+		endpoints.NearbyIngestAddresses = []string{m.self.IngestAddress}
+	}
+	return m.runBench(ctx, bench.Options{Existing: endpoints, Shard: scenario.Shard{Index: m.rank, Count: len(m.participants)}, RunsEncoders: true})
+}
+
+// runBench measures the machine's nodes, and calls WaitForStart and Run.
+func (m *machine) runBench(ctx context.Context, options bench.Options) error {
+	options.WorkerCount, options.Machine, options.MachineName = 1, m, m.machineName()
+	options.DataDirectory, options.OutputDirectory, options.Progress = m.DataDirectory, m.OutputDirectory, m.Progress
+	report, err := bench.Run(ctx, m.scenario, options)
 	if err == nil && report.FailureCount > 0 {
 		err = errors.New(strings.Join(report.InvalidReasons, "; "))
 	}
 	return err
 }
 
-func (m *machine) learnStartTime(ctx context.Context, arrival *participant) error {
-	live, err := waitAtBarrier(ctx, m.barrierAddress(), barrierChannelsLive, arrival)
-	m.startTime = live.Time.Add(startDelay).Round(time.Second)
-	return err
-}
-
 // WaitForStart implements bench.Machine.
 func (m *machine) WaitForStart(ctx context.Context) (time.Time, error) {
-	err := m.learnStartTime(ctx, &m.self)
+	arrival := &m.self
+	if m.isControl() {
+		arrival = nil
+	}
+	live, err := waitAtBarrier(ctx, m.barrierAddress(), barrierChannelsLive, arrival)
+	m.startTime = live.Time.Add(startDelay).Round(time.Second)
 	return m.startTime, err
 }
 
 // Run implements bench.Machine.
 func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
+	runContext, cancel := context.WithDeadline(ctx, m.startTime.Add(m.scenario.Duration))
+	defer cancel()
+	if m.isControl() {
+		return m.injectFaults(runContext, nil)
+	}
 	origin := m.cluster.ListNodes(topology.RoleOrigin)[0]
 	auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
 	auditor.SequenceInterval = auditedSequenceInterval
@@ -143,8 +166,6 @@ func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
 	for index := range m.ViewerProcessCount {
 		group.Go(func() error { return m.runViewerProcess(ctx, index) })
 	}
-	runContext, cancel := context.WithDeadline(ctx, m.startTime.Add(m.scenario.Duration))
-	defer cancel()
 	group.Go(func() error { return m.injectFaults(runContext, recorder) })
 	auditor.Run(runContext)
 	return group.Wait()
@@ -172,11 +193,13 @@ func (m *machine) runViewerProcess(ctx context.Context, index int) error {
 		}
 	}
 	shard := scenario.Shard{Index: index*len(m.participants) + m.rank, Count: m.ViewerProcessCount * len(m.participants)}
-	command := exec.CommandContext(ctx, executable, "bench", m.ScenarioPath, "--only=viewers", "--traces="+m.TraceDirectory,
+	workerCount := cmp.Or(m.WorkerCount, max(1, len(m.viewerCores)/m.ViewerProcessCount))
+	arguments := append(m.viewerCores.BuildCommandPrefix(), executable, "bench", m.ScenarioPath, "--only=viewers", "--traces="+m.TraceDirectory,
 		"--shard="+shard.String(), "--shard-weights="+strings.Join(slices.Repeat(weights, m.ViewerProcessCount), ","),
-		"--start-time="+m.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(m.WorkerCount),
+		"--start-time="+m.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(workerCount),
 		"--playback-url="+strings.Join(playbackURLs, ","), "--ca-file="+m.cluster.AuthorityPath,
 		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+m.OutputDirectory)
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	if !m.CrossesNetwork {
 		command.Args = append(command.Args, "--source-prefix=127.64.0.0/10")
 	}

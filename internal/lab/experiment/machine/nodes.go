@@ -24,12 +24,14 @@ const (
 	auditedSequenceInterval = 16
 )
 
-// startNodes starts a control node, or else a router, an origin, a relay and an edge in each zone.
+// startNodes starts a control node, or else a router, an origin, a relay, an edge in each zone, and an ingest node
+// if the scenario has any.
 func (m *machine) startNodes(ctx context.Context) (err error) {
 	config := launcher.Config{
 		DataDirectory: m.DataDirectory, BasePort: m.BasePort, CredentialDirectory: m.CredentialDirectory, ControlHosts: m.ControlHosts,
 		NodeCounts: map[topology.Role]int{
 			topology.RoleRouter: 1, topology.RoleOrigin: 1, topology.RoleRelay: 1, topology.RoleEdge: zoneCount,
+			topology.RoleIngest: min(1, m.scenario.Cluster.IngestCount),
 		},
 		Host: m.Host, NamePrefix: m.machineName() + "-", ConfigureNode: m.configureNode,
 	}
@@ -51,7 +53,7 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	if node.Role == topology.RoleControl {
 		return
 	}
-	node.Machine, node.Location = m.machineName(), m.location()
+	node.Machine, node.Location, node.CommandPrefix = m.machineName(), m.location(), m.nodeCores.BuildCommandPrefix()
 	// A router sends the viewers of full edges elsewhere. With this address, they still stay off the network.
 	if !m.CrossesNetwork && !net.ParseIP(m.Host).IsLoopback() {
 		node.HTTPHost = "127.0.0.1"
@@ -59,6 +61,11 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	if node.Role != topology.RoleEdge {
 		node.Zone = launcher.FormatZone(m.Shard.Index)
 	}
+}
+
+// selectIngestAddress returns the address at which hosts reach this machine.
+func (m *machine) selectIngestAddress() string {
+	return slices.Concat(m.cluster.ListNodes(topology.RoleIngest), m.cluster.ListNodes(topology.RoleOrigin))[0].IngestAddress
 }
 
 // Cluster implements bench.Machine.

@@ -3,12 +3,14 @@
 package machine
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
 	"strconv"
 	"strings"
 
+	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/scenario"
 )
 
@@ -26,8 +28,11 @@ type Options struct {
 	CredentialDirectory string
 	// DataDirectory must not hold an earlier run.
 	DataDirectory, OutputDirectory string
-	// ViewerProcessCount keeps each process below the limit of open files. Each has WorkerCount event loops.
+	// ViewerProcessCount keeps each process below the limit of open files. Each has WorkerCount event loops, or with
+	// 0, one for each core of its share.
 	ViewerProcessCount, WorkerCount int
+	// ViewerCoreCount is the number of cores that run the viewers, or 0 for half. The others run the nodes.
+	ViewerCoreCount int
 	// CrossesNetwork makes viewers and encoders use the nodes of all machines, and not only those of their own.
 	CrossesNetwork bool
 	// NodeFlags are further flags of nodes, each in the form ROLE:FLAG.
@@ -37,7 +42,24 @@ type Options struct {
 
 func (o *Options) isControl() bool { return slices.Contains(o.ControlHosts, o.Host) }
 
-func (o *Options) machineName() string { return "m" + strconv.Itoa(o.Shard.Index) }
+func (o *Options) machineName() string {
+	if index := slices.Index(o.ControlHosts, o.Host); index >= 0 {
+		return "c" + strconv.Itoa(index)
+	}
+	return "m" + strconv.Itoa(o.Shard.Index)
+}
+
+// divideCores keeps the nodes' bursts from delaying the viewers' timers, and the viewers from starving the edges.
+func (o *Options) divideCores(cores affinity.Cores) (nodeCores, viewerCores affinity.Cores, err error) {
+	if o.ViewerCoreCount < 0 || o.ViewerCoreCount >= len(cores) {
+		return nil, nil, fmt.Errorf("--viewer-cores is %d, expected 0 to %d", o.ViewerCoreCount, len(cores)-1)
+	}
+	if len(cores) == 1 {
+		return cores, cores, nil
+	}
+	nodeCoreCount := len(cores) - cmp.Or(o.ViewerCoreCount, len(cores)/2)
+	return cores[:nodeCoreCount], cores[nodeCoreCount:], nil
+}
 
 // location is that of the machine's nodes, viewers and encoders.
 func (o *Options) location() string {
@@ -48,7 +70,7 @@ func (o *Options) location() string {
 }
 
 func (o *Options) validate(description *scenario.Scenario) error {
-	if o.ViewerProcessCount < 1 || o.WorkerCount < 1 {
+	if o.ViewerProcessCount < 1 || o.WorkerCount < 0 {
 		return fmt.Errorf("--viewer-processes is %d and --workers is %d, expected at least 1", o.ViewerProcessCount, o.WorkerCount)
 	}
 	if o.Shard.Count < zoneCount {

@@ -1,7 +1,6 @@
 package usage
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -13,18 +12,22 @@ const (
 	MetricCPUSeconds    = "process_cpu_seconds_total"
 	MetricReceivedBytes = "vaselka_fanout_received_bytes_total"
 	MetricSentBytes     = "vaselka_fanout_sent_bytes_total"
-	MetricTakeovers     = "vaselka_log_takeover_seconds_count"
+	MetricTakeovers     = MetricTakeoverDurations + "_count"
 	MetricGapSegments   = "vaselka_origin_gap_segments_total"
 	MetricLateAnswers   = "vaselka_http_late_answers_total"
 	// MetricChannels is the only gauge.
 	MetricChannels = "vaselka_fanout_channels"
+	// MetricCommitDelays and MetricTakeoverDurations are histograms.
+	MetricCommitDelays      = "vaselka_origin_commit_delay_seconds"
+	MetricTakeoverDurations = "vaselka_log_takeover_seconds"
 
-	bucketSeparator    = "_bucket:"
-	commitBucketPrefix = "vaselka_origin_commit_delay_seconds" + bucketSeparator
+	bucketSeparator = "_bucket:"
 )
 
 func isInSeries(name string) bool {
-	return strings.HasPrefix(name, commitBucketPrefix) || slices.Contains([]string{
+	name, _, _ = strings.Cut(name, bucketSeparator)
+	return slices.Contains([]string{
+		MetricCommitDelays, MetricTakeoverDurations,
 		MetricCPUSeconds, MetricReceivedBytes, MetricSentBytes, MetricTakeovers, MetricGapSegments, MetricLateAnswers, MetricChannels,
 	}, name)
 }
@@ -72,23 +75,27 @@ func (s Series) Sum(name string, seconds []int) (sum float64) {
 	return sum
 }
 
-// CommitDelayBound returns the upper bound, in seconds, of the histogram bucket that holds the given quantile of the
-// time from a part's last frame to its commit. It is 0 without commits, and infinite above the last bucket.
-func (s Series) CommitDelayBound(fraction float64, seconds []int) float64 {
-	type bucket struct{ bound, count float64 }
-	var buckets []bucket
+// FindQuantileBound is the function of that name for the observations of the given seconds.
+func (s Series) FindQuantileBound(histogram string, fraction float64, seconds []int) float64 {
+	sums := map[string]float64{}
 	for name := range s {
-		if text, isBucket := strings.CutPrefix(name, commitBucketPrefix); isBucket {
-			if bound, err := strconv.ParseFloat(text, 64); err == nil {
-				buckets = append(buckets, bucket{bound, s.Sum(name, seconds)})
-			}
+		sums[name] = s.Sum(name, seconds)
+	}
+	return FindQuantileBound(sums, histogram, fraction)
+}
+
+// FindQuantileBound returns the upper bound of the bucket that holds a quantile of a histogram among the values of
+// ScrapeMetrics. It is 0 without observations, and infinite above the last bucket.
+func FindQuantileBound(values map[string]float64, histogram string, fraction float64) float64 {
+	totalCount, result := values[histogram+bucketSeparator+"+Inf"], math.Inf(1)
+	if totalCount == 0 {
+		return 0
+	}
+	for name, count := range values {
+		text, isBucket := strings.CutPrefix(name, histogram+bucketSeparator)
+		if bound, err := strconv.ParseFloat(text, 64); isBucket && err == nil && count >= fraction*totalCount {
+			result = min(result, bound)
 		}
 	}
-	slices.SortFunc(buckets, func(a, b bucket) int { return cmp.Compare(a.bound, b.bound) })
-	for _, candidate := range buckets {
-		if candidate.count > 0 && candidate.count >= fraction*buckets[len(buckets)-1].count {
-			return candidate.bound
-		}
-	}
-	return 0
+	return result
 }

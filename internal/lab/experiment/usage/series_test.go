@@ -34,8 +34,8 @@ vaselka_origin_commit_delay_seconds_bucket{le="+Inf"} 100
 	require.Equal(t, []float64{0, 3, 3}, series[MetricTakeovers])
 
 	seconds := []int{2, 3}
-	require.Equal(t, 0.01, series.CommitDelayBound(0.5, seconds))
-	require.Equal(t, 0.03, series.CommitDelayBound(0.9, seconds))
-	require.Equal(t, math.Inf(1), series.CommitDelayBound(0.99, seconds))
-	require.Zero(t, series.CommitDelayBound(0.5, []int{0}))
+	require.Equal(t, 0.01, series.FindQuantileBound(MetricCommitDelays, 0.5, seconds))
+	require.Equal(t, 0.03, series.FindQuantileBound(MetricCommitDelays, 0.9, seconds))
+	require.Equal(t, math.Inf(1), series.FindQuantileBound(MetricCommitDelays, 0.99, seconds))
+	require.Zero(t, series.FindQuantileBound(MetricCommitDelays, 0.5, []int{0}))
 }

@@ -24,7 +24,7 @@ type progress struct {
 func (w *worker) addProgress(sum *progress) {
 	sum.bodyBytes += w.network.traffic.BodyBytes
 	sum.failureCount += w.network.traffic.Failures.Count()
-	sum.timerDelay = max(sum.timerDelay, w.result.TimerDelays.Quantile(0.99))
+	sum.timerDelay = max(sum.timerDelay, w.result.TimerDelays.Sum().Quantile(0.99))
 	if w.runsProbes {
 		return
 	}

@@ -16,8 +16,8 @@ type Result struct {
 	Packets tun.Statistics `json:"packets,omitzero"`
 	// SessionStarts counts the joins and swipes by the second in which they really started.
 	SessionStarts []int `json:"session_starts"`
-	// TimerDelays has one value, in seconds, for each time that a viewer was due to run.
-	TimerDelays report.Histogram `json:"timer_delays"`
+	// TimerDelays has one value for each time that a viewer was due to run.
+	TimerDelays DelaySeries `json:"timer_delays"`
 	// DeliveryDelays has one value per part at an unshaped viewer. SocketDelays has one per part that any viewer had
 	// requested in advance, measured before the stream-level shaper. It includes the wait for a busy worker.
 	DeliveryDelays DelaySeries `json:"delivery_delays"`
@@ -26,7 +26,7 @@ type Result struct {
 
 // NewResult returns an empty result.
 func NewResult() *Result {
-	return &Result{Viewers: new(report.Result), TimerDelays: report.Histogram{}}
+	return &Result{Viewers: new(report.Result)}
 }
 
 // Delays are rounded up, which keeps the histograms small.
@@ -35,11 +35,7 @@ const (
 	socketDelayResolution = 10 * time.Millisecond
 )
 
-func addDelay(histogram report.Histogram, delay, resolution time.Duration) {
-	histogram.Add((max(0, delay) + resolution - 1).Truncate(resolution).Seconds())
-}
-
-// DelaySeries holds delays of parts in seconds, indexed by the second of the part's ingest.
+// DelaySeries holds delays in seconds, indexed by the second in which the timer was due or the part was ingested.
 type DelaySeries []report.Histogram
 
 func (s *DelaySeries) second(index int) report.Histogram {
@@ -49,8 +45,17 @@ func (s *DelaySeries) second(index int) report.Histogram {
 	return (*s)[index]
 }
 
-func (s *DelaySeries) add(ingestTime, arrivalTime, resolution time.Duration) {
-	addDelay(s.second(int(ingestTime/time.Second)), arrivalTime-ingestTime, resolution)
+func (s *DelaySeries) add(startTime, endTime, resolution time.Duration) {
+	s.second(int(startTime / time.Second)).Add((max(0, endTime-startTime) + resolution - 1).Truncate(resolution).Seconds())
+}
+
+// Sum returns the delays of all seconds.
+func (s DelaySeries) Sum() report.Histogram {
+	sum := report.Histogram{}
+	for _, delays := range s {
+		sum.Merge(delays, 1)
+	}
+	return sum
 }
 
 func (s *DelaySeries) merge(other DelaySeries) {
@@ -80,7 +85,7 @@ func (r *Result) Merge(other *Result) {
 	for second, count := range other.SessionStarts {
 		r.addSessionStarts(second, count)
 	}
-	r.TimerDelays.Merge(other.TimerDelays, 1)
+	r.TimerDelays.merge(other.TimerDelays)
 	r.DeliveryDelays.merge(other.DeliveryDelays)
 	r.SocketDelays.merge(other.SocketDelays)
 }

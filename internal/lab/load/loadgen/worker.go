@@ -78,7 +78,7 @@ func (w *worker) RunUntil(now time.Time) {
 	}
 	w.hasBacklog = w.network.loop.Delay() >= backlogDelay
 	for dueTime := w.scheduler.NextTime(); dueTime <= w.now; dueTime = w.scheduler.NextTime() {
-		addDelay(w.result.TimerDelays, w.now-dueTime, delayResolution)
+		w.result.TimerDelays.add(dueTime, w.now, delayResolution)
 		w.scheduler.RunUntil(dueTime)
 	}
 	w.scheduler.RunUntil(w.now)
