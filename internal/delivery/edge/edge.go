@@ -29,6 +29,9 @@ type Watcher interface {
 // DefaultUnsentLimit is the advised Config.Socket.UnsentLimit.
 const DefaultUnsentLimit = 16 << 10
 
+// idleConnectionTimeout lets a player keep a connection to its backup edge, which saves the handshake in a failover.
+const idleConnectionTimeout = 5 * time.Minute
+
 // Config configures an Edge. Only Watcher is required.
 type Config struct {
 	Watcher Watcher
@@ -79,6 +82,7 @@ func New(config Config) (*Edge, error) {
 		NewHandler:  func(worker httpserver.Worker) httpserver.Handler { return newShard(edge, worker) },
 		WorkerCount: workerCount,
 		Socket:      config.Socket,
+		IdleTimeout: idleConnectionTimeout,
 		Logger:      config.Logger,
 		Registerer:  config.Registerer,
 	}

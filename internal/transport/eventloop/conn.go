@@ -53,6 +53,7 @@ type Conn struct {
 	unconsumedInput []byte
 	backlog         []byte
 	closeError      error
+	writtenSize     int64
 	// lastBurst is the number of the last burst that finished writing to the connection.
 	lastBurst uint64
 	// answerStart is the arrival of the oldest request whose answer is scheduled, or zero.
@@ -85,6 +86,12 @@ func (c *Conn) Descriptor() int { return c.descriptor }
 
 // IsBlocked reports that the kernel has not accepted all earlier output. HandleWritable follows when it has.
 func (c *Conn) IsBlocked() bool { return len(c.backlog) > 0 }
+
+// WrittenSize returns the size of all output so far, after TLS and with the backlog.
+func (c *Conn) WrittenSize() int64 { return c.writtenSize }
+
+// BacklogSize returns the size of the output that the kernel has not accepted.
+func (c *Conn) BacklogSize() int { return len(c.backlog) }
 
 // IsClosed reports that the connection has failed or that Close was called.
 func (c *Conn) IsClosed() bool { return c.state == stateClosed }
@@ -249,6 +256,7 @@ func (c *Conn) writeSocket(buffers [][]byte) {
 		sentSize = c.send(buffers)
 	}
 	for _, buffer := range buffers {
+		c.writtenSize += int64(len(buffer))
 		skippedSize := min(sentSize, len(buffer))
 		sentSize -= skippedSize
 		c.backlog = append(c.backlog, buffer[skippedSize:]...)

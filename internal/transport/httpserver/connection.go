@@ -18,8 +18,6 @@ const (
 	minBatchLimit     = 16 << 10
 	initialBatchLimit = 64 << 10
 	maxBatchLimit     = 256 << 10
-	// lingerTimeout is the time for which a client may keep its side open after the last response.
-	lingerTimeout = 5 * time.Second
 )
 
 // protocol is HTTP/1.1 or HTTP/2.
@@ -61,6 +59,7 @@ type connection struct {
 	readStart time.Time
 	// idleStart is when the last stream was removed.
 	idleStart time.Time
+	progress  outputProgress
 	// index is the position in worker.connections.
 	index int
 
@@ -232,28 +231,6 @@ func (c *connection) drain() {
 	}
 	c.stopRequests()
 	c.conn.ScheduleWrite()
-}
-
-func (c *connection) checkTimeouts(now time.Time) {
-	options := &c.worker.options
-	idleTime := now.Sub(c.idleStart)
-	switch {
-	case c.conn.IsClosed():
-	case len(c.streams) > 0 && now.Sub(c.streams[0].start) > options.WriteTimeout,
-		len(c.streams) == 0 && c.conn.IsBlocked() && idleTime > options.WriteTimeout:
-		c.reset(closeWriteTimeout)
-	case c.isLingering:
-		if !c.conn.IsBlocked() && idleTime > lingerTimeout {
-			c.conn.Close()
-		}
-	case !c.readStart.IsZero():
-		if now.Sub(c.readStart) > options.ReadTimeout {
-			c.reset(closeReadTimeout)
-		}
-	case len(c.streams) == 0 && !c.isClosing && idleTime > options.IdleTimeout:
-		c.worker.metrics.countClose(closeIdleTimeout)
-		c.drain()
-	}
 }
 
 func (c *connection) reset(reason closeReason) {

@@ -30,3 +30,9 @@ func (w *loopWorker) sampleSockets() {
 		}
 	}
 }
+
+// SocketState is what TCP knows of a connection's path.
+type SocketState struct {
+	// AcknowledgedSize is the size of the output that has reached the client, after TLS.
+	AcknowledgedSize int64
+}

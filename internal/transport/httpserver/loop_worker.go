@@ -10,12 +10,8 @@ import (
 	"vaselka/internal/transport/http2frame"
 )
 
-const (
-	// sweepPeriod is the time in which every connection's timeouts are checked once.
-	sweepPeriod = time.Second
-	// overloadDelay is the wait of a worker's oldest task from which the metrics count an overload.
-	overloadDelay = 220 * time.Millisecond
-)
+// overloadDelay is the wait of a worker's oldest task from which the metrics count an overload.
+const overloadDelay = 220 * time.Millisecond
 
 // loopWorker is one event loop with its connections, and the buffers that they share.
 type loopWorker struct {
@@ -29,8 +25,10 @@ type loopWorker struct {
 	connections     []*connection
 	streamCount     int
 	sweepIndex      int
-	isDraining      bool
-	isOverloaded    bool
+	// overdueStreamCount covers the connections up to sweepIndex.
+	overdueStreamCount int
+	isDraining         bool
+	isOverloaded       bool
 
 	request     Request
 	batch       batch
@@ -105,11 +103,7 @@ func (w *loopWorker) tick() {
 	w.countOverload()
 	w.sampleSockets()
 	w.handler.Tick(now)
-	sweepTickCount := max(int(sweepPeriod/w.options.TickInterval), 1)
-	for range (len(w.connections) + sweepTickCount - 1) / sweepTickCount {
-		w.sweepIndex = (w.sweepIndex + 1) % len(w.connections)
-		w.connections[w.sweepIndex].checkTimeouts(now)
-	}
+	w.sweepConnections(now)
 	w.answers.recordAnswers(w.metrics)
 	w.answers.logLateAnswers(now, w.options.Logger)
 	if w.sentSize > 0 {

@@ -28,7 +28,8 @@ type Options struct {
 	WorkerCount int
 	Socket      SocketOptions
 	// IdleTimeout closes a connection that has no request. ReadTimeout bounds the TLS handshake and the reception
-	// of a request's head. WriteTimeout closes a connection that accepts no output. Zero selects the default.
+	// of a request's head. WriteTimeout resets a connection whose output makes no progress.
+	// Zero selects the default.
 	IdleTimeout  time.Duration
 	ReadTimeout  time.Duration
 	WriteTimeout time.Duration

@@ -21,3 +21,12 @@ func readCongestion(descriptor int) (isCongested, isKnown bool) {
 	}
 	return info.Ca_state != 0 || info.Notsent_bytes > 0 && info.Snd_wnd >= (info.Unacked+1)*info.Snd_mss, true
 }
+
+// ReadSocketState implements Connection.
+func (c *connection) ReadSocketState() SocketState {
+	info, err := unix.GetsockoptTCPInfo(c.conn.Descriptor(), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return SocketState{}
+	}
+	return SocketState{AcknowledgedSize: int64(info.Bytes_acked)}
+}

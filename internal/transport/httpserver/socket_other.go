@@ -7,3 +7,8 @@ import "errors"
 func setCongestionControl(int, string) error { return errors.ErrUnsupported }
 
 func readCongestion(int) (isCongested, isKnown bool) { return false, false }
+
+// ReadSocketState implements Connection. It counts the output that the kernel has accepted as acknowledged.
+func (c *connection) ReadSocketState() SocketState {
+	return SocketState{AcknowledgedSize: c.conn.WrittenSize() - int64(c.conn.BacklogSize())}
+}

@@ -50,7 +50,6 @@ func NewStandardServer(options Options) *StandardServer {
 		MaxHeaderBytes:    maxHeadSize,
 		ReadHeaderTimeout: options.ReadTimeout,
 		IdleTimeout:       options.IdleTimeout,
-		WriteTimeout:      options.WriteTimeout,
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreamCount, WriteByteTimeout: options.WriteTimeout},
 		Protocols:         new(http.Protocols),
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 )
@@ -44,8 +45,29 @@ func (s *StandardServer) serveHTTP(writer http.ResponseWriter, httpRequest *http
 			connection.session.ServeRequest(stream, &request)
 		}
 	})
-	stream.forward(writer, connection.worker, httpRequest.Method == http.MethodHead)
+	stream.forward(progressWriter{writer, s.options.WriteTimeout}, connection.worker, httpRequest.Method == http.MethodHead)
 }
+
+// progressWriter renews the write deadline for each piece of a body, so that only a response without progress fails.
+type progressWriter struct {
+	http.ResponseWriter
+	timeout time.Duration
+}
+
+func (w progressWriter) Write(data []byte) (size int, err error) {
+	for piece := range slices.Chunk(data, minBatchLimit) {
+		// net/http supports deadlines with both protocols.
+		_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.timeout))
+		pieceSize, err := w.ResponseWriter.Write(piece)
+		if size += pieceSize; err != nil {
+			return size, err
+		}
+	}
+	return size, nil
+}
+
+// Unwrap is for http.ResponseController.
+func (w progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // forward writes the stream's output until it ends or the client leaves.
 func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWorker, isHead bool) {

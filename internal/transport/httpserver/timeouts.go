@@ -1,0 +1,74 @@
+package httpserver
+
+import "time"
+
+const (
+	// sweepPeriod is the time in which every connection's timeouts are checked once.
+	sweepPeriod = time.Second
+	// maxOverdueStreamCount bounds a worker's requests that outlast Options.WriteTimeout because their connections
+	// make progress. Each keeps its response in memory after the handler has dropped it.
+	maxOverdueStreamCount = 128
+)
+
+// outputProgress is the last observed growth of the output that a client has acknowledged.
+type outputProgress struct {
+	acknowledgedSize int64
+	time             time.Time
+}
+
+// sweepConnections checks the timeouts of one tick's share of the connections.
+func (w *loopWorker) sweepConnections(now time.Time) {
+	tickCount := max(int(sweepPeriod/w.options.TickInterval), 1)
+	for range (len(w.connections) + tickCount - 1) / tickCount {
+		if w.sweepIndex++; w.sweepIndex >= len(w.connections) {
+			w.sweepIndex, w.overdueStreamCount = 0, 0
+		}
+		w.connections[w.sweepIndex].checkTimeouts(now)
+	}
+}
+
+func (c *connection) checkTimeouts(now time.Time) {
+	options, start := &c.worker.options, c.idleStart
+	if len(c.streams) > 0 {
+		start = c.streams[0].start
+	}
+	age := now.Sub(start)
+	switch {
+	case c.conn.IsClosed():
+	case !c.isLingering && !c.readStart.IsZero() && now.Sub(c.readStart) > options.ReadTimeout:
+		c.reset(closeReadTimeout)
+	case age <= min(options.ReadTimeout/2, options.WriteTimeout/2, options.IdleTimeout):
+		// A player's connection ends here, without a system call.
+	case c.updateProgress(now):
+		if age > options.WriteTimeout {
+			c.checkOverdueOutput(now)
+		}
+	case c.isLingering:
+		// The client has received everything, and has kept its side open.
+		if age > options.ReadTimeout/2 {
+			c.conn.Close()
+		}
+	case !c.isClosing && c.readStart.IsZero() && age > options.IdleTimeout:
+		c.worker.metrics.countClose(closeIdleTimeout)
+		c.drain()
+	}
+}
+
+// updateProgress reports whether the connection has requests, or output that the client has not acknowledged.
+func (c *connection) updateProgress(now time.Time) (hasOutput bool) {
+	if previous := c.progress; previous.acknowledgedSize < c.conn.WrittenSize() {
+		if size := c.ReadSocketState().AcknowledgedSize; size > previous.acknowledgedSize {
+			c.progress = outputProgress{size, now}
+		}
+	}
+	return len(c.streams) > 0 || c.progress.acknowledgedSize < c.conn.WrittenSize()
+}
+
+func (c *connection) checkOverdueOutput(now time.Time) {
+	count := c.worker.overdueStreamCount + len(c.streams)
+	if now.Sub(c.progress.time) > c.worker.options.WriteTimeout || count > maxOverdueStreamCount {
+		c.reset(closeWriteTimeout)
+	} else {
+		c.worker.overdueStreamCount = count
+	}
+}
