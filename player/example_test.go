@@ -40,5 +40,5 @@ func Example() {
 	// GET /live/demo/index.m3u8
 	// close
 	// connect https://edge.example.com:443
-	// GET /live/demo/240p.m3u8?_HLS_msn=0&_HLS_part=0
+	// GET /live/demo/240p.m3u8?_HLS_msn=0&_HLS_part=0&_HLS_skip=PARTS
 }

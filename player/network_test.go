@@ -185,7 +185,7 @@ func (s *session) servePlaylist(request *heldRequest) {
 	if s.faults[request.Source.Server] == faultSlow {
 		records = records[:len(records)-1]
 	}
-	built := hls.BuildMediaPlaylist(records, request.Source.Name)
+	built := hls.BuildCompactMediaPlaylist(records, request.Source.Name)
 	if built == nil {
 		s.refuse(request, http.StatusNotFound)
 		return

@@ -40,10 +40,10 @@ func TestRequestPaths(t *testing.T) {
 
 	position, withQuery := player.Position{Sequence: 7, Part: 3}, player.Source{Directory: "/", Name: "360p", Query: "a=b"}
 	for expected, request := range map[string]player.Request{
-		"/live/demo/360p.m3u8?_HLS_msn=7&_HLS_part=3": {Kind: player.RequestPlaylist, IsBlocking: true, Source: &sources[0]},
-		"/360p.m3u8?a=b&_HLS_msn=7&_HLS_part=3":       {Kind: player.RequestPlaylist, IsBlocking: true, Source: &withQuery},
-		"/live/demo/00000000000000ab/360p/7.3.m4s":    {Kind: player.RequestPart, Source: &sources[0]},
-		"/live/demo/00000000000000ab/360p/7.m4s":      {Kind: player.RequestSegment, Source: &sources[0]},
+		"/live/demo/360p.m3u8?_HLS_msn=7&_HLS_part=3&_HLS_skip=PARTS": {Kind: player.RequestPlaylist, IsBlocking: true, Source: &sources[0]},
+		"/360p.m3u8?a=b&_HLS_msn=7&_HLS_part=3&_HLS_skip=PARTS":       {Kind: player.RequestPlaylist, IsBlocking: true, Source: &withQuery},
+		"/live/demo/00000000000000ab/360p/7.3.m4s":                    {Kind: player.RequestPart, Source: &sources[0]},
+		"/live/demo/00000000000000ab/360p/7.m4s":                      {Kind: player.RequestSegment, Source: &sources[0]},
 	} {
 		request.Position, request.Timeline = position, 0xab
 		assert.Equal(t, expected, string(request.AppendPath(nil)))

@@ -57,7 +57,9 @@ func (r *Request) AppendPath(buffer []byte) []byte {
 		buffer = strconv.AppendUint(append(append(buffer, separator), "_HLS_msn="...), r.Position.Sequence, 10)
 		buffer = strconv.AppendInt(append(buffer, "&_HLS_part="...), int64(r.Position.Part), 10)
 		if r.IsDelta {
-			buffer = append(buffer, "&_HLS_skip=YES"...)
+			buffer = append(buffer, "&_HLS_skip=ALL"...)
+		} else {
+			buffer = append(buffer, "&_HLS_skip=PARTS"...)
 		}
 	}
 	return buffer

@@ -21,6 +21,7 @@ const (
 	variantGzip playlistVariant = 1 << iota
 	variantBlocking
 	variantDelta
+	variantCompact
 	variantCount = 1 << iota
 )
 
@@ -136,7 +137,11 @@ func (s *playlistSource) render() []byte {
 	if s.rung == "" {
 		return hls.BuildMultivariantPlaylist(s.set.last.Ladder, "").Render()
 	}
-	playlist := hls.BuildMediaPlaylist(s.set.records, s.rung)
+	buildPlaylist := hls.BuildMediaPlaylist
+	if s.variant&variantCompact != 0 {
+		buildPlaylist = hls.BuildCompactMediaPlaylist
+	}
+	playlist := buildPlaylist(s.set.records, s.rung)
 	if s.variant&variantDelta != 0 {
 		return playlist.RenderDelta()
 	}

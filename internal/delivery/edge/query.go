@@ -16,8 +16,9 @@ const wholeSegment = -1
 type query struct {
 	isSwipe    bool
 	isBlocking bool
-	isDelta    bool
-	target     media.Position
+	// skipVariant holds the flags that _HLS_skip selects.
+	skipVariant playlistVariant
+	target      media.Position
 	// escapedCMCD is still percent-encoded.
 	escapedCMCD string
 }
@@ -38,7 +39,7 @@ func parseQuery(text string) (query, error) {
 		case frontend.SwipeParameter:
 			parsed.isSwipe = true
 		case "_HLS_skip":
-			parsed.isDelta = value == "YES" || value == "v2"
+			parsed.skipVariant = parseSkipDirective(value)
 		case "CMCD":
 			parsed.escapedCMCD = value
 		}
@@ -61,4 +62,18 @@ func parseDirective(name, value string, bitCount int, isRepeated bool) (uint64, 
 		return 0, fmt.Errorf("%s is %.40q, expected a decimal integer from 0 to 2^%d - 1", name, value, bitCount)
 	}
 	return number, nil
+}
+
+// parseSkipDirective also accepts two values of our own, which omit the older parts. They are no separate parameter,
+// because every cache for Low-Latency HLS already has _HLS_skip in its key.
+func parseSkipDirective(value string) playlistVariant {
+	switch value {
+	case "YES", "v2":
+		return variantDelta
+	case "PARTS":
+		return variantCompact
+	case "ALL":
+		return variantDelta | variantCompact
+	}
+	return 0
 }

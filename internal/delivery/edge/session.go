@@ -112,9 +112,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	if resource.Kind == hls.ResourcePlaylist {
 		s.setViewedChannel(list.channel, viewerID(report.SessionHash))
-		if parsedQuery.isDelta {
-			pending.variant |= variantDelta
-		}
+		pending.variant |= parsedQuery.skipVariant
 		if parsedQuery.isBlocking {
 			stream.MarkBounded()
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target

@@ -14,12 +14,15 @@ import (
 	"vaselka/internal/media/fmp4"
 )
 
-func TestSkipDirectiveSelectsTheDeltaUpdate(t *testing.T) {
+func TestSkipDirectiveOmitsSegmentsAndParts(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.publishParts(30)
-		for directive, expected := range map[string]int{"YES": 6, "v2": 6, "NO": 0} {
-			playlist := f.requirePlaylist(f.get("/live/shoes/480p.m3u8?_HLS_msn=113&_HLS_part=1&_HLS_skip="+directive), "113.1")
-			require.Equal(f, expected, playlist.SkippedCount, directive)
+		for directive, expected := range map[string]struct{ skippedCount, partCount int }{
+			"NO": {0, 62}, "YES": {6, 32}, "v2": {6, 32}, "PARTS": {0, 17}, "ALL": {6, 17},
+		} {
+			stream := f.get("/live/shoes/480p.m3u8?_HLS_msn=113&_HLS_part=1&_HLS_skip=" + directive)
+			require.Equal(f, expected.skippedCount, f.requirePlaylist(stream, "113.1").SkippedCount, directive)
+			require.Equal(f, expected.partCount, strings.Count(stream.body(), "#EXT-X-PART:"), directive)
 		}
 	})
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// partListingSpan is the number of target durations from the end of a playlist within which parts are listed.
-	partListingSpan = 3
+	// compactPartSpan is the number of target durations from the end of a compact playlist within which parts are listed.
+	compactPartSpan = 3
 	// partHoldBack is the distance from the live edge at which stock players start.
 	partHoldBack = 1500 * time.Millisecond
 )
@@ -27,7 +27,19 @@ func GetLastListedPart(last *media.Header) media.Position {
 
 // BuildMediaPlaylist returns the playlist of a rung, given the committed records sorted by position. It returns nil
 // if the newest record's ladder has no such rung. It reads only headers, and is a pure function of them.
+//
+// Every segment lists its parts, because ExoPlayer ends playback if the part that it was loading before an outage is
+// no longer listed afterwards.
 func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
+	return buildMediaPlaylist(records, rung, false)
+}
+
+// BuildCompactMediaPlaylist is like BuildMediaPlaylist, but lists only the parts that HLS requires.
+func BuildCompactMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
+	return buildMediaPlaylist(records, rung, true)
+}
+
+func buildMediaPlaylist(records []*media.Record, rung string, isCompact bool) *MediaPlaylist {
 	listed, _ := media.SelectListedRecords(records)
 	if len(listed) == 0 || listed[len(listed)-1].Ladder.FindRung(rung) < 0 {
 		return nil
@@ -63,7 +75,7 @@ func BuildMediaPlaylist(records []*media.Record, rung string) *MediaPlaylist {
 		segment.MapURI = formatInitName(listed, rung)
 		listed = listed[len(segmentRecords):]
 		remainingDuration -= sumDurations(segmentRecords)
-		if remainingDuration < int64(partListingSpan*last.TargetDuration*media.Timescale) {
+		if !isCompact || remainingDuration < int64(compactPartSpan*last.TargetDuration*media.Timescale) {
 			segment.Parts = buildParts(segmentRecords, rung)
 		}
 		playlist.Segments = append(playlist.Segments, segment)

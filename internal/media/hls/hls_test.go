@@ -55,11 +55,11 @@ func TestRenderLossAndRecovery(t *testing.T) {
 `, string(hls.BuildMediaPlaylist(log.Records, "240p").Render()))
 }
 
-func TestPlaylistListsTwelveSegmentsAndPartsOfTheLastThree(t *testing.T) {
+func TestCompactPlaylistListsTwelveSegmentsAndPartsOfTheLastThree(t *testing.T) {
 	log := mediatest.NewLog(1, 100)
 	log.AppendParts(82)
 	var partCounts []int
-	built := hls.BuildMediaPlaylist(log.Records, "480p")
+	built := hls.BuildCompactMediaPlaylist(log.Records, "480p")
 	for _, segment := range built.Segments {
 		partCounts = append(partCounts, len(segment.Parts))
 	}

@@ -53,7 +53,7 @@ type Segment struct {
 	URI      string
 	Duration time.Duration
 	IsGap    bool
-	// Parts is empty for a segment that is more than three target durations from the end of the playlist.
+	// Parts is empty for a segment that is more than three target durations from the end of a compact playlist.
 	Parts []Part
 }
 

@@ -58,10 +58,10 @@ func newCatalog(duration time.Duration, rungs []rung, sourceDelay time.Duration,
 		c.records[index] = buildRecord(index, ladder)
 		c.records[index].SourceDelay, c.records[index].IsSourceDelayMeasured = sourceDelay, isSourceDelayMeasured
 		c.playlists = append(c.playlists, sync.OnceValue(func() document[player.Playlist] {
-			return parseDocument(hls.BuildMediaPlaylist(c.records[:index+1], ladder[0].Name).Render(), player.ParsePlaylist)
+			return parseDocument(hls.BuildCompactMediaPlaylist(c.records[:index+1], ladder[0].Name).Render(), player.ParsePlaylist)
 		}))
 		c.deltas = append(c.deltas, sync.OnceValue(func() document[player.Playlist] {
-			return parseDocument(hls.BuildMediaPlaylist(c.records[:index+1], ladder[0].Name).RenderDelta(), player.ParsePlaylist)
+			return parseDocument(hls.BuildCompactMediaPlaylist(c.records[:index+1], ladder[0].Name).RenderDelta(), player.ParsePlaylist)
 		}))
 	}
 	return c
