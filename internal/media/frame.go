@@ -25,8 +25,16 @@ type AudioCodec string
 
 // Frames of every codec but AAC must declare their Duration.
 const (
-	AudioAAC  AudioCodec = ""
-	AudioOpus AudioCodec = "Opus"
+	AudioAAC   AudioCodec = ""
+	AudioOpus  AudioCodec = "Opus"
+	AudioMP2   AudioCodec = "MP2"
+	AudioMP3   AudioCodec = "MP3"
+	AudioAC3   AudioCodec = "AC-3"
+	AudioEAC3  AudioCodec = "E-AC-3"
+	AudioALaw  AudioCodec = "G.711 A-law"
+	AudioMuLaw AudioCodec = "G.711 mu-law"
+	// AudioPCM has signed 16-bit little-endian samples.
+	AudioPCM AudioCodec = "PCM"
 )
 
 // VideoTrack describes the video stream of one rung.

@@ -1,0 +1,151 @@
+package audio
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/ac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/eac3"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg1audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
+
+	"vaselka/internal/media"
+)
+
+// headerSize covers the fields that give the size of a frame, in each Syntax whose header has a fixed size.
+const headerSize = 8
+
+// parsedFrame is the frame at the start of a buffer.
+type parsedFrame struct {
+	properties
+	// size is 0 if no frame starts there, and exceeds the buffer's if the frame is incomplete.
+	size     int
+	payloads [][]byte
+}
+
+func (p *Parser) parseFrame(syntax Syntax, data []byte) parsedFrame {
+	switch {
+	case syntax == DelimitedOpus:
+		return parseDelimitedOpus(data)
+	case len(data) < headerSize:
+		return parsedFrame{size: headerSize}
+	case syntax == ADTS:
+		return parseADTS(data)
+	case syntax == LOAS:
+		return p.parseLOAS(data)
+	case syntax == MPEG:
+		return parseMPEG(data)
+	default:
+		return parseDolby(data)
+	}
+}
+
+// newParsedFrame returns a frame of size bytes whose payload starts at payloadOffset.
+func newParsedFrame(data []byte, payloadOffset, size int, described properties) parsedFrame {
+	if size <= payloadOffset {
+		return parsedFrame{}
+	} else if size > len(data) {
+		return parsedFrame{size: size}
+	}
+	return parsedFrame{described, size, [][]byte{data[payloadOffset:size]}}
+}
+
+// parseADTS does not use mpeg4audio.ADTSPackets, which refuses a header with a CRC.
+func parseADTS(data []byte) parsedFrame {
+	header := binary.BigEndian.Uint64(data)
+	readField := func(offset, bitCount int) int { return int(header << offset >> (64 - bitCount)) }
+	if readField(0, 12) != 0xfff || readField(13, 2) != 0 {
+		return parsedFrame{}
+	}
+	objectType, sampleRateIndex, channelConfig := readField(16, 2)+1, readField(18, 4), readField(23, 3)
+	encoded := binary.BigEndian.AppendUint16(nil, uint16(objectType<<11|sampleRateIndex<<7|channelConfig<<3))
+	var config mpeg4audio.AudioSpecificConfig
+	_ = config.Unmarshal(encoded) // The normalizer refuses such a configuration by name.
+	crcSize := 2 * (1 - readField(15, 1))
+	return newParsedFrame(data, 7+crcSize, readField(30, 13),
+		properties{config: encoded, sampleRate: max(config.SampleRate, 1), sampleCount: mpeg4audio.SamplesPerAccessUnit})
+}
+
+func (p *Parser) parseLOAS(data []byte) parsedFrame {
+	const syncWord, prefixSize = 0x2b7, 3
+	if binary.BigEndian.Uint16(data)>>5 != syncWord {
+		return parsedFrame{}
+	}
+	parsed := parsedFrame{size: prefixSize + int(binary.BigEndian.Uint16(data[1:])&0x1fff)}
+	element := mpeg4audio.AudioMuxElement{MuxConfigPresent: true, StreamMuxConfig: p.muxConfig}
+	if parsed.size > len(data) || element.Unmarshal(data[prefixSize:parsed.size]) != nil {
+		return parsed
+	}
+	p.muxConfig = element.StreamMuxConfig
+	config := p.muxConfig.Programs[0].Layers[0].AudioSpecificConfig
+	parsed.config, _ = config.Marshal() // It has just been decoded.
+	parsed.sampleRate, parsed.sampleCount = config.SampleRate, mpeg4audio.SamplesPerAccessUnit
+	for _, programs := range element.Payloads {
+		parsed.payloads = append(parsed.payloads, programs[0][0])
+	}
+	return parsed
+}
+
+func parseMPEG(data []byte) parsedFrame {
+	// MPEG-2.5 clears this bit of the sync word, and halves the sample rates of MPEG-2.
+	const fullRateFlag = 0x10
+	var header mpeg1audio.FrameHeader
+	if data[0] != 0xff || header.Unmarshal([]byte{data[0], data[1] | fullRateFlag, data[2], data[3], data[4]}) != nil {
+		return parsedFrame{}
+	}
+	described := properties{codec: media.AudioMP3, sampleRate: header.SampleRate, channelCount: 2, sampleCount: header.SampleCount()}
+	if data[1]&fullRateFlag == 0 {
+		described.sampleRate /= 2
+	}
+	if header.Layer == 2 {
+		described.codec = media.AudioMP2
+	}
+	if header.ChannelMode == mpeg1audio.ChannelModeMono {
+		described.channelCount = 1
+	}
+	// header.FrameLen assumes 1,152 samples, which is wrong for layer III of MPEG-2.
+	size := described.sampleCount / 8 * header.Bitrate / described.sampleRate
+	if header.Padding {
+		size++
+	}
+	return newParsedFrame(data, 0, size, described)
+}
+
+func parseDolby(data []byte) parsedFrame {
+	const informationOffset, dependentStreamType = 5, 1
+	if !bytes.HasPrefix(data, []byte{0x0b, 0x77}) {
+		return parsedFrame{}
+	}
+	var enhanced eac3.SyncInfo
+	if enhanced.Unmarshal(data) == nil {
+		if enhanced.Strmtyp == dependentStreamType || enhanced.Substreamid != 0 {
+			return parsedFrame{size: enhanced.FrameSize()}
+		}
+		return newParsedFrame(data, 0, enhanced.FrameSize(),
+			properties{codec: media.AudioEAC3, sampleRate: enhanced.SampleRate(), channelCount: enhanced.ChannelCount(), sampleCount: 256 * enhanced.NumBlocks()})
+	}
+	var header ac3.SyncInfo
+	var information ac3.BSI
+	if header.Unmarshal(data) != nil || information.Unmarshal(data[informationOffset:]) != nil {
+		return parsedFrame{}
+	}
+	return newParsedFrame(data, 0, header.FrameSize(),
+		properties{codec: media.AudioAC3, sampleRate: header.SampleRate(), channelCount: information.ChannelCount(), sampleCount: ac3.SamplesPerFrame})
+}
+
+func parseDelimitedOpus(data []byte) parsedFrame {
+	const prefixByte = 0x7f
+	if data[0] != prefixByte {
+		return parsedFrame{}
+	}
+	var unit substructs.OpusAccessUnit
+	size, _ := unit.Unmarshal(data) // The size of an invalid unit is 0.
+	return parsedFrame{describeOpus(unit.Packet), size, [][]byte{unit.Packet}}
+}
+
+// describeOpus declares two channels, because a stereo decoder also takes mono packets (RFC 6716, section 2.1.2).
+func describeOpus(packet []byte) properties {
+	return properties{codec: media.AudioOpus, sampleRate: 48000, channelCount: 2, sampleCount: int(opus.PacketDuration2(packet))}
+}
