@@ -115,11 +115,9 @@ func (c *checker) handleEvent(source int, event *history.Event) {
 	case event.Audit != nil:
 		c.addAudit(source, event.Audit)
 	case event.Revocation != nil:
-		c.channel(event.Revocation.Channel).revoked = period{c.now.Add(revocationDeadline), c.now.Add(event.Revocation.Duration)}
+		c.addRevocation(event.Revocation)
 	case event.Cue != nil:
-		channel := c.channel(event.Cue.Channel)
-		channel.unlistedCues = append(channel.unlistedCues, acknowledgedCue{event.Cue.ID, c.now})
-		c.report.CueCount++
+		c.addCue(source, event.Cue)
 	case event.Level != nil:
 		c.levels.add(event.Level, event.Time)
 	case event.Fault != nil:
@@ -169,6 +167,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		c.checkBlockingAnswer(e)
 	}
 	if e.Status != http.StatusOK {
+		c.checkStillEnded(e)
 		e.viewer.hasEnded = e.viewer.hasEnded || e.Status == http.StatusNotFound
 		return
 	}
@@ -186,7 +185,8 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 		c.addListings(e, playlist)
 	}
 	e.channel.lastPlaylistTime = e.EndTime
-	e.channel.markListedCues(e.Text)
+	c.checkListedCues(e, playlist)
+	c.trackEnd(e, playlist)
 	e.viewer.hasEnded = e.viewer.hasEnded || playlist.IsEnded
 	if len(playlist.Segments) > 0 {
 		c.checkPlaylistOrder(e, playlist)

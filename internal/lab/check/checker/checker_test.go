@@ -116,8 +116,11 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 				playlist.Text = strings.Replace(playlist.Text, "\n", "\n#EXT-X-DISCONTINUITY-SEQUENCE:1\n", 1)
 			}
 		}},
-		"old video dated as live": {ruleWrongDate, func(f *fixture) { f.addDate(2 * time.Second) }},
-		"part after a revocation": {ruleRevokedMedia, func(f *fixture) { f.addRevocation(getPartTime(15)) }},
+		"old video dated as live":   {ruleWrongDate, func(f *fixture) { f.addDate(501 * millisecond) }},
+		"part after a revocation":   {ruleRevokedMedia, func(f *fixture) { f.addRevocation(getPartTime(15)) }},
+		"cue on an old frame":       {ruleWrongCueDate, func(f *fixture) { f.addCue(-501*millisecond, "") }},
+		"cue runs after its end":    {ruleCueEndUndone, func(f *fixture) { f.addCue(0, ""); f.addCueEnd() }},
+		"retry-later after the end": {ruleEndUndone, func(f *fixture) { f.addRefusalAfterEnd(3 * time.Second) }},
 		"cue never listed": {ruleUnlistedCue, func(f *fixture) {
 			f.add(getPartTime(12), history.Event{Cue: &history.Cue{Channel: "shop", ID: "deal"}})
 		}},
@@ -175,6 +178,8 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			response.ArrivalTime = response.SendTime.Add(450 * millisecond)
 		},
+		"cue with its end":                func(f *fixture) { f.addCue(0, `,END-DATE="2030-01-01T00:00:00Z"`); f.addCueEnd() },
+		"short refusal after the end":     func(f *fixture) { f.addRefusalAfterEnd(time.Second) },
 		"true date":                       func(f *fixture) { f.addDate(0) },
 		"last parts of a revoked channel": func(f *fixture) { f.addRevocation(getPartTime(20)) },
 		"connection in TCP's backoff":     func(f *fixture) { f.addRequestAfterPartition(1, 0) },

@@ -3,6 +3,7 @@ package checker
 import (
 	"fmt"
 	"io"
+	"time"
 )
 
 // Coverage says how much evidence the history has for each clause of P1, P3 and P4.
@@ -35,6 +36,9 @@ type Coverage struct {
 	// DateCount counts the dates that were compared with a capture time, and CueCount the acknowledged cues.
 	DateCount int `json:"date_count"`
 	CueCount  int `json:"cue_count"`
+	// MinDateError and MaxDateError are the extremes of a date less its capture time. A positive one shows video as too fresh.
+	MinDateError time.Duration `json:"min_date_error_ns"`
+	MaxDateError time.Duration `json:"max_date_error_ns"`
 }
 
 func (r *Report) listUncheckedClauses() {
@@ -61,5 +65,6 @@ func (c *Coverage) writeCoverage(table io.Writer) {
 		c.TimedAnswerCount, c.TimedAnswerCount+c.UntimedAnswerCount, c.UnreachableAnswerCount, c.UndecidedAnswerCount)
 	fmt.Fprintf(table, "content\t%d bodies were recomputed, %d of them without their encoder's record\n",
 		c.RecomputedBodyCount, c.UnknownSenderBodyCount)
-	fmt.Fprintf(table, "dates and cues\t%d dates were compared with capture times, and %d acknowledged cues looked up\n", c.DateCount, c.CueCount)
+	fmt.Fprintf(table, "dates and cues\t%d dates were within %+d to %+d ms of their capture times, and %d acknowledged cues were looked up\n",
+		c.DateCount, c.MinDateError.Milliseconds(), c.MaxDateError.Milliseconds(), c.CueCount)
 }

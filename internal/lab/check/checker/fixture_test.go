@@ -187,6 +187,27 @@ func (f *fixture) addRevocation(at history.Time) {
 	f.add(at, history.Event{Revocation: &history.Revocation{Channel: "shop", Duration: time.Minute}})
 }
 
+// addCue adds a cue that is requested at part 12, and listed from then on with a start that is offset later.
+func (f *fixture) addCue(offset time.Duration, attributes string) {
+	requestTime := getPartTime(12)
+	f.add(requestTime, history.Event{Cue: &history.Cue{Channel: "shop", ID: "deal", RequestTime: requestTime}})
+	date := time.UnixMicro(int64(requestTime.Add(offset))).Format(time.RFC3339Nano)
+	for _, playlist := range f.playlists[12:] {
+		playlist.Text += fmt.Sprintf("#EXT-X-DATERANGE:ID=\"deal\",START-DATE=%q%s\n", date, attributes)
+	}
+}
+
+func (f *fixture) addCueEnd() {
+	f.add(getPartTime(15), history.Event{Cue: &history.Cue{Channel: "shop", ID: "deal", IsEnd: true}})
+}
+
+// addRefusalAfterEnd ends the broadcast after its last part, and refuses a request delay after a playlist has shown that.
+func (f *fixture) addRefusalAfterEnd(delay time.Duration) {
+	f.addRevocation(getPartTime(30))
+	f.addResponse("240p.m3u8", getPartTime(45)).Text = renderPlaylist(29) + "#EXT-X-ENDLIST\n"
+	f.addResponse("240p.m3u8", getPartTime(45).Add(delay)).Status = http.StatusServiceUnavailable
+}
+
 // addRequestAfterPartition adds a partition, a request on connection 1 that outlasts it and ends with earlierStatus,
 // and then a blocking request on the given connection that gets no answer.
 func (f *fixture) addRequestAfterPartition(connection, earlierStatus int) {

@@ -22,8 +22,8 @@ var (
 const (
 	ticksPerSecond  = 90000
 	partTargetTicks = ticksPerSecond / 5
-	// dateTolerance covers the unknown source delay of an encoder without a usable clock.
-	dateTolerance = time.Second
+	// dateTolerance is the error that a date may have, on any uplink.
+	dateTolerance = 500 * time.Millisecond
 	// endedPlaylistLifetime is how long after its end a playlist's discontinuity sequence binds the next broadcast.
 	endedPlaylistLifetime = time.Minute
 )
@@ -123,12 +123,19 @@ func (c *checker) checkDate(channel *channelState, segment *segmentState) {
 		return
 	}
 	c.report.DateCount++
-	date, err := time.Parse(time.RFC3339, segment.date)
 	captureTime := segment.parts[0].frames.CaptureTime
-	if offset := history.Time(date.UnixMicro()).Sub(captureTime); err != nil || offset.Abs() > dateTolerance {
+	offset := parseDate(segment.date).Sub(captureTime) - channel.hiddenDelay
+	c.report.MinDateError, c.report.MaxDateError = min(c.report.MinDateError, offset), max(c.report.MaxDateError, offset)
+	if offset.Abs() > dateTolerance {
 		c.reportViolation(ruleWrongDate, segment.listTime, "%s segment %d has date %s, but was captured at %v",
 			channel.name, segment.sequence, segment.date, captureTime)
 	}
+}
+
+// parseDate returns 0 for a malformed date, which no rule accepts.
+func parseDate(text string) history.Time {
+	date, _ := time.Parse(time.RFC3339, text)
+	return history.Time(max(date.UnixMicro(), 0))
 }
 
 // checkDecodable requires a keyframe wherever a decoder may start: at an independent part, and after a loss.

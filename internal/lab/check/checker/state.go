@@ -94,7 +94,9 @@ type channelState struct {
 	newest                progress
 	// sentFrameCounts is keyed by session, and is empty if the channel's encoder was not recorded.
 	sentFrameCounts map[uint64]int
-	continuity      continuityState
+	// hiddenDelay is that of the newest session.
+	hiddenDelay time.Duration
+	continuity  continuityState
 	adminState
 
 	// isProbed reports that an unshaped client follows the channel throughout, so that its intervals are meaningful.
@@ -109,12 +111,15 @@ func (c *checker) channel(name string) *channelState {
 		c.channels[name] = &channelState{
 			name: name, inits: renditions{}, sentFrameCounts: map[uint64]int{},
 			continuity: continuityState{nextIndexes: map[uint64]int{}},
+			adminState: adminState{endedCues: map[string]instant{}},
 		}
 	}
 	return c.channels[name]
 }
 
-func (s *channelState) addSent(sent *history.Sent) { s.sentFrameCounts[sent.Session] = sent.FrameCount }
+func (s *channelState) addSent(sent *history.Sent) {
+	s.sentFrameCounts[sent.Session], s.hiddenDelay = sent.FrameCount, sent.HiddenDelay
+}
 
 func (s *channelState) init(name string) *rendition {
 	if len(s.inits) > maxInitCount {

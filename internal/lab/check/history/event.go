@@ -152,6 +152,8 @@ type Sent struct {
 	Channel    string `json:"channel"`
 	Session    uint64 `json:"session"`
 	FrameCount int    `json:"frame_count"`
+	// HiddenDelay is how much longer than usual the source delay of an encoder without a clock is. No server can know it.
+	HiddenDelay time.Duration `json:"hidden_delay,omitempty"`
 }
 
 // Copy reports an intact record in a store's files.
@@ -189,17 +191,20 @@ type Level struct {
 	Values map[string]float64 `json:"values"`
 }
 
-// Revocation reports that the admin API has confirmed the deletion of a channel, or the revocation of all keys that its
-// encoders will have for Duration.
+// Revocation reports that the admin API has confirmed the end of a broadcast, and that no encoder with a valid key will
+// publish to its channel for Duration.
 type Revocation struct {
 	Channel  string        `json:"channel"`
 	Duration time.Duration `json:"duration"`
 }
 
-// Cue reports that the admin API has acknowledged a cue.
+// Cue reports that the admin API has acknowledged the start of a cue, or its end.
 type Cue struct {
 	Channel string `json:"channel"`
 	ID      string `json:"id"`
+	IsEnd   bool   `json:"end,omitempty"`
+	// RequestTime is when the start was requested, or 0 if that is unknown.
+	RequestTime Time `json:"request_time,omitempty"`
 }
 
 // Fault reports the start of a fault, or its end.

@@ -47,10 +47,16 @@ type Segment struct {
 	Parts    []Part
 }
 
+// DateRange is one EXT-X-DATERANGE tag, with its dates as text.
+type DateRange struct {
+	ID, StartDate, EndDate string
+}
+
 // Playlist is a media playlist, or a multivariant playlist if it has VariantURIs.
 type Playlist struct {
 	VariantURIs []string
 	Segments    []Segment
+	DateRanges  []DateRange
 	IsEnded     bool
 	// CanSkip reports that the server offers delta updates.
 	CanSkip bool
@@ -132,6 +138,10 @@ func (p *parser) parseLine(line string) (err error) {
 		}
 		part.Duration, err = parseSeconds(findAttribute(value, "DURATION"))
 		p.segment.Parts = append(p.segment.Parts, part)
+	case "#EXT-X-DATERANGE":
+		p.playlist.DateRanges = append(p.playlist.DateRanges, DateRange{
+			ID: findAttribute(value, "ID"), StartDate: findAttribute(value, "START-DATE"), EndDate: findAttribute(value, "END-DATE"),
+		})
 	case "#EXT-X-ENDLIST":
 		p.playlist.IsEnded = true
 	default:

@@ -74,12 +74,12 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 		config := encoder.HostConfig{
 			Channel: name, StreamKey: key.StreamKey, Addresses: addresses, NearbyAddresses: nearbyAddresses,
 			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
-			HasAudio: r.scenario.HasBrowsers(),
+			HasAudio: r.scenario.Channels.HasAudio || r.scenario.HasBrowsers(), Link: r.attachUplink(index),
 		}
 		config.ExtraSourceDelay = r.scenario.Channels.SelectSourceDelay(r.scenario.Channels.ParseName(name)) - encoder.IngestDelay
 		config.OmitsCaptureTimes = r.scenario.Channels.SourceClock == scenario.SourceClockNone
-		config.UsesFFmpeg = r.scenario.Channels.UsesRTMP(name)
-		if config.UsesFFmpeg && r.cluster != nil && r.scenario.Cluster.IngestCount > 0 {
+		config.Protocol = r.scenario.Channels.SelectProtocol(r.scenario.Channels.ParseName(name))
+		if config.Protocol != encoder.ProtocolNative && r.cluster != nil && r.scenario.Cluster.IngestCount > 0 {
 			config.Addresses = nil
 			for _, node := range r.cluster.ListNodes(topology.RoleIngest) {
 				config.Addresses = append(config.Addresses, node.IngestAddress)

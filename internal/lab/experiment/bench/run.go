@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/lab/load/viewer"
+	"vaselka/internal/lab/network/shaper/tun"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
 )
@@ -49,6 +50,8 @@ type run struct {
 	startTime    time.Time
 	// injector is nil unless the scenario has faults.
 	injector *chaos.Injector
+	// uplinks is nil unless the scenario shapes the hosts' links.
+	uplinks *tun.Network
 
 	failureMutex sync.Mutex
 	failures     []string
@@ -99,7 +102,7 @@ func (r *run) prepare() (err error) {
 		}
 	}
 	if r.endpoints == nil {
-		if err := chaos.EnterNamespaces(r.scenario.Faults); err != nil {
+		if err := chaos.EnterNamespaces(r.scenario); err != nil {
 			return err
 		}
 	}
@@ -138,6 +141,12 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	}
 	if err := r.connect(); err != nil {
 		return nil, err
+	}
+	if r.scenario.ShapesUplinks() {
+		if err := r.openUplinks(); err != nil {
+			return nil, err
+		}
+		defer func() { r.closeUplinks(result) }()
 	}
 	if r.options.RunsEncoders {
 		if r.hosts, err = r.createHosts(ctx); err != nil {
@@ -214,6 +223,9 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 	tasks.Go(func() { result.Generator, result.Nodes = r.measureUsage(runContext) })
 	if machine := r.options.Machine; machine != nil {
 		tasks.Go(func() { r.addFailure(machine.Run(ctx, r.recorder)) })
+	}
+	if r.uplinks != nil {
+		tasks.Go(func() { r.replayUplinks(runContext) })
 	}
 	if r.injector != nil {
 		tasks.Go(func() { r.injectFaults(runContext) })

@@ -30,6 +30,7 @@ const (
 // draws from the faults of nodes and hosts.
 const (
 	ActionStallUplink     Action = "stall_uplink"
+	ActionShapeUplink     Action = "shape_uplink"
 	ActionResetConnection Action = "reset_connection"
 	ActionRestartEncoder  Action = "restart_encoder"
 	ActionSecondEncoder   Action = "second_encoder"
@@ -42,13 +43,23 @@ const (
 	ActionRandom          Action = "random"
 )
 
+// Changes that are made during another fault, and that must still hold after it.
+const (
+	// ActionRevokeKey revokes the key of an encoder that keeps trying it.
+	ActionRevokeKey Action = "revoke_key"
+	// ActionSellOut ends a deal that began before the fault, and later requests its start again.
+	ActionSellOut Action = "sell_out"
+	// ActionEndBroadcast stops the encoder and ends its broadcast.
+	ActionEndBroadcast Action = "end_broadcast"
+)
+
 var (
 	nodeActions = []Action{
 		ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionDrain, ActionFullDisk, ActionSlowDisk, ActionBacklog,
 		ActionDelay, ActionThrottle, ActionRestore,
 	}
 	otherActions = []Action{
-		ActionStallUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
+		ActionStallUplink, ActionShapeUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
 		ActionOmitKeyframe, ActionRecreateChannel, ActionRotateKey, ActionPostCues, ActionChurn, ActionRandom,
 	}
 )
@@ -117,8 +128,10 @@ type Fault struct {
 	Peers []topology.Role `yaml:"peers"`
 	// Delay is what ActionDelay adds to each packet.
 	Delay time.Duration `yaml:"delay"`
-	// During is an action on the channel that starts with a partition or a delay, and lasts half as long.
+	// During is an action on the channel that starts with the fault.
 	During Action `yaml:"during"`
+	// Steps are those of ActionShapeUplink.
+	Steps []UplinkStep `yaml:"steps"`
 	// FrameRate, ClockOffset and DriftPPM describe the session that ActionRestartEncoder starts.
 	FrameRate   float64       `yaml:"frame_rate"`
 	ClockOffset time.Duration `yaml:"clock_offset"`
@@ -158,8 +171,13 @@ func (s *Scenario) validateFault(v *validator, index int) {
 		requireOneOf(v, fmt.Sprintf("%speers[%d]", path, peerIndex), role,
 			topology.RoleControl, topology.RoleOrigin, topology.RoleRelay, topology.RoleEdge, topology.RoleRouter)
 	}
-	if isSet("during", ActionPartition, ActionDelay) {
-		requireOneOf(v, path+"during", fault.During, ActionRecreateChannel, ActionRotateKey, ActionPostCues)
+	if isSet("during", ActionPartition, ActionDelay, ActionPause, ActionKill) {
+		requireOneOf(v, path+"during", fault.During,
+			ActionRecreateChannel, ActionRotateKey, ActionPostCues, ActionRevokeKey, ActionSellOut, ActionEndBroadcast)
+	}
+	if isSet("steps", ActionShapeUplink) || fault.Action == ActionShapeUplink {
+		s.validateUplinkSteps(v, path+"steps", fault.Steps)
+		v.require(s.Channels.Uplink == nil, path+"action", fault.Action, "another action, because channels.uplink is set")
 	}
 	if isSet("delay", ActionDelay) || fault.Action == ActionDelay {
 		requireRange(v, path+"delay", fault.Delay, time.Millisecond, s.Duration)

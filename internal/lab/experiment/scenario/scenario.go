@@ -92,17 +92,18 @@ type Channels struct {
 	// LadderKbps replaces the video bitrates of the reference ladder in a simulation, and AudioKbps adds to each.
 	LadderKbps []int `yaml:"ladder_kbps"`
 	AudioKbps  int   `yaml:"audio_kbps"`
-	// RTMPCount is the number of channels, the last ones, that ffmpeg publishes over RTMP. Each has one rung.
+	// RTMPCount is the number of channels, the last ones, that ffmpeg publishes over RTMP. The SRTCount channels before
+	// them use SRT. Such a host sends one rung.
 	RTMPCount int `yaml:"rtmp"`
+	SRTCount  int `yaml:"srt"`
+	// HasAudio adds a tone to every channel. Channels that browsers watch always have it.
+	HasAudio bool `yaml:"audio"`
+	// Uplink, unless it is nil, puts each host behind a trace.
+	Uplink *Uplink `yaml:"uplink"`
 }
 
 // FormatName returns the name of the channel with the given number.
 func (c Channels) FormatName(number int) string { return c.Prefix + "-" + strconv.Itoa(number) }
-
-// UsesRTMP reports whether ffmpeg publishes the channel with the given name.
-func (c Channels) UsesRTMP(name string) bool {
-	return c.ParseName(name) > c.Count-c.RTMPCount
-}
 
 // ParseName is the inverse of FormatName. It returns 0 for any other name.
 func (c Channels) ParseName(name string) (number int) {

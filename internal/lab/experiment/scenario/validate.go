@@ -75,12 +75,12 @@ func (s *Scenario) validate(lines fieldLines) error {
 	requireOneOf(v, "protocol", s.Protocol, Protocols...)
 	requireOneOf(v, "shaper", s.Shaper, ShaperStream, ShaperPacket, ShaperNone)
 	requireRange(v, "channels.count", s.Channels.Count, 1, maxChannelCount)
-	requireRange(v, "channels.rtmp", s.Channels.RTMPCount, 0, max(0, s.Channels.Count))
 	requireRange(v, "channels.popular_per_shard", s.Channels.PopularPerShard, 0, 100)
 	requireRange(v, "channels.zipf_exponent", s.Channels.ZipfExponent, 0, 10)
 	v.require(channelPrefixPattern.MatchString(s.Channels.Prefix), "channels.prefix",
 		fmt.Sprintf("%q", s.Channels.Prefix), "1 to 40 lowercase letters, digits and hyphens")
 	s.Channels.validateSource(v)
+	s.validateHosts(v)
 	s.Traces.validate(v)
 	requireOneOf(v, "tcp.congestion_control", s.TCP.CongestionControl,
 		shaper.CongestionControlBBR, shaper.CongestionControlCUBIC)

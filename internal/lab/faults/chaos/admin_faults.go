@@ -14,24 +14,20 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-// adminActions holds the actions that consist of calls to the admin API. Each lasts for the given duration.
+// adminActions holds the actions that consist of calls to the admin API. The first three last for the given
+// duration, and the others outlast their fault.
 var adminActions = map[scenario.Action]func(*injection, context.Context, time.Duration) error{
 	scenario.ActionRecreateChannel: (*injection).recreateChannel,
 	scenario.ActionRotateKey:       (*injection).rotateKey,
 	scenario.ActionPostCues:        (*injection).postCues,
+	scenario.ActionRevokeKey:       (*injection).revokeKey,
+	scenario.ActionSellOut:         (*injection).sellOutDeal,
+	scenario.ActionEndBroadcast:    (*injection).endBroadcast,
 }
 
 func (j *injection) runAdminAction(ctx context.Context) error {
 	j.begin(ctx)
 	return adminActions[j.fault.Action](j, ctx, j.fault.Duration)
-}
-
-// runNestedAction runs the action, if any, that the scenario places inside a network fault.
-func (j *injection) runNestedAction(ctx context.Context) error {
-	if j.fault.During == "" {
-		return nil
-	}
-	return adminActions[j.fault.During](j, ctx, j.fault.Duration/2)
 }
 
 // recreateChannel deletes the channel under its encoder, and after duration creates it again.
@@ -86,13 +82,19 @@ func (j *injection) postCues(ctx context.Context, duration time.Duration) error 
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
 	for number := 0; ctx.Err() == nil; number++ {
-		id := fmt.Sprintf("fault-%d-%d", j.id, number)
-		if _, err := j.Cluster.Admin.CreateCue(ctx, j.channel, admin.CreateCueRequest{ID: id}); err == nil {
-			j.Recorder.Record(history.Event{Cue: &history.Cue{Channel: j.channel, ID: id}})
-		}
+		_ = j.postCue(ctx, admin.CreateCueRequest{ID: fmt.Sprintf("fault-%d-%d", j.id, number)}) // A refusal promises nothing.
 		wait.Sleep(ctx, time.Second)
 	}
 	return nil
+}
+
+func (j *injection) postCue(ctx context.Context, request admin.CreateCueRequest) error {
+	requestTime := history.Now()
+	_, err := j.Cluster.Admin.CreateCue(ctx, j.channel, request)
+	if err == nil {
+		j.Recorder.Record(history.Event{Cue: &history.Cue{Channel: j.channel, ID: request.ID, RequestTime: requestTime}})
+	}
+	return err
 }
 
 // restoreCluster follows the documented recovery from the loss of etcd: it erases every disk, and restores a backup

@@ -18,7 +18,7 @@ func TestRandomLanesDrawEveryActionButTheScriptedOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawn := map[scenario.Action]bool{
 		scenario.ActionDrain: true, scenario.ActionDelay: true, scenario.ActionThrottle: true,
-		scenario.ActionRestore: true, scenario.ActionRotateKey: true, scenario.ActionPostCues: true,
+		scenario.ActionRestore: true, scenario.ActionRotateKey: true, scenario.ActionPostCues: true, scenario.ActionShapeUplink: true,
 	}
 	for range 1000 {
 		for _, drawFault := range lanes {

@@ -2,10 +2,13 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
@@ -30,6 +33,8 @@ type injection struct {
 	nodes     []*launcher.Node
 	// successor is the member of nodes that is hit a moment after the others, or nil.
 	successor *launcher.Node
+	// nestedAction runs the fault's During.
+	nestedAction errgroup.Group
 }
 
 // actions holds the function of each action. It calls begin immediately before it applies the fault, and returns
@@ -46,6 +51,7 @@ var actions = map[scenario.Action]func(*injection, context.Context) error{
 	scenario.ActionFullDisk:        (*injection).fillDisks,
 	scenario.ActionSlowDisk:        (*injection).slowDisks,
 	scenario.ActionStallUplink:     (*injection).stallUplink,
+	scenario.ActionShapeUplink:     (*injection).shapeUplink,
 	scenario.ActionResetConnection: (*injection).resetConnection,
 	scenario.ActionRestartEncoder:  (*injection).restartEncoder,
 	scenario.ActionSecondEncoder:   (*injection).runSecondEncoder,
@@ -74,7 +80,12 @@ func (j *injection) run(ctx context.Context, repetition int) error {
 	}
 	defer j.releaseNodes()
 	defer j.Recorder.Record(history.Event{Fault: &history.Fault{ID: j.id, IsEnd: true}})
-	if err := actions[j.fault.Action](j, ctx); ctx.Err() == nil {
+	if j.fault.During == scenario.ActionSellOut {
+		if err := j.startDeal(ctx); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(actions[j.fault.Action](j, ctx), j.nestedAction.Wait()); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -132,8 +143,13 @@ func drawDuration(random *rand.Rand, low, high time.Duration) time.Duration {
 	return low + time.Duration(random.Int64N(int64(high-low)))
 }
 
-// waitForDuration keeps the fault in force for its duration.
-func (j *injection) waitForDuration(ctx context.Context) { wait.Sleep(ctx, j.fault.Duration) }
+// waitForDuration keeps the fault in force for its duration, and starts the action that the scenario places inside it.
+func (j *injection) waitForDuration(ctx context.Context) {
+	if action := adminActions[j.fault.During]; action != nil {
+		j.nestedAction.Go(func() error { return action(j, ctx, j.fault.Duration/2) })
+	}
+	wait.Sleep(ctx, j.fault.Duration)
+}
 
 func describeFault(fault scenario.Fault) string {
 	words := []string{string(fault.Action)}
@@ -150,6 +166,9 @@ func describeFault(fault scenario.Fault) string {
 		if option != "" {
 			words = append(words, "("+option+")")
 		}
+	}
+	for _, step := range fault.Steps {
+		words = append(words, describeUplinkStep(step))
 	}
 	if fault.FrameRate != 0 {
 		words = append(words, fmt.Sprintf("(%g frames/s)", fault.FrameRate))

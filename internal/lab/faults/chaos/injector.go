@@ -64,6 +64,8 @@ type Injector struct {
 	churn       *errgroup.Group
 	lastFaultID atomic.Int64
 	backup      admin.Backup
+	// healthErrors belongs to the goroutine that calls Run.
+	healthErrors []error
 
 	mutex sync.Mutex
 	// busyNodes are the targets of the faults in progress.
@@ -131,7 +133,7 @@ func (i *Injector) Run(ctx context.Context, testbed Testbed) error {
 		<-ctx.Done()
 	}
 	cancel()
-	return errors.Join(i.churn.Wait(), err)
+	return errors.Join(append(i.healthErrors, i.churn.Wait(), err)...)
 }
 
 // runFaults injects the faults in order, and lets the cluster recover after each.

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -14,6 +15,7 @@ const (
 	silencePartInterval  = 800 * time.Millisecond
 	edgeFailoverTime     = 1500 * time.Millisecond
 	recoveryTime         = 3 * time.Second
+	hostReleaseTime      = 5 * time.Second
 	overloadRecoveryTime = 10 * time.Second
 	fencedRecoveryTime   = 15 * time.Second
 )
@@ -27,8 +29,14 @@ func (j *injection) limits() history.Limits {
 	switch {
 	case action == scenario.ActionDrain:
 		return history.Limits{PartInterval: crashPartInterval, ViewerInterval: edgeFailoverTime, IsLossless: true}
-	case !action.HasTargets(), j.fault.During == scenario.ActionRecreateChannel, j.fault.During == scenario.ActionRotateKey:
+	case action == scenario.ActionShapeUplink:
+		return history.Limits{PartInterval: findLongestSilence(j.fault.Steps) + recoveryTime, Recovery: recoveryTime}
+	case !action.HasTargets(), j.fault.During != "" && j.fault.During != scenario.ActionPostCues && j.fault.During != scenario.ActionSellOut:
 		return history.Limits{Recovery: recoveryTime}
+	case j.fault.Direction == scenario.DirectionCluster && len(filterRole(j.nodes, topology.RoleIngest)) == len(j.nodes):
+		return history.Limits{PartInterval: hostReleaseTime + recoveryTime}
+	case slices.Equal(j.fault.Targets, []scenario.Target{scenario.TargetZone}) && j.scenario.Channels.RTMPCount+j.scenario.Channels.SRTCount == 0:
+		return history.Limits{PartInterval: recoveryTime, Recovery: recoveryTime, IsLossless: true}
 	case action == scenario.ActionThrottle:
 		return history.Limits{Recovery: overloadRecoveryTime}
 	case action == scenario.ActionDelay && len(j.fault.Peers) == 0 && originCount == 1 && hasIngestNodes:

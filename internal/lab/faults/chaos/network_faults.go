@@ -2,18 +2,15 @@ package chaos
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/faults/namespace"
 	"vaselka/internal/node/launcher"
-	"vaselka/internal/transport/wait"
 )
 
 // All nodes share one private loopback interface. A connection's server is identified by its address, because each
@@ -110,10 +107,8 @@ func (j *injection) applyRules(ctx context.Context, hook string, rules ...string
 	if err := addTable(table, hook, rules...); err != nil {
 		return err
 	}
-	endTime := time.Now().Add(j.fault.Duration)
-	err := j.runNestedAction(ctx)
-	wait.SleepUntil(ctx, endTime)
-	return errors.Join(err, namespace.RunCommand("", "nft", "delete", "table", "ip", table))
+	j.waitForDuration(ctx)
+	return namespace.RunCommand("", "nft", "delete", "table", "ip", table)
 }
 
 func addTable(name, hook string, rules ...string) error {

@@ -89,7 +89,7 @@ func (j *injection) listRetrievals(ctx context.Context) []*minimalclient.Retriev
 	var retrievals []*minimalclient.Retrieval
 	for index, edge := range j.Cluster.ListNodes(topology.RoleEdge) {
 		rung := encoder.GetLadder()[(j.id+index)%encoder.RungCount].Name
-		if j.host.Config().UsesFFmpeg {
+		if j.host.Config().Protocol != encoder.ProtocolNative {
 			rung = encoder.GetLadder()[encoder.FFmpegRungIndex].Name
 		}
 		playlistURL := &url.URL{Scheme: "http", Host: edge.Address("http"), Path: "/live/" + j.channel + "/" + rung + ".m3u8"}

@@ -23,13 +23,14 @@ func needsDisks(faults []scenario.Fault) bool {
 	return hasAction(faults, scenario.ActionPowerLoss, scenario.ActionFullDisk, scenario.ActionSlowDisk)
 }
 
-// EnterNamespaces calls namespace.Enter if the faults need firewall rules or mounts.
-func EnterNamespaces(faults []scenario.Fault) error {
-	if !needsNetwork(faults) && !needsDisks(faults) {
+// EnterNamespaces calls namespace.Enter if the scenario needs firewall rules, mounts or shaped uplinks.
+func EnterNamespaces(plan *scenario.Scenario) error {
+	faults := plan.Faults
+	if !needsNetwork(faults) && !needsDisks(faults) && !plan.ShapesUplinks() {
 		return nil
 	}
 	if os.Geteuid() != 0 {
-		return errors.New("network and disk faults need Linux and root")
+		return errors.New("shaped uplinks, network faults and disk faults need Linux and root")
 	}
 	if err := namespace.Enter(); err != nil || !needsNetwork(faults) {
 		return err

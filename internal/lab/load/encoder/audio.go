@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"vaselka/internal/media"
 )
@@ -18,9 +17,15 @@ const (
 	peakGain, gainDecayPerFrame = 184, 2
 )
 
+var (
+	audioConfig = []byte{0x11, 0x88}
+	// silentFrame has no scale factor band. A server puts it in place of audio that it has not received.
+	silentFrame = []byte{0, 0, 0, 7}
+)
+
 // addAudioTrack adds the AudioSpecificConfig and the codec name to format.
 func addAudioTrack(format *media.Format) {
-	format.AudioConfig = []byte{0x11, 0x88}
+	format.AudioConfig = audioConfig
 	for index := range format.Video {
 		format.Video[index].Rung.Codecs += ",mp4a.40.2"
 	}
@@ -58,9 +63,15 @@ func encodeTone(gain uint8) []byte {
 	return binary.BigEndian.AppendUint64(nil, block)[8-audioFrameSize:]
 }
 
-// verifyAudio checks that data is a sequence of tone frames. It does not check their gains.
+// verifyAudio checks that data is a sequence of tone frames and silence. It does not check their gains.
 func verifyAudio(data []byte) error {
-	for frame := range slices.Chunk(data, audioFrameSize) {
+	for len(data) > 0 {
+		if bytes.HasPrefix(data, silentFrame) {
+			data = data[len(silentFrame):]
+			continue
+		}
+		frame := data[:min(len(data), audioFrameSize)]
+		data = data[len(frame):]
 		if len(frame) < audioFrameSize || !bytes.Equal(frame, encodeTone(frame[0]<<7|frame[1]>>1)) {
 			return fmt.Errorf("audio frame %x is not one of the synthetic encoder", frame)
 		}

@@ -2,13 +2,11 @@ package encoder
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"os/exec"
-	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -24,38 +22,80 @@ const (
 
 var errFFmpegExited = errors.New("ffmpeg has exited")
 
-// ffmpegPublisher passes one rung, unchanged, through an ffmpeg process that publishes it over RTMP. Viewers can
+// ffmpegPublisher passes one rung, unchanged, through an ffmpeg process that publishes it over RTMP or SRT. Viewers can
 // therefore verify each byte and capture time, as they do for a native host.
 type ffmpegPublisher struct {
 	command *exec.Cmd
 	input   io.Writer
 	cancel  context.CancelFunc
+	// header is the start of the FLV stream, until it has been written.
+	header []byte
+}
+
+// ListOutputArguments returns the ffmpeg arguments that send a stream to the ingest port at address.
+func ListOutputArguments(protocol Protocol, address, channel, streamKey string) []string {
+	if protocol == ProtocolSRT {
+		return []string{"-flush_packets", "1", "-f", "mpegts", "-pes_payload_size", "0", fmt.Sprintf("srt://%s?streamid=%s/%s", address, channel, streamKey)}
+	}
+	return []string{"-flush_packets", "1", "-tcp_nodelay", "1", "-f", "flv", fmt.Sprintf("rtmp://%s/%s/%s", address, channel, streamKey)}
 }
 
 // startFFmpegPublisher connects ffmpeg to address through uplink.
-func startFFmpegPublisher(ctx context.Context, config HostConfig, address string, uplink *uplink) (*ffmpegPublisher, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+func startFFmpegPublisher(ctx context.Context, config HostConfig, address string, uplink *uplink) (_ *ffmpegPublisher, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		if err != nil {
+			cancel()
+			err = fmt.Errorf("start ffmpeg: %w", err)
+		}
+	}()
+	if config.Protocol == ProtocolSRT {
+		uplink.setConnection(address, cancel)
+		address, err = uplink.attachment.TranslateText(address)
+	} else {
+		address, err = startForwarder(ctx, address, uplink)
+	}
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	go forwardConnection(ctx, listener, address, uplink)
-
-	command := exec.CommandContext(ctx, "ffmpeg", "-v", "error", "-probesize", "32", "-f", "live_flv", "-i", "-", "-c", "copy",
-		"-flush_packets", "1", "-tcp_nodelay", "1", "-f", "flv", fmt.Sprintf("rtmp://%s/%s/%s", listener.Addr(), config.Channel, config.StreamKey))
-	p := &ffmpegPublisher{command: command, cancel: cancel}
-	if p.input, err = command.StdinPipe(); err == nil {
-		err = command.Start()
+	command := exec.CommandContext(ctx, "ffmpeg", append([]string{"-v", "error", "-probesize", "32", "-f", "live_flv", "-i", "-", "-c", "copy"},
+		ListOutputArguments(config.Protocol, address, config.Channel, config.StreamKey)...)...)
+	p := &ffmpegPublisher{command: command, cancel: cancel, header: buildFLVHeader(config.HasAudio)}
+	if p.input, err = command.StdinPipe(); err != nil {
+		return nil, err
 	}
-	if err != nil {
-		cancel()
-		return nil, fmt.Errorf("start ffmpeg: %w", err)
+	if config.Protocol == ProtocolSRT {
+		p.input = &stallingWriter{ctx, p.input, uplink}
 	}
-	return p, nil
+	return p, command.Start()
 }
 
-// forwardConnection connects the listener's first client to address. Any failure closes the client's connection.
+// stallingWriter applies the stalls of an uplink to the input of a sender whose socket is out of reach.
+type stallingWriter struct {
+	ctx    context.Context
+	writer io.Writer
+	uplink *uplink
+}
+
+func (w *stallingWriter) Write(data []byte) (int, error) {
+	if err := w.uplink.waitUntilRunning(w.ctx); err != nil {
+		return 0, err
+	}
+	return w.writer.Write(data)
+}
+
+// startForwarder returns a local address whose first client is connected to address through uplink.
+func startForwarder(ctx context.Context, address string, uplink *uplink) (string, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	go forwardConnection(ctx, listener, address, uplink)
+	return listener.Addr().String(), nil
+}
+
+// forwardConnection closes the client's connection on any failure.
 func forwardConnection(ctx context.Context, listener net.Listener, address string, uplink *uplink) {
 	client, err := listener.Accept()
 	if err != nil {
@@ -75,23 +115,11 @@ func forwardConnection(ctx context.Context, listener net.Listener, address strin
 
 // WriteFrames blocks while ffmpeg's connection does.
 func (p *ffmpegPublisher) WriteFrames(frames ...media.Frame) error {
-	const (
-		fileHeader       = "FLV\x01\x01\x00\x00\x00\x09\x00\x00\x00\x00"
-		sequenceHeader   = "\x17\x00\x00\x00\x00"
-		keyframeHeader   = "\x17\x01\x00\x00\x00"
-		deltaFrameHeader = "\x27\x01\x00\x00\x00"
-	)
-	var data []byte
+	data := p.header
+	p.header = nil
 	for _, frame := range frames {
-		switch {
-		case frame.Track != FFmpegRungIndex:
-		case frame.DecodeTime == 0:
-			data = appendVideoTag([]byte(fileHeader), 0, sequenceHeader, buildDecoderConfiguration())
-			fallthrough
-		case frame.IsKeyframe:
-			data = appendVideoTag(data, frame.DecodeTime, keyframeHeader, frame.Data)
-		default:
-			data = appendVideoTag(data, frame.DecodeTime, deltaFrameHeader, frame.Data)
+		if frame.Track == FFmpegRungIndex || frame.Track == media.AudioTrack {
+			data = appendFLVFrame(data, frame)
 		}
 	}
 	if _, err := p.input.Write(data); err != nil {
@@ -100,27 +128,11 @@ func (p *ffmpegPublisher) WriteFrames(frames ...media.Frame) error {
 	return nil
 }
 
-// WriteCue drops the cue, because RTMP carries none.
+// WriteCue drops the cue, because neither protocol carries one.
 func (*ffmpegPublisher) WriteCue(media.Cue, int64) error { return nil }
 
 // Abort kills ffmpeg.
 func (p *ffmpegPublisher) Abort() {
 	p.cancel()
 	_ = p.command.Wait() // It reports the kill.
-}
-
-// buildDecoderConfiguration returns the rung's AVCDecoderConfigurationRecord.
-func buildDecoderConfiguration() []byte {
-	sps, pps := buildSPS(&rungs[FFmpegRungIndex]), buildPPS()
-	return slices.Concat([]byte{1}, sps[1:4], []byte{0xff, 0xe1, 0, byte(len(sps))}, sps, []byte{1, 0, byte(len(pps))}, pps)
-}
-
-// appendVideoTag appends an FLV tag and its trailing size.
-func appendVideoTag(buffer []byte, decodeTime int64, header string, body []byte) []byte {
-	const typeVideo, tagHeaderSize = 9, 11
-	size, milliseconds := uint32(len(header)+len(body)), uint32(media.TicksToDuration(decodeTime).Milliseconds())
-	buffer = binary.BigEndian.AppendUint32(buffer, typeVideo<<24|size)
-	buffer = binary.BigEndian.AppendUint32(buffer, milliseconds<<8|milliseconds>>24)
-	buffer = append(append(append(buffer, 0, 0, 0), header...), body...)
-	return binary.BigEndian.AppendUint32(buffer, tagHeaderSize+size)
 }

@@ -14,9 +14,21 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/network/shaper/tun"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wait"
+)
+
+// Protocol is how a host sends its stream.
+type Protocol string
+
+// The protocols. A Host sends RTMP and SRT through ffmpeg, and then only one rung. When ffmpeg exits, a new session
+// starts at the next address.
+const (
+	ProtocolNative Protocol = ""
+	ProtocolRTMP   Protocol = "rtmp"
+	ProtocolSRT    Protocol = "srt"
 )
 
 // HostConfig configures the synthetic encoder of one channel.
@@ -45,8 +57,9 @@ type HostConfig struct {
 	StartDelay time.Duration
 	// HasUplinkFaults enables Host.SetUplinkStalled and Host.ResetConnection, at the cost of vectored writes.
 	HasUplinkFaults bool
-	// UsesFFmpeg publishes one rung over RTMP through ffmpeg. When ffmpeg exits, a new session starts at the next address.
-	UsesFFmpeg bool
+	Protocol        Protocol
+	// Link, unless it is nil, carries the host's packets.
+	Link *tun.Attachment
 	// OnAcknowledgement, Recorder and Logger may be nil.
 	OnAcknowledgement func(native.Acknowledgement)
 	Recorder          *history.Recorder
@@ -73,14 +86,18 @@ type Host struct {
 	uplink            *uplink
 	isRungStopped     [RungCount]bool
 	isRefusalExpected bool
+	isStopped         bool
 }
 
-// errRestarted ends a session that RestartSession has replaced.
-var errRestarted = errors.New("session was restarted")
+// These end a session after RestartSession and StopSession.
+var (
+	errRestarted = errors.New("session was restarted")
+	errStopped   = errors.New("session was stopped")
+)
 
 // NewHost returns a Host that is not yet publishing.
 func NewHost(config HostConfig) *Host {
-	return &Host{config: config, restart: make(chan struct{}, 1), uplink: newUplink()}
+	return &Host{config: config, restart: make(chan struct{}, 1), uplink: newUplink(config.Link)}
 }
 
 // Run publishes until ctx ends, and then returns nil. It returns an error if the cluster refuses the channel or ends
@@ -106,7 +123,7 @@ func (h *Host) RunFrom(ctx context.Context, startTime time.Time) error {
 		h.mutex.Lock()
 		isRefusalExpected := h.isRefusalExpected
 		h.mutex.Unlock()
-		if !isRefusalExpected {
+		if !isRefusalExpected && !errors.Is(err, errStopped) {
 			return fmt.Errorf("publish channel %s: %w", config.Channel, err)
 		}
 		select {
@@ -142,6 +159,9 @@ func (h *Host) runSession(ctx context.Context, startTime time.Time) error {
 		}
 		if index%session.KeyframeInterval == 0 {
 			sent := history.Sent{Channel: config.Channel, Session: session.ID, FrameCount: index + session.KeyframeInterval}
+			if config.OmitsCaptureTimes || config.Protocol != ProtocolNative {
+				sent.HiddenDelay = config.ExtraSourceDelay
+			}
 			config.Recorder.Record(history.Event{Sent: &sent})
 		}
 		if err := h.publishFrames(publisher, index, &config); err != nil {
@@ -159,7 +179,7 @@ type framePublisher interface {
 }
 
 func (h *Host) startPublisher(ctx context.Context, config HostConfig, session Session, uplink *uplink) (framePublisher, error) {
-	if config.UsesFFmpeg {
+	if config.Protocol != ProtocolNative {
 		return startFFmpegPublisher(ctx, config, config.rankAddresses()[h.ffmpegExitCount%len(config.Addresses)], uplink)
 	}
 	publisherConfig := native.PublisherConfig{
@@ -170,7 +190,7 @@ func (h *Host) startPublisher(ctx context.Context, config HostConfig, session Se
 	if config.HasAudio {
 		addAudioTrack(&publisherConfig.Format)
 	}
-	if config.HasUplinkFaults {
+	if config.HasUplinkFaults || config.Link != nil {
 		publisherConfig.Dial = uplink.dial
 	}
 	return native.NewPublisher(publisherConfig)
@@ -180,7 +200,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	frameRate := cmp.Or(h.config.FrameRate, DefaultFrameRate)
-	if h.config.UsesFFmpeg {
+	if h.config.Protocol != ProtocolNative {
 		frameRate = ffmpegFrameRate
 	}
 	captureTime := history.Now().Add(-IngestDelay - h.config.ExtraSourceDelay - time.Since(startTime))
@@ -195,9 +215,12 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 // publishFrames sends the frame with the given index on every rung, after its cue if it announces a deal.
 func (h *Host) publishFrames(publisher framePublisher, index int, config *HostConfig) error {
 	h.mutex.Lock()
-	session, isRungStopped, hasAudio := h.session, h.isRungStopped, h.config.HasAudio
+	session, isStopped, isRungStopped, hasAudio := h.session, h.isStopped, h.isRungStopped, h.config.HasAudio
 	h.nextIndex = index + 1
 	h.mutex.Unlock()
+	if isStopped {
+		return errStopped
+	}
 
 	if session.IsAnnouncement(index) {
 		dealNumber := index / session.AnnouncementInterval

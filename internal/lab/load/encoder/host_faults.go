@@ -5,6 +5,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"vaselka/internal/lab/network/shaper/tun"
 )
 
 // abandonedUplinkLifetime is how long the connection of a replaced session stays open and silent.
@@ -18,11 +20,19 @@ func (h *Host) RestartSession(config HostConfig) {
 	abandoned := h.uplink
 	abandoned.setStalled(true)
 	time.AfterFunc(abandonedUplinkLifetime, func() { abandoned.setStalled(false) })
-	h.config, h.uplink = config, newUplink()
+	h.config, h.uplink, h.isStopped = config, newUplink(config.Link), false
 	select {
 	case h.restart <- struct{}{}:
 	default:
 	}
+}
+
+// StopSession closes the connection without ending the broadcast, and makes Run wait for RestartSession.
+func (h *Host) StopSession() {
+	h.mutex.Lock()
+	h.isStopped = true
+	h.mutex.Unlock()
+	h.ResetConnection() // It ends a write that blocks.
 }
 
 // ExpectRefusal makes Run wait for RestartSession if the current session is refused, instead of returning.
@@ -51,7 +61,7 @@ func (h *Host) OmitKeyframe() {
 // SetUplinkStalled holds back or releases everything that the host sends, including connection attempts and closes.
 func (h *Host) SetUplinkStalled(isStalled bool) { h.currentUplink().setStalled(isStalled) }
 
-// ResetConnection ends the current connection with a TCP reset.
+// ResetConnection ends the current connection with a TCP reset, or by killing ffmpeg if it uses SRT.
 func (h *Host) ResetConnection() { h.currentUplink().reset() }
 
 // ServerAddress returns the address of the host's newest connection, or "".
@@ -59,10 +69,7 @@ func (h *Host) ServerAddress() string {
 	link := h.currentUplink()
 	link.mutex.Lock()
 	defer link.mutex.Unlock()
-	if link.latestSocket == nil {
-		return ""
-	}
-	return link.latestSocket.RemoteAddr().String()
+	return link.serverAddress
 }
 
 func (h *Host) currentUplink() *uplink {
@@ -73,15 +80,20 @@ func (h *Host) currentUplink() *uplink {
 
 // uplink is the sending direction of one session's network path.
 type uplink struct {
+	// attachment may be nil.
+	attachment *tun.Attachment
+
 	mutex sync.Mutex
 	// running is closed unless the uplink is stalled.
-	running      chan struct{}
-	isStalled    bool
-	latestSocket *net.TCPConn
+	running   chan struct{}
+	isStalled bool
+	// serverAddress and resetConnection belong to the newest connection.
+	serverAddress   string
+	resetConnection func()
 }
 
-func newUplink() *uplink {
-	link := &uplink{running: make(chan struct{})}
+func newUplink(attachment *tun.Attachment) *uplink {
+	link := &uplink{attachment: attachment, running: make(chan struct{}), resetConnection: func() {}}
 	close(link.running)
 	return link
 }
@@ -112,13 +124,19 @@ func (u *uplink) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err := u.waitUntilRunning(ctx); err != nil {
 		return nil, err
 	}
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	dialedAddress, err := u.attachment.TranslateText(address)
 	if err != nil {
 		return nil, err
 	}
-	u.mutex.Lock()
-	defer u.mutex.Unlock()
-	u.latestSocket = socket.(*net.TCPConn)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", dialedAddress)
+	if err != nil {
+		return nil, err
+	}
+	u.setConnection(address, func() {
+		// Both calls fail only if the socket is already closed.
+		_ = socket.(*net.TCPConn).SetLinger(0)
+		_ = socket.Close()
+	})
 	conn := &uplinkConn{Conn: socket, uplink: u}
 	conn.ctx, conn.cancel = context.WithCancel(context.Background())
 	return conn, nil
@@ -127,11 +145,13 @@ func (u *uplink) dial(ctx context.Context, address string) (net.Conn, error) {
 func (u *uplink) reset() {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if u.latestSocket != nil {
-		// Both calls fail only if the socket is already closed.
-		_ = u.latestSocket.SetLinger(0)
-		_ = u.latestSocket.Close()
-	}
+	u.resetConnection()
+}
+
+func (u *uplink) setConnection(serverAddress string, reset func()) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.serverAddress, u.resetConnection = serverAddress, reset
 }
 
 type uplinkConn struct {

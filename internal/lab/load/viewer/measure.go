@@ -44,7 +44,7 @@ func (m *meter) initialize(config *Config, result *report.Result) {
 
 func (c *Config) computeCeiling(endTime time.Duration) trace.Ceiling {
 	if c.Path.Trace == nil {
-		return trace.Ceiling{DealReach: 1}
+		return trace.Ceiling{DealReach: c.Stream.ComputeReach(endTime - c.Join)}
 	}
 	return c.Path.Trace.ComputeCeiling(cmp.Or(c.Stream, trace.ReferenceStream), c.Path.Offset+c.Join-c.Path.StartTime, endTime-c.Join)
 }

@@ -30,6 +30,8 @@ type Population struct {
 	// traces lists the traces of all sets.
 	traces  []*trace.Trace
 	weights map[string]float64
+	// uplinks holds the link of each channel's host, or is nil.
+	uplinks []shaper.PathConfig
 }
 
 // NewPopulation loads or generates the scenario's traces, and checks the names of its sets and players.
@@ -65,6 +67,7 @@ func NewPopulationWithSets(description *scenario.Scenario, sets []trace.Set) (*P
 			}
 		}
 	}
+	p.drawUplinks()
 	return p, nil
 }
 
@@ -138,7 +141,7 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 	algorithm, _ := baseline.Find(session.Viewer.ABR) // NewPopulation has checked the name.
 	config := Config{
 		Player: player.Config{URL: url, Algorithm: algorithm, Seed: seed, MaxBitrate: 1000 * audience.MaxBitrateKbps},
-		Stream: p.describeStream(session.Channel),
+		Stream: p.describeStream(session),
 		Join:   session.Join, Leave: session.Leave,
 		IsModelled: p.scenario.Shaper == scenario.ShaperStream,
 		TCP: shaper.TCPConfig{
@@ -167,9 +170,13 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 	return config
 }
 
-func (p *Population) describeStream(channelNumber int) trace.Stream {
+func (p *Population) describeStream(session scenario.Session) trace.Stream {
 	stream, channels := trace.ReferenceStream, &p.scenario.Channels
-	stream.SourceDelay = channels.SelectSourceDelay(channelNumber)
+	stream.SourceDelay = channels.SelectSourceDelay(session.Channel)
+	if p.uplinks != nil {
+		uplink := p.uplinks[session.Channel-1]
+		stream.Uplink, stream.UplinkOffset = uplink.Trace, uplink.Offset+session.Join
+	}
 	if ladder := channels.LadderKbps; len(ladder) > 0 {
 		stream.LowestBitrate, stream.HighestBitrate = 1000*float64(ladder[0]), 1000*float64(ladder[len(ladder)-1])
 	}

@@ -13,6 +13,10 @@ type Stream struct {
 	LowestBitrate, HighestBitrate float64
 	// SourceDelay is the time from the end of a part's capture until an edge has it.
 	SourceDelay time.Duration
+	// Uplink, unless it is nil, is the host's link, which is at UplinkOffset when the session starts. An ideal host
+	// sends the lowest rung over it, and that time adds to SourceDelay.
+	Uplink       *Trace
+	UplinkOffset time.Duration
 }
 
 // ReferenceStream is the synthetic encoder's ladder with the reference source delay.
@@ -34,33 +38,60 @@ type Ceiling struct {
 // ComputeCeiling returns the ceiling of a session that starts at offset and lasts for duration.
 func (t *Trace) ComputeCeiling(stream Stream, offset, duration time.Duration) Ceiling {
 	return Ceiling{
-		DealReach: t.computeIdealReach(stream, offset, duration), CappedBitrate: t.computeCappedBitrate(stream, offset, duration),
+		DealReach: stream.computeReach(duration, t.newIdealLink(offset)), CappedBitrate: t.computeCappedBitrate(stream, offset, duration),
 	}
 }
 
-func (t *Trace) computeIdealReach(stream Stream, offset, duration time.Duration) float64 {
+// ComputeReach returns the Ceiling.DealReach of a viewer whose own link is perfect.
+func (s Stream) ComputeReach(duration time.Duration) float64 { return s.computeReach(duration) }
+
+func (s Stream) computeReach(duration time.Duration, links ...idealLink) float64 {
 	segmentCount := int((duration - Deadline - time.Second) / time.Second)
 	if segmentCount <= 0 {
 		return 1
 	}
-	availableCursor := t.newCursor(0, offset, true)
-	deadlineCursor := availableCursor
-	consumedBytes, deliveredCount := 0.0, 0
+	if s.Uplink != nil {
+		links = append([]idealLink{s.Uplink.newIdealLink(s.UplinkOffset)}, links...)
+	}
+	deliveredCount := 0
 	for segmentIndex := range segmentCount {
 		for partIndex, share := range partShares {
 			captureTime := time.Duration(segmentIndex)*time.Second + time.Duration(partIndex)*partDuration
-			availableTime, deadline := captureTime+partDuration+stream.SourceDelay, captureTime+Deadline
-			endBytes := max(consumedBytes, availableCursor.BytesUntil(availableTime)) + share*stream.LowestBitrate/8
-			// Send deadlines do not increase when the RTT jumps, so each is looked up from a copy.
-			sendCursor := availableCursor
-			if endBytes > sendCursor.BytesUntil(max(availableTime, deadline-deadlineCursor.SeekTime(deadline).RTT/2)) {
+			availableTime, isInTime := captureTime+partDuration+s.SourceDelay, true
+			for index := 0; index < len(links) && isInTime; index++ {
+				availableTime, isInTime = links[index].sendPart(share*s.LowestBitrate/8, availableTime, captureTime+Deadline)
+			}
+			if !isInTime {
 				break
 			}
-			consumedBytes = endBytes
 			deliveredCount++
 		}
 	}
 	return float64(deliveredCount) / float64(segmentCount*len(partShares))
+}
+
+// idealLink carries parts in order, without overhead.
+type idealLink struct {
+	availableCursor, deadlineCursor Cursor
+	consumedBytes                   float64
+}
+
+func (t *Trace) newIdealLink(offset time.Duration) idealLink {
+	cursor := t.newCursor(0, offset, true)
+	return idealLink{availableCursor: cursor, deadlineCursor: cursor}
+}
+
+// sendPart spends no capacity on a part that would miss its deadline.
+func (l *idealLink) sendPart(size float64, availableTime, deadline time.Duration) (arrivalTime time.Duration, isInTime bool) {
+	endBytes := max(l.consumedBytes, l.availableCursor.BytesUntil(availableTime)) + size
+	// Send deadlines do not increase when the RTT jumps, so each is looked up from a copy.
+	sendCursor, sendDeadline := l.availableCursor, deadline-l.deadlineCursor.SeekTime(deadline).RTT/2
+	sendTime, row := sendCursor.SeekBytes(endBytes, sendDeadline)
+	if sendTime > sendDeadline {
+		return 0, false
+	}
+	l.consumedBytes = endBytes
+	return sendTime + row.RTT/2, true
 }
 
 func (t *Trace) computeCappedBitrate(stream Stream, offset, duration time.Duration) float64 {

@@ -1,6 +1,12 @@
 package trace
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
+
+// Unlimited is a link that is faster than any stream, for longer than any run.
+var Unlimited = New("unlimited", "unlimited", []Row{{Duration: 24 * time.Hour, Bandwidth: 1e9}})
 
 // Scale returns a copy of the trace whose mean bandwidth is meanBandwidth, in bit/s. That turns the recording of a
 // downlink into a plausible uplink: it keeps the outages, the losses and the round trips.

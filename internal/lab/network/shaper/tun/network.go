@@ -164,6 +164,18 @@ func (a *Attachment) Translate(server netip.AddrPort) (netip.AddrPort, error) {
 	return netip.AddrPortFrom(netip.AddrFrom4(added.virtual), server.Port()), nil
 }
 
+// TranslateText is Translate for a host:port. A nil Attachment is a direct link.
+func (a *Attachment) TranslateText(server string) (string, error) {
+	if a == nil {
+		return server, nil
+	}
+	address, err := netip.ParseAddrPort(server)
+	if err == nil {
+		address, err = a.Translate(address)
+	}
+	return address.String(), err
+}
+
 // Detach lets other viewers reuse the attachment's addresses. Until one does, its last packets are still forwarded.
 func (a *Attachment) Detach() {
 	a.routeMutex.Lock()

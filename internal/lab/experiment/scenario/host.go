@@ -1,0 +1,73 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/encoder"
+)
+
+// Uplink gives each host a trace of the scenario's mix, which is scaled to a mean capacity from this range.
+type Uplink struct {
+	MinMbps float64 `yaml:"min_mbps"`
+	MaxMbps float64 `yaml:"max_mbps"`
+}
+
+// UplinkStep is one state of a host's link during ActionShapeUplink.
+type UplinkStep struct {
+	Duration time.Duration `yaml:"duration"`
+	// Capacity is relative to the bitrate of the host's packets. It is unlimited if it is nil.
+	Capacity *float64 `yaml:"capacity"`
+	// Delay is added in each direction.
+	Delay    time.Duration `yaml:"delay"`
+	LossRate float64       `yaml:"loss"`
+	// ExpectedHealth, unless it is empty, is the state that the admin API must report at the end of the step.
+	ExpectedHealth admin.HealthState `yaml:"health"`
+}
+
+// SelectProtocol returns the protocol of the host of the channel with the given number.
+func (c Channels) SelectProtocol(number int) encoder.Protocol {
+	switch laterCount := c.Count - number; {
+	case laterCount < c.RTMPCount:
+		return encoder.ProtocolRTMP
+	case laterCount < c.RTMPCount+c.SRTCount:
+		return encoder.ProtocolSRT
+	}
+	return encoder.ProtocolNative
+}
+
+// ShapesUplinks reports whether the hosts send through the packet-level shaper.
+func (s *Scenario) ShapesUplinks() bool {
+	return s.Channels.Uplink != nil || slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Action == ActionShapeUplink })
+}
+
+func (s *Scenario) validateHosts(v *validator) {
+	channels := s.Channels
+	requireRange(v, "channels.rtmp", channels.RTMPCount, 0, max(0, channels.Count))
+	requireRange(v, "channels.srt", channels.SRTCount, 0, max(0, channels.Count-channels.RTMPCount))
+	v.require(channels.SRTCount == 0 || s.Cluster.IngestCount > 0, "cluster.ingests", s.Cluster.IngestCount,
+		"at least 1, because origins do not accept SRT")
+	if uplink := channels.Uplink; uplink != nil {
+		requireRange(v, "channels.uplink.min_mbps", uplink.MinMbps, 0.001, maxMbps)
+		requireRange(v, "channels.uplink.max_mbps", uplink.MaxMbps, uplink.MinMbps, maxMbps)
+	}
+}
+
+func (s *Scenario) validateUplinkSteps(v *validator, path string, steps []UplinkStep) {
+	const maxCapacity = 1000
+	v.require(len(steps) > 0, path, "empty", "a list such as [{duration: 30s, capacity: 0.9}]")
+	for index, step := range steps {
+		stepPath := fmt.Sprintf("%s[%d].", path, index)
+		requireRange(v, stepPath+"duration", step.Duration, time.Millisecond, s.Duration)
+		requireRange(v, stepPath+"delay", step.Delay, 0, s.Duration)
+		requireRange(v, stepPath+"loss", step.LossRate, 0, 1)
+		if step.Capacity != nil {
+			requireRange(v, stepPath+"capacity", *step.Capacity, 0, maxCapacity)
+		}
+		if step.ExpectedHealth != "" {
+			requireOneOf(v, stepPath+"health", step.ExpectedHealth, admin.HealthOK, admin.HealthHost)
+		}
+	}
+}
