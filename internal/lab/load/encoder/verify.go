@@ -56,7 +56,7 @@ func VerifyFrame(data []byte) (FrameInfo, error) {
 	expected := scratchBuffers.Get().(*[]byte)
 	defer scratchBuffers.Put(expected)
 	*expected = session.AppendFrameData((*expected)[:0], rungIndex, index)
-	if !bytes.Equal(data, *expected) {
+	if !bytes.Equal(data, *expected) && !bytes.Equal(removeTransportUnits(data, rungIndex), *expected) {
 		return FrameInfo{}, fmt.Errorf("frame %d of session %016x rung %d (%d bytes) differs from the %d bytes encoded",
 			index, session.ID, rungIndex, len(data), len(*expected))
 	}
@@ -69,6 +69,15 @@ func VerifyFrame(data []byte) (FrameInfo, error) {
 		IsKeyframe:     session.IsKeyframe(index),
 		IsAnnouncement: session.IsAnnouncement(index),
 	}, nil
+}
+
+// removeTransportUnits returns a frame without the NAL units that MPEG-TS requires: the access unit delimiter, and
+// exact copies of the rung's parameter sets.
+func removeTransportUnits(data []byte, rungIndex int) []byte {
+	for _, unit := range [][]byte{{0x09, 0xf0}, buildSPS(&rungs[rungIndex]), buildPPS()} {
+		data = bytes.Replace(data, append([]byte{0, 0, 0, byte(len(unit))}, unit...), nil, 1)
+	}
+	return data
 }
 
 // ReadIdentity returns the channel and the true capture time of the first frame in data, without verifying it.
