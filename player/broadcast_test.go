@@ -14,7 +14,7 @@ const (
 )
 
 var testLadder = media.Ladder{
-	{Name: "240p", Bitrate: 300e3}, {Name: "360p", Bitrate: 700e3}, {Name: "480p", Bitrate: 1400e3},
+	{Name: "240p", Bitrate: 300e3, Codecs: "avc1.42c015,mp4a.40.2"}, {Name: "360p", Bitrate: 700e3}, {Name: "480p", Bitrate: 1400e3},
 	{Name: "720p", Bitrate: 2800e3}, {Name: "1080p", Bitrate: 5000e3},
 }
 
@@ -29,6 +29,7 @@ type channel struct {
 	dateOrigin       time.Time
 	segmentPartCount int
 	absentRungs      []int
+	cues             []media.Cue
 	isStopped        bool
 }
 
@@ -57,7 +58,7 @@ func (c *channel) append(kind media.Kind, captureTime, duration time.Duration) {
 		}
 	}
 	c.records, c.captureTimes[header.Position] = append(c.records, &media.Record{Header: header}), captureTime
-	c.next.Index, c.next.Position, c.next.Cues = header.Index+1, header.NextPosition(), nil
+	c.next.Index, c.next.Position, c.next.Cues = header.Index+1, header.NextPosition(), c.cues
 }
 
 func (c *channel) endSegment() {

@@ -28,7 +28,7 @@ func TestMaxBitrateLimitsTheRung(t *testing.T) {
 		s := newSession(t, "")
 		s.player.SetMaxBitrate(bitrate)
 		s.runFor(20 * time.Second)
-		assert.Equal(t, expectedRung, s.status().Rung)
+		assert.Equal(t, expectedRung, s.getStatus().Rung)
 		assert.Zero(t, countRequests(s, func(r player.Request) bool { return r.Rung > expectedRung }))
 	}
 }
@@ -53,5 +53,5 @@ func TestBitrateReturnsWhenTheCeilingIsLifted(t *testing.T) {
 	s.runFor(20 * time.Second)
 	s.bandwidth, s.bitrateCeiling = 20e6, 0
 	s.runFor(10 * time.Second)
-	assert.Equal(t, topRung, s.status().Rung)
+	assert.Equal(t, topRung, s.getStatus().Rung)
 }

@@ -48,13 +48,13 @@ func (p *Player) ChangeChannel(now time.Duration, url string) error {
 	if err != nil {
 		return err
 	}
-	if kept := p.current.describeActive(now); kept.id != 0 {
+	if kept := p.current.describeActive(now); kept.id != 0 && !p.current.isRefused() {
 		p.releasePrevious()
 		p.previous = kept
 	}
 	p.current.stop(now)
 	next := p.prefetch.session
-	if next == nil || !p.prefetch.isFor(source) || next.playlist == nil && next.refusalStatus != 0 || next.state == StateEnded {
+	if next == nil || !p.prefetch.isFor(source) || next.isRefused() || next.state == StateEnded {
 		p.stopPrefetch(now)
 		if p.previous.id != 0 {
 			source.Query = strings.TrimPrefix(source.Query+"&"+swipeQuery, "&")
@@ -67,6 +67,9 @@ func (p *Player) ChangeChannel(now time.Duration, url string) error {
 	p.current.handleTimer(now)
 	return nil
 }
+
+// isRefused reports that the session has had refusals and no playlist.
+func (s *session) isRefused() bool { return s.playlist == nil && s.refusalStatus != 0 }
 
 func (p *prefetch) isFor(source *Source) bool { return p.source != nil && *p.source == *source }
 

@@ -23,7 +23,7 @@ func TestChangeOfChannelKeepsTheConnectionAndTheEstimate(t *testing.T) {
 	assert.Equal(t, 1, s.connectCount, "only the router needs a connection")
 	assert.Less(t, s.intervals[0].Start-changeTime, 6*s.roundTrip)
 	assert.Equal(t, topRung, s.intervals[0].Rung)
-	assert.Equal(t, topRung, s.status().Rung)
+	assert.Equal(t, topRung, s.getStatus().Rung)
 	assert.Equal(t, len(s.requests), countRequests(s, isForNextChannel))
 	s.requireReach(5*time.Second, 0)
 }
@@ -33,7 +33,7 @@ func TestChangeOfChannelClosesAnEdgeThatDoesNotServeIt(t *testing.T) {
 	s.edges = [2]string{spare, backup}
 	s.changeChannel(nextURL)
 	s.runFor(time.Second)
-	assert.Equal(t, spare, s.status().Server)
+	assert.Equal(t, spare, s.getStatus().Server)
 	assert.Len(t, s.connections, 1)
 }
 
@@ -50,15 +50,15 @@ func TestPrefetchedChannelPlaysAtOnce(t *testing.T) {
 		s.edges, s.requests = edges, nil
 		s.prefetch(nextURL)
 		s.requireReach(time.Minute, 0)
-		assert.Equal(t, topRung, s.status().Rung)
+		assert.Equal(t, topRung, s.getStatus().Rung)
 		assert.Zero(t, countRequests(s, func(r player.Request) bool { return isForNextChannel(r) && r.Rung > 0 }))
 		assert.Less(t, len(s.bodies), 20, "old parts are discarded")
 
 		s.changeChannel(nextURL)
-		assert.Equal(t, player.StatePlaying, s.status().State)
-		assert.Less(t, s.status().Latency, deadline)
+		assert.Equal(t, player.StatePlaying, s.getStatus().State)
+		assert.Less(t, s.getStatus().Latency, deadline)
 		s.requireReach(2*time.Second, 0)
-		assert.Equal(t, topRung, s.status().Rung)
+		assert.Equal(t, topRung, s.getStatus().Rung)
 		assert.Len(t, s.connections, 1)
 	}
 }
@@ -87,5 +87,5 @@ func TestPrefetchIsReadySoonAfterASwipe(t *testing.T) {
 	s.prefetch(routerURL)
 	s.runFor(2 * time.Second)
 	s.changeChannel(routerURL)
-	assert.Equal(t, player.StatePlaying, s.status().State)
+	assert.Equal(t, player.StatePlaying, s.getStatus().State)
 }

@@ -23,10 +23,41 @@ type connection struct {
 	retryTime time.Duration
 }
 
+// connectionList holds a session's connections in the order in which they were opened, without an allocation. A
+// connection keeps its address until it is removed.
+type connectionList struct {
+	slots [MaxConnectionCount]connection
+	// order holds the indexes of the count slots that are in use.
+	order [MaxConnectionCount]uint8
+	count int
+}
+
+// all yields the connections, oldest first. The caller may remove the one that it was given.
+func (l *connectionList) all(yield func(*connection) bool) {
+	order := l.order
+	for _, index := range order[:l.count] {
+		if !yield(&l.slots[index]) {
+			return
+		}
+	}
+}
+
+func (l *connectionList) add(added connection) *connection {
+	index := slices.Index(l.slots[:], connection{})
+	l.slots[index], l.order[l.count] = added, uint8(index)
+	l.count++
+	return &l.slots[index]
+}
+
+func (l *connectionList) remove(slot *connection) {
+	l.count = len(slices.DeleteFunc(l.order[:l.count], func(index uint8) bool { return &l.slots[index] == slot }))
+	*slot = connection{}
+}
+
 func (s *session) findConnection(id ConnectionID) *connection {
-	for index := range s.connections {
-		if s.connections[index].id == id && id != 0 {
-			return &s.connections[index]
+	for slot := range s.connections.all {
+		if slot.id == id {
+			return slot
 		}
 	}
 	return nil
@@ -45,8 +76,8 @@ func (s *session) activate(now time.Duration, slot *connection) {
 }
 
 func (s *session) closeOthers(kept ConnectionID) {
-	for index := range s.connections {
-		if slot := &s.connections[index]; slot.id != 0 && slot.id != kept {
+	for slot := range s.connections.all {
+		if slot.id != kept {
 			s.closeConnection(slot)
 		}
 	}
@@ -84,7 +115,7 @@ func (s *session) releaseConnection(slot *connection) {
 		s.truncateQueue(s.findFirstOutstanding())
 	}
 	s.reloads = slices.DeleteFunc(s.reloads, func(r reload) bool { return r.connection == slot.id })
-	*slot = connection{}
+	s.connections.remove(slot)
 }
 
 func (s *session) send(slot *connection, request Request) RequestID {

@@ -97,6 +97,8 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, sta
 	if isRouter && s.multivariant != nil {
 		// The known edges may return before the router lists them, so its turn does not use up a backoff.
 		s.failover.rotation, s.failover.nextAttemptTime = 0, now
+	} else if reason == "overloaded" {
+		s.failover.isBackupFull = true
 	}
 }
 

@@ -34,6 +34,8 @@ type failover struct {
 	// hasEdgeFailed reports a refusal, a reset or a stale answer from that edge. Silence alone does not set it,
 	// because its usual cause is the viewer's own link.
 	hasEdgeFailed bool
+	// isBackupFull reports that an attempt was refused for overload. The router then knows best which edge to try.
+	isBackupFull bool
 	// receiveTime is the last arrival of any byte on the active connection, and progressTime that of a new part or
 	// of media bytes.
 	receiveTime  time.Duration
@@ -77,8 +79,8 @@ func (s *session) maintainConnections(now time.Duration) {
 		return
 	}
 	if s.failover.active != 0 && s.failover.hasEdgeFailed && now >= s.silenceDeadline() {
-		for index := range s.connections {
-			if candidate := &s.connections[index]; candidate.isEdge() && candidate.id != s.failover.active {
+		for candidate := range s.connections.all {
+			if candidate.isEdge() && candidate.id != s.failover.active {
 				s.activate(now, candidate)
 				s.maintainConnections(now)
 				return
@@ -123,8 +125,8 @@ func (s *session) isDelayedBackup(edgeIndex int) bool {
 
 // recordEdgeFailure ends the preference for the current edge, and the delay of any connection to the backup.
 func (s *session) recordEdgeFailure() {
-	for index := range s.connections {
-		if slot := &s.connections[index]; s.isDelayedBackup(slot.edgeIndex) {
+	for slot := range s.connections.all {
+		if s.isDelayedBackup(slot.edgeIndex) {
 			slot.retryTime = 0
 		}
 	}
@@ -137,10 +139,12 @@ func (s *session) isStale(now time.Duration) bool {
 }
 
 func (s *session) connect(now time.Duration, edgeIndex int) {
-	slot := s.findFreeSlot(now)
+	if s.connections.count == MaxConnectionCount {
+		s.closeAttempt(now)
+	}
 	s.lastConnectionID++
-	*slot = connection{id: s.lastConnectionID, edgeIndex: edgeIndex, openTime: now}
-	s.driver.Connect(slot.id, s.activeSource(edgeIndex, 0).Server)
+	s.connections.add(connection{id: s.lastConnectionID, edgeIndex: edgeIndex, openTime: now})
+	s.driver.Connect(s.lastConnectionID, s.activeSource(edgeIndex, 0).Server)
 
 	interval := max(s.strategy.AttemptInterval, 2*s.roundTrip.minimum)
 	if s.playlist == nil {
@@ -160,26 +164,19 @@ func (s *session) scheduleAttempt(now, delay time.Duration) {
 	s.failover.nextAttemptTime = now + s.addJitter(delay)
 }
 
-// findFreeSlot returns an unused slot. If there is none, it closes the second-oldest attempt, or the oldest after
-// handshakeTimeout.
-func (s *session) findFreeSlot(now time.Duration) *connection {
-	var oldest, secondOldest *connection
-	for index := range s.connections {
-		switch slot := &s.connections[index]; {
-		case slot.id == 0:
-			return slot
+// closeAttempt closes the second-oldest attempt, or the oldest after handshakeTimeout.
+func (s *session) closeAttempt(now time.Duration) {
+	isOldest := true
+	for slot := range s.connections.all {
+		switch {
 		case slot.id == s.failover.active:
-		case oldest == nil || slot.id < oldest.id:
-			oldest, secondOldest = slot, oldest
-		case secondOldest == nil || slot.id < secondOldest.id:
-			secondOldest = slot
+		case isOldest && now-slot.openTime < handshakeTimeout:
+			isOldest = false
+		default:
+			s.closeConnection(slot)
+			return
 		}
 	}
-	if now-oldest.openTime < handshakeTimeout {
-		oldest = secondOldest
-	}
-	s.closeConnection(oldest)
-	return oldest
 }
 
 // scheduleRetry follows an explicit refusal. Another server is tried at once, and the only one after a delay.
@@ -193,5 +190,5 @@ func (s *session) scheduleRetry(now time.Duration) {
 
 // addJitter spreads a delay by 25% either way, so that the viewers of a failed server do not retry together.
 func (s *session) addJitter(delay time.Duration) time.Duration {
-	return delay*3/4 + delay*time.Duration(s.random.Uint64()>>56)/512
+	return time.Duration(float64(delay) * (0.75 + s.random.Float64()/2))
 }

@@ -104,9 +104,9 @@ func (s *session) abandonMigration() {
 // maintainMigration runs while the active connection works. It closes every attempt but that on the preferred edge,
 // which becomes active if it delivers a current playlist.
 func (s *session) maintainMigration(now time.Duration) {
-	for index := range s.connections {
-		switch slot := &s.connections[index]; {
-		case slot.id == 0 || slot.id == s.failover.active:
+	for slot := range s.connections.all {
+		switch {
+		case slot.id == s.failover.active:
 		case slot.id == s.migration.connection && now < slot.openTime+migrationTimeout:
 			s.wakeAt(slot.openTime + migrationTimeout)
 		default:

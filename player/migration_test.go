@@ -19,7 +19,7 @@ func TestLinkOutageSendsNoRequestToTheBackup(t *testing.T) {
 		s.runFor(outage)
 		s.isOffline = false
 		s.runFor(5 * time.Second)
-		assert.Equal(t, primary, s.status().Server, "outage %v", outage)
+		assert.Equal(t, primary, s.getStatus().Server, "outage %v", outage)
 		assert.False(t, slices.ContainsFunc(s.requests, func(request player.Request) bool {
 			return request.Source.Server == backup
 		}), "outage %v", outage)
@@ -31,11 +31,11 @@ func TestPlayerReturnsToARecoveredPrimary(t *testing.T) {
 		s := startSteadySession(t)
 		s.setFault(primary, fault)
 		s.runAt(s.now+1400*time.Millisecond, func() {
-			assert.Equal(t, backup, s.status().Server, "fault %d", fault)
+			assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault)
 			s.setFault(primary, faultNone)
 		})
 		s.requireReach(6*time.Second, 0)
-		assert.Equal(t, primary, s.status().Server, "fault %d", fault)
+		assert.Equal(t, primary, s.getStatus().Server, "fault %d", fault)
 	}
 }
 
@@ -59,7 +59,7 @@ func TestPlayerStaysOnTheBackupAfterALongFailureOfThePrimary(t *testing.T) {
 		s.setFault(primary, faultNone)
 		s.silenceConnections()
 		s.runFor(20 * time.Second)
-		assert.Equal(t, backup, s.status().Server, "fault %d", fault)
+		assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault)
 	}
 }
 
@@ -70,7 +70,7 @@ func TestPlayerLeavesAnEdgeThatDrainsOrLags(t *testing.T) {
 		s := startSteadySession(t)
 		s.setFault(primary, fault)
 		s.connectCount = 0
-		s.runAt(s.now+timeout, func() { assert.Equal(t, backup, s.status().Server, "fault %d", fault) })
+		s.runAt(s.now+timeout, func() { assert.Equal(t, backup, s.getStatus().Server, "fault %d", fault) })
 		s.requireReach(30*time.Second, 0)
 		assert.Equal(t, 1, s.connectCount, "fault %d", fault)
 	}
@@ -82,8 +82,8 @@ func TestPlayerStaysWhenEveryEdgeIsEquallyLate(t *testing.T) {
 	s.setFault(backup, faultSlow)
 	s.connectCount = 0
 	s.requireReach(50*time.Second, 0)
-	assert.Equal(t, primary, s.status().Server)
-	assert.Equal(t, topRung, s.status().Rung)
+	assert.Equal(t, primary, s.getStatus().Server)
+	assert.Equal(t, topRung, s.getStatus().Rung)
 	assert.Equal(t, 1, s.connectCount)
 }
 
@@ -118,7 +118,7 @@ func TestPlayerThatBothEdgesRefuseFindsAnEdgeWithRoom(t *testing.T) {
 		assert.LessOrEqual(t, s.connectCount, 18)
 		s.edges = [2]string{spare, primary}
 		s.runFor(11 * time.Second)
-		assert.Equal(t, spare, s.status().Server)
+		assert.Equal(t, spare, s.getStatus().Server)
 	}
 }
 
@@ -127,10 +127,10 @@ func TestRetryBudgetDoesNotDelaySuccessiveFailovers(t *testing.T) {
 		for period := 3200 * time.Millisecond; period < 8*time.Second; period += 900 * time.Millisecond {
 			s := startSteadySession(t)
 			for range 6 {
-				failed := s.status().Server
+				failed := s.getStatus().Server
 				s.setFault(failed, fault)
 				s.runFor(1500 * time.Millisecond)
-				require.NotEqual(t, failed, s.status().Server, "fault %d every %v", fault, period)
+				require.NotEqual(t, failed, s.getStatus().Server, "fault %d every %v", fault, period)
 				s.runFor(1500 * time.Millisecond)
 				s.setFault(failed, faultNone)
 				s.runFor(period - 3*time.Second)

@@ -1,6 +1,7 @@
 package player_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
@@ -13,11 +14,11 @@ import (
 )
 
 const (
-	router    = "http://router:80"
+	router    = "http://router:8080"
 	routerURL = router + "/live/demo/index.m3u8"
-	primary   = "http://edge-1:80"
-	backup    = "http://edge-2:80"
-	spare     = "http://edge-3:80"
+	primary   = "http://edge-1:8080"
+	backup    = "http://edge-2:8080"
+	spare     = "http://edge-3:8080"
 
 	playlistHold = 400 * time.Millisecond
 )
@@ -64,14 +65,14 @@ func (s *session) Connect(id player.ConnectionID, server string) {
 		if s.faults[server] == faultKilled {
 			s.disconnect(id)
 		} else {
-			s.player.HandleConnected(s.now, id)
+			s.handleConnected(id)
 		}
 	})
 }
 
 func (s *session) disconnect(id player.ConnectionID) {
 	s.Close(id)
-	s.player.HandleDisconnected(s.now, id)
+	s.handleDisconnected(id)
 }
 
 // Close implements player.Driver.
@@ -175,13 +176,11 @@ func (s *session) serve(request *heldRequest) bool {
 func (s *session) serveMultivariant(request *heldRequest) {
 	directory := request.Source.Directory
 	text := hls.BuildMultivariantPlaylist(s.channel.last().Ladder, s.edges[0]+directory, s.edges[1]+directory).Render()
-	multivariant, err := player.ParseMultivariant(text, routerURL)
-	require.NoError(s.t, err)
-	s.respond(request, 400, true, func() { s.player.HandleMultivariant(s.now, request.ID, multivariant) })
+	s.respond(request, 400, true, func() { s.handlePlaylist(request.Request, text) })
 }
 
 func (s *session) servePlaylist(request *heldRequest) {
-	records, sendTime := s.channel.records, s.now
+	records := s.channel.records
 	if s.faults[request.Source.Server] == faultSlow {
 		records = records[:len(records)-1]
 	}
@@ -194,13 +193,7 @@ func (s *session) servePlaylist(request *heldRequest) {
 	if request.IsDelta {
 		render = built.RenderDelta
 	}
-	playlist, err := player.ParsePlaylist(render())
-	require.NoError(s.t, err)
-	s.respond(request, 500, true, func() {
-		s.player.HandleSendTime(request.ID, sendTime)
-		s.player.HandleBitrateCeiling(request.ID, s.bitrateCeiling)
-		s.player.HandlePlaylist(s.now, request.ID, playlist)
-	})
+	s.respond(request, 500, true, func() { s.handlePlaylist(request.Request, render()) })
 }
 
 // serveMedia sends one part, and reports whether that finishes the request.
@@ -211,7 +204,7 @@ func (s *session) serveMedia(request *heldRequest) bool {
 	case size == 0 && request.byteCount == 0:
 		s.refuse(request, http.StatusNotFound)
 	case size == 0:
-		s.respond(request, 0, true, func() { s.player.HandleComplete(s.now, request.ID, byteCount) })
+		s.respond(request, 0, true, func() { s.handleComplete(request.ID, byteCount) })
 	default:
 		isChunk := request.Kind == player.RequestSegment
 		s.respond(request, size, !isChunk, func() {
@@ -230,7 +223,7 @@ func (s *session) serveMedia(request *heldRequest) bool {
 
 func (s *session) completeBody(id player.RequestID, byteCount int) {
 	s.bodies[id] = true
-	s.player.HandleComplete(s.now, id, byteCount)
+	s.handleComplete(id, byteCount)
 }
 
 func (s *session) refuse(request *heldRequest, status int) {
@@ -238,7 +231,7 @@ func (s *session) refuse(request *heldRequest, status int) {
 		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
-		s.player.HandleRefusal(s.now, request.ID, status, reason)
+		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": reason})
 	})
 }
 
@@ -247,13 +240,17 @@ func (s *session) respond(request *heldRequest, size int, isLast bool, complete 
 	firstByteTime := max(s.now+s.roundTrip/2, s.linkFreeTime)
 	s.linkFreeTime = firstByteTime + time.Duration(float64(8*size)/s.bandwidth*float64(time.Second))
 	if request.byteCount == 0 {
-		s.deliverResponseAt(firstByteTime, request, false, func() { s.player.HandleHeaders(s.now, request.ID, http.StatusOK) })
+		fields := map[string]string{"Server-Timing": fmt.Sprint("sent;dur=", s.now.Milliseconds())}
+		if s.bitrateCeiling > 0 {
+			fields["CMSD-Dynamic"] = fmt.Sprint(`"edge";mb=`, s.bitrateCeiling/1000)
+		}
+		s.deliverResponseAt(firstByteTime, request, false, func() { s.handleResponse(request.ID, http.StatusOK, fields) })
 	}
 	const stepSize = 8000
 	for sentSize := 1; sentSize < size; sentSize += stepSize {
 		byteCount := request.byteCount + sentSize
 		arrivalTime := firstByteTime + (s.linkFreeTime-firstByteTime)*time.Duration(sentSize)/time.Duration(size)
-		s.deliverAt(arrivalTime, request.Connection, func() { s.player.HandleProgress(s.now, request.ID, byteCount) })
+		s.deliverAt(arrivalTime, request.Connection, func() { s.handleProgress(request.ID, byteCount) })
 	}
 	s.deliverResponseAt(s.linkFreeTime, request, isLast, complete)
 }

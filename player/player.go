@@ -11,7 +11,7 @@ type Player struct {
 	// decoder is nil unless the driver implements Decoder.
 	decoder          Decoder
 	config           Config
-	random           rand.PCG
+	random           *rand.Rand
 	lastConnectionID ConnectionID
 	lastRequestID    RequestID
 
@@ -30,15 +30,14 @@ func New(config Config, driver Driver) (*Player, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	p := &Player{driver: driver, config: config}
+	p := &Player{driver: driver, config: config, random: rand.New(rand.NewPCG(config.Seed, ^config.Seed))}
 	p.decoder, _ = driver.(Decoder)
-	p.random.Seed(config.Seed, ^config.Seed)
 	p.current = p.newSession(source)
 	return p, nil
 }
 
 func (p *Player) newSession(source *Source) session {
-	return session{Player: p, source: source, strategy: p.config.newStrategy(rand.New(&p.random)), wakeTime: Never}
+	return session{Player: p, source: source, strategy: p.config.newStrategy(p.random), wakeTime: Never}
 }
 
 // Start joins the channel.
@@ -88,6 +87,18 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 	// Both sessions forget the connection before either acts, because one may stop the other.
 	p.forEachSession(func(s *session) { s.recordDisconnection(now, connection) })
 	p.HandleTimer(now)
+}
+
+// HandleResponse reports a response's status and header fields, when its first bytes arrive. getField returns a field's
+// values joined by commas. It stands for HandleHeaders or HandleRefusal, and for the methods that report one field.
+func (p *Player) HandleResponse(now time.Duration, request RequestID, status int, getField func(name string) string) {
+	if status != statusOK {
+		p.HandleRefusal(now, request, status, getField("Vaselka-Reason"))
+		return
+	}
+	p.HandleHeaders(now, request, status)
+	p.HandleSendTime(request, ParseSendTime(getField("Server-Timing")))
+	p.HandleBitrateCeiling(request, ParseBitrateCeiling(getField("CMSD-Dynamic")))
 }
 
 // HandleHeaders reports a response's status, when its first bytes arrive. For a status other than 200, it is

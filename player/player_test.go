@@ -19,7 +19,7 @@ const topRung = 4
 func startSteadySession(t *testing.T) *session {
 	s := newSession(t, "")
 	s.runFor(20 * time.Second)
-	require.Equal(t, topRung, s.status().Rung)
+	require.Equal(t, topRung, s.getStatus().Rung)
 	return s
 }
 
@@ -31,7 +31,7 @@ func TestSteadyPlaybackNeedsOneRequestPairPerPartAndNoTimer(t *testing.T) {
 	assert.Zero(t, s.timerCount)
 	assert.Zero(t, s.connectCount)
 	assert.InDelta(t, 2.45, s.latency().Seconds(), 0.05)
-	assert.InDelta(t, s.latency().Seconds(), s.status().Latency.Seconds(), 0.01)
+	assert.InDelta(t, s.latency().Seconds(), s.getStatus().Latency.Seconds(), 0.01)
 }
 
 func TestEveryAlgorithmPlaysAndFollowsTheLinkRate(t *testing.T) {
@@ -40,12 +40,12 @@ func TestEveryAlgorithmPlaysAndFollowsTheLinkRate(t *testing.T) {
 			s := newSession(t, name)
 			s.bandwidth = 600e3
 			s.runFor(40 * time.Second)
-			assert.LessOrEqual(t, s.status().Rung, 1)
+			assert.LessOrEqual(t, s.getStatus().Rung, 1)
 			assert.Greater(t, s.intervals[len(s.intervals)-1].End, s.now-deadline)
 
 			s = newSession(t, name)
 			s.runFor(40 * time.Second)
-			assert.GreaterOrEqual(t, s.status().Rung, 2)
+			assert.GreaterOrEqual(t, s.getStatus().Rung, 2)
 			s.requireReach(10*time.Second, 0)
 		})
 	}
@@ -56,7 +56,7 @@ func TestLongRoundTripReachesTheTopRung(t *testing.T) {
 		s := newSession(t, "")
 		s.roundTrip = roundTrip
 		s.runFor(13 * time.Second)
-		assert.Equal(t, topRung, s.status().Rung, "round trip %v", roundTrip)
+		assert.Equal(t, topRung, s.getStatus().Rung, "round trip %v", roundTrip)
 		s.requireReach(30*time.Second, 0)
 	}
 }
@@ -68,7 +68,7 @@ func TestDropInBandwidthAtEveryPartIndex(t *testing.T) {
 		s.bandwidth = 1.2e6
 		// Two parts of the top rung have left the edge, and take 1.7 s.
 		s.requireReach(10*time.Second, time.Second)
-		assert.LessOrEqual(t, s.status().Rung, 2)
+		assert.LessOrEqual(t, s.getStatus().Rung, 2)
 	}
 }
 
@@ -88,7 +88,7 @@ func TestEdgeFailover(t *testing.T) {
 				s.setFault(primary, fault)
 				faultTime := s.now
 				s.runAt(faultTime+1500*time.Millisecond, func() {
-					assert.Equal(t, backup, s.status().Server)
+					assert.Equal(t, backup, s.getStatus().Server)
 					assert.Greater(t, s.receiveTime, faultTime+partDuration)
 				})
 				s.requireReach(5*time.Second, 0)
@@ -104,7 +104,7 @@ func TestLossOfBothEdgesAsksTheRouterAgain(t *testing.T) {
 		s.setFault(primary, fault)
 		s.setFault(backup, fault)
 		s.runFor(8 * time.Second)
-		assert.Equal(t, spare, s.status().Server, "fault %d", fault)
+		assert.Equal(t, spare, s.getStatus().Server, "fault %d", fault)
 		s.requireReach(5*time.Second, 0)
 	}
 }
@@ -130,7 +130,7 @@ func TestResumeAfterAMinuteInTheBackground(t *testing.T) {
 	s.runFor(time.Minute)
 	s.isSuspended, s.requests = false, nil
 	s.runFor(time.Second)
-	assert.Equal(t, player.StatePlaying, s.status().State)
+	assert.Equal(t, player.StatePlaying, s.getStatus().State)
 	assert.Less(t, len(s.requests), 60, "the backlog must not be fetched")
 	s.requireReach(5*time.Second, 0)
 }
@@ -139,12 +139,12 @@ func TestUnknownChannelIsReportedAndRetriedWithBackoff(t *testing.T) {
 	s := newSession(t, "")
 	s.setFault(router, faultUnknownChannel)
 	s.runFor(20 * time.Second)
-	assert.Equal(t, http.StatusNotFound, s.status().RefusalStatus)
+	assert.Equal(t, http.StatusNotFound, s.getStatus().RefusalStatus)
 	assert.Less(t, s.connectCount, 12)
 	s.setFault(router, faultNone)
 	s.runFor(11 * time.Second)
-	assert.Equal(t, player.StatePlaying, s.status().State)
-	assert.Zero(t, s.status().RefusalStatus)
+	assert.Equal(t, player.StatePlaying, s.getStatus().State)
+	assert.Zero(t, s.getStatus().RefusalStatus)
 }
 
 func TestServiceOutageCausesLessLoadThanPlayback(t *testing.T) {
@@ -178,7 +178,7 @@ func TestRefusalByTheRouterDoesNotDelayTheNextEdge(t *testing.T) {
 	}
 	s.setFault(backup, faultNone)
 	s.runFor(time.Second)
-	assert.Equal(t, backup, s.status().Server)
+	assert.Equal(t, backup, s.getStatus().Server)
 }
 
 func TestShortPauseOfTheSourceOpensNoConnection(t *testing.T) {
@@ -193,14 +193,8 @@ func TestMarkedLossAtEveryPartIndex(t *testing.T) {
 	for partIndex := range 5 {
 		s := startSteadySession(t)
 		s.runUntilPart(partIndex)
-		s.connectCount, s.channel.isStopped = 0, true
-		s.channel.endSegment()
-		for range 10 {
-			s.runFor(time.Second)
-			s.publish(media.KindGap, time.Second)
-		}
-		s.channel.next.DiscontinuityCount++
-		s.channel.isStopped = false
+		s.connectCount = 0
+		s.runAbsence(10)
 		s.requireReach(10*time.Second, 0)
 		assert.LessOrEqual(t, s.connectCount, 1)
 	}
@@ -209,13 +203,8 @@ func TestMarkedLossAtEveryPartIndex(t *testing.T) {
 func TestMarkedLossCausesFewerRequestsThanPlayback(t *testing.T) {
 	const gapCount, steadyRequestsPerSecond = 10, 10
 	s := startSteadySession(t)
-	s.channel.isStopped = true
-	s.channel.endSegment()
 	s.requests = nil
-	for range gapCount {
-		s.runFor(time.Second)
-		s.publish(media.KindGap, time.Second)
-	}
+	s.runAbsence(gapCount)
 	assert.LessOrEqual(t, len(s.requests), gapCount*steadyRequestsPerSecond)
 }
 
@@ -293,7 +282,7 @@ func TestAbsentRungIsAvoided(t *testing.T) {
 		s.runUntilPart(0)
 		s.channel.absentRungs = nil
 		s.runFor(12 * time.Second)
-		assert.Equal(t, topRung, s.status().Rung, "absent rungs %v", absentRungs)
+		assert.Equal(t, topRung, s.getStatus().Rung, "absent rungs %v", absentRungs)
 	}
 }
 
@@ -307,7 +296,7 @@ func TestEndOfBroadcastPlaysTheLastPartAndCloses(t *testing.T) {
 		s.channel.endSegment()
 		s.publish(media.KindEnd, 0)
 		s.runFor(4 * time.Second)
-		assert.Equal(t, player.StateEnded, s.status().State, name)
+		assert.Equal(t, player.StateEnded, s.getStatus().State, name)
 		assert.Equal(t, lastPosition, s.intervals[len(s.intervals)-1].Position, name)
 		assert.Empty(t, s.connections, name)
 		assert.Equal(t, player.Never, s.player.NextWakeTime(), name)

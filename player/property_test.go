@@ -16,12 +16,10 @@ func TestRandomFaults(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newSession(t, rapid.SampledFrom(append(baseline.Names(), "", "", "", "")).Draw(t, "algorithm"))
 		for range rapid.IntRange(1, 12).Draw(t, "fault count") {
-			injectRandomFault(t, s)
+			s.injectFault(func(label string, count int) int { return rapid.IntRange(0, count-1).Draw(t, label) })
 			s.runFor(time.Duration(rapid.IntRange(10, 3000).Draw(t, "milliseconds")) * time.Millisecond)
 		}
-		clear(s.faults)
-		s.isOffline, s.bandwidth, s.roundTrip = false, 20e6, 50*time.Millisecond
-		s.channel.isStopped, s.channel.absentRungs = false, nil
+		s.clearFaults()
 		// Responses keep the arrival times of the bandwidth at which they were sent, so the faults end with the last one.
 		s.runFor(max(0, s.linkFreeTime-s.now) + 45*time.Second)
 		require.NotEmpty(t, s.intervals)
@@ -33,38 +31,96 @@ func TestRandomFaults(t *testing.T) {
 	})
 }
 
-func injectRandomFault(t *rapid.T, s *session) {
-	switch next := &s.channel.next; rapid.IntRange(0, 11).Draw(t, "fault") {
+func (s *session) clearFaults() {
+	clear(s.faults)
+	s.isOffline, s.bandwidth, s.roundTrip = false, 20e6, 50*time.Millisecond
+	s.channel.isStopped, s.channel.absentRungs = false, nil
+}
+
+// indexDrawer returns an index below count.
+type indexDrawer func(label string, count int) int
+
+func drawValue[T any](draw indexDrawer, label string, values ...T) T {
+	return values[draw(label, len(values))]
+}
+
+// injectFault changes the network, the broadcast or the viewer's choices.
+func (s *session) injectFault(draw indexDrawer) {
+	drawValue(draw, "area", s.changeNetwork, s.changeBroadcast, s.changeViewing)(draw)
+}
+
+func (s *session) changeNetwork(draw indexDrawer) {
+	switch draw("network change", 7) {
 	case 0:
-		server := rapid.SampledFrom([]string{primary, backup, router}).Draw(t, "server")
-		s.setFault(server, serverFault(rapid.IntRange(0, int(faultSlow)).Draw(t, "server fault")))
-	case 1:
 		s.silenceConnections()
-		s.isOffline = rapid.Bool().Draw(t, "offline")
+		s.isOffline = drawValue(draw, "offline", false, true)
+	case 1:
+		s.bandwidth = drawValue(draw, "bandwidth", 250e3, 1e6, 4e6, 50e6)
 	case 2:
-		s.bandwidth = rapid.SampledFrom([]float64{250e3, 1e6, 4e6, 50e6}).Draw(t, "bandwidth")
+		s.roundTrip += time.Duration(1+draw("added round trip", 300)) * time.Millisecond
 	case 3:
-		s.roundTrip += time.Duration(rapid.IntRange(1, 300).Draw(t, "added round trip")) * time.Millisecond
-	case 4:
+		s.edges = drawValue(draw, "edges", [2]string{primary, backup}, [2]string{backup, primary}, [2]string{spare, primary})
+	default:
+		s.setFault(drawValue(draw, "server", primary, backup, router), serverFault(draw("server fault", int(faultSlow)+1)))
+	}
+}
+
+func (s *session) changeBroadcast(draw indexDrawer) {
+	next := &s.channel.next
+	change := draw("broadcast change", 7)
+	if change > 1 {
+		s.channel.endSegment()
+	}
+	switch change {
+	case 0:
 		s.channel.isStopped = !s.channel.isStopped
-	case 5:
-		s.channel.endSegment()
-		s.channel.absentRungs = rapid.SliceOfN(rapid.IntRange(0, topRung), 0, 3).Draw(t, "absent rungs")
-	case 6:
-		s.channel.endSegment()
-		s.publish(media.KindGap, time.Second)
-		next.DiscontinuityCount++
-	case 7:
-		s.channel.endSegment()
+	case 1:
+		s.channel.cues = drawCues(draw, s.channel.dateOrigin.Add(s.now).Truncate(time.Millisecond))
+	case 2:
+		s.channel.absentRungs = nil
+		for range draw("absent rung count", 4) {
+			s.channel.absentRungs = append(s.channel.absentRungs, draw("absent rung", topRung+1))
+		}
+	case 3:
+		s.runAbsence(1 + draw("gap count", 5))
+	case 4:
 		next.DiscontinuityCount++
 		next.InitID++
-	case 8:
+		next.IsSourceDelayMeasured = drawValue(draw, "measured", true, false)
+		next.SourceDelay = drawValue(draw, "listed source delay", sourceDelay, 2*sourceDelay)
+		s.channel.dateOrigin = s.channel.dateOrigin.Add(drawValue(draw, "clock step", 0, time.Minute, -time.Minute))
+	case 5:
 		next.Timeline, next.Index, next.Position = next.Timeline+1, 0, media.Position{Sequence: next.Sequence + 3600}
-	case 9:
-		s.prefetch(rapid.SampledFrom([]string{nextURL, primary + "/live/other/index.m3u8", ""}).Draw(t, "prefetched URL"))
-	case 10:
-		s.changeChannel(rapid.SampledFrom([]string{nextURL, routerURL}).Draw(t, "URL"))
-	case 11:
-		s.bitrateCeiling = rapid.SampledFrom([]int{0, 1, 1e6}).Draw(t, "bitrate ceiling")
+	case 6:
+		s.channel.segmentPartCount = drawValue(draw, "segment part count", 5, 3, 7)
+	}
+}
+
+func drawCues(draw indexDrawer, date time.Time) []media.Cue {
+	cue := media.Cue{
+		ID: "deal #1", Revision: 1 + draw("revision", 2), StartDate: date, Duration: 8 * time.Second,
+		Attributes: []media.CueAttribute{
+			{Name: "TITLE", Value: `50% off, "thé" {vert}`},
+			{Name: drawValue(draw, "name", media.CueDurationName, "LOT-ID"), Value: drawValue(draw, "value", "8.5", "1m30s", " 9000MS")},
+		},
+	}
+	if cue.EndReason = drawValue(draw, "end reason", "", media.CueSoldOut); cue.EndReason != "" {
+		cue.EndDate = date.Add(time.Second)
+	}
+	return []media.Cue{cue}
+}
+
+func (s *session) changeViewing(draw indexDrawer) {
+	switch draw("viewing change", 4) {
+	case 0:
+		s.prefetch(drawValue(draw, "prefetched URL", nextURL, routerURL, primary+"/live/other/index.m3u8", ""))
+	case 1:
+		s.changeChannel(drawValue(draw, "URL", nextURL, routerURL, primary+"/live/other/index.m3u8?token=1"))
+	case 2:
+		s.bitrateCeiling = drawValue(draw, "bitrate ceiling", 0, 0, 1, 1_000_000)
+	case 3:
+		bitrate := drawValue(draw, "max bitrate", 0, 0, 1_400_000)
+		s.player.SetMaxBitrate(bitrate)
+		s.recordCall("setMaxBitrate", bitrate)
 	}
 }

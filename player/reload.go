@@ -39,8 +39,7 @@ func (s *session) takeReload(request RequestID) (reload, *connection) {
 
 // requestPlaylists keeps a request outstanding on each established connection.
 func (s *session) requestPlaylists(now time.Duration) {
-	for index := range s.connections {
-		slot := &s.connections[index]
+	for slot := range s.connections.all {
 		switch {
 		case !slot.isConnected || slices.ContainsFunc(s.reloads, func(r reload) bool { return r.connection == slot.id }):
 		case now < slot.retryTime:
@@ -99,6 +98,9 @@ func (s *session) adoptMultivariant(now time.Duration, slot *connection, multiva
 	}
 	s.renumberEdges(multivariant.Rungs[0].Sources)
 	s.multivariant, s.failover.firstEdgeIndex, s.failover.rotation = multivariant, 0, 0
+	if s.failover.isBackupFull {
+		s.failover.rotation = routerAttemptPeriod - 1
+	}
 	s.migration = migration{}
 	if s.activeSource(0, 0).Server == s.source.Server {
 		slot.edgeIndex = 0
@@ -127,9 +129,8 @@ func (s *session) adoptLadder(multivariant *Multivariant) {
 
 // renumberEdges keeps the connections to the edges that are also in sources, and closes the others.
 func (s *session) renumberEdges(sources []Source) {
-	for index := range s.connections {
-		slot := &s.connections[index]
-		if slot.id == 0 || slot.edgeIndex == routerIndex {
+	for slot := range s.connections.all {
+		if slot.edgeIndex == routerIndex {
 			continue
 		}
 		server := s.activeSource(slot.edgeIndex, 0).Server
@@ -141,8 +142,8 @@ func (s *session) renumberEdges(sources []Source) {
 
 // adoptPlaylist accepts a playlist unless it is older than the known one, so the player never goes backwards.
 func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered reload, playlist *Playlist) {
-	if len(playlist.Parts) == 0 {
-		s.stop(now)
+	if playlist.HasEnded && (len(playlist.Parts) == 0 || s.playlist == nil) {
+		s.stop(now) // An ended broadcast stays listed for a while, and must not be replayed as if it were live.
 		return
 	}
 	isFirst, order := s.playlist == nil, 1

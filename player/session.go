@@ -21,7 +21,7 @@ type session struct {
 	now      time.Duration
 	wakeTime time.Duration
 
-	connections    [MaxConnectionCount]connection
+	connections    connectionList
 	failover       failover
 	migration      migration
 	retryBudget    retryBudget

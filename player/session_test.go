@@ -60,24 +60,38 @@ type session struct {
 	timerCount   int
 
 	isChangingChannel bool
+	// log is nil unless the session is recorded.
+	log *eventLog
 }
 
 // newSession returns a session whose player starts with the first call of runFor.
 func newSession(t require.TestingT, algorithmName string) *session {
+	algorithm, err := baseline.Find(algorithmName)
+	require.NoError(t, err)
+	return newConfiguredSession(t, player.Config{URL: routerURL, Algorithm: algorithm, Seed: 1}, nil)
+}
+
+func newConfiguredSession(t require.TestingT, config player.Config, log *eventLog) *session {
 	s := &session{
-		t: t, channel: newChannel(), roundTrip: 50 * time.Millisecond, bandwidth: 20e6, edges: [2]string{primary, backup},
+		t: t, log: log, channel: newChannel(), roundTrip: 50 * time.Millisecond, bandwidth: 20e6, edges: [2]string{primary, backup},
 		faults: map[string]serverFault{}, connections: map[player.ConnectionID]*testConnection{},
 		outstanding: map[player.RequestID]player.Request{}, received: map[receivedPart]bool{},
 		cueTimes: map[string][]time.Duration{}, channelCount: 1,
 		bodies: map[player.RequestID]bool{}, decoded: map[receivedPart]bool{}, initIDs: map[int]uint64{},
 	}
-	algorithm, err := baseline.Find(algorithmName)
-	require.NoError(t, err)
-	s.player, err = player.New(player.Config{URL: routerURL, Algorithm: algorithm, Seed: 1}, s)
+	var driver player.Driver = s
+	if log != nil {
+		driver = recordingDriver{s}
+	}
+	var err error
+	s.player, err = player.New(config, driver)
 	require.NoError(t, err)
 	s.runAt(0, s.publishPart)
 	s.runFor(8*time.Second + 70*time.Millisecond)
-	s.runAt(s.now, func() { s.player.Start(s.now) })
+	s.runAt(s.now, func() {
+		s.player.Start(s.now)
+		s.recordCall("load", config.URL)
+	})
 	return s
 }
 
@@ -108,6 +122,7 @@ func (s *session) runFor(duration time.Duration) {
 			s.now = max(s.now, wakeTime)
 			s.timerCount++
 			s.player.HandleTimer(s.now)
+			s.recordCall("handleTimer")
 			require.Greater(s.t, s.player.NextWakeTime(), s.now)
 		case next.time < endTime:
 			s.now, s.events = next.time, s.events[1:]
@@ -117,7 +132,7 @@ func (s *session) runFor(duration time.Duration) {
 		}
 	}
 	if !s.isSuspended {
-		s.status()
+		s.getStatus()
 	}
 }
 
@@ -128,19 +143,33 @@ func (s *session) runUntilPart(partIndex int) {
 	}
 }
 
-func (s *session) status() player.Status { return s.player.GetStatus(s.now) }
+// runAbsence publishes gapCount gap segments in place of the host's media, which resumes after a discontinuity.
+func (s *session) runAbsence(gapCount int) {
+	s.channel.isStopped = true
+	s.channel.endSegment()
+	for range gapCount {
+		s.runFor(time.Second)
+		s.publish(media.KindGap, time.Second)
+	}
+	s.channel.next.DiscontinuityCount++
+	s.channel.isStopped = false
+}
+
+func (s *session) getStatus() player.Status { return s.player.GetStatus(s.now) }
 
 // changeChannel resets the decoder. Every channel of the test has the same records.
 func (s *session) changeChannel(url string) {
 	s.isChangingChannel = true
 	s.decoded, s.initIDs = map[receivedPart]bool{}, map[int]uint64{}
 	require.NoError(s.t, s.player.ChangeChannel(s.now, url))
+	s.recordCall("load", url)
 	s.isChangingChannel, s.intervals = false, nil
 }
 
 func (s *session) prefetch(url string) {
 	s.channelCount = 2
 	require.NoError(s.t, s.player.Prefetch(s.now, url))
+	s.recordCall("prefetch", url)
 }
 
 // Decode implements player.Decoder.

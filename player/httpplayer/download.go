@@ -32,16 +32,17 @@ func (d *driver) download(ctx context.Context, client *http.ClientConn, request 
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		d.report(ctx, func(now time.Duration) {
-			d.player.HandleRefusal(now, request.ID, response.StatusCode, response.Header.Get("Vaselka-Reason"))
+	d.report(ctx, func(now time.Duration) {
+		d.player.HandleResponse(now, request.ID, response.StatusCode, func(name string) string {
+			return strings.Join(response.Header.Values(name), ",")
 		})
+	})
+	if response.StatusCode != http.StatusOK {
 		return nil
 	}
-	d.report(ctx, func(now time.Duration) { d.player.HandleHeaders(now, request.ID, http.StatusOK) })
 	body, err := d.readBody(ctx, request.ID, response.Body)
 	if err == nil {
-		d.report(ctx, func(now time.Duration) { err = d.complete(now, request, response.Header, body) })
+		d.report(ctx, func(now time.Duration) { err = d.complete(now, request, body) })
 	}
 	return err
 }
@@ -61,7 +62,7 @@ func (d *driver) readBody(ctx context.Context, id player.RequestID, reader io.Re
 	return nil, fmt.Errorf("the response has over %d bytes", media.MaxPayloadSize)
 }
 
-func (d *driver) complete(now time.Duration, request player.Request, header http.Header, body []byte) error {
+func (d *driver) complete(now time.Duration, request player.Request, body []byte) error {
 	switch request.Kind {
 	case player.RequestMultivariant:
 		multivariant, err := player.ParseMultivariant(body, request.Source.URL())
@@ -74,16 +75,10 @@ func (d *driver) complete(now time.Duration, request player.Request, header http
 		if err != nil {
 			return err
 		}
-		d.player.HandleSendTime(request.ID, player.ParseSendTime(joinValues(header, "Server-Timing")))
-		d.player.HandleBitrateCeiling(request.ID, player.ParseBitrateCeiling(joinValues(header, "CMSD-Dynamic")))
 		d.player.HandlePlaylist(now, request.ID, playlist)
 	default:
 		d.bodies[request.ID] = body
 		d.player.HandleComplete(now, request.ID, len(body))
 	}
 	return nil
-}
-
-func joinValues(header http.Header, name string) string {
-	return strings.Join(header.Values(name), ",")
 }

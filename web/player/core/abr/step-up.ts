@@ -1,0 +1,25 @@
+/** The ratio of usable throughput to bitrate above which a rung is no more likely to last. */
+const maxHeadroom = 2;
+
+/**
+ * Postpones a step up until it has paid for its switch. Each rung that the link could carry earns credit for the
+ * bitrate that the viewer goes without, weighted by its headroom, and loses all of it when the link could not.
+ */
+export class StepUpCredit {
+  /** The credit that the next step needs. */
+  cost = 0;
+  #credits: number[] = [];
+
+  /** Adds elapsed seconds on rung, in which the link could have carried safeRung. Reports whether to step up to that. */
+  update(bitrates: number[], rung: number, safeRung: number, usableThroughput: number, elapsed: number): boolean {
+    let isDue = false;
+    this.#credits = bitrates.map((bitrate, candidate) => {
+      if (candidate <= rung || candidate > safeRung) return 0;
+      const gain = (bitrate - bitrates[rung]) / bitrates[bitrates.length - 1];
+      const credit = (this.#credits[candidate] ?? 0) + elapsed * gain * Math.min(maxHeadroom, usableThroughput / bitrate) ** 3;
+      isDue ||= credit >= this.cost;
+      return credit;
+    });
+    return isDue;
+  }
+}

@@ -1,0 +1,84 @@
+import type { Part, Playlist } from "./playlist.js";
+import type { Position } from "./position.js";
+import { type Duration, millisecond, second } from "./time.js";
+
+/** The period after which the clock may move its offset later. */
+const clockWindow = 10 * second;
+/** Follows a difference of 500 ppm between the encoder's clock and the device's. */
+const maxDriftPerWindow = 5 * millisecond;
+/** A window of at least this many playlists, each later than maxSteadyLag, shows that the source itself is slower. */
+const minSteadySampleCount = 25;
+const maxSteadyLag = 500 * millisecond;
+
+/**
+ * Maps program dates to the monotonic clock, using only the arrival times of playlists. The least delay ever seen
+ * between a part's date and its arrival is the path without queueing, and any excess is lag.
+ */
+export class LiveClock {
+  /** The earliest arrival time of a part minus the date of its end. */
+  #offset: Duration = 0;
+  /** The share of the offset that the playlist attributes to the time from capture to ingest. */
+  sourceDelay: Duration = 0;
+  /** A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset. */
+  #epochStart: Position = 0;
+  #previousOffset: Duration = 0;
+  /** A part of the current epoch. */
+  #epochPart?: Part;
+  #windowEnd: Duration = 0;
+  #windowMinLag: Duration = 0;
+  #windowSampleCount = 0;
+
+  /** Records that playlist, which lists a new part, arrived at now. Returns that part's lag. */
+  addSample(now: Duration, playlist: Playlist): Duration {
+    const last = playlist.lastPart;
+    const sample = now - last.date - last.duration;
+    if (last.timeline !== this.#epochPart?.timeline || last.discontinuityCount !== this.#epochPart.discontinuityCount) {
+      this.#startEpoch(now, sample, playlist);
+    }
+    this.#followSourceDelay(playlist);
+    // A gap is published at a deadline, not when its media would have been.
+    if (last.isGap) return 0;
+    this.#offset = Math.min(this.#offset, sample);
+    this.#windowMinLag = Math.min(this.#windowMinLag, sample - this.#offset);
+    this.#windowSampleCount++;
+    if (now >= this.#windowEnd) {
+      const isSourceSlower = this.#windowSampleCount >= minSteadySampleCount && this.#windowMinLag >= maxSteadyLag;
+      this.#offset += isSourceSlower ? this.#windowMinLag : Math.min(this.#windowMinLag, maxDriftPerWindow);
+      this.#startWindow(now);
+    }
+    return sample - this.#offset;
+  }
+
+  /** Returns the time at which the part's first byte arrives if it is requested in advance and meets no queue. */
+  getEarliestArrival(part: Part): Duration {
+    return part.date + part.duration + (part.position < this.#epochStart ? this.#previousOffset : this.#offset);
+  }
+
+  /** Returns the end date of the newest media that could have arrived by now. */
+  getLiveDate(now: Duration): Duration {
+    return now - this.#offset;
+  }
+
+  /** Moves the arrival times with the source delay, which leaves the capture times as they are. */
+  #followSourceDelay({ sourceDelay }: Playlist): void {
+    this.#offset += sourceDelay - this.sourceDelay;
+    this.#previousOffset += sourceDelay - this.sourceDelay;
+    this.sourceDelay = sourceDelay;
+  }
+
+  #startEpoch(now: Duration, sample: Duration, playlist: Playlist): void {
+    const last = playlist.lastPart;
+    this.#previousOffset = this.#offset;
+    this.#followSourceDelay(playlist);
+    if (!this.#epochPart || sample - this.#offset > maxSteadyLag) this.#offset = sample;
+    if (this.#epochPart) this.#epochStart = playlist.parts.find((part) => part.discontinuityCount === last.discontinuityCount)!.position;
+    this.#epochPart = last;
+    this.#startWindow(now);
+  }
+
+  #startWindow(now: Duration): void {
+    this.#windowEnd = now + clockWindow;
+    this.#windowMinLag = Infinity;
+    this.#windowSampleCount = 0;
+  }
+}

@@ -1,0 +1,84 @@
+// Activates and closes connections.
+
+import { findFirstOutstanding, truncateQueue } from "./queue.js";
+import { type Connection, Migration, type PlayerState, type Session } from "./state.js";
+import { type Duration, millisecond, second } from "./time.js";
+
+/** The least time between a request that a server refused and its repetition. */
+export const refusalDelay = 200 * millisecond;
+/** How long after a move to the backup the player tries its primary again. */
+export const failbackDelay = 2 * second;
+/** Bounds the extra silence that a connection is allowed after a slow handshake. */
+const maxHandshakeGrace = 500 * millisecond;
+
+/** Spreads a delay by 25% either way, so that the viewers of a failed server do not retry together. */
+export function addJitter(session: Session, delay: Duration): Duration {
+  return Math.trunc(delay * (0.75 + session.player.getRandom() / 2));
+}
+
+export function findConnection(session: Session, id: number): Connection | undefined {
+  return session.connections.find((connection) => connection.id === id);
+}
+
+export function activateConnection(session: Session, now: Duration, connection: Connection): void {
+  const { failover } = session;
+  closeOtherConnections(session, connection);
+  session.active = connection;
+  // A slow handshake may mean a long round trip, which the first response needs too.
+  failover.receiveTime = failover.progressTime = now + Math.min(now - connection.openTime, maxHandshakeGrace);
+  session.fetchResumeTime = 0;
+  scheduleFailback(session, now, connection);
+}
+
+function scheduleFailback(session: Session, now: Duration, { id, edgeIndex }: Connection): void {
+  let { preferredIndex } = session.migration;
+  if (id === session.migration.connection) {
+    preferredIndex = edgeIndex;
+    session.sendClock.meanServerDelay = 0;
+  }
+  session.migration = new Migration(preferredIndex, edgeIndex === preferredIndex ? 0 : now + addJitter(session, failbackDelay));
+}
+
+export function closeOtherConnections(session: Session, kept?: Connection): void {
+  for (const connection of session.connections) {
+    if (connection !== kept) closeConnection(session, connection);
+  }
+}
+
+/** If the connection has another user, it only cancels this session's requests. */
+export function closeConnection(session: Session, connection: Connection): void {
+  const { player } = session;
+  if (countUsers(player, connection.id) > 1) {
+    if (connection === session.active) truncateQueue(session, findFirstOutstanding(session));
+    for (const reload of session.reloads) {
+      if (reload.connection === connection.id) player.driver.cancelRequest(reload.request);
+    }
+  } else {
+    player.driver.closeConnection(connection.id);
+  }
+  releaseConnection(session, connection);
+}
+
+/** Forgets a connection that has ended, and the requests on it. */
+export function releaseConnection(session: Session, connection: Connection): void {
+  if (connection === session.active) {
+    session.active = undefined;
+    for (const entry of session.queue) {
+      if (!entry.isReceived) entry.request = 0;
+    }
+    truncateQueue(session, findFirstOutstanding(session));
+  }
+  session.reloads = session.reloads.filter((reload) => reload.connection !== connection.id);
+  session.connections = session.connections.filter((other) => other !== connection);
+}
+
+/** Closes the previous channel's connection, unless a session has taken it. */
+export function releasePrevious(player: PlayerState): void {
+  if (player.previous && countUsers(player, player.previous.id) === 1) player.driver.closeConnection(player.previous.id);
+  player.previous = undefined;
+}
+
+function countUsers(player: PlayerState, id: number): number {
+  const users = [player.previous, ...Array.from(player.listSessions(), (session) => findConnection(session, id))];
+  return users.filter((user) => user?.id === id).length;
+}

@@ -1,0 +1,45 @@
+import { parseAttributes, parseDate, parseSeconds } from "./scanner.js";
+import { millisecond } from "./time.js";
+
+/** One revision of a cue. Dates are in Unix milliseconds. */
+export interface ListedCue {
+  id: string;
+  /** The start of revision 1. */
+  firstStartDate: number;
+  startDate: number;
+  plannedEndDate: number;
+  /** It equals plannedEndDate unless endReason is set. */
+  endDate: number;
+  endReason: string;
+  /** Names are in lower case. */
+  attributes: Record<string, string>;
+}
+
+const defaultDuration = "20s";
+const unitMilliseconds: Record<string, number> = { h: 3600e3, m: 60e3, s: 1e3, ms: 1, us: 1e-3, µs: 1e-3, μs: 1e-3, ns: 1e-6 };
+
+/** Returns the milliseconds in a number of seconds, or in a duration with units such as "1m30s". */
+function parseTotalDuration(text: string): number {
+  const terms = [...text.toLowerCase().matchAll(/([\d.]+)(\p{L}+)/gu)];
+  return Math.round(1000 * Number(text) || terms.reduce((sum, [, count, unit]) => sum + Number(count) * unitMilliseconds[unit], 0));
+}
+
+/** Parses the attribute list of an EXT-X-DATERANGE tag. */
+export function parseCue(list: string): ListedCue {
+  const { ID: id = "", "X-END-REASON": endReason = "", ...fields } = parseAttributes(list);
+  const attributes: Record<string, string> = {};
+  for (const [name, value = ""] of Object.entries(fields)) {
+    if (name.startsWith("X-")) attributes[name.slice(2).toLowerCase()] = decodeURIComponent(value);
+  }
+  const startDate = parseDate(fields["START-DATE"]);
+  const plannedEndDate = startDate + parseSeconds(fields["PLANNED-DURATION"] ?? "0") / millisecond;
+  return {
+    id: decodeURIComponent(id.split("#")[0]),
+    firstStartDate: plannedEndDate - parseTotalDuration(attributes.duration ?? defaultDuration),
+    startDate,
+    plannedEndDate,
+    endDate: fields["END-DATE"] ? parseDate(fields["END-DATE"]) : plannedEndDate,
+    endReason,
+    attributes,
+  };
+}

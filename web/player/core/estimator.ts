@@ -1,0 +1,62 @@
+// Estimates the link's throughput. Times are in seconds and rates in bit/s.
+
+/** What the player observes of one part's response. */
+export interface Sample {
+  firstByteTime: number;
+  endTime: number;
+  /** When the first byte would have arrived on an idle link. */
+  dueTime: number;
+  /** When the previous response ended. */
+  previousEndTime: number;
+  /** The recent lateness of small responses, which a longer round trip explains. */
+  pathLag: number;
+  /** The lateness that the link added to the newest playlist. */
+  playlistLag: number;
+  byteCount: number;
+  /** The bytes that arrived at firstByteTime. */
+  firstReadByteCount: number;
+}
+
+const halfLife = 1.5;
+const initialThroughput = 1e6;
+/** Stands for a response that was abandoned without a byte. */
+const minThroughput = 1e3;
+/** Parts that end this close to each other were held up together, and are measured together. */
+const maxBurstGap = 0.002;
+/** The delay of a first byte that is attributed to the round trip and not to the link's rate. */
+const jitterAllowance = 0.3;
+/** A larger first read, such as a whole TLS record, hides when the first packet arrived. */
+const maxPacketReadSize = 3000;
+/** Keeps a burst that arrived in one read from counting as infinitely fast. */
+const minBusyTime = 0.001;
+
+/** Returns the time that the link spent on a response, without that in which the server held it or the link served another. */
+export function measureBusyTime(sample: Sample): number {
+  const allowance = sample.firstReadByteCount > maxPacketReadSize ? sample.pathLag : jitterAllowance;
+  const start = Math.max(sample.previousEndTime, Math.min(sample.firstByteTime, sample.dueTime + allowance));
+  return Math.max(sample.endTime - start, minBusyTime);
+}
+
+/**
+ * The geometric mean of the parts' throughputs, with weights that decay. A part that spanned an outage counts as one
+ * sample, whereas it would dominate a ratio of total bytes to total time.
+ */
+export class ThroughputEstimator {
+  throughput = initialThroughput;
+  #logSum = 0;
+  #weightSum = 0;
+  #updateTime = 0;
+  #burstBitCount = 0;
+  #burstTime = 0;
+
+  addSample(sample: Sample): void {
+    if (sample.endTime - this.#updateTime >= maxBurstGap) this.#burstBitCount = this.#burstTime = 0;
+    this.#burstBitCount += 8 * sample.byteCount;
+    this.#burstTime += measureBusyTime(sample);
+    const decay = 2 ** ((this.#updateTime - sample.endTime) / halfLife);
+    this.#logSum = decay * this.#logSum + Math.log(Math.max(this.#burstBitCount / this.#burstTime, minThroughput));
+    this.#weightSum = decay * this.#weightSum + 1;
+    this.#updateTime = sample.endTime;
+    this.throughput = Math.exp(this.#logSum / this.#weightSum);
+  }
+}

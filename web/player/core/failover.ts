@@ -1,0 +1,141 @@
+// Searches for a working connection while the active one is failing.
+
+import { activateConnection, addJitter, closeConnection, findConnection, refusalDelay } from "./connection.js";
+import { getSource } from "./request.js";
+import { type Connection, Failover, type OpenConnection, routerIndex, type Session } from "./state.js";
+import { type Duration, millisecond, second } from "./time.js";
+
+const maxConnectionCount = 4;
+/** Every fourth attempt of a failover asks the router for other edges. */
+export const routerAttemptPeriod = 4;
+/** Other connections are attempted every attemptInterval after one round trip plus silenceTimeout without a byte. */
+const silenceTimeout = 650 * millisecond;
+const attemptInterval = second;
+/** The time without a new part after which an edge that still answers is raced against another. */
+export const staleTimeout = 900 * millisecond;
+/** It applies while the channel has no media, because gap segments arrive once a second. */
+const gapStaleTimeout = 2500 * millisecond;
+/** Lets the oldest attempt survive a long round trip while newer ones replace each other. */
+const handshakeTimeout = 4 * second;
+/** How long, besides its handshake, a connection to the backup stays unused. One request subscribes the backup to the channel. */
+const backupDelay = 250 * millisecond;
+/** Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them. */
+const fastAttemptCount = 120;
+const slowAttemptInterval = 2 * second;
+/** Attempts that reach a server and bring no media back off exponentially after one rotation. */
+const minBackoff = second;
+const maxBackoff = 8 * second;
+
+/** Records that the active connection has delivered the newest part. */
+export function endFailover(session: Session, now: Duration, { edgeIndex }: Connection): void {
+  session.failover = { ...new Failover(), firstEdgeIndex: edgeIndex, receiveTime: now, progressTime: now, raceDelay: session.retryBudget.delay };
+}
+
+/** An edge answers every playlist request within 600 ms, so a longer silence is an outage, a retransmission backoff or a changed address. */
+export function getSilenceDeadline({ failover, roundTrip }: Session): Duration {
+  return failover.receiveTime + silenceTimeout + roundTrip.minimum;
+}
+
+/** Returns the time from which other connections are attempted. */
+export function getFailureDeadline(session: Session): Duration {
+  const { failover, playlist, roundTrip } = session;
+  const timeout = playlist?.lastPart.isGap ? gapStaleTimeout : staleTimeout;
+  return Math.min(getSilenceDeadline(session), failover.progressTime + timeout + roundTrip.minimum) + failover.raceDelay;
+}
+
+/** Reports, for a failing connection, that its edge answers but has no new part. */
+export function isStale(session: Session, now: Duration): boolean {
+  return session.active !== undefined && now < getSilenceDeadline(session);
+}
+
+/**
+ * Connects to the next server in the order backup, primary, backup, router. Until the current edge is known to have
+ * failed, each attempt on the backup races one on the current edge.
+ */
+export function startAttempt(session: Session, now: Duration): void {
+  const { failover, multivariant: { edges } } = session;
+  failover.attemptCount++;
+  failover.rotation = (failover.rotation + 1) % routerAttemptPeriod;
+  if (isStale(session, now) || failover.contactCount >= routerAttemptPeriod) recordEdgeFailure(session);
+  // The backup is no better than the primary, which still answers.
+  if (failover.rotation > 1 && isStale(session, now)) failover.rotation = 0;
+  const edgeIndex = edges.length && failover.rotation ? (failover.firstEdgeIndex + failover.rotation) % edges.length : routerIndex;
+  if (failover.attemptCount === 1 && reuseConnection(session, now, edgeIndex)) return;
+  if (isDelayedBackup(session, edgeIndex)) openConnection(session, now, failover.firstEdgeIndex);
+  openConnection(session, now, edgeIndex);
+}
+
+/** Reports whether a new connection to edgeIndex must wait for backupDelay. */
+function isDelayedBackup({ failover }: Session, edgeIndex: number): boolean {
+  return !failover.hasEdgeFailed && edgeIndex !== routerIndex && edgeIndex !== failover.firstEdgeIndex;
+}
+
+/** Ends the preference for the current edge, and the delay of any connection to the backup. */
+export function recordEdgeFailure(session: Session): void {
+  for (const connection of session.connections) {
+    if (isDelayedBackup(session, connection.edgeIndex)) connection.retryTime = 0;
+  }
+  session.failover.hasEdgeFailed = true;
+}
+
+/** At maxConnectionCount, it first closes the second-oldest attempt, or the oldest after handshakeTimeout. */
+export function openConnection(session: Session, now: Duration, edgeIndex: number): void {
+  const { player } = session;
+  if (session.connections.length === maxConnectionCount) {
+    const [oldest, secondOldest] = session.connections.filter((connection) => connection !== session.active);
+    closeConnection(session, now - oldest.openTime < handshakeTimeout ? secondOldest : oldest);
+  }
+  session.connections.push({ id: ++player.lastConnectionID, edgeIndex, isConnected: false, openTime: now, retryTime: 0 });
+  player.driver.openConnection(player.lastConnectionID, getSource(session, edgeIndex).server);
+  const interval = session.failover.attemptCount > fastAttemptCount ? slowAttemptInterval : attemptInterval;
+  scheduleAttempt(session, now, Math.max(interval, 2 * session.roundTrip.minimum));
+}
+
+export function recordConnected(session: Session, now: Duration, connection: Connection): void {
+  const isDelayed = isDelayedBackup(session, connection.edgeIndex);
+  connection.isConnected = true;
+  // A pair of attempts counts once.
+  if (!isDelayed) session.failover.contactCount++;
+  if (!isDelayed && session.active && connection.id !== session.migration.connection) session.retryBudget.spend();
+  scheduleAttempt(session, now, silenceTimeout + session.roundTrip.minimum);
+  if (isDelayed) connection.retryTime = now + (now - connection.openTime) + backupDelay;
+  else if (connection.edgeIndex !== routerIndex && !session.active) activateConnection(session, now, connection);
+}
+
+/** Sets the time of the next attempt, which is after delay or after the backoff. */
+function scheduleAttempt(session: Session, now: Duration, delay: Duration): void {
+  const excessCount = session.failover.contactCount - routerAttemptPeriod;
+  const backoff = excessCount < 0 ? 0 : Math.min(minBackoff * 2 ** excessCount, maxBackoff);
+  session.failover.nextAttemptTime = now + addJitter(session, Math.max(delay, backoff));
+}
+
+/** Follows an explicit refusal. Another server is tried at once, and the only one after a delay. */
+export function scheduleRetry(session: Session, now: Duration): void {
+  scheduleAttempt(session, now, session.multivariant.edges.length ? 0 : 2 * refusalDelay);
+}
+
+/** Returns the active connection, if it works. */
+export function describeActive(session: Session, now: Duration): OpenConnection | undefined {
+  const { active, roundTrip } = session;
+  if (!active || now >= getSilenceDeadline(session)) return;
+  return { id: active.id, server: getSource(session, active.edgeIndex).server, minRoundTrip: roundTrip.minimum };
+}
+
+/**
+ * Gives a session that has no playlist yet the connection of the previous or the current channel, if that leads to the
+ * server with edgeIndex, and reports whether it did. That saves the handshakes, and keeps the viewer's admission.
+ */
+export function reuseConnection(session: Session, now: Duration, edgeIndex: number): boolean {
+  const { current, previous } = session.player;
+  const open = session.isPrefetching ? current && describeActive(current, now) : previous;
+  if (session.playlist || open?.server !== getSource(session, edgeIndex).server || findConnection(session, open.id)) return false;
+  const connection = { id: open.id, edgeIndex, isConnected: true, openTime: now, retryTime: 0 };
+  session.connections.push(connection);
+  session.roundTrip.minimum = open.minRoundTrip;
+  scheduleAttempt(session, now, silenceTimeout + open.minRoundTrip);
+  if (edgeIndex !== routerIndex) {
+    session.failover.firstEdgeIndex = edgeIndex;
+    activateConnection(session, now, connection);
+  }
+  return true;
+}

@@ -1,0 +1,16 @@
+// Parses the response header fields that steer playback.
+
+import { type Duration, millisecond } from "./time.js";
+
+/** Returns the time, on the edge's clock, that a Server-Timing field gives as "sent;dur=N" in milliseconds, or 0. */
+export function parseSendTime(serverTiming: string): Duration {
+  return Number(/(?:^|,)\s*sent;dur=(\d+)\s*(?:,|$)/.exec(serverTiming)?.[1] ?? 0) * millisecond;
+}
+
+/**
+ * Returns the bitrate in bit/s that a CMSD-Dynamic field (CTA-5006) gives as "mb", or Infinity. Each server on the
+ * path adds a member to the field, and the lowest ceiling counts.
+ */
+export function parseBitrateCeiling(cmsdDynamic: string): number {
+  return Math.min(...Array.from(cmsdDynamic.matchAll(/;\s*mb=(\d+)\s*(?=[,;]|$)/g), ([, kbps]) => 1000 * Number(kbps)));
+}

@@ -1,0 +1,73 @@
+// Sets the playback rate and decides when to seek. Times are in seconds.
+
+/** The latency within which the service promises to display a frame. */
+export const deadline = 3;
+
+const steadyTarget = 2.45;
+const unsteadyTarget = 2.8;
+/** The age of the media whose segment is played first. A segment starts up to 1 s earlier. */
+export const startLatency = steadyTarget - 0.7;
+/** Speech tolerates these rates with pitch correction. */
+const slowRate = 0.97;
+const fastRate = 1.1;
+/** The latency error at which a correction starts. It ends within a third of that. */
+const maxError = 0.045;
+/** How far within the deadline a seek lands, and the buffer that it needs there. */
+const seekStep = 0.02;
+/** A link is unsteady for holdTime after a part has been unsteadyLag late. */
+const unsteadyLag = 0.4;
+const holdTime = 180;
+/** The time that the buffer takes to fill, in which a low one says nothing about the link. */
+const startupTime = 3;
+
+/** Describes playback while at least one frame is buffered. */
+export interface PlaybackState {
+  now: number;
+  /** The age of the frame at the playhead. */
+  latency: number;
+  /** The age of the newest playable frame. */
+  bufferEndLatency: number;
+  /** The most that bufferEndLatency reaches when every part arrives at its earliest time. */
+  minLatency: number;
+  /** The playable media ahead of the playhead. */
+  buffer: number;
+  /** How much later than latency a frame may really be displayed. */
+  margin: number;
+  /** The buffer that the renderer needs after a seek. */
+  resumeBuffer: number;
+  hasStarted: boolean;
+  rate: number;
+}
+
+export interface Decision {
+  /** 0 keeps waiting for a longer buffer. */
+  rate: number;
+  /** Moves the playhead forward to the frame of that age. */
+  seekLatency?: number;
+}
+
+/** Skips a late frame as soon as a timely one is buffered. Late frames are still displayed when there is nothing newer. */
+export class LatencyController {
+  #startTime = 0;
+  #holdEndTime = 0;
+
+  /** Returns how much later the playhead could be without a seek. */
+  measureSlack(state: PlaybackState): number {
+    return deadline - state.margin - state.latency;
+  }
+
+  decide(state: PlaybackState): Decision {
+    if (!state.hasStarted) this.#startTime = state.now;
+    const isLagging = state.bufferEndLatency > state.minLatency + unsteadyLag;
+    if (isLagging && state.now > this.#startTime + startupTime) this.#holdEndTime = state.now + holdTime;
+    const maxLatency = deadline - state.margin;
+    if (state.latency > maxLatency && state.bufferEndLatency < maxLatency - seekStep - Math.max(seekStep, state.resumeBuffer)) {
+      return { rate: 1, seekLatency: maxLatency - seekStep };
+    }
+    const target = Math.min(unsteadyTarget - state.margin, state.now < this.#holdEndTime ? Infinity : steadyTarget);
+    const excess = state.latency - target;
+    const tolerance = state.rate === 1 ? maxError : maxError / 3;
+    if (excess < -tolerance) return { rate: slowRate };
+    return { rate: excess > tolerance && !isLagging ? fastRate : 1 };
+  }
+}

@@ -1,0 +1,97 @@
+// Turns the progress of responses into samples, and describes the session to the rung selector.
+
+import { type FetchState, findHighestRung } from "./abr/prediction.js";
+import { measureBusyTime, type Sample } from "./estimator.js";
+import { deadline } from "./latency.js";
+import type { Part } from "./playlist.js";
+import { getPartIndex } from "./position.js";
+import { findFirstOutstanding, sumRemainingBytes } from "./queue.js";
+import type { Entry, JoinedSession, Session } from "./state.js";
+import { divideDuration, type Duration, fromMilliseconds, second, toSeconds } from "./time.js";
+
+/** The time without a media byte that counts as an outage and not as a low rate. */
+const outageGap = second;
+
+export function recordProgress({ arrivals, failover }: Session, now: Duration, entry: Entry, byteCount: number): void {
+  if (byteCount <= entry.byteCount && entry.firstByteTime !== undefined) return;
+  entry.firstByteTime ??= now;
+  entry.byteCount = byteCount;
+  if (now <= entry.firstByteTime) entry.firstReadByteCount = byteCount;
+  arrivals.followsOutage ||= now - arrivals.lastByteTime > outageGap;
+  arrivals.lastByteTime = now;
+  failover.receiveTime = Math.max(failover.receiveTime, now);
+  failover.progressTime = Math.max(failover.progressTime, now);
+}
+
+export function completeEntry(session: Session, now: Duration, entry: Entry, byteCount: number): void {
+  recordProgress(session, now, entry, byteCount);
+  entry.isReceived = true;
+  if (!entry.isInit) {
+    session.failover.contactCount = 0;
+    addSample(session, describeTransfer(session, now, entry));
+  }
+  session.arrivals.lastCompletionTime = now;
+}
+
+function addSample({ arrivals, strategy, bitrates }: Session, sample: Sample): void {
+  const throughput = (8 * sample.byteCount) / measureBusyTime(sample);
+  // A sample that mostly measures an outage would skip media that can still be on time.
+  arrivals.recentThroughput = Math.max(throughput, arrivals.followsOutage ? 2 * bitrates[0] : 0);
+  arrivals.followsOutage = false;
+  strategy.estimator.addSample(sample);
+  strategy.selector.observeTransfer(sample);
+}
+
+/** Returns what has been observed of an entry's response up to now. */
+export function describeTransfer({ clock, sendClock, roundTrip, arrivals }: Session, now: Duration, entry: Entry): Sample {
+  return {
+    firstByteTime: toSeconds(entry.firstByteTime ?? now),
+    endTime: toSeconds(now),
+    dueTime: toSeconds(Math.max(clock.getEarliestArrival(entry.part) + sendClock.serverDelay, entry.requestTime + roundTrip.minimum)),
+    previousEndTime: toSeconds(arrivals.lastCompletionTime),
+    pathLag: toSeconds(Math.min(roundTrip.meanLag, roundTrip.lastLag)),
+    playlistLag: toSeconds(roundTrip.lastLinkLag),
+    byteCount: entry.byteCount,
+    firstReadByteCount: entry.firstReadByteCount,
+  };
+}
+
+/** Returns the least time from the capture of a part's end to its arrival. */
+export function getPathDelay({ clock, roundTrip }: Session): Duration {
+  return clock.sourceDelay + divideDuration(roundTrip.minimum, 2);
+}
+
+/** Returns the time since the earliest arrival of the oldest outstanding part, or 0. */
+export function measureOldestLag(session: Session, now: Duration): Duration {
+  const oldest = findFirstOutstanding(session);
+  return oldest ? Math.max(0, now - session.clock.getEarliestArrival(oldest.part)) : 0;
+}
+
+/** Returns the highest rung within the application's and the edge's limits, or else the lowest rung. */
+export function findMaxRung({ isPrefetching, bitrates, bitrateCeiling, player }: Session): number {
+  return isPrefetching ? 0 : findHighestRung(bitrates, Math.min(player.settings.maxBitrate || Infinity, bitrateCeiling));
+}
+
+/** Returns the selector's view of the decision about part. */
+export function describeFetch(session: JoinedSession, now: Duration, part: Part): FetchState {
+  const { playlist, roundTrip } = session;
+  return {
+    now: toSeconds(now),
+    bitrates: session.bitrates,
+    rung: session.rung,
+    maxRung: findMaxRung(session),
+    throughput: session.strategy.estimator.throughput,
+    recentThroughput: session.arrivals.recentThroughput,
+    roundTrip: toSeconds(roundTrip.current),
+    minRoundTrip: toSeconds(roundTrip.minimum),
+    partDuration: toSeconds(playlist.partDuration),
+    segmentPartCount: playlist.segmentPartCount,
+    partIndex: getPartIndex(part.position),
+    lag: toSeconds(now - session.clock.getEarliestArrival(part)),
+    precedesJoin: part.position < session.joinPosition,
+    oldestLag: toSeconds(measureOldestLag(session, now)),
+    serverDelay: toSeconds(session.sendClock.peakServerDelay),
+    allowedLag: deadline - toSeconds(getPathDelay(session) + part.duration + fromMilliseconds(session.player.settings.displayDelayMs)),
+    queuedByteCount: sumRemainingBytes(session.queue),
+  };
+}

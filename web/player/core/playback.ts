@@ -1,0 +1,118 @@
+// Moves the playhead.
+
+import { type Decision, type PlaybackState, startLatency } from "./latency.js";
+import { getPathDelay } from "./measurement.js";
+import { findSegmentAt, type Part } from "./playlist.js";
+import type { Position } from "./position.js";
+import { findFirstOutstandingPosition, isPlayable, jumpTo } from "./queue.js";
+import type { JoinedSession, Session } from "./state.js";
+import { divideDuration, type Duration, fromMilliseconds, fromSeconds, millisecond, toSeconds } from "./time.js";
+
+/** How far the true source delay may exceed one that is not measured. OBS's default lookahead and frame threads add that much. */
+const maxSourceDelayError = 600 * millisecond;
+
+/** Removes the parts that have been displayed by now. It precedes any change of the queue, so that media never plays before it arrived. */
+export function advancePlayback(session: Session, now: Duration): void {
+  const { playhead } = session;
+  while (playhead.part && playhead.rate > 0) {
+    const endTime = playhead.time + divideDuration(playhead.part.duration - playhead.offset, playhead.rate);
+    if (endTime > now) return;
+    playhead.time = endTime;
+    playhead.offset = playhead.part.duration;
+    if (!loadNextPart(session)) {
+      playhead.rate = 0;
+      session.state = "stalled";
+    }
+  }
+}
+
+/** Discards the entries that the playhead has passed. If the next one is playable, it moves the playhead there and returns its part. */
+function loadNextPart({ queue, playhead }: Session): Part | undefined {
+  for (; queue.length && isPlayable(queue[0]); queue.shift()) {
+    const { part, isInit } = queue[0];
+    const order = part.position - (playhead.part?.position ?? 0);
+    if (isInit || order < 0 || (order === 0 && playhead.offset >= part.duration)) continue;
+    if (order > 0) playhead.offset = 0;
+    return (playhead.part = part);
+  }
+}
+
+export function getPlayheadOffset({ playhead }: Session, now: Duration): Duration {
+  return Math.min(playhead.part?.duration ?? 0, playhead.offset + Math.trunc((now - playhead.time) * playhead.rate));
+}
+
+/** Stores the playhead for the instant now, so that its rate can change. */
+export function updatePlayhead(session: Session, now: Duration): void {
+  session.playhead.offset = getPlayheadOffset(session, now);
+  session.playhead.time = now;
+}
+
+/** Estimates when the first frame of part was captured, on the monotonic clock. */
+export function estimateCaptureTime(session: Session, part: Part): Duration {
+  return session.clock.getEarliestArrival(part) - part.duration - getPathDelay(session);
+}
+
+/** Returns the segment with which playback begins at now. */
+export function findStartSegment(session: JoinedSession, now: Duration): Position {
+  const startLag = fromSeconds(startLatency) - getPathDelay(session);
+  return findSegmentAt(session.playlist, session.clock.getLiveDate(now) - Math.max(startLag, session.playlist.partTarget));
+}
+
+/** displayed is the part at the playhead. */
+export function measurePlayback(session: JoinedSession, now: Duration, displayed: Part): PlaybackState {
+  const { playlist, player: { settings } } = session;
+  const offset = getPlayheadOffset(session, now);
+  let last = displayed;
+  let buffer = displayed.duration - offset;
+  for (const entry of session.queue) {
+    if (!isPlayable(entry)) break;
+    if (entry.isInit || entry.part.position <= last.position) continue;
+    last = entry.part;
+    buffer += last.duration;
+  }
+  return {
+    now: toSeconds(now),
+    latency: toSeconds(now - estimateCaptureTime(session, displayed) - offset),
+    bufferEndLatency: toSeconds(now - estimateCaptureTime(session, last) - last.duration),
+    minLatency: toSeconds(getPathDelay(session) + playlist.partTarget),
+    buffer: toSeconds(buffer),
+    margin: toSeconds(fromMilliseconds(settings.displayDelayMs) + (playlist.isSourceDelayMeasured ? 0 : maxSourceDelayError)),
+    resumeBuffer: toSeconds(fromMilliseconds(settings.resumeBufferMs)),
+    hasStarted: session.state !== "starting",
+    rate: session.playhead.rate,
+  };
+}
+
+/** Lets the latency controller start playback, set its rate and seek. */
+export function controlPlayback(session: JoinedSession, now: Duration): void {
+  const { playhead } = session;
+  const displayed = playhead.rate ? playhead.part : loadNextPart(session);
+  if (!displayed) return;
+  const playback = measurePlayback(session, now, displayed);
+  let decision: Decision = session.strategy.controller.decide(playback);
+  if (!playhead.rate && playback.buffer < playback.resumeBuffer) decision = { rate: 0 };
+  if (session.playlist.hasEnded) decision.rate ||= 1;
+  const { rate, seekLatency = Infinity } = decision;
+  const isSeeking = seekLatency < playback.latency;
+  if (rate === playhead.rate && !isSeeking) return;
+  updatePlayhead(session, now);
+  playhead.rate = isSeeking && !seek(session, now - fromSeconds(seekLatency)) ? 0 : rate;
+  if (playhead.rate) session.state = "playing";
+  else if (session.state === "playing") session.state = "stalled";
+}
+
+/**
+ * Moves the playhead forward to the frame captured at captureTime, and reports whether that is buffered. The frames in
+ * between are decoded but not displayed, so a seek within the buffer needs no keyframe.
+ */
+function seek(session: JoinedSession, captureTime: Duration): boolean {
+  const { playhead } = session;
+  for (let part; (part = loadNextPart(session)); ) {
+    const offset = captureTime - estimateCaptureTime(session, part);
+    playhead.offset = Math.min(Math.max(offset, playhead.offset), part.duration);
+    if (offset < part.duration) return true;
+  }
+  const start = findSegmentAt(session.playlist, session.clock.getLiveDate(captureTime + getPathDelay(session)));
+  if (findFirstOutstandingPosition(session) < start) jumpTo(session, start);
+  return false;
+}

@@ -1,0 +1,41 @@
+// Builds and sends requests.
+
+import type { CoreRequest } from "./driver.js";
+import type { Source } from "./multivariant.js";
+import { getPartIndex, getSequence } from "./position.js";
+import { type Connection, routerIndex, type Session } from "./state.js";
+import type { Duration } from "./time.js";
+
+export function getSource(session: Session, edgeIndex: number): Source {
+  return edgeIndex === routerIndex ? session.source : session.multivariant.edges[edgeIndex];
+}
+
+export function joinQueries(...queries: string[]): string {
+  return queries.filter(Boolean).join("&");
+}
+
+/** Requests a resource by its name below the channel's directory, and returns the request's ID. */
+export function sendRequest(session: Session, connection: Connection, kind: CoreRequest["kind"], name: string, directives = ""): number {
+  const { player, isPrefetching } = session;
+  const source = getSource(session, connection.edgeIndex);
+  const query = joinQueries(source.query, directives);
+  const url = source.server + source.directory + name + (query && `?${query}`);
+  player.driver.sendRequest({ id: ++player.lastRequestID, connection: connection.id, kind, url, isPrefetch: isPrefetching });
+  return player.lastRequestID;
+}
+
+export function requestMultivariant(session: Session, now: Duration, connection: Connection): void {
+  addReload(session, now, connection, sendRequest(session, connection, "multivariant", "index.m3u8"), true);
+}
+
+/** Without a playlist it names a position in the past, which asks for the current playlist at once. */
+export function requestPlaylist(session: Session, now: Duration, connection: Connection): void {
+  const { hint = 0, hasDeltaUpdates } = session.playlist ?? {};
+  const directives = `_HLS_msn=${getSequence(hint)}&_HLS_part=${getPartIndex(hint)}&_HLS_skip=${hasDeltaUpdates ? "ALL" : "PARTS"}`;
+  const name = `${session.multivariant.rungs[session.rung].name}.m3u8`;
+  addReload(session, now, connection, sendRequest(session, connection, "playlist", name, directives), false);
+}
+
+function addReload(session: Session, now: Duration, { id }: Connection, request: number, isMultivariant: boolean): void {
+  session.reloads.push({ request, connection: id, isMultivariant, rung: session.rung, requestTime: now, sendTime: 0, bitrateCeiling: Infinity });
+}

@@ -1,0 +1,239 @@
+// The state that the functions of this directory share.
+
+import { RungSelector } from "./abr/selector.js";
+import { LiveClock } from "./clock.js";
+import type { Driver, Settings } from "./driver.js";
+import { ThroughputEstimator } from "./estimator.js";
+import { LatencyController } from "./latency.js";
+import type { Multivariant, Source } from "./multivariant.js";
+import type { Part, Playlist } from "./playlist.js";
+import type { Position } from "./position.js";
+import { RetryBudget } from "./retry-budget.js";
+import { RoundTripEstimator } from "./round-trip.js";
+import { SendClock } from "./send-clock.js";
+import { DateOrigin, type Duration } from "./time.js";
+
+export const noRung = -1;
+/** Stands for the multivariant playlist's server where an edge index is expected. */
+export const routerIndex = -1;
+
+/** The active connection carries media, and the others are attempts to replace it. */
+export interface Connection {
+  id: number;
+  edgeIndex: number;
+  isConnected: boolean;
+  openTime: Duration;
+  /** Delays the next playlist request. */
+  retryTime: Duration;
+}
+
+/** An established connection that the session of another channel may use too. */
+export interface OpenConnection {
+  id: number;
+  server: string;
+  minRoundTrip: Duration;
+}
+
+/** An outstanding request for a playlist of either kind. */
+export interface Reload {
+  request: number;
+  connection: number;
+  isMultivariant: boolean;
+  rung: number;
+  requestTime: Duration;
+  /** On the edge's clock, or 0. */
+  sendTime: Duration;
+  bitrateCeiling: number;
+}
+
+/** The next part to request is the first one at or after position. */
+export interface Cursor {
+  readonly position: Position;
+  /** The rung of the preceding part, or noRung if the decoder has no reference for position. */
+  readonly rung: number;
+}
+
+/** One requested part or init section. */
+export interface Entry {
+  /** For an init section, the first part that needs it. */
+  part: Part;
+  isInit: boolean;
+  rung: number;
+  bitrate: number;
+  /** It is 0 once the request has failed. */
+  request: number;
+  /** The cursor before this request, which a truncation restores. */
+  cursor: Cursor;
+  requestTime: Duration;
+  firstByteTime?: Duration;
+  byteCount: number;
+  /** The bytes that came with the headers. */
+  firstReadByteCount: number;
+  /** part comes from a playlist and not from a prediction. */
+  isListed: boolean;
+  /** The segment is being refetched on a lower rung, but this part had already left the edge. */
+  isSuperseded?: boolean;
+  isReceived?: boolean;
+  isDecoded?: boolean;
+}
+
+/** The state of the search for a working connection. */
+export class Failover {
+  /** Attempts go through the servers in rotation, from the edge that delivered the newest part. */
+  firstEdgeIndex = 0;
+  rotation = 0;
+  /** That edge has refused, reset or been stale. Silence does not count, because its usual cause is the viewer's link. */
+  hasEdgeFailed = false;
+  /** An attempt was refused for overload. The router then knows best which edge to try. */
+  isBackupFull = false;
+  /** The last arrival of any byte on the active connection. */
+  receiveTime: Duration = 0;
+  /** The last arrival of a new part or of media bytes. */
+  progressTime: Duration = 0;
+  /** The retry budget's delay as of the newest part. */
+  raceDelay: Duration = 0;
+  attemptCount = 0;
+  /** The number of attempts that a server accepted or refused. */
+  contactCount = 0;
+  nextAttemptTime: Duration = 0;
+}
+
+/** The state of a move to another edge while the active connection works. */
+export class Migration {
+  /** The part that the preferred edge has listed before the active one. */
+  leadPosition: Position = 0;
+  connection = 0;
+  attemptCount = 0;
+
+  constructor(
+    /** The edge to move to. */
+    public preferredIndex = 0,
+    /** It is 0 unless an attempt is scheduled. */
+    public startTime: Duration = 0,
+    /** The preferred edge must list a part a round trip before the active one. A late source makes every edge look slow. */
+    public needsLead = false,
+  ) {}
+}
+
+/** The rungs that recently lacked a part. */
+export class Absence {
+  rungs = new Set<number>();
+  /** The newest segment that lacked a part, on sequenceRungs. */
+  sequence = 0;
+  sequenceRungs = new Set<number>();
+}
+
+/** The point of playback. It is stored for one instant and extrapolated from there, and only ever moves forward. */
+export class Playhead {
+  part?: Part;
+  offset: Duration = 0;
+  time: Duration = 0;
+  /** It is 0 unless the first entry of the queue is being displayed. */
+  rate = 0;
+}
+
+/** What a session has learned about the link. It survives a change of channel. */
+export interface Strategy {
+  estimator: ThroughputEstimator;
+  selector: RungSelector;
+  controller: LatencyController;
+}
+
+/** What the sessions of one player share. */
+export class PlayerState {
+  settings: Settings = { maxBitrate: 0, displayDelayMs: 0, resumeBufferMs: 0 };
+  lastConnectionID = 0;
+  lastRequestID = 0;
+  current?: Session;
+  /** The channel that the viewer will probably watch next. It has no session while the link lacks the capacity. */
+  prefetch?: { source: Source; session?: Session; resumeTime: Duration };
+  /** The previous channel's connection, which stays open until the router has named the new edges. */
+  previous?: OpenConnection;
+
+  constructor(readonly driver: Driver, readonly getRandom: () => number) {}
+
+  /** Yields the current session, and then the prefetching one unless the caller has stopped it meanwhile. */
+  *listSessions(): Generator<Session> {
+    if (this.current) yield this.current;
+    if (this.prefetch?.session) yield this.prefetch.session;
+  }
+}
+
+export type SessionState = "starting" | "playing" | "stalled" | "ended";
+
+/** Plays or prefetches one channel. */
+export class Session {
+  strategy: Strategy;
+  state: SessionState = "starting";
+  wakeTime: Duration = Infinity;
+
+  /** In the order in which they were opened. */
+  connections: Connection[] = [];
+  active?: Connection;
+  failover = new Failover();
+  migration = new Migration();
+  retryBudget = new RetryBudget();
+  reloads: Reload[] = [];
+  bitrateCeiling = Infinity;
+  refusalStatus = 0;
+  roundTrip = new RoundTripEstimator();
+  /** Describes the media that arrived last. followsOutage concerns the response in progress. */
+  arrivals = { lastByteTime: 0, lastCompletionTime: 0, followsOutage: false, recentThroughput: 0 };
+
+  /** Both lists are empty until the router has answered. */
+  multivariant: Multivariant = { rungs: [], edges: [] };
+  bitrates: number[] = [];
+  /** The newest media playlist, which belongs to playlistRung. */
+  playlist?: Playlist;
+  playlistRung = 0;
+  /** Follows the parts of the first playlist. */
+  joinPosition: Position = 0;
+  /** When the newest part was first listed. */
+  partTime: Duration = 0;
+  dateOrigin = new DateOrigin();
+  clock = new LiveClock();
+  sendClock = new SendClock();
+
+  /**
+   * In decoding order, from the entry being displayed to the newest request. After a refetch on another rung, positions
+   * repeat: a part that the playhead has passed is decoded as a reference and not displayed.
+   */
+  queue: Entry[] = [];
+  cursor: Cursor = { position: 0, rung: noRung };
+  /** The rung of the newest request. */
+  rung = 0;
+  /** Unless it is noRung, it is already chosen for the next segment. */
+  nextRung = noRung;
+  /** By rung, the URL path of the init section that the decoder has, or has on order. */
+  initSections = new Map<number, string>();
+  absence = new Absence();
+  canPredict = false;
+  fetchResumeTime: Duration = 0;
+  playhead = new Playhead();
+
+  constructor(
+    readonly player: PlayerState,
+    /** Locates the multivariant playlist. */
+    readonly source: Source,
+    /** Keeps the session on the lowest rung, with nothing displayed. */
+    public isPrefetching: boolean,
+  ) {
+    this.strategy = { estimator: new ThroughputEstimator(), selector: new RungSelector(player.getRandom), controller: new LatencyController() };
+  }
+
+  /** The session has had refusals and no playlist. */
+  get isRefused(): boolean {
+    return !this.playlist && this.refusalStatus !== 0;
+  }
+
+  hasPlaylist(): this is JoinedSession {
+    return this.playlist !== undefined;
+  }
+
+  wakeAt(time: Duration): void {
+    this.wakeTime = Math.min(this.wakeTime, time);
+  }
+}
+
+/** A session that has received a media playlist. */
+export type JoinedSession = Session & { playlist: Playlist };
