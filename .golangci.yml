@@ -103,10 +103,10 @@ linters:
             - "**/internal/cluster/topology/*.go"
             - "**/internal/partlog/*.go"
             - "**/internal/origin/packager/*.go"
-            - "**/internal/ingest/normalizer/*.go"
+            - "**/internal/ingest/{normalizer,muxer}/*.go"
             - "!$test"
           list-mode: lax
-          allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$]
+          allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$, vaselka/internal/ingest/normalizer]
           deny:
             - {pkg: vaselka, desc: a pure package imports only pure packages}
             - {pkg: net$, desc: a pure package has no I/O}

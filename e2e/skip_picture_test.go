@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/ingest/muxer"
 	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
@@ -37,15 +38,18 @@ func listPictureChecksums(t *testing.T, movie []byte) []string {
 	return pictureChecksumPattern.FindAllString(string(pipeThroughFFmpeg(t, arguments, movie)), -1)
 }
 
-// normalizeMovie passes the video of a fragmented MP4 stream through a normalizer, without its durations as RTMP would.
+// normalizeMovie passes the video of a fragmented MP4 stream through a normalizer and a muxer, without its durations as RTMP would.
 func normalizeMovie(t *testing.T, movie []byte) (normalized []byte) {
 	reader, err := fmp4.NewReader(bytes.NewReader(movie))
 	require.NoError(t, err)
-	n, startTime := normalizer.New(), time.Now()
+	input, n, startTime := new(normalizer.Normalizer), new(muxer.Muxer), time.Now()
 	for frames, err := reader.ReadFrames(); err == nil; frames, err = reader.ReadFrames() {
 		for _, frame := range frames {
 			frame.Duration = 0
-			require.NoError(t, n.Add(reader.Format(), []media.Frame{frame}, startTime.Add(media.TicksToDuration(frame.DecodeTime))))
+			now := startTime.Add(media.TicksToDuration(frame.DecodeTime))
+			dated, err := input.Add(new(reader.Format()), []media.Frame{frame}, 0, now)
+			require.NoError(t, err)
+			require.NoError(t, n.Add(reader.Format(), dated, now))
 		}
 	}
 	require.NoError(t, n.Flush())

@@ -15,8 +15,9 @@ func (s *Server) serveRTMP(ctx context.Context, stream *adapterConn) {
 	defer stream.linger()
 	encoder, refusal := s.authenticate(ctx, stream.client, parseCredentials(conn.Path))
 	if refusal == nil && conn.StartPublish() == nil {
-		defer context.AfterFunc(s.drainContext, conn.RequestReconnect)()
-		err := s.publishHost(ctx, &host{encoder: encoder, protocol: "rtmp", source: conn, interrupt: stream.interruptRead})
+		err := s.publishHost(ctx, &host{
+			encoder: encoder, protocol: "rtmp", source: conn, interrupt: stream.interruptRead, requestReconnect: conn.RequestReconnect,
+		})
 		refusal = s.describeAdapterError(encoder, err)
 	}
 	if refusal != nil {

@@ -5,41 +5,58 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 	"sync"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/media"
-	"vaselka/internal/origin/packager"
 )
 
-// host is the stream of one authenticated connection. As a frameSource it passes that stream through.
+// reconnectDelay is the queueing delay at which no viewer can see a deal in time. A host who exceeds it for as long again
+// is asked to reconnect, which discards the backlog.
+const reconnectDelay = 3 * time.Second
+
+// errEndOfBroadcast is returned by a source whose host has ended the show, and will not reconnect.
+var errEndOfBroadcast = fmt.Errorf("the host ended the broadcast: %w", io.EOF)
+
+// host is the stream of one authenticated connection. As a frameSource it returns that stream, normalized.
 type host struct {
 	encoder   credentials
 	protocol  string
 	source    frameSource
 	interrupt func()
+	// requestReconnect is nil if the protocol has no such request. It may block.
+	requestReconnect func()
+	startTime        time.Time
 	// transportDelay is the time for which the protocol holds every frame.
 	transportDelay time.Duration
 	getSettings    func() metadata.ChannelSettings
 	// unread holds frames that ReadFrames returns again.
 	unread []media.Frame
 
-	mutex sync.Mutex
-	meter meter
+	mutex      sync.Mutex
+	meter      meter
+	normalizer normalizer.Normalizer
+	// lateSince is when frames began to exceed reconnectDelay, or zero.
+	lateSince time.Time
 	// encodesLive reports that the encoder's lookahead delays the stream, which it does not for a recording.
 	encodesLive bool
-	// transcoderDelays holds the delays of the transcoder's pictures. report holds the fields that describe it.
-	transcoderDelays media.DelayFilter
-	report           status.Ingest
+	// report holds the fields that describe the transcoder.
+	report status.Ingest
 }
 
 // publishHost publishes a host's stream until reading or publishing fails.
 func (s *Server) publishHost(ctx context.Context, h *host) error {
 	h.getSettings = func() metadata.ChannelSettings { return s.Channels.Cached(h.encoder.channel).Value.Settings }
+	h.startTime = time.Now()
+	if h.requestReconnect != nil {
+		defer context.AfterFunc(s.drainContext, h.requestReconnect)()
+	}
 	s.hosts.Store(h, nil)
 	defer s.hosts.Delete(h)
 	if s.Transcoders != nil && !h.getSettings().IsPassThrough {
@@ -67,48 +84,68 @@ func (h *host) ReadFrames() (frames []media.Frame, err error) {
 	return frames, err
 }
 
+// readSource returns the normalized frames of one read.
 func (h *host) readSource() ([]media.Frame, error) {
 	frames, err := h.source.ReadFrames()
+	if err != nil {
+		return nil, err
+	}
+	// Adding monotonic time keeps a step of the wall clock out of the dates.
+	now := h.startTime.Add(time.Since(h.startTime))
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.meter.addFrames(frames, time.Now())
+	h.meter.addFrames(frames, now)
 	if conn, isRTMP := h.source.(*rtmp.Conn); isRTMP {
 		h.encodesLive = strings.HasPrefix(conn.EncoderName(), "obs-output")
 	}
+	frames, err = h.normalizer.Add(new(h.source.Format()), frames, h.calculateDeclaredDelay(), now)
+	h.requestReconnectIfLate(now)
 	return frames, err
 }
 
-// SourceDelay returns the time from the capture of a frame to its publication.
-func (h *host) SourceDelay() media.SourceDelay {
+func (h *host) requestReconnectIfLate(now time.Time) {
+	switch {
+	case h.normalizer.QueueDelay() <= reconnectDelay:
+		h.lateSince = time.Time{}
+	case h.lateSince.IsZero():
+		h.lateSince = now
+	case now.Sub(h.lateSince) > reconnectDelay && h.requestReconnect != nil:
+		go h.requestReconnect()
+		h.requestReconnect = nil
+	}
+}
+
+// calculateDeclaredDelay returns the time from capture to arrival for a stream without a clock. The caller holds the mutex.
+func (h *host) calculateDeclaredDelay() time.Duration {
+	delay := media.AssumedSourceDelay + h.transportDelay
+	if h.encodesLive {
+		delay += h.meter.lookahead()
+	}
+	return cmp.Or(time.Duration(h.getSettings().SourceDelaySeconds*float64(time.Second)), delay)
+}
+
+func (h *host) IsSourceDelayMeasured() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delay, isMeasured := h.meter.captureDelay()
-	if !isMeasured {
-		if delay = packager.AssumedSourceDelay + h.transportDelay; h.encodesLive {
-			delay += h.meter.lookahead()
-		}
-		delay = cmp.Or(time.Duration(h.getSettings().SourceDelaySeconds*float64(time.Second)), delay)
-	}
-	return media.SourceDelay{Duration: delay + time.Duration(h.transcoderDelays.Least()), IsMeasured: isMeasured}
+	return h.normalizer.SelectSourceDelay(0).IsMeasured
 }
 
 func (h *host) recordPassThrough(cause error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.transcoderDelays, h.report = (media.DelayFilter{}), (status.Ingest{}); !errors.Is(cause, errOwnLadder) {
+	if h.report = (status.Ingest{}); !errors.Is(cause, errOwnLadder) {
 		h.report.Problem = "the stream is passed through: " + cause.Error()
 	}
 }
 
 func (h *host) buildReport() *status.Ingest {
-	sourceDelay := h.SourceDelay()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	report := h.report
+	report, sourceDelay := h.report, h.normalizer.SelectSourceDelay(h.calculateDeclaredDelay())
 	report.Protocol, report.HasReordering = h.protocol, h.meter.hasReordering
 	report.KeyframeIntervalSeconds, report.LookaheadSeconds = h.meter.keyframeInterval().Seconds(), h.meter.lookahead().Seconds()
-	report.UplinkDelaySeconds = h.meter.uplinkDelay.Seconds()
-	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds(), sourceDelay.IsMeasured
+	report.UplinkDelaySeconds = h.normalizer.QueueDelay().Seconds()
+	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
 	return &report
 }
 

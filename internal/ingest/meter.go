@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// maxClockDelay bounds the plausible time from capture to arrival. Beyond it the encoder's clock is taken to be wrong.
-	maxClockDelay = 3 * time.Second
 	// Some encoders send local time, and every time zone's offset is a multiple of timeZoneStep.
 	timeZoneStep = 15 * time.Minute
 	// maxSEIOffset bounds the search for SEI messages, which precede a frame's slices.
@@ -23,38 +21,32 @@ const (
 
 // meter measures the first video track as the host sends it, in any codec. It has no I/O and no clock.
 type meter struct {
-	startTime time.Time
+	hasPicture bool
 	// These are in ticks. frameInterval is a moving average.
 	decodeTime, presentationTime, frameInterval int64
 	keyframeAge, previousKeyframeInterval       int64
 	hasReordering                               bool
 	// lookaheadFrameCount is the number of frames that the encoder holds, if it declares that.
 	lookaheadFrameCount int
-
-	// arrivalOffsets holds arrival times less timestamps. uplinkDelay is the newest one's excess over the least.
-	arrivalOffsets media.DelayFilter
-	uplinkDelay    time.Duration
-	// captureDelays holds arrival times less capture times.
-	captureDelays media.DelayFilter
-	hasClock      bool
 }
 
-// addFrames takes the capture times out of frames, so that only the source delay dates them.
+// addFrames also sets the first track's capture times to the encoder's clock in UTC, and clears those of the others.
 func (m *meter) addFrames(frames []media.Frame, now time.Time) {
 	for index := range frames {
 		frame := &frames[index]
 		if frame.Track == 0 {
-			m.addPicture(frame, now)
+			m.addPicture(frame)
 			m.readEncoderData(frame, now)
+		} else {
+			frame.CaptureTime = time.Time{}
 		}
-		frame.CaptureTime = time.Time{}
 	}
 }
 
-func (m *meter) addPicture(frame *media.Frame, now time.Time) {
+func (m *meter) addPicture(frame *media.Frame) {
 	interval, presentationTime := frame.DecodeTime-m.decodeTime, frame.DecodeTime+int64(frame.CompositionOffset)
-	if m.startTime.IsZero() || interval < 0 || media.TicksToDuration(interval) > adapterSilenceTimeout {
-		m.startTime, m.arrivalOffsets, interval = now, media.DelayFilter{}, 0
+	if !m.hasPicture || interval < 0 || media.TicksToDuration(interval) > adapterSilenceTimeout {
+		m.hasPicture, interval = true, 0
 	}
 	if interval > 0 {
 		m.frameInterval = (15*cmp.Or(m.frameInterval, interval) + interval) / 16
@@ -64,17 +56,15 @@ func (m *meter) addPicture(frame *media.Frame, now time.Time) {
 		m.previousKeyframeInterval, m.keyframeAge = m.keyframeAge, 0
 	}
 	m.decodeTime, m.presentationTime = frame.DecodeTime, presentationTime
-	offset := now.Sub(m.startTime) - media.TicksToDuration(frame.DecodeTime)
-	m.arrivalOffsets.Observe(int64(offset), now)
-	m.uplinkDelay = offset - time.Duration(m.arrivalOffsets.Least())
 }
 
 func (m *meter) readEncoderData(frame *media.Frame, now time.Time) {
 	messages := frame.Data[:min(len(frame.Data), maxSEIOffset)]
-	if captureTime := cmp.Or(findPrecisionTimestamp(messages), frame.CaptureTime); !captureTime.IsZero() {
-		delay := now.Sub(captureTime)
-		m.captureDelays.Observe(int64(delay-delay.Round(timeZoneStep)), now)
-		m.hasClock = true
+	if presentationDate := findPrecisionTimestamp(messages); !presentationDate.IsZero() {
+		frame.CaptureTime = presentationDate.Add(-media.TicksToDuration(int64(frame.CompositionOffset)))
+	}
+	if !frame.CaptureTime.IsZero() {
+		frame.CaptureTime = frame.CaptureTime.Add(now.Sub(frame.CaptureTime).Round(timeZoneStep))
 	}
 	if _, options, isX264 := bytes.Cut(messages, []byte("x264 - core")); isX264 {
 		m.lookaheadFrameCount = countX264Lookahead(options)
@@ -88,12 +78,6 @@ func (m *meter) keyframeInterval() time.Duration {
 // lookahead is rounded, so that the jitter of timestamps does not move the dates.
 func (m *meter) lookahead() time.Duration {
 	return media.TicksToDuration(int64(m.lookaheadFrameCount) * m.frameInterval).Round(media.PartTarget / 2)
-}
-
-// captureDelay returns the least recent time from capture to arrival, if the stream has a plausible clock.
-func (m *meter) captureDelay() (delay time.Duration, isMeasured bool) {
-	delay = time.Duration(m.captureDelays.Least())
-	return delay, m.hasClock && delay >= 0 && delay <= maxClockDelay
 }
 
 // findPrecisionTimestamp reads the capture time of MISB ST 0604: after an identifier and a status byte, microseconds in

@@ -13,7 +13,7 @@ import (
 
 var startTime = time.Unix(1_800_000_000, 0)
 
-func TestMeterFindsALongKeyframeIntervalReorderingAndASlowUplink(t *testing.T) {
+func TestMeterFindsALongKeyframeIntervalReorderingAndLookahead(t *testing.T) {
 	var measured meter
 	for index := range 260 {
 		frame := media.Frame{DecodeTime: int64(index) * 3000, CompositionOffset: int32(index%2) * 6000, IsKeyframe: index%250 == 0}
@@ -24,33 +24,22 @@ func TestMeterFindsALongKeyframeIntervalReorderingAndASlowUplink(t *testing.T) {
 	}
 	assert.InDelta(t, 8.33, measured.keyframeInterval().Seconds(), 0.01)
 	assert.True(t, measured.hasReordering)
-	assert.InDelta(t, 1.73, measured.uplinkDelay.Seconds(), 0.01)
 	assert.Equal(t, 800*time.Millisecond, measured.lookahead())
 }
 
-func TestMeterTrustsOnlyAPlausibleClock(t *testing.T) {
+func TestMeterConvertsTheEncodersClockToUTC(t *testing.T) {
 	const delay = 700 * time.Millisecond
 	digits := binary.BigEndian.AppendUint64(nil, uint64(startTime.Add(-delay).UnixMicro()))
 	separator := []byte{0xff}
 	precisionTimestamp := slices.Concat([]byte("\x06\x05\x1cMISPmicrosectime\x1f"), digits[:2], separator, digits[2:4], separator, digits[4:6], separator, digits[6:])
-	for name, test := range map[string]struct {
-		frame      media.Frame
-		isMeasured bool
-	}{
-		"no clock":   {media.Frame{}, false},
-		"UTC":        {media.Frame{CaptureTime: startTime.Add(-delay)}, true},
-		"local time": {media.Frame{CaptureTime: startTime.Add(330*time.Minute - delay)}, true},
-		"SEI":        {media.Frame{Data: precisionTimestamp}, true},
-		"fast clock": {media.Frame{CaptureTime: startTime.Add(time.Second)}, false},
-		"slow clock": {media.Frame{CaptureTime: startTime.Add(-time.Minute)}, false},
+	for name, frame := range map[string]media.Frame{
+		"UTC":        {CaptureTime: startTime.Add(-delay)},
+		"local time": {CaptureTime: startTime.Add(330*time.Minute - delay)},
+		"SEI":        {Data: precisionTimestamp},
 	} {
-		var measured meter
-		frames := []media.Frame{test.frame}
-		measured.addFrames(frames, startTime)
-		actual, isMeasured := measured.captureDelay()
-		if assert.Equal(t, test.isMeasured, isMeasured, name) && isMeasured {
-			assert.Equal(t, delay, actual, name)
-		}
-		assert.Zero(t, frames[0].CaptureTime, name)
+		frames := []media.Frame{frame, {}}
+		new(meter).addFrames(frames, startTime)
+		assert.Equal(t, delay, startTime.Sub(frames[0].CaptureTime), name)
+		assert.Zero(t, frames[1].CaptureTime, name)
 	}
 }

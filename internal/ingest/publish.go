@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/ingest/muxer"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 )
@@ -21,20 +21,21 @@ type frameSource interface {
 	Format() media.Format
 }
 
-// hostSource is the stream of a host, as it arrives or after transcoding.
+// hostSource is the normalized stream of a host, before or after transcoding.
 type hostSource interface {
 	frameSource
-	// SourceDelay returns the time from the capture of a frame to its return by ReadFrames.
-	SourceDelay() media.SourceDelay
+	// IsSourceDelayMeasured reports whether the frames' dates come from the encoder's clock.
+	IsSourceDelayMeasured() bool
 	// Interrupt makes a ReadFrames fail that waits for a silent host.
 	Interrupt()
 }
 
 // publishSource publishes source until reading or publishing fails. Each of its formats is one session.
 func (s *Server) publishSource(ctx context.Context, encoder credentials, source hostSource) error {
-	stream := &publishedStream{normalizer: normalizer.New(), config: native.PublisherConfig{
+	stream := &publishedStream{config: native.PublisherConfig{
 		Channel:     encoder.channel,
 		StreamKey:   encoder.streamKey,
+		HasDates:    true,
 		TLSConfig:   s.PeerTLSConfig,
 		Logger:      s.Logger,
 		ListOrigins: func() []topology.Node { return s.listOrigins(encoder.channel) },
@@ -42,13 +43,13 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 	return stream.run(ctx, source)
 }
 
-// publishedStream drives a normalizer, and publishes its sessions.
+// publishedStream drives a muxer, and publishes its sessions.
 type publishedStream struct {
 	config native.PublisherConfig
 
-	mutex       sync.Mutex
-	normalizer  *normalizer.Normalizer
-	sourceDelay media.SourceDelay
+	mutex                 sync.Mutex
+	muxer                 muxer.Muxer
+	isSourceDelayMeasured bool
 	// publisher is nil until the first session starts.
 	publisher *native.Publisher
 	// err is the first failure to normalize or publish.
@@ -59,11 +60,11 @@ func (p *publishedStream) run(ctx context.Context, source hostSource) error {
 	stopTicks := p.startTicks(ctx, source)
 	err := p.copyFrames(ctx, source)
 	stopTicks()
-	if flushError := p.publishResult(ctx, func(time.Time) error { return p.normalizer.Flush() }); errors.Is(err, io.EOF) {
+	if flushError := p.publishResult(ctx, func(time.Time) error { return p.muxer.Flush() }); errors.Is(err, io.EOF) {
 		err = cmp.Or(flushError, err)
 	}
 	// A disconnect does not end the broadcast: RTMP and HTTP cannot tell a host who leaves from one who will reconnect.
-	return cmp.Or(p.closeSession(ctx), err)
+	return cmp.Or(p.closeSession(ctx, errors.Is(err, errEndOfBroadcast)), err)
 }
 
 func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) error {
@@ -73,8 +74,8 @@ func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) err
 			return err
 		}
 		err = p.publishResult(ctx, func(now time.Time) error {
-			p.sourceDelay = source.SourceDelay()
-			return p.normalizer.Add(source.Format(), frames, now)
+			p.isSourceDelayMeasured = source.IsSourceDelayMeasured()
+			return p.muxer.Add(source.Format(), frames, now)
 		})
 		if err != nil {
 			return err
@@ -82,19 +83,19 @@ func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) err
 	}
 }
 
-// startTicks lets the normalizer hold a still picture while the source is silent. It also releases a silent source
+// startTicks lets the muxer hold a still picture while the source is silent. It also releases a silent source
 // whose session is over, such as the dead connection of a host who has reconnected.
 func (p *publishedStream) startTicks(ctx context.Context, source hostSource) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
-		for ticks := time.Tick(normalizer.TickInterval); ; {
+		for ticks := time.Tick(muxer.TickInterval); ; {
 			select {
 			case <-ticks:
 				_ = p.publishResult(ctx, func(now time.Time) error { // The next frame, or closeSession, reports the failure.
 					if p.publisher != nil && p.publisher.Err() != nil {
 						source.Interrupt()
 					}
-					return p.normalizer.Tick(now)
+					return p.muxer.Tick(now)
 				})
 			case <-stopped:
 				return
@@ -104,27 +105,27 @@ func (p *publishedStream) startTicks(ctx context.Context, source hostSource) (st
 	return func() { stopped <- struct{}{} }
 }
 
-// publishResult runs an operation of the normalizer, and publishes its output.
+// publishResult runs an operation of the muxer, and publishes its output.
 func (p *publishedStream) publishResult(ctx context.Context, operation func(now time.Time) error) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.err == nil {
 		p.err = operation(time.Now())
 	}
-	for _, output := range p.normalizer.TakeOutputs() {
+	for _, output := range p.muxer.TakeOutputs() {
 		if p.err == nil && output.Format != nil {
 			p.err = p.startSession(ctx, *output.Format)
-		}
-		if p.err == nil {
-			p.publisher.SetSourceDelay(p.sourceDelay)
-			p.err = p.publisher.WriteFramesAt(output.Frames, output.LiveTime)
+		} else if p.err == nil {
+			newest := &output.Frames[len(output.Frames)-1]
+			p.publisher.SetSourceDelay(media.SourceDelay{Duration: time.Since(newest.CaptureTime), IsMeasured: p.isSourceDelayMeasured})
+			p.err = p.publisher.WriteFrames(output.Frames...)
 		}
 	}
 	return p.err
 }
 
 func (p *publishedStream) startSession(ctx context.Context, format media.Format) (err error) {
-	if err := p.closeSession(ctx); err != nil {
+	if err := p.closeSession(ctx, false); err != nil {
 		return err
 	}
 	p.config.Logger.Info("encoder probed", "channel", p.config.Channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
@@ -134,13 +135,17 @@ func (p *publishedStream) startSession(ctx context.Context, format media.Format)
 }
 
 // closeSession waits for the commit of the current session's frames, and returns the origin's refusal if there is one.
-func (p *publishedStream) closeSession(ctx context.Context) error {
+func (p *publishedStream) closeSession(ctx context.Context, endsBroadcast bool) error {
 	if p.publisher == nil {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, adapterFlushTimeout)
 	defer cancel()
-	if refusal, isRefusal := errors.AsType[*native.Refusal](p.publisher.Close(ctx)); isRefusal {
+	finish := p.publisher.Close
+	if endsBroadcast {
+		finish = p.publisher.End
+	}
+	if refusal, isRefusal := errors.AsType[*native.Refusal](finish(ctx)); isRefusal {
 		return refusal
 	}
 	return nil

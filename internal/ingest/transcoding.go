@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
+	"sync"
 
 	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/media"
@@ -31,13 +31,11 @@ func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 	if err := source.start(); err != nil {
 		return err
 	}
-	inputResult := make(chan error)
-	go func() { inputResult <- source.copyInput() }()
+	var input sync.WaitGroup
+	input.Go(source.copyInput)
 	err := s.publishSource(ctx, h.encoder, source)
 	source.transcoder.Close()
-	if inputError := <-inputResult; errors.Is(err, io.EOF) {
-		return cmp.Or(inputError, err)
-	}
+	input.Wait()
 	return err
 }
 
@@ -47,6 +45,8 @@ type transcodedSource struct {
 	transcoder   *transcoder.Transcoder
 	observeDelay func(seconds float64)
 	format       media.Format
+	// inputError is the error that ended the host's stream. The host's mutex guards it.
+	inputError error
 }
 
 // start reads up to the first keyframe, when the tracks and the picture's size are known. If transcoding cannot start, it
@@ -76,16 +76,19 @@ func (t *transcodedSource) start() error {
 	return nil
 }
 
-// copyInput returns the error that ended the host's stream, or nil if the transcoder stopped first.
-func (t *transcodedSource) copyInput() error {
+// copyInput returns when the host's stream has ended, or the transcoder has stopped.
+func (t *transcodedSource) copyInput() {
 	for {
 		frames, err := t.readSource()
 		if err != nil {
+			t.mutex.Lock()
+			t.inputError = err
+			t.mutex.Unlock()
 			t.transcoder.CloseInput()
-			return err
+			return
 		}
 		if isRunning, _ := t.transcoder.Write(t.source.Format(), frames); !isRunning {
-			return nil
+			return
 		}
 	}
 }
@@ -94,16 +97,15 @@ func (t *transcodedSource) Format() media.Format { return t.format }
 
 func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
 	output, err := t.transcoder.Read()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, cmp.Or(t.inputError, err)
 	} else if err != nil {
 		return nil, transcodingError{err}
 	}
 	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.transcoderDelays.Observe(int64(output.Delay), time.Now())
 		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.Delay.Seconds()
 	}
 	return output.Frames, nil

@@ -21,11 +21,7 @@ const MaxPayloadSize = 32 << 20
 
 // Encode appends the header's fields to encoder.
 func (h *Header) Encode(encoder *codec.Encoder) {
-	if h.IsVersion1 {
-		encoder.Uint(1)
-	} else {
-		encoder.Uint(HeaderFormatVersion)
-	}
+	encoder.Uint(HeaderFormatVersion)
 	encoder.Uint(uint64(h.Timeline))
 	encoder.Uint(h.Index)
 	h.Position.Encode(encoder)
@@ -42,9 +38,6 @@ func (h *Header) Encode(encoder *codec.Encoder) {
 	codec.EncodeList(encoder, h.Cues, EncodeCue)
 	encoder.Bytes(h.ResumeState)
 	codec.EncodeList(encoder, h.Parts, encodeRungPart)
-	if h.IsVersion1 {
-		return
-	}
 	encoder.Int(h.SourceDelay.Microseconds())
 	encoder.Bool(h.IsSourceDelayMeasured)
 	encodeCueStates(encoder, h.Cues)
@@ -76,7 +69,6 @@ func DecodeHeader(decoder *codec.Decoder) Header {
 		Cues:               codec.DecodeList(decoder, DecodeCue),
 		ResumeState:        decodeOwnedBytes(decoder),
 		Parts:              codec.DecodeList(decoder, decodeRungPart),
-		IsVersion1:         version == 1,
 	}
 	if version >= 2 {
 		header.SourceDelay = time.Duration(decoder.Int()) * time.Microsecond

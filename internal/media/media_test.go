@@ -37,9 +37,7 @@ func TestFormatVersion1StillDecodes(t *testing.T) {
 	record, err := media.UnmarshalRecord(data)
 	require.NoError(t, err)
 	expected := buildRecord()
-	expected.IsVersion1 = true
 	assert.Equal(t, expected, record)
-	assert.Equal(t, data, marshalRecord(record))
 	assert.Equal(t, "0000000000000007/480p/1000.0", string(record.PartPayload(1)))
 }
 

@@ -98,9 +98,6 @@ type Header struct {
 	ResumeState []byte
 	// Parts has one entry per rung in a KindPart record, and is empty otherwise.
 	Parts []RungPart
-	// IsVersion1 selects the encoding of the first release. A decoded header keeps its version, so that a node which
-	// passes it on does not make it unreadable to that release.
-	IsVersion1 bool
 }
 
 // NextPosition returns the position that the following record has unless a loss ends the segment early.

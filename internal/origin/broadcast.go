@@ -69,7 +69,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	now := time.Now()
 	config := packager.Config{Last: writer.Last, FirstSequence: writer.FirstSequence, IdleTimeout: service.config.IdleTimeout}
 	config.InheritedCues, config.InheritedLadder, config.FirstDiscontinuityCount = writer.Cues, writer.Ladder, writer.FirstDiscontinuityCount
-	config.MaxBitrate, config.RequiresVersion1 = service.config.MaxChannelBitrate, service.hasFirstReleasePeer
+	config.MaxBitrate = service.config.MaxChannelBitrate
 	resumed, err := packager.New(config, now)
 	if err != nil {
 		return nil, err

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -105,11 +104,6 @@ func (s *Service) findBroadcast(channel string) *broadcast {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.broadcasts[channel]
-}
-
-// hasFirstReleasePeer reports whether an origin could neither store nor take over a record of header version 2.
-func (s *Service) hasFirstReleasePeer() bool {
-	return slices.ContainsFunc(s.config.Directory.ListNodes(topology.RoleOrigin), func(node topology.Node) bool { return node.HeaderVersion < 2 })
 }
 
 // FillReport implements status.Source.

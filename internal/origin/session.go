@@ -144,7 +144,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 	for index := range batch.Frames {
 		size += len(batch.Frames[index].Data)
 	}
-	b.packager.SetSourceDelay(batch.SourceDelay)
+	b.packager.SetSourceDelay(batch.SourceDelay, b.session.conn.Hello.HasDates)
 	if len(batch.Frames) > 0 {
 		b.session.activityTime = now
 		b.health.recordFrames(size, now)

@@ -1,175 +1,201 @@
-// Package normalizer turns what a demultiplexer reads from a host into sessions that the packager stores without
-// loss. It is the only code that knows how encoders misbehave, and has no I/O and no clock.
-//
-// A frame passes these stages, each in its own file:
-//
-//	assembler  one access unit per frame, with the parameter sets that it uses
-//	timeline   one time origin for all tracks, without wraps or jumps
-//	clock      the frame's true age
-//	video      frames that each start where the previous one ended, and fit in a part
-//	audio      times that follow the count of samples
-//	probe      bitrates and the keyframe interval, before the first session
-//	output     interleaved tracks, and a new session for each change of format
+// Package normalizer is the first stage after a demultiplexer. It decides when each frame was captured and where video
+// was lost; the transcoder, the muxer and the packager only carry both. It accepts every codec, and has no I/O and no clock.
 package normalizer
 
 import (
-	"cmp"
-	"errors"
+	"bytes"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
+	"vaselka/internal/media/bitstream"
 )
 
 const (
-	millisecond = media.Timescale / 1000
-	// The queues hold at most a probe. These limits end a stream that is oversized, or whose timestamps do not advance.
-	maxQueuedSize       = 32 << 20
-	maxQueuedFrameCount = 20_000
-	// maxRecoveryDuration is how long a stream may have recovery points in place of IDR pictures.
-	maxRecoveryDuration = 10_000 * millisecond
+	millisecond     = media.Timescale / 1000
+	maxKeyframeWait = 15_000 * millisecond
+	// maxEarlyFrameCount bounds the audio that waits for the first video keyframe. It covers maxTrackLead.
+	maxEarlyFrameCount = 256
+	// maxAudioFrameSize is above that of every codec.
+	maxAudioFrameSize = 128 << 10
 )
 
-// ErrUnjoinable is the error for a stream that a viewer can decode only from its start.
-var ErrUnjoinable = errors.New("the video has had recovery points but no IDR picture for 10 s, so viewers cannot join it; " +
-	"turn off the encoder's open GOP or intra refresh")
-
-// Output is a batch of frames, in the order in which the packager expects them.
-type Output struct {
-	// Format is set, instead of the other fields, where a new session starts.
-	Format *media.Format
-	Frames []media.Frame
-	// LiveTime is when the frames would have arrived without queueing. It follows their timestamps.
-	LiveTime time.Time
-}
-
-// Normalizer normalizes one connection's stream. It is not safe for concurrent use.
+// Normalizer normalizes one connection's stream. The zero value is ready for use. It is not safe for concurrent use.
 type Normalizer struct {
-	video    []*videoTrack
+	video    []videoTrack
 	audio    audioTrack
 	timeline timeline
-	clock    clock
-	probe    probe
-	// session is nil until the probe is complete.
-	session *session
-	outputs []Output
+	clock    media.CaptureClock
+
+	// now is the arrival time of the newest frames, in ticks since startTime.
+	startTime time.Time
+	now       int64
+	// skippedDuration is the media time before the first keyframe, and skippedTimestamp the newest timestamp in it.
+	skippedDuration, skippedTimestamp int64
 }
 
-// New returns a Normalizer without tracks.
-func New() *Normalizer { return &Normalizer{} }
+type videoTrack struct {
+	videoMapping
+	// isDecodable reports that every picture since a keyframe has arrived.
+	isDecodable bool
+	// isNextRandomAccess reports a recovery point that arrived before its picture.
+	isNextRandomAccess bool
+}
 
-// Add takes the frames of one read, and the format that the stream has declared up to them. A Duration of 0 is unknown.
-// Video may have start codes, and parameter sets that differ from the declared ones; IsKeyframe is ignored. An error
-// means that the stream cannot be published.
-func (n *Normalizer) Add(declared media.Format, frames []media.Frame, now time.Time) error {
-	if len(declared.Video) > media.MaxRungCount {
-		return fmt.Errorf("the stream has %d video tracks, limit %d", len(declared.Video), media.MaxRungCount)
+type audioTrack struct {
+	timeMapping
+	// format is nil unless the stream declares AAC.
+	format *aac.Format
+	// early holds frames with unmapped timestamps, until the timeline starts.
+	early []media.Frame
+	// receivedDuration is that of all frames so far, whatever their timestamps.
+	receivedDuration int64
+}
+
+// Add takes the frames of one read, and the format that the stream has declared up to them. A video frame's Duration may
+// be 0, its data may have start codes or hold only a part of a picture, and its IsKeyframe is ignored. A frame without
+// data can report a loss. declaredDelay is the source delay of a stream without a plausible clock, and now must come from
+// a clock that never steps. An error means that the stream cannot be published.
+//
+// The returned frames have times on one timeline, without wraps or jumps. Each frame that starts a picture has its
+// CaptureTime. Each video track starts with a keyframe, and resumes after a loss with one that has FollowsLoss set.
+func (n *Normalizer) Add(declared *media.Format, frames []media.Frame, declaredDelay time.Duration, now time.Time) ([]media.Frame, error) {
+	if err := n.declareTracks(declared); err != nil {
+		return nil, err
 	}
+	if n.startTime.IsZero() {
+		n.startTime = now
+	}
+	n.now = media.DurationToTicks(now.Sub(n.startTime))
+	output := make([]media.Frame, 0, len(frames))
 	for index := range declared.Video {
-		if index == len(n.video) {
-			n.video = append(n.video, &videoTrack{})
-		}
-		n.video[index].assembler.declare(&declared.Video[index])
+		output = n.appendVideo(output, index, declared.Video[index].Codec, frames)
 	}
-	if err := n.audio.declare(declared.AudioConfig); err != nil {
-		return err
-	}
-	n.probe.declaredInterval = media.DurationToTicks(declared.KeyframeInterval)
-	n.clock.advance(now)
-	for index, track := range n.video {
-		if err := n.addVideo(track, index, frames); err != nil {
-			return err
-		}
-	}
+	n.datePictures(output, declaredDelay, now)
 	for _, frame := range frames {
-		if frame.Track == media.AudioTrack {
-			n.addAudio(frame)
+		if frame.Track == media.AudioTrack && declared.HasAudio() && len(frame.Data) > 0 && len(frame.Data) <= maxAudioFrameSize {
+			output = n.appendAudio(output, frame)
 		}
 	}
 	if !n.timeline.hasStarted {
-		return cmp.Or(n.checkQueueLimits(), n.checkKeyframeWait(frames))
+		return output, n.checkKeyframeWait(frames)
 	}
-	return n.Tick(now)
+	return output, nil
 }
 
-// addVideo adds the frames of one track.
-func (n *Normalizer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame) error {
-	var firstTime int64
-	hasPicture := false
-	for index := range frames {
-		if frames[index].Track != trackIndex {
+// QueueDelay returns the time for which the newest picture was queued before it arrived.
+func (n *Normalizer) QueueDelay() time.Duration { return n.clock.QueueDelay() }
+
+// SelectSourceDelay returns the source delay without queueing: the one that the encoder's clock measures, or else declaredDelay.
+func (n *Normalizer) SelectSourceDelay(declaredDelay time.Duration) media.SourceDelay {
+	return n.clock.SelectSourceDelay(media.SourceDelay{Duration: declaredDelay})
+}
+
+func (n *Normalizer) declareTracks(declared *media.Format) (err error) {
+	if len(declared.Video) > media.MaxRungCount {
+		return fmt.Errorf("the stream has %d video tracks, limit %d", len(declared.Video), media.MaxRungCount)
+	}
+	for len(n.video) < len(declared.Video) {
+		n.video = append(n.video, videoTrack{})
+	}
+	switch audio := &n.audio; {
+	case declared.AudioCodec != media.AudioAAC:
+		audio.format = nil
+	case declared.HasAudio() && (audio.format == nil || !bytes.Equal(audio.format.Config, declared.AudioConfig)):
+		audio.early = nil
+		audio.format, err = aac.ParseFormat(declared.AudioConfig)
+	}
+	return err
+}
+
+// appendVideo appends the frames of one track that a decoder can use.
+func (n *Normalizer) appendVideo(output []media.Frame, trackIndex int, codec media.VideoCodec, frames []media.Frame) []media.Frame {
+	track, firstTime := &n.video[trackIndex], int64(math.MaxInt64)
+	for _, frame := range frames {
+		if frame.Track != trackIndex {
 			continue
 		}
-		picture, isComplete := track.assembler.assemble(frames[index])
-		switch {
-		case !isComplete:
-		case !picture.slice.StartsPicture:
-			track.appendSlices(picture.Data)
-		default:
-			n.mapVideoTime(track, &picture.Frame)
-			if !hasPicture {
-				firstTime, hasPicture = picture.DecodeTime, true
-			}
-			track.addPicture(picture, n.clock.now)
+		if frame.FollowsLoss {
+			track.isDecodable, track.isNextRandomAccess = false, false
 		}
-		if err := n.checkQueueLimits(); err != nil {
-			return err
+		content := bitstream.InspectFrame(codec, frame.Data)
+		isRandomAccess := content.IsRandomAccess || track.isNextRandomAccess
+		frame.IsKeyframe, track.isNextRandomAccess = isRandomAccess && content.StartsPicture, isRandomAccess && !content.HasSlice
+		frame.FollowsLoss = frame.IsKeyframe && track.hasStarted && !track.isDecodable
+		track.isDecodable = track.isDecodable || frame.IsKeyframe
+		// Pictures that cannot be decoded still show how the timestamps advance.
+		if content.StartsPicture && (track.isDecodable || track.hasStarted) {
+			n.mapVideoTime(&track.videoMapping, &frame)
+			firstTime = min(firstTime, frame.DecodeTime)
+		} else {
+			frame.DecodeTime, frame.CaptureTime = unknownTime, time.Time{}
+		}
+		if len(frame.Data) > 0 && (track.isDecodable || !content.HasSlice) {
+			output = append(output, frame)
 		}
 	}
-	if hasPicture {
+	if firstTime <= track.latestTime {
 		track.batchDuration = track.latestTime - firstTime
-		track.audioDuration = n.audio.receivedDuration
-		n.clock.observe(track.compressTime(track.latestTime))
 	}
-	if track.assembler.hasRecoveryPoint && track.latestTime-track.keyframeTime > maxRecoveryDuration {
-		return ErrUnjoinable
-	}
-	return nil
+	return output
 }
 
-// Tick holds the picture of video that has paused. Call it every TickInterval.
-func (n *Normalizer) Tick(now time.Time) error {
-	n.clock.advance(now)
-	n.holdPictures()
-	return cmp.Or(n.releaseFrames(false), n.checkQueueLimits())
-}
-
-// Flush releases every frame, at the end of the stream.
-func (n *Normalizer) Flush() error {
-	if n.session == nil {
-		return n.explainMissingKeyframe("the stream ended before its second video keyframe")
-	}
-	for _, track := range n.video {
-		track.completePicture(track.interval)
-		if n.audio.hasStarted && n.audio.nextTime()-n.audio.format.frameDuration() >= track.endTime && !n.isStopped(track) {
-			track.holdPicture(n.audio.nextTime())
+// datePictures replaces the encoder's capture times. Only the newest picture of a read shows when the read was due.
+func (n *Normalizer) datePictures(frames []media.Frame, declaredDelay time.Duration, now time.Time) {
+	for index := range frames {
+		if newest := &frames[index]; newest.DecodeTime == n.timeline.videoTime {
+			n.clock.Observe(newest.DecodeTime, newest.CaptureTime, now)
+			break
 		}
 	}
-	return n.releaseFrames(true)
-}
-
-// TakeOutputs returns the batches that were produced since the previous call.
-func (n *Normalizer) TakeOutputs() []Output {
-	outputs := n.outputs
-	n.outputs = nil
-	return outputs
-}
-
-func (n *Normalizer) checkQueueLimits() error {
-	size, frameCount := n.audio.queue.size+n.audio.early.size, len(n.audio.queue.frames)
-	var duration int64
-	for _, track := range n.video {
-		size, frameCount = size+track.queue.size+len(track.pending.Data), frameCount+len(track.queue.frames)
-		if len(track.queue.frames) > 0 {
-			duration = max(duration, track.endTime-track.queue.frames[0].DecodeTime)
+	sourceDelay := n.SelectSourceDelay(declaredDelay).Duration
+	for index := range frames {
+		if frame := &frames[index]; frame.DecodeTime != unknownTime {
+			frame.CaptureTime = n.clock.CalculateDueTime(frame.DecodeTime).Add(-sourceDelay)
 		}
 	}
-	if size <= maxQueuedSize && frameCount <= maxQueuedFrameCount {
+}
+
+// appendAudio drops the audio beside lost video, because audio without video means a still scene to the muxer.
+func (n *Normalizer) appendAudio(output []media.Frame, frame media.Frame) []media.Frame {
+	track := &n.audio
+	if frame.FollowsLoss, frame.CaptureTime = false, (time.Time{}); track.format != nil {
+		frame.Duration = uint32(track.format.CalculateDuration(1))
+	}
+	track.receivedDuration += int64(frame.Duration)
+	track.early = append(track.early[max(len(track.early)-maxEarlyFrameCount, 0):], frame)
+	if !n.timeline.hasStarted {
+		return output
+	}
+	n.updateAudioShift(&frame)
+	hasVideo := slices.ContainsFunc(n.video, func(video videoTrack) bool { return video.isDecodable })
+	for _, next := range track.early {
+		if abs(frame.DecodeTime-next.DecodeTime) > maxTrackLead {
+			continue
+		}
+		if track.apply(&next); hasVideo {
+			output = append(output, next)
+		}
+	}
+	track.early = slices.Delete(track.early, 0, len(track.early))
+	return output
+}
+
+// checkKeyframeWait limits the media time and the elapsed time before the first keyframe.
+func (n *Normalizer) checkKeyframeWait(frames []media.Frame) error {
+	for index := range frames {
+		if interval := frames[index].DecodeTime - n.skippedTimestamp; abs(interval) <= maxTrackLead {
+			n.skippedDuration += interval
+		}
+		n.skippedTimestamp = frames[index].DecodeTime
+	}
+	if max(n.skippedDuration, n.now) <= maxKeyframeWait {
 		return nil
 	}
-	return fmt.Errorf("the stream's bitrate or frame rate is too high: %v of video has %d bytes in %d frames, limits %d and %d",
-		media.TicksToDuration(duration).Round(time.Millisecond), size, frameCount, maxQueuedSize, maxQueuedFrameCount)
+	return fmt.Errorf("the first %v of the stream have no video keyframe", media.TicksToDuration(maxKeyframeWait))
 }
 
 // abs saturates, because the difference of two timestamps may be any value.

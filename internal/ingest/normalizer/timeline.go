@@ -1,19 +1,25 @@
 package normalizer
 
-import "vaselka/internal/media"
+import (
+	"math"
+
+	"vaselka/internal/media"
+)
 
 const (
-	// maxJitter is how far a timestamp may be from the expected one without being a jump.
-	maxJitter = 200 * millisecond
+	// MaxJitter is how far a timestamp may be from the expected one without being a jump.
+	MaxJitter = 200 * millisecond
 	// maxVideoLead is how far a timestamp may be ahead of the elapsed time without being a jump.
 	maxVideoLead = 1500 * millisecond
-	// maxCatchUpDuration is how long a track's timestamps may stay behind its output before its clock is taken to
-	// have paused. Together with holdDelay and one part, it is within the packager's loss timeout.
+	// maxCatchUpDuration is how long a video track's timestamps may stand still, or stay behind its audio after a pause,
+	// before they are shifted. It keeps the part that waits for them within the packager's loss timeout.
 	maxCatchUpDuration = 600 * millisecond
 	// A track that is further behind or ahead of the video has another time origin. The lag exceeds the longest MP4
 	// fragment, and the lead the lookahead of a video encoder.
 	maxTrackLag  = 1500 * millisecond
 	maxTrackLead = 2500 * millisecond
+	// unknownTime is the DecodeTime of a frame that starts no picture.
+	unknownTime = math.MinInt64
 )
 
 // timeline is the time axis that all tracks are mapped to. It is the first video track's, without its jumps.
@@ -38,61 +44,93 @@ func (m *timeMapping) apply(frame *media.Frame) {
 	m.hasStarted, m.latestTime = true, frame.DecodeTime
 }
 
-// liveEdge returns the time that a video frame would have if it arrived now without queueing.
-func (n *Normalizer) liveEdge() int64 {
-	if !n.clock.hasStarted {
+// videoMapping adds what tells a jump of a video track's timestamps from a pause of its pictures.
+type videoMapping struct {
+	timeMapping
+	// These describe the newest picture: the interval before it, its arrival time, the audio received by then, and the
+	// duration of the read that it ended.
+	interval, arrivalTime, audioDuration, batchDuration int64
+	// minTime is the time that the track has reached, by its own pictures or by the audio that continued without them.
+	minTime int64
+	// isBehind reports that every picture since the arrival time behindSince has had a time below minTime.
+	// catchUpTime is the time that the first of them should have had.
+	isBehind                 bool
+	behindSince, catchUpTime int64
+}
+
+// calculateLiveEdge returns the time that a video frame would have if it arrived now without queueing.
+func (n *Normalizer) calculateLiveEdge() int64 {
+	if !n.clock.HasStarted() {
 		return n.timeline.videoTime
 	}
-	return max(n.clock.liveEdge(), n.timeline.videoTime)
+	return max(n.now-media.DurationToTicks(n.clock.CalculateDueTime(0).Sub(n.startTime)), n.timeline.videoTime)
 }
 
 // isNearVideo reports whether a frame that arrives now can have the given time, if it shares the video's origin.
 func (n *Normalizer) isNearVideo(mappedTime int64) bool {
-	return mappedTime >= n.timeline.videoTime-maxTrackLag && mappedTime <= n.liveEdge()+maxTrackLead
+	return mappedTime >= n.timeline.videoTime-maxTrackLag && mappedTime <= n.calculateLiveEdge()+maxTrackLead
 }
 
-func (n *Normalizer) mapVideoTime(track *videoTrack, frame *media.Frame) {
+func (n *Normalizer) mapVideoTime(track *videoMapping, frame *media.Frame) {
 	line := &n.timeline
 	if !line.hasStarted {
 		line.hasStarted, line.shift = true, -frame.DecodeTime
 	}
 	ownTime, sharedTime := frame.DecodeTime+track.shift, frame.DecodeTime+line.shift
-	expectedTime := max(track.latestTime+min(track.interval, maxFrameDuration), track.endTime)
+	if track.hasStarted {
+		pauseDuration := min(n.audio.receivedDuration-track.audioDuration, n.now-track.arrivalTime)
+		track.minTime = max(track.minTime, track.latestTime+pauseDuration-MaxJitter-track.batchDuration)
+	}
+	expectedTime := max(track.latestTime+min(track.interval, MaxJitter), track.minTime)
 	switch {
 	case !track.hasStarted:
 		if track.shift = line.shift; !n.isNearVideo(sharedTime) {
 			track.shift = line.videoTime - frame.DecodeTime
 		}
-	case track.shift != line.shift && abs(sharedTime-expectedTime) <= maxJitter:
+	case track.shift != line.shift && abs(sharedTime-expectedTime) <= MaxJitter:
 		track.shift = line.shift
-	case ownTime < track.endTime && track.isBehind && n.clock.now-track.behindSince > maxCatchUpDuration:
-		line.shift = max(expectedTime, n.liveEdge()) - frame.DecodeTime
+	case ownTime < track.minTime && track.isBehind && n.now-track.behindSince > maxCatchUpDuration:
+		line.shift = max(expectedTime, track.catchUpTime+n.now-track.behindSince) - frame.DecodeTime
 		track.shift = line.shift
-	case ownTime < track.latestTime-maxJitter, ownTime > max(n.liveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead:
+	case ownTime < track.latestTime-MaxJitter, ownTime > max(n.calculateLiveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead:
 		if track.shift == line.shift || !n.isNearVideo(sharedTime) {
 			// Time that passed without a frame is kept, and the jitter of arrivals is not.
-			line.shift = max(expectedTime, track.latestTime+n.clock.now-track.arrivalTime-maxJitter) - frame.DecodeTime
+			line.shift = max(expectedTime, track.latestTime+n.now-track.arrivalTime-MaxJitter) - frame.DecodeTime
 		}
 		track.shift = line.shift
 	}
+	track.recordPicture(frame.DecodeTime+track.shift, n.now, n.audio.receivedDuration)
 	track.apply(frame)
 	line.videoTime = max(line.videoTime, frame.DecodeTime)
 }
 
-// updateAudioShift chooses the shift of an audio frame with the given timestamp.
-func (n *Normalizer) updateAudioShift(timestamp int64) {
-	track, line := &n.audio, &n.timeline
+func (m *videoMapping) recordPicture(mappedTime, now, audioDuration int64) {
+	if m.hasStarted {
+		m.interval = max(mappedTime-m.latestTime, 0)
+	} else {
+		m.minTime = mappedTime
+	}
+	if !m.isBehind {
+		m.behindSince, m.catchUpTime = now, min(m.latestTime+now-m.arrivalTime, m.minTime+MaxJitter)
+	}
+	m.isBehind, m.minTime = mappedTime < m.minTime, max(m.minTime, mappedTime+1)
+	m.arrivalTime, m.audioDuration = now, audioDuration
+}
+
+// updateAudioShift chooses the shift of an audio frame.
+func (n *Normalizer) updateAudioShift(frame *media.Frame) {
+	track, line, timestamp := &n.audio, &n.timeline, frame.DecodeTime
 	ownTime, sharedTime := timestamp+track.shift, timestamp+line.shift
 	expectedTime := line.videoTime
 	if track.hasStarted && n.isNearVideo(track.latestTime) {
-		expectedTime = track.latestTime + track.format.frameDuration()
+		expectedTime = track.latestTime + int64(frame.Duration)
 	}
 	switch {
 	case !track.hasStarted && n.isNearVideo(sharedTime),
-		abs(sharedTime-expectedTime) <= maxJitter && n.isNearVideo(sharedTime),
+		abs(sharedTime-expectedTime) <= MaxJitter && n.isNearVideo(sharedTime),
 		abs(sharedTime-line.videoTime) <= maxTrackLag/3 && abs(ownTime-sharedTime) >= maxTrackLag:
 		track.shift = line.shift
-	case !track.hasStarted || ownTime < track.latestTime-maxJitter || !n.isNearVideo(ownTime):
+	case !track.hasStarted || ownTime < track.latestTime-MaxJitter || !n.isNearVideo(ownTime):
 		track.shift = expectedTime - timestamp
 	}
 }

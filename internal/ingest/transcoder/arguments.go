@@ -57,7 +57,7 @@ func (j *job) buildArguments() []string {
 			"-map [rung%d] -b:v %d -maxrate %[2]d -bufsize %d -g 600 -bf 0 -force_key_frames %s %s -c:v %s"+videoTiming+container,
 			index, output.videoBitrate, output.videoBitrate/2, keyframeExpression, j.formatThreadOptions(output.pictureSize, 2), j.encoder)
 	}
-	if j.format.audioConfig != "" {
+	if j.format.audio != (audioFormat{}) {
 		addOutput(audioPipe, "-map 0:a -af aformat=channel_layouts=mono|stereo -c:a aac -b:a %d"+container, audioBitrate)
 	}
 	addOutput(thumbnailPipe, "-map [thumbnail] -c:v mjpeg -q:v 8 -threads 1 -f mpjpeg"+videoTiming)

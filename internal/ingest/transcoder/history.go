@@ -2,21 +2,23 @@ package transcoder
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
-
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 )
 
 // Times that ffmpeg sees are in milliseconds.
 const (
 	ticksPerMillisecond = media.Timescale / 1000
-	// A longer interval or composition offset is a jump of the host's clock. It is also the first time of each track, which
-	// keeps all times positive.
+	// maxInterval bounds the intervals and composition offsets that ffmpeg sees. It is also the first time of each track,
+	// which keeps all times positive.
 	maxInterval = 10_000
+	// ffmpeg encodes a keyframe after any interval of keyframeInterval.
+	keyframeInterval = 1000
+	// Pictures that are not output for up to maxOmission lower the frame rate. Beyond it they are a loss.
+	maxOmission = 200
 	// A stream is sparse from when its mean frame interval exceeds sparseInterval until that is under half of it.
 	sparseInterval = 150
 	// decodeOnlyFlag is set in the time of a picture that ffmpeg is not to encode.
@@ -32,27 +34,35 @@ const (
 
 // inputFormat holds what ffmpeg cannot change while it runs.
 type inputFormat struct {
-	isHEVC                      bool
-	audioConfig                 string
-	sampleRate, samplesPerFrame int64
+	videoCodec media.VideoCodec
+	audio      audioFormat
 	// isSparse reports a frame rate so low that ffmpeg must not hold a frame until the next.
 	isSparse bool
 	// hasSplitPictures reports that a picture can span messages, so that only the next one shows that it is complete.
 	hasSplitPictures bool
 }
 
+// audioFormat is the zero value for a stream without audio.
+type audioFormat struct {
+	codec  media.AudioCodec
+	config string
+	// channelCount is 0 if config holds it.
+	sampleRate, channelCount int
+}
+
 type inputFrame struct {
 	isAudio, isKeyframe bool
-	// time is the presentation time that ffmpeg sees, and sourceTime the host's own, in ticks.
-	time, sourceTime int64
-	arrivalTime      time.Time
-	data             []byte
+	// time is the presentation time that ffmpeg sees, and sourceTime the normalizer's, in ticks.
+	time, sourceTime         int64
+	arrivalTime, captureTime time.Time
+	// lossCount counts the losses before a picture.
+	lossCount int
+	data      []byte
 }
 
 // history holds the frames that a new ffmpeg process needs to continue the output of the previous one.
 //
-// It gives ffmpeg times without jumps, and restores the host's timestamps in the output. The normalizer thus sees a
-// transcoded stream with the timing of the original one.
+// It gives ffmpeg times that always increase, and restores the timestamps, dates and loss marks of the input in the output.
 type history struct {
 	format   inputFormat
 	pictures pictureAssembler
@@ -65,28 +75,39 @@ type history struct {
 	// decodeTime is that of the newest picture, in ticks: its timestamp plus videoShift.
 	decodeTime, videoShift int64
 	meanInterval           int64
-	audioFrameCount        int64
+	// audioDuration is that of all audio frames so far, in ticks. AAC needs audioFrameCount, because a tick does not divide
+	// its frames at every sample rate.
+	audioDuration, audioFrameCount int64
+	aacFormat                      *aac.Format
+	// lossCount counts the input's losses, and outputLossCount those before the newest output picture.
+	lossCount, outputLossCount int
+	// hasDiscardedPicture reports that a picture after the newest output was removed from the frames.
+	hasDiscardedPicture bool
+	// The pictures with source times from skipStartTime to skipEndTime were too old to encode.
+	skipStartTime, skipEndTime int64
 	// These are the times of the newest output.
 	videoOutputTime, audioOutputTime int64
 }
 
 // declare discards the frames of a track whose format has changed.
-func (h *history) declare(declared *media.Format) error {
-	if len(declared.Video) > 0 && (declared.Video[0].Codec == media.VideoH265) != h.format.isHEVC {
-		*h = history{format: inputFormat{isHEVC: (declared.Video[0].Codec == media.VideoH265)}}
+func (h *history) declare(declared *media.Format) (err error) {
+	if len(declared.Video) > 0 && declared.Video[0].Codec != h.format.videoCodec {
+		*h = history{format: inputFormat{videoCodec: declared.Video[0].Codec}}
 	}
-	if len(declared.AudioConfig) == 0 || string(declared.AudioConfig) == h.format.audioConfig {
+	if !declared.HasAudio() {
 		return nil
 	}
-	var config mpeg4audio.AudioSpecificConfig
-	if err := config.Unmarshal(declared.AudioConfig); err != nil {
-		return fmt.Errorf("AAC configuration %.32x: %w", declared.AudioConfig, err)
+	audio := audioFormat{declared.AudioCodec, string(declared.AudioConfig), declared.AudioSampleRate, declared.AudioChannelCount}
+	if audio.codec == media.AudioAAC {
+		if h.aacFormat, err = aac.ParseFormat(declared.AudioConfig); err != nil {
+			return err
+		}
+		audio.sampleRate = h.aacFormat.SampleRate
 	}
-	h.format.audioConfig, h.format.sampleRate, h.format.samplesPerFrame = string(declared.AudioConfig), int64(max(config.SampleRate, 1)), 1024
-	if config.FrameLengthFlag {
-		h.format.samplesPerFrame = 960
+	if audio == h.format.audio {
+		return nil
 	}
-	h.audioFrameCount, h.audioOutputTime = 0, 0
+	h.format.audio, h.audioDuration, h.audioFrameCount, h.audioOutputTime = audio, 0, 0, 0
 	h.removeFrames(func(_ int, frame *inputFrame) bool { return frame.isAudio })
 	return nil
 }
@@ -94,12 +115,15 @@ func (h *history) declare(declared *media.Format) error {
 // add returns the frame as ffmpeg is to get it, or nil if it gets nothing.
 func (h *history) add(declared *media.Format, frame *media.Frame, now time.Time) *inputFrame {
 	added := inputFrame{sourceTime: frame.DecodeTime, arrivalTime: now}
-	switch {
-	case frame.Track == media.AudioTrack && h.format.audioConfig != "" && len(frame.Data) > 0:
+	switch frame.Track {
+	case media.AudioTrack:
 		added.isAudio, added.data = true, frame.Data
-		added.time = maxInterval + h.audioFrameCount*h.format.samplesPerFrame*1000/h.format.sampleRate
-		h.audioFrameCount++
-	case frame.Track == 0:
+		added.time = maxInterval + h.audioDuration/ticksPerMillisecond
+		h.audioDuration, h.audioFrameCount = h.audioDuration+int64(frame.Duration), h.audioFrameCount+1
+		if h.format.audio.codec == media.AudioAAC {
+			h.audioDuration = h.aacFormat.CalculateDuration(h.audioFrameCount)
+		}
+	case 0:
 		var isContinuation bool
 		added.data, added.isKeyframe, isContinuation = h.pictures.assemble(&declared.Video[0], frame)
 		if h.hasKeyframe = h.hasKeyframe || added.isKeyframe; added.data == nil || !h.hasKeyframe {
@@ -130,7 +154,7 @@ func (h *history) appendSlices(data []byte) {
 	for index := len(h.frames) - 1; index >= 0 && !h.format.hasSplitPictures; index-- {
 		if !h.frames[index].isAudio {
 			h.incomplete, h.format.hasSplitPictures = h.frames[index], true
-			h.removeFrames(func(other int, _ *inputFrame) bool { return other == index })
+			h.frames, h.size = slices.Delete(h.frames, index, index+1), h.size-len(h.incomplete.data)
 		}
 	}
 	if h.incomplete.data != nil && len(h.incomplete.data) < media.MaxFrameSize {
@@ -143,6 +167,9 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 	switch interval := frame.DecodeTime + h.videoShift - h.decodeTime; {
 	case h.decodeTime == 0:
 		h.videoShift = limit - frame.DecodeTime
+	case frame.FollowsLoss:
+		h.lossCount++
+		h.videoShift = h.decodeTime + keyframeInterval*ticksPerMillisecond - frame.DecodeTime
 	case interval < 2*ticksPerMillisecond || interval > limit:
 		h.videoShift = h.decodeTime + media.DurationToTicks(nominalFrameDuration) - frame.DecodeTime
 	}
@@ -152,6 +179,7 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 	if offset := int64(frame.CompositionOffset); max(offset, -offset) < limit {
 		added.sourceTime += offset
 	}
+	added.captureTime, added.lossCount = frame.CaptureTime.Add(media.TicksToDuration(added.sourceTime-frame.DecodeTime)), h.lossCount
 	added.time = (added.sourceTime + h.videoShift) / ticksPerMillisecond &^ decodeOnlyFlag
 }
 
@@ -162,30 +190,40 @@ func (h *history) removeFrames(isRemoved func(index int, frame *inputFrame) bool
 			return false
 		}
 		h.size -= len(frame.data)
+		h.hasDiscardedPicture = h.hasDiscardedPicture || !frame.isAudio && frame.time > h.videoOutputTime
 		return true
 	})
 }
 
 // resolveVideo returns the input of a picture that ffmpeg has output, or nil. Its arrival time is when every picture up to
-// it in presentation order had arrived, because no decoder could have output it sooner.
-func (h *history) resolveVideo(outputTime int64) *inputFrame {
+// it in presentation order had arrived, because no decoder could have output it sooner. followsLoss reports that the
+// host's transport or this transcoder has lost pictures since the previous output.
+func (h *history) resolveVideo(outputTime int64) (source *inputFrame, followsLoss bool) {
 	var arrivalTime time.Time
+	omittedStart, omittedEnd := outputTime, h.videoOutputTime
 	for _, frame := range slices.Backward(h.frames) {
 		if frame.isAudio || frame.time > outputTime || outputTime <= h.videoOutputTime {
 			continue
 		}
-		if arrivalTime = cmp.Or(arrivalTime, frame.arrivalTime); frame.time == outputTime {
-			frame.arrivalTime = arrivalTime
-			if h.videoOutputTime = outputTime; frame.isKeyframe {
-				h.trim()
-			}
-			return &frame
+		if arrivalTime = cmp.Or(arrivalTime, frame.arrivalTime); frame.time == outputTime && source == nil {
+			source = new(frame)
+		} else if frame.time > h.videoOutputTime {
+			omittedStart, omittedEnd = min(omittedStart, frame.time), max(omittedEnd, frame.time)
 		}
 	}
-	return nil
+	if source == nil {
+		return nil, false
+	}
+	followsLoss = omittedEnd-omittedStart > maxOmission || h.hasDiscardedPicture || source.lossCount != h.outputLossCount
+	source.arrivalTime, h.hasDiscardedPicture, h.outputLossCount = arrivalTime, false, source.lossCount
+	if h.videoOutputTime = outputTime; source.isKeyframe {
+		h.trim()
+	}
+	return source, followsLoss
 }
 
-// resolveAudio returns the host's timestamp of an audio frame that ffmpeg has output, unless it repeats an earlier one.
+// resolveAudio returns the host's timestamp of an audio frame that ffmpeg has output, unless it repeats an earlier one
+// or its pictures were skipped. The muxer would take audio without them for a still scene.
 func (h *history) resolveAudio(outputTime int64) (sourceTime int64, isNew bool) {
 	if outputTime <= h.audioOutputTime+audioTolerance {
 		return 0, false
@@ -193,7 +231,8 @@ func (h *history) resolveAudio(outputTime int64) (sourceTime int64, isNew bool) 
 	for _, frame := range slices.Backward(h.frames) {
 		if frame.isAudio && frame.time <= outputTime+audioTolerance {
 			h.audioOutputTime = outputTime
-			return frame.sourceTime + (outputTime-frame.time)*ticksPerMillisecond, true
+			sourceTime = frame.sourceTime + (outputTime-frame.time)*ticksPerMillisecond
+			return sourceTime, sourceTime < h.skipStartTime || sourceTime >= h.skipEndTime
 		}
 	}
 	return 0, false

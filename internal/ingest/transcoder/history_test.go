@@ -40,6 +40,38 @@ func (h *testHost) addPicture(shift int64, compositionOffset int32) {
 	h.pictures = append(h.pictures, h.add(new(session.Format()), &frame, h.now()))
 }
 
+func (h *testHost) outputPicture(outputTime int64) *inputFrame {
+	source, _ := h.resolveVideo(outputTime)
+	return source
+}
+
+func TestOmittedPicturesAreALossUnlessTheyOnlyLowerTheFrameRate(t *testing.T) {
+	var host testHost
+	host.addPictures(40, 0)
+	for _, output := range []struct {
+		index       int
+		followsLoss bool
+	}{{0, false}, {1, false}, {6, false}, {20, true}, {21, false}} {
+		_, followsLoss := host.resolveVideo(host.pictures[output.index].time)
+		require.Equal(t, output.followsLoss, followsLoss, "picture %d", output.index)
+	}
+}
+
+func TestLossOfTheInputReachesTheOutputWithAKeyframeAndItsDate(t *testing.T) {
+	var host testHost
+	host.addPictures(1, 0)
+	host.outputPicture(host.pictures[0].time)
+	session := encoder.NewSession("shop", 1, startTime)
+	frame := session.BuildFrame(0, 30)
+	frame.DecodeTime, frame.FollowsLoss = 3*frameTicks, true
+	picture := host.add(new(session.Format()), &frame, startTime)
+	require.EqualValues(t, keyframeInterval, picture.time-host.pictures[0].time)
+	source, followsLoss := host.resolveVideo(picture.time)
+	require.True(t, followsLoss)
+	require.Equal(t, frame.CaptureTime, source.captureTime)
+	require.Equal(t, frame.DecodeTime, source.sourceTime)
+}
+
 func TestTimestampJumpsAreHiddenFromFFmpegAndRestored(t *testing.T) {
 	var host testHost
 	shifts := []int64{1 << 40, -5, 1 << 33, 1<<33 + 2*media.Timescale}
@@ -50,8 +82,8 @@ func TestTimestampJumpsAreHiddenFromFFmpegAndRestored(t *testing.T) {
 	for index, picture := range host.pictures {
 		require.Greater(t, picture.time, previousTime)
 		require.LessOrEqual(t, picture.time, previousTime+maxInterval)
-		require.Equal(t, int64(index)*frameTicks+shifts[index/10], host.resolveVideo(picture.time).sourceTime)
-		require.Nil(t, host.resolveVideo(picture.time), "a picture is output once")
+		require.Equal(t, int64(index)*frameTicks+shifts[index/10], host.outputPicture(picture.time).sourceTime)
+		require.Nil(t, host.outputPicture(picture.time), "a picture is output once")
 		previousTime = picture.time
 	}
 }
@@ -62,15 +94,15 @@ func TestReorderingIsNotTheTranscodersDelay(t *testing.T) {
 		host.addPicture(0, offset*frameTicks)
 	}
 	for _, picture := range slices.SortedFunc(slices.Values(host.pictures), func(a, b *inputFrame) int { return cmp.Compare(a.time, b.time) })[:3] {
-		require.Equal(t, picture.arrivalTime, host.resolveVideo(picture.time).arrivalTime)
+		require.Equal(t, picture.arrivalTime, host.outputPicture(picture.time).arrivalTime)
 	}
-	require.Equal(t, host.pictures[3].arrivalTime, host.resolveVideo(host.pictures[1].time).arrivalTime)
+	require.Equal(t, host.pictures[3].arrivalTime, host.outputPicture(host.pictures[1].time).arrivalTime)
 }
 
 func TestNewProcessDecodesFromAKeyframeAndEncodesOnlyNewPictures(t *testing.T) {
 	var host testHost
 	host.addPictures(65, 0)
-	host.resolveVideo(host.pictures[57].time)
+	host.outputPicture(host.pictures[57].time)
 	host.trim()
 	require.Equal(t, *host.pictures[30], host.frames[0])
 	var next shedder
@@ -96,7 +128,7 @@ func TestProcessWithHalfOfItsCPUStaysLiveAndRecovers(t *testing.T) {
 				picture, cost := host.pictures[nextIndex], pictureCost/5
 				if process.shouldEncode(&host.history, picture, host.now()) {
 					cost, encodedCount = pictureCost, encodedCount+1
-					longestDelay = max(longestDelay, host.now().Sub(host.resolveVideo(picture.time).arrivalTime))
+					longestDelay = max(longestDelay, host.now().Sub(host.outputPicture(picture.time).arrivalTime))
 				}
 				busyUntil = slices.MaxFunc([]time.Time{busyUntil, picture.arrivalTime}, time.Time.Compare).Add(cost)
 			}

@@ -5,9 +5,11 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"vaselka/internal/media"
 )
 
-// Matroska (RFC 9559) is ffmpeg's input, because it carries both video codecs, and its demuxer returns a frame without
+// Matroska (RFC 9559) is ffmpeg's input, because it carries every codec, and its demuxer returns a frame without
 // waiting for the next. These are its element IDs.
 const (
 	idHeader          = "\x1a\x45\xdf\xa3"
@@ -27,6 +29,7 @@ const (
 	idPixelHeight     = "\xba"
 	idAudio           = "\xe1"
 	idSampleRate      = "\xb5"
+	idChannelCount    = "\x9f"
 	idCluster         = "\x1f\x43\xb6\x75"
 	idTimestamp       = "\xe7"
 	idSimpleBlock     = "\xa3"
@@ -36,6 +39,11 @@ const (
 	videoTrackNumber, audioTrackNumber = 1, 2
 	// nominalFrameDuration is what encoders divide their bitrate by.
 	nominalFrameDuration = time.Second / 30
+)
+
+var (
+	videoCodecIDs = map[media.VideoCodec]string{media.VideoH264: "V_MPEG4/ISO/AVC", media.VideoH265: "V_MPEGH/ISO/HEVC", media.VideoVP8: "V_VP8"}
+	audioCodecIDs = map[media.AudioCodec]string{media.AudioAAC: "A_AAC", media.AudioOpus: "A_OPUS"}
 )
 
 func buildElement(id string, children ...[]byte) []byte {
@@ -55,19 +63,16 @@ func buildTrack(number uint64, codec string, children ...[]byte) []byte {
 
 // buildStreamHeader declares a picture size of 16x16, which the first SPS replaces.
 func buildStreamHeader(format inputFormat) []byte {
-	codec := "V_MPEG4/ISO/AVC"
-	if format.isHEVC {
-		codec = "V_MPEGH/ISO/HEVC"
-	}
 	frameDuration := nominalFrameDuration
 	if format.isSparse {
 		frameDuration = sparseInterval * time.Millisecond
 	}
-	tracks := buildTrack(videoTrackNumber, codec, buildNumber(idDefaultDuration, uint64(frameDuration)),
+	tracks := buildTrack(videoTrackNumber, videoCodecIDs[format.videoCodec], buildNumber(idDefaultDuration, uint64(frameDuration)),
 		buildElement(idVideo, buildNumber(idPixelWidth, 16), buildNumber(idPixelHeight, 16)))
-	if format.audioConfig != "" {
-		tracks = append(tracks, buildTrack(audioTrackNumber, "A_AAC", buildElement(idCodecPrivate, []byte(format.audioConfig)),
-			buildElement(idAudio, buildNumber(idSampleRate, math.Float64bits(float64(format.sampleRate)))))...)
+	if audio := format.audio; audio != (audioFormat{}) {
+		tracks = append(tracks, buildTrack(audioTrackNumber, audioCodecIDs[audio.codec], buildElement(idCodecPrivate, []byte(audio.config)),
+			buildElement(idAudio, buildNumber(idSampleRate, math.Float64bits(float64(audio.sampleRate))),
+				buildNumber(idChannelCount, uint64(max(audio.channelCount, 1)))))...)
 	}
 	return slices.Concat(buildElement(idHeader, buildElement(idDocumentType, []byte("matroska"))), []byte(idSegment+unknownSize),
 		buildElement(idInformation, buildNumber(idTimestampScale, uint64(time.Millisecond))), buildElement(idTracks, tracks))

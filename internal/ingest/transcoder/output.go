@@ -43,6 +43,7 @@ func (c *collector) readOutput(pipe int, output io.Reader) {
 	readPackets(output, func(received packet) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		c.process.recordOutput()
 		if pipe == audioPipe {
 			c.addAudio(received)
 		} else {
@@ -76,10 +77,12 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 		return
 	}
 	c.emit(func(input *history, output *Output) {
-		if source := input.resolveVideo(received.time); source != nil {
+		if source, followsLoss := input.resolveVideo(received.time); source != nil {
 			output.Delay = time.Since(source.arrivalTime)
 			for index, queue := range c.queues {
-				output.Frames = append(output.Frames, media.Frame{Track: index, DecodeTime: source.sourceTime, Data: queue[0].data})
+				output.Frames = append(output.Frames, media.Frame{
+					Track: index, DecodeTime: source.sourceTime, CaptureTime: source.captureTime, FollowsLoss: followsLoss, Data: queue[0].data,
+				})
 			}
 		}
 	})
@@ -91,7 +94,7 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 // emit sends the Output that fill completes, unless it has no frames or its process is obsolete.
 func (c *collector) emit(fill func(*history, *Output)) {
 	t, output := c.process.transcoder, Output{Format: c.format}
-	if c.format.AudioConfig != nil || c.process.format.audioConfig == "" {
+	if c.format.AudioConfig != nil || c.process.format.audio == (audioFormat{}) {
 		output.Format.KeyframeInterval = time.Second
 	}
 	t.mutex.Lock()

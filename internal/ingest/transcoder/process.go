@@ -11,14 +11,17 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"vaselka/internal/media"
 )
 
-// writeTimeout is the time without reading after which ffmpeg is taken to hang.
+// writeTimeout is the time without reading, or without the output that is due, after which ffmpeg is taken to hang.
 const writeTimeout = 2 * time.Second
 
-var errHung = fmt.Errorf("ffmpeg has read no input for %v", writeTimeout)
+var errHung = fmt.Errorf("ffmpeg has made no progress for %v", writeTimeout)
 
 // process is one run of ffmpeg.
 type process struct {
@@ -29,11 +32,26 @@ type process struct {
 	stop  context.CancelCauseFunc
 	// shedder is guarded by the Transcoder's mutex.
 	shedder shedder
+	// unansweredCount counts the pictures to encode that were written since the last output. Above maxHeldCount, outputWatchdog
+	// runs, because a pipe takes many seconds of a low bitrate before a write blocks.
+	unansweredCount atomic.Int64
+	outputWatchdog  *time.Timer
+}
+
+func (p *process) recordOutput() {
+	p.unansweredCount.Store(0)
+	p.outputWatchdog.Stop()
 }
 
 // run returns when ffmpeg has exited and every output has been read. ctx is the one that stop ends.
 func (p *process) run(ctx context.Context) error {
 	outputs := newCollector(p)
+	p.outputWatchdog = time.AfterFunc(writeTimeout, func() {
+		if p.unansweredCount.Load() > maxHeldCount {
+			p.stop(errHung)
+		}
+	})
+	defer p.outputWatchdog.Stop()
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -91,9 +109,11 @@ func (p *process) marshalFrame(frame inputFrame) []byte {
 	isOutput := frame.isAudio || p.shedder.shouldEncode(&t.history, &frame, time.Now())
 	t.mutex.Unlock()
 	if !isOutput {
-		if frame.time |= decodeOnlyFlag; !p.format.isHEVC && !isReference(frame.data) {
+		if frame.time |= decodeOnlyFlag; p.format.videoCodec == media.VideoH264 && !isReference(frame.data) {
 			return nil
 		}
+	} else if !frame.isAudio && p.unansweredCount.Add(1) == maxHeldCount+1 {
+		p.outputWatchdog.Reset(writeTimeout)
 	}
 	return buildCluster(&frame)
 }

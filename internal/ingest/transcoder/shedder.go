@@ -10,8 +10,7 @@ const (
 	// Above sheddingDelay, encoded pictures are spaced by a quarter of the excess, and by at most maxSpacing.
 	sheddingDelay = 500 * time.Millisecond
 	maxSpacing    = 150 * time.Millisecond
-	// The writer has marked a gap by the time that a picture is staleAge behind the newest one, and would drop it. Encoding
-	// then resumes at liveAge.
+	// A backlog of staleAge is skipped: encoding resumes liveAge behind the newest picture, and the loss is marked.
 	staleAge = 1400 * time.Millisecond
 	liveAge  = 200 * time.Millisecond
 	// maxHeldCount is the number of pictures that a healthy process may hold, for however long.
@@ -33,7 +32,11 @@ func (s *shedder) shouldEncode(input *history, picture *inputFrame, now time.Tim
 		return false
 	}
 	age := media.TicksToDuration(input.decodeTime - picture.time*ticksPerMillisecond)
+	if age > staleAge && !s.isStale {
+		input.skipStartTime = picture.sourceTime
+	}
 	if s.isStale = age > staleAge || s.isStale && age > liveAge; s.isStale {
+		input.skipEndTime = picture.sourceTime
 		return false
 	}
 	if waiting := input.measureBacklog(); waiting.count > maxHeldCount && !s.firstOutputTime.IsZero() {

@@ -1,10 +1,8 @@
-// Package aac builds AAC frames.
+// Package aac reads AAC configurations, and builds silent frames.
 package aac
 
 import (
 	"math/big"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"vaselka/internal/media"
 )
@@ -32,11 +30,9 @@ var elementsByChannelConfig = map[uint8][]int64{
 // nil or has no standard channel configuration and sample rate.
 func BuildSilentFrame(audioConfig []byte) media.Frame {
 	// An empty channel is all zeros: 8 bits of gain, 11 of window information and 3 flags.
-	const idBitCount, tagBitCount, channelBitCount, maxSampleRate = 3, 4, 22, 96000
-	var config mpeg4audio.AudioSpecificConfig
-	err := config.Unmarshal(audioConfig)
-	elements := elementsByChannelConfig[config.ChannelConfig]
-	if err != nil || elements == nil || config.SampleRate < 1 || config.SampleRate > maxSampleRate {
+	const idBitCount, tagBitCount, channelBitCount = 3, 4, 22
+	format, err := ParseFormat(audioConfig)
+	if err != nil || elementsByChannelConfig[format.channelConfig] == nil {
 		return media.Frame{}
 	}
 	bits, bitCount := new(big.Int), 0
@@ -45,7 +41,7 @@ func BuildSilentFrame(audioConfig []byte) media.Frame {
 		bitCount += count
 	}
 	nextTags := map[int64]int64{}
-	for _, element := range elements {
+	for _, element := range elementsByChannelConfig[format.channelConfig] {
 		appendBits(element, idBitCount)
 		appendBits(nextTags[element], tagBitCount)
 		nextTags[element]++
@@ -57,13 +53,9 @@ func BuildSilentFrame(audioConfig []byte) media.Frame {
 	appendBits(elementEnd, idBitCount)
 	appendBits(0, -bitCount&7)
 
-	sampleCount := 1024
-	if config.FrameLengthFlag {
-		sampleCount = 960
-	}
 	return media.Frame{
 		Track:      media.AudioTrack,
-		Duration:   uint32((sampleCount*media.Timescale + config.SampleRate/2) / config.SampleRate),
+		Duration:   uint32(format.CalculateDuration(1)),
 		IsKeyframe: true,
 		Data:       bits.FillBytes(make([]byte, bitCount/8)),
 	}

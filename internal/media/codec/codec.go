@@ -129,6 +129,9 @@ func (d *Decoder) Bytes() []byte {
 // Text reads a length-prefixed string.
 func (d *Decoder) Text() string { return string(d.Bytes()) }
 
+// HasMore reports whether input remains, such as a trailing field that older encoders omit.
+func (d *Decoder) HasMore() bool { return len(d.remaining) > 0 }
+
 // Rest reads all remaining bytes.
 func (d *Decoder) Rest() []byte { return d.Raw(len(d.remaining)) }
 

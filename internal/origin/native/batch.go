@@ -41,18 +41,21 @@ func (b *Batch) marshal() [][]byte {
 	})
 	encoder.Count(len(b.Frames))
 	slices := append(make([][]byte, 0, 2+2*len(b.Frames)), encoder.Buffer)
+	var lossIndexes []int
 	for index := range b.Frames {
+		if b.Frames[index].FollowsLoss {
+			lossIndexes = append(lossIndexes, index)
+		}
 		start := len(encoder.Buffer)
 		encodeFrameHeader(&encoder, &b.Frames[index])
 		slices = append(slices, encoder.Buffer[start:], b.Frames[index].Data)
 	}
-	if b.SourceDelay != (media.SourceDelay{}) {
-		start := len(encoder.Buffer)
-		encoder.Int(b.SourceDelay.Duration.Microseconds())
-		encoder.Bool(b.SourceDelay.IsMeasured)
-		slices = append(slices, encoder.Buffer[start:])
-	}
-	return slices
+	start := len(encoder.Buffer)
+	encoder.Int(b.SourceDelay.Duration.Microseconds())
+	encoder.Bool(b.SourceDelay.IsMeasured)
+	// The indexes of the frames that follow a loss come last, where an origin that lacks the field ignores them.
+	codec.EncodeList(&encoder, lossIndexes, (*codec.Encoder).Count)
+	return append(slices, encoder.Buffer[start:])
 }
 
 func encodeFrameHeader(encoder *codec.Encoder, frame *media.Frame) {
@@ -95,9 +98,13 @@ func unmarshalBatch(body []byte, format *media.Format) (Batch, error) {
 		}),
 		Frames: codec.DecodeList(decoder, decodeFrame),
 	}
-	if trailer := decoder.Rest(); len(trailer) > 0 {
-		decoder = codec.NewDecoder(trailer)
+	if decoder.HasMore() {
 		batch.SourceDelay = media.SourceDelay{Duration: decodeDelay(decoder), IsMeasured: decoder.Bool()}
+	}
+	if decoder.HasMore() && len(batch.Frames) > 0 {
+		for range decoder.Length() {
+			batch.Frames[decoder.Count(len(batch.Frames)-1)].FollowsLoss = true
+		}
 	}
 	if err := decoder.Err(); err != nil {
 		return Batch{}, err
@@ -106,7 +113,7 @@ func unmarshalBatch(body []byte, format *media.Format) (Batch, error) {
 }
 
 func decodeDelay(decoder *codec.Decoder) time.Duration {
-	return time.Duration(min(max(decoder.Int(), 0), time.Minute.Microseconds())) * time.Microsecond
+	return time.Duration(min(max(decoder.Int(), 0), time.Hour.Microseconds())) * time.Microsecond
 }
 
 func (b *Batch) validate(format *media.Format) error {

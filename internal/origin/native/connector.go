@@ -228,7 +228,7 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	config := c.config
 	hello := Hello{
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
-		Format: config.Format, IsFinishing: c.publisher.isFinishing(), silenceTimeout: c.retry.timeout,
+		Format: config.Format, IsFinishing: c.publisher.isFinishing(), HasDates: config.HasDates, silenceTimeout: c.retry.timeout,
 	}
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)

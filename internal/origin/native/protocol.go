@@ -66,6 +66,9 @@ type Hello struct {
 	Format    media.Format
 	// IsFinishing reports that a writer has accepted the session before, and that the encoder has no more frames.
 	IsFinishing bool
+	// HasDates reports that a node has dated the frames: the CaptureTime of each video frame is final, and the SourceDelay
+	// of a batch is the whole time since the capture of its last frame. It is ignored on a public port.
+	HasDates bool
 
 	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
 	silenceTimeout time.Duration
@@ -109,6 +112,7 @@ func (h *Hello) marshal() []byte {
 	h.Format.Encode(&encoder)
 	encoder.Bool(h.IsFinishing)
 	encoder.Int(int64(h.silenceTimeout))
+	encoder.Bool(h.HasDates)
 	return encoder.Buffer
 }
 
@@ -124,6 +128,7 @@ func unmarshalHello(body []byte) (Hello, error) {
 		IsFinishing:    decoder.Bool(),
 		silenceTimeout: min(max(time.Duration(decoder.Int()), minSilenceTimeout), maxSilenceTimeout),
 	}
+	hello.HasDates = decoder.HasMore() && decoder.Bool()
 	if err := decoder.Err(); err != nil {
 		return Hello{}, err
 	}

@@ -41,6 +41,8 @@ type PublisherConfig struct {
 
 	// ListOrigins is set by the adapters, which reach origins through the peer service instead of Addresses.
 	ListOrigins func() []topology.Node
+	// HasDates is set by the adapters too. See Hello.HasDates.
+	HasDates bool
 }
 
 // PublisherStatistics is a snapshot of a Publisher's counters.
@@ -118,17 +120,12 @@ func (p *Publisher) WaitUntilAccepted(ctx context.Context) error {
 // frame of a track starts where the previous one ended; any other timestamp is marked as a loss. Tracks are
 // interleaved by decode time, audio first. It returns an error for an invalid frame, or once the session is over.
 func (p *Publisher) WriteFrames(frames ...media.Frame) error {
-	return p.WriteFramesAt(frames, time.Now())
-}
-
-// WriteFramesAt is WriteFrames for frames that arrived at an earlier time.
-func (p *Publisher) WriteFramesAt(frames []media.Frame, writeTime time.Time) error {
 	for len(frames) > 0 {
 		count := 0
 		for size := 0; count < len(frames) && size < maxBatchSize; count++ {
 			size += len(frames[count].Data)
 		}
-		if err := p.writeBatch(Batch{Frames: slices.Clone(frames[:count])}, writeTime); err != nil {
+		if err := p.writeBatch(Batch{Frames: slices.Clone(frames[:count])}); err != nil {
 			return err
 		}
 		frames = frames[count:]
@@ -136,7 +133,8 @@ func (p *Publisher) WriteFramesAt(frames []media.Frame, writeTime time.Time) err
 	return nil
 }
 
-// SetSourceDelay declares the time from capture to writing, for later frames that have no CaptureTime.
+// SetSourceDelay declares the time from capture to writing, for later frames. A plausible CaptureTime of a native
+// encoder overrides it.
 func (p *Publisher) SetSourceDelay(delay media.SourceDelay) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -146,10 +144,10 @@ func (p *Publisher) SetSourceDelay(delay media.SourceDelay) {
 // WriteCue queues a cue that starts at the frame with the given decode time. Write it before that frame, so that
 // both are in one record. The writer sets its StartDate.
 func (p *Publisher) WriteCue(cue media.Cue, decodeTime int64) error {
-	return p.writeBatch(Batch{Marks: []Mark{{Cue: cue, DecodeTime: decodeTime}}}, time.Now())
+	return p.writeBatch(Batch{Marks: []Mark{{Cue: cue, DecodeTime: decodeTime}}})
 }
 
-func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
+func (p *Publisher) writeBatch(batch Batch) error {
 	if err := batch.validate(&p.config.Format); err != nil {
 		return err
 	}
@@ -160,7 +158,7 @@ func (p *Publisher) writeBatch(batch Batch, writeTime time.Time) error {
 	}
 	now := time.Now()
 	batch.SourceDelay = p.sourceDelay
-	p.backlog.add(batch, writeTime)
+	p.backlog.add(batch, now)
 	if p.backlog.isOverLimit(now) {
 		// Batches that the socket has taken cannot be withdrawn, so only a new connection returns to the live edge.
 		p.backlog.discardOlderThan(now.Add(-maxReplayAgeAfterLoss))

@@ -21,7 +21,7 @@ type Handler interface {
 // RegisterServices adds the services on which other origins pass sessions to this one.
 func RegisterServices(peerServer *wire.Server, handler Handler) {
 	for _, service := range []string{adapterService, forwardService} {
-		peerServer.Handle(service, originOptions, func(conn *wire.Conn) { serveSession(handler, conn, service == forwardService) })
+		peerServer.Handle(service, originOptions, func(conn *wire.Conn) { serveSession(handler, conn, service) })
 	}
 }
 
@@ -35,13 +35,14 @@ func ServeStream(handler Handler, stream net.Conn) {
 	conn := wire.NewConn(stream, originOptions)
 	defer conn.Close()
 	if string(received) == preface {
-		serveSession(handler, conn, false)
+		serveSession(handler, conn, "")
 	} else {
 		refuseAndLinger(&EncoderConn{conn: conn}, NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface))
 	}
 }
 
-func serveSession(handler Handler, conn *wire.Conn, isForwarded bool) {
+// serveSession runs a connection of a peer service or, if service is empty, of a public port.
+func serveSession(handler Handler, conn *wire.Conn, service string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {
@@ -51,9 +52,10 @@ func serveSession(handler Handler, conn *wire.Conn, isForwarded bool) {
 		case <-ctx.Done():
 		}
 	}()
-	encoder := &EncoderConn{conn: conn, IsForwarded: isForwarded}
+	encoder := &EncoderConn{conn: conn, IsForwarded: service == forwardService}
 	err := encoder.receiveHello()
 	if err == nil {
+		encoder.Hello.HasDates = encoder.Hello.HasDates && service != ""
 		err = handler.ServeEncoder(ctx, encoder)
 	}
 	if err != nil {

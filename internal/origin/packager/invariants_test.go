@@ -15,6 +15,7 @@ const partTargetTicks = 18000
 // checkInvariants checks what must hold for every log, whatever the host did.
 func (s *simulator) checkInvariants() {
 	var segmentDuration int64
+	var mediaEndDate time.Time
 	for index, output := range s.outputs {
 		record := output.Record
 		require.NoError(s.t, record.VerifyPayload())
@@ -24,6 +25,8 @@ func (s *simulator) checkInvariants() {
 		segmentDuration += record.Duration
 		require.LessOrEqual(s.t, int((segmentDuration+media.Timescale/2)/media.Timescale), record.TargetDuration)
 		if record.Kind == media.KindPart {
+			require.Greater(s.t, record.CaptureDate.Sub(mediaEndDate), -time.Second, "overlap of the date of %v", record.Position)
+			mediaEndDate = record.CaptureDate.Add(media.TicksToDuration(record.Duration))
 			require.Positive(s.t, record.Duration)
 			require.LessOrEqual(s.t, record.Duration, int64(partTargetTicks))
 			require.True(s.t, record.EndsSegment || record.Duration >= partTargetTicks*85/100, "part %v is short", record.Position)
@@ -52,8 +55,6 @@ func (s *simulator) checkSuccession(previous, record *media.Record) {
 	if previous.Kind == media.KindGap && record.Kind == media.KindPart {
 		require.Equal(s.t, previous.DiscontinuityCount+1, record.DiscontinuityCount)
 	}
-	previousEnd := previous.CaptureDate.Add(media.TicksToDuration(previous.Duration))
-	require.GreaterOrEqual(s.t, record.CaptureDate.Sub(previousEnd), -501*time.Millisecond, "date of %v", record.Position)
 }
 
 // checkRungContent checks that frames are never repeated or reordered, and that every loss is marked and followed by

@@ -34,31 +34,37 @@ var (
 	ErrBitrateTooHigh = errors.New("the stream's bitrate is too high")
 )
 
-// limits bounds what a broadcast costs, however many sessions and connections its encoder uses.
+// limits bounds what a broadcast costs, however many sessions and connections its encoder uses. It charges each
+// frame at its capture time, so a backlog may drain at any speed.
 type limits struct {
 	maxBitrate int
 	bytes      *rate.Limiter
 	ticks      *rate.Limiter
+	// now is the latest capture time so far, on this node's clock.
+	now time.Time
 	// admissionTime is when the parts that were emitted are within the speed limit again.
 	admissionTime time.Time
 }
 
-func newLimits(maxBitrate int) limits {
+func newLimits(maxBitrate int, now time.Time) limits {
 	return limits{
 		maxBitrate: maxBitrate,
+		now:        now,
 		bytes:      rate.NewLimiter(rate.Limit(maxBitrate/8), maxBitrate/8*int(maxBurstDuration.Seconds())),
 		ticks:      rate.NewLimiter(maxMediaSpeed*media.Timescale, maxMediaBurst),
 	}
 }
 
+func (l *limits) advanceTo(captureTime time.Time) { l.now = selectLaterTime(l.now, captureTime) }
+
 // admitFrame charges a frame that adds storedSize bytes to a record.
-func (l *limits) admitFrame(storedSize int, now time.Time) error {
+func (l *limits) admitFrame(storedSize int) error {
 	switch {
-	case now.Before(l.admissionTime):
+	case l.now.Before(l.admissionTime):
 		return ErrTooFast
-	case l.bytes.AllowN(now, storedSize+frameOverhead):
+	case l.bytes.AllowN(l.now, storedSize+frameOverhead):
 		return nil
-	case maxMediaBurst-l.ticks.TokensAt(now) > 2*maxBurstDuration.Seconds()*media.Timescale:
+	case maxMediaBurst-l.ticks.TokensAt(l.now) > 2*maxBurstDuration.Seconds()*media.Timescale:
 		return ErrTooFast // The burst holds so much media that its bitrate is not the cause.
 	}
 	return l.newBitrateError()
@@ -76,8 +82,8 @@ func (l *limits) newBitrateError() error {
 	return fmt.Errorf("%w: its rungs together exceed the limit of %g Mbit/s", ErrBitrateTooHigh, float64(l.maxBitrate)/1e6)
 }
 
-func (l *limits) chargePart(duration int64, now time.Time) {
-	if delay := l.ticks.ReserveN(now, int(max(duration, minChargedDuration))).DelayFrom(now); delay > 0 {
-		l.admissionTime = now.Add(delay)
+func (l *limits) chargePart(duration int64) {
+	if delay := l.ticks.ReserveN(l.now, int(max(duration, minChargedDuration))).DelayFrom(l.now); delay > 0 {
+		l.admissionTime = l.now.Add(delay)
 	}
 }

@@ -11,11 +11,6 @@ const (
 	// loss, and keeps playlists changing within the 1.5 target durations that HLS requires.
 	LossTimeout = 1500 * time.Millisecond
 	gapDuration = time.Second
-	// catchUpTimeout is how long frames may arrive for an interval that is already marked, without catching up.
-	// After that the encoder's clock is taken to have paused or jumped, and any keyframe becomes the anchor.
-	catchUpTimeout = 1500 * time.Millisecond
-	// anchorGracePeriod postpones a gap once, while the first part after an anchor is arriving.
-	anchorGracePeriod = 2 * media.PartTarget
 )
 
 // Deadline returns the time at which Tick must next be called. It is zero if there is none.
@@ -35,10 +30,6 @@ func (p *Packager) Tick(now time.Time) {
 		if time.Duration(p.gapCount)*gapDuration >= p.config.IdleTimeout {
 			p.End(now)
 			return
-		}
-		if p.session.isAtAnchor && p.session.isAnchored() && !p.isGapPostponed {
-			p.lossDeadline, p.isGapPostponed = deadline.Add(anchorGracePeriod), true
-			continue
 		}
 		p.emitGap(now)
 		p.lossDeadline = deadline.Add(gapDuration)
@@ -68,18 +59,40 @@ func (p *Packager) startEmptySegment(kind media.Kind) media.Header {
 	return header
 }
 
-// recordArrival records the arrival of a video frame.
+// postponeGap keeps a slow host from being taken for a silent one. Frames that never complete a part do not stop the log.
+func (p *Packager) postponeGap(frame *media.Frame, now time.Time) {
+	if p.session.findLeader() != &p.session.rungs[frame.Track] {
+		return
+	}
+	if p.unlistedDuration += int64(frame.Duration); p.unlistedDuration <= int64(partTarget)+maxRungSkew {
+		p.lossDeadline = selectLaterTime(p.lossDeadline, now.Add(gapDuration))
+	}
+}
+
+// endSegmentBeforeLoss packages the frames that precede a loss mark, or a silence that has left more backlog than may
+// arrive at once. Such a silence has no gaps if this node was paused too. delayIncrease is how much later frame is than
+// the previous one.
+func (p *Packager) endSegmentBeforeLoss(frame *media.Frame, delayIncrease time.Duration, now time.Time) {
+	s := p.session
+	if delayIncrease > maxBurstDuration {
+		p.flushVideo(now)
+		s.cutTime = max(s.cutTime, frame.DecodeTime+media.DurationToTicks(delayIncrease-LossTimeout))
+	} else if frame.FollowsLoss && s.findLeader() == &s.rungs[frame.Track] {
+		p.flushVideo(now)
+	}
+}
+
+// recordArrival records the arrival of a video frame. A silence counts only briefly, because a burst may follow it.
 func (s *session) recordArrival(now time.Time) {
-	// A backlog's delay falls as it drains. That of a paused clock is constant.
-	isCatchingUp := s.clock.latestDelay <= s.resumptionDelay-media.PartTarget.Microseconds()
-	if !s.isAnchored() && (s.resumptionTime.IsZero() || now.Sub(s.lastArrivalTime) >= gapDuration || isCatchingUp) {
-		s.resumptionTime, s.resumptionDelay = now, s.clock.latestDelay
+	if !s.isAnchored() {
+		s.catchUpDuration += min(now.Sub(s.lastArrivalTime), LossTimeout/3)
 	}
 	s.lastArrivalTime = now
 }
 
-// findAnchor restarts packaging at the newest queued keyframe, unless that lies in an interval already listed.
-func (s *session) findAnchor(now time.Time) {
+// findAnchor restarts packaging at the newest queued keyframe. If that lies in an interval that gaps have marked, a
+// backlog gets LossTimeout to deliver a newer one. After that the host is late, and is published as it arrives.
+func (s *session) findAnchor() {
 	var keyframe *media.Frame
 	for index := range s.rungs {
 		if frames := s.rungs[index].frames; len(frames) > 0 && (keyframe == nil || frames[0].DecodeTime > keyframe.DecodeTime) {
@@ -89,11 +102,8 @@ func (s *session) findAnchor(now time.Time) {
 	if keyframe == nil {
 		return
 	}
-	if s.hasStarted && keyframe.DecodeTime < s.cutTime-alignmentTolerance {
-		if now.Sub(s.resumptionTime) < catchUpTimeout {
-			return
-		}
-		s.clock.resetHistory()
+	if s.hasStarted && keyframe.DecodeTime < s.cutTime-alignmentTolerance && s.catchUpDuration < LossTimeout {
+		return
 	}
 	s.hasStarted, s.isAtAnchor = true, true
 	s.cutTime, s.audioStartTime = keyframe.DecodeTime, keyframe.DecodeTime

@@ -35,8 +35,6 @@ type Config struct {
 	IdleTimeout time.Duration
 	// MaxBitrate limits the sum of the rungs' bitrates, in bit/s.
 	MaxBitrate int
-	// RequiresVersion1, if set, reports whether the first release must be able to store and resume the next record.
-	RequiresVersion1 func() bool
 }
 
 // Progress is how far a session has got, once a record is committed.
@@ -71,15 +69,14 @@ type Packager struct {
 	// gapCount counts the gaps since the last part.
 	gapCount int
 	// lossDeadline is the time at which the next gap is due. It is meaningful once the timeline has a record.
-	lossDeadline   time.Time
-	isGapPostponed bool
-	recentCues     CueHistory
-	pendingCues    []pendingCue
-	outputs        []Output
+	lossDeadline time.Time
+	// unlistedDuration is the video that has arrived for the next part since the newest record, in ticks.
+	unlistedDuration int64
+	recentCues       CueHistory
+	pendingCues      []pendingCue
+	outputs          []Output
 	// earlierDroppedCount counts the video frames that earlier sessions dropped.
 	earlierDroppedCount int
-	// isVersion1 reports that the timeline still has the formats of the first release.
-	isVersion1 bool
 	// payloadSlices is reused for each record.
 	payloadSlices [][]byte
 }
@@ -88,8 +85,7 @@ type Packager struct {
 // takeover is not mistaken for a loss.
 func New(config Config, now time.Time) (*Packager, error) {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
-	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate))}
-	p.isVersion1 = config.RequiresVersion1 != nil && (config.Last == nil || config.Last.IsVersion1)
+	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate), now)}
 	p.RestartLossTimeout(now)
 	if config.Last != nil {
 		if err := p.decodeState(config.Last.ResumeState); err != nil {
@@ -132,9 +128,7 @@ func (p *Packager) countDroppedFrames() int {
 // follows a discontinuity. The format must be valid. An error leaves the current session in place.
 func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) error {
 	previous := p.config.InheritedLadder
-	if p.updateVersion(); p.isVersion1 {
-		previous = nil // State version 1 has one rung for each track.
-	} else if p.session != nil && p.session.isAnchored() {
+	if p.session != nil && p.session.isAnchored() {
 		previous = p.session.ladder // Flush may emit its first record.
 	} else if p.last != nil {
 		previous = p.last.Ladder
@@ -150,40 +144,40 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 	return nil
 }
 
-// SetSourceDelay declares the source delay of the current session's frames that have no plausible capture time. Zero
-// means that it is unknown.
-func (p *Packager) SetSourceDelay(delay media.SourceDelay) { p.session.clock.declaredDelay = delay }
-
 // AddFrame adds a valid frame of the current session, and packages every part that it completes. entry is its number
 // in the session; a number that was added before is ignored. age is the time for which the encoder held it.
 // An error means that the encoder exceeds a limit.
 func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration, now time.Time) error {
-	s := p.session
-	if err := p.limits.admitFrame(len(frame.Data)*s.countCopies(frame.Track), now); err != nil {
+	s, added := p.session, *frame
+	isNew := !p.IsEnded() && entry >= s.getTrack(frame.Track).nextEntry
+	if isNew && frame.Track != media.AudioTrack {
+		previousDelay := s.sourceDelay.Duration
+		s.dateFrame(&added, now.Add(-age))
+		p.limits.advanceTo(now.Add(-s.sourceDelay.Duration))
+		p.endSegmentBeforeLoss(&added, s.sourceDelay.Duration-previousDelay, now)
+	}
+	if err := p.limits.admitFrame(len(frame.Data) * s.countCopies(frame.Track)); err != nil {
 		return err
 	}
-	if p.IsEnded() || !s.addFrame(entry, frame) {
+	if !isNew {
+		s.nextEntry = max(s.nextEntry, entry+1)
 		return nil
 	}
+	s.addFrame(entry, added)
 	if err := s.checkLimits(&p.limits); err != nil {
-		s.dropQueuedFrames()
+		s.dropQueuedVideo()
+		s.audio.markAbsent()
 		return err
 	}
 	if frame.Track == media.AudioTrack {
 		return nil
 	}
-	if s.clock.delays == (media.DelayFilter{}) && s.hasStarted && p.last != nil && frame.CaptureTime.IsZero() {
-		// The first frames after a takeover are often delayed, so the predecessor's mapping of media time counts too.
-		_, date := p.end()
-		sourceDelay, _ := s.clock.estimateSourceDelay(frame)
-		s.clock.delays.Observe(date.Add(sourceDelay).UnixMicro()-readEncoderClock(&media.Frame{DecodeTime: s.cutTime}), now)
-	}
-	s.clock.observeFrame(frame, now.Add(-age))
 	s.recordArrival(now)
 	s.markStalledRungs()
 	if !s.isAnchored() {
-		s.findAnchor(now)
+		s.findAnchor()
 	}
+	p.postponeGap(frame, now)
 	for p.packagePart(now, false) {
 	}
 	return nil
@@ -195,9 +189,14 @@ func (p *Packager) Flush(now time.Time) {
 	if p.session == nil || p.IsEnded() {
 		return
 	}
+	p.flushVideo(now)
+	p.session.audio.markAbsent()
+}
+
+func (p *Packager) flushVideo(now time.Time) {
 	for p.packagePart(now, true) {
 	}
-	p.session.dropQueuedFrames()
+	p.session.dropQueuedVideo()
 }
 
 // End flushes and ends the timeline. It does nothing if the timeline has no record.
@@ -230,13 +229,10 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 		record.Ladder = p.last.Ladder
 	}
 	record.Cues = p.takeCues(&record.Header, progress.StartTime)
-	if p.updateVersion(); p.isVersion1 {
-		convertToVersion1(&record.Header)
-	}
 	record.ResumeState = p.encodeState()
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header
-	p.last, p.isGapPostponed = &header, false
+	p.last, p.unlistedDuration = &header, 0
 	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.nextEntryNumber(), p.recentCues
 	progress.DroppedFrameCount = p.countDroppedFrames()
 	p.outputs = append(p.outputs, Output{Record: record, Progress: progress})

@@ -43,24 +43,23 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 	if startsSegment && !s.isAtAnchor {
 		s.measureSegment(max(s.cutTime-p.segment.startTime, rule.minSegmentDuration*3/2))
 	}
-	header := p.startPart(startsSegment, &frames[0], now)
+	header := p.startPart(startsSegment, &frames[0])
 	header.Duration, header.EndsSegment = cut.listedDuration, cut.endsSegment
-	sourceDelay, isMeasured := s.clock.estimateSourceDelay(&frames[0])
-	header.SourceDelay, header.IsSourceDelayMeasured = max(sourceDelay, 0).Round(time.Millisecond), isMeasured
-	p.limits.chargePart(header.Duration, now)
+	header.SourceDelay, header.IsSourceDelayMeasured = s.sourceDelay.Duration.Round(time.Millisecond), s.sourceDelay.IsMeasured
+	p.limits.chargePart(header.Duration)
 	record := p.buildPayload(header, header.MediaTime-current.listedExcess-s.cutTime, cut)
 	progress := Progress{StartTime: s.cutTime, EndTime: cut.endTime}
 
 	current.listedExcess += cut.listedDuration - (cut.endTime - s.cutTime)
 	p.segment, p.gapCount = current, 0
-	s.cutTime, s.isAtAnchor, s.resumptionTime = cut.endTime, false, time.Time{}
+	s.cutTime, s.isAtAnchor, s.catchUpDuration = cut.endTime, false, 0
 	p.RestartLossTimeout(now)
 	p.emitRecord(record, progress)
 	return true
 }
 
 // startPart returns the position, media time, date and discontinuity count of the part that starts with frame.
-func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Time) media.Header {
+func (p *Packager) startPart(startsSegment bool, frame *media.Frame) media.Header {
 	s := p.session
 	if p.last == nil {
 		// Media time follows the sequence number, so it rises across timelines for players that ignore their change.
@@ -69,7 +68,7 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 			Position:           media.Position{Sequence: sequence},
 			DiscontinuityCount: p.config.FirstDiscontinuityCount,
 			MediaTime:          int64(sequence) * media.Timescale,
-			CaptureDate:        s.clock.estimateDate(frame, now),
+			CaptureDate:        p.selectSegmentDate(frame),
 		}
 	}
 	header := media.Header{Position: p.last.NextPosition(), DiscontinuityCount: p.last.DiscontinuityCount}
@@ -78,19 +77,14 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame, now time.Ti
 		return header
 	}
 	header.Position = media.Position{Sequence: p.last.Sequence + 1}
-	dateError := s.clock.estimateDate(frame, now).Sub(header.CaptureDate)
+	date := p.selectSegmentDate(frame)
 	if s.isAtAnchor {
-		jump := min(max(dateError, 0), maxAnchorJump)
 		header.DiscontinuityCount++
-		header.MediaTime += media.DurationToTicks(jump)
-		header.CaptureDate = header.CaptureDate.Add(jump)
-		if header.CaptureDate.After(now) {
-			header.CaptureDate = correctDate(header.CaptureDate, min(dateError, 0), now)
-		}
+		header.MediaTime += media.DurationToTicks(min(max(date.Sub(header.CaptureDate), 0), maxAnchorJump))
 	} else {
 		header.MediaTime -= p.segment.listedExcess
-		header.CaptureDate = correctDate(header.CaptureDate, dateError, now)
 	}
+	header.CaptureDate = date
 	return header
 }
 

@@ -54,11 +54,9 @@ type session struct {
 	isAudioStopped bool
 	silentFrame    media.Frame
 
-	clock captureClock
-	// resumptionTime is the arrival time of the first frame of the current burst after a loss.
-	resumptionTime time.Time
-	// resumptionDelay is the clock's latestDelay at resumptionTime.
-	resumptionDelay int64
+	frameDates
+	// catchUpDuration is the time for which video has arrived without an anchor, since the last part.
+	catchUpDuration time.Duration
 	lastArrivalTime time.Time
 }
 
@@ -79,24 +77,23 @@ func newSession(id uint64, format media.Format, ladder media.Ladder, renditions 
 	return s, nil
 }
 
-// addFrame queues a frame, and reports whether the session had not seen it before.
-func (s *session) addFrame(entry uint64, frame *media.Frame) bool {
-	destination := &s.audio
-	if frame.Track != media.AudioTrack {
-		destination = &s.rungs[frame.Track]
+func (s *session) getTrack(index int) *track {
+	if index == media.AudioTrack {
+		return &s.audio
 	}
-	s.nextEntry = max(s.nextEntry, entry+1)
-	if entry < destination.nextEntry {
-		return false
-	}
-	destination.nextEntry = entry + 1
+	return &s.rungs[index]
+}
+
+// addFrame queues a frame that the session has not seen before.
+func (s *session) addFrame(entry uint64, frame media.Frame) {
+	destination := s.getTrack(frame.Track)
+	s.nextEntry, destination.nextEntry = max(s.nextEntry, entry+1), entry+1
 	if frame.Track == media.AudioTrack {
-		destination.addAudio(entry, *frame)
+		destination.addAudio(entry, frame)
 	} else {
 		s.receivedVideoCount++
-		destination.addVideo(entry, *frame)
+		destination.addVideo(entry, frame)
 	}
-	return true
 }
 
 func (s *session) countDroppedFrames() int {
@@ -177,8 +174,7 @@ func (s *session) admitRungs() (isComplete bool) {
 	return isComplete
 }
 
-func (s *session) dropQueuedFrames() {
-	s.audio.markAbsent()
+func (s *session) dropQueuedVideo() {
 	for index := range s.rungs {
 		s.rungs[index].markAbsent()
 	}

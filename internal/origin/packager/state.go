@@ -15,16 +15,10 @@ const stateFormatVersion = 2
 func (p *Packager) encodeState() []byte {
 	s := p.session
 	encoder := &codec.Encoder{Buffer: make([]byte, 0, 512)}
-	if p.isVersion1 {
-		encoder.Uint(1)
-	} else {
-		encoder.Uint(stateFormatVersion)
-	}
+	encoder.Uint(stateFormatVersion)
 	encoder.Uint(s.id)
 	s.format.Encode(encoder)
-	if !p.isVersion1 {
-		s.encodeRenditions(encoder)
-	}
+	s.encodeRenditions(encoder)
 	encoder.Bool(s.hasStarted)
 	encoder.Int(s.cutTime)
 	encoder.Int(s.audioStartTime - s.cutTime)
@@ -46,6 +40,9 @@ func (p *Packager) encodeState() []byte {
 	encoder.Int(p.segment.listedExcess)
 	encoder.Count(p.gapCount)
 	codec.EncodeList(encoder, p.recentCues, (*codec.Encoder).Uint)
+	if s.clock.HasStarted() {
+		s.clock.Encode(encoder) // The second release ignores this trailing field.
+	}
 	return encoder.Buffer
 }
 
@@ -84,6 +81,9 @@ func (p *Packager) decodeState(state []byte) error {
 	p.segment = segment{startTime: s.cutTime + decoder.Int(), isIndependent: decoder.Bool(), listedExcess: decoder.Int()}
 	p.gapCount = decoder.Count(math.MaxInt32)
 	p.recentCues = codec.DecodeList(decoder, (*codec.Decoder).Uint)
+	if s.sourceDelay.Duration = p.last.SourceDelay; decoder.HasMore() {
+		s.clock = media.DecodeCaptureClock(decoder)
+	}
 	return decoder.Err()
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
-	"vaselka/internal/origin/packager"
 )
 
 // The file holds the last record that the first release wrote for the same 1.5 s of the simulator.
@@ -28,41 +27,6 @@ func TestTakeoverFromStateVersion1LosesNothing(t *testing.T) {
 	s.checkLive()
 }
 
-func TestTimelineKeepsVersion1UntilNoOriginRequiresIt(t *testing.T) {
-	encoded, err := os.ReadFile("testdata/record-version-1")
-	require.NoError(t, err)
-	released, err := media.UnmarshalRecord(encoded)
-	require.NoError(t, err)
-	s, isRequired := newSimulator(t, getDefaultSettings()), true
-	s.packager, err = packager.New(packager.Config{FirstSequence: firstSequence, RequiresVersion1: func() bool { return isRequired }}, s.now)
-	require.NoError(t, err)
-	s.sessionID, s.rungCounts = 0, nil
-	s.startSession(getDefaultSettings())
-	s.runFor(1500 * time.Millisecond)
-	require.True(t, s.lastRecord().IsVersion1)
-	require.Equal(t, released.ResumeState, s.lastRecord().ResumeState)
-
-	countRecordsWithCue := func(id string) (recordCount int) {
-		_, err := s.packager.AddCueCommand(packager.CueCommand{Cue: media.Cue{ID: id}})
-		require.NoError(t, err)
-		for range 5 {
-			s.runFor(media.PartTarget)
-			recordCount += len(s.lastRecord().Cues)
-		}
-		return recordCount
-	}
-	require.Equal(t, 1, countRecordsWithCue("before"))
-	isRequired = false
-	require.Equal(t, 5, countRecordsWithCue("after"))
-	isRequired = true
-	s.runFor(time.Second)
-	require.False(t, s.lastRecord().IsVersion1)
-	s.takeOver()
-	s.runFor(time.Second)
-	s.checkInvariants()
-	s.checkNoLoss()
-}
-
 func TestHeadersCarryTheSourceDelay(t *testing.T) {
 	declared := media.SourceDelay{Duration: 850 * time.Millisecond}
 	for _, test := range []struct {
@@ -76,7 +40,7 @@ func TestHeadersCarryTheSourceDelay(t *testing.T) {
 		settings := getDefaultSettings()
 		settings.hasNoClock = test.hasNoClock
 		s := newSimulator(t, settings)
-		s.packager.SetSourceDelay(test.declared)
+		s.packager.SetSourceDelay(test.declared, false)
 		s.runFor(2 * time.Second)
 		record := s.lastRecord()
 		require.Equal(t, test.expected, media.SourceDelay{Duration: record.SourceDelay, IsMeasured: record.IsSourceDelayMeasured})

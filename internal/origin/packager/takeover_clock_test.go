@@ -16,7 +16,7 @@ func TestSuccessorKeepsTheDatesOfDelayedFramesWithoutAClock(t *testing.T) {
 		for index := second * session.KeyframeInterval; index < (second+1)*session.KeyframeInterval; index++ {
 			for rungIndex := range encoder.RungCount {
 				frame := session.BuildFrame(rungIndex, index)
-				arrivalTime := frame.CaptureTime.Add(AssumedSourceDelay + delay)
+				arrivalTime := frame.CaptureTime.Add(media.AssumedSourceDelay + delay)
 				frame.CaptureTime = time.Time{}
 				require.NoError(t, p.AddFrame(uint64(index*encoder.RungCount+rungIndex), &frame, 0, arrivalTime))
 			}

@@ -30,10 +30,10 @@ type track struct {
 	isPresent bool
 }
 
-// addVideo queues a frame if it can be decoded. A timestamp that is not the expected one makes the rung absent.
+// addVideo queues a frame if it can be decoded. A loss mark, or a timestamp that is not the expected one, makes the rung absent.
 func (t *track) addVideo(entry uint64, frame media.Frame) {
 	frame.Duration, t.arrivedTime = min(frame.Duration, partTarget), frame.DecodeTime
-	isContiguous := (t.isPresent || len(t.frames) > 0) && t.isNext(&frame)
+	isContiguous := (t.isPresent || len(t.frames) > 0) && t.isNext(&frame) && !frame.FollowsLoss
 	if !isContiguous || (!t.isPresent && (frame.IsKeyframe || t.isTooLong())) {
 		t.markAbsent()
 	}

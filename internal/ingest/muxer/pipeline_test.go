@@ -1,4 +1,4 @@
-package normalizer_test
+package muxer_test
 
 import (
 	"bytes"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/ingest/muxer"
 	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
@@ -81,15 +82,18 @@ func buildMessages(rungCount int, duration int64) (messages []message) {
 type pipeline struct {
 	t          require.TestingT
 	now        time.Time
-	normalizer *normalizer.Normalizer
+	normalizer normalizer.Normalizer
+	muxer      muxer.Muxer
 	packager   *packager.Packager
 	formats    []media.Format
 	nextEntry  uint64
 	records    []*media.Record
+	// skipPictureCount is set by readStoredFrames.
+	skipPictureCount int
 }
 
 func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
-	p := &pipeline{t: t, now: epoch, normalizer: normalizer.New()}
+	p := &pipeline{t: t, now: epoch}
 	p.packager, _ = packager.New(packager.Config{FirstSequence: 1000}, epoch)
 	slices.SortStableFunc(messages, func(a, b message) int {
 		return cmp.Or(cmp.Compare(a.arrivalTime, b.arrivalTime), cmp.Compare(a.Track, b.Track))
@@ -102,19 +106,20 @@ func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
 			frames = append(frames, messages[0].Frame)
 		}
 		arrivalTime := epoch.Add(media.TicksToDuration(first.arrivalTime))
-		for ; tickTime.Before(arrivalTime); tickTime = tickTime.Add(normalizer.TickInterval) {
+		for ; tickTime.Before(arrivalTime); tickTime = tickTime.Add(muxer.TickInterval) {
 			p.now = tickTime
-			require.NoError(t, p.normalizer.Tick(p.now))
+			require.NoError(t, p.muxer.Tick(p.now))
 			p.packageOutputs()
 			p.packager.Tick(p.now)
 		}
 		p.now = arrivalTime
-		if err := p.normalizer.Add(*first.format, frames, p.now); err != nil {
+		frames, err := p.normalizer.Add(first.format, frames, 0, p.now)
+		if err := cmp.Or(err, p.muxer.Add(*first.format, frames, p.now)); err != nil {
 			return nil, err
 		}
 		p.packageOutputs()
 	}
-	err := p.normalizer.Flush()
+	err := p.muxer.Flush()
 	p.packageOutputs()
 	p.packager.Flush(p.now)
 	for _, output := range p.packager.TakeOutputs() {
@@ -124,14 +129,16 @@ func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
 }
 
 func (p *pipeline) packageOutputs() {
-	for _, output := range p.normalizer.TakeOutputs() {
+	for _, output := range p.muxer.TakeOutputs() {
 		if output.Format != nil {
 			p.formats = append(p.formats, *output.Format)
 			require.NoError(p.t, p.packager.StartSession(uint64(len(p.formats)), *output.Format, p.now))
+			continue
 		}
+		p.packager.SetSourceDelay(media.SourceDelay{Duration: p.now.Sub(output.Frames[len(output.Frames)-1].CaptureTime)}, true)
 		for _, frame := range output.Frames {
 			require.NoError(p.t, p.formats[len(p.formats)-1].ValidateFrame(&frame))
-			require.NoError(p.t, p.packager.AddFrame(p.nextEntry, &frame, p.now.Sub(output.LiveTime), p.now))
+			require.NoError(p.t, p.packager.AddFrame(p.nextEntry, &frame, 0, p.now))
 			p.nextEntry++
 		}
 	}
@@ -145,7 +152,7 @@ type storedFrame struct {
 
 // captureTime returns the capture time that the playlist's dates give, in ticks of true time.
 func (f storedFrame) captureTime() int64 {
-	startTime := media.DurationToTicks(f.record.CaptureDate.Add(f.record.SourceDelay).Sub(epoch))
+	startTime := media.DurationToTicks(f.record.CaptureDate.Sub(epoch))
 	return startTime + f.DecodeTime + int64(f.CompositionOffset) - f.record.MediaTime
 }
 
@@ -180,6 +187,8 @@ func (p *pipeline) readStoredFrames() map[string]storedFrame {
 				if identity := readIdentity(frame.Data); identity != "" {
 					require.Nil(p.t, stored[identity].record, "frame %s is stored twice", identity)
 					stored[identity] = storedFrame{frame, record}
+				} else if frame.Track != media.AudioTrack {
+					p.skipPictureCount++
 				}
 			}
 			hasAudio = true

@@ -1,4 +1,4 @@
-package normalizer_test
+package muxer_test
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/ingest/muxer"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
 )
@@ -51,6 +51,8 @@ func removeMessage(m *message)            { m.Data = nil }
 func shiftTimestamp(ticks int64) edit     { return func(m *message) { m.DecodeTime += ticks } }
 func delayArrival(ticks int64) edit       { return func(m *message) { m.arrivalTime += ticks } }
 func setFormat(format *media.Format) edit { return func(m *message) { m.format = format } }
+
+func addEncoderClock(m *message) { m.CaptureTime = epoch.Add(media.TicksToDuration(m.captureTime)) }
 
 func prependUnits(units ...[]byte) edit {
 	return func(m *message) { m.Data = append(avc.AppendUnits(nil, units...), m.Data...) }
@@ -135,11 +137,15 @@ func TestIrregularStreamsLoseNothing(t *testing.T) {
 			excludeLoss: applyToTrack(1, applyBetween(5.4, 6, removeMessage))},
 		{name: "a rung starts late", edits: []edit{applyToTrack(1, applyBetween(0, 5, removeMessage))}, rungCount: 2, discontinuityCount: 1,
 			excludeLoss: applyToTrack(1, applyBetween(5, 6, removeMessage))},
-		{name: "uplink stalls for 9 s", edits: []edit{stallUplink(3.3, 9, 3)}, discontinuityCount: 1, excludeLoss: applyBetween(3.25, 16, removeMessage)},
-		{name: "uplink trickles for 9 s", discontinuityCount: 1, excludeLoss: applyBetween(3.1, 12, removeMessage),
-			edits: []edit{applyBetween(3, 12, func(m *message) { m.arrivalTime = min(3*second+(m.captureTime-3*second)*10, 12*second) })}},
-		{name: "encoder and its clock pause for 5 s", edits: []edit{applyBetween(3, 8, removeMessage), applyFrom(8, shiftTimestamp(-5*second))},
-			discontinuityCount: 1, maxTimeError: audioFrameDuration, excludeLoss: applyBetween(2.95, 10, removeMessage)},
+		{name: "uplink stalls for 9 s", edits: []edit{stallUplink(3.3, 9, 3)}, discontinuityCount: 1, maxTimeError: 10 * millisecond,
+			excludeLoss: applyBetween(3.25, 6, removeMessage)},
+		{name: "uplink trickles for 9 s", maxTimeError: 10 * millisecond,
+			edits: []edit{applyBetween(3, 12, func(m *message) {
+				m.arrivalTime = min(3*second+(m.captureTime-3*second)*10, 12*second+(m.captureTime-12*second)/100)
+			})}},
+		{name: "timestamps pause for 5 s while the encoder's clock runs", discontinuityCount: 1, maxTimeError: audioFrameDuration,
+			edits:       []edit{addEncoderClock, applyBetween(3, 8, removeMessage), applyFrom(8, shiftTimestamp(-5*second))},
+			excludeLoss: applyBetween(2.95, 10, removeMessage)},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			messages := buildMessages(cmp.Or(test.rungCount, 1), 20*second)
@@ -223,7 +229,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		"that or its SPS was not sent":      setFormat(&media.Format{Video: make([]media.VideoTrack, 1)}),
 		"bitrate or frame rate is too high": applyToVideo(applyBetween(0, 0.6, prependUnits(make([]byte, 2<<20)))),
 		"AAC configuration":                 setFormat(&media.Format{AudioConfig: []byte{0xff}}),
-		normalizer.ErrUnjoinable.Error(): applyIf(func(m *message) bool { return m.IsKeyframe && m.captureTime > 0 }, func(m *message) {
+		muxer.ErrUnjoinable.Error(): applyIf(func(m *message) bool { return m.IsKeyframe && m.captureTime > 0 }, func(m *message) {
 			m.Data[avc.LengthSize] = 0x41
 			prependUnits([]byte(recoveryPointUnit))(m)
 		}),

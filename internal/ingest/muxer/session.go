@@ -1,4 +1,4 @@
-package normalizer
+package muxer
 
 import (
 	"bytes"
@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 	"vaselka/internal/media/avc"
 )
 
@@ -16,7 +18,7 @@ const bitrateGranularity = 10_000
 type session struct {
 	rungs []rung
 	// audioFormat is nil for a session without audio.
-	audioFormat *audioFormat
+	audioFormat *aac.Format
 }
 
 // rung is a video track in a session.
@@ -48,47 +50,47 @@ func (r *rung) changesFormat(keyframe *queuedFrame) bool {
 }
 
 // findAudioFormat returns the format of the audio that accompanies a keyframe with the given time.
-func (n *Normalizer) findAudioFormat(keyframeTime int64) *audioFormat {
-	for index := range n.audio.queue.frames {
-		if frame := &n.audio.queue.frames[index]; frame.DecodeTime >= keyframeTime+maxJitter {
+func (m *Muxer) findAudioFormat(keyframeTime int64) *aac.Format {
+	for index := range m.audio.queue.frames {
+		if frame := &m.audio.queue.frames[index]; frame.DecodeTime >= keyframeTime+normalizer.MaxJitter {
 			return frame.audioFormat
 		}
 	}
-	return n.audio.format
+	return m.audio.format
 }
 
 // startSession starts a session with the format of the frames that are next in the queues.
-func (n *Normalizer) startSession(startTime int64) error {
-	previous, next := cmp.Or(n.session, &session{}), &session{audioFormat: n.findAudioFormat(startTime)}
+func (m *Muxer) startSession(startTime int64) error {
+	previous, next := cmp.Or(m.session, &session{}), &session{audioFormat: m.findAudioFormat(startTime)}
 	var maxReorderDelay int32
-	for index, track := range n.video {
+	for index, track := range m.video {
 		added := *cmp.Or(previous.findRung(track), &rung{track: track})
 		if first := track.queue.peek(); first != nil && first.IsKeyframe && (added.sps == nil || added.changesFormat(first)) {
 			added.sps, added.pps, added.reorderDelay = first.sps, first.pps, first.CompositionOffset
 		}
 		if added.sps != nil {
-			added.bitrate = max(track.assembler.declared.Rung.Bitrate, n.probe.videoBitrates[index]) + n.probe.audioBitrate
+			added.bitrate = max(track.assembler.declared.Rung.Bitrate, m.probe.videoBitrates[index]) + m.probe.audioBitrate
 			next.rungs, maxReorderDelay = append(next.rungs, added), max(maxReorderDelay, added.reorderDelay)
 		}
 	}
 	slices.SortStableFunc(next.rungs, func(a, b rung) int {
 		return cmp.Or(cmp.Compare(a.sps.Width()*a.sps.Height(), b.sps.Width()*b.sps.Height()), cmp.Compare(a.bitrate, b.bitrate))
 	})
-	format := &media.Format{KeyframeInterval: media.TicksToDuration(n.probe.keyframeInterval)}
+	format := &media.Format{KeyframeInterval: media.TicksToDuration(m.probe.keyframeInterval)}
 	for index := range next.rungs {
 		added := &next.rungs[index]
 		added.decodeShift = maxReorderDelay - added.reorderDelay
 		track := added.describe()
 		if next.audioFormat != nil {
-			format.AudioConfig = next.audioFormat.config
-			track.Rung.Codecs += "," + next.audioFormat.codec
+			format.AudioConfig = next.audioFormat.Config
+			track.Rung.Codecs += "," + next.audioFormat.Codec
 		}
 		format.Video = appendRung(format.Video, track)
 	}
 	if err := format.Validate(); err != nil {
 		return err
 	}
-	n.session, n.outputs = next, append(n.outputs, Output{Format: format})
+	m.session, m.outputs = next, append(m.outputs, Output{Format: format})
 	return nil
 }
 

@@ -1,4 +1,4 @@
-package normalizer
+package muxer
 
 import (
 	"errors"
@@ -11,16 +11,10 @@ const (
 	// A probe lasts from a keyframe to the next, within these limits of media time.
 	minProbeDuration = 900 * millisecond
 	maxProbeDuration = 2500 * millisecond
-	maxKeyframeWait  = 15_000 * millisecond
 )
 
 // probe holds what streams do not reliably declare. Later sessions reuse it, so a change of format delays nothing.
 type probe struct {
-	// waitedDuration is the media time before the first keyframe, and latestTime the newest timestamp in it.
-	waitedDuration int64
-	latestTime     int64
-	hasFrame       bool
-
 	// A source that declares its keyframe interval also declares true bitrates, with audio, and needs no measurement.
 	declaredInterval int64
 	keyframeInterval int64
@@ -28,22 +22,8 @@ type probe struct {
 	videoBitrates    [media.MaxRungCount]int
 }
 
-// checkKeyframeWait limits the media time before the first keyframe.
-func (n *Normalizer) checkKeyframeWait(frames []media.Frame) error {
-	for index := range frames {
-		if interval := frames[index].DecodeTime - n.probe.latestTime; n.probe.hasFrame && abs(interval) <= maxHoldDuration {
-			n.probe.waitedDuration += interval
-		}
-		n.probe.latestTime, n.probe.hasFrame = frames[index].DecodeTime, true
-	}
-	if max(n.probe.waitedDuration, n.clock.now) <= maxKeyframeWait {
-		return nil
-	}
-	return n.explainMissingKeyframe(fmt.Sprintf("the first %v of the stream have no video keyframe", media.TicksToDuration(maxKeyframeWait)))
-}
-
-func (n *Normalizer) explainMissingKeyframe(message string) error {
-	for _, track := range n.video {
+func (m *Muxer) explainMissingKeyframe(message string) error {
+	for _, track := range m.video {
 		if track.assembler.hasRecoveryPoint {
 			return ErrUnjoinable
 		} else if cause := track.assembler.firstError; cause != nil {
@@ -54,29 +34,29 @@ func (n *Normalizer) explainMissingKeyframe(message string) error {
 }
 
 // completeProbe measures the queued frames, if they span a keyframe interval of some track.
-func (n *Normalizer) completeProbe() (isComplete bool) {
-	for _, track := range n.video {
+func (m *Muxer) completeProbe() (isComplete bool) {
+	for _, track := range m.video {
 		if len(track.queue.frames) == 0 {
 			continue
 		}
 		startTime := track.queue.frames[0].DecodeTime
-		if n.probe.declaredInterval > 0 && track.endTime-startTime >= maxFrameDuration {
-			n.probe.keyframeInterval = n.probe.declaredInterval
+		if m.probe.declaredInterval > 0 && track.endTime-startTime >= maxFrameDuration {
+			m.probe.keyframeInterval = m.probe.declaredInterval
 			return true
 		}
 		if track.keyframeTime-startTime < minProbeDuration && track.endTime-startTime < maxProbeDuration {
 			continue
 		}
-		n.probe.keyframeInterval = min(track.endTime-startTime, maxProbeDuration)
+		m.probe.keyframeInterval = min(track.endTime-startTime, maxProbeDuration)
 		for _, frame := range track.queue.frames {
 			if elapsed := frame.DecodeTime - startTime; frame.IsKeyframe && elapsed >= minProbeDuration {
-				n.probe.keyframeInterval = min(n.probe.keyframeInterval, elapsed)
+				m.probe.keyframeInterval = min(m.probe.keyframeInterval, elapsed)
 			}
 		}
-		duration := max(n.probe.keyframeInterval, minProbeDuration)
-		n.probe.audioBitrate = n.audio.queue.measureBitrate(duration)
-		for index, measured := range n.video {
-			n.probe.videoBitrates[index] = measured.queue.measureBitrate(duration)
+		duration := max(m.probe.keyframeInterval, minProbeDuration)
+		m.probe.audioBitrate = m.audio.queue.measureBitrate(duration)
+		for index, measured := range m.video {
+			m.probe.videoBitrates[index] = measured.queue.measureBitrate(duration)
 		}
 		return true
 	}

@@ -1,4 +1,4 @@
-package normalizer
+package muxer
 
 import (
 	"slices"
@@ -26,9 +26,8 @@ const (
 // videoTrack makes the frames of one track contiguous. Its times are on the timeline, unless they are arrival times.
 type videoTrack struct {
 	assembler assembler
-	timeMapping
-	history avc.History
-	queue   queue
+	history   avc.History
+	queue     queue
 
 	// pending is the newest picture while its duration is unknown. Its Data is nil otherwise.
 	pending picture
@@ -37,31 +36,49 @@ type videoTrack struct {
 	hasPicture bool
 	// isHolding reports that the newest queued frame is a skip picture.
 	isHolding bool
-	// isDropping reports that a frame was too old to be output, and that no keyframe has been output since.
-	isDropping bool
+	// isLost reports a loss that no picture has followed yet.
+	isLost bool
 	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
 	catchUpSource, catchUpTarget int64
 	// isBehind reports that every frame since the arrival time behindSince has been compressed.
 	isBehind    bool
 	behindSince int64
 
-	// These describe the newest picture: the interval before it, its arrival time, the audio received by then,
+	// These describe the newest picture: its time, the interval before it, its arrival time, the audio received by then,
 	// and the duration of the batch that it ended.
-	previousTime, interval, arrivalTime, audioDuration, batchDuration int64
+	latestTime, interval, arrivalTime, audioDuration, batchDuration int64
 	// sparseInterval is the newest interval that exceeded maxFrameDuration, and sparseTime is where it ended.
 	sparseInterval, sparseTime int64
 
-	keyframeTime         int64
+	// receivedTime is the time of the newest picture, decodable or not. Before the first keyframe, keyframeTime is that of
+	// the first picture.
+	receivedTime, keyframeTime int64
+	hasReceived                bool
+
 	presentationTime     int64
 	minCompositionOffset int32
 	hasReordering        bool
 }
 
+// recordFrame notes a frame before it is assembled. After a loss, the assembler waits for an IDR picture.
+func (t *videoTrack) recordFrame(frame *media.Frame) {
+	if frame.CaptureTime.IsZero() {
+		return
+	}
+	if t.receivedTime = frame.DecodeTime; !t.hasReceived {
+		t.hasReceived, t.keyframeTime = true, frame.DecodeTime
+	}
+	if frame.FollowsLoss && t.hasPicture {
+		t.completePicture(t.interval)
+		t.isLost, t.assembler.activeSPS = true, nil
+	}
+}
+
 func (t *videoTrack) addPicture(added picture, now int64) {
 	if !t.hasPicture {
-		t.hasPicture, t.endTime, t.previousTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
+		t.hasPicture, t.endTime, t.latestTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
 	}
-	if abs(int64(added.CompositionOffset)) > maxHoldDuration {
+	if offset := int64(added.CompositionOffset); max(offset, -offset) > maxHoldDuration {
 		added.CompositionOffset = 0 // The timestamps jumped between this picture's decode time and its presentation.
 	}
 	t.recordPicture(&added.Frame, now)
@@ -83,12 +100,13 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 
 	t.completePicture(startTime - t.endTime)
 	// A declared duration that was slightly short moves this decode time instead of adding a skip picture.
-	if t.isHolding || startTime-t.endTime >= skipDuration {
+	if t.isHolding || t.isLost || startTime-t.endTime >= skipDuration {
 		t.holdPicture(startTime)
 		t.endTime = startTime
 	}
 	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
-	t.pending, t.isHolding = added, false
+	added.FollowsLoss = t.isLost
+	t.pending, t.isHolding, t.isLost = added, false, false
 	t.pending.Data = slices.Clip(added.Data)
 	t.history.Add(added.slice, presentationTime)
 	// A longer declared duration may span a jump, so only the next timestamp confirms it.
@@ -98,8 +116,8 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 }
 
 func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
-	t.interval, t.previousTime, t.arrivalTime = max(frame.DecodeTime-t.previousTime, minFrameDuration), frame.DecodeTime, now
-	if interval := max(t.interval, int64(frame.Duration)); interval > maxFrameDuration {
+	t.interval, t.latestTime, t.arrivalTime = max(frame.DecodeTime-t.latestTime, minFrameDuration), frame.DecodeTime, now
+	if interval := max(t.interval, int64(frame.Duration)); interval > maxFrameDuration && !t.isLost {
 		t.sparseInterval, t.sparseTime = min(interval, maxHoldDuration), frame.DecodeTime
 	}
 	presentationTime := frame.DecodeTime + int64(frame.CompositionOffset)
@@ -137,9 +155,9 @@ func (t *videoTrack) completePicture(duration int64) {
 	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}
 }
 
-// holdPicture queues skip pictures up to endTime.
+// holdPicture queues skip pictures up to endTime, unless the pictures of that time were lost.
 func (t *videoTrack) holdPicture(endTime int64) {
-	if endTime-t.endTime > maxHoldDuration {
+	if t.isLost || endTime-t.endTime > maxHoldDuration {
 		return
 	}
 	for t.endTime < endTime {
@@ -160,8 +178,8 @@ func (t *videoTrack) holdPicture(endTime int64) {
 
 // holdPictures continues video that has paused. A pause differs from a stalled uplink, which must become a gap, in that
 // audio continues, or in that the track has recently had such an interval.
-func (n *Normalizer) holdPictures() {
-	for _, track := range n.video {
+func (m *Muxer) holdPictures() {
+	for _, track := range m.video {
 		if !track.hasPicture {
 			continue
 		}
@@ -169,10 +187,10 @@ func (n *Normalizer) holdPictures() {
 		if track.latestTime-track.sparseTime < maxHoldDuration {
 			pauseDuration = track.sparseInterval
 		}
-		if !n.isStopped(track) {
-			pauseDuration = max(pauseDuration, n.audio.receivedDuration-track.audioDuration)
+		if !m.isStopped(track) {
+			pauseDuration = max(pauseDuration, m.audio.receivedDuration-track.audioDuration)
 		}
-		endTime := track.compressTime(track.latestTime) + min(pauseDuration, n.clock.now-track.arrivalTime) - holdDelay - track.batchDuration
+		endTime := track.compressTime(track.latestTime) + min(pauseDuration, m.now-track.arrivalTime) - holdDelay - track.batchDuration
 		if endTime-track.endTime >= skipDuration {
 			track.completePicture(skipDuration)
 			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)
@@ -182,6 +200,6 @@ func (n *Normalizer) holdPictures() {
 
 // isStopped reports whether other rungs continue without the track. It is then not held, because its gaps make players
 // change to a rung that moves.
-func (n *Normalizer) isStopped(track *videoTrack) bool {
-	return n.timeline.videoTime-track.compressTime(track.latestTime) > maxFrameDuration
+func (m *Muxer) isStopped(track *videoTrack) bool {
+	return m.videoTime-track.compressTime(track.latestTime) > maxFrameDuration
 }

@@ -1,4 +1,4 @@
-package normalizer_test
+package muxer_test
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"vaselka/internal/ingest/muxer"
 	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
 )
@@ -50,15 +51,17 @@ func FuzzPicture(f *testing.F) {
 	messages := editMessages(buildMessages(1, 3*second), keepOneFramePer(second), applyToAudio(removeMessage))
 	f.Add(messages[0].format.Video[0].SPS, messages[0].format.Video[0].PPS, messages[0].Data)
 	f.Fuzz(func(t *testing.T, sps, pps, data []byte) {
-		n := normalizer.New()
+		var first normalizer.Normalizer
+		var second muxer.Muxer
 		var format *media.Format
 		for _, m := range messages {
 			m.Data = data
 			declared := media.Format{Video: []media.VideoTrack{{SPS: sps, PPS: pps}}}
-			if n.Add(declared, []media.Frame{m.Frame}, epoch.Add(media.TicksToDuration(m.arrivalTime))) != nil {
+			now := epoch.Add(media.TicksToDuration(m.arrivalTime))
+			if frames, err := first.Add(&declared, []media.Frame{m.Frame}, 0, now); err != nil || second.Add(declared, frames, now) != nil {
 				return
 			}
-			for _, output := range n.TakeOutputs() {
+			for _, output := range second.TakeOutputs() {
 				format = cmp.Or(output.Format, format)
 				for _, frame := range output.Frames {
 					require.NoError(t, format.ValidateFrame(&frame))

@@ -1,10 +1,12 @@
-package normalizer
+package muxer
 
 import (
 	"cmp"
 	"math"
 
+	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
+	"vaselka/internal/media/aac"
 	"vaselka/internal/media/avc"
 )
 
@@ -17,7 +19,7 @@ type queuedFrame struct {
 	media.Frame
 	sps         *avc.SPS
 	pps         *avc.PPS
-	audioFormat *audioFormat
+	audioFormat *aac.Format
 }
 
 type queue struct {
@@ -45,37 +47,37 @@ func (q *queue) pop() queuedFrame {
 }
 
 // releaseFrames outputs the frames that no other track's can still precede, in order of decode time.
-func (n *Normalizer) releaseFrames(isFinal bool) error {
-	if n.session == nil {
-		if !n.completeProbe() {
+func (m *Muxer) releaseFrames(isFinal bool) error {
+	if m.session == nil {
+		if !m.completeProbe() {
 			return nil
 		}
-		if err := n.startSession(0); err != nil {
+		if err := m.startSession(0); err != nil {
 			return err
 		}
 	}
 	for {
-		rungIndex, decodeTime := n.findNextRung()
-		if rungIndex < 0 || (!isFinal && n.isRungAwaited(decodeTime)) {
+		rungIndex, decodeTime := m.findNextRung()
+		if rungIndex < 0 || (!isFinal && m.isRungAwaited(decodeTime)) {
 			break
 		}
-		if !n.isFormatChanged(decodeTime) {
-			n.releaseVideo(rungIndex)
-		} else if err := n.startSession(decodeTime); err != nil {
+		if !m.isFormatChanged(decodeTime) {
+			m.releaseVideo(rungIndex)
+		} else if err := m.startSession(decodeTime); err != nil {
 			return err
 		}
 	}
 	// Audio has no use beside video that cannot be held.
-	for first := n.audio.queue.peek(); first != nil && first.DecodeTime < n.audio.latestTime-maxHoldDuration; first = n.audio.queue.peek() {
-		n.audio.queue.pop()
+	for first := m.audio.queue.peek(); first != nil && first.DecodeTime < m.audio.nextTime()-maxHoldDuration; first = m.audio.queue.peek() {
+		m.audio.queue.pop()
 	}
 	return nil
 }
 
 // findNextRung returns the index of the rung whose next frame is the earliest, or -1, and that frame's decode time.
-func (n *Normalizer) findNextRung() (rungIndex int, decodeTime int64) {
+func (m *Muxer) findNextRung() (rungIndex int, decodeTime int64) {
 	rungIndex, decodeTime = -1, math.MaxInt64
-	for index, rung := range n.session.rungs {
+	for index, rung := range m.session.rungs {
 		if first := rung.track.queue.peek(); first != nil && first.DecodeTime-int64(rung.decodeShift) < decodeTime {
 			rungIndex, decodeTime = index, first.DecodeTime-int64(rung.decodeShift)
 		}
@@ -84,13 +86,13 @@ func (n *Normalizer) findNextRung() (rungIndex int, decodeTime int64) {
 }
 
 // isRungAwaited reports whether a rung that is still delivering lacks its frame for decodeTime.
-func (n *Normalizer) isRungAwaited(decodeTime int64) bool {
+func (m *Muxer) isRungAwaited(decodeTime int64) bool {
 	var stalledTime int64 = math.MinInt64
-	for _, rung := range n.session.rungs {
+	for _, rung := range m.session.rungs {
 		stalledTime = max(stalledTime, rung.track.endTime-int64(rung.decodeShift)-rung.track.batchDuration-maxRungSkew)
 	}
-	for _, track := range n.video {
-		endTime := track.endTime - int64(cmp.Or(n.session.findRung(track), &rung{}).decodeShift)
+	for _, track := range m.video {
+		endTime := track.endTime - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
 		if track.hasPicture && endTime >= stalledTime && endTime <= decodeTime {
 			return true
 		}
@@ -100,20 +102,20 @@ func (n *Normalizer) isRungAwaited(decodeTime int64) bool {
 
 // isFormatChanged reports whether a session must start at decodeTime. Players start a format only at a keyframe, so a
 // change of the audio or an added track waits for one.
-func (n *Normalizer) isFormatChanged(decodeTime int64) bool {
+func (m *Muxer) isFormatChanged(decodeTime int64) bool {
 	hasKeyframe := false
-	for _, rung := range n.session.rungs {
+	for _, rung := range m.session.rungs {
 		if first := rung.track.queue.peek(); first != nil && first.IsKeyframe && first.DecodeTime-int64(rung.decodeShift) == decodeTime {
-			if hasKeyframe = true; rung.changesFormat(first) || n.findAudioFormat(decodeTime) != n.session.audioFormat {
+			if hasKeyframe = true; rung.changesFormat(first) || m.findAudioFormat(decodeTime) != m.session.audioFormat {
 				return true
 			}
 		}
 	}
-	for _, track := range n.video {
-		for n.session.findRung(track) == nil && track.queue.peek() != nil {
-			if first := track.queue.peek(); !first.IsKeyframe || first.DecodeTime < decodeTime-maxJitter {
+	for _, track := range m.video {
+		for m.session.findRung(track) == nil && track.queue.peek() != nil {
+			if first := track.queue.peek(); !first.IsKeyframe || first.DecodeTime < decodeTime-normalizer.MaxJitter {
 				track.queue.pop()
-			} else if hasKeyframe && first.DecodeTime <= decodeTime+maxJitter {
+			} else if hasKeyframe && first.DecodeTime <= decodeTime+normalizer.MaxJitter {
 				return true
 			} else {
 				break
@@ -124,30 +126,22 @@ func (n *Normalizer) isFormatChanged(decodeTime int64) bool {
 }
 
 // releaseVideo outputs a rung's next frame, after the audio that starts before that frame ends.
-func (n *Normalizer) releaseVideo(rungIndex int) {
-	rung := &n.session.rungs[rungIndex]
+func (m *Muxer) releaseVideo(rungIndex int) {
+	rung := &m.session.rungs[rungIndex]
 	frame := rung.track.queue.pop().Frame
-	liveTime := n.clock.liveTime(frame.DecodeTime)
-	isStale := n.clock.isStale || n.clock.liveEdge()-frame.DecodeTime > maxLateness+maxProbeDuration
 	frame.Track = rungIndex
 	frame.DecodeTime -= int64(rung.decodeShift)
 	frame.CompositionOffset += rung.decodeShift
+	frame.CaptureTime = m.originDate.Add(media.TicksToDuration(frame.DecodeTime))
 
-	var frames []media.Frame
-	for audio := &n.audio.queue; audio.peek() != nil && audio.peek().DecodeTime < frame.DecodeTime+int64(frame.Duration); {
-		if next := audio.pop(); next.audioFormat == n.session.audioFormat {
-			frames = append(frames, next.Frame)
+	if count := len(m.outputs); count == 0 || m.outputs[count-1].Format != nil {
+		m.outputs = append(m.outputs, Output{})
+	}
+	output := &m.outputs[len(m.outputs)-1]
+	for audio := &m.audio.queue; audio.peek() != nil && audio.peek().DecodeTime < frame.DecodeTime+int64(frame.Duration); {
+		if next := audio.pop(); next.audioFormat == m.session.audioFormat {
+			output.Frames = append(output.Frames, next.Frame)
 		}
 	}
-	if rung.track.isDropping = isStale || (rung.track.isDropping && !frame.IsKeyframe); rung.track.isDropping {
-		return
-	}
-	if count := len(n.outputs); count == 0 || !n.outputs[count-1].LiveTime.Equal(liveTime) {
-		n.outputs = append(n.outputs, Output{LiveTime: liveTime})
-	}
-	output := &n.outputs[len(n.outputs)-1]
-	for _, released := range append(frames, frame) {
-		released.DecodeTime += n.clock.pausedDuration
-		output.Frames = append(output.Frames, released)
-	}
+	output.Frames = append(output.Frames, frame)
 }

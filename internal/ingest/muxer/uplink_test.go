@@ -1,0 +1,109 @@
+package muxer_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"vaselka/internal/media"
+)
+
+// checkDates checks every stored picture's date, and that the last part says how late it arrived.
+func (p *pipeline) checkDates(messages []message, tolerance int64) map[string]storedFrame {
+	stored := p.readStoredFrames()
+	var newest message
+	for _, m := range messages {
+		if frame, isStored := stored[readIdentity(m.Data)]; isStored && m.isVideo() {
+			require.InDelta(p.t, m.captureTime, frame.captureTime(), float64(tolerance), "date of frame %s", readIdentity(m.Data))
+			newest = m
+		}
+	}
+	sourceDelay := stored[readIdentity(newest.Data)].record.SourceDelay
+	require.InDelta(p.t, newest.arrivalTime-newest.captureTime, media.DurationToTicks(sourceDelay), float64(tolerance))
+	return stored
+}
+
+func TestLateStreamsKeepTheirDatesAndTheirPicture(t *testing.T) {
+	const startSecond = 5.3
+	for name, test := range map[string]struct{ stallSeconds, speed float64 }{
+		"92% of the bitrate":     {0, 0.92},
+		"80% of the bitrate":     {0, 0.8},
+		"20% of the bitrate":     {0, 0.2},
+		"2 s more delay":         {2, 1},
+		"4 s stall, then 110%":   {4, 1.1},
+		"20 s stall, then 90%":   {20, 0.9},
+		"45 s stall, then 1000%": {45, 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			messages := editMessages(buildMessages(1, 100*second), stallUplink(startSecond, test.stallSeconds, test.speed))
+			p, err := runPipeline(t, messages)
+			require.NoError(t, err)
+			stored := p.checkDates(messages, 150*millisecond)
+			resumptionTime := int64((startSecond + test.stallSeconds + 1.1) * second)
+			for _, m := range messages {
+				if test.stallSeconds == 0 || m.arrivalTime > resumptionTime {
+					require.NotNil(t, stored[readIdentity(m.Data)].record, "frame %s is lost", readIdentity(m.Data))
+				}
+			}
+			require.LessOrEqual(t, float64(p.countGaps()), test.stallSeconds)
+		})
+	}
+}
+
+func (p *pipeline) countGaps() (count int) {
+	for _, record := range p.records {
+		if record.Kind == media.KindGap {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAnyUplinkKeepsDates(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		// The uplink needs transferTimes[n] ticks for second n of the stream, whose first and last seconds meet no queue.
+		transferTimes := rapid.SliceOfN(rapid.Int64Range(0, 8*second), 20, 20).Draw(t, "transferTimes")
+		stall := stallUplink(rapid.Float64Range(2, 12).Draw(t, "stallStart"), rapid.Float64Range(0, 20).Draw(t, "stallDuration"), 1000)
+		transferTimes[0], transferTimes[19] = 0, 0
+		var linkTime int64
+		messages := editMessages(buildMessages(1, 20*second), applyToAudio(removeMessage), applyToVideo(stall), applyToVideo(func(m *message) {
+			linkTime = max(linkTime, m.arrivalTime) + transferTimes[m.captureTime/second]*frameDuration/second
+			m.arrivalTime = linkTime
+		}))
+		p, err := runPipeline(t, messages)
+		require.NoError(t, err)
+		p.checkDates(messages, 100*millisecond)
+	})
+}
+
+func reportLoss(m *message) { m.Data, m.FollowsLoss = []byte{}, true }
+
+func TestTransportLossIsMarkedAndNeverHeld(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		start := rapid.Float64Range(2, 4).Draw(t, "start")
+		end, rungCount := start+rapid.Float64Range(0, 3).Draw(t, "duration"), rapid.IntRange(1, 2).Draw(t, "rungCount")
+		loseMessage := []edit{removeMessage, applyToVideo(reportLoss)}[rapid.IntRange(0, 1).Draw(t, "keepsAudio")]
+		var isReported [2]bool
+		messages := editMessages(buildMessages(rungCount, 12*second), applyBetween(start, end, loseMessage),
+			applyToVideo(applyFrom(end, func(m *message) { m.FollowsLoss, isReported[m.Track] = !isReported[m.Track], true })))
+		p, err := runPipeline(t, messages)
+		require.NoError(t, err)
+		stored := p.checkDates(messages, media.DurationToTicks(40*time.Millisecond))
+		require.Zero(t, p.skipPictureCount)
+		keyframeTime := (int64(end*second) + second - 1) / second * second
+		for _, m := range messages {
+			switch frame, isStored := stored[readIdentity(m.Data)]; {
+			case !m.isVideo():
+			case m.captureTime >= keyframeTime:
+				require.True(t, isStored, "frame %s is lost", readIdentity(m.Data))
+				require.EqualValues(t, 1, frame.record.DiscontinuityCount)
+			case m.captureTime >= int64(end*second):
+				require.False(t, isStored, "frame %s lacks its references", readIdentity(m.Data))
+			case isStored:
+				require.Zero(t, frame.record.DiscontinuityCount)
+			}
+		}
+	})
+}

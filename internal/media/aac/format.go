@@ -1,0 +1,47 @@
+package aac
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+
+	"vaselka/internal/media"
+)
+
+const minSampleRate, maxSampleRate = 7350, 96000
+
+// Format is a parsed AudioSpecificConfig. It is immutable.
+type Format struct {
+	Config []byte
+	// Codec is the value for the CODECS attribute of a playlist.
+	Codec      string
+	SampleRate int
+
+	samplesPerFrame int64
+	channelConfig   uint8
+}
+
+// ParseFormat reads an AudioSpecificConfig.
+func ParseFormat(encoded []byte) (*Format, error) {
+	var config mpeg4audio.AudioSpecificConfig
+	if err := config.Unmarshal(encoded); err != nil {
+		return nil, fmt.Errorf("AAC configuration %.32x: %w", encoded, err)
+	}
+	if config.SampleRate < minSampleRate || config.SampleRate > maxSampleRate {
+		return nil, fmt.Errorf("AAC sample rate is %d Hz, expected %d to %d", config.SampleRate, minSampleRate, maxSampleRate)
+	}
+	format := &Format{
+		Config: encoded, Codec: fmt.Sprintf("mp4a.40.%d", cmp.Or(config.ExtensionType, config.Type)),
+		SampleRate: config.SampleRate, samplesPerFrame: 1024, channelConfig: config.ChannelConfig,
+	}
+	if config.FrameLengthFlag {
+		format.samplesPerFrame = 960
+	}
+	return format, nil
+}
+
+// CalculateDuration returns the duration of frameCount frames, to the nearest tick.
+func (f *Format) CalculateDuration(frameCount int64) int64 {
+	return (frameCount*f.samplesPerFrame*media.Timescale + int64(f.SampleRate/2)) / int64(f.SampleRate)
+}

@@ -1,0 +1,161 @@
+package media
+
+import (
+	"time"
+
+	"vaselka/internal/media/codec"
+)
+
+const (
+	// AssumedSourceDelay is the time from capture to arrival for an encoder that has no plausible clock and declares none.
+	AssumedSourceDelay = 300 * time.Millisecond
+	// An encoder's clock is plausible if it gives a source delay in this range.
+	minPlausibleDelay = -50 * time.Millisecond
+	maxPlausibleDelay = 3 * time.Second
+	// maxClockError is the largest difference that jitter and drift explain, between a frame's timestamp and either its
+	// arrival time or the encoder's clock.
+	maxClockError = 400 * time.Millisecond
+
+	// Clocks drift apart by at most one part in driftDivisor. That covers 29.97 frames/s with the timestamps of 30.
+	driftDivisor = 500
+	// Drift is followed as it occurs, so a delay above maxClockError is a queue. Only the drift of a quartz oscillator is
+	// assumed while it lasts.
+	queuedDriftDivisor = 4000
+)
+
+// SourceDelay is the time from the capture of a frame to its arrival.
+type SourceDelay struct {
+	Duration time.Duration
+	// IsMeasured reports that Duration comes from the encoder's clock, and not from a setting.
+	IsMeasured bool
+}
+
+// CaptureClock dates the frames of one host, on the first node that receives them. It reads no clock itself.
+//
+// Timestamps are believed: a frame is due at its timestamp plus one offset, the least of arrival time less timestamp. That
+// offset rises only as fast as clocks drift, because arrivals cannot tell a paused encoder from a standing queue. A frame
+// was captured one source delay before it was due. See journal/capture-time.md.
+type CaptureClock struct {
+	// These describe the newest frame. dueTime is when it would have arrived without queueing.
+	timestamp            int64
+	dueTime, encoderTime time.Time
+	queueDelay           time.Duration
+
+	// measuredDelay is the least of due time less encoder time, with the drift since measurementStartTime added.
+	measuredDelay        time.Duration
+	measurementStartTime time.Time
+	isMeasured           bool
+	// isMeasurementFinal reports that one of the two clocks has stepped, so that their difference measures nothing more.
+	isMeasurementFinal bool
+
+	// skew is how far this node's clock is ahead of the one that dates are on. It is 0 on the node that started the clock.
+	// Another node measures it until skewDeadline.
+	skew          time.Duration
+	skewDeadline  time.Time
+	isSkewUnknown bool
+}
+
+// HasStarted reports whether a frame has been observed. The methods that return times require that.
+func (c *CaptureClock) HasStarted() bool { return !c.dueTime.IsZero() }
+
+// Observe records the arrival of the newest video frame. encoderTime is zero if the encoder sent no capture time.
+// arrivalTime must come from a clock that never steps.
+func (c *CaptureClock) Observe(timestamp int64, encoderTime, arrivalTime time.Time) {
+	if !c.HasStarted() {
+		c.Rebase(timestamp, arrivalTime)
+	}
+	step, elapsed := c.measureStep(timestamp), c.ConvertToDate(arrivalTime).Sub(c.dueTime)-c.queueDelay
+	delay := c.queueDelay + elapsed - step
+	if jump := encoderTime.Sub(c.encoderTime) - step; !encoderTime.IsZero() && !c.encoderTime.IsZero() && jump.Abs() > maxClockError {
+		if (delay - jump).Abs() <= maxClockError/2 {
+			delay -= jump // By the encoder's clock the frame is on time, so its timestamps paused or jumped.
+		} else {
+			c.isMeasurementFinal = true
+		}
+	}
+	delay -= c.updateSkew(delay, arrivalTime)
+	drift := max(elapsed, 0) / driftDivisor
+	if delay > maxClockError {
+		drift = max(elapsed, 0) / queuedDriftDivisor
+	}
+	c.queueDelay = max(delay-drift, 0)
+	c.Rebase(timestamp, arrivalTime)
+	c.encoderTime = encoderTime
+	c.measureSourceDelay()
+}
+
+// Rebase declares that timestamps have jumped, and that the frame with the given one was queued as long as the previous.
+func (c *CaptureClock) Rebase(timestamp int64, arrivalTime time.Time) {
+	c.timestamp, c.dueTime, c.encoderTime = timestamp, c.ConvertToDate(arrivalTime).Add(-c.queueDelay), time.Time{}
+}
+
+// measureStep returns the time from the newest timestamp to the given one. It saturates at about 12 years.
+func (c *CaptureClock) measureStep(timestamp int64) time.Duration {
+	const limit = MaxDecodeTime >> 5
+	return TicksToDuration(min(max(timestamp-c.timestamp, -limit), limit))
+}
+
+// updateSkew returns the share of a frame's delay that is due to this node's clock. A new connection has no longer
+// queue than the previous one had. If its first frame was queued all the same, earlier arrivals take the excess back.
+func (c *CaptureClock) updateSkew(delay time.Duration, arrivalTime time.Time) (change time.Duration) {
+	if c.isSkewUnknown {
+		change = (delay - min(max(delay, 0), c.queueDelay)).Truncate(time.Millisecond)
+		c.isSkewUnknown, c.skewDeadline = false, arrivalTime.Add(maxPlausibleDelay)
+	} else if arrivalTime.Before(c.skewDeadline) {
+		change = min(delay, 0).Truncate(time.Millisecond)
+	}
+	c.skew += change
+	return change
+}
+
+// measureSourceDelay allows for the drift that a fast clock may have had, which would otherwise use the measure up.
+func (c *CaptureClock) measureSourceDelay() {
+	if c.encoderTime.IsZero() || c.isMeasurementFinal {
+		return
+	}
+	delay := c.dueTime.Sub(c.encoderTime)
+	if c.measurementStartTime.IsZero() {
+		c.measurementStartTime, c.measuredDelay = c.dueTime, delay
+	}
+	c.measuredDelay = min(c.measuredDelay, delay+max(c.dueTime.Sub(c.measurementStartTime), 0)/driftDivisor)
+	c.isMeasured = c.measuredDelay >= minPlausibleDelay && c.measuredDelay <= maxPlausibleDelay
+}
+
+// Timestamp returns that of the newest frame.
+func (c *CaptureClock) Timestamp() int64 { return c.timestamp }
+
+// QueueDelay returns how long after its due time the newest frame arrived.
+func (c *CaptureClock) QueueDelay() time.Duration { return c.queueDelay }
+
+// SelectSourceDelay returns the source delay without queueing: the measured one, or else declared.
+func (c *CaptureClock) SelectSourceDelay(declared SourceDelay) SourceDelay {
+	if c.isMeasured {
+		return SourceDelay{Duration: max(c.measuredDelay, 0), IsMeasured: true}
+	}
+	return declared
+}
+
+// CalculateDueTime returns the date at which the frame with the given timestamp arrives if it meets no queue.
+func (c *CaptureClock) CalculateDueTime(timestamp int64) time.Time {
+	return c.dueTime.Add(c.measureStep(timestamp))
+}
+
+// ConvertToDate converts a time on this node's clock to the clock that dates are on.
+func (c *CaptureClock) ConvertToDate(nodeTime time.Time) time.Time { return nodeTime.Add(-c.skew) }
+
+// Encode appends what another node needs to continue a clock that has started.
+func (c *CaptureClock) Encode(encoder *codec.Encoder) {
+	encoder.Int(c.timestamp)
+	encoder.Int(c.dueTime.UnixNano())
+	encoder.Int(int64(c.queueDelay))
+	encoder.Int(int64(c.measuredDelay))
+	encoder.Bool(c.isMeasured)
+}
+
+// DecodeCaptureClock returns a clock that continues the dates of another node, whatever this node's wall clock reads.
+func DecodeCaptureClock(decoder *codec.Decoder) CaptureClock {
+	return CaptureClock{
+		timestamp: decoder.Int(), dueTime: time.Unix(0, decoder.Int()), queueDelay: time.Duration(decoder.Int()),
+		measuredDelay: time.Duration(decoder.Int()), isMeasured: decoder.Bool(), isMeasurementFinal: true, isSkewUnknown: true,
+	}
+}

@@ -1,0 +1,73 @@
+package packager
+
+import (
+	"cmp"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// maxDateOverlap bounds how far a segment's date precedes the end of the media before it. HLS allows under a second.
+const maxDateOverlap = 900 * time.Millisecond
+
+// frameDates holds what a session knows about the dates of its frames.
+type frameDates struct {
+	// hasDates reports that an ingest node has dated the frames. A native encoder's are dated here, by clock.
+	hasDates      bool
+	clock         media.CaptureClock
+	declaredDelay media.SourceDelay
+	// sourceDelay is that of the newest video frame, with its time in the host's queue.
+	sourceDelay media.SourceDelay
+	// dateOffset is how far the clock of the dates is ahead of this node's.
+	dateOffset time.Duration
+}
+
+// SetSourceDelay declares the source delay of the current session's next frames. Zero means that it is unknown. hasDates
+// is as in native.Hello.
+func (p *Packager) SetSourceDelay(delay media.SourceDelay, hasDates bool) {
+	p.session.declaredDelay, p.session.hasDates = delay, hasDates
+}
+
+// ConvertToDate returns the date of the frame that the host captures at nodeTime, however late that frame arrives.
+func (p *Packager) ConvertToDate(nodeTime time.Time) time.Time {
+	if p.session == nil {
+		return nodeTime.UTC()
+	}
+	return nodeTime.Add(p.session.dateOffset).UTC()
+}
+
+// dateFrame gives a video frame its date, before it is queued. writeTime is its arrival time less its age.
+func (s *session) dateFrame(frame *media.Frame, writeTime time.Time) {
+	if s.hasDates {
+		s.sourceDelay, s.dateOffset = s.declaredDelay, frame.CaptureTime.Add(s.declaredDelay.Duration).Sub(writeTime)
+		return
+	}
+	if rung := &s.rungs[frame.Track]; frame.DecodeTime < rung.endTime-int64(partTarget) {
+		s.clock.Rebase(frame.DecodeTime, writeTime)
+	}
+	if frame.DecodeTime >= s.clock.Timestamp() || !s.clock.HasStarted() {
+		s.clock.Observe(frame.DecodeTime, frame.CaptureTime, writeTime)
+	}
+	s.sourceDelay = s.clock.SelectSourceDelay(cmp.Or(s.declaredDelay, media.SourceDelay{Duration: media.AssumedSourceDelay}))
+	frame.CaptureTime = s.clock.CalculateDueTime(frame.DecodeTime).Add(-s.sourceDelay.Duration)
+	s.sourceDelay.Duration += s.clock.QueueDelay()
+	s.dateOffset = s.clock.ConvertToDate(writeTime).Sub(writeTime)
+}
+
+// selectSegmentDate returns the date of the segment that starts with frame. It precedes the dates of gaps if the host
+// was late rather than absent, which is unambiguous because gaps have no media.
+func (p *Packager) selectSegmentDate(frame *media.Frame) time.Time {
+	date := frame.CaptureTime.Round(time.Microsecond).UTC()
+	if p.last == nil {
+		return date
+	}
+	_, endDate := p.end()
+	return selectLaterTime(date, endDate.Add(-time.Duration(p.gapCount)*gapDuration-maxDateOverlap))
+}
+
+func selectLaterTime(a, b time.Time) time.Time {
+	if a.Before(b) {
+		return b
+	}
+	return a
+}
