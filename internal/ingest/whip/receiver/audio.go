@@ -1,0 +1,76 @@
+package receiver
+
+import (
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+	"github.com/pion/rtp"
+
+	"vaselka/internal/media"
+)
+
+const (
+	opusClockRate = 48000
+	// maxSyncError, 45 ms, is the lead of audio at which viewers start to notice it.
+	maxSyncError = 45 * media.Timescale / 1000
+	// A sender's audio overtakes its video, which waits in the pacer. Video that is maxAudioLead behind has paused.
+	maxAudioLead = media.Timescale / 2
+	// maxQueuedAudioCount holds 10 s of the usual packets. Beyond it the oldest are discarded.
+	maxQueuedAudioCount = 500
+)
+
+// audioTrack outputs a lost packet as a hole in the decode times.
+type audioTrack struct {
+	track
+	// queue holds the frames that are ahead of the video. The newest of them ends at endTime.
+	queue   []media.Frame
+	endTime int64
+}
+
+func (t *audioTrack) appendFrames(frames []media.Frame, video *videoTrack, now time.Duration) []media.Frame {
+	t.synchronize(&video.track)
+	for len(t.buffer.slots) > 0 {
+		if first := t.buffer.slots[0]; first.packet != nil {
+			t.queuePacket(first.packet)
+		} else if now-first.detectionTime < t.getTimeout() {
+			break
+		}
+		t.buffer.discard(1)
+	}
+	for ; len(t.queue) > 0; t.queue = t.queue[1:] {
+		frame := t.queue[0]
+		if video.hasFrame && frame.DecodeTime <= video.decodeTime || !video.isWaiting() && t.endTime-frame.DecodeTime > maxAudioLead {
+			frames = append(frames, frame)
+		} else if len(t.queue) <= maxQueuedAudioCount {
+			break
+		}
+	}
+	return frames
+}
+
+// getTimeout returns how long a missing packet is awaited. Without retransmission it can only have been reordered.
+func (t *audioTrack) getTimeout() time.Duration {
+	if t.AcceptsNACK {
+		return repairTimeout
+	}
+	return TickInterval
+}
+
+// synchronize moves the audio to the video's timeline. Until both have a sender report, which takes a browser up to
+// 4 s, the tracks are aligned by the arrival of their first packets.
+func (t *audioTrack) synchronize(video *track) {
+	if t.hasSenderReport() && video.hasSenderReport() {
+		if shift := media.DurationToTicks(t.getSenderOrigin() - video.getSenderOrigin()); max(shift, -shift) > maxSyncError {
+			t.firstDecodeTime += shift
+		}
+	}
+}
+
+// queuePacket drops a packet whose time is already covered, as after synchronize has moved the track back.
+func (t *audioTrack) queuePacket(packet *rtp.Packet) {
+	decodeTime, duration := t.convertTimestamp(packet.Timestamp), opus.PacketDuration2(packet.Payload)*media.Timescale/opusClockRate
+	if duration > 0 && decodeTime+duration/2 >= t.endTime {
+		t.queue = append(t.queue, media.Frame{Track: media.AudioTrack, DecodeTime: decodeTime, Duration: uint32(duration), IsKeyframe: true, Data: packet.Payload})
+		t.endTime = decodeTime + duration
+	}
+}

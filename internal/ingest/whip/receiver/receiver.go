@@ -1,0 +1,179 @@
+// Package receiver turns the decrypted RTP and RTCP packets of one WebRTC sender into frames, and into the feedback that
+// steers the sender. It has no I/O and no clock.
+//
+//	buffer     packets in sequence order, and the requests for missing ones
+//	video      whole pictures, and the keyframe requests
+//	audio      Opus packets on the video's timeline
+//	clock      the sender's clock, and from it each frame's capture time
+//	track      the timestamps, delay and loss of one track
+package receiver
+
+import (
+	"time"
+
+	"github.com/pion/interceptor/pkg/twcc"
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// TickInterval is the interval at which Tick is called.
+	TickInterval = 40 * time.Millisecond
+	// localSSRC identifies the receiver, which sends no media.
+	localSSRC = 1
+)
+
+// TrackConfig is what offer and answer have agreed on for one track.
+type TrackConfig struct {
+	// PayloadType is 0 for a track that is absent, and RetransmissionType for one without RFC 4588.
+	PayloadType, RetransmissionType uint8
+	AcceptsNACK                     bool
+	// TransportSequenceID is the ID of the header extension for transport-wide congestion control, or 0.
+	TransportSequenceID uint8
+}
+
+// Config describes the sender's tracks. Video is H.264 unless IsVP8 is set, and audio is Opus.
+type Config struct {
+	Video, Audio TrackConfig
+	IsVP8        bool
+}
+
+// Statistics counts events since the previous call of TakeStatistics.
+type Statistics struct {
+	// A packet is repaired if it arrives after it was requested, and lost if the receiver continues without it.
+	ReceivedPacketCount, RepairedPacketCount, LostPacketCount int
+	KeyframeRequestCount                                      int
+}
+
+// Receiver receives one session's media. It is not safe for concurrent use.
+type Receiver struct {
+	// Times of type time.Duration count from startTime.
+	startTime  time.Time
+	video      videoTrack
+	audio      audioTrack
+	clock      senderClock
+	arrivals   *twcc.Recorder
+	statistics Statistics
+	frames     []media.Frame
+}
+
+// New returns a Receiver whose frames have decode times that count from about now.
+func New(config Config, now time.Time) *Receiver {
+	r := &Receiver{startTime: now, arrivals: twcc.NewRecorder(localSSRC)}
+	r.video = videoTrack{track: newTrack(config.Video, media.Timescale, &r.statistics), isVP8: config.IsVP8, needsKeyframe: true}
+	r.audio = audioTrack{track: newTrack(config.Audio, opusClockRate, &r.statistics)}
+	return r
+}
+
+func (r *Receiver) listTracks() [2]*track { return [2]*track{&r.video.track, &r.audio.track} }
+
+// AddRTP takes ownership of data. It ignores a packet that is malformed, or that belongs to no track.
+func (r *Receiver) AddRTP(data []byte, arrivalTime time.Time) {
+	packet, now := new(rtp.Packet), arrivalTime.Sub(r.startTime)
+	if packet.Unmarshal(data) != nil || packet.PayloadType == 0 {
+		return
+	}
+	for _, track := range r.listTracks() {
+		if packet.PayloadType != track.PayloadType && packet.PayloadType != track.RetransmissionType {
+			continue
+		}
+		var extension rtp.TransportCCExtension
+		if extension.Unmarshal(packet.GetExtension(track.TransportSequenceID)) == nil {
+			r.arrivals.Record(packet.SSRC, extension.TransportSequence, now.Microseconds())
+		}
+		track.addPacket(packet, now)
+	}
+	r.releaseFrames(now)
+}
+
+// AddRTCP reads the sender's reports from a compound packet.
+func (r *Receiver) AddRTCP(data []byte, arrivalTime time.Time) {
+	packets, _ := rtcp.Unmarshal(data) // A malformed packet yields none.
+	now := arrivalTime.Sub(r.startTime)
+	var report *rtcp.SenderReport
+	for _, packet := range packets {
+		switch packet := packet.(type) {
+		case *rtcp.SenderReport:
+			report = packet
+			sendTime := r.clock.addSenderReport(report, now)
+			for _, track := range r.listTracks() {
+				track.addSenderReport(report, sendTime, now)
+			}
+		case *rtcp.ExtendedReport:
+			if report != nil {
+				r.clock.addEcho(report, packet, now)
+			}
+		}
+	}
+}
+
+// RequestKeyframe makes Tick request a keyframe until one arrives. Video continues meanwhile.
+func (r *Receiver) RequestKeyframe() { r.video.isKeyframeRequested = true }
+
+// Tick returns the feedback to send, as one list of packets for each datagram. It always includes a report, so a sender
+// can tell within a few intervals that the receiver is unreachable.
+func (r *Receiver) Tick(tickTime time.Time) (datagrams [][]rtcp.Packet) {
+	now := tickTime.Sub(r.startTime)
+	roundTrip := r.estimateRoundTrip(now)
+	feedback := r.arrivals.BuildFeedbackPacket()
+	if r.video.checkRepair(now, roundTrip) {
+		r.statistics.KeyframeRequestCount++
+		feedback = append(feedback, &rtcp.PictureLossIndication{SenderSSRC: localSSRC, MediaSSRC: r.video.ssrc})
+	}
+	r.releaseFrames(now)
+	report := &rtcp.ReceiverReport{SSRC: localSSRC}
+	for _, track := range r.listTracks() {
+		if !track.hasStarted {
+			continue
+		}
+		report.Reports = append(report.Reports, track.buildReport(now))
+		if missing := track.buffer.requestMissing(now, roundTrip+TickInterval/2); track.AcceptsNACK && len(missing) > 0 {
+			feedback = append(feedback, &rtcp.TransportLayerNack{SenderSSRC: localSSRC, MediaSSRC: track.ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(missing)})
+		}
+	}
+	// ffmpeg reads a request only if it is alone in its datagram.
+	for _, packet := range feedback {
+		datagrams = append(datagrams, []rtcp.Packet{packet})
+	}
+	return append(datagrams, []rtcp.Packet{report, rtcp.NewCNAMESourceDescription(localSSRC, "vaselka"), buildReferenceTime(now)})
+}
+
+// estimateRoundTrip includes the queue of the sender's uplink, in which a retransmission waits too. The estimate grows
+// during an outage, so that requests are not repeated into it.
+func (r *Receiver) estimateRoundTrip(now time.Duration) time.Duration {
+	queueDelay := r.video.measureQueueDelay(now)
+	if r.audio.hasStarted {
+		queueDelay = min(queueDelay, r.audio.measureQueueDelay(now))
+	}
+	return r.clock.getRoundTrip(now) + queueDelay
+}
+
+func (r *Receiver) releaseFrames(now time.Duration) {
+	firstIndex := len(r.frames)
+	r.frames = r.video.appendFrames(r.frames)
+	r.frames = r.audio.appendFrames(r.frames, &r.video, now)
+	if offset, isMeasured := r.clock.getOffset(now); isMeasured && r.video.hasSenderReport() {
+		for index := firstIndex; index < len(r.frames); index++ {
+			frame := &r.frames[index]
+			frame.CaptureTime = r.startTime.Add(r.video.getSenderOrigin() + media.TicksToDuration(frame.DecodeTime) + offset)
+		}
+	}
+}
+
+// TakeFrames returns the frames that were completed since the previous call. Video has no missing reference: after a
+// loss it resumes at a keyframe, which is marked. CaptureTime is on the caller's clock, and zero until it is measured.
+// An error means that the stream cannot be published.
+func (r *Receiver) TakeFrames() ([]media.Frame, error) {
+	frames := r.frames
+	r.frames = nil
+	return frames, r.video.checkOrder()
+}
+
+// TakeStatistics returns the counts, and resets them.
+func (r *Receiver) TakeStatistics() Statistics {
+	statistics := r.statistics
+	r.statistics = Statistics{}
+	return statistics
+}

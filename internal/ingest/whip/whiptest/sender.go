@@ -1,0 +1,59 @@
+// Package whiptest provides a WebRTC sender for tests. It is pion's full stack, with an ICE agent that the ingest node
+// does not use.
+package whiptest
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/pion/ice/v4"
+	"github.com/pion/webrtc/v4"
+	"github.com/pion/webrtc/v4/pkg/media"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/transport/wait"
+)
+
+// Picture has the header of a VP8 keyframe of 64x64 pixels, and no content that a decoder could use.
+var Picture = []byte{0x10, 0x02, 0x00, 0x9d, 0x01, 0x2a, 64, 0, 64, 0}
+
+// Sender sends Picture 50 times a second over loopback, until the test ends.
+type Sender struct{ *webrtc.PeerConnection }
+
+// NewSender returns a Sender that uses only the given kind of candidates.
+func NewSender(t *testing.T, network webrtc.NetworkType) Sender {
+	var settings webrtc.SettingEngine
+	settings.SetNetworkTypes([]webrtc.NetworkType{network})
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetIPFilter(net.IP.IsLoopback)
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	connection, err := webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	track, err := webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "video", "stream")
+	require.NoError(t, err)
+	_, err = connection.AddTrack(track)
+	require.NoError(t, err)
+	go func() {
+		for sample := (media.Sample{Data: Picture, Duration: 20 * time.Millisecond}); wait.Sleep(t.Context(), sample.Duration); {
+			_ = track.WriteSample(sample) // It fails while there is no connection.
+		}
+	}()
+	return Sender{connection}
+}
+
+// BuildOffer returns the first offer, or that of an ICE restart.
+func (s Sender) BuildOffer(t *testing.T) string {
+	offer, err := s.CreateOffer(&webrtc.OfferOptions{ICERestart: s.RemoteDescription() != nil})
+	require.NoError(t, err)
+	gathered := webrtc.GatheringCompletePromise(s.PeerConnection)
+	require.NoError(t, s.SetLocalDescription(offer))
+	<-gathered
+	return offer.SDP
+}
+
+// ApplyAnswer starts the connectivity checks.
+func (s Sender) ApplyAnswer(t *testing.T, answer string) {
+	require.NoError(t, s.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
+}
