@@ -19,7 +19,10 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-const firstReleaseCommit = "310412d8a408fc771e996b1855b671952aae6250"
+const (
+	firstReleaseCommit  = "310412d8a408fc771e996b1855b671952aae6250"
+	secondReleaseCommit = "bfba07e3eae61c5e00e5f18d75b935d28a1db2a8"
+)
 
 // buildCommit returns the path of the binary of an earlier commit, with that commit's dependencies. Call it before
 // t.Parallel, because tests share the binary.
@@ -28,9 +31,7 @@ func buildCommit(t *testing.T, commit string) string {
 	if _, err := os.Stat(executable); err == nil {
 		return executable
 	}
-	if exec.Command("git", "cat-file", "-e", commit).Run() != nil {
-		t.Skipf("this checkout lacks commit %s, expected a clone with the full history", commit)
-	}
+	require.NoError(t, exec.Command("git", "cat-file", "-e", commit).Run(), "this checkout lacks commit %s, expected a clone with the full history", commit)
 	directory := t.TempDir()
 	archivePath := filepath.Join(directory, "source.tar")
 	runProgram(t, "git", "-C", "..", "archive", "--output", archivePath, commit)
@@ -39,27 +40,27 @@ func buildCommit(t *testing.T, commit string) string {
 	return executable
 }
 
-// startReleasedCluster starts a cluster whose certificate directory has the release's node.crt beside those of the roles.
-func startReleasedCluster(t *testing.T, releasedExecutable string, config launcher.Config) *launcher.Cluster {
-	runProgram(t, releasedExecutable, "certificate", filepath.Join(config.DataDirectory, "certificates"), "--host", "127.0.0.1")
-	config.Executable = releasedExecutable
-	return startCluster(t, config)
-}
-
 // buildAdminArguments returns the arguments of a command that uses the cluster's admin API.
 func buildAdminArguments(cluster *launcher.Cluster, arguments ...string) []string {
 	return append(arguments, "--admin-url", strings.Join(cluster.Admin.URLs, ","), "--admin-token", cluster.AdminToken)
 }
 
-// TestDataOfFirstReleaseOpens kills a released cluster during a broadcast. It starts the binary under test on those
-// data directories, and then on empty ones with the release's backup.
-func TestDataOfFirstReleaseOpens(t *testing.T) {
-	releasedExecutable := buildCommit(t, firstReleaseCommit)
+func TestDataOfFirstReleaseOpens(t *testing.T) { testReleasedDataOpens(t, firstReleaseCommit) }
+
+func TestDataOfSecondReleaseOpens(t *testing.T) { testReleasedDataOpens(t, secondReleaseCommit) }
+
+// testReleasedDataOpens kills a released cluster during a broadcast. It starts the binary under test on those data
+// directories, and then on empty ones with the release's backup.
+func testReleasedDataOpens(t *testing.T, commit string) {
+	releasedExecutable := buildCommit(t, commit)
 	t.Parallel()
 	config := launcher.Config{DataDirectory: t.TempDir(), NodeCounts: map[topology.Role]int{
 		topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleRelay: 0, topology.RoleEdge: 1,
 	}}
-	cluster := startReleasedCluster(t, releasedExecutable, config)
+	runProgram(t, releasedExecutable, "certificate", filepath.Join(config.DataDirectory, "certificates"), "--host", "127.0.0.1")
+	releasedConfig := config
+	releasedConfig.Executable = releasedExecutable
+	cluster := startCluster(t, releasedConfig)
 	runReleased := func(arguments ...string) string {
 		return runProgram(t, releasedExecutable, buildAdminArguments(cluster, arguments...)...)
 	}
@@ -74,6 +75,12 @@ func TestDataOfFirstReleaseOpens(t *testing.T) {
 		return encoding
 	}
 	encoding := startBroadcast()
+	hasRunningCues := commit != firstReleaseCommit
+	if hasRunningCues {
+		runReleased("channel", "cue", "shop", "running", "duration=1h")
+		runReleased("channel", "cue", "shop", "sold-out", "duration=1h")
+		runReleased("channel", "end-cue", "shop", "sold-out")
+	}
 	backupText := runReleased("channel", "backup")
 	assertSameChannels := func() {
 		var expected, actual struct{ Channels map[string]any }
@@ -101,6 +108,11 @@ func TestDataOfFirstReleaseOpens(t *testing.T) {
 		})
 	}
 	assertSameChannels()
+	if hasRunningCues {
+		cues := runChannelCommand(t, cluster, "cues", "shop")
+		assert.Contains(t, cues, "running")
+		assert.NotContains(t, cues, "sold-out")
+	}
 	_, refusal := fetchURL(t, cluster.PlaybackURL+"/live/offline/index.m3u8")
 	assert.Contains(t, refusal, `"offline" is not broadcasting`)
 	// This path finds the channel by its key alone.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -38,37 +37,26 @@ type rollingUpgrade struct {
 	faultCount int
 }
 
-// TestRollingUpgradeFromFirstRelease follows the procedure of CHANGELOG.md, with a failover from each version to the other.
-func TestRollingUpgradeFromFirstRelease(t *testing.T) {
-	releasedExecutable := buildCommit(t, firstReleaseCommit)
-	cluster := startReleasedCluster(t, releasedExecutable, launcher.Config{
-		DataDirectory: t.TempDir(),
+// TestRollingUpgrade follows the procedure of CHANGELOG.md, with a failover from each version to the other.
+func TestRollingUpgrade(t *testing.T) {
+	releasedExecutable := buildCommit(t, secondReleaseCommit)
+	cluster := startCluster(t, launcher.Config{
+		Executable: releasedExecutable,
 		// With three origins, every channel has stores of both versions.
-		NodeCounts:    map[topology.Role]int{topology.RoleOrigin: 3},
+		NodeCounts:    map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleIngest: 2},
 		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_DIRECT_EDGE_LIMIT=0"} },
 	})
 	upgrade := startRollingUpgrade(t, cluster, releasedExecutable)
-	var nodes []*launcher.Node
-	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleControl} {
-		nodes = append(nodes, cluster.ListNodes(role)...)
-	}
-	for _, node := range nodes {
-		upgrade.drainNode(t, node, "upgrade")
-		if node.Name == "origin-1" {
-			upgrade.failOverThrough(t, node)
+	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleIngest, topology.RoleControl} {
+		for _, node := range cluster.ListNodes(role) {
+			upgrade.upgradeNode(t, node)
+			if node.Name == "origin-1" {
+				upgrade.failOverThrough(t, node)
+			}
 		}
 	}
 	upgrade.postCue(t, "shop-1", "upgraded")
-	assert.Contains(t, runChannelCommand(t, cluster, "cues", "shop-1"), "upgraded", "only header version 2 holds running cues")
-
-	for _, name := range []string{"node.crt", "node.key"} {
-		require.NoError(t, os.Remove(filepath.Join(filepath.Dir(cluster.AuthorityPath), name)))
-	}
-	for _, node := range nodes {
-		if node.Zone == launcher.FormatZone(0) { // One node of each role
-			upgrade.drainNode(t, node, "restart")
-		}
-	}
+	assert.Contains(t, runChannelCommand(t, cluster, "cues", "shop-1"), "upgraded")
 	upgrade.checkHistory(t)
 }
 
@@ -99,9 +87,9 @@ func startRollingUpgrade(t *testing.T, cluster *launcher.Cluster, releasedExecut
 	return upgrade
 }
 
-// drainNode drains a node and starts it from the binary under test.
-func (u *rollingUpgrade) drainNode(t *testing.T, node *launcher.Node, action string) {
-	u.restartNode(t, node, action, func(ctx context.Context) {
+// upgradeNode drains a node and starts it from the binary under test.
+func (u *rollingUpgrade) upgradeNode(t *testing.T, node *launcher.Node) {
+	u.restartNode(t, node, "upgrade", func(ctx context.Context) {
 		require.NoError(t, node.Drain(ctx))
 		node.Command[0] = executablePath
 	})

@@ -89,13 +89,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused what a peer's certificate does not permit. Its log has the request."
 
-      - alert: VaselkaSharedCertificateAccepted
-        expr: sum(vaselka_access_shared_certificate_accepted) > 0
-        for: 1d
-        labels: { severity: warning }
-        annotations:
-          summary: "{{ $value }} nodes give a certificate without a role every permission. Delete node.crt, and restart them."
-
       - alert: VaselkaNodeCutOffFromEtcd
         expr: vaselka_etcd_current == 0 and on () avg(vaselka_etcd_current) >= 0.5
         for: 2m

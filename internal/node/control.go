@@ -112,8 +112,7 @@ func (r *controlRole) setUpEtcd(node *Node) error {
 	config := etcdserver.Config{
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
-		Certificate: node.authorizer.Files, RaftCommonNames: node.authorizer.ListRaftCommonNames(),
-		Interceptors: node.authorizer.NewEtcdInterceptors(), Logger: node.logger,
+		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(), Logger: node.logger,
 	}
 	// etcd registers its own metrics globally.
 	node.metrics = prometheus.Gatherers{node.registry, prometheus.GathererFunc(etcdserver.GatherMetrics)}

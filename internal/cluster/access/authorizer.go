@@ -3,11 +3,8 @@ package access
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
-	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,54 +16,31 @@ import (
 )
 
 // Authorizer holds one node's certificate, and applies the policy to the node's connections.
-//
-// The first release had one certificate for all roles. A node accepts such a shared certificate, with every
-// permission, only if its own certificate directory has one. Deleting that file therefore ends an upgrade.
 type Authorizer struct {
 	// Files is the certificate that the node presents.
 	Files pki.Files
 
-	role      topology.Role
-	tlsConfig *tls.Config
-	// sharedCertificate is nil if the directory has none.
-	sharedCertificate *x509.Certificate
-	logger            *slog.Logger
-	logLimiter        rate.Sometimes
-	denials           prometheus.Counter
+	role       topology.Role
+	tlsConfig  *tls.Config
+	logger     *slog.Logger
+	logLimiter rate.Sometimes
+	denials    prometheus.Counter
 }
 
-// NewAuthorizer loads the certificate of role from directory, or else the shared one. registerer may be nil.
+// NewAuthorizer loads the certificate of role from directory. registerer may be nil.
 func NewAuthorizer(directory string, role topology.Role, logger *slog.Logger, registerer prometheus.Registerer) (*Authorizer, error) {
 	a := &Authorizer{Files: pki.GetRoleFiles(directory, role), role: role, logger: logger, logLimiter: rate.Sometimes{First: 10, Interval: time.Second}}
-	sharedFiles := pki.GetSharedFiles(directory)
 	var err error
-	switch a.sharedCertificate, err = pki.ReadCertificate(sharedFiles.Certificate); {
-	case err == nil:
-		logger.Warn("accepting certificates without a role, which have every permission; delete the file once each node has its role's",
-			"path", sharedFiles.Certificate)
-		if _, err := os.Stat(a.Files.Certificate); errors.Is(err, fs.ErrNotExist) {
-			a.Files = sharedFiles
-		}
-	case !errors.Is(err, fs.ErrNotExist):
-		return nil, err
-	}
 	if a.tlsConfig, err = pki.LoadNodeConfig(a.Files); err != nil {
 		return nil, err
 	}
 	own := a.tlsConfig.Certificates[0].Leaf
-	if pki.ParseRole(own) != role && !a.isAcceptedAsShared(own) {
+	if pki.ParseRole(own) != role {
 		return nil, fmt.Errorf("%s has the common name %q, expected %q", a.Files.Certificate, own.Subject.CommonName, pki.FormatCommonName(role))
 	}
-	factory := promauto.With(registerer)
-	a.denials = factory.NewCounter(prometheus.CounterOpts{
+	a.denials = promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 		Name: "vaselka_access_denials_total", Help: "Peer connections and etcd requests that the peer's certificate does not permit.",
 	})
-	sharedGauge := factory.NewGauge(prometheus.GaugeOpts{
-		Name: "vaselka_access_shared_certificate_accepted", Help: "1 if a certificate without a role has every permission, otherwise 0.",
-	})
-	if a.sharedCertificate != nil {
-		sharedGauge.Set(1)
-	}
 	return a, nil
 }
 
@@ -101,7 +75,7 @@ func (a *Authorizer) newPeerConfig(authorize func(peer topology.Role, service st
 func (a *Authorizer) authorizeCertificate(certificate *x509.Certificate, authorize func(topology.Role) error) (err error) {
 	if role := pki.ParseRole(certificate); role != "" {
 		err = authorize(role)
-	} else if a.sharedCertificate == nil {
+	} else {
 		err = fmt.Errorf("the peer's certificate has the common name %q, which names no role", certificate.Subject.CommonName)
 	}
 	if err != nil {
@@ -109,8 +83,4 @@ func (a *Authorizer) authorizeCertificate(certificate *x509.Certificate, authori
 		a.logLimiter.Do(func() { a.logger.Error("access denied", "error", err) })
 	}
 	return err
-}
-
-func (a *Authorizer) isAcceptedAsShared(certificate *x509.Certificate) bool {
-	return a.sharedCertificate != nil && pki.ParseRole(certificate) == ""
 }

@@ -31,15 +31,6 @@ func (a *Authorizer) NewEtcdClientConfig() *tls.Config {
 	return config
 }
 
-// ListRaftCommonNames returns the common names of the certificates that may connect to a member's Raft listener.
-func (a *Authorizer) ListRaftCommonNames() []string {
-	names := []string{pki.FormatCommonName(control)}
-	if a.sharedCertificate != nil {
-		names = append(names, a.sharedCertificate.Subject.CommonName)
-	}
-	return names
-}
-
 // NewEtcdInterceptors returns the options that make an embedded member authorize each request. Responses, and so
 // watch events, pass no check. See journal/role-certificates.md.
 func (a *Authorizer) NewEtcdInterceptors() []grpc.ServerOption {

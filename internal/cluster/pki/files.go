@@ -3,7 +3,6 @@ package pki
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,9 +23,6 @@ type Files struct {
 func GetRoleFiles(directory string, role topology.Role) Files {
 	return getFiles(directory, string(role))
 }
-
-// GetSharedFiles returns the paths of the node certificate that the first release issued for all roles.
-func GetSharedFiles(directory string) Files { return getFiles(directory, "node") }
 
 // GetServerFiles returns the paths of the HTTPS certificate in a certificate directory.
 func GetServerFiles(directory string) Files { return getFiles(directory, "server") }
@@ -92,19 +88,6 @@ func writeKeyPair(files Files, pair KeyPair) error {
 		return err
 	}
 	return os.WriteFile(files.Certificate, pair.Certificate, 0o644)
-}
-
-// ReadCertificate returns the first certificate of a PEM file.
-func ReadCertificate(path string) (*x509.Certificate, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	block, _ := pem.Decode(data)
-	if block == nil {
-		return nil, fmt.Errorf("%s contains no PEM certificate", path)
-	}
-	return x509.ParseCertificate(block.Bytes)
 }
 
 // LoadRoots reads a PEM file of certificate authorities.

@@ -20,6 +20,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
 )
 
 const raftScheme = "https://"
@@ -36,8 +37,6 @@ type Config struct {
 	// Members maps the name of every member, which must include this one, to its Raft address.
 	Members     map[string]string
 	Certificate pki.Files
-	// RaftCommonNames, unless it is empty, lists the certificates that other members may have.
-	RaftCommonNames []string
 	// QuotaBytes is the size of the database above which writes are refused, or 0 for etcd's default.
 	QuotaBytes int64
 	// Interceptors authorize the requests of clients.
@@ -132,7 +131,7 @@ func Start(config Config) (*embed.Etcd, error) {
 		SkipClientSANVerify: true,
 	}
 	etcdConfig.PeerTLSInfo = etcdConfig.ClientTLSInfo
-	etcdConfig.PeerTLSInfo.AllowedCNs = config.RaftCommonNames
+	etcdConfig.PeerTLSInfo.AllowedCNs = []string{pki.FormatCommonName(topology.RoleControl)}
 	etcdConfig.GRPCAdditionalServerOptions = config.Interceptors
 	etcdConfig.ServiceRegister = config.onServe
 	etcdConfig.EnableGRPCGateway = false
