@@ -253,7 +253,7 @@ func (f *logFleet) runEncoder(channel string, originIndex int, onCommit func(wri
 // acquireWriter follows an origin's answer as an encoder and its forwarder do. It returns nil after a refusal.
 func (f *logFleet) acquireWriter(channel string, originIndex int) (writer *replication.Writer, writerIndex int) {
 	for origin := f.origins[originIndex].Load(); origin != nil; {
-		writer, err := origin.Acquire(f.b.Context(), channel, 1)
+		writer, err := origin.Acquire(f.b.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: 1})
 		if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote {
 			_, _ = fmt.Sscanf(remote.Node.Name, "origin-%d", &originIndex) // startOrigin formats every name.
 			origin = f.origins[originIndex].Load()

@@ -13,7 +13,7 @@ import (
 
 // Channels is the part of metadata.Channels that a Server uses.
 type Channels interface {
-	Authenticate(ctx context.Context, name, secret string) (metadata.Channel, error)
+	Authenticate(ctx context.Context, name, secret string) (metadata.Entry[metadata.Channel], error)
 	FindByStreamKey(ctx context.Context, secret string) (name string, err error)
 	Cached(name string) metadata.Entry[metadata.Channel]
 }

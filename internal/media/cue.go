@@ -3,6 +3,7 @@ package media
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,8 @@ const (
 	// DefaultCueDuration applies to a cue without that attribute.
 	DefaultCueDuration = 20 * time.Second
 	maxCueDuration     = 24 * time.Hour
+	// cueHistoryLength is the number of a broadcast's newest cues whose IDs cannot start another cue.
+	cueHistoryLength = 32
 )
 
 // The values of Cue.EndReason.
@@ -108,6 +111,15 @@ func ParseCueDuration(text string) (time.Duration, error) {
 		return 0, fmt.Errorf(`cue attribute duration is %.40q, expected seconds or a value such as "90s" or "2m", from 1ms to 24h`, text)
 	}
 	return duration.Truncate(time.Millisecond), nil
+}
+
+// AppendToCueHistory returns the history of a broadcast's cue IDs, or of their hashes, with id in it. It does not
+// modify history.
+func AppendToCueHistory[ID comparable](history []ID, id ID) []ID {
+	if slices.Contains(history, id) {
+		return history
+	}
+	return append(slices.Clip(history[max(len(history)+1-cueHistoryLength, 0):]), id)
 }
 
 // encodeCueStates appends the fields that header version 2 adds to those of EncodeCue.

@@ -2,17 +2,21 @@ package origin
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/origin/native"
 )
 
-// authorizationTimeout bounds a read of etcd, and is the delay before a failed one is repeated.
-const authorizationTimeout = 500 * time.Millisecond
+// A broadcast is authorized from the node's cache of channels alone. etcd lets a node become a channel's writer only
+// while that cache has the channel's newest revision, and a control node confirms each later revocation with the writer.
+// See journal/confirmed-changes.md.
 
 // deletedRetention is how long a deleted channel's media outlasts its end, so that viewers see that end.
 const deletedRetention = time.Second
+
+// errKeyNotCached is temporary: the key has been created or revoked since the encoder was authenticated.
+var errKeyNotCached = errors.New("the writer's cache does not have the stream key")
 
 // requestAuthorizationCheck never blocks. Requests that arrive before the next check starts are coalesced.
 func (b *broadcast) requestAuthorizationCheck() {
@@ -22,78 +26,50 @@ func (b *broadcast) requestAuthorizationCheck() {
 	}
 }
 
-// watchAuthorization ends the broadcast when its channel is deleted or its encoder's stream key is revoked.
-func (b *broadcast) watchAuthorization() {
-	for {
-		var retry <-chan time.Time
-		if err := b.checkAuthorization(); err != nil {
-			retry = time.After(authorizationTimeout)
-		}
-		select {
-		case <-b.authorizationChecks:
-		case <-retry:
-		case <-b.writer.Done():
-			return
-		}
-	}
-}
-
 // applyRevocations serves Client.ApplyRevocations.
 func (b *broadcast) applyRevocations(areAllKeysNew bool) error {
-	ctx, cancel := context.WithTimeout(context.Background(), authorizationTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), commandOptions.SilenceTimeout)
 	defer cancel()
 	if err := b.service.config.Channels.WaitUntilConfirmed(ctx); err != nil {
 		return err
 	}
-	if err := b.checkAuthorization(); err != nil {
-		return err
-	}
-	endIfInherited := func() error {
-		if areAllKeysNew && b.session.streamKey == "" { // The encoder of an earlier writer cannot return.
+	isOver := false
+	apply := func() error {
+		b.checkAuthorization()
+		// The encoder of an earlier writer cannot return. An empty broadcast without a ladder may be the new key's.
+		if areAllKeysNew && b.session.streamKey == "" && (!b.packager.IsEmpty() || len(b.writer.Ladder) > 0) {
 			b.endBroadcast(b.newRevokedKeyRefusal())
 		}
+		isOver = b.isOver()
 		return nil
 	}
-	return b.callAndWait(endIfInherited, func() bool { return b.isEndCommitted || !b.packager.IsEnded() })
+	if err := b.callAndWait(apply, func() bool { return b.isEndCommitted || !b.packager.IsEnded() }); err != nil || !isOver {
+		return err
+	}
+	return ErrNotLive
 }
 
 func (b *broadcast) newRevokedKeyRefusal() *native.Refusal {
 	return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
 }
 
-func (b *broadcast) checkAuthorization() error {
-	var streamKey string
-	if err := b.call(func() error { streamKey = b.session.streamKey; return nil }); err != nil {
-		return err
+// checkAuthorization ends the broadcast if its channel has been deleted or its encoder's stream key revoked.
+func (b *broadcast) checkAuthorization() {
+	cause := b.findRevocation(b.session.streamKey)
+	if cause == nil {
+		return
 	}
-	channels := b.service.config.Channels
-	if b.findRevocation(channels.Cached(b.writer.Channel), streamKey) == nil {
-		return nil
-	}
-	// The cache may predate a channel or key that has just been created, so only etcd can confirm.
-	ctx, cancel := context.WithTimeout(context.Background(), authorizationTimeout)
-	defer cancel()
-	entry, err := channels.Get(ctx, b.writer.Channel)
-	if err != nil {
-		return err
-	}
-	return b.call(func() error {
-		// An encoder with another key has requested a check of its own.
-		if cause := b.findRevocation(entry, streamKey); cause != nil && streamKey == b.session.streamKey {
-			if cause.Reason == native.ReasonUnknownChannel && b.retention != deletedRetention {
-				if b.retention = deletedRetention; b.isEndCommitted {
-					b.releaseWriter()
-				}
-			}
-			b.endBroadcast(cause)
+	if cause.Reason == native.ReasonUnknownChannel && b.retention != deletedRetention {
+		if b.retention = deletedRetention; b.isEndCommitted {
+			b.releaseWriter()
 		}
-		return nil
-	})
+	}
+	b.endBroadcast(cause)
 }
 
-// findRevocation returns nil if entry permits the broadcast. streamKey is empty if no encoder has connected.
-func (b *broadcast) findRevocation(entry metadata.Entry[metadata.Channel], streamKey string) *native.Refusal {
-	switch {
+// findRevocation returns nil if the cached channel permits the broadcast. streamKey is empty if no encoder has connected.
+func (b *broadcast) findRevocation(streamKey string) *native.Refusal {
+	switch entry := b.service.config.Channels.Cached(b.writer.Channel); {
 	case !entry.Exists() || entry.Value.ID != b.writer.ChannelID:
 		return native.NewRefusal(native.ReasonUnknownChannel, "channel %q was deleted", b.writer.Channel)
 	case streamKey != "" && !entry.Value.AcceptsStreamKey(streamKey):

@@ -48,7 +48,7 @@ type broadcast struct {
 	health              health
 
 	packager *packager.Packager
-	lostTimeline
+	emptyTimeline
 	session encoderSession
 	// uncommitted is in log order. Its first appendedCount records are in the writer.
 	uncommitted   []uncommittedRecord
@@ -74,6 +74,9 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	if err != nil {
 		return nil, err
 	}
+	if writer.Last == nil {
+		resumed.SetRecentCueIDs(writer.RecentCueIDs)
+	}
 	b := &broadcast{
 		service:             service,
 		writer:              writer,
@@ -89,7 +92,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		releaseTime:         now.Add(config.IdleTimeout),
 	}
 	b.health.lastFrameTime = now
-	b.lostTimeline = newLostTimeline(config, now)
+	b.emptyTimeline = emptyTimeline{packagerConfig: config, emptyDeadline: now.Add(packager.LossTimeout)}
 	if resumed.IsEnded() {
 		b.isEndCommitted, b.releaseTime = true, now.Add(media.Retention)
 	} else if writer.Last != nil && writer.Last.Kind == media.KindPart {
@@ -103,7 +106,7 @@ func (b *broadcast) time() time.Time { return b.startTime.Add(time.Since(b.start
 
 func (b *broadcast) run() {
 	b.logger.Info("broadcast started", "is_takeover", b.writer.Last != nil)
-	go b.watchAuthorization()
+	b.requestAuthorizationCheck()
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var armedDeadline time.Time
@@ -127,6 +130,8 @@ func (b *broadcast) run() {
 			b.handleTimer()
 		case call := <-b.calls:
 			call()
+		case <-b.authorizationChecks:
+			b.checkAuthorization()
 		case <-b.writer.Stalled():
 			b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
 		case <-b.writer.Done():
@@ -155,8 +160,8 @@ func (b *broadcast) deadline() time.Time {
 	switch {
 	case len(b.uncommitted) > 0:
 		return time.Time{}
-	case b.isLossUnmarked():
-		return b.lossDeadline
+	case b.isEmptyWithoutEncoder():
+		return b.emptyDeadline
 	case b.packager.IsEmpty() || b.packager.IsEnded():
 		return b.releaseTime
 	default:
@@ -168,8 +173,8 @@ func (b *broadcast) handleTimer() {
 	now, deadline := b.time(), b.deadline()
 	switch {
 	case deadline.IsZero() || now.Before(deadline):
-	case b.isLossUnmarked():
-		b.markLostTimeline(now)
+	case b.isEmptyWithoutEncoder():
+		b.resolveEmptyTimeline(now)
 	case b.packager.IsEmpty() || b.packager.IsEnded():
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()
@@ -194,13 +199,19 @@ func (b *broadcast) releaseWriter() {
 	b.writer.Release()
 }
 
+// isOver reports whether the broadcast has been ended, or released before its first record.
+func (b *broadcast) isOver() bool { return b.packager.IsEnded() || b.releaseTime.IsZero() }
+
 // endBroadcast ends the timeline, and tells the encoder why.
 func (b *broadcast) endBroadcast(cause *native.Refusal) {
 	b.refuseEncoder(cause)
-	if b.packager.IsEnded() {
+	if b.isOver() {
 		return
 	}
 	b.logger.Info("ending the broadcast", "cause", cause.Message)
+	if b.packager.IsEmpty() {
+		b.markLostTimeline(b.time())
+	}
 	b.packager.End(b.time())
 	if b.packager.IsEmpty() {
 		b.releaseWriter()

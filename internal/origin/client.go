@@ -23,8 +23,8 @@ func (c Client) EndBroadcast(ctx context.Context, writer topology.Node, channel 
 	return c.sendCommand(ctx, writer, typeEndBroadcast, request.Buffer)
 }
 
-// ApplyRevocations returns once the writer knows every earlier change of the channel, and has committed the end of a
-// broadcast that is no longer authorized. areAllKeysNew says that no encoder can have used any of the current keys.
+// ApplyRevocations returns once the writer knows every earlier change of the channel: nil if the broadcast is still
+// authorized, and ErrNotLive if its end is committed. areAllKeysNew says that no encoder can have used any of the current keys.
 func (c Client) ApplyRevocations(ctx context.Context, writer topology.Node, channel string, areAllKeysNew bool) error {
 	var request codec.Encoder
 	request.Text(channel)

@@ -2,12 +2,12 @@ package origin
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 	"vaselka/internal/origin/native"
-	"vaselka/internal/origin/packager"
 	"vaselka/internal/transport/wire"
 )
 
@@ -15,16 +15,12 @@ import (
 const commandService = "broadcast/1"
 
 const (
-	// typeCommitCue comes from control nodes that predate cueService.
-	typeCommitCue wire.MessageType = iota + 1
-	typeEndBroadcast
+	typeEndBroadcast     wire.MessageType = 2
+	typeApplyRevocations wire.MessageType = 7
 	// The replies. Only the last has a body, which is an error message.
-	typeCommitted
-	typeNotLive
-	typeTooManyCues
-	typeUnavailable
-
-	typeApplyRevocations
+	typeCommitted   wire.MessageType = 3
+	typeNotLive     wire.MessageType = 4
+	typeUnavailable wire.MessageType = 6
 )
 
 const (
@@ -57,8 +53,6 @@ func (s *Service) serveCommand(conn *wire.Conn) {
 		_ = conn.Send(typeCommitted)
 	case errors.Is(err, ErrNotLive):
 		_ = conn.Send(typeNotLive)
-	case errors.Is(err, packager.ErrTooManyCues):
-		_ = conn.Send(typeTooManyCues)
 	default:
 		_ = conn.Send(typeUnavailable, []byte(err.Error()))
 	}
@@ -71,21 +65,14 @@ func (s *Service) runCommand(message wire.Message) error {
 	if broadcast == nil {
 		return errBroadcastStopped
 	}
-	if message.Type == typeEndBroadcast {
+	switch message.Type {
+	case typeEndBroadcast:
 		return broadcast.commitEnd()
-	}
-	if message.Type == typeApplyRevocations {
+	case typeApplyRevocations:
 		return broadcast.applyRevocations(decoder.Bool())
+	default:
+		return fmt.Errorf("command has type %d, expected %d or %d", message.Type, typeEndBroadcast, typeApplyRevocations)
 	}
-	cue := media.DecodeCue(decoder)
-	if err := errors.Join(decoder.Err(), cue.Validate()); err != nil {
-		return err
-	}
-	_, err := broadcast.runCueCommand(&packager.CueCommand{Action: packager.CueStart, Cue: cue})
-	if errors.Is(err, packager.ErrCueConflict) {
-		return nil // The sender expects that a repeated ID is ignored.
-	}
-	return err
 }
 
 func (b *broadcast) commitEnd() error {

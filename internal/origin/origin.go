@@ -116,17 +116,6 @@ func (s *Service) FillReport(report *status.Report) {
 	}
 }
 
-func (s *Service) authorizeEncoder(ctx context.Context, name, streamKey string) (metadata.Channel, error) {
-	if s.drainContext.Err() != nil {
-		return metadata.Channel{}, fmt.Errorf("origin %q is draining", s.config.Self.Name)
-	}
-	channel, err := s.config.Channels.Authenticate(ctx, name, streamKey)
-	if err != nil {
-		return channel, DescribeAuthenticationError(err)
-	}
-	return channel, nil
-}
-
 // ServeEncoder implements native.Handler.
 func (s *Service) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	err := s.routeEncoder(ctx, encoder)
@@ -139,28 +128,29 @@ func (s *Service) ServeEncoder(ctx context.Context, encoder *native.EncoderConn)
 // routeEncoder serves the encoder here if this node is or can become the writer, and forwards it otherwise.
 func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
 	name := encoder.Hello.Channel
-	channel, err := s.authorizeEncoder(ctx, name, encoder.Hello.StreamKey)
+	if s.drainContext.Err() != nil {
+		return fmt.Errorf("origin %q is draining", s.config.Self.Name)
+	}
+	channel, err := s.config.Channels.Authenticate(ctx, name, encoder.Hello.StreamKey)
 	if err != nil {
-		return err
+		return DescribeAuthenticationError(err)
 	}
-	acquire := s.config.Replication.Acquire
-	if encoder.Hello.IsFinishing {
-		// The end may be committed already, and a new, empty timeline would take the last window from its viewers.
-		acquire = s.config.Replication.Reacquire
-	}
-	writer, err := acquire(ctx, name, channel.ID)
+	writer, err := s.config.Replication.Acquire(ctx, partlog.AcquireRequest{
+		Channel: name, ChannelID: channel.Value.ID, ChannelRevision: channel.Revision, ContinuesBroadcast: encoder.Hello.ContinuesBroadcast,
+	})
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()
 		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerTLSConfig)
 	}
-	if errors.Is(err, partlog.ErrAtCapacity) {
+	switch {
+	case errors.Is(err, partlog.ErrAtCapacity):
 		return native.NewRefusal(native.ReasonAtCapacity, "%v", err)
-	}
-	if errors.Is(err, partlog.ErrPending) {
+	case errors.Is(err, partlog.ErrPending):
 		return native.NewRefusal(native.ReasonPending, "%v", err)
-	}
-	if err != nil {
+	case errors.Is(err, partlog.ErrEnded):
+		return native.NewRefusal(native.ReasonEnded, "the broadcast of channel %q has ended", name)
+	case err != nil:
 		return err
 	}
 	broadcast := s.findBroadcast(name)

@@ -11,11 +11,9 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/media"
-	"vaselka/internal/media/codec"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
-	"vaselka/internal/transport/wire"
 )
 
 // requireUnbroken checks that the log holds exactly the first frameCount frames, with no loss marked.
@@ -164,7 +162,6 @@ func testCommands(t *testing.T, channel *channel) {
 	host := channel.startHost(0).publishInBackground()
 	channel.waitForKind(media.KindPart)
 	cue := media.Cue{ID: "deal", Attributes: []media.CueAttribute{{Name: "PRICE", Value: "9.99"}}}
-	commitCueAsFirstRelease(t, channel, cue)
 	command := &packager.CueCommand{Cue: cue}
 	started, err := client.RunCueCommand(t.Context(), writer, channel.name, command)
 	require.NoError(t, err)
@@ -243,21 +240,4 @@ func testReport(t *testing.T, channel *channel) {
 	report = getWriterReport()
 	require.False(t, report.HasEncoder)
 	require.Greater(t, report.LongestFrameIntervalSeconds, 1.0)
-}
-
-// commitCueAsFirstRelease sends the command of a control node that has not been upgraded.
-func commitCueAsFirstRelease(t *testing.T, channel *channel, cue media.Cue) {
-	const typeCommitCue, typeCommitted = 1, 3
-	conn, err := wire.Dial(t.Context(), channel.cluster.nodes[0].PeerAddress, "broadcast/1", channel.cluster.etcd.TLSConfig,
-		wire.Options{MaxMessageSize: 8192, HeartbeatInterval: 100 * time.Millisecond})
-	require.NoError(t, err)
-	defer conn.Close()
-	var request codec.Encoder
-	request.Text(channel.name)
-	media.EncodeCue(&request, cue)
-	require.NoError(t, conn.Send(typeCommitCue, request.Buffer))
-	reply, err := conn.Receive()
-	require.NoError(t, err)
-	require.EqualValues(t, typeCommitted, reply.Type)
-	channel.waitForRecord(func(record *media.Record) bool { return len(record.Cues) == 1 })
 }

@@ -74,7 +74,6 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 	b.session.conn, b.session.attempt, b.session.streamKey = conn, hello.Attempt, hello.StreamKey
 	b.session.isFinishing = false
 	b.health.setHasEncoder(true)
-	b.requestAuthorizationCheck()
 
 	acceptance := native.Acceptance{
 		IsResumed:     isResumed,
@@ -93,10 +92,10 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 
 func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time.Time) error {
 	switch {
-	case b.packager.IsEnded() && !hello.IsFinishing, b.releaseTime.IsZero():
+	case b.isOver():
 		return errBroadcastStopped
-	case b.packager.IsEnded() && !isResumed:
-		return native.NewRefusal(native.ReasonEnded, "the broadcast of channel %q has ended", hello.Channel)
+	case b.findRevocation(hello.StreamKey) != nil:
+		return errKeyNotCached
 	case isResumed && !b.packager.HasFormat(&hello.Format):
 		return native.NewRefusal(native.ReasonInvalidInput, "session %d changed its format", hello.SessionID)
 	case isResumed && hello.Attempt <= b.session.attempt:

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,13 @@ var ErrPending = fmt.Errorf("%w: etcd is slow", ErrUnavailable)
 
 // ErrAtCapacity is wrapped by the error of an Acquire for a new broadcast that no known origin has room for.
 var ErrAtCapacity = errors.New("the cluster is at capacity")
+
+// ErrEnded is the result of an Acquire that continues a broadcast, once etcd has confirmed that there is none.
+var ErrEnded = errors.New("the broadcast has ended")
+
+// ErrStaleChannel is the result of an Environment.SwapState, and of the Acquire that needed it, if the channel's stream
+// keys may have changed since the node read them.
+var ErrStaleChannel = fmt.Errorf("%w: the origin does not have the channel's newest revision", ErrUnavailable)
 
 // RemoteWriterError is the result of an Acquire when another origin is the writer and can commit.
 type RemoteWriterError struct {
@@ -42,14 +50,23 @@ type AcquireRequest struct {
 	ChannelID uint64
 	// SupersededID is the ID of a deleted channel whose log may be replaced, or 0.
 	SupersededID uint64
-	// KeepsEnd asks for the writer of a timeline that has ended, instead of a new timeline.
-	KeepsEnd bool
+	// ChannelRevision is the etcd revision of the channel that authorized the encoder, or 0 for no condition.
+	ChannelRevision int64
+	// ContinuesBroadcast asks for ErrEnded instead of a new broadcast.
+	ContinuesBroadcast bool
+}
+
+// isEndedIn reports whether the request continues a broadcast that state shows to be over. After a restore, etcd knows
+// of no broadcast at all, and the encoders that have outlasted the loss may start theirs again.
+func (r AcquireRequest) isEndedIn(state State) bool {
+	isOpen := state.HasWriter() && !state.IsEnded && state.ChannelID == r.ChannelID
+	return r.ContinuesBroadcast && !isOpen && state.mayFollowBroadcast()
 }
 
 type acquisition struct {
 	AcquireRequest
-	deadline time.Duration
-	done     func(*Writer, error)
+	arrivedAt time.Duration
+	done      func(*Writer, error)
 }
 
 // Acquire passes done a local writer that accepts records, after a takeover or on a new timeline if necessary.
@@ -57,7 +74,7 @@ type acquisition struct {
 // done may run before Acquire returns, and must not call the Node.
 func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c := n.channel(request.Channel)
-	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock() + failureTimeout, done})
+	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock(), done})
 	c.activate()
 	c.watchState()
 	c.advance()
@@ -73,14 +90,33 @@ func (c *channel) answerAcquisitions() {
 		return
 	}
 	// A new timeline waits for the commit of the record that ends the old one.
-	if w := c.writer; w == nil || w.ChannelID != c.acquisitions[0].ChannelID || w.isEndCommitted() {
+	if w, request := c.writer, c.findRequest(c.state); request != nil && (w == nil || w.ChannelID != request.ChannelID || w.isEndCommitted()) {
 		c.startTakeover(CauseEncoder)
 	}
 }
 
+// findRequest returns the first waiting request for which a generation may follow state, or nil.
+func (c *channel) findRequest(state State) *acquisition {
+	for index := range c.acquisitions {
+		if !c.acquisitions[index].isEndedIn(state) {
+			return &c.acquisitions[index]
+		}
+	}
+	return nil
+}
+
+// findOldestChannelRevision returns the lowest ChannelRevision of the waiting requests, or 0.
+func (c *channel) findOldestChannelRevision() (revision int64) {
+	for _, request := range c.acquisitions {
+		revision = min(cmp.Or(revision, request.ChannelRevision), request.ChannelRevision)
+	}
+	return revision
+}
+
 func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	w := c.writer
-	isWritable := w != nil && w.ChannelID == request.ChannelID && (request.KeepsEnd || !w.isEndAppended())
+	isWritable := w != nil && w.ChannelID == request.ChannelID && !w.isEndAppended()
+	isEnded := c.isLoaded && request.isEndedIn(c.state)
 	switch {
 	case c.state.ChannelID != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
@@ -88,12 +124,17 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable:
 		request.done(w, nil)
-	case c.node.readClock() >= request.deadline:
+	case isEnded && c.confirmationTime() > request.arrivedAt:
+		request.done(nil, ErrEnded)
+	case c.node.readClock()-request.arrivedAt >= failureTimeout:
 		reason := ErrUnavailable
 		if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose()) {
 			reason = ErrPending
 		}
 		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, failureTimeout))
+	case isEnded: // The observed state may predate the request's broadcast.
+		c.node.environment.RequestStateConfirmation()
+		return false
 	default:
 		return false
 	}
@@ -102,16 +143,21 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 
 // cancelTakeover ends a takeover that has changed nothing, and fails the requests that wait for it.
 func (c *channel) cancelTakeover(reason error) {
+	c.failAcquisitions(reason)
+	c.takeover = nil
+}
+
+func (c *channel) failAcquisitions(reason error) {
 	for _, request := range c.acquisitions {
 		request.done(nil, reason)
 	}
-	c.takeover, c.acquisitions = nil, nil
+	c.acquisitions = nil
 }
 
 // requestedChannelID returns the ID of the channel that the next generation must belong to.
 func (c *channel) requestedChannelID() uint64 {
-	if len(c.acquisitions) > 0 {
-		return c.acquisitions[0].ChannelID
+	if request := c.findRequest(c.state); request != nil {
+		return request.ChannelID
 	}
 	return c.state.ChannelID
 }

@@ -158,7 +158,8 @@ func (c *channel) propose(state State) {
 	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
 		c.proposedGeneration, c.proposedAt = state.Generation, startedAt
 	}
-	c.node.environment.SwapState(c.name, c.revision, c.state, state, func(current State, revision int64, err error) {
+	swap := StateSwap{Channel: c.name, Revision: c.revision, Previous: c.state, Next: state, ChannelRevision: c.findOldestChannelRevision()}
+	c.node.environment.SwapState(swap, func(current State, revision int64, err error) {
 		c.isSwapping = false
 		if now := c.node.readClock(); now-startedAt > probeInterval {
 			c.node.budget.limitTokens(slowSwapTokenCount, now)
@@ -168,6 +169,8 @@ func (c *channel) propose(state State) {
 		}
 		if err == nil {
 			c.observeState(current, revision)
+		} else if errors.Is(err, ErrStaleChannel) {
+			c.failAcquisitions(err)
 		}
 		c.advance()
 	})

@@ -137,13 +137,13 @@ func (n *testNode) Send(nodeName string, message *Message) {
 	target.schedule(n.cluster.getDelay(nodeName, message), func() { target.Receive(message) })
 }
 
-func (n *testNode) SwapState(name string, expectedRevision int64, _, next State, done func(State, int64, error)) {
+func (n *testNode) SwapState(swap StateSwap, done func(State, int64, error)) {
 	c := n.cluster
 	if c.isEtcdDown {
 		n.schedule(time.Second, func() { done(State{}, 0, ErrUnavailable) })
 		return
 	}
-	n.schedule(c.swapDelay, func() { n.applySwap(name, expectedRevision, next, done) })
+	n.schedule(c.swapDelay, func() { n.applySwap(swap.Channel, swap.Revision, swap.Next, done) })
 }
 
 func (n *testNode) applySwap(name string, expectedRevision int64, next State, done func(State, int64, error)) {

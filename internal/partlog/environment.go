@@ -20,9 +20,9 @@ type Environment interface {
 	ListEntries(key Key) []Entry
 	// ReadRecord passes nil to done if the record is missing or corrupt.
 	ReadRecord(key Key, index uint64, done func(*media.Record))
-	// SwapState replaces previous with next if the channel's key has expectedRevision. Whether or not it does, done
-	// receives the key's value afterwards. After an error the write may still take effect.
-	SwapState(channelName string, expectedRevision int64, previous, next State, done func(current State, revision int64, err error))
+	// SwapState applies swap if its conditions hold. Whether or not the key has swap.Revision, done receives the key's
+	// value afterwards. After an error other than ErrStaleChannel, the write may still take effect.
+	SwapState(swap StateSwap, done func(current State, revision int64, err error))
 	// WatchState passes the channel's state, even if it has none, and its changes to Node.ObserveState until UnwatchState.
 	WatchState(channelName string)
 	UnwatchState(channelName string)
@@ -30,6 +30,15 @@ type Environment interface {
 	RequestBroadcastConfirmation()
 	// RequestStateConfirmation asks for an early Node.ConfirmStates.
 	RequestStateConfirmation()
+}
+
+// StateSwap replaces Previous, the state that a channel's key has at Revision, with Next.
+type StateSwap struct {
+	Channel        string
+	Revision       int64
+	Previous, Next State
+	// ChannelRevision, unless it is 0, is the revision that the channel's configuration must have.
+	ChannelRevision int64
 }
 
 // Observer receives the events of a Node. Its methods must not call the Node or a Writer.

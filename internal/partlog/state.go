@@ -1,7 +1,6 @@
 package partlog
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +27,7 @@ type State struct {
 	Generation uint64 `json:"generation"`
 	// Members are the stores of the open generation, and the first is its writer. It is empty between broadcasts.
 	Members []Member `json:"members,omitempty"`
-	// LeaseDuration is that of the open generation's writer, or 0 for unstatedLeaseDuration.
+	// LeaseDuration is that of the open generation's writer. A later version may have another.
 	LeaseDuration time.Duration `json:"lease_nanoseconds,omitempty"`
 	// FirstIndex is the index of the open generation's first record.
 	FirstIndex uint64 `json:"first_index"`
@@ -43,6 +42,8 @@ type State struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsEnded reports that the timeline's last record is committed.
 	IsEnded bool `json:"ended,omitempty"`
+	// EndHeader is the encoded header of that record, so that the end outlasts the loss of the stores.
+	EndHeader []byte `json:"end_header,omitempty"`
 	Summary
 }
 
@@ -79,6 +80,10 @@ func (s State) HasWriter() bool { return len(s.Members) > 0 }
 // IsLive reports whether the channel is broadcasting.
 func (s State) IsLive() bool { return s.HasWriter() && !s.IsEnded && len(s.Ladder) > 0 }
 
+// mayFollowBroadcast reports whether the channel can have had a broadcast since etcd was created. The first state of a
+// name has generation 1, unless it continues the numbers of deleted states.
+func (s State) mayFollowBroadcast() bool { return s.ChannelID != 0 || s.Generation > 1 }
+
 // WriterName returns the name of the writer's node, or "" if there is none.
 func (s State) WriterName() string {
 	if !s.HasWriter() {
@@ -109,7 +114,7 @@ func (s State) MarkRemoved(nodeName string) (State, bool) {
 
 // fenceDelay returns the time in which the writer's lease expires, on any node's clock.
 func (s State) fenceDelay() time.Duration {
-	return cmp.Or(s.LeaseDuration, unstatedLeaseDuration) * 5 / 4
+	return s.LeaseDuration * 5 / 4
 }
 
 // findMember returns the index in Members of the named node, or -1.
@@ -123,8 +128,18 @@ func (s State) key(channelName string) Key {
 }
 
 // decodePreviousHeader returns the header of the record before FirstIndex, or nil if there is none.
-func (s State) decodePreviousHeader() *media.Header {
-	decoder := codec.NewDecoder(s.PreviousHeader)
+func (s State) decodePreviousHeader() *media.Header { return decodeHeader(s.PreviousHeader) }
+
+// encodeHeader omits the init sections. They are most of a header's bytes, etcd sends the state to each watcher, and a
+// successor reads none.
+func encodeHeader(header *media.Header) []byte {
+	stripped := *header
+	stripped.InitSections = nil
+	return stripped.MarshalHeader()
+}
+
+func decodeHeader(encoded []byte) *media.Header {
+	decoder := codec.NewDecoder(encoded)
 	header := media.DecodeHeader(decoder)
 	if decoder.Err() != nil {
 		return nil

@@ -16,6 +16,8 @@ type Summary struct {
 	IsHostAway bool `json:"host_away,omitempty"`
 	// Cues are the record's. Their expiry causes no write, so some may have left the playlists.
 	Cues []media.Cue `json:"cues,omitempty"`
+	// RecentCueIDs are those of the broadcast's newest cues, oldest first.
+	RecentCueIDs []string `json:"recent_cue_ids,omitempty"`
 }
 
 // BroadcastID identifies the broadcast across its timelines.
@@ -29,9 +31,16 @@ func (s Summary) isBehind(committed *media.Header) bool {
 
 // advanceTo returns the summary of committed, which may be nil.
 func (s Summary) advanceTo(committed *media.Header) Summary {
-	if committed != nil {
-		s.IsHostAway, s.Cues = committed.Kind == media.KindGap, committed.Cues
+	if committed == nil {
+		return s
 	}
+	for _, cue := range committed.Cues {
+		// A long cue that has left the history must not enter it again, and displace newer ones.
+		if !slices.ContainsFunc(s.Cues, cue.HasSameState) {
+			s.RecentCueIDs = media.AppendToCueHistory(s.RecentCueIDs, cue.ID)
+		}
+	}
+	s.IsHostAway, s.Cues = committed.Kind == media.KindGap, committed.Cues
 	return s
 }
 

@@ -107,7 +107,7 @@ func (t *takeover) advance() {
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
-	case len(c.acquisitions) == 0 && (age > failureTimeout || !c.state.HasWriter()):
+	case c.findRequest(c.state) == nil && (age > failureTimeout || !c.state.HasWriter()):
 		c.takeover = nil // Nothing is sealed, and the reason for the takeover may have passed.
 	case !c.state.HasWriter():
 		t.startBroadcast()
@@ -161,7 +161,7 @@ func (t *takeover) closeGeneration() {
 	sourceIndex, committedCount, isDetermined := t.determineEnd()
 	if !isDetermined {
 		if t.shouldAbandon() {
-			t.openGeneration(c.state.abandon(), true)
+			t.openGeneration(c.state.closeWithoutReports())
 		}
 		return
 	}
@@ -171,9 +171,7 @@ func (t *takeover) closeGeneration() {
 		return
 	}
 	t.endStep(&t.timing.Copy)
-	closed := c.state.closeAt(source.last, t.copier.listHolders())
-	isNewBroadcast := len(c.acquisitions) > 0 && !c.acquisitions[0].KeepsEnd && closed.IsEnded
-	t.openGeneration(closed, isNewBroadcast || c.requestedChannelID() != closed.ChannelID)
+	t.openGeneration(c.state.closeAt(source.last, t.copier.listHolders()), false)
 }
 
 // determineEnd selects the member whose last synced record ends the generation, and the number of records that are
@@ -217,7 +215,8 @@ func (t *takeover) shouldAbandon() bool {
 	return isFenced && (restartedCount >= copyCount || t.node.measureSilence(t.firstReportAt) >= failureTimeout)
 }
 
-func (t *takeover) openGeneration(closed State, isNewTimeline bool) {
+// openGeneration starts a new timeline if closed needs one, or if a request starts the next broadcast.
+func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 	c := t.channel
 	if !c.canPropose() {
 		return
@@ -226,9 +225,13 @@ func (t *takeover) openGeneration(closed State, isNewTimeline bool) {
 	if members == nil {
 		return
 	}
-	if isNewTimeline {
+	channelID := closed.ChannelID
+	if request := c.findRequest(closed); request != nil {
+		channelID, needsTimeline = request.ChannelID, needsTimeline || closed.IsEnded || request.ChannelID != closed.ChannelID
+	}
+	if needsTimeline {
 		timeline := media.TimelineID(t.node.config.Random.Uint64())
-		closed = closed.startTimeline(c.requestedChannelID(), timeline, t.node.environment.WallTime())
+		closed = closed.startTimeline(channelID, timeline, t.node.environment.WallTime())
 	}
 	c.propose(closed.openGeneration(members))
 }

@@ -32,17 +32,26 @@ func (s State) closeAt(last *media.Header, copyHolders []string) State {
 		closed.SegmentCount = last.Sequence - previous.Sequence
 	}
 	s.History = s.extendHistory(closed, copyHolders)
-	// Init sections are most of a header's bytes, etcd sends the state to each watcher, and a successor reads none.
-	previous := *last
-	previous.InitSections = nil
-	s.FirstIndex, s.PreviousHeader, s.IsEnded = closed.EndIndex, previous.MarshalHeader(), last.Kind == media.KindEnd
+	s.FirstIndex, s.PreviousHeader = closed.EndIndex, encodeHeader(last)
+	return s.recordCommit(last)
+}
+
+// recordCommit returns the state with the summary and the end mark of the last committed record, which may be nil.
+func (s State) recordCommit(committed *media.Header) State {
+	if s.Summary = s.advanceTo(committed); isEnd(committed) {
+		s.IsEnded, s.EndHeader = true, encodeHeader(committed)
+	}
 	return s
 }
 
-// abandon returns the state after the open generation has ended at an unknown index. A new timeline must follow.
-func (s State) abandon() State {
+// closeWithoutReports returns the state after too few members have survived to report the generation's last record.
+// Unless that is the end of the broadcast, which etcd has, a new timeline must follow.
+func (s State) closeWithoutReports() (closed State, needsTimeline bool) {
+	if end := decodeHeader(s.EndHeader); end != nil {
+		return s.closeAt(end, nil), false
+	}
 	s.History = s.extendHistory(ClosedGeneration{IsAbandoned: true}, nil)
-	return s
+	return s, true
 }
 
 // extendHistory returns History with the open generation added, and without the generations beyond the window.
@@ -79,7 +88,7 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 	s.ChannelID, s.Timeline = channelID, timeline
 	s.FirstSequence = max(highestSequence+1, countSecondsSinceEpoch(wallTime))
 	s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)
-	s.FirstIndex, s.PreviousHeader, s.IsEnded, s.IsRestored = 0, nil, false, false
+	s.FirstIndex, s.PreviousHeader, s.EndHeader, s.IsEnded, s.IsRestored = 0, nil, nil, false, false
 	if !isFirst {
 		s.FirstDiscontinuityCount = media.CalculateFirstDiscontinuityCount(s.FirstSequence, followsLoss)
 	}

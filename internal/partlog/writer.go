@@ -35,9 +35,8 @@ type WriterInfo struct {
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
 	// It has no InitSections.
 	Last *media.Header
-	// Cues are those of the state's Summary when the writer started.
-	Cues []media.Cue
-	// Ladder is the state's when the writer started.
+	// Summary and Ladder are the state's when the writer started.
+	Summary
 	Ladder media.Ladder
 }
 
@@ -87,7 +86,7 @@ func (c *channel) startWriter() {
 	c.writer = &Writer{
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
-			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Cues: state.Cues,
+			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Summary: state.Summary,
 		},
 		node: c.node, channel: c,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
@@ -238,9 +237,8 @@ func (w *Writer) updateState() {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
-	state.IsEnded, state.Ladder = w.isEndCommitted(), last.Ladder
-	state.Summary = state.advanceTo(w.lastCommitted)
-	w.channel.propose(state)
+	state.Ladder = last.Ladder
+	w.channel.propose(state.recordCommit(w.lastCommitted))
 }
 
 // isStalled reports whether another origin would be a better writer. One that can replace its stores gets longer,

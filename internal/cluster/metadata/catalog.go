@@ -41,9 +41,9 @@ func (c Channel) buildCatalogEntry() CatalogEntry { return CatalogEntry{IsPublic
 
 // Update is Table.Update, and also writes the channel's catalog entry.
 func (c *Channels) Update(ctx context.Context, name string, modify func(Entry[Channel]) (Channel, error)) (Entry[Channel], error) {
-	return c.updateWith(ctx, name, modify, func(channel Channel) ([]Write, error) {
+	return c.updateWith(ctx, name, modify, func(channel Channel) ([]Clause, error) {
 		write, err := c.catalog.BuildPut(name, channel.buildCatalogEntry())
-		return []Write{write}, err
+		return []Clause{write}, err
 	})
 }
 
@@ -70,8 +70,8 @@ func (c *Channels) repairCatalog(ctx context.Context) error {
 		unmatched[entry.Key] = entry.Value
 	}
 	// Each write depends on the channel's revision. A later change has written the entry itself.
-	commit := func(name string, revision int64, write Write) error {
-		_, err := c.client.commitTransaction(ctx, c.buildTransaction(name, revision, []Write{write}))
+	commit := func(name string, revision int64, write Clause) error {
+		_, err := c.client.commitTransaction(ctx, c.buildTransaction(name, revision, []Clause{write}))
 		return err
 	}
 	for _, channel := range channels {

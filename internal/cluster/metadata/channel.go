@@ -118,7 +118,7 @@ func (c *Channels) Create(ctx context.Context, name string, channel Channel) (is
 	if err != nil {
 		return false, err
 	}
-	transaction := c.buildTransaction(name, 0, []Write{catalogWrite})
+	transaction := c.buildTransaction(name, 0, []Clause{catalogWrite})
 	floors, floorKey := c.tombstones.floors()
 	transaction.Compare = append(transaction.Compare,
 		c.tombstones.buildComparison(name, tombstone.Revision), floors.buildComparison(floorKey, floor.Revision))
@@ -152,25 +152,26 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 
 // Authenticate returns the named channel if secret is one of its stream keys. It accepts from the cache, so encoders
 // can connect while etcd is down, and reads etcd before it refuses, so a key works as soon as it has been issued.
+// The cache may predate a revocation, so a write that relies on the result must depend on its revision.
 // An error that wraps neither ErrUnknownChannel nor ErrWrongStreamKey is temporary.
-func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Channel, error) {
+func (c *Channels) Authenticate(ctx context.Context, name, secret string) (Entry[Channel], error) {
 	if err := media.ValidateChannelName(name); err != nil {
-		return Channel{}, fmt.Errorf("%w: %w", ErrUnknownChannel, err)
+		return Entry[Channel]{}, fmt.Errorf("%w: %w", ErrUnknownChannel, err)
 	}
 	if entry := c.Cached(name); entry.Value.AcceptsStreamKey(secret) {
-		return entry.Value, nil
+		return entry, nil
 	}
 	if !c.readLimiter.Allow() {
-		return Channel{}, fmt.Errorf("stream key for channel %q is not cached, and the rate limit of etcd reads is reached", name)
+		return Entry[Channel]{}, fmt.Errorf("stream key for channel %q is not cached, and the rate limit of etcd reads is reached", name)
 	}
 	entry, err := c.Get(ctx, name)
 	switch {
 	case err != nil:
-		return Channel{}, err
+		return Entry[Channel]{}, err
 	case !entry.Exists():
-		return Channel{}, fmt.Errorf("%w %q", ErrUnknownChannel, name)
+		return Entry[Channel]{}, fmt.Errorf("%w %q", ErrUnknownChannel, name)
 	case !entry.Value.AcceptsStreamKey(secret):
-		return Channel{}, fmt.Errorf("%w for channel %q", ErrWrongStreamKey, name)
+		return Entry[Channel]{}, fmt.Errorf("%w for channel %q", ErrWrongStreamKey, name)
 	}
-	return entry.Value, nil
+	return entry, nil
 }

@@ -26,7 +26,7 @@ func TestAuthenticate(t *testing.T) {
 
 	channel, err := channels.Authenticate(t.Context(), "shop", secret)
 	require.NoError(t, err, "a key works before the cache has it")
-	assert.Equal(t, uint64(7), channel.ID)
+	assert.Equal(t, uint64(7), channel.Value.ID)
 	_, err = channels.Authenticate(t.Context(), "shop", "")
 	assert.ErrorIs(t, err, metadata.ErrWrongStreamKey)
 	_, err = channels.Authenticate(t.Context(), "other", secret)

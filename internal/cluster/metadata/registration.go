@@ -125,7 +125,7 @@ func (r *Registration) writeNode(ctx context.Context) error {
 			r.client.logger.Error("another process is registered under this node's name", "peer_address", entry.Value.PeerAddress)
 			return nil
 		}
-		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, []Write{rosterWrite}))
+		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, []Clause{rosterWrite}))
 	}
 	r.wasWritten.CompareAndSwap(false, r.isWritten)
 	return err

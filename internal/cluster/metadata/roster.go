@@ -14,7 +14,7 @@ func NewRoster(client *Client) *Roster { return NewTable[topology.Node](client, 
 func selectRosterTable(role topology.Role) string { return rosterTableName + "/" + string(role) }
 
 // buildRosterWrite returns the change that accompanies each write of a node's registration.
-func buildRosterWrite(client *Client, node topology.Node) (Write, error) {
+func buildRosterWrite(client *Client, node topology.Node) (Clause, error) {
 	table := NewTable[topology.Node](client, selectRosterTable(node.Role))
 	if node.IsDraining {
 		return table.BuildDeletion(node.Name), nil

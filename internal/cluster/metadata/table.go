@@ -80,22 +80,28 @@ func (t *Table[T]) List(ctx context.Context) ([]Entry[T], error) {
 	return entries, nil
 }
 
-// Write is a change of one key that is applied in the transaction of another.
-type Write struct {
-	operation *etcdserverpb.RequestOp
+// Clause is a change of one key, or a condition on it, in the transaction of another.
+type Clause struct {
+	operation  *etcdserverpb.RequestOp
+	comparison *etcdserverpb.Compare
 }
 
-// BuildPut returns the Write that sets a key.
-func (t *Table[T]) BuildPut(key string, value T) (Write, error) {
+// BuildCondition returns the Clause that fails its transaction unless a key has expectedRevision.
+func (t *Table[T]) BuildCondition(key string, expectedRevision int64) Clause {
+	return Clause{comparison: t.buildComparison(key, expectedRevision)}
+}
+
+// BuildPut returns the Clause that sets a key.
+func (t *Table[T]) BuildPut(key string, value T) (Clause, error) {
 	data, err := encodeValue(value)
-	return Write{&etcdserverpb.RequestOp{
+	return Clause{operation: &etcdserverpb.RequestOp{
 		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: []byte(t.prefix + key), Value: data}},
 	}}, err
 }
 
-// BuildDeletion returns the Write that deletes a key.
-func (t *Table[T]) BuildDeletion(key string) Write {
-	return Write{&etcdserverpb.RequestOp{
+// BuildDeletion returns the Clause that deletes a key.
+func (t *Table[T]) BuildDeletion(key string) Clause {
+	return Clause{operation: &etcdserverpb.RequestOp{
 		Request: &etcdserverpb.RequestOp_RequestDeleteRange{RequestDeleteRange: &etcdserverpb.DeleteRangeRequest{Key: []byte(t.prefix + key)}},
 	}}
 }
@@ -106,7 +112,7 @@ func (t *Table[T]) BuildDeletion(key string) Write {
 //
 // After an error the write may or may not have been applied. A hedged write that was applied and then replaced by
 // another client's is reported as not swapped.
-func (t *Table[T]) CompareAndSwap(ctx context.Context, key string, expectedRevision int64, value T, others ...Write) (current Entry[T], isSwapped bool, err error) {
+func (t *Table[T]) CompareAndSwap(ctx context.Context, key string, expectedRevision int64, value T, others ...Clause) (current Entry[T], isSwapped bool, err error) {
 	return t.swapValue(ctx, key, value, 0, t.buildTransaction(key, expectedRevision, others))
 }
 
@@ -133,7 +139,7 @@ func (t *Table[T]) swapValue(ctx context.Context, key string, value T, leaseID i
 
 // CompareAndDelete deletes the key, and applies others, if its revision is expectedRevision. It reports whether the key
 // is now absent.
-func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRevision int64, others ...Write) (isAbsent bool, err error) {
+func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRevision int64, others ...Clause) (isAbsent bool, err error) {
 	response, err := t.client.commitTransaction(ctx, t.buildTransaction(key, expectedRevision, append(others, t.BuildDeletion(key))))
 	if err != nil {
 		return false, err
@@ -144,15 +150,15 @@ func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRev
 // Update replaces the key's value with the result of modify, which it calls again after each conflicting write.
 // An error from modify ends the update and is returned unchanged.
 func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T]) (T, error)) (Entry[T], error) {
-	return t.updateWith(ctx, key, modify, func(T) ([]Write, error) { return nil, nil })
+	return t.updateWith(ctx, key, modify, func(T) ([]Clause, error) { return nil, nil })
 }
 
 // updateWith is Update, and applies the writes that buildOthers derives from the new value in the same transaction.
-func (t *Table[T]) updateWith(ctx context.Context, key string, modify func(Entry[T]) (T, error), buildOthers func(T) ([]Write, error)) (Entry[T], error) {
+func (t *Table[T]) updateWith(ctx context.Context, key string, modify func(Entry[T]) (T, error), buildOthers func(T) ([]Clause, error)) (Entry[T], error) {
 	entry, err := t.Get(ctx, key)
 	for isSwapped := false; err == nil && !isSwapped; {
 		var value T
-		var others []Write
+		var others []Clause
 		if value, err = modify(entry); err == nil {
 			others, err = buildOthers(value)
 		}
@@ -163,14 +169,18 @@ func (t *Table[T]) updateWith(ctx context.Context, key string, modify func(Entry
 	return entry, err
 }
 
-// buildTransaction applies writes if the key has expectedRevision, and reads the key otherwise.
-func (t *Table[T]) buildTransaction(key string, expectedRevision int64, writes []Write) *etcdserverpb.TxnRequest {
+// buildTransaction applies clauses if the key has expectedRevision, and reads the key otherwise.
+func (t *Table[T]) buildTransaction(key string, expectedRevision int64, clauses []Clause) *etcdserverpb.TxnRequest {
 	transaction := &etcdserverpb.TxnRequest{
 		Compare: []*etcdserverpb.Compare{t.buildComparison(key, expectedRevision)},
 		Failure: []*etcdserverpb.RequestOp{buildReadOperation(t.buildGetRequest(key))},
 	}
-	for _, write := range writes {
-		transaction.Success = append(transaction.Success, write.operation)
+	for _, clause := range clauses {
+		if clause.comparison != nil {
+			transaction.Compare = append(transaction.Compare, clause.comparison)
+		} else {
+			transaction.Success = append(transaction.Success, clause.operation)
+		}
 	}
 	return transaction
 }

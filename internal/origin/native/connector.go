@@ -58,6 +58,8 @@ func (c *connector) run(ctx context.Context) error {
 			return context.Cause(ctx)
 		case errors.Is(err, ErrClosed):
 			return err
+		case reason == ReasonEnded && c.publisher.isEndingBroadcast(): // The confirmation of the end was lost.
+			return ErrClosed
 		case reason == ReasonUnavailable:
 		case reason == ReasonPending:
 			// Another origin would start a competing takeover, and add to the load that makes this one slow.
@@ -228,7 +230,7 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	config := c.config
 	hello := Hello{
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
-		Format: config.Format, IsFinishing: c.publisher.isFinishing(), HasDates: config.HasDates, silenceTimeout: c.retry.timeout,
+		Format: config.Format, ContinuesBroadcast: c.publisher.ContinuesBroadcast(), HasDates: config.HasDates, silenceTimeout: c.retry.timeout,
 	}
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)

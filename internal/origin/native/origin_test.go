@@ -84,11 +84,11 @@ func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *native.EncoderConn)
 	return nil
 }
 
-func (*fakeOrigin) Authenticate(_ context.Context, _, key string) (metadata.Channel, error) {
+func (*fakeOrigin) Authenticate(_ context.Context, _, key string) (metadata.Entry[metadata.Channel], error) {
 	if key != streamKey {
-		return metadata.Channel{}, metadata.ErrWrongStreamKey
+		return metadata.Entry[metadata.Channel]{}, metadata.ErrWrongStreamKey
 	}
-	return metadata.Channel{}, nil
+	return metadata.Entry[metadata.Channel]{}, nil
 }
 
 func (o *fakeOrigin) FindByStreamKey(ctx context.Context, key string) (string, error) {

@@ -64,11 +64,12 @@ type Hello struct {
 	SessionID uint64
 	Attempt   uint64
 	Format    media.Format
-	// IsFinishing reports that a writer has accepted the session before, and that the encoder has no more frames.
-	IsFinishing bool
 	// HasDates reports that a node has dated the frames: the CaptureTime of each video frame is final, and the SourceDelay
 	// of a batch is the whole time since the capture of its last frame. It is ignored on a public port.
 	HasDates bool
+	// ContinuesBroadcast reports that a broadcast has committed the encoder's frames. If that broadcast has ended, the
+	// session gets ReasonEnded and starts no other.
+	ContinuesBroadcast bool
 
 	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
 	silenceTimeout time.Duration
@@ -110,7 +111,7 @@ func (h *Hello) marshal() []byte {
 	encoder.Uint(h.SessionID)
 	encoder.Uint(h.Attempt)
 	h.Format.Encode(&encoder)
-	encoder.Bool(h.IsFinishing)
+	encoder.Bool(h.ContinuesBroadcast)
 	encoder.Int(int64(h.silenceTimeout))
 	encoder.Bool(h.HasDates)
 	return encoder.Buffer
@@ -125,8 +126,8 @@ func unmarshalHello(body []byte) (Hello, error) {
 		Attempt:   decoder.Uint(),
 		Format:    media.DecodeFormat(decoder),
 
-		IsFinishing:    decoder.Bool(),
-		silenceTimeout: min(max(time.Duration(decoder.Int()), minSilenceTimeout), maxSilenceTimeout),
+		ContinuesBroadcast: decoder.Bool(),
+		silenceTimeout:     min(max(time.Duration(decoder.Int()), minSilenceTimeout), maxSilenceTimeout),
 	}
 	hello.HasDates = decoder.HasMore() && decoder.Bool()
 	if err := decoder.Err(); err != nil {

@@ -32,6 +32,8 @@ type PublisherConfig struct {
 	TLSConfig *tls.Config
 	// SessionID must differ from that of every earlier session of the channel. The default is random.
 	SessionID uint64
+	// ContinuesBroadcast makes the session fail with ReasonEnded instead of starting a broadcast.
+	ContinuesBroadcast bool
 	// Dial replaces the TCP dialer.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// OnAcknowledgement is called in order from one goroutine. An acknowledgement that is in flight when a
@@ -75,7 +77,8 @@ type Publisher struct {
 	// finishBody is the body of the finish message, once Close or End has been called.
 	finishBody []byte
 	// isFinishSent reports that conn has been sent the finish message.
-	isFinishSent bool
+	isFinishSent   bool
+	isAcknowledged bool
 	// replayTimer is set while batches wait for the replay's pace.
 	replayTimer *time.Timer
 	statistics  PublisherStatistics
@@ -229,10 +232,17 @@ func (p *Publisher) finish(ctx context.Context, scope string) error {
 	return nil
 }
 
-func (p *Publisher) isFinishing() bool {
+func (p *Publisher) isEndingBroadcast() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.finishBody != nil && p.statistics.ConnectionCount > 0
+	return string(p.finishBody) == finishBroadcast
+}
+
+// ContinuesBroadcast returns the PublisherConfig.ContinuesBroadcast of the same encoder's next session.
+func (p *Publisher) ContinuesBroadcast() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.config.ContinuesBroadcast || p.isAcknowledged || p.finishBody != nil && p.statistics.ConnectionCount > 0
 }
 
 // Abort disconnects at once, as a crashed encoder would.
@@ -279,6 +289,7 @@ func (p *Publisher) detachConnection() {
 
 func (p *Publisher) handleAcknowledgement(acknowledgement Acknowledgement) {
 	p.mutex.Lock()
+	p.isAcknowledged = true
 	p.backlog.release(acknowledgement.NextEntry)
 	p.mutex.Unlock()
 	if p.config.OnAcknowledgement != nil {

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// cueHistoryLength is the number of newest cues whose IDs are not committed again. Every header carries them.
-	cueHistoryLength   = 32
 	maxPendingCueCount = 128
 	// maxMarkOffset bounds the distance between a cue mark and the part that carries it.
 	maxMarkOffset = 60 * media.Timescale
@@ -47,11 +45,14 @@ func hashCueID(id string) uint64 {
 // Contains reports whether one of the cues has the given ID.
 func (h CueHistory) Contains(id string) bool { return slices.Contains(h, hashCueID(id)) }
 
-func (h CueHistory) add(id string) CueHistory {
-	if h.Contains(id) {
-		return h
+func (h CueHistory) add(id string) CueHistory { return media.AppendToCueHistory(h, hashCueID(id)) }
+
+// SetRecentCueIDs replaces the history of cue IDs with that of the broadcast's previous timeline, oldest first.
+func (p *Packager) SetRecentCueIDs(ids []string) {
+	p.recentCues = nil
+	for _, id := range ids {
+		p.recentCues = p.recentCues.add(id)
 	}
-	return append(slices.Clip(h[max(len(h)+1-cueHistoryLength, 0):]), hashCueID(id))
 }
 
 // ListRunningCues returns the cues that run at the end of the newest record, which must exist.

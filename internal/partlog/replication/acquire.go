@@ -21,17 +21,8 @@ func (e *RemoteWriterError) Error() string {
 
 // Acquire returns the channel's local writer for an encoder. It takes the channel over if its writer does not answer
 // or cannot commit, and starts a new timeline if the last one has ended or belongs to a deleted channel. After an
-// error other than RemoteWriterError, the encoder should try another origin.
-func (s *Service) Acquire(ctx context.Context, channel string, channelID uint64) (*Writer, error) {
-	return s.acquire(ctx, partlog.AcquireRequest{Channel: channel, ChannelID: channelID})
-}
-
-// Reacquire is Acquire, except that it returns the writer of an ended timeline whose window has not expired.
-func (s *Service) Reacquire(ctx context.Context, channel string, channelID uint64) (*Writer, error) {
-	return s.acquire(ctx, partlog.AcquireRequest{Channel: channel, ChannelID: channelID, KeepsEnd: true})
-}
-
-func (s *Service) acquire(ctx context.Context, request partlog.AcquireRequest) (*Writer, error) {
+// error other than RemoteWriterError and partlog.ErrEnded, the encoder should try another origin.
+func (s *Service) Acquire(ctx context.Context, request partlog.AcquireRequest) (*Writer, error) {
 	channel, channelID := request.Channel, request.ChannelID
 	writer, err := s.requestWriter(ctx, request)
 	mismatch, isMismatch := errors.AsType[*partlog.ChannelMismatchError](err)

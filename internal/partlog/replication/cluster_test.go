@@ -2,10 +2,12 @@ package replication_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -79,9 +81,9 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 	require.NoError(c.t, err)
 	node.PeerAddress, node.BootID = listener.Addr().String(), rand.Uint64()
 	client, logger := c.etcd.NewClient(c.t), slog.New(slog.DiscardHandler)
-	directory, broadcasts := metadata.NewDirectory(client), replication.NewBroadcasts(client)
+	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)
 	service, err := replication.New(replication.Config{
-		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: metadata.NewChannels(client),
+		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
 		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
 	})
 	require.NoError(c.t, err)
@@ -96,11 +98,16 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 		tasks.Go(func() { server.Serve(ctx, listener) })
 		tasks.Go(func() { directory.Run(ctx) })
 		tasks.Go(func() { broadcasts.Run(ctx) })
+		tasks.Go(func() { channels.Run(ctx) })
 		tasks.Go(func() { metadata.NewRegistration(client, node).Run(ctx) })
 		service.Run(ctx, o, func(*replication.Writer) {})
 		tasks.Wait()
 	})
 	return o
+}
+
+func (c *cluster) findOrigin(name string) (index int) {
+	return slices.IndexFunc(c.origins, func(o *origin) bool { return o.node.Name == name })
 }
 
 func (c *cluster) readState(name string) partlog.State {
@@ -123,7 +130,11 @@ func (c *cluster) waitForState(isReached func(partlog.State) bool) partlog.State
 func (c *cluster) acquire(originIndex int, name string) (writer *replication.Writer) {
 	c.t.Helper()
 	require.Eventually(c.t, func() bool {
-		writer, _ = c.origins[originIndex].Acquire(c.t.Context(), name, channelID)
+		var err error
+		writer, err = c.origins[originIndex].Acquire(c.t.Context(), partlog.AcquireRequest{Channel: name, ChannelID: channelID})
+		if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote { // A member adopted the channel first.
+			originIndex = c.findOrigin(remote.Node.Name)
+		}
 		return writer != nil
 	}, waitTimeout, pollInterval)
 	return writer

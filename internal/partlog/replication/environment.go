@@ -45,23 +45,39 @@ func (e environment) ReadRecord(key partlog.Key, index uint64, done func(*media.
 	e.disk.queueRead(key, index, done)
 }
 
-func (e environment) SwapState(channelName string, expectedRevision int64, previous, next partlog.State, done func(partlog.State, int64, error)) {
+func (e environment) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
 	e.metrics.stateWrites.Inc()
 	go func() {
-		ctx, cancel := context.WithTimeout(e.ctx, swapTimeout)
-		defer cancel()
-		var current metadata.Entry[partlog.State]
-		writes, err := buildBroadcastWrites(e.config.Broadcasts, channelName, previous, next)
-		if previous.Generation == 0 { // The node repeats its proposal, with numbers above the floor.
-			current, err = e.config.States.CreateFromFloor(ctx, channelName, buildInitialState)
-		} else if err == nil {
-			current, _, err = e.config.States.CompareAndSwap(ctx, channelName, expectedRevision, next, writes...)
-		}
+		current, err := e.commitSwap(swap)
 		if err != nil {
-			e.config.Logger.Debug("log state was not written", "channel", channelName, "error", err)
+			e.config.Logger.Debug("log state was not written", "channel", swap.Channel, "error", err)
 		}
 		e.post(func() { done(current.Value, current.Revision, err) })
 	}()
+}
+
+// commitSwap also requires that the node's cache has the channel's newest revision. A node that has missed a revocation
+// therefore cannot become the writer, whose cache decides which encoders stay on the air.
+func (e environment) commitSwap(swap partlog.StateSwap) (current metadata.Entry[partlog.State], err error) {
+	ctx, cancel := context.WithTimeout(e.ctx, swapTimeout)
+	defer cancel()
+	if swap.Previous.Generation == 0 { // The node repeats its proposal, with numbers above the floor.
+		return e.config.States.CreateFromFloor(ctx, swap.Channel, buildInitialState)
+	}
+	clauses, err := buildBroadcastWrites(e.config.Broadcasts, swap.Channel, swap.Previous, swap.Next)
+	if err != nil {
+		return current, err
+	}
+	cachedRevision := e.config.Channels.Cached(swap.Channel).Revision
+	if swap.ChannelRevision != 0 && swap.ChannelRevision != cachedRevision {
+		return current, partlog.ErrStaleChannel
+	}
+	clauses = append(clauses, e.config.Channels.BuildCondition(swap.Channel, cachedRevision))
+	current, isSwapped, err := e.config.States.CompareAndSwap(ctx, swap.Channel, swap.Revision, swap.Next, clauses...)
+	if err == nil && !isSwapped && current.Revision == swap.Revision {
+		err = partlog.ErrStaleChannel
+	}
+	return current, err
 }
 
 func (e environment) WatchState(channelName string) { e.watchedStates.AddKey(channelName) }

@@ -44,7 +44,7 @@ func TestCommitsArePublishedAndConfirmed(t *testing.T) {
 
 func TestAcquireNamesAWriterThatCanCommit(t *testing.T) {
 	c, _, _ := startBroadcast(t, 3)
-	_, err := c.origins[1].Acquire(t.Context(), channel, channelID)
+	_, err := c.origins[1].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID})
 	remote, isRemote := errors.AsType[*replication.RemoteWriterError](err)
 	require.True(t, isRemote, "error: %v", err)
 	require.Equal(t, c.origins[0].node, remote.Node)
@@ -59,15 +59,14 @@ func TestTakeoverContinuesTheTimelineWithItsHistory(t *testing.T) {
 	require.Equal(t, first.Timeline, second.Timeline)
 	require.Equal(t, records[11].Position, second.Last.Position)
 	require.EqualValues(t, 12, commitRecords(t, second, getFirstPosition(second), 1)[0].Index)
-	c.origins[3].waitForRecords(t, records)
+	c.origins[c.findOrigin(c.readState(channel).WriterName())].waitForRecords(t, records)
 }
 
 func TestAbandonedChannelIsAdopted(t *testing.T) {
 	c, _, records := startBroadcast(t, 3)
 	c.origins[0].stop()
 	state := c.waitForState(func(state partlog.State) bool { return state.WriterName() != "origin-0" })
-	index := slices.IndexFunc(c.origins, func(o *origin) bool { return o.node.Name == state.WriterName() })
-	c.origins[index].waitForRecords(t, records)
+	c.origins[c.findOrigin(state.WriterName())].waitForRecords(t, records)
 }
 
 func TestWriterSurvivesTheRestartOfBothOtherStores(t *testing.T) {
@@ -100,7 +99,7 @@ func TestChannelWithoutStoresResumesAfterTheirRemoval(t *testing.T) {
 	}
 	c.addOrigin()
 	c.addOrigin()
-	_, err := c.origins[3].Acquire(t.Context(), channel, channelID)
+	_, err := c.origins[3].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID})
 	require.ErrorIs(t, err, partlog.ErrUnavailable)
 
 	for _, o := range c.origins[:3] {
@@ -156,13 +155,13 @@ func TestOnlyTheCurrentChannelReplacesALog(t *testing.T) {
 	c, first, _ := startBroadcast(t, 3)
 	_, _, err := c.channels.CompareAndSwap(t.Context(), channel, 0, metadata.Channel{ID: channelID + 1})
 	require.NoError(t, err)
-	second, err := c.origins[1].Acquire(t.Context(), channel, channelID+1)
+	second, err := c.origins[1].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID + 1})
 	require.NoError(t, err)
 	require.NotEqual(t, first.Timeline, second.Timeline)
 	require.Empty(t, c.readState(channel).History)
 
 	<-first.Done()
-	_, err = c.origins[0].Acquire(t.Context(), channel, channelID)
+	_, err = c.origins[0].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID})
 	require.ErrorIs(t, err, metadata.ErrUnknownChannel)
 }
 

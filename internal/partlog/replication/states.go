@@ -60,15 +60,15 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 }
 
 // buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state.
-func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, next partlog.State) ([]metadata.Write, error) {
+func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, next partlog.State) ([]metadata.Clause, error) {
 	switch {
 	case !next.HasWriter():
-		return []metadata.Write{broadcasts.BuildDeletion(channelName)}, nil
+		return []metadata.Clause{broadcasts.BuildDeletion(channelName)}, nil
 	case previous.HasWriter() && slices.Equal(previous.Ladder, next.Ladder):
 		return nil, nil
 	}
 	write, err := broadcasts.BuildPut(channelName, Broadcast{Ladder: next.Ladder})
-	return []metadata.Write{write}, err
+	return []metadata.Clause{write}, err
 }
 
 // RemoveStore records that the named origin has stopped permanently, and returns the number of channels that it

@@ -34,12 +34,12 @@ type registration struct {
 
 func (h *host) canReachEtcd() bool { return h.world.now >= h.world.etcd.unreachableUntil[h.index] }
 
-func (p *process) SwapState(name string, expectedRevision int64, previous, state partlog.State, done func(partlog.State, int64, error)) {
-	w, c := p.world, p.world.findChannel(name)
+func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
+	w, c := p.world, p.world.findChannel(swap.Channel)
 	apply := func() (isSwapped bool) {
-		if isSwapped = c.revision == expectedRevision; isSwapped {
-			w.require(reflect.DeepEqual(previous, c.state), "a swap named another previous state than its revision has")
-			w.writeState(c, state)
+		if isSwapped = c.revision == swap.Revision; isSwapped {
+			w.require(reflect.DeepEqual(swap.Previous, c.state), "a swap named another previous state than its revision has")
+			w.writeState(c, swap.Next)
 			w.injectFaultAfterSwap(p.host)
 		}
 		return isSwapped
