@@ -34,7 +34,7 @@ function renderSummary(channels, nodes) {
     createCard("Viewers", sumField("viewer_count"), `${sumField("unstarted_viewer_count").toLocaleString()} without a picture`),
     createCard("Live channels", channels.filter((channel) => channel.live).length, `of ${channels.length.toLocaleString()}`),
     createCard("Failed nodes", nodes.filter(hasFailed).length, `of ${nodes.length.toLocaleString()}`, "cluster"),
-    createProblemCard("host", "Frames do not arrive"),
+    createProblemCard("host", "Frames are missing or late"),
     createProblemCard("cluster", "Nodes fail or lag"),
     createProblemCard("network", "Only players report them"),
   ]);
@@ -71,7 +71,7 @@ function renderCluster({ channels, nodes, current, selectedChannel }) {
   renderDetail(selectedChannel, nodes);
   renderNodes(nodes);
   renderConnection(current ? "ok" : "cluster", current ? "etcd available" : "etcd unavailable");
-  getElement("content").hidden = false;
+  Object.assign(getElement("content"), { className: "", hidden: false });
 }
 
 async function pollCluster() {
@@ -93,6 +93,7 @@ async function pollCluster() {
   } else {
     console.warn(result.reason);
     renderConnection("cluster", "No answer; data is old");
+    getElement("content").className = "stale";
   }
 }
 
@@ -150,6 +151,7 @@ getElement("sign-out").addEventListener("click", () => signOut(""));
 addItemListener("channels", (name) => {
   selectedName = name;
   renderChannelList();
+  getElement("detail").scrollIntoView({ block: "nearest" });
 });
 addItemListener("failed-nodes", removeNode);
 filterInput.addEventListener("input", renderChannelList);

@@ -1,0 +1,54 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/node/launcher"
+)
+
+func TestClusterPageOnAPhone(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{})
+	prefix := strings.Repeat("spring-sale-", 4)
+	for _, suffix := range []string{"b", "c"} {
+		runChannelCommand(t, cluster, "create", prefix+suffix)
+	}
+	page := openClusterPage(t, cluster, cluster.AdminToken)
+	require.NoError(t, page.SetViewport(t.Context(), 360, 640))
+	waitForScript(t, page, `Boolean(globalThis.button = channels.querySelectorAll("button")[1])`)
+	assert.True(t, evaluateScript[bool](t, page, "button.scrollWidth <= button.clientWidth"), "the end of a long name is hidden")
+
+	// A poll changes the list while the mouse button is down.
+	position := evaluateScript[struct{ X, Y float64 }](t, page, `button.scrollIntoView({block: "end"}), button.getBoundingClientRect().toJSON()`)
+	sendMouseEvent := func(eventType string) {
+		require.NoError(t, page.Call(t.Context(), "Input.dispatchMouseEvent",
+			map[string]any{"type": eventType, "x": position.X + 5, "y": position.Y + 5, "button": "left", "clickCount": 1}, nil))
+	}
+	sendMouseEvent("mousePressed")
+	runChannelCommand(t, cluster, "create", prefix+"d")
+	waitForText(t, page, "channels", prefix+"d")
+	sendMouseEvent("mouseReleased")
+	waitForText(t, page, "detail", prefix+"c")
+	const isInView = `(({top, bottom}) => top >= 0 && bottom <= innerHeight)(document.querySelector(%q).getBoundingClientRect())`
+	assert.True(t, evaluateScript[bool](t, page, fmt.Sprintf(isInView, "#detail strong")), "the selected channel's details are out of view")
+
+	runChannelCommand(t, cluster, "create", prefix+"a")
+	waitForText(t, page, "channels", prefix+"a")
+	assert.Equal(t, prefix+"c", evaluateScript[string](t, page, "document.activeElement.textContent"))
+
+	evaluateScript[bool](t, page, "scrollTo(0, document.body.scrollHeight), true")
+	for _, node := range cluster.ListNodes(topology.RoleControl) {
+		node.Kill()
+	}
+	waitForText(t, page, "connection", "data is old")
+	assert.True(t, evaluateScript[bool](t, page, fmt.Sprintf(isInView, "#connection")), "the warning has scrolled out of view")
+	checkLayouts(t, page, "cluster-stale")
+}
