@@ -11,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -24,9 +25,14 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+const examplesDirectory = "../web/examples"
+
+var installExamplePackages = sync.OnceValue(func() error { return browser.InstallPackages(examplesDirectory) })
+
 // serveExamples returns the URL of web/examples.
 func serveExamples(t *testing.T) string {
-	server := httptest.NewServer(http.FileServer(http.Dir("../web/examples")))
+	require.NoError(t, installExamplePackages())
+	server := httptest.NewServer(http.FileServer(http.Dir(examplesDirectory)))
 	t.Cleanup(server.Close)
 	return server.URL
 }

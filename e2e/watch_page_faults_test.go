@@ -4,9 +4,10 @@ package e2e
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"net"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 )
 
@@ -66,80 +68,137 @@ func (l *slowLink) forward(destination, source net.Conn) {
 	}
 }
 
-func TestWatchPagePlaysThroughFaultsInChromiumAndFirefox(t *testing.T) {
-	t.Parallel()
-	var link slowLink
+// faultyShow is a broadcast whose edges a page reaches through a slowLink.
+type faultyShow struct {
+	link    slowLink
+	cluster *launcher.Cluster
+	host    *encoder.Host
+	// edgeNames is keyed by the URLs that the page uses.
+	edgeNames map[string]string
+}
+
+func startFaultyShow(t *testing.T) *faultyShow {
+	show := &faultyShow{edgeNames: map[string]string{}}
 	var started atomic.Pointer[launcher.Cluster]
-	edgeNames := map[string]string{}
-	cluster := startCluster(t, launcher.Config{
+	show.cluster = startCluster(t, launcher.Config{
 		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleEdge: 3},
 		ConfigureNode: func(node *launcher.NodeConfig) {
 			if node.Role == topology.RoleEdge {
-				url := fmt.Sprint("https://", link.listen(t, func() string { return started.Load().FindNode(node.Name).Address("https") }))
-				node.ExtraArguments, edgeNames[url] = []string{"--tls-url=" + url}, node.Name
+				url := fmt.Sprint("https://", show.link.listen(t, func() string { return started.Load().FindNode(node.Name).Address("https") }))
+				node.ExtraArguments, show.edgeNames[url] = []string{"--tls-url=" + url}, node.Name
 			}
 		},
 	})
-	started.Store(cluster)
-	host := startChannel(t, cluster, "shop")
-	chromium, err := browser.Start(t.Context(), "--ignore-certificate-errors")
-	require.NoError(t, err)
-	t.Cleanup(chromium.Close)
-	firefox, err := browser.StartFirefox(t.Context())
-	require.NoError(t, err)
-	t.Cleanup(firefox.Close)
-	pages := map[string]browser.Page{"Chromium": chromium, "Firefox": firefox}
-	for _, page := range pages {
-		require.NoError(t, page.Navigate(t.Context(), cluster.PlaybackTLSURL+"/watch/shop"))
-		// Two cores cannot draw 1080p twice.
-		require.NoError(t, page.Evaluate(t.Context(), `playback.setMaxBitrate(1e6), video.style.width = video.style.height = "200px"`, nil))
+	started.Store(show.cluster)
+	show.host = startHostWithoutDeals(t, show.cluster, "shop")
+	waitUntilPlaying(t, show.cluster, "shop")
+	return show
+}
+
+// signalEdge signals the page's edge, waits until the page has left it, and returns it.
+func (s *faultyShow) signalEdge(t *testing.T, page browser.Page, signal syscall.Signal) *launcher.Node {
+	var edgeURL string
+	waitUntil(t, "an edge in use", func() bool {
+		edgeURL = evaluateScript[string](t, page, "playback.getStatus().edge")
+		return edgeURL != ""
+	})
+	edge := s.cluster.FindNode(s.edgeNames[edgeURL])
+	require.NoError(t, edge.Signal(signal))
+	waitForScript(t, page, fmt.Sprintf("playback.getStatus().edge !== %q", edgeURL))
+	return edge
+}
+
+// interruptLink holds the link until the page has noticed, and sells out a deal meanwhile.
+func (s *faultyShow) interruptLink(t *testing.T, page browser.Page) {
+	runChannelCommand(t, s.cluster, "cue", "shop", "shirt", "title=Linen shirt", "duration=10m")
+	waitForText(t, page, "deals", "Linen shirt")
+	s.link.outage.Lock()
+	defer s.link.outage.Unlock()
+	runChannelCommand(t, s.cluster, "end-cue", "shop", "shirt")
+	waitForScript(t, page, `playback.state === "buffering" && !(playback.getStatus().latencySeconds <= 5)`)
+	waitForText(t, page, "notice", "no connection")
+	assert.Empty(t, evaluateScript[string](t, page, "deals.innerText"), "a deal that may have ended does not count on")
+}
+
+// interruptHost stops the host until the page has noticed, and starts a new encoder session.
+func (s *faultyShow) interruptHost(t *testing.T, page browser.Page) {
+	setHostStopped(s.host, true)
+	waitForText(t, page, "notice", "host is away")
+	waitForScript(t, page, "!(playback.getStatus().latencySeconds <= 5)")
+	s.host.RestartSession(s.host.Config())
+	setHostStopped(s.host, false)
+}
+
+func TestWatchPagePlaysThroughFaults(t *testing.T) {
+	t.Parallel()
+	for name, startBrowser := range map[string]func(context.Context) (browser.Page, error){
+		"Chromium": func(ctx context.Context) (browser.Page, error) {
+			return browser.Start(ctx, "--ignore-certificate-errors")
+		},
+		"Firefox": func(ctx context.Context) (browser.Page, error) { return browser.StartFirefox(ctx) },
+		"WebKit":  func(ctx context.Context) (browser.Page, error) { return browser.StartWebKit(ctx) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			page, err := startBrowser(t.Context())
+			require.NoError(t, err)
+			t.Cleanup(page.Close)
+			testPageFaults(t, startFaultyShow(t), page)
+		})
 	}
-	for _, page := range pages {
-		waitForScript(t, page, `playback.getStatus().rungName === "360p" && (globalThis.firstSource = video.src)`)
-	}
+}
+
+func testPageFaults(t *testing.T, show *faultyShow, page browser.Page) {
+	require.NoError(t, page.Navigate(t.Context(), show.cluster.PlaybackTLSURL+"/watch/shop"))
+	// Two cores cannot draw 1080p beside a cluster.
+	require.NoError(t, page.Evaluate(t.Context(), `playback.setMaxBitrate(1e6), video.style.width = video.style.height = "200px"`, nil))
+	waitForScript(t, page, `playback.getStatus().rungName === "360p" && (globalThis.firstSource = video.src)`)
 	requireRecovery := func(fault string) {
-		recoveryTime := time.Now()
-		for name, page := range pages {
-			waitForScript(t, page, fmt.Sprintf("playback.getStatus().captureDate > %d", recoveryTime.UnixMilli()))
-			waitForScript(t, page, `new Promise((resolve) => video.requestVideoFrameCallback(() =>
-				resolve(playback.state === "live" && Date.now() - playback.getStatus().captureDate < 3000)))`)
-			t.Logf("%s after %s: %d stalls so far", name, fault, evaluateScript[int](t, page, "playback.getStatus().stallCount"))
-			assert.True(t, evaluateScript[bool](t, page, "video.src === firstSource"), "%s keeps its buffer after %s", name, fault)
-		}
+		waitForScript(t, page, fmt.Sprintf("playback.getStatus().captureDate > %d", time.Now().UnixMilli()))
+		waitForScript(t, page, `new Promise((resolve) => video.requestVideoFrameCallback(() =>
+			resolve(playback.state === "live" && Date.now() - playback.getStatus().captureDate < 3000)))`)
+		t.Logf("%d stalls after %s", evaluateScript[int](t, page, "playback.getStatus().stallCount"), fault)
+		assert.True(t, evaluateScript[bool](t, page, "video.src === firstSource"), "the page keeps its buffer after %s", fault)
 	}
 	requireRecovery("the start")
-
-	link.outage.Lock()
-	for _, page := range pages {
-		waitForScript(t, page, `playback.state === "buffering" && playback.getStatus().latencySeconds > 5`)
-	}
-	link.outage.Unlock()
+	show.interruptLink(t, page)
 	requireRecovery("an outage")
-
-	for index, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGSTOP, syscall.SIGKILL, syscall.SIGKILL} {
-		page := []browser.Page{chromium, chromium, chromium, firefox}[index]
-		var edgeURL string
-		waitUntil(t, "an edge in use", func() bool {
-			edgeURL = evaluateScript[string](t, page, "playback.getStatus().edge")
-			return strings.HasPrefix(edgeURL, "https")
-		})
-		edge := cluster.FindNode(edgeNames[edgeURL])
-		require.NoError(t, edge.Signal(signal))
-		waitForScript(t, page, fmt.Sprintf("playback.getStatus().edge !== %q", edgeURL))
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGSTOP, syscall.SIGKILL} {
+		edge := show.signalEdge(t, page, signal)
 		requireRecovery(fmt.Sprintf("%s was %v", edge.Name, signal))
 		// The drained edge stays away, so the later faults need a backup that the router did not name at first.
 		if edge.Kill(); signal != syscall.SIGTERM {
 			require.NoError(t, edge.Start())
 		}
 	}
+	show.interruptHost(t, page)
+	requireRecovery("the host's absence")
+}
 
-	setHostStopped(host, true)
-	for _, page := range pages {
-		waitForText(t, page, "notice", "host is away")
+// Chromium's own HLS client stands in for that of an iPhone before iOS 17.1.
+func TestWatchPagePlaysThroughFaultsWithoutMediaSource(t *testing.T) {
+	t.Parallel()
+	show := startFaultyShow(t)
+	page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
+	require.NoError(t, err)
+	t.Cleanup(page.Close)
+	require.NoError(t, errors.Join(page.SetViewport(t.Context(), 300, 300), page.AddStartScript(t.Context(), "delete globalThis.MediaSource"),
+		page.Navigate(t.Context(), show.cluster.PlaybackTLSURL+"/watch/shop")))
+	requireRecovery := func() {
+		// The buffer holds less than the media that has to play.
+		waitForScript(t, page, `playback.state === "live" && (globalThis.playedSeconds = 0, true)`)
+		waitForScript(t, page, "playedSeconds > 4")
 	}
-	host.RestartSession(host.Config())
-	setHostStopped(host, false)
-	requireRecovery("a host restart")
+	require.NoError(t, page.Evaluate(t.Context(), `setInterval(() => playback.state === "live" && (globalThis.playedSeconds += 0.1), 100)`, nil))
+	waitForScript(t, page, `playback.state === "live" && video.src.endsWith("/index.m3u8")`)
+	show.interruptLink(t, page)
+	requireRecovery()
+	show.signalEdge(t, page, syscall.SIGKILL)
+	requireRecovery()
+	show.interruptHost(t, page)
+	requireRecovery()
+	runChannelCommand(t, show.cluster, "end", "shop")
+	waitForText(t, page, "state", "ENDED")
 }
 
 const browserScenario = `

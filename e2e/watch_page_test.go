@@ -5,13 +5,17 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/browser"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
@@ -50,14 +54,17 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	runChannelCommand(t, cluster, "create", "deleted")
 	startHostWithoutDeals(t, cluster, "garden")
 	issueToken := func(channel string) string { return strings.TrimSpace(runChannelCommand(t, cluster, "token", channel)) }
-	pageURL := cluster.PlaybackURL + "/watch/shop?token=" + issueToken("shop") + "&feed=garden:" + issueToken("garden")
+	pageURL := cluster.PlaybackURL + "/watch/Shop?token=" + issueToken("shop") + "&feed=garden:" + issueToken("garden")
 	deletedURL := cluster.PlaybackURL + "/watch/deleted?token=" + issueToken("deleted")
+	expiredURL := cluster.PlaybackURL + "/watch/shop?token=" + strings.TrimSpace(runChannelCommand(t, cluster, "token", "shop", "--lifetime=1s"))
 	runChannelCommand(t, cluster, "delete", "deleted")
 
 	page := openPage(t, cluster.PlaybackURL+"/watch/shop")
 	waitForText(t, page, "notice", "needs a valid playback token")
 	require.NoError(t, page.Navigate(t.Context(), deletedURL))
 	waitForText(t, page, "notice", "no such channel")
+	require.NoError(t, page.Navigate(t.Context(), expiredURL))
+	waitForText(t, page, "notice", "link has expired")
 	require.NoError(t, page.Navigate(t.Context(), pageURL))
 	waitForText(t, page, "notice", "not live")
 	host := startHostWithoutDeals(t, cluster, "shop")
@@ -72,12 +79,13 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	t.Run("deals", func(t *testing.T) { testPageDeals(t, cluster, page, pageURL) })
 	t.Run("pause and a hidden tab stop the downloads", func(t *testing.T) { testPageSuspension(t, page) })
 	t.Run("a swipe changes the channel", func(t *testing.T) {
-		swipeVertically(t, page, -200)
+		swipeVertically(t, page, "#deals h2", -100)
 		waitForText(t, page, "channel", "garden")
 		assert.Empty(t, evaluateScript[string](t, page, "deals.innerText"), "a deal stays with its channel")
 		waitForText(t, page, "state", "LIVE")
 		assert.Equal(t, "/watch/garden", evaluateScript[string](t, page, "location.pathname"))
-		swipeVertically(t, page, 200)
+		require.NoError(t, page.Navigate(t.Context(), evaluateScript[string](t, page, "location.href")))
+		swipeVertically(t, page, "h1", 200)
 		waitForText(t, page, "deals", "Linen shirt")
 	})
 	t.Run("the host leaves, ends the show, and starts another", func(t *testing.T) {
@@ -85,30 +93,69 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 		setHostStopped(host, true)
 		waitForText(t, page, "notice", "host is away")
 		t.Logf("the page showed that the host is away after %v", time.Since(stopTime))
+		require.NoError(t, page.Navigate(t.Context(), pageURL))
+		waitForText(t, page, "notice", "host is away")
+		waitForText(t, page, "deals", "Linen shirt")
 		runChannelCommand(t, cluster, "end", "shop")
-		waitForText(t, page, "notice", "has ended")
+		waitForText(t, page, "notice", "This show has ended")
 		startHostWithoutDeals(t, cluster, "shop")
 		waitForLivePicture(t, page)
 		assert.Empty(t, evaluateScript[string](t, page, "deals.innerText"), "a deal ends with its show")
 	})
-	t.Run("another site imports the module", func(t *testing.T) {
-		require.NoError(t, page.Navigate(t.Context(), serveExamples(t)+"/"))
-		require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf(`import("%[1]s/player/player.js").then(({ Player }) => {
-			globalThis.playback = new Player(document.body.appendChild(document.createElement("video")), { maxBitrate: 1e6 });
-			playback.load("%[1]s/t/%[2]s/live/garden/index.m3u8");
-			globalThis.broken = new Player(document.createElement("video"), { coreURL: "absent.wasm" });
-			broken.load("%[1]s/t/%[2]s/live/garden/index.m3u8");
-		})`, cluster.PlaybackURL, issueToken("garden")), nil))
-		waitForScript(t, page, `broken.state === "failed" && broken.getStatus().errorMessage`)
-		waitForScript(t, page, `playback.getStatus().rungName === "360p"`)
+	t.Run("another site serves the module", func(t *testing.T) {
+		testEmbeddedPlayer(t, page, cluster.PlaybackURL, "/t/"+issueToken("garden")+"/live/garden/index.m3u8")
 	})
+}
+
+// testEmbeddedPlayer imports the module from a router, and a copy of it under a policy that allows no other script.
+func testEmbeddedPlayer(t *testing.T, page *browser.Browser, routerURL, playlistPath string) {
+	_, module := fetchURL(t, routerURL+"/player/player.js")
+	for scriptSources, moduleURL := range map[string]string{"'self'": "/player.js", "'self' " + routerURL: routerURL + "/player/player.js"} {
+		files := http.FileServerFS(fstest.MapFS{
+			"index.html": {Data: []byte(`<video id="video"></video><script type="module" src="shop.js"></script>`)},
+			"player.js":  {Data: []byte(module)},
+			"shop.js": {Data: fmt.Appendf(nil, `import { Player } from %q;
+				globalThis.playback = new Player(video, { maxBitrate: 1e6, coreURL: "core.wasm" });
+				playback.load(%q);`, moduleURL, routerURL+playlistPath)},
+		})
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Content-Security-Policy", "script-src "+scriptSources)
+			files.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(server.Close)
+		require.NoError(t, page.Navigate(t.Context(), server.URL))
+		waitForScript(t, page, `playback.getStatus().rungName === "360p"`)
+	}
+}
+
+func TestWatchPagePlaysOnWhenAudioStartsOrDecodingFails(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	host := startChannel(t, cluster, "shop")
+	page := openWatchPage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), `globalThis.states = [], playback.setMaxBitrate(1e6),
+		playback.addEventListener("statechange", () => states.push(playback.state))`, nil))
+	for _, hasAudio := range []bool{false, true} {
+		config := host.Config()
+		config.HasAudio = hasAudio
+		host.RestartSession(config)
+		waitForLivePicture(t, page)
+		waitForScript(t, page, fmt.Sprintf(`playback.state === "live" && video.webkitAudioDecodedByteCount > 0 === %t`, hasAudio))
+	}
+	require.NoError(t, page.Evaluate(t.Context(), `new Promise((resolve) => {
+		const { appendBuffer } = SourceBuffer.prototype;
+		SourceBuffer.prototype.appendBuffer = function (data) { appendBuffer.call(this, data.fill(255, data.length / 2)); };
+		video.onerror = () => resolve(void Object.assign(SourceBuffer.prototype, { appendBuffer }));
+	})`, nil))
+	waitForLivePicture(t, page)
+	assert.NotContains(t, evaluateScript[[]string](t, page, "states"), "paused")
 }
 
 func testPageDeals(t *testing.T, cluster *launcher.Cluster, page *browser.Browser, pageURL string) {
 	require.NoError(t, page.Evaluate(t.Context(), `new MutationObserver(() => {
 		globalThis.openingStatus ??= playback.getStatus();
 	}).observe(deals, { childList: true })`, nil))
-	runChannelCommand(t, cluster, "cue", "shop", "shirt", "title=Linen shirt", "price=€29", "duration=10m")
+	runChannelCommand(t, cluster, "cue", "shop", "shirt", "title=Linen shirt", "price=€29", "lot_id=17", "duration=10m")
 	waitForText(t, page, "deals", "Linen shirt")
 	cues, err := cluster.Admin.ListCues(t.Context(), "shop")
 	require.NoError(t, err)
@@ -122,7 +169,9 @@ func testPageDeals(t *testing.T, cluster *launcher.Cluster, page *browser.Browse
 	waitForText(t, page, "deals", title)
 	runChannelCommand(t, cluster, "update-cue", "shop", "shirt", "price=€24")
 	waitForText(t, page, "deals", "€24")
-	assert.Equal(t, 2, evaluateScript[int](t, page, "deals.children.length"), "deals overlap, and an update replaces its deal")
+	assert.Equal(t, []string{"€19", "€24"}, evaluateScript[[]string](t, page, `[...deals.querySelectorAll("p")].map((price) => price.innerText)`),
+		"the newest deal comes first, and an update keeps its deal's index")
+	assert.Equal(t, "17", evaluateScript[string](t, page, "playback.getCues()[0].attributes.lot_id"))
 	checkLayouts(t, page, "watch")
 	runChannelCommand(t, cluster, "end-cue", "shop", "deal-7", "--reason=sold-out")
 	waitForText(t, page, "deals", "Sold out")
@@ -134,6 +183,18 @@ func testPageDeals(t *testing.T, cluster *launcher.Cluster, page *browser.Browse
 	remainingSeconds := evaluateScript[float64](t, page, "playback.getCues()[0].remainingSeconds")
 	assert.InDelta(t, 600+3-earliest.Sub(cues.Cues[0].StartDate).Seconds(), remainingSeconds, 1+time.Since(earliest).Seconds(),
 		"a late viewer's countdown")
+
+	for index := range 4 {
+		runChannelCommand(t, cluster, "cue", "shop", fmt.Sprint("scarf-", index), "title="+strings.Repeat("Silk scarf ", 40), "price=€1,299", "duration=10m")
+	}
+	waitForScript(t, page, "deals.children.length === 5")
+	for _, size := range [][2]int{{844, 390}, {320, 568}} {
+		require.NoError(t, page.SetViewport(t.Context(), size[0], size[1]))
+		waitForScript(t, page, `[...deals.querySelectorAll("p, span")].every((element) => {
+			const { right, bottom } = element.getBoundingClientRect();
+			return document.elementFromPoint(right - 2, bottom - 2) === element;
+		})`)
+	}
 }
 
 func testPageSuspension(t *testing.T, page *browser.Browser) {
@@ -160,10 +221,11 @@ func clickButton(t *testing.T, page browser.Page, elementID string) {
 	require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf("document.getElementById(%q).click()", elementID), nil))
 }
 
-func swipeVertically(t *testing.T, page *browser.Browser, distancePixels int) {
+func swipeVertically(t *testing.T, page *browser.Browser, startSelector string, distancePixels int) {
 	t.Helper()
+	start := evaluateScript[struct{ X, Y float64 }](t, page, fmt.Sprintf("document.querySelector(%q).getBoundingClientRect().toJSON()", startSelector))
 	for index, eventType := range []string{"touchStart", "touchMove", "touchEnd"} {
-		points := []map[string]int{{"x": 200, "y": 300 + min(index, 1)*distancePixels}}
+		points := []map[string]int{{"x": int(start.X) + 5, "y": int(start.Y) + 5 + min(index, 1)*distancePixels}}
 		require.NoError(t, page.Call(t.Context(), "Input.dispatchTouchEvent", map[string]any{"type": eventType, "touchPoints": points}, nil))
 	}
 }

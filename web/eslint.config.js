@@ -3,7 +3,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default [
-  { ignores: ["built/", "examples/hls.js/", "**/dist/"] },
+  { ignores: ["built/", "**/dist/"] },
   js.configs.recommended,
   ...typescript.configs.recommended,
   { languageOptions: { globals: globals.browser } },

@@ -122,7 +122,8 @@ func startEdge(t *testing.T) netip.AddrPort {
 
 // openRecorder loads a page with hls.js and the recorder, which is not shaped.
 func openRecorder(t *testing.T) *browser.Browser {
-	library, err := os.ReadFile("../../web/examples/hls.js/hls.min.js")
+	require.NoError(t, browser.InstallPackages("../../web/examples"))
+	library, err := os.ReadFile("../../web/examples/node_modules/hls.js/dist/hls.min.js")
 	require.NoError(t, err)
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(writer, "<!doctype html><body>") // Navigate reports a failure.

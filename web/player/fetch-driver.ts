@@ -1,36 +1,30 @@
-// Performs the Go player's requests with fetch, and passes the media that it accepts to the buffer.
+// Performs the core's requests with fetch, and passes the media that it accepts to the buffer.
 
-import type { Core, Driver } from "./core.js";
+import type { Core, CoreRequest, DecodedPart, Driver, Rung } from "./core/index.js";
 import type { MediaBuffer } from "./media-buffer.js";
+import type { PlaybackObserver } from "./playback.js";
 
 /** A cached answer would pass for a fast link. */
 export const requestOptions: RequestInit = { cache: "no-store", referrerPolicy: "no-referrer" };
 
-export interface RequestObserver {
-  fetchPlaylist(url: string, signal: AbortSignal): Promise<Response>;
-  handlePlaylistResponse(response: Response): void;
-}
-
 export class FetchDriver implements Driver {
-  /** Playlists that were requested before the core had loaded. They answer its first requests, in order. */
-  earlyResponses: Promise<Response>[] = [];
+  /** It must be set before the core's first action. */
+  core!: Core;
 
-  #core;
   #buffer;
   #observer;
   #transfers = new Map<number, { connection: number; controller: AbortController }>();
   /** Received media that the core has neither accepted nor discarded. */
   #bodies = new Map<number, Uint8Array<ArrayBuffer>>();
 
-  constructor(core: Core, buffer: MediaBuffer, observer: RequestObserver) {
-    this.#core = core;
+  constructor(buffer: MediaBuffer, observer: PlaybackObserver) {
     this.#buffer = buffer;
     this.#observer = observer;
   }
 
   /** The browser owns the connections, so one of the core's is only a group of requests. */
   openConnection(connection: number): void {
-    queueMicrotask(() => this.#core.call("handleConnected", connection));
+    queueMicrotask(() => this.core.handleConnected(connection));
   }
 
   closeConnection(connection: number): void {
@@ -39,13 +33,13 @@ export class FetchDriver implements Driver {
     }
   }
 
-  sendRequest(request: number, connection: number, url: string): void {
-    const controller = new AbortController();
-    this.#transfers.set(request, { connection, controller });
-    this.#receiveResponse(request, url, controller.signal).catch(() => {
+  sendRequest(request: CoreRequest): void {
+    const [{ id, connection }, controller] = [request, new AbortController()];
+    this.#transfers.set(id, { connection, controller });
+    this.#receiveResponse(request, controller.signal).catch(() => {
       if (controller.signal.aborted) return;
       this.closeConnection(connection);
-      this.#core.call("handleDisconnected", connection);
+      this.core.handleDisconnected(connection);
     });
   }
 
@@ -55,12 +49,12 @@ export class FetchDriver implements Driver {
     this.#bodies.delete(request);
   }
 
-  decodeInitSection(request: number, name: string, bitrate: number, codecs: string): void {
-    this.#buffer.addRung({ name, bitrate, codecs, initSection: this.#takeBody(request) });
+  decodeInitSection(request: number, rung: Rung): void {
+    this.#buffer.addInitSection(rung, this.#takeBody(request));
   }
 
-  decodePart(request: number, rungName: string, sequence: number, partIndex: number, date: number): void {
-    this.#buffer.addPart(rungName, { sequence, partIndex, date }, this.#takeBody(request));
+  decodePart(request: number, rung: Rung, part: DecodedPart): void {
+    this.#buffer.addPart(rung, part, this.#takeBody(request));
   }
 
   #takeBody(request: number): Uint8Array<ArrayBuffer> {
@@ -69,31 +63,21 @@ export class FetchDriver implements Driver {
     return body;
   }
 
-  async #receiveResponse(request: number, url: string, signal: AbortSignal): Promise<void> {
-    const [core, earlyResponse, path] = [this.#core, this.earlyResponses.shift(), new URL(url).pathname];
-    const [isPlaylist, isMultivariant] = [path.endsWith(".m3u8"), path.endsWith("/index.m3u8")];
-    const response = await (earlyResponse ?? (isPlaylist ? this.#observer.fetchPlaylist(url, signal) : fetch(url, { ...requestOptions, signal })));
-    const getField = (name: string) => response.headers.get(name) ?? "";
+  async #receiveResponse({ id, kind, url, isPrefetch }: CoreRequest, signal: AbortSignal): Promise<void> {
+    const isMedia = kind === "init" || kind === "part";
+    const response = await (isMedia ? fetch(url, { ...requestOptions, signal }) : this.#observer.fetchPlaylist(url, signal, isPrefetch));
     signal.throwIfAborted();
-    if (isPlaylist) this.#observer.handlePlaylistResponse(response);
-    if (!response.ok) {
-      this.#transfers.delete(request);
-      core.call("handleRefusal", request, response.status, getField("Vaselka-Reason"));
-      return;
-    }
-    // The core takes the time to the headers for a round trip.
-    if (!earlyResponse) core.call("handleHeaders", request, response.status);
-    const body = await (isPlaylist ? response.text() : this.#readMedia(request, response));
+    if (response.status !== 200) this.#transfers.delete(id);
+    // A router may be much nearer than the edges, so its answer is no sample of their round trip.
+    this.core.handleResponse(id, response.status, response.headers, kind === "multivariant");
+    if (response.status !== 200) return;
+    const body = await (isMedia ? this.#readMedia(id, response) : response.text());
     signal.throwIfAborted();
-    this.#transfers.delete(request);
-    if (typeof body !== "string") {
-      this.#bodies.set(request, body);
-      core.call("handleComplete", request, body.length);
-    } else if (isMultivariant) {
-      core.call("handleMultivariant", request, body, response.url);
-    } else {
-      core.call("handlePlaylist", request, body, getField("Server-Timing"), getField("CMSD-Dynamic"));
-    }
+    this.#transfers.delete(id);
+    if (kind === "playlist") this.#observer.handleDelivery();
+    if (typeof body === "string") return this.core.handlePlaylist(id, body, response.url);
+    this.#bodies.set(id, body);
+    this.core.handleComplete(id, body.length);
   }
 
   async #readMedia(request: number, response: Response): Promise<Uint8Array<ArrayBuffer>> {
@@ -102,7 +86,8 @@ export class FetchDriver implements Driver {
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
       chunks.set(byteCount, result.value);
       byteCount += result.value.length;
-      this.#core.call("handleProgress", request, byteCount);
+      this.core.handleProgress(request, byteCount);
+      this.#observer.handleDelivery();
     }
     const body = new Uint8Array(byteCount);
     chunks.forEach((chunk, offset) => body.set(chunk, offset));

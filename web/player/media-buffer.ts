@@ -1,110 +1,103 @@
-// Appends parts to a media element, and maps between their positions, their dates and the element's time.
+// Appends parts to a media element, and maps between their positions, their dates and the element's time. That time has
+// no holes: after skipped or lost media, a part starts where the previous one ends, so the element needs no seek.
 
+import { countTracks, readTiming } from "./boxes.js";
+import type { DecodedPart, Rung } from "./core/index.js";
 import { SourceWriter } from "./source-writer.js";
 
-export interface Rung {
-  name: string;
-  bitrate: number;
-  codecs: string;
-  initSection: Uint8Array<ArrayBuffer>;
-}
+type Position = Pick<DecodedPart, "sequence" | "partIndex">;
 
-export interface Position {
-  sequence: number;
-  partIndex: number;
-}
-
-export interface ListedPart extends Position {
-  /** The capture date of the first frame, in Unix milliseconds. */
-  date: number;
-}
-
-export interface BufferedPart extends ListedPart {
+interface Format {
   rung: Rung;
-  /** The element's time at the first frame, in seconds. */
-  time: number;
+  initSection: Uint8Array<ArrayBuffer>;
+  /** One entry for each track. */
+  codecs: string[];
 }
 
-const timescale = 90000;
+export interface BufferedPart extends DecodedPart {
+  format: Format;
+  /** The element's time at the first frame, and after the last, in seconds. */
+  time: number;
+  endTime: number;
+}
+
+export interface BufferObserver {
+  handleNewSource(): void;
+  /** Reports that another rung has replaced the segment that starts at time. */
+  handleReplacement(time: number): void;
+}
+
 /** The first part starts here, so that rounding never puts its keyframe before 0. */
 const firstTimeSeconds = 0.001;
 const backBufferSeconds = 10;
+const defaultAudioCodec = "mp4a.40.2";
 
-export function comparePositions(a: Position, b: Position): number {
+function comparePositions(a: Position, b: Position): number {
   return a.sequence - b.sequence || a.partIndex - b.partIndex;
 }
 
-/** Returns the seconds in the tfdt box of a fragment's first track. */
-function readDecodeTime(data: Uint8Array): number {
-  const view = new DataView(data.buffer, data.byteOffset, data.length);
-  let offset = 0;
-  for (const type of ["moof", "traf", "tfdt"]) {
-    while (String.fromCharCode(...data.subarray(offset + 4, offset + 8)) !== type) offset += Math.max(8, view.getUint32(offset));
-    offset += 8;
-  }
-  return Number(view.getBigUint64(offset + 4)) / timescale;
-}
-
-function countTracks(rung: Rung): number {
-  return rung.codecs.split(",").length;
-}
-
 export class MediaBuffer {
-  /** The start of a segment that was replaced by another rung's. A decoder that has read from it needs a seek. */
-  replacedTime?: number;
-
   #video;
+  #observer;
   #writer?: SourceWriter;
+  /** The element's time minus the decode time, in the newest segment. */
   #offsetSeconds = 0;
-  #rungs = new Map<string, Rung>();
+  /** It is keyed by rung name. */
+  #formats = new Map<string, Format>();
   /** In ascending order of position and of time. */
   #parts: BufferedPart[] = [];
   /** The start of the newest segment on another rung. It is appended only once it extends the buffer. */
   #repeatedData: Uint8Array<ArrayBuffer>[] = [];
 
-  constructor(video: HTMLVideoElement) {
+  constructor(video: HTMLVideoElement, observer: BufferObserver) {
     this.#video = video;
+    this.#observer = observer;
   }
 
-  get error(): { message: string } | undefined {
-    return this.#writer && (this.#video.error ?? this.#writer.error);
+  /** It is set once the browser has refused an operation, as it does for an unsupported codec. */
+  get error(): Error | undefined {
+    return this.#writer?.error;
   }
 
-  /** Removes the picture and all media. */
+  /** Forgets all media. The next part attaches a new source. */
   clear(): void {
-    this.#rungs.clear();
-    this.#parts = [];
-    this.#writer = undefined;
-    this.#video.removeAttribute("src");
-    this.#video.load();
+    this.#formats.clear();
+    [this.#parts, this.#writer] = [[], undefined];
   }
 
-  addRung(rung: Rung): void {
-    const known = this.#rungs.get(rung.name)?.initSection;
-    if (!known?.every((byte, index) => byte === rung.initSection[index])) this.#rungs.set(rung.name, rung);
+  addInitSection(rung: Rung, initSection: Uint8Array<ArrayBuffer>): void {
+    if (this.#formats.get(rung.name)?.initSection.every((byte, index) => byte === initSection[index])) return;
+    // A host may have added or removed audio since the multivariant playlist listed the codecs.
+    const codecs = [...rung.codecs.split(","), defaultAudioCodec].slice(0, countTracks(initSection));
+    this.#formats.set(rung.name, { rung, initSection, codecs });
   }
 
   /** Parts come in decoding order. After a refetch, the positions of one or more segments repeat. */
-  addPart(rungName: string, listed: ListedPart, data: Uint8Array<ArrayBuffer>): void {
-    const [rung, decodeTime] = [this.#rungs.get(rungName)!, readDecodeTime(data)];
+  addPart(rung: Rung, part: DecodedPart, data: Uint8Array<ArrayBuffer>): void {
+    const [format, { decodeTime, duration }] = [this.#formats.get(rung.name)!, readTiming(data)];
     let last = this.#parts.at(-1);
-    if (listed.partIndex === 0) this.#repeatedData = [];
-    if (last && comparePositions(listed, last) <= 0) {
+    if (part.partIndex === 0) this.#repeatedData = [];
+    if (last && comparePositions(part, last) <= 0) {
       this.#repeatedData.push(data);
       return;
     }
-    // A source can neither gain nor lose a track, and a new timeline may start at an earlier time.
-    if (!this.#writer || !last || countTracks(rung) !== countTracks(last.rung) || decodeTime + this.#offsetSeconds <= last.time) {
-      this.#offsetSeconds = firstTimeSeconds - decodeTime;
-      this.#writer = new SourceWriter(this.#video, rung.codecs, this.#offsetSeconds);
-      [this.#parts, last] = [[], undefined];
+    // A source can neither gain nor lose a track.
+    if (!this.#writer || format.codecs.length !== last?.format.codecs.length) {
+      [this.#writer, this.#parts, last] = [new SourceWriter(this.#video, format.codecs), [], undefined];
+      this.#observer.handleNewSource();
     }
-    if (rung !== last?.rung) {
-      this.#writer.appendData(rung.initSection);
-      if (listed.sequence === last?.sequence) this.#replaceSegment(this.#writer, listed.sequence, rung);
+    const offsetSeconds = (last?.endTime ?? firstTimeSeconds) - decodeTime;
+    if (!last || (part.sequence !== last.sequence && Math.abs(offsetSeconds - this.#offsetSeconds) > firstTimeSeconds)) {
+      this.#offsetSeconds = offsetSeconds;
+      this.#writer.setTimestampOffset(offsetSeconds);
+    }
+    if (format !== last?.format) {
+      this.#writer.appendData(format.initSection);
+      if (part.sequence === last?.sequence) this.#replaceSegment(this.#writer, part.sequence, format);
     }
     this.#writer.appendData(data);
-    this.#parts.push({ ...listed, rung, time: decodeTime + this.#offsetSeconds });
+    const time = decodeTime + this.#offsetSeconds;
+    this.#parts.push({ ...part, format, time, endTime: time + duration });
     this.#trimBackBuffer(this.#writer);
   }
 
@@ -113,19 +106,21 @@ export class MediaBuffer {
   }
 
   findDisplayedPart(): BufferedPart | undefined {
-    return this.#parts.findLast((part) => part.time <= this.#video.currentTime + firstTimeSeconds);
+    const { currentTime } = this.#video;
+    return this.#parts.findLast((part) => part.time <= currentTime + firstTimeSeconds);
   }
 
-  #replaceSegment(writer: SourceWriter, sequence: number, rung: Rung): void {
+  #replaceSegment(writer: SourceWriter, sequence: number, format: Format): void {
     const replaced = this.#parts.filter((part) => part.sequence === sequence);
     for (const data of this.#repeatedData.splice(0)) writer.appendData(data);
-    for (const part of replaced) part.rung = rung;
-    this.replacedTime = replaced[0].time;
+    for (const part of replaced) part.format = format;
+    this.#observer.handleReplacement(replaced[0].time);
   }
 
   /** A removal extends to the next keyframe, so it ends just before one that has been displayed. */
   #trimBackBuffer(writer: SourceWriter): void {
-    const index = this.#parts.findLastIndex((part) => part.partIndex === 0 && part.time < this.#video.currentTime - backBufferSeconds);
+    const { currentTime } = this.#video;
+    const index = this.#parts.findLastIndex((part) => part.partIndex === 0 && part.time < currentTime - backBufferSeconds);
     if (index < 1 || this.#parts[index].time - this.#parts[0].time < backBufferSeconds) return;
     writer.removeBefore(this.#parts[index - 1].time);
     this.#parts.splice(0, index);

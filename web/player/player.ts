@@ -1,17 +1,17 @@
-import { Core, type CoreStatus } from "./core.js";
-import { selectCues, type Cue } from "./cues.js";
-import { FetchDriver } from "./fetch-driver.js";
-import { MediaBuffer } from "./media-buffer.js";
-import { displayDelayMs, findBufferedRange, Playhead, resumeBufferMs } from "./playhead.js";
-import { playPreview } from "./preview.js";
+import { Activity } from "./activity.js";
+import { deadlineMs, selectCues, type Cue } from "./cues.js";
+import { findBufferedRange } from "./element-controller.js";
+import { NativePlayback } from "./native-playback.js";
+import type { Playback, PlaybackObserver } from "./playback.js";
 import { Reporter } from "./reporter.js";
+import { SourcePlayback } from "./source-playback.js";
 import { MediaSourceClass } from "./source-writer.js";
 import type { State, Status } from "./status.js";
 
 export interface PlayerOptions {
   /** In bit/s, for a small screen or a data saver. */
   maxBitrate?: number;
-  /** The location of core.wasm. The default is beside this module. */
+  /** @deprecated It is ignored, because the module loads no other file. */
   coreURL?: string | URL;
 }
 
@@ -19,7 +19,7 @@ const updateIntervalMs = 25;
 /** The mean time before a new start after an end or a failure. */
 const restartDelayMs = 2000;
 /** A shorter wait, such as a seek, is not shown as buffering. */
-const minStallMs = 150;
+const minStallMs = 200;
 
 function resolveURL(reference: string): string {
   const url = new URL(reference, location.href);
@@ -29,25 +29,13 @@ function resolveURL(reference: string): string {
   return url.href;
 }
 
-function isSameChannel(...playlistURLs: string[]): boolean {
-  return new Set(playlistURLs.map((url) => new URL(url).pathname.split("/").at(-2))).size === 1;
-}
-
 /** Plays Vaselka Live channels in a video element. It dispatches `statechange` when `state` changes. */
 export class Player extends EventTarget {
   #video;
-  #options;
-  #buffer;
-  #playhead;
-  #driver;
-  #core = new Core();
+  #playback: Playback;
+  #activity;
   #reporter = new Reporter();
   #lifetime = new AbortController();
-  #preview?: AbortController;
-  #coreLoad?: Promise<void>;
-  #isCoreReady = false;
-  /** It is undefined until the core has first started. */
-  #coreStatus?: CoreStatus;
   #url = "";
   #nextURL = "";
   #state: State = "connecting";
@@ -55,24 +43,27 @@ export class Player extends EventTarget {
   #idleState: State = "connecting";
   #errorMessage = "";
   #isRunning = false;
-  #updateTimer?: number;
-  #restartTimer?: number;
-  #progressTime?: number;
+  /** It runs the next update of a running session, or starts a new session. */
+  #timer?: number;
   #stallCount = 0;
-  /** The date on the capture clock minus performance.now(). */
-  #liveDateOffsetMs?: number;
+  /** The element's time at the last update. */
+  #mediaTime = 0;
+  /** When the picture last moved. It is undefined before the first frame. */
+  #progressTime?: number;
+  /** When the picture last moved, or had no media to move to. */
+  #healthyTime = 0;
+  /** When an edge last delivered anything. */
+  #deliveryTime = 0;
 
   constructor(video: HTMLVideoElement, options: PlayerOptions = {}) {
     super();
     const { signal } = this.#lifetime;
+    const observer: PlaybackObserver = { fetchPlaylist: this.#fetchPlaylist, handleDelivery: () => (this.#deliveryTime = performance.now()) };
     this.#video = video;
-    this.#options = { ...options };
-    this.#buffer = new MediaBuffer(video);
-    this.#playhead = new Playhead(video, this.#buffer, signal);
-    this.#driver = new FetchDriver(this.#core, this.#buffer, { fetchPlaylist: this.#fetchPlaylist, handlePlaylistResponse: this.#handlePlaylistResponse });
-    video.addEventListener("loadstart", () => this.#startElement(), { signal });
-    for (const type of ["play", "pause", "volumechange"]) video.addEventListener(type, () => this.#updateActivity(), { signal });
-    document.addEventListener("visibilitychange", () => this.#updateActivity(), { signal });
+    this.#playback = MediaSourceClass ? new SourcePlayback(video, observer, signal) : new NativePlayback(video, observer);
+    this.#activity = new Activity(video, this.#updateActivity, signal);
+    this.setMaxBitrate(options.maxBitrate ?? 0);
+    addEventListener("online", () => this.#isReconnecting() && this.#startSession(), { signal });
   }
 
   get state(): State {
@@ -83,25 +74,19 @@ export class Player extends EventTarget {
   load(url: string): void {
     [this.#url, this.#nextURL] = [resolveURL(url), ""];
     this.#clearPicture("connecting");
-    if (!MediaSourceClass) {
-      // iPhones before iOS 17.1 play HLS only by themselves.
-      this.#video.src = this.#url;
-      this.#setState("live");
-    } else if (this.#isWatched()) {
-      this.#startSession();
-    }
+    this.#activity.clearPause();
+    if (this.#activity.isWatched) this.#startSession();
   }
 
-  /** Keeps the start of another channel ready for load, while the link has room for it. The empty URL ends that. */
+  /** Keeps the start of another channel ready for load, while the link has spare capacity. The empty URL ends that. */
   prefetch(url: string): void {
     this.#nextURL = url && resolveURL(url);
-    if (this.#coreStatus && this.#isRunning) this.#core.call("prefetch", this.#nextURL);
+    if (this.#isRunning) this.#playback.prefetch?.(this.#nextURL);
   }
 
   /** Limits the bitrate from the next segment on. 0 removes the limit. */
   setMaxBitrate(bitrate: number): void {
-    this.#options.maxBitrate = bitrate;
-    if (this.#coreStatus) this.#core.call("setMaxBitrate", bitrate);
+    this.#playback.setMaxBitrate?.(bitrate);
   }
 
   /** Ends all requests, and releases the element. */
@@ -112,177 +97,107 @@ export class Player extends EventTarget {
   }
 
   getStatus(): Status {
-    const [{ currentTime }, part, core] = [this.#video, this.#buffer.findDisplayedPart(), this.#coreStatus];
-    const [captureDate, liveDate] = [part && part.date + 1000 * (currentTime - part.time), this.#getLiveDate()];
+    const [{ currentTime }, status] = [this.#video, this.#playback.getStatus()];
+    const { frameDate, liveDate, rung } = status;
     return {
-      state: this.#state, captureDate, rungName: part?.rung.name, bitrate: part?.rung.bitrate,
-      latencySeconds: captureDate && liveDate && (liveDate - captureDate) / 1000, isLatencyEstimated: !core?.isSourceDelayMeasured,
+      state: this.#state, captureDate: frameDate, rungName: rung?.name, bitrate: rung?.bitrate,
+      latencySeconds: frameDate && liveDate && (liveDate - frameDate) / 1000, isLatencyEstimated: !status.isSourceDelayMeasured,
+      sourceDelaySeconds: status.sourceDelayMs / 1000, isReconnecting: this.#isReconnecting(),
       bufferSeconds: (findBufferedRange(this.#video, currentTime)?.end ?? currentTime) - currentTime,
-      stallCount: this.#stallCount, throughput: core?.throughput ?? 0, edge: core?.server ?? "", errorMessage: this.#errorMessage,
+      stallCount: this.#stallCount, throughput: status.throughput ?? 0, edge: status.server, errorMessage: this.#errorMessage,
     };
   }
 
-  /** Returns the cues to display now. A paused player has none, because it would not learn of their changes. */
+  /** Returns the cues to display now. A paused or reconnecting player has none, because it would not learn of their changes. */
   getCues(): Cue[] {
-    const liveDate = this.#getLiveDate();
-    return liveDate && this.#coreStatus ? selectCues(this.#coreStatus.cues, this.getStatus().captureDate ?? 0, liveDate) : [];
+    const { cues, frameDate = 0, liveDate } = this.#playback.getStatus();
+    return liveDate && this.#isRunning && !this.#isReconnecting() ? selectCues(cues, frameDate, liveDate) : [];
   }
 
-  #getLiveDate(): number | undefined {
-    return this.#liveDateOffsetMs && this.#liveDateOffsetMs + performance.now();
+  /** After deadlineMs, a change of a cue may be due that the player has not heard of. */
+  #isReconnecting(): boolean {
+    return this.#isRunning && performance.now() > this.#deliveryTime + deadlineMs;
   }
 
-  /** A prefetch is no viewing, and has no report. */
-  #fetchPlaylist = (url: string, signal?: AbortSignal) =>
-    this.#reporter.fetchPlaylist(url, isSameChannel(url, this.#url) ? this.getStatus() : undefined, signal);
-
-  #handlePlaylistResponse = ({ url, status, headers }: Response) => {
-    if (!isSameChannel(url, this.#url)) return;
-    if (status === 403 || headers.get("Vaselka-Reason") === "no-such-channel") {
+  /** A prefetch is no viewing: it has no report, and its refusal changes no state. */
+  #fetchPlaylist = async (url: string, signal: AbortSignal, isPrefetch = false): Promise<Response> => {
+    const response = await this.#reporter.fetchPlaylist(url, signal, isPrefetch);
+    const isRouter = url.split("?")[0] === this.#url.split("?")[0];
+    if (isPrefetch || !(response.status === 403 || (response.status === 404 && isRouter))) return response;
+    const message = (await response.text()).trim();
+    signal.throwIfAborted();
+    if (response.status === 403 || response.headers.get("Vaselka-Reason") === "no-such-channel") {
       this.#stopSession();
-      this.#clearPicture(status === 403 ? "refused" : "missing");
-    } else if (status === 404 && url.split("?")[0] === this.#url.split("?")[0]) {
-      this.#restartLater(this.#progressTime || this.#idleState === "ended" ? "ended" : "offline");
+      this.#clearPicture(response.status === 403 ? "refused" : "missing", message);
+    } else {
+      this.#restartLater(this.#progressTime || this.#idleState === "ended" || this.#state === "away" ? "ended" : "offline");
     }
+    return response;
   };
 
-  /** A browser may refuse sound before the first gesture, and even a silent picture when it saves power. */
-  #startElement(): void {
-    this.#video.play().catch((error: Error) => {
-      if (error.name !== "NotAllowedError") return;
-      if (this.#video.muted) return this.#updateActivity();
-      this.#video.muted = true;
-      this.#startElement();
-    });
-  }
-
-  #isWatched(): boolean {
-    const video = this.#video;
-    const isPerceptible = !document.hidden || !video.muted || document.pictureInPictureElement === video;
-    return isPerceptible && !(video.paused && video.src);
-  }
-
   /** Downloads only for a viewer who sees or hears the result, and returns to live afterwards. */
-  #updateActivity(): void {
+  #updateActivity = (): void => {
     if (!this.#url || this.#idleState === "missing" || this.#idleState === "refused") return;
-    if (!this.#isWatched()) {
+    if (!this.#activity.isWatched) {
       this.#stopSession();
       this.#setState("paused");
-    } else if (!MediaSourceClass) {
-      this.#setState("live");
     } else if (!this.#isRunning) {
       this.#startSession();
     }
-  }
+  };
 
   #startSession(): void {
-    clearTimeout(this.#restartTimer);
-    this.#preview?.abort();
     this.#isRunning = true;
-    this.#reporter.restartJoin();
-    if (this.#isCoreReady) this.#startCore([]);
-    else void this.#startWithoutCore();
+    this.#deliveryTime = this.#healthyTime = performance.now();
+    this.#reporter.restartJoin(this.getStatus());
+    this.#playback.load(this.#url);
+    this.#playback.prefetch?.(this.#nextURL);
     this.#update();
   }
 
-  #startCore(earlyResponses: Promise<Response>[]): void {
-    this.#driver.earlyResponses = earlyResponses;
-    this.#core.call("start", this.#url, Math.random() * 2 ** 32, displayDelayMs, resumeBufferMs);
-    this.#core.call("setMaxBitrate", this.#options.maxBitrate ?? 0);
-    this.#core.call("prefetch", this.#nextURL);
-    this.#coreStatus = this.#core.getStatus();
-  }
-
-  /**
-   * The preview and the loading of a cached core race. A core that is ready before the first media playlist takes over
-   * the requests. Otherwise the preview fills the buffer first, and only then is an uncached core downloaded.
-   */
-  async #startWithoutCore(): Promise<void> {
-    const { signal } = (this.#preview = new AbortController());
-    const responses: Promise<Response>[] = [];
-    let answerCount = 0;
-    const fetchPlaylist = async (url: string) => {
-      const request = this.#fetchPlaylist(url);
-      if (answerCount < 2) responses.push(request);
-      const response = await request;
-      signal.throwIfAborted();
-      answerCount++;
-      this.#handlePlaylistResponse(response);
-      return response.clone();
-    };
-    const preview = new Promise<void>((onBuffered) => {
-      const options = { buffer: this.#buffer, signal, fetchPlaylist, onBuffered };
-      fetchPlaylist(this.#url).then((response) => playPreview(response, options)).then(onBuffered, () => onBuffered());
-    });
-    await this.#loadCore({ cache: "only-if-cached", mode: "same-origin" }).catch(() => {});
-    try {
-      if (!this.#isCoreReady || answerCount > 1) {
-        await preview;
-        await this.#loadCore({ priority: "low" });
-        responses.length = 1;
-      }
-      signal.throwIfAborted();
-      this.#preview.abort();
-      this.#startCore(responses);
-    } catch (error) {
-      if (!signal.aborted) this.#restartLater("failed", (error as Error).message);
-    }
-  }
-
-  /** Concurrent calls share one attempt. */
-  #loadCore(options: RequestInit): Promise<void> {
-    const url = this.#options.coreURL ?? new URL("./core.wasm", import.meta.url);
-    this.#coreLoad ??= this.#core.instantiate(fetch(url, { ...options, signal: this.#lifetime.signal }), this.#driver).then(() => {
-      this.#isCoreReady = true;
-    }, (error) => {
-      this.#coreLoad = undefined;
-      throw error;
-    });
-    return this.#coreLoad;
-  }
-
   #stopSession(): void {
-    clearTimeout(this.#updateTimer);
-    clearTimeout(this.#restartTimer);
-    this.#preview?.abort();
-    if (this.#isRunning && this.#coreStatus) this.#core.call("stop");
-    [this.#isRunning, this.#liveDateOffsetMs] = [false, undefined];
+    clearTimeout(this.#timer);
+    this.#playback.stop();
+    this.#isRunning = false;
   }
 
   #restartLater(state: State, errorMessage = ""): void {
     this.#stopSession();
     this.#clearPicture(state, errorMessage);
     // The viewers of one channel must not return at once.
-    this.#restartTimer = setTimeout(() => this.#updateActivity(), restartDelayMs * (0.5 + Math.random()));
+    this.#timer = setTimeout(this.#updateActivity, restartDelayMs * (0.5 + Math.random()));
   }
 
   #clearPicture(state: State, errorMessage = ""): void {
-    this.#buffer.clear();
-    [this.#idleState, this.#errorMessage, this.#progressTime, this.#liveDateOffsetMs] = [state, errorMessage, undefined, undefined];
+    this.#playback.clear();
+    this.#video.removeAttribute("src");
+    this.#video.load();
+    [this.#idleState, this.#errorMessage, this.#progressTime] = [state, errorMessage, undefined];
     this.#setState(state);
   }
 
   #update = (): void => {
-    clearTimeout(this.#updateTimer);
-    const [video, now, error] = [this.#video, performance.now(), this.#buffer.error];
-    if (error) return this.#restartLater("failed", error.message);
-    let delayMs = updateIntervalMs;
-    if (this.#coreStatus) {
-      if (this.#core.call("getWakeDelay") <= 0) this.#core.call("handleTimer");
-      delayMs = Math.min(delayMs, Math.ceil(this.#core.call("getWakeDelay")));
-      const status = (this.#coreStatus = this.#core.getStatus());
-      if (status.state === "ended") return this.#restartLater("ended");
-      if (status.state !== "starting") this.#liveDateOffsetMs = status.liveDate - now;
-      const part = this.#buffer.findPart(status);
-      if (part && status.rate > 0) this.#playhead.follow(part.time + status.offsetMs / 1000, status.rate);
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(this.#update, Math.min(updateIntervalMs, Math.ceil(this.#playback.update())));
+    const [now, { hasEnded, hasMedia, isHostAway, error = this.#video.error }] = [performance.now(), this.#playback.getStatus()];
+    if (this.#detectProgress()) [this.#progressTime, this.#errorMessage] = [now, ""];
+    if (this.#progressTime === now || !hasMedia) this.#healthyTime = now;
+    if (hasEnded) return this.#restartLater("ended");
+    if (error || now > this.#healthyTime + this.#playback.progressTimeoutMs) {
+      return this.#restartLater("failed", error?.message || "the browser does not play the media");
     }
-    this.#updateTimer = setTimeout(this.#update, delayMs);
-    if (video.readyState >= video.HAVE_FUTURE_DATA && !video.seeking) [this.#progressTime, this.#errorMessage] = [now, ""];
-    if (this.#coreStatus?.isHostAway) this.#setState("away");
+    if (isHostAway && !this.#isReconnecting()) this.#setState("away");
     else if (this.#progressTime === undefined) this.#setState(this.#idleState);
     else this.#setState(now - this.#progressTime < minStallMs ? "live" : "buffering");
     this.#reporter.addSample(this.getStatus());
   };
+
+  /** readyState alone does not tell: WebKit keeps it while a change of rate stops the picture. */
+  #detectProgress(): boolean {
+    const [video, previousTime] = [this.#video, this.#mediaTime];
+    this.#mediaTime = video.currentTime;
+    return video.currentTime > previousTime && !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
+  }
 
   #setState(state: State): void {
     if (state === this.#state) return;

@@ -22,25 +22,30 @@ export class Reporter {
   #watchedMs = 0;
   #onTimeMs = 0;
   #hasStalled = false;
+  /** The newest sample. */
+  #status?: Status;
 
-  restartJoin(): void {
+  restartJoin(status: Status): void {
+    this.#status = status;
     this.#joinTime = this.#sampleTime = performance.now();
   }
 
-  addSample({ state, latencySeconds = Infinity }: Status): void {
-    const now = performance.now();
+  addSample(status: Status): void {
+    const [{ state, latencySeconds = Infinity }, now] = [status, performance.now()];
     const elapsedMs = now - this.#sampleTime;
-    this.#sampleTime = now;
+    [this.#status, this.#sampleTime] = [status, now];
+    // A browser's own client may not tell the frame's date, and then the time counts neither way.
+    if (state === "live" && latencySeconds === Infinity) return;
     this.#hasStalled ||= state === "buffering";
     if (state === "live" || state === "buffering" || (state === "connecting" && now > this.#joinTime + joinGraceMs)) this.#watchedMs += elapsedMs;
     if (state === "live" && 1000 * latencySeconds <= deadlineMs) this.#onTimeMs += elapsedMs;
   }
 
-  /** Reports status, if given, once per interval to an edge. A router always gets it, and so counts viewers who reach no edge. */
-  fetchPlaylist(url: string, status?: Status, signal?: AbortSignal): Promise<Response> {
+  /** Reports once per interval to an edge. A router always gets a report, and so counts viewers who reach no edge. */
+  fetchPlaylist(url: string, signal: AbortSignal, isPrefetch: boolean): Promise<Response> {
     const [now, watchedMs, onTimeMs, options] = [performance.now(), this.#watchedMs, this.#onTimeMs, { ...requestOptions, signal }];
-    const [isRouter, session] = [url.includes("/index.m3u8"), `sid="${this.#sessionID}"`];
-    if (!status || (!isRouter && now < this.#reportTime + reportIntervalMs)) {
+    const [isRouter, status, session] = [url.includes("/index.m3u8"), this.#status, `sid="${this.#sessionID}"`];
+    if (!status || isPrefetch || (!isRouter && now < this.#reportTime + reportIntervalMs)) {
       // Without TLS a browser uses several connections, which only the session ID makes one viewer.
       return fetch(url.startsWith("http:") ? addMembers(url, [session]) : url, options);
     }

@@ -1,8 +1,8 @@
 // One MediaSource with one SourceBuffer, which accepts only one operation at a time.
 
+export const { ManagedMediaSource } = globalThis as { ManagedMediaSource?: typeof MediaSource };
 /** iPhones have only the managed kind. It is undefined in a browser without either. */
-export const MediaSourceClass: typeof MediaSource | undefined =
-  (globalThis as { ManagedMediaSource?: typeof MediaSource }).ManagedMediaSource ?? globalThis.MediaSource;
+export const MediaSourceClass: typeof MediaSource | undefined = ManagedMediaSource ?? globalThis.MediaSource;
 
 export class SourceWriter {
   /** Set once the browser has refused an operation, as it does for an unsupported codec. */
@@ -13,11 +13,10 @@ export class SourceWriter {
   #operations: ((buffer: SourceBuffer) => void)[] = [];
   #type;
 
-  /** Attaches a new source to video. offsetSeconds is added to every timestamp. */
-  constructor(video: HTMLVideoElement, codecs: string, offsetSeconds: number) {
+  /** Attaches a new source to video. */
+  constructor(video: HTMLVideoElement, codecs: string[]) {
     const url = URL.createObjectURL(this.#source);
-    this.#type = `video/mp4; codecs="${codecs}"`;
-    this.#operations.push((buffer) => (buffer.timestampOffset = offsetSeconds));
+    this.#type = `video/mp4; codecs="${codecs.join()}"`;
     this.#source.addEventListener("sourceopen", () => {
       URL.revokeObjectURL(url);
       this.#runOperations();
@@ -25,6 +24,11 @@ export class SourceWriter {
     // Without this, a ManagedMediaSource does not open.
     video.disableRemotePlayback = true;
     video.src = url;
+  }
+
+  /** Adds offsetSeconds to the timestamps of later data. */
+  setTimestampOffset(offsetSeconds: number): void {
+    this.#operations.push((buffer) => (buffer.timestampOffset = offsetSeconds));
   }
 
   appendData(data: Uint8Array<ArrayBuffer>): void {

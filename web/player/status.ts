@@ -4,7 +4,7 @@
  * - `away`: the broadcast continues, but its host sends no media.
  * - `ended`, `offline`: the broadcast has ended, or the channel has none. Playback starts with the next one.
  * - `missing`, `refused`: the channel does not exist, or needs a valid token. The player has stopped.
- * - `failed`: the player or the media cannot be loaded. It keeps trying.
+ * - `failed`: the browser cannot play the media. The player keeps trying.
  */
 export type State = "connecting" | "live" | "buffering" | "paused" | "away" | "ended" | "offline" | "missing" | "refused" | "failed";
 
@@ -17,6 +17,10 @@ export interface Status {
   latencySeconds?: number;
   /** The encoder reports no capture times, so the latency rests on the channel's setting of the source delay. */
   isLatencyEstimated: boolean;
+  /** From capture to ingest. It grows when the host's uplink is too slow. */
+  sourceDelaySeconds: number;
+  /** No edge has delivered anything for 3 s. */
+  isReconnecting: boolean;
   rungName?: string;
   /** The rung's nominal rate in bit/s. */
   bitrate?: number;
@@ -26,6 +30,6 @@ export interface Status {
   throughput: number;
   /** The origin of the edge in use, or "". */
   edge: string;
-  /** The cause of the state `failed`, or "". */
+  /** The cause of the state `failed`, `missing` or `refused`, or "". */
   errorMessage: string;
 }

@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { selectCues, type ListedCue } from "../player/cues.js";
+import type { ListedCue } from "../player/core/index.js";
+import { selectCues } from "../player/cues.js";
 
 const deal: ListedCue = {
   id: "shirt", firstStartDate: 10000, startDate: 10000, plannedEndDate: 70000, endDate: 70000, endReason: "", attributes: { price: "29" },

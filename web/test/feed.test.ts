@@ -12,6 +12,12 @@ test("each channel of a feed has only its own token, also after a reload", () =>
   assert.equal(reloaded.channels[reloaded.index].playlistURL, channels[2].playlistURL);
 });
 
+test("a reload after a swipe keeps the first channel and its token, in any letter case", () => {
+  const { channels } = parseFeed(new URL("https://live.example/watch/Shop?token=S&feed=Garden:G"));
+  assert.equal(channels[0].playlistURL, "/t/S/live/shop/index.m3u8");
+  assert.deepEqual(parseFeed(new URL(channels[1].pageURL)), { channels, index: 1 });
+});
+
 test("an unlisted channel comes first, and a name stays one path segment", () => {
   const { channels } = parseFeed(new URL("https://live.example/watch/shop/?feed=../x"));
   assert.deepEqual(channels.map((channel) => channel.playlistURL), ["/live/shop/index.m3u8", "/live/..%2Fx/index.m3u8"]);

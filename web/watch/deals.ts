@@ -3,6 +3,7 @@ import type { Cue } from "../player/index.js";
 
 /** What the list shows, apart from the countdowns. */
 let renderedContent = "";
+let newestID: string | undefined;
 
 function formatCountdown(remainingSeconds: number): string {
   const seconds = Math.ceil(remainingSeconds);
@@ -10,14 +11,15 @@ function formatCountdown(remainingSeconds: number): string {
   return fields.join(":").replace(/^(00:)?0?/, "");
 }
 
-/** Rebuilds the list only when a deal changes, so that a screen reader announces each change once. */
-export function renderDeals(cues: Cue[]): void {
-  const list = getElement("deals");
+/** Lists the newest deal first. It rebuilds the list only when a deal changes, so that a screen reader announces each change once. */
+export function renderDeals(runningCues: Cue[]): void {
+  const [list, cues] = [getElement("deals"), [...runningCues].reverse()];
+  if (newestID !== cues[0]?.id) [newestID, list.scrollLeft] = [cues[0]?.id, 0];
   const deals = cues.map(({ id, attributes, isSoldOut }) => ({ title: attributes.title ?? id, price: attributes.price ?? "", isSoldOut }));
   if (renderedContent !== JSON.stringify(deals)) {
     renderedContent = JSON.stringify(deals);
     list.replaceChildren(...deals.map(({ title, price, isSoldOut }) => createElement("li", isSoldOut ? "sold-out" : "",
-      createElement("div", "", createElement("h2", "", title), createElement("p", "", price)),
+      createElement("h2", "", title), createElement("p", "", price),
       Object.assign(createElement("span", ""), { role: isSoldOut ? null : "timer" }))));
   }
   list.querySelectorAll("span").forEach((countdown, index) => {

@@ -9,7 +9,7 @@ export interface Channel {
   thumbnailURL: string;
 }
 
-function describeChannel(currentURL: URL, name: string, token?: string | null): Channel {
+function describeChannel(currentURL: URL, name: string, token: string): Channel {
   const page = new URL(pagePathPrefix + encodeURIComponent(name) + currentURL.search, currentURL);
   if (token) page.searchParams.set("token", token);
   else page.searchParams.delete("token");
@@ -19,11 +19,18 @@ function describeChannel(currentURL: URL, name: string, token?: string | null): 
   return { name, pageURL: page.href, playlistURL: `${directory}index.m3u8${query}`, thumbnailURL: `${directory}thumbnail.jpg` };
 }
 
-/** Returns the feed, which starts with the path's channel unless it lists it, and that channel's index. */
+/** Returns the feed, which starts with the path's channel unless it lists it, and that channel's index. Names may be in any case. */
 export function parseFeed(url: URL): { channels: Channel[]; index: number } {
-  const name = url.pathname.slice(pagePathPrefix.length).replace(/\/$/, "");
-  const entries = (url.searchParams.get("feed") ?? "").split(",").map((entry) => entry.trim().split(":")).filter(([listed]) => listed);
-  if (!entries.some(([listed]) => listed === name)) entries.unshift([name]);
-  const channels = entries.map(([listed, token]) => describeChannel(url, listed, token ?? (listed === name ? url.searchParams.get("token") : null)));
-  return { channels, index: channels.findIndex((channel) => channel.name === name) };
+  const currentName = url.pathname.slice(pagePathPrefix.length).replace(/\/$/, "").toLowerCase();
+  const entries = (url.searchParams.get("feed") ?? "").split(",").flatMap((entry) => {
+    const [name, token = ""] = entry.trim().split(":");
+    return name ? { name: name.toLowerCase(), token } : [];
+  });
+  if (!entries.some(({ name }) => name === currentName)) entries.unshift({ name: currentName, token: "" });
+  const index = entries.findIndex(({ name }) => name === currentName);
+  entries[index].token ||= url.searchParams.get("token") ?? "";
+  // Each page's URL lists the whole feed, so that a reload after a swipe loses no channel and no token.
+  const feedURL = new URL(url);
+  feedURL.searchParams.set("feed", entries.map(({ name, token }) => (token ? `${name}:${token}` : name)).join());
+  return { channels: entries.map(({ name, token }) => describeChannel(feedURL, name, token)), index };
 }

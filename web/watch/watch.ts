@@ -1,32 +1,18 @@
 // The watch page.
 
 import { getElement, setText } from "../assets/dom.js";
-import { Player, type State } from "../player/index.js";
+import { Player } from "../player/index.js";
 import { renderDeals } from "./deals.js";
 import { parseFeed } from "./feed.js";
+import { describeStatus } from "./notices.js";
 
-/** The build sets the path under which the router serves this version of the core. */
-declare const corePath: string;
-
-const stateTexts: Record<State, { label: string; notice?: string }> = {
-  connecting: { label: "Connecting" },
-  live: { label: "Live" },
-  buffering: { label: "Buffering" },
-  paused: { label: "Paused" },
-  away: { label: "Away", notice: "The host is away. The show continues when they return." },
-  ended: { label: "Ended", notice: "This show has ended." },
-  offline: { label: "Offline", notice: "This channel is not live. Playback starts when it is." },
-  missing: { label: "Not found", notice: "There is no such channel. Check the link." },
-  refused: { label: "Private", notice: "This channel needs a valid playback token." },
-  failed: { label: "Error", notice: "The player could not load this show, and is trying again." },
-};
 const minSwipePixels = 60;
 const renderIntervalMs = 250;
 /** A channel that takes longer to start after a swipe shows its thumbnail meanwhile. */
 const thumbnailDelayMs = 150;
 
 const video = getElement("video") as HTMLVideoElement;
-const player = new Player(video, { coreURL: corePath });
+const player = new Player(video);
 const feed = parseFeed(new URL(location.href));
 let thumbnailTimer: number | undefined;
 
@@ -62,14 +48,15 @@ function renderStatistics(): void {
 }
 
 function renderPage(): void {
-  const { label, notice = "" } = stateTexts[player.state];
-  getElement("state").dataset.state = player.state;
+  const { label, notice = "" } = describeStatus(player.getStatus());
+  getElement("state").dataset.label = label;
   setText("state", label);
   getElement("notice").hidden = !notice;
-  setText("notice", `${notice} ${player.getStatus().errorMessage}`);
+  setText("notice", notice);
   getElement("pause-button").setAttribute("aria-pressed", String(player.state === "paused"));
   getElement("sound-button").setAttribute("aria-pressed", String(!video.muted));
   renderDeals(player.getCues());
+  if (!getElement("statistics").hidden) renderStatistics();
 }
 
 /** Fills the screen, unless that would crop over a third of the picture, as in the other orientation. */
@@ -86,7 +73,7 @@ function handleFrame(): void {
 
 function addControls(): void {
   const statistics = getElement("statistics");
-  getElement("pause-button").onclick = () => (video.paused ? video.play() : video.pause());
+  getElement("pause-button").onclick = () => (player.state === "paused" ? video.play() : video.pause());
   getElement("sound-button").onclick = () => (video.muted = !video.muted);
   getElement("next-button").onclick = () => changeChannel(1);
   getElement("fullscreen-button").hidden = !document.fullscreenEnabled;
@@ -109,10 +96,7 @@ handleFrame();
 player.addEventListener("statechange", renderPage);
 video.addEventListener("volumechange", renderPage);
 for (const target of [video, window]) target.addEventListener("resize", fitPicture);
-setInterval(() => {
-  renderDeals(player.getCues());
-  if (!getElement("statistics").hidden) renderStatistics();
-}, renderIntervalMs);
+setInterval(renderPage, renderIntervalMs);
 
 // For the browser's console, and for tests.
 Object.assign(globalThis, { playback: player });

@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 )
@@ -15,6 +16,8 @@ type Page interface {
 	Navigate(ctx context.Context, url string) error
 	// Evaluate runs a JavaScript expression, awaits it if it is a promise, and decodes its value unless result is nil.
 	Evaluate(ctx context.Context, expression string, result any) error
+	// Close ends the browser's processes and deletes its profile.
+	Close()
 }
 
 // Navigate implements Page.
@@ -50,7 +53,7 @@ func (b *Browser) Evaluate(ctx context.Context, expression string, result any) e
 	return json.Unmarshal(response.Result.Value, result)
 }
 
-// WaitUntil polls a JavaScript expression until it is truthy.
+// WaitUntil polls a JavaScript expression until it, or the value of its promise, is truthy.
 func (b *Browser) WaitUntil(ctx context.Context, expression string, timeout time.Duration) error {
 	return WaitUntil(ctx, b, expression, timeout)
 }
@@ -59,11 +62,16 @@ func (b *Browser) WaitUntil(ctx context.Context, expression string, timeout time
 func WaitUntil(ctx context.Context, page Page, expression string, timeout time.Duration) error {
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
 		var isTrue bool
-		if err := page.Evaluate(ctx, "Boolean("+expression+")", &isTrue); err != nil || isTrue {
+		if err := page.Evaluate(ctx, "Promise.resolve(("+expression+")).then(Boolean)", &isTrue); err != nil || isTrue {
 			return err
 		}
 	}
 	return fmt.Errorf("%s is still false after %v", expression, timeout)
+}
+
+// AddStartScript makes each later document run source before its own scripts.
+func (b *Browser) AddStartScript(ctx context.Context, source string) error {
+	return errors.Join(b.Call(ctx, "Page.enable", nil, nil), b.Call(ctx, "Page.addScriptToEvaluateOnNewDocument", map[string]any{"source": source}, nil))
 }
 
 // SetViewport sets the page's size in CSS pixels.

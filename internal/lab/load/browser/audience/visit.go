@@ -30,9 +30,7 @@ func (a *audience) playSessions(ctx context.Context, group *scenario.Audience, s
 		return nil, err
 	}
 	defer page.Close()
-	err = errors.Join(page.SetViewport(ctx, viewportSize, viewportSize),
-		page.Call(ctx, "Page.enable", nil, nil),
-		page.Call(ctx, "Page.addScriptToEvaluateOnNewDocument", map[string]any{"source": recorderScript}, nil))
+	err = errors.Join(page.SetViewport(ctx, viewportSize, viewportSize), page.AddStartScript(ctx, recorderScript))
 	if delay := time.Since(a.StartTime) - sessions[0].Join; err == nil && delay > 0 {
 		err = fmt.Errorf("the browser became ready %v after its join", delay)
 	}

@@ -1,0 +1,37 @@
+// Reads the few fields of fragmented MP4 (ISO/IEC 14496-12) that the buffer needs. Truncated data throws an error.
+
+const boxHeaderSize = 8;
+const timescale = 90000;
+
+/** Returns the bodies of the boxes at path, a list of nested types. */
+function findBoxes(parent: ArrayBufferView, ...path: string[]): DataView[] {
+  const view = new DataView(parent.buffer, parent.byteOffset, parent.byteLength);
+  if (path.length === 0) return [view];
+  const boxes = [];
+  for (let offset = 0; offset < view.byteLength; offset += view.getUint32(offset)) {
+    const body = new DataView(view.buffer, view.byteOffset + offset + boxHeaderSize, view.getUint32(offset) - boxHeaderSize);
+    const type = String.fromCharCode(...new Uint8Array(view.buffer, body.byteOffset - 4, 4));
+    if (type === path[0]) boxes.push(...findBoxes(body, ...path.slice(1)));
+  }
+  return boxes;
+}
+
+/** Returns the size of the optional 32-bit fields that mask selects from a box's flags. */
+function measureFields(box: DataView, mask: number): number {
+  return 4 * (box.getUint32(0) & mask).toString(2).replaceAll("0", "").length;
+}
+
+export function countTracks(initSection: Uint8Array): number {
+  return findBoxes(initSection, "moov", "trak").length;
+}
+
+/** Returns the decode time and the duration of a part's first track, which is the video, in seconds. */
+export function readTiming(part: Uint8Array): { decodeTime: number; duration: number } {
+  const [track] = findBoxes(part, "moof", "traf");
+  const [[time], [run]] = [findBoxes(track, "tfdt"), findBoxes(track, "trun")];
+  // The packager writes a duration for each sample, which is the first field of its entry.
+  const [firstOffset, entrySize] = [8 + measureFields(run, 0x5), measureFields(run, 0xf00)];
+  let duration = 0;
+  for (let index = 0; index < run.getUint32(4); index++) duration += run.getUint32(firstOffset + index * entrySize);
+  return { decodeTime: Number(time.getBigUint64(4)) / timescale, duration: duration / timescale };
+}

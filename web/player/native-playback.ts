@@ -1,0 +1,101 @@
+// Plays with the browser's own HLS client, as iPhones before iOS 17.1 must. That client tells the page nothing about the
+// show, so the page polls a playlist too.
+
+import { parseMultivariant, parseShowState, type ShowState } from "./core/index.js";
+import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
+
+const pollIntervalMs = 500;
+/** An edge holds a request for at most 1.8 s. */
+const requestTimeoutMs = 3000;
+
+export class NativePlayback implements Playback {
+  /** It includes the client's own start, and its own attempt at another edge. */
+  readonly progressTimeoutMs = 8000;
+
+  #video: HTMLVideoElement & { getStartDate?(): Date };
+  #observer;
+  #url = "";
+  /** The lowest rung's playlist on the primary edge. It is "" when the router has to name one. */
+  #playlistURL = "";
+  #show?: ShowState;
+  #request?: AbortController;
+  #requestTime = -Infinity;
+  /** The date on the capture clock minus performance.now(). */
+  #liveDateOffsetMs = -Infinity;
+  /** The element has a source, and the session has not been interrupted since. */
+  #isAttached = false;
+
+  constructor(video: HTMLVideoElement, observer: PlaybackObserver) {
+    this.#video = video;
+    this.#observer = observer;
+  }
+
+  load(url: string): void {
+    this.stop();
+    [this.#url, this.#playlistURL, this.#requestTime, this.#liveDateOffsetMs] = [url, "", -Infinity, -Infinity];
+  }
+
+  stop(): void {
+    this.#request?.abort();
+    [this.#request, this.#show, this.#isAttached] = [undefined, undefined, false];
+  }
+
+  clear(): void {
+    this.#isAttached = false;
+  }
+
+  update(): number {
+    if (performance.now() >= this.#requestTime + (this.#request ? requestTimeoutMs : pollIntervalMs)) void this.#pollPlaylist();
+    return Infinity;
+  }
+
+  getStatus(): PlaybackStatus {
+    const [video, show] = [this.#video, this.#show];
+    return {
+      cues: [], isHostAway: false, hasEnded: false, sourceDelayMs: 0, ...show,
+      hasMedia: Boolean(this.#playlistURL && show && !show.isHostAway), server: this.#playlistURL && new URL(this.#playlistURL).origin,
+      liveDate: show && this.#liveDateOffsetMs + performance.now(),
+      // Only WebKit has getStartDate, whose date is invalid before the first playlist.
+      frameDate: Number(video.getStartDate?.()) + 1000 * video.currentTime || undefined,
+    };
+  }
+
+  async #pollPlaylist(): Promise<void> {
+    if (this.#request) this.#playlistURL = "";
+    this.#request?.abort();
+    const { signal } = (this.#request = new AbortController());
+    this.#requestTime = performance.now();
+    try {
+      this.#playlistURL ||= await this.#findPlaylistURL(signal);
+      this.#adoptShowState(parseShowState(await (await this.#fetchPlaylist(this.#playlistURL, signal)).text()));
+    } catch {
+      if (signal.aborted) return;
+      this.#playlistURL = "";
+    }
+    this.#request = undefined;
+  }
+
+  async #fetchPlaylist(url: string, signal: AbortSignal): Promise<Response> {
+    const response = await this.#observer.fetchPlaylist(url, signal);
+    if (!response.ok) throw new Error(`the status of ${url} is ${response.status}, expected 200`);
+    return response;
+  }
+
+  async #findPlaylistURL(signal: AbortSignal): Promise<string> {
+    const response = await this.#fetchPlaylist(this.#url, signal);
+    const { rungs, edges } = parseMultivariant(await response.text(), response.url);
+    return `${edges[0].server}${edges[0].directory}${rungs[0].name}.m3u8?_HLS_skip=YES`;
+  }
+
+  #adoptShowState(show: ShowState): void {
+    const video = this.#video;
+    this.#observer.handleDelivery();
+    this.#show = show;
+    // The playlist that waited least gives the best estimate.
+    this.#liveDateOffsetMs = Math.max(this.#liveDateOffsetMs, show.endDate + show.sourceDelayMs - performance.now());
+    // After a stall, the client resumes where it stopped. A new source starts at live.
+    const isFarBehind = !show.isHostAway && show.endDate - (this.getStatus().frameDate ?? Infinity) > this.progressTimeoutMs / 2;
+    if (show.hasEnded || (this.#isAttached && !(isFarBehind && video.readyState >= video.HAVE_FUTURE_DATA))) return;
+    [video.src, this.#isAttached] = [this.#url, true];
+  }
+}

@@ -1,0 +1,75 @@
+// Plays through Media Source Extensions: the core decides, the driver fetches, and the controller moves the element.
+
+import { Core } from "./core/index.js";
+import { ElementController, maxLagSeconds } from "./element-controller.js";
+import { FetchDriver } from "./fetch-driver.js";
+import { MediaBuffer } from "./media-buffer.js";
+import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
+import { ManagedMediaSource } from "./source-writer.js";
+
+/** What no player can observe: the way from the origin to the edge, and from the element to the screen. */
+const hiddenDelayMs = 50;
+
+export class SourcePlayback implements Playback {
+  readonly progressTimeoutMs = 3000;
+
+  #video;
+  #core;
+  #buffer;
+  #controller;
+
+  /** signal ends the observation of video. */
+  constructor(video: HTMLVideoElement, observer: PlaybackObserver, signal: AbortSignal) {
+    this.#video = video;
+    // Only WebKit has a ManagedMediaSource.
+    this.#controller = new ElementController(video, () => performance.now() / 1000, ManagedMediaSource !== undefined);
+    this.#buffer = new MediaBuffer(video, this.#controller);
+    const driver = new FetchDriver(this.#buffer, observer);
+    this.#core = driver.core = new Core(driver, { getTime: () => performance.now(), getRandom: Math.random });
+    this.#core.settings.displayDelayMs = 1000 * maxLagSeconds + hiddenDelayMs;
+    const observeNextFrame = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => {
+      if (signal.aborted) return;
+      if (video.readyState > video.HAVE_NOTHING) this.#controller.handleFrame(mediaTime);
+      observeNextFrame();
+    });
+    observeNextFrame();
+  }
+
+  load(url: string): void {
+    this.#core.load(url);
+  }
+
+  prefetch(url: string): void {
+    this.#core.prefetch(url);
+  }
+
+  setMaxBitrate(bitrate: number): void {
+    this.#core.settings.maxBitrate = bitrate;
+  }
+
+  stop(): void {
+    this.#core.stop();
+  }
+
+  clear(): void {
+    this.#buffer.clear();
+  }
+
+  update(): number {
+    const core = this.#core;
+    core.settings.resumeBufferMs = 1000 * this.#controller.resumeBufferSeconds;
+    if (core.getWakeDelay() <= 0) core.handleTimer();
+    const status = core.getStatus();
+    const part = status.rate > 0 ? this.#buffer.findPart(status) : undefined;
+    this.#controller.update(part && { time: part.time + status.offsetMs / 1000, rate: status.rate, slackSeconds: status.slackMs / 1000 });
+    return core.getWakeDelay();
+  }
+
+  getStatus(): PlaybackStatus {
+    const [status, part] = [this.#core.getStatus(), this.#buffer.findDisplayedPart()];
+    return {
+      ...status, hasEnded: status.state === "ended", hasMedia: status.rate > 0, error: this.#buffer.error,
+      rung: part?.format.rung, frameDate: part && part.date + 1000 * (this.#video.currentTime - part.time),
+    };
+  }
+}
