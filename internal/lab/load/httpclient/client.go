@@ -43,7 +43,8 @@ type Target struct {
 	ReadsArrivalTimes bool
 }
 
-func (t *Target) bindSource(descriptor int) error {
+func (t *Target) configureSocket(descriptor int) error {
+	selectReno(descriptor)
 	if !t.SourceAddress.IsValid() {
 		return nil
 	}
@@ -159,7 +160,7 @@ type socket struct {
 }
 
 func (s *socket) dial(loop *eventloop.Loop, target *Target, handler eventloop.Handler) {
-	conn, err := loop.Dial(target.Address, eventloop.DialOptions{TLSConfig: target.TLSConfig, Control: target.bindSource}, handler)
+	conn, err := loop.Dial(target.Address, eventloop.DialOptions{TLSConfig: target.TLSConfig, Control: target.configureSocket}, handler)
 	if err != nil {
 		loop.NewTimer(func() { handler.HandleClose(err) }).Reset(loop.Now())
 	}

@@ -1,26 +1,24 @@
 package loadgen
 
 import (
-	"slices"
 	"time"
 
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/lab/load/httpclient"
 	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/media"
 	"vaselka/player"
 )
 
 // A viewer that waits only for a part that cannot exist yet can receive nothing until then. Its model and player
 // therefore run ahead of the clock, while they and the socket are in the processor's cache, and its requests for that
-// part leave early in one write. The edge holds them either way, so no response's time changes.
+// part leave early in one write. The edge holds them either way, so no response's time changes. A viewer without a
+// request at the edge likewise runs ahead until it makes one.
 //
 // An unforeseen event, such as a lost connection, reaches the player at the end of the lookahead: late, never early.
 
 const (
-	// minPartInterval is the time from the end of a part to the last frame of the next one, less a margin for the
-	// offset between machines' clocks.
-	minPartInterval = 160 * time.Millisecond
-	// maxLookahead bounds the lookahead if the program dates are wrong.
+	// maxLookahead bounds the lookahead of a viewer without requests, and if the program dates are wrong.
 	maxLookahead = 190 * time.Millisecond
 	// heldRequestMargin is the time before a part's earliest publication by which requests for it are written.
 	heldRequestMargin = 30 * time.Millisecond
@@ -44,12 +42,13 @@ func (l *lookahead) observePlaylist(playlist *player.Playlist, now time.Duration
 	last := &playlist.Parts[len(playlist.Parts)-1]
 	captureEnd := last.Date + last.Duration - time.Duration(startDate.UnixNano())
 	l.nextPosition = playlist.Hint
-	l.earliestPublication = min(captureEnd+encoder.IngestDelay+minPartInterval, now+maxLookahead)
+	l.earliestPublication = min(captureEnd+encoder.IngestDelay+media.PartTarget, now+maxLookahead)
 }
 
-// isHeld reports that the edge cannot answer request before earliestPublication.
-func (l *lookahead) isHeld(request *player.Request) bool {
-	return (request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(l.nextPosition)
+// isHeld reports that a request that reaches the edge at sendTime must wait there until earliestPublication.
+func (l *lookahead) isHeld(request *player.Request, sendTime time.Duration) bool {
+	return sendTime < l.earliestPublication &&
+(request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(l.nextPosition)
 }
 
 // selectConn precedes the queuing of a request or a cancel on conn. Unless it is held, it is due at sendTime, and the
@@ -78,26 +77,28 @@ func (l *lookahead) flush() {
 	}
 }
 
-// runAhead runs the viewer until the next part can exist, or until it needs an earlier answer. It then writes the
-// requests that are due.
+// runAhead runs the viewer until it can receive input. It then writes the requests that are due or held.
 func (s *session) runAhead() {
-	l := &s.lookahead
-	endTime := min(l.earliestPublication, s.leaveTime)
-	for endTime > s.scheduler.Now() && s.awaitsOnlyNextPart() {
-		nextTime := s.scheduler.NextTime()
-		if nextTime >= endTime {
-			l.flush()
-			return
-		}
-		s.scheduler.RunUntil(nextTime)
+	horizon := s.findHorizon()
+	for ; s.scheduler.NextTime() < horizon; horizon = s.findHorizon() {
+		s.scheduler.RunUntil(s.scheduler.NextTime())
 	}
-	if l.nextFlushTime() <= s.worker.now {
-		l.flush()
+	if horizon > s.scheduler.Now() && len(s.transport.downloads) > 0 || s.lookahead.nextFlushTime() <= s.worker.now {
+		s.lookahead.flush()
 	}
 }
 
-func (s *session) awaitsOnlyNextPart() bool {
-	return !s.IsConnecting() && !slices.ContainsFunc(s.transport.downloads, func(d *download) bool {
-		return !s.lookahead.isHeld(&d.request)
-	})
+// findHorizon returns a time before which the viewer receives no input, unless it loses a connection.
+func (s *session) findHorizon() time.Duration {
+	horizon := min(s.worker.now+maxLookahead, s.leaveTime)
+	for _, d := range s.transport.downloads {
+		if !s.lookahead.isHeld(&d.request, d.sendTime) {
+			return 0
+		}
+		horizon = min(horizon, s.lookahead.earliestPublication)
+	}
+	if s.IsConnecting() {
+		return 0
+	}
+	return horizon
 }

@@ -162,7 +162,7 @@ func (s *session) suspend() {
 func (s *session) send(conn httpclient.Conn, d *download) {
 	switch d.sendTime = max(s.worker.now, s.scheduler.Now()); {
 	case s.runsAhead:
-		s.lookahead.selectConn(conn, d.sendTime, s.lookahead.isHeld(&d.request))
+		s.lookahead.selectConn(conn, d.sendTime, s.lookahead.isHeld(&d.request, d.sendTime))
 		conn.SendLater(d.name, d)
 	case d.record != nil:
 		conn.SendLater(d.name, d)

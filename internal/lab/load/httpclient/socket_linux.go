@@ -6,3 +6,8 @@ import "golang.org/x/sys/unix"
 func deferPortSelection(descriptor int) error {
 	return unix.SetsockoptInt(descriptor, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
 }
+
+// selectReno saves the estimates and pacing timers of BBR, of which a socket that sends only requests has no use.
+func selectReno(descriptor int) {
+	_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // Any other is only slower.
+}

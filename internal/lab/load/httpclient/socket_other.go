@@ -3,3 +3,5 @@
 package httpclient
 
 func deferPortSelection(int) error { return nil }
+
+func selectReno(int) {}
