@@ -90,6 +90,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.StringVar(&f.endpoints.AuthorityPath, "ca-file", "", "existing cluster: certificate authority of https URLs")
 	flags.Var(&f.options.Shard, "shard", "this process's share of the viewers and channels, counted from 0")
 	flags.Float64SliceVar(&f.options.Shard.Weights, "shard-weights", nil, "relative number of viewers of each shard (default: equal)")
+	flags.IntVar(&f.options.Shard.GroupSize, "shard-group-size", 1, "number of consecutive shards whose viewers watch the same channels")
 	hostName, _ := os.Hostname() // Without it, the report has one machine without a name.
 	flags.StringVar(&f.options.MachineName, "machine", hostName, "name of this machine in the report")
 	flags.TextVar(&f.options.SourcePrefix, "source-prefix", netip.Prefix{}, "this machine's IPv4 `addresses` that viewers connect from, such as 127.64.0.0/10")

@@ -2,7 +2,7 @@
 # Each second, 1% of the browsing viewers swipe or are replaced. The peak lasts from 50 s. Run it with `vaselka bench machine`.
 duration: 96s
 protocol: http2-tls
-channels: {count: 2000}
+channels: {count: 2000, popular_per_shard: 2}
 cluster: {ingests: 1}
 probes: 2
 history: {viewers: 150, probes: false}

@@ -1,7 +1,7 @@
 # 2,000,000 viewers at any bitrate.
 # Each second, 1% of the browsing viewers swipe or are replaced. The peak lasts from 50 s. Run it with `vaselka bench machine`.
 duration: 96s
-channels: {count: 2000}
+channels: {count: 2000, popular_per_shard: 2}
 verified_share: 0.02
 probes: 2
 history: {viewers: 150, probes: false}

@@ -4,5 +4,10 @@ package affinity
 
 import "errors"
 
-// ListAllowedCores fails, because only Linux has CPU affinity.
-func ListAllowedCores() (Cores, error) { return nil, errors.New("CPU affinity needs Linux") }
+var errUnsupported = errors.New("CPU affinity needs Linux")
+
+// ListAllowedCores fails on this system.
+func ListAllowedCores() (Cores, error) { return nil, errUnsupported }
+
+// PinProcess fails on this system.
+func (Cores) PinProcess(int) error { return errUnsupported }

@@ -87,7 +87,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 		}
 		if !r.scenario.Channels.IsSynchronized {
 			// Multiples of the golden ratio spread any number of channels evenly over a segment.
-			_, phase := math.Modf(float64(index) * math.Phi)
+			_, phase := math.Modf(float64(r.scenario.Channels.ParseName(name)-1) * math.Phi)
 			config.StartDelay = time.Duration(phase * float64(time.Second))
 		}
 		hosts[index] = encoder.NewHost(config)

@@ -4,14 +4,10 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"math"
-	"os"
 	"path/filepath"
 	"time"
-
-	"github.com/klauspost/compress/zstd"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/scenario"
@@ -99,34 +95,20 @@ func (s *ShardResult) roundSeconds() {
 // writeFile replaces an earlier result atomically.
 func (s *ShardResult) writeFile(directory string) error {
 	s.roundSeconds()
-	path := filepath.Join(directory, resultFileName)
-	file, err := os.Create(path + ".new")
+	data, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	compressor, err := zstd.NewWriter(file, zstd.WithEncoderLevel(zstd.SpeedBestCompression))
-	if err == nil {
-		err = errors.Join(json.NewEncoder(compressor).Encode(s), compressor.Close())
-	}
-	if err := errors.Join(err, file.Close()); err != nil {
-		return err
-	}
-	return os.Rename(file.Name(), path)
+	return writeCompressedFile(filepath.Join(directory, resultFileName), data)
 }
 
 func readShardResult(path string) (*ShardResult, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	decompressor, err := zstd.NewReader(file)
-	if err != nil {
-		return nil, err
-	}
-	defer decompressor.Close()
 	var result ShardResult
-	if err := json.NewDecoder(decompressor).Decode(&result); err != nil {
+	data, err := readCompressedFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &result)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	if result.Version != resultFormatVersion {

@@ -93,7 +93,7 @@ func (r *run) addFailure(err error) {
 
 // prepare finds every error in the input before it creates anything.
 func (r *run) prepare() (err error) {
-	if err := cmp.Or(r.options.validate(r.scenario), r.options.Shard.ValidateWeights()); err != nil {
+	if err := cmp.Or(r.options.validate(r.scenario), r.options.Shard.Validate()); err != nil {
 		return err
 	}
 	if r.options.RunsViewers {

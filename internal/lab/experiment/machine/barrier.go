@@ -37,9 +37,10 @@ const (
 type participant struct {
 	Index int `json:"index"`
 	// Speed is the result of measureSpeed.
-	Speed         float64 `json:"speed,omitempty"`
-	PlaybackURL   string  `json:"playback_url,omitempty"`
-	IngestAddress string  `json:"ingest_address,omitempty"`
+	Speed              float64 `json:"speed,omitempty"`
+	PlaybackURL        string  `json:"playback_url,omitempty"`
+	IngestAddress      string  `json:"ingest_address,omitempty"`
+	ViewerProcessCount int     `json:"viewer_process_count"`
 }
 
 // release is the answer of a barrier, which is the same for all machines.

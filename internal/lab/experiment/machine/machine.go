@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,7 +21,6 @@ import (
 	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/bench"
 	"vaselka/internal/lab/experiment/scenario"
-	"vaselka/internal/lab/load/loadgen"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
 )
@@ -30,8 +28,6 @@ import (
 const (
 	// startDelay lets the viewer processes load their traces, and the newest channel gain enough media to be joined.
 	startDelay = 4 * time.Second
-	// baseMemorySize is what a viewer process needs besides its viewers.
-	baseMemorySize = 96 << 20
 	// controlOverrun keeps etcd running until the other machines have stopped.
 	controlOverrun = 4 * time.Second
 )
@@ -65,6 +61,7 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) e
 	if m.nodeCores, m.viewerCores, err = m.divideCores(cores); err != nil {
 		return err
 	}
+	m.self.ViewerProcessCount = cmp.Or(m.ViewerProcessCount, len(m.viewerCores))
 	return m.runLoad(ctx)
 }
 
@@ -105,6 +102,9 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 	if m.self.Speed, err = measureSpeed(speedMeasurementDuration); err != nil {
 		return fmt.Errorf("measure the machine's speed: %w", err)
 	}
+	if err := m.nodeCores.PinProcess(os.Getpid()); err != nil {
+		return err
+	}
 	if err := m.startNodes(ctx); err != nil {
 		return err
 	}
@@ -122,6 +122,10 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 		m.machineName(), m.self.Speed, m.rank+1, len(m.participants))
 	endpoints.IngestAddresses = nil
 	for _, other := range m.participants {
+		if other.ViewerProcessCount != m.self.ViewerProcessCount {
+			return fmt.Errorf("machine %d has %d viewer processes and this one has %d, expected the same --viewer-processes",
+				other.Index, other.ViewerProcessCount, m.self.ViewerProcessCount)
+		}
 		endpoints.IngestAddresses = append(endpoints.IngestAddresses, other.IngestAddress)
 	}
 	if !m.CrossesNetwork {
@@ -163,9 +167,7 @@ func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
 	auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
 	auditor.SequenceInterval = auditedSequenceInterval
 	var group errgroup.Group
-	for index := range m.ViewerProcessCount {
-		group.Go(func() error { return m.runViewerProcess(ctx, index) })
-	}
+	group.Go(func() error { return m.runViewers(ctx) })
 	group.Go(func() error { return m.injectFaults(runContext, recorder) })
 	auditor.Run(runContext)
 	return group.Wait()
@@ -176,37 +178,6 @@ func (m *machine) injectFaults(ctx context.Context, recorder *history.Recorder) 
 		if err := m.loseZone(ctx, fault, 1+index*m.Shard.Count+m.Shard.Index, recorder); err != nil {
 			return fmt.Errorf("faults[%d]: %w", index, err)
 		}
-	}
-	return nil
-}
-
-// runViewerProcess runs one viewer shard. The machine's shards are those whose small channels it encodes.
-func (m *machine) runViewerProcess(ctx context.Context, index int) error {
-	executable, err := os.Executable()
-	if err != nil {
-		return err
-	}
-	var weights, playbackURLs []string
-	for rank, weight := range computeWeights(m.participants) {
-		if weights = append(weights, fmt.Sprintf("%.3f", weight)); m.CrossesNetwork || rank == m.rank {
-			playbackURLs = append(playbackURLs, m.participants[rank].PlaybackURL)
-		}
-	}
-	shard := scenario.Shard{Index: index*len(m.participants) + m.rank, Count: m.ViewerProcessCount * len(m.participants)}
-	workerCount := cmp.Or(m.WorkerCount, max(1, len(m.viewerCores)/m.ViewerProcessCount))
-	arguments := append(m.viewerCores.BuildCommandPrefix(), executable, "bench", m.ScenarioPath, "--only=viewers", "--traces="+m.TraceDirectory,
-		"--shard="+shard.String(), "--shard-weights="+strings.Join(slices.Repeat(weights, m.ViewerProcessCount), ","),
-		"--start-time="+m.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(workerCount),
-		"--playback-url="+strings.Join(playbackURLs, ","), "--ca-file="+m.cluster.AuthorityPath,
-		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+m.OutputDirectory)
-	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	if !m.CrossesNetwork {
-		command.Args = append(command.Args, "--source-prefix=127.64.0.0/10")
-	}
-	command.Env = append(os.Environ(), "GOGC=off", fmt.Sprint("GOMEMLIMIT=", baseMemorySize+loadgen.EstimateHeapSize(m.scenario, shard)))
-	command.Stderr, command.Cancel = m.Progress, func() error { return command.Process.Signal(os.Interrupt) }
-	if err := command.Run(); err != nil {
-		return fmt.Errorf("viewer shard %v: %w", shard, err)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -45,6 +46,13 @@ func (m *machine) startNodes(ctx context.Context) (err error) {
 }
 
 func (m *machine) configureNode(node *launcher.NodeConfig) {
+	// The default of one worker per core is for a node that has its machine to itself.
+	switch node.Role {
+	case topology.RoleEdge:
+		node.ExtraArguments = []string{"--workers=" + strconv.Itoa(max(1, len(m.nodeCores)/(zoneCount-1)))}
+	case topology.RoleRouter:
+		node.ExtraArguments = []string{"--workers=1"}
+	}
 	for _, text := range m.NodeFlags {
 		if flag, isOfRole := strings.CutPrefix(text, string(node.Role)+":"); isOfRole {
 			node.ExtraArguments = append(node.ExtraArguments, flag)

@@ -28,8 +28,7 @@ type Options struct {
 	CredentialDirectory string
 	// DataDirectory must not hold an earlier run.
 	DataDirectory, OutputDirectory string
-	// ViewerProcessCount keeps each process below the limit of open files. Each has WorkerCount event loops, or with
-	// 0, one for each core of its share.
+	// ViewerProcessCount processes divide the viewers' cores, and each has WorkerCount event loops. 0 means one per core.
 	ViewerProcessCount, WorkerCount int
 	// ViewerCoreCount is the number of cores that run the viewers, or 0 for half. The others run the nodes.
 	ViewerCoreCount int
@@ -57,8 +56,8 @@ func (o *Options) divideCores(cores affinity.Cores) (nodeCores, viewerCores affi
 	if len(cores) == 1 {
 		return cores, cores, nil
 	}
-	nodeCoreCount := len(cores) - cmp.Or(o.ViewerCoreCount, len(cores)/2)
-	return cores[:nodeCoreCount], cores[nodeCoreCount:], nil
+	viewerCoreCount := cmp.Or(o.ViewerCoreCount, len(cores)/2)
+	return cores[viewerCoreCount:], cores[:viewerCoreCount], nil
 }
 
 // location is that of the machine's nodes, viewers and encoders.
@@ -70,8 +69,8 @@ func (o *Options) location() string {
 }
 
 func (o *Options) validate(description *scenario.Scenario) error {
-	if o.ViewerProcessCount < 1 || o.WorkerCount < 0 {
-		return fmt.Errorf("--viewer-processes is %d and --workers is %d, expected at least 1", o.ViewerProcessCount, o.WorkerCount)
+	if o.ViewerProcessCount < 0 || o.WorkerCount < 0 {
+		return fmt.Errorf("--viewer-processes is %d and --workers is %d, expected no negative number", o.ViewerProcessCount, o.WorkerCount)
 	}
 	if o.Shard.Count < zoneCount {
 		return fmt.Errorf("--shard is %v, expected at least %d machines, one per zone", o.Shard, zoneCount)

@@ -55,7 +55,7 @@ func (s *Scenario) NewSchedule(shard Shard) *Schedule {
 	schedule := &Schedule{
 		scenario:   s,
 		shard:      shard,
-		popularity: newPopularity(s.Channels, shard),
+		popularity: newPopularity(s.Channels, shard.findGroup()),
 	}
 	for _, audience := range s.Audiences {
 		schedule.abrNames = append(schedule.abrNames, slices.Sorted(maps.Keys(audience.ABR)))

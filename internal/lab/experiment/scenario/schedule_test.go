@@ -131,5 +131,16 @@ func TestWeightedShardsKeepEveryViewerAndThePopularity(t *testing.T) {
 		expected := probability * 200_000
 		require.InDelta(t, expected, viewerCountByChannel[index], 5*math.Sqrt(expected), "channel %d", index+1)
 	}
-	require.ErrorContains(t, Shard{Count: 3, Weights: weights}.ValidateWeights(), "expected 3 positive numbers")
+	require.ErrorContains(t, Shard{Count: 3, Weights: weights}.Validate(), "expected 3 positive numbers")
+}
+
+func TestShardsOfAGroupDivideItsSessions(t *testing.T) {
+	scenario := parseScenario(t, "{duration: 9s, channels: {count: 40}, audiences: [{viewers: 1000}]}")
+	var sessions []Session
+	for _, index := range []int{2, 3} {
+		shard := Shard{Index: index, Count: 4, Weights: []float64{1, 1, 1, 2}, GroupSize: 2}
+		sessions = slices.AppendSeq(sessions, scenario.NewSchedule(shard).Sessions())
+	}
+	require.Equal(t, slices.Collect(scenario.NewSchedule(Shard{Index: 1, Count: 2, Weights: []float64{2, 3}}).Sessions()), sessions)
+	require.ErrorContains(t, Shard{Count: 4, GroupSize: 3}.Validate(), "expected a divisor of 4")
 }

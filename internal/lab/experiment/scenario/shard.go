@@ -15,6 +15,8 @@ type Shard struct {
 	Count int `json:"count"`
 	// Weights holds each shard's relative number of viewers. Without it, the shards are equal.
 	Weights []float64 `json:"-"`
+	// GroupSize consecutive shards, such as those of one machine, watch the same channels. 0 stands for 1.
+	GroupSize int `json:"-"`
 }
 
 // OnlyShard is the whole scenario.
@@ -31,6 +33,16 @@ func (s Shard) listShares() []float64 {
 	return normalize(slices.Clone(s.Weights))
 }
 
+// findGroup returns the shard's group as one shard among the groups.
+func (s Shard) findGroup() Shard {
+	size := max(1, s.GroupSize)
+	group := Shard{Index: s.Index / size, Count: s.Count / size, Weights: make([]float64, len(s.Weights)/size)}
+	for index, weight := range s.Weights {
+		group.Weights[index/size] += weight
+	}
+	return group
+}
+
 // SelectRange returns the shard's part [start, end) of viewerCount viewers.
 func (s Shard) SelectRange(viewerCount int) (start, end int) {
 	cumulativeShare := 0.0
@@ -41,8 +53,11 @@ func (s Shard) SelectRange(viewerCount int) (start, end int) {
 	return start, end
 }
 
-// ValidateWeights checks that there is no weight, or a positive one for each shard.
-func (s Shard) ValidateWeights() error {
+// Validate checks that the groups are whole, and that there is no weight or a positive one for each shard.
+func (s Shard) Validate() error {
+	if s.GroupSize < 0 || s.Count%max(1, s.GroupSize) != 0 {
+		return fmt.Errorf("shard group size is %d, expected a divisor of %d", s.GroupSize, s.Count)
+	}
 	isInvalid := func(weight float64) bool { return !(weight > 0) || math.IsInf(weight, 0) }
 	if len(s.Weights) > 0 && (len(s.Weights) != s.Count || slices.ContainsFunc(s.Weights, isInvalid)) {
 		return fmt.Errorf("shard weights are %v, expected %d positive numbers", s.Weights, s.Count)

@@ -44,6 +44,9 @@ type frameReader struct {
 	readsAllFields bool
 }
 
+// Prefetch implements eventloop.Prefetcher.
+func (c *http2Conn) Prefetch() { prefetch.LoadValue(c) }
+
 func (c *http2Conn) HandleData(data []byte) int {
 	prefetch.LoadValue(c)
 	prefetch.LoadSlice(c.streams)

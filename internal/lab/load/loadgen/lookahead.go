@@ -48,7 +48,7 @@ func (l *lookahead) observePlaylist(playlist *player.Playlist, now time.Duration
 // isHeld reports that a request that reaches the edge at sendTime must wait there until earliestPublication.
 func (l *lookahead) isHeld(request *player.Request, sendTime time.Duration) bool {
 	return sendTime < l.earliestPublication &&
-(request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(l.nextPosition)
+		(request.Kind == player.RequestPart || request.IsBlocking) && !request.Position.IsBefore(l.nextPosition)
 }
 
 // selectConn precedes the queuing of a request or a cancel on conn. Unless it is held, it is due at sendTime, and the

@@ -32,7 +32,8 @@ type session struct {
 	// on a shared link, whose events must stay in order with those of the others.
 	scheduler shaper.Scheduler
 	wakeTimer shaper.Timer
-	leaveTime time.Duration
+	// actionTime is the viewer's NextActionTime as of its suspension.
+	actionTime, leaveTime time.Duration
 	// runsAhead is off for a recorded session, whose send times must be those of the socket.
 	runsAhead bool
 	lookahead lookahead
@@ -107,6 +108,12 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 // wake reads first if the loop has a long backlog, which the player would take for silence. In an ordinary burst, that
 // would only delay the other timers.
 func (s *session) wake() {
+	if s.worker.selectSession(nil); s.actionTime > s.worker.now {
+		// Only a write is due, which needs none of the viewer's state.
+		s.lookahead.flush()
+		s.wakeTimer.Set(s.actionTime)
+		return
+	}
 	s.worker.selectSession(s)
 	if s.runsAhead && s.worker.hasBacklog {
 		s.transport.handleQueuedInput()
@@ -152,11 +159,10 @@ func (s *session) suspend() {
 		s.scheduler.RunUntil(s.worker.now)
 		s.runAhead()
 	}
-	wakeTime := s.lookahead.nextFlushTime()
-	if s.scheduler.NextTime() != shaper.Never {
-		wakeTime = min(wakeTime, s.NextActionTime())
+	if s.actionTime = shaper.Never; s.scheduler.NextTime() != shaper.Never {
+		s.actionTime = s.NextActionTime()
 	}
-	s.wakeTimer.Set(wakeTime)
+	s.wakeTimer.Set(min(s.actionTime, s.lookahead.nextFlushTime()))
 }
 
 func (s *session) send(conn httpclient.Conn, d *download) {
