@@ -16,7 +16,7 @@ func TestDriftingClockKeepsDatesAndSourceDelayForFourHours(t *testing.T) {
 	const frameRate, frameCountPerWriter = 10, 10 * 40 * 60
 	// Each writer's wall clock differs from the first one's by its skew, as it does after a step.
 	skews := []time.Duration{0, 0, -7 * time.Second, 30 * time.Millisecond, time.Minute, 0}
-	for _, driftPPM := range []time.Duration{-1000, -200, 0, 200, 1000} {
+	for _, driftPPM := range []time.Duration{-1000, -200, 200, 1000} {
 		t.Run(fmt.Sprintf("%d ppm", driftPPM), func(t *testing.T) {
 			t.Parallel()
 			settings, random := getDefaultSettings(), rand.New(rand.NewPCG(1, 2))

@@ -11,6 +11,8 @@ const (
 	// loss, and keeps playlists changing within the 1.5 target durations that HLS requires.
 	LossTimeout = 1500 * time.Millisecond
 	gapDuration = time.Second
+	// lateKeyframeDelay is how long a keyframe in an interval that gaps have marked waits for a backlog to deliver a newer one.
+	lateKeyframeDelay = 2 * media.PartTarget
 )
 
 // Deadline returns the time at which Tick must next be called. It is zero if there is none.
@@ -30,6 +32,12 @@ func (p *Packager) Tick(now time.Time) {
 		if time.Duration(p.gapCount)*gapDuration >= p.config.IdleTimeout {
 			p.End(now)
 			return
+		}
+		if s := p.session; !s.isAnchored() && p.unlistedDuration == 0 {
+			if s.findAnchor(true); s.isAnchored() {
+				p.packageParts(&s.findLeader().frames[0], now)
+				continue
+			}
 		}
 		p.emitGap(now)
 		p.lossDeadline = deadline.Add(gapDuration)
@@ -82,17 +90,8 @@ func (p *Packager) endSegmentBeforeLoss(frame *media.Frame, delayIncrease time.D
 	}
 }
 
-// recordArrival records the arrival of a video frame. A silence counts only briefly, because a burst may follow it.
-func (s *session) recordArrival(now time.Time) {
-	if !s.isAnchored() {
-		s.catchUpDuration += min(now.Sub(s.lastArrivalTime), LossTimeout/3)
-	}
-	s.lastArrivalTime = now
-}
-
-// findAnchor restarts packaging at the newest queued keyframe. If that lies in an interval that gaps have marked, a
-// backlog gets LossTimeout to deliver a newer one. After that the host is late, and is published as it arrives.
-func (s *session) findAnchor() {
+// findAnchor restarts packaging at the newest queued keyframe. One in an interval that gaps have marked is late.
+func (s *session) findAnchor(acceptsLateKeyframe bool) {
 	var keyframe *media.Frame
 	for index := range s.rungs {
 		if frames := s.rungs[index].frames; len(frames) > 0 && (keyframe == nil || frames[0].DecodeTime > keyframe.DecodeTime) {
@@ -102,7 +101,7 @@ func (s *session) findAnchor() {
 	if keyframe == nil {
 		return
 	}
-	if s.hasStarted && keyframe.DecodeTime < s.cutTime-alignmentTolerance && s.catchUpDuration < LossTimeout {
+	if s.hasStarted && keyframe.DecodeTime < s.cutTime-alignmentTolerance && !acceptsLateKeyframe {
 		return
 	}
 	s.hasStarted, s.isAtAnchor = true, true

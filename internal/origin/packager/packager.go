@@ -172,15 +172,22 @@ func (p *Packager) AddFrame(entry uint64, frame *media.Frame, age time.Duration,
 	if frame.Track == media.AudioTrack {
 		return nil
 	}
-	s.recordArrival(now)
+	if s.lastArrivalTime = now; frame.IsKeyframe {
+		s.keyframeArrivalTime = now
+	}
 	s.markStalledRungs()
 	if !s.isAnchored() {
-		s.findAnchor()
+		s.findAnchor(now.Sub(s.keyframeArrivalTime) >= lateKeyframeDelay)
 	}
+	p.packageParts(frame, now)
+	return nil
+}
+
+// packageParts emits every part that the arrival of a video frame has completed.
+func (p *Packager) packageParts(frame *media.Frame, now time.Time) {
 	p.postponeGap(frame, now)
 	for p.packagePart(now, false) {
 	}
-	return nil
 }
 
 // Flush packages the frames that every present rung has delivered, and ends the segment. Further frames start from

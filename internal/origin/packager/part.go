@@ -52,7 +52,7 @@ func (p *Packager) packagePart(now time.Time, isFinal bool) bool {
 
 	current.listedExcess += cut.listedDuration - (cut.endTime - s.cutTime)
 	p.segment, p.gapCount = current, 0
-	s.cutTime, s.isAtAnchor, s.catchUpDuration = cut.endTime, false, 0
+	s.cutTime, s.isAtAnchor = cut.endTime, false
 	p.RestartLossTimeout(now)
 	p.emitRecord(record, progress)
 	return true

@@ -55,9 +55,8 @@ type session struct {
 	silentFrame    media.Frame
 
 	frameDates
-	// catchUpDuration is the time for which video has arrived without an anchor, since the last part.
-	catchUpDuration time.Duration
-	lastArrivalTime time.Time
+	// These are the arrival times of the newest video frame, and of the newest keyframe.
+	lastArrivalTime, keyframeArrivalTime time.Time
 }
 
 func newSession(id uint64, format media.Format, ladder media.Ladder, renditions []rendition) (*session, error) {
