@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,11 +20,7 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-const (
-	upgradeChannelCount = 4
-	// stableConnectionDuration ends an encoder's backoff, which grows with each shorter connection in a row.
-	stableConnectionDuration = 4 * time.Second
-)
+const upgradeChannelCount = 4
 
 // rollingUpgrade is a cluster whose hosts, viewers and stores are recorded while its nodes restart.
 type rollingUpgrade struct {
@@ -102,7 +97,6 @@ func (u *rollingUpgrade) failOverThrough(t *testing.T, upgraded *launcher.Node) 
 		return u.findWrittenChannel(t, upgraded) != ""
 	})
 	u.postCue(t, u.findWrittenChannel(t, upgraded), "mixed")
-	time.Sleep(stableConnectionDuration)
 	u.killWriter(t, upgraded)
 }
 

@@ -147,14 +147,13 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 		timer := time.AfterFunc(c.forwardedDuration, func() { c.moveToWriter(ctx, conn, direct) })
 		defer timer.Stop()
 	}
-	startTime := time.Now()
 	err := conn.ReceiveAll(func(message wire.Message) error { return c.handleMessage(conn, message) })
-	c.retry.recordConnection(time.Since(startTime))
 	c.silentWriter, c.busySince, c.pendingCount = "", time.Time{}, 0
 	isTimeout := errors.Is(err, os.ErrDeadlineExceeded)
 	if isTimeout || (acceptance.isForwarded && errors.Is(err, io.EOF)) {
 		c.silentWriter = acceptance.WriterAddress
 	}
+	c.retry.recordDisconnection(c.silentWriter != "")
 	if acceptance.isForwarded && !isTimeout {
 		// The forwarder is alive and can take over, whereas the next address might be the failed writer's.
 		c.nextAddress.CompareAndSwap(nil, &address)
@@ -207,6 +206,15 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	}
 	_ = socket.SetDeadline(time.Time{})
 	return wire.NewConn(socket, options), nil
+}
+
+// ProbeOrigin returns nil if the origin at peerAddress completes a handshake.
+func ProbeOrigin(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
+	conn, err := wire.Dial(ctx, peerAddress, adapterService, peerTLSConfig, encoderOptions)
+	if err == nil {
+		conn.Close()
+	}
+	return err
 }
 
 func getClientTLSConfig(config *tls.Config, address string) *tls.Config {

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -9,13 +10,12 @@ import (
 const (
 	// maxSilenceTimeout bounds the silence timeout under congestion.
 	maxSilenceTimeout = 8 * minSilenceTimeout
-	// A sample is the longest silence before acknowledgementsPerSample acknowledgements, which is about a second. A silence
-	// then counts for a few seconds, so a recurring one raises the timeout, and a single pause does not.
+	// A sample is the longest silence before acknowledgementsPerSample acknowledgements, which is about a second.
 	acknowledgementsPerSample = 5
 	// immediateAttemptCount failures are retried without delay, because a takeover must be fast.
 	immediateAttemptCount = 3
-	// A connection that lasts for minStableDuration ends a series of failures.
-	minStableDuration = 4 * time.Second
+	// A silence recurs if two of recentSampleCount samples have it. A connection with that many samples was stable.
+	recentSampleCount = 5
 )
 
 // retryPolicy decides how long a Publisher waits for an origin, and how soon it tries the next one. It is fast after
@@ -24,12 +24,15 @@ const (
 type retryPolicy struct {
 	// timeout bounds a dial, a handshake and a silence. It is the RTO of RFC 6298, over silences in place of round trips.
 	timeout, smoothedSilence, silenceVariation time.Duration
-	// These describe the sample in progress.
-	longestSilence       time.Duration
-	acknowledgementCount int
+	// longestSilence is that of the sample in progress.
+	longestSilence time.Duration
+	recentSamples  [recentSampleCount]time.Duration
+	// These count the acknowledgements of the session, and of the current connection.
+	acknowledgementCount, connectionAcknowledgementCount int
 
 	delays backoff.ExponentialBackOff
-	// These count the failures, and the accepted connections, since the last stable one.
+	// failureCount counts the failures since the last acknowledgement. unstableCount counts the consecutive accepted
+	// connections that committed nothing, or timed out soon.
 	failureCount, unstableCount int
 }
 
@@ -45,14 +48,18 @@ func newRetryPolicy() retryPolicy {
 // recordAcknowledgement records the longest time without a byte from the writer since its previous acknowledgement.
 func (r *retryPolicy) recordAcknowledgement(silence time.Duration) {
 	r.recordSilence(silence)
-	if r.acknowledgementCount++; r.acknowledgementCount < acknowledgementsPerSample {
+	r.failureCount, r.connectionAcknowledgementCount = 0, r.connectionAcknowledgementCount+1
+	r.delays.Reset()
+	if r.acknowledgementCount++; r.acknowledgementCount%acknowledgementsPerSample != 0 {
 		return
 	}
 	deviation := r.longestSilence - r.smoothedSilence
 	r.silenceVariation += (deviation.Abs() - r.silenceVariation) / 4
 	r.smoothedSilence += deviation / 8
-	r.timeout = min(max(r.smoothedSilence+4*r.silenceVariation, minSilenceTimeout), maxSilenceTimeout)
-	r.longestSilence, r.acknowledgementCount = 0, 0
+	r.recentSamples[r.acknowledgementCount/acknowledgementsPerSample%recentSampleCount], r.longestSilence = r.longestSilence, 0
+	// Only a recurring silence raises the timeout, so that a single pause does not slow the next failover.
+	recurringSilence := slices.Sorted(slices.Values(r.recentSamples[:]))[recentSampleCount-2]
+	r.timeout = max(min(r.smoothedSilence+4*r.silenceVariation, 2*recurringSilence, maxSilenceTimeout), minSilenceTimeout)
 }
 
 // recordSilence records a silence of a writer that was alive.
@@ -68,12 +75,14 @@ func (r *retryPolicy) recordAttemptTimeout() {
 	}
 }
 
-// recordConnection records the end of an accepted connection.
-func (r *retryPolicy) recordConnection(duration time.Duration) {
-	if r.unstableCount++; duration >= minStableDuration {
-		r.failureCount, r.unstableCount = 0, 0
-		r.delays.Reset()
+// recordDisconnection records the end of an accepted connection. A writer that committed and then closed the connection,
+// as in a restart, is no sign of overload however short the connection was.
+func (r *retryPolicy) recordDisconnection(isTimeout bool) {
+	count := r.connectionAcknowledgementCount
+	if r.unstableCount++; count >= recentSampleCount*acknowledgementsPerSample || count > 0 && !isTimeout {
+		r.unstableCount = 0
 	}
+	r.connectionAcknowledgementCount = 0
 }
 
 // isOverloaded reports that accepted connections keep failing. Each of them can cost a takeover and a replay.

@@ -17,14 +17,14 @@ func recordSilenceAndHeartbeats(retry *retryPolicy, silence, duration time.Durat
 	}
 }
 
-// Up to 450 ms, a takeover from a paused writer keeps the interval between parts under 800 ms.
-func TestIsolatedStallsKeepFailoverFast(t *testing.T) {
+func TestOneStallLeavesTheSilenceTimeoutUnchanged(t *testing.T) {
 	retry := newRetryPolicy()
 	for range 3 {
-		recordSilenceAndHeartbeats(&retry, minSilenceTimeout, time.Second)
-		require.Less(t, retry.timeout, 450*time.Millisecond)
-		recordSilenceAndHeartbeats(&retry, 0, 6*time.Second)
-		require.Equal(t, minSilenceTimeout, retry.timeout)
+		retry.recordSilence(time.Second)
+		for range 6 {
+			recordSilenceAndHeartbeats(&retry, 0, time.Second)
+			require.Equal(t, minSilenceTimeout, retry.timeout)
+		}
 	}
 }
 
@@ -45,7 +45,6 @@ func TestTimeoutFollowsRecurringSilences(t *testing.T) {
 
 func TestAttemptTimeoutsDoubleUntilTheNextSample(t *testing.T) {
 	retry := newRetryPolicy()
-	retry.recordConnection(time.Minute)
 	for _, factor := range []time.Duration{1, 2, 4, 8, 8} {
 		retry.recordFailure()
 		retry.recordAttemptTimeout()
@@ -58,14 +57,30 @@ func TestAttemptTimeoutsDoubleUntilTheNextSample(t *testing.T) {
 func TestOnlyRepeatedFailuresBackOff(t *testing.T) {
 	retry := newRetryPolicy()
 	for range 20 {
-		retry.recordConnection(time.Second)
+		retry.recordDisconnection(false)
 		retry.recordFailure()
 	}
 	require.True(t, retry.isOverloaded())
 	require.GreaterOrEqual(t, retry.recordFailure(), minSilenceTimeout/2)
-	retry.recordConnection(time.Minute)
-	for range immediateAttemptCount {
-		require.Zero(t, retry.recordFailure())
+	// Origins that restart one after another end connections after a single commit.
+	for range 20 {
+		retry.recordAcknowledgement(writerHeartbeatInterval)
+		retry.recordDisconnection(false)
+		require.False(t, retry.isOverloaded())
+		for range immediateAttemptCount {
+			require.Zero(t, retry.recordFailure())
+		}
+		require.InDelta(t, minSilenceTimeout/16, retry.recordFailure(), float64(minSilenceTimeout/32+1))
 	}
-	require.Positive(t, retry.recordFailure())
+}
+
+func TestShortConnectionsThatTimeOutAreAnOverload(t *testing.T) {
+	for duration, isOverloaded := range map[time.Duration]bool{time.Second: true, 6 * time.Second: false} {
+		retry := newRetryPolicy()
+		for range immediateAttemptCount {
+			recordSilenceAndHeartbeats(&retry, 0, duration)
+			retry.recordDisconnection(true)
+		}
+		require.Equal(t, isOverloaded, retry.isOverloaded(), "connections of %v", duration)
+	}
 }
