@@ -58,6 +58,8 @@ func (s *Server) checkCredentials(ctx context.Context, remote client, presented 
 		return native.NewRefusal(native.ReasonUnauthorized, "the node requires TLS")
 	case s.drainContext.Err() != nil:
 		return fmt.Errorf("node %q is draining", s.Self.Name)
+	case s.CheckIsolation() != nil:
+		return errIsolated
 	case slices.Contains(sharedApplicationNames, presented.channel) &&
 		!s.Channels.Cached(presented.channel).Value.AcceptsStreamKey(presented.streamKey):
 		if presented.channel, err = s.Channels.FindByStreamKey(ctx, presented.streamKey); err != nil {

@@ -38,6 +38,8 @@ type host struct {
 	getSettings    func() metadata.ChannelSettings
 	// unread holds frames that ReadFrames returns again.
 	unread []media.Frame
+	// continuesBroadcast keeps a later session of this connection from reopening a show that has been ended.
+	continuesBroadcast bool
 
 	mutex      sync.Mutex
 	meter      meter
@@ -72,7 +74,7 @@ func (s *Server) publishHost(ctx context.Context, h *host) error {
 
 func (h *host) Format() media.Format { return h.source.Format() }
 
-func (h *host) Interrupt() { h.interrupt() }
+func (h *host) getHost() *host { return h }
 
 func (h *host) ReadFrames() (frames []media.Frame, err error) {
 	if frames, h.unread = h.unread, nil; len(frames) == 0 {
@@ -124,7 +126,7 @@ func (h *host) calculateDeclaredDelay() time.Duration {
 	return cmp.Or(time.Duration(h.getSettings().SourceDelaySeconds*float64(time.Second)), delay)
 }
 
-func (h *host) IsSourceDelayMeasured() bool {
+func (h *host) isSourceDelayMeasured() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.normalizer.SelectSourceDelay(0).IsMeasured

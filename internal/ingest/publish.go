@@ -24,42 +24,42 @@ type frameSource interface {
 // hostSource is the normalized stream of a host, before or after transcoding.
 type hostSource interface {
 	frameSource
-	// IsSourceDelayMeasured reports whether the frames' dates come from the encoder's clock.
-	IsSourceDelayMeasured() bool
-	// Interrupt makes a ReadFrames fail that waits for a silent host.
-	Interrupt()
+	getHost() *host
 }
 
 // publishSource publishes source until reading or publishing fails. Each of its formats is one session.
 func (s *Server) publishSource(ctx context.Context, encoder credentials, source hostSource) error {
-	stream := &publishedStream{config: native.PublisherConfig{
-		Channel:     encoder.channel,
-		StreamKey:   encoder.streamKey,
-		HasDates:    true,
-		TLSConfig:   s.PeerTLSConfig,
-		Logger:      s.Logger,
-		ListOrigins: func() []topology.Node { return s.listOrigins(encoder.channel) },
+	stream := &publishedStream{host: source.getHost(), checkIsolation: s.CheckIsolation, config: native.PublisherConfig{
+		Channel:           encoder.channel,
+		StreamKey:         encoder.streamKey,
+		HasDates:          true,
+		TLSConfig:         s.PeerTLSConfig,
+		Logger:            s.Logger,
+		OnAcknowledgement: func(native.Acknowledgement) { s.isolation.hasContact.Store(true) },
+		ListOrigins:       func() []topology.Node { return s.listOrigins(encoder.channel) },
 	}}
 	return stream.run(ctx, source)
 }
 
 // publishedStream drives a muxer, and publishes its sessions.
 type publishedStream struct {
-	config native.PublisherConfig
+	config         native.PublisherConfig
+	checkIsolation func() error
+	host           *host
 
-	mutex                 sync.Mutex
-	muxer                 muxer.Muxer
-	isSourceDelayMeasured bool
+	mutex sync.Mutex
+	muxer muxer.Muxer
 	// publisher is nil until the first session starts.
 	publisher *native.Publisher
-	// err is the first failure to normalize or publish.
+	// err is the first failure to multiplex or publish.
 	err error
 }
 
 func (p *publishedStream) run(ctx context.Context, source hostSource) error {
-	stopTicks := p.startTicks(ctx, source)
+	stopTicks := p.startTicks(ctx)
 	err := p.copyFrames(ctx, source)
 	stopTicks()
+	err = cmp.Or(p.err, err) // A failure of a tick interrupts the read.
 	if flushError := p.publishResult(ctx, func(time.Time) error { return p.muxer.Flush() }); errors.Is(err, io.EOF) {
 		err = cmp.Or(flushError, err)
 	}
@@ -74,7 +74,6 @@ func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) err
 			return err
 		}
 		err = p.publishResult(ctx, func(now time.Time) error {
-			p.isSourceDelayMeasured = source.IsSourceDelayMeasured()
 			return p.muxer.Add(source.Format(), frames, now)
 		})
 		if err != nil {
@@ -85,24 +84,32 @@ func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) err
 
 // startTicks lets the muxer hold a still picture while the source is silent. It also releases a silent source
 // whose session is over, such as the dead connection of a host who has reconnected.
-func (p *publishedStream) startTicks(ctx context.Context, source hostSource) (stop func()) {
+func (p *publishedStream) startTicks(ctx context.Context) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		for ticks := time.Tick(muxer.TickInterval); ; {
 			select {
 			case <-ticks:
-				_ = p.publishResult(ctx, func(now time.Time) error { // The next frame, or closeSession, reports the failure.
-					if p.publisher != nil && p.publisher.Err() != nil {
-						source.Interrupt()
-					}
-					return p.muxer.Tick(now)
-				})
+				if p.publishResult(ctx, p.handleTick) != nil {
+					p.host.interrupt()
+				}
 			case <-stopped:
 				return
 			}
 		}
 	}()
 	return func() { stopped <- struct{}{} }
+}
+
+func (p *publishedStream) handleTick(now time.Time) error {
+	if p.publisher == nil {
+		return p.muxer.Tick(now)
+	}
+	if err := p.checkIsolation(); err != nil {
+		p.publisher.Abort() // Waiting for commits would only delay the host's move.
+		return err
+	}
+	return cmp.Or(p.publisher.Err(), p.muxer.Tick(now))
 }
 
 // publishResult runs an operation of the muxer, and publishes its output.
@@ -117,7 +124,7 @@ func (p *publishedStream) publishResult(ctx context.Context, operation func(now 
 			p.err = p.startSession(ctx, *output.Format)
 		} else if p.err == nil {
 			newest := &output.Frames[len(output.Frames)-1]
-			p.publisher.SetSourceDelay(media.SourceDelay{Duration: time.Since(newest.CaptureTime), IsMeasured: p.isSourceDelayMeasured})
+			p.publisher.SetSourceDelay(media.SourceDelay{Duration: time.Since(newest.CaptureTime), IsMeasured: p.host.isSourceDelayMeasured()})
 			p.err = p.publisher.WriteFrames(output.Frames...)
 		}
 	}
@@ -129,7 +136,7 @@ func (p *publishedStream) startSession(ctx context.Context, format media.Format)
 		return err
 	}
 	p.config.Logger.Info("encoder probed", "channel", p.config.Channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
-	p.config.Format = format
+	p.config.Format, p.config.ContinuesBroadcast = format, p.host.continuesBroadcast
 	p.publisher, err = native.NewPublisher(p.config)
 	return err
 }
@@ -141,6 +148,7 @@ func (p *publishedStream) closeSession(ctx context.Context, endsBroadcast bool) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, adapterFlushTimeout)
 	defer cancel()
+	defer func() { p.host.continuesBroadcast = p.publisher.ContinuesBroadcast() }()
 	finish := p.publisher.Close
 	if endsBroadcast {
 		finish = p.publisher.End

@@ -49,7 +49,8 @@ type Config struct {
 // Server accepts encoders. One port serves every protocol, with and without TLS.
 type Server struct {
 	Config
-	sockets socketBudget
+	sockets   socketBudget
+	isolation isolationMonitor
 	// hosts has a *host as the key for each stream that is being published.
 	hosts sync.Map
 	// drainContext ends when the node must take no more hosts.

@@ -69,6 +69,8 @@ func (r *ingestRole) setUp(node *Node) error {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_hosts", Help: "Authenticated encoder connections."},
 		func() float64 { return float64(server.HostCount()) })
+	node.isIsolated = func() bool { return server.CheckIsolation() != nil }
+	node.addTask(func(ctx context.Context) { server.MonitorIsolation(ctx, node.etcd.IsRenewingLease) })
 	node.localDrainSteps = append(node.localDrainSteps, func(ctx context.Context) {
 		server.StartDrain()
 		waitUntil(ctx, func() bool { return server.HostCount() == 0 })

@@ -53,6 +53,7 @@ func newMux(endpoints httpserver.Endpoints) *http.ServeMux {
 var (
 	drainingResponse = frontend.NewError(http.StatusServiceUnavailable, "draining")
 	startingResponse = frontend.NewError(http.StatusServiceUnavailable, "starting: waiting for etcd")
+	isolatedResponse = frontend.NewError(http.StatusServiceUnavailable, "isolated: no origin is reachable")
 	healthyResponse  = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField}, []byte("ok\n"))
 )
 
@@ -64,6 +65,8 @@ func (n *Node) serveHealth(_ *httpserver.Request, respond func(*httpserver.Respo
 		respond(drainingResponse)
 	case !n.isReady.Load():
 		respond(startingResponse)
+	case n.isIsolated != nil && n.isIsolated():
+		respond(isolatedResponse)
 	default:
 		respond(healthyResponse)
 	}

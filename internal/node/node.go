@@ -73,6 +73,8 @@ type Node struct {
 
 	isDraining atomic.Bool
 	isReady    atomic.Bool
+	// isIsolated, if it is set, reports that the node cannot reach those that its role depends on.
+	isIsolated func() bool
 }
 
 // New returns a node of the given role, whose settings it declares in flags.

@@ -53,6 +53,8 @@ func (p Permissions) Authorize(ctx context.Context, role topology.Role, request 
 		return authorizeLease(role, request.ID)
 	case *etcdserverpb.LeaseRevokeRequest:
 		return authorizeLease(role, request.ID)
+	case *etcdserverpb.LeaseTimeToLiveRequest:
+		return authorizeLease(topology.RoleOrigin, request.ID) // Every role may read the registrations of origins.
 	default:
 		return fmt.Errorf("the role %s may not send a %T", role, request)
 	}

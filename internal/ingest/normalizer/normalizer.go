@@ -35,6 +35,9 @@ type Normalizer struct {
 	now       int64
 	// skippedDuration is the media time before the first keyframe, and skippedTimestamp the newest timestamp in it.
 	skippedDuration, skippedTimestamp int64
+	// lossTime is the arrival time of the newest frame of a track that waited for a keyframe after a loss.
+	lossTime  int64
+	lossCount int
 }
 
 type videoTrack struct {
@@ -89,6 +92,14 @@ func (n *Normalizer) Add(declared *media.Format, frames []media.Frame, declaredD
 // QueueDelay returns the time for which the newest picture was queued before it arrived.
 func (n *Normalizer) QueueDelay() time.Duration { return n.clock.QueueDelay() }
 
+// ArrivalTime returns that of the newest frames.
+func (n *Normalizer) ArrivalTime() time.Time { return n.startTime.Add(media.TicksToDuration(n.now)) }
+
+// CountLosses returns the number of losses that frames have reported, and the last time at which video awaited a keyframe.
+func (n *Normalizer) CountLosses() (count int, lossTime time.Time) {
+	return n.lossCount, n.startTime.Add(media.TicksToDuration(n.lossTime))
+}
+
 // SelectSourceDelay returns the source delay without queueing: the one that the encoder's clock measures, or else declaredDelay.
 func (n *Normalizer) SelectSourceDelay(declaredDelay time.Duration) media.SourceDelay {
 	return n.clock.SelectSourceDelay(media.SourceDelay{Duration: declaredDelay})
@@ -118,8 +129,11 @@ func (n *Normalizer) appendVideo(output []media.Frame, trackIndex int, codec med
 		if frame.Track != trackIndex {
 			continue
 		}
-		if frame.FollowsLoss {
-			track.isDecodable, track.isNextRandomAccess = false, false
+		if frame.FollowsLoss && track.isDecodable {
+			track.isDecodable, track.isNextRandomAccess, n.lossCount = false, false, n.lossCount+1
+		}
+		if track.hasStarted && !track.isDecodable {
+			n.lossTime = n.now
 		}
 		content := bitstream.InspectFrame(codec, frame.Data)
 		isRandomAccess := content.IsRandomAccess || track.isNextRandomAccess

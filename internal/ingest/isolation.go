@@ -1,0 +1,113 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/origin/native"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	// Each round without an acknowledgement dials probedOriginCount random origins.
+	probeInterval     = 500 * time.Millisecond
+	probedOriginCount = 3
+	// After suspectRoundCount rounds without an answer, etcd is asked whether the origins are down. Unless it confirms that,
+	// the node is isolated after isolatedRoundCount. Counting rounds keeps a pause of this process from counting.
+	suspectRoundCount  = 5
+	isolatedRoundCount = 6
+	// If etcd is silent, refused connections confirm an outage for maxRefusedRoundCount rounds: a cluster that restarts
+	// refuses them, but so may a firewall.
+	maxRefusedRoundCount = 60
+)
+
+var errIsolated = native.NewRefusal(native.ReasonUnavailable, "the ingest node cannot reach any origin")
+
+// isolationMonitor tells a node that is cut off from the origins, whose hosts must move, from an outage of all origins,
+// in which a disconnection would only end the shows of encoders that do not reconnect. See journal/ingest-isolation.md.
+type isolationMonitor struct {
+	listOrigins func() []topology.Node
+	dialOrigin  func(context.Context, topology.Node) error
+	// isOriginRunning returns an error if etcd does not answer.
+	isOriginRunning func(context.Context, topology.Node) (bool, error)
+
+	// hasContact reports an answer from an origin in the current round, and isRefused that the newest probe was refused.
+	hasContact, isRefused, isIsolated atomic.Bool
+}
+
+// MonitorIsolation releases and refuses hosts while the node is cut off, until ctx ends. isOriginRunning asks etcd.
+func (s *Server) MonitorIsolation(ctx context.Context, isOriginRunning func(context.Context, topology.Node) (bool, error)) {
+	s.isolation.listOrigins = func() []topology.Node { return s.listOrigins("") }
+	s.isolation.dialOrigin = func(ctx context.Context, origin topology.Node) error {
+		return native.ProbeOrigin(ctx, origin.PeerAddress, s.PeerTLSConfig)
+	}
+	s.isolation.isOriginRunning = isOriginRunning
+	s.isolation.run(ctx, func(isIsolated bool) {
+		s.Logger.Warn("the node's isolation from the origins changed", "is_isolated", isIsolated)
+	})
+}
+
+// CheckIsolation returns an error while the node is cut off from the origins.
+func (s *Server) CheckIsolation() error {
+	if s.isolation.isIsolated.Load() {
+		return errIsolated
+	}
+	return nil
+}
+
+func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated bool)) {
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for silentRoundCount, roundLimit := 0, isolatedRoundCount; wait.Sleep(ctx, probeInterval); {
+		if silentRoundCount++; m.hasContact.Swap(false) {
+			silentRoundCount = 0
+		}
+		if isIsolated := silentRoundCount >= roundLimit; m.isIsolated.Swap(isIsolated) != isIsolated {
+			onChange(isIsolated)
+		}
+		if silentRoundCount == 0 {
+			continue
+		}
+		origins := m.listOrigins()
+		rand.Shuffle(len(origins), func(a, b int) { origins[a], origins[b] = origins[b], origins[a] })
+		origins = origins[:min(len(origins), probedOriginCount)]
+		for _, origin := range origins {
+			probes.Go(func() { m.probeOrigin(ctx, origin) })
+		}
+		if roundLimit = isolatedRoundCount; silentRoundCount < suspectRoundCount {
+			continue
+		}
+		if isRunning, err := m.isAnyOriginRunning(ctx, origins); err == nil && !isRunning {
+			silentRoundCount = 0
+		} else if err != nil && m.isRefused.Load() {
+			roundLimit = maxRefusedRoundCount
+		}
+	}
+}
+
+func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node) {
+	ctx, cancel := context.WithTimeout(ctx, isolatedRoundCount*probeInterval)
+	defer cancel()
+	err := m.dialOrigin(ctx, origin)
+	if err == nil {
+		m.hasContact.Store(true)
+	}
+	m.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
+}
+
+func (m *isolationMonitor) isAnyOriginRunning(ctx context.Context, origins []topology.Node) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*probeInterval)
+	defer cancel()
+	for _, origin := range origins {
+		if isRunning, err := m.isOriginRunning(ctx, origin); isRunning || err != nil {
+			return isRunning, err
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,61 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+)
+
+func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
+	for name, test := range map[string]struct {
+		areOriginsRunning, isIsolated bool
+		etcdError, dialError          error
+	}{
+		"cut off from the cluster": {isIsolated: true, etcdError: errors.New("etcd does not answer")},
+		"cut off from the origins": {isIsolated: true, areOriginsRunning: true},
+		"the cluster restarts":     {etcdError: errors.New("etcd does not answer"), dialError: syscall.ECONNREFUSED},
+		"all origins are down":     {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var isHealed atomic.Bool
+				monitor := &isolationMonitor{
+					listOrigins: func() []topology.Node { return make([]topology.Node, 5) },
+					dialOrigin: func(ctx context.Context, _ topology.Node) error {
+						if isHealed.Load() {
+							return nil
+						} else if test.dialError == nil {
+							<-ctx.Done()
+						}
+						return cmp.Or(test.dialError, ctx.Err())
+					},
+					isOriginRunning: func(ctx context.Context, _ topology.Node) (bool, error) {
+						if test.etcdError != nil && !isHealed.Load() {
+							<-ctx.Done()
+							return false, test.etcdError
+						}
+						return test.areOriginsRunning || isHealed.Load(), nil
+					},
+				}
+				changes := make(chan bool, 2)
+				go monitor.run(t.Context(), func(isIsolated bool) { changes <- isIsolated })
+				<-time.After(4100 * time.Millisecond)
+				require.Equal(t, test.isIsolated, monitor.isIsolated.Load())
+				<-time.After(20 * time.Second)
+				isHealed.Store(true)
+				<-time.After(2100 * time.Millisecond)
+				require.False(t, monitor.isIsolated.Load())
+				require.Equal(t, test.isIsolated, len(changes) > 0)
+			})
+		})
+	}
+}
