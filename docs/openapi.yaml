@@ -310,6 +310,7 @@ components:
             transcoded: { type: boolean }
             problem: { type: string, description: Why the channel does not get its ladder }
             transcoder_delay_seconds: { type: number }
+            srt_latency_seconds: { type: number, description: The longest wait for a lost SRT packet }
             keyframe_interval_seconds: { type: number }
             has_reordering: { type: boolean }
             lookahead_seconds: { type: number, description: "Video that the encoder holds, if it declares that" }

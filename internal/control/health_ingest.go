@@ -14,6 +14,8 @@ const (
 	// maxKeyframeIntervalSeconds is the longest interval at which every segment starts with a keyframe.
 	maxKeyframeIntervalSeconds = 2.3
 	maxLookaheadSeconds        = 0.2
+	// maxSRTLatencySeconds is what the deadline of 3 s leaves for a retransmission.
+	maxSRTLatencySeconds = 1.5
 )
 
 // diagnoseIngest names every finding about a host's stream. The state is that of the first, and stays HealthOK for
@@ -37,6 +39,8 @@ func diagnoseIngest(tree []admin.TreeNode) admin.Health {
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
 			"the transcoder on %s is %.1f s behind, and lowers the frame rate", node.Name, input.TranscoderDelaySeconds)
 		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
+		addFinding(input.SRTLatencySeconds > maxSRTLatencySeconds, admin.HealthHost,
+			"the SRT latency is %.1f s, so one lost packet can make every viewer that late", input.SRTLatencySeconds)
 		hasLongInterval := input.KeyframeIntervalSeconds > maxKeyframeIntervalSeconds
 		addFinding(hasLongInterval && !input.IsTranscoded, admin.HealthHost,
 			"the keyframe interval is %.1f s, so viewers wait that long to join", input.KeyframeIntervalSeconds)

@@ -32,9 +32,25 @@ func (s *Server) describeAdapterError(encoder credentials, err error) *native.Re
 	return refusal
 }
 
+// chargedConn fails a read that exceeds the bitrate limit of its slot.
+type chargedConn struct {
+	net.Conn
+	slot *socketSlot
+}
+
+func (c chargedConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if c.slot.isAuthenticated.Load() {
+		if err := c.slot.chargeBytes(size); err != nil {
+			return 0, err
+		}
+	}
+	return size, err
+}
+
 // adapterConn renews its deadline with each read, once its encoder is authenticated.
 type adapterConn struct {
-	net.Conn
+	chargedConn
 	client client
 }
 
@@ -42,7 +58,7 @@ func (c *adapterConn) Read(buffer []byte) (int, error) {
 	if c.client.slot.isAuthenticated.Load() {
 		_ = c.SetDeadline(time.Now().Add(adapterSilenceTimeout)) // Read reports a closed socket.
 	}
-	return c.Conn.Read(buffer)
+	return c.chargedConn.Read(buffer)
 }
 
 func (c *adapterConn) interruptRead() { _ = c.SetReadDeadline(time.Now()) }

@@ -4,59 +4,68 @@ import (
 	"context"
 	"sync"
 
-	gosrt "github.com/datarhei/gosrt"
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/ingest/srt"
+	"vaselka/internal/origin/native"
 )
 
-// srtRejectionOffset is added to an HTTP status code to give SRT's rejection reason of the same meaning.
-const srtRejectionOffset = 1000
+// srtHandshakeRate is the number of handshakes per second that each channel may start. Those with an unknown key share one
+// such budget. A caller repeats a handshake that is not answered.
+const srtHandshakeRate = 20
 
-// ServeSRT accepts connections until ctx ends. It then closes the listener and every connection, and returns when they
+// ServeSRT accepts connections until ctx ends. It then closes every connection and the listener, and returns when they
 // have been released. If passphrase is not empty, encoders must encrypt with it.
-func (s *Server) ServeSRT(ctx context.Context, listener gosrt.Listener, passphrase string) {
+func (s *Server) ServeSRT(ctx context.Context, listener *srt.Listener, passphrase string) {
 	var connections sync.WaitGroup
+	defer listener.Close()
 	defer connections.Wait()
-	defer context.AfterFunc(ctx, listener.Close)()
+	defer context.AfterFunc(ctx, listener.Interrupt)()
+	limiters := map[string]*rate.Limiter{}
 	for {
-		request, err := listener.Accept2()
+		conn, err := listener.ReadRequest()
 		if err != nil {
 			return
 		}
-		connections.Go(func() {
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			slot := s.sockets.add(request.RemoteAddr(), cancel)
-			defer slot.release()
-			switch {
-			case request.IsEncrypted() != (passphrase != ""):
-				request.Reject(gosrt.REJ_UNSECURE)
-			case passphrase != "" && request.SetPassphrase(passphrase) != nil:
-				request.Reject(gosrt.REJ_BADSECRET)
-			default:
-				s.serveSRTRequest(ctx, request, slot)
-			}
-		})
+		presented, cachedChannel := s.selectCredentials(srt.ListPaths(conn.StreamID()))
+		if limiters[cachedChannel] == nil {
+			limiters[cachedChannel] = rate.NewLimiter(srtHandshakeRate, srtHandshakeRate)
+		}
+		if limiters[cachedChannel].Allow() {
+			connections.Go(func() { s.serveSRTConn(ctx, conn, presented, passphrase) })
+		} else {
+			conn.Close()
+		}
 	}
 }
 
-func (s *Server) serveSRTRequest(ctx context.Context, request gosrt.ConnRequest, slot *socketSlot) {
-	encoder, refusal := s.authenticate(ctx, client{slot: slot}, parseCredentials(srt.ParseStreamID(request.StreamId())))
-	if refusal != nil {
-		request.Reject(gosrt.RejectionReason(srtRejectionOffset + statusCodes[refusal.Reason]))
-		return
+// selectCredentials returns those of the first path whose key is cached, and a channel that has the key. Otherwise it
+// returns those of the first path.
+func (s *Server) selectCredentials(paths []string) (_ credentials, cachedChannel string) {
+	for _, path := range paths {
+		presented := parseCredentials(path)
+		if names := s.Channels.ListCachedByStreamKey(presented.streamKey); len(names) > 0 {
+			return presented, names[0]
+		}
 	}
-	conn, err := request.Accept()
-	if err != nil {
-		return
-	}
+	return parseCredentials(paths[0]), ""
+}
+
+func (s *Server) serveSRTConn(ctx context.Context, conn *srt.Conn, presented credentials, passphrase string) {
 	defer conn.Close()
-	source, err := srt.NewDemuxer(conn)
-	if err == nil {
-		err = s.publishHost(ctx, &host{
-			encoder: encoder, protocol: "srt", source: source, interrupt: func() { _ = conn.Close() }, transportDelay: srt.ReadLatency(conn),
-		})
+	defer context.AfterFunc(ctx, conn.Close)()
+	slot := s.sockets.add(conn.RemoteAddr(), conn.Close)
+	defer slot.release()
+	encoder, refusal := s.authenticate(ctx, client{slot: slot}, presented)
+	if refusal != nil {
+		conn.Reject(statusCodes[refusal.Reason])
+		return
 	}
+	if err := conn.Accept(passphrase, slot.chargeBytes); err != nil {
+		s.RecordRefusal(encoder.channel, native.NewRefusal(native.ReasonUnauthorized, "%v", err))
+		return
+	}
+	err := s.publishHost(ctx, &host{encoder: encoder, protocol: "srt", source: srt.NewDemuxer(conn), interrupt: conn.Close, retransmissionWait: conn.Latency()})
 	// SRT cannot give a reason after its handshake, so the refusal is only logged.
 	_ = s.describeAdapterError(encoder, err)
 }

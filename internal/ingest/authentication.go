@@ -16,6 +16,7 @@ type Channels interface {
 	Authenticate(ctx context.Context, name, secret string) (metadata.Entry[metadata.Channel], error)
 	FindByStreamKey(ctx context.Context, secret string) (name string, err error)
 	Cached(name string) metadata.Entry[metadata.Channel]
+	ListCachedByStreamKey(secret string) (names []string)
 }
 
 // sharedApplicationNames stand in place of the channel in a server URL that all hosts share.
@@ -69,5 +70,5 @@ func (s *Server) checkCredentials(ctx context.Context, remote client, presented 
 	if _, err := s.Channels.Authenticate(ctx, presented.channel, presented.streamKey); err != nil {
 		return err
 	}
-	return remote.slot.markAuthenticated()
+	return remote.slot.markAuthenticated(presented.channel)
 }

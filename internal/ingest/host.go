@@ -33,9 +33,9 @@ type host struct {
 	// requestReconnect is nil if the protocol has no such request. It may block.
 	requestReconnect func()
 	startTime        time.Time
-	// transportDelay is the time for which the protocol holds every frame.
-	transportDelay time.Duration
-	getSettings    func() metadata.ChannelSettings
+	// retransmissionWait is the longest time for which SRT waits for a lost packet.
+	retransmissionWait time.Duration
+	getSettings        func() metadata.ChannelSettings
 	// unread holds frames that ReadFrames returns again.
 	unread []media.Frame
 	// continuesBroadcast keeps a later session of this connection from reopening a show that has been ended.
@@ -119,7 +119,7 @@ func (h *host) requestReconnectIfLate(now time.Time) {
 
 // calculateDeclaredDelay returns the time from capture to arrival for a stream without a clock. The caller holds the mutex.
 func (h *host) calculateDeclaredDelay() time.Duration {
-	delay := media.AssumedSourceDelay + h.transportDelay
+	delay := media.AssumedSourceDelay
 	if h.encodesLive {
 		delay += h.meter.lookahead()
 	}
@@ -146,7 +146,7 @@ func (h *host) buildReport() *status.Ingest {
 	report, sourceDelay := h.report, h.normalizer.SelectSourceDelay(h.calculateDeclaredDelay())
 	report.Protocol, report.HasReordering = h.protocol, h.meter.hasReordering
 	report.KeyframeIntervalSeconds, report.LookaheadSeconds = h.meter.keyframeInterval().Seconds(), h.meter.lookahead().Seconds()
-	report.UplinkDelaySeconds = h.normalizer.QueueDelay().Seconds()
+	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.normalizer.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
 	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
 	return &report
 }

@@ -37,8 +37,10 @@ type Config struct {
 	TLSConfig *tls.Config
 	// IsTLSRequired refuses cleartext connections.
 	IsTLSRequired bool
-	PeerTLSConfig *tls.Config
-	Logger        *slog.Logger
+	// MaxChannelBitrate limits what the connections of one channel send, in bit/s.
+	MaxChannelBitrate int
+	PeerTLSConfig     *tls.Config
+	Logger            *slog.Logger
 
 	// Transcoders is nil on a node that passes every stream through. Otherwise the two functions must be set.
 	Transcoders            *transcoder.Pool
@@ -64,7 +66,7 @@ func NewServer(config Config) *Server {
 		config.TLSConfig = config.TLSConfig.Clone()
 		config.TLSConfig.NextProtos = nil // A certificate shared with an HTTP server must not offer HTTP/2 here.
 	}
-	s := &Server{Config: config, sockets: socketBudget{logger: config.Logger}}
+	s := &Server{Config: config, sockets: socketBudget{logger: config.Logger, maxBitrate: config.MaxChannelBitrate}}
 	s.drainContext, s.startDrain = context.WithCancel(context.Background())
 	return s
 }
@@ -131,12 +133,12 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, slot *socketS
 	if isTLS {
 		stream, firstByte, err = peekFirstByte(tls.Server(stream, s.TLSConfig))
 	}
-	conn := &adapterConn{Conn: stream, client: client{slot: slot, lacksRequiredTLS: s.IsTLSRequired && !isTLS}}
+	conn := &adapterConn{chargedConn: chargedConn{stream, slot}, client: client{slot: slot, lacksRequiredTLS: s.IsTLSRequired && !isTLS}}
 	switch {
 	case err != nil:
 		s.Logger.Debug("ingest connection failed", "remote_address", socket.RemoteAddr(), "error", err)
 	case firstByte == native.FirstByte:
-		native.ServeStream(nativeHandler{s, conn.client}, stream)
+		native.ServeStream(nativeHandler{s, conn.client}, conn.chargedConn)
 	case firstByte == firstByteOfRTMP:
 		s.serveRTMP(ctx, conn)
 	default:

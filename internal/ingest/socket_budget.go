@@ -9,25 +9,45 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"vaselka/internal/origin/native"
 )
 
-// The two limits together keep the ingest port from using up the process's files.
 const (
+	// These two limits together keep the ingest port from using up the process's files.
 	maxAuthenticatedCount   = 8192
 	maxUnauthenticatedCount = 1024
+	// maxChannelSocketCount bounds what one stream key costs. It allows for dead connections of a host that reconnects.
+	maxChannelSocketCount = 16
+	// A socket may carry protocolOverhead times the limit on a channel's bitrate, and burstSeconds of that at once.
+	protocolOverhead = 1.25
+	burstSeconds     = 4
 )
 
 // socketBudget limits authenticated and unauthenticated connections separately, so that a client without a stream key
 // can neither lock a host out nor disconnect one.
 type socketBudget struct {
 	logger *slog.Logger
+	// maxBitrate is the limit on a channel, in bit/s.
+	maxBitrate int
 
 	mutex sync.Mutex
 	// unauthenticated is in the order of arrival. countByAddress counts it by remote IP address.
 	unauthenticated    []*socketSlot
 	countByAddress     map[string]int
 	authenticatedCount int
+	channels           map[string]*channelShare
 	evictionCount      uint
+}
+
+// channelShare is what the authenticated connections of one channel use together.
+type channelShare struct {
+	name        string
+	socketCount int
+	bytes       *rate.Limiter
 }
 
 // socketSlot is one connection's share of a socketBudget.
@@ -37,6 +57,7 @@ type socketSlot struct {
 	closeSocket     func()
 	hasSentData     atomic.Bool
 	isAuthenticated atomic.Bool
+	channel         *channelShare
 }
 
 // add always admits a connection. At the limit it closes the oldest unauthenticated one of the addresses that have the
@@ -51,7 +72,7 @@ func (b *socketBudget) add(remoteAddress net.Addr, closeSocket func()) *socketSl
 		b.evictSocket()
 	}
 	if b.countByAddress == nil {
-		b.countByAddress = map[string]int{}
+		b.countByAddress, b.channels = map[string]int{}, map[string]*channelShare{}
 	}
 	b.unauthenticated = append(b.unauthenticated, slot)
 	b.countByAddress[slot.address]++
@@ -93,15 +114,31 @@ func (s *socketSlot) evictionRank() int {
 	return 1
 }
 
-func (s *socketSlot) markAuthenticated() error {
+func (s *socketSlot) markAuthenticated(channel string) error {
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
 	if s.budget.authenticatedCount == maxAuthenticatedCount {
 		return fmt.Errorf("the node has reached its limit of %d encoders", maxAuthenticatedCount)
 	}
+	if s.channel = s.budget.channels[channel]; s.channel == nil {
+		byteRate := protocolOverhead * float64(s.budget.maxBitrate) / 8
+		s.channel = &channelShare{name: channel, bytes: rate.NewLimiter(rate.Limit(byteRate), int(byteRate*burstSeconds))}
+		s.budget.channels[channel] = s.channel
+	} else if s.channel.socketCount == maxChannelSocketCount {
+		return native.NewRefusal(native.ReasonBusy, "the channel already has %d connections to this node", maxChannelSocketCount)
+	}
 	s.budget.removeUnauthenticated(s)
 	s.budget.authenticatedCount++
+	s.channel.socketCount++
 	s.isAuthenticated.Store(true)
+	return nil
+}
+
+// chargeBytes counts what an authenticated connection has received, whether or not it holds frames.
+func (s *socketSlot) chargeBytes(size int) error {
+	if !s.channel.bytes.AllowN(time.Now(), size) {
+		return fmt.Errorf("the stream's bitrate is too high: it exceeds the limit of %g Mbit/s, or arrives faster than real time", float64(s.budget.maxBitrate)/1e6)
+	}
 	return nil
 }
 
@@ -111,5 +148,8 @@ func (s *socketSlot) release() {
 	s.budget.removeUnauthenticated(s)
 	if s.isAuthenticated.Load() {
 		s.budget.authenticatedCount--
+		if s.channel.socketCount--; s.channel.socketCount == 0 {
+			delete(s.budget.channels, s.channel.name)
+		}
 	}
 }

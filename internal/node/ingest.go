@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/node/config"
 	"vaselka/internal/origin"
+	"vaselka/internal/origin/packager"
 )
 
 // ingestDrainTimeout outlasts a show, because most encoders cannot move to another node without a gap.
@@ -120,12 +121,14 @@ func (r *ingestRole) setUpSRT(node *Node, server *ingest.Server) (err error) {
 type ingestPort struct {
 	listen, address string
 	isTLSRequired   bool
+	maxChannelMbps  uint16
 }
 
 func (p *ingestPort) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&p.listen, "ingest-listen", formatDefaultAddress(role, 2), "`host:port` for encoders: native protocol, RTMP and HTTP PUT, each with or without TLS")
 	flags.StringVar(&p.address, "ingest-address", "", "`host:port` at which encoders reach --ingest-listen (default: the same)")
 	flags.BoolVar(&p.isTLSRequired, "require-ingest-tls", false, "refuse encoders that connect without TLS")
+	flags.Uint16Var(&p.maxChannelMbps, "max-channel-mbps", packager.DefaultMaxBitrate/1e6, "limit on what a channel's host sends, and on the sum of its rungs, in Mbit/s")
 }
 
 // addServer runs the port's server. It fills in the fields of config that both roles share.
@@ -140,7 +143,7 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 		return nil, err
 	}
 	config.Self, config.Directory, config.PeerTLSConfig = node.self, node.directory, node.peerTLS
-	config.IsTLSRequired, config.Logger = p.isTLSRequired, node.logger
+	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.isTLSRequired, int(p.maxChannelMbps)*1e6, node.logger
 	server := ingest.NewServer(config)
 	node.statusSources = append(node.statusSources, server)
 	node.addTask(func(ctx context.Context) {

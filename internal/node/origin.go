@@ -19,14 +19,12 @@ import (
 type originRole struct {
 	port            ingestPort
 	idleTimeout     time.Duration
-	maxChannelMbps  uint16
 	directEdgeLimit int
 	storeCapacity   int
 }
 
 func (r *originRole) addFlags(flags *pflag.FlagSet) {
 	r.port.addFlags(flags, topology.RoleOrigin)
-	flags.Uint16Var(&r.maxChannelMbps, "max-channel-mbps", packager.DefaultMaxBitrate/1e6, "limit on the sum of a channel's rungs, in Mbit/s")
 	flags.DurationVar(&r.idleTimeout, "idle-timeout", packager.DefaultIdleTimeout, "time without frames after which a broadcast ends")
 	flags.IntVar(&r.storeCapacity, "store-capacity", replication.DefaultCapacity, "`number` of stored channels above which this origin takes no third copy; it starts half as many broadcasts")
 	flags.IntVar(&r.directEdgeLimit, "direct-edge-limit", 2, "`number` of edges that receive a channel from its writer before relays take over")
@@ -54,7 +52,7 @@ func (r *originRole) setUp(node *Node) error {
 	tree := node.addFanout(fanout.Config{Source: logs, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
 		Self: node.self, Directory: node.directory, Channels: channels, Replication: logs, PeerTLSConfig: node.peerTLS,
-		MaxChannelBitrate: int(r.maxChannelMbps) * 1e6,
+		MaxChannelBitrate: int(r.port.maxChannelMbps) * 1e6,
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
 	hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})

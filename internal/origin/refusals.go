@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/origin/native"
@@ -21,6 +22,9 @@ func DescribeAuthenticationError(err error) *native.Refusal {
 	}
 	return native.GetRefusal(err)
 }
+
+// refusalLogLimiter keeps a flood of refusals out of the process's log. The counter still has each one.
+var refusalLogLimiter = rate.NewLimiter(5, 200)
 
 // RefusalLog logs and counts the refusals of encoders.
 type RefusalLog struct {
@@ -38,6 +42,9 @@ func (l RefusalLog) Record(channel string, refusal *native.Refusal) {
 	level := slog.LevelInfo
 	if refusal.Reason == native.ReasonUnavailable || refusal.Reason == native.ReasonBusy {
 		level = slog.LevelDebug
+	}
+	if !l.Logger.Enabled(context.Background(), level) || !refusalLogLimiter.Allow() {
+		return
 	}
 	attributes := []any{"reason", refusal.Reason}
 	if l.Channels.Cached(channel).Exists() {

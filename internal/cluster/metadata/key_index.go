@@ -38,11 +38,16 @@ func (i *keyIndex) listNames(secret string) []string {
 	return slices.Clone(i.namesByHash[hash])
 }
 
+// ListCachedByStreamKey returns the names of the cached channels that have secret as a stream key.
+func (c *Channels) ListCachedByStreamKey(secret string) []string {
+	c.keyIndex.subscribeOnce.Do(func() { c.Subscribe(c.keyIndex.applyChange) })
+	return c.keyIndex.listNames(secret)
+}
+
 // FindByStreamKey returns the name of the one channel that has secret as a stream key. It has etcd confirm the cache
 // before it refuses. An error that does not wrap ErrWrongStreamKey is temporary.
 func (c *Channels) FindByStreamKey(ctx context.Context, secret string) (string, error) {
-	c.keyIndex.subscribeOnce.Do(func() { c.Subscribe(c.keyIndex.applyChange) })
-	names := c.keyIndex.listNames(secret)
+	names := c.ListCachedByStreamKey(secret)
 	if len(names) != 1 {
 		if err := c.WaitUntilConfirmed(ctx); err != nil {
 			return "", err

@@ -15,6 +15,8 @@ type Ingest struct {
 	LookaheadSeconds float64 `json:"lookahead_seconds,omitempty"`
 	// UplinkDelaySeconds is the time for which the newest frame was queued before it arrived.
 	UplinkDelaySeconds float64 `json:"uplink_delay_seconds"`
+	// SRTLatencySeconds is the longest time for which the stream waits for a lost packet.
+	SRTLatencySeconds float64 `json:"srt_latency_seconds,omitempty"`
 	// SourceDelaySeconds is the time from capture to the writer, which the channel's dates assume.
 	SourceDelaySeconds    float64 `json:"source_delay_seconds"`
 	IsSourceDelayMeasured bool    `json:"source_delay_measured"`

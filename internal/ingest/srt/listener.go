@@ -1,51 +1,123 @@
-// Package srt accepts MPEG transport streams over Secure Reliable Transport, which retransmits lost UDP packets within a
-// fixed latency. gosrt provides the protocol.
+// Package srt receives MPEG transport streams over Secure Reliable Transport (draft-sharabayko-srt), which retransmits
+// lost UDP packets for a limited time.
+//
+// gosrt provides the packet formats, the cookies and the encryption. Its connections are not used, because they hold
+// every packet for the whole latency, on an estimate of the sender's clock that congestion distorts. A Conn returns
+// each packet as soon as it is in order. See journal/srt-receiver.md.
 package srt
 
 import (
+	"bytes"
 	"net"
-	"strings"
+	"net/netip"
+	"sync"
 	"time"
 
-	gosrt "github.com/datarhei/gosrt"
+	srtnet "github.com/datarhei/gosrt/net"
+	"github.com/datarhei/gosrt/packet"
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
 )
 
 const (
 	// DefaultLatency allows four retransmissions at a round trip of 100 ms. An encoder may ask for more.
 	DefaultLatency = 500 * time.Millisecond
-	// silenceTimeout is twice the default of encoders, so that they decide when an uplink has failed.
-	silenceTimeout = 10 * time.Second
+
+	headerSize       = 16
+	maxDatagramSize  = 1500
+	socketBufferSize = 16 << 20
 )
 
-// Listen opens a UDP listener.
-func Listen(address string, latency time.Duration) (gosrt.Listener, error) {
-	resolved, err := net.ResolveUDPAddr("udp", address)
+// Listener is the UDP socket that all connections share.
+type Listener struct {
+	socket     *net.UDPConn
+	minLatency time.Duration
+	cookies    *srtnet.SYNCookie
+	// conns has a *Conn for each connID.
+	conns sync.Map
+}
+
+type connID struct {
+	address  netip.AddrPort
+	socketID uint32
+}
+
+// Listen opens a listener whose connections wait at least minLatency for a lost packet.
+func Listen(address string, minLatency time.Duration) (*Listener, error) {
+	cookies, err := srtnet.NewSYNCookie(address, nil)
 	if err != nil {
 		return nil, err
 	}
-	config := gosrt.DefaultConfig()
-	config.ReceiverLatency, config.PeerIdleTimeout = latency, silenceTimeout
-	return gosrt.Listen("srt", resolved.String(), config)
+	socket, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	l := &Listener{socket: socket.(*net.UDPConn), minLatency: minLatency, cookies: cookies}
+	// The kernel may cap the buffer, and only the option of the socket's own address family applies.
+	_ = l.socket.SetReadBuffer(socketBufferSize)
+	if ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true) != nil {
+		_ = ipv4.NewPacketConn(socket).SetControlMessage(ipv4.FlagDst, true)
+	}
+	return l, nil
 }
 
-// ParseStreamID returns the path that a stream ID holds: all of it, or the resource in the syntax "#!::r=PATH,m=publish"
-// of SRT's access control guidelines.
-func ParseStreamID(streamID string) (path string) {
-	pairs, hasPairs := strings.CutPrefix(streamID, "#!::")
-	if !hasPairs {
-		return streamID
-	}
-	for pair := range strings.SplitSeq(pairs, ",") {
-		if resource, isResource := strings.CutPrefix(pair, "r="); isResource {
-			return resource
+// Interrupt makes ReadRequest fail. Connections can still tell their callers that they close.
+func (l *Listener) Interrupt() { _ = l.socket.SetReadDeadline(time.Now()) }
+
+// Close closes the socket.
+func (l *Listener) Close() { _ = l.socket.Close() }
+
+// ReadRequest returns the next caller, which must be accepted or rejected, and closed. Packets reach their connections
+// only while ReadRequest runs, so it must be called again without delay.
+func (l *Listener) ReadRequest() (*Conn, error) {
+	datagram, controlMessage := make([]byte, maxDatagramSize), ipv6.NewControlMessage(ipv6.FlagDst)
+	for {
+		size, controlSize, _, address, err := l.socket.ReadMsgUDPAddrPort(datagram, controlMessage)
+		if err != nil {
+			return nil, err
+		}
+		if conn := l.handleDatagram(datagram[:size], peer{socket: l.socket, address: address, controlMessage: controlMessage[:controlSize]}); conn != nil {
+			return conn, nil
 		}
 	}
-	return ""
 }
 
-// ReadLatency returns the latency that a connection has negotiated.
-func ReadLatency(conn gosrt.Conn) time.Duration {
-	var statistics gosrt.Statistics
-	conn.Stats(&statistics)
-	return time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+func (l *Listener) handleDatagram(datagram []byte, sender peer) *Conn {
+	if len(datagram) < headerSize {
+		return nil
+	}
+	received, _ := packet.NewPacketFromData(nil, datagram) // Only a short header fails.
+	header := received.Header()
+	if header.IsControlPacket && header.ControlType == packet.CTRLTYPE_HANDSHAKE {
+		return l.handleHandshake(received, sender)
+	}
+	if conn, isKnown := l.conns.Load(connID{sender.address, header.DestinationSocketId}); isKnown && conn.(*Conn).response.Load() != nil {
+		select {
+		case conn.(*Conn).received <- received:
+		default: // The connection requests it again.
+		}
+	}
+	return nil
+}
+
+// peer is the destination of control packets.
+type peer struct {
+	socket  *net.UDPConn
+	address netip.AddrPort
+	// controlMessage holds the local address at which the peer's packets arrive, which replies must have as their source.
+	controlMessage []byte
+	socketID       uint32
+	startTime      time.Time
+}
+
+// sendControl ignores a failure, which the protocol treats as a lost packet.
+func (p *peer) sendControl(header packet.PacketHeader, body packet.CIF) {
+	outgoing := packet.NewPacket(nil)
+	defer outgoing.Decommission()
+	header.IsControlPacket, header.DestinationSocketId, header.Timestamp = true, p.socketID, uint32(time.Since(p.startTime).Microseconds())
+	*outgoing.Header() = header
+	var datagram bytes.Buffer
+	if outgoing.MarshalCIF(body) == nil && outgoing.Marshal(&datagram) == nil {
+		_, _, _ = p.socket.WriteMsgUDPAddrPort(datagram.Bytes(), p.controlMessage, p.address)
+	}
 }

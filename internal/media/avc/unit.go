@@ -3,14 +3,16 @@
 package avc
 
 import (
+	"bytes"
 	"encoding/binary"
-	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // LengthSize is the size of the length prefix of each NAL unit in a media.Frame.
 const LengthSize = 4
+
+var startCode = []byte{0, 0, 1}
 
 // UnitType returns the type of a NAL unit, which is not empty.
 func UnitType(unit []byte) h264.NALUType { return h264.NALUType(unit[0] & 0x1f) }
@@ -24,9 +26,8 @@ func SplitUnits(data []byte, lengthSize int) (units [][]byte) {
 			size = size<<8 | int(digit)
 		}
 		if remaining = remaining[lengthSize:]; size > len(remaining) {
-			var delimited h264.AnnexB
-			if delimited.Unmarshal(data) == nil {
-				units = delimited
+			if bytes.HasPrefix(data, startCode) || data[0] == 0 && bytes.HasPrefix(data[1:], startCode) {
+				return SplitAtStartCodes(data)
 			}
 			break
 		}
@@ -35,7 +36,17 @@ func SplitUnits(data []byte, lengthSize int) (units [][]byte) {
 		}
 		remaining = remaining[size:]
 	}
-	return slices.DeleteFunc(units, func(unit []byte) bool { return len(unit) == 0 })
+	return units
+}
+
+// SplitAtStartCodes returns the non-empty NAL units of an Annex B stream. h264.AnnexB would refuse more than 50.
+func SplitAtStartCodes(data []byte) (units [][]byte) {
+	for unit := range bytes.SplitSeq(data, startCode) {
+		if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 {
+			units = append(units, unit)
+		}
+	}
+	return units
 }
 
 // AppendUnits appends each NAL unit after its length prefix.

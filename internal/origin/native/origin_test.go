@@ -150,3 +150,5 @@ func requireFrames(t *testing.T, conn *native.EncoderConn, indexes ...int) {
 		require.Equal(t, []media.Frame{expected}, input.Frames)
 	}
 }
+
+func (*fakeOrigin) ListCachedByStreamKey(string) []string { return nil }

@@ -1,0 +1,139 @@
+package srt
+
+import (
+	"cmp"
+	"io"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/datarhei/gosrt/crypto"
+	"github.com/datarhei/gosrt/packet"
+)
+
+const (
+	// silenceTimeout is twice the default of encoders, so that they decide when an uplink has failed.
+	silenceTimeout = 10 * keepaliveInterval
+	// minChargedSize is charged for a smaller packet, so that a limit on bytes also limits packets.
+	minChargedSize = 512
+)
+
+// Conn is the receiving end of one connection. It acknowledges and requests packets only while ReadPayload runs.
+type Conn struct {
+	listener *Listener
+	id       connID
+	peer     peer
+	request  packet.CIFHandshake
+	// response is nil until Accept has set the fields below closed.
+	response  atomic.Pointer[packet.CIFHandshake]
+	closeOnce sync.Once
+	closed    chan struct{}
+
+	received    chan packet.Packet
+	ticks       <-chan time.Time
+	chargeBytes func(size int) error
+	passphrase  string
+	// cipher is nil without a passphrase.
+	cipher crypto.Crypto
+	// keyRequest waits for the next tick, which limits the rate of key derivations.
+	keyRequest  packet.Packet
+	receiver    receiver
+	feedback    feedback
+	arrivalTime time.Time
+	// err is returned after the queued payloads.
+	err error
+}
+
+func (c *Conn) start(chargeBytes func(size int) error) {
+	c.received, c.ticks, c.chargeBytes, c.arrivalTime = make(chan packet.Packet, windowSize/2), time.Tick(tickInterval), chargeBytes, time.Now()
+	c.receiver = receiver{latency: c.Latency(), nextSequence: int64(c.request.InitialPacketSequenceNumber.Val())}
+	c.feedback = feedback{roundTrip: 10 * tickInterval, roundTripVariation: 5 * tickInterval}
+}
+
+// ReadPayload returns the next payload, and whether the ones directly before it were lost. It returns io.EOF when either
+// side has closed the connection, or the caller is silent.
+func (c *Conn) ReadPayload() (payload []byte, followsLoss bool, _ error) {
+	for {
+		// Deadlines follow the arrivals, because nothing can be repaired while the link is down or this node is paused.
+		if payload, followsLoss, isReady := c.receiver.takePacket(c.arrivalTime); isReady {
+			return payload, followsLoss, nil
+		} else if c.err != nil {
+			return nil, false, c.err
+		}
+		select {
+		case received := <-c.received:
+			c.err = cmp.Or(c.chargeBytes(max(int(received.Len()), minChargedSize)), c.handlePacket(received, time.Now()))
+		case <-c.ticks:
+			c.err = c.handleTick(time.Now())
+		case <-c.closed:
+			return nil, false, io.EOF
+		}
+		if c.err != nil {
+			c.receiver.droppedSequence = math.MaxInt64
+		}
+	}
+}
+
+func (c *Conn) handlePacket(received packet.Packet, now time.Time) error {
+	c.arrivalTime = now
+	switch header := received.Header(); {
+	case !header.IsControlPacket:
+		if c.decryptPayload(received) {
+			c.feedback.observePacket(header, len(received.Data()), now)
+			c.receiver.addPacket(header.PacketSequenceNumber, received.Data(), now)
+		}
+	case header.ControlType == packet.CTRLTYPE_ACKACK:
+		c.feedback.observeConfirmation(header.TypeSpecific, now)
+	case header.ControlType == packet.CTRLTYPE_DROPREQ:
+		var dropped packet.CIFDropReq
+		if received.UnmarshalCIF(&dropped) == nil {
+			c.receiver.dropPackets(dropped.LastPacketSequenceNumber)
+		}
+	case header.ControlType == packet.CTRLTYPE_USER && header.SubType == packet.EXTTYPE_KMREQ && c.cipher != nil:
+		c.keyRequest = received
+	case header.ControlType == packet.CTRLTYPE_SHUTDOWN:
+		return io.EOF
+	}
+	return nil
+}
+
+// decryptPayload reports whether the packet holds usable data. Message number 0 marks forward error correction.
+func (c *Conn) decryptPayload(received packet.Packet) bool {
+	header := received.Header()
+	if header.MessageNumber == 0 {
+		return false
+	} else if c.cipher == nil {
+		return header.KeyBaseEncryptionFlag == packet.UnencryptedPacket
+	}
+	return c.cipher.EncryptOrDecryptPayload(received.Data(), header.KeyBaseEncryptionFlag, header.PacketSequenceNumber.Val()) == nil
+}
+
+func (c *Conn) handleTick(now time.Time) error {
+	if now.Sub(c.arrivalTime) > silenceTimeout {
+		return io.EOF
+	}
+	if acknowledgement := c.feedback.buildAcknowledgement(c.receiver.nextSequence, now); acknowledgement != nil {
+		c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: c.feedback.number}, acknowledgement)
+	}
+	if ranges := c.receiver.listRequests(now, c.feedback.retryInterval()); len(ranges) > 0 {
+		c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_NAK}, &packet.CIFNAK{LostPacketSequenceNumber: ranges})
+	}
+	var keys packet.CIFKeyMaterialExtension
+	if c.keyRequest != nil && c.keyRequest.UnmarshalCIF(&keys) == nil && c.cipher.UnmarshalKM(&keys, c.passphrase) == nil {
+		c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_USER, SubType: packet.EXTTYPE_KMRSP}, &keys)
+	}
+	c.keyRequest = nil
+	return nil
+}
+
+// Close releases the connection, and tells an accepted caller. It is safe for concurrent use.
+func (c *Conn) Close() {
+	c.closeOnce.Do(func() {
+		if c.response.Load() != nil {
+			c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
+		}
+		c.listener.conns.Delete(c.id)
+		close(c.closed)
+	})
+}

@@ -1,0 +1,126 @@
+package srt
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+	"github.com/datarhei/gosrt/packet"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const testPassphrase = "correct horse"
+
+func TestStreamIDForms(t *testing.T) {
+	for _, streamID := range []string{
+		"shop/key", " shop/key\n", "publish:shop/key", "publish:shop/key:user:password", "#!::m=publish,r=shop/key", "#!::u=shop/key",
+		"#!::h=shop/key,m=publish", "#!::h=example.com,u=seller,r=shop/key", "%23!::r=shop%2Fkey",
+	} {
+		require.Equal(t, "shop/key", ListPaths(streamID)[0], streamID)
+	}
+	require.Contains(t, ListPaths("#!::r=shop,u=key"), "key")
+}
+
+// connect returns both ends of a connection from gosrt's caller, whose keys change every 40 packets.
+func connect(t *testing.T, passphrase string, answer func(*Conn)) (gosrt.Conn, *Conn, error) {
+	listener, err := Listen("127.0.0.1:0", DefaultLatency)
+	require.NoError(t, err)
+	t.Cleanup(listener.Close)
+	answered := make(chan *Conn, 1)
+	go func() {
+		if conn, err := listener.ReadRequest(); assert.NoError(t, err) {
+			answer(conn)
+			answered <- conn
+			_, _ = listener.ReadRequest()
+		}
+	}()
+	config := gosrt.DefaultConfig()
+	config.StreamId, config.Passphrase, config.PeerLatency, config.KMRefreshRate, config.KMPreAnnounce = "key", passphrase, 3*time.Second, 40, 19
+	caller, err := gosrt.Dial("srt", listener.socket.LocalAddr().String(), config)
+	return caller, <-answered, err
+}
+
+func chargeNothing(int) error { return nil }
+
+func TestConnDecryptsAcrossKeyChanges(t *testing.T) {
+	t.Parallel()
+	caller, conn, err := connect(t, testPassphrase, func(conn *Conn) { assert.NoError(t, conn.Accept(testPassphrase, chargeNothing)) })
+	require.NoError(t, err)
+	require.Equal(t, "key", conn.StreamID())
+	require.Equal(t, 3*time.Second, conn.Latency())
+	for index := range 100 {
+		_, err := fmt.Fprint(caller, "payload ", index)
+		require.NoError(t, err)
+		payload, followsLoss, err := conn.ReadPayload()
+		require.NoError(t, err)
+		require.False(t, followsLoss)
+		require.Equal(t, fmt.Sprint("payload ", index), string(payload))
+	}
+	require.NoError(t, caller.Close())
+	_, _, err = conn.ReadPayload()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestConnEndsAtItsByteLimit(t *testing.T) {
+	errLimit := errors.New("limit")
+	caller, conn, err := connect(t, "", func(conn *Conn) { assert.NoError(t, conn.Accept("", func(int) error { return errLimit })) })
+	require.NoError(t, err)
+	defer caller.Close()
+	fmt.Fprint(caller, "payload")
+	for err == nil {
+		_, _, err = conn.ReadPayload()
+	}
+	require.ErrorIs(t, err, errLimit)
+}
+
+func TestRefusalsNameTheirReason(t *testing.T) {
+	for _, example := range []struct {
+		callerPassphrase, nodePassphrase, expectedError string
+		expectedReason                                  gosrt.RejectionReason
+	}{
+		{"another passphrase", testPassphrase, "is wrong", gosrt.REJ_BADSECRET},
+		{"", testPassphrase, "the node requires one", gosrt.REJ_UNSECURE},
+		{testPassphrase, "", "the node has none", gosrt.REJ_UNSECURE},
+	} {
+		_, _, err := connect(t, example.callerPassphrase, func(conn *Conn) {
+			assert.ErrorContains(t, conn.Accept(example.nodePassphrase, chargeNothing), example.expectedError)
+		})
+		require.ErrorContains(t, err, packet.HandshakeType(example.expectedReason).String())
+	}
+}
+
+// FuzzListener gives each handshake a valid cookie, and sends the second datagram to the connection that results.
+func FuzzListener(f *testing.F) {
+	const cookieOffset = 44
+	listener, err := Listen("127.0.0.1:0", DefaultLatency)
+	require.NoError(f, err)
+	defer listener.Close()
+	sender := peer{socket: listener.socket, address: listener.socket.LocalAddr().(*net.UDPAddr).AddrPort()}
+	encodeWords := func(words ...uint32) (data []byte) {
+		for _, word := range words {
+			data = append(data, byte(word>>24), byte(word>>16), byte(word>>8), byte(word))
+		}
+		return data
+	}
+	conclusion := encodeWords(1<<31, 0, 0, 0, 5, 1, 1, 1500, 8192, 1<<32-1, 1, 0, 0, 0, 0, 0, 1<<16|3, 0x10500, 0x3f, 120)
+	f.Add(conclusion, encodeWords(3, 3<<30|1, 0, 2, 42))
+	f.Add(conclusion, encodeWords(1<<31|7<<16, 0, 0, 2, 1, 5))
+	f.Fuzz(func(t *testing.T, handshake, datagram []byte) {
+		copy(handshake[min(cookieOffset, len(handshake)):], encodeWords(listener.cookies.Get(sender.address.String())))
+		conn := listener.handleDatagram(handshake, sender)
+		if conn == nil {
+			return
+		}
+		defer conn.Close()
+		require.NotEmpty(t, ListPaths(conn.StreamID()))
+		if received, err := packet.NewPacketFromData(nil, datagram); err == nil && conn.Accept("", chargeNothing) == nil {
+			_ = conn.handlePacket(received, time.Now())
+			require.NoError(t, conn.handleTick(time.Now()))
+		}
+	})
+}

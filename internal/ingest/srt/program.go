@@ -1,0 +1,102 @@
+package srt
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/asticode/go-astits"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/audio"
+)
+
+var (
+	videoCodecs = map[astits.StreamType]media.VideoCodec{astits.StreamTypeH264Video: media.VideoH264, astits.StreamTypeH265Video: media.VideoH265}
+
+	audioSyntaxes = map[astits.StreamType]audio.Syntax{
+		astits.StreamTypeAACAudio: audio.ADTS, astits.StreamTypeAACLATMAudio: audio.LOAS,
+		astits.StreamTypeMPEG1Audio: audio.MPEG, astits.StreamTypeMPEG2Audio: audio.MPEG,
+		astits.StreamTypeAC3Audio: audio.Dolby, astits.StreamTypeEAC3Audio: audio.Dolby,
+	}
+)
+
+// declaration is what a program map says about an elementary stream.
+type declaration struct {
+	track       int
+	videoCodec  media.VideoCodec
+	audioSyntax audio.Syntax
+}
+
+// findAudioSyntax returns 0 for a stream that is not audio of a supported codec.
+func findAudioSyntax(entry *astits.PMTElementaryStream) audio.Syntax {
+	const opusIdentifier = 'O'<<24 | 'p'<<16 | 'u'<<8 | 's'
+	for _, descriptor := range entry.ElementaryStreamDescriptors {
+		if descriptor.Tag == astits.DescriptorTagAC3 || descriptor.Tag == astits.DescriptorTagEnhancedAC3 {
+			return audio.Dolby
+		} else if descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == opusIdentifier {
+			return audio.DelimitedOpus
+		}
+	}
+	return audioSyntaxes[entry.StreamType]
+}
+
+// selectStreams returns the video streams and the first audio stream of a program, by PID. An unsupported codec is an
+// error unless another stream of its kind is supported.
+func selectStreams(program *astits.PMTData) (map[uint16]declaration, error) {
+	selected, videoCount := map[uint16]declaration{}, 0
+	for _, entry := range program.ElementaryStreams {
+		if _, isRepeated := selected[entry.ElementaryPID]; isRepeated {
+			continue
+		}
+		if codec, isVideo := videoCodecs[entry.StreamType]; isVideo {
+			selected[entry.ElementaryPID] = declaration{track: videoCount, videoCodec: codec}
+			videoCount++
+		} else if syntax := findAudioSyntax(entry); syntax != 0 && len(selected) == videoCount {
+			selected[entry.ElementaryPID] = declaration{track: media.AudioTrack, audioSyntax: syntax}
+		}
+	}
+	for _, entry := range program.ElementaryStreams {
+		if entry.StreamType.IsVideo() && videoCount == 0 || entry.StreamType.IsAudio() && len(selected) == videoCount {
+			return nil, media.NewCodecError(entry.StreamType.String())
+		}
+	}
+	if videoCount > media.MaxRungCount {
+		return nil, fmt.Errorf("the MPEG-TS program has %d video streams, limit %d", videoCount, media.MaxRungCount)
+	}
+	return selected, nil
+}
+
+// applyProgramList selects the first program.
+func (d *Demuxer) applyProgramList(list *astits.PATData) {
+	// Program number 0 names the network information table.
+	if index := slices.IndexFunc(list.Programs, func(program *astits.PATProgram) bool { return program.ProgramNumber > 0 }); index >= 0 {
+		d.program = *list.Programs[index]
+	}
+}
+
+// applyProgramMap keeps the state of each stream whose declaration has not changed.
+func (d *Demuxer) applyProgramMap(program *astits.PMTData) error {
+	selected, err := selectStreams(program)
+	maps.DeleteFunc(d.streams, func(pid uint16, current *stream) bool {
+		declared, isPresent := selected[pid]
+		if isPresent = isPresent && declared == current.declaration; !isPresent {
+			d.markLoss(current)
+		}
+		return !isPresent
+	})
+	d.format.Video = slices.Clone(d.format.Video)
+	for pid, declared := range selected {
+		d.streams[pid] = cmp.Or(d.streams[pid], &stream{declaration: declared})
+		for len(d.format.Video) <= declared.track {
+			d.format.Video = append(d.format.Video, media.VideoTrack{})
+		}
+		if declared.track == media.AudioTrack {
+			d.declaresAudio = true
+		} else {
+			d.format.Video[declared.track].Codec = declared.videoCodec
+		}
+	}
+	return err
+}
