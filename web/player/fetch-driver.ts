@@ -67,11 +67,14 @@ export class FetchDriver implements Driver {
     const isMedia = kind === "init" || kind === "part";
     const response = await (isMedia ? fetch(url, { ...requestOptions, signal }) : this.#observer.fetchPlaylist(url, signal, isPrefetch));
     signal.throwIfAborted();
-    if (response.status !== 200) this.#transfers.delete(id);
     // A router may be much nearer than the edges, so its answer is no sample of their round trip.
-    this.core.handleResponse(id, response.status, response.headers, kind === "multivariant");
-    if (response.status !== 200) return;
-    const body = await (isMedia ? this.#readMedia(id, response) : response.text());
+    const reportHeader = () => this.core.handleResponse(id, response.status, response.headers, kind === "multivariant");
+    if (response.status !== 200) {
+      this.#transfers.delete(id);
+      return reportHeader();
+    }
+    if (!isMedia) reportHeader();
+    const body = await (isMedia ? this.#readMedia(id, response, reportHeader) : response.text());
     signal.throwIfAborted();
     this.#transfers.delete(id);
     if (kind === "playlist") this.#observer.handleDelivery();
@@ -80,13 +83,18 @@ export class FetchDriver implements Driver {
     this.core.handleComplete(id, body.length);
   }
 
-  async #readMedia(request: number, response: Response): Promise<Uint8Array<ArrayBuffer>> {
+  /**
+   * The header is reported after the first read. The browser delivers one TLS record as two events, and the core would
+   * take the millisecond between them for the record's time on the link.
+   */
+  async #readMedia(request: number, response: Response, reportHeader: () => void): Promise<Uint8Array<ArrayBuffer>> {
     const [reader, chunks] = [response.body!.getReader(), new Map<number, Uint8Array>()];
     let byteCount = 0;
     for (let result = await reader.read(); !result.done; result = await reader.read()) {
       chunks.set(byteCount, result.value);
       byteCount += result.value.length;
       this.core.handleProgress(request, byteCount);
+      if (chunks.size === 1) reportHeader();
       this.#observer.handleDelivery();
     }
     const body = new Uint8Array(byteCount);

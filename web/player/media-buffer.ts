@@ -23,6 +23,8 @@ export interface BufferedPart extends DecodedPart {
 
 export interface BufferObserver {
   handleNewSource(): void;
+  /** Reports a new part, and again once the element has it. */
+  handleUpdate(): void;
   /** Reports that another rung has replaced the segment that starts at time. */
   handleReplacement(time: number): void;
 }
@@ -83,7 +85,7 @@ export class MediaBuffer {
     }
     // A source can neither gain nor lose a track.
     if (!this.#writer || format.codecs.length !== last?.format.codecs.length) {
-      [this.#writer, this.#parts, last] = [new SourceWriter(this.#video, format.codecs), [], undefined];
+      [this.#writer, this.#parts, last] = [new SourceWriter(this.#video, format.codecs, this.#observer.handleUpdate), [], undefined];
       this.#observer.handleNewSource();
     }
     const offsetSeconds = (last?.endTime ?? firstTimeSeconds) - decodeTime;
@@ -91,14 +93,18 @@ export class MediaBuffer {
       this.#offsetSeconds = offsetSeconds;
       this.#writer.setTimestampOffset(offsetSeconds);
     }
-    if (format !== last?.format) {
-      this.#writer.appendData(format.initSection);
-      if (part.sequence === last?.sequence) this.#replaceSegment(this.#writer, part.sequence, format);
-    }
-    this.#writer.appendData(data);
+    if (format !== last?.format) this.#writer.appendData(format.initSection);
+    if (format !== last?.format && part.sequence === last?.sequence) this.#replaceSegment(this.#writer, part.sequence, format, data);
+    else this.#writer.appendData(data);
     const time = decodeTime + this.#offsetSeconds;
     this.#parts.push({ ...part, format, time, endTime: time + duration });
     this.#trimBackBuffer(this.#writer);
+    queueMicrotask(this.#observer.handleUpdate);
+  }
+
+  /** Keeps new parts from the element, which would play them at once. */
+  setSuspended(isSuspended: boolean): void {
+    this.#writer?.setSuspended(isSuspended);
   }
 
   findPart(position: Position): BufferedPart | undefined {
@@ -110,11 +116,11 @@ export class MediaBuffer {
     return this.#parts.findLast((part) => part.time <= currentTime + firstTimeSeconds);
   }
 
-  #replaceSegment(writer: SourceWriter, sequence: number, format: Format): void {
+  #replaceSegment(writer: SourceWriter, sequence: number, format: Format, newData: Uint8Array<ArrayBuffer>): void {
     const replaced = this.#parts.filter((part) => part.sequence === sequence);
-    for (const data of this.#repeatedData.splice(0)) writer.appendData(data);
+    for (const data of [...this.#repeatedData.splice(0), newData]) writer.appendData(data);
     for (const part of replaced) part.format = format;
-    this.#observer.handleReplacement(replaced[0].time);
+    writer.runAfterAppends(() => this.#observer.handleReplacement(replaced[0].time));
   }
 
   /** A removal extends to the next keyframe, so it ends just before one that has been displayed. */

@@ -23,7 +23,11 @@ export class SourcePlayback implements Playback {
     this.#video = video;
     // Only WebKit has a ManagedMediaSource.
     this.#controller = new ElementController(video, () => performance.now() / 1000, ManagedMediaSource !== undefined);
-    this.#buffer = new MediaBuffer(video, this.#controller);
+    this.#buffer = new MediaBuffer(video, {
+      handleNewSource: () => this.#controller.handleNewSource(),
+      handleReplacement: (time) => this.#controller.handleReplacement(time),
+      handleUpdate: () => this.#followPlayhead(),
+    });
     const driver = new FetchDriver(this.#buffer, observer);
     this.#core = driver.core = new Core(driver, { getTime: () => performance.now(), getRandom: Math.random });
     this.#core.settings.displayDelayMs = 1000 * maxLagSeconds + hiddenDelayMs;
@@ -59,9 +63,7 @@ export class SourcePlayback implements Playback {
     const core = this.#core;
     core.settings.resumeBufferMs = 1000 * this.#controller.resumeBufferSeconds;
     if (core.getWakeDelay() <= 0) core.handleTimer();
-    const status = core.getStatus();
-    const part = status.rate > 0 ? this.#buffer.findPart(status) : undefined;
-    this.#controller.update(part && { time: part.time + status.offsetMs / 1000, rate: status.rate, slackSeconds: status.slackMs / 1000 });
+    this.#followPlayhead();
     return core.getWakeDelay();
   }
 
@@ -71,5 +73,13 @@ export class SourcePlayback implements Playback {
       ...status, hasEnded: status.state === "ended", hasMedia: status.rate > 0, error: this.#buffer.error,
       rung: part?.format.rung, frameDate: part && part.date + 1000 * (this.#video.currentTime - part.time),
     };
+  }
+
+  #followPlayhead(): void {
+    const status = this.#core.getStatus();
+    const part = status.rate > 0 ? this.#buffer.findPart(status) : undefined;
+    // After a stall, the core may wait for a longer buffer.
+    this.#buffer.setSuspended(status.state === "stalled");
+    this.#controller.update(part && { time: part.time + status.offsetMs / 1000, rate: status.rate, slackSeconds: status.slackMs / 1000 });
   }
 }

@@ -12,9 +12,12 @@ export class SourceWriter {
   #buffer?: SourceBuffer;
   #operations: ((buffer: SourceBuffer) => void)[] = [];
   #type;
+  #handleUpdate;
+  #isSuspended = false;
 
-  /** Attaches a new source to video. */
-  constructor(video: HTMLVideoElement, codecs: string[]) {
+  /** Attaches a new source to video. handleUpdate is called when its buffered ranges may have changed. */
+  constructor(video: HTMLVideoElement, codecs: string[], handleUpdate: () => void) {
+    this.#handleUpdate = handleUpdate;
     const url = URL.createObjectURL(this.#source);
     this.#type = `video/mp4; codecs="${codecs.join()}"`;
     this.#source.addEventListener("sourceopen", () => {
@@ -41,12 +44,24 @@ export class SourceWriter {
     this.#runOperations();
   }
 
+  runAfterAppends(callback: () => void): void {
+    this.#operations.push(callback);
+    this.#runOperations();
+  }
+
+  /** While it is suspended, operations wait. */
+  setSuspended(isSuspended: boolean): void {
+    this.#isSuspended = isSuspended;
+    this.#runOperations();
+  }
+
   #runOperations(): void {
-    if (this.#source.readyState !== "open" || this.error) return;
+    if (this.#source.readyState !== "open" || this.error || this.#isSuspended) return;
     try {
       if (!this.#buffer) {
         this.#buffer = this.#source.addSourceBuffer(this.#type);
         this.#buffer.addEventListener("updateend", () => this.#runOperations());
+        this.#buffer.addEventListener("updateend", this.#handleUpdate);
       }
       while (!this.#buffer.updating && this.#operations.length > 0) this.#operations.shift()!(this.#buffer);
     } catch (error) {
