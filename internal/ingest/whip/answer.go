@@ -8,12 +8,11 @@ import (
 	"strings"
 
 	"github.com/pion/sdp/v3"
+
+	"vaselka/internal/ingest/whip/receiver"
 )
 
 const (
-	// videoParameters set the congestion controller of libwebrtc, which browsers and mobile libraries share, in kbit/s.
-	// Other senders ignore them. See journal/whip-sender.md.
-	videoParameters = "x-google-start-bitrate=1500;x-google-min-bitrate=500"
 	// audioParameters replace the sender's, which describe what it would like to receive.
 	audioParameters = "minptime=10;stereo=1;maxaveragebitrate=48000"
 	// The priorities of host candidates (RFC 8445 section 5.1.2), with a lower type preference for TCP.
@@ -21,8 +20,8 @@ const (
 	tcpPriority = 90<<24 | 0x9fff<<8 | 255
 )
 
-// acceptedFeedback lists the RTCP feedback that the receiver sends.
-var acceptedFeedback = []string{"nack", "nack pli", "transport-cc"}
+// acceptedFeedback lists the RTCP feedback that the receiver sends, besides arrival times.
+var acceptedFeedback = []string{"nack", "nack pli", "goog-remb"}
 
 // Candidates are the addresses at which senders reach an Endpoint.
 type Candidates struct{ UDP, TCP []netip.AddrPort }
@@ -111,7 +110,8 @@ func (s *section) writeHeader(writer *sdpWriter) {
 func (s *section) writeCodec(writer *sdpWriter) {
 	payloadType, clockRate, channels, parameters := s.track.PayloadType, 48000, "/2", audioParameters
 	if s.name.Media == "video" {
-		clockRate, channels, parameters = 90000, "", strings.TrimLeft(s.codec.Fmtp+";"+videoParameters, ";")
+		// libwebrtc would encode its first frames for 300 kbit/s. Other senders ignore the parameter.
+		clockRate, channels, parameters = 90000, "", strings.TrimLeft(fmt.Sprint(s.codec.Fmtp, ";x-google-start-bitrate=", receiver.StartBitrate/1000), ";")
 	}
 	writer.writeLine("a=rtpmap:%d %s/%d%s\r\na=fmtp:%[1]d %[5]s", payloadType, s.codec.Name, clockRate, channels, parameters)
 	for _, feedback := range acceptedFeedback {
@@ -126,6 +126,6 @@ func (s *section) writeCodec(writer *sdpWriter) {
 		writer.writeLine("a=rtcp-xr:rcvr-rtt=all")
 	}
 	if s.track.TransportSequenceID != 0 {
-		writer.writeLine("a=extmap:%d %s", s.track.TransportSequenceID, sdp.TransportCCURI)
+		writer.writeLine("a=rtcp-fb:%d transport-cc\r\na=extmap:%d %s", payloadType, s.track.TransportSequenceID, sdp.TransportCCURI)
 	}
 }

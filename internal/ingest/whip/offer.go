@@ -18,6 +18,7 @@ var acceptedCodecs = map[string][]string{"video": {"h264", "vp8"}, "audio": {"op
 // Offer is what a Session needs of a sender's session description.
 type Offer struct {
 	sections []section
+	username string
 	// fingerprint is the name of a hash function, a space, and the hash of the sender's certificate.
 	fingerprint string
 	// isActive reports that the sender insists on being the DTLS client.
@@ -42,12 +43,13 @@ func ParseOffer(text []byte) (*Offer, error) {
 	if err := description.UnmarshalString(strings.TrimSpace(string(text)) + "\r\n"); err != nil {
 		return nil, fmt.Errorf("the offer is not SDP: %w", err)
 	}
-	offer := new(Offer)
+	offer := &Offer{username: findUsername(text)}
 	for _, described := range description.MediaDescriptions {
 		if err := offer.addSection(described, description.Attributes); err != nil {
 			return nil, err
 		}
 	}
+	offer.selectCongestionControl()
 	switch {
 	case offer.tracks.Video.PayloadType == 0:
 		return nil, errors.New("the offer has no video track")
@@ -57,6 +59,27 @@ func ParseOffer(text []byte) (*Offer, error) {
 		return nil, errors.New("the offer has no a=fingerprint")
 	}
 	return offer, nil
+}
+
+// selectCongestionControl prefers the receiver's controller. A browser runs its own if it is told of arrival times.
+func (o *Offer) selectCongestionControl() {
+	o.tracks.AcceptsBitrate = slices.ContainsFunc(o.sections, func(section section) bool {
+		return slices.Contains(section.codec.RTCPFeedback, "goog-remb")
+	})
+	if !o.tracks.AcceptsBitrate {
+		return
+	}
+	o.tracks.Video.TransportSequenceID, o.tracks.Audio.TransportSequenceID = 0, 0
+	for index := range o.sections {
+		o.sections[index].track.TransportSequenceID = 0
+	}
+}
+
+// findUsername returns the ICE username of a description or of a fragment, which pion/sdp does not parse.
+func findUsername(text []byte) string {
+	_, remainder, _ := strings.Cut(string(text), "a=ice-ufrag:")
+	username, _, _ := strings.Cut(remainder, "\n")
+	return strings.TrimSpace(username)
 }
 
 func (o *Offer) addSection(described *sdp.MediaDescription, sessionAttributes []sdp.Attribute) error {

@@ -25,9 +25,15 @@ func TestOfferSelectsFirstAcceptedCodec(t *testing.T) {
 	offer, err := ParseOffer([]byte(chromiumOffer))
 	require.NoError(t, err)
 	assert.Equal(t, receiver.Config{
-		Video: receiver.TrackConfig{PayloadType: 96, RetransmissionType: 97, AcceptsNACK: true, TransportSequenceID: 3},
-		Audio: receiver.TrackConfig{PayloadType: 111, TransportSequenceID: 3}, IsVP8: true,
+		Video: receiver.TrackConfig{PayloadType: 96, RetransmissionType: 97, AcceptsNACK: true},
+		Audio: receiver.TrackConfig{PayloadType: 111}, IsVP8: true, AcceptsBitrate: true,
 	}, offer.tracks)
+	assert.NotContains(t, formatTestAnswer(offer), "transport-")
+
+	// A sender that accepts no bitrate is told the arrival times instead.
+	offer, err = ParseOffer([]byte(strings.ReplaceAll(chromiumOffer, "goog-remb", "other")))
+	require.NoError(t, err)
+	assert.Contains(t, formatTestAnswer(offer), "a=rtcp-fb:96 transport-cc\r\na=extmap:3 ")
 
 	// AV1 and H.264 are preferred, lines end with LF, and a data channel follows.
 	text := strings.NewReplacer("SAVPF 96", "SAVPF 45 102 96", "\r", "").Replace(chromiumOffer) + "m=application 9 UDP/DTLS/SCTP webrtc-datachannel\na=mid:2"

@@ -31,6 +31,8 @@ type SessionConfig struct {
 	Candidates Candidates
 	// SilenceTimeout ends a session that completes no frame for so long.
 	SilenceTimeout time.Duration
+	// ChargeBytes is called with the size of each authentic packet. An error ends the session.
+	ChargeBytes func(size int) error
 }
 
 // Session is one sender's connection. Its methods are safe for concurrent use.
@@ -46,6 +48,8 @@ type Session struct {
 	packets             chan packet
 	batches             chan []media.Frame
 	isKeyframeRequested atomic.Bool
+	// remoteUsername holds the sender's ICE username, which a restart changes.
+	remoteUsername atomic.Value
 
 	// The remaining fields belong to the goroutine of run. ciphers is nil during the handshake.
 	dtlsTransport dtlsTransport
@@ -61,6 +65,7 @@ func (e *Endpoint) Accept(ctx context.Context, config SessionConfig) (_ *Session
 		endpoint: e, config: config, receiver: receiver.New(config.Offer.tracks, time.Now()), firstPathAdded: make(chan struct{}),
 		packets: make(chan packet, maxQueuedPacketCount), batches: make(chan []media.Frame, maxQueuedBatchCount),
 	}
+	s.remoteUsername.Store(config.Offer.username)
 	s.dtlsTransport = newDTLSTransport(func(data []byte) { e.sendPacket(s, data) })
 	conn, fingerprint, err := newDTLSConn(s.dtlsTransport, config.Offer)
 	if err != nil {
@@ -78,8 +83,12 @@ func (e *Endpoint) Accept(ctx context.Context, config SessionConfig) (_ *Session
 	return s, description.formatAnswer(), nil
 }
 
-// RestartICE returns the SDP fragment with new credentials. Media continues meanwhile.
-func (s *Session) RestartICE() (fragment string) {
+// ApplyFragment takes the SDP fragment of a PATCH request. If it restarts ICE, the result is the fragment with the node's
+// new credentials, and otherwise it is empty. Media continues meanwhile.
+func (s *Session) ApplyFragment(fragment []byte) (answer string) {
+	if username := findUsername(fragment); username == "" || s.remoteUsername.Swap(username) == username {
+		return ""
+	}
 	description := localDescription{offer: s.config.Offer, candidates: s.config.Candidates, credentials: s.endpoint.addCredentials(s)}
 	return description.formatFragment()
 }
@@ -194,11 +203,18 @@ func (s *Session) handlePacket(received packet) {
 			s.receiver.AddRTCP(data, received.arrivalTime)
 		}
 	}
-	// Feedback follows the media: only the sender can make a packet that is authentic and no replay.
 	if err == nil {
-		if s.endpoint.addPath(s, received.source, true); !s.endpoint.addSSRC(s, ssrc) {
-			s.cancel(fmt.Errorf("the sender uses over %d SSRCs", maxSourceCount))
-		}
+		s.recordAuthenticPacket(received, ssrc)
+	}
+}
+
+// recordAuthenticPacket makes feedback follow the media: only the sender can make a packet that is authentic and no replay.
+func (s *Session) recordAuthenticPacket(received packet, ssrc uint32) {
+	s.endpoint.addPath(s, received.source, true)
+	if !s.endpoint.addSSRC(s, ssrc) {
+		s.cancel(fmt.Errorf("the sender uses over %d SSRCs", maxSourceCount))
+	} else if err := s.config.ChargeBytes(len(received.data)); err != nil {
+		s.cancel(err)
 	}
 }
 

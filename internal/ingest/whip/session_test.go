@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/ingest/whip/receiver"
-	"vaselka/internal/ingest/whip/whiptest"
 )
 
 const waitTimeout = 30 * time.Second
@@ -44,7 +43,9 @@ func listAddresses(address net.Addr) []netip.AddrPort {
 func acceptOffer(t testing.TB, endpoint *Endpoint, candidates Candidates, text string) (_ *Session, answer string) {
 	offer, err := ParseOffer([]byte(text))
 	require.NoError(t, err)
-	session, answer, err := endpoint.Accept(t.Context(), SessionConfig{Offer: offer, Candidates: candidates, SilenceTimeout: waitTimeout})
+	session, answer, err := endpoint.Accept(t.Context(), SessionConfig{
+		Offer: offer, Candidates: candidates, SilenceTimeout: waitTimeout, ChargeBytes: func(int) error { return nil },
+	})
 	require.NoError(t, err)
 	return session, answer
 }
@@ -54,7 +55,7 @@ func readPictures(t *testing.T, session *Session) {
 	for range len(session.batches) + 10 {
 		frames, err := session.ReadFrames()
 		require.NoError(t, err)
-		require.Equal(t, whiptest.Picture, frames[0].Data)
+		require.Equal(t, testPicture, frames[0].Data)
 	}
 }
 
@@ -71,7 +72,7 @@ func TestSessionReceivesFramesUntilTheSenderCloses(t *testing.T) {
 			t.Run(network.String()+" "+role, func(t *testing.T) {
 				t.Parallel()
 				endpoint, candidates := startEndpoint(t)
-				sender := whiptest.NewSender(t, network)
+				sender := newSender(t, network)
 				session, answer := acceptOffer(t, endpoint, candidates, strings.ReplaceAll(sender.BuildOffer(t), "actpass", role))
 				sender.ApplyAnswer(t, answer)
 				readPictures(t, session)
@@ -89,14 +90,15 @@ func TestSessionReceivesFramesUntilTheSenderCloses(t *testing.T) {
 
 func TestSessionSurvivesICERestart(t *testing.T) {
 	endpoint, candidates := startEndpoint(t)
-	sender := whiptest.NewSender(t, webrtc.NetworkTypeUDP4)
+	sender := newSender(t, webrtc.NetworkTypeUDP4)
 	session, answer := acceptOffer(t, endpoint, candidates, sender.BuildOffer(t))
 	credentialsPattern := regexp.MustCompile(`a=ice-ufrag:.*\na=ice-pwd:.*`)
 	for range 4 {
 		sender.ApplyAnswer(t, answer)
 		readPictures(t, session)
-		sender.BuildOffer(t)
-		credentials := credentialsPattern.FindString(session.RestartICE())
+		fragment := []byte(credentialsPattern.FindString(sender.BuildOffer(t)))
+		credentials := credentialsPattern.FindString(session.ApplyFragment(fragment))
+		require.Empty(t, session.ApplyFragment(fragment), "the same credentials only accompany new candidates")
 		require.NotContains(t, answer, credentials)
 		answer = credentialsPattern.ReplaceAllString(answer, credentials)
 	}
@@ -145,7 +147,7 @@ func TestSessionFollowsNATRebindingWithoutConnectivityCheck(t *testing.T) {
 			_, _ = nat.outside.Load().WriteToUDPAddrPort(data, candidates.UDP[0])
 		}
 	})
-	sender := whiptest.NewSender(t, webrtc.NetworkTypeUDP4)
+	sender := newSender(t, webrtc.NetworkTypeUDP4)
 	session, answer := acceptOffer(t, endpoint, Candidates{UDP: listAddresses(nat.inside.LocalAddr())}, sender.BuildOffer(t))
 	sender.ApplyAnswer(t, answer)
 	readPictures(t, session)
@@ -164,7 +166,7 @@ func TestSessionFollowsNATRebindingWithoutConnectivityCheck(t *testing.T) {
 func TestCertificateMustMatchTheOffer(t *testing.T) {
 	for _, role := range []string{"actpass", "active"} {
 		endpoint, candidates := startEndpoint(t)
-		sender := whiptest.NewSender(t, webrtc.NetworkTypeUDP4)
+		sender := newSender(t, webrtc.NetworkTypeUDP4)
 		pattern := regexp.MustCompile(`a=fingerprint:.*`)
 		offer := pattern.ReplaceAllString(sender.BuildOffer(t), pattern.FindString(chromiumOffer))
 		session, answer := acceptOffer(t, endpoint, candidates, strings.ReplaceAll(offer, "actpass", role))
@@ -172,6 +174,19 @@ func TestCertificateMustMatchTheOffer(t *testing.T) {
 		_, err := session.ReadFrames()
 		assert.ErrorContains(t, err, "does not have the offer's fingerprint", role)
 	}
+}
+
+func TestSessionEndsAtItsBitrateLimit(t *testing.T) {
+	endpoint, candidates := startEndpoint(t)
+	sender := newSender(t, webrtc.NetworkTypeUDP4)
+	offer, err := ParseOffer([]byte(sender.BuildOffer(t)))
+	require.NoError(t, err)
+	session, answer, err := endpoint.Accept(t.Context(), SessionConfig{
+		Offer: offer, Candidates: candidates, SilenceTimeout: waitTimeout, ChargeBytes: func(int) error { return assert.AnError },
+	})
+	require.NoError(t, err)
+	sender.ApplyAnswer(t, answer)
+	assert.ErrorIs(t, readUntilError(session), assert.AnError)
 }
 
 func buildCheck(credentials iceCredentials) []byte {

@@ -5,6 +5,7 @@
 //	video      whole pictures, and the keyframe requests
 //	audio      Opus packets on the video's timeline
 //	clock      the sender's clock, and from it each frame's capture time
+//	bitrate    the bitrate that the sender is told to use
 //	track      the timestamps, delay and loss of one track
 package receiver
 
@@ -38,6 +39,8 @@ type TrackConfig struct {
 type Config struct {
 	Video, Audio TrackConfig
 	IsVP8        bool
+	// AcceptsBitrate reports that the sender obeys a receiver estimated maximum bitrate (REMB).
+	AcceptsBitrate bool
 }
 
 // Statistics counts events since the previous call of TakeStatistics.
@@ -50,18 +53,21 @@ type Statistics struct {
 // Receiver receives one session's media. It is not safe for concurrent use.
 type Receiver struct {
 	// Times of type time.Duration count from startTime.
-	startTime  time.Time
-	video      videoTrack
-	audio      audioTrack
-	clock      senderClock
-	arrivals   *twcc.Recorder
-	statistics Statistics
-	frames     []media.Frame
+	startTime time.Time
+	video     videoTrack
+	audio     audioTrack
+	clock     senderClock
+	// The sender gets either the bitrate of controller, or the arrivals that its own controller needs.
+	acceptsBitrate bool
+	controller     bitrateController
+	arrivals       *twcc.Recorder
+	statistics     Statistics
+	frames         []media.Frame
 }
 
 // New returns a Receiver whose frames have decode times that count from about now.
 func New(config Config, now time.Time) *Receiver {
-	r := &Receiver{startTime: now, arrivals: twcc.NewRecorder(localSSRC)}
+	r := &Receiver{startTime: now, acceptsBitrate: config.AcceptsBitrate, controller: newBitrateController(0), arrivals: twcc.NewRecorder(localSSRC)}
 	r.video = videoTrack{track: newTrack(config.Video, media.Timescale, &r.statistics), isVP8: config.IsVP8, needsKeyframe: true}
 	r.audio = audioTrack{track: newTrack(config.Audio, opusClockRate, &r.statistics)}
 	return r
@@ -83,6 +89,7 @@ func (r *Receiver) AddRTP(data []byte, arrivalTime time.Time) {
 		if extension.Unmarshal(packet.GetExtension(track.TransportSequenceID)) == nil {
 			r.arrivals.Record(packet.SSRC, extension.TransportSequence, now.Microseconds())
 		}
+		r.controller.byteCount += len(data)
 		track.addPacket(packet, now)
 	}
 	r.releaseFrames(now)
@@ -116,8 +123,10 @@ func (r *Receiver) RequestKeyframe() { r.video.isKeyframeRequested = true }
 // can tell within a few intervals that the receiver is unreachable.
 func (r *Receiver) Tick(tickTime time.Time) (datagrams [][]rtcp.Packet) {
 	now := tickTime.Sub(r.startTime)
-	roundTrip := r.estimateRoundTrip(now)
-	feedback := r.arrivals.BuildFeedbackPacket()
+	queueDelay := r.measureQueueDelay(now)
+	// A retransmission waits in the uplink's queue too, and requests are not repeated into an outage.
+	roundTrip := r.clock.getRoundTrip(now) + queueDelay
+	feedback := r.buildCongestionFeedback(now, queueDelay)
 	if r.video.checkRepair(now, roundTrip) {
 		r.statistics.KeyframeRequestCount++
 		feedback = append(feedback, &rtcp.PictureLossIndication{SenderSSRC: localSSRC, MediaSSRC: r.video.ssrc})
@@ -140,14 +149,25 @@ func (r *Receiver) Tick(tickTime time.Time) (datagrams [][]rtcp.Packet) {
 	return append(datagrams, []rtcp.Packet{report, rtcp.NewCNAMESourceDescription(localSSRC, "vaselka"), buildReferenceTime(now)})
 }
 
-// estimateRoundTrip includes the queue of the sender's uplink, in which a retransmission waits too. The estimate grows
-// during an outage, so that requests are not repeated into it.
-func (r *Receiver) estimateRoundTrip(now time.Duration) time.Duration {
-	queueDelay := r.video.measureQueueDelay(now)
+// measureQueueDelay returns the delay that the uplink adds, which grows during an outage. It is that of the faster track,
+// because video also waits for the sender's encoder and pacer.
+func (r *Receiver) measureQueueDelay(now time.Duration) time.Duration {
 	if r.audio.hasStarted {
-		queueDelay = min(queueDelay, r.audio.measureQueueDelay(now))
+		return min(r.video.measureQueueDelay(now), r.audio.measureQueueDelay(now))
 	}
-	return r.clock.getRoundTrip(now) + queueDelay
+	return r.video.measureQueueDelay(now)
+}
+
+func (r *Receiver) buildCongestionFeedback(now, queueDelay time.Duration) []rtcp.Packet {
+	if !r.acceptsBitrate {
+		return r.arrivals.BuildFeedbackPacket()
+	}
+	if r.video.hasStarted {
+		r.controller.update(now, queueDelay)
+	} else {
+		r.controller = newBitrateController(now)
+	}
+	return []rtcp.Packet{&rtcp.ReceiverEstimatedMaximumBitrate{SenderSSRC: localSSRC, Bitrate: float32(r.controller.bitrate), SSRCs: []uint32{r.video.ssrc}}}
 }
 
 func (r *Receiver) releaseFrames(now time.Duration) {

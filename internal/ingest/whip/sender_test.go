@@ -1,6 +1,4 @@
-// Package whiptest provides a WebRTC sender for tests. It is pion's full stack, with an ICE agent that the ingest node
-// does not use.
-package whiptest
+package whip
 
 import (
 	"net"
@@ -15,14 +13,15 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-// Picture has the header of a VP8 keyframe of 64x64 pixels, and no content that a decoder could use.
-var Picture = []byte{0x10, 0x02, 0x00, 0x9d, 0x01, 0x2a, 64, 0, 64, 0}
+// testPicture has the header of a VP8 keyframe of 64x64 pixels, and no content that a decoder could use.
+var testPicture = []byte{0x10, 0x02, 0x00, 0x9d, 0x01, 0x2a, 64, 0, 64, 0}
 
-// Sender sends Picture 50 times a second over loopback, until the test ends.
-type Sender struct{ *webrtc.PeerConnection }
+// pionSender sends testPicture 50 times a second over loopback, until the test ends. It is the full stack
+// of pion, with an ICE agent that the node does not use.
+type pionSender struct{ *webrtc.PeerConnection }
 
-// NewSender returns a Sender that uses only the given kind of candidates.
-func NewSender(t *testing.T, network webrtc.NetworkType) Sender {
+// newSender returns a pionSender that uses only the given kind of candidates.
+func newSender(t *testing.T, network webrtc.NetworkType) pionSender {
 	var settings webrtc.SettingEngine
 	settings.SetNetworkTypes([]webrtc.NetworkType{network})
 	settings.SetIncludeLoopbackCandidate(true)
@@ -36,15 +35,15 @@ func NewSender(t *testing.T, network webrtc.NetworkType) Sender {
 	_, err = connection.AddTrack(track)
 	require.NoError(t, err)
 	go func() {
-		for sample := (media.Sample{Data: Picture, Duration: 20 * time.Millisecond}); wait.Sleep(t.Context(), sample.Duration); {
+		for sample := (media.Sample{Data: testPicture, Duration: 20 * time.Millisecond}); wait.Sleep(t.Context(), sample.Duration); {
 			_ = track.WriteSample(sample) // It fails while there is no connection.
 		}
 	}()
-	return Sender{connection}
+	return pionSender{connection}
 }
 
 // BuildOffer returns the first offer, or that of an ICE restart.
-func (s Sender) BuildOffer(t *testing.T) string {
+func (s pionSender) BuildOffer(t *testing.T) string {
 	offer, err := s.CreateOffer(&webrtc.OfferOptions{ICERestart: s.RemoteDescription() != nil})
 	require.NoError(t, err)
 	gathered := webrtc.GatheringCompletePromise(s.PeerConnection)
@@ -54,6 +53,6 @@ func (s Sender) BuildOffer(t *testing.T) string {
 }
 
 // ApplyAnswer starts the connectivity checks.
-func (s Sender) ApplyAnswer(t *testing.T, answer string) {
+func (s pionSender) ApplyAnswer(t *testing.T, answer string) {
 	require.NoError(t, s.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: answer}))
 }
