@@ -7,7 +7,6 @@ import (
 	"io"
 	"math"
 	"net/http"
-	"strings"
 	"time"
 
 	"vaselka/internal/media"
@@ -31,25 +30,33 @@ var statusCodes = map[native.Reason]int{
 	native.ReasonEnded:          http.StatusGone,
 }
 
-// serveHTTP serves one request, whose body is a live fragmented MP4 stream.
+// serveHTTP serves any number of WHIP requests, or one request whose body is a live fragmented MP4 stream.
 func (s *Server) serveHTTP(ctx context.Context, stream *adapterConn) {
-	limiter := &io.LimitedReader{R: stream, N: maxRequestHeaderSize}
-	request, err := http.ReadRequest(bufio.NewReader(limiter))
-	if err != nil {
-		return
+	limiter := &io.LimitedReader{R: stream}
+	for reader := bufio.NewReader(limiter); ; {
+		limiter.N = maxRequestHeaderSize
+		request, err := http.ReadRequest(reader)
+		if limiter.N = math.MaxInt64; err != nil {
+			return
+		}
+		if !isWHIPRequest(request) {
+			s.serveMP4Request(ctx, stream, request)
+			return
+		}
+		if !s.serveWHIPRequest(ctx, stream, request) {
+			return
+		}
 	}
-	limiter.N = math.MaxInt64
-	response := http.Response{StatusCode: http.StatusNoContent, ProtoMajor: 1, ProtoMinor: 1, Close: true}
+}
+
+func (s *Server) serveMP4Request(ctx context.Context, stream *adapterConn, request *http.Request) {
+	response := buildResponse(http.StatusNoContent, "", nil)
 	if refusal := s.publishRequest(ctx, stream, request); refusal != nil {
-		text := refusal.Error() + "\n"
-		response.StatusCode = statusCodes[refusal.Reason]
-		// ffmpeg prints the reason phrase of a response, and never its body.
-		response.Status = strings.Trim(fmt.Sprintf("%+q", refusal.Error()), `"`)
-		response.Header = http.Header{"Content-Type": {"text/plain; charset=utf-8"}}
-		response.Body, response.ContentLength = io.NopCloser(strings.NewReader(text)), int64(len(text))
+		response = buildRefusalResponse(refusal)
 	}
+	response.Close = true
 	defer stream.linger()
-	_ = response.Write(stream) // The connection is closed next.
+	_ = writeResponse(stream, response) // The connection is closed next.
 }
 
 // publishRequest returns nil if the body ended normally.
@@ -61,9 +68,7 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	if refusal != nil {
 		return refusal
 	}
-	if strings.EqualFold(request.Header.Get("Expect"), "100-continue") {
-		_, _ = io.WriteString(stream, "HTTP/1.1 100 Continue\r\n\r\n") // The next read reports a closed socket.
-	}
+	sendContinue(stream, request)
 	source, err := fmp4.NewReader(request.Body)
 	if err == nil {
 		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "mp4", source: fragmentSource{source}, interrupt: stream.interruptRead})

@@ -109,6 +109,9 @@ func (p *publishedStream) handleTick(now time.Time) error {
 		p.publisher.Abort() // Waiting for commits would only delay the host's move.
 		return err
 	}
+	if source, isObserver := p.host.source.(interface{ markAccepted() }); isObserver && p.publisher.Statistics().Address != "" {
+		source.markAccepted()
+	}
 	return cmp.Or(p.publisher.Err(), p.muxer.Tick(now))
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/ingest/transcoder"
+	"vaselka/internal/ingest/whip"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/transport/wire"
 )
@@ -46,6 +47,10 @@ type Config struct {
 	Transcoders            *transcoder.Pool
 	PublishThumbnail       func(channel string, image []byte)
 	ObserveTranscoderDelay func(seconds float64)
+
+	// WHIP is nil on a node that refuses that protocol. WHIPAddress is the host:port at which hosts reach it.
+	WHIP        *whip.Endpoint
+	WHIPAddress string
 }
 
 // Server accepts encoders. One port serves every protocol, with and without TLS.
@@ -55,6 +60,8 @@ type Server struct {
 	isolation isolationMonitor
 	// hosts has a *host as the key for each stream that is being published.
 	hosts sync.Map
+	// These map the ID of a WHIP session to its *whipSession, and afterwards to the *native.Refusal that ended it.
+	whipSessions, whipRefusals sync.Map
 	// drainContext ends when the node must take no more hosts.
 	drainContext context.Context
 	startDrain   context.CancelFunc
@@ -141,6 +148,8 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn, slot *socketS
 		native.ServeStream(nativeHandler{s, conn.client}, conn.chargedConn)
 	case firstByte == firstByteOfRTMP:
 		s.serveRTMP(ctx, conn)
+	case whip.IsFirstByteOfTCP(firstByte) && s.WHIP != nil:
+		s.WHIP.ServeTCP(stream, slot.release) // Its session has a slot, and limits its own connections.
 	default:
 		s.serveHTTP(ctx, conn)
 	}

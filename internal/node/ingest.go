@@ -31,6 +31,7 @@ type ingestRole struct {
 	port                         ingestPort
 	srtListen, srtPassphrasePath string
 	srtLatency                   time.Duration
+	whip                         whipPort
 	transcoders                  transcoder.Pool
 }
 
@@ -42,6 +43,7 @@ func (r *ingestRole) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&r.srtListen, "srt-listen", "", "UDP `host:port` for SRT encoders (default: --ingest-listen, unless TLS is required and there is no passphrase)")
 	flags.StringVar(&r.srtPassphrasePath, "srt-passphrase-file", "", "`file` with the passphrase that SRT encoders must encrypt with")
 	flags.DurationVar(&r.srtLatency, "srt-latency", srt.DefaultLatency, "least time that SRT has to retransmit a packet")
+	r.whip.addFlags(flags)
 	flags.Float64Var(&r.transcoders.CapacityCores, "transcode-cores", float64(runtime.GOMAXPROCS(0)), "`number` of cores for transcoding, beyond which streams pass through; 0 turns it off")
 	flags.StringVar(&r.transcoders.Executable, "ffmpeg", "ffmpeg", "name or `path` of the ffmpeg program, version 5.1 or later")
 	flags.StringVar(&r.transcoders.Encoder, "video-encoder", transcoder.DefaultEncoder, "H.264 `encoder` of ffmpeg, followed by its options")
@@ -64,10 +66,14 @@ func (r *ingestRole) setUp(node *Node) error {
 	node.tasks = append(node.tasks, thumbnails.Run)
 	config := ingest.Config{Channels: channels, RecordRefusal: refusals.Record, PublishThumbnail: thumbnails.Publish}
 	r.setUpTranscoding(&config, factory)
+	if err := r.whip.addEndpoint(node, r.port.listen, &config); err != nil {
+		return err
+	}
 	server, err := r.port.addServer(node, config)
 	if err != nil {
 		return err
 	}
+	thumbnails.ListAudienceTokens = server.ListAudienceTokens
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_hosts", Help: "Authenticated encoder connections."},
 		func() float64 { return float64(server.HostCount()) })
 	node.isIsolated = func() bool { return server.CheckIsolation() != nil }

@@ -17,6 +17,8 @@ type Report struct {
 	Channels map[string]Channel `json:"channels,omitempty"`
 	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.
 	Thumbnails map[string][]byte `json:"thumbnails,omitempty"`
+	// AudienceTokens maps the token of each WHIP host to its channel, in the reports of a ThumbnailService.
+	AudienceTokens map[string]string `json:"audience_tokens,omitempty"`
 }
 
 // Channel describes one channel on one node. Each component sets the fields that it knows.

@@ -8,13 +8,15 @@ import (
 	"vaselka/internal/transport/wire"
 )
 
-// thumbnailServiceName carries reports with only Thumbnails, which are too large to send to every subscriber.
+// thumbnailServiceName carries reports with the fields that only routers need. Thumbnails are too large for every subscriber.
 const thumbnailServiceName = "thumbnails/1"
 
 // ThumbnailService sends an ingest node's thumbnails to its subscribers.
 type ThumbnailService struct {
 	*Service
-	unsent sync.Map
+	// ListAudienceTokens, if it is set before Run, provides that field of each report.
+	ListAudienceTokens func() map[string]string
+	unsent             sync.Map
 }
 
 // NewThumbnailService registers the thumbnail service on server.
@@ -29,6 +31,9 @@ func (s *ThumbnailService) Publish(channel string, image []byte) { s.unsent.Stor
 
 // FillReport implements Source.
 func (s *ThumbnailService) FillReport(report *Report) {
+	if s.ListAudienceTokens != nil {
+		report.AudienceTokens = s.ListAudienceTokens()
+	}
 	report.Thumbnails = map[string][]byte{}
 	for channel := range s.unsent.Range {
 		image, _ := s.unsent.LoadAndDelete(channel)

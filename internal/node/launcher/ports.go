@@ -81,7 +81,7 @@ func assignAddresses(nodes []*Node, basePort int, dataDirectory string) (reserva
 		return nil, err
 	}
 	swapFirstIngestPort(nodes)
-	reservation.releaseSRTPorts(nodes)
+	reservation.releaseIngestPorts(nodes)
 	return reservation, writeJSONFile(path, pinned)
 }
 
@@ -95,11 +95,13 @@ func swapFirstIngestPort(nodes []*Node) {
 	}
 }
 
-// releaseSRTPorts frees the UDP ports on which ingest nodes listen.
-func (r portReservation) releaseSRTPorts(nodes []*Node) {
+// releaseIngestPorts frees the UDP ports on which ingest nodes listen: the ingest port for SRT, and the next for WHIP.
+func (r portReservation) releaseIngestPorts(nodes []*Node) {
 	for _, socket := range r {
 		if slices.ContainsFunc(nodes, func(node *Node) bool {
-			return node.Role == topology.RoleIngest && node.addresses["ingest"] == socket.LocalAddr().String()
+			port := socket.LocalAddr().(*net.UDPAddr).Port
+			addresses := []string{fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port-1)}
+			return node.Role == topology.RoleIngest && slices.Contains(addresses, node.addresses["ingest"])
 		}) {
 			_ = socket.Close()
 		}
@@ -107,7 +109,7 @@ func (r portReservation) releaseSRTPorts(nodes []*Node) {
 }
 
 func assignFreeRange(nodes []*Node, pinnedPorts map[string]int) (raftPorts map[string]int, reservation portReservation, err error) {
-	portCount := len(pinnedPorts) // assignRange skips those that lie in the range.
+	portCount := len(pinnedPorts) + 1 // assignRange skips pinned ports, and the last node may use one more for WHIP.
 	for _, node := range nodes {
 		portCount += len(listenerNames[node.Role])
 	}

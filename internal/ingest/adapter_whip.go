@@ -1,0 +1,154 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"vaselka/internal/ingest/whip"
+	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
+)
+
+// whipSession is the resource of one WHIP host. It outlives the HTTP connection that created it.
+type whipSession struct {
+	*whip.Session
+	host *host
+	// id is secret, and so is audienceToken, with which routers tell the host its number of viewers.
+	id, audienceToken string
+	entityTag         atomic.Value
+	isAccepted        atomic.Bool
+	// pictureTime is when the newest picture arrived.
+	pictureTime atomic.Pointer[time.Time]
+	// ended is closed when the last frames are published.
+	ended chan struct{}
+}
+
+// whipReport is what a host's page shows, and how it learns why its session has ended.
+type whipReport struct {
+	// IsLive reports that the channel's writer accepts the stream.
+	IsLive bool `json:"live"`
+	// DelaySeconds is the age of the newest picture.
+	DelaySeconds  float64 `json:"delay_seconds"`
+	IsDraining    bool    `json:"draining"`
+	AudienceToken string  `json:"audience_token"`
+	Refusal       string  `json:"refusal,omitempty"`
+}
+
+// startWHIPSession publishes a host's stream until the session or ctx ends. It returns the SDP answer.
+func (s *Server) startWHIPSession(ctx context.Context, stream *adapterConn, presented credentials, offerText []byte) (*whipSession, string, *native.Refusal) {
+	slot := s.sockets.add(stream.RemoteAddr(), func() { _ = stream.Close() })
+	encoder, refusal := s.authenticate(ctx, client{slot: slot, lacksRequiredTLS: stream.client.lacksRequiredTLS}, presented)
+	if refusal != nil {
+		slot.release()
+		return nil, "", refusal
+	}
+	accepted, answer, refusal := s.acceptWHIPOffer(ctx, slot, offerText)
+	if refusal != nil {
+		slot.release()
+		s.RecordRefusal(encoder.channel, refusal)
+		return nil, "", refusal
+	}
+	session := &whipSession{Session: accepted, id: rand.Text(), audienceToken: rand.Text(), ended: make(chan struct{})}
+	session.host = &host{encoder: encoder, protocol: "whip", source: session, interrupt: func() { session.Close(io.EOF) }}
+	s.whipSessions.Store(session.id, session)
+	go func() {
+		defer slot.release()
+		s.publishWHIPSession(ctx, session)
+	}()
+	return session, answer, nil
+}
+
+func (s *Server) acceptWHIPOffer(ctx context.Context, slot *socketSlot, offerText []byte) (*whip.Session, string, *native.Refusal) {
+	if s.WHIP == nil || s.Transcoders == nil {
+		return nil, "", native.NewRefusal(native.ReasonUnavailable, "node %q does not transcode, which WHIP requires", s.Self.Name)
+	}
+	offer, err := whip.ParseOffer(offerText)
+	if err != nil {
+		return nil, "", native.NewRefusal(native.ReasonInvalidInput, "%v", err)
+	}
+	config := whip.SessionConfig{Offer: offer, SilenceTimeout: adapterSilenceTimeout, ChargeBytes: slot.chargeBytes}
+	if config.Candidates, err = s.resolveCandidates(ctx); err != nil {
+		return nil, "", native.GetRefusal(err)
+	}
+	session, answer, err := s.WHIP.Accept(ctx, config)
+	if err != nil {
+		return nil, "", native.GetRefusal(err)
+	}
+	return session, answer, nil
+}
+
+// resolveCandidates resolves the node's own name, because a candidate must be an IP address (RFC 8839 section 5.1).
+func (s *Server) resolveCandidates(ctx context.Context) (candidates whip.Candidates, _ error) {
+	// The node has checked both addresses.
+	name, udpPort, _ := net.SplitHostPort(s.WHIPAddress)
+	_, tcpPort, _ := net.SplitHostPort(s.Self.IngestAddress)
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout/2)
+	defer cancel()
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", name)
+	if err != nil {
+		return candidates, fmt.Errorf("--whip-address: %w", err)
+	}
+	for _, address := range addresses {
+		candidates.UDP = append(candidates.UDP, joinAddress(address, udpPort))
+		candidates.TCP = append(candidates.TCP, joinAddress(address, tcpPort))
+	}
+	return candidates, nil
+}
+
+func joinAddress(address netip.Addr, port string) netip.AddrPort {
+	number, _ := strconv.ParseUint(port, 10, 16)
+	return netip.AddrPortFrom(address.Unmap(), uint16(number))
+}
+
+// publishWHIPSession keeps the refusal that ends a session for a while, because DTLS cannot carry it to the host.
+func (s *Server) publishWHIPSession(ctx context.Context, session *whipSession) {
+	if refusal := s.describeAdapterError(session.host.encoder, s.publishHost(ctx, session.host)); refusal != nil {
+		id := session.id // The timer must not keep the session's buffers alive.
+		s.whipRefusals.Store(id, refusal)
+		time.AfterFunc(adapterSilenceTimeout, func() { s.whipRefusals.Delete(id) })
+	}
+	s.whipSessions.Delete(session.id)
+	session.Close(io.EOF)
+	close(session.ended)
+}
+
+func (s *whipSession) ReadFrames() ([]media.Frame, error) {
+	frames, err := s.Session.ReadFrames()
+	if errors.Is(err, io.EOF) && s.pictureTime.Load() == nil {
+		return nil, net.ErrClosed // A page abandons a new session when its old one recovers, which is no invalid stream.
+	}
+	if err == nil && frames[0].Track != media.AudioTrack {
+		s.pictureTime.Store(new(time.Now()))
+	}
+	return frames, err
+}
+
+// markAccepted is called once the channel's writer has accepted the stream.
+func (s *whipSession) markAccepted() { s.isAccepted.Store(true) }
+
+func (s *Server) buildWHIPReport(session *whipSession) whipReport {
+	report := whipReport{IsLive: session.isAccepted.Load(), IsDraining: s.drainContext.Err() != nil, AudienceToken: session.audienceToken}
+	if pictureTime := session.pictureTime.Load(); pictureTime != nil {
+		input := session.host.buildReport()
+		report.DelaySeconds = input.SourceDelaySeconds + input.UplinkDelaySeconds + time.Since(*pictureTime).Seconds()
+	}
+	return report
+}
+
+// ListAudienceTokens returns the channel of each WHIP host, keyed by its audience token.
+func (s *Server) ListAudienceTokens() map[string]string {
+	channels := map[string]string{}
+	for _, value := range s.whipSessions.Range {
+		session := value.(*whipSession)
+		channels[session.audienceToken] = session.host.encoder.channel
+	}
+	return channels
+}
