@@ -2,15 +2,15 @@
 //
 //   node build.js            rebuilds them
 //   node build.js check      fails if their sources have changed since
-//   node build.js package    also copies the player to player/dist, for `npm pack`
+//   node build.js package    also copies each module to {name}/dist, for `npm pack`
 
 import { cpSync, readFileSync, writeFileSync } from "node:fs";
 
 import { buildSync } from "esbuild";
 
 /** A module is built from {name}/index.ts, and a page from {name}/{name}.html, .css and .ts. */
-const moduleNames = ["player"];
-const pageNames = ["watch"];
+const moduleNames = ["player", "publisher"];
+const pageNames = ["watch", "host"];
 
 /** @param {string} entryPoint */
 function bundleSource(entryPoint) {
@@ -43,4 +43,4 @@ for (const [path, text] of files) {
     process.exit(1);
   }
 }
-if (command === "package") cpSync("built/player.js", "player/dist/player.js");
+if (command === "package") for (const name of moduleNames) cpSync(`built/${name}.js`, `${name}/dist/${name}.js`);

@@ -32,7 +32,7 @@ type Asset struct {
 
 // WatchAssets returns the pages, and the modules that any site may import.
 func WatchAssets() []Asset {
-	return []Asset{newPageAsset("watch"), newModuleAsset("player")}
+	return []Asset{newPageAsset("watch"), newModuleAsset("player"), newPageAsset("host"), newModuleAsset("publisher")}
 }
 
 // newPageAsset returns the page for every path below /{name}/.

@@ -60,7 +60,10 @@ func (r *routerRole) setUp(node *Node) error {
 	node.httpServer = server
 	node.statusSources = append(node.statusSources, server)
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
-	node.addTask(status.NewThumbnailCollector(listIngestNodes, node.peerTLS, server.SetThumbnail).Run)
+	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerTLS, server.SetThumbnail)
+	node.addTask(ingestReports.Run)
+	hosts := router.HostDirectory{Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeReport: reports.Report}
+	node.endpoints[router.HostPathPrefix] = hosts.WrapPage(node.endpoints[router.HostPathPrefix])
 	return nil
 }
 

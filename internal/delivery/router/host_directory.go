@@ -1,0 +1,93 @@
+package router
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/media"
+	"vaselka/internal/transport/httpserver"
+)
+
+// HostPathPrefix precedes the channel name in the paths of a host's page and of its directory.
+const HostPathPrefix = "/host/"
+
+var hostDirectoryHead = httpserver.NewHead(http.StatusOK, []httpserver.Field{
+	frontend.AllowOriginField, frontend.NoStoreField, {Name: "Content-Type", Value: "application/json"},
+})
+
+// HostDirectory tells a host where to publish, and how many viewers it has.
+type HostDirectory struct {
+	Directory topology.Directory
+	// These return a node's newest report, or nil if the node has stopped reporting.
+	FindIngestReport, FindEdgeReport func(nodeName string) *status.Report
+}
+
+type hostDirectoryBody struct {
+	WHIPURLs    []string `json:"whip_urls"`
+	ViewerCount *int     `json:"viewer_count,omitempty"`
+}
+
+// WrapPage returns the endpoint of /host/{channel}/ingest.json, which passes every other path to page.
+func (d HostDirectory) WrapPage(page httpserver.Endpoint) httpserver.Endpoint {
+	return func(request *httpserver.Request, respond func(*httpserver.Response)) {
+		channel, isDirectory := strings.CutSuffix(strings.TrimPrefix(request.Path, HostPathPrefix), "/ingest.json")
+		if !isDirectory {
+			page(request, respond)
+			return
+		}
+		if err := media.ValidateChannelName(channel); err != nil {
+			respond(frontend.NewError(http.StatusNotFound, "unknown_channel: "+err.Error()))
+			return
+		}
+		query, _ := url.ParseQuery(request.Query)  // A malformed parameter is absent.
+		body, _ := json.Marshal(hostDirectoryBody{ // Its fields always encode.
+			WHIPURLs: d.listWHIPURLs(channel, request.IsTLS), ViewerCount: d.countViewers(channel, query.Get("audience_token")),
+		})
+		respond(hostDirectoryHead.NewResponse(body))
+	}
+}
+
+// listWHIPURLs returns the channel's rendezvous order, which spreads hosts, with the nodes that seem dead last.
+func (d HostDirectory) listWHIPURLs(channel string, isTLS bool) []string {
+	const maxURLCount = 8
+	endpoint := url.URL{Scheme: "http", Path: "/whip", RawQuery: url.Values{"channel": {channel}}.Encode()}
+	if isTLS {
+		endpoint.Scheme = "https"
+	}
+	reporting, silent := []string{}, []string{}
+	for _, node := range topology.RankNodes(channel, d.Directory.ListNodes(topology.RoleIngest)) {
+		switch endpoint.Host = node.IngestAddress; {
+		case node.IsDraining:
+		case d.FindIngestReport(node.Name) != nil:
+			reporting = append(reporting, endpoint.String())
+		default:
+			silent = append(silent, endpoint.String())
+		}
+	}
+	return append(reporting, silent...)[:min(len(reporting)+len(silent), maxURLCount)]
+}
+
+// countViewers returns nil unless an ingest node has given audienceToken to the channel's host. A router cannot check a
+// stream key, and the size of a seller's audience is not public.
+func (d HostDirectory) countViewers(channel, audienceToken string) *int {
+	isHost := slices.ContainsFunc(d.Directory.ListNodes(topology.RoleIngest), func(node topology.Node) bool {
+		report := d.FindIngestReport(node.Name)
+		return report != nil && report.AudienceTokens[audienceToken] == channel
+	})
+	if !isHost {
+		return nil
+	}
+	viewerCount := 0
+	for _, edge := range d.Directory.ListNodes(topology.RoleEdge) {
+		if report := d.FindEdgeReport(edge.Name); report != nil {
+			viewerCount += report.Channels[channel].ViewerCount
+		}
+	}
+	return &viewerCount
+}

@@ -1,0 +1,109 @@
+// The host page.
+
+import { formatCount, getElement, setText } from "../assets/dom.js";
+import { Publisher, type State, type Status } from "../publisher/index.js";
+import { Camera, describeCameraError } from "./camera.js";
+
+const stateLabels: Record<State, string> = {
+  idle: "Preview", connecting: "Connecting", live: "Live", reconnecting: "Reconnecting", ended: "Ended", refused: "Not live",
+};
+const refusalTexts: Record<string, string> = {
+  unauthorized: "The key in this link is not valid. Ask for a new link.",
+  unknown_channel: "There is no such channel. Check the link.",
+  busy: "Another device is live on this channel. End the show there first.",
+};
+const renderIntervalMs = 250;
+
+const preview = getElement("preview") as HTMLVideoElement;
+const camera = new Camera();
+const channel = location.pathname.split("/")[2];
+const streamKey = new URLSearchParams(location.hash.slice(1)).get("key") ?? location.hash.slice(1);
+let cameraNotice = "Waiting for the camera and the microphone…";
+let isCameraBusy = false;
+
+function getButton(name: string): HTMLButtonElement {
+  return getElement(`${name}-button`) as HTMLButtonElement;
+}
+
+function showText(id: string, text: string): void {
+  setText(id, text);
+  getElement(id).hidden = !text;
+}
+
+function isActive(state: State): boolean {
+  return state === "connecting" || state === "live" || state === "reconnecting";
+}
+
+function selectNotice({ state, errorReason, errorMessage }: Status): string {
+  if (state === "refused") return refusalTexts[errorReason] ?? `The show was stopped: ${errorMessage}`;
+  if (state === "ended") return "Your show has ended. Viewers no longer see you.";
+  return state === "connecting" && errorMessage ? `Not live yet, and still trying (${errorMessage}).` : "";
+}
+
+function selectWarning({ state, isLate }: Status): string {
+  return [
+    state === "reconnecting" && "No connection. Viewers cannot see you, so hold your next deal.",
+    isLate && "Your connection is slow, and viewers see you late. Move to a better signal before the next deal.",
+    isActive(state) && camera.isMuted && "Viewers cannot hear you.",
+  ].filter(Boolean).join("\n");
+}
+
+function renderPage(publisher: Publisher): void {
+  const status = publisher.getStatus();
+  setText("state", stateLabels[status.state]);
+  getElement("state").dataset.state = status.state;
+  showText("viewers", status.viewerCount === undefined ? "" : formatCount(status.viewerCount, "viewer"));
+  showText("warning", selectWarning(status));
+  showText("notice", cameraNotice || selectNotice(status));
+  setText("live-button", isActive(status.state) ? "End show" : "Go live");
+  getButton("live").classList.toggle("active", isActive(status.state));
+  getButton("live").disabled = getButton("mute").disabled = Boolean(cameraNotice) && !isActive(status.state);
+  getButton("mute").setAttribute("aria-pressed", String(camera.isMuted));
+  getButton("flip").disabled = !camera.canFlip || isCameraBusy;
+}
+
+/** Runs one operation of the camera at a time, and passes its tracks on. */
+async function updateCamera(publisher: Publisher, operation: "open" | "flip"): Promise<void> {
+  if (isCameraBusy) return;
+  isCameraBusy = true;
+  try {
+    await camera[operation]();
+    [cameraNotice, preview.srcObject] = ["", camera.stream];
+    preview.classList.toggle("mirrored", camera.facesHost);
+    await Promise.all(camera.stream.getTracks().map((track) => publisher.replaceTrack(track)));
+  } catch (error) {
+    cameraNotice = describeCameraError(error as Error);
+  }
+  isCameraBusy = false;
+}
+
+/** A hidden page loses its wake lock, without which the phone turns off during a show, and may lose its camera. */
+function acquireDevices(publisher: Publisher): void {
+  if (document.hidden) return;
+  navigator.wakeLock?.request().catch(() => {}); // A battery saver may refuse it.
+  void updateCamera(publisher, "open");
+}
+
+function startPage(publisher: Publisher): void {
+  const dialog = getElement("end-dialog") as HTMLDialogElement;
+  getButton("live").onclick = () => (isActive(publisher.state) ? dialog.showModal() : publisher.start(camera.stream));
+  getButton("end").onclick = () => publisher.stop();
+  getButton("mute").onclick = () => camera.setMuted(!camera.isMuted);
+  getButton("flip").onclick = () => updateCamera(publisher, "flip");
+  document.addEventListener("visibilitychange", () => acquireDevices(publisher));
+  document.addEventListener("click", () => renderPage(publisher));
+  publisher.addEventListener("statechange", () => renderPage(publisher));
+  setInterval(() => renderPage(publisher), renderIntervalMs);
+  renderPage(publisher);
+  acquireDevices(publisher);
+}
+
+document.title = `Host of ${channel} · Vaselka Live`;
+setText("channel", channel);
+addEventListener("hashchange", () => location.reload());
+try {
+  startPage(new Publisher({ url: `/host/${channel}`, streamKey }));
+} catch {
+  setText("state", stateLabels.refused);
+  setText("notice", "This link is incomplete. A host's link ends with /host/CHANNEL#key=KEY.");
+}

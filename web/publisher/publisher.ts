@@ -1,0 +1,195 @@
+import { Session } from "./session.js";
+import { Refusal, type State, type Status } from "./status.js";
+
+export interface PublisherOptions {
+  /** The channel's host page on a router, such as https://live.example.com/host/shop. */
+  url: string | URL;
+  streamKey: string;
+}
+
+/** What a router tells a host. */
+interface Directory {
+  whip_urls: string[];
+  viewer_count?: number;
+}
+
+const checkIntervalMs = 50;
+const reportIntervalMs = 1000;
+/** An attempt's timeout doubles with each round of all nodes, so that a slow link connects too. */
+const attemptTimeoutMs = { first: 2500, max: 10_000 };
+/** Of the 3 s in which a deal must reach a viewer, the cluster and the player need half. */
+const maxDelaySeconds = 1.5;
+
+function sleep(durationMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
+/** Publishes a camera and a microphone to a Vaselka Live channel. It dispatches `statechange` when `state` changes. */
+export class Publisher extends EventTarget {
+  #directoryURL: string;
+  #streamKey: string;
+  #directory: Directory = { whip_urls: [] };
+  #stream = new MediaStream();
+  #state: State = "idle";
+  #error?: Error;
+  #lifetime = new AbortController();
+  /** A session that has become silent is kept until its successor is connected, because most outages end first. */
+  #session?: Session;
+  #successor?: Session;
+
+  constructor(options: PublisherOptions) {
+    super();
+    const url = new URL(options.url, location.href);
+    if (!/\/host\/[^/]+$/.test(url.pathname)) throw new TypeError(`url has the path "${url.pathname}", expected /host/{channel}`);
+    this.#directoryURL = `${url.origin}${url.pathname}/ingest.json`;
+    this.#streamKey = options.streamKey.trim();
+    if (!/^[!-~]+$/.test(this.#streamKey)) throw new TypeError("streamKey is empty or has characters that no key has");
+  }
+
+  get state(): State {
+    return this.#state;
+  }
+
+  /** Publishes the stream's first video track and its first audio track, if it has one, until stop is called. */
+  start(stream: MediaStream): void {
+    if (stream.getVideoTracks().length === 0) throw new TypeError("stream has no video track");
+    void this.#closeSessions();
+    this.#stream = new MediaStream([...stream.getVideoTracks().slice(0, 1), ...stream.getAudioTracks().slice(0, 1)]);
+    const { signal } = this.#lifetime = new AbortController();
+    this.#setState("connecting");
+    void this.#pollReports(signal);
+    this.#maintainSession(signal).catch((error: Error) => {
+      if (signal.aborted) return;
+      void this.#closeSessions();
+      this.#setState(error instanceof Refusal && error.reason === "ended" ? "ended" : "refused", error);
+    });
+  }
+
+  /** Replaces the track of the same kind without an interruption, as for a change of camera. */
+  async replaceTrack(track: MediaStreamTrack): Promise<void> {
+    this.#stream = new MediaStream(this.#stream.getTracks().map((current) => (current.kind === track.kind ? track : current)));
+    await Promise.all([this.#session?.replaceTrack(track), this.#successor?.replaceTrack(track)]);
+  }
+
+  /** Ends the broadcast. With `keepsBroadcast`, viewers wait for the host's return instead. The tracks keep running. */
+  async stop({ keepsBroadcast = false } = {}): Promise<void> {
+    const closure = this.#closeSessions(!keepsBroadcast);
+    this.#setState("ended");
+    await closure;
+  }
+
+  getStatus(): Status {
+    const session = this.#state === "live" ? this.#session : undefined;
+    const delaySeconds = session?.report?.delay_seconds;
+    return {
+      state: this.#state,
+      delaySeconds,
+      isLate: session?.isReportOverdue || (delaySeconds ?? 0) > maxDelaySeconds,
+      viewerCount: session && this.#directory.viewer_count,
+      errorReason: this.#error instanceof Refusal ? this.#error.reason : this.#error ? "unavailable" : "",
+      errorMessage: this.#error?.message ?? "",
+    };
+  }
+
+  #setState(state: State, error?: Error): void {
+    const isChanged = state !== this.#state;
+    [this.#state, this.#error] = [state, error];
+    if (isChanged) this.dispatchEvent(new Event("statechange"));
+  }
+
+  async #closeSessions(endsBroadcast = false): Promise<void> {
+    const session = this.#session;
+    this.#session = undefined;
+    this.#lifetime.abort();
+    await session?.close(endsBroadcast);
+  }
+
+  /** Rejects with a final refusal, or when signal is aborted. */
+  async #maintainSession(signal: AbortSignal): Promise<never> {
+    for (let failureCount = 0; ;) {
+      if (await this.#checkSession(signal)) {
+        if (this.#state === "live") failureCount = 0;
+        await sleep(2 * checkIntervalMs);
+        continue;
+      }
+      try {
+        await this.#replaceSession(failureCount++, signal);
+      } catch (error) {
+        if (signal.aborted || error instanceof Refusal && error.isFinal) throw error;
+        if (this.#state !== "live") this.#error = error as Error;
+      }
+    }
+  }
+
+  /** Updates the state, and reports whether the session can stay. */
+  async #checkSession(signal: AbortSignal): Promise<boolean> {
+    const session = this.#session;
+    const isConnected = await session?.checkConnection();
+    if (session?.isClosedByNode && !session.report?.refusal) await session.updateReport();
+    signal.throwIfAborted();
+    const refusal = session?.report?.refusal ? new Refusal(session.report.refusal) : undefined;
+    if (refusal?.isFinal) throw refusal;
+    if (isConnected && session?.report?.live) this.#setState("live");
+    if (!isConnected && this.#state === "live") {
+      this.#setState("reconnecting", refusal);
+      void session?.updateReport(); // The packet with which the node closed the session may have been lost.
+    }
+    return Boolean(isConnected && !session?.report?.draining);
+  }
+
+  /** Makes one attempt at a new session. It gives up if the current one recovers first. */
+  async #replaceSession(failureCount: number, signal: AbortSignal): Promise<void> {
+    const roundCount = failureCount / Math.max(this.#directory.whip_urls.length, 1);
+    if (roundCount > 0 && Number.isInteger(roundCount)) await sleep(reportIntervalMs * (0.5 + Math.random()));
+    if (this.#directory.whip_urls.length === 0) await this.#updateDirectory();
+    if (await this.#checkSession(signal)) return;
+
+    const successor = this.#successor = new Session(this.#selectEndpoint(failureCount), this.#streamKey);
+    const attempt = new AbortController();
+    const timeoutMs = Math.min(attemptTimeoutMs.first * 2 ** Math.floor(roundCount), attemptTimeoutMs.max);
+    setTimeout(() => attempt.abort(new Error(`no connection to ${successor.endpointURL} within ${timeoutMs} ms`)), timeoutMs);
+    successor.negotiate(this.#stream, attempt.signal).catch((error) => attempt.abort(error));
+    let unused: Session | undefined = successor;
+    try {
+      while (!await successor.checkConnection()) {
+        await sleep(checkIntervalMs);
+        attempt.signal.throwIfAborted();
+        if (await this.#checkSession(signal)) return;
+      }
+      signal.throwIfAborted();
+      [unused, this.#session] = [this.#session, successor];
+    } finally {
+      attempt.abort();
+      void unused?.close();
+      if (this.#successor === successor) this.#successor = undefined;
+    }
+  }
+
+  /** Takes the nodes in the router's order, with the current one last. */
+  #selectEndpoint(failureCount: number): string {
+    const getRank = (url: string) => Number(url === this.#session?.endpointURL);
+    const urls = [...this.#directory.whip_urls].sort((first, second) => getRank(first) - getRank(second));
+    if (urls.length === 0) throw new Error("the cluster has no ingest node");
+    const url = urls[failureCount % urls.length];
+    // A router behind a proxy that ends TLS cannot tell that the page uses it.
+    return this.#directoryURL.startsWith("https:") ? url.replace(/^http:/, "https:") : url;
+  }
+
+  async #updateDirectory(): Promise<void> {
+    const url = `${this.#directoryURL}?audience_token=${this.#session?.report?.audience_token ?? ""}`;
+    const response = await fetch(url, { cache: "no-store", signal: AbortSignal.timeout(attemptTimeoutMs.max) });
+    if (!response.ok) throw new Refusal(await response.text());
+    this.#directory = await response.json();
+  }
+
+  /** Keeps the directory current too, so that a reconnection does not wait for it. */
+  async #pollReports(signal: AbortSignal): Promise<void> {
+    const repeatTask = async (intervalMs: number, runTask: () => Promise<void> | undefined) => {
+      for (await sleep(intervalMs); !signal.aborted; await sleep(intervalMs)) await runTask();
+    };
+    await Promise.all([
+      repeatTask(reportIntervalMs, () => this.#session?.updateReport()),
+      repeatTask(2 * reportIntervalMs, () => this.#updateDirectory().catch(() => {})), // The previous one stays in use.
+    ]);
+  }
+}

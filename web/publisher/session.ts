@@ -1,0 +1,92 @@
+import { Refusal } from "./status.js";
+import { VideoSender } from "./video-sender.js";
+
+/** What the ingest node reports about a session. */
+export interface SessionReport {
+  live: boolean;
+  delay_seconds: number;
+  /** The node asks the host to move to another one. */
+  draining: boolean;
+  audience_token: string;
+  /** The reason for which the session has ended. */
+  refusal?: string;
+}
+
+/** The node sends feedback every 40 ms, whether or not it receives anything. */
+const silenceTimeoutMs = 400;
+const reportTimeoutMs = 2000;
+
+/** One WHIP session (RFC 9725) with one ingest node. */
+export class Session {
+  readonly endpointURL: string;
+  /** The newest report. isReportOverdue means that a later request for one has timed out. */
+  report?: SessionReport;
+  isReportOverdue = false;
+  #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  #authorization: { Authorization: string };
+  #video?: VideoSender;
+  #resourceURL = "";
+  #receivedByteCount = 0;
+  #receiveTime = -Infinity;
+
+  constructor(endpointURL: string, streamKey: string) {
+    this.endpointURL = endpointURL;
+    this.#authorization = { Authorization: `Bearer ${streamKey}` };
+  }
+
+  /** Exchanges offer and answer. Media starts when the connection is complete, a few round trips later. */
+  async negotiate(stream: MediaStream, signal: AbortSignal): Promise<void> {
+    this.#video = new VideoSender(this.#connection, stream);
+    for (const track of stream.getAudioTracks()) this.#connection.addTransceiver(track, { direction: "sendonly", streams: [stream] });
+    await this.#connection.setLocalDescription();
+    // The node learns the browser's addresses from its connectivity checks, so the offer waits for no candidate.
+    const response = await fetch(this.endpointURL, {
+      method: "POST", headers: { ...this.#authorization, "Content-Type": "application/sdp" }, body: this.#connection.localDescription?.sdp, signal,
+    });
+    const sdp = await response.text();
+    if (response.status !== 201) throw new Refusal(sdp);
+    this.#resourceURL = new URL(response.headers.get("Location") ?? "", response.url).href;
+    await this.#connection.setRemoteDescription({ type: "answer", sdp });
+  }
+
+  async replaceTrack(track: MediaStreamTrack): Promise<void> {
+    const sender = this.#connection.getSenders().find((candidate) => candidate.track?.kind === track.kind);
+    track.contentHint ||= sender?.track?.contentHint ?? "";
+    await sender?.replaceTrack(track);
+  }
+
+  /** The node has ended the session on purpose, and its report has the reason. */
+  get isClosedByNode(): boolean {
+    return this.#connection.getSenders()[0]?.transport?.state === "closed";
+  }
+
+  /** Reports whether the node's packets arrive. The connection's own state takes 5 s to notice that they do not. */
+  async checkConnection(): Promise<boolean> {
+    let byteCount = 0;
+    (await this.#connection.getStats()).forEach((entry) => {
+      if (entry.type === "candidate-pair") byteCount += entry.bytesReceived ?? 0;
+      if (entry.type === "outbound-rtp" && entry.kind === "video") this.#video?.adaptResolution(entry);
+    });
+    if (byteCount !== this.#receivedByteCount) [this.#receivedByteCount, this.#receiveTime] = [byteCount, performance.now()];
+    return this.#connection.getSenders()[0]?.transport?.state === "connected" && performance.now() - this.#receiveTime < silenceTimeoutMs;
+  }
+
+  /** Never rejects. The session's URL is its secret, which saves the uplink a CORS preflight. */
+  async updateReport(): Promise<void> {
+    try {
+      const response = await fetch(`${this.#resourceURL}/report`, { cache: "no-store", signal: AbortSignal.timeout(reportTimeoutMs) });
+      [this.report, this.isReportOverdue] = [await response.json(), false];
+    } catch (error) {
+      this.isReportOverdue = (error as Error).name === "TimeoutError";
+    }
+  }
+
+  /** Stops the media at once. The node confirms the end of a broadcast before the connection closes. */
+  async close(endsBroadcast = false): Promise<void> {
+    const request = this.#resourceURL && fetch(this.#resourceURL + (endsBroadcast ? "?end_broadcast=true" : ""), {
+      method: "DELETE", headers: this.#authorization, signal: AbortSignal.timeout(reportTimeoutMs),
+    }).catch(() => {}); // The node also ends a session that is closed or silent.
+    if (endsBroadcast) await Promise.allSettled([request, ...this.#connection.getSenders().map((sender) => sender.replaceTrack(null))]);
+    this.#connection.close();
+  }
+}
