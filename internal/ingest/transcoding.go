@@ -23,10 +23,14 @@ var errOwnLadder = transcodingError{errors.New("the host sends its own ladder")}
 // publishTranscoded returns a transcodingError if the rest of the stream is to be passed through.
 func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 	channel := h.encoder.channel
-	source := &transcodedSource{host: h, observeDelay: s.ObserveTranscoderDelay, transcoder: transcoder.New(transcoder.Config{
+	config := transcoder.Config{
 		Pool: s.Transcoders, Channel: channel, Ladder: h.getSettings().Ladder, Logger: s.Logger,
 		OnThumbnail: func(image []byte) { s.PublishThumbnail(channel, image) },
-	})}
+	}
+	if requester, isRequester := h.source.(interface{ RequestKeyframe() }); isRequester {
+		config.RequestKeyframe = requester.RequestKeyframe
+	}
+	source := &transcodedSource{host: h, observeDelay: s.ObserveTranscoderDelay, transcoder: transcoder.New(config)}
 	defer source.transcoder.Close()
 	if err := source.start(); err != nil {
 		return err
@@ -107,6 +111,7 @@ func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
 	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
 		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.Delay.Seconds()
+		t.report.Problem = output.Problem
 	}
 	return output.Frames, nil
 }

@@ -44,6 +44,8 @@ type VideoTrack struct {
 	SPS   []byte
 	PPS   []byte
 	Codec VideoCodec
+	// QuarterTurnCount is the counterclockwise rotation that the container asks for. Only the transcoder applies it.
+	QuarterTurnCount int
 }
 
 // Format describes the tracks of one encoder session.

@@ -9,6 +9,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/audio"
 	"vaselka/internal/media/fmp4"
 )
 
@@ -25,8 +26,10 @@ type videoTrack struct {
 
 // demuxer turns audio, video and data messages into frames. It leaves their timestamps and content as they are.
 type demuxer struct {
-	video       []videoTrack
-	audioConfig []byte
+	video []videoTrack
+	// audioFormat has no video tracks.
+	audioFormat media.Format
+	audioParser audio.Parser
 	// declaredBitrate is that of video track 0, from onMetaData.
 	declaredBitrate int
 	encoderName     string
@@ -35,7 +38,7 @@ type demuxer struct {
 }
 
 func (d *demuxer) format() media.Format {
-	format := media.Format{AudioConfig: d.audioConfig}
+	format := d.audioFormat
 	for _, track := range d.video {
 		if track.id == 0 {
 			track.Rung.Bitrate = d.declaredBitrate
@@ -87,11 +90,8 @@ func (d *demuxer) appendFrames(frames []media.Frame, messageType message.Type, b
 		case err != nil || parsed.packetType > packetFrame || len(parsed.payload) == 0:
 		case messageType == message.TypeVideo:
 			frames, err = d.appendVideo(frames, parsed, decodeTime)
-		case parsed.trackID != 0:
-		case parsed.packetType == packetConfiguration:
-			d.audioConfig = parsed.payload
-		default:
-			frames = append(frames, media.Frame{Track: media.AudioTrack, DecodeTime: decodeTime, IsKeyframe: true, Data: parsed.payload})
+		case parsed.trackID == 0:
+			frames, err = d.appendAudio(frames, parsed, body[0], decodeTime)
 		}
 	}
 	return frames, err
@@ -134,6 +134,10 @@ func (d *demuxer) appendVideo(frames []media.Frame, parsed tag, decodeTime int64
 			return frames, nil
 		}
 	}
+	data := d.video[index].ConvertSample(parsed.payload, parsed.isKeyframe)
+	if len(data) == 0 {
+		return frames, nil
+	}
 	var captureTime time.Time
 	if !d.clockOrigin.IsZero() {
 		captureTime = d.clockOrigin.Add(media.TicksToDuration(decodeTime))
@@ -144,6 +148,6 @@ func (d *demuxer) appendVideo(frames []media.Frame, parsed tag, decodeTime int64
 		DecodeTime:        decodeTime,
 		CompositionOffset: parsed.compositionOffset * ticksPerMillisecond,
 		IsKeyframe:        parsed.isKeyframe,
-		Data:              d.video[index].ConvertSample(parsed.payload, parsed.isKeyframe),
+		Data:              data,
 	}), nil
 }

@@ -201,11 +201,11 @@ func TestContinuationChunksMayOmitTheExtendedTimestamp(t *testing.T) {
 
 func TestErrorsNameTheirCause(t *testing.T) {
 	for expected, bad := range map[string]*rawmessage.Message{
-		`codec "AV1" is not supported`:  buildMessage(message.TypeVideo, 0, "\x96\x00av01\x01record"),
-		`codec "MP3" is not supported`:  buildMessage(message.TypeAudio, 0, "\x2fframe"),
-		`codec "Opus" is not supported`: buildMessage(message.TypeAudio, 0, "\x90Opushead"),
-		"chunk size is 0":               buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x00"),
-		"exceeds the limit":             buildMessage(message.TypeVideo, 0, string(make([]byte, maxIncompleteSize+8192))),
+		`codec "AV1" is not supported`:   buildMessage(message.TypeVideo, 0, "\x96\x00av01\x01record"),
+		`codec "Speex" is not supported`: buildMessage(message.TypeAudio, 0, "\xb6frame"),
+		`codec "FLAC" is not supported`:  buildMessage(message.TypeAudio, 0, "\x90fLaChead"),
+		"chunk size is 0":                buildMessage(message.TypeSetChunkSize, 0, "\x00\x00\x00\x00"),
+		"exceeds the limit":              buildMessage(message.TypeVideo, 0, string(make([]byte, maxIncompleteSize+8192))),
 	} {
 		_, err := readUntilError(startSession(t, bad))
 		require.ErrorContains(t, err, expected)
@@ -225,6 +225,8 @@ func TestDeeplyNestedMetadataIsNotDecoded(t *testing.T) {
 func FuzzConn(f *testing.F) {
 	f.Add(encodeSession(f, listLegacyMessages(f)...))
 	f.Add(encodeSession(f, listMultitrackMessages()...))
+	// The record declares lengths of one byte, and the frame has one empty NAL unit.
+	f.Add(encodeSession(f, buildMessage(message.TypeVideo, 0, "\x90hvc1\x01"+strings.Repeat("\x00", 22)), buildMessage(message.TypeVideo, 0, "\xa3hvc1\x00")))
 	f.Fuzz(func(t *testing.T, chunks []byte) {
 		conn, err := acceptChunks(chunks)
 		if err != nil {

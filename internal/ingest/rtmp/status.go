@@ -36,5 +36,5 @@ func (c *Conn) Refuse(code StatusCode, description string) {
 // RequestReconnect sends the reconnect request of Enhanced RTMP, which other clients ignore. It may be called during
 // ReadFrames, which reports a failure.
 func (c *Conn) RequestReconnect() {
-	_ = c.writeStatus(0, buildStatus("status", "NetConnection.Connect.ReconnectRequest", "the server is draining"))
+	_ = c.writeStatus(0, buildStatus("status", "NetConnection.Connect.ReconnectRequest", "reconnect to continue the stream"))
 }

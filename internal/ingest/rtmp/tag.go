@@ -35,25 +35,17 @@ const (
 	videoFrameIsCommand = 5
 	videoCodecAVC       = 7
 	videoCodecHEVC      = 12
-	audioCodecEnhanced  = 9
-	audioCodecAAC       = 10
 	hevcTag             = "hvc1"
 )
 
-var (
-	videoCodecNames = map[byte]string{2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: "VP6"}
-	audioCodecNames = map[byte]string{
-		0: "PCM", 1: "ADPCM", 2: "MP3", 3: "PCM", 4: "Nellymoser", 5: "Nellymoser", 6: "Nellymoser",
-		7: "G.711", 8: "G.711", 11: "Speex", 14: "MP3",
-	}
-)
+var videoCodecNames = map[byte]string{2: "Sorenson H.263", 3: "Screen Video", 4: "VP6", 5: "VP6"}
 
 // tag is one track's share of an audio or video message.
 type tag struct {
 	packetType packetType
 	trackID    byte
 	isKeyframe bool
-	// codecTag is set for an enhanced tag, and for H.265.
+	// codecTag is set for an enhanced tag, and for H.265 and audio.
 	codecTag string
 	// compositionOffset is in milliseconds.
 	compositionOffset int32
@@ -90,19 +82,6 @@ func parseVideoTags(body []byte) (tags []tag, err error) {
 		}
 	}
 	return tags, err
-}
-
-func parseAudioTags(body []byte) ([]tag, error) {
-	switch {
-	case len(body) < 2:
-		return nil, nil
-	case body[0]>>4 == audioCodecEnhanced:
-		return parseEnhancedTags(body, packetAudioMultitrack, "mp4a")
-	case body[0]>>4 == audioCodecAAC:
-		return []tag{{packetType: packetType(body[1]), payload: body[2:]}}, nil
-	default:
-		return nil, newLegacyCodecError(audioCodecNames, body[0]>>4)
-	}
 }
 
 // parseEnhancedTags reads the headers that Enhanced RTMP audio and video share.

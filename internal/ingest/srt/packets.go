@@ -29,17 +29,18 @@ type packetReader struct {
 func (r *packetReader) Read(packet []byte) (int, error) {
 	const syncByte = 0x47
 	for r.err == nil {
-		if len(r.buffer) >= astits.MpegTsPacketSize && r.buffer[0] == syncByte {
+		switch {
+		case len(r.buffer) < astits.MpegTsPacketSize:
+			r.readPayload()
+		case r.buffer[0] != syncByte:
+			skipped, _, _ := bytes.Cut(r.buffer, []byte{syncByte})
+			r.buffer = r.buffer[len(skipped):]
+			r.onLoss()
+		default:
 			isDuplicate := bytes.Equal(r.previous, r.buffer[:astits.MpegTsPacketSize])
 			if r.previous, r.buffer = r.buffer[:astits.MpegTsPacketSize], r.buffer[astits.MpegTsPacketSize:]; !isDuplicate {
 				return copy(packet, r.previous), nil
 			}
-		} else if len(r.buffer) >= astits.MpegTsPacketSize {
-			skipped, _, _ := bytes.Cut(r.buffer, []byte{syncByte})
-			r.buffer = r.buffer[len(skipped):]
-			r.onLoss()
-		} else {
-			r.readPayload()
 		}
 	}
 	return 0, r.err

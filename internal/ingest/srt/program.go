@@ -42,6 +42,12 @@ func findAudioSyntax(entry *astits.PMTElementaryStream) audio.Syntax {
 	return audioSyntaxes[entry.StreamType]
 }
 
+func declaresSurroundOpus(descriptor *astits.Descriptor) bool {
+	const channelConfigurationTag = 0x80
+	extension := descriptor.Extension
+	return extension != nil && extension.Tag == channelConfigurationTag && extension.Unknown != nil && string(*extension.Unknown) >= "\x03"
+}
+
 // selectStreams returns the video streams and the first audio stream of a program, by PID. An unsupported codec is an
 // error unless another stream of its kind is supported.
 func selectStreams(program *astits.PMTData) (map[uint16]declaration, error) {
@@ -54,6 +60,9 @@ func selectStreams(program *astits.PMTData) (map[uint16]declaration, error) {
 			selected[entry.ElementaryPID] = declaration{track: videoCount, videoCodec: codec}
 			videoCount++
 		} else if syntax := findAudioSyntax(entry); syntax != 0 && len(selected) == videoCount {
+			if syntax == audio.DelimitedOpus && slices.ContainsFunc(entry.ElementaryStreamDescriptors, declaresSurroundOpus) {
+				return nil, audio.ErrSurroundOpus
+			}
 			selected[entry.ElementaryPID] = declaration{track: media.AudioTrack, audioSyntax: syntax}
 		}
 	}

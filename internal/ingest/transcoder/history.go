@@ -75,6 +75,8 @@ type history struct {
 	// decodeTime is that of the newest picture, in ticks: its timestamp plus videoShift.
 	decodeTime, videoShift int64
 	meanInterval           int64
+	// sourceChangeTime is when the pictures' format last changed.
+	sourceChangeTime int64
 	// audioDuration is that of all audio frames so far, in ticks. AAC needs audioFrameCount, because a tick does not divide
 	// its frames at every sample rate.
 	audioDuration, audioFrameCount int64
@@ -87,12 +89,14 @@ type history struct {
 	skipStartTime, skipEndTime int64
 	// These are the times of the newest output.
 	videoOutputTime, audioOutputTime int64
+	droppedShare                     float64
 }
 
 // declare discards the frames of a track whose format has changed.
 func (h *history) declare(declared *media.Format) (err error) {
 	if len(declared.Video) > 0 && declared.Video[0].Codec != h.format.videoCodec {
-		*h = history{format: inputFormat{videoCodec: declared.Video[0].Codec}}
+		h.format.videoCodec, h.pictures = declared.Video[0].Codec, pictureAssembler{}
+		h.discardPictures()
 	}
 	if !declared.HasAudio() {
 		return nil
@@ -125,9 +129,13 @@ func (h *history) add(declared *media.Format, frame *media.Frame, now time.Time)
 		}
 	case 0:
 		var isContinuation bool
+		previousSource := h.pictures.source
 		added.data, added.isKeyframe, isContinuation = h.pictures.assemble(&declared.Video[0], frame)
 		if h.hasKeyframe = h.hasKeyframe || added.isKeyframe; added.data == nil || !h.hasKeyframe {
 			return nil
+		}
+		if h.pictures.source != previousSource {
+			h.sourceChangeTime = h.decodeTime / ticksPerMillisecond
 		}
 		if isContinuation {
 			h.appendSlices(added.data)
@@ -215,11 +223,45 @@ func (h *history) resolveVideo(outputTime int64) (source *inputFrame, followsLos
 		return nil, false
 	}
 	followsLoss = omittedEnd-omittedStart > maxOmission || h.hasDiscardedPicture || source.lossCount != h.outputLossCount
+	h.measureDrops(omittedEnd-h.videoOutputTime, outputTime-h.videoOutputTime)
 	source.arrivalTime, h.hasDiscardedPicture, h.outputLossCount = arrivalTime, false, source.lossCount
 	if h.videoOutputTime = outputTime; source.isKeyframe {
 		h.trim()
 	}
 	return source, followsLoss
+}
+
+// measureDrops takes the interval between two output pictures, and the part of it that omitted pictures would have filled.
+// Halving a high frame rate is no drop.
+func (h *history) measureDrops(omittedDuration, interval int64) {
+	const averagingDuration = 2000
+	if omittedDuration < minFrameInterval || h.videoOutputTime == 0 {
+		omittedDuration = 0
+	}
+	h.droppedShare += (float64(omittedDuration)/float64(interval) - h.droppedShare) * min(float64(interval)/averagingDuration, 1)
+}
+
+// skipTo makes the keyframe at keyframeTime the next picture to output.
+func (h *history) skipTo(keyframeTime int64) {
+	h.hasDiscardedPicture = h.hasDiscardedPicture || slices.ContainsFunc(h.frames, func(frame inputFrame) bool {
+		return !frame.isAudio && frame.time > h.videoOutputTime+maxOmission && frame.time < keyframeTime
+	})
+	h.videoOutputTime = max(h.videoOutputTime, keyframeTime-1)
+}
+
+// discardPictures drops all video up to the next keyframe.
+func (h *history) discardPictures() {
+	h.removeFrames(func(_ int, frame *inputFrame) bool { return !frame.isAudio })
+	h.hasKeyframe, h.hasDiscardedPicture, h.incomplete = false, h.videoOutputTime > 0, inputFrame{}
+}
+
+func (h *history) countPictures() (count int) {
+	for index := range h.frames {
+		if !h.frames[index].isAudio {
+			count++
+		}
+	}
+	return count
 }
 
 // resolveAudio returns the host's timestamp of an audio frame that ffmpeg has output, unless it repeats an earlier one
@@ -232,17 +274,19 @@ func (h *history) resolveAudio(outputTime int64) (sourceTime int64, isNew bool) 
 		if frame.isAudio && frame.time <= outputTime+audioTolerance {
 			h.audioOutputTime = outputTime
 			sourceTime = frame.sourceTime + (outputTime-frame.time)*ticksPerMillisecond
-			return sourceTime, sourceTime < h.skipStartTime || sourceTime >= h.skipEndTime
+			isSkipped := sourceTime >= h.skipStartTime && sourceTime < h.skipEndTime || h.hasDiscardedPicture && !h.hasKeyframe
+			return sourceTime, !isSkipped
 		}
 	}
 	return 0, false
 }
 
-// trim removes the frames that a new process does not need. Its video starts at the newest keyframe that has been output.
+// trim removes the frames that a new process does not need. Its video starts at the newest keyframe up to the next picture
+// to output.
 func (h *history) trim() {
 	startIndex := len(h.frames)
 	for index, frame := range h.frames {
-		if frame.isKeyframe && (frame.time <= h.videoOutputTime || startIndex == len(h.frames)) {
+		if frame.isKeyframe && (frame.time <= h.videoOutputTime+1 || startIndex == len(h.frames)) {
 			startIndex = index
 		}
 	}

@@ -43,7 +43,11 @@ const (
 
 var (
 	videoCodecIDs = map[media.VideoCodec]string{media.VideoH264: "V_MPEG4/ISO/AVC", media.VideoH265: "V_MPEGH/ISO/HEVC", media.VideoVP8: "V_VP8"}
-	audioCodecIDs = map[media.AudioCodec]string{media.AudioAAC: "A_AAC", media.AudioOpus: "A_OPUS"}
+	audioCodecIDs = map[media.AudioCodec]string{
+		media.AudioAAC: "A_AAC", media.AudioOpus: "A_OPUS", media.AudioMP2: "A_MPEG/L2", media.AudioMP3: "A_MPEG/L3", media.AudioAC3: "A_AC3", media.AudioEAC3: "A_EAC3",
+	}
+	// waveFormats holds the format tag and the bits per sample of the codecs that a WAVEFORMATEX describes.
+	waveFormats = map[media.AudioCodec][2]uint16{media.AudioPCM: {1, 16}, media.AudioALaw: {6, 8}, media.AudioMuLaw: {7, 8}}
 )
 
 func buildElement(id string, children ...[]byte) []byte {
@@ -61,6 +65,18 @@ func buildTrack(number uint64, codec string, children ...[]byte) []byte {
 		buildNumber(idTrackNumber, number), buildNumber(idTrackType, number), buildElement(idCodec, []byte(codec)), slices.Concat(children...))
 }
 
+func buildAudioTrack(audio audioFormat) []byte {
+	codecID, config := audioCodecIDs[audio.codec], []byte(audio.config)
+	if wave, isWave := waveFormats[audio.codec]; isWave {
+		// ffmpeg needs neither the byte rate nor the block size. Encoding an array cannot fail.
+		fields := [...]uint16{wave[0], uint16(audio.channelCount), uint16(audio.sampleRate), uint16(audio.sampleRate >> 16), 0, 0, 0, wave[1], 0}
+		codecID = "A_MS/ACM"
+		config, _ = binary.Append(nil, binary.LittleEndian, fields)
+	}
+	return buildTrack(audioTrackNumber, codecID, buildElement(idCodecPrivate, config), buildElement(idAudio,
+		buildNumber(idSampleRate, math.Float64bits(float64(audio.sampleRate))), buildNumber(idChannelCount, uint64(max(audio.channelCount, 1)))))
+}
+
 // buildStreamHeader declares a picture size of 16x16, which the first SPS replaces.
 func buildStreamHeader(format inputFormat) []byte {
 	frameDuration := nominalFrameDuration
@@ -70,9 +86,7 @@ func buildStreamHeader(format inputFormat) []byte {
 	tracks := buildTrack(videoTrackNumber, videoCodecIDs[format.videoCodec], buildNumber(idDefaultDuration, uint64(frameDuration)),
 		buildElement(idVideo, buildNumber(idPixelWidth, 16), buildNumber(idPixelHeight, 16)))
 	if audio := format.audio; audio != (audioFormat{}) {
-		tracks = append(tracks, buildTrack(audioTrackNumber, audioCodecIDs[audio.codec], buildElement(idCodecPrivate, []byte(audio.config)),
-			buildElement(idAudio, buildNumber(idSampleRate, math.Float64bits(float64(audio.sampleRate))),
-				buildNumber(idChannelCount, uint64(max(audio.channelCount, 1)))))...)
+		tracks = append(tracks, buildAudioTrack(audio)...)
 	}
 	return slices.Concat(buildElement(idHeader, buildElement(idDocumentType, []byte("matroska"))), []byte(idSegment+unknownSize),
 		buildElement(idInformation, buildNumber(idTimestampScale, uint64(time.Millisecond))), buildElement(idTracks, tracks))

@@ -1,7 +1,6 @@
 package transcoder
 
 import (
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -17,6 +16,10 @@ type Output struct {
 	Frames []media.Frame
 	// Delay is the time since the picture's input was written. It is 0 for audio.
 	Delay time.Duration
+	// DroppedShare is the recent share of the video's duration whose pictures were dropped.
+	DroppedShare float64
+	// PeerName names the node that runs ffmpeg, unless that is this one. Problem says why rungs are missing, if any are.
+	PeerName, Problem string
 }
 
 // collector joins the pipes of one ffmpeg process into Outputs.
@@ -30,26 +33,22 @@ type collector struct {
 }
 
 func newCollector(source *process) *collector {
-	count := len(source.rungs)
+	count := len(source.Rungs)
 	format := media.Format{Video: make([]media.VideoTrack, count)}
 	return &collector{process: source, format: format, queues: make([][]packet, count)}
 }
 
-func (c *collector) readOutput(pipe int, output io.Reader) {
-	if pipe == thumbnailPipe {
-		readThumbnails(output, c.process.transcoder.config.OnThumbnail)
-		return
+func (c *collector) addPacket(received packet) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch c.process.recordOutput(); received.pipe {
+	case thumbnailPipe:
+		c.process.transcoder.config.OnThumbnail(received.data)
+	case audioPipe:
+		c.addAudio(received)
+	default:
+		c.addVideo(received.pipe-firstRungPipe, received)
 	}
-	readPackets(output, func(received packet) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.process.recordOutput()
-		if pipe == audioPipe {
-			c.addAudio(received)
-		} else {
-			c.addVideo(pipe-firstRungPipe, received)
-		}
-	})
 }
 
 func (c *collector) addAudio(received packet) {
@@ -58,6 +57,10 @@ func (c *collector) addAudio(received packet) {
 		return
 	}
 	c.emit(func(input *history, output *Output) {
+		// The next process encodes the last audio again, which this one would pad with silence.
+		if c.process.endTime > 0 || input.format.audio != c.process.format.audio {
+			return
+		}
 		if sourceTime, isNew := input.resolveAudio(received.time); isNew {
 			output.Frames = []media.Frame{{Track: media.AudioTrack, DecodeTime: sourceTime, Data: received.data}}
 		}
@@ -67,7 +70,7 @@ func (c *collector) addAudio(received packet) {
 func (c *collector) addVideo(rungIndex int, received packet) {
 	if received.isConfiguration {
 		configuration, _ := fmp4.ParseAVCConfiguration(received.data) // Without one, the parameter sets are in band.
-		configuration.Rung.Bitrate = c.process.rungs[rungIndex].videoBitrate + audioBitrate
+		configuration.Rung.Bitrate = c.process.Rungs[rungIndex].VideoBitrate + audioBitrate
 		c.format.Video = slices.Clone(c.format.Video)
 		c.format.Video[rungIndex] = configuration.VideoTrack
 		return
@@ -78,7 +81,7 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 	}
 	c.emit(func(input *history, output *Output) {
 		if source, followsLoss := input.resolveVideo(received.time); source != nil {
-			output.Delay = time.Since(source.arrivalTime)
+			output.Delay, output.DroppedShare = time.Since(source.arrivalTime), input.droppedShare
 			for index, queue := range c.queues {
 				output.Frames = append(output.Frames, media.Frame{
 					Track: index, DecodeTime: source.sourceTime, CaptureTime: source.captureTime, FollowsLoss: followsLoss, Data: queue[0].data,
@@ -93,12 +96,12 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 
 // emit sends the Output that fill completes, unless it has no frames or its process is obsolete.
 func (c *collector) emit(fill func(*history, *Output)) {
-	t, output := c.process.transcoder, Output{Format: c.format}
+	t, output := c.process.transcoder, Output{Format: c.format, PeerName: c.process.peerName, Problem: c.process.problem}
 	if c.format.AudioConfig != nil || c.process.format.audio == (audioFormat{}) {
 		output.Format.KeyframeInterval = time.Second
 	}
 	t.mutex.Lock()
-	if t.history.format == c.process.format {
+	if c.process.ctx.Err() == nil {
 		fill(&t.history, &output)
 	}
 	if output.Delay > 0 && c.process.shedder.firstOutputTime.IsZero() {

@@ -27,14 +27,18 @@ type pictureAssembler struct {
 	parameterSets []byte
 	// prefix holds NAL units that arrived without a slice.
 	prefix []byte
-	size   pictureSize
+	// declaredFormat is that of the newest parameter sets, and source that of the newest keyframe.
+	declaredFormat bitstream.PictureFormat
+	source         sourceFormat
 }
 
 // assemble returns nil for a message without a slice. isContinuation reports that the message holds further slices of
 // the previous picture.
 func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Frame) (data []byte, isKeyframe, isContinuation bool) {
 	if declared.Codec == media.VideoVP8 {
-		a.readSize(declared.Codec, frame.Data)
+		if format, isKeyframe := bitstream.ParsePictureFormat(declared.Codec, frame.Data); isKeyframe {
+			a.source = sourceFormat{PictureFormat: format}
+		}
 		return frame.Data, frame.IsKeyframe, false
 	}
 	units := avc.SplitUnits(frame.Data, avc.LengthSize)
@@ -51,7 +55,9 @@ func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Fra
 		}
 		if (kind == bitstream.UnitFirstSet || kind == bitstream.UnitParameterSet) && len(a.parameterSets)+len(unit) < maxPrefixSize {
 			a.parameterSets = append(append(a.parameterSets, startCode...), unit...)
-			a.readSize(declared.Codec, unit)
+			if format, isFound := bitstream.ParsePictureFormat(declared.Codec, unit); isFound {
+				a.declaredFormat = format
+			}
 		}
 	}
 	content := bitstream.InspectFrame(declared.Codec, frame.Data)
@@ -61,14 +67,19 @@ func (a *pictureAssembler) assemble(declared *media.VideoTrack, frame *media.Fra
 		}
 		return nil, false, false
 	}
-	if isKeyframe = frame.IsKeyframe && a.size != (pictureSize{}); isKeyframe {
+	if isKeyframe = frame.IsKeyframe && a.declaredFormat != (bitstream.PictureFormat{}); isKeyframe {
+		a.source = sourceFormat{a.declaredFormat, findRotation(declared, data)}
 		data = slices.Concat(a.parameterSets, data)
 	}
 	return data, isKeyframe, !content.StartsPicture
 }
 
-func (a *pictureAssembler) readSize(codec media.VideoCodec, data []byte) {
-	if width, height, isFound := bitstream.ParsePictureSize(codec, data); isFound {
-		a.size = pictureSize{width, height}
+// findRotation prefers the rotation that a keyframe declares to that of its container.
+func findRotation(declared *media.VideoTrack, keyframe []byte) int {
+	for _, unit := range avc.SplitAtStartCodes(keyframe) {
+		if quarterTurnCount, isFound := bitstream.ParseRotation(declared.Codec, unit); isFound {
+			return quarterTurnCount
+		}
 	}
+	return declared.QuarterTurnCount
 }

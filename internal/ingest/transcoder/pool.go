@@ -1,34 +1,58 @@
 package transcoder
 
 import (
+	"crypto/tls"
 	"fmt"
 	"os/exec"
 	"slices"
 	"sync"
+
+	"vaselka/internal/cluster/topology"
 )
 
 // DefaultEncoder holds the ffmpeg options of a software encoder without lookahead or reordering.
 const DefaultEncoder = "libx264 -preset veryfast -tune zerolatency -sc_threshold 0"
 
-// maxChannelTranscoderCount lets a host reconnect before its previous connection is known to be dead.
-const maxChannelTranscoderCount = 2
+const (
+	// maxChannelTranscoderCount lets a host reconnect before its previous connection is known to be dead.
+	maxChannelTranscoderCount = 2
+	// usageHeadroom is what a process may need beyond its recent usage, when its scene starts to move.
+	usageHeadroom = 1.5
+	// usageDecay is the share of the recent usage that remains after a lower sample.
+	usageDecay = 0.7
+)
 
-// Pool holds a node's transcoding settings, and admits transcoders by their estimated cost.
+// Pool holds a node's transcoding settings, and admits ffmpeg processes by their cost.
 type Pool struct {
 	// Executable is the name or path of ffmpeg.
 	Executable string
 	// Encoder is the name of an H.264 encoder of ffmpeg, followed by its options.
 	Encoder       string
 	CapacityCores float64
+	// IsConfined denies ffmpeg the node's files and the network, and limits its memory.
+	IsConfined bool
 	// OnRestart is called each time that an ffmpeg process is replaced after a failure.
 	OnRestart func()
+	// ListPeers, if set, returns the other nodes that may run a channel's ffmpeg, in order of preference.
+	ListPeers     func(channel string) []topology.Node
+	PeerTLSConfig *tls.Config
 
-	mutex sync.Mutex
-	// reservations holds the cores of each channel's transcoders. Only one of them can be on the air, so the largest counts.
-	reservations map[string][]float64
+	mutex        sync.Mutex
+	reservations []*reservation
 }
 
-// ReservedCores returns the estimated cost of the running transcoders.
+// reservation is one transcoder's share of a Pool, whose mutex guards it.
+type reservation struct {
+	channel string
+	// estimatedCores is the cost of ordinary video of the job's sizes, and usedCores the recent peak of the process.
+	estimatedCores, usedCores float64
+}
+
+func (r *reservation) cores() float64 {
+	return max(r.usedCores, min(r.estimatedCores, usageHeadroom*r.usedCores))
+}
+
+// ReservedCores returns the cost of the running processes.
 func (p *Pool) ReservedCores() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -36,36 +60,46 @@ func (p *Pool) ReservedCores() float64 {
 }
 
 func (p *Pool) sumCoresExcept(channel string) (cores float64) {
-	for name, reserved := range p.reservations {
-		if name != channel {
-			cores += slices.Max(reserved)
+	for _, reserved := range p.reservations {
+		if reserved.channel != channel {
+			cores += reserved.cores()
 		}
 	}
 	return cores
 }
 
-func (p *Pool) reserve(channel string, cores float64) (release func(), err error) {
+// reserve adds or resizes a reservation. Its channel's other one does not count, because only one can stay on the air.
+func (p *Pool) reserve(reserved *reservation, cores float64) error {
 	if _, err := exec.LookPath(p.Executable); err != nil {
-		return nil, fmt.Errorf("ffmpeg is not installed: %w", err)
+		return fmt.Errorf("ffmpeg is not installed: %w", err)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if spareCores := p.CapacityCores - p.sumCoresExcept(channel); cores > spareCores {
-		return nil, fmt.Errorf("no spare CPU: the ladder needs %.2f cores, and %.2f of --transcode-cores are free", cores, spareCores)
+	if spareCores := p.CapacityCores - p.sumCoresExcept(reserved.channel); cores > max(spareCores, reserved.estimatedCores) {
+		return fmt.Errorf("no spare CPU: the ladder needs %.2f cores, and %.2f of --transcode-cores are free", cores, max(spareCores, 0))
 	}
-	if len(p.reservations[channel]) == maxChannelTranscoderCount {
-		return nil, fmt.Errorf("the channel already has %d transcoders", maxChannelTranscoderCount)
-	}
-	if p.reservations == nil {
-		p.reservations = map[string][]float64{}
-	}
-	p.reservations[channel] = append(p.reservations[channel], cores)
-	return func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		index := slices.Index(p.reservations[channel], cores)
-		if p.reservations[channel] = slices.Delete(p.reservations[channel], index, index+1); len(p.reservations[channel]) == 0 {
-			delete(p.reservations, channel)
+	if !slices.Contains(p.reservations, reserved) {
+		siblings := slices.DeleteFunc(slices.Clone(p.reservations), func(other *reservation) bool { return other.channel != reserved.channel })
+		if len(siblings) == maxChannelTranscoderCount {
+			return errChannelBusy
 		}
-	}, nil
+		p.reservations = append(p.reservations, reserved)
+	}
+	reserved.estimatedCores, reserved.usedCores = cores, cores
+	return nil
+}
+
+var errChannelBusy = fmt.Errorf("the channel already has %d transcoders", maxChannelTranscoderCount)
+
+func (p *Pool) recordUsage(reserved *reservation, cores float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reserved.usedCores = max(cores, usageDecay*reserved.usedCores)
+}
+
+func (p *Pool) release(reserved *reservation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	reserved.estimatedCores = 0
+	p.reservations = slices.DeleteFunc(p.reservations, func(other *reservation) bool { return other == reserved })
 }

@@ -1,41 +1,82 @@
 package transcoder
 
 import (
-	"bufio"
-	"bytes"
+	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
-	"mime/multipart"
-	"os"
-	"os/exec"
-	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"vaselka/internal/media"
 )
 
-// writeTimeout is the time without reading, or without the output that is due, after which ffmpeg is taken to hang.
-const writeTimeout = 2 * time.Second
+// progressTimeout is the time without reading, or without the output that is due, after which ffmpeg is taken to hang.
+const progressTimeout = 2 * time.Second
 
-var errHung = fmt.Errorf("ffmpeg has made no progress for %v", writeTimeout)
+var errHung = fmt.Errorf("ffmpeg has made no progress for %v", progressTimeout)
 
-// process is one run of ffmpeg.
+// process feeds one run of ffmpeg.
 type process struct {
-	job
+	*placement
+	format     inputFormat
 	transcoder *Transcoder
-	// The closing of input lets ffmpeg finish, and stop kills it.
+	// The closing of input lets ffmpeg finish, and the end of ctx kills it.
 	input chan *inputFrame
+	ctx   context.Context
 	stop  context.CancelCauseFunc
-	// shedder is guarded by the Transcoder's mutex.
-	shedder shedder
 	// unansweredCount counts the pictures to encode that were written since the last output. Above maxHeldCount, outputWatchdog
 	// runs, because a pipe takes many seconds of a low bitrate before a write blocks.
 	unansweredCount atomic.Int64
 	outputWatchdog  *time.Timer
+
+	// The Transcoder's mutex guards the other fields.
+	shedder shedder
+	// startTime is that of the newest picture at the start. endTime is that of the next process's first keyframe, or 0.
+	startTime, endTime                  int64
+	isInputClosed, isWaitingForKeyframe bool
+}
+
+// addFrame queues the history's newest frame, or ends the process if that needs another.
+func (p *process) addFrame(frame *inputFrame) {
+	input, requestKeyframe := &p.transcoder.history, p.transcoder.config.RequestKeyframe
+	switch isOutdated := input.format != p.format || !p.accepts(&input.pictures.source); {
+	case p.isInputClosed:
+		return
+	case frame.isKeyframe && (isOutdated || p.needsRefit(input, frame.time)):
+		p.endTime = frame.time
+		p.closeInput()
+		return
+	case isOutdated && requestKeyframe == nil:
+		p.stop(errFormatChanged)
+	case isOutdated && !p.isWaitingForKeyframe:
+		p.isWaitingForKeyframe = true
+		requestKeyframe()
+	case input.measureBacklog().isTooLarge():
+		p.stop(errBehind)
+		input.videoOutputTime, input.hasDiscardedPicture = input.decodeTime/ticksPerMillisecond, true
+	}
+	if frame.isAudio && input.format.audio != p.format.audio {
+		return
+	}
+	select {
+	case p.input <- frame:
+	default:
+		p.stop(errBehind)
+	}
+}
+
+// needsRefit reports whether the ladder has been too large for the source, or has lacked capacity, for refitDelay.
+func (p *process) needsRefit(input *history, now int64) bool {
+	return (input.pictures.source != p.Source || p.problem != "") && now-max(p.startTime, input.sourceChangeTime) >= refitDelay
+}
+
+func (p *process) closeInput() {
+	if !p.isInputClosed {
+		p.isInputClosed = true
+		close(p.input)
+		time.AfterFunc(progressTimeout, func() { p.stop(errHung) })
+	}
 }
 
 func (p *process) recordOutput() {
@@ -43,49 +84,21 @@ func (p *process) recordOutput() {
 	p.outputWatchdog.Stop()
 }
 
-// run returns when ffmpeg has exited and every output has been read. ctx is the one that stop ends.
-func (p *process) run(ctx context.Context) error {
-	outputs := newCollector(p)
-	p.outputWatchdog = time.AfterFunc(writeTimeout, func() {
+// execute returns when ffmpeg has exited and every output has been read.
+func (p *process) execute() error {
+	defer p.stop(nil)
+	p.outputWatchdog = time.AfterFunc(progressTimeout, func() {
 		if p.unansweredCount.Load() > maxHeldCount {
 			p.stop(errHung)
 		}
 	})
 	defer p.outputWatchdog.Stop()
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var diagnostics lastLine
-	command := exec.CommandContext(ctx, p.transcoder.config.Pool.Executable, p.buildArguments()...)
-	// Its own process group keeps it running while the node drains after Ctrl-C. The node's exit closes its input.
-	command.Stderr, command.SysProcAttr = &diagnostics, &syscall.SysProcAttr{Setpgid: true}
-	for pipe := range firstRungPipe + len(p.rungs) {
-		reader, writer, err := os.Pipe()
-		if err != nil {
-			return err
-		}
-		defer writer.Close()
-		command.ExtraFiles = append(command.ExtraFiles, writer)
-		tasks.Go(func() {
-			defer reader.Close()
-			outputs.readOutput(pipe, reader)
-		})
-	}
-	stdin, err := command.StdinPipe()
-	if err != nil {
-		return err
-	}
-	tasks.Go(func() { p.writeInput(ctx, stdin) })
-	if err := command.Run(); err != nil {
-		return fmt.Errorf("ffmpeg: %w: %s", err, diagnostics)
-	}
-	return nil
+	err := p.run(p.ctx, p.writeInput, newCollector(p).addPacket)
+	return cmp.Or(context.Cause(p.ctx), err)
 }
 
 // writeInput leaves a failure to the exit status of ffmpeg.
-func (p *process) writeInput(ctx context.Context, stdin io.WriteCloser) {
-	defer stdin.Close()
+func (p *process) writeInput(ctx context.Context, stdin io.Writer) {
 	_, err := stdin.Write(buildStreamHeader(p.format))
 	for err == nil {
 		select {
@@ -93,7 +106,7 @@ func (p *process) writeInput(ctx context.Context, stdin io.WriteCloser) {
 			if !isOpen {
 				return
 			}
-			watchdog := time.AfterFunc(writeTimeout, func() { p.stop(errHung) })
+			watchdog := time.AfterFunc(progressTimeout, func() { p.stop(errHung) })
 			_, err = stdin.Write(p.marshalFrame(*frame))
 			watchdog.Stop()
 		case <-ctx.Done():
@@ -113,61 +126,7 @@ func (p *process) marshalFrame(frame inputFrame) []byte {
 			return nil
 		}
 	} else if !frame.isAudio && p.unansweredCount.Add(1) == maxHeldCount+1 {
-		p.outputWatchdog.Reset(writeTimeout)
+		p.outputWatchdog.Reset(progressTimeout)
 	}
 	return buildCluster(&frame)
-}
-
-// lastLine is an io.Writer that keeps the start of the last line of its newest write.
-type lastLine string
-
-func (l *lastLine) Write(text []byte) (int, error) {
-	if trimmed := bytes.TrimSpace(text); len(trimmed) > 0 {
-		*l = lastLine(fmt.Sprintf("%.200s", trimmed[bytes.LastIndexByte(trimmed, '\n')+1:]))
-	}
-	return len(text), nil
-}
-
-// packet is the content of an FLV tag with H.264 or AAC.
-type packet struct {
-	time            int64
-	isConfiguration bool
-	data            []byte
-}
-
-// readPackets calls handle for each packet of an FLV stream, until reading fails.
-func readPackets(output io.Reader, handle func(packet)) {
-	const fileHeaderSize, tagHeaderSize, tagTrailerSize = 13, 11, 4
-	const configurationType, frameType = 0, 1
-	// payloadOffsets is keyed by the tag types of audio and video.
-	payloadOffsets := map[byte]int{8: 2, 9: 5}
-	reader, header := bufio.NewReader(output), make([]byte, tagHeaderSize)
-	_, _ = reader.Discard(fileHeaderSize) // The next read fails too.
-	for {
-		if _, err := io.ReadFull(reader, header); err != nil {
-			return
-		}
-		size := int(binary.BigEndian.Uint32(header) & 0xffffff)
-		body := make([]byte, size+tagTrailerSize)
-		if _, err := io.ReadFull(reader, body); err != nil {
-			return
-		}
-		if offset, isMedia := payloadOffsets[header[0]]; isMedia && size > offset && body[1] <= frameType {
-			timestamp := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
-			handle(packet{time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]})
-		}
-	}
-}
-
-// readThumbnails calls handle for each image of ffmpeg's mpjpeg muxer, until reading fails.
-func readThumbnails(output io.Reader, handle func(image []byte)) {
-	for parts := multipart.NewReader(output, "ffmpeg"); ; {
-		part, err := parts.NextPart()
-		if err != nil {
-			return
-		}
-		if image, err := io.ReadAll(part); err == nil {
-			handle(image)
-		}
-	}
 }

@@ -1,5 +1,5 @@
-// Package transcoder turns a host's single rendition into a ladder, with ffmpeg as a child process. A process that exits
-// or hangs is replaced, and the next one continues its output.
+// Package transcoder turns a host's single rendition into a ladder, with an ffmpeg process on this node or another. A
+// process that exits, hangs or no longer fits the stream is replaced, and the next one continues its output.
 package transcoder
 
 import (
@@ -12,13 +12,21 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"vaselka/internal/media"
 )
 
 const (
 	// maxFailureCount is the number of consecutive processes that may fail without a picture.
 	maxFailureCount = 3
-	minShortSide    = 16
+	// A transcoder may start maxStartCount processes at once, and startRate per second after that.
+	maxStartCount = 20
+	startRate     = 0.25
+	// maxReplayCount is the number of pictures that a new process decodes again, if the host can send a keyframe instead.
+	maxReplayCount = 90
+	// refitDelay is how long a ladder outlasts its source's size, so that a source that adapts causes few discontinuities.
+	refitDelay = 60_000
 )
 
 var (
@@ -32,6 +40,8 @@ type Config struct {
 	Channel string
 	// Ladder is DefaultLadder if it is empty.
 	Ladder []media.RungTarget
+	// RequestKeyframe is nil unless the host sends keyframes on request. It must not block.
+	RequestKeyframe func()
 	// OnThumbnail receives a JPEG image every few seconds.
 	OnThumbnail func(image []byte)
 	Logger      *slog.Logger
@@ -41,18 +51,18 @@ type Config struct {
 type Transcoder struct {
 	config Config
 	// ctx ends with the output, and its cause is the error of Read.
-	ctx     context.Context
-	cancel  context.CancelCauseFunc
-	outputs chan Output
-	task    sync.WaitGroup
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	outputs     chan Output
+	task        sync.WaitGroup
+	reservation reservation
 
-	mutex   sync.Mutex
-	history history
-	// rungs is nil until the first keyframe.
-	rungs         []rung
+	mutex         sync.Mutex
+	history       history
 	isInputClosed bool
 	failureCount  int
-	process       *process
+	// process is nil until the first keyframe.
+	process *process
 }
 
 // New returns a Transcoder that starts ffmpeg at its first keyframe.
@@ -60,94 +70,104 @@ func New(config Config) *Transcoder {
 	if len(config.Ladder) == 0 {
 		config.Ladder = DefaultLadder
 	}
-	t := &Transcoder{config: config, outputs: make(chan Output), process: &process{stop: func(error) {}}}
+	t := &Transcoder{config: config, outputs: make(chan Output), reservation: reservation{channel: config.Channel}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t
 }
 
 // Write queues the audio and the first video track, and never waits for ffmpeg. It reports whether transcoding has started.
-// An error means that the stream cannot be transcoded here.
+// An error means that the stream cannot be transcoded.
 func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStarted bool, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previousFormat, now := t.history.format, time.Now()
 	if err := cmp.Or(context.Cause(t.ctx), t.history.declare(&declared)); err != nil {
 		t.cancel(err)
 		return false, err
 	}
 	for index := range frames {
-		if frame := t.history.add(&declared, &frames[index], now); frame != nil {
-			select {
-			case t.process.input <- frame:
-			default:
-				t.process.stop(errBehind)
-			}
+		if frame := t.history.add(&declared, &frames[index], time.Now()); frame != nil && t.process != nil {
+			t.process.addFrame(frame)
 		}
 	}
-	switch {
-	case t.rungs == nil && t.history.hasKeyframe:
-		return true, t.start()
-	case t.history.format != previousFormat:
-		t.process.stop(errFormatChanged)
-	case t.history.measureBacklog().isTooLarge():
-		t.process.stop(errBehind)
-		t.history.videoOutputTime = t.history.decodeTime / ticksPerMillisecond
-	}
-	return t.rungs != nil, nil
-}
-
-func (t *Transcoder) start() error {
-	size := t.history.pictures.size
-	if size.shortSide() < minShortSide || size.megapixels() > maxPixelCount/1e6 {
-		return fmt.Errorf("the picture is %dx%d, expected sides of at least %d and at most %d pixels", size.width, size.height, minShortSide, maxPixelCount)
-	}
-	rungs := fitLadder(t.config.Ladder, size)
-	release, err := t.config.Pool.reserve(t.config.Channel, estimateCores(size, rungs))
-	if err != nil {
-		return err
-	}
-	t.rungs = rungs
-	t.task.Go(func() {
-		defer release()
-		for t.ctx.Err() == nil {
-			t.handleExit(t.runNextProcess())
+	if t.process == nil && t.history.hasKeyframe {
+		canPassThrough := declared.CheckCodecs() == nil && t.config.RequestKeyframe == nil
+		placed, err := t.config.Pool.placeJob(t.ctx, t.planJob(), &t.reservation, !canPassThrough)
+		if err != nil {
+			return false, err
 		}
-	})
-	return nil
+		first := t.startProcess(placed, t.history.format)
+		t.task.Go(func() { t.superviseProcesses(first) })
+	}
+	return t.process != nil, nil
 }
 
-func (t *Transcoder) runNextProcess() error {
-	ctx, stop := context.WithCancelCause(t.ctx)
-	defer stop(nil)
-	next := &process{transcoder: t, input: make(chan *inputFrame, 2*maxHistoryFrameCount), stop: stop}
-	t.mutex.Lock()
-	next.job = job{encoder: t.config.Pool.Encoder, format: t.history.format, source: t.history.pictures.size, rungs: t.rungs}
+// planJob returns the job for the newest pictures. The caller holds the mutex.
+func (t *Transcoder) planJob() job {
+	source := t.history.pictures.source
+	return job{
+		Channel: t.config.Channel, Source: source, Rungs: fitLadder(t.config.Ladder, source.displaySize()),
+		IsSparse: t.history.format.isSparse, HasAudio: t.history.format.audio != audioFormat{},
+	}
+}
+
+// startProcess returns a process whose input holds the history. The caller holds the mutex.
+func (t *Transcoder) startProcess(placed *placement, format inputFormat) *process {
 	t.history.trim()
+	if count := t.history.countPictures(); t.config.RequestKeyframe != nil && (count == 0 || count > maxReplayCount) {
+		t.history.discardPictures()
+		t.config.RequestKeyframe()
+	}
+	t.process = &process{placement: placed, format: format, transcoder: t, input: make(chan *inputFrame, 2*maxHistoryFrameCount)}
+	t.process.ctx, t.process.stop = context.WithCancelCause(t.ctx)
+	t.process.startTime = t.history.decodeTime / ticksPerMillisecond
 	for _, frame := range t.history.frames {
-		next.input <- &frame
+		t.process.input <- &frame
 	}
-	if t.process = next; t.isInputClosed {
-		close(next.input)
+	if t.isInputClosed {
+		t.process.closeInput()
 	}
-	t.mutex.Unlock()
-	err := next.run(ctx)
-	return cmp.Or(context.Cause(ctx), err, errors.New("ffmpeg exited"))
+	return t.process
 }
 
-// handleExit decides whether another process follows.
-func (t *Transcoder) handleExit(cause error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// superviseProcesses runs one process after another, until the output ends.
+func (t *Transcoder) superviseProcesses(current *process) {
+	defer t.config.Pool.release(&t.reservation)
+	for starts := rate.NewLimiter(startRate, maxStartCount); ; {
+		cause := current.execute()
+		t.mutex.Lock()
+		err := t.handleExit(cause, starts.Allow())
+		next, format := t.planJob(), t.history.format
+		t.mutex.Unlock()
+		var placed *placement
+		if err == nil {
+			placed, err = t.config.Pool.placeJob(t.ctx, next, &t.reservation, true)
+		}
+		if err != nil {
+			t.cancel(err)
+			return
+		}
+		t.mutex.Lock()
+		current = t.startProcess(placed, format)
+		t.mutex.Unlock()
+	}
+}
+
+// handleExit returns the error of Read, or nil if another process follows. cause is nil if the process ended with its input.
+func (t *Transcoder) handleExit(cause error, mayStart bool) error {
 	switch t.failureCount++; {
-	case t.ctx.Err() != nil:
-	case t.isInputClosed:
-		t.cancel(io.EOF)
+	case t.ctx.Err() != nil || t.isInputClosed && t.process.endTime == 0:
+		return io.EOF
 	case t.failureCount > maxFailureCount:
-		t.cancel(cause)
+		return cmp.Or(cause, errBehind)
+	case !mayStart:
+		return fmt.Errorf("ffmpeg was restarted too often: %w", cmp.Or(cause, errFormatChanged))
+	case cause == nil:
+		t.history.skipTo(t.process.endTime)
 	case !errors.Is(cause, errFormatChanged):
 		t.config.Pool.OnRestart()
 		t.config.Logger.Warn("restarting the transcoder", "channel", t.config.Channel, "error", cause)
 	}
+	return nil
 }
 
 // Read returns the next output. The error is io.EOF after the last output of a closed input, and
@@ -161,14 +181,13 @@ func (t *Transcoder) Read() (Output, error) {
 	}
 }
 
-// CloseInput lets ffmpeg output its remaining frames.
+// CloseInput lets ffmpeg output its remaining frames, once transcoding has started.
 func (t *Transcoder) CloseInput() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isInputClosed = true; t.process.input != nil {
-		close(t.process.input)
-	}
-	time.AfterFunc(writeTimeout, func() { t.cancel(io.EOF) })
+	t.isInputClosed = true
+	t.process.closeInput()
+	time.AfterFunc(progressTimeout, func() { t.cancel(io.EOF) })
 }
 
 // Close kills ffmpeg, and returns once its capacity is free.

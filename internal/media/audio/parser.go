@@ -29,6 +29,9 @@ const (
 // maxFrameSize is above the frame size of every Syntax.
 const maxFrameSize = 16 << 10
 
+// ErrSurroundOpus is the error for a stream that declares more Opus channels than two.
+var ErrSurroundOpus = media.NewCodecError("surround Opus")
+
 // Parser splits the packets of one elementary stream into frames. A frame may span packets.
 type Parser struct {
 	// remainder is the start of a frame, and nextTime is its time.

@@ -61,7 +61,13 @@ func AppendUnits(data []byte, units ...[]byte) []byte {
 // as in an open GOP or with intra refresh.
 func HasRecoveryPoint(unit []byte) bool {
 	const recoveryPointType = 6
-	payload := h264.EmulationPreventionRemove(unit[1:])
+	_, isFound := FindSEIMessage(unit[1:], recoveryPointType)
+	return isFound
+}
+
+// FindSEIMessage returns the first message of a type in the bytes that follow the header of an SEI unit.
+func FindSEIMessage(body []byte, messageType int) (message []byte, isFound bool) {
+	payload := h264.EmulationPreventionRemove(body)
 	readNumber := func() (number int) {
 		for digit := byte(0xff); digit == 0xff && len(payload) > 0; payload = payload[1:] {
 			digit = payload[0]
@@ -70,11 +76,11 @@ func HasRecoveryPoint(unit []byte) bool {
 		return number
 	}
 	for len(payload) > 0 {
-		if readNumber() == recoveryPointType {
-			return true
+		currentType, size := readNumber(), readNumber()
+		if size = min(size, len(payload)); currentType == messageType {
+			return payload[:size], true
 		}
-		size := readNumber()
-		payload = payload[min(size, len(payload)):]
+		payload = payload[size:]
 	}
-	return false
+	return nil, false
 }

@@ -1,9 +1,7 @@
-// Package bitstream finds pictures, keyframes and picture sizes in every video codec that a host may send.
+// Package bitstream finds pictures, keyframes and picture formats in every video codec that a host may send.
 package bitstream
 
 import (
-	"encoding/binary"
-
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
@@ -36,7 +34,7 @@ type Content struct {
 // InspectFrame describes data, which may be any bytes.
 func InspectFrame(codec media.VideoCodec, data []byte) (content Content) {
 	if codec == media.VideoVP8 {
-		_, _, isKeyframe := ParsePictureSize(codec, data)
+		_, isKeyframe := ParsePictureFormat(codec, data)
 		return Content{HasSlice: len(data) > 0, StartsPicture: len(data) > 0, IsRandomAccess: isKeyframe}
 	}
 	for _, unit := range avc.SplitUnits(data, avc.LengthSize) {
@@ -88,35 +86,4 @@ func startsPicture(codec media.VideoCodec, slice []byte) bool {
 		headerSize = 2
 	}
 	return len(slice) > headerSize && slice[headerSize]&0x80 != 0
-}
-
-// ParsePictureSize returns the size that data declares, if it is a VP8 keyframe or an SPS unit.
-func ParsePictureSize(codec media.VideoCodec, data []byte) (width, height int, isFound bool) {
-	var sps interface {
-		Unmarshal([]byte) error
-		Width() int
-		Height() int
-	}
-	switch {
-	case len(data) == 0:
-	case codec == media.VideoVP8:
-		return parseVP8KeyframeSize(data)
-	case codec == media.VideoH265 && readHEVCUnitType(data) == h265.NALUType_SPS_NUT:
-		sps = new(h265.SPS)
-	case codec == media.VideoH264 && avc.UnitType(data) == h264.NALUTypeSPS:
-		sps = new(h264.SPS)
-	}
-	if sps == nil || sps.Unmarshal(data) != nil {
-		return 0, 0, false
-	}
-	return sps.Width(), sps.Height(), true
-}
-
-// parseVP8KeyframeSize reads the uncompressed data chunk of RFC 6386 section 9.1.
-func parseVP8KeyframeSize(frame []byte) (width, height int, isKeyframe bool) {
-	const headerSize, interframeFlag, startCode, sizeMask = 10, 1, "\x9d\x01\x2a", 1<<14 - 1
-	if len(frame) < headerSize || frame[0]&interframeFlag != 0 || string(frame[3:6]) != startCode {
-		return 0, 0, false
-	}
-	return int(binary.LittleEndian.Uint16(frame[6:]) & sizeMask), int(binary.LittleEndian.Uint16(frame[8:]) & sizeMask), true
 }

@@ -114,7 +114,7 @@ func TestReaderNamesTheCauseOfAnError(t *testing.T) {
 	}
 	for expected, input := range map[string][]byte{
 		`codec "AV1" is not supported`:  replace("avc1", "av01"),
-		`codec "Opus" is not supported`: replace("mp4a", "Opus"),
+		`codec "FLAC" is not supported`: replace("mp4a", "fLaC"),
 		"not fragmented":                replace("mvex", "free"),
 		`found box "moof"`:              replace("moov", "free"),
 		"has size 4294967295":           overwrite(0, "\xff\xff\xff\xff"),

@@ -11,7 +11,6 @@ import (
 // Sizes of the fields that precede the child boxes of a sample entry.
 const (
 	visualEntrySize = 78
-	audioEntrySize  = 28
 )
 
 // The MPEG-4 descriptors in an esds box (ISO/IEC 14496-1 section 7.2).
@@ -99,14 +98,23 @@ func parseTrack(box *parser, movieTimescale int64, format *media.Format) (id uin
 	case handlerType == "vide":
 		track.index = len(format.Video)
 		track.configuration = parseVideoEntry(findSampleEntry(box))
+		track.configuration.QuarterTurnCount = parseRotation(box.requireChild("tkhd"))
 		format.Video = append(format.Video, track.configuration.VideoTrack)
-	case handlerType == "soun" && format.AudioConfig == nil:
+	case handlerType == "soun" && !format.HasAudio():
 		track.index = media.AudioTrack
-		format.AudioConfig = parseAudioEntry(findSampleEntry(box))
+		parseAudioEntry(findSampleEntry(box), format)
 	default:
 		track.isIgnored = true
 	}
 	return id, track
+}
+
+// parseRotation returns the counterclockwise quarter turns of a track header's matrix.
+func parseRotation(header *parser) int {
+	timeSize, _ := header.readVersion()
+	header.readBytes(3*timeSize + 24)
+	cosine, sine := int32(header.readUint(4)), int32(header.readUint(4))
+	return int(math.Round(-math.Atan2(float64(sine), float64(cosine))/(math.Pi/2))) & 3
 }
 
 // parseEditList returns the delay of the leading empty edits, less the media time that the first other one skips.
@@ -163,15 +171,31 @@ func parseVideoEntry(entry *parser) AVCConfiguration {
 	return track
 }
 
-// parseAudioEntry returns the AudioSpecificConfig.
-func parseAudioEntry(entry *parser) []byte {
-	const hasDependency, hasURL, hasClockReference = 0x80, 0x40, 0x20
-	if entry.boxType != "mp4a" {
-		rejectCodec(entry, entry.boxType)
-		return nil
+var audioCodecs = map[string]media.AudioCodec{
+	"mp4a.40": media.AudioAAC, "mp4a.69": media.AudioMP3, "mp4a.6b": media.AudioMP3, "Opus": media.AudioOpus, "ac-3": media.AudioAC3, "ec-3": media.AudioEAC3,
+}
+
+func parseAudioEntry(entry *parser, format *media.Format) {
+	entry.readBytes(16)
+	channelCount := int(entry.readUint(2))
+	entry.readBytes(6)
+	sampleRate, tag := int(entry.readUint(4)>>16), entry.boxType
+	if tag == "mp4a" {
+		tag, format.AudioConfig = parseAudioDescriptors(entry.requireChild("esds"))
 	}
-	entry.readBytes(audioEntrySize)
-	descriptors := entry.requireChild("esds")
+	switch codec, isSupported := audioCodecs[tag]; {
+	case !isSupported:
+		rejectCodec(entry, tag)
+	case codec == media.AudioOpus && channelCount > 2:
+		rejectCodec(entry, "surround Opus")
+	case codec != media.AudioAAC:
+		format.AudioCodec, format.AudioSampleRate, format.AudioChannelCount = codec, sampleRate, channelCount
+	}
+}
+
+// parseAudioDescriptors returns the codec's tag, and the AudioSpecificConfig of AAC.
+func parseAudioDescriptors(descriptors *parser) (tag string, config []byte) {
+	const hasDependency, hasURL, hasClockReference = 0x80, 0x40, 0x20
 	descriptors.readVersion()
 	readDescriptorHeader(descriptors, streamDescriptorTag)
 	descriptors.readUint(2) // stream ID
@@ -180,10 +204,10 @@ func parseAudioEntry(entry *parser) []byte {
 	}
 	readDescriptorHeader(descriptors, decoderDescriptorTag)
 	if objectType := descriptors.readUint(1); objectType != objectTypeAAC {
-		rejectCodec(entry, fmt.Sprintf("mp4a.%02x", objectType))
+		return fmt.Sprintf("mp4a.%02x", objectType), nil
 	}
 	descriptors.readBytes(12) // stream type, buffer size and bitrates
-	return bytes.Clone(descriptors.readBytes(readDescriptorHeader(descriptors, decoderConfigTag)))
+	return "mp4a.40", bytes.Clone(descriptors.readBytes(readDescriptorHeader(descriptors, decoderConfigTag)))
 }
 
 func readDescriptorHeader(descriptors *parser, expectedTag uint64) (size int) {

@@ -1,0 +1,105 @@
+package transcoder
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"vaselka/internal/media"
+	"vaselka/internal/media/bitstream"
+)
+
+const (
+	minShortSide = 16
+	// maxPixelCount admits 4K in any orientation.
+	maxPixelCount       = 4096 * 2304
+	maxPixelAspectRatio = 4
+	// Pictures whose aspect ratios differ by at most shapeTolerance are stretched to the same rungs.
+	shapeTolerance = 0.03
+
+	// The cores that a megapixel costs at 30 frames/s with DefaultEncoder. See journal/transcoder.md.
+	decodeCoresPerMegapixel      = 0.2
+	encodeCoresPerMegapixel      = 0.4
+	toneMappingCoresPerMegapixel = 0.6
+
+	// The memory that ffmpeg may map allows for its threads' stacks, and for 16 reference pictures in 10-bit 4:4:4.
+	baseMemorySize         = 512 << 20
+	memorySizePerMegapixel = 128 << 20
+)
+
+// sourceFormat describes the host's pictures from one keyframe to the next.
+type sourceFormat struct {
+	bitstream.PictureFormat
+	// QuarterTurnCount is the counterclockwise rotation that makes a picture upright.
+	QuarterTurnCount int
+}
+
+func (f *sourceFormat) codedSize() pictureSize { return pictureSize{f.Width, f.Height} }
+
+// displaySize is the upright size in square pixels.
+func (f *sourceFormat) displaySize() pictureSize {
+	width := int(math.Round(float64(f.Width) * f.PixelAspectRatio))
+	if f.QuarterTurnCount%2 == 1 {
+		return pictureSize{f.Height, width}
+	}
+	return pictureSize{width, f.Height}
+}
+
+func (f *sourceFormat) isHDR() bool { return linearLightExpressions[f.Transfer] != "" }
+
+func (f *sourceFormat) validate() error {
+	if size := f.codedSize(); size.shortSide() < minShortSide || size.megapixels() > maxPixelCount/1e6 {
+		return fmt.Errorf("the picture is %dx%d, expected sides of at least %d and at most %d pixels", f.Width, f.Height, minShortSide, maxPixelCount)
+	}
+	if f.PixelAspectRatio < 1./maxPixelAspectRatio || f.PixelAspectRatio > maxPixelAspectRatio {
+		return fmt.Errorf("the pixel aspect ratio is %g, expected 1/%d to %[2]d", f.PixelAspectRatio, maxPixelAspectRatio)
+	}
+	return nil
+}
+
+// job describes one run of ffmpeg. Its fields are exported because it is sent to other nodes as JSON.
+type job struct {
+	Channel string
+	// Source describes the largest pictures of the input.
+	Source sourceFormat
+	Rungs  []rung
+	// IsSparse is that of the inputFormat.
+	IsSparse, HasAudio bool
+}
+
+func (j *job) validate() error {
+	isInvalid := func(output rung) bool { return output.shortSide() < 1 || output.VideoBitrate < 1 }
+	if len(j.Rungs) == 0 || len(j.Rungs) > media.MaxRungCount || slices.ContainsFunc(j.Rungs, isInvalid) {
+		return fmt.Errorf("the ladder is %v, expected 1 to %d rungs with a size and a bitrate", j.Rungs, media.MaxRungCount)
+	}
+	return j.Source.validate()
+}
+
+// accepts reports whether pictures differ from the job's source only in that they are smaller.
+func (j *job) accepts(pictures *sourceFormat) bool {
+	stretch := pictures.displaySize().aspectRatio()/j.Source.displaySize().aspectRatio() - 1
+	return math.Abs(stretch) <= shapeTolerance && pictures.codedSize().megapixels() <= j.Source.codedSize().megapixels() &&
+		pictures.QuarterTurnCount == j.Source.QuarterTurnCount && pictures.IsInterlaced == j.Source.IsInterlaced &&
+		linearLightExpressions[pictures.Transfer] == linearLightExpressions[j.Source.Transfer]
+}
+
+func (j *job) topRung() rung { return j.Rungs[len(j.Rungs)-1] }
+
+func (j *job) sumOutputMegapixels() (sum float64) {
+	for _, output := range j.Rungs {
+		sum += output.megapixels()
+	}
+	return sum
+}
+
+func (j *job) estimateCores() float64 {
+	cores := decodeCoresPerMegapixel*j.Source.codedSize().megapixels() + encodeCoresPerMegapixel*j.sumOutputMegapixels()
+	if j.Source.isHDR() {
+		cores += toneMappingCoresPerMegapixel * j.topRung().megapixels()
+	}
+	return cores
+}
+
+func (j *job) calculateMemoryLimit() uint64 {
+	return baseMemorySize + uint64(memorySizePerMegapixel*(j.Source.codedSize().megapixels()+j.sumOutputMegapixels()))
+}

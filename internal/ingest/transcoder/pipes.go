@@ -1,0 +1,63 @@
+package transcoder
+
+import (
+	"bufio"
+	"encoding/binary"
+	"io"
+	"mime/multipart"
+
+	"vaselka/internal/media"
+)
+
+// packet is a thumbnail, or the content of an FLV tag with H.264 or AAC.
+type packet struct {
+	pipe            int
+	time            int64
+	isConfiguration bool
+	data            []byte
+}
+
+// readPipe calls handle for each packet of one of ffmpeg's outputs, until reading fails.
+func readPipe(pipe int, output io.Reader, handle func(packet)) {
+	if pipe == thumbnailPipe {
+		readThumbnails(output, handle)
+	} else {
+		readTags(pipe, output, handle)
+	}
+}
+
+func readTags(pipe int, output io.Reader, handle func(packet)) {
+	const fileHeaderSize, tagHeaderSize, tagTrailerSize = 13, 11, 4
+	const configurationType, frameType = 0, 1
+	// payloadOffsets is keyed by the tag types of audio and video.
+	payloadOffsets := map[byte]int{8: 2, 9: 5}
+	reader, header := bufio.NewReader(output), make([]byte, tagHeaderSize)
+	_, _ = reader.Discard(fileHeaderSize) // The next read fails too.
+	for {
+		if _, err := io.ReadFull(reader, header); err != nil {
+			return
+		}
+		size := int(binary.BigEndian.Uint32(header) & 0xffffff)
+		body := make([]byte, size+tagTrailerSize)
+		if _, err := io.ReadFull(reader, body); err != nil {
+			return
+		}
+		if offset, isMedia := payloadOffsets[header[0]]; isMedia && size > offset && body[1] <= frameType {
+			timestamp := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
+			handle(packet{pipe: pipe, time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]})
+		}
+	}
+}
+
+// readThumbnails reads the format of ffmpeg's mpjpeg muxer.
+func readThumbnails(output io.Reader, handle func(packet)) {
+	for parts := multipart.NewReader(output, "ffmpeg"); ; {
+		part, err := parts.NextPart()
+		if err != nil {
+			return
+		}
+		if image, err := io.ReadAll(io.LimitReader(part, media.MaxFrameSize)); err == nil {
+			handle(packet{pipe: thumbnailPipe, data: image})
+		}
+	}
+}
