@@ -45,6 +45,7 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Settings" } } } }
       responses:
         "200": { description: The channel, content: { application/json: { schema: { $ref: "#/components/schemas/Channel" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Channel" } } } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: deleteChannel
@@ -81,7 +82,8 @@ paths:
       operationId: endBroadcast
       summary: End the current broadcast
       responses:
-        "204": { description: "The end is committed, or the channel was not broadcasting" }
+        "204": { description: "The broadcast has ended for good, or the channel was not broadcasting" }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/cues:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -93,13 +95,14 @@ paths:
         default: { $ref: "#/components/responses/Error" }
     post:
       operationId: createCue
-      summary: Start a cue at the next frame
+      summary: Start a cue at the frame captured at a given time
       description: >-
-        A repeated request returns the same cue. 409 if the channel is not broadcasting, or the ID has other attributes or
-        has left the playlists; 429 above 2 starts and updates per second, in bursts of 16, or above 16 KiB in a playlist.
+        A repeated request returns the same cue. 409 if the channel is not broadcasting, the ID has other attributes, another
+        start_date or has left the playlists, or start_date is out of range; 429 above 2 starts and updates per second, in bursts of 16, or above 16 KiB in a playlist.
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateCueRequest" } } } }
       responses:
-        "201": { description: The cue is committed, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        "201": { description: The cue, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/cues/{id}:
     parameters:
@@ -113,7 +116,8 @@ paths:
         required: true
         content: { application/json: { schema: { type: object, properties: { attributes: { $ref: "#/components/schemas/CueAttributes" } } } } }
       responses:
-        "200": { description: The update is committed, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        "200": { description: The updated cue, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
         default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: endCue
@@ -121,7 +125,8 @@ paths:
       description: 404 if the cue is unknown or has left the playlists.
       parameters: [{ name: reason, in: query, schema: { type: string, enum: [sold-out, withdrawn], default: sold-out } }]
       responses:
-        "204": { description: The cue has ended }
+        "204": { description: The cue has ended for good }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}/tokens:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -196,7 +201,8 @@ paths:
       operationId: revokeAdminToken
       summary: Revoke an issued admin token
       responses:
-        "204": { description: Revoked }
+        "204": { description: Revoked on every control node }
+        "202": { $ref: "#/components/responses/Pending" }
         default: { $ref: "#/components/responses/Error" }
 
 webhooks:
@@ -220,7 +226,7 @@ components:
     Name: { name: name, in: path, required: true, schema: { type: string } }
   responses:
     Pending:
-      description: The change is recorded, but no writer confirmed it within 5 s, so the broadcast may still be on the air
+      description: The change is made, but may not hold on every node or outlast a failure yet. Repeat the request.
       content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } }
     Error: { description: A refusal or a failure, content: { application/json: { schema: { $ref: "#/components/schemas/Error" } } } }
   schemas:
@@ -262,6 +268,7 @@ components:
             state: { type: string, enum: [offline, ok, host, cluster, network] }
             reason: { type: string }
         tree: { type: array, items: { $ref: "#/components/schemas/TreeNode" } }
+        pending: { type: boolean, description: "The channel has been made private, but some node may still serve it without a token" }
     Settings:
       type: object
       description: An empty, false or zero value is the default.
@@ -353,6 +360,12 @@ components:
       required: [id]
       properties:
         id: { type: string, minLength: 1, maxLength: 128 }
+        start_date:
+          type: string
+          format: date-time
+          description: >-
+            The capture time of the cue's first frame; by default the time of the request. It may be up to 24 h ahead, or in
+            the past if the cue has not run out.
         attributes: { $ref: "#/components/schemas/CueAttributes" }
     CueAttributes:
       type: object
@@ -370,6 +383,7 @@ components:
         end_date: { type: string, format: date-time, description: "The planned end, or the actual one if end_reason is set" }
         end_reason: { type: string, enum: [sold-out, withdrawn, broadcast-ended] }
         attributes: { $ref: "#/components/schemas/CueAttributes" }
+        pending: { type: boolean, description: "Viewers get the change, but the loss of two stores would undo it" }
     CueList:
       type: object
       properties:

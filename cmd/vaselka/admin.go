@@ -104,17 +104,17 @@ func (c adminCall[R]) buildCommand(options *adminOptions) *cobra.Command {
 				return err
 			}
 			result, err := c.call(command.Context(), client, arguments)
-			if err != nil {
+			if err != nil && !errors.Is(err, admin.ErrPending) {
 				return err
 			}
 			if options.isJSON || c.print == nil {
 				encoder := json.NewEncoder(command.OutOrStdout())
 				encoder.SetIndent("", "  ")
-				return encoder.Encode(result)
+				return cmp.Or(encoder.Encode(result), err)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			c.print(table, result)
-			return table.Flush()
+			return cmp.Or(table.Flush(), err)
 		},
 	}
 }

@@ -80,7 +80,11 @@ func newKeyCall(use, summary string, revokesOthers bool) adminCall[admin.IssuedK
 	return adminCall[admin.IssuedKey]{
 		use: use, summary: summary, arguments: cobra.ExactArgs(1),
 		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.IssuedKey, error) {
-			return client.CreateKey(ctx, arguments[0], admin.CreateKeyRequest{RevokesOthers: revokesOthers})
+			key, err := client.CreateKey(ctx, arguments[0], admin.CreateKeyRequest{RevokesOthers: revokesOthers})
+			if key.IsPending {
+				err = admin.ErrPending
+			}
+			return key, err
 		},
 		print: printStreamKey,
 	}

@@ -16,10 +16,12 @@ import (
 )
 
 func newCueCommands(options *adminOptions) []*cobra.Command {
-	start := newCueCall("cue NAME CUE_ID [ATTRIBUTE=VALUE...]", "Start a cue, such as a deal, at the next frame", 2,
+	var startDate string
+	start := newCueCall("cue NAME CUE_ID [ATTRIBUTE=VALUE...]", "Start a cue, such as a deal, at the frame that the host captures now", 2,
 		func(client *admin.Client, ctx context.Context, name, cueID string, attributes admin.CueAttributes) (admin.Cue, error) {
-			return client.CreateCue(ctx, name, admin.CreateCueRequest{ID: cueID, Attributes: attributes})
+			return client.CreateCue(ctx, name, admin.CreateCueRequest{ID: cueID, StartDate: startDate, Attributes: attributes})
 		}).buildCommand(options)
+	start.Flags().StringVar(&startDate, "start-date", "", "start at the frame captured at this `date`, such as 2027-01-07T18:16:00Z")
 	start.Example = `  vaselka channel cue demo-1 deal-7 title="Linen shirt" price='$19' duration=2m`
 	update := newCueCall("update-cue NAME CUE_ID ATTRIBUTE=VALUE...", "Set attributes of a running cue; an empty value removes one", 3,
 		(*admin.Client).UpdateCue).buildCommand(options)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 )
 
@@ -101,12 +102,21 @@ func (a *API) listValidTokens(request *http.Request) ([]tokenEntry, error) {
 	return slices.DeleteFunc(entries, func(entry tokenEntry) bool { return entry.Value.SHA256 == "" }), err
 }
 
+// revokeScopedToken leaves an empty value, which keeps a restore from creating the token again. A repeated request
+// learns from it whether the revocation is still pending.
 func (a *API) revokeScopedToken(request *http.Request) error {
-	_, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (revoked admin.StoredToken, err error) {
-		if entry.Value.SHA256 == "" {
-			err = newError(http.StatusNotFound, "admin token %.80q does not exist", entry.Key)
+	errUnknown, wasValid := newError(http.StatusNotFound, "admin token %.80q does not exist", request.PathValue("name")), false
+	entry, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (revoked admin.StoredToken, err error) {
+		if wasValid = entry.Value.SHA256 != ""; !entry.Exists() {
+			err = errUnknown
 		}
 		return revoked, err
 	})
+	if err == nil {
+		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleControl)
+	}
+	if err == nil && !wasValid {
+		return errUnknown
+	}
 	return err
 }

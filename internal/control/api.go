@@ -166,10 +166,9 @@ func (r route) authorizeAndHandle(request *http.Request) (any, error) {
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
 	result, err := route.authorizeAndHandle(request)
 	statusCode, loggedPath := route.statusCode, request.URL.Path
-	if key, isKey := result.(admin.IssuedKey); isKey && key.IsPending {
+	if _, hasNoBody := result.(noBody); admin.IsPending(err) && !hasNoBody {
 		statusCode = http.StatusAccepted
-	}
-	if err != nil {
+	} else if err != nil {
 		// A name that was not found may be a secret in the wrong position.
 		_, loggedPath, _ = strings.Cut(route.pattern, " ")
 		refusal, isRefusal := errors.AsType[*admin.Error](err)

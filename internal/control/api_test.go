@@ -41,6 +41,8 @@ type fixture struct {
 	writerErrors  []error
 	revocationErr error
 	cues          []media.Cue
+	// isWriterCutOff keeps the writer's commits from etcd.
+	isWriterCutOff bool
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -61,16 +63,29 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
-func (f *fixture) RunCueCommand(_ context.Context, _ topology.Node, _ string, command *packager.CueCommand) (_ []media.Cue, err error) {
+func (f *fixture) RunCueCommand(ctx context.Context, _ topology.Node, _ string, command *packager.CueCommand) (_ []media.Cue, err error) {
 	if len(f.writerErrors) > 0 {
 		err, f.writerErrors = f.writerErrors[0], f.writerErrors[1:]
 		return nil, err
 	}
 	f.cues = append(f.cues, command.Cue)
-	return []media.Cue{command.Cue}, nil
+	return []media.Cue{command.Cue}, f.recordCommit(ctx, func(state *partlog.State) { state.Cues = []media.Cue{command.Cue} })
 }
 
-func (f *fixture) EndBroadcast(context.Context, topology.Node, string) error { return nil }
+func (f *fixture) EndBroadcast(ctx context.Context, _ topology.Node, _ string) error {
+	return f.recordCommit(ctx, func(state *partlog.State) { state.Timeline++ }) // The host has reconnected at once.
+}
+
+func (f *fixture) recordCommit(ctx context.Context, change func(*partlog.State)) error {
+	if f.isWriterCutOff {
+		return nil
+	}
+	_, err := f.States.Update(ctx, "shop", func(entry stateEntry) (partlog.State, error) {
+		change(&entry.Value)
+		return entry.Value, nil
+	})
+	return err
+}
 
 func (f *fixture) ApplyRevocations(context.Context, topology.Node, string, bool) error {
 	return f.revocationErr
@@ -145,7 +160,8 @@ func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 		{"POST /v1/channels", `{"title":"a"}`, 400, `unknown field "title"`},
 		{"POST /v1/channels", `{"name":7}`, 400, `name has a JSON number, expected a string`},
 		{"POST /v1/channels", `["a"]`, 400, `the top level has a JSON array, expected an object`},
-		{"POST /v1/channels/a/cues", `{"id":"x","title":"a"}`, 400, `unknown field "title"; the top-level fields are ["id" "attributes"]`},
+		{"POST /v1/channels/a/cues", `{"id":"x","title":"a"}`, 400, `unknown field "title"; the top-level fields are ["id" "start_date" "attributes"]`},
+		{"POST /v1/channels/a/cues", `{"id":"x","start_date":"18:15"}`, 400, `start_date is "18:15", expected an RFC 3339 date`},
 		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":30}}`, 400, `attributes has a JSON number, expected a string`},
 		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":"-5"}}`, 400, `duration is "-5"`},
 		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"end_reason":"a"}}`, 400, `"END-REASON" is reserved`},
@@ -240,12 +256,12 @@ func TestCueIsRetriedUntilAWriterAnswers(t *testing.T) {
 	f.startBroadcast(t)
 	f.writerErrors = []error{errors.New("connection reset"), errors.New("sealed")}
 	createCue := func(attributes admin.CueAttributes) error {
-		_, err := f.client.CreateCue(ctx, "shop", admin.CreateCueRequest{ID: "deal", Attributes: attributes})
+		_, err := f.client.CreateCue(ctx, "shop", admin.CreateCueRequest{ID: "deal", StartDate: "2027-01-07t18:15:00+01:00", Attributes: attributes})
 		return err
 	}
 	require.NoError(t, createCue(admin.CueAttributes{"Title": "Shirt", "old_price": "9", "duration": "2m"}))
 	expected := []media.CueAttribute{{Name: "DURATION", Value: "120"}, {Name: "OLD-PRICE", Value: "9"}, {Name: "TITLE", Value: "Shirt"}}
-	assert.Equal(t, []media.Cue{{ID: "deal", Attributes: expected}}, f.cues)
+	assert.Equal(t, media.Cue{ID: "deal", StartDate: time.Date(2027, 1, 7, 17, 15, 0, 0, time.UTC), Attributes: expected}, f.cues[0])
 
 	f.writerErrors = []error{packager.ErrTooManyCues}
 	assertStatus(t, http.StatusTooManyRequests, createCue(nil))

@@ -13,14 +13,10 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/packager"
-	"vaselka/internal/transport/wait"
+	"vaselka/internal/partlog"
 )
 
 const (
-	// writerTimeout outlasts a takeover, so that a request made during one reaches the new writer.
-	writerTimeout    = 5 * time.Second
-	writerRetryDelay = 50 * time.Millisecond
-
 	defaultTokenLifetimeSeconds = 3600
 	maxTokenLifetimeSeconds     = 30 * 24 * 3600
 )
@@ -34,41 +30,23 @@ type Writers interface {
 	ApplyRevocations(ctx context.Context, writer topology.Node, channel string, areAllKeysNew bool) error
 }
 
-// callWriter repeats command with the channel's current writer until one gives a final answer.
-func (a *API) callWriter(ctx context.Context, channelName string, command func(context.Context, topology.Node) error) error {
-	ctx, cancel := context.WithTimeout(ctx, writerTimeout)
-	defer cancel()
-	for {
-		writer, err := a.findWriter(ctx, channelName)
-		if err == nil {
-			err = command(ctx, writer)
-		}
-		if err == nil || origin.IsRefusal(err) {
-			return err
-		}
-		if !wait.Sleep(ctx, writerRetryDelay) {
-			return fmt.Errorf("no writer of channel %q answered within %v: %w", channelName, writerTimeout, err)
-		}
-	}
-}
-
-func (a *API) findWriter(ctx context.Context, channelName string) (topology.Node, error) {
-	entry := a.States.Cached(channelName)
-	if !entry.Value.IsLive() {
-		// The broadcast may have started a moment ago, which the cache does not show yet.
-		var err error
-		if entry, err = a.States.Get(ctx, channelName); err != nil {
-			return topology.Node{}, err
-		}
-	}
-	if !entry.Value.HasWriter() || entry.Value.IsEnded {
-		return topology.Node{}, origin.ErrNotLive
-	}
-	writer, isListed := a.Directory.FindNode(entry.Value.WriterName())
+func (a *API) findWriter(state partlog.State) (topology.Node, error) {
+	writer, isListed := a.Directory.FindNode(state.WriterName())
 	if !isListed {
-		return topology.Node{}, fmt.Errorf("node %s is not registered", entry.Value.WriterName())
+		return writer, fmt.Errorf("node %s is not registered", state.WriterName())
 	}
 	return writer, nil
+}
+
+// readState reads a channel's log state from etcd. With an error, it returns the cached state.
+func (a *API) readState(ctx context.Context, channelName string) (stateEntry, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	entry, err := a.States.Get(ctx, channelName)
+	if err != nil {
+		entry = a.States.Cached(channelName)
+	}
+	return entry, err
 }
 
 func (a *API) endBroadcast(request *http.Request) error {
@@ -76,27 +54,64 @@ func (a *API) endBroadcast(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) error {
-		return a.Writers.EndBroadcast(ctx, writer, channel.Key)
-	})
-	if !errors.Is(err, origin.ErrNotLive) {
-		return err
-	}
-	return nil
+	return a.repeatUntilRecorded(request.Context(), channel.Key, (&endCommand{API: a, channelName: channel.Key}).send)
 }
 
-// confirmRevocation waits until the channel's writer has applied the change that etcd now holds. A writer that cannot
-// reach etcd hands the channel over within writerTimeout, if a member can. Its only error says that the change is pending.
-func (a *API) confirmRevocation(ctx context.Context, channelName string, areAllKeysNew bool) error {
-	err := a.callWriter(ctx, channelName, func(ctx context.Context, writer topology.Node) error {
-		return a.Writers.ApplyRevocations(ctx, writer, channelName, areAllKeysNew)
-	})
-	if err == nil || errors.Is(err, origin.ErrNotLive) {
-		return nil
+// endCommand ends one broadcast, through any number of writers. It spares the next, which a host that reconnects starts.
+type endCommand struct {
+	*API
+	channelName string
+	// target is the first state that etcd returned for the request.
+	target stateEntry
+}
+
+func (c *endCommand) isRecorded(entry stateEntry) bool {
+	isOver := !entry.Value.IsOpen() || entry.Value.BroadcastID() != c.target.Value.BroadcastID()
+	return isOver && c.target.Exists() && entry.Revision > c.target.Revision
+}
+
+func (c *endCommand) send(ctx context.Context) (stateCondition, error) {
+	entry, err := c.readState(ctx, c.channelName)
+	if !entry.Value.IsOpen() || c.isRecorded(entry) {
+		return nil, err
 	}
-	pending := newError(http.StatusAccepted, "pending: the change is recorded, but the broadcast may still be on the air: %v", err)
-	pending.IsPending = true
-	return pending
+	if err == nil && !c.target.Exists() {
+		c.target = entry
+	}
+	writer, err := c.findWriter(entry.Value)
+	if err != nil {
+		return nil, err
+	}
+	return c.isRecorded, c.Writers.EndBroadcast(ctx, writer, c.channelName)
+}
+
+// confirmRevocation waits until the channel's writer has applied the change that etcd now holds. Every later writer has
+// it from its start. A writer that cannot reach etcd hands the channel over within confirmationTimeout, if a member can.
+// The only error says that the change is pending.
+func (a *API) confirmRevocation(ctx context.Context, channelName string, areAllKeysNew bool) error {
+	end := &endCommand{API: a, channelName: channelName}
+	err := a.repeatUntilRecorded(ctx, channelName, func(ctx context.Context) (stateCondition, error) {
+		if end.target.Exists() {
+			return end.send(ctx)
+		}
+		entry, err := a.readState(ctx, channelName)
+		if err != nil || !entry.Value.IsOpen() {
+			return nil, err
+		}
+		writer, err := a.findWriter(entry.Value)
+		if err != nil {
+			return nil, err
+		}
+		if err := a.Writers.ApplyRevocations(ctx, writer, channelName, areAllKeysNew); !errors.Is(err, origin.ErrNotLive) {
+			return nil, err
+		}
+		end.target = entry
+		return end.isRecorded, nil
+	})
+	if err != nil && !admin.IsPending(err) {
+		return newPendingError("the change is recorded, but the broadcast may still be on the air: %v", err)
+	}
+	return err
 }
 
 func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin.Token, error) {

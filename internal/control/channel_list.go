@@ -71,7 +71,7 @@ func classifyBroadcast(state partlog.State) admin.BroadcastState {
 		return admin.BroadcastAway
 	case state.IsLive():
 		return admin.BroadcastLive
-	case state.ChannelID == 0, state.HasWriter() && !state.IsEnded:
+	case state.ChannelID == 0, state.IsOpen():
 		return admin.BroadcastOffline
 	}
 	return admin.BroadcastEnded

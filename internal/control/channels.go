@@ -1,7 +1,9 @@
 package control
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -111,7 +113,8 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 		return append(keys, key), nil
 	})
 	if err == nil && body.RevokesOthers {
-		issued.IsPending = a.confirmRevocation(request.Context(), issued.ChannelName, body.StreamKey == "") != nil
+		err = a.confirmRevocation(request.Context(), issued.ChannelName, body.StreamKey == "")
+		issued.IsPending = err != nil
 	}
 	return issued, err
 }
@@ -125,10 +128,11 @@ func (a *API) revokeKey(request *http.Request) error {
 		}
 		return slices.Delete(keys, index, index+1), nil
 	})
-	if err != nil {
+	if _, isRefusal := errors.AsType[*admin.Error](err); err != nil && !isRefusal {
 		return err
 	}
-	return a.confirmRevocation(request.Context(), request.PathValue("name"), false)
+	// A repeated request learns whether it is still pending.
+	return cmp.Or(a.confirmRevocation(request.Context(), request.PathValue("name"), false), err)
 }
 
 // updateKeys replaces a channel's keys with the result of modify, which receives a copy of them.

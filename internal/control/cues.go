@@ -8,17 +8,18 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/packager"
-	"vaselka/internal/transport/wait"
 )
 
 // cueRefusalStatusCodes gives the answer to each refusal of a writer.
 var cueRefusalStatusCodes = map[error]int{
+	packager.ErrCueDateRange:  http.StatusBadRequest,
 	packager.ErrCueConflict:   http.StatusConflict,
 	packager.ErrCueNotRunning: http.StatusNotFound,
 	packager.ErrTooManyCues:   http.StatusTooManyRequests,
@@ -40,7 +41,15 @@ func (a *API) createCue(request *http.Request, body admin.CreateCueRequest) (adm
 	if body.ID == "." || body.ID == ".." {
 		return admin.Cue{}, newError(http.StatusBadRequest, "cue ID is %q, which a URL path cannot name", body.ID)
 	}
-	return a.changeCue(request, packager.CueStart, media.Cue{ID: body.ID, Attributes: convertAttributes(body.Attributes)})
+	cue := media.Cue{ID: body.ID, Attributes: convertAttributes(body.Attributes)}
+	if body.StartDate != "" {
+		date, err := time.Parse(time.RFC3339, strings.ToUpper(body.StartDate))
+		if err != nil || date.IsZero() {
+			return admin.Cue{}, newError(http.StatusBadRequest, `start_date is %.80q, expected an RFC 3339 date such as "2027-01-07T18:15:59.5Z"`, body.StartDate)
+		}
+		cue.StartDate = date.UTC().Truncate(time.Millisecond)
+	}
+	return a.changeCue(request, packager.CueStart, cue)
 }
 
 func (a *API) updateCue(request *http.Request, body admin.UpdateCueRequest) (admin.Cue, error) {
@@ -67,35 +76,49 @@ func (a *API) changeCue(request *http.Request, action packager.CueAction, cue me
 			return admin.Cue{}, newError(statusCode, "%v", err)
 		}
 	}
-	if err != nil {
+	if err != nil && !admin.IsPending(err) {
 		return admin.Cue{}, err
 	}
-	a.waitForSummary(request.Context(), channelName, cues[0])
-	return describeCue(cues[0]), nil
+	described := describeCue(cues[0])
+	described.IsPending = err != nil
+	return described, err
 }
 
+// sendCueCommand returns the running cues if command is nil. With a pending error, it returns the committed cue too.
 func (a *API) sendCueCommand(request *http.Request, command *packager.CueCommand) (cues []media.Cue, err error) {
+	arrivalTime := time.Now()
 	channel, err := a.findChannel(request)
 	if err != nil {
 		return nil, err
 	}
-	err = a.callWriter(request.Context(), channel.Key, func(ctx context.Context, writer topology.Node) (err error) {
-		cues, err = a.Writers.RunCueCommand(ctx, writer, channel.Key, command)
-		return err
+	err = a.repeatUntilRecorded(request.Context(), channel.Key, func(ctx context.Context) (stateCondition, error) {
+		writer, err := a.findCueWriter(ctx, channel.Key)
+		if err != nil {
+			return nil, err
+		}
+		if command != nil {
+			command.RequestAge = time.Since(arrivalTime)
+		}
+		committed, err := a.Writers.RunCueCommand(ctx, writer, channel.Key, command)
+		if err == nil {
+			cues = committed
+		}
+		if command == nil {
+			return nil, err
+		}
+		return func(entry stateEntry) bool { return entry.Value.IncludesCue(cues[0]) }, err
 	})
 	return cues, err
 }
 
-// waitForSummary delays an answer until etcd holds the committed cue too, so that the cue survives the loss of all
-// stores. Cues must work while etcd is down, so a timeout is no error.
-func (a *API) waitForSummary(ctx context.Context, channelName string, cue media.Cue) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	for a.States.IsCurrent() && !slices.ContainsFunc(a.States.Cached(channelName).Value.Cues, cue.HasSameState) {
-		if !wait.Sleep(ctx, writerRetryDelay/5) {
-			return
+func (a *API) findCueWriter(ctx context.Context, channelName string) (_ topology.Node, err error) {
+	entry := a.States.Cached(channelName)
+	if !entry.Value.IsOpen() { // The broadcast may have started a moment ago.
+		if entry, err = a.readState(ctx, channelName); !entry.Value.IsOpen() {
+			return topology.Node{}, cmp.Or(err, origin.ErrNotLive)
 		}
 	}
+	return a.findWriter(entry.Value)
 }
 
 // convertAttributes returns attributes as playlists list them, so that two spellings of one cue are equal.

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 	"slices"
 
@@ -47,6 +48,11 @@ func (a *API) describeNode(registration topology.Node) admin.Node {
 func (a *API) removeNode(request *http.Request) error {
 	ctx, name := request.Context(), request.PathValue("name")
 	errRegistered := newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
+	confirmation, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := a.Directory.WaitUntilConfirmed(confirmation); err != nil {
+		return err
+	}
 	roster := a.Roster.ListCached()
 	if _, isListed := a.Directory.FindNode(name); isListed {
 		return errRegistered

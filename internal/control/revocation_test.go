@@ -8,10 +8,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/media"
+	"vaselka/internal/origin"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 )
@@ -34,6 +40,65 @@ func TestRevocationIsPendingUntilTheWriterConfirmsIt(t *testing.T) {
 
 	f.revocationErr = nil
 	assertStatus(t, http.StatusNotFound, f.client.DeleteChannel(t.Context(), "shop"))
+}
+
+func TestChangeIsPendingUntilEtcdHasIt(t *testing.T) {
+	t.Parallel()
+	for name, sendRequest := range map[string]func(context.Context, *admin.Client) error{
+		"sold out": func(ctx context.Context, client *admin.Client) error {
+			return client.EndCue(ctx, "shop", "deal", media.CueSoldOut)
+		},
+		"end": func(ctx context.Context, client *admin.Client) error { return client.EndBroadcast(ctx, "shop") },
+		"cue": func(ctx context.Context, client *admin.Client) error {
+			cue, err := client.CreateCue(ctx, "shop", admin.CreateCueRequest{ID: "deal"})
+			assert.Equal(t, []any{"deal", err != nil}, []any{cue.ID, cue.IsPending})
+			return err
+		},
+		"rotation": func(ctx context.Context, client *admin.Client) error {
+			key, err := client.CreateKey(ctx, "shop", admin.CreateKeyRequest{RevokesOthers: true})
+			if key.IsPending {
+				return admin.ErrPending
+			}
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.startBroadcast(t)
+			f.isWriterCutOff, f.revocationErr = true, origin.ErrNotLive
+			require.True(t, admin.IsPending(sendRequest(t.Context(), f.client)))
+			f.isWriterCutOff = false
+			require.NoError(t, sendRequest(t.Context(), f.client))
+			require.LessOrEqual(t, f.States.Cached("shop").Value.Timeline, media.TimelineID(1), "the host's next broadcast was ended too")
+		})
+	}
+}
+
+func TestWithdrawnAccessIsPendingUntilEveryCacheHasIt(t *testing.T) {
+	t.Parallel()
+	for role, request := range map[topology.Role]struct {
+		pattern, body      string
+		repeatedStatusCode int
+	}{
+		topology.RoleControl: {"DELETE /v1/admin-tokens/read", "", http.StatusNotFound},
+		topology.RoleEdge:    {"PATCH /v1/channels/shop", `{"public":false}`, http.StatusOK},
+	} {
+		t.Run(string(role), func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t)
+			f.TokenKeys = new(token.Keys)
+			f.startBroadcast(t)
+			f.issueToken(t, admin.ScopeRead)
+			f.registerNode(t, "stale", role)
+			f.reports["stale"] = &status.Report{CacheRevision: f.Directory.Revision()}
+			response := f.sendRequest(request.pattern, "Bearer "+testToken, request.body)
+			require.Equal(t, http.StatusAccepted, response.Code)
+			require.Contains(t, response.Body.String(), `"pending":true`)
+			f.reports["stale"].CacheRevision = math.MaxInt64
+			require.Equal(t, request.repeatedStatusCode, f.sendRequest(request.pattern, "Bearer "+testToken, request.body).Code)
+		})
+	}
 }
 
 func TestSequenceLimitSurvivesReclamationAndRestore(t *testing.T) {

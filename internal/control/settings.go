@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 )
 
@@ -28,7 +29,12 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	if err != nil {
 		return admin.Channel{}, err
 	}
-	return a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key]), nil
+	if patch.IsPublic != nil && !*patch.IsPublic {
+		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleRouter, topology.RoleEdge)
+	}
+	channel := a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key])
+	channel.IsPending = err != nil
+	return channel, err
 }
 
 func assignIfSet[T any](target, value *T) {

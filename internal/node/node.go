@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -62,6 +63,7 @@ type Node struct {
 	metrics       prometheus.Gatherer
 	tasks         []func(context.Context) error
 	statusSources []status.Source
+	caches        etcdCaches
 	// loadSteps must complete before the node registers and accepts work.
 	loadSteps []func(context.Context) error
 	// drainSteps run in order after the node has been marked as draining.
@@ -143,7 +145,7 @@ func (n *Node) setUp() (err error) {
 	if err := n.role.setUp(n); err != nil {
 		return err
 	}
-	n.tasks = append(n.tasks, status.NewService(n.peerServer, n.statusSources...).Run)
+	n.tasks = append(n.tasks, status.NewService(n.peerServer, append(n.statusSources, n.caches)...).Run)
 	return access.CheckServices(n.self.Role, n.peerServer.ListServices())
 }
 
@@ -180,11 +182,23 @@ func (n *Node) addTask(run func(context.Context)) {
 type etcdCache interface {
 	Run(context.Context)
 	WaitUntilLoaded(context.Context) error
+	Revision() int64
+}
+
+// etcdCaches is the status.Source of a node's caches, of which the directory is one.
+type etcdCaches []etcdCache
+
+func (c etcdCaches) FillReport(report *status.Report) {
+	report.CacheRevision = math.MaxInt64
+	for _, cache := range c {
+		report.CacheRevision = min(report.CacheRevision, cache.Revision())
+	}
 }
 
 // addCache maintains a cache, and delays the node's registration until it is loaded.
 func (n *Node) addCache(cache etcdCache) {
 	n.addTask(cache.Run)
+	n.caches = append(n.caches, cache)
 	n.loadSteps = append(n.loadSteps, cache.WaitUntilLoaded)
 }
 

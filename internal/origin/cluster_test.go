@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
@@ -21,6 +22,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/wire"
 )
@@ -35,6 +37,7 @@ const (
 type cluster struct {
 	etcd     *metadatatest.Etcd
 	channels *metadata.Channels
+	states   *replication.States
 	nodes    []*node
 
 	mutex   sync.Mutex
@@ -46,11 +49,14 @@ type node struct {
 	service *origin.Service
 	logs    *replication.Service
 	stop    func()
+	// freezeChannels stops the updates of the node's cache of channels.
+	freezeChannels func()
 }
 
 func startCluster(t *testing.T) *cluster {
 	c := &cluster{etcd: metadatatest.StartEtcd(t), records: map[string][]*media.Record{}}
-	c.channels = metadata.NewChannels(c.etcd.NewClient(t))
+	client := c.etcd.NewClient(t)
+	c.channels, c.states = metadata.NewChannels(client), replication.NewStates(client)
 	var directories []*metadata.Directory
 	for index := range 4 {
 		directories = append(directories, c.startNode(t, fmt.Sprint("origin-", index)))
@@ -88,9 +94,10 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 	server := wire.NewServer(c.etcd.TLSConfig, logger)
 	n.logs.RegisterServices(server)
 	n.service.RegisterServices(server)
+	n.freezeChannels = metadatatest.RunInBackground(t, channels.Run)
 	n.stop = metadatatest.RunInBackground(t, func(ctx context.Context) {
 		var tasks sync.WaitGroup
-		for _, run := range []func(context.Context){directory.Run, broadcasts.Run, channels.Run, metadata.NewRegistration(client, n.Node).Run} {
+		for _, run := range []func(context.Context){directory.Run, broadcasts.Run, metadata.NewRegistration(client, n.Node).Run} {
 			tasks.Go(func() { run(ctx) })
 		}
 		tasks.Go(func() { server.Serve(ctx, peerListener) })
@@ -135,7 +142,8 @@ type channel struct {
 	name      string
 	streamKey string
 	// dial is nil, or the dialer of the channel's hosts.
-	dial func(context.Context, string) (net.Conn, error)
+	dial               func(context.Context, string) (net.Conn, error)
+	continuesBroadcast bool
 }
 
 func (c *cluster) createChannel(t *testing.T) *channel {
@@ -157,6 +165,12 @@ func (c *channel) update(change func(*metadata.Channel)) {
 		return entry.Value, nil
 	})
 	require.NoError(c.t, err)
+}
+
+func (c *channel) readState() partlog.State {
+	entry, err := c.cluster.states.Get(c.t.Context(), c.name)
+	assert.NoError(c.t, err)
+	return entry.Value
 }
 
 func (c *channel) listRecords() []*media.Record {
@@ -201,7 +215,7 @@ type host struct {
 func (c *channel) startHost(firstNodeIndex int) *host {
 	h := &host{t: c.t, session: encoder.NewSession(c.name, rand.Uint64()|1, time.Now())}
 	config := native.PublisherConfig{Channel: c.name, StreamKey: c.streamKey, Format: h.session.Format(), SessionID: h.session.ID}
-	config.Format.Video, config.Dial = config.Format.Video[:1], c.dial
+	config.Format.Video, config.Dial, config.ContinuesBroadcast = config.Format.Video[:1], c.dial, c.continuesBroadcast
 	for offset := range c.cluster.nodes {
 		config.Addresses = append(config.Addresses, c.cluster.nodes[(firstNodeIndex+offset)%len(c.cluster.nodes)].IngestAddress)
 	}

@@ -34,7 +34,7 @@ var cueOptions = wire.Options{
 }
 
 // refusalCauses are the errors that a repeated command would get again. A reply names one by its index.
-var refusalCauses = []error{ErrNotLive, packager.ErrTooManyCues, packager.ErrCueConflict, packager.ErrCueNotRunning}
+var refusalCauses = []error{ErrNotLive, packager.ErrTooManyCues, packager.ErrCueConflict, packager.ErrCueNotRunning, packager.ErrCueDateRange}
 
 type cueRequest struct {
 	Channel string `json:"channel"`
@@ -129,7 +129,7 @@ func (b *broadcast) runCueCommand(command *packager.CueCommand) ([]media.Cue, er
 		case b.packager.WouldAddCue(*command) && !b.cueLimiter.Allow():
 			return fmt.Errorf("%w: the limit is %d per second, in bursts of %d", packager.ErrTooManyCues, cueRatePerSecond, cueBurst)
 		}
-		result, err = b.packager.AddCueCommand(*command)
+		result, err = b.packager.AddCueCommand(*command, b.time())
 		return err
 	}
 	isCommitted := func() bool {

@@ -4,13 +4,19 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
-	"vaselka/internal/partlog/replication"
+	"vaselka/internal/origin"
+	"vaselka/internal/origin/native"
+	"vaselka/internal/origin/packager"
+	"vaselka/internal/partlog"
 )
 
 // mutedConn receives nothing once isMuted is set, and fails when closed is.
@@ -58,9 +64,84 @@ func TestRepeatedEndKeepsTheEndedTimeline(t *testing.T) {
 			close(closed)
 			require.NoError(t, <-result)
 
-			state, err := replication.NewStates(cluster.etcd.NewClient(t)).Get(t.Context(), channel.name)
-			require.NoError(t, err)
-			require.Equal(t, end.Timeline, state.Value.Timeline)
+			require.Equal(t, end.Timeline, channel.readState().Timeline)
 		})
 	}
+}
+
+// startEndedChannel returns a channel, in a cluster of its own, whose broadcast etcd knows to have ended.
+func startEndedChannel(t *testing.T) (*channel, partlog.State) {
+	channel := startCluster(t).createChannel(t)
+	host := channel.startHost(0)
+	host.writeFrames(12)
+	require.NoError(t, host.End(t.Context()))
+	waitUntil(t, func() bool { return channel.readState().IsEnded })
+	return channel, channel.readState()
+}
+
+// stopWriterAndStore loses the timeline, and returns the state once another origin writes the channel.
+func (c *channel) stopWriterAndStore() partlog.State {
+	stoppedNames := c.readState().ListStoreNames()[:2]
+	var stops sync.WaitGroup
+	for _, name := range stoppedNames {
+		stops.Go(c.cluster.findNode(name).stop)
+	}
+	stops.Wait()
+	waitUntil(c.t, func() bool { return !slices.Contains(stoppedNames, c.readState().WriterName()) })
+	return c.readState()
+}
+
+func (c *cluster) findNode(name string) *node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.Name == name })]
+}
+
+func TestEndOutlastsItsStoresAndAReturningSession(t *testing.T) {
+	t.Parallel()
+	channel, ended := startEndedChannel(t)
+	waitUntil(t, func() bool { return len(channel.readState().Members) == 3 })
+	channel.stopWriterAndStore()
+	channel.continuesBroadcast = true
+	channel.startHost(0).publishInBackground().waitForRefusal(native.ReasonEnded)
+	state := channel.readState()
+	require.Equal(t, []any{ended.Timeline, true}, []any{state.Timeline, state.IsEnded})
+}
+
+func TestOriginWithAStaleCacheStartsNoBroadcast(t *testing.T) {
+	t.Parallel()
+	channel, ended := startEndedChannel(t)
+	stale := channel.cluster.findNode(ended.WriterName())
+	stale.freezeChannels()
+	channel.update(func(value *metadata.Channel) { value.StreamKeys = nil })
+	var attemptCount atomic.Int32
+	channel.dial = func(ctx context.Context, _ string) (net.Conn, error) {
+		attemptCount.Add(1)
+		return new(net.Dialer).DialContext(ctx, "tcp", stale.IngestAddress)
+	}
+	host := channel.startHost(0).publishInBackground()
+	waitUntil(t, func() bool { return attemptCount.Load() > 5 || host.Statistics().ConnectionCount > 0 })
+	require.Equal(t, ended.Timeline, channel.readState().Timeline)
+}
+
+func TestNewTimelineRefusesTheIDOfACueThatHasLeftThePlaylists(t *testing.T) {
+	t.Parallel()
+	channel := startCluster(t).createChannel(t)
+	host := channel.startHost(0)
+	for _, id := range []string{"sold-out", "next"} {
+		cue := media.Cue{ID: id, Attributes: []media.CueAttribute{{Name: media.CueDurationName, Value: "1"}}}
+		// The cue leaves the records within a second.
+		require.NoError(t, host.WriteCue(cue, int64(host.nextIndex)*3000-media.DurationToTicks(media.Retention)))
+		host.writeFrames(12)
+		waitUntil(t, func() bool { return slices.Contains(channel.readState().RecentCueIDs, id) })
+		host.writeFrames(36)
+	}
+	host.publishInBackground()
+	waitUntil(t, func() bool {
+		state := channel.readState()
+		return len(state.Members) == 3 && len(state.Cues) == 1 && state.Cues[0].ID == "next"
+	})
+	state := channel.stopWriterAndStore()
+	channel.waitForRecord(func(record *media.Record) bool { return record.Timeline == state.Timeline })
+	client, writer := origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}, channel.cluster.findNode(state.WriterName())
+	_, err := client.RunCueCommand(t.Context(), writer.Node, channel.name, &packager.CueCommand{Cue: media.Cue{ID: "sold-out"}})
+	require.ErrorContains(t, err, "has already ended")
 }

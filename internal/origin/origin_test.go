@@ -2,6 +2,7 @@ package origin_test
 
 import (
 	"context"
+	"math"
 	"net"
 	"testing"
 	"time"
@@ -231,7 +232,7 @@ func testReport(t *testing.T, channel *channel) {
 	channel.waitForRecord(func(record *media.Record) bool { return record.Index == 5 })
 	report := getWriterReport()
 	require.True(t, report.HasEncoder)
-	require.InEpsilon(t, 300_000, report.IngestBitrate, 0.6, "%+v", report)
+	waitUntil(t, func() bool { return math.Abs(float64(getWriterReport().IngestBitrate)/300_000-1) < 0.2 })
 	require.Positive(t, report.CommitDelaySeconds)
 
 	host.Abort()

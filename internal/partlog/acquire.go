@@ -59,7 +59,7 @@ type AcquireRequest struct {
 // isEndedIn reports whether the request continues a broadcast that state shows to be over. After a restore, etcd knows
 // of no broadcast at all, and the encoders that have outlasted the loss may start theirs again.
 func (r AcquireRequest) isEndedIn(state State) bool {
-	isOpen := state.HasWriter() && !state.IsEnded && state.ChannelID == r.ChannelID
+	isOpen := state.IsOpen() && state.ChannelID == r.ChannelID
 	return r.ContinuesBroadcast && !isOpen && state.mayFollowBroadcast()
 }
 

@@ -77,8 +77,11 @@ type ClosedGeneration struct {
 // HasWriter reports whether the channel has an open generation. It stays true for one window after the end.
 func (s State) HasWriter() bool { return len(s.Members) > 0 }
 
+// IsOpen reports whether the channel has a broadcast that has not ended, with or without a record.
+func (s State) IsOpen() bool { return s.HasWriter() && !s.IsEnded }
+
 // IsLive reports whether the channel is broadcasting.
-func (s State) IsLive() bool { return s.HasWriter() && !s.IsEnded && len(s.Ladder) > 0 }
+func (s State) IsLive() bool { return s.IsOpen() && len(s.Ladder) > 0 }
 
 // mayFollowBroadcast reports whether the channel can have had a broadcast since etcd was created. The first state of a
 // name has generation 1, unless it continues the numbers of deleted states.

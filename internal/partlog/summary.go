@@ -23,9 +23,14 @@ type Summary struct {
 // BroadcastID identifies the broadcast across its timelines.
 func (s State) BroadcastID() media.TimelineID { return cmp.Or(s.FirstTimeline, s.Timeline) }
 
+// IncludesCue reports whether the summary has the revision, and its early end if cue has one.
+func (s Summary) IncludesCue(cue media.Cue) bool {
+	return slices.ContainsFunc(s.Cues, func(listed media.Cue) bool { return cue.HasSameState(listed) || cue.HasSameState(listed.WithoutEnd()) })
+}
+
 // isBehind reports whether committed, which may be nil, has a change that the summary lacks.
 func (s Summary) isBehind(committed *media.Header) bool {
-	isMissing := func(cue media.Cue) bool { return !slices.ContainsFunc(s.Cues, cue.HasSameState) }
+	isMissing := func(cue media.Cue) bool { return !s.IncludesCue(cue) }
 	return committed != nil && (s.IsHostAway != (committed.Kind == media.KindGap) || slices.ContainsFunc(committed.Cues, isMissing))
 }
 
@@ -36,7 +41,7 @@ func (s Summary) advanceTo(committed *media.Header) Summary {
 	}
 	for _, cue := range committed.Cues {
 		// A long cue that has left the history must not enter it again, and displace newer ones.
-		if !slices.ContainsFunc(s.Cues, cue.HasSameState) {
+		if !s.IncludesCue(cue) {
 			s.RecentCueIDs = media.AppendToCueHistory(s.RecentCueIDs, cue.ID)
 		}
 	}
@@ -46,7 +51,7 @@ func (s Summary) advanceTo(committed *media.Header) Summary {
 
 // inheritSummary returns the summary with which a new timeline of the given channel starts.
 func (s State) inheritSummary(channelID uint64) Summary {
-	if channelID != s.ChannelID || !s.IsLive() {
+	if channelID != s.ChannelID || !s.IsOpen() {
 		return Summary{}
 	}
 	s.FirstTimeline = s.BroadcastID()

@@ -73,7 +73,7 @@ func (s State) extendHistory(closed ClosedGeneration, copyHolders []string) []Cl
 
 // startTimeline returns the state of an empty timeline that is numbered above everything before it.
 func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTime time.Time) State {
-	isFirst, followsLoss := s.ChannelID == 0 && !s.IsRestored, s.HasWriter() && !s.IsEnded
+	isFirst, followsLoss := s.ChannelID == 0 && !s.IsRestored, s.IsOpen()
 	highestSequence := s.SequenceLimit
 	if last := s.decodePreviousHeader(); isEnd(last) {
 		highestSequence = last.Sequence

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -24,6 +25,8 @@ type Change[T any] struct {
 type cache[T any] struct {
 	loaded               chan struct{}
 	confirmationRequests chan struct{}
+	// revision is the etcd revision that the cache has reached, or 0 if the table must be read.
+	revision atomic.Int64
 	// notifyMutex serializes changes with their callbacks. It is taken before mutex, which callbacks may take.
 	notifyMutex sync.Mutex
 	subscribers []func(Change[T])
@@ -82,6 +85,9 @@ func (c *cache[T]) ConfirmationTime() time.Time {
 	defer c.mutex.RUnlock()
 	return c.confirmedAt
 }
+
+// Revision returns an etcd revision up to which the cache reflects every write, or 0.
+func (c *cache[T]) Revision() int64 { return c.revision.Load() }
 
 // RequestConfirmation makes the confirmation time pass the present soon. It does not block, and all requests together
 // cost at most ten small reads a second.

@@ -76,6 +76,14 @@ func (d *Directory) Run(ctx context.Context) {
 // WaitUntilLoaded returns once the directory has been read from etcd.
 func (d *Directory) WaitUntilLoaded(ctx context.Context) error { return d.table.WaitUntilLoaded(ctx) }
 
+// WaitUntilConfirmed returns once the directory reflects every registration that completed before the call.
+func (d *Directory) WaitUntilConfirmed(ctx context.Context) error {
+	return d.table.WaitUntilConfirmed(ctx)
+}
+
+// Revision returns the etcd revision that the directory has reached.
+func (d *Directory) Revision() int64 { return d.table.Revision() }
+
 // IsCurrent reports whether etcd has confirmed the directory within the last 3 s.
 func (d *Directory) IsCurrent() bool { return d.table.IsCurrent() }
 

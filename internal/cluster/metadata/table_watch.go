@@ -11,8 +11,6 @@ import (
 // tableTarget is the watchTarget that maintains a Table's cache.
 type tableTarget[T any] struct {
 	*Table[T]
-	// revision is the revision that the cache has reached, or 0 if the table must be read.
-	revision int64
 }
 
 // Run maintains the cache until ctx ends. It must be called at most once.
@@ -21,12 +19,12 @@ func (t *Table[T]) Run(ctx context.Context) {
 	watcher.run(ctx)
 }
 
-func (t *tableTarget[T]) discardHistory() { t.revision = 0 }
+func (t *tableTarget[T]) discardHistory() { t.revision.Store(0) }
 
-func (t *tableTarget[T]) hasReached(pending probe) bool { return t.revision >= pending.revision }
+func (t *tableTarget[T]) hasReached(pending probe) bool { return t.Revision() >= pending.revision }
 
 func (t *tableTarget[T]) startWatches(ctx context.Context, stream *watchStream) error {
-	if t.revision == 0 {
+	if t.Revision() == 0 {
 		if err := t.loadEntries(ctx); err != nil {
 			return err
 		}
@@ -34,7 +32,7 @@ func (t *tableTarget[T]) startWatches(ctx context.Context, stream *watchStream) 
 	keys := t.buildListRequest()
 	// The watch starts at the cached revision, not after it: etcd answers no progress request for a watch whose
 	// start is in the future. Replaying that revision changes nothing in the cache.
-	return stream.sendRequest(buildCreateRequest(&etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: t.revision}))
+	return stream.sendRequest(buildCreateRequest(&etcdserverpb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.RangeEnd, StartRevision: t.Revision()}))
 }
 
 func (t *tableTarget[T]) loadEntries(ctx context.Context) error {
@@ -53,7 +51,7 @@ func (t *tableTarget[T]) loadEntries(ctx context.Context) error {
 			t.applyEntry(Entry[T]{Key: entry.Key})
 		}
 	}
-	t.revision = response.Header.Revision
+	t.revision.Store(response.Header.Revision)
 	t.confirm(startedAt)
 	return nil
 }
@@ -63,11 +61,11 @@ func (t *tableTarget[T]) applyResponse(response *etcdserverpb.WatchResponse) err
 		return newCancellationError(response)
 	}
 	if isProgressReport(response) {
-		t.revision = max(t.revision, response.Header.Revision)
+		t.revision.Store(max(t.Revision(), response.Header.Revision))
 	}
 	for _, event := range response.Events {
 		t.deliverEvent(event, t.applyEntry)
-		t.revision = event.Kv.ModRevision
+		t.revision.Store(event.Kv.ModRevision)
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package admin
 
 import (
 	"errors"
+	"net/http"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -34,6 +35,8 @@ type Channel struct {
 	UnstartedViewerCount int      `json:"unstarted_viewer_count"`
 	// Tree lists the nodes that carry the channel. Only the request for a single channel fills it.
 	Tree []TreeNode `json:"tree,omitempty"`
+	// IsPending reports that the channel has been made private, but that some node may still serve it without a token.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // BroadcastState describes a channel's newest broadcast.
@@ -193,9 +196,12 @@ const (
 type Error struct {
 	StatusCode int    `json:"-"`
 	Message    string `json:"error"`
-	// IsPending reports that a deletion or revocation is recorded, but that the broadcast may still be on the air.
+	// IsPending reports that a change has been made, but may not hold everywhere or outlast a failure yet.
 	IsPending bool `json:"pending,omitempty"`
 }
+
+// ErrPending is the error that accompanies the result of a pending change.
+var ErrPending error = &Error{StatusCode: http.StatusAccepted, Message: "pending: the change is made, but not yet confirmed; repeat the request", IsPending: true}
 
 // IsPending reports whether err is an Error with IsPending.
 func IsPending(err error) bool {

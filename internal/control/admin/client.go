@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,7 +17,7 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-// Client calls the admin API. A refusal is returned as an *Error.
+// Client calls the admin API. A refusal is returned as an *Error. So is a pending change, together with its result.
 type Client struct {
 	// URLs are the base URLs of control nodes. The next one is tried when a connection cannot be made.
 	URLs       []string
@@ -84,9 +85,13 @@ func (c *Client) EndBroadcast(ctx context.Context, name string) error {
 	return err
 }
 
-// CreateKey adds a stream key to a channel.
+// CreateKey adds a stream key to a channel. The key works at once, so a pending revocation of the others is no error.
 func (c *Client) CreateKey(ctx context.Context, name string, request CreateKeyRequest) (IssuedKey, error) {
-	return callAPI[IssuedKey](ctx, c, http.MethodPost, buildChannelPath(name)+"/keys", request)
+	key, err := callAPI[IssuedKey](ctx, c, http.MethodPost, buildChannelPath(name)+"/keys", request)
+	if key.IsPending {
+		return key, nil
+	}
+	return key, err
 }
 
 // RevokeKey removes a stream key from a channel.
@@ -189,6 +194,8 @@ func (c *Client) sendRequest(ctx context.Context, method, target string, body []
 		refusal := &Error{StatusCode: response.StatusCode, Message: fmt.Sprintf("%s %s: %s", method, target, response.Status)}
 		_ = json.NewDecoder(response.Body).Decode(refusal) // A proxy's error page keeps the message above.
 		return refusal
+	case response.StatusCode == http.StatusAccepted:
+		return cmp.Or(json.NewDecoder(response.Body).Decode(result), ErrPending)
 	case response.StatusCode == http.StatusNoContent:
 		return nil
 	}

@@ -12,7 +12,9 @@ type CueAttributes map[string]string
 
 // CreateCueRequest is the body of POST /v1/channels/{name}/cues.
 type CreateCueRequest struct {
-	ID         string        `json:"id"`
+	ID string `json:"id"`
+	// StartDate is the capture time of the cue's first frame, as in RFC 3339. The default is the time of the request.
+	StartDate  string        `json:"start_date,omitempty"`
 	Attributes CueAttributes `json:"attributes,omitempty"`
 }
 
@@ -32,6 +34,8 @@ type Cue struct {
 	EndDate    time.Time     `json:"end_date"`
 	EndReason  string        `json:"end_reason,omitempty"`
 	Attributes CueAttributes `json:"attributes,omitempty"`
+	// IsPending reports that viewers get the change, but that it would not outlast the loss of the channel's stores.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // CueList is the response of GET /v1/channels/{name}/cues.

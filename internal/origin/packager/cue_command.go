@@ -16,7 +16,11 @@ var (
 	ErrTooManyCues   = errors.New("too many cues")
 	ErrCueConflict   = errors.New("cue conflict")
 	ErrCueNotRunning = errors.New("cue is not running")
+	ErrCueDateRange  = errors.New("cue is out of range")
 )
+
+// maxCueLeadTime bounds how far ahead a cue starts. It refuses a date with the wrong time zone.
+const maxCueLeadTime = 30 * time.Minute
 
 // CueAction is the type of a CueCommand.
 type CueAction uint8
@@ -30,10 +34,12 @@ const (
 	CueEnd
 )
 
-// CueCommand is an idempotent change of the cue that has its ID.
+// CueCommand is an idempotent change of the cue that has its ID. Its StartDate may be zero.
 type CueCommand struct {
 	Action CueAction
 	media.Cue
+	// RequestAge is the time from the operator's request to the sending of the command.
+	RequestAge time.Duration
 }
 
 // Validate checks what does not depend on the broadcast's cues.
@@ -79,17 +85,27 @@ func (l cueList) applyCommand(command CueCommand, history CueHistory, date time.
 
 func (l cueList) startCue(cue media.Cue, history CueHistory, date time.Time) (cueList, error) {
 	isRepeated := slices.ContainsFunc(l, func(listed media.Cue) bool {
-		return listed.ID == cue.ID && slices.Equal(listed.Attributes, cue.Attributes)
+		return listed.ID == cue.ID && slices.Equal(listed.Attributes, cue.Attributes) &&
+			(cue.StartDate.IsZero() || listed.StartDate.Equal(cue.StartDate))
 	})
 	switch {
 	case isRepeated:
 		return nil, nil
 	case l.findNewest(cue.ID) >= 0:
-		return nil, fmt.Errorf("%w: cue %q exists with other attributes; update it, or use another ID", ErrCueConflict, cue.ID)
+		return nil, fmt.Errorf("%w: cue %q exists with other attributes or another start_date; update it, or use another ID", ErrCueConflict, cue.ID)
 	case history.Contains(cue.ID):
 		return nil, fmt.Errorf("%w: cue %q has already ended in this broadcast; use another ID", ErrCueConflict, cue.ID)
 	}
-	return l.addRevision(media.Cue{ID: cue.ID, Revision: 1, StartDate: date, Attributes: cue.Attributes}, date)
+	startDate := date
+	if !cue.StartDate.IsZero() {
+		startDate = cue.StartDate
+	}
+	started, err := l.addRevision(media.Cue{ID: cue.ID, Revision: 1, StartDate: startDate, Attributes: cue.Attributes}, startDate)
+	if err == nil && (!started[len(l)].IsRunningAt(date) || startDate.Sub(date) > maxCueLeadTime) {
+		return nil, fmt.Errorf("%w: start_date is %s, expected a cue that ends after %s and starts within %v of it",
+			ErrCueDateRange, startDate.Format(time.RFC3339Nano), date.Format(time.RFC3339Nano), maxCueLeadTime)
+	}
+	return started, err
 }
 
 func (l cueList) updateCue(index int, changes []media.CueAttribute, date time.Time) (cueList, error) {

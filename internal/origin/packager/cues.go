@@ -32,6 +32,8 @@ type CueResult struct {
 type pendingCue struct {
 	command CueCommand
 	result  *CueResult
+	// requestDate is zero unless the command starts a cue at the time of its request.
+	requestDate time.Time
 	// markSession is the session whose decode time markTime is, or nil for a cue that is not an encoder's mark.
 	markSession *session
 	markTime    int64
@@ -55,7 +57,7 @@ func (p *Packager) SetRecentCueIDs(ids []string) {
 	}
 }
 
-// ListRunningCues returns the cues that run at the end of the newest record, which must exist.
+// ListRunningCues returns the cues that run, or are still to start, at the end of the newest record, which must exist.
 func (p *Packager) ListRunningCues() *CueResult {
 	date := calculateCommandDate(p.last)
 	running := slices.DeleteFunc(slices.Clone(p.last.Cues), func(cue media.Cue) bool { return !cue.IsRunningAt(date) })
@@ -68,11 +70,15 @@ func (p *Packager) WouldAddCue(command CueCommand) bool {
 	return len(cues) > len(p.last.Cues)
 }
 
-// AddCueCommand queues a command for the next record. It takes effect with the first frame after that record, which
-// no viewer has seen yet.
-func (p *Packager) AddCueCommand(command CueCommand) (*CueResult, error) {
-	result := new(CueResult)
-	return result, p.addPendingCue(pendingCue{command: command, result: result})
+// AddCueCommand queues a command for the next record. An update or an end takes effect with the first frame after that
+// record, which no viewer has seen yet. A cue without a StartDate starts at the frame that was captured at the time of
+// its request, or at that first frame if it is later.
+func (p *Packager) AddCueCommand(command CueCommand, now time.Time) (*CueResult, error) {
+	pending := pendingCue{command: command, result: new(CueResult)}
+	if command.Action == CueStart && command.StartDate.IsZero() {
+		pending.requestDate = p.ConvertToDate(now.Add(-command.RequestAge)).Truncate(time.Millisecond)
+	}
+	return pending.result, p.addPendingCue(pending)
 }
 
 // AddMark starts a cue that is an entry of the current session, at the frame with the given decode time.
@@ -83,7 +89,7 @@ func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error 
 		return nil
 	}
 	s.nextMarkEntry = entry + 1
-	command := CueCommand{Action: CueStart, Cue: cue}
+	command := CueCommand{Action: CueStart, Cue: media.Cue{ID: cue.ID, Attributes: cue.Attributes}}
 	if p.last != nil {
 		// An encoder receives no result, so a refusal is returned now, for the caller to count.
 		if _, err := cueList(p.last.Cues).applyCommand(command, p.recentCues, calculateCommandDate(p.last)); err != nil {
@@ -114,12 +120,7 @@ func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 	commandDate := calculateCommandDate(header)
 	cues = cues.dropExpired(commandDate)
 	for _, pending := range p.pendingCues {
-		date := commandDate
-		if pending.markSession == p.session && header.Kind == media.KindPart {
-			offset := min(max(pending.markTime-startTime, -maxMarkOffset), maxMarkOffset)
-			date = addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)
-		}
-		changed, err := cues.applyCommand(pending.command, p.recentCues, date)
+		changed, err := cues.applyCommand(pending.command, p.recentCues, p.selectCueDate(pending, header, startTime))
 		if changed != nil {
 			cues, p.recentCues = changed, p.recentCues.add(pending.command.ID)
 		}
@@ -135,6 +136,23 @@ func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 		}
 	}
 	return cues
+}
+
+// selectCueDate returns the date at which a pending command takes effect in the record of header.
+func (p *Packager) selectCueDate(pending pendingCue, header *media.Header, startTime int64) time.Time {
+	date := calculateCommandDate(header)
+	switch {
+	case pending.markSession == p.session && header.Kind == media.KindPart:
+		offset := min(max(pending.markTime-startTime, -maxMarkOffset), maxMarkOffset)
+		return addTicks(header.CaptureDate, offset).Truncate(time.Millisecond)
+	case pending.requestDate.After(date):
+		return pending.requestDate
+	case pending.command.Action == CueEnd:
+		// A late host's next frames may have been captured during the gaps, and must not show the cue again. The end
+		// stays within the playlists' window, so that it is listed.
+		return date.Add(-min(time.Duration(p.gapCount)*gapDuration, media.Retention/2))
+	}
+	return date
 }
 
 // calculateCommandDate returns the date of the first frame after header's record, with a playlist's precision.

@@ -26,7 +26,7 @@ func buildCue(id string, attributes ...string) media.Cue {
 // runCueCommand runs for one part, and returns the command's cue if expectedError is nil.
 func runCueCommand(t *testing.T, s *simulator, action packager.CueAction, cue media.Cue, expectedError error) media.Cue {
 	t.Helper()
-	result, err := s.packager.AddCueCommand(packager.CueCommand{Action: action, Cue: cue})
+	result, err := s.packager.AddCueCommand(packager.CueCommand{Action: action, Cue: cue}, s.now)
 	require.NoError(t, err)
 	s.runFor(media.PartTarget)
 	require.True(t, result.IsDecided)
@@ -43,7 +43,7 @@ func TestCuesStayInEveryHeaderUntilTheyLeaveTheWindow(t *testing.T) {
 	require.NoError(t, s.packager.AddMark(s.nextEntry, media.Cue{ID: "host"}, 2*media.Timescale))
 	s.nextEntry++
 	operator := runCueCommand(t, s, packager.CueStart, buildCue("operator", "DURATION=1m"), nil)
-	require.Equal(t, s.lastRecord().CaptureDate.Add(media.PartTarget), operator.StartDate)
+	require.Equal(t, epoch.Add(time.Second), operator.StartDate)
 	require.Equal(t, time.Minute, operator.Duration)
 	host := media.Cue{ID: "host", Revision: 1, StartDate: epoch.Add(2 * time.Second), Duration: 20 * time.Second}
 	require.Equal(t, []media.Cue{host, operator}, s.lastRecord().Cues)
@@ -84,6 +84,53 @@ func TestUpdateStartsARevisionAndKeepsThePlannedEnd(t *testing.T) {
 	runCueCommand(t, s, packager.CueUpdate, buildCue("other", "PRICE=1"), packager.ErrCueNotRunning)
 }
 
+func TestCueStartsAtTheFrameOfItsRequestHoweverLateThatArrives(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(3 * time.Second)
+	s.isStalled = true
+	s.runFor(time.Second)
+	const requestAge = 100 * time.Millisecond
+	expected := s.now.Add(-requestAge)
+	result, err := s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue("deal"), RequestAge: requestAge}, s.now)
+	require.NoError(t, err)
+	soldOut, err := s.packager.AddCueCommand(packager.CueCommand{Action: packager.CueEnd, Cue: media.Cue{ID: "deal", EndReason: media.CueSoldOut}}, s.now)
+	require.NoError(t, err)
+	s.isStalled = false
+	s.runFor(time.Second)
+	require.Equal(t, expected, result.Cues[0].StartDate)
+	require.Equal(t, expected, soldOut.Cues[0].EndDate, "a deal that sells out before its frame arrives never runs")
+}
+
+func TestStartDateIsHonoredOrRefused(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(time.Second)
+	for offset, expectedError := range map[time.Duration]error{
+		-5 * time.Second: nil, time.Minute: nil, -time.Minute: packager.ErrCueDateRange, time.Hour: packager.ErrCueDateRange,
+	} {
+		cue := media.Cue{ID: offset.String(), StartDate: epoch.Add(offset)}
+		if started := runCueCommand(t, s, packager.CueStart, cue, expectedError); expectedError == nil {
+			require.Equal(t, cue.StartDate, started.StartDate)
+			require.Contains(t, s.packager.ListRunningCues().Cues, started)
+			require.Equal(t, started, runCueCommand(t, s, packager.CueStart, cue, nil))
+			cue.StartDate = cue.StartDate.Add(time.Second)
+			runCueCommand(t, s, packager.CueStart, cue, packager.ErrCueConflict)
+		}
+	}
+}
+
+func TestCueThatEndsDuringGapsCoversNoLaterFrame(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(time.Second)
+	runCueCommand(t, s, packager.CueStart, buildCue("deal"), nil)
+	stallTime := s.now
+	s.isStalled = true
+	s.runFor(5 * time.Second)
+	result, err := s.packager.AddCueCommand(packager.CueCommand{Action: packager.CueEnd, Cue: media.Cue{ID: "deal", EndReason: media.CueSoldOut}}, s.now)
+	require.NoError(t, err)
+	s.runFor(time.Second)
+	require.WithinRange(t, result.Cues[0].EndDate, epoch, stallTime)
+}
+
 func TestCueEndsWithTheBroadcast(t *testing.T) {
 	s := newSimulator(t, getDefaultSettings())
 	s.runFor(time.Second)
@@ -105,7 +152,7 @@ func TestEscapedCueBytesAreBoundedAndAnEndAlwaysFits(t *testing.T) {
 	runCueCommand(t, s, packager.CueUpdate, buildCue("2", "PRICE=1"), packager.ErrTooManyCues)
 	var err error
 	for index := 0; index < 1000 && err == nil; index++ {
-		_, err = s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue(fmt.Sprint("small-", index))})
+		_, err = s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue(fmt.Sprint("small-", index))}, s.now)
 	}
 	require.ErrorIs(t, err, packager.ErrTooManyCues)
 	s.packager.End(s.now)

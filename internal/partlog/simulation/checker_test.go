@@ -23,10 +23,16 @@ type channel struct {
 	revision int64
 	// hasWriterSince is the start of the newest period with a writer.
 	hasWriterSince time.Duration
+	// openSince is the start of the newest broadcast.
+	openSince time.Duration
+	// keyRevision is the revision of the channel's configuration. Each change revokes the previous stream key.
+	keyRevision int64
 
 	isEncoderIdle    bool
 	skipsSequences   bool
 	encoderBroadcast *broadcast
+	// isEncoderContinuing is set from the acceptance of the encoder until it learns that its broadcast has ended.
+	isEncoderContinuing bool
 
 	// records holds every record that any writer has appended, by ID.
 	records   []*recordFacts
@@ -55,7 +61,7 @@ type timeline struct {
 
 func newChannel(w *world, name string) *channel {
 	return &channel{
-		world: w, name: name, id: 1, timelines: map[media.TimelineID]*timeline{},
+		world: w, name: name, id: 1, keyRevision: 1, timelines: map[media.TimelineID]*timeline{},
 		isEncoderIdle: w.drawEvent(0.3), skipsSequences: w.drawEvent(0.15),
 	}
 }
@@ -131,6 +137,15 @@ func (c *channel) checkTransition(next partlog.State) {
 	}
 }
 
+// checkAuthorization checks that a write starts a broadcast only for a new session that has the current stream key.
+func (c *channel) checkAuthorization(next partlog.State, requests []*partlog.AcquireRequest) {
+	isAuthorized := slices.ContainsFunc(requests, func(request *partlog.AcquireRequest) bool {
+		return request.Channel == c.name && request.ChannelRevision == c.keyRevision && !request.ContinuesBroadcast
+	})
+	c.world.require(isAuthorized || !next.HasWriter() || next.BroadcastID() == c.state.BroadcastID(),
+		"lasting changes: a broadcast started without a new session that has the current stream key")
+}
+
 func (c *channel) checkNewGeneration(next partlog.State) {
 	committedCount := uint64(len(c.timelines[next.Timeline].committed))
 	c.world.require(next.FirstIndex >= committedCount,
@@ -138,6 +153,7 @@ func (c *channel) checkNewGeneration(next partlog.State) {
 	if next.FirstIndex > committedCount {
 		c.world.outcomes["takeover that commits copies"]++
 	}
+	c.world.require(next.IsEnded || !c.state.IsEnded, "lasting changes: an ended timeline continues")
 	if next.FirstIndex > 0 {
 		last := media.DecodeHeader(codec.NewDecoder(next.PreviousHeader))
 		c.world.require(last.Index+1 == next.FirstIndex, "the previous header has index %d", last.Index)
@@ -153,6 +169,9 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 		if log.sequenceBound == 0 {
 			log.sequenceBound = next.FirstSequence
 		}
+	}
+	if next.BroadcastID() != previous.BroadcastID() {
+		c.openSince = w.now
 	}
 	c.timelines[next.Timeline] = &timeline{channelID: next.ChannelID}
 	switch {

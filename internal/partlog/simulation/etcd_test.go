@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"reflect"
+	"slices"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -36,8 +37,11 @@ func (h *host) canReachEtcd() bool { return h.world.now >= h.world.etcd.unreacha
 
 func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int64, error)) {
 	w, c := p.world, p.world.findChannel(swap.Channel)
+	requests := slices.Clone(p.requests)
+	isStale := func() bool { return swap.ChannelRevision != 0 && swap.ChannelRevision != c.keyRevision }
 	apply := func() (isSwapped bool) {
-		if isSwapped = c.revision == swap.Revision; isSwapped {
+		if isSwapped = c.revision == swap.Revision && !isStale(); isSwapped {
+			c.checkAuthorization(swap.Next, requests)
 			w.require(reflect.DeepEqual(swap.Previous, c.state), "a swap named another previous state than its revision has")
 			w.writeState(c, swap.Next)
 			w.injectFaultAfterSwap(p.host)
@@ -59,8 +63,10 @@ func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int
 		return
 	}
 	w.schedule(2*w.drawLatency(), func() {
-		apply()
-		if current, revision := c.state, c.revision; p.canReachEtcd() {
+		if !apply() && isStale() {
+			w.outcomes["swap for a revoked key"]++
+			p.executeAfter(w.drawLatency(), func() { done(partlog.State{}, 0, partlog.ErrStaleChannel) })
+		} else if current, revision := c.state, c.revision; p.canReachEtcd() {
 			p.executeAfter(w.drawLatency(), func() { done(current, revision, nil) })
 		} else {
 			fail()
@@ -155,6 +161,7 @@ func (p *process) pollEtcd() {
 		p.node.SetOrigins(origins)
 		for index, c := range w.channels {
 			p.observeBroadcast(c, states[index], revisions[index])
+			p.keyRevisions[c.name] = c.keyRevision
 			if wasWatching[c.name] {
 				p.node.ObserveState(c.name, states[index], revisions[index])
 			}

@@ -42,6 +42,10 @@ type process struct {
 	isWatching         map[string]bool
 	broadcastRevisions map[string]int64
 	isPollRequested    bool
+	// keyRevisions is the cache of the channels' configurations.
+	keyRevisions map[string]int64
+	// requests are the Acquire calls that await their result.
+	requests []*partlog.AcquireRequest
 
 	store   *store.Store
 	queued  []pendingWrite
@@ -61,7 +65,7 @@ func (h *host) start() {
 	}
 	p := &process{
 		host: h, bootID: w.random.Uint64(), startedAt: w.now, writers: map[*partlog.Writer]*broadcast{},
-		isWatching: map[string]bool{}, broadcastRevisions: map[string]int64{},
+		isWatching: map[string]bool{}, broadcastRevisions: map[string]int64{}, keyRevisions: map[string]int64{},
 		clockRate: 0.9 + 0.2*w.random.Float64(), wallOffset: time.Duration(w.random.IntN(2000)-1000) * time.Second,
 	}
 	var err error

@@ -3,6 +3,7 @@ package simulation
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -43,6 +44,9 @@ func (c *channel) startWorkload() {
 	if w.drawEvent(0.1) {
 		w.schedule(time.Duration(w.random.Int64N(int64(w.faultsEndedAt))), func() { c.id++ })
 	}
+	for range w.random.IntN(4) {
+		w.schedule(time.Duration(w.random.Int64N(int64(w.faultsEndedAt))), func() { c.keyRevision++ })
+	}
 }
 
 // reconnectEncoder asks a random origin for the writer when the encoder's is silent, and at times for no reason.
@@ -65,12 +69,22 @@ func (c *channel) acquire(target *host, supersededID uint64, canRedirect bool) {
 	if p == nil {
 		return
 	}
-	request := partlog.AcquireRequest{Channel: c.name, ChannelID: c.id, SupersededID: supersededID}
+	request := &partlog.AcquireRequest{
+		Channel: c.name, ChannelID: c.id, SupersededID: supersededID,
+		ChannelRevision: max(p.keyRevisions[c.name], 1), ContinuesBroadcast: c.isEncoderContinuing,
+	}
+	sentAt := c.world.now
 	p.executeAfter(c.world.drawLatency(), func() {
-		p.node.Acquire(request, func(writer *partlog.Writer, err error) {
+		p.requests = append(p.requests, request)
+		p.node.Acquire(*request, func(writer *partlog.Writer, err error) {
+			p.requests = slices.DeleteFunc(p.requests, func(other *partlog.AcquireRequest) bool { return other == request })
 			if err == nil {
 				c.world.require(writer.ChannelID == request.ChannelID, "Acquire returned the writer of another channel ID")
-				c.encoderBroadcast = p.writers[writer]
+				c.encoderBroadcast, c.isEncoderContinuing = p.writers[writer], true
+			} else if errors.Is(err, partlog.ErrEnded) {
+				c.world.require(!c.state.IsOpen() || c.openSince >= sentAt || c.state.ChannelID != request.ChannelID, "an open broadcast was reported as ended")
+				c.world.outcomes["session of an ended broadcast"]++
+				c.isEncoderContinuing = false
 			} else if remote, isRemote := errors.AsType[*partlog.RemoteWriterError](err); isRemote && canRedirect {
 				c.acquire(c.world.findHost(remote.NodeName), 0, false)
 			} else if mismatch, isMismatch := errors.AsType[*partlog.ChannelMismatchError](err); isMismatch && supersededID == 0 {

@@ -1,0 +1,85 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/origin"
+	"vaselka/internal/transport/wait"
+)
+
+// The API answers success only for a change that no failure can undo, and otherwise says that it is pending.
+// See journal/confirmed-changes.md.
+
+const (
+	// confirmationTimeout outlasts a takeover, so that a request made during one reaches the new writer.
+	confirmationTimeout = 5 * time.Second
+	retryDelay          = 50 * time.Millisecond
+)
+
+func newPendingError(format string, arguments ...any) error {
+	pending := newError(http.StatusAccepted, "pending: "+format, arguments...)
+	pending.IsPending = true
+	return pending
+}
+
+// stateCondition reports whether a log state in etcd includes a change that its writer has committed.
+type stateCondition func(stateEntry) bool
+
+// repeatUntilRecorded repeats an idempotent command until it is refused, or etcd satisfies the condition that it returns,
+// which may be nil. A commit alone is not enough: a new timeline continues from what etcd has.
+func (a *API) repeatUntilRecorded(ctx context.Context, channelName string, sendCommand func(context.Context) (stateCondition, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	for isCommitted := false; ; {
+		isRecorded, err := sendCommand(ctx)
+		if origin.IsRefusal(err) || err == nil && (isRecorded == nil || a.waitForState(ctx, channelName, isRecorded)) {
+			return err
+		}
+		isCommitted = isCommitted || err == nil
+		switch isExpired := !wait.Sleep(ctx, retryDelay); {
+		case isCommitted && (isExpired || !a.States.IsCurrent()):
+			return newPendingError("viewers get the change, but etcd has not recorded it, so the loss of two stores would undo it; repeat the request")
+		case isExpired:
+			return fmt.Errorf("no writer of channel %q answered within %v: %w", channelName, confirmationTimeout, err)
+		}
+	}
+}
+
+func (a *API) waitForState(ctx context.Context, channelName string, isRecorded stateCondition) bool {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	for !isRecorded(a.States.Cached(channelName)) {
+		if !a.States.IsCurrent() || !wait.Sleep(ctx, retryDelay/5) {
+			return false
+		}
+	}
+	return true
+}
+
+// waitForCaches returns nil once every node of the given roles has reported that its caches include an etcd revision.
+// A node that is down may be running behind a partition, so the change is pending until it returns or is removed.
+func (a *API) waitForCaches(ctx context.Context, revision int64, roles ...topology.Role) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := a.Roster.WaitUntilConfirmed(ctx); err != nil {
+		return newPendingError("the change is recorded, but the nodes that need it are not known: %v", err)
+	}
+	for {
+		stale := slices.DeleteFunc(a.describeNodes().Nodes, func(node admin.Node) bool {
+			report := a.GetReport(node.Name)
+			return !slices.Contains(roles, node.Role) || report != nil && report.CacheRevision >= revision
+		})
+		if len(stale) == 0 {
+			return nil
+		}
+		if !slices.ContainsFunc(stale, func(node admin.Node) bool { return node.State != admin.NodeDown }) || !wait.Sleep(ctx, retryDelay) {
+			return newPendingError("the change is recorded, but %d nodes have not confirmed it, such as %s, which is %s", len(stale), stale[0].Name, stale[0].State)
+		}
+	}
+}
