@@ -15,9 +15,7 @@ type barrierState struct {
 	probedAt time.Duration
 	// confirmedAt is the start of the last round that a quorum confirmed.
 	confirmedAt time.Duration
-	// leaseStart is the last time at which no takeover can have started its fence delay.
-	leaseStart time.Duration
-	barriers   []barrier
+	barriers    []barrier
 	// barrierAt is the arrival of the last barrier.
 	barrierAt time.Duration
 	referrals symptom
@@ -74,12 +72,12 @@ func (w *Writer) answerBarriers() {
 	if w.isFrozen() {
 		return
 	}
-	isAuthorized := w.isAuthorized()
+	w.updateLeaseStart()
 	confirmedRound := w.selectQuorumValue(func(f *follower) uint64 { return f.confirmed.Round })
 	confirmedAt := w.selectQuorumValue(func(f *follower) uint64 { return uint64(f.confirmed.SentAt) })
-	// A writer that waits only for etcd keeps its encoder for progressTimeout. A successor would wait too.
-	w.confirmedAt = max(w.confirmedAt, min(time.Duration(confirmedAt), w.leaseStart+leaseDuration+progressTimeout))
-	if !isAuthorized {
+	leaseEnd := w.findLeaseEnd()
+	w.confirmedAt = max(w.confirmedAt, min(time.Duration(confirmedAt), leaseEnd))
+	if w.node.readClock() >= leaseEnd {
 		return
 	}
 	count := 0
@@ -100,9 +98,7 @@ func (w *Writer) tickBarriers() {
 	w.failBarriers(expiredCount)
 	if now-w.probedAt >= probeInterval {
 		w.startRound()
-		if now-w.leaseStart > leaseDuration/3 {
-			w.node.environment.RequestStateConfirmation()
-		}
+		w.renewLease()
 	}
 }
 
@@ -112,25 +108,4 @@ func (w *Writer) failBarriers(count int) {
 		pending.reply(Confirmation{Status: BarrierUnavailable})
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
-}
-
-// isAuthorized reports whether the writer may commit and confirm. A takeover that reaches only one member starts a
-// new timeline State.fenceDelay after it has set the intent and sealed that member. The writer therefore needs recent
-// evidence that there is no intent, or that no member is sealed.
-func (w *Writer) isAuthorized() bool {
-	if w.isFrozen() {
-		return false
-	}
-	if !w.channel.state.IsClosing {
-		w.leaseStart = max(w.leaseStart, w.channel.confirmationTime())
-	}
-	allConfirmedAt := w.followers[0].confirmed.SentAt
-	for _, f := range w.followers {
-		allConfirmedAt = min(allConfirmedAt, f.confirmed.SentAt)
-	}
-	// A dropped follower is a member until etcd knows, and a member forgets its seal after StateRetention.
-	if len(w.followers) == len(w.channel.state.Members) && allConfirmedAt-w.leaseStart < StateRetention/2 {
-		w.leaseStart = max(w.leaseStart, allConfirmedAt)
-	}
-	return w.node.readClock()-w.leaseStart < leaseDuration
 }

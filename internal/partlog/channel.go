@@ -29,6 +29,8 @@ type channel struct {
 	// writerSeenAt is the time of the last evidence that the state's writer is running.
 	writerSeenAt time.Duration
 	referredAt   time.Duration
+	// revokedGeneration is the highest generation for which this node, as an arbiter, grants no lease.
+	revokedGeneration uint64
 
 	replica      *replica
 	writer       *Writer
@@ -71,6 +73,12 @@ func (c *channel) receive(message *Message) {
 		if c.writer != nil && message.Key == c.writer.key {
 			c.writer.handleAcknowledgement(message)
 		}
+	case TypeLeaseGrant:
+		if c.writer != nil && message.Key == c.writer.key {
+			c.writer.handleLeaseGrant(message)
+		}
+	case TypeLeaseRevocation:
+		c.handleLeaseRevocation(message)
 	case TypeReferral:
 		if c.writer != nil {
 			c.writer.handleReferral()
@@ -79,7 +87,7 @@ func (c *channel) receive(message *Message) {
 		if c.writer != nil && c.writer.history != nil {
 			c.writer.history.receive(message)
 		}
-	case TypeQueryReply, TypeWitnessReply, TypeReport, TypeFetchTailReply, TypeCopyReply:
+	case TypeQueryReply, TypeWitnessReply, TypeReport, TypeFetchTailReply, TypeCopyReply, TypeLeaseRevoked:
 		if c.takeover != nil && message.Key == c.takeover.key {
 			c.takeover.receive(message)
 			c.advance()

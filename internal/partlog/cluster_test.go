@@ -14,7 +14,7 @@ import (
 )
 
 // largeCluster runs many nodes in virtual time, with no records and no delay that a test has not set. It covers the
-// rules that depend on the number of nodes, which the simulation keeps at five.
+// rules that depend on the number of nodes, which the simulation keeps at six.
 type largeCluster struct {
 	t     *testing.T
 	now   time.Duration

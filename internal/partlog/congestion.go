@@ -72,7 +72,7 @@ func (w *Writer) isSpare(f *follower) bool {
 	}
 	// The seed breaks the tie, so that each node is the spare of about a third of its channels.
 	spare, other := w.followers[1+w.channel.seed%2], w.followers[2-w.channel.seed%2]
-	if spare.syncedCount > other.syncedCount {
+	if spare.isRequired || spare.syncedCount > other.syncedCount && !other.isRequired {
 		spare, other = other, spare
 	}
 	return f == spare && w.isProgressing(other) && w.isProgressing(w.followers[0])

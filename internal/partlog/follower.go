@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -15,6 +16,8 @@ const (
 // follower is a writer's view of one member of its generation, which may be the writer's own node.
 type follower struct {
 	Member
+	// isRequired marks the state's RequiredStore.
+	isRequired  bool
 	sentCount   uint64
 	syncedCount uint64
 	// confirmed is the latest probe that the member answered unsealed.
@@ -94,11 +97,15 @@ func (w *Writer) handleAcknowledgement(message *Message) {
 	w.sendRecords()
 }
 
-// selectQuorumValue returns the highest value that copyCount followers have reached.
+// selectQuorumValue returns the highest value that copyCount followers have reached, a required one among them.
 func (w *Writer) selectQuorumValue(getValue func(*follower) uint64) uint64 {
 	var values [storeCount]uint64
+	limit := uint64(math.MaxUint64)
+	if index := slices.IndexFunc(w.followers, func(f *follower) bool { return f.isRequired }); index >= 0 {
+		limit = getValue(w.followers[index])
+	}
 	for index, f := range w.followers {
-		values[index] = getValue(f)
+		values[index] = min(getValue(f), limit)
 	}
 	slices.Sort(values[:])
 	return values[storeCount-copyCount]

@@ -60,6 +60,8 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 		// A new generation is quicker than sending a starved spare all that it has missed.
 		if isGood && f.syncedCount+maxInFlightCount >= w.committedCount {
 			usableCount++
+		} else if f.isRequired {
+			return priorityUrgent, true
 		}
 		p := n.peersByName[f.Name]
 		isDraining = isDraining || isGood && p != nil && p.health == HealthDraining
@@ -98,8 +100,12 @@ func (w *Writer) changeMembers(level priority) bool {
 		}
 		hasNewMember := slices.ContainsFunc(members, isNew)
 		switch {
-		case members == nil || !hasNewMember && len(members) == len(w.followers):
+		case members == nil:
 			return false
+		case !hasNewMember && len(members) == len(w.followers):
+			if level != priorityOptional || !w.node.needsNewArbiters(c.state) {
+				return false
+			}
 		case level == priorityOptional && !c.drawOptionalChange(members):
 			return true
 		case !hasNewMember && (w.dropFollower(members) || level == priorityOptional):
@@ -115,7 +121,8 @@ func (w *Writer) changeMembers(level priority) bool {
 // need them all, so the report of any one determines the end. updateState tells etcd, and the channel never stops.
 func (w *Writer) dropFollower(members []Member) (isDropped bool) {
 	kept := slices.DeleteFunc(slices.Clone(w.followers), func(f *follower) bool { return !slices.ContainsFunc(members, f.isSameProcess) })
-	if slices.ContainsFunc(kept, func(f *follower) bool { return f.syncedCount < w.committedCount }) {
+	if slices.ContainsFunc(kept, func(f *follower) bool { return f.syncedCount < w.committedCount }) ||
+		slices.ContainsFunc(w.followers, func(f *follower) bool { return f.isRequired && !slices.Contains(kept, f) }) {
 		return false
 	}
 	w.followers = kept

@@ -63,6 +63,13 @@ const (
 
 	// TypeReferral tells a writer that a fan-out child has asked the sender for it.
 	TypeReferral
+
+	// TypeLeaseRequest asks an arbiter to extend the writer's lease, and TypeLeaseGrant echoes its Probe.
+	TypeLeaseRequest
+	TypeLeaseGrant
+	// TypeLeaseRevocation stops an arbiter's grants for the generation, and TypeLeaseRevoked confirms that.
+	TypeLeaseRevocation
+	TypeLeaseRevoked
 )
 
 // Lane is one of the connections from a node to a peer. Each keeps its own order and has its own queue.

@@ -127,6 +127,8 @@ func (n *Node) Receive(message *Message) {
 		}
 		n.reply(message, pong)
 	case TypePong:
+	case TypeLeaseRequest:
+		n.handleLeaseRequest(message)
 	case TypeCopy:
 		n.handleCopy(message)
 	case TypeList:

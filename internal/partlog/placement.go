@@ -144,6 +144,15 @@ func (c *channel) drawOptionalChange(members []Member) bool {
 // their traffic when they can least carry it, and have to move again if the lost zone returns.
 func (n *Node) isZoneMissing() bool { return n.readClock()-n.massFailureAt < recoveryPeriod }
 
+// selectRequiredStore returns the State.RequiredStore of a generation that this node writes.
+func (n *Node) selectRequiredStore(members []Member) string {
+	remote := slices.DeleteFunc(slices.Clone(members[1:]), func(member Member) bool { return n.peersByName[member.Name].Zone == n.config.Self.Zone })
+	if len(members) < storeCount || len(remote) != 1 {
+		return ""
+	}
+	return remote[0].Name
+}
+
 func countInZone(nodes []topology.Node, zone string) int {
 	count := 0
 	for index := range nodes {

@@ -27,6 +27,11 @@ type State struct {
 	Generation uint64 `json:"generation"`
 	// Members are the stores of the open generation, and the first is its writer. It is empty between broadcasts.
 	Members []Member `json:"members,omitempty"`
+	// RequiredStore names a member without which nothing is committed or confirmed, or is empty. It is the only member
+	// outside the writer's zone, so its report alone ends the generation if that zone is lost.
+	RequiredStore string `json:"required_store,omitempty"`
+	// Arbiters are the names of the origins that can extend the writer's lease, or shorten it for a takeover.
+	Arbiters []string `json:"arbiters,omitempty"`
 	// LeaseDuration is that of the open generation's writer. A later version may have another.
 	LeaseDuration time.Duration `json:"lease_nanoseconds,omitempty"`
 	// FirstIndex is the index of the open generation's first record.
@@ -113,11 +118,6 @@ func (s State) MarkRemoved(nodeName string) (State, bool) {
 	s.Members = slices.Clone(s.Members)
 	s.Members[index].IsRemoved = true
 	return s, true
-}
-
-// fenceDelay returns the time in which the writer's lease expires, on any node's clock.
-func (s State) fenceDelay() time.Duration {
-	return s.LeaseDuration * 5 / 4
 }
 
 // findMember returns the index in Members of the named node, or -1.

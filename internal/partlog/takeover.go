@@ -42,7 +42,8 @@ type takeover struct {
 	sealSentAt time.Duration
 	// firstReportAt is when the first member was known to refuse the writer.
 	firstReportAt time.Duration
-	copier        tailCopier
+	leaseRevocation
+	copier tailCopier
 }
 
 func (c *channel) startTakeover(cause Cause) {
@@ -72,6 +73,8 @@ func (t *takeover) receive(message *Message) {
 		if index := c.state.findMember(message.Sender.Name); index >= 0 && t.reports != nil && message.Status != StatusRefused {
 			t.addReport(index, decodeReport(message))
 		}
+	case TypeLeaseRevoked:
+		t.handleLeaseRevoked(message.Sender.Name)
 	default:
 		t.copier.receive(message)
 	}
@@ -144,6 +147,9 @@ func (t *takeover) sealMembers() {
 	}
 	isDue := now-t.sealSentAt >= probeInterval
 	if isDue {
+		if t.sealSentAt != 0 { // Most takeovers need only one round of seals, and no connection to an arbiter.
+			t.revokeLease()
+		}
 		t.sealSentAt = now
 	}
 	for index, member := range c.state.Members {
@@ -175,43 +181,52 @@ func (t *takeover) closeGeneration() {
 }
 
 // determineEnd selects the member whose last synced record ends the generation, and the number of records that are
-// known to be committed. Every committed record is on copyCount members, so the reports of all but one include it.
+// known to be committed.
 func (t *takeover) determineEnd() (sourceIndex int, committedCount uint64, isDetermined bool) {
 	if writerReport := t.reports[0]; writerReport != nil && writerReport.status == StatusFinal {
 		return 0, writerReport.committedCount, true
 	}
-	trustedCount := 0
+	isTrusted := func(result *report) bool { return result.status == StatusOK }
+	sourceIndex = -1
 	for index, result := range t.reports {
-		if result == nil || result.status != StatusOK {
+		if result == nil || !isTrusted(result) {
 			continue
 		}
-		if trustedCount == 0 || result.syncedCount > t.reports[sourceIndex].syncedCount {
+		if sourceIndex < 0 || result.syncedCount > t.reports[sourceIndex].syncedCount {
 			sourceIndex = index
 		}
-		trustedCount++
 		committedCount = max(committedCount, result.committedCount)
 	}
 	// A source that has died since its report cannot supply the tail, and no other report can replace it.
-	return sourceIndex, committedCount, trustedCount > len(t.reports)-copyCount && !t.copier.isSourceLost(t)
+	return sourceIndex, committedCount, t.intersectsEveryQuorum(isTrusted) && !t.copier.isSourceLost(t)
+}
+
+// intersectsEveryQuorum reports whether each commit and barrier needs one of the members whose report is selected.
+func (t *takeover) intersectsEveryQuorum(isSelected func(*report) bool) bool {
+	selectedCount, state := 0, &t.channel.state
+	for index, result := range t.reports {
+		if result != nil && isSelected(result) {
+			if selectedCount++; state.Members[index].Name == state.RequiredStore {
+				return true
+			}
+		}
+	}
+	return selectedCount > len(t.reports)-copyCount
 }
 
 // shouldAbandon reports whether the old writer is fenced, and no further report is worth waiting for.
 func (t *takeover) shouldAbandon() bool {
-	answerCount, restartedCount := 0, 0
+	restartedCount := 0
 	for _, result := range t.reports {
-		if result != nil {
-			answerCount++
-		}
 		if result != nil && result.status == StatusRestarted {
 			restartedCount++
 		}
 	}
-	if answerCount == 0 {
+	if t.firstReportAt == 0 {
 		return false
 	}
-	waited := t.node.readClock() - t.firstReportAt
 	isWriterGone := t.reports[0] != nil && t.reports[0].status == StatusRestarted
-	isFenced := isWriterGone || answerCount > len(t.reports)-copyCount || waited >= t.channel.state.fenceDelay()
+	isFenced := isWriterGone || t.intersectsEveryQuorum(func(*report) bool { return true }) || t.isLeaseExpired()
 	return isFenced && (restartedCount >= copyCount || t.node.measureSilence(t.firstReportAt) >= failureTimeout)
 }
 
@@ -233,7 +248,7 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 		timeline := media.TimelineID(t.node.config.Random.Uint64())
 		closed = closed.startTimeline(channelID, timeline, t.node.environment.WallTime())
 	}
-	c.propose(closed.openGeneration(members))
+	c.propose(closed.openGeneration(members, t.node.selectRequiredStore(members), t.node.selectArbiters(members)))
 }
 
 // endStep records the first time that a step was complete.

@@ -2,11 +2,12 @@ package partlog
 
 import "time"
 
-// Safety depends on these two. They assume that monotonic clocks differ in rate by less than a quarter.
+// Safety depends on these three. They assume that monotonic clocks differ in rate by less than a quarter.
 const (
-	// leaseDuration is how long a writer continues after it has lost both etcd and one of its members. It outlasts an
-	// election of etcd, and a takeover that reaches only that member waits for it. See journal/fencing.md.
-	leaseDuration = 1800 * time.Millisecond
+	// leaseDuration is how long a writer continues after it has lost both etcd and one of its members, and
+	// arbitratedLeaseDuration how long if it has lost its arbiters too. lease.go has the rules.
+	leaseDuration           = 6 * time.Second
+	arbitratedLeaseDuration = 800 * time.Millisecond
 	// StateRetention is how long a node or etcd keeps an unused State, which refuses the writers of earlier generations.
 	// Members cannot renew a lease that is half as old.
 	StateRetention = time.Minute

@@ -96,9 +96,10 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 }
 
 // openGeneration returns the state in which members store the next generation.
-func (s State) openGeneration(members []Member) State {
+func (s State) openGeneration(members []Member, requiredStore string, arbiters []string) State {
 	s.Generation++
 	s.Members, s.IsClosing, s.LeaseDuration = members, false, leaseDuration
+	s.RequiredStore, s.Arbiters = requiredStore, arbiters
 	return s
 }
 

@@ -19,12 +19,12 @@ func TestTimelineStartsAboveTheLimitAndTheClock(t *testing.T) {
 
 func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
 	members := []Member{{Name: "a"}, {Name: "b"}}
-	state := State{}.startTimeline(1, 2, sequenceEpoch).openGeneration(members)
+	state := State{}.startTimeline(1, 2, sequenceEpoch).openGeneration(members, "", nil)
 	last := &media.Header{Kind: media.KindGap, Position: media.Position{Sequence: state.FirstSequence}}
 	last.InitSections = [][]byte{[]byte("init")}
 	for range 50 {
 		last.Index, last.Sequence = last.Index+10, last.Sequence+10
-		state = state.closeAt(last, []string{"c", "a"}).openGeneration(members)
+		state = state.closeAt(last, []string{"c", "a"}).openGeneration(members, "", nil)
 	}
 	require.Empty(t, state.decodePreviousHeader().InitSections)
 	require.Len(t, state.History, 4)

@@ -70,6 +70,7 @@ type Writer struct {
 	lastAppended   *media.Header
 
 	barrierState
+	lease
 	// changedAt is the time of the last attempt to change the members.
 	changedAt time.Duration
 	closingAt time.Duration
@@ -106,9 +107,10 @@ func (w *Writer) openGeneration() {
 	if c := w.channel; c.proposedGeneration == state.Generation {
 		w.leaseStart = max(w.leaseStart, c.proposedAt)
 	}
+	w.arbiters, w.grantTimes = state.Arbiters, [maxArbiterCount]time.Duration{}
 	w.followers = make([]*follower, len(state.Members))
 	for index, member := range state.Members {
-		w.followers[index] = &follower{Member: member, sentCount: w.firstIndex, syncedCount: w.firstIndex}
+		w.followers[index] = &follower{Member: member, sentCount: w.firstIndex, syncedCount: w.firstIndex, isRequired: member.Name == state.RequiredStore}
 	}
 	w.trimQueue()
 	w.sendRecords()
@@ -160,12 +162,13 @@ func (w *Writer) Release() {
 	c.advance()
 }
 
-// commitRecords commits the records that copyCount members have synced.
+// commitRecords commits the records that copyCount members have synced. That needs no arbiter: no playlist lists a record
+// without a barrier, and a new timeline is numbered above the sequence limit.
 func (w *Writer) commitRecords() {
-	if !w.isAuthorized() {
+	now := w.node.readClock()
+	if w.updateLeaseStart(); w.isFrozen() || now-w.leaseStart >= leaseDuration {
 		return
 	}
-	now := w.node.readClock()
 	for end := w.selectQuorumValue(func(f *follower) uint64 { return f.syncedCount }); w.committedCount < end; {
 		record := w.queuedRecord(w.committedCount)
 		w.committedCount++
@@ -255,7 +258,8 @@ func (w *Writer) isStalled() bool {
 // canReplaceStores reports whether the writer reaches peers and etcd, and no other node has begun to take over.
 func (w *Writer) canReplaceStores() bool {
 	n, c := w.node, w.channel
-	return n.measureSilence(n.answeredPingAt) < suspicionTimeout && n.areStatesFresh() && (c.takeover != nil || !c.state.IsClosing)
+	hasEtcd := n.areStatesFresh() && n.measureSilence(w.findLeaseEnd()) < 0
+	return n.measureSilence(n.answeredPingAt) < suspicionTimeout && hasEtcd && (c.takeover != nil || !c.state.IsClosing)
 }
 
 func (w *Writer) isStopped() bool      { return w.channel.writer != w }

@@ -122,6 +122,9 @@ func (c *channel) checkTransition(next partlog.State) {
 		machines[w.findHost(member.Name).identity.Machine] = true
 	}
 	w.require(len(machines) == len(next.Members) && len(machines) != 1, "placement: stores %v", next.ListStoreNames())
+	if next.RequiredStore != "" {
+		w.outcomes["required store"]++
+	}
 	switch {
 	case !next.HasWriter():
 		w.outcomes["released timeline"]++

@@ -54,6 +54,7 @@ var allFaultKinds = []faultKind{
 		setFor(w, &target.syncDelay, w.drawDuration(30*time.Millisecond, time.Second), duration)
 	}},
 	{"hidden writer", (*world).hideWriter},
+	{"split generation", (*world).splitGeneration},
 	{"full disk", func(w *world, target *host, duration time.Duration) {
 		setFor(w, &target.fileSystem.IsFull, true, duration)
 	}},
@@ -176,6 +177,22 @@ func (w *world) hideWriter(target *host, duration time.Duration) {
 		setFor(w, &w.findHost(name).syncDelay, w.drawDuration(30*time.Millisecond, 400*time.Millisecond), duration)
 	}
 	c.acquire(target, 0, false)
+}
+
+// splitGeneration separates a writer and one store from etcd and from the third member. Both sides reach the arbiters.
+func (w *world) splitGeneration(_ *host, duration time.Duration) {
+	c := choose(w, w.channels)
+	names := c.state.ListStoreNames()
+	if len(names) < 3 {
+		return
+	}
+	inside, outside := []*host{w.findHost(names[0]), w.findHost(names[1])}, w.findHost(names[2])
+	w.blockEtcd(inside, duration)
+	for _, h := range inside {
+		w.blockLink(h, outside, duration)
+		w.blockLink(outside, h, duration)
+	}
+	c.acquire(outside, 0, false)
 }
 
 func (w *world) blockLink(from, to *host, duration time.Duration) {

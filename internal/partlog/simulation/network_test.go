@@ -7,7 +7,7 @@ import (
 	"vaselka/internal/partlog"
 )
 
-const maxHostCount = 5
+const maxHostCount = 6
 
 // network delivers in order, as TCP does, unless a fault makes it lose, repeat or delay messages.
 type network struct {

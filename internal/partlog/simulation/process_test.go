@@ -68,8 +68,11 @@ func (h *host) start() {
 		isWatching: map[string]bool{}, broadcastRevisions: map[string]int64{}, keyRevisions: map[string]int64{},
 		clockRate: 0.9 + 0.2*w.random.Float64(), wallOffset: time.Duration(w.random.IntN(2000)-1000) * time.Second,
 	}
+	if h.identity.BootID == 0 {
+		p.startedAt -= time.Minute // A process that has just started is no arbiter, and most runs are short.
+	}
 	var err error
-	p.store, err = store.Open(h.fileSystem, 0)
+	p.store, err = store.Open(h.fileSystem, p.Uptime())
 	if err != nil { // A flipped bit can make a file look like a later version's. The operator replaces the disk.
 		h.fileSystem = storetest.NewFileSystem()
 		w.require(w.hasLostData, "an undamaged store did not open: %v", err)

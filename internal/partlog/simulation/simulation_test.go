@@ -77,7 +77,7 @@ var requiredOutcomes = []string{
 	"takeover: encoder", "takeover: abandoned", "takeover: handover", "takeover: stores", "takeover that commits copies",
 	"abandoned timeline", "abandoned timeline whose writer still runs", "released timeline", "recreated channel",
 	"raised sequence limit", "swap applied after its timeout", "confirmed barrier", "history check", "damaged file",
-	"ended watch", "proven absence", "dropped member", "swap for a revoked key", "session of an ended broadcast",
+	"ended watch", "proven absence", "dropped member", "required store", "swap for a revoked key", "session of an ended broadcast",
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {

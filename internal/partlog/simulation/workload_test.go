@@ -32,11 +32,7 @@ func (c *channel) startWorkload() {
 		w.schedule(w.drawDuration(10*time.Millisecond, 200*time.Millisecond), runEncoder)
 	}
 	runEdge = func() {
-		for _, h := range w.hosts {
-			if p := h.process; p != nil && !p.isPaused && (len(p.writers) > 0 || w.drawEvent(0.1)) {
-				p.node.Confirm(c.name, c.startBarrierCheck())
-			}
-		}
+		c.startBarriers()
 		w.schedule(w.drawDuration(30*time.Millisecond, 500*time.Millisecond), runEdge)
 	}
 	w.schedule(20*time.Millisecond, runEncoder)
@@ -46,6 +42,14 @@ func (c *channel) startWorkload() {
 	}
 	for range w.random.IntN(4) {
 		w.schedule(time.Duration(w.random.Int64N(int64(w.faultsEndedAt))), func() { c.keyRevision++ })
+	}
+}
+
+func (c *channel) startBarriers() {
+	for _, h := range c.world.hosts {
+		if p := h.process; p != nil && !p.isPaused && (len(p.writers) > 0 || c.world.drawEvent(0.1)) {
+			p.node.Confirm(c.name, c.startBarrierCheck())
+		}
 	}
 }
 

@@ -60,7 +60,7 @@ func newWorld(seed uint64) *world {
 	if w.drawEvent(0.12) {
 		w.faultsEndedAt = w.drawDuration(12*time.Second, 25*time.Second)
 	}
-	for index := range 3 + w.random.IntN(3) {
+	for index := range 3 + w.random.IntN(maxHostCount-2) {
 		// From the fourth on, a node may share the machine of the first.
 		machineIndex := index
 		if index >= 3 && w.drawEvent(0.3) {

@@ -1,0 +1,158 @@
+package partlog
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/cluster/topology"
+)
+
+// A takeover that reaches only one of three members starts a new timeline. The other two may be cut off and running, so
+// the writer holds a lease, and the takeover waits for it to expire.
+//
+// The lease lasts for leaseDuration after the writer's last evidence that no takeover has begun: a confirmation from
+// etcd, or from all members. A generation may also name arbiters, which are origins that store nothing for it. Its
+// writer then passes barriers only for arbitratedLeaseDuration after that evidence, or after a grant from half of the
+// arbiters. A takeover that has stopped the grants at the others waits for just that time. See journal/fencing.md.
+
+// maxArbiterCount leaves both the writer and a takeover their quorum after the loss of one zone.
+const maxArbiterCount = 3
+
+func calculateGrantQuorum(arbiterCount int) int { return (arbiterCount + 1) / 2 }
+
+// calculateRevocationQuorum returns the number of arbiters without which the others form no quorum for a grant.
+func calculateRevocationQuorum(arbiterCount int) int {
+	return arbiterCount - calculateGrantQuorum(arbiterCount) + 1
+}
+
+// calculateFenceDelay returns the time in which a lease of the given duration expires, on any node's clock.
+func calculateFenceDelay(duration time.Duration) time.Duration { return duration * 5 / 4 }
+
+// lease is the writer's side.
+type lease struct {
+	// leaseStart is the last time at which no takeover can have started its fence delay.
+	leaseStart time.Duration
+	arbiters   []string
+	// grantTimes holds, for each arbiter, when the last request that it granted was sent.
+	grantTimes [maxArbiterCount]time.Duration
+}
+
+func (w *Writer) updateLeaseStart() {
+	if w.isFrozen() {
+		return
+	}
+	if !w.channel.state.IsClosing {
+		w.leaseStart = max(w.leaseStart, w.channel.confirmationTime())
+	}
+	allConfirmedAt := w.followers[0].confirmed.SentAt
+	for _, f := range w.followers {
+		allConfirmedAt = min(allConfirmedAt, f.confirmed.SentAt)
+	}
+	// A dropped follower is a member until etcd knows, and a member forgets its seal after StateRetention.
+	if len(w.followers) == len(w.channel.state.Members) && allConfirmedAt-w.leaseStart < StateRetention/2 {
+		w.leaseStart = max(w.leaseStart, allConfirmedAt)
+	}
+}
+
+// findLeaseEnd returns the time from which the writer may not confirm a barrier.
+func (w *Writer) findLeaseEnd() time.Duration {
+	end := w.leaseStart + leaseDuration
+	if len(w.arbiters) == 0 {
+		return end
+	}
+	sorted := w.grantTimes
+	slices.Sort(sorted[:])
+	grantedAt := sorted[maxArbiterCount-calculateGrantQuorum(len(w.arbiters))]
+	return min(end, max(w.leaseStart, grantedAt)+arbitratedLeaseDuration)
+}
+
+// renewLease asks etcd and the arbiters, but only while a member is silent.
+func (w *Writer) renewLease() {
+	now := w.node.readClock()
+	if now-w.leaseStart < suspicionTimeout {
+		return
+	}
+	w.node.environment.RequestStateConfirmation()
+	for _, name := range w.arbiters {
+		w.node.send(name, &Message{Type: TypeLeaseRequest, Key: w.key, Probe: Probe{SentAt: now}})
+	}
+}
+
+func (w *Writer) handleLeaseGrant(message *Message) {
+	if index := slices.Index(w.arbiters, message.Sender.Name); index >= 0 {
+		w.grantTimes[index] = max(w.grantTimes[index], message.Probe.SentAt)
+		w.answerBarriers()
+	}
+}
+
+// handleLeaseRequest grants nothing after a start, until the leases that an earlier process may have revoked have expired.
+func (n *Node) handleLeaseRequest(request *Message) {
+	c := n.channelsByName[request.Key.Channel]
+	isRevoked := c != nil && request.Key.Generation <= c.revokedGeneration
+	if !isRevoked && n.environment.Uptime() > calculateFenceDelay(leaseDuration) {
+		n.reply(request, &Message{Type: TypeLeaseGrant, Probe: request.Probe})
+	}
+}
+
+func (c *channel) handleLeaseRevocation(request *Message) {
+	c.revokedGeneration = max(c.revokedGeneration, request.Key.Generation)
+	c.node.reply(request, &Message{Type: TypeLeaseRevoked})
+}
+
+// leaseRevocation is a takeover's side.
+type leaseRevocation struct {
+	revokedArbiters []string
+	// revokedAt is when they became a quorum, or 0.
+	revokedAt time.Duration
+}
+
+func (t *takeover) revokeLease() {
+	for _, name := range t.channel.state.Arbiters {
+		if !slices.Contains(t.revokedArbiters, name) {
+			t.node.send(name, &Message{Type: TypeLeaseRevocation, Key: t.key})
+		}
+	}
+}
+
+func (t *takeover) handleLeaseRevoked(arbiterName string) {
+	if slices.Contains(t.revokedArbiters, arbiterName) {
+		return
+	}
+	if t.revokedArbiters = append(t.revokedArbiters, arbiterName); len(t.revokedArbiters) == calculateRevocationQuorum(len(t.channel.state.Arbiters)) {
+		t.revokedAt = t.node.readClock()
+	}
+}
+
+// isLeaseExpired may be called once a member has reported.
+func (t *takeover) isLeaseExpired() bool {
+	now := t.node.readClock()
+	return now-t.firstReportAt >= calculateFenceDelay(t.channel.state.LeaseDuration) ||
+		t.revokedAt != 0 && now-max(t.firstReportAt, t.revokedAt) >= calculateFenceDelay(arbitratedLeaseDuration)
+}
+
+// selectArbiters returns responsive peers that are not members, spread over the zones. Two members need none, because
+// each of them alone can stop the writer.
+func (n *Node) selectArbiters(members []Member) (names []string) {
+	if len(members) < storeCount {
+		return nil
+	}
+	eligible := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
+		return !n.isResponsive(p) || slices.ContainsFunc(members, p.member().isSameProcess)
+	})
+	eligible = topology.InterleaveZones(eligible, func(p *peer) string { return p.Zone })
+	for _, p := range eligible[:min(len(eligible), maxArbiterCount)] {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+// needsNewArbiters reports whether a takeover would find no quorum of state's arbiters, and others are available.
+func (n *Node) needsNewArbiters(state State) bool {
+	knownCount := 0
+	for _, name := range state.Arbiters {
+		if n.peersByName[name] != nil {
+			knownCount++
+		}
+	}
+	return knownCount < calculateRevocationQuorum(len(state.Arbiters)) && len(n.selectArbiters(state.Members)) > 0
+}
