@@ -42,7 +42,7 @@ func TestRollingUpgrade(t *testing.T) {
 		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_DIRECT_EDGE_LIMIT=0"} },
 	})
 	upgrade := startRollingUpgrade(t, cluster, releasedExecutable)
-	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleIngest, topology.RoleControl} {
+	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleControl, topology.RoleIngest} {
 		for _, node := range cluster.ListNodes(role) {
 			upgrade.upgradeNode(t, node)
 			if node.Name == "origin-1" {

@@ -282,7 +282,7 @@ func TestChannelIsDescribedFromReportsAndDuringAnEtcdOutage(t *testing.T) {
 		f.reports[name] = &status.Report{Channels: map[string]status.Channel{"shop": {ViewerCount: 20}, "other": {ViewerCount: 1}}}
 	}
 	assert.NoError(t, testutil.CollectAndCompare(clusterCollector{f.API}, strings.NewReader(`
-# HELP vaselka_cluster_under_replicated_channels Live channels with fewer than three running stores.
+# HELP vaselka_cluster_under_replicated_channels Live channels with fewer than three running stores, or in fewer zones than they could be.
 # TYPE vaselka_cluster_under_replicated_channels gauge
 vaselka_cluster_under_replicated_channels 1
 `), "vaselka_cluster_under_replicated_channels"))
@@ -297,6 +297,21 @@ vaselka_cluster_under_replicated_channels 1
 	assert.Len(t, channel.Tree, 3)
 	_, err = f.client.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "new"})
 	assertStatus(t, http.StatusServiceUnavailable, err)
+}
+
+func TestChannelWithTwoStoresInOneZoneIsUnderReplicated(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var state partlog.State
+	for _, name := range []string{"a1", "a2", "b1"} {
+		node := topology.Node{Name: name, Role: topology.RoleOrigin, Zone: name[:1]}
+		metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), node).Run)
+		f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name})
+	}
+	waitUntil(t, func() bool { return !f.isUnderReplicated(state, 2) })
+	assert.True(t, f.isUnderReplicated(state, 3))
+	delete(f.reports, "a2")
+	assert.True(t, f.isUnderReplicated(state, 2))
 }
 
 func TestOnlyAnUnregisteredStoreCanBeRemoved(t *testing.T) {

@@ -6,13 +6,14 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog"
 )
 
 var (
 	channelsDescription = prometheus.NewDesc("vaselka_cluster_channels",
 		"Channels by health: offline, ok, host, cluster or network.", []string{"health"}, nil)
 	underReplicatedDescription = prometheus.NewDesc("vaselka_cluster_under_replicated_channels",
-		"Live channels with fewer than three running stores.", nil, nil)
+		"Live channels with fewer than three running stores, or in fewer zones than they could be.", nil, nil)
 	nodesDescription = prometheus.NewDesc("vaselka_cluster_nodes",
 		"Nodes by state: up, draining, unreachable or down.", []string{"role", "state"}, nil)
 	unstartedDescription = prometheus.NewDesc("vaselka_cluster_unstarted_viewers", "Viewers that joined over 2 s ago and report no picture.", nil, nil)
@@ -39,7 +40,10 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	channelCounts := map[admin.HealthState]float64{
 		admin.HealthOffline: 0, admin.HealthOK: 0, admin.HealthHost: 0, admin.HealthCluster: 0, admin.HealthNetwork: 0,
 	}
-	underReplicatedCount := 0.0
+	underReplicatedCount, originZones := 0.0, map[string]bool{}
+	for _, node := range c.api.Directory.ListNodes(topology.RoleOrigin) {
+		originZones[node.Zone] = true
+	}
 	var total status.Audience
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
@@ -47,13 +51,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		channelCounts[c.api.diagnoseHealth(entry.Key, state, trees[entry.Key]).State]++
 		audience, _ := sumAudience(trees[entry.Key])
 		total.Add(audience)
-		runningCount := 0
-		for _, member := range state.Members {
-			if node, _ := c.api.Directory.FindNode(member.Name); node.BootID == member.BootID {
-				runningCount++
-			}
-		}
-		if state.IsLive() && runningCount < 3 {
+		if state.IsLive() && c.api.isUnderReplicated(state, len(originZones)) {
 			underReplicatedCount++
 		}
 	}
@@ -81,4 +79,17 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge(viewersDescription, float64(viewerCount))
 	sendGauge(capacityDescription, float64(capacity))
+}
+
+// isUnderReplicated counts a store only while it reports, because its registration outlasts it by seconds.
+func (a *API) isUnderReplicated(state partlog.State, originZoneCount int) bool {
+	const expectedCount = 3
+	runningCount, zones := 0, map[string]bool{}
+	for _, member := range state.Members {
+		if node, _ := a.Directory.FindNode(member.Name); node.BootID == member.BootID && a.GetReport(member.Name) != nil {
+			runningCount++
+			zones[node.Zone] = true
+		}
+	}
+	return runningCount < expectedCount || len(zones) < min(expectedCount, originZoneCount)
 }

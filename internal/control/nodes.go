@@ -43,6 +43,19 @@ func (a *API) describeNode(registration topology.Node) admin.Node {
 	return node
 }
 
+// ListRunningNodes is a metadata.RunningNodes.
+func (a *API) ListRunningNodes(role topology.Role, isSelected func(topology.Node) bool) (running []topology.Node) {
+	for _, node := range a.Directory.ListNodes(role) {
+		if node.IsDraining || !isSelected(node) {
+			continue
+		}
+		if report := a.GetReport(node.Name); report != nil && report.BootID == node.BootID {
+			running = append(running, node)
+		}
+	}
+	return running
+}
+
 // removeNode records that a node is permanently lost. Doing so for a running origin would defeat the fencing of its
 // writers, so a registered node is refused.
 func (a *API) removeNode(request *http.Request) error {

@@ -75,7 +75,7 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addTask(api.TrackHosts)
 	node.mux.Handle("/v1/", api)
 	web.RegisterClusterPage(node.mux)
-	return errors.Join(r.setUpWebhooks(node, states), r.setUpEtcd(node))
+	return errors.Join(r.setUpWebhooks(node, states), r.setUpEtcd(node, api.ListRunningNodes))
 }
 
 func (r *controlRole) setUpWebhooks(node *Node, states *replication.States) (err error) {
@@ -100,7 +100,7 @@ func (r *controlRole) setUpWebhooks(node *Node, states *replication.States) (err
 	return nil
 }
 
-func (r *controlRole) setUpEtcd(node *Node) error {
+func (r *controlRole) setUpEtcd(node *Node, listRunning metadata.RunningNodes) error {
 	if r.isEtcdExternal {
 		node.tasks = append(node.tasks, node.etcd.CheckVersion)
 		return nil
@@ -112,7 +112,7 @@ func (r *controlRole) setUpEtcd(node *Node) error {
 	config := etcdserver.Config{
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
-		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(), Logger: node.logger,
+		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(listRunning), Logger: node.logger,
 	}
 	// etcd registers its own metrics globally.
 	node.metrics = prometheus.Gatherers{node.registry, prometheus.GathererFunc(etcdserver.GatherMetrics)}

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
-	"math/rand/v2"
 	"net/http"
 	"os"
 	"slices"
@@ -63,7 +61,7 @@ type Node struct {
 	metrics       prometheus.Gatherer
 	tasks         []func(context.Context) error
 	statusSources []status.Source
-	caches        etcdCaches
+	caches        []etcdCache
 	// loadSteps must complete before the node registers and accepts work.
 	loadSteps []func(context.Context) error
 	// drainSteps run in order after the node has been marked as draining.
@@ -128,7 +126,7 @@ func (n *Node) setUp() (err error) {
 		return err
 	}
 	n.logger = config.newLogger(os.Stderr)
-	n.self.Name, n.self.BootID = config.name, rand.Uint64()
+	n.self.Name = config.name
 	n.self.Zone, n.self.Machine, n.self.Location = config.zone, config.machine, config.location
 	n.registry = prometheus.NewRegistry()
 	if n.authorizer, err = access.NewAuthorizer(config.certificateDirectory, n.self.Role, n.logger, n.registry); err != nil {
@@ -145,7 +143,7 @@ func (n *Node) setUp() (err error) {
 	if err := n.role.setUp(n); err != nil {
 		return err
 	}
-	n.tasks = append(n.tasks, status.NewService(n.peerServer, append(n.statusSources, n.caches)...).Run)
+	n.tasks = append(n.tasks, status.NewService(n.peerServer, append(n.statusSources, n)...).Run)
 	return access.CheckServices(n.self.Role, n.peerServer.ListServices())
 }
 
@@ -160,6 +158,7 @@ func (n *Node) connectToEtcd() (err error) {
 	if n.etcd, err = metadata.NewClient(config.etcdAddresses, tlsConfig, n.logger); err != nil {
 		return fmt.Errorf("--etcd: %w", err)
 	}
+	n.self.BootID = n.etcd.BootID()
 	n.closeSteps = append(n.closeSteps, n.etcd.Close)
 	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin || n.self.Role == topology.RoleIngest {
 		n.directory = metadata.NewUpstreamDirectory(n.etcd)
@@ -185,12 +184,10 @@ type etcdCache interface {
 	Revision() int64
 }
 
-// etcdCaches is the status.Source of a node's caches, of which the directory is one.
-type etcdCaches []etcdCache
-
-func (c etcdCaches) FillReport(report *status.Report) {
-	report.CacheRevision = math.MaxInt64
-	for _, cache := range c {
+// FillReport implements status.Source.
+func (n *Node) FillReport(report *status.Report) {
+	report.BootID, report.CacheRevision = n.self.BootID, n.directory.Revision()
+	for _, cache := range n.caches {
 		report.CacheRevision = min(report.CacheRevision, cache.Revision())
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -29,6 +31,8 @@ import (
 
 var logger = slog.New(slog.DiscardHandler)
 
+func listNoNodes(topology.Role, func(topology.Node) bool) []topology.Node { return nil }
+
 func newAuthorizers(t testing.TB) map[topology.Role]*Authorizer {
 	directory, authorizers := t.TempDir(), map[topology.Role]*Authorizer{}
 	require.NoError(t, pki.WriteDirectory(directory, nil))
@@ -45,7 +49,7 @@ func startEtcd(t *testing.T, authorizers map[topology.Role]*Authorizer) string {
 	const anyPort = etcdserver.AnyLoopbackPort
 	server, err := etcdserver.Start(etcdserver.Config{
 		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
-		Certificate: authorizers[control].Files, Interceptors: authorizers[control].NewEtcdInterceptors(), Logger: logger,
+		Certificate: authorizers[control].Files, Interceptors: authorizers[control].NewEtcdInterceptors(listNoNodes), Logger: logger,
 	})
 	require.NoError(t, err)
 	t.Cleanup(server.Close)
@@ -113,6 +117,7 @@ func TestEdgeInEtcd(t *testing.T) {
 		{denied, "KV/Txn", buildDeletion("nodes/other/router", nil)},
 		{denied, "KV/Txn", buildDeletion("roster/origin/origin", nil)},
 		{denied, "KV/Txn", buildDeletion("roster/edge/", noBound)},
+		{denied, "KV/Txn", buildDeletion("roster/edge/", buildKey("roster/edge0"))},
 		{ok, "KV/Txn", buildDeletion("roster/edge/edge", nil)},
 		{ok, "KV/Txn", buildRegistration("nodes/other", "edge-2", edge, ownLeaseID)},
 		{denied, "KV/Txn", buildRegistration("nodes/other", "edge-2", edge, 0)},
@@ -139,6 +144,28 @@ func TestEdgeInEtcd(t *testing.T) {
 		err = stream.RecvMsg(new(emptypb.Empty))
 		assert.Equal(t, test.expected, status.Code(err), "%s %.200v: %v", test.method, test.request, err)
 	}
+}
+
+func TestWritesAreLimitedPerNodeAndPerAddress(t *testing.T) {
+	limiter, start := &newAuthorizers(t)[control].writeLimiter, time.Now()
+	address, otherAddress := "127.0.0.2", "127.0.0.3"
+	// measureFlood tries a write every millisecond for 100 s.
+	measureFlood := func(formatName func(index int) string) (admittedSize int) {
+		for index := range 100_000 {
+			start = start.Add(time.Millisecond)
+			request := buildRegistration("roster/edge", formatName(index), edge, 0)
+			if limiter.admitWrite(edge, address, request, start) == nil {
+				admittedSize += metadata.MeasureWrite(request)
+			}
+		}
+		return admittedSize
+	}
+	neighbour := buildRegistration("roster/edge", "neighbour", edge, 0)
+	assert.Less(t, measureFlood(func(int) string { return "edge" }), 100<<10)
+	assert.NoError(t, limiter.admitWrite(edge, address, neighbour, start))
+	assert.Less(t, measureFlood(strconv.Itoa), 9<<20)
+	assert.NoError(t, limiter.admitWrite(edge, otherAddress, neighbour, start))
+	assert.Less(t, len(limiter.buckets), 2000)
 }
 
 func TestBothEndsOfAPeerConnectionApplyThePolicy(t *testing.T) {
@@ -180,7 +207,7 @@ func TestCertificateOfAnotherRoleIsRefusedAtStart(t *testing.T) {
 func BenchmarkAuthorizeRead(b *testing.B) {
 	authorizers := newAuthorizers(b)
 	state := tls.ConnectionState{PeerCertificates: []*x509.Certificate{authorizers[edge].tlsConfig.Certificates[0].Leaf}}
-	ctx := peer.NewContext(b.Context(), &peer.Peer{AuthInfo: credentials.TLSInfo{State: state}})
+	ctx := peer.NewContext(b.Context(), &peer.Peer{Addr: new(net.TCPAddr), AuthInfo: credentials.TLSInfo{State: state}})
 	request := &pb.RangeRequest{Key: buildKey("catalog/"), RangeEnd: buildKey("catalog0")}
 	for b.Loop() {
 		if err := authorizers[control].authorizeEtcdRequest(ctx, request, nil); err != nil {

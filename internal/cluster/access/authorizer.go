@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 )
@@ -24,12 +25,16 @@ type Authorizer struct {
 	tlsConfig  *tls.Config
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
-	denials    prometheus.Counter
+	// These apply to the requests to an embedded etcd member.
+	listRunning  metadata.RunningNodes
+	writeLimiter writeLimiter
+	denials      prometheus.Counter
 }
 
 // NewAuthorizer loads the certificate of role from directory. registerer may be nil.
 func NewAuthorizer(directory string, role topology.Role, logger *slog.Logger, registerer prometheus.Registerer) (*Authorizer, error) {
 	a := &Authorizer{Files: pki.GetRoleFiles(directory, role), role: role, logger: logger, logLimiter: rate.Sometimes{First: 10, Interval: time.Second}}
+	a.writeLimiter.buckets = map[bucketKey]*rate.Limiter{}
 	var err error
 	if a.tlsConfig, err = pki.LoadNodeConfig(a.Files); err != nil {
 		return nil, err

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -33,7 +35,8 @@ func (a *Authorizer) NewEtcdClientConfig() *tls.Config {
 
 // NewEtcdInterceptors returns the options that make an embedded member authorize each request. Responses, and so
 // watch events, pass no check. See journal/role-certificates.md.
-func (a *Authorizer) NewEtcdInterceptors() []grpc.ServerOption {
+func (a *Authorizer) NewEtcdInterceptors(listRunning metadata.RunningNodes) []grpc.ServerOption {
+	a.listRunning = listRunning
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 			store, _ := info.Server.(etcdserverpb.KVServer) // Only a transaction needs it.
@@ -66,7 +69,7 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 	var storeError error
 	denial := a.authorizeCertificate(certificate, func(role topology.Role) (err error) {
 		if role != control {
-			err = policy[role].Authorize(ctx, role, request, store)
+			err = a.authorizeRole(ctx, role, request, store)
 		}
 		if errors.Is(err, metadata.ErrUnavailable) {
 			storeError, err = status.Error(codes.Unavailable, err.Error()), nil
@@ -77,4 +80,16 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 		return status.Error(codes.PermissionDenied, denial.Error())
 	}
 	return storeError
+}
+
+func (a *Authorizer) authorizeRole(ctx context.Context, role topology.Role, request any, store etcdserverpb.KVServer) error {
+	if err := policy[role].Authorize(ctx, role, request, store); err != nil {
+		return err
+	}
+	if err := a.listRunning.AuthorizeOwner(ctx, role, request); err != nil {
+		return err
+	}
+	client, _ := peer.FromContext(ctx)
+	address, _, _ := net.SplitHostPort(client.Addr.String()) // The listener is TCP.
+	return a.writeLimiter.admitWrite(role, address, request, time.Now())
 }

@@ -42,6 +42,7 @@ type Client struct {
 	preferredIndex atomic.Int32
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
 	smoothedLatency atomic.Int64
+	secret          processSecret
 	logger          *slog.Logger
 }
 
@@ -60,11 +61,12 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of etcd addresses is empty")
 	}
-	client := &Client{logger: logger}
+	client := &Client{secret: processSecret(GenerateSecret()), logger: logger}
 	client.preferredIndex.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
 		connection, err := grpc.NewClient("passthrough:///"+address,
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
+			grpc.WithPerRPCCredentials(client.secret),
 			grpc.WithNoProxy(),
 			grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: requestTimeout}),

@@ -4,7 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 
@@ -14,17 +14,63 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-const (
-	maxRegistrationSize = 8 << 10
-	leaseTagMask        = 0xff
-)
+const maxRegistrationSize = 2 << 10
 
-// leaseTags are the low bits of lease IDs. They show whose lease a request names, without a read.
-var leaseTags = map[topology.Role]int64{
-	topology.RoleControl: 1, topology.RoleIngest: 2, topology.RoleOrigin: 3, topology.RoleRelay: 4, topology.RoleEdge: 5, topology.RoleRouter: 6,
+// RunningNodes returns the selected nodes of a role that are known to be running, and are not draining.
+type RunningNodes func(role topology.Role, isSelected func(topology.Node) bool) []topology.Node
+
+// AuthorizeOwner returns an error if a request of role would replace or remove the registration of another process
+// that is running.
+func (listRunning RunningNodes) AuthorizeOwner(ctx context.Context, role topology.Role, request any) error {
+	names := ListWrittenNodeNames(role, request)
+	revocation, isRevocation := request.(*etcdserverpb.LeaseRevokeRequest)
+	if len(names) == 0 && !isRevocation {
+		return nil
+	}
+	for _, node := range listRunning(role, func(node topology.Node) bool {
+		return slices.Contains(names, node.Name) || revocation.GetID() == deriveLeaseID(role, node.BootID)
+	}) {
+		if !isSentBy(ctx, node) {
+			return fmt.Errorf("the %s %q is running at %s, and only that process may change its registration", role, node.Name, node.PeerAddress)
+		}
+	}
+	return nil
 }
 
-func generateLeaseID(role topology.Role) int64 { return rand.Int64()&^leaseTagMask | leaseTags[role] }
+// ListWrittenNodeNames returns the names of the nodes of role whose registration or roster key a request writes.
+func ListWrittenNodeNames(role topology.Role, request any) (names []string) {
+	for _, key := range listWrittenKeys(request) {
+		if isInTables(key, nil, selectNodeTable(role), selectRosterTable(role)) {
+			names = append(names, path.Base(string(key)))
+		}
+	}
+	return names
+}
+
+// MeasureWrite returns about how many bytes a request adds to etcd's history, which is 0 for one that only reads.
+func MeasureWrite(request any) int {
+	const overhead = 128
+	switch request.(type) {
+	case *etcdserverpb.LeaseGrantRequest, *etcdserverpb.LeaseRevokeRequest:
+		return overhead
+	}
+	if keyCount := len(listWrittenKeys(request)); keyCount > 0 {
+		return keyCount*overhead + proto.Size(request.(proto.Message))
+	}
+	return 0
+}
+
+func listWrittenKeys(request any) (keys [][]byte) {
+	transaction, _ := request.(*etcdserverpb.TxnRequest)
+	for _, operation := range slices.Concat(transaction.GetSuccess(), transaction.GetFailure()) {
+		if put := operation.GetRequestPut(); put != nil {
+			keys = append(keys, put.Key)
+		} else if deletion := operation.GetRequestDeleteRange(); deletion != nil {
+			keys = append(keys, deletion.Key)
+		}
+	}
+	return keys
+}
 
 // Permissions names the tables that a role may read, and those that it may read and write.
 type Permissions struct {
@@ -79,7 +125,8 @@ func (p Permissions) authorizeTransaction(ctx context.Context, role topology.Rol
 				err = fmt.Errorf("the role %s may not write the etcd key %.200q", role, put.Key)
 			}
 		case deletion != nil:
-			if !isInTables(deletion.Key, deletion.RangeEnd, p.WriteTables...) && !isInTables(deletion.Key, deletion.RangeEnd, selectRosterTable(role)) {
+			isRosterKey := len(deletion.RangeEnd) == 0 && isInTables(deletion.Key, nil, selectRosterTable(role))
+			if !isRosterKey && !isInTables(deletion.Key, deletion.RangeEnd, p.WriteTables...) {
 				err = fmt.Errorf("the role %s may not delete the etcd key %.200q", role, deletion.Key)
 			}
 		default:

@@ -2,11 +2,13 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -37,7 +39,8 @@ type Registration struct {
 	verifiedAt time.Time
 }
 
-// NewRegistration returns the registration of node. It takes effect in Run, and replaces any of the same name.
+// NewRegistration returns the registration of node. It takes effect in Run, and replaces that of a
+// stopped or draining node of the same name. A client can hold one registration.
 func NewRegistration(client *Client, node topology.Node) *Registration {
 	return &Registration{client: client, node: node}
 }
@@ -94,13 +97,11 @@ func (r *Registration) refresh(ctx context.Context) error {
 		}
 	}
 	if r.leaseID == 0 {
-		response, _, err := callMembers(ctx, r.client, func(ctx context.Context, member *member) (*etcdserverpb.LeaseGrantResponse, error) {
-			return member.LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{ID: generateLeaseID(r.node.Role), TTL: int64(leaseDuration.Seconds())})
-		})
-		if err != nil {
+		leaseID := deriveLeaseID(r.node.Role, r.client.BootID())
+		if err := r.client.grantLease(ctx, leaseID); err != nil {
 			return err
 		}
-		r.leaseID, r.isWritten = response.ID, false
+		r.leaseID, r.isWritten = leaseID, false
 	}
 	if r.isWritten && time.Since(r.verifiedAt) < verificationInterval {
 		return nil
@@ -128,6 +129,17 @@ func (r *Registration) writeNode(ctx context.Context) error {
 		entry, r.isWritten, err = table.swapValue(ctx, r.node.Name, r.node, r.leaseID, table.buildTransaction(r.node.Name, entry.Revision, []Clause{rosterWrite}))
 	}
 	r.wasWritten.CompareAndSwap(false, r.isWritten)
+	return err
+}
+
+func (c *Client) grantLease(ctx context.Context, leaseID int64) error {
+	_, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (struct{}, error) {
+		_, err := member.LeaseGrant(ctx, &etcdserverpb.LeaseGrantRequest{ID: leaseID, TTL: int64(leaseDuration.Seconds())})
+		if errors.Is(err, rpctypes.ErrGRPCLeaseExist) { // An earlier attempt has succeeded.
+			err = nil
+		}
+		return struct{}{}, err
+	})
 	return err
 }
 

@@ -13,6 +13,8 @@ type Report struct {
 	IsMemoryFull bool `json:"memory_full,omitempty"`
 	// DiskFault completes "the disk ..." if an origin's last write failed.
 	DiskFault string `json:"disk_fault,omitempty"`
+	// BootID is that of the reporting process, which may not have registered yet.
+	BootID uint64 `json:"boot_id,string"`
 	// CacheRevision is an etcd revision up to which all of the node's caches reflect every write.
 	CacheRevision int64 `json:"cache_revision,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
