@@ -38,6 +38,21 @@ func listPictureChecksums(t *testing.T, movie []byte) []string {
 	return pictureChecksumPattern.FindAllString(string(pipeThroughFFmpeg(t, arguments, movie)), -1)
 }
 
+// countPrimaryPictures finds pictures as H.264 section 7.4.1.2.4 does: by slice headers that differ from the previous one.
+func countPrimaryPictures(t *testing.T, movie []byte) int {
+	fieldPattern := regexp.MustCompile(` (nal_ref_idc|nal_unit_type|pic_parameter_set_id|frame_num|idr_pic_id|\w*pic_order_cnt\w*) +\d+`)
+	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields("-nostats -i - -c copy -bsf:v trace_headers -f null -")...)
+	command.Stdin = bytes.NewReader(movie)
+	trace, err := command.CombinedOutput()
+	require.NoError(t, err)
+	var identities []string
+	for _, rest := range strings.Split(string(trace), "Slice Header")[1:] {
+		header, _, _ := strings.Cut(rest, "slice_qp_delta")
+		identities = append(identities, strings.Join(fieldPattern.FindAllString(header, -1), ""))
+	}
+	return len(slices.Compact(identities))
+}
+
 // normalizeMovie passes the video of a fragmented MP4 stream through a normalizer and a muxer, without its durations as RTMP would.
 func normalizeMovie(t *testing.T, movie []byte) (normalized []byte) {
 	reader, err := fmp4.NewReader(bytes.NewReader(movie))
@@ -79,9 +94,11 @@ func TestSkipPicturesChangeNoOtherPicture(t *testing.T) {
 	} {
 		t.Run(options, func(t *testing.T) {
 			movie := pipeThroughFFmpeg(t, source+options+" -f mp4 -movflags empty_moov+frag_keyframe -", nil)
-			expected, actual := listPictureChecksums(t, movie), listPictureChecksums(t, normalizeMovie(t, movie))
+			normalized := normalizeMovie(t, movie)
+			expected, actual := listPictureChecksums(t, movie), listPictureChecksums(t, normalized)
 			require.Greater(t, len(actual), len(expected)*11/10)
 			require.Equal(t, expected, slices.Compact(actual))
+			require.Equal(t, len(actual), countPrimaryPictures(t, normalized))
 		})
 	}
 }

@@ -7,14 +7,14 @@ import (
 )
 
 const (
-	// grayPictureSetID is the ID of the PPS that a gray picture brings. Encoders number theirs from 0.
-	grayPictureSetID = 31
+	// generatedPictureSetID is the lowest ID of a PPS that a generated picture brings. Encoders number theirs from 0.
+	generatedPictureSetID = 31
 	// referenceUnitFlags is nal_ref_idc 3.
 	referenceUnitFlags = 0x60
 )
 
-// BuildGrayPicture returns a mid-gray IDR access unit for the given SPS. It has its own CAVLC PPS, which every profile
-// allows. Consecutive pictures need different values of pictureID.
+// BuildGrayPicture returns a mid-gray IDR access unit for the given SPS.
+// Consecutive pictures need different values of pictureID.
 func BuildGrayPicture(spsUnit []byte, pictureID int) ([]byte, error) {
 	sps := new(SPS)
 	if err := sps.Unmarshal(spsUnit); err != nil {
@@ -25,12 +25,13 @@ func BuildGrayPicture(spsUnit []byte, pictureID int) ([]byte, error) {
 		max(sps.frameNumberBitCount(), sps.orderCountBitCount()) > maxCounterBitCount {
 		return nil, errors.New("the H.264 SPS is not that of progressive 4:2:0 video")
 	}
-	return AppendUnits(nil, buildGrayPPS(sps), buildGraySlice(sps, pictureID, macroblockCount)), nil
+	return AppendUnits(nil, buildPPS(generatedPictureSetID, sps), buildGraySlice(sps, pictureID, macroblockCount)), nil
 }
 
-func buildGrayPPS(sps *SPS) []byte {
+// buildPPS returns a CAVLC PPS, which every profile allows.
+func buildPPS(id int, sps *SPS) []byte {
 	writer := &BitWriter{Buffer: []byte{referenceUnitFlags | byte(h264.NALUTypePPS)}}
-	writer.WriteUnsigned(grayPictureSetID, int(sps.ID))
+	writer.WriteUnsigned(id, int(sps.ID))
 	writer.WriteBits(0, 2)        // CAVLC, and no order count for a bottom field
 	writer.WriteUnsigned(0, 0, 0) // one slice group, and one reference per list
 	writer.WriteBits(0, 3)        // no weighted prediction
@@ -43,7 +44,7 @@ func buildGraySlice(sps *SPS, pictureID, macroblockCount int) []byte {
 	// The macroblock is Intra 16x16 with DC prediction, no change of quantizer and no coefficient.
 	const sliceTypeI, macroblockCode, macroblockBitCount = 7, 0b00100_1_1_1, 8
 	writer := &BitWriter{Buffer: []byte{referenceUnitFlags | byte(h264.NALUTypeIDR)}}
-	writer.WriteUnsigned(0, sliceTypeI, grayPictureSetID)
+	writer.WriteUnsigned(0, sliceTypeI, generatedPictureSetID)
 	writer.WriteBits(0, sps.frameNumberBitCount())
 	writer.WriteUnsigned(pictureID)
 	if sps.PicOrderCntType == 0 {

@@ -27,14 +27,7 @@ func (s *SPS) orderCountBitCount() int  { return int(s.Log2MaxPicOrderCntLsbMinu
 type PPS struct {
 	Unit []byte
 
-	id, sequenceID        int
-	initialQuantizer      int
-	isCABAC               bool
-	hasBottomFieldOrder   bool
-	hasSliceGroups        bool
-	hasWeightedPrediction bool
-	hasDeblockingControl  bool
-	hasRedundantCount     bool
+	id, sequenceID int
 }
 
 // ParameterSets holds the newest parameter set of each ID, as a decoder does.
@@ -67,19 +60,6 @@ func (p *ParameterSets) Add(unit []byte) error {
 func (p *ParameterSets) addPPS(unit []byte) error {
 	reader := newBitReader(unit)
 	pps := &PPS{Unit: unit, id: reader.readUnsigned(), sequenceID: reader.readUnsigned()}
-	pps.isCABAC, pps.hasBottomFieldOrder = reader.readFlag(), reader.readFlag()
-	if pps.hasSliceGroups = reader.readUnsigned() > 0; !pps.hasSliceGroups {
-		reader.readUnsigned() // num_ref_idx_l0_default_active_minus1
-		reader.readUnsigned() // num_ref_idx_l1_default_active_minus1
-		pps.hasWeightedPrediction = reader.readFlag()
-		reader.readBits(2) // weighted_bipred_idc
-		pps.initialQuantizer = 26 + reader.readSigned()
-		reader.readSigned() // pic_init_qs_minus26
-		reader.readSigned() // chroma_qp_index_offset
-		pps.hasDeblockingControl = reader.readFlag()
-		reader.readFlag() // constrained_intra_pred_flag
-		pps.hasRedundantCount = reader.readFlag()
-	}
 	if reader.hasFailed || pps.id >= len(p.pictures) || pps.sequenceID >= len(p.sequences) {
 		return fmt.Errorf("H.264 PPS %.32x is malformed", unit)
 	}
