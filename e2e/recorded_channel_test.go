@@ -54,6 +54,7 @@ type recordedPart struct {
 	listedTime time.Time
 	// frames is empty for a gap.
 	frames []media.Frame
+	format media.Format
 }
 
 func recordChannel(t testing.TB, cluster *launcher.Cluster, name, rung string) *recordedChannel {
@@ -92,6 +93,7 @@ func (s *recordedChannel) recordNewParts(ctx context.Context, rung string) {
 			}
 			if reader, err := fmp4.NewReader(bytes.NewReader(append(fetchResource(segment.MapURI), fetchResource(part.URI)...))); err == nil {
 				part.frames, _ = reader.ReadFrames()
+				part.format = reader.Format()
 			}
 			if len(part.frames) == 0 && !part.IsGap {
 				return

@@ -1,0 +1,86 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/lab/network/trace"
+)
+
+// mobileLink changes its rate and its round trip each second, and loses packets.
+var mobileLink = trace.New("test", "mobile", []trace.Row{
+	{Duration: time.Second, Bandwidth: 3e6, RTT: 40 * time.Millisecond},
+	{Duration: time.Second, Bandwidth: 1.5e6, RTT: 70 * time.Millisecond, LossRate: 0.02},
+	{Duration: time.Second, Bandwidth: 0.8e6, RTT: 90 * time.Millisecond},
+	{Duration: time.Second, Bandwidth: 2e6, RTT: 50 * time.Millisecond, LossRate: 0.01},
+})
+
+// openPhoneViewer opens the watch page behind mobileLink, and samples the clock in its picture.
+func openPhoneViewer(t *testing.T, current *recordedChannel) *browser.Browser {
+	address, err := openShaper(t, false).Attach(shaper.PathConfig{Trace: mobileLink}).Translate(netip.MustParseAddrPort("127.0.0.1:0"))
+	require.NoError(t, err)
+	page, err := browser.Start(t.Context(), fmt.Sprint("--host-resolver-rules=MAP 127.0.0.1 ", address.Addr()))
+	require.NoError(t, err)
+	t.Cleanup(page.Close)
+	require.NoError(t, page.Navigate(t.Context(), current.cluster.PlaybackURL+"/watch/"+current.ChannelName))
+	waitForScript(t, page, `playback.state === "live"`)
+	require.NoError(t, page.Evaluate(t.Context(), clockReaderScript, nil))
+	return page
+}
+
+func TestPhoneToPhoneShowOutlivesFaults(t *testing.T) {
+	t.Parallel()
+	if !enterNetworkNamespace(t) {
+		return
+	}
+	current := recordHostedChannel(t, startCluster(t, configureIngestNodes(nil, nil)), "shop")
+	host := openPhoneHost(t, current, writeCameraFile(t, "-f lavfi -i testsrc2=size=320x180:rate=30:duration=2"), openShaper(t, true), mobileLink)
+	require.NoError(t, host.GoLive(t.Context()))
+	viewer := openPhoneViewer(t, current)
+	waitForRecovery := func() {
+		t.Helper()
+		waitForScript(t, viewer, fmt.Sprintf(`playback.state === "live" && Date.now() - 1000 * clockSamples.at(-1)?.Age > %d`, time.Now().Add(time.Second).UnixMilli()))
+		waitForHostState(t, host, "live")
+	}
+	injectFault := func(name string, inject func()) []recordedPart {
+		t.Helper()
+		start := len(current.listParts()) - 1
+		inject()
+		waitForRecovery()
+		parts := current.listParts()[start:]
+		longestInterval, gapDuration := measureInterruption(parts)
+		t.Logf("%s: parts %v apart, gaps %v", name, longestInterval, gapDuration)
+		return parts
+	}
+	waitForRecovery()
+
+	parts := injectFault("writer killed", current.findWriter(t).Kill)
+	for _, part := range parts {
+		require.False(t, part.IsGap || part.segment.DiscontinuityCount != parts[0].segment.DiscontinuityCount, "part %v follows a loss", part.position)
+	}
+	injectFault("address changed", func() { host.changeNetwork(t, mobileLink) })
+	injectFault("ingest node killed", current.findIngestNode(t).Kill)
+	injectFault("uplink congested", func() {
+		host.uplink.ReplayTrace(trace.New("test", "congested", []trace.Row{
+			{Duration: 4 * time.Second, Bandwidth: 20e3, RTT: 50 * time.Millisecond}, {Duration: time.Hour, Bandwidth: 2e6, RTT: 50 * time.Millisecond},
+		}), 0)
+		waitForText(t, host, "warning", "viewers see you late")
+	})
+	waitForScript(t, host, "warning.hidden")
+
+	pictures := decodePictures(t, current.listParts())
+	assert.True(t, slices.IsSortedFunc(pictures, func(first, second listedPicture) int { return first.captureTime.Compare(second.captureTime) }))
+	dateErrors := listDateErrors(pictures)
+	t.Logf("date error of %d pictures: median %v, most %v", len(pictures), dateErrors[len(dateErrors)/2], slices.Max(dateErrors))
+	assert.Less(t, dateErrors[len(dateErrors)/2], 50*time.Millisecond)
+}
