@@ -102,8 +102,10 @@ func openHostPage(t *testing.T, url string) *browser.Browser {
 }
 
 func testHostControls(t *testing.T, current *recordedChannel) {
-	page := openHostPage(t, current.formatHostURL())
-	waitForScript(t, page, "preview.videoWidth === 1280")
+	link := runVaselka(t, "channel", "add-key", current.ChannelName, "--host-link", "--admin-url", current.cluster.AdminURL,
+		"--admin-token-file", writeTemporaryFile(t, "token", current.cluster.AdminToken))
+	page := openHostPage(t, strings.TrimSpace(link))
+	waitForScript(t, page, "preview.videoWidth === 1280 && notice.hidden")
 	checkLayouts(t, page, "host-preview")
 	pressButton(t, page, "live")
 	waitForHostState(t, page, "live")

@@ -18,13 +18,7 @@ import (
 func newChannelCommand() *cobra.Command {
 	command, options := newAdminGroup("channel", "Manage channels, their stream keys and their broadcasts")
 	command.AddCommand(
-		adminCall[admin.IssuedKey]{
-			use: "create NAME", summary: "Create a channel and print its stream key", arguments: cobra.ExactArgs(1),
-			call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.IssuedKey, error) {
-				return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: arguments[0]})
-			},
-			print: printStreamKey,
-		}.buildCommand(options),
+		newCreateCommand(options),
 		newListCommand(options),
 		adminCall[admin.Channel]{
 			use: "show NAME", summary: "Show a channel's keys, stores and fan-out tree", arguments: cobra.ExactArgs(1),
@@ -42,8 +36,8 @@ func newChannelCommand() *cobra.Command {
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.DeleteChannel(ctx, arguments[0])
 			}),
-		newKeyCall("add-key NAME", "Print an additional stream key", false).buildCommand(options),
-		newKeyCall("rotate-key NAME", "Print a new stream key and revoke all others", true).buildCommand(options),
+		newKeyCommand(options, "add-key NAME", "Print an additional stream key", false),
+		newKeyCommand(options, "rotate-key NAME", "Print a new stream key and revoke all others", true),
 		newAdminAction(options, "revoke-key NAME KEY_ID", "Revoke a stream key, and end a broadcast that uses it", cobra.ExactArgs(2),
 			func(ctx context.Context, client *admin.Client, arguments []string) error {
 				return client.RevokeKey(ctx, arguments[0], arguments[1])
@@ -76,20 +70,6 @@ func newListCommand(options *adminOptions) *cobra.Command {
 	return command
 }
 
-func newKeyCall(use, summary string, revokesOthers bool) adminCall[admin.IssuedKey] {
-	return adminCall[admin.IssuedKey]{
-		use: use, summary: summary, arguments: cobra.ExactArgs(1),
-		call: func(ctx context.Context, client *admin.Client, arguments []string) (admin.IssuedKey, error) {
-			key, err := client.CreateKey(ctx, arguments[0], admin.CreateKeyRequest{RevokesOthers: revokesOthers})
-			if key.IsPending {
-				err = admin.ErrPending
-			}
-			return key, err
-		},
-		print: printStreamKey,
-	}
-}
-
 func newTokenCommand(options *adminOptions) *cobra.Command {
 	var lifetime time.Duration
 	command := adminCall[admin.Token]{
@@ -105,9 +85,6 @@ func newTokenCommand(options *adminOptions) *cobra.Command {
 	command.Flags().DurationVar(&lifetime, "lifetime", time.Hour, "time until the token expires")
 	return command
 }
-
-// printStreamKey prints nothing but the key, so that a script can capture it.
-func printStreamKey(output io.Writer, key admin.IssuedKey) { fmt.Fprintln(output, key.StreamKey) }
 
 func printChannels(output io.Writer, list admin.ChannelList) {
 	fmt.Fprintln(output, "NAME\tVIEWERS\tWRITER\tHEALTH")

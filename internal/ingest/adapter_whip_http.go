@@ -45,9 +45,9 @@ func (s *Server) serveWHIPRequest(ctx context.Context, stream *adapterConn, requ
 	// The stream key authorizes a request, and no cookie does, so any site may send one.
 	response.Header.Set("Access-Control-Allow-Origin", "*")
 	response.Header.Set("Access-Control-Expose-Headers", "ETag, Location")
-	response.Request = request
+	response.Request, response.Close = request, response.Close || request.Close
 	_ = stream.SetDeadline(time.Now().Add(handshakeTimeout)) // Write reports a closed socket.
-	return writeResponse(stream, response) == nil && !response.Close && !request.Close
+	return writeResponse(stream, response) == nil && !response.Close
 }
 
 func (s *Server) answerWHIPRequest(ctx context.Context, stream *adapterConn, request *http.Request, body []byte) *httpResponse {

@@ -118,6 +118,7 @@ func printSummary(config Config, cluster *launcher.Cluster, descriptionPath stri
 		fmt.Fprintf(table, "  Watch page\t%s/watch/demo-1\n", cluster.PlaybackURL)
 		fmt.Fprintf(table, "  Playlist\t%s/live/demo-1/index.m3u8\n", cluster.PlaybackURL)
 	}
+	fmt.Fprintf(table, "  Host page\t%s/host/NAME#key=KEY, from `vaselka channel create NAME --host-link`\n", cluster.PlaybackURL)
 	fmt.Fprintf(table, "  Cluster page\t%s/#token=%s\n", cluster.AdminURL, cluster.AdminToken)
 	fmt.Fprintf(table, "  Admin API\t%s/v1/channels\n", cluster.AdminURL)
 	ingestNodes := cluster.ListNodes(topology.RoleIngest)
