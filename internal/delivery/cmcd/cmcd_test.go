@@ -9,12 +9,12 @@ import (
 
 // reportEachSecond sends the same report on one connection for durationSeconds, and returns the time of the last.
 func reportEachSecond(counter *Counter, durationSeconds int, texts ...string) (now time.Time) {
-	timers := make([]StartupTimer, len(texts))
+	meters := make([]Meter, len(texts))
 	for second := range durationSeconds {
 		now = time.Unix(int64(second), 0)
 		for index, text := range texts {
 			report := Parse(text, "")
-			timers[index].CompleteReport(&report, now)
+			meters[index].MeasureStartup(&report, now)
 			counter.Add(report, now)
 		}
 	}
@@ -59,4 +59,35 @@ func TestReportedTimesAreBounded(t *testing.T) {
 		report := Parse(text, "")
 		assert.Equal(t, expected, [2]time.Duration{report.WatchedTime, report.OnTime}, text)
 	}
+}
+
+func TestConnectionReportsNoMoreTimeThanHasPassed(t *testing.T) {
+	var meter Meter
+	var total Report
+	stallCount := 0
+	for milliseconds := range int64(3001) {
+		report := Parse("bs,su,com.vaselka-wt=60000", "")
+		meter.LimitReport(&report, time.UnixMilli(milliseconds))
+		total.WatchedTime, total.UnstartedTime = total.WatchedTime+report.WatchedTime, total.UnstartedTime+report.UnstartedTime
+		if report.HasStalled {
+			stallCount++
+		}
+	}
+	assert.Equal(t, Report{WatchedTime: 3 * time.Second, UnstartedTime: 3 * time.Second}, total)
+	assert.Equal(t, 7, stallCount)
+}
+
+func TestOutageBeforeAConnectionIsCountedInFull(t *testing.T) {
+	var meter Meter
+	var watchedTime, onTime time.Duration
+	for second := range int64(11) {
+		report := Parse("com.vaselka-ot=1000,com.vaselka-wt=1000", "")
+		if second == 0 {
+			report.WatchedTime += 2500 * time.Millisecond
+		}
+		meter.LimitReport(&report, time.Unix(second, 0))
+		watchedTime, onTime = watchedTime+report.WatchedTime, onTime+report.OnTime
+	}
+	assert.Equal(t, 10*time.Second, watchedTime)
+	assert.Equal(t, 7500*time.Millisecond, onTime)
 }

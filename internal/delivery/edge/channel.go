@@ -15,7 +15,6 @@ type channel struct {
 	snapshot       atomic.Pointer[snapshot]
 	viewers        viewerCounter
 	playerReports  cmcd.Counter
-	placeholders   [media.MaxRungCount]atomic.Pointer[cachedPlaceholder]
 	// waitLists is replaced, never modified, and only with the registry's lock held.
 	waitLists atomic.Pointer[[]*waitList]
 

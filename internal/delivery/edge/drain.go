@@ -24,7 +24,7 @@ var drainingResponse = httpserver.NewResponse(http.StatusServiceUnavailable, []h
 // error status but never after a refused connection.
 func (e *Edge) Drain(ctx context.Context) error {
 	e.isDraining.Store(true)
-	if e.admission.currentViewerCount() > 0 {
+	if e.admission.ViewerCount() > 0 {
 		wait.Sleep(ctx, drainRefusalPeriod)
 	}
 	return e.Server.Drain(ctx)

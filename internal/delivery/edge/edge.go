@@ -10,12 +10,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vaselka/internal/cluster/status"
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/httpserver"
@@ -65,9 +67,13 @@ type Edge struct {
 	isDraining atomic.Bool
 	tokenKeys  *token.Keys
 	channels   *channelRegistry
-	admission  *admission
-	endpoints  httpserver.Endpoints
-	metrics    *metrics
+	admission  *admission.Controller
+	// startTime is the origin of the times that admission gets.
+	startTime time.Time
+	// shards is complete when New returns.
+	shards    []*shard
+	endpoints httpserver.Endpoints
+	metrics   *metrics
 }
 
 // New returns an edge whose workers are running. Serve adds a listener to it, and Close stops it.
@@ -96,10 +102,15 @@ func newEdge(config Config, workerCount int) *Edge {
 	edge := &Edge{
 		tokenKeys: config.TokenKeys,
 		channels:  newChannelRegistry(&config),
-		admission: newAdmission(&config, workerCount),
+		admission: admission.NewController(admission.Config{
+			WorkerCount: workerCount, FixedLimit: config.MaxViewerCount, LinkBitrate: 1e6 * float64(config.MaxEgressMbps),
+			// The remaining file descriptors are for the connections that are being refused.
+			ConnectionLimit: httpserver.ReadConnectionLimit() / 20 * 19,
+		}),
+		startTime: time.Now(),
 		endpoints: config.Endpoints,
 	}
-	edge.metrics = newMetrics(config.Registerer, edge.admission, edge.channels)
+	edge.metrics = newMetrics(config.Registerer, edge)
 	return edge
 }
 
@@ -109,10 +120,20 @@ func (e *Edge) Close() {
 	e.channels.close()
 }
 
+// calculateReportedCapacity returns the number of viewers that fit without a ceiling, so that routers prefer other
+// edges before any viewer loses bitrate. A starved worker leaves no spare capacity.
+func (e *Edge) calculateReportedCapacity() int {
+	capacity := e.admission.Status().FullRateCapacity
+	if slices.ContainsFunc(e.shards, func(s *shard) bool { return s.isStarved.Load() }) {
+		return min(capacity, e.admission.ViewerCount())
+	}
+	return capacity
+}
+
 // FillReport implements status.Source.
 func (e *Edge) FillReport(report *status.Report) {
-	report.ViewerCapacity = e.admission.reportedCapacity()
-	report.ViewerCount = e.admission.currentViewerCount()
+	report.ViewerCapacity = e.calculateReportedCapacity()
+	report.ViewerCount = e.admission.ViewerCount()
 	report.IsMemoryFull = e.channels.isFull()
 	now := time.Now()
 	for _, channel := range e.channels.list() {

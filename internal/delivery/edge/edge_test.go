@@ -22,9 +22,10 @@ import (
 func startEdge(t *testing.T, config Config) (baseURL string) {
 	log := mediatest.NewLog(testTimeline, 100)
 	log.AppendParts(37)
+	setBitrates(log.Records, 300e3, 1400e3)
 	watcher := &fakeWatcher{callbacks: map[string]func(fanout.View){}, view: fanout.View{Window: slices.Clone(log.Records)}}
 	go func() {
-		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+		for ticks := time.Tick(10 * time.Millisecond); t.Context().Err() == nil; <-ticks {
 			watcher.update(func(view *fanout.View) { view.ConfirmedAt = time.Now() })
 		}
 	}()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
@@ -20,7 +21,8 @@ import (
 )
 
 const (
-	testTimeline = media.TimelineID(0xa1)
+	reportInterval = admission.UpdateInterval
+	testTimeline   = media.TimelineID(0xa1)
 	// mediaPath precedes the file name of the 480p media in testTimeline.
 	mediaPath = "/live/shoes/00000000000000a1/480p/"
 )
@@ -88,7 +90,7 @@ type fixture struct {
 	*testing.T
 	edge    *Edge
 	shard   *shard
-	session httpserver.Session
+	session *fakeConnection
 	watcher *fakeWatcher
 	log     *mediatest.Log
 	tasks   []func()
@@ -102,7 +104,7 @@ func runFixture(t *testing.T, config Config, test func(f *fixture)) {
 		config.Watcher = f.watcher
 		f.edge = newEdge(config, 1)
 		f.shard = newShard(f.edge, f)
-		f.session = f.shard.OpenSession()
+		f.session = f.openSession()
 		f.publishParts(37)
 		f.confirm()
 		defer f.edge.channels.close()
@@ -115,11 +117,27 @@ func (f *fixture) Post(task func()) bool {
 	return true
 }
 
-func (f *fixture) SpareDuration() (time.Duration, bool) { return 0, false }
+func (f *fixture) Usage() httpserver.Usage { return httpserver.Usage{} }
 
 func (f *fixture) SetBudget(budget time.Duration) { f.budget = budget }
 
-func (f *fixture) Egress() httpserver.Egress { return httpserver.Egress{} }
+func (f *fixture) SetLink(httpserver.Link) {}
+
+// fakeConnection has the output that a test gives it.
+type fakeConnection struct {
+	httpserver.Session
+	output httpserver.Output
+}
+
+func (c *fakeConnection) Output() httpserver.Output { return c.output }
+
+func (c *fakeConnection) ReadSocketState() httpserver.SocketState { return httpserver.SocketState{} }
+
+func (f *fixture) openSession() *fakeConnection {
+	connection := new(fakeConnection)
+	connection.Session = f.shard.OpenSession(connection)
+	return connection
+}
 
 func (f *fixture) update(change func(view *fanout.View)) {
 	f.watcher.update(change)

@@ -1,18 +1,21 @@
 package edge
 
 import (
-	"slices"
-
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
 	"vaselka/internal/media/hls"
+	"vaselka/internal/transport/httpserver"
 )
 
-// cachedPlaceholder is the placeholder of one rung's init section.
-type cachedPlaceholder struct {
-	initID uint64
-	// Placeholder is nil if the format has none.
-	*fmp4.Placeholder
+// gapResponses holds the responses for the gaps in one rung of one segment. It is immutable.
+type gapResponses struct {
+	// placeholder is nil if the format has none.
+	placeholder *fmp4.Placeholder
+	// recordCount is the number of the segment's records that the responses cover.
+	recordCount int
+	// parts is keyed by part number. segment is nil if parts is empty.
+	parts   map[int]*httpserver.Response
+	segment *httpserver.Response
 }
 
 // evaluateGap answers the name of a gap with a gray picture and silence. VLC, GStreamer and video.js request gaps in
@@ -27,24 +30,42 @@ func (w *waiter) evaluateGap(current *snapshot) outcome {
 	if rungIndex < 0 || rungIndex >= len(first.InitSections) {
 		return w.fail(missingMediaResponse)
 	}
-	placeholder := current.channel.usePlaceholder(first, rungIndex)
 	records, isComplete := takeSegment(current.Window[index:], rungIndex)
-	parts := listGapParts(records, w.resource.Rung)
+	cached := &current.responses[index].gaps[rungIndex]
+	gaps := cached.Load()
+	if gaps == nil || gaps.recordCount < len(records) {
+		gaps = buildGapResponses(records, w.resource.Rung, current.findPlaceholder(first, rungIndex))
+		cached.Store(gaps)
+	}
+	response := gaps.segment
 	if w.resource.Kind == hls.ResourcePart {
-		parts = slices.DeleteFunc(parts, func(part gapPart) bool { return part.Position != w.resource.Position })
-		isComplete = isComplete || len(parts) > 0
+		response = gaps.parts[w.resource.Position.Part]
+		isComplete = isComplete || response != nil
 	}
 	switch {
 	case !isComplete:
 		return outcomeHeld
-	case len(parts) == 0 || placeholder == nil:
+	case response == nil:
 		return w.fail(missingMediaResponse)
 	}
-	var body [][]byte
-	for _, part := range parts {
-		body = placeholder.AppendPart(body, part.Position, part.startTime, part.endTime)
+	return w.serveMedia(response)
+}
+
+func buildGapResponses(records []*media.Record, rung string, placeholder *fmp4.Placeholder) *gapResponses {
+	gaps := &gapResponses{placeholder: placeholder, recordCount: len(records), parts: map[int]*httpserver.Response{}}
+	if placeholder == nil {
+		return gaps
 	}
-	return w.serveMedia(mediaHead.NewResponse(body...))
+	var body [][]byte
+	for _, part := range listGapParts(records, rung) {
+		start := len(body)
+		body = placeholder.AppendPart(body, part.Position, part.startTime, part.endTime)
+		gaps.parts[part.Part] = mediaHead.NewResponse(body[start:]...)
+	}
+	if body != nil {
+		gaps.segment = mediaHead.NewResponse(body...)
+	}
+	return gaps
 }
 
 // gapPart is a part that playlists list as a gap. Its times are in ticks.
@@ -68,13 +89,14 @@ func listGapParts(records []*media.Record, rung string) (parts []gapPart) {
 	return parts
 }
 
-// usePlaceholder returns the placeholder for a rung of the segment that starts with first, or nil.
-func (c *channel) usePlaceholder(first *media.Record, rungIndex int) *fmp4.Placeholder {
-	cached := c.placeholders[rungIndex].Load()
-	if cached == nil || cached.initID != first.InitID {
-		cached = &cachedPlaceholder{initID: first.InitID}
-		cached.Placeholder, _ = fmp4.NewPlaceholder(first.InitSections[rungIndex]) // After an error, gaps get a 404.
-		c.placeholders[rungIndex].Store(cached)
+// findPlaceholder returns the placeholder for a rung of the segment that starts with first, or nil. Its pictures take
+// up to a millisecond to build, so all segments with the same init section share them.
+func (s *snapshot) findPlaceholder(first *media.Record, rungIndex int) *fmp4.Placeholder {
+	for index, record := range s.Window {
+		if gaps := s.responses[index].gaps[rungIndex].Load(); gaps != nil && record.InitID == first.InitID {
+			return gaps.placeholder
+		}
 	}
-	return cached.Placeholder
+	placeholder, _ := fmp4.NewPlaceholder(first.InitSections[rungIndex]) // After an error, gaps get a 404.
+	return placeholder
 }

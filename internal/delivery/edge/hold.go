@@ -81,5 +81,5 @@ func (s *shard) updateHold(now time.Time) {
 		}
 	}
 	s.worker.SetBudget(s.stalls.blockingHold())
-	s.load.isStarved.Store(s.stalls.isStarved())
+	s.isStarved.Store(s.stalls.isStarved())
 }

@@ -105,7 +105,7 @@ func (w *waiter) streamSegment(records []*media.Record, isComplete bool, now tim
 
 func (w *waiter) requestPayload(rungIndex int, start media.Position, now time.Time) {
 	w.hasRequestedPayload = true
-	w.list.requestRung(rungIndex, start, now)
+	w.list.requestRung(w.viewer, rungIndex, start, now)
 }
 
 // evaluateMissingRecord decides on a position that the window lacks. index is where it would be inserted.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"vaselka/internal/delivery/cmcd"
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
@@ -74,7 +75,7 @@ type metrics struct {
 	playerBuffer, playerBitrate, playerThroughput prometheus.Histogram
 }
 
-func newMetrics(registerer prometheus.Registerer, admission *admission, channels *channelRegistry) *metrics {
+func newMetrics(registerer prometheus.Registerer, edge *Edge) *metrics {
 	factory := promauto.With(registerer)
 	newGauge := func(name, help string, getValue func() int) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(getValue()) })
@@ -85,16 +86,20 @@ func newMetrics(registerer prometheus.Registerer, admission *admission, channels
 	newHistogram := func(name, help string, buckets ...float64) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
-	newGauge("vaselka_edge_viewers", "Connections that request media.", admission.currentViewerCount)
-	newGauge("vaselka_edge_viewer_capacity", "Connections that the edge admits.", admission.limit)
-	newGauge("vaselka_edge_full_rate_capacity", "Connections that fit without a bitrate ceiling.", admission.reportedCapacity)
+	newGauge("vaselka_edge_viewers", "Connections that are playing.", edge.admission.ViewerCount)
+	newGauge("vaselka_edge_viewer_capacity", "Viewers from which the edge refuses new ones.",
+		func() int { return edge.admission.Status().Limits[admission.PriorityNew] })
+	newGauge("vaselka_edge_full_rate_capacity", "Viewers that fit without a bitrate ceiling.", edge.calculateReportedCapacity)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vaselka_edge_ceiling_bytes_per_second", Help: "Mean bitrate ceiling on the busiest worker, or +Inf.",
-	}, func() float64 { return admission.fairBitrate() / 8 })
+	}, func() float64 { return edge.admission.Status().FairBitrate / 8 })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "vaselka_edge_congested_ratio", Help: "Share of viewers' sockets in which TCP holds data back or repairs a loss.",
-	}, admission.congestedShare)
-	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(channels.list()) })
+	}, func() float64 { return edge.admission.Status().CongestedShare })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vaselka_edge_link_bytes_per_second", Help: "Rate at which the edge paces its output, or +Inf.",
+	}, func() float64 { return edge.admission.Status().Link.PacingBitrate / 8 })
+	newGauge("vaselka_edge_channels", "Subscribed channels.", func() int { return len(edge.channels.list()) })
 	rateBuckets := prometheus.ExponentialBuckets(32_000, 2, 8)
 	return &metrics{
 		requests: factory.NewCounterVec(prometheus.CounterOpts{

@@ -42,7 +42,7 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	}
 	key := playlistKey{rung: w.resource.Rung, variant: w.variant}
 	if w.resource.Kind == hls.ResourcePlaylist {
-		key.ceilingKbps = set.selectCeilingKbps(w.list.shard.load.allocation.Load().fairBitrate, w.rank)
+		key.ceilingKbps = current.selectCeilingKbps(w.list.shard.admission.FairBitrate(), w.rank)
 	}
 	w.stream.Respond(set.useSource(key), httpserver.PriorityHigh)
 	return outcomeServed

@@ -68,16 +68,6 @@ func (s *playlistSet) hasPlaylist(rung string) bool {
 	return rung == "" || s.last.Ladder.FindRung(rung) >= 0
 }
 
-// selectCeilingKbps returns a bitrate between a viewer's highest rung and the next, or 0 if it may play all. That
-// suits players that compare it with BANDWIDTH, and those that use AVERAGE-BANDWIDTH.
-func (s *playlistSet) selectCeilingKbps(fairBitrate, rank float64) int {
-	ladder := s.last.Ladder
-	if index := selectCeiling(ladder, fairBitrate, rank); index < len(ladder)-1 {
-		return (ladder[index].Bitrate + ladder[index+1].Bitrate) / 2000
-	}
-	return 0
-}
-
 // useSource returns the source for key, and creates it if necessary.
 func (s *playlistSet) useSource(key playlistKey) *playlistSource {
 	for {

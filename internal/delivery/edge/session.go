@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/cmcd"
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
@@ -22,19 +23,16 @@ const (
 
 // session is the state of one connection.
 type session struct {
-	shard *shard
-	// rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
-	rank float64
-	// hasPassedAdmission and reserve are the state of admit. playback is valid while the connection has a slot.
-	reserve                     float64
-	hasPassedAdmission, hasSlot bool
-	playback                    playback
-	openedListCount             int
-	errors                      frontend.ErrorCounter
+	shard           *shard
+	viewer          admission.Viewer
+	openedListCount int
+	errors          frontend.ErrorCounter
 	// viewedChannel is that of the last media playlist request. The connection counts as one of its viewers.
 	viewedChannel *channel
 	viewerID      viewerID
-	startupTimer  cmcd.StartupTimer
+	// lastPlaylistRequest is zero unless the session is in shard.viewingSessions.
+	lastPlaylistRequest time.Time
+	meter               cmcd.Meter
 	// grant is the last token that was verified, so that a viewer's signature is checked once.
 	grant grant
 }
@@ -78,8 +76,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		return frontend.NewError(http.StatusBadRequest, err.Error())
 	}
 	now := request.LatestArrival
-	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, rank: s.rank}
-	if !s.admit(!pending.isPlaylist(), &parsedQuery, now) {
+	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}
+	isMedia := !pending.isPlaylist() && request.Method == http.MethodGet
+	if !s.viewer.Admit(selectPriority(isMedia, &parsedQuery), isMedia, now.Sub(s.shard.edge.startTime)) {
 		if request.IsTLS {
 			return refusedTLSResponse
 		}
@@ -95,7 +94,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		}
 	}
 	if pending.list = list; !pending.isPlaylist() {
-		s.recordMediaRequest(list, &resource, request)
+		s.recordMediaRequest(list, &resource, now)
 	} else if request.AcceptsEncoding("gzip") {
 		pending.variant = variantGzip
 	}
@@ -104,14 +103,14 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		report = cmcd.Parse(request.CMCD, parsedQuery.escapedCMCD)
 	}
 	if report.HasMeasurements {
-		if pending.isPlaylist() {
-			s.startupTimer.CompleteReport(&report, now)
+		if s.meter.LimitReport(&report, now); pending.isPlaylist() {
+			s.meter.MeasureStartup(&report, now)
 		}
 		s.shard.edge.metrics.observePlayerReport(report)
 		list.channel.playerReports.Add(report, now)
 	}
 	if resource.Kind == hls.ResourcePlaylist {
-		s.setViewedChannel(list.channel, viewerID(report.SessionHash))
+		s.recordPlaylistRequest(list.channel, viewerID(report.SessionHash), now)
 		pending.variant |= parsedQuery.skipVariant
 		if parsedQuery.isBlocking {
 			stream.MarkBounded()
@@ -123,53 +122,26 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	return nil
 }
 
-// admit decides on a playback request. Only one for media takes a slot. A connection is refused at its first request,
-// or at the one that needs a slot, and a viewer who is already watching may use the reserve.
-func (s *session) admit(isMedia bool, parsedQuery *query, now time.Time) bool {
-	if s.hasSlot || s.hasPassedAdmission && !isMedia {
-		return true
+// selectPriority returns the priority of a connection that starts with the given request.
+func selectPriority(isMedia bool, parsedQuery *query) admission.Priority {
+	switch {
+	case parsedQuery.isSwipe:
+		return admission.PriorityPlaying
+	case isMedia || parsedQuery.target.Sequence > 0: // Only a playlist on another connection can have named these.
+		return admission.PriorityFailover
 	}
-	if !s.hasPassedAdmission {
-		switch {
-		case isMedia || parsedQuery.target.Sequence > 0: // Only a playlist on another connection can have named these.
-			s.reserve = reconnectionReserve
-		case parsedQuery.isSwipe:
-			s.reserve = swipeReserve
-		}
-	}
-	admission := s.shard.edge.admission
-	if !admission.hasRoom(s.reserve) {
-		return false
-	}
-	if s.hasPassedAdmission = true; isMedia {
-		s.reserve = swipeReserve
-		admission.acquireSlot(s, now)
-	}
-	return true
+	return admission.PriorityNew
 }
 
 // recordMediaRequest notes the rung that the connection plays, and keeps the edge subscribed to it.
-func (s *session) recordMediaRequest(list *waitList, resource *hls.Resource, request *httpserver.Request) {
-	last := list.channel.snapshot.Load().Window.Last()
-	if last == nil {
-		return
+func (s *session) recordMediaRequest(list *waitList, resource *hls.Resource, now time.Time) {
+	current := list.channel.snapshot.Load()
+	if last := current.Window.Last(); last != nil && resource.Kind != hls.ResourceInit {
+		if rungIndex := last.Ladder.FindRung(resource.Rung); rungIndex >= 0 {
+			s.viewer.SetRung(current.ladder, rungIndex, now.Sub(s.shard.edge.startTime))
+			list.renewRungLease(&s.viewer, rungIndex, resource.Position, now)
+		}
 	}
-	rungIndex := last.Ladder.FindRung(resource.Rung)
-	if rungIndex < 0 {
-		return
-	}
-	played := &s.playback
-	played.lastRequest, played.isHTTP2 = request.LatestArrival, request.IsHTTP2
-	switch resource.Kind {
-	case hls.ResourcePart:
-		played.requestedDuration += media.PartTarget
-	case hls.ResourceSegment:
-		played.requestedDuration += time.Duration(last.TargetDuration) * time.Second
-	default:
-		return
-	}
-	played.ladder, played.rungIndex = last.Ladder, rungIndex
-	list.renewRungLease(rungIndex, resource.Position, request.LatestArrival)
 }
 
 // authorize returns an error response, or nil if the request may play the channel.
@@ -197,24 +169,11 @@ func (s *session) describeAuthorization(now time.Time) *httpserver.Response {
 	})
 }
 
-func (s *session) setViewedChannel(viewed *channel, id viewerID) {
-	if viewed == s.viewedChannel && id == s.viewerID {
-		return
-	}
-	if s.viewedChannel != nil {
-		s.viewedChannel.viewers.add(s.viewerID, -1)
-	}
-	if viewed != nil {
-		viewed.viewers.add(id, 1)
-	}
-	s.viewedChannel, s.viewerID = viewed, id
-}
-
 // Close implements httpserver.Session.
 func (s *session) Close() {
 	s.setViewedChannel(nil, anonymousViewer)
-	s.shard.edge.admission.releaseSlot(s)
+	s.viewer.Close()
 }
 
 // IsAdmitted implements httpserver.Session.
-func (s *session) IsAdmitted() bool { return s.hasSlot }
+func (s *session) IsAdmitted() bool { return s.viewer.IsPlaying() }

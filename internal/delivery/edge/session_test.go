@@ -28,7 +28,7 @@ func (f *fixture) report() status.Report {
 
 func TestAdmissionRefusesOnlyNewConnections(t *testing.T) {
 	runFixture(t, Config{MaxViewerCount: 1}, func(f *fixture) {
-		first, second := f.session, f.shard.OpenSession()
+		first, second := f.session, f.openSession()
 		f.requireBody(f.get(mediaPath+"107.1.m4s"), http.StatusOK, formatParts("107.1"))
 		f.session = second
 		f.requireResponse(f.get(mediaPath+"107.1.m4s"), refusedResponse)
@@ -36,7 +36,7 @@ func TestAdmissionRefusesOnlyNewConnections(t *testing.T) {
 		f.session = first
 		f.requireBody(f.get(mediaPath+"107.1.m4s"), http.StatusOK, formatParts("107.1"))
 		first.Close()
-		f.session = f.shard.OpenSession()
+		f.session = f.openSession()
 		f.requireBody(f.get(mediaPath+"107.1.m4s"), http.StatusOK, formatParts("107.1"))
 	})
 }
@@ -76,7 +76,7 @@ func TestUnknownChannelsAreBoundedAndBlockNoRealOne(t *testing.T) {
 func TestOneConnectionCannotTakeAllMemory(t *testing.T) {
 	runFixture(t, Config{MaxChannelCount: 20}, func(f *fixture) {
 		openChannels := func(prefix string) {
-			f.session = f.shard.OpenSession()
+			f.session = f.openSession()
 			for index := range 15 {
 				f.get(fmt.Sprintf("/live/%s-%d/index.m3u8", prefix, index))
 			}
@@ -132,7 +132,7 @@ func TestConnectionsOfOnePlaybackSessionCountAsOneViewer(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		var sessions []httpserver.Session
 		for _, report := range []string{`sid="a"`, `sid="a"`, `sid="b"`, "bl=100", ""} {
-			f.session = f.shard.OpenSession()
+			f.session = f.openSession()
 			f.get(playlistPath, func(request *httpserver.Request) { request.CMCD = report })
 			sessions = append(sessions, f.session)
 		}
@@ -151,7 +151,7 @@ func TestCMCDBecomesMetrics(t *testing.T) {
 		f.get(mediaPath+"107.1.m4s", func(request *httpserver.Request) { request.CMCD = "bl=0,bs,su" })
 		require.Equal(t, status.Channel{Audience: status.Audience{PlayerReportCount: 2, PlayerStallCount: 1}}, f.report().Channels["shoes"])
 		require.InDelta(t, 1, testutil.ToFloat64(f.edge.metrics.playerStartups), 0)
-		f.advance(httpserver.TickInterval)
+		f.advance(reportInterval)
 		require.InDelta(t, 2, testutil.ToFloat64(f.edge.metrics.requests.WithLabelValues("part", "served")), 0)
 	})
 	require.Equal(t, cmcd.Report{HasMeasurements: true, BufferMilliseconds: 1200, BitrateKbps: 1400, ThroughputKbps: cmcd.NotReported},

@@ -2,8 +2,10 @@ package edge
 
 import (
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 )
@@ -13,8 +15,6 @@ const (
 	// poll a channel that has not started.
 	idleChannelTimeout   = 4 * time.Second
 	absentChannelTimeout = time.Second
-	// reportInterval is the period at which a shard publishes its counters and its load.
-	reportInterval = 200 * time.Millisecond
 )
 
 // shard is the edge's state on one worker.
@@ -25,21 +25,29 @@ type shard struct {
 	waitLists  map[string]*waitList
 	// responseCount counts each part of a streamed segment too.
 	responseCount int
-	load          *shardLoad
-	requestCounts requestCounts
-	lastReport    time.Time
-	stalls        holdEstimator
+	admission     *admission.Worker
+	// viewingSessions holds those that count as viewers of a channel, and some that have closed.
+	viewingSessions []*session
+	requestCounts   requestCounts
+	lastReport      time.Time
+	stalls          holdEstimator
+	// isStarved is the only member that other goroutines read.
+	isStarved atomic.Bool
 }
 
 func newShard(edge *Edge, worker httpserver.Worker) *shard {
-	return &shard{
+	s := &shard{
 		edge: edge, worker: worker, dispatcher: frontend.Dispatcher{Worker: worker, Endpoints: edge.endpoints},
-		waitLists: map[string]*waitList{}, load: edge.admission.addShard(),
+		waitLists: map[string]*waitList{}, admission: edge.admission.Worker(len(edge.shards)), lastReport: edge.startTime,
 	}
+	edge.shards = append(edge.shards, s)
+	return s
 }
 
 // OpenSession implements httpserver.Handler.
-func (s *shard) OpenSession() httpserver.Session { return &session{shard: s, rank: rand.Float64()} }
+func (s *shard) OpenSession(connection httpserver.Connection) httpserver.Session {
+	return &session{shard: s, viewer: s.admission.NewViewer(connection, rand.Float64())}
+}
 
 // Tick implements httpserver.Handler.
 func (s *shard) Tick(now time.Time) {
@@ -50,12 +58,15 @@ func (s *shard) Tick(now time.Time) {
 			list.evaluateAll(now)
 		}
 	}
-	if now.Sub(s.lastReport) >= reportInterval {
+	if now.Sub(s.lastReport) >= admission.UpdateInterval {
+		if now.Unix() != s.lastReport.Unix() {
+			s.removeIdleViewers(now)
+		}
 		s.lastReport = now
 		s.edge.metrics.addRequestCounts(&s.requestCounts)
 		s.closeIdleWaitLists(now)
-		spareDuration, isKnown := s.worker.SpareDuration()
-		s.edge.admission.update(s.load, workerTotals{s.worker.Egress(), now, spareDuration, s.responseCount}, isKnown)
+		s.admission.Update(now.Sub(s.edge.startTime), admission.Usage{Usage: s.worker.Usage(), ResponseCount: s.responseCount})
+		s.worker.SetLink(s.edge.admission.Status().Link)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 	"vaselka/internal/transport/httpserver"
@@ -19,24 +20,30 @@ type snapshot struct {
 	channel *channel
 	// playlists is nil while the window lacks a record that playlists list.
 	playlists *playlistSet
+	// ladder is parallel to that of the last record.
+	ladder admission.Ladder
 	// responses is parallel to Window.
 	responses []*recordResponses
 }
 
 // recordResponses holds a record's responses, by rung index. A response is built on first use; two shards may both
-// do so, which is cheaper than a lock. Only part 0 of a segment uses segments and initSections.
+// do so, which is cheaper than a lock. Only part 0 of a segment uses more than parts.
 type recordResponses struct {
 	parts, segments, initSections [media.MaxRungCount]atomic.Pointer[httpserver.Response]
+	gaps                          [media.MaxRungCount]atomic.Pointer[gapResponses]
 }
 
 // newSnapshot carries over the responses of previous that are still valid.
 func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot {
-	next := &snapshot{View: view, channel: owner, playlists: previous.playlists, responses: previous.responses}
+	next := &snapshot{View: view, channel: owner, playlists: previous.playlists, ladder: previous.ladder, responses: previous.responses}
 	if isSameWindow(view.Window, previous.Window) {
 		return next
 	}
 	if last := view.Window.Last(); last == nil || next.playlists == nil || next.playlists.last.Position != last.Position {
 		next.playlists = newPlaylistSet(owner, view.Window)
+	}
+	if last := view.Window.Last(); last != nil && (last.EndsSegment || previous.playlists == nil || len(last.Ladder) != len(next.ladder)) {
+		next.ladder = measureLadder(view.Window)
 	}
 	next.responses = make([]*recordResponses, len(view.Window))
 	previousIndex := 0

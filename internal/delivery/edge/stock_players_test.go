@@ -39,6 +39,7 @@ func TestGapSegmentIsItsPartsAndCoversItsDuration(t *testing.T) {
 			parts += f.get(mediaPath + "gap-108." + string(number) + ".m4s").body()
 		}
 		f.requireBody(f.get(mediaPath+"gap-108.m4s"), http.StatusOK, parts)
+		require.Same(f, f.get(mediaPath+"gap-108.m4s").response(), f.get(mediaPath+"gap-108.m4s").response())
 		for _, name := range []string{"gap-108.5.m4s", "gap-106.m4s", "gap-106.1.m4s", "108.0.m4s"} {
 			f.requireResponse(f.get(mediaPath+name), missingMediaResponse)
 		}

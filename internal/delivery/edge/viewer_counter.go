@@ -1,6 +1,10 @@
 package edge
 
-import "sync"
+import (
+	"slices"
+	"sync"
+	"time"
+)
 
 // viewerID is the hash of a player's CMCD session ID.
 type viewerID uint64
@@ -31,4 +35,37 @@ func (c *viewerCounter) count() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.connectionCounts) + max(c.connectionCounts[anonymousViewer]-1, 0)
+}
+
+func (s *session) setViewedChannel(viewed *channel, id viewerID) {
+	if viewed == s.viewedChannel && id == s.viewerID {
+		return
+	}
+	if s.viewedChannel != nil {
+		s.viewedChannel.viewers.add(s.viewerID, -1)
+	}
+	if viewed != nil {
+		viewed.viewers.add(id, 1)
+	}
+	s.viewedChannel, s.viewerID = viewed, id
+}
+
+func (s *session) recordPlaylistRequest(viewed *channel, id viewerID, now time.Time) {
+	if s.lastPlaylistRequest.IsZero() {
+		s.shard.viewingSessions = append(s.shard.viewingSessions, s)
+	}
+	s.lastPlaylistRequest = now
+	s.setViewedChannel(viewed, id)
+}
+
+// removeIdleViewers stops counting the connections that a browser keeps open after their page has gone.
+func (s *shard) removeIdleViewers(now time.Time) {
+	s.viewingSessions = slices.DeleteFunc(s.viewingSessions, func(viewing *session) bool {
+		if viewing.viewedChannel != nil && now.Sub(viewing.lastPlaylistRequest) <= idleChannelTimeout {
+			return false
+		}
+		viewing.setViewedChannel(nil, anonymousViewer)
+		viewing.lastPlaylistRequest = time.Time{}
+		return true
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
 )
@@ -103,10 +104,13 @@ func (l *waitList) hold(request *waiter) {
 	l.waiters = append(l.waiters, *request)
 }
 
-// requestRung makes the edge receive a rung, and fetch what it lacks of it from start on.
-func (l *waitList) requestRung(rungIndex int, start media.Position, now time.Time) {
+// requestRung makes the edge receive a rung, and fetch what it lacks of it from start on. It does nothing
+// while the viewer has asked for far more than it takes.
+func (l *waitList) requestRung(viewer *admission.Viewer, rungIndex int, start media.Position, now time.Time) {
 	last := &l.lastRungRequests[rungIndex]
-	if last.start == start && now.Sub(last.time) < refetchInterval {
+	age := now.Sub(last.time)
+	if last.start == start && age < refetchInterval ||
+		!viewer.ReserveUpstream(min(age, fanout.RungLeaseDuration), now.Sub(l.shard.edge.startTime)) {
 		return
 	}
 	select {
@@ -116,8 +120,8 @@ func (l *waitList) requestRung(rungIndex int, start media.Position, now time.Tim
 	}
 }
 
-func (l *waitList) renewRungLease(rungIndex int, start media.Position, now time.Time) {
+func (l *waitList) renewRungLease(viewer *admission.Viewer, rungIndex int, start media.Position, now time.Time) {
 	if now.Sub(l.lastRungRequests[rungIndex].time) >= leaseRenewalInterval {
-		l.requestRung(rungIndex, start, now)
+		l.requestRung(viewer, rungIndex, start, now)
 	}
 }

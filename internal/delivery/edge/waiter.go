@@ -3,6 +3,7 @@ package edge
 import (
 	"time"
 
+	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -32,7 +33,8 @@ type waiter struct {
 	// target is the part that a blocking playlist request names.
 	target  media.Position
 	variant playlistVariant
-	// rank is that of the session.
+	viewer  *admission.Viewer
+	// rank is a copy of viewer.Rank, which saves a cache miss in each burst.
 	rank float64
 
 	rangeValue          string

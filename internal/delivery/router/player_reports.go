@@ -10,10 +10,11 @@ import (
 
 // recordPlayerReport counts the CMCD of a request for a broadcasting channel. A viewer who reaches no edge can report
 // only here.
-func (r *Router) recordPlayerReport(channel, text string, now time.Time) {
-	if report := cmcd.Parse(text, ""); report.WatchedTime > 0 {
+func (s *session) recordPlayerReport(channel, text string, now time.Time) {
+	report := cmcd.Parse(text, "")
+	if s.meter.LimitReport(&report, now); report.WatchedTime > 0 {
 		// The name is a substring of a request, which must not stay in memory.
-		counter, _ := r.playerReports.LoadOrStore(strings.Clone(channel), new(cmcd.Counter))
+		counter, _ := s.router.playerReports.LoadOrStore(strings.Clone(channel), new(cmcd.Counter))
 		counter.(*cmcd.Counter).Add(report, now)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
@@ -28,12 +29,13 @@ type handler struct {
 }
 
 // OpenSession implements httpserver.Handler.
-func (h *handler) OpenSession() httpserver.Session { return &session{handler: h} }
+func (h *handler) OpenSession(httpserver.Connection) httpserver.Session { return &session{handler: h} }
 
 // session is the state of one connection.
 type session struct {
 	*handler
 	errors frontend.ErrorCounter
+	meter  cmcd.Meter
 }
 
 // playlistRequest is an authorized request for a multivariant playlist or its steering manifest.
@@ -84,7 +86,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request.UserAgent)}
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
-		s.router.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
+		s.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
 		return s.router.buildPlaylist(parsed, ladder)
 	}
 	return s.startLookup(stream, parsed)

@@ -277,6 +277,7 @@ func (c *Conn) sendBacklog() {
 func (c *Conn) send(buffers [][]byte) int {
 	size, err := c.loop.writer.send(c.descriptor, buffers)
 	if err == nil {
+		c.loop.pacer.addOutput(size, c.loop.now)
 		return size
 	}
 	if !isTransient(err) {

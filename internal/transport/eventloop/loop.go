@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,9 @@ const (
 
 // ErrStopped is passed to HandleClose for the connections that are open when their loop stops.
 var ErrStopped = errors.New("event loop stopped")
+
+// epoch is the origin of the times that are stored in atomic integers.
+var epoch = time.Now()
 
 // Loop is one event loop.
 type Loop struct {
@@ -65,6 +69,8 @@ type Loop struct {
 	// so the running loop must not need a lock that is held during it.
 	wakeMutex  sync.RWMutex
 	isReleased bool
+	// wakeTime is that of the last wake-up, since epoch.
+	wakeTime atomic.Int64
 }
 
 // New returns a loop that does nothing until Run is called.
@@ -102,7 +108,7 @@ func (l *Loop) Now() time.Time { return l.now }
 func (l *Loop) EarliestArrival() time.Time { return l.earliestArrival }
 
 // SpareDuration returns the total time that open connections have left unused: the time spent waiting for events,
-// and on accepts and TLS handshakes between bursts.
+// and on accepts and TLS handshakes between bursts. It excludes the time spent waiting for a core.
 func (l *Loop) SpareDuration() time.Duration { return l.spareDuration }
 
 // Post runs task on the loop, after the tasks posted earlier. It returns false if the loop has been stopped.
@@ -132,6 +138,7 @@ func (l *Loop) wake() {
 	l.wakeMutex.RLock()
 	defer l.wakeMutex.RUnlock()
 	if !l.isReleased {
+		l.wakeTime.Store(int64(time.Since(epoch)))
 		l.poller.wake()
 	}
 }
@@ -161,7 +168,8 @@ func (l *Loop) poll() (isWoken bool, err error) {
 	isCoalescing := timeout > 0 && l.hasFrequentEvents
 	var result pollResult
 	if isCoalescing {
-		sleep(min(timeout, coalescingDelay))
+		timeout = min(timeout, coalescingDelay)
+		sleep(timeout)
 		result, err = l.poller.wait(0)
 	} else {
 		result, err = l.poller.wait(timeout)
@@ -170,8 +178,12 @@ func (l *Loop) poll() (isWoken bool, err error) {
 		return false, err
 	}
 	l.now = time.Now()
-	if waitTime := l.now.Sub(start); timeout > 0 {
-		l.spareDuration += waitTime
+	if waitTime := l.now.Sub(start); timeout > 0 || isCoalescing {
+		// The time from the end of the timeout, or from a wake-up, was spent waiting for a core.
+		if result.isWoken && !isCoalescing {
+			timeout = min(timeout, max(time.Duration(l.wakeTime.Load())-start.Sub(epoch), 0))
+		}
+		l.spareDuration += min(waitTime, timeout)
 		l.hasFrequentEvents = len(result.events) > 0 && (isCoalescing || waitTime < coalescingDelay)
 	}
 	// Data that had arrived when the last poll began was reported by that poll.
@@ -216,6 +228,9 @@ func (l *Loop) pollTimeout(now time.Time) time.Duration {
 	timeout := maxPollTimeout
 	if len(l.timers) > 0 {
 		timeout = min(timeout, l.timers[0].deadline.Sub(now))
+	}
+	if l.scheduledWrites.len() > 0 {
+		timeout = min(timeout, l.pacer.calculateDelay(now))
 	}
 	if l.schedule != nil {
 		timeout = min(timeout, l.schedule.Timeout(now))

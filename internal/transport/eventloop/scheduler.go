@@ -53,8 +53,9 @@ type scheduler struct {
 	// burstNumber identifies the current or next one, and is never 0.
 	burstNumber uint64
 
-	budget    time.Duration
-	isTaskDue bool
+	budget         time.Duration
+	pacer          *Pacer
+	isAheadOfQueue bool
 	// virtualTimes holds each class's running time divided by its weight. virtualNow is that of the running class.
 	virtualTimes [classCount]time.Duration
 	virtualNow   time.Duration
@@ -63,13 +64,18 @@ type scheduler struct {
 // SetBudget changes the time in which the loop aims to answer a request, also for the work that is waiting.
 func (l *Loop) SetBudget(budget time.Duration) { l.budget = budget }
 
-// IsTaskDue reports that the handler is being called ahead of its turn, to meet a deadline. It should then write only
-// what it has announced with ScheduleAnswer, and schedule the rest.
-func (l *Loop) IsTaskDue() bool { return l.isTaskDue }
+// IsAheadOfQueue reports that the handler is being called ahead of the scheduled writes, to meet a deadline or while
+// they wait for the pacer. It should then write only what it has announced with ScheduleAnswer, and schedule the rest.
+func (l *Loop) IsAheadOfQueue() bool { return l.isAheadOfQueue }
 
 // Delay returns the time for which the oldest event, scheduled write or unread input has waited.
 func (l *Loop) Delay() time.Duration {
 	return max(l.queueDelay(&l.events), l.queueDelay(&l.scheduledWrites), l.queueDelay(&l.deferredReads))
+}
+
+// HandshakeBacklog returns the wait of the oldest TLS handshake, as a share of the wait after which it is reset.
+func (l *Loop) HandshakeBacklog() float64 {
+	return min(l.queueDelay(&l.handshakes).Seconds()/maxHandshakeWait.Seconds(), 1)
 }
 
 func (l *Loop) queueDelay(waiting *queue[queuedConn]) time.Duration {
@@ -87,9 +93,9 @@ func (l *Loop) runTasks() {
 		if runTask == nil {
 			return
 		}
-		l.isTaskDue = class == classDue
+		l.isAheadOfQueue = class == classDue || l.isLinkBusy()
 		runTask(l)
-		l.isTaskDue = false
+		l.isAheadOfQueue = false
 		duration := time.Since(start) - elapsed
 		elapsed += duration
 		l.chargeClass(class, duration)
@@ -118,7 +124,7 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 	selected, task = classDue, l.selectDueTask()
 	consider(classAccept, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
-	consider(classBurst, l.scheduledWrites.len() > 0, (*Loop).runScheduledWrite)
+	consider(classBurst, l.scheduledWrites.len() > 0 && l.pacer.calculateDelay(l.now) == 0, (*Loop).runScheduledWrite)
 	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
 	consider(classHandshake, l.handshakes.len() > 0, (*Loop).runHandshake)
 	return selected, task

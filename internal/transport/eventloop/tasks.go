@@ -56,7 +56,7 @@ func (l *Loop) runAnswer() {
 
 func (l *Loop) runScheduledWrite() {
 	conn := popPrefetching(&l.scheduledWrites).conn
-	conn.isWriteScheduled, conn.lastBurst = false, l.burstNumber
+	conn.isWriteScheduled, conn.lastBurst, l.isAheadOfQueue = false, l.burstNumber, false
 	conn.notifyWritable()
 	if conn.isWriteScheduled {
 		// It has more to send, so its input may be a cancellation or a window update.

@@ -47,6 +47,7 @@ type connection struct {
 	// spareStreams is a list of streams for reuse, linked by stream.nextSpare.
 	spareStreams *stream
 	batchLimit   int
+	output       Output
 
 	isTLS bool
 	// isWritePending means that requests are being parsed, and that a write follows at once.
@@ -91,7 +92,7 @@ func (c *connection) HandleData(data []byte) int {
 	if c.protocol == nil && !c.selectProtocol(data) {
 		return 0
 	}
-	c.isWritePending = !c.worker.loop.IsTaskDue()
+	c.isWritePending = !c.worker.loop.IsAheadOfQueue()
 	consumedSize, isIncomplete := c.protocol.parse(data)
 	c.isWritePending = false
 	switch {
@@ -100,7 +101,7 @@ func (c *connection) HandleData(data []byte) int {
 	case c.readStart.IsZero():
 		c.readStart = c.worker.loop.Now()
 	}
-	if c.worker.loop.IsTaskDue() {
+	if c.worker.loop.IsAheadOfQueue() {
 		c.conn.ScheduleWrite()
 	} else {
 		c.HandleWritable()
@@ -127,7 +128,7 @@ func (c *connection) selectProtocol(data []byte) bool {
 
 // HandleWritable implements eventloop.Handler. It writes one batch, so that connections take turns.
 func (c *connection) HandleWritable() {
-	isPriorityOnly := c.worker.loop.IsTaskDue()
+	isPriorityOnly := c.worker.loop.IsAheadOfQueue()
 	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
 		return
 	}
@@ -136,7 +137,8 @@ func (c *connection) HandleWritable() {
 	c.protocol.fillBatch(output)
 	if output.size > 0 {
 		c.conn.Write(output.finish()...)
-		c.worker.sentSize += output.size
+		c.worker.sentSize += int64(output.size)
+		c.output.Size += int64(output.size)
 		c.worker.answers.recordAnswers(c.worker.metrics)
 	}
 	switch {

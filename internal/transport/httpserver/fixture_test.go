@@ -77,7 +77,7 @@ func (s *testServer) listen(config *tls.Config) string {
 
 func (s *testServer) Tick(time.Time) {}
 
-func (s *testServer) OpenSession() Session {
+func (s *testServer) OpenSession(Connection) Session {
 	s.sessionCount.Add(1)
 	return testSession{s}
 }

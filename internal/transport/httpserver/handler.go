@@ -32,10 +32,8 @@ type Worker interface {
 	// Post runs task on the worker. It may be called from any goroutine, and does not block. It returns false once
 	// the server is closed.
 	Post(task func()) bool
-	// SpareDuration returns the total time that open connections have left unused, and false if it is unknown.
-	SpareDuration() (time.Duration, bool)
-	// Egress returns the worker's totals of output.
-	Egress() Egress
+	Usage() Usage
+	SetLink(link Link)
 	// SetBudget changes the time from a request's arrival in which the worker aims to send a high-priority response.
 	// A shorter one costs more writes.
 	SetBudget(budget time.Duration)
@@ -44,7 +42,7 @@ type Worker interface {
 // Handler is the application's state on one worker. No method of it, or of its sessions, may block.
 type Handler interface {
 	// OpenSession is called for each new connection.
-	OpenSession() Session
+	OpenSession(connection Connection) Session
 	// Tick is called every Options.TickInterval, so that one timer serves all deadlines.
 	Tick(now time.Time)
 }

@@ -23,6 +23,7 @@ type LoopServer struct {
 	options         Options
 	workers         []*loopWorker
 	metrics         *metrics
+	pacer           eventloop.Pacer
 	connectionLimit int
 	running         sync.WaitGroup
 	// acceptContext ends when the server drains or closes.
@@ -45,7 +46,7 @@ func NewLoopServer(options Options) (*LoopServer, error) {
 			s.Close()
 			return nil, err
 		}
-		s.workers = append(s.workers, newLoopWorker(loop, options, s.metrics))
+		s.workers = append(s.workers, newLoopWorker(loop, s))
 		s.running.Go(func() {
 			if err := loop.Run(); err != nil {
 				// Polling fails only if its descriptor was closed by mistake, and then no state can be trusted.

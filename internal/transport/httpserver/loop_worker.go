@@ -19,6 +19,7 @@ type loopWorker struct {
 	options Options
 	handler Handler
 	metrics *metrics
+	pacer   *eventloop.Pacer
 	ticker  *eventloop.Timer
 	// connectionCount includes the connections that have been posted but not adopted.
 	connectionCount atomic.Int64
@@ -36,9 +37,8 @@ type loopWorker struct {
 	frames      *http2frame.Codec
 	fields      fieldCollector
 	answers     answerTimer
-	// sentSize is the output since the last tick.
-	sentSize int
-	egress   Egress
+	// sentSize is the total output, and countedSize the part of it that the metrics include.
+	sentSize, countedSize int64
 
 	dateSecond           int64
 	http1Date, http2Date []byte
@@ -46,10 +46,14 @@ type loopWorker struct {
 	timing               timingField
 }
 
-func newLoopWorker(loop *eventloop.Loop, options Options, metrics *metrics) *loopWorker {
-	w := &loopWorker{loop: loop, options: options, metrics: metrics, frames: http2frame.NewCodec(http2frame.InitialMaxFrameSize)}
+func newLoopWorker(loop *eventloop.Loop, server *LoopServer) *loopWorker {
+	w := &loopWorker{
+		loop: loop, options: server.options, metrics: server.metrics, pacer: &server.pacer,
+		frames: http2frame.NewCodec(http2frame.InitialMaxFrameSize),
+	}
+	loop.SetPacer(w.pacer)
 	w.fields.request = &w.request
-	w.handler = options.NewHandler(w)
+	w.handler = w.options.NewHandler(w)
 	w.updateDate(loop.Now())
 	w.ticker = loop.NewTimer(w.tick)
 	w.ticker.Reset(loop.Now())
@@ -71,7 +75,7 @@ func (w *loopWorker) adopt(socket eventloop.Socket, tlsConfig *tls.Config) {
 		w.options.Logger.Warn("cannot register a connection", "error", err)
 		return
 	}
-	c.index, c.session = len(w.connections), w.handler.OpenSession()
+	c.index, c.session = len(w.connections), w.handler.OpenSession(c)
 	w.connections = append(w.connections, c)
 	w.metrics.connections.Inc()
 	if w.isDraining {
@@ -101,15 +105,14 @@ func (w *loopWorker) tick() {
 	w.ticker.Reset(now.Add(w.options.TickInterval))
 	w.updateDate(now)
 	w.countOverload()
-	w.sampleSockets()
 	w.handler.Tick(now)
 	w.sweepConnections(now)
 	w.answers.recordAnswers(w.metrics)
+	w.answers.checkDeliveries(now, w.metrics)
 	w.answers.logLateAnswers(now, w.options.Logger)
-	if w.sentSize > 0 {
-		w.metrics.sentBytes.Add(float64(w.sentSize))
-		w.egress.SentSize += int64(w.sentSize)
-		w.sentSize = 0
+	if w.sentSize > w.countedSize {
+		w.metrics.sentBytes.Add(float64(w.sentSize - w.countedSize))
+		w.countedSize = w.sentSize
 	}
 }
 

@@ -39,7 +39,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		slowAnswersToFullSockets: slowAnswers.WithLabelValues("full"),
 		lateAnswers: factory.NewCounter(prometheus.CounterOpts{
 			Name: "vaselka_http_late_answers_total",
-			Help: "Blocking playlist requests that took more than 0.6 s although the client's socket was writable.",
+			Help: "Blocking playlist requests that took more than 0.6 s, except through a fault of the client's own link.",
 		}),
 		connections: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_http_connections", Help: "Open client connections.",

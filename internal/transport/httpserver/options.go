@@ -15,7 +15,8 @@ const (
 	// maxStreamCount bounds the concurrent requests of an HTTP/2 connection. RFC 9113 advises at least 100.
 	maxStreamCount = 100
 
-	defaultIdleTimeout = 30 * time.Second
+	// defaultIdleTimeout exceeds the interval at which a failing player asks a router, and reports its viewing time.
+	defaultIdleTimeout = time.Minute
 	defaultReadTimeout = 10 * time.Second
 	// defaultWriteTimeout outlasts most outages of a mobile link, after which its media is useless anyway.
 	defaultWriteTimeout = 30 * time.Second

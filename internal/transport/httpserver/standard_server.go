@@ -27,13 +27,13 @@ type standardWorker struct {
 	ctx     context.Context
 	mutex   sync.Mutex
 	handler Handler
-	egress  Egress
 }
 
 type standardConnection struct {
 	worker *standardWorker
 	// session is nil once the connection has closed.
 	session Session
+	output  Output
 }
 
 type connectionKey struct{}
@@ -96,7 +96,7 @@ func (s *StandardServer) Close() {
 func (s *StandardServer) openConnection(ctx context.Context, conn net.Conn) context.Context {
 	worker := s.workers[s.nextWorker.Add(1)%uint64(len(s.workers))]
 	connection := &standardConnection{worker: worker}
-	worker.run(func() { connection.session = worker.handler.OpenSession() })
+	worker.run(func() { connection.session = worker.handler.OpenSession(connection) })
 	s.connections.Store(conn, connection)
 	return context.WithValue(ctx, connectionKey{}, connection)
 }
@@ -131,9 +131,21 @@ func (w *standardWorker) Post(task func()) bool {
 // SetBudget has no effect, because net/http does not order responses.
 func (w *standardWorker) SetBudget(time.Duration) {}
 
-func (w *standardWorker) SpareDuration() (time.Duration, bool) { return 0, false }
+// SetLink has no effect, because net/http does not pace its output.
+func (w *standardWorker) SetLink(Link) {}
 
-func (w *standardWorker) Egress() Egress { return w.egress }
+func (w *standardWorker) Usage() Usage { return Usage{} }
+
+func (c *standardConnection) Output() Output { return c.output }
+
+func (c *standardConnection) ReadSocketState() SocketState { return SocketState{} }
+
+func (c *standardConnection) countOutput(size int, priority Priority) {
+	c.output.ResponseCount++
+	if c.output.Size += int64(size); priority == PriorityNormal {
+		c.output.MediaSize += int64(size)
+	}
+}
 
 func (w *standardWorker) runTicker(interval time.Duration) {
 	ticker := time.NewTicker(interval)

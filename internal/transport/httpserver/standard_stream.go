@@ -19,6 +19,7 @@ type standardStream struct {
 
 type standardOutput struct {
 	source    ResponseSource
+	priority  Priority
 	chunks    [][]byte
 	isEnded   bool
 	isAborted bool
@@ -45,7 +46,7 @@ func (s *StandardServer) serveHTTP(writer http.ResponseWriter, httpRequest *http
 			connection.session.ServeRequest(stream, &request)
 		}
 	})
-	stream.forward(progressWriter{writer, s.options.WriteTimeout}, connection.worker, httpRequest.Method == http.MethodHead)
+	stream.forward(progressWriter{writer, s.options.WriteTimeout}, connection, httpRequest.Method == http.MethodHead)
 }
 
 // progressWriter renews the write deadline for each piece of a body, so that only a response without progress fails.
@@ -70,7 +71,7 @@ func (w progressWriter) Write(data []byte) (size int, err error) {
 func (w progressWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // forward writes the stream's output until it ends or the client leaves.
-func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWorker, isHead bool) {
+func (s *standardStream) forward(writer http.ResponseWriter, connection *standardConnection, isHead bool) {
 	for {
 		select {
 		case <-s.changed:
@@ -79,14 +80,16 @@ func (s *standardStream) forward(writer http.ResponseWriter, worker *standardWor
 		}
 		var output standardOutput
 		var response *Response
-		worker.run(func() {
+		connection.worker.run(func() {
 			output, s.output = s.output, standardOutput{}
 			if output.source != nil {
 				response = output.source.Response()
-				worker.egress.SentSize += int64(max(response.bodySize, 0))
+				if !isHead {
+					connection.countOutput(max(response.bodySize, 0), output.priority)
+				}
 			}
 			for _, chunk := range output.chunks {
-				worker.egress.SentSize += int64(len(chunk))
+				connection.countOutput(len(chunk), PriorityNormal)
 			}
 		})
 		if output.isAborted {
@@ -134,8 +137,8 @@ func writeChunks(writer http.ResponseWriter, chunks [][]byte) {
 
 func (s *standardStream) MarkBounded() { s.isBounded = true }
 
-func (s *standardStream) Respond(source ResponseSource, _ Priority) {
-	s.output.source = source
+func (s *standardStream) Respond(source ResponseSource, priority Priority) {
+	s.output.source, s.output.priority = source, priority
 	s.End()
 }
 

@@ -56,6 +56,7 @@ func (s *stream) Append(chunk []byte) {
 	if !s.isHead {
 		s.chunks = append(s.chunks, chunk)
 		s.unsentSize += len(chunk)
+		s.connection.output.ResponseCount++
 		s.scheduleWrite()
 	}
 }
@@ -98,6 +99,7 @@ func (s *stream) takeResponse() *Response {
 	response := s.source.Response()
 	s.source, s.isHeadSent = nil, true
 	s.connection.worker.answers.addAnswer(s)
+	s.connection.output.ResponseCount++
 	if !s.isHead && response.bodySize > 0 {
 		s.chunks, s.unsentSize = response.body, response.bodySize
 	}
@@ -110,6 +112,9 @@ func (s *stream) takeResponse() *Response {
 // moveBody moves the next size unsent bytes to output.
 func (s *stream) moveBody(output *batch, size int) {
 	s.unsentSize -= size
+	if !s.hasPriority() {
+		s.connection.output.MediaSize += int64(size)
+	}
 	for size > 0 {
 		chunk := s.chunks[0][s.chunkOffset:]
 		if len(chunk) > size {

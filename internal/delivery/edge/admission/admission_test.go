@@ -1,0 +1,145 @@
+package admission
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOverloadCostsBitrateBeforeViewers(t *testing.T) {
+	for name, test := range map[string]struct {
+		config   Config
+		cpuShare float64
+		// capacity is the number of viewers that saturate the edge on the lowest rung.
+		capacity int
+	}{
+		"own core":     {Config{WorkerCount: 1}, 1, 7600},
+		"shared cores": {Config{WorkerCount: 3}, 0.3, 6850},
+		"egress limit": {Config{WorkerCount: 8, LinkBitrate: 200e6}, 1, 560},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, test.config, func(t *testing.T, s *simulation) {
+				s.cpuShare = test.cpuShare
+				firstCount := test.capacity / 20
+				require.Zero(t, s.join(firstCount, 4*time.Second, PriorityNew))
+				s.run(4 * time.Second)
+				fullBitrate, _ := s.run(time.Second)
+				assert.InEpsilon(t, 5036e3*float64(firstCount), fullBitrate, 0.001)
+
+				assert.Zero(t, s.join(test.capacity*6/10, 2*time.Second, PriorityNew), "viewers who fit on the lowest rung")
+				s.run(3 * time.Second)
+				_, deliveredShare := s.run(5 * time.Second)
+				assert.Greater(t, deliveredShare, 0.99)
+
+				s.join(test.capacity*3/2, 2*time.Second, PriorityNew)
+				s.run(3 * time.Second)
+				_, deliveredShare = s.run(5 * time.Second)
+				assert.Greater(t, deliveredShare, 0.99)
+				assert.Greater(t, len(s.players), test.capacity*8/10)
+				assert.Zero(t, s.join(test.capacity/50, time.Second, PriorityPlaying), "viewers who swipe")
+
+				s.keepPlayers(firstCount)
+				s.run(4 * time.Second)
+				assert.InEpsilon(t, fullBitrate, s.sentBitrate, 0.01)
+			})
+		})
+	}
+}
+
+func TestViewersOfALostZoneAreRefusedLast(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 3}, func(t *testing.T, s *simulation) {
+		s.cpuShare = 0.3 // That is enough for 6,850 viewers of the lowest rung.
+		require.Zero(t, s.join(4400, 10*time.Second, PriorityNew))
+		assert.Zero(t, s.join(2200, UpdateInterval, PriorityFailover))
+		s.run(2 * time.Second)
+		assert.Equal(t, 10, s.join(10, time.Second, PriorityNew))
+		_, deliveredShare := s.run(5 * time.Second)
+		assert.Greater(t, deliveredShare, 0.95)
+		s.join(5000, 5*time.Second, PriorityFailover)
+		assert.InEpsilon(t, 6850, len(s.players), 0.1, "a saturated edge refuses them too")
+	})
+}
+
+func TestEgressLimitIsUsedByViewersWithFastLinks(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 16, LinkBitrate: 200e6}, func(t *testing.T, s *simulation) {
+		s.join(60, time.Second, PriorityNew)
+		s.join(60, time.Second, PriorityNew, func(player *simulatedPlayer) { player.maxRung = 0 })
+		s.join(5, time.Second, PriorityNew, func(player *simulatedPlayer) { player.ignoresCeiling = true })
+		s.run(10 * time.Second)
+		bitrate, deliveredShare := s.run(20 * time.Second)
+		assert.InDelta(t, 0.89, bitrate/(200e6*1448/1538), 0.02)
+		assert.InDelta(t, 1, deliveredShare, 1e-6)
+	})
+}
+
+func TestEdgeFollowsACutInBandwidth(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 16}, func(t *testing.T, s *simulation) {
+		s.join(300, 5*time.Second, PriorityNew)
+		s.run(3 * time.Second)
+		s.linkBitrate = 300e6
+		s.run(3 * time.Second)
+		bitrate, deliveredShare := s.run(time.Minute)
+		assert.Greater(t, deliveredShare, 0.99)
+		assert.Greater(t, bitrate, 0.85*s.linkBitrate)
+		assert.Positive(t, s.join(1500, time.Second, PriorityNew))
+		assert.Less(t, len(s.players), 890)
+
+		s.keepPlayers(300)
+		s.linkBitrate = 1e12
+		s.run(15 * time.Second)
+		assert.InEpsilon(t, 300*5036e3, s.sentBitrate, 0.01)
+	})
+}
+
+func TestOneClientDoesNotChangeWhatOthersGet(t *testing.T) {
+	for name, test := range map[string]struct {
+		linkBitrate     float64
+		connectionCount int
+		configure       func(*simulatedPlayer)
+	}{
+		"connections that take no media":   {200e6, 5000, func(player *simulatedPlayer) { player.speed = 0 }},
+		"connections that take a little":   {200e6, 1000, func(player *simulatedPlayer) { player.speed = 0.001 }},
+		"a download at 10 times the speed": {200e6, 1, func(player *simulatedPlayer) { player.speed, player.ignoresCeiling = 10, true }},
+		"lossy connections":                {0, 2000, func(player *simulatedPlayer) { player.isLossy, player.speed = true, 0.5 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSeed(t, Config{WorkerCount: 2, LinkBitrate: test.linkBitrate}, func(t *testing.T, s *simulation) {
+				s.join(5, 5*time.Second, PriorityNew)
+				s.join(test.connectionCount, 20*time.Second, PriorityNew, test.configure)
+				s.run(3 * time.Second)
+				for range 20 {
+					require.Zero(t, s.join(1, UpdateInterval, PriorityNew))
+					require.True(t, math.IsInf(s.Status().FairBitrate, 1))
+				}
+			})
+		})
+	}
+}
+
+func TestCeilingsAverageTheFairBitrate(t *testing.T) {
+	for fairBitrate, expected := range map[float64]float64{0: 300e3, 500e3: 500e3, 2500e3: 2500e3, math.Inf(1): 5000e3} {
+		sum := 0.0
+		for rank := range 1000 {
+			sum += referenceLadder[referenceLadder.SelectCeiling(fairBitrate, float64(rank)/1000)]
+		}
+		assert.InEpsilon(t, expected, sum/1000, 0.01)
+	}
+}
+
+func TestUpstreamFollowsTheMediaThatAConnectionTakes(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
+		for speed, expectedRungCount := range map[float64]float64{0: 2, 10: 22} {
+			s.join(1, UpdateInterval, PriorityNew, func(player *simulatedPlayer) { player.speed = speed })
+			reservedSeconds := 0
+			for range 1000 * time.Second / UpdateInterval {
+				for s.step(); s.players[len(s.players)-1].viewer.ReserveUpstream(time.Second, s.now); {
+					reservedSeconds++
+				}
+			}
+			assert.InDelta(t, expectedRungCount, float64(reservedSeconds)/1000, 0.1)
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// payloadShare is the TCP payload of a full Ethernet frame over its size on the wire.
+	payloadShare = 1448.0 / 1538
+
+	// The bottleneck is the edge's own if it congests congestedShare of at least minSocketCount sockets, and leaves none
+	// unimpaired. One client can supply any number of congested sockets, but cannot impair those of the others.
+	congestedShare = 0.25
+	minSocketCount = 24
+
+	// After congestion the assumed rate starts probeMargin below the measured one. It is a cubic function of the
+	// probe's progress, so it stays near the measured rate for long, and then finds a higher one fast.
+	probeMargin = 0.1
+	// The progress per second lies between these, in proportion to the share of unimpaired sockets.
+	minProbeSpeed, maxProbeSpeed = 0.05, 0.4
+	// pacingGain lets bursts probe the link before the ceilings do.
+	pacingGain = 1.1
+)
+
+// linkEstimator finds the rate of the network that an edge's viewers share. Rates are in bit/s of TCP payload.
+type linkEstimator struct {
+	configuredBitrate float64
+	// measuredBitrate is the rate that the link delivered just before congestedAt, or infinite.
+	measuredBitrate          float64
+	congestedAt, suspectedAt time.Duration
+	// probeProgress is -1 at congestion, and 0 when the assumed rate reaches measuredBitrate.
+	probeProgress float64
+	// deliveredBitrates holds the last rates of one period in which congestedShare of the sockets were congested.
+	deliveredBitrates []float64
+}
+
+// linkRates holds the rate that each use of the link may assume.
+type linkRates struct {
+	ceilings, admission, pacing float64
+}
+
+func newLinkEstimator(wireBitrate float64) linkEstimator {
+	if wireBitrate == 0 {
+		wireBitrate = math.Inf(1)
+	}
+	return linkEstimator{
+		configuredBitrate: payloadShare * wireBitrate, measuredBitrate: math.Inf(1),
+		congestedAt: -congestionWindow, suspectedAt: -congestionWindow,
+	}
+}
+
+func (e *linkEstimator) isSuspect(now time.Duration) bool {
+	return now-e.suspectedAt < congestionWindow
+}
+
+func (e *linkEstimator) isCongested(now time.Duration) bool {
+	return now-e.congestedAt < congestionWindow
+}
+
+func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSummary) {
+	share, unimpairedShare := sockets.calculateCongestedShare(), float64(sockets.unimpairedCount+1)/float64(sockets.count+1)
+	e.probeProgress += (now - previousTime).Seconds() * (minProbeSpeed + unimpairedShare*(maxProbeSpeed-minProbeSpeed))
+	if share >= congestedShare/2 {
+		e.suspectedAt = now
+	}
+	if share < congestedShare || sockets.count < minSocketCount || sockets.isSample {
+		e.deliveredBitrates = nil
+		return
+	}
+	e.deliveredBitrates = append(e.deliveredBitrates, sockets.deliveredBitrate)
+	e.deliveredBitrates = e.deliveredBitrates[max(len(e.deliveredBitrates)-int(congestionWindow/UpdateInterval), 0):]
+	if sockets.unimpairedCount == 0 {
+		e.congestedAt, e.probeProgress = now, -1
+	}
+	if e.isCongested(now) {
+		e.measuredBitrate = 0
+		for _, bitrate := range e.deliveredBitrates {
+			e.measuredBitrate += bitrate / float64(len(e.deliveredBitrates))
+		}
+	}
+}
+
+// calculateRates takes the output that the present viewers need on the lowest rung.
+func (e *linkEstimator) calculateRates(minBitrate float64) linkRates {
+	probed := e.measuredBitrate * (1 + probeMargin*e.probeProgress*e.probeProgress*e.probeProgress)
+	return linkRates{
+		ceilings: min(probed, e.configuredBitrate),
+		// An admission cannot be undone, so it lags behind the probe.
+		admission: min(max(e.measuredBitrate, probed/2), e.configuredBitrate),
+		// Losses that a lower rate does not cure must not throttle the edge to a standstill.
+		pacing: min(pacingGain*max(probed, minBitrate), e.configuredBitrate),
+	}
+}

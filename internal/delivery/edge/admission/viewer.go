@@ -1,0 +1,140 @@
+package admission
+
+import (
+	"time"
+
+	"vaselka/internal/transport/httpserver"
+)
+
+const (
+	// initialBuffer is the time for which a connection counts as a viewer before any media has been sent to it.
+	initialBuffer = time.Second
+	// playerTimeout exceeds a player's buffer, and the time in which it finds its rung under a higher ceiling.
+	playerTimeout = 5 * time.Second
+	// stepDownTimeout is the time after which a player above its ceiling is taken to ignore it.
+	stepDownTimeout = 3 * time.Second
+)
+
+var typicalLadder = Ladder{typicalMinBitrate, typicalMaxBitrate}
+
+// Viewer is the state of one connection. It counts as a viewer for as long as the media that was sent to it takes to
+// play. So requests without a body count for nothing, several connections of one player add up to one viewer, and a
+// client that downloads faster than it can play counts as one.
+type Viewer struct {
+	worker     *Worker
+	connection httpserver.Connection
+	// Rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
+	Rank      float64
+	ladder    Ladder
+	rungIndex int
+	// output is the connection's as of the last update.
+	output httpserver.Output
+	// bufferEnd is the time at which the media that has been sent has played.
+	bufferEnd time.Duration
+	// upstreamDebtEnd is the time at which the connection has paid for the rungs that it made the edge receive.
+	upstreamDebtEnd time.Duration
+	// limitedAt is when the player joined, stepped up or was at its ceiling, and compliantAt when it was not above it.
+	limitedAt, compliantAt time.Duration
+
+	priority    Priority
+	hasPriority bool
+	// isAccepted means that Admit has accepted the last request, and hasStarted one for media. isTracked means that the
+	// viewer is in worker.viewers, and isPlaying that it is included in the controller's count.
+	isAccepted, hasStarted, isTracked, isPlaying bool
+
+	socket socketHistory
+}
+
+// NewViewer returns the state of a new connection, which must not be copied after its first use.
+func (w *Worker) NewViewer(connection httpserver.Connection, rank float64) Viewer {
+	return Viewer{worker: w, connection: connection, Rank: rank, ladder: typicalLadder}
+}
+
+// Admit decides on a playback request. It can refuse a connection's first one, and one for media from a connection
+// that has not played lately. Only the first request's priority counts. Workers that decide at the same
+// moment can each exceed the limit by one.
+func (v *Viewer) Admit(priority Priority, isMedia bool, now time.Duration) bool {
+	if v.isTracked || v.isAccepted && !isMedia {
+		return true
+	}
+	if !v.hasPriority {
+		v.priority, v.hasPriority = priority, true
+	}
+	controller := v.worker.controller
+	if v.isAccepted = controller.ViewerCount() < controller.Status().Limits[v.priority]; v.isAccepted && isMedia {
+		v.isTracked, v.priority, v.limitedAt, v.compliantAt = true, PriorityPlaying, now, now
+		v.worker.viewers = append(v.worker.viewers, v)
+		if !v.hasStarted {
+			v.hasStarted, v.bufferEnd = true, now+initialBuffer
+			v.socket.readAt = v.worker.updatedAt // A new socket's counters start at zero.
+			v.setPlaying(true)
+		}
+	}
+	return v.isAccepted
+}
+
+// SetRung records the rung of a request for a part or a segment.
+func (v *Viewer) SetRung(ladder Ladder, index int, now time.Duration) {
+	if index > v.rungIndex {
+		v.limitedAt = now
+	}
+	v.ladder, v.rungIndex = ladder, index
+}
+
+// IsPlaying reports whether the connection counts as a viewer.
+func (v *Viewer) IsPlaying() bool { return v.isPlaying }
+
+// Close must be called when the connection has closed.
+func (v *Viewer) Close() {
+	v.setPlaying(false)
+	v.connection = nil
+}
+
+func (v *Viewer) setPlaying(isPlaying bool) {
+	switch {
+	case isPlaying && !v.isPlaying:
+		v.worker.controller.viewerCount.Add(1)
+	case v.isPlaying && !isPlaying:
+		v.worker.controller.viewerCount.Add(-1)
+	}
+	v.isPlaying = isPlaying
+}
+
+// updateBuffer returns the output since the previous update. The buffer drains slowly while the edge itself is late,
+// or an overload would look like spare capacity.
+func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) (added httpserver.Output) {
+	previous := v.output
+	v.output = v.connection.Output()
+	added = httpserver.Output{
+		Size: v.output.Size - previous.Size, MediaSize: v.output.MediaSize - previous.MediaSize,
+		ResponseCount: v.output.ResponseCount - previous.ResponseCount,
+	}
+	duration := time.Duration(8 * float64(added.MediaSize) / v.ladder[v.rungIndex] * float64(time.Second))
+	v.upstreamDebtEnd -= duration
+	if isEdgeLate && v.isPlaying {
+		duration = max(duration, (now-previousTime)*3/4)
+	}
+	if duration > 0 {
+		v.bufferEnd = min(max(v.bufferEnd, previousTime)+duration, now+playerTimeout)
+	}
+	v.setPlaying(v.bufferEnd > (previousTime+now)/2)
+	return added
+}
+
+// addDemand takes the fair bitrate that was in force since the previous update.
+func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration) {
+	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(fairBitrate, v.Rank)
+	if ceiling < topIndex && v.rungIndex >= ceiling {
+		v.limitedAt = now
+	}
+	if v.rungIndex <= ceiling {
+		v.compliantAt = now
+	}
+	minIndex, maxIndex := v.rungIndex, v.rungIndex
+	if now-v.compliantAt < stepDownTimeout {
+		if minIndex = 0; now-v.limitedAt < playerTimeout {
+			maxIndex = topIndex
+		}
+	}
+	total.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
+}

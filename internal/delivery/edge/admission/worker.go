@@ -1,0 +1,138 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"vaselka/internal/transport/httpserver"
+)
+
+// CPU time is counted as work, in bits: sending a bit costs 1, and a response costs responseWork besides its body.
+// Only this ratio is assumed. The work that a worker does per second of busy time is measured, so the protocol, the
+// machine and the other processes on its cores all count.
+const (
+	// responseWork lies between the measured values for TLS and cleartext. An error in it matters only until the
+	// mix of rungs has been measured.
+	responseWork = 320_000
+	// An assumed load at priorWorkRate raises the utilization to priorUtilization, because the cost of a few viewers
+	// cannot be told from that of an idle worker.
+	priorUtilization = 0.25
+	priorWorkRate    = 12e9
+	// Below minWorkRate, the time went to something that a lower bitrate would not save. It is also the rate of
+	// net/http, whose busy time is unknown. Above maxWorkRate, clients have asked for many cheap responses.
+	minWorkRate = 2.5e9
+	maxWorkRate = 40e9
+	// batchingGain is the most by which the estimate understates a worker that has spare time. A busier one serves
+	// more viewers per wake-up and per rendered playlist.
+	batchingGain = 0.45
+	// maxHandshakeShare is the most of a worker's time that ceilings free for waiting TLS handshakes. It bounds the
+	// bitrate that a flood of handshakes can take from viewers.
+	maxHandshakeShare = 0.3
+
+	// A viewer gets one playlist and one part per part duration. No connection counts for more than maxCostFactor
+	// times these rates, so that a flood of requests cannot pass for the cost of a viewer.
+	typicalResponseRate    = 10
+	typicalOverheadBitrate = 100e3
+	maxCostFactor          = 6
+
+	averagingTimeConstant = time.Second
+)
+
+// Worker holds the viewers of one worker of the HTTP server. It and they must be used only on that worker.
+type Worker struct {
+	controller *Controller
+	// viewers also holds those that have closed since the last update.
+	viewers []*Viewer
+	// load is the only member that other goroutines read.
+	load atomic.Pointer[workerLoad]
+
+	updatedAt time.Duration
+	previous  Usage
+	// These are moving averages. The last three cover only the connections that are playing.
+	workRate, utilization                      float64
+	viewerCount, responseRate, overheadBitrate float64
+	// handshakeBacklog is a decaying maximum.
+	handshakeBacklog float64
+}
+
+// Usage holds a worker's totals.
+type Usage struct {
+	httpserver.Usage
+	// ResponseCount counts each part of a streamed segment too.
+	ResponseCount int
+}
+
+// workerLoad is the immutable result of a worker's update.
+type workerLoad struct {
+	demand    demand
+	processor allocation
+	// saturatedCapacity is processor.minRateCapacity with the batchingGain.
+	saturatedCapacity float64
+	sockets           socketSummary
+}
+
+func newWorker(controller *Controller) *Worker {
+	w := &Worker{controller: controller}
+	w.publishLoad(new(workerLoad))
+	return w
+}
+
+// FairBitrate returns the mean ceiling of the worker's viewers in bit/s. It is infinite if they need none.
+func (w *Worker) FairBitrate() float64 {
+	return min(w.load.Load().processor.fairBitrate, w.controller.Status().linkFairBitrate)
+}
+
+// Update must be called every UpdateInterval.
+func (w *Worker) Update(now time.Duration, usage Usage) {
+	status, fairBitrate, load := w.controller.Status(), w.FairBitrate(), new(workerLoad)
+	elapsedSeconds := (now - w.updatedAt).Seconds()
+	utilization := max(1-(usage.SpareDuration-w.previous.SpareDuration).Seconds()/elapsedSeconds, 0)
+	isSaturated := usage.IsSpareDurationKnown && utilization > processorThresholds.limits[PriorityFailover]
+	isEdgeLate := isSaturated || usage.IsOverloaded || status.Link.IsCongested
+	var responseRate, overheadBitrate float64
+	w.viewers = slices.DeleteFunc(w.viewers, func(viewer *Viewer) bool {
+		if viewer.connection == nil {
+			return true
+		}
+		if output := viewer.updateBuffer(w.updatedAt, now, isEdgeLate); viewer.isPlaying {
+			viewer.addDemand(&load.demand, fairBitrate, now)
+			responseRate += min(float64(output.ResponseCount)/elapsedSeconds, maxCostFactor*typicalResponseRate)
+			overheadBitrate += min(8*float64(output.Size-output.MediaSize)/elapsedSeconds, maxCostFactor*typicalOverheadBitrate)
+		}
+		viewer.isTracked = now-viewer.bufferEnd < playerTimeout
+		return !viewer.isTracked
+	})
+	load.sockets = readSockets(w.viewers, status.isLinkSuspect, w.updatedAt, now)
+
+	weight := 1 - math.Exp(-elapsedSeconds/averagingTimeConstant.Seconds())
+	updateAverage := func(average *float64, value float64) { *average += weight * (value - *average) }
+	work := 8*float64(usage.SentSize-w.previous.SentSize) + responseWork*float64(usage.ResponseCount-w.previous.ResponseCount)
+	updateAverage(&w.workRate, work/elapsedSeconds)
+	updateAverage(&w.utilization, utilization)
+	if !isEdgeLate { // A late edge sends fewer playlists than its viewers need.
+		updateAverage(&w.viewerCount, load.demand.viewerCount)
+		updateAverage(&w.responseRate, responseRate)
+		updateAverage(&w.overheadBitrate, overheadBitrate)
+	}
+	w.handshakeBacklog = max(usage.HandshakeBacklog, (1-weight)*w.handshakeBacklog)
+	w.updatedAt, w.previous = now, usage
+	w.publishLoad(load)
+	w.controller.updateIfDue(now)
+}
+
+func (w *Worker) publishLoad(load *workerLoad) {
+	capacity := minWorkRate
+	if w.previous.IsSpareDurationKnown {
+		assumed := max(priorUtilization-w.utilization, 0)
+		capacity = min(max((w.workRate+assumed*priorWorkRate)/(w.utilization+assumed), minWorkRate), maxWorkRate)
+	}
+	// Viewers who join fetch their buffer at once, which says nothing about their later rate of responses.
+	responseRate := min((w.responseRate+typicalResponseRate)/(w.viewerCount+1), typicalResponseRate)
+	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
+	target := processorThresholds.target - maxHandshakeShare*w.handshakeBacklog
+	load.processor = load.demand.allocate(target*capacity, capacity, responseWork*responseRate)
+	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min((1-w.utilization)/(1-processorThresholds.limits[PriorityNew]), 1))
+	w.load.Store(load)
+}

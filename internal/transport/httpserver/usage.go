@@ -1,0 +1,65 @@
+package httpserver
+
+import "time"
+
+// Connection tells a Session what its connection has cost. Its methods must be called on the session's worker, and
+// before Session.Close.
+type Connection interface {
+	Output() Output
+	// ReadSocketState makes a system call.
+	ReadSocketState() SocketState
+}
+
+// Output holds the totals that have been written to one connection, before TLS.
+type Output struct {
+	// MediaSize is the part of Size that the bodies of responses with PriorityNormal took.
+	Size, MediaSize int64
+	// ResponseCount counts each chunk of a streamed response too.
+	ResponseCount int64
+}
+
+// SocketState is what TCP knows of a connection's path. Only the event loop on Linux knows it.
+type SocketState struct {
+	// WrittenSize is the size of all output after TLS, and AcknowledgedSize the part that has reached the client.
+	WrittenSize, AcknowledgedSize int64
+	// QueueDelay is the excess of the smoothed round-trip time over the least one.
+	QueueDelay          time.Duration
+	RetransmissionCount uint32
+	// IsCongested reports that TCP is repairing a loss, or holds back data that the client's window admits.
+	IsCongested bool
+}
+
+// Usage holds a worker's totals.
+type Usage struct {
+	// SentSize is the number of bytes written, before TLS.
+	SentSize int64
+	// SpareDuration is the time that open connections have left unused. net/http does not know it.
+	SpareDuration        time.Duration
+	IsSpareDurationKnown bool
+	// IsOverloaded reports that the oldest task has waited for longer than a part lasts.
+	IsOverloaded bool
+	// HandshakeBacklog is 0 if no TLS handshake waits, and 1 if the oldest is about to be reset.
+	HandshakeBacklog float64
+}
+
+// Link describes the network that all of a server's clients share.
+type Link struct {
+	// PacingBitrate limits the output of all workers together, in bit/s of TCP payload. It may be infinite.
+	PacingBitrate float64
+	// IsCongested makes the server count the answers that TCP delays as late, because no client is at fault.
+	IsCongested bool
+}
+
+func (c *connection) Output() Output { return c.output }
+
+func (w *loopWorker) Usage() Usage {
+	return Usage{
+		SentSize: w.sentSize, SpareDuration: w.loop.SpareDuration(), IsSpareDurationKnown: true,
+		IsOverloaded: w.isOverloaded, HandshakeBacklog: w.loop.HandshakeBacklog(),
+	}
+}
+
+func (w *loopWorker) SetLink(link Link) {
+	w.pacer.SetBitrate(link.PacingBitrate)
+	w.answers.isLinkCongested = link.IsCongested
+}
