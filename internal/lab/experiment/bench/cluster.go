@@ -24,7 +24,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		if r.injector != nil {
 			r.injector.ConfigureNode(node)
 		}
-		if node.Role == topology.RoleIngest {
+		if node.Role == topology.RoleIngest && r.scenario.Channels.Camera == nil {
 			node.ExtraArguments = append(node.ExtraArguments, "--transcode-cores=0") // Viewers verify each byte of the hosts.
 		}
 		if node.Role == topology.RoleEdge {

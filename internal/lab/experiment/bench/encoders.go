@@ -13,6 +13,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/camera"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/transport/wait"
 )
@@ -93,6 +94,13 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 		hosts[index] = encoder.NewHost(config)
 		return nil
 	})
+}
+
+func (r *run) runHost(ctx context.Context, host *encoder.Host, startTime time.Time) error {
+	if settings := r.scenario.Channels.Camera; settings != nil {
+		return camera.Run(ctx, camera.Config{HostConfig: host.Config(), Kbps: settings.Kbps, RouterURL: r.cluster.PlaybackURL})
+	}
+	return host.RunFrom(ctx, startTime)
 }
 
 func (r *run) listIngestAddresses(ctx context.Context) ([]string, error) {

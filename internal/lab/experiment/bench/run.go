@@ -166,7 +166,7 @@ func (r *run) execute(ctx context.Context) (result *ShardResult, err error) {
 	defer stopEncoders()
 	hostStartTime := time.Now()
 	for _, host := range r.hosts {
-		encoders.Go(func() { r.addFailure(host.RunFrom(ctx, hostStartTime)) })
+		encoders.Go(func() { r.addFailure(r.runHost(ctx, host, hostStartTime)) })
 	}
 	result, err = r.measure(ctx)
 	if err == nil && r.options.RunsEncoders && !r.options.isWholeRun() {

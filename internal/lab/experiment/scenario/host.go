@@ -15,6 +15,12 @@ type Uplink struct {
 	MaxMbps float64 `yaml:"max_mbps"`
 }
 
+// Camera describes real encoders of 720p. Only browsers can read the capture times in their pictures.
+type Camera struct {
+	// Kbps is the fixed video bitrate of the RTMP and SRT hosts.
+	Kbps int `yaml:"kbps"`
+}
+
 // UplinkStep is one state of a host's link during ActionShapeUplink.
 type UplinkStep struct {
 	Duration time.Duration `yaml:"duration"`
@@ -34,6 +40,8 @@ func (c Channels) SelectProtocol(number int) encoder.Protocol {
 		return encoder.ProtocolRTMP
 	case laterCount < c.RTMPCount+c.SRTCount:
 		return encoder.ProtocolSRT
+	case laterCount < c.RTMPCount+c.SRTCount+c.WHIPCount:
+		return encoder.ProtocolWHIP
 	}
 	return encoder.ProtocolNative
 }
@@ -49,9 +57,31 @@ func (s *Scenario) validateHosts(v *validator) {
 	requireRange(v, "channels.srt", channels.SRTCount, 0, max(0, channels.Count-channels.RTMPCount))
 	v.require(channels.SRTCount == 0 || s.Cluster.IngestCount > 0, "cluster.ingests", s.Cluster.IngestCount,
 		"at least 1, because origins do not accept SRT")
+	s.validateCamera(v)
 	if uplink := channels.Uplink; uplink != nil {
 		requireRange(v, "channels.uplink.min_mbps", uplink.MinMbps, 0.001, maxMbps)
 		requireRange(v, "channels.uplink.max_mbps", uplink.MaxMbps, uplink.MinMbps, maxMbps)
+	}
+}
+
+func (s *Scenario) validateCamera(v *validator) {
+	const reason = ", because channels.camera is set"
+	channels := s.Channels
+	if channels.Camera == nil {
+		v.require(channels.WHIPCount == 0, "channels.whip", channels.WHIPCount, "0, because channels.camera is not set")
+		return
+	}
+	whipCount := channels.Count - channels.RTMPCount - channels.SRTCount
+	v.require(channels.WHIPCount == whipCount, "channels.whip", channels.WHIPCount, fmt.Sprintf("the other %d channels%s", whipCount, reason))
+	if whipCount < channels.Count {
+		requireRange(v, "channels.camera.kbps", channels.Camera.Kbps, 1, maxKbps)
+	}
+	v.require(s.Cluster.IngestCount > 0, "cluster.ingests", s.Cluster.IngestCount, "at least 1"+reason)
+	v.require(len(s.Faults) == 0, "faults", "set", "none"+reason)
+	for index, audience := range s.Audiences {
+		path := fmt.Sprintf("audiences[%d].", index)
+		v.require(audience.Client == ClientBrowser, path+"client", audience.Client, "browser"+reason)
+		v.require(audience.MeanSwipeInterval == 0, path+"mean_swipe_interval", audience.MeanSwipeInterval, "none"+reason)
 	}
 }
 

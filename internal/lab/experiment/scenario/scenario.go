@@ -96,6 +96,10 @@ type Channels struct {
 	// them use SRT. Such a host sends one rung.
 	RTMPCount int `yaml:"rtmp"`
 	SRTCount  int `yaml:"srt"`
+	// WHIPCount is the number of channels before those that Chromium publishes on the host page. It needs Camera.
+	WHIPCount int `yaml:"whip"`
+	// Camera, unless it is nil, replaces the synthetic encoder with real ones, whose streams are transcoded.
+	Camera *Camera `yaml:"camera"`
 	// HasAudio adds a tone to every channel. Channels that browsers watch always have it.
 	HasAudio bool `yaml:"audio"`
 	// Uplink, unless it is nil, puts each host behind a trace.

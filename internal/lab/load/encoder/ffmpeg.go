@@ -16,8 +16,9 @@ const (
 	// FFmpegRungIndex is the only rung that a host sends through ffmpeg.
 	FFmpegRungIndex = 2
 	// ffmpegFrameRate gives frames a whole number of milliseconds, which is RTMP's resolution.
-	ffmpegFrameRate    = 25
-	ffmpegRestartDelay = 500 * time.Millisecond
+	ffmpegFrameRate = 25
+	// FFmpegRestartDelay is the time from an exit of ffmpeg to its next start.
+	FFmpegRestartDelay = 500 * time.Millisecond
 )
 
 var errFFmpegExited = errors.New("ffmpeg has exited")

@@ -29,6 +29,8 @@ const (
 	ProtocolNative Protocol = ""
 	ProtocolRTMP   Protocol = "rtmp"
 	ProtocolSRT    Protocol = "srt"
+	// ProtocolWHIP needs the real encoder of package camera.
+	ProtocolWHIP Protocol = "whip"
 )
 
 // HostConfig configures the synthetic encoder of one channel.
@@ -117,7 +119,7 @@ func (h *Host) RunFrom(ctx context.Context, startTime time.Time) error {
 		}
 		if errors.Is(err, errFFmpegExited) {
 			h.ffmpegExitCount++
-			wait.Sleep(ctx, ffmpegRestartDelay)
+			wait.Sleep(ctx, FFmpegRestartDelay)
 			continue
 		}
 		h.mutex.Lock()

@@ -154,7 +154,9 @@ func (a *audience) runViewer(ctx context.Context, sessions []scenario.Session) e
 			return cmp.Compare(frame.displayTime, join)
 		})
 		channel := encoder.HashChannel(a.Scenario.Channels.FormatName(session.Channel))
-		ownFrames := slices.DeleteFunc(slices.Clone(frames[firstIndex:]), func(frame presentedFrame) bool { return frame.channel != channel })
+		ownFrames := slices.DeleteFunc(slices.Clone(frames[firstIndex:]), func(frame presentedFrame) bool {
+			return frame.channel != channel && a.Scenario.Channels.Camera == nil
+		})
 		result := viewer.Measure(config, convertFrames(ownFrames), a.result.Viewers)
 		fmt.Fprintf(a.Progress, "viewer %3d %-14.14s %-28.28s reach %6.2f%% of %6.2f%%, %4.0f kbit/s, stalls %5.2f%%, startup %.2f s\n",
 			session.Slot, result.Set, result.Trace, 100*result.DealReach(), 100*result.Ceiling(), result.MeanBitrate(),

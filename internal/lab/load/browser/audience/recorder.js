@@ -1,5 +1,6 @@
 // Records the frames that a page presents, whatever its player. It runs before the page's own scripts. Capture times
-// come from the synthetic encoder's bytes on their way to the decoder, and never from the player.
+// come from the synthetic encoder's bytes on their way to the decoder or, with `readsClock`, from the clock that package
+// camera burns into the picture. They never come from the player.
 
 /** @typedef {{mediaTime: number, identityIndex: number}} Fragment The first frame of one append. */
 {
@@ -42,15 +43,33 @@
     appendBuffer.call(this, data);
   };
 
+  /** @type {OffscreenCanvasRenderingContext2D | null} */
+  let clockContext = null;
+  /** @param {HTMLVideoElement} video */
+  const readClock = (video) => {
+    const [bitCount, barWidth] = [16, 10];
+    clockContext ??= new OffscreenCanvas(bitCount * barWidth, 1).getContext("2d", { willReadFrequently: true });
+    clockContext?.drawImage(video, 0, video.videoHeight / 16, video.videoWidth, 1, 0, 0, bitCount * barWidth, 1);
+    const pixels = clockContext?.getImageData(0, 0, bitCount * barWidth, 1).data ?? [];
+    let clock = 0;
+    for (let bit = 0; bit < bitCount; bit++) clock |= (pixels[4 * (bit + 0.5) * barWidth] >> 7) << bit;
+    return { clock };
+  };
+
+  /** @type {(video: HTMLVideoElement, frameTime: number) => object | undefined} */
+  const findIdentity = (video, frameTime) => {
+    const fragment = fragmentLists.get(video.currentSrc)?.findLast(({ mediaTime }) => mediaTime < frameTime + 0.001);
+    return fragment && { identityIndex: fragment.identityIndex, offsetSeconds: frameTime - fragment.mediaTime };
+  };
+
   /** @param {HTMLVideoElement} video */
   const observeNextFrame = (video) => video.requestVideoFrameCallback((_, frame) => {
     observeNextFrame(video);
-    const fragment = fragmentLists.get(video.currentSrc)?.findLast(({ mediaTime }) => mediaTime < frame.mediaTime + 0.001);
-    if (!fragment || !video.checkVisibility({ opacityProperty: true, visibilityProperty: true })) return;
+    const capture = "readsClock" in globalThis ? readClock(video) : findIdentity(video, frame.mediaTime);
+    if (!capture || !video.checkVisibility({ opacityProperty: true, visibilityProperty: true })) return;
     recording.frames.push({
       displayTimeMs: performance.timeOrigin + frame.expectedDisplayTime,
-      identityIndex: fragment.identityIndex,
-      offsetSeconds: frame.mediaTime - fragment.mediaTime,
+      ...capture,
       height: frame.height,
       rate: video.playbackRate || 1,
       presentedCount: frame.presentedFrames,

@@ -28,6 +28,8 @@ type recording struct {
 	Frames     []struct {
 		DisplayTimeMs, OffsetSeconds, Rate    float64
 		IdentityIndex, Height, PresentedCount int
+		// Clock, if it is set, replaces the identity. It holds the low bits of the capture time, in hundredths of a second.
+		Clock *uint16
 	}
 }
 
@@ -45,19 +47,24 @@ type presentedFrame struct {
 func (r *recording) listFrames(startTime time.Time) ([]presentedFrame, error) {
 	ladder, frames := encoder.GetLadder(), make([]presentedFrame, len(r.Frames))
 	for index, frame := range r.Frames {
-		channel, captureTime, err := encoder.ReadIdentity([]byte(r.Identities[frame.IdentityIndex]))
-		if err != nil {
-			return nil, err
-		}
-		rungIndex := slices.IndexFunc(ladder, func(rung media.Rung) bool { return rung.Height == frame.Height })
+		rungIndex := slices.IndexFunc(ladder, func(rung media.Rung) bool { return rung.Height >= frame.Height })
 		if rungIndex < 0 {
 			return nil, fmt.Errorf("a presented frame has height %d, which no rung has", frame.Height)
 		}
 		frames[index] = presentedFrame{
 			displayTime: time.UnixMicro(int64(frame.DisplayTimeMs * 1000)).Sub(startTime),
-			captureTime: captureTime.Sub(startTime) + time.Duration(frame.OffsetSeconds*float64(time.Second)),
-			channel:     channel, bitrate: ladder[rungIndex].Bitrate, rate: frame.Rate, presentedCount: frame.PresentedCount,
+			bitrate:     ladder[rungIndex].Bitrate, rate: frame.Rate, presentedCount: frame.PresentedCount,
 		}
+		if frame.Clock != nil {
+			hundredths := int64(frame.DisplayTimeMs / 10)
+			frames[index].captureTime = time.UnixMilli(10 * (hundredths - int64(uint16(hundredths)-*frame.Clock))).Sub(startTime)
+			continue
+		}
+		channel, captureTime, err := encoder.ReadIdentity([]byte(r.Identities[frame.IdentityIndex]))
+		if err != nil {
+			return nil, err
+		}
+		frames[index].channel, frames[index].captureTime = channel, captureTime.Sub(startTime)+time.Duration(frame.OffsetSeconds*float64(time.Second))
 	}
 	return frames, nil
 }

@@ -30,7 +30,11 @@ func (a *audience) playSessions(ctx context.Context, group *scenario.Audience, s
 		return nil, err
 	}
 	defer page.Close()
-	err = errors.Join(page.SetViewport(ctx, viewportSize, viewportSize), page.AddStartScript(ctx, recorderScript))
+	script := recorderScript
+	if a.Scenario.Channels.Camera != nil {
+		script += "globalThis.readsClock = true;"
+	}
+	err = errors.Join(page.SetViewport(ctx, viewportSize, viewportSize), page.AddStartScript(ctx, script))
 	if delay := time.Since(a.StartTime) - sessions[0].Join; err == nil && delay > 0 {
 		err = fmt.Errorf("the browser became ready %v after its join", delay)
 	}
