@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/load/browser"
 	"vaselka/internal/node/launcher"
 )
@@ -102,6 +103,9 @@ func TestClusterPageBlamesFailedNodes(t *testing.T) {
 	require.NoError(t, control.WaitUntilHealthy(t.Context()))
 	_, metrics := fetchURL(t, control.URL+"/metrics")
 	assert.Contains(t, metrics, `vaselka_cluster_nodes{role="origin",state="down"} 1`, "a restarted control node forgot the failure")
+	channel, err := admin.NewClient(cluster.AdminToken, control.URL).Channel(t.Context(), "via-ingest-1")
+	require.NoError(t, err)
+	assert.Equal(t, admin.HealthCluster, channel.Health.State, "a restarted control node says: %s", channel.Health.Reason)
 
 	cluster.FindNode("router-1").Kill()
 	waitForText(t, page, "detail", "No router is up")

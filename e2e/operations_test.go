@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -51,4 +53,26 @@ func TestClusterPageOnAPhone(t *testing.T) {
 	waitForText(t, page, "connection", "data is old")
 	assert.True(t, evaluateScript[bool](t, page, fmt.Sprintf(isInView, "#connection")), "the warning has scrolled out of view")
 	checkLayouts(t, page, "cluster-stale")
+}
+
+// TestLoneControlNodeWaitsForItsName starts the first pod of three, whose name is added to its own hosts file later.
+func TestLoneControlNodeWaitsForItsName(t *testing.T) {
+	t.Parallel()
+	skipUnlessRoot(t)
+	directory := t.TempDir()
+	runVaselka(t, "certificate", directory)
+	const script = `ip link set lo up; touch hosts; mount --bind hosts /etc/hosts; echo 0123456789abcdef > token
+		"$0" control --certificate-dir . --admin-token-file token --host control-0.test --name a \
+			--etcd-members a=control-0.test:8413,b=127.0.0.2:8413,c=127.0.0.3:8413 2> log &
+		until grep -q "waiting for --host" log; do sleep 0.1; done
+		echo 127.0.0.1 control-0.test > hosts
+		curl -s --retry 30 --retry-delay 1 --retry-connrefused http://127.0.0.1:8410/livez
+		curl -s http://127.0.0.1:8410/healthz http://127.0.0.1:8410/v1/nodes`
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	command := exec.CommandContext(ctx, "unshare", "--net", "--mount", "--pid", "--kill-child", "sh", "-ec", script, executablePath)
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	assert.Regexp(t, "ok\nstarting: waiting for etcd\n.*is starting", string(output))
 }

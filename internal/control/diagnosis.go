@@ -68,14 +68,28 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 	case writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds:
 		return newHealth(admin.HealthHost, "the encoder's frames arrive in bursts, up to %.1f s apart", writer.LongestFrameIntervalSeconds)
 	}
-	if index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.IsStale }); index >= 0 {
-		return newHealth(admin.HealthCluster, "%s cannot confirm that it has the newest part", tree[index].Name)
+	if name := findStaleNode(tree); name != "" {
+		return newHealth(admin.HealthCluster, "%s cannot confirm that it has the newest part", name)
 	}
 	health := diagnoseIngest(tree)
 	if problem := describeAudienceProblem(sumAudience(tree)); problem != "" && health.State == admin.HealthOK {
 		return newHealth(admin.HealthNetwork, "parts are committed on time, but %s", problem)
 	}
 	return health
+}
+
+// findStaleNode returns the first stale node on the path to a stale edge, or "". Only the barriers of its edges keep a
+// relay current, so one that is stale by itself has merely lost its viewers.
+func findStaleNode(tree []admin.TreeNode) string {
+	index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.Role == topology.RoleEdge && node.IsStale })
+	if index < 0 {
+		return ""
+	}
+	edge := tree[index]
+	if slices.ContainsFunc(tree, func(node admin.TreeNode) bool { return node.Name == edge.Parent && node.IsStale }) {
+		return edge.Parent
+	}
+	return edge.Name
 }
 
 func sumAudience(tree []admin.TreeNode) (audience status.Audience, viewerCount int) {

@@ -32,9 +32,16 @@ func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
 		"edge is stale":              {healthy, status.Channel{IsStale: true, Audience: stalling.Audience}, admin.HealthCluster},
 		"only viewers have problems": {healthy, stalling, admin.HealthNetwork},
 	} {
-		tree := []admin.TreeNode{{Name: "origin-1", Channel: status.Channel{Writer: test.writer}}, {Name: "edge-1", Channel: test.edge}}
+		tree := []admin.TreeNode{{Name: "origin-1", Channel: status.Channel{Writer: test.writer}}, {Name: "edge-1", Role: topology.RoleEdge, Channel: test.edge}}
 		assert.Equal(t, test.expected, diagnoseChannel(channelEvidence{state: state, tree: tree}).State, name)
 	}
+	tree := []admin.TreeNode{
+		{Name: "origin-1", Channel: status.Channel{Writer: healthy}},
+		{Name: "relay-1", Role: topology.RoleRelay, Channel: status.Channel{IsStale: true}},
+		{Name: "edge-1", Role: topology.RoleEdge, Channel: status.Channel{IsStale: true, Parent: "relay-1"}},
+	}
+	assert.Contains(t, diagnoseChannel(channelEvidence{state: state, tree: tree}).Reason, "relay-1")
+	assert.Equal(t, admin.HealthOK, diagnoseChannel(channelEvidence{state: state, tree: tree[:2]}).State, "the last viewer has left")
 	state.IsEnded = true
 	assert.Equal(t, admin.HealthOffline, diagnoseChannel(channelEvidence{state: state}).State)
 }
@@ -85,7 +92,7 @@ func TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst(t *testing.T) {
 		f.reports["ingest"] = step.ingestReport
 		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: step.hasEncoder}}}}
 		now = now.Add(2 * maxReportSkew)
-		f.updateHostConnections(now)
+		f.UpdateHostConnections(now)
 		channel, err := f.client.Channel(t.Context(), "shop")
 		require.NoError(t, err)
 		assert.Equal(t, step.expected, channel.Health.State, step.description)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/wait"
 )
@@ -24,11 +25,12 @@ type hostConnection struct {
 // TrackHosts follows the hosts' connections until ctx ends.
 func (a *API) TrackHosts(ctx context.Context) {
 	for wait.Sleep(ctx, hostTrackingInterval) {
-		a.updateHostConnections(time.Now())
+		a.UpdateHostConnections(time.Now())
 	}
 }
 
-func (a *API) updateHostConnections(now time.Time) {
+// UpdateHostConnections reads the nodes' current reports.
+func (a *API) UpdateHostConnections(now time.Time) {
 	hasFrames := map[string]bool{}
 	for node, report := range a.listReports(topology.RoleIngest, topology.RoleOrigin) {
 		for name, channel := range report.Channels {
@@ -36,6 +38,11 @@ func (a *API) updateHostConnections(now time.Time) {
 				a.hostConnections.Store(name, hostConnection{node, now})
 			}
 			hasFrames[name] = hasFrames[name] || channel.Writer != nil && isReceivingFrames(channel.Writer)
+		}
+	}
+	for _, report := range a.listReports(topology.RoleControl) {
+		for name, process := range report.StoppedHostNodes {
+			a.hostConnections.LoadOrStore(name, hostConnection{node: topology.Node{Name: process.NodeName, BootID: process.BootID}})
 		}
 	}
 	for key, value := range a.hostConnections.Range {
@@ -58,4 +65,14 @@ func (a *API) findStoppedHostNode(channelName string) string {
 		return value.(hostConnection).node.Name
 	}
 	return ""
+}
+
+// FillReport implements status.Source. A control node that starts after a host's node has stopped learns of it this way.
+func (a *API) FillReport(report *status.Report) {
+	report.StoppedHostNodes = map[string]status.Process{}
+	for name, value := range a.hostConnections.Range {
+		if node := value.(hostConnection).node; a.hasStopped(node) {
+			report.StoppedHostNodes[name.(string)] = status.Process{NodeName: node.Name, BootID: node.BootID}
+		}
+	}
 }

@@ -11,11 +11,30 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
 )
+
+// waitForHostName returns once --host resolves, or ctx ends. A container's name is often published after it has started.
+func (n *Node) waitForHostName(ctx context.Context) error {
+	warning := rate.Sometimes{Interval: time.Minute}
+	for n.config.host != "" {
+		_, err := net.DefaultResolver.LookupHost(ctx, n.config.host)
+		if err == nil {
+			break
+		}
+		warning.Do(func() { n.logger.Warn("waiting for --host to resolve", "host", n.config.host, "error", err) })
+		if !wait.Sleep(ctx, time.Second) {
+			return fmt.Errorf("--host: %w", err)
+		}
+	}
+	return nil
+}
 
 // listen opens a listener that is closed when the node exits.
 func (n *Node) listen(flagName, address string) (net.Listener, error) {

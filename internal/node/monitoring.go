@@ -35,7 +35,7 @@ func (n *Node) setUpMonitoring() {
 
 	n.scraper = newScraper()
 	n.addTask(func(ctx context.Context) { n.scraper.run(ctx, n.metrics) })
-	n.endpoints = httpserver.Endpoints{"/healthz": n.serveHealth}
+	n.endpoints = httpserver.Endpoints{"/healthz": n.serveHealth, "/livez": serveLiveness}
 	if n.config.metricsListen == "" {
 		n.endpoints["/metrics"] = n.scraper.serve
 	}
@@ -72,8 +72,12 @@ func (n *Node) serveHealth(_ *httpserver.Request, respond func(*httpserver.Respo
 	}
 }
 
+func serveLiveness(_ *httpserver.Request, respond func(*httpserver.Response)) {
+	respond(healthyResponse)
+}
+
 func (n *Node) setUpPrivateListeners() error {
-	metrics := newMux(httpserver.Endpoints{"/healthz": n.serveHealth, "/metrics": n.scraper.serve})
+	metrics := newMux(httpserver.Endpoints{"/healthz": n.serveHealth, "/livez": serveLiveness, "/metrics": n.scraper.serve})
 	if err := n.servePrivately("metrics-listen", n.config.metricsListen, metrics); err != nil {
 		return err
 	}

@@ -104,7 +104,7 @@ func (n *Node) Run(ctx context.Context) error {
 			step()
 		}
 	}()
-	if err := n.setUp(); err != nil {
+	if err := n.setUp(ctx); err != nil {
 		return err
 	}
 	for _, task := range n.tasks {
@@ -120,12 +120,15 @@ func (n *Node) Run(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (n *Node) setUp() (err error) {
+func (n *Node) setUp(ctx context.Context) (err error) {
 	config := &n.config
 	if err := config.resolve(n.flags, n.self.Role); err != nil {
 		return err
 	}
 	n.logger = config.newLogger(os.Stderr)
+	if err := n.waitForHostName(ctx); err != nil {
+		return err
+	}
 	n.self.Name = config.name
 	n.self.Zone, n.self.Machine, n.self.Location = config.zone, config.machine, config.location
 	n.registry = prometheus.NewRegistry()

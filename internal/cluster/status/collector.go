@@ -36,6 +36,8 @@ type subscription struct {
 	bootID    uint64
 	conn      *wire.Conn
 	startedAt time.Time
+	// decided is closed after the first report, or when the connection fails.
+	decided chan struct{}
 	// getReport decodes the newest report on its first call. Most reports that reach a control node are never read.
 	getReport  func() *Report
 	receivedAt time.Time
@@ -59,6 +61,23 @@ func (c *Collector) Report(nodeName string) *Report {
 		return nil
 	}
 	return current.getReport()
+}
+
+// WaitUntilLoaded returns once each node has reported, or counts as unreachable.
+func (c *Collector) WaitUntilLoaded(ctx context.Context) error {
+	c.reconcileSubscriptions(c.listNodes())
+	c.mutex.RLock()
+	subscriptions := c.subscriptions // The map is replaced, never modified.
+	c.mutex.RUnlock()
+	limited, cancel := context.WithTimeout(ctx, maxReportAge)
+	defer cancel()
+	for _, current := range subscriptions {
+		select {
+		case <-current.decided:
+		case <-limited.Done():
+		}
+	}
+	return ctx.Err()
 }
 
 // Run follows the set of nodes until ctx ends.
@@ -97,8 +116,10 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 
 func (c *Collector) subscribe(node topology.Node) *subscription {
 	conn := wire.Connect(node.PeerAddress, c.serviceName, c.tlsConfig, wire.Options{SilenceTimeout: silenceTimeout})
-	result := &subscription{bootID: node.BootID, conn: conn, startedAt: time.Now()}
+	result := &subscription{bootID: node.BootID, conn: conn, startedAt: time.Now(), decided: make(chan struct{})}
+	markDecided := sync.OnceFunc(func() { close(result.decided) })
 	go func() {
+		defer markDecided()
 		_ = conn.ReceiveAll(func(message wire.Message) error { // reconcileSubscriptions replaces a failed connection.
 			getReport := sync.OnceValue(func() (report *Report) {
 				if json.Unmarshal(message.Body, &report) != nil {
@@ -112,6 +133,7 @@ func (c *Collector) subscribe(node topology.Node) *subscription {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()
 			result.getReport, result.receivedAt = getReport, time.Now()
+			markDecided()
 			return nil
 		})
 	}()

@@ -19,10 +19,18 @@ type Report struct {
 	CacheRevision int64 `json:"cache_revision,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`
+	// StoppedHostNodes is set by control nodes. It holds, by channel name, the process whose stop disconnected the host.
+	StoppedHostNodes map[string]Process `json:"stopped_host_nodes,omitempty"`
 	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.
 	Thumbnails map[string][]byte `json:"thumbnails,omitempty"`
 	// AudienceTokens maps the token of each WHIP host to its channel, in the reports of a ThumbnailService.
 	AudienceTokens map[string]string `json:"audience_tokens,omitempty"`
+}
+
+// Process identifies one run of a node.
+type Process struct {
+	NodeName string `json:"node_name"`
+	BootID   uint64 `json:"boot_id"`
 }
 
 // Channel describes one channel on one node. Each component sets the fields that it knows.
