@@ -30,7 +30,9 @@ type channel struct {
 	segmentPartCount int
 	absentRungs      []int
 	cues             []media.Cue
-	isStopped        bool
+	// backlog is the time that frames wait in the host's uplink.
+	backlog, targetBacklog time.Duration
+	isStopped              bool
 }
 
 func newChannel() *channel {
@@ -48,6 +50,7 @@ func (c *channel) append(kind media.Kind, captureTime, duration time.Duration) {
 	header := c.next
 	header.Kind, header.Duration, header.CaptureDate = kind, media.DurationToTicks(duration), c.dateOrigin.Add(captureTime)
 	if kind == media.KindPart {
+		header.SourceDelay += c.backlog
 		header.EndsSegment = header.Part >= c.segmentPartCount-1
 		for index, rung := range header.Ladder {
 			part := media.RungPart{IsIndependent: header.Part == 0}

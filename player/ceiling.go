@@ -34,7 +34,12 @@ func (s *session) findMaxRung() int {
 	if s.isPrefetching {
 		return 0
 	}
-	limit, rung := selectLowerLimit(s.config.MaxBitrate, s.bitrateCeiling), len(s.bitrates)-1
+	return s.findHighestRung(selectLowerLimit(s.config.MaxBitrate, s.bitrateCeiling))
+}
+
+// findHighestRung returns the highest rung of at most limit bit/s, or else the lowest rung. A limit of 0 stands for none.
+func (s *session) findHighestRung(limit int) int {
+	rung := len(s.bitrates) - 1
 	for limit > 0 && rung > 0 && s.bitrates[rung] > float64(limit) {
 		rung--
 	}

@@ -20,12 +20,15 @@ type Config struct {
 	// lowest rung is always allowed.
 	MaxBitrate int
 	// SourceDelay, unless it is 0, is the time from capture to ingest where the application knows it better than the
-	// playlist does. A playlist's measured value takes precedence.
+	// playlist does. A playlist's value takes precedence if it is measured or longer.
 	SourceDelay time.Duration
 	// DisplayDelay is how far the renderer may trail the playhead, as after a seek. The deadline is that much earlier.
 	DisplayDelay time.Duration
 	// ResumeBuffer is the media that the renderer needs ahead of the playhead to start, to resume or to end a seek.
 	ResumeBuffer time.Duration
+	// HasConnectionPool is for a driver that cannot observe handshakes, as in a browser, and so calls HandleConnected
+	// at once. Only a response then shows that a server is reachable.
+	HasConnectionPool bool
 }
 
 func (c *Config) validate() error {

@@ -8,6 +8,8 @@ import (
 const (
 	// routerIndex stands for the multivariant playlist's server where an edge index is expected.
 	routerIndex = -1
+	// handshakeRoundTripCount is for TCP and TLS 1.3.
+	handshakeRoundTripCount = 2
 	// refusalDelay is the least time between a request that a server refused and its repetition.
 	refusalDelay = 200 * time.Millisecond
 )
@@ -18,7 +20,9 @@ type connection struct {
 	id          ConnectionID
 	edgeIndex   int
 	isConnected bool
-	openTime    time.Duration
+	// isReached reports that the server has completed a handshake or sent a response.
+	isReached bool
+	openTime  time.Duration
 	// retryTime delays the next playlist request after a refusal.
 	retryTime time.Duration
 }
@@ -70,6 +74,9 @@ func (s *session) activate(now time.Duration, slot *connection) {
 	s.failover.active = slot.id
 	// A slow handshake may mean a long round trip, which the first response needs too.
 	grace := min(now-slot.openTime, maxHandshakeGrace)
+	if !slot.isReached {
+		grace = handshakeRoundTripCount * s.roundTrip.minimum
+	}
 	s.failover.receiveTime, s.failover.progressTime = now+grace, now+grace
 	s.fetchResumeTime = 0
 	s.scheduleFailback(now, slot)
@@ -121,6 +128,10 @@ func (s *session) releaseConnection(slot *connection) {
 func (s *session) send(slot *connection, request Request) RequestID {
 	s.lastRequestID++
 	request.ID, request.Connection, request.Source = s.lastRequestID, slot.id, s.activeSource(slot.edgeIndex, request.Rung)
+	if request.Kind == RequestMultivariant && slot.edgeIndex != routerIndex {
+		request.Source = new(*request.Source)
+		request.Source.Name = s.source.Name
+	}
 	s.driver.Send(request)
 	return request.ID
 }
@@ -131,5 +142,3 @@ func (s *session) activeSource(edgeIndex, rung int) *Source {
 	}
 	return &s.multivariant.Rungs[rung].Sources[edgeIndex]
 }
-
-func (c *connection) isEdge() bool { return c.isConnected && c.edgeIndex != routerIndex }

@@ -16,9 +16,10 @@ const (
 	// backupDelay, plus the duration of its handshake, is how long a connection to the backup stays unused while the
 	// current edge may still answer. One request makes the backup subscribe to the channel.
 	backupDelay = 250 * time.Millisecond
-	// Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them.
-	fastAttemptCount    = 120
-	slowAttemptInterval = 2 * time.Second
+	// Attempts of a player that is offline cost the servers nothing. The first fastAttemptCount are offlineSpeedUp times
+	// as frequent as usual.
+	fastAttemptCount = 300
+	offlineSpeedUp   = 3
 	// Attempts that reach a server and bring no media back off exponentially after one rotation. The whole service
 	// may be failing, and then every viewer is retrying.
 	minBackoff = time.Second
@@ -44,7 +45,9 @@ type failover struct {
 	raceDelay    time.Duration
 	attemptCount int
 	// contactCount is the number of attempts that a server accepted or refused.
-	contactCount    int
+	contactCount int
+	// unreachedCount is the number of attempts since one reached a server.
+	unreachedCount  int
 	nextAttemptTime time.Duration
 }
 
@@ -80,7 +83,7 @@ func (s *session) maintainConnections(now time.Duration) {
 	}
 	if s.failover.active != 0 && s.failover.hasEdgeFailed && now >= s.silenceDeadline() {
 		for candidate := range s.connections.all {
-			if candidate.isEdge() && candidate.id != s.failover.active {
+			if candidate.isReached && candidate.edgeIndex != routerIndex && candidate.id != s.failover.active {
 				s.activate(now, candidate)
 				s.maintainConnections(now)
 				return
@@ -98,6 +101,7 @@ func (s *session) maintainConnections(now time.Duration) {
 // Until the current edge is known to have failed, each attempt on the backup races one on the current edge.
 func (s *session) startAttempt(now time.Duration) {
 	s.failover.attemptCount++
+	s.failover.unreachedCount++
 	s.failover.rotation = (s.failover.rotation + 1) % routerAttemptPeriod
 	if s.isStale(now) || s.failover.contactCount >= routerAttemptPeriod {
 		s.recordEdgeFailure()
@@ -145,23 +149,47 @@ func (s *session) connect(now time.Duration, edgeIndex int) {
 	s.lastConnectionID++
 	s.connections.add(connection{id: s.lastConnectionID, edgeIndex: edgeIndex, openTime: now})
 	s.driver.Connect(s.lastConnectionID, s.activeSource(edgeIndex, 0).Server)
-
-	interval := max(s.strategy.AttemptInterval, 2*s.roundTrip.minimum)
-	if s.playlist == nil {
+	interval := s.strategy.AttemptInterval
+	if s.isOffline(now) {
+		interval = 0
+	} else if s.playlist == nil {
 		interval = max(interval, s.strategy.SilenceTimeout)
 	}
-	if s.failover.attemptCount > fastAttemptCount {
-		interval = max(interval, slowAttemptInterval)
+	s.scheduleAttempt(now, max(interval, 2*s.roundTrip.minimum))
+}
+
+// recordContact follows each sign that the server of slot is reachable.
+func (s *session) recordContact(now time.Duration, slot *connection) {
+	if slot.isReached {
+		return
 	}
-	s.scheduleAttempt(now, interval)
+	slot.isReached, s.failover.unreachedCount = true, 0
+	if !s.isDelayedBackup(slot.edgeIndex) {
+		s.failover.contactCount++ // A pair of attempts counts once.
+		if s.failover.active != 0 && slot.id != s.failover.active && slot.id != s.migration.connection {
+			s.retryBudget.spend()
+		}
+	}
+	s.scheduleAttempt(now, s.strategy.SilenceTimeout+s.roundTrip.minimum)
+}
+
+// isOffline reports that a whole rotation of attempts has reached no server.
+func (s *session) isOffline(now time.Duration) bool {
+	return s.failover.unreachedCount > routerAttemptPeriod && !s.isStale(now)
 }
 
 // scheduleAttempt sets the time of the next attempt, which is after delay or after the backoff.
 func (s *session) scheduleAttempt(now, delay time.Duration) {
-	if excessCount := s.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
-		delay = max(delay, min(minBackoff<<min(excessCount, 8), maxBackoff))
+	var backoff time.Duration
+	if s.isOffline(now) {
+		backoff, s.failover.contactCount = s.strategy.AttemptInterval, 0
+		if s.failover.unreachedCount <= fastAttemptCount {
+			backoff /= offlineSpeedUp
+		}
+	} else if excessCount := s.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
+		backoff = min(minBackoff<<min(excessCount, 8), maxBackoff)
 	}
-	s.failover.nextAttemptTime = now + s.addJitter(delay)
+	s.failover.nextAttemptTime = now + s.addJitter(max(delay, backoff))
 }
 
 // closeAttempt closes the second-oldest attempt, or the oldest after handshakeTimeout.

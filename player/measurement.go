@@ -86,14 +86,16 @@ func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator
 // inferred from the lag of playlists.
 type roundTripEstimator struct {
 	minimum time.Duration
+	// hasEdgeSample is false while minimum is the router's, which may be much nearer than the edge.
+	hasEdgeSample bool
 	// meanLag and lastLag include the server delay, because requests wait at a busy edge too. lastLinkLag does not.
 	meanLag, lastLag, lastLinkLag time.Duration
 }
 
 // addResponseTime records the time from a request to its first byte, which is at least one round trip.
-func (r *roundTripEstimator) addResponseTime(elapsed time.Duration) {
-	if r.minimum == 0 || elapsed < r.minimum {
-		r.minimum = max(elapsed, time.Microsecond)
+func (r *roundTripEstimator) addResponseTime(elapsed time.Duration, isFromEdge bool) {
+	if !r.hasEdgeSample || isFromEdge && elapsed < r.minimum {
+		r.minimum, r.hasEdgeSample = elapsed, isFromEdge
 	}
 }
 

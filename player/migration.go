@@ -42,12 +42,8 @@ func (s *session) scheduleFailback(now time.Duration, active *connection) {
 	}
 }
 
-// handleUnavailableEdge follows a 503 of the active edge. It stays if the cause lies upstream, where the backup
-// probably shares it; staleTimeout covers the other cases.
+// handleUnavailableEdge follows a 503 whose cause is the active edge itself.
 func (s *session) handleUnavailableEdge(now time.Duration, reason string) {
-	if reason == "" || reason == "not-ready" || reason == "unconfirmed" {
-		return
-	}
 	s.retryBudget.recordFailure()
 	if reason == "draining" || s.retryBudget.delay() == 0 {
 		s.recordEdgeFailure()

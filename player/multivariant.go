@@ -88,11 +88,23 @@ func validateRungs(rungs []Rung) error {
 	return nil
 }
 
-// hasSameLadder reports whether a rung index means the same in both playlists.
-func (m *Multivariant) hasSameLadder(other *Multivariant) bool {
-	return slices.EqualFunc(m.Rungs, other.Rungs, func(a, b Rung) bool {
-		return a.Bitrate == b.Bitrate && a.Sources[0].Name == b.Sources[0].Name
+// isPrefixOf reports whether each of the playlist's rungs has the same index in rungs.
+func (m *Multivariant) isPrefixOf(rungs []Rung) bool {
+	return slices.EqualFunc(m.Rungs, rungs[:min(len(rungs), len(m.Rungs))], func(a, b Rung) bool {
+		return a.Sources[0].Name == b.Sources[0].Name
 	})
+}
+
+// replaceEdges returns the same ladder, on the servers and with the directories and queries of edges.
+func (m *Multivariant) replaceEdges(edges []Source) *Multivariant {
+	rungs := slices.Clone(m.Rungs)
+	for index, rung := range m.Rungs {
+		rungs[index].Sources = slices.Clone(edges)
+		for edgeIndex := range edges {
+			rungs[index].Sources[edgeIndex].Name = rung.Sources[0].Name
+		}
+	}
+	return &Multivariant{Rungs: rungs}
 }
 
 var defaultPorts = map[string]string{"http": "80", "https": "443"}

@@ -1,7 +1,9 @@
 package player_test
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -61,13 +63,15 @@ func (s *session) Connect(id player.ConnectionID, server string) {
 	require.Less(s.t, len(s.connections), player.MaxConnectionCount*s.channelCount)
 	s.connections[id] = &testConnection{server: server, isSilenced: s.isOffline}
 	s.connectCount++
-	s.deliverAt(s.now+s.roundTrip, id, func() {
-		if s.faults[server] == faultKilled {
-			s.disconnect(id)
-		} else {
-			s.handleConnected(id)
-		}
-	})
+	isRefused := s.faults[server] == faultKilled
+	if s.hasConnectionPool {
+		s.runAt(s.now, func() { s.handleConnected(id) })
+	} else if !isRefused {
+		s.deliverAt(s.now+s.roundTrip, id, func() { s.handleConnected(id) })
+	}
+	if isRefused {
+		s.deliverAt(s.now+s.roundTrip, id, func() { s.disconnect(id) })
+	}
 }
 
 func (s *session) disconnect(id player.ConnectionID) {
@@ -112,8 +116,8 @@ func (s *session) Cancel(id player.RequestID) {
 
 func (s *session) setFault(server string, fault serverFault) {
 	s.faults[server] = fault
-	for id, connection := range s.connections {
-		if fault == faultKilled && connection.server == server {
+	for _, id := range slices.Sorted(maps.Keys(s.connections)) {
+		if fault == faultKilled && s.connections[id].server == server {
 			s.deliverAt(s.now+s.roundTrip/2, id, func() { s.disconnect(id) })
 		}
 	}
@@ -151,6 +155,8 @@ func (s *session) serve(request *heldRequest) bool {
 		return false
 	case fault == faultUnknownChannel:
 		s.refuse(request, http.StatusNotFound)
+	case request.Kind == player.RequestMultivariant && fault == faultOverloaded:
+		s.refuse(request, http.StatusServiceUnavailable)
 	case request.Kind == player.RequestMultivariant:
 		s.serveMultivariant(request)
 	case request.Kind == player.RequestInit:
@@ -231,7 +237,7 @@ func (s *session) refuse(request *heldRequest, status int) {
 		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
-		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": reason})
+		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": cmp.Or(reason, "not-ready"), "Retry-After": s.retryAfter})
 	})
 }
 

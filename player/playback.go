@@ -11,6 +11,9 @@ import (
 // and frame threads add that much with the defaults of OBS.
 const maxSourceDelayError = 600 * time.Millisecond
 
+// extensionDecayDivisor lets the deadline's extension fall by 5% of the media time, which playback follows by its rate.
+const extensionDecayDivisor = 20
+
 // playhead is the point of playback. It is stored for one instant and extrapolated from there, so playback needs
 // no tick. It only ever moves forward.
 type playhead struct {
@@ -80,12 +83,28 @@ func (s *session) captureTime(part *Part) time.Duration {
 	return s.clock.earliestArrival(part) - part.Duration - s.pathDelay()
 }
 
-// pathDelay returns the least time from the capture of a part's end to its arrival.
+// pathDelay returns the least time from the capture of a part's end to its arrival, less the deadline's extension.
 func (s *session) pathDelay() time.Duration {
-	if s.config.SourceDelay > 0 && !s.playlist.isSourceDelayMeasured {
-		return s.config.SourceDelay + s.roundTrip.minimum/2
+	sourceDelay := s.clock.sourceDelay
+	if !s.playlist.isSourceDelayMeasured {
+		sourceDelay = max(sourceDelay, s.config.SourceDelay)
 	}
-	return s.clock.sourceDelay + s.roundTrip.minimum/2
+	return sourceDelay + s.roundTrip.minimum/2 - s.deadlineExtension
+}
+
+// updateDeadlineExtension follows each new part. While no frame can be displayed in time, the deadline is extended by
+// the recent peak of the path delay, so that playback has an ordinary buffer and skips nothing.
+func (s *session) updateDeadlineExtension() {
+	pathDelay, partDuration, deadline := s.pathDelay()+s.deadlineExtension, s.playlist.partTarget, convertSeconds(deadlineSeconds)
+	slack := deadline - s.deadlineMargin() - s.config.ResumeBuffer - partDuration - pathDelay
+	switch {
+	case slack > partDuration || slack > 0 && s.deadlineExtension == 0:
+		s.deadlineExtension = 0
+	case s.deadlineExtension > pathDelay+deadline:
+		s.deadlineExtension = pathDelay // A backlog is draining, and playback follows it by a seek.
+	default:
+		s.deadlineExtension = max(pathDelay, s.deadlineExtension-partDuration/extensionDecayDivisor)
+	}
 }
 
 // deadlineMargin returns how much later than the player estimates a frame may be on the screen.
@@ -100,7 +119,7 @@ func (s *session) measurePlayback(now time.Duration) latency.State {
 	offset := s.playheadOffset(now)
 	state := latency.State{
 		Now: now.Seconds(), HasStarted: s.state != StateStarting, IsPlaying: s.playhead.rate > 0,
-		StallCount: s.stallCount, Rate: s.playhead.rate,
+		StallCount: s.stallCount, Rate: s.playhead.rate, IsSourceLate: s.deadlineExtension > 0,
 		Latency: (now - s.captureTime(&s.playhead.part) - offset).Seconds(),
 		Margin:  s.deadlineMargin().Seconds(), ResumeBuffer: s.config.ResumeBuffer.Seconds(),
 		MinLatency: (s.pathDelay() + s.playlist.partTarget).Seconds(),
@@ -133,6 +152,9 @@ func (s *session) controlPlayback(now time.Duration) {
 	}
 	if s.playlist.HasEnded && decision.Rate == 0 {
 		decision.Rate = 1
+	}
+	if decision.Delay > 0 {
+		s.wakeAt(now + convertSeconds(decision.Delay))
 	}
 	isSeeking := decision.SeekLatency > 0 && decision.SeekLatency < s.playback.Latency
 	if decision.Rate == s.playhead.rate && !isSeeking {

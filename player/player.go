@@ -37,7 +37,10 @@ func New(config Config, driver Driver) (*Player, error) {
 }
 
 func (p *Player) newSession(source *Source) session {
-	return session{Player: p, source: source, strategy: p.config.newStrategy(p.random), wakeTime: Never}
+	return session{
+		Player: p, source: source, strategy: p.config.newStrategy(p.random), wakeTime: Never,
+		nextRung: noRung, cursor: cursor{rung: noRung},
+	}
 }
 
 // Start joins the channel.
@@ -93,7 +96,7 @@ func (p *Player) HandleDisconnected(now time.Duration, connection ConnectionID) 
 // values joined by commas. It stands for HandleHeaders or HandleRefusal, and for the methods that report one field.
 func (p *Player) HandleResponse(now time.Duration, request RequestID, status int, getField func(name string) string) {
 	if status != statusOK {
-		p.HandleRefusal(now, request, status, getField("Vaselka-Reason"))
+		p.findSession(request).handleRefusal(now, request, refusal{status, getField("Vaselka-Reason"), getField("Retry-After")})
 		return
 	}
 	p.HandleHeaders(now, request, status)
@@ -112,9 +115,9 @@ func (p *Player) HandleHeaders(now time.Duration, request RequestID, status int)
 }
 
 // HandleRefusal ends a request whose status is not 200. reason is the response's Vaselka-Reason field, which tells
-// an edge that is draining or overloaded from one that waits for the source.
+// an edge that is draining or overloaded from one that waits for the source. It assumes a Retry-After of 1 s.
 func (p *Player) HandleRefusal(now time.Duration, request RequestID, status int, reason string) {
-	p.findSession(request).handleRefusal(now, request, status, reason)
+	p.findSession(request).handleRefusal(now, request, refusal{status: status, reason: reason})
 }
 
 // HandleFailure reports that a stream was reset, or that its body is invalid.

@@ -23,6 +23,8 @@ type Playlist struct {
 	sourceDelay                 time.Duration
 	isSourceDelayMeasured       bool
 	isHostAway, hasDeltaUpdates bool
+	// rungCount is the size of the channel's ladder, as the rendition reports show it.
+	rungCount int
 	// segmentDuration and segmentPartCount describe a typical segment, from which future positions are predicted.
 	segmentDuration  time.Duration
 	segmentPartCount int
@@ -56,7 +58,7 @@ func ParsePlaylist(body []byte) (*Playlist, error) {
 	playlist := &Playlist{
 		HasEnded: parsed.IsEnded, Cues: parsed.Cues, partTarget: parsed.PartTarget, partHoldBack: parsed.PartHoldBack,
 		sourceDelay: parsed.SourceDelay, isSourceDelayMeasured: parsed.IsSourceDelayMeasured,
-		isHostAway: parsed.IsHostAway, hasDeltaUpdates: parsed.SkipBoundary > 0,
+		isHostAway: parsed.IsHostAway, hasDeltaUpdates: parsed.SkipBoundary > 0, rungCount: len(parsed.RenditionReports) + 1,
 	}
 	for index := range parsed.Segments {
 		if err := playlist.appendSegment(&parsed.Segments[index]); err != nil {

@@ -34,7 +34,7 @@ func TestRandomFaults(t *testing.T) {
 func (s *session) clearFaults() {
 	clear(s.faults)
 	s.isOffline, s.bandwidth, s.roundTrip = false, 20e6, 50*time.Millisecond
-	s.channel.isStopped, s.channel.absentRungs = false, nil
+	s.channel.isStopped, s.channel.absentRungs, s.channel.targetBacklog = false, nil, 0
 }
 
 // indexDrawer returns an index below count.
@@ -50,7 +50,7 @@ func (s *session) injectFault(draw indexDrawer) {
 }
 
 func (s *session) changeNetwork(draw indexDrawer) {
-	switch draw("network change", 7) {
+	switch draw("network change", 8) {
 	case 0:
 		s.silenceConnections()
 		s.isOffline = drawValue(draw, "offline", false, true)
@@ -60,14 +60,19 @@ func (s *session) changeNetwork(draw indexDrawer) {
 		s.roundTrip += time.Duration(1+draw("added round trip", 300)) * time.Millisecond
 	case 3:
 		s.edges = drawValue(draw, "edges", [2]string{primary, backup}, [2]string{backup, primary}, [2]string{spare, primary})
+	case 4:
+		for _, server := range []string{primary, backup, spare, router} {
+			s.setFault(server, faultKilled)
+		}
 	default:
+		s.retryAfter = drawValue(draw, "Retry-After", "1", "", "3")
 		s.setFault(drawValue(draw, "server", primary, backup, router), serverFault(draw("server fault", int(faultSlow)+1)))
 	}
 }
 
 func (s *session) changeBroadcast(draw indexDrawer) {
 	next := &s.channel.next
-	change := draw("broadcast change", 7)
+	change := draw("broadcast change", 9)
 	if change > 1 {
 		s.channel.endSegment()
 	}
@@ -93,6 +98,13 @@ func (s *session) changeBroadcast(draw indexDrawer) {
 		next.Timeline, next.Index, next.Position = next.Timeline+1, 0, media.Position{Sequence: next.Sequence + 3600}
 	case 6:
 		s.channel.segmentPartCount = drawValue(draw, "segment part count", 5, 3, 7)
+	case 7:
+		next.Ladder = drawValue(draw, "ladder", testLadder, testLadder[:2], testLadder[1:])
+		next.DiscontinuityCount++
+		next.InitID++
+	case 8:
+		s.channel.targetBacklog = drawValue(draw, "backlog", 0, 2*time.Second, 10*time.Second)
+		s.runFor(drawValue(draw, "backlog duration", 0, 5*s.channel.targetBacklog))
 	}
 }
 

@@ -3,8 +3,6 @@ package player
 import (
 	"slices"
 	"time"
-
-	"vaselka/internal/media"
 )
 
 // maxReloadCount bounds the playlist requests that are outstanding on the active connection.
@@ -91,55 +89,6 @@ func (s *session) sendReload(now time.Duration, slot *connection, request Reques
 	s.reloads = append(s.reloads, reload{request: s.send(slot, request), connection: slot.id, rung: request.Rung, requestTime: now})
 }
 
-func (s *session) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
-	if s.multivariant == nil || !s.multivariant.hasSameLadder(multivariant) {
-		s.closeOthers(slot.id)
-		s.adoptLadder(multivariant)
-	}
-	s.renumberEdges(multivariant.Rungs[0].Sources)
-	s.multivariant, s.failover.firstEdgeIndex, s.failover.rotation = multivariant, 0, 0
-	if s.failover.isBackupFull {
-		s.failover.rotation = routerAttemptPeriod - 1
-	}
-	s.migration = migration{}
-	if s.activeSource(0, 0).Server == s.source.Server {
-		slot.edgeIndex = 0
-		s.activate(now, slot)
-		return
-	}
-	s.closeConnection(slot)
-	for edgeIndex := range multivariant.Rungs[0].Sources {
-		if s.reuseConnection(now, edgeIndex) {
-			return
-		}
-	}
-	if active := s.findActive(); active == nil || active.edgeIndex != 0 || !s.isStale(now) {
-		s.connect(now, 0)
-	}
-}
-
-func (s *session) adoptLadder(multivariant *Multivariant) {
-	s.bitrates = make([]float64, len(multivariant.Rungs))
-	for index, rung := range multivariant.Rungs {
-		s.bitrates[index] = float64(rung.Bitrate)
-	}
-	s.rung, s.nextRung, s.playlistRung, s.cursor.rung = 0, noRung, noRung, noRung
-	s.initSections, s.absence = [media.MaxRungCount]initSection{}, absence{}
-}
-
-// renumberEdges keeps the connections to the edges that are also in sources, and closes the others.
-func (s *session) renumberEdges(sources []Source) {
-	for slot := range s.connections.all {
-		if slot.edgeIndex == routerIndex {
-			continue
-		}
-		server := s.activeSource(slot.edgeIndex, 0).Server
-		if slot.edgeIndex = slices.IndexFunc(sources, func(source Source) bool { return source.Server == server }); slot.edgeIndex < 0 {
-			s.closeConnection(slot)
-		}
-	}
-}
-
 // adoptPlaylist accepts a playlist unless it is older than the known one, so the player never goes backwards.
 func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered reload, playlist *Playlist) {
 	if playlist.HasEnded && (len(playlist.Parts) == 0 || s.playlist == nil) {
@@ -174,6 +123,10 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 	s.collectCues(playlist)
 	s.playlist, s.playlistRung = playlist, answered.rung
 	s.reconcileQueue()
+	if order > 0 {
+		s.updateDeadlineExtension()
+		s.refreshLadder(now, slot)
+	}
 	if isFirst {
 		s.joinPosition = playlist.Hint
 	}

@@ -43,7 +43,7 @@ func recordSession(t *testing.T, seed uint64) *eventLog {
 	random := rand.New(rand.NewPCG(seed, 0))
 	draw := func(_ string, count int) int { return random.IntN(count) }
 	config := player.Config{
-		URL: routerURL, Seed: seed,
+		URL: routerURL, Seed: seed, HasConnectionPool: true,
 		DisplayDelay: drawValue(draw, "display delay", 0, 120*time.Millisecond),
 		ResumeBuffer: drawValue(draw, "resume buffer", 0, 260*time.Millisecond),
 	}

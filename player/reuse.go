@@ -28,8 +28,8 @@ func (s *session) reuseConnection(now time.Duration, edgeIndex int) (isReused bo
 	if s.playlist != nil || open.server != s.activeSource(edgeIndex, 0).Server || s.findConnection(open.id) != nil {
 		return false
 	}
-	slot := s.connections.add(connection{id: open.id, edgeIndex: edgeIndex, openTime: now, isConnected: true})
-	s.roundTrip.minimum = open.minRoundTrip
+	slot := s.connections.add(connection{id: open.id, edgeIndex: edgeIndex, openTime: now, isConnected: true, isReached: true})
+	s.roundTrip.addResponseTime(open.minRoundTrip, false)
 	s.scheduleAttempt(now, s.strategy.SilenceTimeout+s.roundTrip.minimum)
 	if edgeIndex != routerIndex {
 		s.failover.firstEdgeIndex = edgeIndex

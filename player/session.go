@@ -33,6 +33,8 @@ type session struct {
 
 	multivariant *Multivariant
 	bitrates     []float64
+	// ladderSequence is the segment in which an edge was last asked for the ladder.
+	ladderSequence uint64
 	// playlist is the newest media playlist, which belongs to playlistRung.
 	playlist     *Playlist
 	playlistRung int
@@ -57,6 +59,8 @@ type session struct {
 
 	playhead   playhead
 	stallCount int
+	// deadlineExtension is 0 unless the source is too late for the deadline. Decisions leave it out of every latency.
+	deadlineExtension time.Duration
 
 	// playback and fetchState are passed to interfaces, which would move local variables to the heap.
 	playback   latency.State
@@ -86,7 +90,7 @@ func (s *session) readStatus(now time.Duration) Status {
 	}
 	if s.state == StatePlaying || s.state == StateStalled {
 		playback := s.measurePlayback(now)
-		status.Buffer, status.Latency = convertSeconds(playback.Buffer), convertSeconds(playback.Latency)
+		status.Buffer, status.Latency = convertSeconds(playback.Buffer), convertSeconds(playback.Latency)+s.deadlineExtension
 		status.CaptureDate = time.Unix(0, int64(s.playhead.part.Date+status.Offset))
 		status.IsSourceDelayMeasured = s.playlist.isSourceDelayMeasured
 	}

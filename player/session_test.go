@@ -38,14 +38,16 @@ type session struct {
 	linkFreeTime   time.Duration
 	bitrateCeiling int
 	// channelCount is 2 once the test has prefetched.
-	channelCount int
-	isOffline    bool
-	isSuspended  bool
-	edges        [2]string
-	faults       map[string]serverFault
-	connections  map[player.ConnectionID]*testConnection
-	outstanding  map[player.RequestID]player.Request
-	held         []*heldRequest
+	channelCount      int
+	retryAfter        string
+	hasConnectionPool bool
+	isOffline         bool
+	isSuspended       bool
+	edges             [2]string
+	faults            map[string]serverFault
+	connections       map[player.ConnectionID]*testConnection
+	outstanding       map[player.RequestID]player.Request
+	held              []*heldRequest
 
 	requests []player.Request
 	received map[receivedPart]bool
@@ -76,7 +78,7 @@ func newConfiguredSession(t require.TestingT, config player.Config, log *eventLo
 		t: t, log: log, channel: newChannel(), roundTrip: 50 * time.Millisecond, bandwidth: 20e6, edges: [2]string{primary, backup},
 		faults: map[string]serverFault{}, connections: map[player.ConnectionID]*testConnection{},
 		outstanding: map[player.RequestID]player.Request{}, received: map[receivedPart]bool{},
-		cueTimes: map[string][]time.Duration{}, channelCount: 1,
+		retryAfter: "1", hasConnectionPool: config.HasConnectionPool, cueTimes: map[string][]time.Duration{}, channelCount: 1,
 		bodies: map[player.RequestID]bool{}, decoded: map[receivedPart]bool{}, initIDs: map[int]uint64{},
 	}
 	var driver player.Driver = s
@@ -95,15 +97,20 @@ func newConfiguredSession(t require.TestingT, config player.Config, log *eventLo
 	return s
 }
 
+// publishPart runs at the pace of the host's uplink, which moves the backlog towards channel.targetBacklog.
 func (s *session) publishPart() {
 	if !s.channel.isStopped {
 		s.publish(media.KindPart, partDuration)
 	}
-	s.runAt(s.now+partDuration, s.publishPart)
+	change := min(max(s.channel.targetBacklog-s.channel.backlog, -partDuration/2), partDuration/4)
+	s.runAt(s.now+partDuration+change, func() {
+		s.channel.backlog += change
+		s.publishPart()
+	})
 }
 
 func (s *session) publish(kind media.Kind, duration time.Duration) {
-	s.channel.append(kind, s.now-sourceDelay-duration, duration)
+	s.channel.append(kind, s.now-sourceDelay-s.channel.backlog-duration, duration)
 	s.serveHeld()
 }
 

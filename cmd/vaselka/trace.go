@@ -102,6 +102,7 @@ func newTraceGenerateCommand() *cobra.Command {
 	var seed uint64
 	var count int
 	var duration time.Duration
+	var isStress bool
 	command := &cobra.Command{
 		Use:   "generate DIRECTORY",
 		Short: "Write the synthetic sets synthetic-3g, synthetic-4g and synthetic-5g",
@@ -110,7 +111,11 @@ func newTraceGenerateCommand() *cobra.Command {
 			if count < 1 || count > maxCount || duration < time.Second || duration > maxDuration {
 				return fmt.Errorf("--count is %d and --duration is %v, expected 1 to %d and 1s to %v", count, duration, maxCount, maxDuration)
 			}
-			for _, set := range trace.GenerateSets(seed, count, duration) {
+			generateSets := trace.GenerateSets
+			if isStress {
+				generateSets = trace.GenerateStressSets
+			}
+			for _, set := range generateSets(seed, count, duration) {
 				for _, generated := range set.Traces {
 					if err := trace.WriteFile(filepath.Join(arguments[0], set.Name), generated.Name, generated.Rows); err != nil {
 						return err
@@ -123,6 +128,7 @@ func newTraceGenerateCommand() *cobra.Command {
 	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the traces")
 	command.Flags().IntVar(&count, "count", 20, "traces per set")
 	command.Flags().DurationVar(&duration, "duration", 5*time.Minute, "duration of each trace")
+	command.Flags().BoolVar(&isStress, "stress", false, "write the sets slow-distant, variable and fast-with-dips instead")
 	return command
 }
 

@@ -1,5 +1,7 @@
 package latency
 
+import "math"
+
 const (
 	// Speech tolerates these rates with pitch correction. Slow speech is the more noticeable.
 	slowRate = 0.97
@@ -13,6 +15,8 @@ const (
 	holdSeconds        = 180
 	// startupSeconds is the time that the buffer takes to fill, in which a low one says nothing about the link.
 	startupSeconds = 3
+	// minBufferSeconds is the least buffer that playback accepts while the deadline allows more.
+	minBufferSeconds = 1.1
 )
 
 // Deadline plays at Target while the link is steady, and at UnsteadyTarget while it is not. The rest of Deadline
@@ -40,9 +44,13 @@ func (d *Deadline) Decide(state *State) Decision {
 	if state.Latency > deadline && state.BufferEndLatency < deadline-seekStepSeconds-max(seekStepSeconds, state.ResumeBuffer) {
 		return Decision{Rate: 1, SeekLatency: deadline - seekStepSeconds}
 	}
-	target := max(d.Target, d.UnsteadyTarget) - state.Margin
-	if state.Now >= d.holdEndTime {
-		target = min(target, d.Target)
+	maxTarget := max(max(d.Target, d.UnsteadyTarget)-state.Margin, state.MinLatency+state.ResumeBuffer)
+	target := min(maxTarget, max(d.Target, state.MinLatency+minBufferSeconds))
+	if delay := d.findResumeLatency(state, target) - state.Latency; delay > toleranceSeconds && state.Buffer < target {
+		return Decision{Delay: delay}
+	}
+	if state.Now < d.holdEndTime {
+		target = maxTarget
 	}
 	excess, tolerance := state.Latency-target, toleranceSeconds
 	if state.Rate != 1 {
@@ -55,4 +63,16 @@ func (d *Deadline) Decide(state *State) Decision {
 		return Decision{Rate: fastRate}
 	}
 	return Decision{Rate: 1}
+}
+
+// findResumeLatency returns the latency under which playback waits. The media that follows a gap is newer than the
+// target, and a slow rate would take a minute to restore the buffer.
+func (d *Deadline) findResumeLatency(state *State, target float64) float64 {
+	switch {
+	case state.HasStarted && !state.IsPlaying:
+		return target
+	case state.IsPlaying && state.IsSourceLate:
+		return math.Inf(-1) // A source that falls further behind causes fewer stalls if each empties the buffer.
+	}
+	return min(d.StartLatency(0), target-2*toleranceSeconds, state.MinLatency+minBufferSeconds)
 }

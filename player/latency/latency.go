@@ -17,6 +17,8 @@ type State struct {
 	Margin float64
 	// ResumeBuffer is the buffer that the renderer needs after a seek.
 	ResumeBuffer float64
+	// IsSourceLate reports that the source misses the deadline, and that the latencies leave out its delay.
+	IsSourceLate bool
 	HasStarted   bool
 	IsPlaying    bool
 	Rate         float64
@@ -29,6 +31,8 @@ type Decision struct {
 	Rate float64
 	// SeekLatency, unless it is 0, moves the playhead forward to the frame of that age.
 	SeekLatency float64
+	// Delay, unless it is 0, is the time after which Decide must be called again.
+	Delay float64
 }
 
 // Controller controls latency. Decide is called at every event, so about once per part or more often.

@@ -10,6 +10,8 @@ export const refusalDelay = 200 * millisecond;
 export const failbackDelay = 2 * second;
 /** Bounds the extra silence that a connection is allowed after a slow handshake. */
 const maxHandshakeGrace = 500 * millisecond;
+/** For TCP and TLS 1.3. */
+const handshakeRoundTripCount = 2;
 
 /** Spreads a delay by 25% either way, so that the viewers of a failed server do not retry together. */
 export function addJitter(session: Session, delay: Duration): Duration {
@@ -25,7 +27,8 @@ export function activateConnection(session: Session, now: Duration, connection: 
   closeOtherConnections(session, connection);
   session.active = connection;
   // A slow handshake may mean a long round trip, which the first response needs too.
-  failover.receiveTime = failover.progressTime = now + Math.min(now - connection.openTime, maxHandshakeGrace);
+  const grace = connection.isReached ? Math.min(now - connection.openTime, maxHandshakeGrace) : handshakeRoundTripCount * session.roundTrip.minimum;
+  failover.receiveTime = failover.progressTime = now + grace;
   session.fetchResumeTime = 0;
   scheduleFailback(session, now, connection);
 }
@@ -51,7 +54,7 @@ export function closeConnection(session: Session, connection: Connection): void 
   if (countUsers(player, connection.id) > 1) {
     if (connection === session.active) truncateQueue(session, findFirstOutstanding(session));
     for (const reload of session.reloads) {
-      if (reload.connection === connection.id) player.driver.cancelRequest(reload.request);
+      if (reload.connection === connection) player.driver.cancelRequest(reload.request);
     }
   } else {
     player.driver.closeConnection(connection.id);
@@ -68,7 +71,7 @@ export function releaseConnection(session: Session, connection: Connection): voi
     }
     truncateQueue(session, findFirstOutstanding(session));
   }
-  session.reloads = session.reloads.filter((reload) => reload.connection !== connection.id);
+  session.reloads = session.reloads.filter((reload) => reload.connection !== connection);
   session.connections = session.connections.filter((other) => other !== connection);
 }
 

@@ -3,16 +3,17 @@ import type { Driver, Environment, Settings } from "./driver.js";
 import { handleMediaRefusal, handlePlaylistRefusal, recordDisconnection, recordReceipt, type Refusal } from "./events.js";
 import { describeActive, recordConnected } from "./failover.js";
 import { parseBitrateCeiling, parseSendTime } from "./fields.js";
+import { adoptMultivariant } from "./ladder.js";
 import { completeEntry, recordProgress } from "./measurement.js";
 import { parseMultivariant, parseSource, type Source } from "./multivariant.js";
 import { advancePlayback } from "./playback.js";
 import { parseMediaPlaylist } from "./playlist-parser.js";
 import { buildPlaylist } from "./playlist.js";
 import { findEntry } from "./queue.js";
-import { adoptMultivariant, adoptPlaylist, findReload } from "./reload.js";
+import { adoptPlaylist, findReload, removeReload } from "./reload.js";
 import { joinQueries } from "./request.js";
 import { finishEvent, maintainPrefetch, stopPrefetch, stopSession } from "./session.js";
-import { type Connection, PlayerState, type Reload, Session } from "./state.js";
+import { PlayerState, routerIndex, Session } from "./state.js";
 import { type CoreStatus, readStatus } from "./status.js";
 import { type Duration, fromMilliseconds, millisecond } from "./time.js";
 
@@ -121,10 +122,12 @@ export class Core {
     const [session, now] = [this.#findSession(request), this.#getTime()];
     if (!session) return;
     const getField = (name: string) => headers.get(name) ?? "";
-    if (status !== 200) return this.#handleRefusal(session, request, { status, reason: getField("Vaselka-Reason") });
+    if (status !== 200) {
+      return this.#handleRefusal(session, request, { status, reason: getField("Vaselka-Reason"), retryAfter: getField("Retry-After") });
+    }
     const [reload, entry] = [findReload(session, request), findEntry(session, request)];
     const requestTime = (reload ?? entry)?.requestTime;
-    if (requestTime !== undefined && !isEarly) session.roundTrip.addResponseTime(now - requestTime);
+    if (requestTime !== undefined && !isEarly) session.roundTrip.addResponseTime(now - requestTime, reload?.connection.edgeIndex !== routerIndex);
     if (entry) recordProgress(session, now, entry, 0);
     if (reload) {
       recordReceipt(session, now, reload.connection);
@@ -160,22 +163,23 @@ export class Core {
     try {
       parsed = reload.isMultivariant ? parseMultivariant(text, url) : buildPlaylist(parseMediaPlaylist(text), session.dateOrigin);
     } catch {
-      return this.#handleRefusal(session, request, { status: 0, reason: "" });
+      return this.#handleRefusal(session, request, { status: 0, reason: "", retryAfter: "" });
     }
     this.#runEvent(session, (now) => {
-      const connection = removeReload(session, reload);
-      if ("rungs" in parsed) return adoptMultivariant(session, now, connection, parsed);
-      recordReceipt(session, now, connection.id);
+      removeReload(session, reload);
+      if ("rungs" in parsed) return adoptMultivariant(session, now, reload.connection, parsed);
+      recordReceipt(session, now, reload.connection);
       // An ended broadcast stays listed for a while, and must not be replayed as if it were live.
       if (parsed.hasEnded && !(parsed.parts.length && session.playlist)) stopSession(session, now);
-      else adoptPlaylist(session, now, connection, reload, parsed);
+      else adoptPlaylist(session, now, reload, parsed);
     });
   }
 
   #handleRefusal(session: Session, request: number, refusal: Refusal): void {
     const [reload, entry] = [findReload(session, request), findEntry(session, request)];
     this.#runEvent(session, (now) => {
-      if (reload) handlePlaylistRefusal(session, now, removeReload(session, reload), reload, refusal);
+      removeReload(session, reload);
+      if (reload) handlePlaylistRefusal(session, now, reload, refusal);
       else if (entry && session.hasPlaylist()) handleMediaRefusal(session, now, entry, refusal);
     });
   }
@@ -200,10 +204,4 @@ export class Core {
 
 function isSameSource(a: Source, b?: Source): boolean {
   return a.server === b?.server && a.directory === b.directory && a.query === b.query;
-}
-
-/** Removes a reload that has been answered, and returns its connection. */
-function removeReload(session: Session, reload: Reload): Connection {
-  session.reloads = session.reloads.filter((other) => other !== reload);
-  return findConnection(session, reload.connection)!;
 }

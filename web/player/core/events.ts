@@ -2,28 +2,44 @@
 
 import { markAbsent } from "./absence.js";
 import { closeConnection, refusalDelay, releaseConnection } from "./connection.js";
-import { getSilenceDeadline, recordEdgeFailure, routerAttemptPeriod, scheduleRetry } from "./failover.js";
+import { getSilenceDeadline, recordContact, recordEdgeFailure, routerAttemptPeriod, scheduleRetry } from "./failover.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
 import { truncateQueue } from "./queue.js";
 import { type Connection, type Entry, type JoinedSession, type Reload, routerIndex, type Session } from "./state.js";
-import type { Duration } from "./time.js";
+import { type Duration, second } from "./time.js";
 
 export interface Refusal {
   /** It is 0 for a response with an invalid body. */
   status: number;
-  /** The Vaselka-Reason field. */
+  /** The Vaselka-Reason and Retry-After fields. */
   reason: string;
+  retryAfter: string;
 }
 
 const statusNotFound = 404;
 const statusUnavailable = 503;
+const defaultRetryAfterSeconds = 1;
+const maxRetryAfterSeconds = 60;
 
-export function recordReceipt({ active, failover }: Session, now: Duration, connection: number): void {
-  if (connection === active?.id) failover.receiveTime = Math.max(failover.receiveTime, now);
+/** Reports, for status 503, that the edge waits for its source, as the other edges probably do. */
+function isUpstream({ reason, retryAfter }: Refusal): boolean {
+  return reason === "not-ready" || reason === "unconfirmed" || !(reason || retryAfter);
+}
+
+/** The result is 0 for an edge that waits for its source, because only a held request finds the next part in time. */
+function getRetryDelay(refusal: Refusal): Duration {
+  if (refusal.status !== statusUnavailable || isUpstream(refusal)) return 0;
+  return Math.min(/^\d+$/.test(refusal.retryAfter) ? Number(refusal.retryAfter) : defaultRetryAfterSeconds, maxRetryAfterSeconds) * second;
+}
+
+export function recordReceipt(session: Session, now: Duration, connection: Connection): void {
+  const { active, failover } = session;
+  recordContact(session, now, connection);
+  if (connection === active) failover.receiveTime = Math.max(failover.receiveTime, now);
 }
 
 export function recordDisconnection(session: Session, now: Duration, connection: Connection): void {
-  if (!connection.isConnected) session.failover.contactCount++;
+  if (!connection.isReached) session.failover.contactCount++;
   if (connection.id === session.migration.connection) abandonMigration(session);
   // An edge also closes a connection whose link has been down for long.
   const isAfterSilence = connection === session.active && now >= getSilenceDeadline(session);
@@ -32,35 +48,46 @@ export function recordDisconnection(session: Session, now: Duration, connection:
   scheduleRetry(session, now);
 }
 
-export function handlePlaylistRefusal(session: Session, now: Duration, connection: Connection, reload: Reload, { status, reason }: Refusal): void {
+export function handlePlaylistRefusal(session: Session, now: Duration, { connection, requestTime }: Reload, refusal: Refusal): void {
   const { failover } = session;
-  connection.retryTime = reload.requestTime + 2 * refusalDelay;
-  session.refusalStatus = status;
-  if (status === statusUnavailable && connection === session.active) {
-    recordReceipt(session, now, connection.id);
-    session.canPredict = false;
-    return handleUnavailableEdge(session, now, connection, reason);
+  connection.retryTime = requestTime + 2 * refusalDelay;
+  session.refusalStatus = refusal.status;
+  recordContact(session, now, connection);
+  if (refusal.status === statusUnavailable && connection === session.active) {
+    pauseRequests(session, connection, now + getRetryDelay(refusal));
+    if (!isUpstream(refusal)) handleUnavailableEdge(session, now, connection, refusal.reason);
+    return;
   }
   if (connection.edgeIndex === failover.firstEdgeIndex) recordEdgeFailure(session);
   // The ladder may have changed.
-  if (status === statusNotFound) failover.rotation = routerAttemptPeriod - 1;
+  if (refusal.status === statusNotFound) failover.rotation = routerAttemptPeriod - 1;
   closeConnection(session, connection);
   scheduleRetry(session, now);
-  if (connection.edgeIndex === routerIndex && session.multivariant.edges.length) {
-    // The known edges may return before the router lists them, so its turn does not use up a backoff.
+  if (connection.edgeIndex !== routerIndex) {
+    failover.isBackupFull ||= refusal.reason === "overloaded";
+  } else if (!session.multivariant.edges.length) {
+    failover.nextAttemptTime += getRetryDelay(refusal);
+  } else {
+    // The known edges may return before the router lists them, so its refusal causes no backoff.
     failover.rotation = 0;
     failover.nextAttemptTime = now;
-  } else if (reason === "overloaded") {
-    failover.isBackupFull = true;
   }
 }
 
-export function handleMediaRefusal(session: JoinedSession, now: Duration, entry: Entry, { status }: Refusal): void {
-  session.failover.receiveTime = now;
+export function handleMediaRefusal(session: JoinedSession, now: Duration, entry: Entry, refusal: Refusal): void {
+  session.failover.receiveTime = Math.max(session.failover.receiveTime, now);
   entry.request = 0;
   truncateQueue(session, entry);
-  if (status === statusNotFound && entry.isListed) return markAbsent(session, entry.rung, entry.part.position);
+  if (refusal.status === statusNotFound && entry.isListed) return markAbsent(session, entry.rung, entry.part.position);
   // The prediction was wrong or the edge has a problem. The next playlist tells which.
   session.canPredict = false;
-  session.fetchResumeTime = now + refusalDelay;
+  session.fetchResumeTime = now + Math.max(refusalDelay, getRetryDelay(refusal));
+}
+
+/** Leaves the active connection idle until endTime, which does not count as silence. */
+function pauseRequests(session: Session, active: Connection, endTime: Duration): void {
+  active.retryTime = Math.max(active.retryTime, endTime);
+  session.fetchResumeTime = Math.max(session.fetchResumeTime, endTime);
+  session.failover.receiveTime = Math.max(session.failover.receiveTime, endTime);
+  session.canPredict = false;
 }

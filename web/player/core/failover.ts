@@ -3,7 +3,7 @@
 import { activateConnection, addJitter, closeConnection, findConnection, refusalDelay } from "./connection.js";
 import { getSource } from "./request.js";
 import { type Connection, Failover, type OpenConnection, routerIndex, type Session } from "./state.js";
-import { type Duration, millisecond, second } from "./time.js";
+import { divideDuration, type Duration, millisecond, second } from "./time.js";
 
 const maxConnectionCount = 4;
 /** Every fourth attempt of a failover asks the router for other edges. */
@@ -19,9 +19,9 @@ const gapStaleTimeout = 2500 * millisecond;
 const handshakeTimeout = 4 * second;
 /** How long, besides its handshake, a connection to the backup stays unused. One request subscribes the backup to the channel. */
 const backupDelay = 250 * millisecond;
-/** Attempts that reach no server cost the servers nothing, and slow down only after fastAttemptCount of them. */
-const fastAttemptCount = 120;
-const slowAttemptInterval = 2 * second;
+/** Attempts of a player that is offline cost the servers nothing. The first ones are offlineSpeedUp times as frequent as usual. */
+const fastAttemptCount = 300;
+const offlineSpeedUp = 3;
 /** Attempts that reach a server and bring no media back off exponentially after one rotation. */
 const minBackoff = second;
 const maxBackoff = 8 * second;
@@ -55,6 +55,7 @@ export function isStale(session: Session, now: Duration): boolean {
 export function startAttempt(session: Session, now: Duration): void {
   const { failover, multivariant: { edges } } = session;
   failover.attemptCount++;
+  failover.unreachedCount++;
   failover.rotation = (failover.rotation + 1) % routerAttemptPeriod;
   if (isStale(session, now) || failover.contactCount >= routerAttemptPeriod) recordEdgeFailure(session);
   // The backup is no better than the primary, which still answers.
@@ -87,26 +88,44 @@ export function openConnection(session: Session, now: Duration, edgeIndex: numbe
   }
   session.connections.push({ id: ++player.lastConnectionID, edgeIndex, isConnected: false, openTime: now, retryTime: 0 });
   player.driver.openConnection(player.lastConnectionID, getSource(session, edgeIndex).server);
-  const interval = session.failover.attemptCount > fastAttemptCount ? slowAttemptInterval : attemptInterval;
-  scheduleAttempt(session, now, Math.max(interval, 2 * session.roundTrip.minimum));
+  scheduleAttempt(session, now, Math.max(isOffline(session, now) ? 0 : attemptInterval, 2 * session.roundTrip.minimum));
 }
 
 export function recordConnected(session: Session, now: Duration, connection: Connection): void {
-  const isDelayed = isDelayedBackup(session, connection.edgeIndex);
   connection.isConnected = true;
-  // A pair of attempts counts once.
-  if (!isDelayed) session.failover.contactCount++;
-  if (!isDelayed && session.active && connection.id !== session.migration.connection) session.retryBudget.spend();
-  scheduleAttempt(session, now, silenceTimeout + session.roundTrip.minimum);
-  if (isDelayed) connection.retryTime = now + (now - connection.openTime) + backupDelay;
+  if (isDelayedBackup(session, connection.edgeIndex)) connection.retryTime = now + (now - connection.openTime) + backupDelay;
   else if (connection.edgeIndex !== routerIndex && !session.active) activateConnection(session, now, connection);
+}
+
+/** Follows each response to a playlist request. */
+export function recordContact(session: Session, now: Duration, connection: Connection): void {
+  const { active, failover, migration } = session;
+  if (connection.isReached) return;
+  connection.isReached = true;
+  failover.unreachedCount = 0;
+  // A pair of attempts counts once.
+  if (!isDelayedBackup(session, connection.edgeIndex)) {
+    failover.contactCount++;
+    if (active && connection !== active && connection.id !== migration.connection) session.retryBudget.spend();
+  }
+  scheduleAttempt(session, now, silenceTimeout + session.roundTrip.minimum);
+}
+
+/** Reports that a whole rotation of attempts has reached no server. */
+function isOffline(session: Session, now: Duration): boolean {
+  return session.failover.unreachedCount > routerAttemptPeriod && !isStale(session, now);
 }
 
 /** Sets the time of the next attempt, which is after delay or after the backoff. */
 function scheduleAttempt(session: Session, now: Duration, delay: Duration): void {
-  const excessCount = session.failover.contactCount - routerAttemptPeriod;
-  const backoff = excessCount < 0 ? 0 : Math.min(minBackoff * 2 ** excessCount, maxBackoff);
-  session.failover.nextAttemptTime = now + addJitter(session, Math.max(delay, backoff));
+  const { failover } = session;
+  const excessCount = failover.contactCount - routerAttemptPeriod;
+  let backoff = excessCount < 0 ? 0 : Math.min(minBackoff * 2 ** excessCount, maxBackoff);
+  if (isOffline(session, now)) {
+    backoff = divideDuration(attemptInterval, failover.unreachedCount > fastAttemptCount ? 1 : offlineSpeedUp);
+    failover.contactCount = 0;
+  }
+  failover.nextAttemptTime = now + addJitter(session, Math.max(delay, backoff));
 }
 
 /** Follows an explicit refusal. Another server is tried at once, and the only one after a delay. */
@@ -129,9 +148,9 @@ export function reuseConnection(session: Session, now: Duration, edgeIndex: numb
   const { current, previous } = session.player;
   const open = session.isPrefetching ? current && describeActive(current, now) : previous;
   if (session.playlist || open?.server !== getSource(session, edgeIndex).server || findConnection(session, open.id)) return false;
-  const connection = { id: open.id, edgeIndex, isConnected: true, openTime: now, retryTime: 0 };
+  const connection = { id: open.id, edgeIndex, isConnected: true, isReached: true, openTime: now, retryTime: 0 };
   session.connections.push(connection);
-  session.roundTrip.minimum = open.minRoundTrip;
+  session.roundTrip.addResponseTime(open.minRoundTrip, false);
   scheduleAttempt(session, now, silenceTimeout + open.minRoundTrip);
   if (edgeIndex !== routerIndex) {
     session.failover.firstEdgeIndex = edgeIndex;

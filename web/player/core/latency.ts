@@ -19,6 +19,8 @@ const unsteadyLag = 0.4;
 const holdTime = 180;
 /** The time that the buffer takes to fill, in which a low one says nothing about the link. */
 const startupTime = 3;
+/** The least buffer that playback accepts while the deadline allows more. */
+const minBuffer = 1.1;
 
 /** Describes playback while at least one frame is buffered. */
 export interface PlaybackState {
@@ -35,6 +37,8 @@ export interface PlaybackState {
   margin: number;
   /** The buffer that the renderer needs after a seek. */
   resumeBuffer: number;
+  /** The source misses the deadline, and the latencies leave out its delay. */
+  isSourceLate: boolean;
   hasStarted: boolean;
   rate: number;
 }
@@ -44,6 +48,8 @@ export interface Decision {
   rate: number;
   /** Moves the playhead forward to the frame of that age. */
   seekLatency?: number;
+  /** The time after which decide must be called again. */
+  delay?: number;
 }
 
 /** Skips a late frame as soon as a timely one is buffered. Late frames are still displayed when there is nothing newer. */
@@ -64,10 +70,24 @@ export class LatencyController {
     if (state.latency > maxLatency && state.bufferEndLatency < maxLatency - seekStep - Math.max(seekStep, state.resumeBuffer)) {
       return { rate: 1, seekLatency: maxLatency - seekStep };
     }
-    const target = Math.min(unsteadyTarget - state.margin, state.now < this.#holdEndTime ? Infinity : steadyTarget);
-    const excess = state.latency - target;
+    const maxTarget = Math.max(unsteadyTarget - state.margin, state.minLatency + state.resumeBuffer);
+    const target = Math.min(maxTarget, Math.max(steadyTarget, state.minLatency + minBuffer));
+    const delay = findResumeLatency(state, target) - state.latency;
+    if (delay > maxError && state.buffer < target) return { rate: 0, delay };
+    const excess = state.latency - (state.now < this.#holdEndTime ? maxTarget : target);
     const tolerance = state.rate === 1 ? maxError : maxError / 3;
     if (excess < -tolerance) return { rate: slowRate };
     return { rate: excess > tolerance && !isLagging ? fastRate : 1 };
   }
+}
+
+/**
+ * Returns the latency under which playback waits. The media that follows a gap is newer than the target, and a slow
+ * rate would take a minute to restore the buffer.
+ */
+function findResumeLatency(state: PlaybackState, target: number): number {
+  if (state.hasStarted && !state.rate) return target;
+  // A source that falls further behind causes fewer stalls if each empties the buffer.
+  if (state.rate && state.isSourceLate) return -Infinity;
+  return Math.min(startLatency, target - 2 * maxError, state.minLatency + minBuffer);
 }

@@ -56,9 +56,9 @@ export function describeTransfer({ clock, sendClock, roundTrip, arrivals }: Sess
   };
 }
 
-/** Returns the least time from the capture of a part's end to its arrival. */
-export function getPathDelay({ clock, roundTrip }: Session): Duration {
-  return clock.sourceDelay + divideDuration(roundTrip.minimum, 2);
+/** Returns the least time from the capture of a part's end to its arrival, less the deadline's extension. */
+export function getPathDelay({ clock, roundTrip, deadlineExtension }: Session): Duration {
+  return clock.sourceDelay + divideDuration(roundTrip.minimum, 2) - deadlineExtension;
 }
 
 /** Returns the time since the earliest arrival of the oldest outstanding part, or 0. */

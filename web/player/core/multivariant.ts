@@ -52,8 +52,3 @@ export function parseMultivariant(text: string, url: string): Multivariant {
   if (!rungs.length || rungs.length > maxRungCount) throwSyntaxError(`1 to ${maxRungCount} rungs`, text);
   return { rungs: rungs.sort((a, b) => a.bitrate - b.bitrate), edges };
 }
-
-/** Reports whether a rung index means the same in both playlists. */
-export function hasSameLadder(a: Multivariant, b: Multivariant): boolean {
-  return a.rungs.length === b.rungs.length && a.rungs.every(({ name, bitrate }, index) => name === b.rungs[index].name && bitrate === b.rungs[index].bitrate);
-}

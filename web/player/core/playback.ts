@@ -1,6 +1,6 @@
 // Moves the playhead.
 
-import { type Decision, type PlaybackState, startLatency } from "./latency.js";
+import { deadline, type Decision, type PlaybackState, startLatency } from "./latency.js";
 import { getPathDelay } from "./measurement.js";
 import { findSegmentAt, type Part } from "./playlist.js";
 import type { Position } from "./position.js";
@@ -10,6 +10,8 @@ import { divideDuration, type Duration, fromMilliseconds, fromSeconds, milliseco
 
 /** How far the true source delay may exceed one that is not measured. OBS's default lookahead and frame threads add that much. */
 const maxSourceDelayError = 600 * millisecond;
+/** The deadline's extension falls by 5% of the media time, which playback follows by its rate. */
+const extensionDecayDivisor = 20;
 
 /** Removes the parts that have been displayed by now. It precedes any change of the queue, so that media never plays before it arrived. */
 export function advancePlayback(session: Session, now: Duration): void {
@@ -58,6 +60,24 @@ export function findStartSegment(session: JoinedSession, now: Duration): Positio
   return findSegmentAt(session.playlist, session.clock.getLiveDate(now) - Math.max(startLag, session.playlist.partTarget));
 }
 
+/** Returns how much later than the player estimates a frame may be on the screen. */
+function getDeadlineMargin({ playlist, player }: JoinedSession): Duration {
+  return fromMilliseconds(player.settings.displayDelayMs) + (playlist.isSourceDelayMeasured ? 0 : maxSourceDelayError);
+}
+
+/**
+ * Follows each new part. While no frame can be displayed in time, the deadline is extended by the recent peak of the
+ * path delay, so that playback has an ordinary buffer and skips nothing.
+ */
+export function updateDeadlineExtension(session: JoinedSession): void {
+  const { deadlineExtension: extension, playlist: { partTarget }, player: { settings } } = session;
+  const pathDelay = getPathDelay(session) + extension;
+  const slack = fromSeconds(deadline) - getDeadlineMargin(session) - fromMilliseconds(settings.resumeBufferMs) - partTarget - pathDelay;
+  const isBacklogDraining = extension > pathDelay + fromSeconds(deadline);
+  const decayedExtension = isBacklogDraining ? 0 : extension - divideDuration(partTarget, extensionDecayDivisor);
+  session.deadlineExtension = slack > (extension ? partTarget : 0) ? 0 : Math.max(pathDelay, decayedExtension);
+}
+
 /** displayed is the part at the playhead. */
 export function measurePlayback(session: JoinedSession, now: Duration, displayed: Part): PlaybackState {
   const { playlist, player: { settings } } = session;
@@ -76,8 +96,9 @@ export function measurePlayback(session: JoinedSession, now: Duration, displayed
     bufferEndLatency: toSeconds(now - estimateCaptureTime(session, last) - last.duration),
     minLatency: toSeconds(getPathDelay(session) + playlist.partTarget),
     buffer: toSeconds(buffer),
-    margin: toSeconds(fromMilliseconds(settings.displayDelayMs) + (playlist.isSourceDelayMeasured ? 0 : maxSourceDelayError)),
+    margin: toSeconds(getDeadlineMargin(session)),
     resumeBuffer: toSeconds(fromMilliseconds(settings.resumeBufferMs)),
+    isSourceLate: session.deadlineExtension > 0,
     hasStarted: session.state !== "starting",
     rate: session.playhead.rate,
   };
@@ -92,7 +113,8 @@ export function controlPlayback(session: JoinedSession, now: Duration): void {
   let decision: Decision = session.strategy.controller.decide(playback);
   if (!playhead.rate && playback.buffer < playback.resumeBuffer) decision = { rate: 0 };
   if (session.playlist.hasEnded) decision.rate ||= 1;
-  const { rate, seekLatency = Infinity } = decision;
+  const { rate, seekLatency = Infinity, delay } = decision;
+  if (delay) session.wakeAt(now + fromSeconds(delay));
   const isSeeking = seekLatency < playback.latency;
   if (rate === playhead.rate && !isSeeking) return;
   updatePlayhead(session, now);

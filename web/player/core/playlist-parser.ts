@@ -28,6 +28,8 @@ export interface MediaPlaylist {
   targetDuration: Duration;
   partTarget: Duration;
   hasDeltaUpdates: boolean;
+  /** The size of the channel's ladder, as the rendition reports show it. */
+  rungCount: number;
   segments: Segment[];
   cues: ListedCue[];
   sourceDelay: Duration;
@@ -38,7 +40,7 @@ export interface MediaPlaylist {
 
 export function parseMediaPlaylist(text: string): MediaPlaylist {
   const playlist: MediaPlaylist = {
-    targetDuration: 0, partTarget: 0, hasDeltaUpdates: false, segments: [], cues: [],
+    targetDuration: 0, partTarget: 0, hasDeltaUpdates: false, rungCount: 1, segments: [], cues: [],
     sourceDelay: 0, isSourceDelayMeasured: false, isHostAway: false, hasEnded: false,
   };
   let segment: Segment = { sequence: 0, discontinuityCount: 0, mapURI: "", date: 0, duration: 0, isGap: false, isComplete: false, parts: [] };
@@ -104,6 +106,9 @@ function parsePlaylistTag(playlist: MediaPlaylist, tag: string, value: string): 
       break;
     case "#EXT-X-SERVER-CONTROL":
       playlist.hasDeltaUpdates = "CAN-SKIP-UNTIL" in parseAttributes(value);
+      break;
+    case "#EXT-X-RENDITION-REPORT":
+      playlist.rungCount++;
       break;
     case "#EXT-X-DATERANGE":
       playlist.cues.push(parseCue(value));

@@ -1,25 +1,29 @@
 // Requests playlists, and adopts those that arrive.
 
-import { activateConnection, closeConnection, closeOtherConnections, refusalDelay } from "./connection.js";
-import { endFailover, isStale, openConnection, reuseConnection, routerAttemptPeriod } from "./failover.js";
+import { activateConnection, refusalDelay } from "./connection.js";
+import { endFailover } from "./failover.js";
 import { maxLookahead } from "./fetch.js";
+import { refreshLadder } from "./ladder.js";
 import { finishMigration, reviewEdge } from "./migration.js";
-import { hasSameLadder, type Multivariant, type Source } from "./multivariant.js";
-import { findStartSegment } from "./playback.js";
+import { findStartSegment, updateDeadlineExtension } from "./playback.js";
 import { findPart, isListed, type Playlist } from "./playlist.js";
 import { findFirstOutstanding, findFirstOutstandingPosition, jumpTo, reconcileQueue } from "./queue.js";
-import { getSource, requestMultivariant, requestPlaylist } from "./request.js";
-import { Absence, type Connection, type JoinedSession, Migration, noRung, type Reload, routerIndex, type Session } from "./state.js";
+import { requestMultivariant, requestPlaylist } from "./request.js";
+import { type Connection, type JoinedSession, type Reload, routerIndex, type Session } from "./state.js";
 import type { Duration } from "./time.js";
 
 export function findReload(session: Session, request: number): Reload | undefined {
   return session.reloads.find((reload) => reload.request === request);
 }
 
+export function removeReload(session: Session, removed?: Reload): void {
+  session.reloads = session.reloads.filter((reload) => reload !== removed);
+}
+
 /** Keeps a request outstanding on each established connection. */
 export function requestPlaylists(session: Session, now: Duration): void {
   for (const connection of session.connections) {
-    if (!connection.isConnected || session.reloads.some((reload) => reload.connection === connection.id)) continue;
+    if (!connection.isConnected || session.reloads.some((reload) => reload.connection === connection)) continue;
     if (now < connection.retryTime) session.wakeAt(connection.retryTime);
     else if (connection.edgeIndex === routerIndex) requestMultivariant(session, now, connection);
     else if (!session.playlist?.hasEnded && !isListingAhead(session, connection)) requestPlaylist(session, now, connection);
@@ -35,46 +39,9 @@ function isListingAhead(session: Session, connection: Connection): boolean {
   return connection === active && cursor.position < (playlist?.hint ?? 0) && Boolean(findFirstOutstanding(session)) && !queue.at(-1)?.part.isGap;
 }
 
-export function adoptMultivariant(session: Session, now: Duration, connection: Connection, multivariant: Multivariant): void {
-  if (!hasSameLadder(session.multivariant, multivariant)) {
-    closeOtherConnections(session, connection);
-    adoptLadder(session, multivariant);
-  }
-  renumberEdges(session, multivariant.edges);
-  session.multivariant = multivariant;
-  session.failover.firstEdgeIndex = 0;
-  session.failover.rotation = session.failover.isBackupFull ? routerAttemptPeriod - 1 : 0;
-  session.migration = new Migration();
-  if (multivariant.edges[0].server === session.source.server) {
-    connection.edgeIndex = 0;
-    return activateConnection(session, now, connection);
-  }
-  closeConnection(session, connection);
-  if (multivariant.edges.some((_, edgeIndex) => reuseConnection(session, now, edgeIndex))) return;
-  if (session.active?.edgeIndex !== 0 || !isStale(session, now)) openConnection(session, now, 0);
-}
-
-function adoptLadder(session: Session, { rungs }: Multivariant): void {
-  session.bitrates = rungs.map((rung) => rung.bitrate);
-  session.rung = 0;
-  session.nextRung = session.playlistRung = noRung;
-  session.cursor = { ...session.cursor, rung: noRung };
-  session.initSections.clear();
-  session.absence = new Absence();
-}
-
-/** Keeps the connections to the servers that are also in edges, and closes the others. */
-function renumberEdges(session: Session, edges: Source[]): void {
-  for (const connection of session.connections) {
-    if (connection.edgeIndex === routerIndex) continue;
-    const { server } = getSource(session, connection.edgeIndex);
-    connection.edgeIndex = edges.findIndex((edge) => edge.server === server);
-    if (connection.edgeIndex < 0) closeConnection(session, connection);
-  }
-}
-
 /** Accepts a playlist unless it is older than the known one, so the player never goes backwards. */
-export function adoptPlaylist(session: Session, now: Duration, connection: Connection, reload: Reload, playlist: Playlist): void {
+export function adoptPlaylist(session: Session, now: Duration, reload: Reload, playlist: Playlist): void {
+  const { connection } = reload;
   const previous = session.playlist;
   const order = previous ? playlist.lastPart.position - previous.lastPart.position : 1;
   if (connection.id === session.migration.connection && !finishMigration(session, now, connection, order)) return;
@@ -83,17 +50,22 @@ export function adoptPlaylist(session: Session, now: Duration, connection: Conne
     connection.retryTime = reload.requestTime + refusalDelay / 4;
     return;
   }
-  if (order > 0) recordNewPart(session, now, connection, reload, playlist);
+  if (order > 0) recordNewPart(session, now, reload, playlist);
   const joined: JoinedSession = Object.assign(session, { playlist, playlistRung: reload.rung });
   reconcileQueue(joined);
+  if (order > 0) {
+    updateDeadlineExtension(joined);
+    refreshLadder(joined, now, connection);
+  }
   if (!previous) session.joinPosition = playlist.hint;
   if (!previous || isAheadOfChannel(joined, now)) jumpTo(session, findStartSegment(joined, now));
 }
 
-function recordNewPart(session: Session, now: Duration, connection: Connection, reload: Reload, playlist: Playlist): void {
+function recordNewPart(session: Session, now: Duration, reload: Reload, playlist: Playlist): void {
+  const { connection } = reload;
   if (connection !== session.active) activateConnection(session, now, connection);
   const lag = session.clock.addSample(now, playlist);
-  const linkLag = session.sendClock.measureLinkLag(now, reload, lag, now - session.arrivals.lastByteTime);
+  const linkLag = session.sendClock.measureLinkLag(now, connection.id, reload.sendTime, lag, now - session.arrivals.lastByteTime);
   // On a long round trip the request comes after the part, which is no sign of a queue.
   const waitTime = Math.max(0, now - reload.requestTime - session.roundTrip.minimum);
   session.roundTrip.addLag(Math.min(lag, waitTime), Math.min(linkLag, waitTime));

@@ -36,6 +36,6 @@ export function requestPlaylist(session: Session, now: Duration, connection: Con
   addReload(session, now, connection, sendRequest(session, connection, "playlist", name, directives), false);
 }
 
-function addReload(session: Session, now: Duration, { id }: Connection, request: number, isMultivariant: boolean): void {
-  session.reloads.push({ request, connection: id, isMultivariant, rung: session.rung, requestTime: now, sendTime: 0, bitrateCeiling: Infinity });
+function addReload(session: Session, now: Duration, connection: Connection, request: number, isMultivariant: boolean): void {
+  session.reloads.push({ request, connection, isMultivariant, rung: session.rung, requestTime: now, sendTime: 0, bitrateCeiling: Infinity });
 }

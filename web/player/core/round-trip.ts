@@ -6,6 +6,8 @@ const maxLag = 250 * millisecond;
 /** A held request does not measure the round-trip time, so its current value is inferred from the lag of playlists. */
 export class RoundTripEstimator {
   minimum: Duration = 0;
+  /** It is false while minimum is the router's, which may be much nearer than the edge. */
+  #hasEdgeSample = false;
   /** meanLag and lastLag include the server delay, because requests wait at a busy edge too. lastLinkLag does not. */
   meanLag: Duration = 0;
   lastLag: Duration = 0;
@@ -16,8 +18,10 @@ export class RoundTripEstimator {
   }
 
   /** Records the time from a request to its first byte, which is at least one round trip. */
-  addResponseTime(elapsed: Duration): void {
-    if (!this.minimum || elapsed < this.minimum) this.minimum = Math.max(elapsed, millisecond / 1000);
+  addResponseTime(elapsed: Duration, isFromEdge: boolean): void {
+    if (this.#hasEdgeSample && !(isFromEdge && elapsed < this.minimum)) return;
+    this.minimum = elapsed;
+    this.#hasEdgeSample = isFromEdge;
   }
 
   addLag(lag: Duration, linkLag: Duration): void {

@@ -23,7 +23,7 @@ export class SendClock {
   meanServerDelay: Duration = 0;
 
   /** Returns the share of lag that is due to the link, for a playlist that arrived at now, idleTime after a media byte. */
-  measureLinkLag(now: Duration, { connection, sendTime }: { connection: number; sendTime: Duration }, lag: Duration, idleTime: Duration): Duration {
+  measureLinkLag(now: Duration, connection: number, sendTime: Duration, lag: Duration, idleTime: Duration): Duration {
     let linkLag = lag;
     if (sendTime) {
       const sample = now - sendTime;

@@ -67,7 +67,7 @@ function maintainConnections(session: Session, now: Duration): void {
     maintainMigration(session, now);
     return session.wakeAt(failureDeadline);
   }
-  const candidate = connections.find((connection) => connection.isConnected && connection.edgeIndex !== routerIndex && connection !== active);
+  const candidate = connections.find((connection) => connection.isReached && connection.edgeIndex !== routerIndex && connection !== active);
   if (active && candidate && failover.hasEdgeFailed && now >= getSilenceDeadline(session)) {
     activateConnection(session, now, candidate);
     return maintainConnections(session, now);

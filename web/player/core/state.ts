@@ -22,6 +22,8 @@ export interface Connection {
   id: number;
   edgeIndex: number;
   isConnected: boolean;
+  /** The server has sent a response. A browser hides handshakes, so isConnected does not show that it is reachable. */
+  isReached?: boolean;
   openTime: Duration;
   /** Delays the next playlist request. */
   retryTime: Duration;
@@ -37,7 +39,7 @@ export interface OpenConnection {
 /** An outstanding request for a playlist of either kind. */
 export interface Reload {
   request: number;
-  connection: number;
+  connection: Connection;
   isMultivariant: boolean;
   rung: number;
   requestTime: Duration;
@@ -95,6 +97,8 @@ export class Failover {
   attemptCount = 0;
   /** The number of attempts that a server accepted or refused. */
   contactCount = 0;
+  /** The number of attempts since one reached a server. */
+  unreachedCount = 0;
   nextAttemptTime: Duration = 0;
 }
 
@@ -183,6 +187,8 @@ export class Session {
   /** Both lists are empty until the router has answered. */
   multivariant: Multivariant = { rungs: [], edges: [] };
   bitrates: number[] = [];
+  /** The segment in which an edge was last asked for the ladder. */
+  ladderSequence = 0;
   /** The newest media playlist, which belongs to playlistRung. */
   playlist?: Playlist;
   playlistRung = 0;
@@ -210,6 +216,8 @@ export class Session {
   canPredict = false;
   fetchResumeTime: Duration = 0;
   playhead = new Playhead();
+  /** It is 0 unless the source is too late for the deadline. Decisions leave it out of every latency. */
+  deadlineExtension: Duration = 0;
 
   constructor(
     readonly player: PlayerState,

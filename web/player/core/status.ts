@@ -55,6 +55,6 @@ export function readStatus(session: Session | undefined, now: Duration): CoreSta
   if (playhead.part) status.slackMs = 1000 * session.strategy.controller.measureSlack(measurePlayback(session, now, playhead.part));
   // The dates before a discontinuity may be those of another encoder's clock.
   const part = playhead.part ?? playlist.lastPart;
-  const liveDate = session.dateOrigin.toUnixMilliseconds(part.date + now - estimateCaptureTime(session, part));
+  const liveDate = session.dateOrigin.toUnixMilliseconds(part.date + now - estimateCaptureTime(session, part) + session.deadlineExtension);
   return { ...status, liveDate, sourceDelayMs: playlist.sourceDelay / millisecond, isSourceDelayMeasured, isHostAway, cues };
 }

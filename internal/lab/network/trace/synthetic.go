@@ -10,44 +10,86 @@ import (
 // syntheticProfile parameterizes a log-normal random walk with outages and bursts of loss. Probabilities are per
 // second. The values are invented; they are not fitted to a recording.
 type syntheticProfile struct {
-	name              string
-	medianBandwidth   float64
-	medianRTT         time.Duration
-	outageProbability float64
-	lossProbability   float64
-}
-
-var syntheticProfiles = []syntheticProfile{
-	{"synthetic-3g", 1.2e6, 110 * time.Millisecond, 0.008, 0.02},
-	{"synthetic-4g", 8e6, 55 * time.Millisecond, 0.003, 0.015},
-	{"synthetic-5g", 80e6, 35 * time.Millisecond, 0.003, 0.01},
+	medianBandwidth float64
+	// logDeviation is that of the bandwidth, and correlation that of successive seconds.
+	logDeviation, correlation          float64
+	medianRTT                          time.Duration
+	outageProbability, lossProbability float64
+	// outageBandwidth above 0 makes each outage a dip.
+	outageBandwidth float64
 }
 
 // GenerateSets returns the sets synthetic-3g, synthetic-4g and synthetic-5g, each with traceCount traces of at
 // least the given duration. They serve demonstrations and tests, and say nothing about real networks.
 func GenerateSets(seed uint64, traceCount int, duration time.Duration) []Set {
-	sets := make([]Set, len(syntheticProfiles))
-	for profileIndex, profile := range syntheticProfiles {
-		sets[profileIndex].Name = profile.name
-		for traceIndex := range traceCount {
-			random := rand.New(rand.NewPCG(seed, uint64(profileIndex)<<32|uint64(traceIndex)))
-			name := fmt.Sprintf("%s-%03d", profile.name, traceIndex)
-			trace := New(profile.name, name, profile.generateRows(random, duration))
-			sets[profileIndex].Traces = append(sets[profileIndex].Traces, trace)
-		}
+	generator := setGenerator{seed: seed, traceCount: traceCount, duration: duration}
+	addSet := func(name string, bandwidth float64, rtt time.Duration, outageProbability, lossProbability float64) {
+		generator.addSet(name, func(func(float64, float64) float64) syntheticProfile {
+			return syntheticProfile{
+				medianBandwidth: bandwidth, logDeviation: 0.7, correlation: 0.9, medianRTT: rtt,
+				outageProbability: outageProbability, lossProbability: lossProbability,
+			}
+		})
 	}
-	return sets
+	addSet("synthetic-3g", 1.2e6, 110*time.Millisecond, 0.008, 0.02)
+	addSet("synthetic-4g", 8e6, 55*time.Millisecond, 0.003, 0.015)
+	addSet("synthetic-5g", 80e6, 35*time.Millisecond, 0.003, 0.01)
+	return generator.sets
+}
+
+// GenerateStressSets returns kinds of link that are too rare in the reference mix to show in its means: slow-distant
+// (under 1 Mbit/s, with long round trips), variable (2 to 3 Mbit/s, varying widely) and fast-with-dips.
+func GenerateStressSets(seed uint64, traceCount int, duration time.Duration) []Set {
+	const millisecond = float64(time.Millisecond)
+	generator := setGenerator{seed: seed, traceCount: traceCount, duration: duration}
+	generator.addSet("slow-distant", func(draw func(minimum, maximum float64) float64) syntheticProfile {
+		return syntheticProfile{
+			medianBandwidth: draw(0.4e6, 1e6), logDeviation: draw(0.1, 0.5), correlation: draw(0.5, 0.95),
+			medianRTT: time.Duration(draw(150, 600) * millisecond), outageProbability: 0.002, lossProbability: draw(0, 0.02),
+		}
+	})
+	generator.addSet("variable", func(draw func(minimum, maximum float64) float64) syntheticProfile {
+		return syntheticProfile{
+			medianBandwidth: draw(2e6, 3e6), logDeviation: draw(0.5, 1.2), correlation: draw(0, 0.9),
+			medianRTT: time.Duration(draw(40, 120) * millisecond), outageProbability: 0.002, lossProbability: draw(0, 0.02),
+		}
+	})
+	generator.addSet("fast-with-dips", func(draw func(minimum, maximum float64) float64) syntheticProfile {
+		return syntheticProfile{
+			medianBandwidth: draw(8e6, 30e6), logDeviation: 0.1, correlation: 0.9,
+			medianRTT: time.Duration(draw(30, 100) * millisecond), outageProbability: 0.02, outageBandwidth: draw(0.3e6, 2e6),
+		}
+	})
+	return generator.sets
+}
+
+type setGenerator struct {
+	seed       uint64
+	traceCount int
+	duration   time.Duration
+	sets       []Set
+}
+
+// addSet calls drawProfile once per trace, with a function that draws a uniform value.
+func (g *setGenerator) addSet(name string, drawProfile func(draw func(minimum, maximum float64) float64) syntheticProfile) {
+	set := Set{Name: name}
+	for traceIndex := range g.traceCount {
+		random := rand.New(rand.NewPCG(g.seed, uint64(len(g.sets))<<32|uint64(traceIndex)))
+		profile := drawProfile(func(minimum, maximum float64) float64 { return minimum + (maximum-minimum)*random.Float64() })
+		set.Traces = append(set.Traces, New(name, fmt.Sprintf("%s-%03d", name, traceIndex), profile.generateRows(random, g.duration)))
+	}
+	g.sets = append(g.sets, set)
 }
 
 func (p syntheticProfile) generateRows(random *rand.Rand, duration time.Duration) []Row {
-	const correlation, logDeviation, meanOutageSeconds = 0.9, 0.7, 2.5
+	const meanOutageSeconds = 2.5
 	rows := make([]Row, max(1, int(math.Ceil(duration.Seconds()))))
 	deviation, outageRowCount := random.NormFloat64(), 0
 	for index := range rows {
-		deviation = correlation*deviation + math.Sqrt(1-correlation*correlation)*random.NormFloat64()
+		deviation = p.correlation*deviation + math.Sqrt(1-p.correlation*p.correlation)*random.NormFloat64()
 		rows[index] = Row{
 			Duration:  time.Second,
-			Bandwidth: p.medianBandwidth * math.Exp(logDeviation*deviation),
+			Bandwidth: p.medianBandwidth * math.Exp(p.logDeviation*deviation),
 			RTT:       time.Duration(float64(p.medianRTT) * math.Exp(0.2*random.NormFloat64())),
 		}
 		if outageRowCount == 0 && random.Float64() < p.outageProbability {
@@ -55,7 +97,7 @@ func (p syntheticProfile) generateRows(random *rand.Rand, duration time.Duration
 		}
 		if outageRowCount > 0 {
 			outageRowCount--
-			rows[index].Bandwidth = 0
+			rows[index].Bandwidth = p.outageBandwidth
 		} else if random.Float64() < p.lossProbability {
 			rows[index].LossRate = 0.2
 		}

@@ -1,0 +1,79 @@
+package player
+
+import (
+	"slices"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// refreshLadder asks the active edge for the multivariant playlist, at most once a segment, while the media playlist
+// reports another number of rungs. All viewers of a channel do so at once, which would overload the router.
+func (s *session) refreshLadder(now time.Duration, active *connection) {
+	if s.playlist.rungCount != len(s.bitrates) && !s.playlist.HasEnded && s.playlist.Hint.Sequence != s.ladderSequence {
+		s.ladderSequence = s.playlist.Hint.Sequence
+		s.sendReload(now, active, Request{Kind: RequestMultivariant})
+	}
+}
+
+func (s *session) adoptMultivariant(now time.Duration, slot *connection, multivariant *Multivariant) {
+	s.adoptLadder(multivariant.Rungs)
+	if slot.edgeIndex != routerIndex {
+		s.multivariant = multivariant.replaceEdges(s.multivariant.Rungs[0].Sources)
+		return
+	}
+	s.renumberEdges(multivariant.Rungs[0].Sources)
+	s.multivariant, s.failover.firstEdgeIndex, s.failover.rotation = multivariant, 0, 0
+	if s.failover.isBackupFull {
+		s.failover.rotation = routerAttemptPeriod - 1
+	}
+	s.migration = migration{}
+	if s.activeSource(0, 0).Server == s.source.Server {
+		slot.edgeIndex = 0
+		s.activate(now, slot)
+		return
+	}
+	s.closeConnection(slot)
+	for edgeIndex := range multivariant.Rungs[0].Sources {
+		if s.reuseConnection(now, edgeIndex) {
+			return
+		}
+	}
+	if active := s.findActive(); active == nil || active.edgeIndex != 0 || !s.isStale(now) {
+		s.connect(now, 0)
+	}
+}
+
+// adoptLadder precedes the replacement of s.multivariant. Unless every rung keeps its index, it withdraws the media
+// that has not been decoded, and continues on the rung with the nearest lower bitrate.
+func (s *session) adoptLadder(rungs []Rung) {
+	s.bitrates = make([]float64, len(rungs))
+	for index, rung := range rungs {
+		s.bitrates[index] = float64(rung.Bitrate)
+	}
+	if s.multivariant == nil || s.multivariant.isPrefixOf(rungs) {
+		return
+	}
+	if index := slices.IndexFunc(s.queue, func(e entry) bool { return s.isPrefetching || !e.isPlayable() }); index >= 0 {
+		s.truncateQueue(index)
+	}
+	for _, outstanding := range s.reloads {
+		s.driver.Cancel(outstanding.request)
+	}
+	s.reloads, s.rung = s.reloads[:0], s.findHighestRung(s.multivariant.Rungs[s.rung].Bitrate)
+	s.nextRung, s.playlistRung, s.cursor.rung = noRung, noRung, noRung
+	s.initSections, s.absence = [media.MaxRungCount]initSection{}, absence{}
+}
+
+// renumberEdges keeps the connections to the edges that are also in sources, and closes the others.
+func (s *session) renumberEdges(sources []Source) {
+	for slot := range s.connections.all {
+		if slot.edgeIndex == routerIndex {
+			continue
+		}
+		server := s.activeSource(slot.edgeIndex, 0).Server
+		if slot.edgeIndex = slices.IndexFunc(sources, func(source Source) bool { return source.Server == server }); slot.edgeIndex < 0 {
+			s.closeConnection(slot)
+		}
+	}
+}

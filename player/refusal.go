@@ -1,0 +1,102 @@
+package player
+
+import (
+	"strconv"
+	"time"
+)
+
+const (
+	statusOK       = 200
+	statusNotFound = 404
+	// statusReset stands for a response that ended without a status or with an invalid body.
+	statusReset       = 0
+	statusUnavailable = 503
+
+	defaultRetryAfterSeconds = 1
+	maxRetryAfterSeconds     = 60
+)
+
+// refusal is a response whose status is not 200, with its Vaselka-Reason and Retry-After fields.
+type refusal struct {
+	status             int
+	reason, retryAfter string
+}
+
+// isUpstream reports, for status 503, that the edge waits for its source, as the other edges probably do.
+func (r refusal) isUpstream() bool {
+	return r.reason == "not-ready" || r.reason == "unconfirmed" || r.reason == "" && r.retryAfter == ""
+}
+
+// getRetryDelay returns the time for which the server asks not to be sent requests. It is 0 for an edge that waits for
+// its source, because only a held request finds the next part in time.
+func (r refusal) getRetryDelay() time.Duration {
+	if r.status != statusUnavailable || r.isUpstream() {
+		return 0
+	}
+	seconds, err := strconv.ParseUint(r.retryAfter, 10, 64)
+	if err != nil {
+		seconds = defaultRetryAfterSeconds
+	}
+	return time.Duration(min(seconds, maxRetryAfterSeconds)) * time.Second
+}
+
+func (s *session) handleRefusal(now time.Duration, request RequestID, response refusal) {
+	now = s.advance(now)
+	if refused, slot := s.takeReload(request); slot != nil {
+		slot.retryTime = refused.requestTime + 2*refusalDelay
+		s.handlePlaylistRefusal(now, slot, response)
+	} else if index := s.findEntry(request); index >= 0 {
+		s.handleMediaRefusal(now, index, response)
+	}
+	s.finishEvent(now)
+}
+
+func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, response refusal) {
+	s.refusalStatus = response.status
+	s.recordContact(now, slot)
+	if response.status == statusUnavailable && slot.id == s.failover.active {
+		s.pauseRequests(now + response.getRetryDelay())
+		if !response.isUpstream() {
+			s.handleUnavailableEdge(now, response.reason)
+		}
+		return
+	}
+	if slot.edgeIndex == s.failover.firstEdgeIndex {
+		s.recordEdgeFailure()
+	}
+	if response.status == statusNotFound {
+		s.failover.rotation = routerAttemptPeriod - 1 // The ladder may have changed.
+	}
+	isRouter := slot.edgeIndex == routerIndex
+	s.closeConnection(slot)
+	s.scheduleRetry(now)
+	switch {
+	case !isRouter:
+		s.failover.isBackupFull = s.failover.isBackupFull || response.reason == "overloaded"
+	case s.multivariant == nil:
+		s.failover.nextAttemptTime += response.getRetryDelay()
+	default:
+		// The known edges may return before the router lists them, so its refusal causes no backoff.
+		s.failover.rotation, s.failover.nextAttemptTime = 0, now
+	}
+}
+
+func (s *session) handleMediaRefusal(now time.Duration, index int, response refusal) {
+	refused := s.queue[index]
+	s.failover.receiveTime = max(s.failover.receiveTime, now)
+	s.queue[index].request = 0
+	s.truncateQueue(index)
+	if response.status == statusNotFound && refused.isListed {
+		s.markAbsent(int(refused.rung), refused.Position)
+		return
+	}
+	// The prediction was wrong or the edge has a problem. The next playlist tells which.
+	s.canPredict, s.fetchResumeTime = false, now+max(refusalDelay, response.getRetryDelay())
+}
+
+// pauseRequests leaves the active connection idle until endTime, which does not count as silence.
+func (s *session) pauseRequests(endTime time.Duration) {
+	active := s.findActive()
+	active.retryTime, s.fetchResumeTime = max(active.retryTime, endTime), max(s.fetchResumeTime, endTime)
+	s.canPredict, s.failover.receiveTime = false, max(s.failover.receiveTime, endTime)
+}

@@ -1,0 +1,58 @@
+package player_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vaselka/player"
+)
+
+func TestRefusedPlayerHonoursRetryAfter(t *testing.T) {
+	const secondCount = 60
+	for _, retryAfter := range []int{1, 10} {
+		for _, servers := range [][]string{{primary, backup}, {router}} {
+			s := newSession(t, "")
+			s.retryAfter = strconv.Itoa(retryAfter)
+			for _, server := range servers {
+				s.setFault(server, faultOverloaded)
+			}
+			s.runFor(secondCount * time.Second)
+			requestCount := countRequests(s, func(r player.Request) bool { return r.Source.Server == servers[0] })
+			assert.LessOrEqual(t, requestCount, secondCount/retryAfter, "Retry-After %d from %v", retryAfter, servers)
+			clear(s.faults)
+			s.runFor(time.Duration(retryAfter+11) * time.Second)
+			assert.Equal(t, player.StatePlaying, s.getStatus().State)
+		}
+	}
+}
+
+func TestPlaybackIsBackWithinASecondOfAnOutage(t *testing.T) {
+	for name, disconnect := range map[string]func(*session){
+		"silence": func(s *session) {
+			s.isOffline = true
+			s.silenceConnections()
+		},
+		"errors": func(s *session) {
+			for _, server := range []string{primary, backup, router} {
+				s.setFault(server, faultKilled)
+			}
+		},
+	} {
+		for _, hasConnectionPool := range []bool{false, true} {
+			for outage := 3 * time.Second; outage < time.Minute; outage += outage / 6 {
+				s := newConfiguredSession(t, player.Config{URL: routerURL, Seed: uint64(outage), HasConnectionPool: hasConnectionPool}, nil)
+				s.runFor(10 * time.Second)
+				disconnect(s)
+				s.runFor(outage)
+				s.clearFaults()
+				s.runFor(time.Second)
+				status := s.getStatus()
+				assert.True(t, status.State == player.StatePlaying && status.Latency < deadline,
+					"%s for %v, HasConnectionPool %v: %v at %v", name, outage, hasConnectionPool, status.State, status.Latency)
+			}
+		}
+	}
+}

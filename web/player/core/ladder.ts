@@ -1,0 +1,64 @@
+// Adopts the rungs and the edges of a multivariant playlist.
+
+import { findHighestRung } from "./abr/prediction.js";
+import { activateConnection, closeConnection } from "./connection.js";
+import { isStale, openConnection, reuseConnection, routerAttemptPeriod } from "./failover.js";
+import type { Multivariant, Source } from "./multivariant.js";
+import { getSequence } from "./position.js";
+import { isPlayable, truncateQueue } from "./queue.js";
+import { getSource, requestMultivariant } from "./request.js";
+import { Absence, type Connection, type JoinedSession, Migration, noRung, routerIndex, type Session } from "./state.js";
+import type { Duration } from "./time.js";
+
+/**
+ * Asks the active edge for the multivariant playlist, at most once a segment, while the media playlist reports another
+ * number of rungs. All viewers of a channel do so at once, which would overload the router.
+ */
+export function refreshLadder(session: JoinedSession, now: Duration, active: Connection): void {
+  const { rungCount, hasEnded, hint } = session.playlist;
+  if (rungCount === session.bitrates.length || hasEnded || getSequence(hint) === session.ladderSequence) return;
+  session.ladderSequence = getSequence(hint);
+  requestMultivariant(session, now, active);
+}
+
+export function adoptMultivariant(session: Session, now: Duration, connection: Connection, multivariant: Multivariant): void {
+  adoptLadder(session, multivariant);
+  if (connection.edgeIndex !== routerIndex) return;
+  renumberEdges(session, multivariant.edges);
+  session.multivariant = multivariant;
+  session.failover.firstEdgeIndex = 0;
+  session.failover.rotation = session.failover.isBackupFull ? routerAttemptPeriod - 1 : 0;
+  session.migration = new Migration();
+  if (multivariant.edges[0].server === session.source.server) {
+    connection.edgeIndex = 0;
+    return activateConnection(session, now, connection);
+  }
+  closeConnection(session, connection);
+  if (multivariant.edges.some((_, edgeIndex) => reuseConnection(session, now, edgeIndex))) return;
+  if (session.active?.edgeIndex !== 0 || !isStale(session, now)) openConnection(session, now, 0);
+}
+
+/** Unless every rung keeps its index, it withdraws the media that has not been decoded, and continues on the nearest lower bitrate. */
+function adoptLadder(session: Session, { rungs }: Multivariant): void {
+  const previous = session.multivariant;
+  session.multivariant = { ...previous, rungs };
+  session.bitrates = rungs.map((rung) => rung.bitrate);
+  if (previous.rungs.every((rung, index) => rung.name === rungs[index]?.name)) return;
+  truncateQueue(session, session.queue.find((entry) => session.isPrefetching || !isPlayable(entry)));
+  for (const reload of session.reloads.splice(0)) session.player.driver.cancelRequest(reload.request);
+  session.rung = findHighestRung(session.bitrates, previous.rungs[session.rung].bitrate);
+  session.nextRung = session.playlistRung = noRung;
+  session.cursor = { ...session.cursor, rung: noRung };
+  session.initSections.clear();
+  session.absence = new Absence();
+}
+
+/** Keeps the connections to the servers that are also in edges, and closes the others. */
+function renumberEdges(session: Session, edges: Source[]): void {
+  for (const connection of session.connections) {
+    if (connection.edgeIndex === routerIndex) continue;
+    const { server } = getSource(session, connection.edgeIndex);
+    connection.edgeIndex = edges.findIndex((edge) => edge.server === server);
+    if (connection.edgeIndex < 0) closeConnection(session, connection);
+  }
+}
