@@ -117,11 +117,11 @@ func (s *session) reconcileQueue() {
 			continue
 		}
 		listed, isListed := s.playlist.part(predicted.cursor.position)
-		isFound := listed.Position == predicted.Position && listed.Timeline == predicted.Timeline
+		isFound := listed.Position == predicted.Position && listed.Timeline == predicted.Timeline && listed.InitID == predicted.InitID
 		switch {
 		case predicted.kind == RequestSegment && predicted.Position.Part > 0 && !predicted.isReceived && !isFound:
 			// The end of the response removes this entry.
-		case !isFound, !isListed && s.playlist.HasEnded, isListed && !s.isDecodable(predicted, &listed):
+		case !isFound, !isListed && s.playlist.HasEnded, isListed && !predicted.isDecodable(&listed):
 			s.truncateQueue(index)
 			return
 		default:
@@ -131,11 +131,10 @@ func (s *session) reconcileQueue() {
 	}
 }
 
-// isDecodable reports whether a part that was requested on a prediction has the init section and the reference
-// frames that it turned out to need.
-func (s *session) isDecodable(predicted *entry, listed *Part) bool {
-	hasReference := predicted.cursor.rung == int(predicted.rung)
-	return listed.InitID == predicted.InitID && (hasReference || listed.IsIndependent || listed.IsGap)
+// isDecodable reports whether a part that was requested on a prediction has the reference frames that it turned out
+// to need.
+func (e *entry) isDecodable(listed *Part) bool {
+	return e.cursor.rung == int(e.rung) || listed.IsIndependent || listed.IsGap
 }
 
 // continueSegment adds the entry for the part that follows queue[index] in the same segment response.

@@ -104,3 +104,18 @@ func TestSourceThatBarelyMeetsTheDeadlinePlaysWithoutStalls(t *testing.T) {
 	assert.Zero(t, stallCount)
 	s.requireReach(10*time.Second, 0)
 }
+
+// The session's decoder checks each part's init section.
+func TestPartsThatWerePredictedAcrossADiscontinuityGetTheNewInitSection(t *testing.T) {
+	s := startSteadySession(t)
+	s.channel.isStopped = true
+	s.channel.endSegment()
+	s.channel.next.DiscontinuityCount++
+	s.channel.next.InitID++
+	s.channel.dateOrigin = s.channel.dateOrigin.Add(-time.Minute)
+	s.linkFreeTime = s.now + 5*time.Second
+	s.runFor(4 * time.Second)
+	s.channel.isStopped = false
+	s.runFor(3 * time.Second)
+	s.requireReach(5*time.Second, 0)
+}

@@ -75,14 +75,14 @@ export function reconcileQueue(session: JoinedSession): void {
     if (entry.isListed) continue;
     const part = findPart(playlist, entry.cursor.position);
     entry.isListed = isListed(playlist, part.position);
-    const isFound = part.position === entry.part.position && part.timeline === entry.part.timeline;
+    const isFound = part.position === entry.part.position && part.timeline === entry.part.timeline && part.initID === entry.part.initID;
     if (!isFound || (entry.isListed ? !isDecodable(entry, part) : playlist.hasEnded)) return truncateQueue(session, entry);
     // The playlist may be another rung's. An absent part is answered with 404.
     entry.part = { ...part, isGap: false };
   }
 }
 
-/** Reports whether a part that was requested on a prediction has the init section and the references that it turned out to need. */
+/** Reports whether a part that was requested on a prediction has the reference frames that it turned out to need. */
 function isDecodable(predicted: Entry, listed: Part): boolean {
-  return listed.initID === predicted.part.initID && (predicted.cursor.rung === predicted.rung || listed.isIndependent || listed.isGap);
+  return predicted.cursor.rung === predicted.rung || listed.isIndependent || listed.isGap;
 }
