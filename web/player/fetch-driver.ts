@@ -67,8 +67,7 @@ export class FetchDriver implements Driver {
     const isMedia = kind === "init" || kind === "part";
     const response = await (isMedia ? fetch(url, { ...requestOptions, signal }) : this.#observer.fetchPlaylist(url, signal, isPrefetch));
     signal.throwIfAborted();
-    // A router may be much nearer than the edges, so its answer is no sample of their round trip.
-    const reportHeader = () => this.core.handleResponse(id, response.status, response.headers, kind === "multivariant");
+    const reportHeader = () => this.core.handleResponse(id, response.status, response.headers);
     if (response.status !== 200) {
       this.#transfers.delete(id);
       return reportHeader();

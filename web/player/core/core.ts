@@ -114,11 +114,8 @@ export class Core {
     this.handleTimer();
   }
 
-  /**
-   * Reports a response's header. A status other than 200 ends the request. isEarly says that the request was sent before
-   * the core asked for it, so that its duration is no round trip.
-   */
-  handleResponse(request: number, status: number, headers: { get(name: string): string | null | undefined }, isEarly = false): void {
+  /** Reports a response's header. A status other than 200 ends the request. */
+  handleResponse(request: number, status: number, headers: { get(name: string): string | null | undefined }): void {
     const [session, now] = [this.#findSession(request), this.#getTime()];
     if (!session) return;
     const getField = (name: string) => headers.get(name) ?? "";
@@ -127,7 +124,7 @@ export class Core {
     }
     const [reload, entry] = [findReload(session, request), findEntry(session, request)];
     const requestTime = (reload ?? entry)?.requestTime;
-    if (requestTime !== undefined && !isEarly) session.roundTrip.addResponseTime(now - requestTime, reload?.connection.edgeIndex !== routerIndex);
+    if (requestTime !== undefined) session.roundTrip.addResponseTime(now - requestTime, reload?.connection.edgeIndex !== routerIndex);
     if (entry) recordProgress(session, now, entry, 0);
     if (reload) {
       recordReceipt(session, now, reload.connection);
