@@ -22,10 +22,10 @@ type liveClock struct {
 	// sourceDelay is the share of offset that the playlist attributes to the time from capture to ingest.
 	sourceDelay time.Duration
 	// A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset.
-	epochStart         Position
-	previousOffset     time.Duration
-	timeline           TimelineID
-	discontinuityCount uint32
+	epochStart     Position
+	previousOffset time.Duration
+	// lastPart is that of the previous sample.
+	lastPart Part
 
 	windowEnd         time.Duration
 	windowMinLag      time.Duration
@@ -36,10 +36,13 @@ type liveClock struct {
 func (c *liveClock) addSample(now time.Duration, playlist *Playlist) time.Duration {
 	last := playlist.lastPart()
 	sample := now - last.Date - last.Duration
-	if !c.isSet || last.Timeline != c.timeline || last.DiscontinuityCount != c.discontinuityCount {
+	if !c.isSet || last.Timeline != c.lastPart.Timeline || last.DiscontinuityCount != c.lastPart.DiscontinuityCount {
 		c.startEpoch(now, sample, playlist)
+	} else {
+		c.followSourceDelay(playlist)
+		c.followCorrection(sample, playlist)
 	}
-	c.followSourceDelay(playlist)
+	c.lastPart = *last
 	if last.IsGap {
 		return 0 // A gap is published at a deadline, not when its media would have been.
 	}
@@ -62,6 +65,19 @@ func (c *liveClock) followSourceDelay(playlist *Playlist) {
 	c.offset, c.previousOffset, c.sourceDelay = c.offset+change, c.previousOffset+change, playlist.sourceDelay
 }
 
+// followCorrection handles a date that steps back without a discontinuity. The earlier dates were too recent by that
+// step, and so the offset may be too small by as much.
+func (c *liveClock) followCorrection(sample time.Duration, playlist *Playlist) {
+	next := playlist.findPart(getFollowingPosition(c.lastPart.Position))
+	step := c.lastPart.Date + c.lastPart.Duration - next.Date
+	if step > 0 {
+		c.offset = min(c.offset+step, max(c.offset, sample))
+	}
+	if step > playlist.partTarget/2 {
+		c.epochStart, c.previousOffset = next.Position, c.offset-step
+	}
+}
+
 func (c *liveClock) startEpoch(now, sample time.Duration, playlist *Playlist) {
 	last := playlist.lastPart()
 	c.previousOffset = c.offset
@@ -75,7 +91,7 @@ func (c *liveClock) startEpoch(now, sample time.Duration, playlist *Playlist) {
 			break
 		}
 	}
-	c.isSet, c.timeline, c.discontinuityCount = true, last.Timeline, last.DiscontinuityCount
+	c.isSet = true
 	c.startWindow(now)
 }
 

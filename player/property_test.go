@@ -72,7 +72,7 @@ func (s *session) changeNetwork(draw indexDrawer) {
 
 func (s *session) changeBroadcast(draw indexDrawer) {
 	next := &s.channel.next
-	change := draw("broadcast change", 9)
+	change := draw("broadcast change", 10)
 	if change > 1 {
 		s.channel.endSegment()
 	}
@@ -105,6 +105,8 @@ func (s *session) changeBroadcast(draw indexDrawer) {
 	case 8:
 		s.channel.targetBacklog = drawValue(draw, "backlog", 0, 2*time.Second, 10*time.Second)
 		s.runFor(drawValue(draw, "backlog duration", 0, 5*s.channel.targetBacklog))
+	case 9:
+		s.channel.dateOrigin = s.channel.dateOrigin.Add(-drawValue(draw, "date correction", 30*time.Millisecond, 600*time.Millisecond))
 	}
 }
 

@@ -119,3 +119,14 @@ func TestPartsThatWerePredictedAcrossADiscontinuityGetTheNewInitSection(t *testi
 	s.runFor(3 * time.Second)
 	s.requireReach(5*time.Second, 0)
 }
+
+func TestDatesThatWereTooRecentAreNoLastingLag(t *testing.T) {
+	for _, step := range []time.Duration{80 * time.Millisecond, 400 * time.Millisecond, 900 * time.Millisecond} {
+		s := startSteadySession(t)
+		s.runUntilPart(0)
+		s.channel.dateOrigin = s.channel.dateOrigin.Add(-step)
+		stallCount, skipCount := s.countInterruptions(15 * time.Second)
+		assert.Zero(t, stallCount+skipCount, "step %v", step)
+		assert.Equal(t, topRung, s.getStatus().Rung, "step %v", step)
+	}
+}

@@ -1,4 +1,4 @@
-import type { Part, Playlist } from "./playlist.js";
+import { findPart, type Part, type Playlist } from "./playlist.js";
 import type { Position } from "./position.js";
 import { type Duration, millisecond, second } from "./time.js";
 
@@ -22,8 +22,8 @@ export class LiveClock {
   /** A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset. */
   #epochStart: Position = 0;
   #previousOffset: Duration = 0;
-  /** A part of the current epoch. */
-  #epochPart?: Part;
+  /** That of the previous sample. */
+  #lastPart?: Part;
   #windowEnd: Duration = 0;
   #windowMinLag: Duration = 0;
   #windowSampleCount = 0;
@@ -32,10 +32,13 @@ export class LiveClock {
   addSample(now: Duration, playlist: Playlist): Duration {
     const last = playlist.lastPart;
     const sample = now - last.date - last.duration;
-    if (last.timeline !== this.#epochPart?.timeline || last.discontinuityCount !== this.#epochPart.discontinuityCount) {
+    if (last.timeline !== this.#lastPart?.timeline || last.discontinuityCount !== this.#lastPart.discontinuityCount) {
       this.#startEpoch(now, sample, playlist);
+    } else {
+      this.#followSourceDelay(playlist);
+      this.#followCorrection(sample, playlist, this.#lastPart);
     }
-    this.#followSourceDelay(playlist);
+    this.#lastPart = last;
     // A gap is published at a deadline, not when its media would have been.
     if (last.isGap) return 0;
     this.#offset = Math.min(this.#offset, sample);
@@ -66,13 +69,22 @@ export class LiveClock {
     this.sourceDelay = sourceDelay;
   }
 
+  /** If a date steps back without a discontinuity, the earlier dates were too recent, and the offset may be too small by as much. */
+  #followCorrection(sample: Duration, playlist: Playlist, previous: Part): void {
+    const next = findPart(playlist, previous.position + 1);
+    const step = previous.date + previous.duration - next.date;
+    if (step > 0) this.#offset = Math.min(this.#offset + step, Math.max(this.#offset, sample));
+    if (step <= playlist.partTarget / 2) return;
+    this.#epochStart = next.position;
+    this.#previousOffset = this.#offset - step;
+  }
+
   #startEpoch(now: Duration, sample: Duration, playlist: Playlist): void {
     const last = playlist.lastPart;
     this.#previousOffset = this.#offset;
     this.#followSourceDelay(playlist);
-    if (!this.#epochPart || sample - this.#offset > maxSteadyLag) this.#offset = sample;
-    if (this.#epochPart) this.#epochStart = playlist.parts.find((part) => part.discontinuityCount === last.discontinuityCount)!.position;
-    this.#epochPart = last;
+    if (!this.#lastPart || sample - this.#offset > maxSteadyLag) this.#offset = sample;
+    if (this.#lastPart) this.#epochStart = playlist.parts.find((part) => part.discontinuityCount === last.discontinuityCount)!.position;
     this.#startWindow(now);
   }
 
