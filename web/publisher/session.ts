@@ -40,9 +40,9 @@ export class Session {
     for (const track of stream.getAudioTracks()) this.#connection.addTransceiver(track, { direction: "sendonly", streams: [stream] });
     await this.#connection.setLocalDescription();
     // The node learns the browser's addresses from its connectivity checks, so the offer waits for no candidate.
-    const response = await fetch(this.endpointURL, {
-      method: "POST", headers: { ...this.#authorization, "Content-Type": "application/sdp" }, body: this.#connection.localDescription?.sdp, signal,
-    });
+    // Chromium retransmits audio on request, but does not offer that.
+    const body = this.#connection.localDescription?.sdp.replace(/a=rtpmap:(\d+) opus.*\r\n/, "$&a=rtcp-fb:$1 nack\r\n");
+    const response = await fetch(this.endpointURL, { method: "POST", headers: { ...this.#authorization, "Content-Type": "application/sdp" }, body, signal });
     const sdp = await response.text();
     if (response.status !== 201) throw new Refusal(sdp);
     this.#resourceURL = new URL(response.headers.get("Location") ?? "", response.url).href;

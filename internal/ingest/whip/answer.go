@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// audioParameters replace the sender's, which describe what it would like to receive.
-	audioParameters = "minptime=10;stereo=1;maxaveragebitrate=48000"
+	// audioParameters ask a browser for mono at a bitrate that leaves a slow uplink to the video.
+	audioParameters = "maxaveragebitrate=32000"
 	// The priorities of host candidates (RFC 8445 section 5.1.2), with a lower type preference for TCP.
 	udpPriority = 126<<24 | 0xffff<<8 | 255
 	tcpPriority = 90<<24 | 0x9fff<<8 | 255

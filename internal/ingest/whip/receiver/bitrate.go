@@ -6,7 +6,7 @@ import "time"
 const (
 	// StartBitrate is enough for 720p.
 	StartBitrate = 1_500_000
-	minBitrate   = 150_000
+	minBitrate   = 100_000
 	maxBitrate   = 3_000_000
 )
 

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// sceneInput has the noise of a sensor, without which an encoder would not use its bitrate.
-	sceneInput = "testsrc2=size=1280x720:rate=30:duration=2,noise=alls=4:allf=t"
+	// SceneInput has the noise of a sensor, without which an encoder would not use its bitrate.
+	SceneInput = "testsrc2=size=1280x720:rate=30:duration=2,noise=alls=4:allf=t"
 	// clockFilter paces the scene, and burns in the time at which each frame is due. That is its capture time also when a
 	// blocked ffmpeg encodes it later.
 	clockFilter = "color=size=16x2:rate=30,settb=1/1000,setpts=PTS+RTCSTART/1000,format=gray,geq='255*mod(floor(T*100/pow(2,X)),2)'," +
@@ -49,7 +49,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Protocol == encoder.ProtocolWHIP {
 		publish = runHostPage
 	}
-	if err = hostpage.WriteCameraFile(ctx, scenePath, "-f", "lavfi", "-i", sceneInput); err == nil {
+	if err = hostpage.WriteCameraFile(ctx, scenePath, "-f", "lavfi", "-i", SceneInput); err == nil {
 		err = publish(ctx, config, scenePath)
 	}
 	if ctx.Err() == nil {

@@ -1,0 +1,202 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/load/camera"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/lab/network/shaper"
+	"vaselka/internal/lab/network/shaper/tun"
+	"vaselka/internal/lab/network/trace"
+)
+
+var (
+	uplinkTracePath = flag.String("uplink-traces", "", "directory of trace sets, for BenchmarkUplinks")
+	uplinkCount     = flag.Int("uplink-count", 24, "number of traces that BenchmarkUplinks draws")
+)
+
+const (
+	listingDeadline = 1500 * time.Millisecond
+	uplinkDuration  = time.Minute
+	// fixedKbps is about the mean bitrate that the host page reaches on the tuning traces.
+	fixedKbps = 1200
+	// stockScript leaves the bitrate and the resolution to the browser.
+	stockScript = `{
+		const send = fetch;
+		globalThis.fetch = (url, options) => send(url, {...options, body: options.body?.replaceAll("goog-remb", "none")});
+		RTCRtpSender.prototype.setParameters = async () => {};
+	}`
+)
+
+var goodLink = trace.NewConstant("good", 5e6, 50*time.Millisecond)
+
+// uplinkRun is one sender on one trace. page is nil for ffmpeg.
+type uplinkRun struct {
+	sender  string
+	channel *recordedChannel
+	link    *tun.Attachment
+	page    *phoneHost
+}
+
+// BenchmarkUplinks measures the share of a camera's frames that an edge lists within listingDeadline. All senders run at
+// the same time, each on its own copy of a held-out trace. Run it as root, with -benchtime 1x -v -uplink-traces DIRECTORY.
+func BenchmarkUplinks(b *testing.B) {
+	if !enterNetworkNamespace(b) {
+		return
+	}
+	sets, err := trace.LoadSets(*uplinkTracePath)
+	require.NoError(b, err)
+	sets, err = trace.SelectHalf(sets, "held-out")
+	require.NoError(b, err)
+	cluster, network, cameraPath := startCluster(b, configureIngestNodes(nil, nil)), openShaper(b, true), writeCameraFile(b, "-f lavfi -i "+camera.SceneInput)
+	random, means := rand.New(rand.NewPCG(1, 0)), map[string]float64{}
+	for index := range *uplinkCount {
+		traces := sets[index%len(sets)].Traces
+		uplink := traces[random.IntN(len(traces))].Scale(1.5e6 + 2.5e6*random.Float64())
+		offset := time.Duration(random.Int64N(int64(uplink.Duration() - uplinkDuration)))
+		b.Run(uplink.Set, func(b *testing.B) {
+			var runs []uplinkRun
+			for _, sender := range []string{"whip", "stock-whip", "rtmp", "srt"} {
+				runs = append(runs, startUplinkRun(b, sender, recordHostedChannel(b, cluster, fmt.Sprint(sender, "-", index)), network, cameraPath))
+			}
+			for name, value := range measureUplink(b, runs, uplink, offset) {
+				b.ReportMetric(value, name)
+				means[name] += value / float64(*uplinkCount)
+			}
+		})
+	}
+	b.Logf("means: %v", means)
+}
+
+func startUplinkRun(b *testing.B, sender string, current *recordedChannel, network *tun.Network, cameraPath string) uplinkRun {
+	run := uplinkRun{sender: sender, channel: current}
+	if sender == "rtmp" || sender == "srt" {
+		run.link = network.Attach(shaper.PathConfig{Trace: goodLink})
+		var task sync.WaitGroup
+		task.Go(func() {
+			assert.NoError(b, camera.Run(b.Context(), camera.Config{Kbps: fixedKbps, HostConfig: encoder.HostConfig{
+				Channel: current.ChannelName, StreamKey: current.StreamKey, Protocol: encoder.Protocol(sender), Link: run.link,
+				Addresses: []string{current.cluster.FindNode("ingest-1").IngestAddress},
+			}}))
+		})
+		b.Cleanup(task.Wait)
+		return run
+	}
+	run.page = openPhoneHost(b, current, cameraPath, network, goodLink)
+	if run.link = run.page.uplink; sender == "stock-whip" {
+		require.NoError(b, run.page.Evaluate(b.Context(), stockScript, nil))
+	}
+	require.NoError(b, run.page.GoLive(b.Context()))
+	return run
+}
+
+func measureUplink(b *testing.B, runs []uplinkRun, uplink *trace.Trace, offset time.Duration) map[string]float64 {
+	results := map[string]float64{"%ceiling": 100 * computeListingCeiling(uplink, offset)}
+	for _, run := range runs {
+		run.channel.waitForParts(b, 5)
+	}
+	startTime := time.Now()
+	for _, run := range runs {
+		run.link.ReplayTrace(uplink, offset)
+	}
+	sentBytes := make([]float64, len(runs))
+	for elapsed := time.Duration(0); elapsed <= uplinkDuration; elapsed += time.Second {
+		time.Sleep(time.Until(startTime.Add(elapsed)))
+		for index, run := range runs {
+			if previous := sentBytes[index]; run.page != nil {
+				// A new session counts from 0.
+				if sentBytes[index] = run.page.readVideoStatistic(b, "bytesSent"); elapsed > 0 {
+					results["kbit/s-"+run.sender] += max(sentBytes[index]-previous, 0) / 125 / uplinkDuration.Seconds()
+				}
+			}
+		}
+	}
+	time.Sleep(listingDeadline + time.Second)
+	for _, run := range runs {
+		results["%"+run.sender] = 100 * run.measureListedShare(b, startTime)
+	}
+	return results
+}
+
+// readVideoStatistic returns a field of the browser's statistics of the video that its open sessions send.
+func (h *phoneHost) readVideoStatistic(b *testing.B, name string) (value float64) {
+	require.NoError(b, h.Evaluate(b.Context(), fmt.Sprintf(`Promise.all(phone.connections.map((connection) => connection.getStats())).then((reports) =>
+		reports.flatMap((report) => [...report.values()]).find((entry) => entry.type === "outbound-rtp" && entry.kind === "video")?.%s ?? 0)`, name), &value))
+	return value
+}
+
+func (r uplinkRun) measureListedShare(b *testing.B, startTime time.Time) float64 {
+	listedCount, capturedCount, endTime := 0.0, 30*uplinkDuration.Seconds(), startTime.Add(uplinkDuration)
+	if r.page != nil {
+		capturedCount = float64(r.page.countCaptures(b, startTime, endTime))
+	}
+	for _, picture := range decodePictures(b, r.channel.listParts()) {
+		if picture.captureTime.After(startTime) && picture.captureTime.Before(endTime) && picture.listedTime.Sub(picture.captureTime) <= listingDeadline {
+			listedCount++
+		}
+	}
+	return listedCount / capturedCount
+}
+
+// computeListingCeiling returns the share of an ideal sender at 300 kbit/s. It knows the future, sends no frame that
+// would be late, loses no packet, and needs no time for encoding, transcoding or the completion of a part.
+func computeListingCeiling(uplink *trace.Trace, offset time.Duration) float64 {
+	const frameInterval, frameSize = time.Second / 30, 300e3 / 8 / 30
+	cursor, sentBytes, listedCount := uplink.NewCursor(0, offset), 0.0, 0.0
+	for captureTime := frameInterval; captureTime <= uplinkDuration; captureTime += frameInterval {
+		endBytes, deadline := max(sentBytes, cursor.BytesUntil(captureTime))+frameSize, captureTime+listingDeadline
+		sendCursor := cursor
+		if sendTime, row := sendCursor.SeekBytes(endBytes, deadline); row != nil && sendTime+row.RTT/2 <= deadline {
+			sentBytes, listedCount = endBytes, listedCount+1
+		}
+	}
+	return listedCount / float64(uplinkDuration/frameInterval)
+}
+
+// BenchmarkHostPage measures the start, the dates and the faults of a show with the default ladder on goodLink. Run it as
+// root, with -benchtime 1x -v.
+func BenchmarkHostPage(b *testing.B) {
+	if !enterNetworkNamespace(b) {
+		return
+	}
+	current := recordChannel(b, startCluster(b, configureIngestNodes(nil, nil, nil)), "shop", "720p")
+	host := openPhoneHost(b, current, writeCameraFile(b, "-f lavfi -i "+camera.SceneInput), openShaper(b, true), goodLink)
+	startTime := time.Now()
+	require.NoError(b, host.GoLive(b.Context()))
+	firstTime := current.waitForParts(b, 1)[0].listedTime
+	time.Sleep(time.Until(startTime.Add(6 * time.Second)))
+	fmt.Printf("first part of 720p after %v; the camera sends %vp after 6 s\n", firstTime.Sub(startTime), host.readVideoStatistic(b, "frameHeight"))
+	current.waitForParts(b, 50)
+	dateErrors := listDateErrors(decodePictures(b, current.listParts()))
+	accurateCount, _ := slices.BinarySearch(dateErrors, 50*time.Millisecond)
+	fmt.Printf("date error: median %v, most %v, %d of %d pictures within 50 ms\n", dateErrors[len(dateErrors)/2], slices.Max(dateErrors), accurateCount, len(dateErrors))
+
+	faultTime := time.Now()
+	current.reportFault(b, "writer killed", 25, current.findWriter(b).Kill)
+	pictures := slices.DeleteFunc(decodePictures(b, current.listParts()), func(picture listedPicture) bool { return picture.captureTime.Before(faultTime.Add(-time.Second)) })
+	const tolerance = 10 * time.Millisecond
+	fmt.Printf("%d pictures listed of %d captured\n", len(pictures), host.countCaptures(b, pictures[0].captureTime.Add(-tolerance), pictures[len(pictures)-1].captureTime.Add(tolerance)))
+	current.reportFault(b, "address changed", 25, func() { host.changeNetwork(b, goodLink) })
+	current.reportFault(b, "ingest node killed", 25, current.findIngestNode(b).Kill)
+	paused := current.findIngestNode(b)
+	current.reportFault(b, "ingest node paused", 25, func() { require.NoError(b, paused.Signal(syscall.SIGSTOP)) })
+	paused.Kill()
+}
+
+func (h *phoneHost) countCaptures(b *testing.B, startTime, endTime time.Time) (count int) {
+	expression := fmt.Sprintf("phone.captureTimes.filter((time) => time >= %d && time < %d).length", startTime.UnixMilli(), endTime.UnixMilli())
+	require.NoError(b, h.Evaluate(b.Context(), expression, &count))
+	return count
+}
