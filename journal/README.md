@@ -59,6 +59,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Packet shaper](packet-shaper.md) | How is the kernel's TCP shaped? |
 | | [History checker](history-checker.md) | How are the promises checked from outside? |
 | Verification | [Fault testing](fault-testing.md) | How are faults injected, and what did they find? |
+| | [Uplink scenarios](uplink-scenarios.md) | Why did the scenarios miss false dates and undone changes? |
 | | [Independent check](independent-check.md) | What did a check that started from the documents find? |
 | | [Rolling upgrade](rolling-upgrade.md) | How do origins of two versions share a channel? |
 | | [Soak](soak.md) | What grows in an hour of channel churn? |

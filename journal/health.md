@@ -28,3 +28,20 @@ count lags by about one such interval, in both directions.
 
 A player that sent its session ID once a second counted as two or three viewers over HTTP/1.1. Keeping the ID per connection did
 not help, because some connections never carried it. Every playlist request now has it.
+
+## A control node that starts during an outage
+
+A control node remembers which node held each host, because a writer cannot tell a failed ingest node from a host who left. One
+that restarted during the outage had no such memory, and blamed the host.
+
+| Option | Result |
+|---|---|
+| The ingest node names itself to the writer, which reports it | Not built. It changes the native protocol, and is lost in a takeover, which a host on a failed origin always causes. |
+| Control nodes write the cause to etcd | Not built. One failed ingest node would cause three writes per show, and the keys would need reclaiming. |
+| Control nodes put it into their own status reports, which their peers already receive | Chosen: 15 lines, and no write. Each node still drops an entry on its own evidence, so none circulates for ever. |
+
+The cause is still lost if all control nodes restart at once.
+
+For up to a second, such a node also listed every node as unreachable, because it answered before the first reports had arrived.
+A state `unknown` would have reached every client of the API. The node instead answers 503 until each node has reported or timed
+out, and the command-line client then tries the next control node.
