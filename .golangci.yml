@@ -113,7 +113,6 @@ linters:
             - {pkg: net/http, desc: a pure package has no I/O}
             - {pkg: os, desc: a pure package has no I/O}
             - {pkg: syscall, desc: a pure package has no I/O}
-        # The player is also compiled to WebAssembly, so it imports no large package.
         pure-player:
           files: ["${config-path}/player/*.go", "**/player/{abr,estimator,latency}/*.go", "**/internal/media/*.go", "**/internal/media/hls/*.go", "!$test"]
           list-mode: lax

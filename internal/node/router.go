@@ -13,6 +13,7 @@ import (
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog/replication"
+	"vaselka/web"
 )
 
 type routerRole struct {
@@ -40,7 +41,7 @@ func (r *routerRole) setUp(node *Node) error {
 	catalog := node.addCatalog(tokenKeys)
 	addWatchPage(node.endpoints)
 	server, err := router.New(router.Config{
-		Endpoints: node.endpoints, WorkerCount: int(r.workerCount), Logger: node.logger,
+		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
 		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		FindReport: func(nodeName string) (status.Report, bool) {
 			if report := reports.Report(nodeName); report != nil {

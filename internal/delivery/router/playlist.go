@@ -37,7 +37,10 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 	if request.Resource == hls.SteeringName {
 		return r.buildSteeringManifest(request, ladder)
 	}
-	edges := r.selectEdges(request.Channel, request.query.Get("location"))
+	edges := request.assignedEdges
+	if len(edges) == 0 {
+		edges = r.selectEdges(request.Channel, request.query.Get("location"))
+	}
 	if len(edges) == 0 {
 		return noEdgeResponse
 	}
@@ -88,12 +91,16 @@ func (r *Router) renderPlaylist(key *playlistKey, ladder media.Ladder, edges []t
 	return playlistHead.NewResponse(playlist.Render())
 }
 
-// formatBaseURL keeps the viewer's scheme if the edge has it, because browsers block cleartext media on a TLS page.
-func (r *playlistRequest) formatBaseURL(edge topology.Node) string {
-	baseURL := cmp.Or(edge.URL, edge.TLSURL)
-	if r.isTLS {
-		baseURL = cmp.Or(edge.TLSURL, edge.URL)
+// selectEdgeURL keeps the viewer's scheme if the edge has it, because browsers block cleartext media on a TLS page.
+func selectEdgeURL(edge topology.Node, isTLS bool) string {
+	if isTLS {
+		return cmp.Or(edge.TLSURL, edge.URL)
 	}
+	return cmp.Or(edge.URL, edge.TLSURL)
+}
+
+func (r *playlistRequest) formatBaseURL(edge topology.Node) string {
+	baseURL := selectEdgeURL(edge, r.isTLS)
 	if r.Token != "" {
 		baseURL += token.FormatPathPrefix(r.Token)
 	}

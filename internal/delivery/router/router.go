@@ -47,6 +47,8 @@ type Config struct {
 	TokenKeys *token.Keys
 	// Endpoints serves the other paths, such as /healthz and the watch page.
 	Endpoints httpserver.Endpoints
+	// WatchPathPrefix is the key of the watch page in Endpoints, which precedes the channel name in its path.
+	WatchPathPrefix string
 	// WorkerCount defaults to the number of usable cores.
 	WorkerCount int
 	Logger      *slog.Logger

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
@@ -34,8 +35,9 @@ func (h *handler) OpenSession(httpserver.Connection) httpserver.Session { return
 // session is the state of one connection.
 type session struct {
 	*handler
-	errors frontend.ErrorCounter
-	meter  cmcd.Meter
+	errors     frontend.ErrorCounter
+	assignment assignment
+	meter      cmcd.Meter
 }
 
 // playlistRequest is an authorized request for a multivariant playlist or its steering manifest.
@@ -43,6 +45,8 @@ type playlistRequest struct {
 	frontend.Target
 	query                         url.Values
 	isTLS, acceptsGzip, isSteered bool
+	// assignedEdges is nil unless the edges were selected with the watch page.
+	assignedEdges []topology.Node
 }
 
 // IsAdmitted implements httpserver.Session. A viewer needs the router for one request, so no connection is protected.
@@ -53,6 +57,9 @@ func (*session) Close() {}
 
 // ServeRequest implements httpserver.Session.
 func (s *session) ServeRequest(stream httpserver.Stream, request *httpserver.Request) {
+	if s.servePageWithPreconnect(stream, request) {
+		return
+	}
 	target, response, isPlayback := s.Dispatch(stream, request)
 	if isPlayback {
 		response = s.startPlaybackRequest(stream, request, target)
@@ -84,7 +91,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		return s.router.findThumbnail(target.Channel)
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request.UserAgent)}
+	edges := s.assignment.takeEdges(edgeSetKey{target.Channel, query.Get("location")}, request.LatestArrival)
+	parsed := playlistRequest{target, query, request.IsTLS, request.AcceptsEncoding("gzip"), shouldSteer(query, request.UserAgent), edges}
 	if ladder := config.CachedLadder(target.Channel); len(ladder) > 0 {
 		s.recordPlayerReport(target.Channel, cmp.Or(request.CMCD, query.Get("CMCD")), request.LatestArrival)
 		return s.router.buildPlaylist(parsed, ladder)
@@ -95,7 +103,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 // startLookup handles a channel that the cache lacks, and so may need a proof of absence.
 func (s *session) startLookup(stream httpserver.Stream, request playlistRequest) *httpserver.Response {
 	if err := media.ValidateChannelName(request.Channel); err != nil {
-		return frontend.NewError(http.StatusNotFound, err.Error())
+		return frontend.NewNotFound(frontend.ReasonNoSuchChannel, err.Error())
 	}
 	select {
 	case s.router.lookupSemaphore <- struct{}{}:

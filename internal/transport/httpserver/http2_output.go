@@ -98,6 +98,9 @@ func (p *http2Protocol) addHeadersFrame(output *batch, s *stream) (isFinished bo
 	flags := http2.FlagHeadersEndHeaders | selectEndStreamFlag(s.isSent())
 	addFrameHeader(output, http2.FrameHeaders, flags, s.id, len(block))
 	output.addCopy(block)
+	if response.hasEarlyField {
+		output.endRecord()
+	}
 	return s.isSent()
 }
 

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"bytes"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -48,6 +49,8 @@ type Response struct {
 	contentLength string
 	// closesConnection makes the server refuse further requests on the connection, and close it.
 	closesConnection bool
+	// hasEarlyField gives the HTTP/2 header a TLS record of its own.
+	hasEarlyField bool
 }
 
 // NewResponse returns a response whose body is the concatenation of body. It keeps the chunks.
@@ -79,6 +82,14 @@ func NewClosingResponse(status int, fields []Field, body ...[]byte) *Response {
 
 // NewStreamedResponse returns a response for Stream.Begin.
 func (h *Head) NewStreamedResponse() *Response { return &Response{Head: h, bodySize: streamedSize} }
+
+// WithEarlyField returns a copy of the response with one more field, which the client can read before the body. A full
+// TLS record exceeds TCP's initial window, and so would delay the header by a round trip.
+func (r *Response) WithEarlyField(field Field) *Response {
+	extended := *r
+	extended.Head, extended.hasEarlyField = NewHead(r.status, append(slices.Clip(r.fields), field)), true
+	return &extended
+}
 
 // Response implements ResponseSource.
 func (r *Response) Response() *Response { return r }

@@ -70,6 +70,7 @@ func (f *Firefox) openSession(ctx context.Context) (err error) {
 		if err := errors.Join(err, json.Unmarshal(text, &server)); err != nil {
 			return nil, err
 		}
+		//nolint:bodyclose // The dialer closes the response.
 		connection, _, err := new(websocket.Dialer).DialContext(ctx, fmt.Sprintf("ws://127.0.0.1:%d/session", server.Port), nil)
 		return connection, err
 	}, backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)), backoff.WithMaxElapsedTime(callTimeout))
