@@ -18,6 +18,8 @@ const (
 	overloadDelay    = 50 * time.Millisecond
 	overloadDuration = 300 * time.Millisecond
 	backlogDelay     = 200 * time.Millisecond
+	// maxResumedCount sessions and their sockets fit in a core's second-level cache.
+	maxResumedCount = 16
 )
 
 // worker runs a share of the slots on one event loop.
@@ -29,8 +31,8 @@ type worker struct {
 	scheduler shaper.Scheduler
 	// now is the time since the start at which the loop last polled.
 	now time.Duration
-	// selected is the session that was used last, and has yet to be suspended.
-	selected *session
+	// resumed holds the sessions that have been used, and have yet to be suspended.
+	resumed []*session
 	result   *Result
 	// hasBacklog reports that input has been waiting for backlogDelay.
 	hasBacklog bool
@@ -69,7 +71,7 @@ func newWorker(number int, config *Config, cache *contentCache) (*worker, error)
 
 // RunUntil implements eventloop.Schedule.
 func (w *worker) RunUntil(now time.Time) {
-	w.selectSession(nil)
+	w.suspendSessions()
 	w.now = now.Sub(w.config.StartTime)
 	delay := w.now - min(w.scheduler.NextTime(), w.now)
 	w.config.Recorder.RecordDelay(w.number, delay)
@@ -82,7 +84,7 @@ func (w *worker) RunUntil(now time.Time) {
 		w.scheduler.RunUntil(dueTime)
 	}
 	w.scheduler.RunUntil(w.now)
-	w.selectSession(nil)
+	w.suspendSessions()
 	if w.now >= w.config.Scenario.Duration {
 		w.stop()
 	}
@@ -90,7 +92,7 @@ func (w *worker) RunUntil(now time.Time) {
 
 // Timeout implements eventloop.Schedule.
 func (w *worker) Timeout(now time.Time) time.Duration {
-	w.selectSession(nil)
+	w.suspendSessions()
 	dueTime := min(w.scheduler.NextTime(), w.config.Scenario.Duration)
 	if len(w.slots) >= minTickedSlotCount {
 		dueTime = (dueTime + timerTick - 1).Truncate(timerTick)
@@ -98,15 +100,17 @@ func (w *worker) Timeout(now time.Time) time.Duration {
 	return dueTime - now.Sub(w.config.StartTime)
 }
 
-// selectSession suspends the previous session, once all the events that concern it have been handled.
-func (w *worker) selectSession(next *session) {
-	if w.selected != nil && w.selected != next {
-		w.selected.suspend()
+// suspendSessions runs all models before any write, so that the code of each stage stays in the processor's cache.
+func (w *worker) suspendSessions() {
+	for _, s := range w.resumed {
+		if s.runsAhead {
+			s.runAhead()
+		}
 	}
-	if next != nil && next != w.selected {
-		next.prefetch()
+	for _, s := range w.resumed {
+		s.suspend()
 	}
-	w.selected = next
+	w.resumed = w.resumed[:0]
 }
 
 func (w *worker) addSlot(next func() (scenario.Session, bool)) {
