@@ -77,15 +77,14 @@ func (l *lookahead) flush() {
 	}
 }
 
-// runAhead runs the viewer until it can receive input. If the edge will hold all of its requests, they are due at once.
+// runAhead runs the viewer until it can receive input. It then writes the requests that are due or held.
 func (s *session) runAhead() {
-	s.scheduler.RunUntil(s.worker.now)
 	horizon := s.findHorizon()
 	for ; s.scheduler.NextTime() < horizon; horizon = s.findHorizon() {
 		s.scheduler.RunUntil(s.scheduler.NextTime())
 	}
-	if horizon > s.scheduler.Now() && len(s.transport.downloads) > 0 {
-		s.lookahead.flushTime = 0
+	if horizon > s.scheduler.Now() && len(s.transport.downloads) > 0 || s.lookahead.nextFlushTime() <= s.worker.now {
+		s.lookahead.flush()
 	}
 }
 

@@ -36,8 +36,6 @@ type session struct {
 	actionTime, leaveTime time.Duration
 	// runsAhead is off for a recorded session, whose send times must be those of the socket.
 	runsAhead bool
-	// isResumed reports that the session is in worker.resumed.
-	isResumed bool
 	lookahead lookahead
 	// extraSourceDelay is the channel's source delay beyond encoder.IngestDelay, and extraDateDelay the share of it
 	// that program dates show.
@@ -110,18 +108,17 @@ func (w *worker) newSession(planned scenario.Session, config viewer.Config) (*se
 // wake reads first if the loop has a long backlog, which the player would take for silence. In an ordinary burst, that
 // would only delay the other timers.
 func (s *session) wake() {
-	if !s.isResumed && s.actionTime > s.worker.now {
+	if s.worker.selectSession(nil); s.actionTime > s.worker.now {
 		// Only a write is due, which needs none of the viewer's state.
 		s.lookahead.flush()
 		s.wakeTimer.Set(s.actionTime)
 		return
 	}
-	s.resume()
+	s.worker.selectSession(s)
 	if s.runsAhead && s.worker.hasBacklog {
 		s.transport.handleQueuedInput()
 	}
 	s.catchUp()
-	s.finishEvent()
 }
 
 // startRead gives the model its input at the time that it arrived, however long it has waited for the loop.
@@ -130,21 +127,17 @@ func (s *session) startRead() {
 		s.catchUp()
 		return
 	}
-	s.resume()
+	s.worker.selectSession(s)
 	s.scheduler.RunUntil(s.worker.network.loop.EventTime().Sub(s.worker.config.StartTime))
 }
 
 // catchUp must precede every use of the viewer.
 func (s *session) catchUp() {
-	s.resume()
+	s.worker.selectSession(s)
 	s.scheduler.RunUntil(s.worker.now)
 }
 
-func (s *session) resume() {
-	if s.isResumed {
-		return
-	}
-	s.isResumed, s.worker.resumed = true, append(s.worker.resumed, s)
+func (s *session) prefetch() {
 	prefetch.LoadValue(s)
 	prefetch.LoadSlice(s.transport.downloads)
 	prefetch.LoadSlice(s.transport.connections)
@@ -158,16 +151,13 @@ func (s *session) resume() {
 	}
 }
 
-func (s *session) finishEvent() {
-	if len(s.worker.resumed) >= maxResumedCount {
-		s.worker.suspendSessions()
-	}
-}
+func (s *session) finishEvent() { s.worker.selectSession(nil) }
 
-// suspend writes the requests that are due, and sets the session's timer.
+// suspend follows the last of the events that the session handles together.
 func (s *session) suspend() {
-	if s.isResumed = false; s.lookahead.nextFlushTime() <= s.worker.now {
-		s.lookahead.flush()
+	if s.runsAhead {
+		s.scheduler.RunUntil(s.worker.now)
+		s.runAhead()
 	}
 	if s.actionTime = shaper.Never; s.scheduler.NextTime() != shaper.Never {
 		s.actionTime = s.NextActionTime()

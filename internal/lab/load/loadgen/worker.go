@@ -18,8 +18,6 @@ const (
 	overloadDelay    = 50 * time.Millisecond
 	overloadDuration = 300 * time.Millisecond
 	backlogDelay     = 200 * time.Millisecond
-	// maxResumedCount sessions and their sockets fit in a core's second-level cache.
-	maxResumedCount = 16
 )
 
 // worker runs a share of the slots on one event loop.
@@ -31,8 +29,8 @@ type worker struct {
 	scheduler shaper.Scheduler
 	// now is the time since the start at which the loop last polled.
 	now time.Duration
-	// resumed holds the sessions that have been used, and have yet to be suspended.
-	resumed []*session
+	// selected is the session that was used last, and has yet to be suspended.
+	selected *session
 	result   *Result
 	// hasBacklog reports that input has been waiting for backlogDelay.
 	hasBacklog bool
@@ -71,7 +69,7 @@ func newWorker(number int, config *Config, cache *contentCache) (*worker, error)
 
 // RunUntil implements eventloop.Schedule.
 func (w *worker) RunUntil(now time.Time) {
-	w.suspendSessions()
+	w.selectSession(nil)
 	w.now = now.Sub(w.config.StartTime)
 	delay := w.now - min(w.scheduler.NextTime(), w.now)
 	w.config.Recorder.RecordDelay(w.number, delay)
@@ -84,7 +82,7 @@ func (w *worker) RunUntil(now time.Time) {
 		w.scheduler.RunUntil(dueTime)
 	}
 	w.scheduler.RunUntil(w.now)
-	w.suspendSessions()
+	w.selectSession(nil)
 	if w.now >= w.config.Scenario.Duration {
 		w.stop()
 	}
@@ -92,7 +90,7 @@ func (w *worker) RunUntil(now time.Time) {
 
 // Timeout implements eventloop.Schedule.
 func (w *worker) Timeout(now time.Time) time.Duration {
-	w.suspendSessions()
+	w.selectSession(nil)
 	dueTime := min(w.scheduler.NextTime(), w.config.Scenario.Duration)
 	if len(w.slots) >= minTickedSlotCount {
 		dueTime = (dueTime + timerTick - 1).Truncate(timerTick)
@@ -100,17 +98,15 @@ func (w *worker) Timeout(now time.Time) time.Duration {
 	return dueTime - now.Sub(w.config.StartTime)
 }
 
-// suspendSessions runs all models before any write, so that the code of each stage stays in the processor's cache.
-func (w *worker) suspendSessions() {
-	for _, s := range w.resumed {
-		if s.runsAhead {
-			s.runAhead()
-		}
+// selectSession suspends the previous session, once all the events that concern it have been handled.
+func (w *worker) selectSession(next *session) {
+	if w.selected != nil && w.selected != next {
+		w.selected.suspend()
 	}
-	for _, s := range w.resumed {
-		s.suspend()
+	if next != nil && next != w.selected {
+		next.prefetch()
 	}
-	w.resumed = w.resumed[:0]
+	w.selected = next
 }
 
 func (w *worker) addSlot(next func() (scenario.Session, bool)) {
