@@ -35,7 +35,7 @@ faults: [{action: kill, targets: [zone], disk: empty, at: 5s, duration: 4s}]`)
 		process := exec.CommandContext(t.Context(), executablePath, "bench", "machine", scenarioPath,
 			fmt.Sprintf("--shard=%d/%d", index%machineCount, machineCount), fmt.Sprintf("--host=127.0.8.%d", index+1),
 			"--control-hosts=127.0.8.5", "--credentials", credentialDirectory, "--data-dir", t.TempDir(), "--output-dir", outputDirectory,
-			"--workers=1", "--node-flag=edge:--workers=1")
+			"--calibration=2s", "--viewer-processes=2", "--workers=1", "--node-flag=edge:--workers=1")
 		process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=2"), t.Output()
 		require.NoError(t, process.Start())
 		processes = append(processes, process)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -37,6 +38,7 @@ func newBenchMachineCommand() *cobra.Command {
 	flags.IntVar(&options.ViewerProcessCount, "viewer-processes", 0, "processes that divide the viewers' cores (default: one per core)")
 	flags.IntVar(&options.WorkerCount, "workers", 0, "event loops of each viewer process (default: one per core)")
 	flags.IntVar(&options.ViewerCoreCount, "viewer-cores", 0, "cores for the viewers, which the nodes do not use (default: half)")
+	flags.DurationVar(&options.CalibrationDuration, "calibration", 10*time.Second, "duration of the run that sizes each machine's share of the viewers; 0 makes them equal")
 	flags.BoolVar(&options.CrossesNetwork, "cross-network", false, "let viewers and encoders use the nodes of all machines")
 	flags.StringArrayVar(&options.NodeFlags, "node-flag", nil, "a flag for the nodes of a role, such as edge:--workers=2; may be repeated")
 	for _, name := range []string{"shard", "host", "control-hosts", "credentials", "data-dir", "output-dir"} {

@@ -7,37 +7,40 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/klauspost/compress/zstd"
+	"vaselka/internal/lab/load/loadgen"
 
-	"vaselka/internal/lab/experiment/report"
+	"github.com/klauspost/compress/zstd"
 )
 
-// Compact shrinks the output of one machine's viewer processes to about a third, without changing what Merge reports.
+// Compact shrinks the output of one machine's processes to about a third, without changing what Merge reports.
 func Compact(outputDirectory string) error {
-	return errors.Join(combineViewers(outputDirectory), recompressHistories(outputDirectory))
+	return errors.Join(combineLoads(outputDirectory), recompressHistories(outputDirectory))
 }
 
-// combineViewers moves the viewers' metrics into one result. No report divides them more finely than by machine.
-func combineViewers(outputDirectory string) error {
+// combineLoads moves the viewers' measurements into one result. No report divides them more finely than by machine.
+func combineLoads(outputDirectory string) error {
 	paths, err := filepath.Glob(filepath.Join(outputDirectory, "*", resultFileName))
 	if err != nil {
 		return err
 	}
-	sum := new(report.Result)
-	for index, path := range paths {
+	var sum *loadgen.Result
+	results := map[string]*ShardResult{}
+	for _, path := range paths {
 		result, err := readShardResult(path)
 		if err != nil {
 			return err
 		}
-		sum.Merge(result.Load.Viewers)
-		if result.Load.Viewers = new(report.Result); index == len(paths)-1 {
-			result.Load.Viewers = sum
-		}
-		if err := result.writeFile(filepath.Dir(path)); err != nil {
-			return err
+		if results[path] = result; sum == nil {
+			sum = result.Load
+		} else if result.Load != nil {
+			sum.Merge(result.Load)
+			result.Load = loadgen.NewResult()
 		}
 	}
-	return nil
+	for path, result := range results {
+		err = errors.Join(err, result.writeFile(filepath.Dir(path)))
+	}
+	return err
 }
 
 // recompressHistories replaces the recorders' compression, which must be fast and flush often.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,8 +26,7 @@ func newResult(index, count int, delay time.Duration) *ShardResult {
 	load := loadgen.NewResult()
 	load.TimerDelays = loadgen.DelaySeries{{}}
 	load.TimerDelays[0].Add(delay.Seconds())
-	load.DeliveryDelays = make([]report.Histogram, index+1)
-	load.DeliveryDelays[index] = load.TimerDelays[0]
+	load.DeliveryDelays = append(slices.Repeat([]report.Histogram{{}}, index), load.TimerDelays[0])
 	load.Traffic.BodyBytes, load.SessionStarts = 1000, []int{9, 2, 3}
 	return &ShardResult{
 		Version: resultFormatVersion, RunIdentity: testIdentity, Shard: scenario.Shard{Index: index, Count: count},
@@ -39,16 +39,34 @@ func newResult(index, count int, delay time.Duration) *ShardResult {
 }
 
 func mergeResults(t *testing.T, results ...*ShardResult) (*Report, error) {
+	return Merge(writeResults(t, results...))
+}
+
+func writeResults(t *testing.T, results ...*ShardResult) string {
 	root := t.TempDir()
 	for _, result := range results {
 		directory, err := os.MkdirTemp(root, "")
 		require.NoError(t, err)
+		if result.Load != nil {
+			result.summarizeLoad()
+		}
 		require.NoError(t, result.writeFile(directory))
 		recorder, err := history.NewRecorder(directory, "bench")
 		require.NoError(t, err)
 		require.NoError(t, recorder.Close())
 	}
-	return Merge(root)
+	return root
+}
+
+func TestCompactionChangesNoReport(t *testing.T) {
+	root := writeResults(t, newResult(0, 3, time.Millisecond), newResult(1, 3, 21*time.Millisecond), newResult(2, 3, time.Millisecond))
+	before, err := Merge(root)
+	require.NoError(t, err)
+	require.NoError(t, Compact(root))
+	after, err := Merge(root)
+	require.NoError(t, err)
+	require.Equal(t, 1, after.LateShardCount)
+	require.Equal(t, before, after)
 }
 
 func TestMergeSumsShards(t *testing.T) {

@@ -83,7 +83,7 @@ func buildReport(results []*ShardResult) *Report {
 	load, shortestSeconds := loadgen.NewResult(), built.DurationSeconds
 	built.load, built.roleSeries = load, map[string]usage.Series{}
 	var weights map[string]float64
-	lateLoad := loadgen.NewResult()
+	lateSessionCount, lateDelays := 0, report.Histogram{}
 	for _, result := range results {
 		built.addUsage(result)
 		for _, failure := range result.Failures {
@@ -92,9 +92,10 @@ func buildReport(results []*ShardResult) *Report {
 		built.elapsedSeconds, shortestSeconds = max(built.elapsedSeconds, result.ElapsedSeconds), min(shortestSeconds, result.ElapsedSeconds)
 		if result.Load != nil {
 			load.Merge(result.Load)
-			if weights = result.Weights; summarizeDelays(result.Load.TimerDelays.Sum()).exceedsTimerLimit() {
+			if weights = result.Weights; summarizeDelays(result.TimerDelays).exceedsTimerLimit() {
 				built.LateShardCount++
-				lateLoad.Merge(result.Load)
+				lateSessionCount += result.SessionCount
+				lateDelays.Merge(result.TimerDelays, 1)
 			}
 		}
 	}
@@ -107,10 +108,10 @@ func buildReport(results []*ShardResult) *Report {
 	if load.Traffic.BodyBytes > 0 {
 		built.EdgeIngressRatio = built.Roles[string(topology.RoleEdge)].ReceivedBytes / float64(load.Traffic.BodyBytes)
 	}
-	built.LateViewerShare = float64(lateLoad.CountSessions()) / float64(max(1, load.CountSessions()))
+	built.LateViewerShare = float64(lateSessionCount) / float64(max(1, load.CountSessions()))
 	if built.LateViewerShare > maxLateViewerShare {
 		built.invalidate(fmt.Sprintf("for %.0f%% of the viewers, the load generator's p99 timer delay is %.0f ms, above %v",
-			100*built.LateViewerShare, summarizeDelays(lateLoad.TimerDelays.Sum()).P99, timerDelayLimit))
+			100*built.LateViewerShare, summarizeDelays(lateDelays).P99, timerDelayLimit))
 	}
 	if built.Packets = load.Packets; 100*load.Packets.LatePacketCount > load.Packets.PacketCount || load.Packets.OverrunCount > 0 {
 		built.invalidate(fmt.Sprintf("of %d packets, the packet-level shaper handled %d over %v late and missed %d",

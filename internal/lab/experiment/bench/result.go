@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/lab/load/loadgen"
@@ -52,10 +53,13 @@ type ShardResult struct {
 	// Failures describes the encoders or viewers that stopped, a fault that was not injected, and a lost history.
 	Failures []string `json:"failures,omitempty"`
 	// Load and Weights are nil in a process without viewers.
-	Load      *loadgen.Result      `json:"load,omitempty"`
-	Weights   map[string]float64   `json:"weights,omitempty"`
-	Generator usage.Measurement    `json:"generator"`
-	Nodes     map[string]NodeUsage `json:"nodes,omitempty"`
+	Load    *loadgen.Result    `json:"load,omitempty"`
+	Weights map[string]float64 `json:"weights,omitempty"`
+	// SessionCount and TimerDelays, which decide validity, stay with the shard when Compact moves its Load.
+	SessionCount int                  `json:"session_count,omitempty"`
+	TimerDelays  report.Histogram     `json:"timer_delays,omitempty"`
+	Generator    usage.Measurement    `json:"generator"`
+	Nodes        map[string]NodeUsage `json:"nodes,omitempty"`
 }
 
 func (r *run) newShardResult() *ShardResult {
@@ -76,8 +80,12 @@ func (r *run) newShardResult() *ShardResult {
 	return result
 }
 
-// roundSeconds keeps a hundredth of a viewer-second, and whole kbit/s. Full precision would double the file's size.
-func (s *ShardResult) roundSeconds() {
+func (s *ShardResult) summarizeLoad() {
+	s.SessionCount, s.TimerDelays = s.Load.CountSessions(), s.Load.TimerDelays.Sum()
+}
+
+// shrinkSeconds keeps a hundredth of a viewer-second and whole kbit/s, and drops what is reported only for shared links.
+func (s *ShardResult) shrinkSeconds() {
 	if s.Load == nil {
 		return
 	}
@@ -88,13 +96,19 @@ func (s *ShardResult) roundSeconds() {
 				*value = math.Round(*value*100) / 100
 			}
 			second.BitrateSum, second.BitrateSquareSum = math.Round(second.BitrateSum), math.Round(second.BitrateSquareSum)
+			if group.Link == "" {
+				*second = report.Second{
+					ScheduledTime: second.ScheduledTime, AnnouncementTime: second.AnnouncementTime, ReachedTime: second.ReachedTime,
+					BitrateSum: second.BitrateSum,
+				}
+			}
 		}
 	}
 }
 
 // writeFile replaces an earlier result atomically.
 func (s *ShardResult) writeFile(directory string) error {
-	s.roundSeconds()
+	s.shrinkSeconds()
 	data, err := json.Marshal(s)
 	if err != nil {
 		return err

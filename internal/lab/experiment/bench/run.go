@@ -249,6 +249,7 @@ func (r *run) measure(ctx context.Context) (_ *ShardResult, err error) {
 		return result, err
 	}
 	r.addFailure(err)
+	result.summarizeLoad()
 	return result, nil
 }
 

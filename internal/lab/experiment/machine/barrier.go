@@ -27,17 +27,17 @@ const (
 
 // The barriers of a run, in order.
 const (
-	barrierLaunched = iota
-	barrierNodesHealthy
+	barrierNodesHealthy = iota
 	barrierChannelsLive
+	barrierCalibrated
 	barrierCount
 )
 
 // participant is what a machine tells the others.
 type participant struct {
 	Index int `json:"index"`
-	// Speed is the result of measureSpeed.
-	Speed              float64 `json:"speed,omitempty"`
+	// Capacity is 1 until it is the result of measureCapacity.
+	Capacity           float64 `json:"capacity"`
 	PlaybackURL        string  `json:"playback_url,omitempty"`
 	IngestAddress      string  `json:"ingest_address,omitempty"`
 	ViewerProcessCount int     `json:"viewer_process_count"`
@@ -48,6 +48,9 @@ type release struct {
 	Participants []participant `json:"participants"`
 	Time         time.Time     `json:"time"`
 }
+
+// findStartTime returns the start of the viewers that follow the barrier.
+func (r release) findStartTime() time.Time { return r.Time.Add(startDelay).Round(time.Second) }
 
 // barrier lets machines wait for each other.
 type barrier struct {
@@ -85,7 +88,7 @@ func (s *barrierServer) run(ctx context.Context, machineCount int) {
 	}
 }
 
-// collect returns the participants by descending speed.
+// collect returns the participants by ascending index.
 func (b *barrier) collect(ctx context.Context, expectedCount int) []participant {
 	arrived := map[int]participant{}
 	var timeout <-chan time.Time
@@ -101,9 +104,7 @@ func (b *barrier) collect(ctx context.Context, expectedCount int) []participant 
 			isWaiting = false
 		}
 	}
-	return slices.SortedFunc(maps.Values(arrived), func(a, b participant) int {
-		return cmp.Or(cmp.Compare(b.Speed, a.Speed), cmp.Compare(a.Index, b.Index))
-	})
+	return slices.SortedFunc(maps.Values(arrived), func(a, b participant) int { return cmp.Compare(a.Index, b.Index) })
 }
 
 func (b *barrier) ServeHTTP(writer http.ResponseWriter, request *http.Request) {

@@ -50,7 +50,7 @@ func Run(ctx context.Context, description *scenario.Scenario, options Options) e
 	if err := options.validate(description); err != nil {
 		return err
 	}
-	m := &machine{Options: options, scenario: description, self: participant{Index: options.Shard.Index}}
+	m := &machine{Options: options, scenario: description, self: participant{Index: options.Shard.Index, Capacity: 1}}
 	cores, err := affinity.ListAllowedCores()
 	if err != nil {
 		return err
@@ -95,13 +95,6 @@ func (m *machine) runControl(ctx context.Context) error {
 }
 
 func (m *machine) runLoad(ctx context.Context) (err error) {
-	// All machines measure at once, because those on one host slow each other down.
-	if _, err := waitAtBarrier(ctx, m.barrierAddress(), barrierLaunched, &m.self); err != nil {
-		return err
-	}
-	if m.self.Speed, err = measureSpeed(speedMeasurementDuration); err != nil {
-		return fmt.Errorf("measure the machine's speed: %w", err)
-	}
 	if err := m.nodeCores.PinProcess(os.Getpid()); err != nil {
 		return err
 	}
@@ -118,8 +111,6 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 	if m.participants, m.rank = healthy.Participants, slices.Index(healthy.Participants, m.self); m.rank < 0 {
 		return errors.New("the other machines have started without this one")
 	}
-	fmt.Fprintf(m.Progress, "%s makes %.0f exchanges/s, and is number %d of %d by speed\n",
-		m.machineName(), m.self.Speed, m.rank+1, len(m.participants))
 	endpoints.IngestAddresses = nil
 	for _, other := range m.participants {
 		if other.ViewerProcessCount != m.self.ViewerProcessCount {
@@ -135,25 +126,51 @@ func (m *machine) runLoad(ctx context.Context) (err error) {
 }
 
 // runBench measures the machine's nodes, and calls WaitForStart and Run.
-func (m *machine) runBench(ctx context.Context, options bench.Options) error {
+func (m *machine) runBench(ctx context.Context, options bench.Options) (err error) {
+	if err = os.MkdirAll(m.OutputDirectory, 0o755); err == nil {
+		m.OutputDirectory, err = os.MkdirTemp(m.OutputDirectory, m.machineName()+"-")
+	}
+	if err != nil {
+		return err
+	}
 	options.WorkerCount, options.Machine, options.MachineName = 1, m, m.machineName()
 	options.DataDirectory, options.OutputDirectory, options.Progress = m.DataDirectory, m.OutputDirectory, m.Progress
 	report, err := bench.Run(ctx, m.scenario, options)
 	if err == nil && report.FailureCount > 0 {
 		err = errors.New(strings.Join(report.InvalidReasons, "; "))
 	}
-	return err
+	return errors.Join(err, bench.Compact(m.OutputDirectory))
 }
 
 // WaitForStart implements bench.Machine.
 func (m *machine) WaitForStart(ctx context.Context) (time.Time, error) {
-	arrival := &m.self
-	if m.isControl() {
-		arrival = nil
+	var arrival *participant
+	if !m.isControl() {
+		if err := m.calibrate(ctx); err != nil {
+			return time.Time{}, err
+		}
+		arrival = &m.self
 	}
-	live, err := waitAtBarrier(ctx, m.barrierAddress(), barrierChannelsLive, arrival)
-	m.startTime = live.Time.Add(startDelay).Round(time.Second)
+	calibrated, err := waitAtBarrier(ctx, m.barrierAddress(), barrierCalibrated, arrival)
+	for index, machine := range m.participants {
+		// A machine that is missing keeps its shards, and nearly all of their viewers go to the others.
+		if found := slices.IndexFunc(calibrated.Participants, func(other participant) bool { return other.Index == machine.Index }); found >= 0 {
+			m.participants[index] = calibrated.Participants[found]
+		}
+	}
+	m.startTime = calibrated.findStartTime()
 	return m.startTime, err
+}
+
+// calibrate measures all machines at once, because those on one host slow each other down.
+func (m *machine) calibrate(ctx context.Context) error {
+	live, err := waitAtBarrier(ctx, m.barrierAddress(), barrierChannelsLive, &m.self)
+	if err != nil || m.CalibrationDuration == 0 || !slices.Contains(live.Participants, m.self) {
+		return err
+	}
+	m.self.Capacity, err = m.measureCapacity(ctx, live.findStartTime())
+	fmt.Fprintf(m.Progress, "%s has a capacity of %.0f viewers\n", m.machineName(), m.self.Capacity)
+	return err
 }
 
 // Run implements bench.Machine.
@@ -167,7 +184,7 @@ func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
 	auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
 	auditor.SequenceInterval = auditedSequenceInterval
 	var group errgroup.Group
-	group.Go(func() error { return m.runViewers(ctx) })
+	group.Go(func() error { return m.runViewers(ctx, viewerPlan{m.ScenarioPath, m.OutputDirectory, m.startTime}) })
 	group.Go(func() error { return m.injectFaults(runContext, recorder) })
 	auditor.Run(runContext)
 	return group.Wait()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/scenario"
@@ -32,6 +33,8 @@ type Options struct {
 	ViewerProcessCount, WorkerCount int
 	// ViewerCoreCount is the number of cores that run the viewers, or 0 for half. The others run the nodes.
 	ViewerCoreCount int
+	// CalibrationDuration is 0 to give all machines the same number of viewers.
+	CalibrationDuration time.Duration
 	// CrossesNetwork makes viewers and encoders use the nodes of all machines, and not only those of their own.
 	CrossesNetwork bool
 	// NodeFlags are further flags of nodes, each in the form ROLE:FLAG.
@@ -56,6 +59,8 @@ func (o *Options) divideCores(cores affinity.Cores) (nodeCores, viewerCores affi
 	if len(cores) == 1 {
 		return cores, cores, nil
 	}
+	// A node's threads can leave a core that is busy with interrupts, and a pinned viewer process cannot.
+	cores.SortByDeviceInterrupts()
 	viewerCoreCount := cmp.Or(o.ViewerCoreCount, len(cores)/2)
 	return cores[viewerCoreCount:], cores[:viewerCoreCount], nil
 }
@@ -71,6 +76,9 @@ func (o *Options) location() string {
 func (o *Options) validate(description *scenario.Scenario) error {
 	if o.ViewerProcessCount < 0 || o.WorkerCount < 0 {
 		return fmt.Errorf("--viewer-processes is %d and --workers is %d, expected no negative number", o.ViewerProcessCount, o.WorkerCount)
+	}
+	if o.CalibrationDuration < 0 {
+		return fmt.Errorf("--calibration is %v, expected 0 or more", o.CalibrationDuration)
 	}
 	if o.Shard.Count < zoneCount {
 		return fmt.Errorf("--shard is %v, expected at least %d machines, one per zone", o.Shard, zoneCount)

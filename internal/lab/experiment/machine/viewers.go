@@ -3,11 +3,9 @@ package machine
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/lab/experiment/bench"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/loadgen"
 )
@@ -23,39 +20,44 @@ import (
 // baseMemorySize is what a viewer process needs besides its viewers.
 const baseMemorySize = 96 << 20
 
+// viewerPlan describes one run of the viewers of all machines.
+type viewerPlan struct {
+	scenarioPath, outputDirectory string
+	startTime                     time.Time
+}
+
 // runViewers runs the machine's group of viewer shards, which watch the small channels that it encodes.
-func (m *machine) runViewers(ctx context.Context) error {
-	outputDirectory := filepath.Join(m.OutputDirectory, m.machineName()+"-viewers")
+func (m *machine) runViewers(ctx context.Context, plan viewerPlan) error {
 	var group errgroup.Group
 	for index := range m.self.ViewerProcessCount {
-		group.Go(func() error { return m.runViewerProcess(ctx, index, outputDirectory) })
+		group.Go(func() error { return m.runViewerProcess(ctx, plan, index) })
 	}
-	return errors.Join(group.Wait(), bench.Compact(outputDirectory))
+	return group.Wait()
 }
 
 // runViewerProcess runs one shard on its share of the cores. When a machine is nearly busy, Linux stops looking for an
 // idle core at a wake-up, and would leave two event loops on one core.
-func (m *machine) runViewerProcess(ctx context.Context, index int, outputDirectory string) error {
+func (m *machine) runViewerProcess(ctx context.Context, plan viewerPlan, index int) error {
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	processCount := m.self.ViewerProcessCount
 	var weights, playbackURLs []string
-	for rank, weight := range computeWeights(m.participants) {
-		weights = append(weights, slices.Repeat([]string{fmt.Sprintf("%.3f", weight)}, processCount)...)
-		if m.CrossesNetwork || rank == m.rank {
-			playbackURLs = append(playbackURLs, m.participants[rank].PlaybackURL)
+	for _, machine := range m.participants {
+		weights = append(weights, slices.Repeat([]string{fmt.Sprintf("%.5g", machine.Capacity)}, processCount)...)
+		if m.CrossesNetwork || machine.Index == m.self.Index {
+			playbackURLs = append(playbackURLs, machine.PlaybackURL)
 		}
 	}
 	shard := scenario.Shard{Index: m.rank*processCount + index, Count: processCount * len(m.participants)}
 	firstCoreIndex := index * len(m.viewerCores) / processCount
 	cores := m.viewerCores[firstCoreIndex:max(firstCoreIndex+1, (index+1)*len(m.viewerCores)/processCount)]
-	arguments := append(cores.BuildCommandPrefix(), executable, "bench", m.ScenarioPath, "--only=viewers", "--traces="+m.TraceDirectory,
+	arguments := append(cores.BuildCommandPrefix(), executable, "bench", plan.scenarioPath, "--only=viewers", "--traces="+m.TraceDirectory,
 		"--shard="+shard.String(), "--shard-weights="+strings.Join(weights, ","), "--shard-group-size="+strconv.Itoa(processCount),
-		"--start-time="+m.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(cmp.Or(m.WorkerCount, len(cores))),
+		"--start-time="+plan.startTime.Format(time.RFC3339), "--workers="+strconv.Itoa(cmp.Or(m.WorkerCount, len(cores))),
 		"--playback-url="+strings.Join(playbackURLs, ","), "--ca-file="+m.cluster.AuthorityPath,
-		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+outputDirectory)
+		"--location="+m.location(), "--machine="+m.machineName(), "--output-dir="+plan.outputDirectory)
 	if !m.CrossesNetwork {
 		arguments = append(arguments, "--source-prefix=127.64.0.0/10")
 	}

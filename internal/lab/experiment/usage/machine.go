@@ -10,17 +10,20 @@ const (
 	MetricMachineStolen = "machine_stolen"
 )
 
-// readMachineTimes returns no values on a system without /proc.
-func readMachineTimes() map[string]float64 {
-	var statistics procfs.Stat
-	files, err := procfs.NewDefaultFS()
-	if err == nil {
-		statistics, err = files.Stat()
+// readStatistics returns zeros on a system without /proc.
+func readStatistics() (statistics procfs.Stat) {
+	if files, err := procfs.NewDefaultFS(); err == nil {
+		statistics, _ = files.Stat()
 	}
-	if err != nil {
-		return map[string]float64{}
-	}
-	times := statistics.CPUTotal
+	return statistics
+}
+
+// CountMachineCores includes the cores that this process may not use.
+func CountMachineCores() int { return len(readStatistics().CPU) }
+
+// ReadMachineTimes returns each metric's total since the boot.
+func ReadMachineTimes() map[string]float64 {
+	times := readStatistics().CPUTotal
 	return map[string]float64{
 		MetricMachineBusy: times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ,
 		MetricMachineIdle: times.Idle + times.Iowait, MetricMachineStolen: times.Steal,

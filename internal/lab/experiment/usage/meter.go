@@ -23,7 +23,7 @@ func MeasureNode(ctx context.Context, startTime time.Time, baseURL string) (_ Me
 // MeasureOwnProcess is like MeasureNode for the calling process. Its Series also has the machine's CPU times.
 func MeasureOwnProcess(ctx context.Context, startTime time.Time) Measurement {
 	measured, _ := measure(ctx, startTime, func() (Reading, error) {
-		own := Reading{Usage: ReadOwnProcess(), values: readMachineTimes()}
+		own := Reading{Usage: ReadOwnProcess(), values: ReadMachineTimes()}
 		own.values[MetricCPUSeconds] = own.CPUSeconds
 		return own, nil
 	})
