@@ -91,7 +91,7 @@ func (s *edgeSet) countNeededEdges(viewerCount, routerCount int) int {
 	spareCapacity, memberViewerCount := 0, 0
 	for index, edge := range s.candidates {
 		size := index + 1
-		spareCapacity += edge.spareCapacity()
+		spareCapacity += edge.findSpareCapacityFor(s.channel)
 		memberViewerCount += edge.report.Channels[s.channel].ViewerCount
 		hasHeadroom := size >= balancingSetSize && float64(spareCapacity+memberViewerCount) >= headroomFactor*demand
 		isGrowthJustified := demand >= float64((size+1)*minViewersPerEdge)
@@ -102,8 +102,8 @@ func (s *edgeSet) countNeededEdges(viewerCount, routerCount int) int {
 	return len(s.candidates)
 }
 
-// selectUnderloadedEdge returns a further member that is much less loaded than the others, or nil. Only large channels
-// have one, so an empty edge takes load with few subscriptions.
+// selectUnderloadedEdge returns a further member that is much less loaded than the others, or nil. A channel has one
+// only if the larger channels of its edge cannot even out the load, so an empty edge fills with few subscriptions.
 func (s *edgeSet) selectUnderloadedEdge(viewerCount int) *edgeLoad {
 	others := s.candidates[len(s.members):]
 	if len(others) == 0 || viewerCount < minViewersPerEdge {
@@ -111,8 +111,10 @@ func (s *edgeSet) selectUnderloadedEdge(viewerCount int) *edgeLoad {
 	}
 	compareSpareShares := func(a, b *edgeLoad) int { return cmp.Compare(a.spareShare(), b.spareShare()) }
 	underloaded := slices.MaxFunc(others[:min(len(others), balancingSetSize-1)], compareSpareShares)
-	difference := underloaded.spareShare() - slices.MaxFunc(s.members, compareSpareShares).spareShare()
-	if difference*float64(viewerCount) < minRebalancingGain {
+	member := slices.MaxFunc(s.members, compareSpareShares)
+	difference := underloaded.spareShare() - member.spareShare()
+	excessViewerCount := difference * float64(member.report.ViewerCapacity) / balancingSetSize
+	if difference*float64(viewerCount) < minRebalancingGain || float64(member.countViewersOfLargerChannels(s.channel)) >= excessViewerCount {
 		return nil
 	}
 	return underloaded

@@ -10,6 +10,9 @@ import (
 // minOverflowEdgeCount is the least number of edges in other locations that a router with a location monitors.
 const minOverflowEdgeCount = 3
 
+// overloadShare is a load above an edge's capacity that costs some bitrate, and causes no refusal.
+const overloadShare = 0.1
+
 // SelectMonitoredEdges returns the edges whose reports a router needs. A router with a location needs that location's
 // edges, and as many others to take their overflow. Reports then grow with the number of edges, and not with the
 // product of routers and edges.
@@ -55,6 +58,25 @@ func (e *edgeLoad) spareCapacity() int {
 // spareShare returns the unused fraction of the edge's capacity.
 func (e *edgeLoad) spareShare() float64 {
 	return float64(e.spareCapacity()) / float64(max(e.report.ViewerCapacity, 1))
+}
+
+// findSpareCapacityFor lets an edge's small channels exceed its capacity by overloadShare. The larger ones, which have
+// over half of its viewers, relieve it first, with fewer new subscriptions.
+func (e *edgeLoad) findSpareCapacityFor(channel string) int {
+	if _, isSubscribed := e.report.Channels[channel]; !isSubscribed || 2*e.countViewersOfLargerChannels(channel) <= e.report.ViewerCount {
+		return e.spareCapacity()
+	}
+	return max(0, int((1+overloadShare)*float64(e.report.ViewerCapacity))-e.report.ViewerCount)
+}
+
+func (e *edgeLoad) countViewersOfLargerChannels(channel string) (viewerCount int) {
+	ownCount := e.report.Channels[channel].ViewerCount
+	for _, entry := range e.report.Channels {
+		if entry.ViewerCount > ownCount {
+			viewerCount += entry.ViewerCount
+		}
+	}
+	return viewerCount
 }
 
 // subscriber is an edge that reports a channel, with its entry for that channel.
@@ -112,7 +134,7 @@ func (f *fleet) update(config *Config) {
 	f.routerCount = max(f.routerCount, 1)
 }
 
-// scaleCapacities gives a full fleet a tenth of spare capacity. Edges report what they serve at full bitrate, and take
+// scaleCapacities gives a full fleet overloadShare of spare capacity. Edges report what they serve at full bitrate, and take
 // more viewers at a lower one, which should then be equal on all of them.
 func (f *fleet) scaleCapacities() {
 	var viewerCount, capacity int
@@ -123,7 +145,7 @@ func (f *fleet) scaleCapacities() {
 	}
 	if capacity > 0 && viewerCount >= capacity {
 		for _, edge := range f.byName {
-			edge.report.ViewerCapacity = edge.report.ViewerCapacity * (viewerCount + viewerCount/10) / capacity
+			edge.report.ViewerCapacity = edge.report.ViewerCapacity * int((1+overloadShare)*float64(viewerCount)) / capacity
 		}
 	}
 }

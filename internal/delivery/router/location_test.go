@@ -125,11 +125,16 @@ func TestSmallChannelStaysOnItsBackupAfterItsPrimaryReturns(t *testing.T) {
 	}
 }
 
-func TestSmallChannelLeavesAFullEdge(t *testing.T) {
+func TestSmallChannelLeavesAFullEdgeAfterTheLargeOnes(t *testing.T) {
 	fleet := newTestFleet(3)
 	routing := fleet.newSelector()
 	edges := routing.selectEdges(fleet.now, "deals", "")
 	fleet.viewers[edges[0].Name] = map[string]int{"deals": 50, "other": fleet.capacity - 50}
+	fleet.publishReports()
+	assert.Equal(t, map[string]int{edges[0].Name: 100}, fleet.collectPrimaries(routing, ""))
+	assert.NotEqual(t, edges[0], routing.selectEdges(fleet.now, "other", "")[0])
+
+	fleet.viewers[edges[0].Name]["other"] += fleet.capacity / 10
 	fleet.publishReports()
 	assert.Equal(t, map[string]int{edges[1].Name: 100}, fleet.collectPrimaries(routing, ""))
 }
@@ -163,5 +168,32 @@ func TestOverloadIsSpreadOverAllEdges(t *testing.T) {
 	fleet.joinViewers(fleet.newSelector(), 25, 2000, func() string { return "deals" })
 	for name, report := range fleet.reports {
 		assert.InEpsilon(t, 2*fleet.capacity, report.ViewerCount, 0.1, name)
+	}
+}
+
+func TestReturningZoneFillsWithFewSubscriptions(t *testing.T) {
+	const shardCount, shardStride = 250, 16
+	plan, err := scenario.Load("../../../scenarios/peak/1m-tls.yaml")
+	require.NoError(t, err)
+	for _, capacity := range []int{1900, 2400, 4000} {
+		var subscriptionCounts [3]int
+		returnedViewerCount, viewerCount := 0, 0
+		for index := 0; index < shardCount; index += shardStride {
+			location := newLocationSimulation(plan, scenario.Shard{Index: index, Count: shardCount})
+			location.capacity = capacity
+			for phase, end := range []time.Duration{60 * time.Second, 78 * time.Second, 95 * time.Second} {
+				location.deadEdge = map[int]string{1: "edge-000"}[phase]
+				location.runUntil(end)
+				for report := range maps.Values(location.reports) {
+					subscriptionCounts[phase] += len(report.Channels)
+				}
+			}
+			returnedViewerCount, viewerCount = returnedViewerCount+location.reports["edge-000"].ViewerCount, viewerCount+len(location.playing)
+		}
+		t.Logf("capacity %d: %v subscriptions at peak, without the zone and after its return; it has %d of %d viewers",
+			capacity, subscriptionCounts, returnedViewerCount, viewerCount)
+		assert.Less(t, float64(subscriptionCounts[2]), 1.2*float64(subscriptionCounts[0]))
+		// 16% of the viewers have started a session since the return.
+		assert.Greater(t, float64(returnedViewerCount), 0.16/3*float64(viewerCount))
 	}
 }
