@@ -207,14 +207,14 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 // startRootBarrier returns the function that sends a Source's results to the child that asked for a barrier. The
 // function may be called from any goroutine.
 func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation partlog.Confirmation) {
-	hasRoom := make(map[string]bool, len(request.channels))
+	acceptsEdge := make(map[string]bool, len(request.channels))
 	for _, name := range request.channels {
-		hasRoom[name] = t.hasRoomForEdge(name, false)
+		acceptsEdge[name] = t.canAcceptEdge(name, subscriptionRequest{})
 	}
 	return func(channel string, confirmation partlog.Confirmation) {
 		if confirmation.Status != partlog.BarrierMoved {
 			confirmation.Writer = ""
-			if hasRoom[channel] {
+			if acceptsEdge[channel] {
 				confirmation.Writer = t.self.Name
 			}
 		}

@@ -57,7 +57,7 @@ func (c *channel) removeSubscription(child link) {
 
 func (t *tree) subscribeChild(now time.Duration, state *channel, child link, request subscriptionRequest, liveRungs media.RungSet) {
 	state.removeSubscription(child)
-	if request.isEdge && !t.hasRoomForEdge(state.name, request.isFallback) {
+	if request.isEdge && !t.canAcceptEdge(state.name, request) {
 		child.send(message{messageType: typeRefused, channel: state.name, skipCount: t.countRefusal(now, state)})
 		return
 	}
@@ -86,18 +86,21 @@ func (t *tree) relayDegree() int {
 	return max(minRelayDegree, int(math.Sqrt(float64(edgeCount))), 2*edgeCount/max(relayCount, 1))
 }
 
-// hasRoomForEdge applies the degree bound and the memory budget. A writer takes a few edges, so that a small channel
+// canAcceptEdge applies the degree bound and the memory budget. A writer takes a few edges, so that a small channel
 // skips the relay. Edges that found no relay may exceed the writer's bound, but must not overload it while there are relays.
-func (t *tree) hasRoomForEdge(channelName string, isFallback bool) bool {
+func (t *tree) canAcceptEdge(channelName string, request subscriptionRequest) bool {
 	limit, state := t.directEdgeLimit, t.channels[channelName]
 	switch {
 	case !t.isRoot() && len(state.window) == 0 && t.windowCount >= ChannelCapacity(t.memoryBudget):
 		return false
+	case !t.isRoot() && request.knownEnd != media.Position{}:
+		// The edge has lost its parent, and each refusal would delay its viewers by a connection and a barrier.
+		limit = 2 * t.relayDegree()
 	case !t.isRoot():
 		limit = t.relayDegree()
-	case isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
+	case request.isFallback && len(t.directory.ListNodes(topology.RoleRelay)) == 0:
 		return true
-	case isFallback:
+	case request.isFallback:
 		limit += maxFallbackEdgeCount
 	}
 	if state != nil {

@@ -31,7 +31,8 @@ type search struct {
 	nextProbeAt, nextRelocationAt time.Duration
 	// A cursor counts the probes of one role.
 	relayCursor, originCursor int
-	// skippedRelayCount is how far refusalCount refusals have moved the start of the channel's order of relays.
+	// skippedRelayCount is how far refusals have moved the start of the channel's order of relays. It outlasts an
+	// outage, so that the edges of different failed relays do not all ask the same one. refusalCount does not.
 	skippedRelayCount, refusalCount int
 	// lastProbed is the node whose failure makes the next probe due at once.
 	lastProbed *parent
@@ -43,7 +44,7 @@ type search struct {
 func (s *search) endOutage(isParentSettled bool) {
 	s.nextProbeAt = 0
 	if isParentSettled {
-		s.relayCursor, s.originCursor, s.skippedRelayCount, s.refusalCount = 0, 0, 0, 0
+		s.relayCursor, s.originCursor, s.refusalCount = 0, 0, 0
 	}
 }
 

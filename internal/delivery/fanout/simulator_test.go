@@ -68,6 +68,8 @@ type simulatedNode struct {
 	receivedBarrierCount int
 	// longestStaleness is the greatest age that an edge's confirmation reached.
 	longestStaleness, confirmedAt time.Duration
+	// longestDeliveryDelay is the greatest time from a record's commit to its first arrival.
+	longestDeliveryDelay time.Duration
 }
 
 func newSimulator(t *testing.T, seed uint64, directEdgeLimit int, countByRole map[topology.Role]int) *simulator {
@@ -83,7 +85,7 @@ func newSimulator(t *testing.T, seed uint64, directEdgeLimit int, countByRole ma
 		}
 	}
 	s.electWriter(s.nodes["origin-000"])
-	s.commitPart()
+	s.commitPeriodically()
 	return s
 }
 
@@ -128,7 +130,11 @@ func (s *simulator) commitPart() {
 			writer.tree.addRecords(writer.tree.useChannel(s.now, simulatedChannel), []*media.Record{record}, true)
 		})
 	}
-	s.schedule(s.now+media.PartTarget, s.commitPart)
+}
+
+func (s *simulator) commitPeriodically() {
+	s.commitPart()
+	s.schedule(s.now+media.PartTarget, s.commitPeriodically)
 }
 
 // electWriter gives the new writer the headers first and the payloads later, as a takeover does.
@@ -200,6 +206,12 @@ func (s *simulator) resetStaleness() (longest time.Duration) {
 func (n *simulatedNode) channel() *channel { return n.tree.channels[simulatedChannel] }
 
 func (n *simulatedNode) parentName() string { return n.channel().route.parent.node.Name }
+
+func (n *simulatedNode) countRecord(record *media.Record) {
+	if n.receivedRecordCount[record.Position]++; n.receivedRecordCount[record.Position] == 1 {
+		n.longestDeliveryDelay = max(n.longestDeliveryDelay, n.simulator.now-n.simulator.commitTimes[record.Index])
+	}
+}
 
 // checkView asserts the freshness rule, and that the playlist equals that of the log at the same position.
 func (n *simulatedNode) checkView(state *channel) {
@@ -298,7 +310,7 @@ func (c *simulatedConnection) send(sent message) {
 func (c childEnd) send(sent message) {
 	c.transmit(1, c.parent, c.child, sent, func(received message) {
 		if received.isRecord() {
-			c.child.receivedRecordCount[received.records[0].Position]++
+			c.child.countRecord(received.records[0])
 		}
 		c.child.tree.handleParentMessage(c.child.simulator.now, c.entry, received)
 	})
