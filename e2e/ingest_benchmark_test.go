@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"sort"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/node/launcher"
 )
 
@@ -87,10 +86,10 @@ func BenchmarkIngestFaults(b *testing.B) {
 	current := recordChannel(b, cluster, "shop", "1080p")
 	host := startFFmpeg(b, recording+current.formatOutput("rtmp", "ingest-1"))
 	current.waitForParts(b, 25)
-	before := fetchTranscoderDelayCounts(b, cluster)
+	before := fetchIngestMetrics(b, cluster)
 	current.injectFaults(b, func(name string, inject func()) {
 		if name == "transcoder killed" {
-			printTranscoderDelay(before, fetchTranscoderDelayCounts(b, cluster))
+			printTranscoderDelay(before, fetchIngestMetrics(b, cluster))
 			// The worst moment is the end of the host's keyframe interval, which has 41.7 parts.
 			waitUntil(b, "the end of a keyframe interval", func() bool { return len(current.listParts())*6%250 >= 230 })
 		}
@@ -110,26 +109,19 @@ func BenchmarkIngestFaults(b *testing.B) {
 	fmt.Printf("ingest node killed: first part %v after the reconnection\n", resumed[0].listedTime.Sub(connectionTime).Round(time.Millisecond))
 }
 
-type histogramBucket struct {
-	bound string
-	count int
+func fetchIngestMetrics(b *testing.B, cluster *launcher.Cluster) map[string]float64 {
+	values, err := usage.ScrapeMetrics(b.Context(), http.DefaultClient, cluster.FindNode("ingest-1").URL)
+	require.NoError(b, err)
+	return values
 }
 
-func fetchTranscoderDelayCounts(b *testing.B, cluster *launcher.Cluster) (buckets []histogramBucket) {
-	_, metrics := fetchURL(b, cluster.FindNode("ingest-1").URL+"/metrics")
-	for _, match := range regexp.MustCompile(`transcoder_delay_seconds_bucket{le="(.*)"} (\d+)`).FindAllStringSubmatch(metrics, -1) {
-		count, _ := strconv.Atoi(match[2])
-		buckets = append(buckets, histogramBucket{match[1], count})
+func printTranscoderDelay(before, after map[string]float64) {
+	const histogram = "vaselka_ingest_transcoder_delay_seconds"
+	for name, value := range before {
+		after[name] -= value
 	}
-	return buckets
-}
-
-func printTranscoderDelay(before, after []histogramBucket) {
-	countUpTo := func(index int) float64 { return float64(after[index].count - before[index].count) }
-	findBound := func(share float64) string {
-		return after[sort.Search(len(after), func(index int) bool { return countUpTo(index) >= share*countUpTo(len(after)-1) })].bound
-	}
-	fmt.Printf("transcoder delay: median under %s s, p99 under %s s\n", findBound(0.5), findBound(0.99))
+	fmt.Printf("transcoder delay: median under %g s, p99 under %g s\n",
+		usage.FindQuantileBound(after, histogram, 0.5), usage.FindQuantileBound(after, histogram, 0.99))
 }
 
 // BenchmarkIngestSRTLoss sends 720p for a minute, with a round trip of 100 ms and 5% loss in each direction.

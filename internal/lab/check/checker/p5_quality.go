@@ -1,11 +1,11 @@
 package checker
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"vaselka/internal/lab/check/history"
+	"vaselka/internal/lab/experiment/report"
 )
 
 // P5: the median viewer is within 3 s of live, with a stall ratio under 1%.
@@ -18,8 +18,7 @@ const (
 	maxMedianLatency    = 3 * time.Second
 	maxMedianStallRatio = 0.01
 	// minPlaybackRate is the rate below which playback counts as a stall.
-	minPlaybackRate   = 0.85
-	latencyResolution = 10 * time.Millisecond
+	minPlaybackRate = 0.85
 	// unknownLatency is the latency of a viewer who displayed nothing.
 	unknownLatency = time.Hour
 )
@@ -27,8 +26,8 @@ const (
 type viewerQuality struct {
 	firstDisplayTime history.Time
 	playingDuration  time.Duration
-	// durationByLatency is the display time spent at each latency.
-	durationByLatency map[time.Duration]time.Duration
+	// latencies is in seconds, weighted by display time.
+	latencies report.Histogram
 }
 
 // qualitySamples has one entry per viewer that P5 covers.
@@ -44,14 +43,14 @@ func (c *checker) addQuality(viewer *viewerState, display *history.Display) {
 	}
 	quality := &viewer.quality
 	if quality.firstDisplayTime == 0 {
-		quality.firstDisplayTime, quality.durationByLatency = display.StartTime, map[time.Duration]time.Duration{}
+		quality.firstDisplayTime, quality.latencies = display.StartTime, report.Histogram{}
 	}
 	duration := display.EndTime.Sub(display.StartTime)
 	if display.MediaDuration.Seconds() >= minPlaybackRate*duration.Seconds() {
 		quality.playingDuration += duration
 	}
 	if captureTime, isKnown := findCaptureTime(c.channel(display.Channel), display); isKnown {
-		quality.durationByLatency[display.StartTime.Sub(captureTime).Round(latencyResolution)] += duration
+		quality.latencies.AddWeighted(display.StartTime.Sub(captureTime).Seconds(), duration.Seconds())
 	}
 }
 
@@ -87,23 +86,12 @@ func (c *checker) finishQuality(viewer *viewerState) {
 		// A run that is interrupted ends before its viewers' scheduled departures.
 		endTime := max(min(viewer.LeaveTime, c.now), viewer.lastDisplay.EndTime)
 		stallRatio = 1 - quality.playingDuration.Seconds()/max(endTime.Sub(quality.firstDisplayTime), time.Microsecond).Seconds()
-		latency = findWeightedMedian(quality.durationByLatency)
+		if len(quality.latencies) > 0 {
+			latency = time.Duration(quality.latencies.Quantile(0.5) * float64(time.Second)).Round(10 * time.Millisecond)
+		}
 	}
 	c.quality.latencies = append(c.quality.latencies, latency)
 	c.quality.stallRatios = append(c.quality.stallRatios, max(stallRatio, 0))
-}
-
-func findWeightedMedian(durationByLatency map[time.Duration]time.Duration) time.Duration {
-	var total, below time.Duration
-	for _, duration := range durationByLatency {
-		total += duration
-	}
-	for _, latency := range slices.Sorted(maps.Keys(durationByLatency)) {
-		if below += durationByLatency[latency]; 2*below >= total {
-			return latency
-		}
-	}
-	return unknownLatency
 }
 
 // checkQuality reports the medians. It judges them only in a run without faults, which is what P5 covers.

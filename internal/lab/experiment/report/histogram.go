@@ -17,12 +17,15 @@ const (
 )
 
 // Add records one value.
-func (h Histogram) Add(value float64) {
+func (h Histogram) Add(value float64) { h.AddWeighted(value, 1) }
+
+// AddWeighted records a value that counts weight times, such as the seconds for which it lasted.
+func (h Histogram) AddWeighted(value, weight float64) {
 	index := 0
 	if value >= minValue {
 		index = 1 + int(math.Round(math.Log(value/minValue)/bucketGrowth))
 	}
-	h[index]++
+	h[index] += weight
 }
 
 // Merge adds the values of other, each with its weight multiplied by scale.

@@ -52,7 +52,9 @@ type meter struct {
 	displayEnd, captureEnd time.Duration
 	bitrate                int
 	stallSeconds           float64
-	latencies              *latencyHistogram
+	// latencies has the seconds spent at each latency, except for the latest latencyDuration at latency.
+	latencies                report.Histogram
+	latency, latencyDuration time.Duration
 	// kilobits is what has been displayed in the second with index secondIndex.
 	secondIndex     int
 	kilobits        float64
@@ -89,7 +91,7 @@ func (m *meter) addPlayback(display, capture span, bitrate int) {
 		capture = span{m.captureEnd, max(m.captureEnd, capture.end)}
 	}
 	// An interval is at most one part, in which the latency changes by a few tens of milliseconds.
-	m.latencies.add((display.start-capture.start+display.end-capture.end)/2, display.end-display.start)
+	m.addLatency((display.start-capture.start+display.end-capture.end)/2, display.end-display.start)
 	m.addSwitch(display.start, bitrate)
 	if math.Abs(rate-1) > rateTolerance {
 		m.result.OffRateTime += display.seconds()
@@ -143,8 +145,27 @@ func (m *meter) addFreeze(endTime time.Duration) {
 	m.addStall(span{m.displayEnd, endTime})
 	for now := m.displayEnd; now < endTime; now += step {
 		duration := min(step, endTime-now)
-		m.latencies.add(now+duration/2-m.captureEnd, duration)
+		m.addLatency(now+duration/2-m.captureEnd, duration)
 	}
+}
+
+// addLatency touches the histogram, which is never in the processor's cache, only when the latency changes.
+func (m *meter) addLatency(latency, duration time.Duration) {
+	if latency = latency.Round(10 * time.Millisecond); latency != m.latency {
+		m.flushLatency()
+		m.latency = latency
+	}
+	m.latencyDuration += duration
+}
+
+func (m *meter) flushLatency() {
+	m.latencies.AddWeighted(m.latency.Seconds(), m.latencyDuration.Seconds())
+	m.latencyDuration = 0
+}
+
+func (m *meter) findMedianLatency() (seconds float64) {
+	m.flushLatency()
+	return m.latencies.Quantile(0.5)
 }
 
 func (m *meter) addStall(stall span) {
@@ -218,7 +239,7 @@ func (m *meter) finish(ceiling trace.Ceiling) report.ViewerResult {
 		m.addFreeze(m.session.end)
 		result.StartupTime = (m.startTime - m.session.start).Seconds()
 		result.StallRatioSum = m.stallSeconds / (m.session.end - m.startTime).Seconds()
-		result.Latency = m.latencies.median().Seconds()
+		result.Latency = m.findMedianLatency()
 	} else {
 		m.countStalled(span{m.session.start + joinGrace, m.session.end})
 		result.NeverStartedCount, result.StallRatioSum = 1, 1

@@ -12,7 +12,7 @@ import (
 
 // The session lasts from 10 to 35 s, so the announcements captured from 12 to 32 s count.
 func newTestMeter() *meter {
-	return &meter{group: new(report.Result).Group(report.GroupKey{}), session: newSpan(10, 35), latencies: new(latencyHistogram)}
+	return &meter{group: new(report.Result).Group(report.GroupKey{}), session: newSpan(10, 35), latencies: report.Histogram{}}
 }
 
 func newSpan(startSeconds, endSeconds float64) span {

@@ -90,7 +90,7 @@ func TestLatencyUsesTheTrueCaptureTimeOfReceivedParts(t *testing.T) {
 	interval.Rung = 1
 	v.recordInterval(&interval)
 	require.Equal(t, 1.0, v.meter.result.ReachedTime)
-	require.InDelta(t, 2, v.meter.latencies.median().Seconds(), 0.01)
+	require.InDelta(t, 2, v.meter.findMedianLatency(), 0.01)
 }
 
 func TestPopulationDrawsSetsByWeightAndRejectsUnknownNames(t *testing.T) {
