@@ -77,6 +77,16 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			response.ArrivalTime = response.SendTime.Add(601 * millisecond)
 		}},
+		"late on the wire while the client was not running": {ruleLateAnswer, func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond).WireTime = 601 * millisecond
+			f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(300 * millisecond)})
+		}},
+		"late beyond a client delay that was recorded twice": {ruleLateAnswer, func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
+			for range 2 {
+				f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(640 * millisecond)})
+			}
+		}},
 		"no answer": {ruleLateAnswer, func(f *fixture) { f.addBlockingResponse(0, time.Second) }},
 		"late despite an unrelated client delay": {ruleLateAnswer, func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
@@ -173,6 +183,9 @@ func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 		"client not running at the deadline": func(f *fixture) {
 			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)
 			f.add(getPartTime(12).Add(700*millisecond), history.Event{DelayStart: getPartTime(12).Add(500 * millisecond)})
+		},
+		"timely on the wire": func(f *fixture) {
+			f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond).WireTime = 450 * millisecond
 		},
 		"timely arrival that is read late": func(f *fixture) {
 			response := f.addBlockingResponse(http.StatusServiceUnavailable, 700*millisecond)

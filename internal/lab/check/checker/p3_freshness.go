@@ -90,17 +90,25 @@ func (c *checker) checkLateAnswers(limit history.Time) {
 	}
 }
 
-// sumObserverDelay returns how much of a request's measured time the client itself can have caused: a delay at the
-// moment of sending, or one that lasted until the answer was read. Any other only overlaps the server's wait. The
-// second kind matters with a kernel timestamp too, which belongs to the last packet of a read, however late that is.
+// sumObserverDelay returns how much of a request's measured time the client itself can have caused. The kernel's own
+// measurement decides that exactly. Without it, it is a delay at the moment of sending, and the unbroken delay that
+// lasted until the answer was read. Any other only overlaps the server's wait. The second kind matters with an
+// ArrivalTime too, which belongs to the last packet of a read, however late that is.
 func (c *checker) sumObserverDelay(e *exchange) time.Duration {
-	var total time.Duration
-	for _, delay := range c.deadlines.delays[loopKey{e.source, e.viewer.Loop}] {
-		if delay.start <= e.SendTime || delay.end >= e.EndTime.Add(-readBacklog) {
-			total += delay.overlap(period{e.SendTime, e.arrivalTime()})
+	request := period{e.SendTime, e.arrivalTime()}
+	if e.WireTime != 0 {
+		return request.end.Sub(request.start) - e.WireTime
+	}
+	running := period{e.SendTime, e.EndTime}
+	for _, delay := range slices.Backward(c.deadlines.delays[loopKey{e.source, e.viewer.Loop}]) {
+		if delay.start <= e.SendTime {
+			running.start = max(running.start, delay.end)
+		}
+		if delay.end >= running.end.Add(-readBacklog) {
+			running.end = min(running.end, delay.start)
 		}
 	}
-	return total
+	return request.end.Sub(request.start) - running.overlap(request)
 }
 
 func (c *checker) checkPlaylistFreshness(e *exchange, playlist *m3u8.Playlist) {

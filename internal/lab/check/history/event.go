@@ -71,6 +71,8 @@ type Response struct {
 	// ArrivalTime, unless it is 0, is a time by which the last byte had reached the client's kernel. Unlike EndTime, it
 	// does not depend on when the client ran.
 	ArrivalTime Time `json:"arrival_time,omitempty"`
+	// WireTime, unless it is 0, is the time from the request's last packet to the response's, as the client's kernel saw them.
+	WireTime time.Duration `json:"wire_time,omitempty"`
 	// HasLinkDelay reports that a shaper delayed the real packets, so that the times do not measure the server.
 	HasLinkDelay bool `json:"link_delay,omitempty"`
 	// Status is 0 unless a complete response was received.

@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) {
 		fetcher: newFetcher(config.Recorder, config.UsesHTTP2, config.IsTransient), config: config,
 		random: rand.New(rand.NewPCG(config.Seed, 0)), mediaURLs: make(chan *url.URL, maxQueuedURLCount),
 	}
-	defer c.transport.CloseIdleConnections()
+	defer c.closeConnections()
 	var downloads sync.WaitGroup
 	downloads.Go(func() {
 		for target := range c.mediaURLs {

@@ -27,19 +27,27 @@ var lastViewerID = func() *atomic.Uint64 {
 
 // fetcher makes and records the requests of one viewer.
 type fetcher struct {
-	viewerID  uint64
-	transport *http.Transport
-	recorder  *history.Recorder
+	viewerID uint64
+	// Playlists have connections of their own, on which the kernel's times belong to one request.
+	playlistTransport, mediaTransport *http.Transport
+	recorder                          *history.Recorder
 }
 
 func newFetcher(recorder *history.Recorder, usesHTTP2, isTransient bool) *fetcher {
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(!usesHTTP2)
 	transport.Protocols.SetUnencryptedHTTP2(usesHTTP2)
-	f := &fetcher{viewerID: lastViewerID.Add(1), transport: transport, recorder: recorder}
+	f := &fetcher{viewerID: lastViewerID.Add(1), playlistTransport: transport, mediaTransport: transport.Clone(), recorder: recorder}
 	recorder.Record(history.Event{Viewer: &history.Viewer{ID: f.viewerID, Client: history.ClientMinimal, IsTransient: isTransient}})
 	return f
 }
+
+func (f *fetcher) closeConnections() {
+	f.playlistTransport.CloseIdleConnections()
+	f.mediaTransport.CloseIdleConnections()
+}
+
+func isPlaylist(target *url.URL) bool { return strings.HasSuffix(target.Path, ".m3u8") }
 
 // fetch makes one request and records it, unless it could not be sent.
 func (f *fetcher) fetch(ctx context.Context, target *url.URL, timeout time.Duration) *history.Response {
@@ -76,12 +84,14 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 		}
 		return response
 	}
-	response.Status = status
+	if response.Status = status; isPlaylist(target) {
+		response.WireTime = measureWireTime(conn)
+	}
 	switch directory, name := path.Split(target.Path); {
 	case status != http.StatusOK:
 		response.Text = string(body)
 		response.RetryAfter, response.CacheControl = header.Get("Retry-After"), header.Get("Cache-Control")
-	case strings.HasSuffix(name, ".m3u8"):
+	case isPlaylist(target):
 		response.Text = string(body)
 	case strings.HasSuffix(name, ".mp4"):
 		response.Media = encoder.DescribeInitSection(body, path.Base(directory))
@@ -92,7 +102,11 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 }
 
 func (f *fetcher) readResponse(request *http.Request) (status int, header http.Header, body []byte, err error) {
-	response, err := f.transport.RoundTrip(request)
+	transport := f.mediaTransport
+	if isPlaylist(request.URL) {
+		transport = f.playlistTransport
+	}
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return 0, nil, nil, err
 	}

@@ -25,7 +25,7 @@ type Retrieval struct {
 // NewRetrieval notes the newest names that the media playlist at playlistURL advertises now.
 func NewRetrieval(ctx context.Context, playlistURL *url.URL, recorder *history.Recorder) *Retrieval {
 	retrieval := &Retrieval{fetcher: newFetcher(recorder, false, false), deadline: time.Now().Add(retrievalPeriod)}
-	defer retrieval.fetcher.transport.CloseIdleConnections()
+	defer retrieval.fetcher.closeConnections()
 	playlist, isLoaded := retrieval.fetcher.fetchPlaylist(ctx, playlistURL, requestTimeout)
 	if !isLoaded {
 		return retrieval
@@ -48,7 +48,7 @@ func NewRetrieval(ctx context.Context, playlistURL *url.URL, recorder *history.R
 // Run fetches every name, and retries each until it succeeds or its window is about to end.
 func (r *Retrieval) Run(ctx context.Context) {
 	const attemptTimeout = time.Second
-	defer r.fetcher.transport.CloseIdleConnections()
+	defer r.fetcher.closeConnections()
 	for _, target := range r.urls {
 		for isDone := false; !isDone && ctx.Err() == nil; {
 			response := r.fetcher.sendRequest(ctx, target, attemptTimeout)

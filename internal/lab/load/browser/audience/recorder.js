@@ -52,7 +52,10 @@
     clockContext?.drawImage(video, 0, video.videoHeight / 16, video.videoWidth, 1, 0, 0, bitCount * barWidth, 1);
     const pixels = clockContext?.getImageData(0, 0, bitCount * barWidth, 1).data ?? [];
     let clock = 0;
-    for (let bit = 0; bit < bitCount; bit++) clock |= (pixels[4 * (bit + 0.5) * barWidth] >> 7) << bit;
+    for (let bit = 0; bit < bitCount; bit++) {
+      const [red, green, blue] = pixels.slice(4 * (bit + 0.5) * barWidth);
+      clock |= ((0.3 * red + 0.59 * green + 0.11 * blue) >> 7) << bit; // Only the luma carries the clock.
+    }
     return { clock };
   };
 
