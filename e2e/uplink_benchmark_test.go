@@ -140,7 +140,8 @@ func (h *phoneHost) readVideoStatistic(b *testing.B, name string) (value float64
 func (r uplinkRun) measureListedShare(b *testing.B, startTime time.Time) float64 {
 	listedCount, capturedCount, endTime := 0.0, 30*uplinkDuration.Seconds(), startTime.Add(uplinkDuration)
 	if r.page != nil {
-		capturedCount = float64(r.page.countCaptures(b, startTime, endTime))
+		expression := fmt.Sprintf("phone.captureTimes.filter((time) => time >= %d && time < %d).length", startTime.UnixMilli(), endTime.UnixMilli())
+		require.NoError(b, r.page.Evaluate(b.Context(), expression, &capturedCount))
 	}
 	for _, picture := range decodePictures(b, r.channel.listParts()) {
 		if picture.captureTime.After(startTime) && picture.captureTime.Before(endTime) && picture.listedTime.Sub(picture.captureTime) <= listingDeadline {
@@ -183,20 +184,16 @@ func BenchmarkHostPage(b *testing.B) {
 	accurateCount, _ := slices.BinarySearch(dateErrors, 50*time.Millisecond)
 	fmt.Printf("date error: median %v, most %v, %d of %d pictures within 50 ms\n", dateErrors[len(dateErrors)/2], slices.Max(dateErrors), accurateCount, len(dateErrors))
 
-	faultTime := time.Now()
 	current.reportFault(b, "writer killed", 25, current.findWriter(b).Kill)
-	pictures := slices.DeleteFunc(decodePictures(b, current.listParts()), func(picture listedPicture) bool { return picture.captureTime.Before(faultTime.Add(-time.Second)) })
-	const tolerance = 10 * time.Millisecond
-	fmt.Printf("%d pictures listed of %d captured\n", len(pictures), host.countCaptures(b, pictures[0].captureTime.Add(-tolerance), pictures[len(pictures)-1].captureTime.Add(tolerance)))
+	// Without a camera the transcoder's pipeline empties, so the two counts are of the same pictures.
+	require.NoError(b, host.Evaluate(b.Context(), "phone.connections[0].getSenders()[0].replaceTrack(null)", nil))
+	time.Sleep(3 * time.Second)
+	fmt.Printf("%d pictures listed of %v sent\n", len(decodePictures(b, current.listParts())), host.readVideoStatistic(b, "framesSent"))
+	require.NoError(b, host.Evaluate(b.Context(), "phone.connections[0].getSenders()[0].replaceTrack(preview.srcObject.getVideoTracks()[0])", nil))
+	current.waitForParts(b, 15)
 	current.reportFault(b, "address changed", 25, func() { host.changeNetwork(b, goodLink) })
 	current.reportFault(b, "ingest node killed", 25, current.findIngestNode(b).Kill)
 	paused := current.findIngestNode(b)
 	current.reportFault(b, "ingest node paused", 25, func() { require.NoError(b, paused.Signal(syscall.SIGSTOP)) })
 	paused.Kill()
-}
-
-func (h *phoneHost) countCaptures(b *testing.B, startTime, endTime time.Time) (count int) {
-	expression := fmt.Sprintf("phone.captureTimes.filter((time) => time >= %d && time < %d).length", startTime.UnixMilli(), endTime.UnixMilli())
-	require.NoError(b, h.Evaluate(b.Context(), expression, &count))
-	return count
 }

@@ -129,6 +129,7 @@ export class Publisher extends EventTarget {
     signal.throwIfAborted();
     const refusal = session?.report?.refusal ? new Refusal(session.report.refusal) : undefined;
     if (refusal?.isFinal) throw refusal;
+    this.#error ??= refusal;
     if (isConnected && session?.report?.live) this.#setState("live");
     if (!isConnected && this.#state === "live") {
       this.#setState("reconnecting", refusal);

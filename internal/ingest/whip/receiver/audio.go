@@ -11,8 +11,8 @@ import (
 
 const (
 	opusClockRate = 48000
-	// maxSyncError, 45 ms, is the lead of audio at which viewers start to notice it.
-	maxSyncError = 45 * media.Timescale / 1000
+	// Viewers do not notice an offset under minSyncShift. One over maxSyncShift means that the reports use different clocks.
+	minSyncShift, maxSyncShift = 45 * time.Millisecond, 2 * time.Second
 	// A sender's audio overtakes its video, which waits in the pacer. Video that is maxAudioLead behind has paused.
 	maxAudioLead = media.Timescale / 2
 	// maxQueuedAudioCount holds 10 s of the usual packets. Beyond it the oldest are discarded.
@@ -59,10 +59,11 @@ func (t *audioTrack) getTimeout() time.Duration {
 // synchronize moves the audio to the video's timeline. Until both have a sender report, which takes a browser up to
 // 4 s, the tracks are aligned by the arrival of their first packets.
 func (t *audioTrack) synchronize(video *track) {
-	if t.hasSenderReport() && video.hasSenderReport() {
-		if shift := media.DurationToTicks(t.getSenderOrigin() - video.getSenderOrigin()); max(shift, -shift) > maxSyncError {
-			t.firstDecodeTime += shift
-		}
+	if !t.hasSenderReport() || !video.hasSenderReport() {
+		return
+	}
+	if shift := t.getSenderOrigin() - video.getSenderOrigin(); shift.Abs() > minSyncShift && shift.Abs() < maxSyncShift {
+		t.firstDecodeTime += media.DurationToTicks(shift)
 	}
 }
 

@@ -140,6 +140,15 @@ func TestSenderReportsSynchronizeAudio(t *testing.T) {
 	assert.InDelta(t, picture.trueCaptureTime-audio.trueCaptureTime, media.TicksToDuration(picture.DecodeTime-audio.DecodeTime), float64(time.Millisecond))
 }
 
+func TestAudioContinuesWhileOnlyOneTrackReportsAClockStep(t *testing.T) {
+	s := newSimulation(t, 0)
+	s.runFor(2 * time.Second)
+	s.clockOffset -= time.Minute
+	s.sendReport(&s.video)
+	s.runFor(2 * time.Second)
+	assert.Greater(t, len(s.audioFrames), 190)
+}
+
 func buildVideoPacket(sequenceNumber uint16, timestamp uint32, payload ...byte) []byte {
 	packet := rtp.Packet{Header: rtp.Header{Version: 2, PayloadType: 96, Marker: true, SequenceNumber: sequenceNumber, Timestamp: timestamp}, Payload: payload}
 	_ = packet.SetExtension(videoConfig.TransportSequenceID, binary.BigEndian.AppendUint16(nil, sequenceNumber))

@@ -1,0 +1,37 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/cluster/topology"
+)
+
+type nodesByRole map[topology.Role][]topology.Node
+
+func (n nodesByRole) ListNodes(role topology.Role) []topology.Node { return n[role] }
+
+func TestHostDirectory(t *testing.T) {
+	findReport := func(nodeName string) *status.Report {
+		return map[string]*status.Report{
+			"healthy":  {},
+			"draining": {AudienceTokens: map[string]string{"token": "shop"}},
+			"edge-1":   {Channels: map[string]status.Channel{"shop": {ViewerCount: 3}, "other": {ViewerCount: 100}}},
+			"edge-2":   {Channels: map[string]status.Channel{"shop": {ViewerCount: 4}}},
+		}[nodeName]
+	}
+	directory := HostDirectory{FindIngestReport: findReport, FindEdgeReport: findReport, Directory: nodesByRole{
+		topology.RoleEdge: {{Name: "edge-1"}, {Name: "edge-2"}, {Name: "edge-3"}},
+		topology.RoleIngest: {
+			{Name: "draining", IngestAddress: "a:1935", IsDraining: true}, {Name: "healthy", IngestAddress: "b:1935"}, {Name: "silent", IngestAddress: "c:1935"},
+		},
+	}}
+	for _, channel := range []string{"shop", "other", "third"} {
+		assert.Equal(t, []string{"https://b:1935/whip?channel=" + channel, "https://c:1935/whip?channel=" + channel}, directory.listWHIPURLs(channel, true))
+	}
+	assert.Equal(t, new(7), directory.countViewers("shop", "token"))
+	assert.Nil(t, directory.countViewers("shop", ""))
+	assert.Nil(t, directory.countViewers("other", "token"))
+}
