@@ -62,9 +62,9 @@ func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 			var offenders sync.WaitGroup
 			defer offenders.Wait()
 			for _, node := range []*launcher.Node{edge, router} {
-				offenders.Go(func() { requestRepeatedly(ctx, t, 1, func() string { return node.URL + "/metrics" }) })
+				offenders.Go(func() { requestRepeatedly(ctx, t, 1, http.MethodGet, func() string { return node.URL + "/metrics" }) })
 				offenders.Go(func() {
-					requestRepeatedly(ctx, t, 12, func() string { return fmt.Sprintf("%s/live/u%x/index.m3u8", node.URL, rand.Uint64()) })
+					requestRepeatedly(ctx, t, 12, http.MethodGet, func() string { return fmt.Sprintf("%s/live/u%x/index.m3u8", node.URL, rand.Uint64()) })
 				})
 			}
 			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
@@ -79,7 +79,7 @@ func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 			startHost(t, cluster.Cluster, fmt.Sprint("other-", index))
 		}
 		cluster.requireNoHarm(t, func(ctx context.Context) {
-			requestRepeatedly(ctx, t, 1, func() string { return fmt.Sprintf("%s/live/other-%d/1080p.m3u8", edge.URL, rand.IntN(channelCount)) })
+			requestRepeatedly(ctx, t, 1, http.MethodGet, func() string { return fmt.Sprintf("%s/live/other-%d/1080p.m3u8", edge.URL, rand.IntN(channelCount)) })
 			metrics, err := usage.ScrapeMetrics(t.Context(), http.DefaultClient, edge.URL)
 			require.NoError(t, err)
 			assert.InDelta(t, 9, metrics["vaselka_edge_channels"], 1)
@@ -152,7 +152,7 @@ func requestWithoutWindow(t *testing.T, conn net.Conn, path string, requestCount
 }
 
 // requestRepeatedly keeps 100 requests in progress on each of connectionCount HTTP/2 connections, until ctx ends.
-func requestRepeatedly(ctx context.Context, t *testing.T, connectionCount int, drawURL func() string) {
+func requestRepeatedly(ctx context.Context, t *testing.T, connectionCount int, method string, drawURL func() string) {
 	var clients sync.WaitGroup
 	var responseCount atomic.Int64
 	for range connectionCount {
@@ -162,7 +162,7 @@ func requestRepeatedly(ctx context.Context, t *testing.T, connectionCount int, d
 		for range 100 {
 			clients.Go(func() {
 				for ctx.Err() == nil {
-					request, _ := http.NewRequestWithContext(ctx, http.MethodGet, drawURL(), nil)
+					request, _ := http.NewRequestWithContext(ctx, method, drawURL(), nil)
 					if response, err := transport.RoundTrip(request); err == nil {
 						_, _ = io.Copy(io.Discard, response.Body)
 						response.Body.Close()

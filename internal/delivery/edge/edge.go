@@ -121,11 +121,11 @@ func (e *Edge) Close() {
 }
 
 // calculateReportedCapacity returns the number of viewers that fit without a ceiling, so that routers prefer other
-// edges before any viewer loses bitrate. A starved worker leaves no spare capacity.
+// edges before any viewer loses bitrate. With a starved worker, the edge has too many viewers.
 func (e *Edge) calculateReportedCapacity() int {
 	capacity := e.admission.Status().FullRateCapacity
 	if slices.ContainsFunc(e.shards, func(s *shard) bool { return s.isStarved.Load() }) {
-		return min(capacity, e.admission.ViewerCount())
+		return min(capacity, e.admission.ViewerCount()*3/4)
 	}
 	return capacity
 }

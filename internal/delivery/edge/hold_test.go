@@ -59,10 +59,10 @@ func TestStarvationShortensHoldOfEarlierBlockingRequests(t *testing.T) {
 
 func TestStarvedWorkerReportsNoSpareCapacityAndRecovers(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
-		f.joinViewers(1)
+		f.joinViewers(4)
 		f.stallRepeatedly()
 		require.Equal(t, minBlockingHold, f.budget)
-		require.Equal(t, 1, f.report().ViewerCapacity)
+		require.Equal(t, 3, f.report().ViewerCapacity)
 		f.joinViewers(1)
 
 		f.advance(5 * time.Second)

@@ -109,8 +109,9 @@ func (l *waitList) hold(request *waiter) {
 func (l *waitList) requestRung(viewer *admission.Viewer, rungIndex int, start media.Position, now time.Time) {
 	last := &l.lastRungRequests[rungIndex]
 	age := now.Sub(last.time)
+	// After a lease has expired, the edge fetches about as much media as the new lease brings.
 	if last.start == start && age < refetchInterval ||
-		!viewer.ReserveUpstream(min(age, fanout.RungLeaseDuration), now.Sub(l.shard.edge.startTime)) {
+		!viewer.ReserveUpstream(min(age, 2*fanout.RungLeaseDuration), now.Sub(l.shard.edge.startTime)) {
 		return
 	}
 	select {

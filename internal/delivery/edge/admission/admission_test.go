@@ -131,7 +131,7 @@ func TestCeilingsAverageTheFairBitrate(t *testing.T) {
 
 func TestUpstreamFollowsTheMediaThatAConnectionTakes(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
-		for speed, expectedRungCount := range map[float64]float64{0: 2, 10: 22} {
+		for speed, expectedRungCount := range map[float64]float64{0: 1, 1: 13} {
 			s.join(1, UpdateInterval, PriorityNew, func(player *simulatedPlayer) { player.speed = speed })
 			reservedSeconds := 0
 			for range 1000 * time.Second / UpdateInterval {

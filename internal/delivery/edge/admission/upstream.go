@@ -3,10 +3,10 @@ package admission
 import "time"
 
 const (
-	// A connection may make the edge receive upstreamGain times the media that one viewer plays, and as many times the
-	// media that is sent to it. A player needs two rungs around a switch, and a cache any number.
-	upstreamGain = 2
-	// maxUpstreamDebt lets a player that has just joined step through every rung.
+	// A connection may make the edge receive one rung, and upstreamGain times the duration of the media that is sent to
+	// it. That covers a viewer who keeps swiping to channels that nobody else watches, and a cache of any size.
+	upstreamGain = 12
+	// maxUpstreamDebt lets a player that has just joined try three rungs at once.
 	maxUpstreamDebt = 3 * playerTimeout
 )
 
@@ -15,6 +15,6 @@ func (v *Viewer) ReserveUpstream(duration, now time.Duration) bool {
 	if v.upstreamDebtEnd-now > maxUpstreamDebt {
 		return false
 	}
-	v.upstreamDebtEnd = max(v.upstreamDebtEnd, now) + duration/upstreamGain
+	v.upstreamDebtEnd = max(v.upstreamDebtEnd, now) + duration
 	return true
 }

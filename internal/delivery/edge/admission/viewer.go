@@ -110,7 +110,7 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 		ResponseCount: v.output.ResponseCount - previous.ResponseCount,
 	}
 	duration := time.Duration(8 * float64(added.MediaSize) / v.ladder[v.rungIndex] * float64(time.Second))
-	v.upstreamDebtEnd -= duration
+	v.upstreamDebtEnd -= upstreamGain * min(duration, playerTimeout)
 	if isEdgeLate && v.isPlaying {
 		duration = max(duration, (now-previousTime)*3/4)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"time"
 
 	"vaselka/internal/lab/experiment/affinity"
@@ -20,7 +21,7 @@ type Options struct {
 	Executable string
 	// Directory receives a temporary directory for the clusters and the static files. It should be in memory.
 	Directory string
-	// The first ServerCoreCount cores of the process's affinity mask run the server under test, the next
+	// The last ServerCoreCount cores of the process's affinity mask run the server under test, the preceding
 	// ClusterCoreCount run the encoders and the other nodes, and the rest run the viewers.
 	ServerCoreCount, ClusterCoreCount int
 	// Window is the measured part of a trial.
@@ -48,6 +49,7 @@ func NewTestbed(options Options) (*Testbed, error) {
 	if err != nil {
 		return nil, err
 	}
+	slices.Reverse(cores) // The first cores handle most interrupts.
 	serverEnd, clusterEnd := options.ServerCoreCount, options.ServerCoreCount+options.ClusterCoreCount
 	if serverEnd < 1 || clusterEnd <= serverEnd || clusterEnd >= len(cores) {
 		return nil, fmt.Errorf("%d server cores and %d cluster cores of %d: server, cluster and viewers each need one",
