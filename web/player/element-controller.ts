@@ -46,6 +46,9 @@ interface Correction {
 }
 
 export class ElementController {
+  /** The element has buffered the frame at the playhead. A browser may drop appended frames up to the next keyframe. */
+  hasMedia = false;
+
   #element;
   #getTime;
   /** A time within the frame on the screen. After a replaced segment, that can be the next keyframe, ahead of currentTime. */
@@ -91,6 +94,7 @@ export class ElementController {
     const element = this.#element;
     const { currentTime } = element;
     const range = playhead && findBufferedRange(element, Math.max(playhead.time, currentTime));
+    this.hasMedia = range !== undefined;
     if (this.#correction && !range) this.#correction.kind = "unmeasured";
     this.#finishCorrection();
     if (!range) return;
@@ -99,7 +103,8 @@ export class ElementController {
     const target = Math.min(Math.max(playhead.time + this.#seekCostSeconds, earliest), range.end - minBufferSeconds);
     // This seek cannot wait for more media, because the decoder would meanwhile skip the rest of the segment.
     if (this.#replacedTime !== undefined) return this.#seekTo(Math.max(target, earliest), "unmeasured");
-    const isAcrossHole = currentTime + lagToleranceSeconds < range.start;
+    // An element skips to its first frame by itself, and a seek before that may never end in WebKit.
+    const isAcrossHole = Math.max(currentTime + lagToleranceSeconds, maxStartOffsetSeconds) < range.start;
     if (this.#correction && !isAcrossHole) return;
     // Each underflow doubles the media that Chromium needs before it resumes by itself, and a seek resets that.
     const needsSeek = isAcrossHole || element.readyState < haveFutureData || this.#isSeekCheaper(playhead);

@@ -186,9 +186,11 @@ export class Player extends EventTarget {
     if (error || now > this.#healthyTime + this.#playback.progressTimeoutMs) {
       return this.#restartLater("failed", error?.message || "the browser does not play the media");
     }
-    if (isHostAway && !this.#isReconnecting()) this.#setState("away");
+    const isMoving = now - (this.#progressTime ?? -Infinity) < minStallMs;
+    // For the viewer, an absence lasts until the picture moves again.
+    if ((isHostAway || (this.#state === "away" && !isMoving)) && !this.#isReconnecting()) this.#setState("away");
     else if (this.#progressTime === undefined) this.#setState(this.#idleState);
-    else this.#setState(now - this.#progressTime < minStallMs ? "live" : "buffering");
+    else this.#setState(isMoving ? "live" : "buffering");
     this.#reporter.addSample(this.getStatus());
   };
 

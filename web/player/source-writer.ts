@@ -24,6 +24,7 @@ export class SourceWriter {
       URL.revokeObjectURL(url);
       this.#runOperations();
     });
+    this.#source.addEventListener("sourceclose", () => (this.error = new Error("the browser closed the media source")));
     // Without this, a ManagedMediaSource does not open.
     video.disableRemotePlayback = true;
     video.src = url;
