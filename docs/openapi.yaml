@@ -322,7 +322,10 @@ components:
             has_reordering: { type: boolean }
             lookahead_seconds: { type: number, description: "Video that the encoder holds, if it declares that" }
             uplink_delay_seconds: { type: number, description: Time for which the newest frame was queued }
-            source_delay_seconds: { type: number, description: "From capture to the writer, as the dates assume" }
+            frame_age_seconds: { type: number, description: Time since the newest frame arrived }
+            loss_count: { type: integer, description: Losses of video that the transport has reported }
+            loss_age_seconds: { type: number, description: Time since video last waited for a keyframe after a loss }
+            source_delay_seconds: { type: number, description: "From capture to the writer, for a frame that is not queued" }
             source_delay_measured: { type: boolean }
         writer:
           type: object
@@ -332,6 +335,7 @@ components:
             longest_frame_interval_seconds: { type: number }
             ingest_bitrate: { type: integer, description: bit/s of all rungs }
             commit_delay_seconds: { type: number }
+            source_delay_seconds: { type: number, description: "From capture to the writer, for the newest part" }
             gap_count: { type: integer, description: Gap segments that this writer has committed }
     CreateChannelRequest:
       type: object
@@ -477,7 +481,8 @@ components:
       type: object
       properties:
         id: { type: string, description: The same in every repetition of the event }
-        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.ended, cue.started, cue.updated, cue.ended] }
+        type: { type: string, enum: [broadcast.started, broadcast.away, broadcast.resumed, broadcast.late, broadcast.on_time, broadcast.ended, cue.started, cue.updated, cue.ended] }
+        source_delay_seconds: { type: number, description: "In broadcast.late, the time from capture to the writer" }
         cue: { $ref: "#/components/schemas/Cue" }
         channel: { type: string }
         broadcast_id: { type: string }

@@ -54,7 +54,9 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 		return newHealth(admin.HealthCluster, "the writer %s is not reporting", writerName)
 	}
 	// Slow commits come before the host, because a writer that cannot commit disconnects its encoder.
-	switch writer := tree[index].Writer; {
+	writer := tree[index].Writer
+	health := diagnoseIngest(tree, writer)
+	switch {
 	case writer.CommitDelaySeconds > maxCommitDelaySeconds:
 		return newHealth(admin.HealthCluster, "commits on %s take %.1f s", writerName, writer.CommitDelaySeconds)
 	case evidence.missingRole != "":
@@ -63,6 +65,10 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 		return newHealth(admin.HealthCluster, "the host lost its connection when %s stopped", evidence.stoppedHostNode)
 	case !writer.HasEncoder:
 		return newHealth(admin.HealthHost, "the encoder is not connected")
+	case health.State != admin.HealthOK && writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds && isHostSending(tree, writer):
+		return health // It explains why the writer's frames are irregular.
+	case health.State == admin.HealthHost && writer.FrameAgeSeconds > maxFrameAgeSeconds:
+		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s; before that, %s", writer.FrameAgeSeconds, health.Reason)
 	case writer.FrameAgeSeconds > maxFrameAgeSeconds:
 		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s", writer.FrameAgeSeconds)
 	case writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds:
@@ -71,7 +77,6 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 	if name := findStaleNode(tree); name != "" {
 		return newHealth(admin.HealthCluster, "%s cannot confirm that it has the newest part", name)
 	}
-	health := diagnoseIngest(tree)
 	if problem := describeAudienceProblem(sumAudience(tree)); problem != "" && health.State == admin.HealthOK {
 		return newHealth(admin.HealthNetwork, "parts are committed on time, but %s", problem)
 	}

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"strings"
 
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
+	"vaselka/internal/origin/packager"
 )
 
 // Thresholds of diagnoseIngest.
@@ -16,11 +19,13 @@ const (
 	maxLookaheadSeconds        = 0.2
 	// maxSRTLatencySeconds is what the deadline of 3 s leaves for a retransmission.
 	maxSRTLatencySeconds = 1.5
+	// maxLossAgeSeconds is the time for which a loss is reported.
+	maxLossAgeSeconds = 3
 )
 
 // diagnoseIngest names every finding about a host's stream. The state is that of the first, and stays HealthOK for
 // encoder settings that only add a constant delay.
-func diagnoseIngest(tree []admin.TreeNode) admin.Health {
+func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 	health, reasons := admin.Health{State: admin.HealthOK}, []string{}
 	addFinding := func(isFound bool, state admin.HealthState, format string, arguments ...any) {
 		if isFound {
@@ -36,6 +41,8 @@ func diagnoseIngest(tree []admin.TreeNode) admin.Health {
 		}
 		addFinding(input.UplinkDelaySeconds > maxQueueSeconds, admin.HealthHost,
 			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
+		addFinding(input.LossCount > 0 && input.LossAgeSeconds < maxLossAgeSeconds, admin.HealthHost,
+			"the uplink has lost video, which resumes only at a keyframe")
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
 			"the transcoder on %s is %.1f s behind, and lowers the frame rate", node.Name, input.TranscoderDelaySeconds)
 		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
@@ -50,6 +57,19 @@ func diagnoseIngest(tree []admin.TreeNode) admin.Health {
 		addFinding(input.LookaheadSeconds > maxLookaheadSeconds, admin.HealthOK,
 			"x264 holds %.1f s of video, which its tune zerolatency avoids", input.LookaheadSeconds)
 	}
+	addFinding(health.State == admin.HealthOK && writer.SourceDelaySeconds > media.MaxTimelySourceDelay.Seconds(), admin.HealthHost,
+		"slow uplink or encoder: frames arrive %.1f s after their capture", writer.SourceDelaySeconds)
 	health.Reason = strings.Join(reasons, "; ")
 	return health
+}
+
+// isHostSending reports whether frames still reach the node that ends the host's connection, however slowly.
+func isHostSending(tree []admin.TreeNode, writer *status.Writer) bool {
+	frameAgeSeconds := writer.FrameAgeSeconds
+	for _, node := range tree {
+		if node.Ingest != nil && node.Ingest.FrameAgeSeconds > 0 {
+			frameAgeSeconds = min(frameAgeSeconds, node.Ingest.FrameAgeSeconds)
+		}
+	}
+	return frameAgeSeconds < packager.LossTimeout.Seconds()
 }

@@ -23,6 +23,8 @@ type Outbox struct {
 	BroadcastID string `json:"broadcast_id"`
 	IsLive      bool   `json:"live"`
 	IsHostAway  bool   `json:"host_away,omitempty"`
+	// LateSourceDelay is that of the log state.
+	LateSourceDelay time.Duration `json:"late_source_delay,omitempty"`
 	// CueEventIDs lists the events of that log state's cues.
 	CueEventIDs []string      `json:"cue_event_ids,omitempty"`
 	Pending     []admin.Event `json:"pending,omitempty"`
@@ -55,7 +57,7 @@ func (o Outbox) recordState(entry stateEntry, now time.Time) (result Outbox, dro
 	}
 	endBroadcast := func() {
 		addEvent(admin.Event{Type: admin.EventEnded})
-		o.IsLive, o.IsHostAway, o.CueEventIDs = false, false, nil
+		o.IsLive, o.IsHostAway, o.LateSourceDelay, o.CueEventIDs = false, false, 0, nil
 	}
 	// This includes a broadcast that has ended within the last window, so that a short one is not missed.
 	state := entry.Value
@@ -84,6 +86,13 @@ func (o *Outbox) recordChanges(entry stateEntry, addEvent func(admin.Event)) {
 		event := admin.Event{ID: fmt.Sprint(".", entry.Revision), Type: admin.EventHostReturned}
 		if o.IsHostAway = state.IsHostAway; o.IsHostAway {
 			event.Type = admin.EventHostAway
+		}
+		addEvent(event)
+	}
+	if state.LateSourceDelay != o.LateSourceDelay && !state.IsEnded {
+		event := admin.Event{ID: fmt.Sprint(".", entry.Revision), Type: admin.EventHostOnTime}
+		if o.LateSourceDelay = state.LateSourceDelay; o.LateSourceDelay > 0 {
+			event.Type, event.SourceDelaySeconds = admin.EventHostLate, o.LateSourceDelay.Seconds()
 		}
 		addEvent(event)
 	}

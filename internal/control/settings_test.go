@@ -35,7 +35,7 @@ func TestSettingsPatchChangesOnlyItsValidFields(t *testing.T) {
 
 func TestIngestHealthNamesEveryFinding(t *testing.T) {
 	diagnose := func(input status.Ingest) admin.Health {
-		return diagnoseIngest([]admin.TreeNode{{Name: "ingest-1", Channel: status.Channel{Ingest: &input}}})
+		return diagnoseIngest([]admin.TreeNode{{Name: "ingest-1", Channel: status.Channel{Ingest: &input}}}, &status.Writer{})
 	}
 	assert.Equal(t, admin.Health{State: admin.HealthOK}, diagnose(status.Ingest{KeyframeIntervalSeconds: 2}))
 	assert.Equal(t, admin.HealthHost, diagnose(status.Ingest{KeyframeIntervalSeconds: 8}).State)

@@ -9,6 +9,8 @@ import (
 const (
 	// AssumedSourceDelay is the time from capture to arrival for an encoder that has no plausible clock and declares none.
 	AssumedSourceDelay = 300 * time.Millisecond
+	// MaxTimelySourceDelay leaves one of the 3 s after a deal's capture for packaging, delivery and a viewer's buffer.
+	MaxTimelySourceDelay = 2 * time.Second
 	// An encoder's clock is plausible if it gives a source delay in this range.
 	minPlausibleDelay = -50 * time.Millisecond
 	maxPlausibleDelay = 3 * time.Second

@@ -22,6 +22,7 @@ type health struct {
 	lastCommitDelay       time.Duration
 	oldestUncommittedTime time.Time
 	gapCount              int
+	sourceDelay           time.Duration
 }
 
 type ingestWindow struct {
@@ -59,6 +60,7 @@ func (h *health) recordCommit(header *media.Header, delay time.Duration, oldestU
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.lastCommitDelay, h.oldestUncommittedTime = delay, oldestUncommittedTime
+	h.sourceDelay = header.SourceDelay
 	if header.Kind == media.KindGap {
 		h.gapCount++
 	}
@@ -76,6 +78,7 @@ func (h *health) buildReport(now time.Time) *status.Writer {
 		FrameAgeSeconds:             frameAge.Seconds(),
 		LongestFrameIntervalSeconds: max(h.previous.longestInterval, h.current.longestInterval, frameAge).Seconds(),
 		CommitDelaySeconds:          commitDelay.Seconds(),
+		SourceDelaySeconds:          h.sourceDelay.Seconds(),
 		GapCount:                    h.gapCount,
 	}
 	if duration := h.previous.duration + h.current.duration; duration > 0 && frameAge < healthWindow {

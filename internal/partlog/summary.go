@@ -3,6 +3,7 @@ package partlog
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"vaselka/internal/media"
 )
@@ -14,6 +15,8 @@ type Summary struct {
 	FirstTimeline media.TimelineID `json:"first_timeline,string,omitempty"`
 	// IsHostAway reports that the record is a gap.
 	IsHostAway bool `json:"host_away,omitempty"`
+	// LateSourceDelay is 0 unless the host is late. It is then the source delay when it last doubled.
+	LateSourceDelay time.Duration `json:"late_source_delay,omitempty"`
 	// Cues are the record's. Their expiry causes no write, so some may have left the playlists.
 	Cues []media.Cue `json:"cues,omitempty"`
 	// RecentCueIDs are those of the broadcast's newest cues, oldest first.
@@ -31,7 +34,8 @@ func (s Summary) IncludesCue(cue media.Cue) bool {
 // isBehind reports whether committed, which may be nil, has a change that the summary lacks.
 func (s Summary) isBehind(committed *media.Header) bool {
 	isMissing := func(cue media.Cue) bool { return !s.IncludesCue(cue) }
-	return committed != nil && (s.IsHostAway != (committed.Kind == media.KindGap) || slices.ContainsFunc(committed.Cues, isMissing))
+	return committed != nil && (s.IsHostAway != (committed.Kind == media.KindGap) ||
+		s.LateSourceDelay != s.selectLateSourceDelay(committed) || slices.ContainsFunc(committed.Cues, isMissing))
 }
 
 // advanceTo returns the summary of committed, which may be nil.
@@ -46,7 +50,20 @@ func (s Summary) advanceTo(committed *media.Header) Summary {
 		}
 	}
 	s.IsHostAway, s.Cues = committed.Kind == media.KindGap, committed.Cues
+	s.LateSourceDelay = s.selectLateSourceDelay(committed)
 	return s
+}
+
+// selectLateSourceDelay has hysteresis, because each change is a write to etcd and a webhook.
+func (s Summary) selectLateSourceDelay(committed *media.Header) time.Duration {
+	switch delay := committed.SourceDelay; {
+	case committed.Kind != media.KindPart:
+	case delay > max(media.MaxTimelySourceDelay, 2*s.LateSourceDelay):
+		return delay
+	case delay < media.MaxTimelySourceDelay-2*media.PartTarget:
+		return 0
+	}
+	return s.LateSourceDelay
 }
 
 // inheritSummary returns the summary with which a new timeline of the given channel starts.

@@ -17,7 +17,13 @@ type Ingest struct {
 	UplinkDelaySeconds float64 `json:"uplink_delay_seconds"`
 	// SRTLatencySeconds is the longest time for which the stream waits for a lost packet.
 	SRTLatencySeconds float64 `json:"srt_latency_seconds,omitempty"`
-	// SourceDelaySeconds is the time from capture to the writer, which the channel's dates assume.
+	// FrameAgeSeconds is the time since the newest frame arrived.
+	FrameAgeSeconds float64 `json:"frame_age_seconds"`
+	// LossCount counts the losses of video that the transport has reported. LossAgeSeconds is the time since video last
+	// waited for a keyframe after one.
+	LossCount      int     `json:"loss_count"`
+	LossAgeSeconds float64 `json:"loss_age_seconds,omitempty"`
+	// SourceDelaySeconds is the time from capture to the writer for a frame that is not queued.
 	SourceDelaySeconds    float64 `json:"source_delay_seconds"`
 	IsSourceDelayMeasured bool    `json:"source_delay_measured"`
 }

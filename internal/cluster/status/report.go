@@ -60,6 +60,8 @@ type Writer struct {
 	IngestBitrate int `json:"ingest_bitrate"`
 	// CommitDelaySeconds is the age of the oldest uncommitted record, or the duration of the last commit if greater.
 	CommitDelaySeconds float64 `json:"commit_delay_seconds"`
+	// SourceDelaySeconds is the time from capture to the writer, for the last committed record. It is 0 for a gap.
+	SourceDelaySeconds float64 `json:"source_delay_seconds"`
 	// GapCount is the number of gap segments that this writer has committed.
 	GapCount int `json:"gap_count"`
 }

@@ -179,6 +179,8 @@ type Event struct {
 	Time        time.Time `json:"time"`
 	// Cue is set in the events of a cue.
 	Cue *Cue `json:"cue,omitempty"`
+	// SourceDelaySeconds is set in EventHostLate. It is the time from capture to the writer.
+	SourceDelaySeconds float64 `json:"source_delay_seconds,omitempty"`
 }
 
 // The values of Event.Type.
@@ -187,6 +189,8 @@ const (
 	EventEnded        = "broadcast.ended"
 	EventHostAway     = "broadcast.away"
 	EventHostReturned = "broadcast.resumed"
+	EventHostLate     = "broadcast.late"
+	EventHostOnTime   = "broadcast.on_time"
 	EventCueStarted   = "cue.started"
 	EventCueUpdated   = "cue.updated"
 	EventCueEnded     = "cue.ended"

@@ -1,0 +1,44 @@
+package control
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vaselka/internal/cluster/status"
+	"vaselka/internal/control/admin"
+)
+
+func TestHealthTellsALateHostFromASilentOne(t *testing.T) {
+	for expected, channel := range map[string]status.Channel{
+		"frames arrive 8.2 s late": {
+			Writer: &status.Writer{FrameAgeSeconds: 0.9}, Ingest: &status.Ingest{FrameAgeSeconds: 0.9, UplinkDelaySeconds: 8.2},
+		},
+		"has sent no frame for 5.0 s": {
+			Writer: &status.Writer{FrameAgeSeconds: 5}, Ingest: &status.Ingest{FrameAgeSeconds: 5, UplinkDelaySeconds: 8.2},
+		},
+		"the uplink has lost video":               {Writer: &status.Writer{FrameAgeSeconds: 5}, Ingest: &status.Ingest{FrameAgeSeconds: 0.1, LossCount: 1}},
+		"frames arrive 4.0 s after their capture": {Writer: &status.Writer{SourceDelaySeconds: 4}},
+	} {
+		channel.Writer.HasEncoder, channel.Writer.LongestFrameIntervalSeconds = true, channel.Writer.FrameAgeSeconds
+		health := diagnoseChannel(channelEvidence{state: buildLiveState(1, "origin-1"), tree: []admin.TreeNode{{Name: "origin-1", Channel: channel}}})
+		assert.Equal(t, admin.HealthHost, health.State)
+		assert.Contains(t, health.Reason, expected)
+	}
+}
+
+func TestOutboxSaysHowLateTheHostIs(t *testing.T) {
+	var outbox Outbox
+	state := buildLiveState(1, "origin-1")
+	for index, delay := range []time.Duration{0, 2100 * time.Millisecond, 2100 * time.Millisecond, 5 * time.Second, 0} {
+		state.LateSourceDelay = delay
+		outbox, _ = outbox.recordState(stateEntry{Value: state, Revision: int64(index + 1)}, time.Time{})
+	}
+	var events []string
+	for _, event := range outbox.Pending {
+		events = append(events, fmt.Sprint(event.Type, " ", event.SourceDelaySeconds))
+	}
+	assert.Equal(t, []string{"broadcast.started 0", "broadcast.late 2.1", "broadcast.late 5", "broadcast.on_time 0"}, events)
+}
