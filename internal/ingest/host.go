@@ -92,14 +92,19 @@ func (h *host) readSource() ([]media.Frame, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Adding monotonic time keeps a step of the wall clock out of the dates.
-	now := h.startTime.Add(time.Since(h.startTime))
+	arrivalTime := time.Now()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.meter.addFrames(frames, now)
 	if conn, isRTMP := h.source.(*rtmp.Conn); isRTMP {
 		h.encodesLive = strings.HasPrefix(conn.EncoderName(), "obs-output")
+		if !h.meter.hasPicture {
+			// On an uplink that is slow from the start, only the first byte of the first keyframe meets no queue.
+			arrivalTime = conn.ReadStartTime()
+		}
 	}
+	// Adding monotonic time keeps a step of the wall clock out of the dates.
+	now := h.startTime.Add(arrivalTime.Sub(h.startTime))
+	h.meter.addFrames(frames, now)
 	frames, err = h.normalizer.Add(new(h.source.Format()), frames, h.calculateDeclaredDelay(), now)
 	h.requestReconnectIfLate(now)
 	return frames, err
@@ -146,6 +151,10 @@ func (h *host) buildReport() *status.Ingest {
 	report, sourceDelay := h.report, h.normalizer.SelectSourceDelay(h.calculateDeclaredDelay())
 	report.Protocol, report.HasReordering = h.protocol, h.meter.hasReordering
 	report.KeyframeIntervalSeconds, report.LookaheadSeconds = h.meter.keyframeInterval().Seconds(), h.meter.lookahead().Seconds()
+	report.FrameAgeSeconds = min(time.Since(h.normalizer.ArrivalTime()), time.Since(h.startTime)).Seconds()
+	if count, lossTime := h.normalizer.CountLosses(); count > 0 {
+		report.LossCount, report.LossAgeSeconds = count, time.Since(lossTime).Seconds()
+	}
 	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.normalizer.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
 	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
 	return &report

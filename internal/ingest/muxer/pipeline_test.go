@@ -162,6 +162,9 @@ func (p *pipeline) readStoredFrames() map[string]storedFrame {
 	stored, previous := map[string]storedFrame{}, map[int]storedFrame{}
 	for index, record := range p.records {
 		hasAudio := false
+		if index > 0 && record.DiscontinuityCount != p.records[index-1].DiscontinuityCount {
+			clear(previous)
+		}
 		for rung, part := range record.Parts {
 			if part.Size == 0 {
 				delete(previous, rung)
@@ -177,7 +180,7 @@ func (p *pipeline) readStoredFrames() map[string]storedFrame {
 				} else if hasAudio {
 					continue
 				}
-				if last, isFound := previous[frame.Track]; isFound && last.record.DiscontinuityCount == record.DiscontinuityCount {
+				if last, isFound := previous[frame.Track]; isFound {
 					require.Equal(p.t, last.DecodeTime+int64(last.Duration), frame.DecodeTime, "track %d in %v", frame.Track, record.Position)
 				}
 				// Silence before the encoder's first audio ends within one frame of it.

@@ -1,6 +1,7 @@
 package muxer_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,18 +11,14 @@ import (
 	"vaselka/internal/media"
 )
 
-// checkDates checks every stored picture's date, and that the last part says how late it arrived.
+// checkDates checks every stored picture's date.
 func (p *pipeline) checkDates(messages []message, tolerance int64) map[string]storedFrame {
 	stored := p.readStoredFrames()
-	var newest message
 	for _, m := range messages {
 		if frame, isStored := stored[readIdentity(m.Data)]; isStored && m.isVideo() {
 			require.InDelta(p.t, m.captureTime, frame.captureTime(), float64(tolerance), "date of frame %s", readIdentity(m.Data))
-			newest = m
 		}
 	}
-	sourceDelay := stored[readIdentity(newest.Data)].record.SourceDelay
-	require.InDelta(p.t, newest.arrivalTime-newest.captureTime, media.DurationToTicks(sourceDelay), float64(tolerance))
 	return stored
 }
 
@@ -41,6 +38,8 @@ func TestLateStreamsKeepTheirDatesAndTheirPicture(t *testing.T) {
 			p, err := runPipeline(t, messages)
 			require.NoError(t, err)
 			stored := p.checkDates(messages, 150*millisecond)
+			last := messages[len(messages)-1]
+			require.InDelta(t, last.arrivalTime-last.captureTime, media.DurationToTicks(p.lastRecord().SourceDelay), 150*millisecond)
 			resumptionTime := int64((startSecond + test.stallSeconds + 1.1) * second)
 			for _, m := range messages {
 				if test.stallSeconds == 0 || m.arrivalTime > resumptionTime {
@@ -106,4 +105,13 @@ func TestTransportLossIsMarkedAndNeverHeld(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestEncoderThatDiscardsItsQueueCausesADiscontinuity(t *testing.T) {
+	messages := editMessages(buildMessages(1, 8*second), applyBetween(3.2, 4, removeMessage))
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Contains(t, p.checkDates(messages, millisecond), fmt.Sprint(0, 4*second))
+	require.Zero(t, p.skipPictureCount)
+	require.EqualValues(t, 1, p.lastRecord().DiscontinuityCount)
 }

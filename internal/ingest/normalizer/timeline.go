@@ -99,9 +99,19 @@ func (n *Normalizer) mapVideoTime(track *videoMapping, frame *media.Frame) {
 		}
 		track.shift = line.shift
 	}
+	frame.FollowsLoss = frame.FollowsLoss || frame.IsKeyframe && frame.DecodeTime+track.shift == ownTime && n.hasEncoderSkipped(track, ownTime)
 	track.recordPicture(frame.DecodeTime+track.shift, n.now, n.audio.receivedDuration)
 	track.apply(frame)
 	line.videoTime = max(line.videoTime, frame.DecodeTime)
+}
+
+// hasEncoderSkipped reports whether audio is missing too in a long interval before a picture. That is no still scene: the
+// encoder has discarded its send queue.
+func (n *Normalizer) hasEncoderSkipped(track *videoMapping, mappedTime int64) bool {
+	interval := mappedTime - track.latestTime
+	hadAudio := track.hasStarted && n.audio.hasStarted && abs(n.audio.latestTime-track.latestTime) <= MaxJitter
+	// The audio of the current read has not been counted yet.
+	return hadAudio && interval > maxCatchUpDuration && n.now > track.arrivalTime && n.audio.receivedDuration-track.audioDuration <= MaxJitter
 }
 
 func (m *videoMapping) recordPicture(mappedTime, now, audioDuration int64) {

@@ -29,6 +29,8 @@ type chunkStream struct {
 	timestamp      uint32
 	// body is nil between messages.
 	body []byte
+	// startTime is when the first chunk of the newest message arrived.
+	startTime time.Time
 }
 
 // chunkReader assembles the messages of a chunk stream (RTMP specification section 5.3).
@@ -39,6 +41,8 @@ type chunkReader struct {
 	// incompleteSize is the declared size of the messages that are partly received.
 	incompleteSize    int
 	maxIncompleteSize int
+	// messageStartTime is the startTime of the message that was returned last.
+	messageStartTime time.Time
 	// err is the source's first error. Later reads return zeros.
 	err error
 }
@@ -60,7 +64,7 @@ func (r *chunkReader) readMessage() (*rawmessage.Message, error) {
 				return nil, fmt.Errorf("RTMP message of %d bytes exceeds the limit of %d bytes for incomplete messages",
 					stream.messageSize, r.maxIncompleteSize)
 			}
-			stream.body = make([]byte, 0, stream.messageSize)
+			stream.body, stream.startTime = make([]byte, 0, stream.messageSize), time.Now()
 		}
 		start := len(stream.body)
 		stream.body = stream.body[:start+min(r.chunkSize, stream.messageSize-start)]
@@ -71,6 +75,7 @@ func (r *chunkReader) readMessage() (*rawmessage.Message, error) {
 		}
 		if body := stream.body; len(body) == stream.messageSize {
 			r.resetMessage(stream)
+			r.messageStartTime = stream.startTime
 			return &rawmessage.Message{Type: stream.messageType, Timestamp: time.Duration(stream.timestamp) * time.Millisecond, Body: body}, nil
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
@@ -204,6 +205,9 @@ func (c *Conn) ReadFrames() ([]media.Frame, error) {
 		}
 	}
 }
+
+// ReadStartTime returns when the first byte arrived of the frames that ReadFrames returned last.
+func (c *Conn) ReadStartTime() time.Time { return c.reader.messageStartTime }
 
 // EncoderName returns the name that the client has declared in onMetaData, if any.
 func (c *Conn) EncoderName() string { return c.demuxer.encoderName }

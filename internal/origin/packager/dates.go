@@ -7,7 +7,7 @@ import (
 	"vaselka/internal/media"
 )
 
-// maxDateOverlap bounds how far a segment's date precedes the end of the media before it. HLS allows under a second.
+// maxDateOverlap bounds how far a segment's date precedes the end of the segment that it continues. HLS allows under a second.
 const maxDateOverlap = 900 * time.Millisecond
 
 // frameDates holds what a session knows about the dates of its frames.
@@ -54,15 +54,15 @@ func (s *session) dateFrame(frame *media.Frame, writeTime time.Time) {
 	s.dateOffset = s.clock.ConvertToDate(writeTime).Sub(writeTime)
 }
 
-// selectSegmentDate returns the date of the segment that starts with frame. It precedes the dates of gaps if the host
-// was late rather than absent, which is unambiguous because gaps have no media.
+// selectSegmentDate returns the date of the segment that starts with frame. Behind a discontinuity it precedes the dates of
+// gaps if the host was late rather than absent, which is unambiguous because gaps have no media.
 func (p *Packager) selectSegmentDate(frame *media.Frame) time.Time {
 	date := frame.CaptureTime.Round(time.Microsecond).UTC()
-	if p.last == nil {
+	if p.session.isAtAnchor {
 		return date
 	}
 	_, endDate := p.end()
-	return selectLaterTime(date, endDate.Add(-time.Duration(p.gapCount)*gapDuration-maxDateOverlap))
+	return selectLaterTime(date, endDate.Add(-maxDateOverlap))
 }
 
 func selectLaterTime(a, b time.Time) time.Time {
