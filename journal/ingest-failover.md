@@ -108,3 +108,17 @@ Partitions miss their 800 ms with both designs, and more often with the new one;
 `host.yaml` lost the same frames with both, and the slow origin's channel was down for 3.9 s, against a target of 3 s. A new
 connection needs four one-way delays and then a keyframe, so only keeping the old one would help. Comparisons at a run queue
 of over 100 were all invalid, and the shaped ingest links of the table above were not run again.
+
+## Short connections are not an overload
+
+That backoff ended only after a connection had lasted 4 s. Three origins that restarted in quick succession therefore looked
+like an overload, which also cuts the replay from 4 s to 1.5 s. The first answer was a sleep in the upgrade test and a wait in
+the procedure (6719253, 9748af5), which only hid it.
+
+An acknowledgement now ends the backoff, because it proves that the whole path works. A connection counts towards overload only
+if it committed nothing, or timed out within 5 s. The upgrade test passes without its sleep.
+
+RFC 6298 alone had also let one pause of 300 ms raise the timeout to 331 ms, and its test was loosened to allow 450 ms. The
+estimate is now capped at twice the second longest of the last five samples. One stall of any length changes nothing, and the
+test demands exactly 300 ms again. Recurring silences raise the timeout within the same number of false timeouts as that test
+allowed before.

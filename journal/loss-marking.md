@@ -8,6 +8,8 @@ a takeover, and it cannot trust the encoder's clock or its own wall clock.
 
 ## Decisions
 
+The last two decisions, about the anchor and about dates, were [replaced](capture-time.md) after bfba07e.
+
 **Gaps start 1.5 s after the last part.** With 1 s, the 1 s stall would lose a whole keyframe interval although a viewer's
 buffer covers it. HLS requires a new segment within 1.5 target durations, so later is not allowed.
 

@@ -29,6 +29,9 @@ that continues, or a recent interval as long. The first pause of over 1.3 s in a
 
 ## Old frames
 
+This design was in bfba07e. [Capture time](capture-time.md) explains why it was wrong, and how the stage was split into a
+normalizer and a muxer.
+
 A frame's live time is its timestamp plus the least recent difference between arrival and timestamp. That clock belongs to
 the host's connection, so a new writer does not mistake a backlog for live video. Lateness that neither drains nor grows
 means that the encoder's clock paused. A delay that grows by under about 15% of real time is absorbed as drift.

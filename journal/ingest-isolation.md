@@ -1,0 +1,30 @@
+# An ingest node that is cut off
+
+## Problem
+
+An ingest node that could reach its hosts but not the cluster kept those hosts, and answered `/healthz` with 200. Their shows
+were down for as long as the partition lasted. Disconnecting is the only way to move an RTMP or SRT host, but ffmpeg never
+reconnects, so a disconnection that cannot help ends a show for nothing. From the node, a partition and an outage of all
+origins look the same.
+
+## Options
+
+Only the last was built. The others were rejected by the cases that they get wrong.
+
+| Evidence of isolation | What it gets wrong |
+|---|---|
+| No writer has accepted the host for some seconds | It ends shows during an outage of all origins or a slow takeover. A node without hosts never fails its health check. |
+| etcd does not answer | Shows must survive an outage of etcd. |
+| Neither etcd nor any origin answers | It misses a node that is cut off from the origins only. |
+| The silent origins are still registered | A dead origin stays registered for 6 s, and the target is 5 s. |
+| **No origin answers, and etcd does not show that their leases have stopped being renewed** | Chosen. A lease is renewed each second, so its remaining time shows a dead origin after 2 s. |
+
+Acknowledgements count as answers, so a busy node sends no probe. An idle one makes up to three TLS handshakes a second. The
+monitor counts rounds instead of reading a clock, so a pause of the ingest process cannot look like a partition.
+
+## What stays ambiguous
+
+If etcd and all origins are silent together, nothing tells a partition from a frozen cluster, and the node releases its hosts.
+If the origins' machines refuse the connection, their processes are probably restarting. A firewall can refuse too, so that
+only postpones the decision, by 30 to 90 s. An election in etcd renews every lease, so an election during an outage of all
+origins can release hosts too.
