@@ -31,8 +31,8 @@ func TestInspectFrame(t *testing.T) {
 }
 
 func TestVP8SizeExcludesTheScalingBits(t *testing.T) {
-	width, height, _ := bitstream.ParsePictureSize(media.VideoVP8, []byte(vp8Keyframe))
-	require.Equal(t, []int{640, 360}, []int{width, height})
+	format, _ := bitstream.ParsePictureFormat(media.VideoVP8, []byte(vp8Keyframe))
+	require.Equal(t, []int{640, 360}, []int{format.Width, format.Height})
 }
 
 func FuzzInspectFrame(f *testing.F) {
@@ -43,8 +43,8 @@ func FuzzInspectFrame(f *testing.F) {
 		for _, codec := range []media.VideoCodec{media.VideoH264, media.VideoH265, media.VideoVP8} {
 			content := bitstream.InspectFrame(codec, data)
 			require.True(t, content.HasSlice || !content.StartsPicture)
-			width, _, isFound := bitstream.ParsePictureSize(codec, data)
-			require.True(t, isFound || width == 0)
+			format, isFound := bitstream.ParsePictureFormat(codec, data)
+			require.True(t, isFound || format.Width == 0)
 		}
 	})
 }
