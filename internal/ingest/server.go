@@ -3,6 +3,7 @@ package ingest
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/ingest/whip"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/origin/packager"
 	"vaselka/internal/transport/wire"
 )
 
@@ -38,7 +40,7 @@ type Config struct {
 	TLSConfig *tls.Config
 	// IsTLSRequired refuses cleartext connections.
 	IsTLSRequired bool
-	// MaxChannelBitrate limits what the connections of one channel send, in bit/s.
+	// MaxChannelBitrate limits what the connections of one channel send, in bit/s. Its default is that of origins.
 	MaxChannelBitrate int
 	PeerTLSConfig     *tls.Config
 	Logger            *slog.Logger
@@ -73,7 +75,7 @@ func NewServer(config Config) *Server {
 		config.TLSConfig = config.TLSConfig.Clone()
 		config.TLSConfig.NextProtos = nil // A certificate shared with an HTTP server must not offer HTTP/2 here.
 	}
-	s := &Server{Config: config, sockets: socketBudget{logger: config.Logger, maxBitrate: config.MaxChannelBitrate}}
+	s := &Server{Config: config, sockets: socketBudget{logger: config.Logger, maxBitrate: cmp.Or(config.MaxChannelBitrate, packager.DefaultMaxBitrate)}}
 	s.drainContext, s.startDrain = context.WithCancel(context.Background())
 	return s
 }
