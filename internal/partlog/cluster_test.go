@@ -42,9 +42,10 @@ type testNode struct {
 	cluster *largeCluster
 	isDown  bool
 	// isUnconfirmed withholds etcd's confirmations from the node.
-	isUnconfirmed bool
-	hasStalled    bool
-	isWatching    map[string]bool
+	isUnconfirmed    bool
+	hasStalled       bool
+	wasAboveCapacity bool
+	isWatching       map[string]bool
 }
 
 // startLargeCluster gives each origin channelsPerOrigin channels to write.
@@ -110,6 +111,7 @@ func (c *largeCluster) runFor(duration time.Duration) {
 					n.ConfirmStates(c.now - TickInterval)
 					n.ConfirmBroadcasts(c.now - TickInterval)
 				}
+				n.wasAboveCapacity = n.wasAboveCapacity || n.load.StoreCount > c.capacity
 				n.Tick()
 			})
 		}
@@ -149,6 +151,7 @@ func (n *testNode) SwapState(swap StateSwap, done func(State, int64, error)) {
 func (n *testNode) applySwap(name string, expectedRevision int64, next State, done func(State, int64, error)) {
 	c := n.cluster
 	if c.revisions[name] == expectedRevision {
+		c.checkZones(c.states[name], next)
 		c.writeCount++
 		c.states[name], c.revisions[name] = next, expectedRevision+1
 		for index := range c.origins {
@@ -156,6 +159,24 @@ func (n *testNode) applySwap(name string, expectedRevision int64, next State, do
 		}
 	}
 	n.schedule(0, func() { done(c.states[name], c.revisions[name], nil) })
+}
+
+// checkZones lets a channel leave a zone only if its store there has stopped, or is above its capacity.
+func (c *largeCluster) checkZones(previous, next State) {
+	isAboveCapacity := func(member Member) bool { return c.nodes[member.Name].wasAboveCapacity }
+	if next.HasWriter() && !slices.ContainsFunc(previous.Members, isAboveCapacity) {
+		require.GreaterOrEqual(c.t, c.countZones(next), c.countZones(previous), "at %v, %v follow %v", c.now, next.Members, previous.Members)
+	}
+}
+
+func (c *largeCluster) countZones(state State) int {
+	zones := map[string]bool{}
+	for _, member := range state.Members {
+		if n := c.nodes[member.Name]; !n.isDown && n.self == member {
+			zones[n.config.Self.Zone] = true
+		}
+	}
+	return len(zones)
 }
 
 func (n *testNode) notifyOfWrite(name string) {

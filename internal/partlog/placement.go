@@ -127,11 +127,12 @@ func (c *channel) drawOptionalChange(members []Member) bool {
 			removed = p
 		}
 	}
+	addsZone := n.countZones(members) > n.countZones(c.state.Members)
 	var neededCount int
 	switch {
 	case added == nil && removed != nil:
 		neededCount = removed.load.StoreCount - removed.capacity
-	case added != nil && removed != nil && removed.load.StoreCount > added.load.StoreCount:
+	case added != nil && removed != nil && !addsZone && removed.load.StoreCount > added.load.StoreCount:
 		neededCount = min(added.countFreeSlots(), removed.load.StoreCount-added.load.StoreCount)
 	case added != nil:
 		neededCount = added.countFreeSlots()
@@ -151,6 +152,17 @@ func (n *Node) selectRequiredStore(members []Member) string {
 		return ""
 	}
 	return remote[0].Name
+}
+
+// countZones returns the number of zones of a generation that this node writes.
+func (n *Node) countZones(members []Member) int {
+	zones := map[string]bool{n.config.Self.Zone: true}
+	for _, member := range members {
+		if p := n.peersByName[member.Name]; p != nil {
+			zones[p.Zone] = true
+		}
+	}
+	return len(zones)
 }
 
 func countInZone(nodes []topology.Node, zone string) int {

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -155,4 +156,21 @@ func TestWriterThatIsCutOffLetsItsEncoderGo(t *testing.T) {
 	}
 	c.runFor(suspicionTimeout + TickInterval)
 	require.True(t, c.node(7).hasStalled)
+}
+
+// Each write is checked for the channel's zones.
+func TestStoresReturnToAZoneWithoutLeavingAnother(t *testing.T) {
+	t.Parallel()
+	for _, originCount := range []int{4, 6, 9} {
+		c := startLargeCluster(t, originCount, 4)
+		for index := range 3 {
+			c.stopZone(fmt.Sprint("zone-", index%3))
+			c.runFor(8 * time.Second)
+			c.startStoppedNodes()
+			c.runFor(5 * time.Second)
+		}
+		for name, state := range c.states {
+			require.Equal(t, 3, c.countZones(state), name)
+		}
+	}
 }
