@@ -14,7 +14,7 @@ const (
 	priorityOptional priority = 160
 
 	tokensPerSecond = 10
-	// massFailureTokenCount is what remains when a zone leaves or returns. Repairs resume 4 s later, and the rest after 10 s.
+	// massFailureTokenCount is what remains when a zone leaves. Repairs resume 4 s later, and the rest after 10 s.
 	massFailureTokenCount = 60
 	// slowSwapTokenCount is what remains after a slow write to etcd, for which an optional change would stop its channel.
 	slowSwapTokenCount = 140

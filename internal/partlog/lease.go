@@ -130,17 +130,26 @@ func (t *takeover) isLeaseExpired() bool {
 		t.revokedAt != 0 && now-max(t.firstReportAt, t.revokedAt) >= calculateFenceDelay(arbitratedLeaseDuration)
 }
 
-// selectArbiters returns responsive peers that are not members, spread over the zones. Two members need none, because
-// each of them alone can stop the writer.
-func (n *Node) selectArbiters(members []Member) (names []string) {
+// selectArbiters returns the arbiters of the generation that follows previous. Two members need none, because each of
+// them alone can stop the writer. If all other origins are down, it names some, which serve as soon as they return.
+func (n *Node) selectArbiters(members []Member, previous State) []string {
 	if len(members) < storeCount {
 		return nil
 	}
+	names := n.listArbiterCandidates(members)
+	if len(names) == 0 {
+		isMember := func(name string) bool { return State{Members: members}.findMember(name) >= 0 }
+		names = slices.DeleteFunc(slices.Concat(previous.ListStoreNames(), previous.Arbiters), isMember)
+	}
+	return names[:min(len(names), maxArbiterCount)]
+}
+
+// listArbiterCandidates returns the responsive peers that are not members, in alternating zones.
+func (n *Node) listArbiterCandidates(members []Member) (names []string) {
 	eligible := slices.DeleteFunc(slices.Clone(n.peers), func(p *peer) bool {
 		return !n.isResponsive(p) || slices.ContainsFunc(members, p.member().isSameProcess)
 	})
-	eligible = topology.InterleaveZones(eligible, func(p *peer) string { return p.Zone })
-	for _, p := range eligible[:min(len(eligible), maxArbiterCount)] {
+	for _, p := range topology.InterleaveZones(eligible, func(p *peer) string { return p.Zone }) {
 		names = append(names, p.Name)
 	}
 	return names
@@ -154,5 +163,5 @@ func (n *Node) needsNewArbiters(state State) bool {
 			knownCount++
 		}
 	}
-	return knownCount < calculateRevocationQuorum(len(state.Arbiters)) && len(n.selectArbiters(state.Members)) > 0
+	return knownCount < calculateRevocationQuorum(len(state.Arbiters)) && len(state.Members) == storeCount && len(n.listArbiterCandidates(state.Members)) > 0
 }

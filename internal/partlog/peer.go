@@ -28,6 +28,8 @@ type peer struct {
 	// isDisconnected is set from a connection failure until the next pong.
 	isDisconnected bool
 	answeredAt     time.Duration
+	// returnedAt is when the process registered, if a zone was missing then.
+	returnedAt time.Duration
 	// unansweredSince is the time of the first ping since the last pong, or 0.
 	unansweredSince time.Duration
 	roundTrip       time.Duration
@@ -60,8 +62,7 @@ func (n *Node) SetOrigins(origins []topology.Node) {
 			p = new(peer)
 			n.peersByName[origin.Name] = p
 			if n.isZoneMissing() {
-				// The zone's etcd members must rejoin, and its other nodes start, before it receives stores.
-				n.budget.limitTokens(massFailureTokenCount, n.readClock())
+				p.returnedAt = n.readClock()
 			}
 		}
 		p.Node, p.isRegistered = origin, true

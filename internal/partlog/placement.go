@@ -52,7 +52,9 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	members, chosen := []Member{c.node.self}, []topology.Node{c.node.config.Self}
 	for len(members) < storeCount {
 		candidates = slices.DeleteFunc(candidates, func(option candidate) bool {
-			isAvoided := c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
+			// A returning zone's etcd members must rejoin, and its other nodes start, before it receives stores.
+			isReturning := c.node.readClock()-option.returnedAt < holdDownPeriod
+			isAvoided := isReturning || c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
 			isUnfitAsThird := option.excessCount > 0 || option.health != HealthGood || isAvoided
 			if c.state.findMember(option.Name) >= 0 { // A member whose disk is no slower than this node's stays.
 				isUnfitAsThird = option.excessCount > 0 || option.health > min(c.node.health(), HealthDegraded) || assess(option.member()) != HealthGood

@@ -248,7 +248,7 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 		timeline := media.TimelineID(t.node.config.Random.Uint64())
 		closed = closed.startTimeline(channelID, timeline, t.node.environment.WallTime())
 	}
-	c.propose(closed.openGeneration(members, t.node.selectRequiredStore(members), t.node.selectArbiters(members)))
+	c.propose(closed.openGeneration(members, t.node.selectRequiredStore(members), t.node.selectArbiters(members, closed)))
 }
 
 // endStep records the first time that a step was complete.

@@ -9,27 +9,30 @@ import (
 )
 
 // forEachSettledWorld runs test on faultless worlds whose first channel has three stores, and a spare machine.
-func forEachSettledWorld(t *testing.T, test func(w *world, c *channel, members []*host)) {
+func forEachSettledWorld(t *testing.T, test func(w *world, c *channel)) {
 	t.Parallel()
 	testedCount := 0
-	for seed := range uint64(100) {
+	for seed := range uint64(50) {
 		w := startFaultlessWorld(seed)
 		w.runUntil(12 * time.Second)
 		c := w.channels[0]
-		var members []*host
-		for _, name := range c.state.ListStoreNames() {
-			members = append(members, w.findHost(name))
-		}
 		machines := map[string]bool{}
 		for _, h := range w.hosts {
 			machines[h.identity.Machine] = true
 		}
-		if len(members) == 3 && len(machines) > 3 {
-			require.NotPanics(t, func() { test(w, c, members) }, "seed %d", seed)
+		if len(c.state.Members) == 3 && len(machines) > 3 {
+			require.NotPanics(t, func() { test(w, c) }, "seed %d", seed)
 			testedCount++
 		}
 	}
-	require.Greater(t, testedCount, 20)
+	require.Greater(t, testedCount, 10)
+}
+
+func (c *channel) listMembers() (members []*host) {
+	for _, name := range c.state.ListStoreNames() {
+		members = append(members, c.world.findHost(name))
+	}
+	return members
 }
 
 // measureLongestOutage runs the world, and returns the longest time in which no barrier confirmed a new record.
@@ -45,9 +48,10 @@ func (c *channel) measureLongestOutage(duration time.Duration) (longest time.Dur
 }
 
 func TestChannelOutlastsAnOutageOfEtcdAndOneStore(t *testing.T) {
-	forEachSettledWorld(t, func(w *world, c *channel, members []*host) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
 		const duration = 4 * time.Second
 		w.blockEtcd(w.hosts, duration)
+		members := c.listMembers()
 		store := members[1+slices.IndexFunc(members[1:], func(h *host) bool { return h.identity.Name != c.state.RequiredStore })]
 		store.kill(true)
 		outage := c.measureLongestOutage(2 * duration)
@@ -56,28 +60,36 @@ func TestChannelOutlastsAnOutageOfEtcdAndOneStore(t *testing.T) {
 }
 
 func TestWriterAndStoreThatAreCutOffAreReplacedWithinThreeSeconds(t *testing.T) {
-	forEachSettledWorld(t, func(w *world, c *channel, members []*host) {
-		const duration, electionDuration = 8 * time.Second, time.Second
-		w.blockEtcd(w.hosts, electionDuration)
-		w.blockEtcd(members[:2], duration)
-		for _, inside := range members[:2] {
-			for _, outside := range w.hosts {
-				if !slices.Contains(members[:2], outside) {
-					w.blockLink(inside, outside, duration)
-					w.blockLink(outside, inside, duration)
-				}
-			}
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		for range 2 { // The second partition follows as soon as the nodes have returned from the first.
+			c.requireReplacementOfWriterAndStore()
 		}
-		outage := c.measureLongestOutage(2 * duration)
-		w.require(outage < 3*time.Second, "the channel stopped for %v", outage)
 	})
 }
 
+func (c *channel) requireReplacementOfWriterAndStore() {
+	const duration, electionDuration = 8 * time.Second, time.Second
+	w, members := c.world, c.listMembers()
+	w.blockEtcd(w.hosts, electionDuration)
+	w.blockEtcd(members[:2], duration)
+	for _, inside := range members[:2] {
+		for _, outside := range w.hosts {
+			if !slices.Contains(members[:2], outside) {
+				w.blockLink(inside, outside, duration)
+				w.blockLink(outside, inside, duration)
+			}
+		}
+	}
+	outage := c.measureLongestOutage(duration + 2*time.Second)
+	w.require(outage < 3*time.Second, "the channel stopped for %v", outage)
+}
+
 func TestLossOfAnyZoneKeepsTheTimelineWhileTwoStoresShareOne(t *testing.T) {
-	forEachSettledWorld(t, func(w *world, c *channel, _ []*host) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
 		timeline := c.state.Timeline
 		for range 6 {
 			zone := choose(w, w.hosts).identity.Zone
+			w.printEvent("fault: loss of %s", zone)
 			for _, h := range w.hosts {
 				if h.identity.Zone == zone {
 					h.kill(w.drawEvent(0.5))

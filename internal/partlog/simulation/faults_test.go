@@ -55,6 +55,7 @@ var allFaultKinds = []faultKind{
 	}},
 	{"hidden writer", (*world).hideWriter},
 	{"split generation", (*world).splitGeneration},
+	{"lagging store", (*world).failBesideLaggingStore},
 	{"full disk", func(w *world, target *host, duration time.Duration) {
 		setFor(w, &target.fileSystem.IsFull, true, duration)
 	}},
@@ -193,6 +194,17 @@ func (w *world) splitGeneration(_ *host, duration time.Duration) {
 		w.blockLink(outside, h, duration)
 	}
 	c.acquire(outside, 0, false)
+}
+
+// failBesideLaggingStore makes a writer replace the store that has its newest records, and then kills the writer.
+func (w *world) failBesideLaggingStore(_ *host, duration time.Duration) {
+	members := choose(w, w.channels).listMembers()
+	if len(members) < 3 {
+		return
+	}
+	setFor(w, &members[1].syncDelay, w.drawDuration(200*time.Millisecond, time.Second), duration)
+	w.schedule(duration/4, func() { setFor(w, &members[2].fileSystem.IsFull, true, duration/2) })
+	w.schedule(duration/2, func() { w.restartAfter(members[0], duration/2, false) })
 }
 
 func (w *world) blockLink(from, to *host, duration time.Duration) {
