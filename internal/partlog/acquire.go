@@ -15,7 +15,7 @@ var ErrUnavailable = errors.New("the channel log is unavailable")
 // would wait too, and its takeover would compete.
 var ErrPending = fmt.Errorf("%w: etcd is slow", ErrUnavailable)
 
-// ErrAtCapacity is wrapped by the error of an Acquire for a new broadcast that no known origin has room for.
+// ErrAtCapacity is wrapped by the error of an Acquire for a new broadcast that no known origin has capacity for.
 var ErrAtCapacity = errors.New("the cluster is at capacity")
 
 // ErrEnded is the result of an Acquire that continues a broadcast, once etcd has confirmed that there is none.
@@ -170,7 +170,7 @@ func (n *Node) checkAdmission() error {
 			writerCount++
 		}
 	}
-	hasRoom := func(p *peer) bool {
+	hasCapacity := func(p *peer) bool {
 		return n.isResponsive(p) && p.health <= HealthDegraded && p.load.WriterCount*copyCount < p.capacity
 	}
 	switch {
@@ -178,7 +178,7 @@ func (n *Node) checkAdmission() error {
 		return nil
 	case writerCount*copyCount < n.config.Capacity && !n.congestion.slowCommits.hasLasted(progressTimeout, n.readClock()):
 		return nil
-	case slices.ContainsFunc(n.peers, hasRoom) || writerCount*copyCount < n.config.Capacity:
+	case slices.ContainsFunc(n.peers, hasCapacity) || writerCount*copyCount < n.config.Capacity:
 		return fmt.Errorf("%w: origin %q is full or overloaded with %d broadcasts", ErrUnavailable, n.self.Name, writerCount)
 	}
 	return fmt.Errorf("%w: origin %q writes %d broadcasts, half of its --store-capacity, and its peers are full too",

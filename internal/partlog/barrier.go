@@ -18,7 +18,7 @@ type barrierState struct {
 	barriers    []barrier
 	// barrierAt is the arrival of the last barrier.
 	barrierAt time.Duration
-	referrals symptom
+	referrals recurringCondition
 	// While barriers arrive, referrals that begin before referralsIgnoredUntil are a fault of the child: they have
 	// outlasted a change of writer, or keep recurring.
 	referralsIgnoredUntil time.Duration

@@ -30,7 +30,7 @@ type congestion struct {
 	// overloadedAt is when a spare last fell too far behind. The node then adds no third store for a while.
 	overloadedAt time.Duration
 	// slowCommits lasts while no commit is timely.
-	slowCommits symptom
+	slowCommits recurringCondition
 }
 
 func (c *congestion) recordProgress(nodeName string, now time.Duration) { c.progressAt[nodeName] = now }

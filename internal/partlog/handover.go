@@ -6,32 +6,32 @@ import (
 	"vaselka/internal/media"
 )
 
-// symptom is a condition that counts only while it keeps recurring.
-type symptom struct {
+// recurringCondition is a condition that counts only while it keeps recurring.
+type recurringCondition struct {
 	firstAt, lastAt time.Duration
 }
 
-func (s *symptom) record(now time.Duration) {
+func (s *recurringCondition) record(now time.Duration) {
 	if now-s.lastAt > barrierTimeout {
 		s.firstAt = now
 	}
 	s.lastAt = now
 }
 
-func (s *symptom) hasLasted(duration, now time.Duration) bool {
+func (s *recurringCondition) hasLasted(duration, now time.Duration) bool {
 	return now-s.lastAt <= barrierTimeout && s.lastAt-s.firstAt >= duration
 }
 
-// writerFitness is a node's evidence that it makes a poor writer, although it can commit. A writer acts on it only if a
+// writerEligibility is a node's evidence that it makes a poor writer, although it can commit. A writer acts on it only if a
 // member has no such evidence, so a fault that all nodes share moves nothing.
-type writerFitness struct {
+type writerEligibility struct {
 	// isolation is the loss of etcd, which hides revocations, or slow round trips to most peers.
-	isolation symptom
+	isolation recurringCondition
 	// unreachableAt is the last time that a fan-out child kept looking elsewhere for one of the node's channels.
 	unreachableAt time.Duration
 }
 
-func (n *Node) isFitWriter() bool {
+func (n *Node) isEligibleWriter() bool {
 	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt) > holdDownPeriod
 }
 
@@ -68,7 +68,7 @@ func (w *Writer) findSuccessor() *follower {
 	case w.followers[0].isLost, isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood })
 	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil, n.isolation.hasLasted(failureTimeout, now):
-		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isFitWriter })
+		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })
 	}
 	return nil
 }
@@ -81,11 +81,11 @@ func (w *Writer) findIdleSuccessor() *follower {
 		return nil
 	}
 	return w.selectFollower(func(p *peer) bool {
-		return p.health == HealthGood && p.isFitWriter && n.load.WriterCount > 2*p.load.WriterCount+16
+		return p.health == HealthGood && p.isEligibleWriter && n.load.WriterCount > 2*p.load.WriterCount+16
 	})
 }
 
-// selectFollower returns the eligible member with the fewest writers, or nil. A fit writer comes before any other.
+// selectFollower returns the eligible member with the fewest writers, or nil. An eligible writer comes before any other.
 func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower) {
 	var best *peer
 	for _, f := range w.followers[1:] {
@@ -93,7 +93,7 @@ func (w *Writer) selectFollower(isEligible func(*peer) bool) (selected *follower
 		if p == nil || !p.isRegistered || w.assessMember(f.Member) != HealthGood || !isEligible(p) {
 			continue
 		}
-		if best == nil || p.isFitWriter && !best.isFitWriter || p.isFitWriter == best.isFitWriter && p.load.WriterCount < best.load.WriterCount {
+		if best == nil || p.isEligibleWriter && !best.isEligibleWriter || p.isEligibleWriter == best.isEligibleWriter && p.load.WriterCount < best.load.WriterCount {
 			selected, best = f, p
 		}
 	}

@@ -23,8 +23,8 @@ func (w *Writer) assessMember(member Member) Health {
 // maintainWriters makes the urgent changes that the budget allows, and at most one other.
 func (n *Node) maintainWriters() {
 	now := n.readClock()
-	isTurnDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh() && !n.isolation.hasLasted(0, now)
-	if isTurnDue {
+	isMaintenanceDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh() && !n.isolation.hasLasted(0, now)
+	if isMaintenanceDue {
 		n.maintainedAt = now
 	}
 	start, channelCount := n.maintenanceIndex, len(n.activeChannels)
@@ -35,13 +35,13 @@ func (n *Node) maintainWriters() {
 			continue
 		}
 		level, isDue := w.selectPriority()
-		if !isDue || level != priorityUrgent && !isTurnDue || !n.budget.allows(level, now) || !w.changeMembers(level) {
+		if !isDue || level != priorityUrgent && !isMaintenanceDue || !n.budget.allows(level, now) || !w.changeMembers(level) {
 			continue
 		}
 		w.changedAt = now
 		n.budget.spend(level, len(n.origins), now)
 		if level != priorityUrgent {
-			isTurnDue, n.maintenanceIndex = false, index
+			isMaintenanceDue, n.maintenanceIndex = false, index
 		}
 	}
 }

@@ -54,7 +54,7 @@ type Node struct {
 	disk       diskHealth
 	isDraining bool
 	congestion congestion
-	writerFitness
+	writerEligibility
 	// stateConfirmedAt is a time such that the states that were watched before it reflect every earlier write to etcd.
 	stateConfirmedAt time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
@@ -122,7 +122,7 @@ func (n *Node) Receive(message *Message) {
 	switch message.Type {
 	case TypePing:
 		pong := &Message{Type: TypePong, Capacity: n.config.Capacity, Load: n.load, Probe: message.Probe}
-		if !n.isFitWriter() {
+		if !n.isEligibleWriter() {
 			pong.Status = StatusRefused
 		}
 		n.reply(message, pong)

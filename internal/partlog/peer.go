@@ -35,7 +35,8 @@ type peer struct {
 	roundTrip       time.Duration
 	// roundTripSamples holds the highest round trip that ended in each of the last ping intervals, newest first.
 	roundTripSamples [roundTripSampleCount]time.Duration
-	isFitWriter      bool
+	sampledAt        time.Duration
+	isEligibleWriter bool
 	health           Health
 	capacity         int
 	load             Load
@@ -157,7 +158,7 @@ func (n *Node) pingPeers() {
 }
 
 // takeHighRoundTrip starts a new sample, and returns the second highest. An overload delays pongs again and again, but
-// the pongs that one pause or partition has delayed arrive together, and fall into one sample.
+// one pause or partition gives one high sample.
 func (p *peer) takeHighRoundTrip() time.Duration {
 	sorted := p.roundTripSamples
 	slices.Sort(sorted[:])
@@ -204,7 +205,11 @@ func (n *Node) observeSender(message *Message) {
 	if message.Type == TypePong {
 		p.answeredAt, p.isDisconnected, p.capacity, p.load = n.readClock(), false, message.Capacity, message.Load
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
-		p.roundTripSamples[0], p.isFitWriter = max(p.roundTripSamples[0], p.roundTrip), message.Status == StatusOK
+		p.isEligibleWriter = message.Status == StatusOK
+		// One outage delays many pongs, so only one ping per round trip gives a sample.
+		if message.Probe.SentAt >= p.sampledAt {
+			p.roundTripSamples[0], p.sampledAt = max(p.roundTripSamples[0], p.roundTrip), p.answeredAt
+		}
 		n.answeredPingAt = max(n.answeredPingAt, message.Probe.SentAt)
 	}
 }

@@ -35,7 +35,7 @@ func (n *Node) addLoad(members []Member, delta int, isOwnPlacement bool) {
 type candidate struct {
 	*peer
 	health Health
-	// excessCount is 1 for a peer that has no room for the channel.
+	// excessCount is 1 for a peer that has no capacity for the channel.
 	excessCount int
 	// moveCount is 1 for a peer that is no member while a zone is missing, when no store moves for balance alone.
 	moveCount int
@@ -55,11 +55,11 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 			// A returning zone's etcd members must rejoin, and its other nodes start, before it receives stores.
 			isReturning := c.node.readClock()-option.returnedAt < holdDownPeriod
 			isAvoided := isReturning || c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
-			isUnfitAsThird := option.excessCount > 0 || option.health != HealthGood || isAvoided
+			isIneligibleAsThird := option.excessCount > 0 || option.health != HealthGood || isAvoided
 			if c.state.findMember(option.Name) >= 0 { // A member whose disk is no slower than this node's stays.
-				isUnfitAsThird = option.excessCount > 0 || option.health > min(c.node.health(), HealthDegraded) || assess(option.member()) != HealthGood
+				isIneligibleAsThird = option.excessCount > 0 || option.health > min(c.node.health(), HealthDegraded) || assess(option.member()) != HealthGood
 			}
-			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isUnfitAsThird
+			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isIneligibleAsThird
 		})
 		if len(candidates) == 0 {
 			break

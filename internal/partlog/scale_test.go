@@ -174,3 +174,18 @@ func TestStoresReturnToAZoneWithoutLeavingAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestOnePartitionDoesNotRaiseTheTimeoutsAfterIt(t *testing.T) {
+	t.Parallel()
+	c := startLargeCluster(t, 4, 1)
+	// TCP delivers what an old connection and a new one have queued at different times.
+	start := c.now
+	c.getDelay = func(to string, message *Message) time.Duration {
+		if elapsed := c.now - start; to == "origin-0" && message.Type == TypePong && elapsed < 2*time.Second {
+			return 2*time.Second + elapsed.Truncate(time.Second)/2 - elapsed
+		}
+		return 0
+	}
+	c.runFor(3500 * time.Millisecond)
+	require.Zero(t, c.node(0).commonDelay)
+}

@@ -174,7 +174,7 @@ func (w *Writer) commitRecords() {
 		w.committedCount++
 		w.lastCommitted, w.node.congestion.committedAt = &record.Header, now
 		if w.node.congestion.slowCommits.record(now); now-record.appendedAt < delayLimit {
-			w.node.congestion.slowCommits = symptom{}
+			w.node.congestion.slowCommits = recurringCondition{}
 		}
 		w.node.observer.OnCommitted(w, record.Record, now-record.appendedAt)
 	}
