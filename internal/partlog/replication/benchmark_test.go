@@ -5,18 +5,24 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/wait"
 )
 
 // These benchmarks run for a fixed time, so pass -benchtime 1x. All origins share one process, and the disk of TMPDIR.
@@ -111,4 +117,42 @@ func reportQuantiles(b *testing.B, durations []time.Duration) {
 		b.ReportMetric(durations[int(quantile*float64(len(durations)-1))].Seconds()*1000, name)
 	}
 	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkEndedBroadcasts starts, ends and releases b.N broadcasts, each under a new name. Every minute it prints
+// what three origins and etcd retain, which must stop growing after partlog.StateRetention and etcd's first compaction.
+func BenchmarkEndedBroadcasts(b *testing.B) {
+	c := startCluster(b, 3)
+	metadatatest.RunInBackground(b, func(ctx context.Context) { replication.ReclaimStates(ctx, c.states, partlog.StateRetention) })
+	var startedCount atomic.Int64
+	metadatatest.RunInBackground(b, func(ctx context.Context) {
+		for wait.Sleep(ctx, time.Minute) {
+			states, _ := c.states.List(ctx)
+			stateCount := len(states)
+			var memory runtime.MemStats
+			runtime.GC()
+			runtime.ReadMemStats(&memory)
+			fmt.Printf("%d broadcasts: %d states, %d MiB in etcd, %d MiB of heap\n",
+				startedCount.Load(), stateCount, c.etcd.Server.Server.Backend().SizeInUse()>>20, memory.HeapAlloc>>20)
+		}
+	})
+	const broadcastsPerSecond = 400
+	limiter := rate.NewLimiter(broadcastsPerSecond, broadcastsPerSecond)
+	var hosts errgroup.Group
+	hosts.SetLimit(200)
+	for b.Loop() {
+		require.NoError(b, limiter.Wait(b.Context()))
+		number := int(startedCount.Add(1))
+		hosts.Go(func() error {
+			writer := c.acquire(number%len(c.origins), fmt.Sprint("channel-", number))
+			defer writer.Release()
+			err := writer.Append(&media.Record{Header: media.Header{Kind: media.KindEnd, Position: getFirstPosition(writer)}})
+			select {
+			case <-writer.Committed():
+			case <-writer.Done():
+			}
+			return err
+		})
+	}
+	require.NoError(b, hosts.Wait())
 }

@@ -60,7 +60,7 @@ func TestChannelOutlastsAnOutageOfEtcdAndOneStore(t *testing.T) {
 }
 
 func TestWriterAndStoreThatAreCutOffAreReplacedWithinThreeSeconds(t *testing.T) {
-	forEachSettledWorld(t, func(w *world, c *channel) {
+	forEachSettledWorld(t, func(_ *world, c *channel) {
 		for range 2 { // The second partition follows as soon as the nodes have returned from the first.
 			c.requireReplacementOfWriterAndStore()
 		}

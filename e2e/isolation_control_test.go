@@ -22,6 +22,7 @@ import (
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/experiment/demo"
 	"vaselka/internal/node/launcher"
 	"vaselka/internal/transport/wait"
 )
@@ -110,4 +111,29 @@ func (i *isolation) testLargeCues(t *testing.T) {
 	_, playlist := fetchURL(t, playlistURL)
 	size := len(strings.Join(regexp.MustCompile(`#EXT-X-DATERANGE.*\n`).FindAllString(playlist, -1), ""))
 	require.True(t, size > 8<<10 && size <= 16<<10, "the cues have %d bytes", size)
+}
+
+func TestIsolationFromBroadcastsPastCapacity(t *testing.T) {
+	t.Parallel()
+	const admittedCount = 6 // Each of three origins starts half as many broadcasts as it may store.
+	cluster := startIsolation(t, launcher.Config{
+		NodeCounts:    map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3},
+		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_STORE_CAPACITY=4"} },
+	})
+	cluster.requireNoHarm(t, func(context.Context) {
+		const refusedCount = 10
+		results := make(chan error, admittedCount+refusedCount)
+		for index := range admittedCount - 1 + refusedCount {
+			host, err := demo.NewHost(t.Context(), cluster.Cluster, fmt.Sprint("late-", index), 0)
+			require.NoError(t, err)
+			metadatatest.RunInBackground(t, func(ctx context.Context) { results <- host.Run(ctx) })
+		}
+		waitUntil(t, "the refusals", func() bool { return len(results) >= refusedCount })
+		for range refusedCount {
+			require.ErrorContains(t, <-results, "at_capacity")
+		}
+	})
+	live, err := cluster.Admin.QueryChannels(t.Context(), admin.ChannelQuery{IsLive: new(true)})
+	require.NoError(t, err)
+	require.Len(t, live.Channels, admittedCount)
 }
