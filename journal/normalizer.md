@@ -42,6 +42,17 @@ means that the encoder's clock paused. A delay that grows by under about 15% of 
 | Origin paused for 36 s | ffmpeg had exited, and no part followed | 0.00 s, 1.13 s, 16.5 s |
 | ffmpeg paused for 9 s | 0.01 s, 1.12 s, 16.2 s | 0.00 s, 1.01 s, 16.4 s |
 
+## What browsers need from a pause
+
+Two faults showed only when a still scene of 4 s was played in WebKitGTK and Chromium.
+
+- WebKit takes a decode interval of over twice the longest one so far for a discontinuity, so the step from 33 to 100 ms
+  stalled it for the whole scene. The intervals of a pause now at most double: 33, 67, 100 ms.
+- With B-frames, two pictures have a decode time before the pause and a presentation time after it. Chromium showed nothing
+  for 1.45 s when the scene resumed, and WebKit hung. A recording sends those pictures before the pause, so the muxer now keeps
+  them until it ends. That exposed a second cause, which live encoders had too: the compression of late timestamps took such a
+  picture for 4 s late, and moved its presentation a second ahead. Now only its decode time moves.
+
 ## Rung names and bitrates
 
 A name whose track is gone carries a copy of the nearest track. Gaps would strand a player that holds only that URL. An

@@ -107,12 +107,14 @@ func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame
 		case !picture.slice.StartsPicture:
 			track.appendSlices(picture.Data)
 		default:
-			m.videoTime = max(m.videoTime, picture.DecodeTime)
 			m.originDate = picture.CaptureTime.Add(-media.TicksToDuration(picture.DecodeTime))
-			if !hasPicture {
-				firstTime, hasPicture = picture.DecodeTime, true
+			for _, due := range track.takeDuePictures(picture) {
+				if !hasPicture {
+					firstTime, hasPicture = picture.DecodeTime, true
+				}
+				m.videoTime = max(m.videoTime, due.DecodeTime)
+				track.addPicture(due, m.now)
 			}
-			track.addPicture(picture, m.now)
 		}
 		if err := m.checkQueueLimits(); err != nil {
 			return err
@@ -141,6 +143,9 @@ func (m *Muxer) Flush() error {
 		return m.explainMissingKeyframe("the stream ended before its second video keyframe")
 	}
 	for _, track := range m.video {
+		for _, due := range track.deferred {
+			track.addPicture(due, m.now)
+		}
 		track.completePicture(track.interval)
 		if m.audio.hasStarted && m.audio.nextTime()-m.audio.format.CalculateDuration(1) >= track.endTime && !m.isStopped(track) {
 			track.holdPicture(m.audio.nextTime())
@@ -161,6 +166,9 @@ func (m *Muxer) checkQueueLimits() error {
 	var duration int64
 	for _, track := range m.video {
 		size, frameCount = size+track.queue.size+len(track.pending.Data), frameCount+len(track.queue.frames)
+		for index := range track.deferred {
+			size += len(track.deferred[index].Data)
+		}
 		if len(track.queue.frames) > 0 {
 			duration = max(duration, track.endTime-track.queue.frames[0].DecodeTime)
 		}

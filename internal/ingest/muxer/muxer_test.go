@@ -238,3 +238,30 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// WebKit drops frames after a decode interval that more than doubles, and browsers stall on a long composition offset.
+func TestPauseHasGradualIntervalsAndShortCompositionOffsets(t *testing.T) {
+	// With reordering, each picture has the decode time at which the one before its predecessor is presented.
+	const pauseStart, pauseDuration = 2*second + 5*frameDuration, 4 * second
+	for _, reorderDelay := range []int64{0, 2 * frameDuration} {
+		messages := editMessages(buildMessages(1, 10*second), applyToVideo(func(m *message) {
+			if m.DecodeTime >= pauseStart && m.DecodeTime < pauseStart+pauseDuration {
+				removeMessage(m)
+			} else if m.DecodeTime >= pauseStart && m.DecodeTime < pauseStart+pauseDuration+reorderDelay {
+				m.DecodeTime, m.arrivalTime = m.DecodeTime-pauseDuration, m.arrivalTime-pauseDuration
+			}
+			m.CompositionOffset = int32(m.captureTime + reorderDelay - m.DecodeTime)
+		}))
+		p, err := runPipeline(t, messages)
+		require.NoError(t, err)
+		p.readStoredFrames()
+		require.Len(t, p.pictures, 6*30+p.skipPictureCount)
+		require.Zero(t, p.lastRecord().DiscontinuityCount)
+		longestDuration := uint32(frameDuration)
+		for _, picture := range p.pictures {
+			require.LessOrEqual(t, picture.Duration, 2*longestDuration)
+			require.Less(t, picture.CompositionOffset, int32(second/2))
+			longestDuration = max(longestDuration, picture.Duration)
+		}
+	}
+}

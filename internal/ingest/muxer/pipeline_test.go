@@ -88,6 +88,8 @@ type pipeline struct {
 	formats    []media.Format
 	nextEntry  uint64
 	records    []*media.Record
+	// pictures holds the muxer's output for the first rung.
+	pictures []media.Frame
 	// skipPictureCount is set by readStoredFrames.
 	skipPictureCount int
 }
@@ -139,7 +141,9 @@ func (p *pipeline) packageOutputs() {
 		for _, frame := range output.Frames {
 			require.NoError(p.t, p.formats[len(p.formats)-1].ValidateFrame(&frame))
 			require.NoError(p.t, p.packager.AddFrame(p.nextEntry, &frame, 0, p.now))
-			p.nextEntry++
+			if p.nextEntry++; frame.Track == 0 {
+				p.pictures = append(p.pictures, frame)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package muxer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,9 @@ const (
 	holdDelay = 200 * millisecond
 	// maxHoldDuration bounds the skip pictures that one event inserts. A longer interval is a loss.
 	maxHoldDuration = 10_000 * millisecond
+	// A composition offset above maxReorderDuration spans a pause. H.264 reorders at most maxReorderCount pictures.
+	maxReorderDuration = 1000 * millisecond
+	maxReorderCount    = 16
 	// catchUpSpeed is the rate at which frames play whose time has already been output.
 	catchUpSpeed = 4
 )
@@ -36,6 +40,11 @@ type videoTrack struct {
 	hasPicture bool
 	// isHolding reports that the newest queued frame is a skip picture.
 	isHolding bool
+	// maxStep bounds the next decode interval of a pause. WebKit takes an interval of over twice the longest one so far for a
+	// discontinuity, and then drops every frame up to a keyframe.
+	maxStep int64
+	// deferred holds the pictures from one that is decoded before a pause and presented after it.
+	deferred []picture
 	// isLost reports a loss that no picture has followed yet.
 	isLost bool
 	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
@@ -70,8 +79,21 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 	}
 	if frame.FollowsLoss && t.hasPicture {
 		t.completePicture(t.interval)
-		t.isLost, t.assembler.activeSPS = true, nil
+		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
 	}
+}
+
+// takeDuePictures returns the pictures to add, now that another has arrived. A recording with B-frames sends the first
+// pictures after a pause before that pause. Browsers stall on them, so they wait as they would in a live encoder.
+func (t *videoTrack) takeDuePictures(arrived picture) []picture {
+	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
+	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
+	first := &pictures[0]
+	isEarly := first.DecodeTime+int64(first.CompositionOffset)-arrived.DecodeTime > maxReorderDuration
+	if t.deferred = nil; isEarly && t.hasPicture && first.DecodeTime-t.latestTime <= maxFrameDuration && len(pictures) <= maxReorderCount {
+		t.deferred, pictures = pictures, nil
+	}
+	return pictures
 }
 
 func (t *videoTrack) addPicture(added picture, now int64) {
@@ -86,6 +108,11 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	earliestTime := t.endTime
 	if t.pending.Data != nil {
 		earliestTime += minFrameDuration
+	}
+	if added.CompositionOffset > maxReorderDuration {
+		// The picture is presented after a pause, so only its decode time has been output.
+		shift := min(max(earliestTime-added.DecodeTime, 0), int64(added.CompositionOffset))
+		added.DecodeTime, added.CompositionOffset = added.DecodeTime+shift, added.CompositionOffset-int32(shift)
 	}
 	if added.DecodeTime >= earliestTime || t.compressTime(added.DecodeTime) < earliestTime {
 		t.catchUpSource, t.catchUpTarget = added.DecodeTime, max(added.DecodeTime, earliestTime)
@@ -107,7 +134,6 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
 	added.FollowsLoss = t.isLost
 	t.pending, t.isHolding, t.isLost = added, false, false
-	t.pending.Data = slices.Clip(added.Data)
 	t.history.Add(added.slice, presentationTime)
 	// A longer declared duration may span a jump, so only the next timestamp confirms it.
 	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
@@ -137,7 +163,9 @@ func (t *videoTrack) compressTime(frameTime int64) int64 {
 
 // appendSlices adds further slices of the pending picture, which arrived as a message of their own.
 func (t *videoTrack) appendSlices(data []byte) {
-	if t.pending.Data != nil {
+	if count := len(t.deferred); count > 0 {
+		t.deferred[count-1].Data = append(t.deferred[count-1].Data, data...)
+	} else if t.pending.Data != nil {
 		t.pending.Data = append(t.pending.Data, data...)
 	}
 }
@@ -148,11 +176,16 @@ func (t *videoTrack) completePicture(duration int64) {
 		return
 	}
 	if duration > maxFrameDuration {
-		duration = skipDuration
+		duration = t.selectHoldStep()
 	}
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
+	t.maxStep = 2 * int64(t.pending.Duration)
 	t.queue.push(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS})
 	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}
+}
+
+func (t *videoTrack) selectHoldStep() int64 {
+	return min(cmp.Or(t.maxStep, skipDuration), skipDuration)
 }
 
 // holdPicture queues skip pictures up to endTime, unless the pictures of that time were lost.
@@ -161,17 +194,18 @@ func (t *videoTrack) holdPicture(endTime int64) {
 		return
 	}
 	for t.endTime < endTime {
-		frame := media.Frame{DecodeTime: t.endTime, Duration: uint32(skipDuration), CompositionOffset: t.minCompositionOffset}
+		frame := media.Frame{DecodeTime: t.endTime, Duration: uint32(t.selectHoldStep()), CompositionOffset: t.minCompositionOffset}
 		if t.hasReordering {
 			frame.CompositionOffset += millisecond // A picture that is already decoded may be presented at this very time.
 		}
-		if remaining := endTime - t.endTime; remaining < maxFrameDuration {
+		if remaining := endTime - t.endTime; remaining < max(min(t.maxStep, maxFrameDuration), int64(frame.Duration)+minFrameDuration) {
 			frame.Duration = uint32(remaining)
 		}
 		if frame.Data = t.history.BuildSkipPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
 			return
 		}
 		t.queue.push(queuedFrame{Frame: frame})
+		t.maxStep = max(t.maxStep, 2*int64(frame.Duration))
 		t.endTime, t.isHolding = t.endTime+int64(frame.Duration), true
 	}
 }
@@ -192,7 +226,7 @@ func (m *Muxer) holdPictures() {
 		}
 		endTime := track.compressTime(track.latestTime) + min(pauseDuration, m.now-track.arrivalTime) - holdDelay - track.batchDuration
 		if endTime-track.endTime >= skipDuration {
-			track.completePicture(skipDuration)
+			track.completePicture(track.selectHoldStep())
 			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)
 		}
 	}
