@@ -317,6 +317,8 @@ components:
             transcoded: { type: boolean }
             problem: { type: string, description: Why the channel does not get its ladder }
             transcoder_delay_seconds: { type: number }
+            transcoder_node: { type: string, description: "The node that runs ffmpeg, if it is not the host's" }
+            transcoder_dropped_share: { type: number, description: Recent share of the pictures that the transcoder dropped }
             srt_latency_seconds: { type: number, description: The longest wait for a lost SRT packet }
             keyframe_interval_seconds: { type: number }
             has_reordering: { type: boolean }

@@ -28,8 +28,9 @@ var smallLadder = []media.RungTarget{{ShortSide: 72, Bitrate: 120_000}, {ShortSi
 
 func TestIngestRole(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, configureIngestNodes(nil, []string{"--ffmpeg=missing-ffmpeg"}, []string{"--transcode-cores=0.001"},
-		[]string{"--video-encoder=missing_encoder"}))
+	// Their own locations keep the nodes that cannot transcode from using another.
+	cluster := startCluster(t, configureIngestNodes(nil, []string{"--ffmpeg=missing-ffmpeg", "--location=second"},
+		[]string{"--transcode-cores=0.001", "--location=third"}, []string{"--video-encoder=missing_encoder"}))
 	for _, test := range []struct {
 		name string
 		run  func(*testing.T, *launcher.Cluster)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 
@@ -17,6 +18,7 @@ const (
 	// maxKeyframeIntervalSeconds is the longest interval at which every segment starts with a keyframe.
 	maxKeyframeIntervalSeconds = 2.3
 	maxLookaheadSeconds        = 0.2
+	maxDroppedShare            = 0.1
 	// maxSRTLatencySeconds is what the deadline of 3 s leaves for a retransmission.
 	maxSRTLatencySeconds = 1.5
 	// maxLossAgeSeconds is the time for which a loss is reported.
@@ -43,8 +45,11 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
 		addFinding(input.LossCount > 0 && input.LossAgeSeconds < maxLossAgeSeconds, admin.HealthHost,
 			"the uplink has lost video, which resumes only at a keyframe")
+		transcoderNode := cmp.Or(input.TranscoderNode, node.Name)
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
-			"the transcoder on %s is %.1f s behind, and lowers the frame rate", node.Name, input.TranscoderDelaySeconds)
+			"the transcoder on %s is %.1f s behind", transcoderNode, input.TranscoderDelaySeconds)
+		addFinding(input.TranscoderDroppedShare > maxDroppedShare, admin.HealthCluster,
+			"the transcoder on %s drops %.0f%% of the frames", transcoderNode, 100*input.TranscoderDroppedShare)
 		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
 		addFinding(input.SRTLatencySeconds > maxSRTLatencySeconds, admin.HealthHost,
 			"the SRT latency is %.1f s, so one lost packet can make every viewer that late", input.SRTLatencySeconds)

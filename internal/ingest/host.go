@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/ingest/rtmp"
 	"vaselka/internal/media"
+	"vaselka/internal/origin/native"
 )
 
 // reconnectDelay is the queueing delay at which no viewer can see a deal in time. A host who exceeds it for as long again
@@ -61,10 +62,15 @@ func (s *Server) publishHost(ctx context.Context, h *host) error {
 	}
 	s.hosts.Store(h, nil)
 	defer s.hosts.Delete(h)
-	if s.Transcoders != nil && !h.getSettings().IsPassThrough {
+	_, requiresTranscoding := h.source.(keyframeRequester)
+	if s.Transcoders != nil && (requiresTranscoding || !h.getSettings().IsPassThrough) {
 		err := s.publishTranscoded(ctx, h)
 		if _, isDeclined := errors.AsType[transcodingError](err); !isDeclined {
 			return err
+		} else if requiresTranscoding {
+			refusal := native.NewRefusal(native.ReasonAtCapacity, "the stream cannot be transcoded: %v", err)
+			s.RecordRefusal(h.encoder.channel, refusal)
+			return refusal
 		}
 		s.Logger.Info("passing the stream through", "channel", h.encoder.channel, "cause", err)
 		h.recordPassThrough(err)

@@ -15,6 +15,9 @@ import (
 // maxLeadInSize bounds the frames before the first keyframe, counted as at least frameOverhead bytes each.
 const maxLeadInSize, frameOverhead = 16 << 20, 8 << 10
 
+// keyframeRequester is a frameSource that has keyframes only on request, so that viewers cannot join it as it is.
+type keyframeRequester interface{ RequestKeyframe() }
+
 // transcodingError is a reason to pass a stream through.
 type transcodingError struct{ error }
 
@@ -27,7 +30,7 @@ func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 		Pool: s.Transcoders, Channel: channel, Ladder: h.getSettings().Ladder, Logger: s.Logger,
 		OnThumbnail: func(image []byte) { s.PublishThumbnail(channel, image) },
 	}
-	if requester, isRequester := h.source.(interface{ RequestKeyframe() }); isRequester {
+	if requester, isRequester := h.source.(keyframeRequester); isRequester {
 		config.RequestKeyframe = requester.RequestKeyframe
 	}
 	source := &transcodedSource{host: h, observeDelay: s.ObserveTranscoderDelay, transcoder: transcoder.New(config)}
@@ -111,7 +114,7 @@ func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
 	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
 		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.Delay.Seconds()
-		t.report.Problem = output.Problem
+		t.report.TranscoderNode, t.report.TranscoderDroppedShare, t.report.Problem = output.PeerName, output.DroppedShare, output.Problem
 	}
 	return output.Frames, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -47,6 +48,7 @@ func (r *ingestRole) addFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&r.transcoders.CapacityCores, "transcode-cores", float64(runtime.GOMAXPROCS(0)), "`number` of cores for transcoding, beyond which streams pass through; 0 turns it off")
 	flags.StringVar(&r.transcoders.Executable, "ffmpeg", "ffmpeg", "name or `path` of the ffmpeg program, version 5.1 or later")
 	flags.StringVar(&r.transcoders.Encoder, "video-encoder", transcoder.DefaultEncoder, "H.264 `encoder` of ffmpeg, followed by its options")
+	flags.BoolVar(&r.transcoders.IsConfined, "confine-ffmpeg", true, "deny ffmpeg the node's files and the network, and limit its memory")
 }
 
 func (r *ingestRole) setUp(node *Node) error {
@@ -65,7 +67,7 @@ func (r *ingestRole) setUp(node *Node) error {
 	thumbnails := status.NewThumbnailService(node.peerServer)
 	node.tasks = append(node.tasks, thumbnails.Run)
 	config := ingest.Config{Channels: channels, RecordRefusal: refusals.Record, PublishThumbnail: thumbnails.Publish}
-	r.setUpTranscoding(&config, factory)
+	r.setUpTranscoding(node, &config, factory)
 	if err := r.whip.addEndpoint(node, r.port.listen, &config); err != nil {
 		return err
 	}
@@ -80,18 +82,24 @@ func (r *ingestRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { server.MonitorIsolation(ctx, node.etcd.IsRenewingLease) })
 	node.localDrainSteps = append(node.localDrainSteps, func(ctx context.Context) {
 		server.StartDrain()
-		waitUntil(ctx, func() bool { return server.HostCount() == 0 })
+		waitUntil(ctx, func() bool { return server.HostCount() == 0 && r.transcoders.IsIdle() })
 	})
 	return r.setUpSRT(node, server)
 }
 
-func (r *ingestRole) setUpTranscoding(config *ingest.Config, factory promauto.Factory) {
+func (r *ingestRole) setUpTranscoding(node *Node, config *ingest.Config, factory promauto.Factory) {
 	pool := &r.transcoders
+	pool.PeerTLSConfig, pool.ListPeers = node.peerTLS, func(channel string) []topology.Node {
+		return slices.DeleteFunc(topology.RankNodes(channel, node.directory.ListNodes(topology.RoleIngest)), func(peer topology.Node) bool {
+			return peer.IsDraining || peer.Name == node.self.Name || peer.Location != node.self.Location
+		})
+	}
+	pool.RegisterService(node.peerServer, node.isDraining.Load)
 	if pool.CapacityCores > 0 {
 		config.Transcoders = pool
 	}
 	factory.NewGauge(prometheus.GaugeOpts{Name: "vaselka_ingest_capacity_cores", Help: "The value of --transcode-cores."}).Set(pool.CapacityCores)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_reserved_cores", Help: "Estimated cost of the running transcoders."}, pool.ReservedCores)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_reserved_cores", Help: "CPU that is reserved for the ffmpeg processes on this node."}, pool.ReservedCores)
 	pool.OnRestart = factory.NewCounter(prometheus.CounterOpts{
 		Name: "vaselka_ingest_transcoder_restarts_total", Help: "ffmpeg processes that exited or hung, and were replaced.",
 	}).Inc
@@ -123,6 +131,9 @@ func (r *ingestRole) setUpSRT(node *Node, server *ingest.Server) (err error) {
 	return nil
 }
 
+// disabledAddress as --ingest-listen makes an origin take streams only from ingest nodes.
+const disabledAddress = "off"
+
 // ingestPort holds the settings of the port at which ingest nodes and origins accept encoders.
 type ingestPort struct {
 	listen, address string
@@ -131,7 +142,7 @@ type ingestPort struct {
 }
 
 func (p *ingestPort) addFlags(flags *pflag.FlagSet, role topology.Role) {
-	flags.StringVar(&p.listen, "ingest-listen", formatDefaultAddress(role, 2), "`host:port` for encoders: native protocol, RTMP and HTTP PUT, each with or without TLS")
+	flags.StringVar(&p.listen, "ingest-listen", formatDefaultAddress(role, 2), "`host:port` for encoders: native protocol, RTMP and HTTP PUT, each with or without TLS; on an origin it may be "+disabledAddress)
 	flags.StringVar(&p.address, "ingest-address", "", "`host:port` at which encoders reach --ingest-listen (default: the same)")
 	flags.BoolVar(&p.isTLSRequired, "require-ingest-tls", false, "refuse encoders that connect without TLS")
 	flags.Uint16Var(&p.maxChannelMbps, "max-channel-mbps", packager.DefaultMaxBitrate/1e6, "limit on what a channel's host sends, and on the sum of its rungs, in Mbit/s")

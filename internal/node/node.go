@@ -163,7 +163,7 @@ func (n *Node) connectToEtcd() (err error) {
 	}
 	n.self.BootID = n.etcd.BootID()
 	n.closeSteps = append(n.closeSteps, n.etcd.Close)
-	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin || n.self.Role == topology.RoleIngest {
+	if n.self.Role == topology.RoleEdge || n.self.Role == topology.RoleOrigin {
 		n.directory = metadata.NewUpstreamDirectory(n.etcd)
 	} else {
 		n.directory = metadata.NewDirectory(n.etcd)

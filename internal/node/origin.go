@@ -35,8 +35,11 @@ func (r *originRole) setUp(node *Node) error {
 		return fmt.Errorf("--idle-timeout is %v, --store-capacity is %d and --direct-edge-limit is %d, expected above 0, above 0 and at least 0",
 			r.idleTimeout, r.storeCapacity, r.directEdgeLimit)
 	}
-	if err := r.port.advertiseAddress(node); err != nil {
-		return err
+	acceptsHosts := r.port.listen != disabledAddress
+	if acceptsHosts {
+		if err := r.port.advertiseAddress(node); err != nil {
+			return err
+		}
 	}
 	channels, broadcastTable := metadata.NewChannels(node.etcd), replication.NewBroadcasts(node.etcd)
 	node.addCache(channels)
@@ -55,9 +58,12 @@ func (r *originRole) setUp(node *Node) error {
 		MaxChannelBitrate: int(r.port.maxChannelMbps) * 1e6,
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})
-	hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})
-	if err != nil {
-		return err
+	if acceptsHosts {
+		hosts, err := r.port.addServer(node, ingest.Config{Channels: channels, Origin: broadcasts, RecordRefusal: broadcasts.RecordRefusal})
+		if err != nil {
+			return err
+		}
+		node.drainSteps = append(node.drainSteps, func(context.Context) { hosts.StartDrain() })
 	}
 	logs.RegisterServices(node.peerServer)
 	tree.RegisterServices(node.peerServer)
@@ -65,7 +71,6 @@ func (r *originRole) setUp(node *Node) error {
 	node.addTask(func(ctx context.Context) { logs.Run(ctx, tree, broadcasts.StartBroadcast) })
 	node.statusSources = append(node.statusSources, logs, broadcasts)
 	node.drainSteps = append(node.drainSteps, func(ctx context.Context) {
-		hosts.StartDrain()
 		broadcasts.Drain()
 		if err := logs.Drain(ctx); err != nil {
 			node.logger.Warn("some channels were not handed over, and will fail over instead", "error", err)

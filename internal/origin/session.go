@@ -79,7 +79,7 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 		IsResumed:     isResumed,
 		ResumeEntry:   b.session.nextEntry,
 		IsLossMarked:  b.packager.IsLossMarked(),
-		WriterAddress: b.service.config.Self.IngestAddress,
+		WriterAddress: native.SelectWriterAddress(b.service.config.Self),
 	}
 	if b.committed.SessionID == hello.SessionID {
 		acceptance.NextEntry = b.committed.NextEntry

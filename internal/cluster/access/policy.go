@@ -31,8 +31,8 @@ var policy = map[topology.Role]struct {
 		calls: services{"status/1": topology.ListRoles(), "broadcast/1": {origin}, "cues/1": {origin}},
 	},
 	ingest: {
-		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels"}},
-		services{"ingest/1": {origin}},
+		metadata.Permissions{ReadTables: []string{"nodes", "channels"}},
+		services{"ingest/1": {origin}, "transcode/1": {ingest}},
 	},
 	origin: {
 		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels", "floors"}, WriteTables: []string{"broadcasts", "logs"}},

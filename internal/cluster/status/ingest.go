@@ -8,6 +8,10 @@ type Ingest struct {
 	// Problem says why the channel does not get the ladder that it should.
 	Problem                string  `json:"problem,omitempty"`
 	TranscoderDelaySeconds float64 `json:"transcoder_delay_seconds,omitempty"`
+	// TranscoderNode names the node that runs ffmpeg, if that is another.
+	TranscoderNode string `json:"transcoder_node,omitempty"`
+	// TranscoderDroppedShare is the recent share of the pictures that the transcoder should have output and did not.
+	TranscoderDroppedShare float64 `json:"transcoder_dropped_share,omitempty"`
 
 	KeyframeIntervalSeconds float64 `json:"keyframe_interval_seconds"`
 	HasReordering           bool    `json:"has_reordering"`

@@ -119,15 +119,15 @@ func (c *Client) ListIngestAddresses(ctx context.Context, location string) ([]st
 	}
 	var addresses []string
 	for _, node := range list.Nodes {
-		if node.Role == topology.RoleOrigin && (location == "" || node.Location == location) {
+		if node.Role == topology.RoleOrigin && node.IngestAddress != "" && (location == "" || node.Location == location) {
 			addresses = append(addresses, node.IngestAddress)
 		}
 	}
 	if len(addresses) == 0 && location != "" {
-		return nil, fmt.Errorf("the cluster has no origin in location %q", location)
+		return nil, fmt.Errorf("the cluster has no origin with an ingest port in location %q", location)
 	}
 	if len(addresses) == 0 {
-		return nil, errors.New("the cluster has no origin")
+		return nil, errors.New("the cluster has no origin with an ingest port; name an ingest node with --ingest")
 	}
 	return addresses, nil
 }

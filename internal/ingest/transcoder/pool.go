@@ -59,6 +59,13 @@ func (p *Pool) ReservedCores() float64 {
 	return p.sumCoresExcept("")
 }
 
+// IsIdle reports whether the node runs no ffmpeg, for itself or another node.
+func (p *Pool) IsIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.reservations) == 0
+}
+
 func (p *Pool) sumCoresExcept(channel string) (cores float64) {
 	for _, reserved := range p.reservations {
 		if reserved.channel != channel {

@@ -1,6 +1,7 @@
 package native
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
 )
@@ -88,13 +90,18 @@ func (c *connector) listAddresses() (addresses []string) {
 	return addresses
 }
 
+// SelectWriterAddress returns the address that names an origin in an Acceptance, also if it has no ingest port.
+func SelectWriterAddress(origin topology.Node) string {
+	return cmp.Or(origin.IngestAddress, origin.PeerAddress)
+}
+
 // findDirectAddress returns the address at which this Publisher reaches the origin with the given ingest address.
 func (c *connector) findDirectAddress(ingestAddress string) (address string, isFound bool) {
 	if c.config.ListOrigins == nil {
 		return ingestAddress, slices.Contains(c.config.Addresses, ingestAddress)
 	}
 	for _, origin := range c.config.ListOrigins() {
-		if origin.IngestAddress == ingestAddress {
+		if SelectWriterAddress(origin) == ingestAddress {
 			return origin.PeerAddress, true
 		}
 	}

@@ -1,0 +1,90 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/datarhei/gosrt/packet"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+)
+
+func TestIsolationFromSRTAndTranscodedHosts(t *testing.T) {
+	cluster := startIsolation(t, configureIngestNodes([]string{"--max-channel-mbps=4", "--transcode-cores=0.1"}))
+	ingestNode := cluster.FindNode("ingest-1")
+	padded, newcomer := recordChannel(t, cluster.Cluster, "padded", "144p"), recordChannel(t, cluster.Cluster, "newcomer", "144p")
+	startFFmpeg(t, phoneArguments+" -muxrate 3M"+padded.formatOutput("srt", ingestNode.Name))
+	padded.waitForParts(t, 1)
+
+	t.Run("handshakes with a wrong and a valid key", func(t *testing.T) {
+		offender := createIngestChannel(t, cluster.Cluster, "handshakes")
+		cluster.requireNoHarm(t, func(ctx context.Context) {
+			startFFmpeg(t, phoneArguments+newcomer.formatOutput("srt", ingestNode.Name))
+			repeatHandshakes(ctx, t, ingestNode.IngestAddress, "wrong-key", offender.StreamKey)
+		})
+		newcomer.waitForParts(t, 1)
+		assert.Less(t, strings.Count(readTextFile(t, ingestNode.LogPath), "\n"), 400)
+	})
+
+	t.Run("padding beyond the bitrate limit, and a picture that outgrows the node", func(t *testing.T) {
+		growing, recording := recordChannel(t, cluster.Cluster, "growing", "16p"), encodeGrowingRecording(t, "16x16", "1280x720")
+		cluster.requireNoHarm(t, func(context.Context) {
+			startFFmpeg(t, recording+growing.formatOutput("srt", ingestNode.Name))
+			for protocol, padding := range map[string]string{"srt": " -muxrate 25M", "rtmp": " -b:v 25M -maxrate 25M -bufsize 1M -nal-hrd cbr"} {
+				offender := recordChannel(t, cluster.Cluster, protocol, "144p")
+				startFFmpeg(t, phoneArguments+padding+offender.formatOutput(protocol, ingestNode.Name))
+			}
+			waitUntil(t, "two refusals", func() bool { return strings.Count(readTextFile(t, ingestNode.LogPath), "limit of 4 Mbit/s") == 2 })
+			growing.waitForHealthReason(t, "passed through: no spare CPU")
+		})
+	})
+	require.NoError(t, findLoss(padded.listParts()))
+}
+
+// encodeGrowingRecording returns ffmpeg's arguments for a host whose picture changes its size after one second.
+func encodeGrowingRecording(t *testing.T, firstSize, secondSize string) string {
+	const arguments = "-f lavfi -i color=rate=30:size=%s:duration=%d -c:v libx264 -preset ultrafast -g 30 -output_ts_offset %d" +
+		" -f mpegts -mpegts_flags initial_discontinuity -"
+	first, second := pipeThroughFFmpeg(t, fmt.Sprintf(arguments, firstSize, 1, 0), nil), pipeThroughFFmpeg(t, fmt.Sprintf(arguments, secondSize, 30, 1), nil)
+	path := filepath.Join(t.TempDir(), "growing.ts")
+	require.NoError(t, os.WriteFile(path, append(first, second...), 0o600))
+	return "-re -i " + path + " -c copy"
+}
+
+// repeatHandshakes sends 10,000 SRT conclusions a second for each stream ID, until ctx ends.
+func repeatHandshakes(ctx context.Context, t *testing.T, address string, streamIDs ...string) {
+	const cookieOffset, batchSize = 44, 50
+	socket, err := net.Dial("udp", address)
+	require.NoError(t, err)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	sendHandshake := func(handshake packet.CIFHandshake) {
+		datagram := bytes.NewBuffer(append([]byte{0x80}, make([]byte, 15)...))
+		handshake.PeerIP.Parse("127.0.0.1")
+		require.NoError(t, handshake.Marshal(datagram))
+		_, _ = socket.Write(datagram.Bytes()) // The end of ctx closes the socket.
+	}
+	sendHandshake(packet.CIFHandshake{Version: 4, HandshakeType: packet.HSTYPE_INDUCTION})
+	response := make([]byte, 1500)
+	_, err = socket.Read(response)
+	require.NoError(t, err)
+	for socketID, batches := uint32(0), rate.NewLimiter(10_000/batchSize, 10); batches.Wait(ctx) == nil; {
+		for index := range batchSize * len(streamIDs) {
+			socketID++
+			sendHandshake(packet.CIFHandshake{
+				IsRequest: true, Version: 5, HandshakeType: packet.HSTYPE_CONCLUSION, SRTSocketId: socketID, MaxTransmissionUnitSize: 1500,
+				SynCookie: binary.BigEndian.Uint32(response[cookieOffset:]), HasSID: true, StreamId: streamIDs[index%len(streamIDs)],
+				HasHS: true, SRTHS: &packet.CIFHandshakeExtension{},
+			})
+		}
+	}
+}
