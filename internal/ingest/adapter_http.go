@@ -27,6 +27,7 @@ var statusCodes = map[native.Reason]int{
 	native.ReasonUnknownChannel: http.StatusNotFound,
 	native.ReasonUnauthorized:   http.StatusForbidden,
 	native.ReasonInvalidInput:   http.StatusBadRequest,
+	native.ReasonTimedOut:       http.StatusGone,
 	native.ReasonEnded:          http.StatusGone,
 }
 

@@ -183,6 +183,7 @@ func (b *broadcast) handleTimer() {
 	default:
 		b.packager.Tick(now)
 		if b.packager.IsEnded() {
+			b.writer.MarkTimedOut()
 			b.refuseEncoder(b.newIdleRefusal())
 		}
 	}

@@ -148,6 +148,8 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 		return native.NewRefusal(native.ReasonAtCapacity, "%v", err)
 	case errors.Is(err, partlog.ErrPending):
 		return native.NewRefusal(native.ReasonPending, "%v", err)
+	case errors.Is(err, partlog.ErrTimedOut):
+		return native.NewRefusal(native.ReasonTimedOut, "the broadcast of channel %q has ended after the idle timeout", name)
 	case errors.Is(err, partlog.ErrEnded):
 		return native.NewRefusal(native.ReasonEnded, "the broadcast of channel %q has ended", name)
 	case err != nil:

@@ -21,6 +21,9 @@ var ErrAtCapacity = errors.New("the cluster is at capacity")
 // ErrEnded is the result of an Acquire that continues a broadcast, once etcd has confirmed that there is none.
 var ErrEnded = errors.New("the broadcast has ended")
 
+// ErrTimedOut is ErrEnded for a broadcast that nobody asked to end.
+var ErrTimedOut = fmt.Errorf("%w after the idle timeout", ErrEnded)
+
 // ErrStaleChannel is the result of an Environment.SwapState, and of the Acquire that needed it, if the channel's stream
 // keys may have changed since the node read them.
 var ErrStaleChannel = fmt.Errorf("%w: the origin does not have the channel's newest revision", ErrUnavailable)
@@ -116,7 +119,7 @@ func (c *channel) findOldestChannelRevision() (revision int64) {
 func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	w := c.writer
 	isWritable := w != nil && w.ChannelID == request.ChannelID && !w.isEndAppended()
-	isEnded := c.isLoaded && request.isEndedIn(c.state)
+	isEnded, isConfirmed := c.isLoaded && request.isEndedIn(c.state), c.confirmationTime() > request.arrivedAt
 	switch {
 	case c.state.ChannelID != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
@@ -124,7 +127,9 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable:
 		request.done(w, nil)
-	case isEnded && c.confirmationTime() > request.arrivedAt:
+	case isEnded && isConfirmed && c.state.IsTimedOut:
+		request.done(nil, ErrTimedOut)
+	case isEnded && isConfirmed:
 		request.done(nil, ErrEnded)
 	case c.node.readClock()-request.arrivedAt >= failureTimeout:
 		reason := ErrUnavailable

@@ -47,7 +47,9 @@ type State struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsEnded reports that the timeline's last record is committed.
 	IsEnded bool `json:"ended,omitempty"`
-	// EndHeader is the encoded header of that record, so that the end outlasts the loss of the stores.
+	// IsTimedOut reports that the last broadcast ended by the idle timeout, and not on request.
+	IsTimedOut bool `json:"timed_out,omitempty"`
+	// EndHeader is the encoded header of the end, so that the end outlasts the loss of the stores.
 	EndHeader []byte `json:"end_header,omitempty"`
 	Summary
 }

@@ -88,7 +88,8 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 	s.ChannelID, s.Timeline = channelID, timeline
 	s.FirstSequence = max(highestSequence+1, countSecondsSinceEpoch(wallTime))
 	s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)
-	s.FirstIndex, s.PreviousHeader, s.EndHeader, s.IsEnded, s.IsRestored = 0, nil, nil, false, false
+	s.FirstIndex, s.PreviousHeader, s.EndHeader = 0, nil, nil
+	s.IsEnded, s.IsTimedOut, s.IsRestored = false, false, false
 	if !isFirst {
 		s.FirstDiscontinuityCount = media.CalculateFirstDiscontinuityCount(s.FirstSequence, followsLoss)
 	}
@@ -106,7 +107,7 @@ func (s State) openGeneration(members []Member, requiredStore string, arbiters [
 // release returns the state between broadcasts. last is the last committed record, or nil. The reserve is given back,
 // so that sequence numbers do not outrun the clock.
 func (s State) release(last *media.Header) State {
-	released := State{ChannelID: s.ChannelID, SequenceLimit: s.FirstSequence, Generation: s.Generation + 1}
+	released := State{ChannelID: s.ChannelID, SequenceLimit: s.FirstSequence, Generation: s.Generation + 1, IsTimedOut: s.IsTimedOut}
 	if last != nil {
 		released.SequenceLimit = last.Sequence
 	}

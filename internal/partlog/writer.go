@@ -66,6 +66,7 @@ type Writer struct {
 	queueStart     uint64
 	committedCount uint64
 	isWaiting      bool
+	isTimedOut     bool
 	lastCommitted  *media.Header
 	lastAppended   *media.Header
 
@@ -150,6 +151,9 @@ func (w *Writer) validateRecord(record *media.Record) error {
 	}
 	return nil
 }
+
+// MarkTimedOut sets the State.IsTimedOut of the timeline's end.
+func (w *Writer) MarkTimedOut() { w.isTimedOut = true }
 
 // Release stops the writer and ends its timeline, so that the channel is absent until the next Acquire.
 func (w *Writer) Release() {
@@ -240,7 +244,7 @@ func (w *Writer) updateState() {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
-	state.Ladder = last.Ladder
+	state.Ladder, state.IsTimedOut = last.Ladder, state.IsTimedOut || w.isTimedOut && w.isEndCommitted()
 	w.channel.propose(state.recordCommit(w.lastCommitted))
 }
 

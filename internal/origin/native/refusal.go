@@ -22,6 +22,9 @@ const (
 	ReasonInvalidInput   Reason = "invalid_input"
 	ReasonAtCapacity     Reason = "at_capacity"
 	ReasonEnded          Reason = "ended"
+	// ReasonTimedOut means that the broadcast ended only because the session was absent. An encoder that is still
+	// capturing may start a new session.
+	ReasonTimedOut Reason = "timed_out"
 )
 
 // Refusal is the error with which an origin refuses or stops a session.

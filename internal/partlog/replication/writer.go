@@ -73,6 +73,9 @@ func (w *Writer) Err() error {
 	}
 }
 
+// MarkTimedOut records that the end which is appended next is due to the idle timeout.
+func (w *Writer) MarkTimedOut() { w.service.post(w.log.MarkTimedOut) }
+
 // Release stops the writer and ends the timeline: barriers report the channel as absent, and the next Acquire starts
 // a new timeline. Call it when the window has expired after the last record, or when the channel has been deleted.
 // It does not block, so the onWriter function may call it.

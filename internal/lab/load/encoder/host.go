@@ -114,7 +114,7 @@ func (h *Host) RunFrom(ctx context.Context, startTime time.Time) error {
 	wait.SleepUntil(ctx, startTime)
 	for ; ctx.Err() == nil; startTime = time.Now() {
 		err := h.runSession(ctx, startTime)
-		if errors.Is(err, errRestarted) || ctx.Err() != nil {
+		if errors.Is(err, errRestarted) || ctx.Err() != nil || native.GetRefusal(err).Reason == native.ReasonTimedOut {
 			continue
 		}
 		if errors.Is(err, errFFmpegExited) {
