@@ -14,7 +14,10 @@ import (
 
 const (
 	// A batch that the kernel does not accept is copied to a backlog, where it can be neither overtaken nor
-	// canceled. So batches shrink to one TLS record when a socket fills, and double while it keeps up.
+	// canceled. So batches shrink to one TLS record when a socket fills. While it keeps up, the limit grows to
+	// batchGrowth times the last batch, so that a keyframe's part takes one turn too. A second turn comes after the
+	// first of all other connections.
+	batchGrowth = 3
 	minBatchLimit     = 16 << 10
 	initialBatchLimit = 64 << 10
 	maxBatchLimit     = 256 << 10
@@ -140,6 +143,7 @@ func (c *connection) HandleWritable() {
 		c.worker.sentSize += int64(output.size)
 		c.output.Size += int64(output.size)
 		c.worker.answers.recordAnswers(c.worker.metrics)
+		c.batchLimit = min(max(c.batchLimit, batchGrowth*output.size), maxBatchLimit)
 	}
 	switch {
 	case c.conn.IsBlocked():
@@ -148,7 +152,6 @@ func (c *connection) HandleWritable() {
 			s.hasWaitedForClient = true
 		}
 	case output.isFull():
-		c.batchLimit = min(2*c.batchLimit, maxBatchLimit)
 		c.conn.ScheduleWrite()
 	case isPriorityOnly && slices.ContainsFunc(c.streams, (*stream).hasOutput):
 		c.conn.ScheduleWrite()
