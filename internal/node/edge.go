@@ -39,6 +39,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	node.addCache(broadcasts)
 	config.IsBroadcasting = func(channel string) bool { return broadcasts.Cached(channel).Exists() }
 	config.Name, config.MaxChannelCount = node.self.Name, fanout.ChannelCapacity(applyMemoryLimit())
+	enlargeHeapGoal(128 << 20)
 	if config.TokenKeys != nil {
 		node.addCatalog(config.TokenKeys)
 	}

@@ -36,6 +36,17 @@ var applyMemoryLimit = sync.OnceValue(func() (mediaBudget int) {
 	return int(limit / 2)
 })
 
+// heapBallast is never touched, and so takes no physical memory.
+var heapBallast []byte
+
+// enlargeHeapGoal makes the garbage collector count up to size more bytes as live. An HTTP server's heap is small and
+// full of pointers, and each TLS handshake leaves about 100 kB of garbage. Without a ballast, collections take a third
+// of the time in a crowd of handshakes, and delay a part every second or two.
+func enlargeHeapGoal(size int64) {
+	applyMemoryLimit()
+	heapBallast = make([]byte, min(size, debug.SetMemoryLimit(-1)/16))
+}
+
 // readCgroupMemoryLimit returns the lowest limit of the process's cgroup and its ancestors, in version 1 or 2.
 func readCgroupMemoryLimit(root fs.FS) int64 {
 	limit := int64(math.MaxInt64)

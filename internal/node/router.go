@@ -39,6 +39,7 @@ func (r *routerRole) setUp(node *Node) error {
 		return router.SelectMonitoredEdges(node.self.Location, node.directory.ListNodes(topology.RoleEdge))
 	})
 	catalog := node.addCatalog(tokenKeys)
+	enlargeHeapGoal(32 << 20)
 	addWatchPage(node.endpoints)
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
