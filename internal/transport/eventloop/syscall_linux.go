@@ -28,8 +28,12 @@ func acceptSocket(listener int) (int, error) {
 // receive and send never block, so they bypass the Go scheduler. The socket calls also skip the file layer's
 // permission checks, which read and writev pay for.
 func receive(descriptor int, buffer []byte) (int, error) {
-	size, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM,
-		uintptr(descriptor), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	return transfer(unix.SYS_RECVFROM, descriptor, buffer, 0)
+}
+
+func transfer(call uintptr, descriptor int, buffer []byte, flags uintptr) (int, error) {
+	size, _, errno := unix.RawSyscall6(call,
+		uintptr(descriptor), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}
@@ -41,6 +45,9 @@ type vectorWriter struct {
 }
 
 func (w *vectorWriter) send(descriptor int, buffers [][]byte) (int, error) {
+	if len(buffers) == 1 { // This spares the kernel the copies of a message header and a vector.
+		return transfer(unix.SYS_SENDTO, descriptor, buffers[0], unix.MSG_NOSIGNAL)
+	}
 	vectors := w.vectors[:0]
 	for _, buffer := range buffers[:min(len(buffers), maxVectorCount)] {
 		vector := unix.Iovec{Base: unsafe.SliceData(buffer)}
