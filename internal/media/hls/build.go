@@ -2,6 +2,7 @@ package hls
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"vaselka/internal/media"
@@ -44,7 +45,8 @@ func buildMediaPlaylist(records []*media.Record, rung string, isCompact bool) *M
 	if len(listed) == 0 || listed[len(listed)-1].Ladder.FindRung(rung) < 0 {
 		return nil
 	}
-	last := listed[len(listed)-1]
+	firstSequence, last := listed[0].Sequence, listed[len(listed)-1]
+	var names nameBuffer
 	playlist := &MediaPlaylist{
 		TargetDuration: last.TargetDuration,
 		PartTarget:     media.PartTarget,
@@ -64,19 +66,23 @@ func buildMediaPlaylist(records []*media.Record, rung string, isCompact bool) *M
 	if playlist.IsEnded {
 		listed = listed[:len(listed)-1]
 	} else {
-		playlist.PreloadHint = formatPartName(last.Timeline, rung, last.NextPosition(), false)
+		playlist.PreloadHint = names.formatPart(last.Timeline, rung, last.NextPosition(), false)
 		playlist.RenditionReports = buildRenditionReports(&last.Header, rung)
 	}
 	playlist.HasIndependentSegments = areSegmentsIndependent(listed, rung)
 	remainingDuration := sumDurations(listed)
-	for len(listed) > 0 {
+	playlist.Segments = slices.Grow(playlist.Segments, min(len(listed), int(last.Sequence-firstSequence)+1))
+	for mapURI, initID := "", uint64(0); len(listed) > 0; {
 		segmentRecords := takeFirstSegment(listed)
-		segment := buildSegment(segmentRecords, rung, segmentRecords[0].Sequence < last.NextPosition().Sequence)
-		segment.MapURI = formatInitName(listed, rung)
+		segment := buildSegment(&names, segmentRecords, rung, segmentRecords[0].Sequence < last.NextPosition().Sequence)
+		if mapURI == "" || listed[0].InitID != initID {
+			mapURI, initID = formatInitName(listed, rung), listed[0].InitID
+		}
+		segment.MapURI = mapURI
 		listed = listed[len(segmentRecords):]
 		remainingDuration -= sumDurations(segmentRecords)
 		if !isCompact || remainingDuration < int64(compactPartSpan*last.TargetDuration*media.Timescale) {
-			segment.Parts = buildParts(segmentRecords, rung)
+			segment.Parts = buildParts(&names, segmentRecords, rung)
 		}
 		playlist.Segments = append(playlist.Segments, segment)
 	}
@@ -99,7 +105,7 @@ func sumDurations(records []*media.Record) int64 {
 	return total
 }
 
-func buildSegment(records []*media.Record, rung string, isComplete bool) Segment {
+func buildSegment(names *nameBuffer, records []*media.Record, rung string, isComplete bool) Segment {
 	first := records[0]
 	segment := Segment{
 		Sequence:            first.Sequence,
@@ -112,7 +118,7 @@ func buildSegment(records []*media.Record, rung string, isComplete bool) Segment
 		segment.IsGap = !slices.ContainsFunc(records, func(record *media.Record) bool {
 			return findRungPart(record, rung).Size > 0
 		})
-		segment.URI = Resource{Kind: ResourceSegment, Timeline: first.Timeline, Rung: rung, Position: first.Position, IsGap: segment.IsGap}.String()
+		segment.URI = names.format(Resource{Kind: ResourceSegment, Timeline: first.Timeline, Rung: rung, Position: first.Position, IsGap: segment.IsGap})
 	}
 	return segment
 }
@@ -133,15 +139,15 @@ func areSegmentsIndependent(records []*media.Record, rung string) bool {
 	return true
 }
 
-func buildParts(records []*media.Record, rung string) []Part {
+func buildParts(names *nameBuffer, records []*media.Record, rung string) []Part {
 	if records[0].Kind == media.KindGap {
-		return buildGapParts(records[0], rung)
+		return buildGapParts(names, records[0], rung)
 	}
 	parts := make([]Part, len(records))
 	for index, record := range records {
 		rungPart := findRungPart(record, rung)
 		parts[index] = Part{
-			URI:           formatPartName(record.Timeline, rung, record.Position, rungPart.Size == 0),
+			URI:           names.formatPart(record.Timeline, rung, record.Position, rungPart.Size == 0),
 			Duration:      convertTicks(record.Duration),
 			IsIndependent: rungPart.IsIndependent && rungPart.Size > 0,
 			IsGap:         rungPart.Size == 0,
@@ -152,11 +158,11 @@ func buildParts(records []*media.Record, rung string) []Part {
 
 // buildGapParts lists a gap segment as gap parts. Clients derive their next blocking request from the newest listed
 // part, so without these they would name a part in the past and reload without blocking.
-func buildGapParts(gap *media.Record, rung string) []Part {
+func buildGapParts(names *nameBuffer, gap *media.Record, rung string) []Part {
 	parts := make([]Part, GetLastListedPart(&gap.Header).Part+1)
 	for index := range parts {
 		parts[index] = Part{
-			URI:      formatPartName(gap.Timeline, rung, media.Position{Sequence: gap.Sequence, Part: index}, true),
+			URI:      names.formatPart(gap.Timeline, rung, media.Position{Sequence: gap.Sequence, Part: index}, true),
 			Duration: convertTicks(min(partTargetTicks, gap.Duration-int64(index)*partTargetTicks)),
 			IsGap:    true,
 		}
@@ -190,8 +196,21 @@ func formatInitName(records []*media.Record, rung string) string {
 	return Resource{Kind: ResourceInit, Timeline: record.Timeline, Rung: rung, InitID: record.InitID}.String()
 }
 
-func formatPartName(timeline media.TimelineID, rung string, position media.Position, isGap bool) string {
-	return Resource{Kind: ResourcePart, Timeline: timeline, Rung: rung, Position: position, IsGap: isGap}.String()
+// nameBuffer holds many names in one allocation.
+type nameBuffer struct{ builder strings.Builder }
+
+func (b *nameBuffer) format(resource Resource) string {
+	name := resource.AppendName(make([]byte, 0, 64))
+	if b.builder.Cap()-b.builder.Len() < len(name) {
+		b.builder.Reset()
+		b.builder.Grow(1024)
+	}
+	b.builder.Write(name)
+	return b.builder.String()[b.builder.Len()-len(name):]
+}
+
+func (b *nameBuffer) formatPart(timeline media.TimelineID, rung string, position media.Position, isGap bool) string {
+	return b.format(Resource{Kind: ResourcePart, Timeline: timeline, Rung: rung, Position: position, IsGap: isGap})
 }
 
 // convertTicks rounds to the microsecond precision with which durations are rendered.

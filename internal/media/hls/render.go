@@ -18,17 +18,21 @@ const (
 
 // Render returns the playlist's text.
 func (p *MediaPlaylist) Render() []byte {
-	var previous Segment
+	previous := new(Segment)
 	if len(p.Segments) > 0 {
-		previous = Segment{Sequence: p.Segments[0].Sequence, DiscontinuityCount: p.Segments[0].DiscontinuityCount}
+		*previous = Segment{Sequence: p.Segments[0].Sequence, DiscontinuityCount: p.Segments[0].DiscontinuityCount}
 		if p.Segments[0].FollowsLostTimeline {
 			previous.DiscontinuityCount--
 		}
 	}
-	text := p.appendHead(make([]byte, 0, 4096), &previous)
-	for _, segment := range p.Segments {
-		text = appendSegment(text, &segment, &previous)
-		previous = segment
+	const typicalLineSize = 80
+	lineCount := 8 + len(p.RenditionReports)
+	for index := range p.Segments {
+		lineCount += 2 + len(p.Segments[index].Parts)
+	}
+	text := p.appendHead(make([]byte, 0, lineCount*typicalLineSize), previous)
+	for index := range p.Segments {
+		text, previous = appendSegment(text, &p.Segments[index], previous), &p.Segments[index]
 	}
 	for _, cue := range p.Cues {
 		text = appendCue(text, cue)
@@ -41,8 +45,8 @@ func (p *MediaPlaylist) Render() []byte {
 		text = appendStrings(text, `#EXT-X-PRELOAD-HINT:TYPE=PART,URI="`, p.PreloadHint, "\"\n")
 	}
 	for _, report := range p.RenditionReports {
-		text = fmt.Appendf(text, "#EXT-X-RENDITION-REPORT:URI=\"%s\",LAST-MSN=%d,LAST-PART=%d\n",
-			report.URI, report.LastPart.Sequence, report.LastPart.Part)
+		text = strconv.AppendUint(appendStrings(text, `#EXT-X-RENDITION-REPORT:URI="`, report.URI, `",LAST-MSN=`), report.LastPart.Sequence, 10)
+		text = append(strconv.AppendInt(append(text, ",LAST-PART="...), int64(report.LastPart.Part), 10), '\n')
 	}
 	if p.IsEnded {
 		text = append(text, "#EXT-X-ENDLIST\n"...)
@@ -115,8 +119,17 @@ func appendPart(text []byte, part Part) []byte {
 	return append(text, '\n')
 }
 
+// appendSeconds takes no negative duration.
 func appendSeconds(text []byte, duration time.Duration) []byte {
-	return strconv.AppendFloat(text, float64(duration.Microseconds())/1e6, 'f', -1, 64)
+	microseconds := duration.Microseconds()
+	text = strconv.AppendInt(text, microseconds/1e6, 10)
+	if microseconds %= 1e6; microseconds > 0 {
+		text = append(text, '.')
+	}
+	for ; microseconds > 0; microseconds = microseconds % 1e5 * 10 {
+		text = append(text, '0'+byte(microseconds/1e5))
+	}
+	return text
 }
 
 func appendStrings(text []byte, values ...string) []byte {
