@@ -37,7 +37,7 @@ var applyMemoryLimit = sync.OnceValue(func() (mediaBudget int) {
 })
 
 // heapBallast is never touched, and so takes no physical memory.
-var heapBallast []byte
+var heapBallast []byte //nolint:unused // Only the garbage collector reads it.
 
 // enlargeHeapGoal makes the garbage collector count up to size more bytes as live. An HTTP server's heap is small and
 // full of pointers, and each TLS handshake leaves about 100 kB of garbage. Without a ballast, collections take a third

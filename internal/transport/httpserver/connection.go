@@ -17,7 +17,7 @@ const (
 	// canceled. So batches shrink to one TLS record when a socket fills. While it keeps up, the limit grows to
 	// batchGrowth times the last batch, so that a keyframe's part takes one turn too. A second turn comes after the
 	// first of all other connections.
-	batchGrowth = 3
+	batchGrowth       = 3
 	minBatchLimit     = 16 << 10
 	initialBatchLimit = 64 << 10
 	maxBatchLimit     = 256 << 10
