@@ -103,7 +103,7 @@ linters:
             - "**/internal/cluster/topology/*.go"
             - "**/internal/partlog/*.go"
             - "**/internal/origin/packager/*.go"
-            - "**/internal/ingest/{normalizer,muxer}/*.go"
+            - "**/internal/ingest/{normalizer,muxer,whip/receiver}/*.go"
             - "!$test"
           list-mode: lax
           allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$, vaselka/internal/ingest/normalizer]

@@ -313,7 +313,7 @@ components:
           type: object
           description: "The host's stream, on the node that it is connected to"
           properties:
-            protocol: { type: string, enum: [rtmp, srt, mp4] }
+            protocol: { type: string, enum: [rtmp, srt, mp4, whip] }
             transcoded: { type: boolean }
             problem: { type: string, description: Why the channel does not get its ladder }
             transcoder_delay_seconds: { type: number }

@@ -19,16 +19,10 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-// These scripts edit the session descriptions: the first hides VP8 from the node, and the second UDP from the browser.
-const (
-	h264Script = `{
-		const send = fetch;
-		globalThis.fetch = (url, options) => send(url, {...options, body: options.body?.replace("VP8/", "none/")});
-	}`
-	tcpScript = `globalThis.RTCPeerConnection = class extends RTCPeerConnection {
-		setRemoteDescription({type, sdp}) { return super.setRemoteDescription({type, sdp: sdp.replace(/a=candidate:.* udp .*\r\n/g, "")}); }
-	}`
-)
+// tcpScript hides the node's UDP port from the browser.
+const tcpScript = `globalThis.RTCPeerConnection = class extends RTCPeerConnection {
+	setRemoteDescription({type, sdp}) { return super.setRemoteDescription({type, sdp: sdp.replace(/a=candidate:.* udp .*\r\n/g, "")}); }
+}`
 
 func TestHostPage(t *testing.T) {
 	t.Parallel()
@@ -93,7 +87,7 @@ func waitForHostState(t testing.TB, page browser.Page, state string) {
 
 // openHostPage uses Chromium's own two test cameras, and its microphone that beeps.
 func openHostPage(t *testing.T, url string) *browser.Browser {
-	page, err := browser.Start(t.Context(),
+	page, err := browser.Start(t.Context(), "--ignore-certificate-errors",
 		"--use-fake-ui-for-media-stream", "--use-fake-device-for-media-stream=device-count=2", "--allow-loopback-in-peer-connection")
 	require.NoError(t, err)
 	t.Cleanup(page.Close)
@@ -149,7 +143,7 @@ func countPictures(part recordedPart) (count int) {
 	return count
 }
 
-// The host also uses H.264 over TCP.
+// The host also uses TLS and ICE over TCP, on a channel that is set to pass through.
 func testHostRefusals(t *testing.T, current *recordedChannel) {
 	page := openHostPage(t, current.cluster.PlaybackURL+"/host/no-key")
 	waitForText(t, page, "notice", "link is incomplete")
@@ -158,8 +152,10 @@ func testHostRefusals(t *testing.T, current *recordedChannel) {
 	waitForText(t, page, "notice", "key in this link is not valid")
 
 	require.NoError(t, page.Call(t.Context(), "Page.setBypassCSP", map[string]any{"enabled": true}, nil)) // The page imports no module.
-	require.NoError(t, page.Navigate(t.Context(), current.formatHostURL()))
-	require.NoError(t, page.Evaluate(t.Context(), h264Script+tcpScript, nil))
+	current.updateSettings(t, admin.SettingsPatch{IsPassThrough: new(true)})
+	router := current.cluster.FindNode("router-1")
+	require.NoError(t, page.Navigate(t.Context(), strings.Replace(current.formatHostURL(), router.URL, router.TLSURL, 1)))
+	require.NoError(t, page.Evaluate(t.Context(), tcpScript, nil))
 	goLive := func() {
 		pressButton(t, page, "live")
 		waitForHostState(t, page, "live")

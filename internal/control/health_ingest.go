@@ -53,7 +53,7 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
 		addFinding(input.SRTLatencySeconds > maxSRTLatencySeconds, admin.HealthHost,
 			"the SRT latency is %.1f s, so one lost packet can make every viewer that late", input.SRTLatencySeconds)
-		hasLongInterval := input.KeyframeIntervalSeconds > maxKeyframeIntervalSeconds
+		hasLongInterval := input.KeyframeIntervalSeconds > maxKeyframeIntervalSeconds && input.Protocol != "whip" // Its keyframes come on request.
 		addFinding(hasLongInterval && !input.IsTranscoded, admin.HealthHost,
 			"the keyframe interval is %.1f s, so viewers wait that long to join", input.KeyframeIntervalSeconds)
 		addFinding(hasLongInterval && input.IsTranscoded, admin.HealthOK,
