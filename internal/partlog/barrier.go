@@ -96,7 +96,8 @@ func (w *Writer) tickBarriers() {
 		expiredCount++
 	}
 	w.failBarriers(expiredCount)
-	if now-w.probedAt >= probeInterval {
+	// All of a node's writers probe in the same tick, so that their probes to one peer share a packet and a wake-up.
+	if now.Truncate(probeInterval) > w.probedAt {
 		w.startRound()
 		w.renewLease()
 	}
