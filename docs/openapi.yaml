@@ -97,8 +97,8 @@ paths:
       operationId: createCue
       summary: Start a cue at the frame captured at a given time
       description: >-
-        A repeated request returns the same cue. 409 if the channel is not broadcasting, the ID has other attributes, another
-        start_date or has left the playlists, or start_date is out of range; 429 above 2 starts and updates per second, in bursts of 16, or above 16 KiB in a playlist.
+        A repeated request returns the same cue. 409 if the channel is not broadcasting, or the ID has other attributes, another
+        start_date or has left the playlists; 429 above 2 starts and updates per second, in bursts of 16, or above 16 KiB in a playlist.
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateCueRequest" } } } }
       responses:
         "201": { description: The cue, content: { application/json: { schema: { $ref: "#/components/schemas/Cue" } } } }
@@ -370,7 +370,7 @@ components:
           type: string
           format: date-time
           description: >-
-            The capture time of the cue's first frame; by default the time of the request. It may be up to 24 h ahead, or in
+            The capture time of the cue's first frame; by default the time of the request. It may be up to 30 min ahead, or in
             the past if the cue has not run out.
         attributes: { $ref: "#/components/schemas/CueAttributes" }
     CueAttributes:

@@ -118,3 +118,29 @@ changed too, and the cause was not found.
 
 Of five later runs in a row, the first made 181 takeovers, with a deal reach of 83.9% and 3.9% in its worst second. The others made
 0 to 2. The first run on a new virtual machine also took the old version 38 s longer, so first-touch page faults are the guess.
+
+## Two stores in one zone
+
+After a zone returned, channels kept two stores in one zone for 7 to 25 s, and losing that zone then ended the timeline. The guess
+was that moves ignored zones. In the logs of two channels through twelve zone losses, no move had left a zone whose store was running. There were four other causes.
+
+1. Six origins lose only two with a zone, which is no mass failure, so the third store was replaced in a surviving zone.
+2. The move back was subject to the draw, whose probability followed the difference in load. Once the returned origins had filled, it was
+   1 in 15 per second. In virtual time, the last channel moved after 22 s with six origins, and had not after 25 s with nine. A move that
+   adds a zone now counts the free capacity instead.
+3. A returning zone emptied the token bucket, which also postponed the removal of its dead stores. The simulation lost a timeline that way.
+   Only the returned origins now wait.
+4. The two stores in one zone were a quorum.
+
+The last is the root, since the others only set how long the state lasts.
+
+| Option | Verdict |
+|---|---|
+| Never two stores in one zone | On paper: two stores survive a zone, but a cluster of two zones would never have three copies. |
+| Move back at once | On paper: it does nothing while the zone is down, and stopped channels for 0.3 to 0.8 s [when it was tried](zone-loss.md#repair). |
+| **Every commit needs the one store outside the writer's zone** | Its report alone ends the generation. If it fails, the channel waits 300 ms for a replacement, as with two stores. |
+
+Twelve zone losses in `zone-return.yaml` lost 30 frames before, and none after.
+
+An origin above its capacity still loses third copies, even if no other in its zone has room. That is the one change that takes a
+healthy zone from a channel, and the test of every write exempts it.

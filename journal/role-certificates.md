@@ -42,3 +42,21 @@ restarted, and 100% in the other ten (`-run TestUpgradeFromASharedCertificate -p
 
 That test showed each control node's restart taking 7.5 s. etcd's graceful stop waited for watch streams, which never end.
 Closing them first cut the test from 78 s to 46 s.
+
+The fallback was removed after the second release. `bfba07e` has it, and that test.
+
+## One node against the others
+
+An edge's certificate filled etcd to its quota in 95 s by rewriting its roster key, and could replace any other edge.
+
+| Way to tell two edges apart | Verdict |
+|---|---|
+| A certificate per node | On paper: adding a node would need the authority's key, and every cluster new certificates. |
+| The source address | On paper: nodes share machines and NAT. It does serve as the outer rate limit, because a client can invent names. |
+| Refuse while the old lease is renewed | On paper: every restart would wait at least 2 s, and longer after etcd has restarted and refreshed all leases. |
+| **The boot ID is the hash of a secret that each request carries** | A node counts as running while its status reports have that boot ID. A killed process's connection closes at once, so its successor does not wait. |
+
+With a rate per name, four loops got fewer than 60 writes through in 5 s, while a key was created and another edge registered.
+
+A stolen certificate can still register invented edges, take the name of one that is paused or unreachable, and add 350 MB a day to
+the roster (calculated). The denials raise an alert long before that fills etcd. An external etcd has none of these checks.

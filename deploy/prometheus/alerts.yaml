@@ -114,7 +114,7 @@ groups:
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $value }} channels have fewer than three stores. Add origins, or restart those that are down."
+          summary: "{{ $value }} channels have fewer than three stores, or too few zones. Add origins, or restart those that are down."
 
       - alert: VaselkaCommitsSlow
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(vaselka_origin_commit_delay_seconds_bucket[5m]))) > 0.1

@@ -31,8 +31,6 @@ const (
 	webhookTimeout      = 5 * time.Second
 	// maxWebhookConcurrency bounds the channels that a scan handles at once.
 	maxWebhookConcurrency = 32
-	minWebhookRetryDelay  = 500 * time.Millisecond
-	maxWebhookRetryDelay  = time.Minute
 )
 
 // WebhookConfig holds the settings and dependencies of a WebhookSender. The caller runs the directory and the tables.
@@ -172,7 +170,7 @@ func (s *WebhookSender) deliverEvents(ctx context.Context, group *errgroup.Group
 			delete(s.backoffs, entry.Key)
 			if err != nil {
 				delays := cmp.Or(previous.delays,
-					&backoff.ExponentialBackOff{InitialInterval: minWebhookRetryDelay, MaxInterval: maxWebhookRetryDelay, Multiplier: 2})
+					&backoff.ExponentialBackOff{InitialInterval: backoff.DefaultInitialInterval, MaxInterval: backoff.DefaultMaxInterval, Multiplier: 2})
 				s.backoffs[entry.Key] = retrySchedule{delays: delays, retryAt: time.Now().Add(delays.NextBackOff())}
 			}
 			return err

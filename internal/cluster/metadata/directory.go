@@ -26,13 +26,10 @@ func selectNodeTable(role topology.Role) string {
 	return otherTableName
 }
 
-// recoveryPeriod is how long nodes have to register again after etcd returns, before their absence is believed.
-const recoveryPeriod = leaseDuration
-
 // Directory is the topology.Directory of the nodes registered in etcd.
 //
 // An expired lease shows that a node is gone only if etcd was available to renew it. After an outage etcd may expire
-// the leases of all nodes at once, so a node stays listed until the directory has been current for recoveryPeriod.
+// the leases of all nodes at once, so a node stays listed until the directory has been current for leaseDuration.
 type Directory struct {
 	table *Table[topology.Node]
 	// lists is nil after a change, until a reader rebuilds it. Loading n nodes then costs one sort, not n.
@@ -146,7 +143,7 @@ func (d *Directory) applyChange(change Change[topology.Node]) {
 }
 
 func (d *Directory) removeExpiredNodes() {
-	if len(d.expiredNames) == 0 || d.table.currentDuration() < recoveryPeriod {
+	if len(d.expiredNames) == 0 || d.table.currentDuration() < leaseDuration {
 		return
 	}
 	for name := range d.expiredNames {
