@@ -9,10 +9,11 @@ const (
 	// payloadShare is the TCP payload of a full Ethernet frame over its size on the wire.
 	payloadShare = 1448.0 / 1538
 
-	// The bottleneck is the edge's own if it congests congestedShare of at least minSocketCount sockets, and leaves none
-	// unimpaired. One client can supply any number of congested sockets, but cannot impair those of the others.
+	// The bottleneck is the edge's own if it congests congestedShare of the sockets, and leaves none unimpaired. One
+	// client can supply any number of congested sockets, but cannot impair those of the others.
 	congestedShare = 0.25
-	minSocketCount = 24
+	// chanceSocketCount more must be congested, because in a small audience the weak links can coincide.
+	chanceSocketCount = 12
 
 	// After congestion the assumed rate starts probeMargin below the measured one. It is a cubic function of the
 	// probe's progress, so it stays near the measured rate for long, and then finds a higher one fast.
@@ -64,7 +65,7 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	if share >= congestedShare/2 {
 		e.suspectedAt = now
 	}
-	if share < congestedShare || sockets.count < minSocketCount || sockets.isSample {
+	if float64(sockets.congestedCount) < congestedShare*float64(sockets.count)+chanceSocketCount || sockets.isSample {
 		e.deliveredBitrates = nil
 		return
 	}
