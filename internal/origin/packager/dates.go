@@ -10,6 +10,10 @@ import (
 // maxDateOverlap bounds how far a segment's date precedes the end of the segment that it continues. HLS allows under a second.
 const maxDateOverlap = 900 * time.Millisecond
 
+// maxTransitDelay exceeds the time for which a frame can be on its way from an ingest node. A smaller lag is not taken for
+// clock skew, so that a cue never starts on a frame from before its request. It also bounds a native encoder's declared delay.
+const maxTransitDelay = 10 * time.Second
+
 // frameDates holds what a session knows about the dates of its frames.
 type frameDates struct {
 	// hasDates reports that an ingest node has dated the frames. A native encoder's are dated here, by clock.
@@ -25,6 +29,9 @@ type frameDates struct {
 // SetSourceDelay declares the source delay of the current session's next frames. Zero means that it is unknown. hasDates
 // is as in native.Hello.
 func (p *Packager) SetSourceDelay(delay media.SourceDelay, hasDates bool) {
+	if !hasDates {
+		delay.Duration = min(delay.Duration, maxTransitDelay)
+	}
 	p.session.declaredDelay, p.session.hasDates = delay, hasDates
 }
 
@@ -40,6 +47,9 @@ func (p *Packager) ConvertToDate(nodeTime time.Time) time.Time {
 func (s *session) dateFrame(frame *media.Frame, writeTime time.Time) {
 	if s.hasDates {
 		s.sourceDelay, s.dateOffset = s.declaredDelay, frame.CaptureTime.Add(s.declaredDelay.Duration).Sub(writeTime)
+		if s.dateOffset < 0 && s.dateOffset > -maxTransitDelay {
+			s.dateOffset = 0
+		}
 		return
 	}
 	if rung := &s.rungs[frame.Track]; frame.DecodeTime < rung.endTime-int64(partTarget) {

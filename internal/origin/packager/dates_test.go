@@ -88,3 +88,11 @@ func TestDatesOfAnIngestNodeAreCarriedUnchanged(t *testing.T) {
 		s.takeOver()
 	}
 }
+
+func TestTransitFromAnIngestNodeIsNotTakenForClockSkew(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.clockOffset = -1600 * time.Millisecond
+	s.packager.SetSourceDelay(media.SourceDelay{Duration: uplinkDelay}, true)
+	s.runFor(time.Second)
+	require.Equal(t, s.now, s.packager.ConvertToDate(s.now))
+}

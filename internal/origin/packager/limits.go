@@ -46,10 +46,9 @@ type limits struct {
 	admissionTime time.Time
 }
 
-func newLimits(maxBitrate int, now time.Time) limits {
+func newLimits(maxBitrate int) limits {
 	return limits{
 		maxBitrate: maxBitrate,
-		now:        now,
 		bytes:      rate.NewLimiter(rate.Limit(maxBitrate/8), maxBitrate/8*int(maxBurstDuration.Seconds())),
 		ticks:      rate.NewLimiter(maxMediaSpeed*media.Timescale, maxMediaBurst),
 	}

@@ -55,3 +55,30 @@ func TestLimitsBelongToTheBroadcast(t *testing.T) {
 		})
 	}
 }
+
+func TestHostWhoIsMinutesLateIsNotRefusedAfterATakeover(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	for range 2 {
+		s.packager.SetSourceDelay(media.SourceDelay{Duration: 2 * time.Minute}, true)
+		s.isStalled = false
+		s.runFor(40 * time.Second)
+		s.isStalled = true
+		s.takeOver()
+	}
+	require.Zero(t, s.lastRecord().DiscontinuityCount)
+}
+
+func TestSessionThatStartsWithAudioIsAdmittedAfterARefusal(t *testing.T) {
+	settings := getDefaultSettings()
+	settings.rungCount = 1
+	s := newSimulator(t, settings)
+	var err error
+	for entry := uint64(0); err == nil; entry++ {
+		err = s.packager.AddFrame(entry, &media.Frame{DecodeTime: int64(entry) * 3000, Duration: 3000, IsKeyframe: true, Data: make([]byte, 12)}, 0, s.now)
+	}
+	require.ErrorIs(t, err, packager.ErrTooFast)
+	s.advanceTo(s.now.Add(time.Second))
+	s.startSession(settings)
+	s.runFor(2 * time.Second)
+	s.checkLive()
+}

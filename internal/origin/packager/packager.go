@@ -85,7 +85,7 @@ type Packager struct {
 // takeover is not mistaken for a loss.
 func New(config Config, now time.Time) (*Packager, error) {
 	config.IdleTimeout = cmp.Or(config.IdleTimeout, DefaultIdleTimeout)
-	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate), now)}
+	p := &Packager{config: config, last: config.Last, limits: newLimits(cmp.Or(config.MaxBitrate, DefaultMaxBitrate))}
 	p.RestartLossTimeout(now)
 	if config.Last != nil {
 		if err := p.decodeState(config.Last.ResumeState); err != nil {
@@ -140,6 +140,9 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 	}
 	p.Flush(now)
 	p.earlierDroppedCount = p.countDroppedFrames()
+	if p.session != nil {
+		p.limits.advanceTo(now.Add(-p.session.sourceDelay.Duration))
+	}
 	p.session = next
 	return nil
 }
