@@ -116,7 +116,11 @@ func (s *session) startAttempt(now time.Duration) {
 	if s.failover.attemptCount == 1 && s.reuseConnection(now, edgeIndex) {
 		return
 	}
-	if s.isDelayedBackup(edgeIndex) {
+	if xND > 0 && s.config.HasConnectionPool && s.playlist != nil {
+		for slot := range s.connections.all {
+			if slot.edgeIndex == edgeIndex || xND > 1 && edgeIndex == routerIndex { s.scheduleAttempt(now, s.strategy.AttemptInterval); return }
+		}
+	} else if s.isDelayedBackup(edgeIndex) {
 		s.connect(now, s.failover.firstEdgeIndex)
 	}
 	s.connect(now, edgeIndex)
@@ -147,6 +151,7 @@ func (s *session) connect(now time.Duration, edgeIndex int) {
 		s.closeAttempt(now)
 	}
 	s.lastConnectionID++
+	s.dbg("connect e%d", edgeIndex) //DBG
 	s.connections.add(connection{id: s.lastConnectionID, edgeIndex: edgeIndex, openTime: now})
 	s.driver.Connect(s.lastConnectionID, s.activeSource(edgeIndex, 0).Server)
 	interval := s.strategy.AttemptInterval
@@ -184,7 +189,7 @@ func (s *session) scheduleAttempt(now, delay time.Duration) {
 	if s.isOffline(now) {
 		backoff, s.failover.contactCount = s.strategy.AttemptInterval, 0
 		if s.failover.unreachedCount <= fastAttemptCount {
-			backoff /= offlineSpeedUp
+			backoff /= time.Duration(xSpeed)
 		}
 	} else if excessCount := s.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
 		backoff = min(minBackoff<<min(excessCount, 8), maxBackoff)

@@ -96,7 +96,7 @@ func (s *session) mayRequest(now time.Duration, part *Part, isListed bool) bool 
 func (s *session) isWindowOpen() bool {
 	requestCount, byteCount := 0, 0.0
 	for index := s.findFirstOutstanding(); index < len(s.queue); index++ {
-		if outstanding := &s.queue[index]; !outstanding.isReceived && !outstanding.isSuperseded {
+		if outstanding := &s.queue[index]; !outstanding.isReceived && (!outstanding.isSuperseded || xSU>0) {
 			requestCount, byteCount = requestCount+1, byteCount+outstanding.remainingByteCount()
 		}
 	}
@@ -104,7 +104,12 @@ func (s *session) isWindowOpen() bool {
 		return true
 	}
 	throughput := max(s.strategy.Estimator.Throughput(), s.arrivals.recentThroughput)
-	return byteCount < s.strategy.MinWindowBytes+throughput/8*(s.roundTrip.minimum+s.strategy.WindowTime).Seconds() &&
+	T, R := s.strategy.Estimator.Throughput(), s.arrivals.recentThroughput
+	if R == 0 { R = T }
+	switch xPW { case 1: throughput = R; case 2: throughput = T; case 3: throughput = min(R,T); case 4: throughput = min(throughput, 2*R) }
+	rtt := s.roundTrip.minimum.Seconds()
+	if byteCount < s.bitrates[0]/8*(xWC*s.roundTrip.idleRTT+xWI*s.roundTrip.get().Seconds()+xWD) && s.arrivals.peak > xWB*s.bitrates[0] { return true }
+	return byteCount < s.strategy.MinWindowBytes+throughput/8*(xWA*rtt+s.strategy.WindowTime.Seconds()) &&
 		byteCount < s.strategy.MaxWindowBytes+s.bitrates[s.rung]/8*s.roundTrip.get().Seconds()
 }
 
@@ -168,6 +173,7 @@ func (s *session) requestPart(now time.Duration, part *Part, isListed bool, rung
 		Part: *part, requestTime: now, bitrate: int(s.bitrates[rung]),
 		rung: int8(rung), cursor: s.cursor, isListed: isListed, isHinted: !isListed,
 	}
+	for i := range s.queue { next.ahead += s.queue[i].remainingByteCount() }
 	if needed := (initSection{timeline: part.Timeline, id: part.InitID, isSet: true}); s.initSections[rung] != needed {
 		s.initSections[rung] = needed
 		s.sendMediaRequest(next, RequestInit)

@@ -15,7 +15,7 @@ type arrivals struct {
 	// followsOutage reports that the response in progress was interrupted or delayed by an outage.
 	followsOutage bool
 	// recentThroughput is that of the last part alone.
-	recentThroughput float64
+	recentThroughput, peak, lastRTT float64
 }
 
 func (s *session) recordProgress(now time.Duration, transfer *entry, byteCount int) {
@@ -26,8 +26,9 @@ func (s *session) recordProgress(now time.Duration, transfer *entry, byteCount i
 	if !transfer.hasHeaders {
 		transfer.hasHeaders, transfer.firstByteTime = true, now
 	}
+	delta := received-transfer.byteCount
 	transfer.byteCount = received
-	s.arrivals.followsOutage = s.arrivals.followsOutage || now-s.arrivals.lastByteTime > outageGap
+	s.arrivals.followsOutage = s.arrivals.followsOutage || now-s.arrivals.lastByteTime > outageGap+convertSeconds(xOG*8*float64(delta)/s.strategy.Estimator.Throughput())
 	s.arrivals.lastByteTime = now
 	if now <= transfer.firstByteTime {
 		transfer.firstReadByteCount = received
@@ -43,6 +44,11 @@ func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount in
 		s.failover.contactCount = 0
 		s.fetchState.Transfer = s.describeTransfer(now, transfer)
 		s.addSample(&s.fetchState.Transfer)
+		e := s.clock.earliestArrival(&transfer.Part)-s.roundTrip.minimum
+		sample := min(max(0,(now - max(transfer.requestTime, e)).Seconds() - 8*(transfer.ahead+float64(transfer.byteCount))/max(s.arrivals.peak, s.strategy.Estimator.Throughput())), xWM)
+		s.roundTrip.idleRTT += (min(sample, s.arrivals.lastRTT) - s.roundTrip.idleRTT)*xWG
+		s.arrivals.lastRTT = sample
+		if xDbg>0 {s.dbg("got %d.%d r%d req%.2f fb%.2f lag%.2f T%.0f/%.0f", transfer.Position.Sequence%1000, transfer.Position.Part, transfer.rung, transfer.requestTime.Seconds(), transfer.firstByteTime.Seconds(), s.fetchState.Transfer.Lag, s.strategy.Estimator.Throughput()/1e3, s.arrivals.recentThroughput/1e3)} //DBG
 	}
 	s.arrivals.lastCompletionTime = now
 }
@@ -50,9 +56,12 @@ func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount in
 func (s *session) addSample(sample *estimator.Sample) {
 	bitCount, busyTime := sample.MeasureService()
 	throughput := bitCount / busyTime
+	disp := throughput
+	if sample.FirstReadByteCount < sample.ByteCount/2 { disp = max(disp, 8*(sample.ByteCount-sample.FirstReadByteCount)/max(1e-3,sample.EndTime-sample.FirstByteTime)) }
+	s.arrivals.peak = max(min(disp, xPC*s.bitrates[0]), s.arrivals.peak*xPD)
 	if s.arrivals.followsOutage {
 		// The sample mostly measures the outage. Believing it would skip media that can still be on time.
-		throughput = max(throughput, 2*s.bitrates[0])
+		throughput = max(throughput, xOF*s.bitrates[0])
 	}
 	s.arrivals.recentThroughput, s.arrivals.followsOutage = throughput, false
 	s.strategy.Estimator.AddSample(sample)
@@ -86,6 +95,7 @@ func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator
 // inferred from the lag of playlists.
 type roundTripEstimator struct {
 	minimum time.Duration
+	idleRTT float64
 	// hasEdgeSample is false while minimum is the router's, which may be much nearer than the edge.
 	hasEdgeSample bool
 	// meanLag and lastLag include the server delay, because requests wait at a busy edge too. lastLinkLag does not.

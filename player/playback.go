@@ -83,6 +83,10 @@ func (s *session) captureTime(part *Part) time.Duration {
 	return s.clock.earliestArrival(part) - part.Duration - s.pathDelay()
 }
 
+func (s *session) findSegmentCapturedAt(captureTime time.Duration) Position {
+	return s.playlist.findSegmentAt(s.clock.liveDate(captureTime + s.pathDelay()))
+}
+
 // pathDelay returns the least time from the capture of a part's end to its arrival, less the deadline's extension.
 func (s *session) pathDelay() time.Duration {
 	sourceDelay := s.clock.sourceDelay
@@ -182,7 +186,7 @@ func (s *session) seek(now, captureTime time.Duration) (isBuffered bool) {
 			return true
 		}
 	}
-	start := s.playlist.findSegmentAt(s.clock.liveDate(captureTime + s.pathDelay()))
+	start := s.findSegmentCapturedAt(captureTime)
 	if s.firstOutstandingPosition().IsBefore(start) {
 		s.jumpTo(start)
 	}

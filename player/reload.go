@@ -8,6 +8,10 @@ import (
 // maxReloadCount bounds the playlist requests that are outstanding on the active connection.
 const maxReloadCount = 4
 
+// joinSegmentCount is the number of segments after a join in which the live clock uses the edge's send times. The first
+// playlist's newest part is up to a part duration old, and on a slow link every later playlist waits behind media.
+const joinSegmentCount = 10
+
 // reload is an outstanding request for a media playlist or, on the router's connection, the multivariant playlist.
 type reload struct {
 	request     RequestID
@@ -110,7 +114,11 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		if slot.id != s.failover.active {
 			s.activate(now, slot)
 		}
-		lag := s.clock.addSample(now, playlist)
+		arrivalTime := now
+		if xCK > 0 && playlist.Hint.Sequence < s.joinPosition.Sequence+joinSegmentCount {
+			arrivalTime = s.sendClock.removeQueueingDelay(now, answered)
+		}
+		lag := s.clock.addSample(arrivalTime, playlist) + now - arrivalTime
 		linkLag := s.sendClock.measureLinkLag(now, answered, lag, now-s.arrivals.lastByteTime)
 		// On a long round trip the request comes after the part, which is no sign of a queue.
 		waitTime := max(0, now-answered.requestTime-s.roundTrip.minimum)
@@ -120,6 +128,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		s.bitrateCeiling = answered.bitrateCeiling
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}
+	if xDbg>0 {s.dbg("   pl %d.%d", playlist.lastPart().Position.Sequence%1000, playlist.lastPart().Position.Part)} //DBG
 	s.collectCues(playlist)
 	s.playlist, s.playlistRung = playlist, answered.rung
 	s.reconcileQueue()

@@ -41,6 +41,14 @@ type sendClock struct {
 	serverDelay, peakServerDelay, meanServerDelay time.Duration
 }
 
+// removeQueueingDelay returns the time at which a playlist that arrived at now would have arrived on an idle link.
+func (c *sendClock) removeQueueingDelay(now time.Duration, answered reload) time.Duration {
+	if answered.sendTime == 0 || answered.connection != c.connection {
+		return now
+	}
+	return min(now, answered.sendTime+c.offset)
+}
+
 // measureLinkLag returns the share of lag that is due to the link, for a playlist that arrived at
 // now, idleTime after a media byte.
 func (c *sendClock) measureLinkLag(now time.Duration, answered reload, lag, idleTime time.Duration) time.Duration {

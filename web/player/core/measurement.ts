@@ -3,8 +3,8 @@
 import { type FetchState, findHighestRung } from "./abr/prediction.js";
 import { measureBusyTime, type Sample } from "./estimator.js";
 import { deadline } from "./latency.js";
-import type { Part } from "./playlist.js";
-import { getPartIndex } from "./position.js";
+import { findSegmentAt, type Part } from "./playlist.js";
+import { getPartIndex, type Position } from "./position.js";
 import { findFirstOutstanding, sumRemainingBytes } from "./queue.js";
 import type { Entry, JoinedSession, Session } from "./state.js";
 import { divideDuration, type Duration, fromMilliseconds, second, toSeconds } from "./time.js";
@@ -59,6 +59,10 @@ export function describeTransfer({ clock, sendClock, roundTrip, arrivals }: Sess
 /** Returns the least time from the capture of a part's end to its arrival, less the deadline's extension. */
 export function getPathDelay({ clock, roundTrip, deadlineExtension }: Session): Duration {
   return clock.sourceDelay + divideDuration(roundTrip.minimum, 2) - deadlineExtension;
+}
+
+export function findSegmentCapturedAt(session: JoinedSession, captureTime: Duration): Position {
+  return findSegmentAt(session.playlist, session.clock.getLiveDate(captureTime + getPathDelay(session)));
 }
 
 /** Returns the time since the earliest arrival of the oldest outstanding part, or 0. */

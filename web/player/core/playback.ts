@@ -1,7 +1,7 @@
 // Moves the playhead.
 
 import { deadline, type Decision, type PlaybackState, startLatency } from "./latency.js";
-import { getPathDelay } from "./measurement.js";
+import { findSegmentCapturedAt, getPathDelay } from "./measurement.js";
 import { findSegmentAt, type Part } from "./playlist.js";
 import type { Position } from "./position.js";
 import { findFirstOutstandingPosition, isPlayable, jumpTo } from "./queue.js";
@@ -134,7 +134,7 @@ function seek(session: JoinedSession, captureTime: Duration): boolean {
     playhead.offset = Math.min(Math.max(offset, playhead.offset), part.duration);
     if (offset < part.duration) return true;
   }
-  const start = findSegmentAt(session.playlist, session.clock.getLiveDate(captureTime + getPathDelay(session)));
+  const start = findSegmentCapturedAt(session, captureTime);
   if (findFirstOutstandingPosition(session) < start) jumpTo(session, start);
   return false;
 }

@@ -2,12 +2,13 @@
 
 import { reviseRung, shouldSkip } from "./abr/selector.js";
 import { findPresentRung } from "./absence.js";
-import { describeFetch, describeTransfer } from "./measurement.js";
+import { deadline } from "./latency.js";
+import { describeFetch, describeTransfer, findSegmentCapturedAt } from "./measurement.js";
 import { findPart, isListed, type Part } from "./playlist.js";
 import { getNextSegmentStart, getSegmentStart } from "./position.js";
 import { truncateQueue } from "./queue.js";
 import { type Entry, type JoinedSession, noRung } from "./state.js";
-import { type Duration, millisecond } from "./time.js";
+import { type Duration, fromSeconds, millisecond } from "./time.js";
 
 /** A part is reviewed once it is overdueLag later than its earliest arrival, and then every reviewInterval. */
 const overdueLag = 300 * millisecond;
@@ -50,6 +51,8 @@ export function skipLateSegment(session: JoinedSession, now: Duration, part: Par
   const next = findPart(playlist, getNextSegmentStart(part.position));
   const hasBegun = isListed(playlist, next.position) || (session.canPredict && !playlist.hasEnded && now > clock.getEarliestArrival(next));
   if (!hasBegun || !shouldSkip(describeFetch(session, now, part))) return false;
-  session.cursor = { position: next.position, rung: noRung };
+  // One step covers any number of expired segments, as after a long suspension.
+  const oldest = findSegmentCapturedAt(session, now - fromSeconds(deadline) - playlist.segmentDuration);
+  session.cursor = { position: Math.max(next.position, oldest), rung: noRung };
   return true;
 }

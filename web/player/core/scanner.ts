@@ -19,8 +19,9 @@ export function parseAttributes(list: string): Attributes {
   return Object.fromEntries(Array.from(matches, ([, name, quoted, unquoted]) => [name, quoted ?? unquoted]));
 }
 
+/** The limit keeps a position within the safe integers. */
 export function parseCount(text = ""): number {
-  return /^\d+$/.test(text) ? Number(text) : throwSyntaxError("an unsigned integer", text);
+  return /^\d{1,11}$/.test(text) ? Number(text) : throwSyntaxError("an integer of 1 to 11 digits", text);
 }
 
 export function parseSeconds(text = ""): Duration {

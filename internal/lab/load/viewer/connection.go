@@ -61,7 +61,10 @@ func (v *Viewer) findConnection(id player.ConnectionID) *connection {
 // HandleConnected reports that a connection of the transport is ready for requests.
 func (v *Viewer) HandleConnected(id player.ConnectionID) {
 	if c := v.findConnection(id); c != nil {
-		c.state = stateConnected
+		if c.state = stateConnected; v.pool != nil {
+			v.pool.sendWaitingRequests()
+			return
+		}
 		v.player.HandleConnected(v.scheduler.Now(), id)
 		v.scheduleWake()
 	}

@@ -12,9 +12,6 @@ type driver Viewer
 
 // Connect makes the transport's connection after the modelled handshake, so attempts during an outage use no socket.
 func (d *driver) Connect(id player.ConnectionID, server string) {
-	if !(*Viewer)(d).canConnect(server) {
-		return
-	}
 	c := &connection{viewer: (*Viewer)(d), id: id, server: server}
 	d.connections = append(d.connections, c)
 	if d.path == nil {

@@ -75,7 +75,8 @@ type Viewer struct {
 	responses   []response
 
 	receivedParts ring.Queue[receivedPart]
-	// pendingInterval is nil except in a modelled browser.
+	// pool and pendingInterval are nil except in a modelled browser.
+	pool *connectionPool
 	pendingInterval *player.Interval
 	meter           meter
 	timeline        *timelineRecorder
@@ -84,8 +85,13 @@ type Viewer struct {
 // New returns a viewer that adds its measurements to result. The owner calls Start at Join and Stop at Leave.
 func New(scheduler *shaper.Scheduler, config Config, transport Transport, result *report.Result) (*Viewer, error) {
 	v := &Viewer{config: config, scheduler: scheduler, transport: transport, result: result, wakeTime: shaper.Never}
+	var playerDriver player.Driver = (*driver)(v)
+	if config.Player.HasConnectionPool {
+		v.pool = newConnectionPool(v)
+		playerDriver = v.pool
+	}
 	var err error
-	if v.player, err = player.New(config.Player, (*driver)(v)); err != nil {
+	if v.player, err = player.New(config.Player, playerDriver); err != nil {
 		return nil, err
 	}
 	v.wakeTimer = scheduler.NewTimer(v.wakePlayer)

@@ -15,6 +15,8 @@ type syntheticProfile struct {
 	logDeviation, correlation          float64
 	medianRTT                          time.Duration
 	outageProbability, lossProbability float64
+	// rttDrift is the log deviation of a slow random walk of the round-trip time.
+	rttDrift float64
 	// outageBandwidth above 0 makes each outage a dip.
 	outageBandwidth float64
 }
@@ -44,8 +46,9 @@ func GenerateStressSets(seed uint64, traceCount int, duration time.Duration) []S
 	generator := setGenerator{seed: seed, traceCount: traceCount, duration: duration}
 	generator.addSet("slow-distant", func(draw func(minimum, maximum float64) float64) syntheticProfile {
 		return syntheticProfile{
-			medianBandwidth: draw(0.4e6, 1e6), logDeviation: draw(0.1, 0.5), correlation: draw(0.5, 0.95),
-			medianRTT: time.Duration(draw(150, 600) * millisecond), outageProbability: 0.002, lossProbability: draw(0, 0.02),
+			medianBandwidth: draw(0.4e6, 1e6), logDeviation: draw(0, 0.5), correlation: draw(0.5, 0.95),
+			medianRTT: time.Duration(draw(150, 800) * millisecond), rttDrift: max(0, draw(-0.3, 0.6)),
+ outageProbability: 0.002, lossProbability: draw(0, 0.02),
 		}
 	})
 	generator.addSet("variable", func(draw func(minimum, maximum float64) float64) syntheticProfile {
@@ -82,15 +85,18 @@ func (g *setGenerator) addSet(name string, drawProfile func(draw func(minimum, m
 }
 
 func (p syntheticProfile) generateRows(random *rand.Rand, duration time.Duration) []Row {
-	const meanOutageSeconds = 2.5
+	const meanOutageSeconds, rttCorrelation = 2.5, 0.8
 	rows := make([]Row, max(1, int(math.Ceil(duration.Seconds()))))
-	deviation, outageRowCount := random.NormFloat64(), 0
+	deviation, rttDeviation, outageRowCount := random.NormFloat64(), 0.0, 0
 	for index := range rows {
-		deviation = p.correlation*deviation + math.Sqrt(1-p.correlation*p.correlation)*random.NormFloat64()
+		deviation = advanceWalk(random, deviation, p.correlation)
+		if p.rttDrift > 0 {
+			rttDeviation = advanceWalk(random, rttDeviation, rttCorrelation)
+		}
 		rows[index] = Row{
 			Duration:  time.Second,
 			Bandwidth: p.medianBandwidth * math.Exp(p.logDeviation*deviation),
-			RTT:       time.Duration(float64(p.medianRTT) * math.Exp(0.2*random.NormFloat64())),
+			RTT:       time.Duration(float64(p.medianRTT) * math.Exp(p.rttDrift*rttDeviation+0.2*random.NormFloat64())),
 		}
 		if outageRowCount == 0 && random.Float64() < p.outageProbability {
 			outageRowCount = 1 + int(meanOutageSeconds*random.ExpFloat64())
@@ -103,6 +109,11 @@ func (p syntheticProfile) generateRows(random *rand.Rand, duration time.Duration
 		}
 	}
 	return rows
+}
+
+// advanceWalk returns the next value of a random walk whose values have the standard normal distribution.
+func advanceWalk(random *rand.Rand, value, correlation float64) float64 {
+	return correlation*value + math.Sqrt(1-correlation*correlation)*random.NormFloat64()
 }
 
 // GenerateSteadySet returns the set "steady": lossless constant links whose bandwidths in bit/s and RTTs are spread
