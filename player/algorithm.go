@@ -21,8 +21,7 @@ func (deadlineAlgorithm) Name() string { return "vaselka" }
 const deadlineSeconds = 3.0
 
 // NewStrategy declares each parameter with its default. journal/player-switching.md says what each one gains.
-func (deadlineAlgorithm) NewStrategy(read0 ParameterReader, random *rand.Rand) Strategy {
-	read := xRead(read0)
+func (deadlineAlgorithm) NewStrategy(read ParameterReader, random *rand.Rand) Strategy {
 	return Strategy{
 		Estimator: &estimator.Geometric{HalfLife: read("half_life", 1.5, 0.1, 10)},
 		Selector: &abr.Deadline{
@@ -47,13 +46,13 @@ func (deadlineAlgorithm) NewStrategy(read0 ParameterReader, random *rand.Rand) S
 			Deadline:       deadlineSeconds,
 		},
 		FetchMode:       FetchPipelined,
-		Lookahead:       media.PartTarget+convertSeconds(xLA),
+		Lookahead:       media.PartTarget,
 		MinRequestCount: 1,
 		MinWindowBytes:  read("min_window", 3e3, 0, 60e3),
 		WindowTime:      read.Duration("window_time", 0.15, 0, 1),
 		MaxWindowBytes:  read("max_window", 30e3, 10e3, 500e3),
 		KeepsSentParts:  true,
 		SilenceTimeout:  read.Duration("timeout", 0.65, 0.6, 600),
-		AttemptInterval: time.Duration(xAI*1e9),
+		AttemptInterval: time.Second,
 	}
 }

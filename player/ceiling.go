@@ -31,7 +31,7 @@ func selectLowerLimit(a, b int) int {
 
 // findMaxRung returns the highest rung within the application's and the edge's limits, or else the lowest rung.
 func (s *session) findMaxRung() int {
-	if s.isPrefetching || xLow>0 {
+	if s.isPrefetching {
 		return 0
 	}
 	return s.findHighestRung(selectLowerLimit(s.config.MaxBitrate, s.bitrateCeiling))

@@ -72,7 +72,6 @@ func (s *session) findActive() *connection { return s.findConnection(s.failover.
 func (s *session) activate(now time.Duration, slot *connection) {
 	s.closeOthers(slot.id)
 	s.failover.active = slot.id
-	s.dbg("ACTIVATE e%d", slot.edgeIndex) //DBG
 	// A slow handshake may mean a long round trip, which the first response needs too.
 	grace := min(now-slot.openTime, maxHandshakeGrace)
 	if !slot.isReached {

@@ -17,8 +17,8 @@ func (s *session) handleConnected(now time.Duration, connection ConnectionID) {
 			s.recordContact(now, slot)
 		}
 		if s.isDelayedBackup(slot.edgeIndex) {
-			slot.retryTime = now + (now - slot.openTime) + xBackupDelay
-		} else if slot.edgeIndex != routerIndex && (s.failover.active == 0 || slot.isReached && (now-s.silenceDeadline()).Seconds() > xAC) {
+			slot.retryTime = now + (now - slot.openTime) + backupDelay
+		} else if slot.edgeIndex != routerIndex && s.failover.active == 0 {
 			s.activate(now, slot)
 		}
 	}

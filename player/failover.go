@@ -1,6 +1,9 @@
 package player
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// routerAttemptPeriod makes every fourth attempt of a failover ask the router for other edges.
@@ -116,14 +119,23 @@ func (s *session) startAttempt(now time.Duration) {
 	if s.failover.attemptCount == 1 && s.reuseConnection(now, edgeIndex) {
 		return
 	}
-	if xND > 0 && s.config.HasConnectionPool && s.playlist != nil {
-		for slot := range s.connections.all {
-			if slot.edgeIndex == edgeIndex || xND > 1 && edgeIndex == routerIndex { s.scheduleAttempt(now, s.strategy.AttemptInterval); return }
-		}
-	} else if s.isDelayedBackup(edgeIndex) {
+	if s.isDelayedBackup(edgeIndex) && !s.isDuplicate(now, s.failover.firstEdgeIndex) {
 		s.connect(now, s.failover.firstEdgeIndex)
 	}
-	s.connect(now, edgeIndex)
+	if s.isDuplicate(now, edgeIndex) {
+		s.scheduleAttempt(now, s.strategy.AttemptInterval)
+	} else {
+		s.connect(now, edgeIndex)
+	}
+}
+
+// isDuplicate reports whether a pool would give an attempt the socket on which a request is already waiting. Its success
+// would cancel media that is arriving on that socket. Without a backup, or offline, only a new request can find a new socket.
+func (s *session) isDuplicate(now time.Duration, edgeIndex int) bool {
+	if !s.config.HasConnectionPool || s.playlist == nil || len(s.multivariant.Rungs[0].Sources) == 1 || s.isOffline(now) {
+		return false
+	}
+	return slices.ContainsFunc(s.connections.slots[:], func(slot connection) bool { return slot.id != 0 && slot.edgeIndex == edgeIndex })
 }
 
 // isDelayedBackup reports whether a new connection to edgeIndex must wait for backupDelay.
@@ -151,7 +163,6 @@ func (s *session) connect(now time.Duration, edgeIndex int) {
 		s.closeAttempt(now)
 	}
 	s.lastConnectionID++
-	s.dbg("connect e%d", edgeIndex) //DBG
 	s.connections.add(connection{id: s.lastConnectionID, edgeIndex: edgeIndex, openTime: now})
 	s.driver.Connect(s.lastConnectionID, s.activeSource(edgeIndex, 0).Server)
 	interval := s.strategy.AttemptInterval
@@ -189,7 +200,7 @@ func (s *session) scheduleAttempt(now, delay time.Duration) {
 	if s.isOffline(now) {
 		backoff, s.failover.contactCount = s.strategy.AttemptInterval, 0
 		if s.failover.unreachedCount <= fastAttemptCount {
-			backoff /= time.Duration(xSpeed)
+			backoff /= offlineSpeedUp
 		}
 	} else if excessCount := s.failover.contactCount - routerAttemptPeriod; excessCount >= 0 {
 		backoff = min(minBackoff<<min(excessCount, 8), maxBackoff)

@@ -29,6 +29,8 @@ const (
 	maxQueueLength = 256
 	// absentSegmentCount is the number of segments for which a rung is avoided after a part of it was absent.
 	absentSegmentCount = 4
+	// minLinkHeadroom is the ratio of link rate to bitrate that covers headers, playlists and catching up.
+	minLinkHeadroom = 1.3
 )
 
 // initSection names the init section that the decoder has, or has on order, for one rung.
@@ -96,20 +98,22 @@ func (s *session) mayRequest(now time.Duration, part *Part, isListed bool) bool 
 func (s *session) isWindowOpen() bool {
 	requestCount, byteCount := 0, 0.0
 	for index := s.findFirstOutstanding(); index < len(s.queue); index++ {
-		if outstanding := &s.queue[index]; !outstanding.isReceived && (!outstanding.isSuperseded || xSU>0) {
+		if outstanding := &s.queue[index]; !outstanding.isReceived && !outstanding.isSuperseded {
 			requestCount, byteCount = requestCount+1, byteCount+outstanding.remainingByteCount()
 		}
 	}
 	if requestCount < max(1, s.strategy.MinRequestCount) {
 		return true
 	}
-	throughput := max(s.strategy.Estimator.Throughput(), s.arrivals.recentThroughput)
-	T, R := s.strategy.Estimator.Throughput(), s.arrivals.recentThroughput
-	if R == 0 { R = T }
-	switch xPW { case 1: throughput = R; case 2: throughput = T; case 3: throughput = min(R,T); case 4: throughput = min(throughput, 2*R) }
-	rtt := s.roundTrip.minimum.Seconds()
-	if byteCount < s.bitrates[0]/8*(xWC*s.roundTrip.idleRTT+xWI*s.roundTrip.get().Seconds()+xWD) && s.arrivals.peak > xWB*s.bitrates[0] { return true }
-	return byteCount < s.strategy.MinWindowBytes+throughput/8*(xWA*rtt+s.strategy.WindowTime.Seconds()) &&
+	// The lowest rung has no fallback, so the window must not hold it back on a link that is fast enough.
+	if s.arrivals.recentLinkRate > minLinkHeadroom*s.bitrates[0] && byteCount < 2*s.bitrates[0]/8*s.roundTrip.get().Seconds() {
+		return true
+	}
+	throughput := s.strategy.Estimator.Throughput()
+	if recent := s.arrivals.recentThroughput; recent > 0 {
+		throughput = min(max(throughput, recent), 2*recent)
+	}
+	return byteCount < s.strategy.MinWindowBytes+throughput/8*(s.roundTrip.minimum+s.strategy.WindowTime).Seconds() &&
 		byteCount < s.strategy.MaxWindowBytes+s.bitrates[s.rung]/8*s.roundTrip.get().Seconds()
 }
 
@@ -173,7 +177,6 @@ func (s *session) requestPart(now time.Duration, part *Part, isListed bool, rung
 		Part: *part, requestTime: now, bitrate: int(s.bitrates[rung]),
 		rung: int8(rung), cursor: s.cursor, isListed: isListed, isHinted: !isListed,
 	}
-	for i := range s.queue { next.ahead += s.queue[i].remainingByteCount() }
 	if needed := (initSection{timeline: part.Timeline, id: part.InitID, isSet: true}); s.initSections[rung] != needed {
 		s.initSections[rung] = needed
 		s.sendMediaRequest(next, RequestInit)

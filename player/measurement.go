@@ -6,16 +6,12 @@ import (
 	"vaselka/player/estimator"
 )
 
-// outageGap is the time without a media byte that counts as an outage and not as a low rate.
-const outageGap = time.Second
-
 // arrivals describes the media that arrived last.
 type arrivals struct {
 	lastByteTime, lastCompletionTime time.Duration
-	// followsOutage reports that the response in progress was interrupted or delayed by an outage.
-	followsOutage bool
-	// recentThroughput is that of the last part alone.
-	recentThroughput, peak, lastRTT float64
+	// recentThroughput is that of the last part alone. recentLinkRate leaves out the wait for its first byte, which
+	// may be a long round trip.
+	recentThroughput, recentLinkRate float64
 }
 
 func (s *session) recordProgress(now time.Duration, transfer *entry, byteCount int) {
@@ -26,9 +22,7 @@ func (s *session) recordProgress(now time.Duration, transfer *entry, byteCount i
 	if !transfer.hasHeaders {
 		transfer.hasHeaders, transfer.firstByteTime = true, now
 	}
-	delta := received-transfer.byteCount
 	transfer.byteCount = received
-	s.arrivals.followsOutage = s.arrivals.followsOutage || now-s.arrivals.lastByteTime > outageGap+convertSeconds(xOG*8*float64(delta)/s.strategy.Estimator.Throughput())
 	s.arrivals.lastByteTime = now
 	if now <= transfer.firstByteTime {
 		transfer.firstReadByteCount = received
@@ -44,26 +38,14 @@ func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount in
 		s.failover.contactCount = 0
 		s.fetchState.Transfer = s.describeTransfer(now, transfer)
 		s.addSample(&s.fetchState.Transfer)
-		e := s.clock.earliestArrival(&transfer.Part)-s.roundTrip.minimum
-		sample := min(max(0,(now - max(transfer.requestTime, e)).Seconds() - 8*(transfer.ahead+float64(transfer.byteCount))/max(s.arrivals.peak, s.strategy.Estimator.Throughput())), xWM)
-		s.roundTrip.idleRTT += (min(sample, s.arrivals.lastRTT) - s.roundTrip.idleRTT)*xWG
-		s.arrivals.lastRTT = sample
-		if xDbg>0 {s.dbg("got %d.%d r%d req%.2f fb%.2f lag%.2f T%.0f/%.0f", transfer.Position.Sequence%1000, transfer.Position.Part, transfer.rung, transfer.requestTime.Seconds(), transfer.firstByteTime.Seconds(), s.fetchState.Transfer.Lag, s.strategy.Estimator.Throughput()/1e3, s.arrivals.recentThroughput/1e3)} //DBG
 	}
 	s.arrivals.lastCompletionTime = now
 }
 
 func (s *session) addSample(sample *estimator.Sample) {
 	bitCount, busyTime := sample.MeasureService()
-	throughput := bitCount / busyTime
-	disp := throughput
-	if sample.FirstReadByteCount < sample.ByteCount/2 { disp = max(disp, 8*(sample.ByteCount-sample.FirstReadByteCount)/max(1e-3,sample.EndTime-sample.FirstByteTime)) }
-	s.arrivals.peak = max(min(disp, xPC*s.bitrates[0]), s.arrivals.peak*xPD)
-	if s.arrivals.followsOutage {
-		// The sample mostly measures the outage. Believing it would skip media that can still be on time.
-		throughput = max(throughput, xOF*s.bitrates[0])
-	}
-	s.arrivals.recentThroughput, s.arrivals.followsOutage = throughput, false
+	s.arrivals.recentThroughput = bitCount / busyTime
+	s.arrivals.recentLinkRate = max(s.arrivals.recentThroughput, sample.MeasureBodyRate())
 	s.strategy.Estimator.AddSample(sample)
 	s.strategy.Selector.ObserveTransfer(sample)
 }
@@ -95,7 +77,6 @@ func (s *session) describeTransfer(now time.Duration, transfer *entry) estimator
 // inferred from the lag of playlists.
 type roundTripEstimator struct {
 	minimum time.Duration
-	idleRTT float64
 	// hasEdgeSample is false while minimum is the router's, which may be much nearer than the edge.
 	hasEdgeSample bool
 	// meanLag and lastLag include the server delay, because requests wait at a busy edge too. lastLinkLag does not.

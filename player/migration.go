@@ -38,7 +38,7 @@ func (s *session) scheduleFailback(now time.Duration, active *connection) {
 	}
 	s.migration = migration{preferredIndex: s.migration.preferredIndex}
 	if active.edgeIndex != s.migration.preferredIndex {
-		s.migration.startTime = now + s.addJitter(time.Duration(xFB*1e9))
+		s.migration.startTime = now + s.addJitter(failbackDelay)
 	}
 }
 

@@ -17,7 +17,6 @@ type entry struct {
 	requestTime   time.Duration
 	firstByteTime time.Duration
 	bitrate       int
- ahead float64
 	request       RequestID
 	// byteCount is the number of bytes received. firstReadByteCount of them came with the headers, and
 	// precedingByteCount is the size of the earlier parts in a segment's response.

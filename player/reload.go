@@ -115,7 +115,7 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 			s.activate(now, slot)
 		}
 		arrivalTime := now
-		if xCK > 0 && playlist.Hint.Sequence < s.joinPosition.Sequence+joinSegmentCount {
+		if playlist.Hint.Sequence < s.joinPosition.Sequence+joinSegmentCount {
 			arrivalTime = s.sendClock.removeQueueingDelay(now, answered)
 		}
 		lag := s.clock.addSample(arrivalTime, playlist) + now - arrivalTime
@@ -128,7 +128,6 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		s.bitrateCeiling = answered.bitrateCeiling
 		s.canPredict, s.fetchResumeTime, s.refusalStatus = !playlist.lastPart().IsGap, 0, 0
 	}
-	if xDbg>0 {s.dbg("   pl %d.%d", playlist.lastPart().Position.Sequence%1000, playlist.lastPart().Position.Part)} //DBG
 	s.collectCues(playlist)
 	s.playlist, s.playlistRung = playlist, answered.rung
 	s.reconcileQueue()

@@ -46,7 +46,6 @@ func (s *session) reviseFetch(now time.Duration) {
 	if pending.request != 0 {
 		state.Transfer.IsPartial = true
 		s.strategy.Estimator.AddSample(&state.Transfer)
-		if xAR>0 { s.arrivals.recentThroughput = xAR*s.bitrates[0]; s.arrivals.peak = 0 }
 	}
 	s.abandonFrom(now, index)
 	s.nextRung = rung
@@ -57,7 +56,7 @@ func (s *session) reviseFetch(now time.Duration) {
 func (s *session) abandonFrom(now time.Duration, index int) {
 	for ; s.strategy.KeepsSentParts && index < len(s.queue); index++ {
 		outstanding := &s.queue[index]
-		if now < s.clock.earliestArrival(&outstanding.Part)-s.roundTrip.minimum || outstanding.kind==RequestPart && (!outstanding.hasHeaders && xKP==1 && index > s.findFirstOutstanding() || xKP > 1 && outstanding.remainingByteCount() > xKP) {
+		if now < s.clock.earliestArrival(&outstanding.Part)-s.roundTrip.minimum {
 			break
 		}
 		outstanding.isSuperseded = true
@@ -131,20 +130,4 @@ func (s *session) measureOldestLag(now time.Duration) time.Duration {
 		return max(0, now-s.clock.earliestArrival(&s.queue[index].Part))
 	}
 	return 0
-}
-
-func (s *session) expireRequests(now time.Duration) {
-	index := s.findFirstOutstanding()
-	if xEX == 0 || index == len(s.queue) || !s.strategy.KeepsSentParts { return }
-	expired := func(e *entry) bool {
-		return e.kind == RequestPart && (now-s.captureTime(&e.Part)+s.config.DisplayDelay-time.Duration(s.playlist.segmentPartCount-e.Position.Part)*e.Duration).Seconds() > deadlineSeconds+xEM
-	}
-	alive := now-s.failover.receiveTime < 150*time.Millisecond
-	if xEX == 1 && alive {
-		for ; index < len(s.queue) && expired(&s.queue[index]); index++ { s.queue[index].isSuperseded = true }
-	}
-	if (xEX == 2 && alive || xEX == 3) && expired(&s.queue[len(s.queue)-1]) && s.canPredict {
-		s.jumpTo(Position{Sequence: s.queue[len(s.queue)-1].Position.Sequence+1})
-		s.nextRung = 0
-	}
 }

@@ -129,7 +129,6 @@ func (s *session) finishEvent(now time.Duration) {
 	}
 	s.maintainConnections(now)
 	if s.playlist != nil && s.failover.active != 0 {
-		s.expireRequests(now)
 		s.reviseFetch(now)
 		s.fetchMedia(now)
 	}

@@ -37,7 +37,6 @@ type CongestionLimit struct {
 	limit         int
 	// hasCongested ends slow start, and isCongested describes the last segment.
 	hasCongested, isCongested bool
-	minLag, calm float64
 	lagSum                    float64
 	sampleCount               int
 }
@@ -45,15 +44,13 @@ type CongestionLimit struct {
 func (c *CongestionLimit) enterSlowStart() { c.level, c.hasCongested = max(c.level, startLevel), false }
 
 func (c *CongestionLimit) addLag(lag float64) {
-	c.lagSum += min(lag, xML)
-	if c.sampleCount == 0 || lag < c.minLag { c.minLag = min(lag, xML) }
+	c.lagSum += min(lag, maxSampleLagSeconds)
 	c.sampleCount++
 }
 
 // takeCongestion returns the congestion, in seconds, that the samples since its last call show.
 func (c *CongestionLimit) takeCongestion(state *State) float64 {
 	meanLag := c.lagSum / float64(max(1, c.sampleCount))
-	meanLag += xMW*(c.minLag-meanLag)
 	c.lagSum, c.sampleCount = 0, 0
 	if !c.hasCongested && c.level < float64(len(state.Bitrates)-1) {
 		// In slow start, playlists wait behind our own parts until the sender's congestion window has grown.
@@ -68,14 +65,10 @@ func (c *CongestionLimit) update(state *State, elapsed float64) int {
 	c.isCongested = congestion > 0
 	c.hasCongested = c.hasCongested || c.isCongested
 	rate := float64(startIncreaseRate)
-	if c.calm += elapsed; c.isCongested { c.calm = 0 }
 	if c.hasCongested {
-		rate = c.IncreaseRate*min(xMX, 1+c.calm*c.calm/xCT/xCT) - congestion*c.DecreaseGain*math.Exp2(c.DecreaseExponent*(min(c.level,topLevel)-2.5)-1.875)
-		rate -= xSG*max(0,c.minLag-xSO)*math.Exp2(xSE*(min(c.level,topLevel)-2)) + xPL*congestion*max(0,c.level-float64(state.Rung))
+		rate = c.IncreaseRate - congestion*c.DecreaseGain*math.Exp2(c.DecreaseExponent*(c.level-topLevel))
 	}
-	if !c.hasCongested && c.level >= topLevel { rate = c.IncreaseRate }
-	if c.level >= topLevel && rate > 0 { rate *= xHR; if state.Rung < len(state.Bitrates)-1 {rate = 0} }
-	c.level = min(max(c.level+elapsed*rate, 0), topLevel+xH)
+	c.level = min(max(c.level+elapsed*rate, 0), topLevel)
 	c.limit = min(max(c.limit, int(c.level+c.offset)), int(c.level+c.offset+c.Hysteresis))
 	return c.limit
 }

@@ -1,8 +1,6 @@
 package abr
 
 import (
-"fmt"
-"math"
 	"math/rand/v2"
 
 	"vaselka/player/estimator"
@@ -16,7 +14,7 @@ const (
 	// catchUpSpeed is how much faster than real time the buffer must fill after a change of channel.
 	catchUpSpeed = 3
 	// skipMarginSeconds is the predicted time to spare below which a segment is not begun.
-	skipMarginSeconds = 0.2
+	skipMarginSeconds = 0.15
 	// minSkipThroughput, relative to the lowest rung, keeps an estimate near zero from skipping everything.
 	minSkipThroughput = 0.3
 )
@@ -39,7 +37,6 @@ type Deadline struct {
 	Random     *rand.Rand
 
 	hasStarted   bool
-	risk float64
 	decisionTime float64
 	// rung and maxRung are the result and the State.MaxRung of the last decision.
 	rung, maxRung int
@@ -48,13 +45,7 @@ type Deadline struct {
 }
 
 // ObserveTransfer implements Selector.
-func (d *Deadline) ObserveTransfer(sample *estimator.Sample) {
-	lag := sample.PlaylistLag
-	if sample.PreviousEndTime > sample.EndTime-sample.Lag { lag *= xOW }
-	d.Limit.addLag(lag)
-	d.risk = max(d.risk*xQD, min(xQM, sample.EndTime-sample.DueTime))
-	d.Limit.lagSum += xPG*min(.5, max(0,sample.EndTime-sample.DueTime))
-}
+func (d *Deadline) ObserveTransfer(sample *estimator.Sample) { d.Limit.addLag(sample.PlaylistLag) }
 
 // SelectRung implements Selector.
 func (d *Deadline) SelectRung(state *State) int {
@@ -74,7 +65,7 @@ func (d *Deadline) SelectRung(state *State) int {
 		d.rung = min(d.rung, state.FindHighestRung(state.Throughput/catchUpSpeed))
 		return d.rung
 	}
-	limit, usableThroughput := min(d.Limit.update(state, elapsed), state.MaxRung), d.UpFactor*state.Throughput/(1+xQK*max(0,d.risk-.25))
+	limit, usableThroughput := min(d.Limit.update(state, elapsed), state.MaxRung), d.UpFactor*state.Throughput
 	rung := d.findTimelyRung(state, min(limit, state.Rung))
 	safeRung := d.findTimelyRung(state, min(limit, state.FindHighestRung(usableThroughput)))
 	if rung < d.rung {
@@ -84,7 +75,6 @@ func (d *Deadline) SelectRung(state *State) int {
 	if d.rung = rung; d.stepUp.update(state.Bitrates, rung, safeRung, usableThroughput, elapsed) {
 		d.rung = safeRung
 	}
-	if xDbg > 0 { fmt.Printf("L %.0f %.3f %d %d %.0f\n", state.Now, d.Limit.level, limit, d.rung, state.Throughput/1e3) }
 	distance := limit - rung
 	if d.rung != state.Rung || d.Limit.isCongested {
 		distance = 0
@@ -100,10 +90,7 @@ func (d *Deadline) findTimelyRung(state *State, rung int) int {
 	// The edge may not have sent the outstanding parts yet.
 	startLag := max(0, state.OldestLag-state.MinRoundTrip-state.ServerDelay, state.predictStartLag(state.Throughput)-state.ServerDelay)
 	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
-	maxLag := d.MaxLag+xRT*state.MinRoundTrip
-	if d.Limit.limit < len(state.Bitrates)-1 && state.Rung >= d.Limit.limit { maxLag += xLL }
-	maxLag = min(maxLag, xDL*(state.allowedLag(d.Deadline)-state.MinRoundTrip))
-	for rung > 0 && state.predictPeakLag(rung, startLag, min(state.Throughput, state.Throughput*math.Pow(state.RecentThroughput/state.Throughput+1e-3, xRK))) > maxLag {
+	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > d.MaxLag+2*state.MinRoundTrip {
 		rung--
 	}
 	return rung
@@ -113,12 +100,11 @@ func (d *Deadline) findTimelyRung(state *State, rung int) int {
 // the most. It is continued while any part can.
 func (d *Deadline) ShouldSkip(state *State) bool {
 	throughput := max(state.Throughput, state.RecentThroughput, minSkipThroughput*state.Bitrates[0])
-	if xST==1 {throughput=max(state.RecentThroughput,minSkipThroughput*state.Bitrates[0])} else if xST==2 {throughput=max(state.Throughput,minSkipThroughput*state.Bitrates[0])}
-	first, last := state.predictLags(0, max(state.Lag+xSR*state.RoundTrip,state.predictStartLag(throughput)), throughput)
+	first, last := state.predictLags(0, max(state.predictStartLag(throughput), state.Lag+state.RoundTrip), throughput)
 	if state.PartIndex == 0 {
-		return last > state.allowedLag(d.Deadline)-xSM
+		return last > state.allowedLag(d.Deadline)-skipMarginSeconds
 	}
-	return min(first, last) > state.allowedLag(d.Deadline)-xSN
+	return min(first, last) > state.allowedLag(d.Deadline)
 }
 
 // ReviseRung implements Selector.

@@ -31,7 +31,7 @@ func (p *probe) update(state *State, distance int, elapsed, interval float64) (i
 		}
 		p.startThroughput = 0
 	}
-	if distance == 0 || state.Throughput < xPT*state.Bitrates[state.Rung+1] {
+	if distance == 0 || state.Throughput < minProbeThroughput*state.Bitrates[state.Rung+1] {
 		p.credit = 0
 		return false
 	}

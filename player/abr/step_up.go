@@ -1,7 +1,6 @@
 package abr
 
 import (
-"math"
 	"vaselka/internal/media"
 )
 
@@ -22,13 +21,11 @@ type stepUpCredit struct {
 func (c *stepUpCredit) update(bitrates []float64, rung, safeRung int, usableThroughput, elapsed float64) (isDue bool) {
 	for candidate, bitrate := range bitrates {
 		if candidate <= rung || candidate > safeRung {
-			c.credits[candidate] *= xCD
-			if candidate <= rung { c.credits[candidate] = 0 }
+			c.credits[candidate] = 0
 			continue
 		}
-		gain, headroom := (bitrate-bitrates[rung])/bitrates[len(bitrates)-1], min(xMH, usableThroughput/bitrate)
-		gain = math.Pow(gain, 1-xGL) * math.Pow(math.Log(bitrate/bitrates[rung]), xGL)
-		c.credits[candidate] += elapsed * gain * math.Pow(headroom, xHE)
+		gain, headroom := (bitrate-bitrates[rung])/bitrates[len(bitrates)-1], min(maxHeadroom, usableThroughput/bitrate)
+		c.credits[candidate] += elapsed * gain * headroom * headroom * headroom
 		isDue = isDue || c.credits[candidate] >= c.cost
 	}
 	return isDue

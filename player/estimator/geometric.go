@@ -54,3 +54,11 @@ func (s *Sample) MeasureService() (bitCount, busyTime float64) {
 	start := max(s.PreviousEndTime, min(s.FirstByteTime, s.DueTime+allowance))
 	return 8 * s.ByteCount, max(s.EndTime-start, minBusySeconds)
 }
+
+// MeasureBodyRate returns the rate at which the response arrived after its first read, or 0 if that held most of it.
+func (s *Sample) MeasureBodyRate() float64 {
+	if s.FirstReadByteCount >= s.ByteCount/2 {
+		return 0
+	}
+	return 8 * (s.ByteCount - s.FirstReadByteCount) / max(s.EndTime-s.FirstByteTime, minBusySeconds)
+}

@@ -29,7 +29,7 @@ type Deadline struct {
 }
 
 // StartLatency implements Controller. A segment starts up to 1 s earlier, and its first part has to arrive.
-func (d *Deadline) StartLatency(float64) float64 { return d.Target - xSL }
+func (d *Deadline) StartLatency(float64) float64 { return d.Target - 0.7 }
 
 // Decide implements Controller.
 func (d *Deadline) Decide(state *State) Decision {

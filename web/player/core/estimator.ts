@@ -37,6 +37,11 @@ export function measureBusyTime(sample: Sample): number {
   return Math.max(sample.endTime - start, minBusyTime);
 }
 
+/** Returns the rate at which the response arrived after its first read, or 0 if that held most of it. */
+export function measureBodyRate({ byteCount, firstReadByteCount, firstByteTime, endTime }: Sample): number {
+  return firstReadByteCount < byteCount / 2 ? (8 * (byteCount - firstReadByteCount)) / Math.max(endTime - firstByteTime, minBusyTime) : 0;
+}
+
 /**
  * The geometric mean of the parts' throughputs, with weights that decay. A part that spanned an outage counts as one
  * sample, whereas it would dominate a ratio of total bytes to total time.

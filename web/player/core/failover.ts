@@ -62,8 +62,20 @@ export function startAttempt(session: Session, now: Duration): void {
   if (failover.rotation > 1 && isStale(session, now)) failover.rotation = 0;
   const edgeIndex = edges.length && failover.rotation ? (failover.firstEdgeIndex + failover.rotation) % edges.length : routerIndex;
   if (failover.attemptCount === 1 && reuseConnection(session, now, edgeIndex)) return;
-  if (isDelayedBackup(session, edgeIndex)) openConnection(session, now, failover.firstEdgeIndex);
-  openConnection(session, now, edgeIndex);
+  if (isDelayedBackup(session, edgeIndex) && !isDuplicate(session, now, failover.firstEdgeIndex)) {
+    openConnection(session, now, failover.firstEdgeIndex);
+  }
+  if (isDuplicate(session, now, edgeIndex)) scheduleAttempt(session, now, attemptInterval);
+  else openConnection(session, now, edgeIndex);
+}
+
+/**
+ * Reports whether the browser would give an attempt the socket on which a request is already waiting. Its success would
+ * cancel media that is arriving on that socket. Without a backup, or offline, only a new request can find a new socket.
+ */
+function isDuplicate(session: Session, now: Duration, edgeIndex: number): boolean {
+  if (!session.playlist || session.multivariant.edges.length === 1 || isOffline(session, now)) return false;
+  return session.connections.some((connection) => connection.edgeIndex === edgeIndex);
 }
 
 /** Reports whether a new connection to edgeIndex must wait for backupDelay. */

@@ -26,6 +26,8 @@ export const maxLookahead = 1500 * millisecond;
 const minWindowBytes = 3e3;
 const maxWindowBytes = 30e3;
 const windowTime = 150 * millisecond;
+/** The ratio of link rate to bitrate that covers headers, playlists and catching up. */
+const minLinkHeadroom = 1.3;
 
 export function fetchMedia(session: JoinedSession, now: Duration, connection: Connection): void {
   while (session.queue.length < maxQueueLength) {
@@ -57,7 +59,9 @@ function mayRequest(session: JoinedSession, now: Duration, part: Part): boolean 
 function isWindowOpen({ queue, strategy, arrivals, roundTrip, bitrates, rung }: JoinedSession): boolean {
   const outstanding = queue.filter((entry) => !entry.isReceived && !entry.isSuperseded);
   const byteCount = sumRemainingBytes(outstanding);
-  const throughput = Math.max(strategy.estimator.throughput, arrivals.recentThroughput);
+  // The lowest rung has no fallback, so the window must not hold it back on a link that is fast enough.
+  if (arrivals.recentLinkRate > minLinkHeadroom * bitrates[0] && byteCount < ((2 * bitrates[0]) / 8) * toSeconds(roundTrip.current)) return true;
+  const throughput = Math.min(Math.max(strategy.estimator.throughput, arrivals.recentThroughput), 2 * arrivals.recentThroughput || Infinity);
   return byteCount < minWindowBytes + (throughput / 8) * toSeconds(roundTrip.minimum + windowTime)
     && byteCount < maxWindowBytes + (bitrates[rung] / 8) * toSeconds(roundTrip.current);
 }

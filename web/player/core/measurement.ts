@@ -1,23 +1,19 @@
 // Turns the progress of responses into samples, and describes the session to the rung selector.
 
 import { type FetchState, findHighestRung } from "./abr/prediction.js";
-import { measureBusyTime, type Sample } from "./estimator.js";
+import { measureBodyRate, measureBusyTime, type Sample } from "./estimator.js";
 import { deadline } from "./latency.js";
 import { findSegmentAt, type Part } from "./playlist.js";
 import { getPartIndex, type Position } from "./position.js";
 import { findFirstOutstanding, sumRemainingBytes } from "./queue.js";
 import type { Entry, JoinedSession, Session } from "./state.js";
-import { divideDuration, type Duration, fromMilliseconds, second, toSeconds } from "./time.js";
-
-/** The time without a media byte that counts as an outage and not as a low rate. */
-const outageGap = second;
+import { divideDuration, type Duration, fromMilliseconds, toSeconds } from "./time.js";
 
 export function recordProgress({ arrivals, failover }: Session, now: Duration, entry: Entry, byteCount: number): void {
   if (byteCount <= entry.byteCount && entry.firstByteTime !== undefined) return;
   entry.firstByteTime ??= now;
   entry.byteCount = byteCount;
   if (now <= entry.firstByteTime) entry.firstReadByteCount = byteCount;
-  arrivals.followsOutage ||= now - arrivals.lastByteTime > outageGap;
   arrivals.lastByteTime = now;
   failover.receiveTime = Math.max(failover.receiveTime, now);
   failover.progressTime = Math.max(failover.progressTime, now);
@@ -33,11 +29,9 @@ export function completeEntry(session: Session, now: Duration, entry: Entry, byt
   session.arrivals.lastCompletionTime = now;
 }
 
-function addSample({ arrivals, strategy, bitrates }: Session, sample: Sample): void {
-  const throughput = (8 * sample.byteCount) / measureBusyTime(sample);
-  // A sample that mostly measures an outage would skip media that can still be on time.
-  arrivals.recentThroughput = Math.max(throughput, arrivals.followsOutage ? 2 * bitrates[0] : 0);
-  arrivals.followsOutage = false;
+function addSample({ arrivals, strategy }: Session, sample: Sample): void {
+  arrivals.recentThroughput = (8 * sample.byteCount) / measureBusyTime(sample);
+  arrivals.recentLinkRate = Math.max(arrivals.recentThroughput, measureBodyRate(sample));
   strategy.estimator.addSample(sample);
   strategy.selector.observeTransfer(sample);
 }

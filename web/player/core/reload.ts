@@ -7,10 +7,17 @@ import { refreshLadder } from "./ladder.js";
 import { finishMigration, reviewEdge } from "./migration.js";
 import { findStartSegment, updateDeadlineExtension } from "./playback.js";
 import { findPart, isListed, type Playlist } from "./playlist.js";
+import { getSequence } from "./position.js";
 import { findFirstOutstanding, findFirstOutstandingPosition, jumpTo, reconcileQueue } from "./queue.js";
 import { requestMultivariant, requestPlaylist } from "./request.js";
 import { type Connection, type JoinedSession, type Reload, routerIndex, type Session } from "./state.js";
 import type { Duration } from "./time.js";
+
+/**
+ * The number of segments after a join in which the live clock uses the edge's send times. The first playlist's newest
+ * part is up to a part duration old, and on a slow link every later playlist waits behind media.
+ */
+const joinSegmentCount = 10;
 
 export function findReload(session: Session, request: number): Reload | undefined {
   return session.reloads.find((reload) => reload.request === request);
@@ -64,7 +71,9 @@ export function adoptPlaylist(session: Session, now: Duration, reload: Reload, p
 function recordNewPart(session: Session, now: Duration, reload: Reload, playlist: Playlist): void {
   const { connection } = reload;
   if (connection !== session.active) activateConnection(session, now, connection);
-  const lag = session.clock.addSample(now, playlist);
+  const isJoining = getSequence(playlist.hint) < getSequence(session.joinPosition) + joinSegmentCount;
+  const arrivalTime = isJoining ? session.sendClock.removeQueueingDelay(now, connection.id, reload.sendTime) : now;
+  const lag = session.clock.addSample(arrivalTime, playlist) + now - arrivalTime;
   const linkLag = session.sendClock.measureLinkLag(now, connection.id, reload.sendTime, lag, now - session.arrivals.lastByteTime);
   // On a long round trip the request comes after the part, which is no sign of a queue.
   const waitTime = Math.max(0, now - reload.requestTime - session.roundTrip.minimum);

@@ -22,6 +22,11 @@ export class SendClock {
   peakServerDelay: Duration = 0;
   meanServerDelay: Duration = 0;
 
+  /** Returns the time at which a playlist that arrived at now would have arrived on an idle link. */
+  removeQueueingDelay(now: Duration, connection: number, sendTime: Duration): Duration {
+    return sendTime && connection === this.#connection ? Math.min(now, sendTime + this.#offset) : now;
+  }
+
   /** Returns the share of lag that is due to the link, for a playlist that arrived at now, idleTime after a media byte. */
   measureLinkLag(now: Duration, connection: number, sendTime: Duration, lag: Duration, idleTime: Duration): Duration {
     let linkLag = lag;

@@ -181,8 +181,8 @@ export class Session {
   bitrateCeiling = Infinity;
   refusalStatus = 0;
   roundTrip = new RoundTripEstimator();
-  /** Describes the media that arrived last. followsOutage concerns the response in progress. */
-  arrivals = { lastByteTime: 0, lastCompletionTime: 0, followsOutage: false, recentThroughput: 0 };
+  /** Describes the last part. recentLinkRate leaves out the wait for its first byte, which may be a long round trip. */
+  arrivals = { lastByteTime: 0, lastCompletionTime: 0, recentThroughput: 0, recentLinkRate: 0 };
 
   /** Both lists are empty until the router has answered. */
   multivariant: Multivariant = { rungs: [], edges: [] };

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"vaselka/player"
-"vaselka/player/x"
 )
 
 // What Media Source Extensions cost in Chromium, and what the watch page tells its player about that.
@@ -16,10 +15,10 @@ const (
 )
 
 // ModelBrowser charges a modelled viewer with a browser's costs. Its picture stops before its buffer is empty and
-// while it seeks, it uses TLS, and it cannot open a second connection to a server.
+// while it seeks, it uses TLS, and its requests go through a connectionPool.
 func (c *Config) ModelBrowser() {
-	c.isBrowser, c.TCP.HasTLS, c.Player.HasConnectionPool = true, x.F("TLS",1)>0, x.F("POOL",1)>0
-	c.Player.DisplayDelay, c.Player.ResumeBuffer = time.Duration(x.F("DD",120)*1e6), time.Duration(x.F("RB",260)*1e6)
+	c.isBrowser, c.TCP.HasTLS, c.Player.HasConnectionPool = true, true, true
+	c.Player.DisplayDelay, c.Player.ResumeBuffer = browserDisplayDelay, browserResumeBuffer
 }
 
 // renderInBrowser records the interval before next, which is nil at the end. Only next tells whether that one ended
@@ -32,12 +31,12 @@ func (v *Viewer) renderInBrowser(next *player.Interval) {
 	if next != nil {
 		hasStalled := next.Start > previous.End
 		if next.CaptureDate.Sub(previous.CaptureDate) > previous.MediaDuration+time.Millisecond {
-			lost := min(xSeek, next.MediaDuration)
+			lost := min(browserSeekTime, next.MediaDuration)
 			next.Start += scaleToDisplayTime(next, lost)
 			next.Offset, next.MediaDuration, next.CaptureDate = next.Offset+lost, next.MediaDuration-lost, next.CaptureDate.Add(lost)
 		}
 		if hasStalled {
-			lost := min(xUnder, previous.MediaDuration)
+			lost := min(browserUnderflowBuffer, previous.MediaDuration)
 			previous.End -= scaleToDisplayTime(previous, lost)
 			previous.MediaDuration -= lost
 		}
@@ -48,4 +47,3 @@ func (v *Viewer) renderInBrowser(next *player.Interval) {
 func scaleToDisplayTime(interval *player.Interval, mediaTime time.Duration) time.Duration {
 	return mediaTime * (interval.End - interval.Start) / max(1, interval.MediaDuration)
 }
-var xSeek, xUnder = time.Duration(x.F("SK",40)*1e6), time.Duration(x.F("UF",80)*1e6)

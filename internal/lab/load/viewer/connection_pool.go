@@ -4,10 +4,7 @@ import (
 	"slices"
 
 	"vaselka/player"
-	"vaselka/player/x"
 )
-
-var xWarm, xSecond = x.F("WARM", 0), x.F("SECOND", 0)
 
 // connectionPool is the driver of a modelled browser, which keeps one socket per server and never closes it. A
 // connection of the player is only a group of requests. The model has no failing server.
@@ -37,16 +34,7 @@ func (p *connectionPool) openSocket(server string) player.ConnectionID {
 }
 
 func (p *connectionPool) Connect(id player.ConnectionID, server string) {
-	for n := 0.0; n < xSecond; n++ {
-		for _, g := range p.groups {
-			if g.socket == p.sockets[server] { server += "+"; break }
-		}
-	}
-	if xSecond < 0 { for p.sockets[server] != 0 { server += "+" } }
 	p.groups[id] = &requestGroup{socket: p.openSocket(server)}
-	if xWarm > 0 && id == 2 {
-		p.scheduler.RunAt(p.scheduler.Now()+3e9, func() { p.openSocket("http://edge-2.test:8080") })
-	}
 	p.scheduler.RunAt(p.scheduler.Now(), func() {
 		p.player.HandleConnected(p.scheduler.Now(), id)
 		(*Viewer)(p.driver).scheduleWake()

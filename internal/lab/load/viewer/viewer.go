@@ -76,7 +76,7 @@ type Viewer struct {
 
 	receivedParts ring.Queue[receivedPart]
 	// pool and pendingInterval are nil except in a modelled browser.
-	pool *connectionPool
+	pool            *connectionPool
 	pendingInterval *player.Interval
 	meter           meter
 	timeline        *timelineRecorder

@@ -20,7 +20,7 @@ const maxElapsed = 1.5;
 /** How much faster than real time the buffer must fill after a change of channel. */
 const catchUpSpeed = 3;
 /** The predicted time to spare below which a segment is not begun. */
-const skipMargin = 0.2;
+const skipMargin = 0.15;
 /** It is relative to the lowest rung, and keeps an estimate near zero from skipping everything. */
 const minSkipThroughput = 0.3;
 
@@ -93,7 +93,7 @@ function findTimelyRung(state: FetchState, rung: number): number {
  */
 export function shouldSkip(state: FetchState): boolean {
   const throughput = Math.max(state.throughput, state.recentThroughput, minSkipThroughput * state.bitrates[0]);
-  const [first, last] = predictLags(state, 0, predictStartLag(state, throughput), throughput);
+  const [first, last] = predictLags(state, 0, Math.max(predictStartLag(state, throughput), state.lag + state.roundTrip), throughput);
   return state.partIndex === 0 ? last > state.allowedLag - skipMargin : Math.min(first, last) > state.allowedLag;
 }
 

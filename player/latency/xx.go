@@ -1,3 +1,0 @@
-package latency
-import "vaselka/player/x"
-var xSL=x.F("SL",.7)
