@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -35,6 +36,11 @@ func openPhoneViewer(t *testing.T, current *recordedChannel) *browser.Browser {
 	require.NoError(t, page.Navigate(t.Context(), current.cluster.PlaybackURL+"/watch/"+current.ChannelName))
 	waitForScript(t, page, `playback.state === "live"`)
 	require.NoError(t, page.Evaluate(t.Context(), clockReaderScript, nil))
+	t.Cleanup(func() {
+		var state string
+		_ = page.Evaluate(context.Background(), "JSON.stringify([playback.getStatus(), clockSamples.slice(-3)])", &state) // It only explains a failure.
+		t.Log("viewer:", state)
+	})
 	return page
 }
 
