@@ -22,6 +22,7 @@
         frame.close();
         for (let column = 0; column < width; column++) pixels[column] = (hundredths >> Math.floor(clockBitCount * column / width)) & 1 ? 235 : 16;
         for (let row = 1; row < height / 8; row++) pixels.copyWithin(row * width, 0, width);
+        for (const chromaStart of [width * height, 1.25 * width * height]) pixels.fill(128, chromaStart, chromaStart + width / 2 * Math.ceil(height / 16));
         controller.enqueue(new VideoFrame(pixels, { format: "I420", codedWidth: width, codedHeight: height, timestamp }));
       },
     })).pipeTo(generator.writable);
