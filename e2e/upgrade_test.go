@@ -38,18 +38,22 @@ func TestRollingUpgrade(t *testing.T) {
 	cluster := startCluster(t, launcher.Config{
 		Executable: releasedExecutable,
 		// With three origins, every channel has stores of both versions.
-		NodeCounts:    map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleIngest: 2},
+		NodeCounts:    map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleIngest: 1},
 		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_DIRECT_EDGE_LIMIT=0"} },
 	})
 	upgrade := startRollingUpgrade(t, cluster, releasedExecutable)
-	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge, topology.RoleRelay, topology.RoleOrigin, topology.RoleControl, topology.RoleIngest} {
-		for _, node := range cluster.ListNodes(role) {
-			upgrade.upgradeNode(t, node)
-			if node.Name == "origin-1" {
-				upgrade.failOverThrough(t, node)
-			}
-		}
-	}
+	upgrade.upgradeRoles(t, topology.RoleRouter, topology.RoleEdge, topology.RoleRelay)
+
+	// A released ingest node keeps its hosts for hours, so it must work with the origins and control nodes of both versions.
+	transcoded := recordChannel(t, cluster, "transcoded", "144p")
+	host := startFFmpeg(t, phoneArguments+transcoded.formatOutput("rtmp", "ingest-1"))
+	transcoded.waitForParts(t, 5)
+	upgrade.upgradeRoles(t, topology.RoleOrigin, topology.RoleControl)
+	transcoded.waitForParts(t, 5)
+	require.NoError(t, findLoss(transcoded.listParts()))
+	require.NoError(t, host.command.Process.Kill())
+
+	upgrade.upgradeRoles(t, topology.RoleIngest)
 	upgrade.postCue(t, "shop-1", "upgraded")
 	assert.Contains(t, runChannelCommand(t, cluster, "cues", "shop-1"), "upgraded")
 	upgrade.checkHistory(t)
@@ -80,6 +84,16 @@ func startRollingUpgrade(t *testing.T, cluster *launcher.Cluster, releasedExecut
 	startProcess(t, recording)
 	upgrade.clients = []*exec.Cmd{recording, encoding}
 	return upgrade
+}
+
+func (u *rollingUpgrade) upgradeRoles(t *testing.T, roles ...topology.Role) {
+	for _, role := range roles {
+		for _, node := range u.cluster.ListNodes(role) {
+			if u.upgradeNode(t, node); node.Name == "origin-1" {
+				u.failOverThrough(t, node)
+			}
+		}
+	}
 }
 
 // upgradeNode drains a node and starts it from the binary under test.

@@ -35,10 +35,11 @@ const (
 
 // cluster is four origins in one process, with real sockets, files and etcd. It is the sink of all of them.
 type cluster struct {
-	etcd     *metadatatest.Etcd
-	channels *metadata.Channels
-	states   *replication.States
-	nodes    []*node
+	etcd        *metadatatest.Etcd
+	channels    *metadata.Channels
+	states      *replication.States
+	nodes       []*node
+	idleTimeout time.Duration
 
 	mutex   sync.Mutex
 	records map[string][]*media.Record
@@ -53,8 +54,10 @@ type node struct {
 	freezeChannels func()
 }
 
-func startCluster(t *testing.T) *cluster {
-	c := &cluster{etcd: metadatatest.StartEtcd(t), records: map[string][]*media.Record{}}
+func startCluster(t *testing.T) *cluster { return startClusterWithIdleTimeout(t, time.Hour) }
+
+func startClusterWithIdleTimeout(t *testing.T, timeout time.Duration) *cluster {
+	c := &cluster{idleTimeout: timeout, etcd: metadatatest.StartEtcd(t), records: map[string][]*media.Record{}}
 	client := c.etcd.NewClient(t)
 	c.channels, c.states = metadata.NewChannels(client), replication.NewStates(client)
 	var directories []*metadata.Directory
@@ -89,7 +92,7 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 	require.NoError(t, err)
 	n.service = origin.New(origin.Config{
 		Self: n.Node, Directory: directory, Channels: channels, Replication: n.logs,
-		PeerTLSConfig: c.etcd.TLSConfig, IdleTimeout: idleTimeout, Logger: logger,
+		PeerTLSConfig: c.etcd.TLSConfig, IdleTimeout: c.idleTimeout, Logger: logger,
 	})
 	server := wire.NewServer(c.etcd.TLSConfig, logger)
 	n.logs.RegisterServices(server)

@@ -122,6 +122,15 @@ func TestOriginWithAStaleCacheStartsNoBroadcast(t *testing.T) {
 	require.Equal(t, ended.Timeline, channel.readState().Timeline)
 }
 
+func TestBroadcastWithoutARecordIsReleasedWithItsEncoder(t *testing.T) {
+	t.Parallel()
+	channel := startCluster(t).createChannel(t)
+	host := channel.startHost(0)
+	require.NoError(t, host.WaitUntilAccepted(t.Context()))
+	host.Abort()
+	waitUntil(t, func() bool { return !channel.readState().HasWriter() })
+}
+
 func TestNewTimelineRefusesTheIDOfACueThatHasLeftThePlaylists(t *testing.T) {
 	t.Parallel()
 	channel := startCluster(t).createChannel(t)

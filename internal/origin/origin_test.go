@@ -59,7 +59,7 @@ func TestWriterChangeLosesNoFrame(t *testing.T) {
 
 func TestBroadcasts(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t)
+	cluster := startClusterWithIdleTimeout(t, idleTimeout)
 	for name, test := range map[string]func(*testing.T, *channel){
 		"wrong key and unknown channel are refused":   testAuthentication,
 		"second encoder is refused":                   testSecondEncoder,

@@ -92,8 +92,8 @@ func (c *channel) answerAcquisitions() {
 		c.locateWriter()
 		return
 	}
-	// A new timeline waits for the commit of the record that ends the old one.
-	if w, request := c.writer, c.findRequest(c.state); request != nil && (w == nil || w.ChannelID != request.ChannelID || w.isEndCommitted()) {
+	// A new timeline waits until the writer has recorded the end of the old one in etcd.
+	if w, request := c.writer, c.findRequest(c.state); request != nil && (w == nil || w.ChannelID != request.ChannelID || c.state.IsEnded) {
 		c.startTakeover(CauseEncoder)
 	}
 }
