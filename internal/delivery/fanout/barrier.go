@@ -156,7 +156,7 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 // discardWindow also ends the subscription. The next one delivers the whole window again, so no hole can remain.
 func (t *tree) discardWindow(state *channel) {
 	t.unsubscribeUpstream(state)
-	state.window, state.arrivals, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
+	state.window, state.listings, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
 	state.lastPlayed = media.Position{}
 }
 

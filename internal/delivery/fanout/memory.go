@@ -25,15 +25,20 @@ func ChannelCapacity(memoryBudget int) int {
 	return memoryBudget / minChannelMemory
 }
 
-// evictPlayedPayloads drops, at an edge, each payload that reaches the age of playedSegmentCount. One that a late
-// viewer has fetched again stays, so that no client can make the edge fetch it more than twice.
+// evictPlayedPayloads drops each payload that reaches the age of playedSegmentCount at an edge, or that a confirmed
+// edge no longer needs at a relay. One that a late viewer has fetched again stays, so that no client can make the node
+// fetch it more than twice.
 func (t *tree) evictPlayedPayloads(state *channel) {
-	if t.self.Role != topology.RoleEdge {
+	if t.isRoot() {
 		return
 	}
 	window, index := state.window, len(state.window)-1
-	for room := int64(playedSegmentCount * window.Last().TargetDuration * media.Timescale); index >= 0 && room > 0; index-- {
-		room -= window[index].Duration
+	keptTicks := int64(playedSegmentCount * window.Last().TargetDuration * media.Timescale)
+	if t.self.Role == topology.RoleRelay {
+		keptTicks = media.DurationToTicks(media.Retention + maxListingDelay)
+	}
+	for ; index >= 0 && keptTicks > 0; index-- {
+		keptTicks -= window[index].Duration
 	}
 	previous := state.lastPlayed
 	if index < 0 || !previous.IsBefore(window[index].Position) {
@@ -50,11 +55,11 @@ func (t *tree) evictPayloads(window Window) {
 	if t.memoryBudget == 0 || t.isRoot() {
 		return
 	}
-	room := t.memoryBudget / max(t.windowCount, 1)
+	freeSize := t.memoryBudget / max(t.windowCount, 1)
 	var newerDuration int64
 	for index := len(window) - 1; index >= 0; index-- {
 		record := window[index]
-		if room -= len(record.Payload); room < 0 && record.Payload != nil && newerDuration >= minKeptDuration {
+		if freeSize -= len(record.Payload); freeSize < 0 && record.Payload != nil && newerDuration >= minKeptDuration {
 			window[index] = &media.Record{Header: record.Header}
 		}
 		newerDuration += record.Duration

@@ -3,12 +3,13 @@ package fanout
 import (
 	"time"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 )
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
-// maxListingDelay covers the time from a record's arrival until a barrier lets an edge list it.
+// maxListingDelay covers the time from the observation that a record can be listed until a viewer has the playlist.
 const maxListingDelay = time.Second
 
 // trim drops the whole segments that are older than media.Retention in media time, and that end by lastExpired. So a
@@ -25,28 +26,38 @@ func (w Window) trim(lastExpired media.Position) Window {
 	return w
 }
 
-// arrival is the last position of a window at some time.
-type arrival struct {
+// listing is a time by which every record up to position had been listed, or never will be.
+type listing struct {
 	at       time.Duration
 	position media.Position
 }
 
-// arrivalHistory starts with the newest arrival that is media.Retention old, or with the window's first.
-type arrivalHistory []arrival
+// listingHistory starts with the newest listing that is media.Retention old, or with the window's first.
+type listingHistory []listing
 
-func (t *tree) recordArrival(now time.Duration, state *channel) {
-	if len(state.arrivals) == 0 && !t.isRoot() {
-		// Only the parent knows the age of the records that a subscription starts with, so they count as new.
-		state.arrivals = arrivalHistory{{}}
+// recordListing starts the retention of records. An edge lists its whole window while it is confirmed. Otherwise, as
+// at a parent, which cannot know when its edges are, a record may still be listed for the first time until newer ones
+// have displaced it from the playlist.
+func (t *tree) recordListing(now time.Duration, state *channel) {
+	if len(state.listings) == 0 {
+		// The age of the records that a window starts with is unknown, so they count as new.
+		state.listings = listingHistory{{}}
 	}
-	state.arrivals = append(state.arrivals, arrival{now, state.window.Last().Position})
-	for len(state.arrivals) > 1 && now-state.arrivals[1].at >= media.Retention+maxListingDelay {
-		state.arrivals = state.arrivals[1:]
+	settled := state.window
+	if t.self.Role != topology.RoleEdge || now-state.confirmedAt > staleAfter {
+		listed, _ := media.SelectListedRecords(settled)
+		settled = settled[:len(settled)-len(listed)]
+	}
+	if last := settled.Last(); last != nil && state.listings[len(state.listings)-1].position.IsBefore(last.Position) {
+		state.listings = append(state.listings, listing{now, last.Position})
+	}
+	for len(state.listings) > 1 && now-state.listings[1].at >= media.Retention+maxListingDelay {
+		state.listings = state.listings[1:]
 	}
 }
 
 // lastExpired returns the newest position that elapsed time does not require the window to keep.
-func (h arrivalHistory) lastExpired() media.Position {
+func (h listingHistory) lastExpired() media.Position {
 	if len(h) == 0 {
 		return media.Position{}
 	}

@@ -52,7 +52,7 @@ type tree struct {
 type channel struct {
 	name     string
 	window   Window
-	arrivals arrivalHistory
+	listings listingHistory
 	isAbsent bool
 	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.
 	resultStart    time.Duration
@@ -135,7 +135,7 @@ func (t *tree) removeWatcher(name string, removed *watcher) {
 // of the payloads; otherwise children get headers and fetch payloads at their own rate.
 func (t *tree) addRecords(state *channel, records []*media.Record, isLive bool) {
 	var added []*media.Record
-	state.window, added = state.window.merge(state.arrivals.lastExpired(), records...)
+	state.window, added = state.window.merge(state.listings.lastExpired(), records...)
 	state.removeFinishedFetches()
 	if len(added) > 0 {
 		t.evictPlayedPayloads(state)
@@ -157,7 +157,7 @@ func (t *tree) withdraw(name string) {
 	for _, subscription := range state.subscriptions {
 		subscription.child.send(message{messageType: typeWithdrawn, channel: name})
 	}
-	state.window, state.arrivals, state.subscriptions = nil, nil, nil
+	state.window, state.listings, state.subscriptions = nil, nil, nil
 }
 
 // advance runs the timers that are due. It visits every channel once per barrierInterval.
@@ -171,7 +171,7 @@ func (t *tree) advance(now time.Duration) {
 		for _, state := range channels {
 			if len(state.window) > 0 {
 				t.windowCount++
-				t.recordArrival(now, state)
+				t.recordListing(now, state)
 			}
 		}
 	}

@@ -307,3 +307,34 @@ func TestBurstOfMediaExpiresNoNameEarly(t *testing.T) {
 	s.runFor(3 * time.Second)
 	assert.Nil(t, s.nodes["edge-000"].channel().window.FindRecord(listed))
 }
+
+// Records arrive on time, but every barrier is too old when it passes, so the edge can list none of them.
+func TestNameThatIsListedLateStaysForItsWholeWindow(t *testing.T) {
+	for _, directEdgeLimit := range []int{0, 1} {
+		s := startCluster(t, 1, directEdgeLimit, 1, 1)
+		s.nodes["edge-000"].channel().lastPlayed = media.Position{}
+		s.runFor(2 * media.Retention)
+		edge, firstIndex := s.nodes["edge-000"], len(s.log.Records)+5
+		steadyLength := len(edge.channel().window)
+		edge.barrierDelay = 900 * time.Millisecond
+		s.runFor(10 * time.Second)
+		edge.barrierDelay = 0
+		s.runFor(media.Retention)
+		position := s.log.Records[firstIndex].Position
+		require.NotNil(t, edge.channel().window.FindRecord(position))
+		edge.tree.requestRungs(s.now, edge.channel(), media.AllRungs, position)
+		s.runFor(100 * time.Millisecond)
+		assert.True(t, edge.channel().window.FindRecord(position).HasPayload())
+		s.runFor(5 * time.Second)
+		assert.InDelta(t, steadyLength, len(edge.channel().window), 5)
+	}
+}
+
+func TestWindowIsBoundedWhileNoBarrierPasses(t *testing.T) {
+	s := startCluster(t, 1, 0, 1, 1)
+	s.nodes["edge-000"].barrierDelay = time.Hour
+	s.runFor(2 * time.Minute)
+	for _, node := range []*simulatedNode{s.writer, s.nodes["relay-000"], s.nodes["edge-000"]} {
+		assert.Less(t, time.Duration(len(node.channel().window))*media.PartTarget, 2*media.Retention)
+	}
+}
