@@ -66,7 +66,7 @@ func TestWatchPageFollowsABroadcast(t *testing.T) {
 	require.NoError(t, page.Navigate(t.Context(), expiredURL))
 	waitForText(t, page, "notice", "link has expired")
 	require.NoError(t, page.Navigate(t.Context(), pageURL))
-	waitForText(t, page, "notice", "not live")
+	waitForText(t, page, "notice", "has not begun")
 	host := startHostWithoutDeals(t, cluster, "shop")
 	clickButton(t, page, "statistics-button")
 	waitForScript(t, page, `playback.state === "live" && /^\d\.\d s$/.test(latency.innerText) && rung.innerText.endsWith("p")`)

@@ -40,6 +40,7 @@ export class Playback {
 
   #video;
   #url;
+  #extraSettings;
   #edges;
   /** The number of edges tried since the last playlist. */
   #attemptCount = 0;
@@ -52,8 +53,10 @@ export class Playback {
   /**
    * @param {HTMLVideoElement} video
    * @param {string} url The multivariant playlist on a router.
+   * @param {object} extraSettings Further settings of hls.js, which override those of the recipe.
    */
-  constructor(video, url) {
+  constructor(video, url, extraSettings = {}) {
+    this.#extraSettings = extraSettings;
     this.#video = video;
     this.#url = url;
     this.#edges = new EdgeList(url);
@@ -85,7 +88,7 @@ export class Playback {
 
   #startSession() {
     const edges = (this.#edges = new EdgeList(this.#url));
-    const hls = new Hls({ ...settings, ...this.#buildLoaderSettings(edges) });
+    const hls = new Hls({ ...settings, ...this.#extraSettings, ...this.#buildLoaderSettings(edges) });
     this.hls = hls;
     this.#playlistLoadedAt = 0;
     this.#hasEnded = false;

@@ -24,6 +24,8 @@ const [slowRate, fastRateStep] = [0.96, 0.1];
 const settlingSeconds = 0.1;
 /** A correction that has not ended after this time has failed, unless the element is still seeking. */
 const correctionTimeoutSeconds = 1;
+/** An element may present two more frames before a seek takes effect, and a shorter seek would go back behind them. */
+const minSeekSeconds = 0.07;
 /** How far ahead of the picture a decoder reads. */
 const decodeAheadSeconds = 0.4;
 /** The element buffers a part from its first audio sample and its first presented frame, which may be this late. */
@@ -99,7 +101,7 @@ export class ElementController {
     this.#finishCorrection();
     if (!range) return;
     if ((this.#replacedTime ?? 0) > currentTime + decodeAheadSeconds) this.#replacedTime = undefined;
-    const earliest = Math.max(currentTime, this.#presentedTime, range.start);
+    const earliest = Math.max(Math.max(currentTime, this.#presentedTime) + minSeekSeconds, range.start);
     const target = Math.min(Math.max(playhead.time + this.#seekCostSeconds, earliest), range.end - minBufferSeconds);
     // This seek cannot wait for more media, because the decoder would meanwhile skip the rest of the segment.
     if (this.#replacedTime !== undefined) return this.#seekTo(Math.max(target, earliest), "unmeasured");

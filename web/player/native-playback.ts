@@ -2,9 +2,12 @@
 // show, so the page polls a playlist too.
 
 import { parseMultivariant, parseShowState, type ShowState } from "./core/index.js";
+import { deadlineMs } from "./cues.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
 
 const pollIntervalMs = 500;
+/** How much faster than the host's clock the device's may run. */
+const maxDriftRatio = 0.002;
 /** An edge holds a request for at most 1.8 s. */
 const requestTimeoutMs = 3000;
 
@@ -92,10 +95,11 @@ export class NativePlayback implements Playback {
     this.#observer.handleDelivery();
     this.#show = show;
     // The playlist that waited least gives the best estimate.
-    this.#liveDateOffsetMs = Math.max(this.#liveDateOffsetMs, show.endDate + show.sourceDelayMs - performance.now());
-    // After a stall, the client resumes where it stopped. A new source starts at live.
-    const isFarBehind = !show.isHostAway && show.endDate - (this.getStatus().frameDate ?? Infinity) > this.progressTimeoutMs / 2;
-    if (show.hasEnded || (this.#isAttached && !(isFarBehind && video.readyState >= video.HAVE_FUTURE_DATA))) return;
-    [video.src, this.#isAttached] = [this.#url, true];
+    this.#liveDateOffsetMs = Math.max(this.#liveDateOffsetMs - maxDriftRatio * pollIntervalMs, show.endDate + show.sourceDelayMs - performance.now());
+    if (!this.#isAttached && !show.hasEnded) [video.src, this.#isAttached] = [this.#url, true];
+    // After a stall, the client resumes where it stopped.
+    const liveTime = video.seekable.length > 0 ? video.seekable.end(video.seekable.length - 1) : 0;
+    const isBehind = Number.isFinite(liveTime) && 1000 * (liveTime - video.currentTime) > deadlineMs;
+    if (isBehind && !video.seeking && video.readyState >= video.HAVE_FUTURE_DATA) video.currentTime = liveTime;
   }
 }

@@ -46,8 +46,8 @@ export class Player extends EventTarget {
   /** It runs the next update of a running session, or starts a new session. */
   #timer?: number;
   #stallCount = 0;
-  /** The element's time at the last update. */
-  #mediaTime = 0;
+  /** The time of the last update, and the element's time then, both in milliseconds. */
+  #lastSample = { time: 0, mediaTime: 0 };
   /** When the picture last moved. It is undefined before the first frame. */
   #progressTime?: number;
   /** When the picture last moved, or had no media to move to. */
@@ -180,7 +180,7 @@ export class Player extends EventTarget {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(this.#update, Math.min(updateIntervalMs, Math.ceil(this.#playback.update())));
     const [now, { hasEnded, hasMedia, isHostAway, error = this.#video.error }] = [performance.now(), this.#playback.getStatus()];
-    if (this.#detectProgress()) [this.#progressTime, this.#errorMessage] = [now, ""];
+    if (this.#detectProgress(now)) [this.#progressTime, this.#errorMessage] = [now, ""];
     if (this.#progressTime === now || !hasMedia) this.#healthyTime = now;
     if (hasEnded) return this.#restartLater("ended");
     if (error || now > this.#healthyTime + this.#playback.progressTimeoutMs) {
@@ -194,11 +194,12 @@ export class Player extends EventTarget {
     this.#reporter.addSample(this.getStatus());
   };
 
-  /** readyState alone does not tell: WebKit keeps it while a change of rate stops the picture. */
-  #detectProgress(): boolean {
-    const [video, previousTime] = [this.#video, this.#mediaTime];
-    this.#mediaTime = video.currentTime;
-    return video.currentTime > previousTime && !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA;
+  /** readyState does not tell: WebKit keeps it while a change of rate stops the picture. A seek is no progress. */
+  #detectProgress(now: number): boolean {
+    const previous = this.#lastSample;
+    this.#lastSample = { time: now, mediaTime: 1000 * this.#video.currentTime };
+    const advanceMs = this.#lastSample.mediaTime - previous.mediaTime;
+    return advanceMs > 0 && advanceMs < 2 * (now - previous.time) + minStallMs && !this.#video.seeking;
   }
 
   #setState(state: State): void {

@@ -23,7 +23,7 @@ class SimulatedElement implements MediaElement {
   }
 
   set currentTime(time) {
-    assert.ok(time >= this.#time, "a seek never goes back");
+    assert.ok(time >= this.#time + 2 / 30, "a seek passes the frames that may be presented meanwhile");
     [this.#time, this.#pauseSeconds] = [time, this.costs.seek];
     this.seekCount++;
   }
@@ -81,6 +81,13 @@ test("one slow change of rate does not rule out later ones", () => {
   playFor(0.1, 0.97);
   element.costs.rate = 0;
   assert.ok(Math.abs(playFor(20, 0.97)) < 0.05);
+});
+
+test("an element that has underflowed is restarted by one seek", () => {
+  const { element, playFor } = createSimulation({ seek: 0, rate: 0 });
+  element.readyState = 2;
+  playFor(2 * stepSeconds);
+  assert.equal(element.seekCount, 1);
 });
 
 test("seeks converge whatever they cost", () => {

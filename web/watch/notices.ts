@@ -15,7 +15,7 @@ const descriptions: Record<State, Description> = {
   paused: { label: "Paused" },
   away: { label: "Away", notice: "The host is away. The show continues when they return." },
   ended: { label: "Ended", notice: "This show has ended." },
-  offline: { label: "Offline", notice: "The show has ended or has not begun, so this channel is not live. Playback starts when it is." },
+  offline: { label: "Offline", notice: "The show has ended or has not begun. Playback starts when the host goes live." },
   missing: { label: "Not found", notice: "There is no such channel. Check the link." },
   refused: { label: "Private", notice: "This channel needs a valid playback token." },
   failed: { label: "Error", notice: "The player could not play this show, and is trying again." },
@@ -26,7 +26,7 @@ export function describeStatus(status: Pick<Status, "state" | "isReconnecting" |
   if (status.isReconnecting) return { label: "Reconnecting", notice: "There is no connection to the show. Trying again." };
   if (state === "refused" && errorMessage.includes("is expired")) return { label: "Expired", notice: "This link has expired. Ask for a new one." };
   if (state === "failed") return { ...descriptions.failed, notice: `${descriptions.failed.notice} (${errorMessage})` };
-  if (state === "live" && 1000 * sourceDelaySeconds > deadlineMs) {
+  if ((state === "live" || state === "buffering") && 1000 * sourceDelaySeconds > deadlineMs) {
     return { label: "Delayed", notice: `The host's connection is slow. The picture is ${Math.round(latencySeconds)} s behind.` };
   }
   return descriptions[state];
