@@ -22,7 +22,7 @@ const lagToleranceSeconds = 0.045;
 const [slowRate, fastRateStep] = [0.96, 0.1];
 /** A correction has ended once the element has played this much media since. A change of rate may cost as much. */
 const settlingSeconds = 0.1;
-/** A correction that has not ended after this time has failed, unless the element is still seeking. */
+/** A correction that has not ended after this time has failed, unless the element is still decoding its frame. */
 const correctionTimeoutSeconds = 1;
 /** An element may present two more frames before a seek takes effect, and a shorter seek would go back behind them. */
 const minSeekSeconds = 0.07;
@@ -30,7 +30,7 @@ const minSeekSeconds = 0.07;
 const decodeAheadSeconds = 0.4;
 /** The element buffers a part from its first audio sample and its first presented frame, which may be this late. */
 const maxStartOffsetSeconds = 0.25;
-const haveFutureData = 3;
+const [haveCurrentData, haveFutureData] = [2, 3];
 
 /** Returns the buffered range that contains time, or that begins just after it. */
 export function findBufferedRange({ buffered }: MediaElement, time: number): { start: number; end: number } | undefined {
@@ -152,8 +152,8 @@ export class ElementController {
 
   /** A correction's cost is the time since it that playback does not account for. The `seeked` event comes too early. */
   #finishCorrection(): void {
-    const { currentTime, playbackRate, seeking } = this.#element;
-    if (!this.#correction || seeking) return;
+    const { currentTime, playbackRate, readyState, seeking } = this.#element;
+    if (!this.#correction || seeking || readyState < haveCurrentData) return;
     const { kind, startTime, mediaTime } = this.#correction;
     const [elapsedSeconds, playedSeconds] = [this.#getTime() - startTime, (currentTime - mediaTime) / playbackRate];
     if (playedSeconds < settlingSeconds && elapsedSeconds < correctionTimeoutSeconds) return;

@@ -179,7 +179,8 @@ export class Player extends EventTarget {
   #update = (): void => {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(this.#update, Math.min(updateIntervalMs, Math.ceil(this.#playback.update())));
-    const [now, { hasEnded, hasMedia, isHostAway, error = this.#video.error }] = [performance.now(), this.#playback.getStatus()];
+    const [now, { hasEnded, hasMedia, isHostAway, error: sourceError }] = [performance.now(), this.#playback.getStatus()];
+    const error = this.#video.error ?? sourceError;
     if (this.#detectProgress(now)) [this.#progressTime, this.#errorMessage] = [now, ""];
     if (this.#progressTime === now || !hasMedia) this.#healthyTime = now;
     if (hasEnded) return this.#restartLater("ended");

@@ -11,7 +11,7 @@ import { ManagedMediaSource } from "./source-writer.js";
 const hiddenDelayMs = 50;
 
 export class SourcePlayback implements Playback {
-  readonly progressTimeoutMs = 3000;
+  readonly progressTimeoutMs = 5000;
 
   #video;
   #core;

@@ -56,7 +56,8 @@ func (w *WebKit) startProcess() error {
 	listener.Close()
 	w.sessionURL = fmt.Sprintf("http://%v/session", listener.Addr())
 	w.command = exec.Command("sh", "-c", webKitScript, "sh", executable, "--host=127.0.0.1", fmt.Sprint("--port=", listener.Addr().(*net.TCPAddr).Port))
-	w.command.Env = append(os.Environ(), "XDG_CACHE_HOME="+w.profileDirectory, "XDG_DATA_HOME="+w.profileDirectory)
+	// Without a GPU, GStreamer's upload to software OpenGL fails in some seeks.
+	w.command.Env = append(os.Environ(), "WEBKIT_GST_DISABLE_GL_SINK=1", "XDG_CACHE_HOME="+w.profileDirectory, "XDG_DATA_HOME="+w.profileDirectory)
 	w.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return w.command.Start()
 }
