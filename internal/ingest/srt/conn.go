@@ -14,7 +14,7 @@ import (
 
 const (
 	// silenceTimeout is twice the default of encoders, so that they decide when an uplink has failed.
-	silenceTimeout = 10 * keepaliveInterval
+	silenceTimeout = 10 * time.Second
 	// minChargedSize is charged for a smaller packet, so that a limit on bytes also limits packets.
 	minChargedSize = 512
 )
@@ -40,6 +40,7 @@ type Conn struct {
 	keyRequest  packet.Packet
 	receiver    receiver
 	feedback    feedback
+	flow        flowControl
 	arrivalTime time.Time
 	// err is returned after the queued payloads.
 	err error
@@ -47,7 +48,7 @@ type Conn struct {
 
 func (c *Conn) start(chargeBytes func(size int) error) {
 	c.received, c.ticks, c.chargeBytes, c.arrivalTime = make(chan packet.Packet, windowSize/2), time.Tick(tickInterval), chargeBytes, time.Now()
-	c.receiver = receiver{latency: c.Latency(), nextSequence: int64(c.request.InitialPacketSequenceNumber.Val())}
+	c.receiver = receiver{nextSequence: int64(c.request.InitialPacketSequenceNumber.Val())}
 	c.feedback = feedback{roundTrip: 10 * tickInterval, roundTripVariation: 5 * tickInterval}
 }
 
@@ -80,8 +81,7 @@ func (c *Conn) handlePacket(received packet.Packet, now time.Time) error {
 	switch header := received.Header(); {
 	case !header.IsControlPacket:
 		if c.decryptPayload(received) {
-			c.feedback.observePacket(header, len(received.Data()), now)
-			c.receiver.addPacket(header.PacketSequenceNumber, received.Data(), now)
+			c.handleData(header, received.Data(), now)
 		}
 	case header.ControlType == packet.CTRLTYPE_ACKACK:
 		c.feedback.observeConfirmation(header.TypeSpecific, now)
@@ -96,6 +96,17 @@ func (c *Conn) handlePacket(received packet.Packet, now time.Time) error {
 		return io.EOF
 	}
 	return nil
+}
+
+func (c *Conn) handleData(header *packet.PacketHeader, payload []byte, now time.Time) {
+	c.feedback.observePacket(header, len(payload), now)
+	if missingCount := c.receiver.unwrapSequence(header.PacketSequenceNumber) - c.receiver.endSequence(); missingCount >= 0 {
+		if c.flow.observePacket(header.Timestamp, now) > 2*c.Latency() && missingCount > minCredit {
+			// Retransmitting so much would keep the host late.
+			c.receiver.dropPackets(header.PacketSequenceNumber.Dec())
+		}
+	}
+	c.receiver.addPacket(header.PacketSequenceNumber, payload, now.Add(max(c.Latency(), 3*c.feedback.roundTrip)))
 }
 
 // decryptPayload reports whether the packet holds usable data. Message number 0 marks forward error correction.
@@ -114,6 +125,8 @@ func (c *Conn) handleTick(now time.Time) error {
 		return io.EOF
 	}
 	if acknowledgement := c.feedback.buildAcknowledgement(c.receiver.nextSequence, now); acknowledgement != nil {
+		credit := c.flow.calculateCredit(c.feedback.minRoundTrip, now)
+		acknowledgement.AvailableBufferSize = uint32(c.receiver.endSequence()-c.receiver.nextSequence) + uint32(credit)
 		c.peer.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_ACK, TypeSpecific: c.feedback.number}, acknowledgement)
 	}
 	if ranges := c.receiver.listRequests(now, c.feedback.retryInterval()); len(ranges) > 0 {

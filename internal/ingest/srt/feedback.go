@@ -1,6 +1,7 @@
 package srt
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,14 +11,14 @@ import (
 const (
 	// tickInterval is the interval of acknowledgements, and keepaliveInterval that while no data arrives.
 	tickInterval      = 10 * time.Millisecond
-	keepaliveInterval = 100 * tickInterval
+	keepaliveInterval = 10 * tickInterval
 	// The sender sends each packet whose number is a multiple of probeSpacing together with the next.
 	probeSpacing = 16
 )
 
 // feedback measures the link for acknowledgements, from which some encoders choose their bitrate.
 type feedback struct {
-	roundTrip, roundTripVariation time.Duration
+	roundTrip, roundTripVariation, minRoundTrip time.Duration
 	// number is that of the newest acknowledgement. sendTimes is indexed by its low byte.
 	number    uint32
 	sendTimes [256]time.Time
@@ -40,7 +41,9 @@ func (f *feedback) observePacket(header *packet.PacketHeader, size int, now time
 // observeConfirmation takes the round trip of an acknowledgement, with the weights of RFC 6298.
 func (f *feedback) observeConfirmation(number uint32, now time.Time) {
 	if number > 0 && number <= f.number && f.number-number < uint32(len(f.sendTimes)) {
-		difference := now.Sub(f.sendTimes[uint8(number)]) - f.roundTrip
+		sample := now.Sub(f.sendTimes[uint8(number)])
+		f.minRoundTrip = min(cmp.Or(f.minRoundTrip, sample), sample)
+		difference := sample - f.roundTrip
 		f.roundTrip += difference / 8
 		f.roundTripVariation += (difference.Abs() - f.roundTripVariation) / 4
 	}
@@ -62,7 +65,6 @@ func (f *feedback) buildAcknowledgement(nextSequence int64, now time.Time) *pack
 		LastACKPacketSequenceNumber: wrapSequence(nextSequence),
 		RTT:                         uint32(f.roundTrip.Microseconds()),
 		RTTVar:                      uint32(f.roundTripVariation.Microseconds()),
-		AvailableBufferSize:         windowSize,
 		PacketsReceivingRate:        uint32(float64(f.packetCount) / elapsed.Seconds()),
 		ReceivingRate:               uint32(float64(f.byteCount) / elapsed.Seconds()),
 	}

@@ -99,9 +99,10 @@ func (c *Conn) Accept(passphrase string, chargeBytes func(size int) error) error
 	response.SRTSocketId, response.SynCookie, response.HasSID, response.HasFilter = c.id.socketID, 0, false, false
 	response.MaxFlowWindowSize, response.MaxTransmissionUnitSize = windowSize, min(response.MaxTransmissionUnitSize, maxDatagramSize)
 	response.SRTHS = &packet.CIFHandshakeExtension{
-		SRTVersion:     protocolVersion,
-		SRTFlags:       packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
-		RecvTSBPDDelay: uint16(c.Latency().Milliseconds()),
+		SRTVersion: protocolVersion,
+		SRTFlags:   packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
+		// The sender drops single packets of this age, which would damage every frame of a standing backlog.
+		RecvTSBPDDelay: uint16(max(c.Latency(), 2*maxBacklog).Milliseconds()),
 		SendTSBPDDelay: c.request.SRTHS.RecvTSBPDDelay,
 	}
 	c.response.Store(&response)

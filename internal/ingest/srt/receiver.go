@@ -15,7 +15,6 @@ const windowSize = 8192
 // receiver puts packets in order, and decides which missing ones to request or skip. It has no I/O and no clock. Its
 // sequence numbers do not wrap.
 type receiver struct {
-	latency time.Duration
 	// nextSequence is that of the first packet that was neither returned nor skipped.
 	nextSequence int64
 	// The sender has discarded the packets before droppedSequence.
@@ -39,9 +38,17 @@ func wrapSequence(sequence int64) circular.Number {
 	return circular.New(uint32(sequence)&packet.MAX_SEQUENCENUMBER, packet.MAX_SEQUENCENUMBER)
 }
 
-// addPacket ignores a duplicate, and a packet that was skipped.
-func (r *receiver) addPacket(number circular.Number, payload []byte, now time.Time) {
-	added := &queuedPacket{sequence: r.unwrapSequence(number), payload: payload, deadline: now.Add(r.latency)}
+// endSequence follows that of the newest packet.
+func (r *receiver) endSequence() int64 {
+	if len(r.queue) == 0 {
+		return r.nextSequence
+	}
+	return r.queue[len(r.queue)-1].sequence + 1
+}
+
+// addPacket queues a packet, which waits for missing ones until deadline. It ignores a duplicate, and a packet that was skipped.
+func (r *receiver) addPacket(number circular.Number, payload []byte, deadline time.Time) {
+	added := &queuedPacket{sequence: r.unwrapSequence(number), payload: payload, deadline: deadline}
 	index, isDuplicate := slices.BinarySearchFunc(r.queue, added, func(a, b *queuedPacket) int { return cmp.Compare(a.sequence, b.sequence) })
 	if isDuplicate || added.sequence < r.nextSequence {
 		return

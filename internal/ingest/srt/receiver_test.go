@@ -17,13 +17,13 @@ const firstSequence = int64(packet.MAX_SEQUENCENUMBER) - 2
 type receiverTest struct{ receiver }
 
 func newReceiverTest() *receiverTest {
-	return &receiverTest{receiver{latency: 500 * time.Millisecond, nextSequence: firstSequence}}
+	return &receiverTest{receiver{nextSequence: firstSequence}}
 }
 
 // receive returns the packets that become ready, each after "!" if it follows a loss.
 func (r *receiverTest) receive(now int64, indexes ...int64) (ready string) {
 	for _, index := range indexes {
-		r.addPacket(wrapSequence(firstSequence+index), fmt.Append(nil, index), time.UnixMilli(now))
+		r.addPacket(wrapSequence(firstSequence+index), fmt.Append(nil, index), time.UnixMilli(now+500))
 	}
 	for {
 		payload, followsLoss, isReady := r.takePacket(time.UnixMilli(now))

@@ -1,0 +1,55 @@
+package srt
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// minCredit is the number of packets that may always be in flight.
+	minCredit = 16
+	// targetQueueDelay is the queue that the sender may build on its uplink.
+	targetQueueDelay = 200 * time.Millisecond
+	// maxBacklog is how late a sender may be before it is made to lose its backlog.
+	maxBacklog = 4 * time.Second
+)
+
+// flowControl limits the sender to what its uplink carries, because SRT has no congestion control for live streams. An
+// unlimited sender loses packets of every keyframe on a slow uplink, so that no picture can be decoded. flowControl has no
+// I/O and no clock. See journal/srt-receiver.md.
+type flowControl struct {
+	// arrivalTimes holds those of the recent packets, and always that of the newest.
+	arrivalTimes []time.Time
+	// timestamp is the sender's own for the newest packet, and sendTime is the same on this node's clock.
+	timestamp uint32
+	sendTime  time.Time
+	// flushTime is when the sender was last allowed to send its whole backlog.
+	flushTime time.Time
+}
+
+// observePacket takes a packet that is newer than all before it, and returns the sender's time since the previous one.
+func (f *flowControl) observePacket(timestamp uint32, now time.Time) (interval time.Duration) {
+	interval = time.Duration(int32(timestamp-f.timestamp)) * time.Microsecond
+	// The sender's clock may be 0.2% slow.
+	if f.sendTime = f.sendTime.Add(interval + interval/500); f.sendTime.After(now) || len(f.arrivalTimes) == 0 {
+		f.sendTime = now
+	}
+	if now.Sub(f.sendTime) > maxBacklog && f.sendTime.After(f.flushTime) {
+		f.flushTime = now
+	}
+	f.timestamp, f.arrivalTimes = timestamp, append(f.arrivalTimes[max(len(f.arrivalTimes)-windowSize, 0):], now)
+	return interval
+}
+
+// calculateCredit returns the number of packets that may follow the newest one that has arrived.
+func (f *flowControl) calculateCredit(minRoundTrip time.Duration, now time.Time) int {
+	// A receiver cannot tell the sender to skip packets, but the uplink drops most of a backlog that is sent at once.
+	if len(f.arrivalTimes) == 0 || now.Sub(f.flushTime) < targetQueueDelay {
+		return windowSize
+	}
+	newestTime := f.arrivalTimes[len(f.arrivalTimes)-1]
+	oldCount, _ := slices.BinarySearchFunc(f.arrivalTimes, newestTime.Add(-minRoundTrip-targetQueueDelay), time.Time.Compare)
+	f.arrivalTimes = f.arrivalTimes[oldCount:]
+	// The credit doubles during a silence, because only a further packet shows that the ones in flight were lost.
+	return min((minCredit+len(f.arrivalTimes))<<min(now.Sub(newestTime)/targetQueueDelay, 10), windowSize)
+}
