@@ -58,6 +58,9 @@ func (c *Conn) ReadPayload() (payload []byte, followsLoss bool, _ error) {
 	for {
 		// Deadlines follow the arrivals, because nothing can be repaired while the link is down or this node is paused.
 		if payload, followsLoss, isReady := c.receiver.takePacket(c.arrivalTime); isReady {
+			if followsLoss {
+				c.flow.observeLoss(c.arrivalTime)
+			}
 			return payload, followsLoss, nil
 		} else if c.err != nil {
 			return nil, false, c.err
@@ -106,7 +109,11 @@ func (c *Conn) handleData(header *packet.PacketHeader, payload []byte, now time.
 			c.receiver.dropPackets(header.PacketSequenceNumber.Dec())
 		}
 	}
-	c.receiver.addPacket(header.PacketSequenceNumber, payload, now.Add(max(c.Latency(), 3*c.feedback.roundTrip)))
+	timeout := c.Latency()
+	if c.flow.isLimiting(now) {
+		timeout += 3 * targetQueueDelay // Each retransmission crosses that queue.
+	}
+	c.receiver.addPacket(header.PacketSequenceNumber, payload, now.Add(timeout))
 }
 
 // decryptPayload reports whether the packet holds usable data. Message number 0 marks forward error correction.

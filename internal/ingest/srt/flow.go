@@ -12,11 +12,13 @@ const (
 	targetQueueDelay = 200 * time.Millisecond
 	// maxBacklog is how late a sender may be before it is made to lose its backlog.
 	maxBacklog = 4 * time.Second
+	// The limit starts when losses have recurred for lossRunDuration, and lasts for limitDuration after the last one.
+	lossRunDuration = time.Second
+	limitDuration   = 5 * maxBacklog
 )
 
-// flowControl limits the sender to what its uplink carries, because SRT has no congestion control for live streams. An
-// unlimited sender loses packets of every keyframe on a slow uplink, so that no picture can be decoded. flowControl has no
-// I/O and no clock. See journal/srt-receiver.md.
+// flowControl limits a sender that keeps losing packets to what its uplink carries. SRT has no congestion control for live
+// streams, so a slow uplink would damage every keyframe. It has no I/O and no clock. See journal/srt-receiver.md.
 type flowControl struct {
 	// arrivalTimes holds those of the recent packets, and always that of the newest.
 	arrivalTimes []time.Time
@@ -25,6 +27,20 @@ type flowControl struct {
 	sendTime  time.Time
 	// flushTime is when the sender was last allowed to send its whole backlog.
 	flushTime time.Time
+	// The newest run of losses lasted from firstLossTime to lastLossTime.
+	firstLossTime, lastLossTime, limitEndTime time.Time
+}
+
+func (f *flowControl) isLimiting(now time.Time) bool { return now.Before(f.limitEndTime) }
+
+// observeLoss takes a loss that was not repaired.
+func (f *flowControl) observeLoss(now time.Time) {
+	if now.Sub(f.lastLossTime) > lossRunDuration {
+		f.firstLossTime = now
+	}
+	if f.lastLossTime = now; now.Sub(f.firstLossTime) > lossRunDuration || f.isLimiting(now) {
+		f.limitEndTime = now.Add(limitDuration)
+	}
 }
 
 // observePacket takes a packet that is newer than all before it, and returns the sender's time since the previous one.
@@ -44,7 +60,7 @@ func (f *flowControl) observePacket(timestamp uint32, now time.Time) (interval t
 // calculateCredit returns the number of packets that may follow the newest one that has arrived.
 func (f *flowControl) calculateCredit(minRoundTrip time.Duration, now time.Time) int {
 	// A receiver cannot tell the sender to skip packets, but the uplink drops most of a backlog that is sent at once.
-	if len(f.arrivalTimes) == 0 || now.Sub(f.flushTime) < targetQueueDelay {
+	if !f.isLimiting(now) || now.Sub(f.flushTime) < targetQueueDelay {
 		return windowSize
 	}
 	newestTime := f.arrivalTimes[len(f.arrivalTimes)-1]

@@ -23,6 +23,9 @@ func simulateUplink(serviceInterval time.Duration) (maxAge time.Duration, comple
 		if len(queue) > 0 && elapsed%serviceInterval == 0 {
 			sendTime := time.Duration(queue[0]) * packetInterval
 			flow.observePacket(uint32(sendTime.Microseconds()), now)
+			if queue[0] > endSequence {
+				flow.observeLoss(now)
+			}
 			if countsBySecond[sendTime/time.Second]++; countsBySecond[sendTime/time.Second] == 100 {
 				completeCount++
 			}

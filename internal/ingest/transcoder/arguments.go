@@ -27,14 +27,10 @@ const (
 func (j *job) buildArguments(encoder string) []string {
 	// A decoder pads each side by less than sidePadding. Larger pictures would cost more than was reserved.
 	const sidePadding = 128
-	filterThreadCount := 1
-	if j.Source.isHDR() {
-		filterThreadCount = maxThreadCount
-	}
 	// The input's header describes it fully, so there is nothing to analyze.
 	arguments := fmt.Sprintf("-nostdin -hide_banner -loglevel error -copyts -max_error_rate 1 -probesize 32 -analyzeduration 0"+
-		" %s -max_pixels %d -noautorotate -f matroska -i pipe:0 -filter_threads 1 -filter_complex_threads %d -filter_complex %s",
-		j.formatThreadOptions(j.Source.codedSize(), 1), (j.Source.Width+sidePadding)*(j.Source.Height+sidePadding), filterThreadCount, j.buildLadderGraph())
+		" %s -max_pixels %d -noautorotate -f matroska -i pipe:0 -filter_threads 1 -filter_complex_threads 1 -filter_complex %s",
+		j.formatThreadOptions(j.Source.codedSize(), 1), (j.Source.Width+sidePadding)*(j.Source.Height+sidePadding), j.buildLadderGraph())
 	addOutput := func(pipe int, format string, values ...any) {
 		arguments += fmt.Sprintf(" "+format, values...) + fmt.Sprintf(" -flush_packets 1 pipe:%d", firstPipeDescriptor+pipe)
 	}

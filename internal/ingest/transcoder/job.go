@@ -20,7 +20,7 @@ const (
 	// The cores that a megapixel costs at 30 frames/s with DefaultEncoder. See journal/transcoder.md.
 	decodeCoresPerMegapixel      = 0.2
 	encodeCoresPerMegapixel      = 0.4
-	toneMappingCoresPerMegapixel = 0.6
+	toneMappingCoresPerMegapixel = 0.15
 
 	// The memory that ffmpeg may map allows for its threads' stacks, and for 16 reference pictures in 10-bit 4:4:4.
 	baseMemorySize         = 512 << 20
