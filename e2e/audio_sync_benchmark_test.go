@@ -32,9 +32,10 @@ func BenchmarkAudioSync(b *testing.B) {
 		for len(channels[0].listParts()) < minute*300 {
 			channels[0].waitForParts(b, 1)
 		}
-		if minute%4 == 2 {
+		switch minute % 4 {
+		case 2:
 			signalTranscoders(b, cluster.FindNode("ingest-1"), syscall.SIGKILL)
-		} else if minute%4 == 0 {
+		case 0:
 			for _, current := range channels {
 				fmt.Printf("%s, minute %d: the tone is %.0f ms after the flash\n", current.ChannelName, minute, 1000*current.measureAudioOffsetSeconds(b))
 			}

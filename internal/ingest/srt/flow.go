@@ -13,7 +13,7 @@ const (
 	// maxBacklog is how late a sender may be before it is made to lose its backlog.
 	maxBacklog = 4 * time.Second
 	// The limit starts when losses have recurred for lossRunDuration, and lasts for limitDuration after the last one.
-	lossRunDuration = time.Second
+	lossRunDuration = 500 * time.Millisecond
 	limitDuration   = 5 * maxBacklog
 )
 

@@ -97,9 +97,3 @@ func (r *bitReader) readUnsigned() int {
 	r.hasFailed = r.hasFailed || err != nil
 	return int(value)
 }
-
-func (r *bitReader) readSigned() int {
-	value, err := bitstream.ReadGolombSigned(r.data, &r.position)
-	r.hasFailed = r.hasFailed || err != nil
-	return int(value)
-}
