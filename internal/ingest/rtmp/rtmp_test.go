@@ -222,6 +222,20 @@ func TestDeeplyNestedMetadataIsNotDecoded(t *testing.T) {
 	require.ErrorContains(t, err, "limit")
 }
 
+func TestAudioDeclaresItsCodecAndDuration(t *testing.T) {
+	for body, expected := range map[string]media.Format{
+		"\x91Opus\xfc\x00":                    {AudioCodec: media.AudioOpus, AudioSampleRate: 48000, AudioChannelCount: 2},
+		"\x82" + strings.Repeat("\x00", 160):  {AudioCodec: media.AudioMuLaw, AudioSampleRate: 8000, AudioChannelCount: 1},
+		"\x3b" + strings.Repeat("\x00", 1764): {AudioCodec: media.AudioPCM, AudioSampleRate: 22050, AudioChannelCount: 2},
+	} {
+		conn := startSession(t, buildMessage(message.TypeAudio, 0, body))
+		frames, _ := readUntilError(conn)
+		require.Equal(t, expected, conn.Format())
+		require.Len(t, frames, 1)
+		require.EqualValues(t, 20*ticksPerMillisecond, frames[0].Duration)
+	}
+}
+
 func FuzzConn(f *testing.F) {
 	f.Add(encodeSession(f, listLegacyMessages(f)...))
 	f.Add(encodeSession(f, listMultitrackMessages()...))

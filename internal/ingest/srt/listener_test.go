@@ -1,10 +1,12 @@
 package srt
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"time"
 
@@ -94,6 +96,31 @@ func TestRefusalsNameTheirReason(t *testing.T) {
 	}
 }
 
+func TestWildcardListenerRepliesFromTheAddressThatWasCalled(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux has more than one loopback address")
+	}
+	listener, err := Listen(":0", DefaultLatency)
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() { _, _ = listener.ReadRequest() }()
+	socket, err := net.DialUDP("udp", nil, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 2), Port: listener.socket.LocalAddr().(*net.UDPAddr).Port})
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	_, err = socket.Write(encodeWords(1<<31, 0, 0, 0, 4, 2, 1, 1500, 8192, uint32(packet.HSTYPE_INDUCTION), 1, 0, 0, 0, 0, 0))
+	require.NoError(t, err)
+	_, err = socket.Read(make([]byte, maxDatagramSize))
+	require.NoError(t, err)
+}
+
+func encodeWords(words ...uint32) (data []byte) {
+	for _, word := range words {
+		data = binary.BigEndian.AppendUint32(data, word)
+	}
+	return data
+}
+
 // FuzzListener gives each handshake a valid cookie, and sends the second datagram to the connection that results.
 func FuzzListener(f *testing.F) {
 	const cookieOffset = 44
@@ -101,12 +128,6 @@ func FuzzListener(f *testing.F) {
 	require.NoError(f, err)
 	defer listener.Close()
 	sender := peer{socket: listener.socket, address: listener.socket.LocalAddr().(*net.UDPAddr).AddrPort()}
-	encodeWords := func(words ...uint32) (data []byte) {
-		for _, word := range words {
-			data = append(data, byte(word>>24), byte(word>>16), byte(word>>8), byte(word))
-		}
-		return data
-	}
 	conclusion := encodeWords(1<<31, 0, 0, 0, 5, 1, 1, 1500, 8192, 1<<32-1, 1, 0, 0, 0, 0, 0, 1<<16|3, 0x10500, 0x3f, 120)
 	f.Add(conclusion, encodeWords(3, 3<<30|1, 0, 2, 42))
 	f.Add(conclusion, encodeWords(1<<31|7<<16, 0, 0, 2, 1, 5))

@@ -181,7 +181,9 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 	case interval < 2*ticksPerMillisecond || interval > limit:
 		h.videoShift = h.decodeTime + media.DurationToTicks(nominalFrameDuration) - frame.DecodeTime
 	}
-	h.meanInterval += (min(frame.DecodeTime+h.videoShift-max(h.decodeTime, limit), 3*sparseTicks) - h.meanInterval) / 8
+	if !frame.FollowsLoss {
+		h.meanInterval += (min(frame.DecodeTime+h.videoShift-max(h.decodeTime, limit), 3*sparseTicks) - h.meanInterval) / 8
+	}
 	h.format.isSparse = h.meanInterval > sparseTicks || h.format.isSparse && h.meanInterval > sparseTicks/2
 	h.decodeTime = frame.DecodeTime + h.videoShift
 	if offset := int64(frame.CompositionOffset); max(offset, -offset) < limit {

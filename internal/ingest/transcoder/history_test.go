@@ -174,3 +174,17 @@ func TestSlicesInSeparateMessagesBecomeOnePicture(t *testing.T) {
 		require.True(t, bytes.HasSuffix(picture.data, []byte(startCode+"\x65\x40")))
 	}
 }
+
+func TestNewProcessRequestsAKeyframeInPlaceOfALongReplay(t *testing.T) {
+	for pictureCount, expectedRequestCount := range map[int]int{maxReplayCount: 0, maxReplayCount + 1: 1} {
+		var host testHost
+		host.addPictures(pictureCount, 0)
+		requestCount := 0
+		subject := New(Config{RequestKeyframe: func() { requestCount++ }})
+		subject.history = host.history
+		started := subject.startProcess(&placement{}, host.format)
+		require.Equal(t, expectedRequestCount, requestCount)
+		require.Len(t, started.input, (1-requestCount)*pictureCount)
+		require.Equal(t, requestCount == 0, subject.history.hasKeyframe)
+	}
+}

@@ -40,6 +40,7 @@ type process struct {
 // addFrame queues the history's newest frame, or ends the process if that needs another.
 func (p *process) addFrame(frame *inputFrame) {
 	input, requestKeyframe := &p.transcoder.history, p.transcoder.config.RequestKeyframe
+	p.isWaitingForKeyframe = p.isWaitingForKeyframe && !frame.isKeyframe
 	switch isOutdated := input.format != p.format || !p.accepts(&input.pictures.source); {
 	case p.isInputClosed:
 		return

@@ -25,7 +25,7 @@ const (
 	startRate     = 0.25
 	// maxReplayCount is the number of pictures that a new process decodes again, if the host can send a keyframe instead.
 	maxReplayCount = 90
-	// refitDelay is how long a ladder outlasts its source's size, so that a source that adapts causes few discontinuities.
+	// refitDelay is the milliseconds for which a ladder outlasts its source's size, which spares an adapting source discontinuities.
 	refitDelay = 60_000
 )
 
