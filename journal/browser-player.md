@@ -1,5 +1,8 @@
 # The player in a browser
 
+This entry describes the WebAssembly player of `bfba07e`. [A port](first-visit.md) and [a new controller](media-element.md)
+have replaced it.
+
 The Go player reached 94.8% in simulation, and no viewer could run it. The watch page used hls.js, which had 71.7% and a
 median stall ratio of 4.5% on 20 traces whose ceiling was 92.3%.
 

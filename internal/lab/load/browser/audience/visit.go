@@ -75,9 +75,7 @@ func (a *audience) startBrowser(ctx context.Context, group *scenario.Audience, s
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(page.Navigate(ctx, pageURL),
-		page.WaitUntil(ctx, "playback.getStatus().throughput", LaunchTime),
-		page.Restart(ctx, a.trustArgument, linkArgument))
+	err = errors.Join(page.Navigate(ctx, pageURL), page.Restart(ctx, a.trustArgument, linkArgument))
 	if err != nil {
 		page.Close()
 		return nil, err
