@@ -1,7 +1,9 @@
 package tune
 
 import (
+	"maps"
 	"math"
+	"slices"
 
 	"vaselka/internal/lab/experiment/report"
 )
@@ -15,6 +17,12 @@ const (
 	crowdPenalty = 0.004
 )
 
+// The losses that a search may cause on a stress set.
+const (
+	maxReachLoss   = 0.003
+	maxBitrateLoss = 0.05
+)
+
 // The goals for a crowd, with a margin for the noise of a small one.
 const (
 	maxStalledShare      = 0.02
@@ -26,6 +34,16 @@ const (
 
 func scoreReplay(metrics report.Metrics, minBitrateShare float64) float64 {
 	return metrics.DealReach - shortfallPenalty*max(0, minBitrateShare-metrics.MeanBitrateKbps/metrics.CappedCapacityKbps)
+}
+
+// scoreRegressions is negative if a set is worse than in defaultSets by more than the allowed losses, and 0 otherwise.
+func scoreRegressions(sets, defaultSets map[string]report.Metrics) (score float64) {
+	for _, name := range slices.Sorted(maps.Keys(sets)) {
+		reachLoss := defaultSets[name].DealReach - sets[name].DealReach
+		bitrateLoss := 1 - sets[name].MeanBitrateKbps/max(1, defaultSets[name].MeanBitrateKbps)
+		score -= max(0, reachLoss-maxReachLoss) + shortfallPenalty*max(0, bitrateLoss-maxBitrateLoss)
+	}
+	return score
 }
 
 // scoreCrowd is 0 if every link meets every goal, and negative otherwise.

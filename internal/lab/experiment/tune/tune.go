@@ -38,7 +38,7 @@ func Run(ctx context.Context, config Config, progress io.Writer) (Values, error)
 	}
 	search := NewSearch(parameters, config.Seed)
 	for generation := range config.GenerationCount {
-		generationTrial, err := newTrial(config, config.Seed+uint64(generation))
+		generationTrial, err := newTrial(ctx, config, config.Seed+uint64(generation))
 		if err != nil {
 			return nil, err
 		}
@@ -77,21 +77,41 @@ func selectParameters(config Config) ([]player.Parameter, error) {
 
 // trial holds the simulations that score one generation.
 type trial struct {
-	config        Config
-	replay, crowd *simulate.Simulation
+	config Config
+	replay *simulate.Simulation
+	// stress is nil for a baseline, and crowd without Config.Crowd.
+	stress, crowd *simulate.Simulation
+	// defaultSets is the result of stress with the default parameters.
+	defaultSets map[string]report.Metrics
 }
 
-func newTrial(config Config, seed uint64) (*trial, error) {
-	description := scenario.NewDefault()
+func newTrial(ctx context.Context, config Config, seed uint64) (_ *trial, err error) {
+	t, description := &trial{config: config}, scenario.NewDefault()
 	description.Seed = seed
-	replay, err := simulate.NewReplay(description, config.Sets)
-	if err != nil || config.Crowd == nil {
-		return &trial{config: config, replay: replay}, err
+	if t.replay, err = simulate.NewReplay(description, config.Sets); err != nil {
+		return nil, err
 	}
-	crowdDescription := *config.Crowd
-	crowdDescription.Seed = seed
-	crowd, err := simulate.New(&crowdDescription)
-	return &trial{config: config, replay: replay, crowd: crowd}, err
+	if config.Crowd != nil {
+		crowdDescription := *config.Crowd
+		crowdDescription.Seed = seed
+		if t.crowd, err = simulate.New(&crowdDescription); err != nil {
+			return nil, err
+		}
+	}
+	if config.Algorithm.Name() != player.DefaultAlgorithm.Name() {
+		return t, nil
+	}
+	// Each stress set is as large as the first of the caller's.
+	traces := config.Sets[0].Traces
+	if t.stress, err = simulate.NewReplay(description, trace.GenerateStressSets(seed, len(traces), traces[0].Duration())); err != nil {
+		return nil, err
+	}
+	outcome, err := t.stress.Run(ctx, simulate.Options{})
+	if err != nil {
+		return nil, err
+	}
+	t.defaultSets = outcome.Sets
+	return t, nil
 }
 
 // run returns the score of values, and their metrics on the traces.
@@ -104,6 +124,13 @@ func (t *trial) run(ctx context.Context, values Values) (float64, report.Metrics
 		return 0, report.Metrics{}, err
 	}
 	score := scoreReplay(replay.Metrics, t.config.MinBitrateShare)
+	if t.stress != nil {
+		stress, err := t.stress.Run(ctx, options)
+		if err != nil {
+			return 0, report.Metrics{}, err
+		}
+		score += scoreRegressions(stress.Sets, t.defaultSets)
+	}
 	if t.crowd != nil {
 		crowd, err := t.crowd.Run(ctx, options)
 		if err != nil {

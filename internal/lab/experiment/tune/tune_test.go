@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/load/baseline"
 	"vaselka/internal/lab/network/trace"
 	"vaselka/player"
@@ -39,4 +40,16 @@ func TestRunRaisesTheBitrateToItsFloor(t *testing.T) {
 	config.ParameterNames = []string{"speed"}
 	_, err = Run(t.Context(), config, io.Discard)
 	assert.ErrorContains(t, err, `no parameter "speed"`)
+}
+
+func TestGainOnOneStressSetDoesNotOffsetALossOnAnother(t *testing.T) {
+	buildSets := func(dealReach, bitrateKbps, otherBitrateKbps float64) map[string]report.Metrics {
+		return map[string]report.Metrics{
+			"slow": {DealReach: dealReach, MeanBitrateKbps: bitrateKbps}, "fast": {DealReach: 1, MeanBitrateKbps: otherBitrateKbps},
+		}
+	}
+	defaultSets := buildSets(0.95, 500, 3000)
+	require.Zero(t, scoreRegressions(buildSets(0.949, 490, 3000), defaultSets))
+	require.Negative(t, scoreRegressions(buildSets(0.94, 500, 5000), defaultSets))
+	require.Negative(t, scoreRegressions(buildSets(0.95, 400, 5000), defaultSets))
 }

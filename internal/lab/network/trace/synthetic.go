@@ -48,7 +48,7 @@ func GenerateStressSets(seed uint64, traceCount int, duration time.Duration) []S
 		return syntheticProfile{
 			medianBandwidth: draw(0.4e6, 1e6), logDeviation: draw(0, 0.5), correlation: draw(0.5, 0.95),
 			medianRTT: time.Duration(draw(150, 800) * millisecond), rttDrift: max(0, draw(-0.3, 0.6)),
- outageProbability: 0.002, lossProbability: draw(0, 0.02),
+			outageProbability: 0.002, lossProbability: draw(0, 0.02),
 		}
 	})
 	generator.addSet("variable", func(draw func(minimum, maximum float64) float64) syntheticProfile {
