@@ -1,4 +1,4 @@
-# 500 viewers behind each of four shared links whose capacity changes sharply or fails, for `vaselka simulate`.
+# 500 viewers behind each of five shared links whose capacity changes sharply or fails, for `vaselka simulate`.
 duration: 150s
 channels: {count: 20}
 traces:
@@ -10,6 +10,9 @@ links:
   - name: near-lowest-rung
     queue: 200ms
     capacity: [{at: 0s, mbps: 750}, {at: 45s, mbps: 250}, {at: 100s, mbps: 1200}]
+  - name: from-top-rung
+    queue: 50ms
+    capacity: [{at: 0s, mbps: 4000}, {at: 45s, mbps: 600}, {at: 100s, mbps: 4000}]
   - name: alternating
     queue: 150ms
     capacity:
@@ -25,5 +28,6 @@ links:
 audiences:
   - {link: quartered, viewers: 500, ramp: 5s}
   - {link: near-lowest-rung, viewers: 500, ramp: 5s}
+  - {link: from-top-rung, viewers: 500, ramp: 5s}
   - {link: alternating, viewers: 500, ramp: 5s}
   - {link: outages, viewers: 500, ramp: 5s}

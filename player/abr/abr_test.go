@@ -76,9 +76,9 @@ func TestStepUpWaitsLongerForAMarginalRung(t *testing.T) {
 		}
 		return secondCount
 	}
-	assert.Equal(t, 1, countSeconds(&stepUpCredit{cost: 7}, 0, 20e6))
-	assert.Equal(t, 16, countSeconds(&stepUpCredit{cost: 7}, 3, 5e6))
-	interrupted := &stepUpCredit{cost: 7}
+	assert.Equal(t, 1, countSeconds(&stepUpCredit{cost: 4}, 0, 20e6))
+	assert.Equal(t, 16, countSeconds(&stepUpCredit{cost: 4}, 3, 5e6))
+	interrupted := &stepUpCredit{cost: 4}
 	interrupted.update(bitrates, 3, 4, 5e6, 10)
 	interrupted.update(bitrates, 3, 3, 4e6, 1)
 	assert.Equal(t, 16, countSeconds(interrupted, 3, 5e6), "a dip erases the credit")

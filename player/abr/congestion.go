@@ -8,6 +8,14 @@ const (
 	// The level starts at startLevel and rises by startIncreaseRate until the first congestion, as in TCP's slow start.
 	startLevel        = 2
 	startIncreaseRate = 1
+	// A queue that delays every playlist of a segment by over standingLagSeconds is not the player's own keyframe.
+	standingLagSeconds = 0.05
+	// On the top rung the level rises reserveSpeedUp times as fast, to maxReserve above it. A dip of the viewer's own
+	// link then uses up that reserve, and the top rung returns with the throughput.
+	maxReserve     = 5
+	reserveSpeedUp = 6
+	// A longer dip has ended when the throughput is minRecoveryGain times its lowest value in the dip.
+	minRecoveryGain = 4
 )
 
 // CongestionSettings tunes a CongestionLimit. Levels are in rungs, and their rates in rungs per second.
@@ -37,38 +45,60 @@ type CongestionLimit struct {
 	limit         int
 	// hasCongested ends slow start, and isCongested describes the last segment.
 	hasCongested, isCongested bool
-	lagSum                    float64
-	sampleCount               int
+	// dipThroughput is the lowest throughput since the reserve last grew. It is 0 once the dip has ended.
+	dipThroughput  float64
+	lagSum, minLag float64
+	sampleCount    int
 }
 
 func (c *CongestionLimit) enterSlowStart() { c.level, c.hasCongested = max(c.level, startLevel), false }
 
 func (c *CongestionLimit) addLag(lag float64) {
-	c.lagSum += min(lag, maxSampleLagSeconds)
+	if lag = min(lag, maxSampleLagSeconds); c.sampleCount == 0 || lag < c.minLag {
+		c.minLag = lag
+	}
+	c.lagSum += lag
 	c.sampleCount++
 }
 
-// takeCongestion returns the congestion, in seconds, that the samples since its last call show.
-func (c *CongestionLimit) takeCongestion(state *State) float64 {
-	meanLag := c.lagSum / float64(max(1, c.sampleCount))
-	c.lagSum, c.sampleCount = 0, 0
+// takeCongestion returns the excess, in seconds, of the mean and of the least lag since its last call.
+func (c *CongestionLimit) takeCongestion(state *State) (mean, standing float64) {
+	meanLag, minLag := c.lagSum/float64(max(1, c.sampleCount)), c.minLag
+	c.lagSum, c.minLag, c.sampleCount = 0, 0, 0
 	if !c.hasCongested && c.level < float64(len(state.Bitrates)-1) {
 		// In slow start, playlists wait behind our own parts until the sender's congestion window has grown.
 		meanLag -= state.MinRoundTrip
 	}
-	return max(0, meanLag-c.OnsetLag)
+	return max(0, meanLag-c.OnsetLag), max(0, minLag-standingLagSeconds)
 }
 
-// update is called once per segment, elapsed seconds after the last call. It returns the highest rung that is allowed.
+// update is called once per segment, elapsed seconds after the last call. It returns the highest rung that is allowed,
+// which may exceed the ladder.
 func (c *CongestionLimit) update(state *State, elapsed float64) int {
-	congestion, topLevel := c.takeCongestion(state), float64(len(state.Bitrates)-1)
-	c.isCongested = congestion > 0
+	mean, standing := c.takeCongestion(state)
+	c.isCongested = mean > 0
 	c.hasCongested = c.hasCongested || c.isCongested
-	rate := float64(startIncreaseRate)
-	if c.hasCongested {
-		rate = c.IncreaseRate - congestion*c.DecreaseGain*math.Exp2(c.DecreaseExponent*(c.level-topLevel))
+	c.detectEndOfDip(state)
+	topLevel := float64(len(state.Bitrates) - 1)
+	weight := math.Exp2(c.DecreaseExponent * min(0, c.level-topLevel))
+	// A standing queue keeps more of its weight on the low rungs, where a crowd has no rung left to absorb an overload.
+	rate, maxLevel := c.IncreaseRate-c.DecreaseGain*(mean*weight+standing*math.Sqrt(weight)), max(c.level, topLevel)
+	if rate > 0 && min(c.level, float64(state.Rung)) >= topLevel {
+		rate, maxLevel, c.dipThroughput = reserveSpeedUp*rate, topLevel+maxReserve, state.Throughput
+	} else if !c.hasCongested {
+		rate = startIncreaseRate
 	}
-	c.level = min(max(c.level+elapsed*rate, 0), topLevel)
+	c.level = min(max(c.level+elapsed*rate, 0), maxLevel)
 	c.limit = min(max(c.limit, int(c.level+c.offset)), int(c.level+c.offset+c.Hysteresis))
 	return c.limit
+}
+
+// detectEndOfDip repeats slow start when the throughput returns. In a crowd it also returns whenever the queue drains,
+// so that happens only once after a time on the top rung.
+func (c *CongestionLimit) detectEndOfDip(state *State) {
+	c.dipThroughput = min(c.dipThroughput, state.Throughput)
+	if c.dipThroughput > 0 && !c.isCongested && state.Throughput > minRecoveryGain*c.dipThroughput {
+		c.dipThroughput = 0
+		c.enterSlowStart()
+	}
 }

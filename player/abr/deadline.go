@@ -13,6 +13,9 @@ const (
 	maxElapsedSeconds = 1.5
 	// catchUpSpeed is how much faster than real time the buffer must fill after a change of channel.
 	catchUpSpeed = 3
+	// maxLagShare is the share of the time to the deadline, less a round trip, that a rung's predicted lag may use.
+	// The rest is for a refetch.
+	maxLagShare = 0.4
 	// skipMarginSeconds is the predicted time to spare below which a segment is not begun.
 	skipMarginSeconds = 0.15
 	// minSkipThroughput, relative to the lowest rung, keeps an estimate near zero from skipping everything.
@@ -90,7 +93,8 @@ func (d *Deadline) findTimelyRung(state *State, rung int) int {
 	// The edge may not have sent the outstanding parts yet.
 	startLag := max(0, state.OldestLag-state.MinRoundTrip-state.ServerDelay, state.predictStartLag(state.Throughput)-state.ServerDelay)
 	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
-	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > d.MaxLag+2*state.MinRoundTrip {
+	maxLag := min(d.MaxLag+2*state.MinRoundTrip, maxLagShare*(state.allowedLag(d.Deadline)-state.MinRoundTrip))
+	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > maxLag {
 		rung--
 	}
 	return rung

@@ -1,6 +1,8 @@
 package abr
 
 import (
+	"math"
+
 	"vaselka/internal/media"
 )
 
@@ -8,8 +10,9 @@ import (
 const maxHeadroom = 2
 
 // stepUpCredit postpones a step up until it has paid for its switch. Each rung that the link could carry earns credit
-// for the bitrate that the viewer goes without, weighted by its headroom, and loses all of it when the link could not.
-// A large and safe step is therefore taken at once, and a marginal one only after the link has held for a long time.
+// for the quality, the square root of the bitrate, that the viewer goes without. The credit is weighted by the rung's
+// headroom, and is lost when the link could not carry the rung. A large and safe step is therefore taken at once, and
+// a marginal one only after the link has held for a long time.
 type stepUpCredit struct {
 	credits [media.MaxRungCount]float64
 	// cost is the credit that the next step needs.
@@ -24,7 +27,8 @@ func (c *stepUpCredit) update(bitrates []float64, rung, safeRung int, usableThro
 			c.credits[candidate] = 0
 			continue
 		}
-		gain, headroom := (bitrate-bitrates[rung])/bitrates[len(bitrates)-1], min(maxHeadroom, usableThroughput/bitrate)
+		gain := (math.Sqrt(bitrate) - math.Sqrt(bitrates[rung])) / math.Sqrt(bitrates[len(bitrates)-1])
+		headroom := min(maxHeadroom, usableThroughput/bitrate)
 		c.credits[candidate] += elapsed * gain * headroom * headroom * headroom
 		isDue = isDue || c.credits[candidate] >= c.cost
 	}

@@ -17,7 +17,7 @@ export interface Sample {
   firstReadByteCount: number;
 }
 
-const halfLife = 1.5;
+const halfLife = 2;
 const initialThroughput = 1e6;
 /** Stands for a response that was abandoned without a byte. */
 const minThroughput = 1e3;

@@ -5,12 +5,14 @@ import { Probe } from "./probe.js";
 import { StepUpCredit } from "./step-up.js";
 
 /** A rung is entered up to upFactor times the throughput, once it has earned a credit of about switchCost. */
-const upFactor = 0.65;
-const switchCost = 4.3;
+const upFactor = 0.78;
+const switchCost = 2.5;
 /** This plus two round trips bounds the predicted lag of a segment on any rung but the lowest. */
-const maxLag = 0.42;
+const maxLag = 0.5;
+/** The share of the time to the deadline, less a round trip, that a rung's predicted lag may use. The rest is for a refetch. */
+const maxLagShare = 0.4;
 /** The mean time without congestion after which a rung just under the limit is left by a probe. */
-const probeInterval = 30;
+const probeInterval = 25;
 /** A part that lags by less is not abandoned. Most such delays are one retransmission or a short dip. */
 const abandonLag = 1;
 /** The time after which a transfer tells its own rate. */
@@ -83,7 +85,8 @@ function findTimelyRung(state: FetchState, rung: number): number {
   // The edge may not have sent the outstanding parts yet.
   const startLag = Math.max(0, state.oldestLag - minRoundTrip - serverDelay, predictStartLag(state, throughput) - serverDelay);
   // A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
-  while (rung > 0 && predictPeakLag(state, rung, startLag, throughput) > maxLag + 2 * minRoundTrip) rung--;
+  const lagLimit = Math.min(maxLag + 2 * minRoundTrip, maxLagShare * (state.allowedLag - minRoundTrip));
+  while (rung > 0 && predictPeakLag(state, rung, startLag, throughput) > lagLimit) rung--;
   return rung;
 }
 

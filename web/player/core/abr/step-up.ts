@@ -3,7 +3,8 @@ const maxHeadroom = 2;
 
 /**
  * Postpones a step up until it has paid for its switch. Each rung that the link could carry earns credit for the
- * bitrate that the viewer goes without, weighted by its headroom, and loses all of it when the link could not.
+ * quality, the square root of the bitrate, that the viewer goes without. The credit is weighted by the rung's headroom,
+ * and is lost when the link could not carry the rung.
  */
 export class StepUpCredit {
   /** The credit that the next step needs. */
@@ -15,7 +16,7 @@ export class StepUpCredit {
     let isDue = false;
     this.#credits = bitrates.map((bitrate, candidate) => {
       if (candidate <= rung || candidate > safeRung) return 0;
-      const gain = (bitrate - bitrates[rung]) / bitrates[bitrates.length - 1];
+      const gain = (Math.sqrt(bitrate) - Math.sqrt(bitrates[rung])) / Math.sqrt(bitrates[bitrates.length - 1]);
       const credit = (this.#credits[candidate] ?? 0) + elapsed * gain * Math.min(maxHeadroom, usableThroughput / bitrate) ** 3;
       isDue ||= credit >= this.cost;
       return credit;

@@ -1,0 +1,59 @@
+package simulate
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/viewer"
+	"vaselka/internal/lab/network/trace"
+	"vaselka/player"
+)
+
+func TestPlayerOnStressSets(t *testing.T) {
+	sets := trace.GenerateStressSets(2, 20, 5*time.Minute)
+	adaptive := replay(t, sets, Options{}).Sets
+	lowestRung := replay(t, sets, Options{Configure: func(_ scenario.Session, config *viewer.Config) { config.Player.MaxBitrate = 1 }}).Sets
+	for name, metrics := range adaptive {
+		assert.Greater(t, metrics.DealReach, lowestRung[name].DealReach-0.01, "bitrate costs under a point on %s", name)
+	}
+	assert.Greater(t, adaptive["slow-distant"].DealReach, adaptive["slow-distant"].DealReachCeiling-0.06)
+	assert.Greater(t, adaptive["variable"].MeanBitrateKbps, 0.36*adaptive["variable"].CappedCapacityKbps)
+}
+
+func TestTopRungReturnsSoonAfterADip(t *testing.T) {
+	good := trace.Row{Duration: time.Minute, Bandwidth: 20e6, RTT: 50 * time.Millisecond}
+	for _, dipDuration := range []time.Duration{time.Second, 3 * time.Second, 6 * time.Second, 20 * time.Second} {
+		for _, bandwidth := range []float64{0, 400e3, 1e6, 3e6} {
+			var returnTime time.Duration
+			dip := trace.Row{Duration: dipDuration, Bandwidth: bandwidth, RTT: good.RTT}
+			replay(t, newSet(good, dip, good), Options{Configure: func(_ scenario.Session, config *viewer.Config) {
+				config.OnInterval = func(interval player.Interval) {
+					if float64(interval.Bitrate) < trace.ReferenceStream.HighestBitrate {
+						returnTime = interval.End
+					}
+				}
+			}})
+			assert.Less(t, returnTime-good.Duration-dipDuration, 12*time.Second, "%v at %g bit/s", dipDuration, bandwidth)
+		}
+	}
+}
+
+func TestCrowdNearTheLowestRungDoesNotStallTogether(t *testing.T) {
+	description, err := scenario.Parse([]byte(`
+duration: 80s
+channels: {count: 20}
+traces: {steady: {min_mbps: 6, max_mbps: 40, min_rtt: 30ms, max_rtt: 100ms}}
+links: [{name: cell, queue: 200ms, capacity: [{at: 0s, mbps: 150}, {at: 30s, mbps: 50}]}]
+audiences: [{viewers: 100, ramp: 5s, link: cell}]
+`))
+	require.NoError(t, err)
+	simulation, err := New(description)
+	require.NoError(t, err)
+	outcome, err := simulation.Run(t.Context(), Options{})
+	require.NoError(t, err)
+	assert.Less(t, outcome.Links[0].PeakStalledShare, 0.035)
+}
