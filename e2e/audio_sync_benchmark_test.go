@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -28,8 +29,9 @@ func BenchmarkAudioSync(b *testing.B) {
 		channels = append(channels, recordChannel(b, cluster, protocol, "72p"))
 		startFFmpeg(b, source+codec+channels[len(channels)-1].formatOutput(protocol, "ingest-1"))
 	}
+	startTime := time.Now()
 	for minute := range 21 {
-		for len(channels[0].listParts()) < minute*300 {
+		for time.Since(startTime) < time.Duration(minute)*time.Minute {
 			channels[0].waitForParts(b, 1)
 		}
 		switch minute % 4 {
