@@ -3,9 +3,12 @@
 package e2e
 
 import (
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -15,12 +18,28 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
+	"vaselka/internal/node/launcher"
 )
 
 // Each second of this host's timestamps takes 1.4 s to arrive, as it does on an uplink with 70% of the bitrate.
 func TestSlowHostIsPublishedLateWithTrueDates(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, configureIngestNodes(nil))
+	var lateChannels sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var event admin.Event
+		if json.NewDecoder(request.Body).Decode(&event) == nil && event.Type == admin.EventHostLate && event.SourceDelaySeconds > 2 {
+			lateChannels.Store(event.ChannelName, nil)
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	config := configureIngestNodes(nil)
+	configureIngestNode := config.ConfigureNode
+	config.ConfigureNode = func(node *launcher.NodeConfig) {
+		if configureIngestNode(node); node.Role == topology.RoleControl {
+			node.ExtraArguments = []string{"--webhook-url", receiver.URL}
+		}
+	}
+	cluster := startCluster(t, config)
 	var channels []*recordedChannel
 	for _, nodeName := range []string{"ingest-1", "origin-1"} {
 		current := recordChannel(t, cluster, nodeName, "144p")
@@ -36,6 +55,10 @@ func TestSlowHostIsPublishedLateWithTrueDates(t *testing.T) {
 			part := current.waitForParts(t, 1)[0]
 			date := part.segment.Date.Add(time.Duration(part.position.Part+1) * media.PartTarget)
 			return len(part.frames) > 0 && part.listedTime.Sub(date) > 4*time.Second
+		})
+		waitUntil(t, "the webhook of the late host", func() bool {
+			_, isReported := lateChannels.Load(current.ChannelName)
+			return isReported
 		})
 	}
 }

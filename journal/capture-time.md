@@ -1,0 +1,100 @@
+# Deciding capture time and loss once
+
+## Problem
+
+On bfba07e, an RTMP uplink that carried 92% of its stream for 90 s put viewers 8.2 s behind the host, while the player said
+1.7 s and deal reach read 96 to 100%. At 80% there was no picture at all. A trusted encoder clock that was 200 ppm fast used up
+the measured source delay, and reach fell to 12% in 23 minutes. Video that SRT or a hung transcoder lost became a held picture
+with no mark.
+
+Five sliding minimums, three rules for paused clocks and four for stale frames each decided a part of a date. A minimum over 10
+to 20 s absorbs any backlog that outlasts it, so every stage took a standing queue for clock offset. The transcoder came before
+the normalizer, which therefore could not tell the transcoder's losses from a still scene. bfba07e holds that design.
+
+## The order of the stages
+
+| Option | Result |
+|---|---|
+| Transcoder, then normalizer (bfba07e) | Three delays must be estimated and added, and losses look like pauses. |
+| The whole normalizer before the transcoder | Not built. Held pictures exist only for H.264, and ffmpeg keeps the last picture of a still scene until the next one, so pictures must be held after it. |
+| **The normalizer split in two** | Chosen. Timestamps, dates and loss come first, for any codec. Held pictures, the probe and sessions became the muxer, after the transcoder. |
+
+The table of irregular streams passed unchanged, except for its three rows about backlogs and paused clocks.
+
+## One clock
+
+`media.CaptureClock` keeps one offset: the least of arrival time less timestamp over the whole connection.
+
+**How fast the offset may rise.** 0.2% covers a camera at 29.97 frames/s whose timestamps count 30. At that rate alone, a
+standing queue would be 0.5 s wrong after 250 s and 1.2 s wrong after ten minutes (calculated). But drift is followed as it
+occurs, so it never builds up a large delay. Above 400 ms of delay the offset therefore rises by only 250 ppm, and the same ten
+minutes cost 0.15 s.
+
+**The encoder's clock** gives only the source delay: the least of due time less encoder time, plus 0.2% of the time since the
+first sample. A clock that is fast by less than that cannot lower the minimum, and an initial queue that drains still can. In
+virtual time, with 80 ms of jitter, dates and source delay stay within 100 ms for four hours at 200 and 1,000 ppm either way.
+
+**Takeovers.** An ingest node's dates do not involve the writer. A native encoder's clock is in the packager's state, but the
+next writer's wall clock may differ. A new connection has no longer queue than the old one, so any excess is taken for skew.
+The test above has five takeovers, with skews of -7 s, 30 ms and 1 min.
+
+The price is that a paused encoder clock, or one that is 1% slow, now looks late until the host reconnects. The old rules for
+those cases were the ones that dated real backlogs as live.
+
+## Late is not lost
+
+Gaps are listed during a silence, before anyone knows whether the frames are lost or late. If they are late, their true dates
+precede the gaps' dates.
+
+| Option | Assessment |
+|---|---|
+| Drop frames until they pass the gaps (bfba07e) | The gaps advance too. A stall of 4 s followed by 110% of the bitrate had no picture for 35 s. |
+| Keep dates rising, and so date the video late | Wrong by the length of the stall. |
+| Give gaps dates that hardly advance | Not built. It keeps HLS's rule that dates overlap by under a second, but cues and released players take the time from gaps during an absence. |
+| **The true date, behind the discontinuity** | Chosen. It overlaps only segments that have no media, which bends that rule. |
+
+After a silence, the writer should skip a backlog that drains at once and publish one that does not. The first version (0db8c5d)
+let video arrive for 1 s before it accepted an old keyframe. TCP on a full uplink delivers in bursts, and the next gap often
+dropped the keyframe that was waiting. Now a keyframe waits 400 ms for a newer one, and is published instead of the next gap.
+`slow-uplink-rtmp.yaml`, one run each on a busy machine:
+
+| Uplink | Longest part interval: first version, chosen | Frames lost: first version, chosen |
+|---|---|---|
+| 92% for 90 s | 3.7 s, 1.9 s | 321, 73 |
+| 4 s stall, then 110% | 3.7 s, 3.9 s | 22, 22 |
+| 80% for 40 s | 2.8 s, 2.4 s | 45, 27 |
+| 2 s more delay | 8.7 s, 5.0 s | 524, 434 |
+
+The frames that are still lost follow real silences, in which TCP waits for a retransmission. A gap needs a keyframe after it.
+
+## Results on recorded uplinks
+
+ffmpeg encoded live pictures that carried the wall clock, at 1.2 Mbit/s, behind a proxy that replayed 120 s of a trace. The
+12 traces of each row were drawn at random from those that are under that bitrate for 10 to 70% of the time. Capture started
+once the connection was set up. Every listed frame was decoded, and its date compared with its picture. One run each:
+
+| Host | Frames listed | With a date over 0.5 s wrong | Largest error |
+|---|--:|--:|--:|
+| RTMP, transcoded, bfba07e | 26,060 | 5,768 | 29.6 s |
+| RTMP, transcoded, the same traces | 38,095 | 0 | 0.31 s |
+| RTMP to an origin | 38,133 | 0 | 0.17 s |
+| SRT, transcoded | 32,754 | 60 | 1.06 s |
+
+Those 60 frames looked older than their pictures, on three hosts in the same two seconds. The picture generator had probably
+stalled, which was not proven. With all 12 transcoded hosts at once the busy machine made every host up to 80 s late, so those rows
+ran four at a time. In the overloaded runs the largest errors were 0.40 s over RTMP and 0.52 s over SRT.
+
+## What went wrong
+
+- **A connection that starts on a slow uplink has no frame that met no queue.** When capture started before the handshake, 5 of
+  12 traces had dates over 0.5 s too recent, by up to 3.95 s. Counting from the first byte of the first keyframe brought that to
+  4 traces and 2.07 s. The rest is the handshake. Counting from the connection's start would be as wrong for an encoder that
+  starts to capture only when it is connected, so this remains a limit.
+- **The speed limit refused backlogs.** 45 s that drained at ten times real time looked like ffmpeg without `-re`. The limit now
+  runs on capture time. Its first version started that clock at the present after a takeover, so a host who was over 30 s late
+  earned nothing and was refused, again and again. Only writer faults on recorded uplinks showed it.
+- **Skew was first corrected without a time limit.** Every early frame took a little of it back, so jitter walked the dates towards
+  the new writer's wrong clock. The correction now lasts 3 s.
+- **Cues started 1.6 s early** when the path from the ingest node to the writer was slow, because that transit was taken for skew.
+- **A hung ffmpeg was found only when its input pipe filled**, which takes many seconds at a low bitrate. It is now also replaced
+  when 17 pictures have had no output for 2 s.
