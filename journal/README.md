@@ -8,7 +8,9 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Whole system | [Baseline](baseline.md) | What did the first complete pipeline achieve? |
 | | [Peak load](peak-load.md) | What did each large run break? |
 | Ingest | [Encoder adapters](encoder-adapters.md) | How do RTMP and fragmented MP4 become frames? |
-| | [Normalizer](normalizer.md) | What happens to pauses, jumps, backlogs and changes of format? |
+| | [Normalizer](normalizer.md) | What happens to pauses, jumps and changes of format? |
+| | [Capture time](capture-time.md) | When was a frame captured, if it arrives late? |
+| | [Ingest isolation](ingest-isolation.md) | When does an ingest node release its hosts? |
 | | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
