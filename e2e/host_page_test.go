@@ -117,7 +117,7 @@ func testHostControls(t *testing.T, current *recordedChannel) {
 	current.waitForSound(t, false)
 	const cameraLabel = "preview.srcObject.getVideoTracks()[0].label"
 	firstCamera := evaluateScript[string](t, page, cameraLabel)
-	// The second camera has depth pictures, which WebRTC cannot encode.
+	// Chromium sends no pictures from its second test camera, so the test returns to the first.
 	for _, comparison := range []string{"!==", "==="} {
 		pressButton(t, page, "flip")
 		waitForScript(t, page, fmt.Sprintf("%s %s %q", cameraLabel, comparison, firstCamera))

@@ -96,7 +96,7 @@ func (s *Server) answerWHIPOffer(ctx context.Context, stream *adapterConn, reque
 	})
 }
 
-// answerDelete leaves the broadcast open by default, because OBS also deletes a session before it reconnects.
+// answerDelete leaves the broadcast open by default, because a sender that reconnects deletes its old session too.
 func (s *whipSession) answerDelete(request *http.Request) *httpResponse {
 	if request.URL.Query().Get("end_broadcast") == "true" {
 		s.Close(errEndOfBroadcast)

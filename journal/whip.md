@@ -1,0 +1,62 @@
+# WHIP: how a browser's stream enters, and how it reconnects
+
+## The problem
+
+Every published figure assumed a perfect uplink. With recorded mobile traces as the uplink of a 1.2 Mbit/s host, about a quarter
+of the frames were not listed within 1.5 s, and every viewer of the channel missed them. The server was within 1.3 points of
+what reached it, so the sender had to adapt. WebRTC is the only adaptive sender that every phone already has.
+[The bitrate](whip-bitrate.md) is a separate decision.
+
+## Which part of pion
+
+| Option | Result |
+|---|---|
+| `webrtc.PeerConnection` with its stock interceptors | A prototype. Its NACK generator does not see what RTX has repaired, and caused 943 kbit/s of duplicates at 2% loss. |
+| `PeerConnection` with our own NACK logic | Not built, after reading v4.2.29. A track hands over repaired packets only when `Read` is next called, through a queue of 50 that drops. Its ICE mux routes by address, so media from a NAT's new mapping is dropped until the next connectivity check. ICE over TCP would bypass the ingest port's socket budget. |
+| pion's STUN, DTLS, SRTP, RTP, RTCP and SDP libraries under our own ICE lite agent | Chosen. A lite agent only answers authenticated checks. One goroutine decrypts a session's packets and feeds a pure receiver, so a seeded simulation covers all decisions. |
+
+The tests still use `PeerConnection` as a sender. Chromium, Firefox, ffmpeg 9.0 in both DTLS roles, and GStreamer 1.22 with VP8 and
+H.264 all published without a change for any of them. ffmpeg 9.0 prints "Failed to read response from DELETE" when it ends. Its
+trace shows that it reads the response as a chunked body without parsing the header, and neither a body nor `Connection: close`
+changed that.
+
+## Repair
+
+- A missing packet is requested once per round trip, and that round trip includes the age of the newest packet. Requests are
+  therefore not repeated into a queue or an outage. In simulation, retransmissions never exceed lost packets, even behind 1 s of queue.
+- A keyframe is requested 250 ms after the first possible repair, but the hole is given up only when that keyframe has arrived.
+  A late repair costs one keyframe and no discontinuity.
+- Audio waits for video. A browser paces video and not audio, so audio alone would look like a still scene, and be published with
+  a held picture.
+- Chromium retransmits audio if the answer has `nack` for it, although it never offers that. The page adds the line to its
+  offer. On a trace with 10 s of 20% loss, the audio that arrived rose from 94.0% to 99.2%.
+
+## Capture times
+
+A sender report maps RTP time to the sender's clock, and an RFC 3611 echo gives a round trip. Single samples erred by 2 s in the
+prototype, because the uplink queues. The receiver keeps the least delay of each direction separately and takes the midpoint, so
+one fast packet each way is enough, and they need not belong to one exchange. Against a burnt-in clock the median error is 5 ms.
+`abs-capture-time` was as accurate in the prototype, but a page must enable it, so it is not used.
+
+The first report comes up to a second after the first frame. Parts that are published before it have the assumed delay of 300 ms,
+and look about 270 ms older than they are. Waiting for the report would add that second to every reconnection.
+
+## Reconnecting
+
+| Question | Choice |
+|---|---|
+| How does the page notice a dead node? | The node sends a report every 40 ms, and the page reads its byte counter. Silence for 400 ms starts a reconnection. A slow uplink does not, because reports keep arriving. |
+| An ICE restart for a new network, and a new session for a dead node? | The page cannot tell them apart, so it always starts a new session. That is one mechanism, and both cases take about 1.5 s from part to part. The node supports restarts for other senders. |
+| What if the silence is only a radio outage? | The old session is kept until the new one is connected, and wins if it recovers first. |
+| A NAT changes the phone's mapping | The sender cannot notice that. The node finds the session by SSRC, and follows the first packet that SRTP authenticates. |
+| How does the page learn why it was stopped? | DTLS carries no reason, so the node keeps it for 30 s at the session's URL. A data channel would have needed SCTP. |
+| Does `DELETE` end the broadcast? | Only with a parameter, because a sender that reconnects deletes its old session too. |
+| Who may read the viewer count? | Routers know it but cannot check a stream key. The ingest node gives the session a random token and reports it to routers. |
+
+## Wrong guesses
+
+- ICE over TCP failed in a few percent of the runs on a busy machine, and the sender was suspected. The cause was ours: pion's
+  integrity check uses the spare capacity of the message as scratch space, which was the next packet in the read buffer.
+- Switching cameras seemed to stop the video. Chromium's second test camera is the cause: with a switch back to the first, video continues.
+- The viewer in the end-to-end test once read a clock that was minutes old. The bars replaced only the luma, and the reader used
+  the red channel, so the result depended on which bits were set at that time of day.
