@@ -17,6 +17,8 @@ const checkIntervalMs = 50;
 const reportIntervalMs = 1000;
 /** An attempt's timeout doubles with each round of all nodes, so that a slow link connects too. */
 const attemptTimeoutMs = { first: 2500, max: 10_000 };
+/** A node may hold the last picture of a lost session for 10 s, and so keep the channel from its successor. */
+const handoverTimeoutMs = 15_000;
 /** Of the 3 s in which a deal must reach a viewer, the cluster and the player need half. */
 const maxDelaySeconds = 1.5;
 
@@ -32,6 +34,8 @@ export class Publisher extends EventTarget {
   #stream = new MediaStream();
   #state: State = "idle";
   #error?: Error;
+  /** The last time at which the state was confirmed as live. */
+  #liveTime = -Infinity;
   #lifetime = new AbortController();
   /** A session that has become silent is kept until its successor is connected, because most outages end first. */
   #session?: Session;
@@ -128,10 +132,13 @@ export class Publisher extends EventTarget {
     if (session?.isClosedByNode && !session.report?.refusal) await session.updateReport();
     signal.throwIfAborted();
     const refusal = session?.report?.refusal ? new Refusal(session.report.refusal) : undefined;
-    if (refusal?.isFinal) throw refusal;
+    const mayBeOwnSession = refusal?.reason === "busy" && performance.now() - this.#liveTime < handoverTimeoutMs;
+    if (refusal?.isFinal && !mayBeOwnSession) throw refusal;
     this.#error ??= refusal;
-    if (isConnected && session?.report?.live) this.#setState("live");
-    if (!isConnected && this.#state === "live") {
+    if (isConnected && session?.report?.live) {
+      this.#liveTime = performance.now();
+      this.#setState("live");
+    } else if (!isConnected && this.#state === "live") {
       this.#setState("reconnecting", refusal);
       void session?.updateReport(); // The packet with which the node closed the session may have been lost.
     }
