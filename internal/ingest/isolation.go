@@ -104,6 +104,9 @@ func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node
 func (m *isolationMonitor) isAnyOriginRunning(ctx context.Context, origins []topology.Node) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*probeInterval)
 	defer cancel()
+	if len(origins) == 0 {
+		origins = []topology.Node{{Role: topology.RoleOrigin}} // An empty directory shows an outage only while etcd answers.
+	}
 	for _, origin := range origins {
 		if isRunning, err := m.isOriginRunning(ctx, origin); isRunning || err != nil {
 			return isRunning, err

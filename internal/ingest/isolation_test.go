@@ -17,19 +17,26 @@ import (
 
 func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
 	for name, test := range map[string]struct {
-		areOriginsRunning, isIsolated bool
-		etcdError, dialError          error
+		areOriginsRunning, isDirectoryEmpty, isIsolated bool
+		etcdError, dialError                            error
 	}{
-		"cut off from the cluster": {isIsolated: true, etcdError: errors.New("etcd does not answer")},
-		"cut off from the origins": {isIsolated: true, areOriginsRunning: true},
-		"the cluster restarts":     {etcdError: errors.New("etcd does not answer"), dialError: syscall.ECONNREFUSED},
-		"all origins are down":     {},
+		"cut off from the cluster":         {isIsolated: true, etcdError: errors.New("etcd does not answer")},
+		"cut off from the origins":         {isIsolated: true, areOriginsRunning: true},
+		"the cluster restarts":             {etcdError: errors.New("etcd does not answer"), dialError: syscall.ECONNREFUSED},
+		"cut off after all leases expired": {isIsolated: true, isDirectoryEmpty: true, etcdError: errors.New("etcd does not answer")},
+		"all leases expired":               {isDirectoryEmpty: true},
+		"all origins are down":             {},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var isHealed atomic.Bool
 				monitor := &isolationMonitor{
-					listOrigins: func() []topology.Node { return make([]topology.Node, 5) },
+					listOrigins: func() []topology.Node {
+						if test.isDirectoryEmpty {
+							return nil
+						}
+						return make([]topology.Node, 5)
+					},
 					dialOrigin: func(ctx context.Context, _ topology.Node) error {
 						if isHealed.Load() {
 							return nil
