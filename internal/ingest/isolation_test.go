@@ -32,7 +32,7 @@ func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
 				var isHealed atomic.Bool
 				monitor := &isolationMonitor{
 					listOrigins: func() []topology.Node {
-						if test.isDirectoryEmpty {
+						if test.isDirectoryEmpty && !isHealed.Load() {
 							return nil
 						}
 						return make([]topology.Node, 5)
