@@ -11,6 +11,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Normalizer](normalizer.md) | What happens to pauses, jumps and changes of format? |
 | | [Capture time](capture-time.md) | When was a frame captured, if it arrives late? |
 | | [Ingest isolation](ingest-isolation.md) | When does an ingest node release its hosts? |
+| | [SRT receiver](srt-receiver.md) | When is a packet delivered, and what does a viewer see when the uplink is too slow? |
 | | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |

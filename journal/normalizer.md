@@ -19,7 +19,10 @@ Only the last option was built. The others were rejected from how players and de
 | Sending a frame again | A P picture applied twice corrupts the later ones. |
 | **A non-reference P picture of skipped macroblocks, every 100 ms** | Chosen. It leaves the decoder's references as they are. |
 
-It uses the stream's own PPS, so init sections do not change; with CABAC that takes a small arithmetic coder. For six x264
+It first used the stream's own PPS, with a small arithmetic coder for CABAC (commit bfba07e). Consecutive skip pictures then had
+identical slice headers, which section 7.4.1.2.4 of H.264 takes for one picture: by that rule, 234 samples held 206 pictures.
+ffmpeg and OpenH264 decoded all 234, which hid the fault. Each skip picture now brings a CAVLC PPS whose ID differs from its
+neighbours', so init sections still do not change and the coder is gone. For six x264
 configurations, ffmpeg outputs the encoder's pictures bit for bit and in order, and Chromium plays through pauses and
 1 frame/s. Consecutive skip pictures share a picture order count, which H.264 forbids: there is no free count, and
 renumbering would change the prediction of B-frames. Hardware decoders were not tried.

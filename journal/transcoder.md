@@ -72,8 +72,63 @@ The lower rung alone gains 0.7 and 1.0 points. Only its total matters, and a six
 encoded again, where OBS sends 160 kbit/s. The default is 152 + 48. Going lower gains 0.3 points, but a viewer on
 500 kbit/s watches that rung throughout; picture and sound quality were not measured.
 
+## A source that changes
+
+The first keyframe used to fix the ladder and the reservation. A host that began at 360p stayed there, and one that went from
+16x16 to 4K used 1.4 cores with none reserved. Each run of ffmpeg is now a job with its own ladder and reservation, and
+`-max_pixels` holds it to that size. At a keyframe that does not fit, the old process finishes its pictures and the next starts.
+
+| Option | Assessment |
+|---|---|
+| A new ladder at every change | Not built. An adapting phone changes its size every 10 to 30 s, and each would be a discontinuity. |
+| Always the full ladder, scaled up | Not built. A 360p camera would cost the node and the viewers as much as 1080p. |
+| **Grow at once, and shrink after 60 s at one size** | Chosen |
+
+A reservation starts at the estimate, and then is 1.5 times the recent peak of the process's CPU, capped by the estimate
+unless the process uses more. Estimates alone charged a wide still picture 3.6 of 4 cores. The risk is that many still scenes
+start to move at once; the frame rate then falls, and no running job moves to another node.
+
+## Where ffmpeg runs
+
+A full node passed a host through while another was idle.
+
+| Option | Assessment |
+|---|---|
+| Redirect or refuse the host | Not built. SRT and most RTMP encoders follow no redirect, ffmpeg does not retry, and the cost is unknown before the first keyframe. |
+| Forward the normalized stream | Not built. It needs a second path for authentication, health, drains and failover. |
+| **Run only the process elsewhere** | Chosen. Its pipes cross the peer port, and a failed node is just a crashed ffmpeg. |
+
+In the end-to-end test, killing that node loses no frame. The cost is the ladder's bitrate on the way back. The peer receives
+numbers and builds the command itself, so an ingest certificate cannot choose ffmpeg's arguments.
+
+## Versions of ffmpeg, and HDR
+
+ffmpeg 7 gave 9 frames/s, because it held a filter graph's outputs back for the thumbnail, which has one picture in 4 s. The
+thumbnail now has its own graph. The test has no timing: it writes a picture only when at most five lack their output.
+With the thumbnail in the ladder's `-filter_complex`, 7.1 stops after one picture.
+
+The usual HDR recipe needs `zscale`, which neither conda-forge build has. Two `lutrgb` tables around `colorchannelmixer` do the
+same work in every build, and give colors within 7 of 255 of a scene that `zscale` turned into HLG or PQ. CPU seconds for five
+rungs from 5 s of hand-held 1080p in 10-bit H.265:
+
+| ffmpeg | Without tone mapping | With it | Private memory with it |
+|---|---|---|---|
+| 5.1 | 7.6 | 9.0 | 592 MiB |
+| 7.1 | 6.2 | 7.6 | 767 MiB |
+| 9.0 | 7.0 | 8.1 | 718 MiB |
+
+The memory limit for that job is 1,255 MiB. From 4K, ffmpeg mapped at most 1,103 of its 2,052 MiB.
+
+## Confinement
+
+go-landlock restricts every thread of a process, so the node would have to start itself again as a wrapper, and the library
+links C code into every role. Landlock itself applies to one thread and its children. The node therefore locks a thread,
+restricts it, starts ffmpeg from it and lets it end. The memory limit is `RLIMIT_DATA`, because a limit on address space would
+also count what allocators and GPU drivers only reserve.
+
 ## Wrong guesses
 
+- Tone mapping was expected to cost 1.2 cores at 1080p, and got four filter threads. It costs 0.3.
 - The delay was first timed from each picture's own arrival, which gave up to 250 ms on an idle transcoder. A P picture
   arrives three frames before the B pictures that precede it, and that wait is the host's.
 - A transcoded session first started after 200 ms of video. MPEG-TS delivers audio later than that, so the session was
