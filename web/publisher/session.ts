@@ -47,6 +47,7 @@ export class Session {
     if (response.status !== 201) throw new Refusal(sdp);
     this.#resourceURL = new URL(response.headers.get("Location") ?? "", response.url).href;
     await this.#connection.setRemoteDescription({ type: "answer", sdp });
+    this.#video.start();
   }
 
   async replaceTrack(track: MediaStreamTrack): Promise<void> {

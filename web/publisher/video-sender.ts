@@ -17,8 +17,7 @@ function measureShortSide(track: MediaStreamTrack | null): number {
 export class VideoSender {
   #sender: RTCRtpSender;
   #resolution = new ResolutionSelector();
-  /** It is undefined while the browser adapts the resolution by itself. */
-  #scale?: number;
+  #scale?: number | "automatic";
 
   constructor(connection: RTCPeerConnection, stream: MediaStream) {
     const [track] = stream.getVideoTracks();
@@ -29,16 +28,27 @@ export class VideoSender {
     this.#sender = transceiver.sender;
   }
 
-  /** Takes over the choice of the resolution, in a browser that reports its encoder's bitrate. */
-  adaptResolution({ timestamp, targetBitrate, qualityLimitationReason }: RTCOutboundRtpStreamStats): void {
+  /** Fixes the resolution before the first frame. Chromium would start with a smaller one, and so with a shorter ladder. */
+  start(): void {
+    this.#applyScale(this.#resolution.getScale(measureShortSide(this.#sender.track)));
+  }
+
+  /** A browser that does not report its encoder's bitrate, such as Firefox, adapts the resolution by itself. */
+  adaptResolution({ timestamp, framesEncoded, targetBitrate, qualityLimitationReason }: RTCOutboundRtpStreamStats): void {
     const cameraShortSide = measureShortSide(this.#sender.track);
-    if (!targetBitrate || !cameraShortSide) return;
-    this.#resolution.update({ timeMs: timestamp, bitrate: targetBitrate, cameraShortSide, isOverloaded: qualityLimitationReason === "cpu" });
-    const scale = this.#resolution.getScale(cameraShortSide);
+    if (!framesEncoded || !cameraShortSide) return;
+    if (targetBitrate) {
+      this.#resolution.update({ timeMs: timestamp, bitrate: targetBitrate, cameraShortSide, isOverloaded: qualityLimitationReason === "cpu" });
+    }
+    this.#applyScale(targetBitrate === undefined ? "automatic" : this.#resolution.getScale(cameraShortSide));
+  }
+
+  #applyScale(scale: number | "automatic"): void {
     if (scale === this.#scale) return;
+    this.#scale = scale;
     const parameters = this.#sender.getParameters();
-    parameters.degradationPreference = "maintain-resolution";
-    parameters.encodings[0].scaleResolutionDownBy = this.#scale = scale;
-    this.#sender.setParameters(parameters).catch(() => (this.#scale = undefined));
+    parameters.degradationPreference = scale === "automatic" ? "maintain-framerate" : "maintain-resolution";
+    parameters.encodings[0].scaleResolutionDownBy = scale === "automatic" ? 1 : scale;
+    this.#sender.setParameters(parameters).catch(() => (this.#scale = undefined)); // The next sample tries again.
   }
 }
