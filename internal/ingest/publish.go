@@ -38,6 +38,7 @@ func (s *Server) publishSource(ctx context.Context, encoder credentials, source 
 		OnAcknowledgement: func(native.Acknowledgement) { s.isolation.hasContact.Store(true) },
 		ListOrigins:       func() []topology.Node { return s.listOrigins(encoder.channel) },
 	}}
+	stream.muxer.HasIndependentAudio = stream.host.protocol == "whip"
 	return stream.run(ctx, source)
 }
 

@@ -41,6 +41,10 @@ type Output struct {
 
 // Muxer multiplexes one stream. The zero value is ready for use. It is not safe for concurrent use.
 type Muxer struct {
+	// HasIndependentAudio reports that the host's audio never waits for its video, as it does behind an interleaving muxer.
+	// Silence on both tracks is then always a stall.
+	HasIndependentAudio bool
+
 	video []*videoTrack
 	audio audioTrack
 	probe probe

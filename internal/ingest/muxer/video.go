@@ -218,7 +218,7 @@ func (m *Muxer) holdPictures() {
 			continue
 		}
 		var pauseDuration int64
-		if track.latestTime-track.sparseTime < maxHoldDuration {
+		if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
 			pauseDuration = track.sparseInterval
 		}
 		if !m.isStopped(track) {
