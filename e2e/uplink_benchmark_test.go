@@ -23,8 +23,9 @@ import (
 )
 
 var (
-	uplinkTracePath = flag.String("uplink-traces", "", "directory of trace sets, for BenchmarkUplinks")
-	uplinkCount     = flag.Int("uplink-count", 24, "number of traces that BenchmarkUplinks draws")
+	uplinkTracePath  = flag.String("uplink-traces", "", "directory of trace sets, for BenchmarkUplinks")
+	uplinkCount      = flag.Int("uplink-count", 24, "number of traces that BenchmarkUplinks draws")
+	uplinkFirstIndex = flag.Int("uplink-first", 0, "index of the first drawn trace to run, so that machines can share BenchmarkUplinks")
 )
 
 const (
@@ -66,6 +67,9 @@ func BenchmarkUplinks(b *testing.B) {
 		traces := sets[index%len(sets)].Traces
 		uplink := traces[random.IntN(len(traces))].Scale(1.5e6 + 2.5e6*random.Float64())
 		offset := time.Duration(random.Int64N(int64(uplink.Duration() - uplinkDuration)))
+		if index < *uplinkFirstIndex {
+			continue
+		}
 		b.Run(uplink.Set, func(b *testing.B) {
 			var runs []uplinkRun
 			for _, sender := range []string{"whip", "stock-whip", "rtmp", "srt"} {
@@ -73,7 +77,7 @@ func BenchmarkUplinks(b *testing.B) {
 			}
 			for name, value := range measureUplink(b, runs, uplink, offset) {
 				b.ReportMetric(value, name)
-				means[name] += value / float64(*uplinkCount)
+				means[name] += value / float64(*uplinkCount-*uplinkFirstIndex)
 			}
 		})
 	}
