@@ -1,20 +1,27 @@
-// Shaka Player in low-latency mode, lightly tuned for deal reach (journal/browser-player.md).
+// Shaka Player, tuned for deal reach (journal/stock-player-tuning.md).
 
 const retryDelayMs = 500;
-const maxLagSeconds = 1.5;
+const maxLagSeconds = 1;
 const retryParameters = { maxAttempts: 20, baseDelay: 100, backoffFactor: 1.1 };
 const player = new /** @type {any} */ (globalThis).shaka.Player();
 player.configure(player.getConfigurationForLowLatency());
 player.configurationForLowLatency({});
 player.configure({
-  manifest: { retryParameters, defaultPresentationDelay: 1.5 },
+  manifest: { retryParameters, defaultPresentationDelay: 0.5 },
   streaming: {
-    lowLatencyMode: true,
+    // With parts, it counts the time for which an edge holds a request as download time, and stays on the lowest rung.
+    lowLatencyMode: false,
     retryParameters,
     liveSync: { enabled: true, targetLatency: 0.2, targetLatencyTolerance: 0.2, maxPlaybackRate: 1.2, minPlaybackRate: 0.95 },
   },
-  // By default it measures no response under 16 kB, and so never leaves the lowest rung.
-  abr: { defaultBandwidthEstimate: 400e3, useNetworkInformation: false, switchInterval: 2, advanced: { minBytes: 2e3, minTotalBytes: 20e3 } },
+  abr: {
+    defaultBandwidthEstimate: 400e3,
+    useNetworkInformation: false,
+    switchInterval: 2,
+    bandwidthUpgradeTarget: 0.45,
+    bandwidthDowngradeTarget: 0.65,
+    advanced: { minBytes: 2e3, minTotalBytes: 20e3 },
+  },
 });
 
 /** Loads the stream afresh until that succeeds. */
