@@ -9,6 +9,8 @@ import (
 // arrivals describes the media that arrived last.
 type arrivals struct {
 	lastByteTime, lastCompletionTime time.Duration
+	// followsOutage reports that the response in progress was interrupted for longer than the deadline.
+	followsOutage bool
 	// recentThroughput is that of the last part alone. recentLinkRate leaves out the wait for its first byte, which
 	// may be a long round trip.
 	recentThroughput, recentLinkRate float64
@@ -23,6 +25,7 @@ func (s *session) recordProgress(now time.Duration, transfer *entry, byteCount i
 		transfer.hasHeaders, transfer.firstByteTime = true, now
 	}
 	transfer.byteCount = received
+	s.arrivals.followsOutage = s.arrivals.followsOutage || now-s.arrivals.lastByteTime > convertSeconds(deadlineSeconds)
 	s.arrivals.lastByteTime = now
 	if now <= transfer.firstByteTime {
 		transfer.firstReadByteCount = received
@@ -45,6 +48,10 @@ func (s *session) completeEntry(now time.Duration, transfer *entry, byteCount in
 func (s *session) addSample(sample *estimator.Sample) {
 	bitCount, busyTime := sample.MeasureService()
 	s.arrivals.recentThroughput = bitCount / busyTime
+	if s.arrivals.followsOutage {
+		// The sample mostly measures the outage. Believing it would skip media that can still be on time.
+		s.arrivals.recentThroughput, s.arrivals.followsOutage = max(s.arrivals.recentThroughput, 2*s.bitrates[0]), false
+	}
 	s.arrivals.recentLinkRate = max(s.arrivals.recentThroughput, sample.MeasureBodyRate())
 	s.strategy.Estimator.AddSample(sample)
 	s.strategy.Selector.ObserveTransfer(sample)

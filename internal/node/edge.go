@@ -24,6 +24,7 @@ func (r *edgeRole) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&r.config.MaxViewerCount, "max-viewers", 0, "fixed `limit` of viewer connections (default: follow the measured load)")
 	flags.UintVar(&r.config.MaxEgressMbps, "max-egress-mbps", 0, "`rate` of the network towards viewers in Mbit/s (default: detect congestion)")
 	socket := &r.config.Socket
+	socket.MaxRetransmissionTimeout = edge.MaxRetransmissionTimeout
 	flags.IntVar(&socket.UnsentLimit, "unsent-limit", edge.DefaultUnsentLimit, "TCP_NOTSENT_LOWAT of viewers' sockets in `bytes` (0: the system's)")
 	flags.IntVar(&socket.SendBufferSize, "send-buffer", 0, "SO_SNDBUF of viewers' sockets in `bytes` (default: automatic)")
 	flags.StringVar(&socket.CongestionControl, "congestion-control", "", "TCP `algorithm` for viewers, such as bbr or cubic (default: the system's)")

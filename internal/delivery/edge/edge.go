@@ -31,6 +31,10 @@ type Watcher interface {
 // DefaultUnsentLimit is the advised Config.Socket.UnsentLimit.
 const DefaultUnsentLimit = 16 << 10
 
+// MaxRetransmissionTimeout is the advised Config.Socket.MaxRetransmissionTimeout. A browser cannot replace a connection,
+// so after an outage it waits for the edge's next retransmission (journal/player-outages.md).
+const MaxRetransmissionTimeout = 2 * time.Second
+
 // idleConnectionTimeout lets a player keep a connection to its backup edge, which saves the handshake in a failover.
 const idleConnectionTimeout = 5 * time.Minute
 

@@ -49,6 +49,8 @@ type SocketOptions struct {
 	SendBufferSize int
 	// CongestionControl names a Linux algorithm, such as "bbr" or "cubic".
 	CongestionControl string
+	// MaxRetransmissionTimeout is TCP_RTO_MAX_MS, from 1 s to 2 minutes. It has no effect before Linux 6.15.
+	MaxRetransmissionTimeout time.Duration
 }
 
 func (o Options) applyDefaults() Options {

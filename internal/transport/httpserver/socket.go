@@ -65,6 +65,11 @@ func (o SocketOptions) applyToDescriptor(descriptor int) error {
 			return fmt.Errorf("set SO_SNDBUF to %d: %w", o.SendBufferSize, err)
 		}
 	}
+	if o.MaxRetransmissionTimeout > 0 {
+		if err := setMaxRetransmissionTimeout(descriptor, o.MaxRetransmissionTimeout); err != nil {
+			return fmt.Errorf("set TCP_RTO_MAX_MS to %v: %w", o.MaxRetransmissionTimeout, err)
+		}
+	}
 	if o.CongestionControl != "" {
 		if err := setCongestionControl(descriptor, o.CongestionControl); err != nil {
 			return fmt.Errorf("set congestion control to %q: %w", o.CongestionControl, err)

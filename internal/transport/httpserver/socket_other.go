@@ -2,9 +2,14 @@
 
 package httpserver
 
-import "errors"
+import (
+	"errors"
+	"time"
+)
 
 func setCongestionControl(int, string) error { return errors.ErrUnsupported }
+
+func setMaxRetransmissionTimeout(int, time.Duration) error { return nil }
 
 func readCongestion(int) (isCongested, isKnown bool) { return false, false }
 

@@ -7,13 +7,14 @@ import { findSegmentAt, type Part } from "./playlist.js";
 import { getPartIndex, type Position } from "./position.js";
 import { findFirstOutstanding, sumRemainingBytes } from "./queue.js";
 import type { Entry, JoinedSession, Session } from "./state.js";
-import { divideDuration, type Duration, fromMilliseconds, toSeconds } from "./time.js";
+import { divideDuration, type Duration, fromMilliseconds, fromSeconds, toSeconds } from "./time.js";
 
 export function recordProgress({ arrivals, failover }: Session, now: Duration, entry: Entry, byteCount: number): void {
   if (byteCount <= entry.byteCount && entry.firstByteTime !== undefined) return;
   entry.firstByteTime ??= now;
   entry.byteCount = byteCount;
   if (now <= entry.firstByteTime) entry.firstReadByteCount = byteCount;
+  arrivals.followsOutage ||= now - arrivals.lastByteTime > fromSeconds(deadline);
   arrivals.lastByteTime = now;
   failover.receiveTime = Math.max(failover.receiveTime, now);
   failover.progressTime = Math.max(failover.progressTime, now);
@@ -29,8 +30,10 @@ export function completeEntry(session: Session, now: Duration, entry: Entry, byt
   session.arrivals.lastCompletionTime = now;
 }
 
-function addSample({ arrivals, strategy }: Session, sample: Sample): void {
-  arrivals.recentThroughput = (8 * sample.byteCount) / measureBusyTime(sample);
+function addSample({ arrivals, strategy, bitrates }: Session, sample: Sample): void {
+  // A sample that mostly measures an outage would skip media that can still be on time.
+  arrivals.recentThroughput = Math.max((8 * sample.byteCount) / measureBusyTime(sample), arrivals.followsOutage ? 2 * bitrates[0] : 0);
+  arrivals.followsOutage = false;
   arrivals.recentLinkRate = Math.max(arrivals.recentThroughput, measureBodyRate(sample));
   strategy.estimator.addSample(sample);
   strategy.selector.observeTransfer(sample);

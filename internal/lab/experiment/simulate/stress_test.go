@@ -57,3 +57,13 @@ audiences: [{viewers: 100, ramp: 5s, link: cell}]
 	require.NoError(t, err)
 	assert.Less(t, outcome.Links[0].PeakStalledShare, 0.035)
 }
+
+func TestBrowserDoesNotWaitForTCPsBackoffAfterTotalLoss(t *testing.T) {
+	good := trace.Row{Duration: 20 * time.Second, Bandwidth: 10e6, RTT: 60 * time.Millisecond}
+	for outage := 20 * time.Second; outage < 40*time.Second; outage += 3 * time.Second {
+		lossy := trace.Row{Duration: outage, Bandwidth: good.Bandwidth, RTT: good.RTT, LossRate: 1}
+		options := Options{KeepsViewers: true, Configure: func(_ scenario.Session, config *viewer.Config) { config.ModelBrowser() }}
+		result := replay(t, newSet(good, lossy, good), options).Viewers[0]
+		assert.Less(t, result.AnnouncementTime-result.ReachedTime, outage.Seconds()+0.5)
+	}
+}

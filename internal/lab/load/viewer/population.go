@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/delivery/edge"
 	"vaselka/internal/lab/experiment/report"
 	"vaselka/internal/lab/experiment/scenario"
 	"vaselka/internal/lab/load/baseline"
@@ -146,7 +147,7 @@ func (p *Population) NewConfig(session scenario.Session, url string, links []*sh
 		IsModelled: p.scenario.Shaper == scenario.ShaperStream,
 		TCP: shaper.TCPConfig{
 			CongestionControl: p.scenario.TCP.CongestionControl, UnsentLimit: p.scenario.TCP.UnsentLimit,
-			HasTLS: p.scenario.Protocol.UsesTLS(),
+			MaxRetransmissionTimeout: edge.MaxRetransmissionTimeout, HasTLS: p.scenario.Protocol.UsesTLS(),
 		},
 		HasTimeline: session.Ordinal == 0 && session.Slot < timelineSlotCount,
 	}

@@ -18,6 +18,8 @@ type TCPConfig struct {
 	// UnsentLimit is TCP_NOTSENT_LOWAT, which bounds the bytes that wait in the socket, where a cancel cannot remove
 	// them. With 0, the socket accepts every response at once.
 	UnsentLimit int
+	// MaxRetransmissionTimeout is TCP_RTO_MAX_MS, or 0 for the kernel's default.
+	MaxRetransmissionTimeout time.Duration
 	// HasTLS adds the TLS 1.3 handshake, and delivers bytes only in whole records. A message ends its last record,
 	// as a response of the edge does (journal/tls-records.md).
 	HasTLS bool

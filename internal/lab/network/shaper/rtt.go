@@ -1,6 +1,9 @@
 package shaper
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Linux's bounds on the retransmission timeout.
 const (
@@ -11,14 +14,17 @@ const (
 // rttEstimator is Linux's variant of RFC 6298. The minimum timeout bounds the variance term and not the sum, and
 // that term falls only once per round trip.
 type rttEstimator struct {
-	smoothed time.Duration
+	smoothed, maxTimeout time.Duration
 	// deviation, roundDeviation and variance are scaled by four.
 	deviation, roundDeviation, variance time.Duration
 }
 
-func newRTTEstimator(sample time.Duration) rttEstimator {
+func newRTTEstimator(sample, maxTimeout time.Duration) rttEstimator {
 	variance := max(2*sample, minRetransmissionTimeout)
-	return rttEstimator{smoothed: sample, deviation: 2 * sample, roundDeviation: variance, variance: variance}
+	return rttEstimator{
+		smoothed: sample, deviation: 2 * sample, roundDeviation: variance, variance: variance,
+		maxTimeout: cmp.Or(maxTimeout, maxRetransmissionTimeout),
+	}
 }
 
 // update applies sample once for each of the acknowledgements that one burst stands for.
@@ -42,5 +48,5 @@ func (e *rttEstimator) update(sample time.Duration, acknowledgementCount int, st
 
 func (e *rttEstimator) timeout(backoffCount int) time.Duration {
 	const maxBackoffCount = 10
-	return min((e.smoothed+e.variance)<<min(backoffCount, maxBackoffCount), maxRetransmissionTimeout)
+	return min((e.smoothed+e.variance)<<min(backoffCount, maxBackoffCount), e.maxTimeout)
 }

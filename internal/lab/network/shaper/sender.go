@@ -69,7 +69,7 @@ func (s *sender) initialize(path *Path, uplink *uplink, output *output, config T
 }
 
 func (s *sender) establish(now, rtt time.Duration) {
-	s.rtt, s.lastSendTime = newRTTEstimator(rtt), now
+	s.rtt, s.lastSendTime = newRTTEstimator(rtt, s.config.MaxRetransmissionTimeout), now
 	if s.config.CongestionControl == CongestionControlCUBIC {
 		s.controller = newCUBIC(rtt)
 	} else {
