@@ -246,7 +246,7 @@ func (s *session) respond(request *heldRequest, size int, isLast bool, complete 
 	firstByteTime := max(s.now+s.roundTrip/2, s.linkFreeTime)
 	s.linkFreeTime = firstByteTime + time.Duration(float64(8*size)/s.bandwidth*float64(time.Second))
 	if request.byteCount == 0 {
-		fields := map[string]string{"Server-Timing": fmt.Sprint("sent;dur=", s.now.Milliseconds())}
+		fields := map[string]string{"Server-Timing": fmt.Sprint("sent;dur=", (s.now + s.edgeClockOffset).Milliseconds())}
 		if s.bitrateCeiling > 0 {
 			fields["CMSD-Dynamic"] = fmt.Sprint(`"edge";mb=`, s.bitrateCeiling/1000)
 		}

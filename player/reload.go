@@ -116,7 +116,8 @@ func (s *session) adoptPlaylist(now time.Duration, slot *connection, answered re
 		}
 		arrivalTime := now
 		if playlist.Hint.Sequence < s.joinPosition.Sequence+joinSegmentCount {
-			arrivalTime = s.sendClock.removeQueueingDelay(now, answered)
+			// The bound limits the effect of a step of the edge's clock.
+			arrivalTime = max(now-playlist.partTarget, s.sendClock.removeQueueingDelay(now, answered))
 		}
 		lag := s.clock.addSample(arrivalTime, playlist) + now - arrivalTime
 		linkLag := s.sendClock.measureLinkLag(now, answered, lag, now-s.arrivals.lastByteTime)

@@ -33,10 +33,11 @@ type session struct {
 	now     time.Duration
 	events  []event
 
-	roundTrip      time.Duration
-	bandwidth      float64
-	linkFreeTime   time.Duration
-	bitrateCeiling int
+	roundTrip       time.Duration
+	bandwidth       float64
+	edgeClockOffset time.Duration
+	linkFreeTime    time.Duration
+	bitrateCeiling  int
 	// channelCount is 2 once the test has prefetched.
 	channelCount      int
 	retryAfter        string

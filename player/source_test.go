@@ -130,3 +130,11 @@ func TestDatesThatWereTooRecentAreNoLastingLag(t *testing.T) {
 		assert.Equal(t, topRung, s.getStatus().Rung, "step %v", step)
 	}
 }
+
+func TestStepOfTheEdgeClockAfterAJoinLosesNoFrame(t *testing.T) {
+	s := newSession(t, "")
+	s.edgeClockOffset = 15 * time.Second
+	s.runFor(2 * time.Second)
+	s.edgeClockOffset = 0
+	s.requireReach(20*time.Second, 0)
+}

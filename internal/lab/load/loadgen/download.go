@@ -159,10 +159,11 @@ func (d *download) finishBody() (document viewer.Document, err error) {
 	case player.RequestPlaylist:
 		parsed := content.FindOrParse(&cache.playlists, d.text, d.text, player.ParsePlaylist)
 		d.record.setText(parsed.Text)
-		return viewer.Document{
-			Playlist: parsed.Value, SendTime: player.ParseSendTime(d.header.ServerTiming),
-			BitrateCeiling: player.ParseBitrateCeiling(d.header.CMSDDynamic),
-		}, parsed.Err
+		document := viewer.Document{Playlist: parsed.Value, BitrateCeiling: player.ParseBitrateCeiling(d.header.CMSDDynamic)}
+		if d.transport.network.readsSendTimes {
+			document.SendTime = player.ParseSendTime(d.header.ServerTiming)
+		}
+		return document, parsed.Err
 	case player.RequestSegment:
 		if d.hasPartialPart {
 			err = errors.New("the segment ends within a part")
