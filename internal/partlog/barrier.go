@@ -96,8 +96,7 @@ func (w *Writer) tickBarriers() {
 		expiredCount++
 	}
 	w.failBarriers(expiredCount)
-	// All of a node's writers probe in the same tick, so that their probes to one peer share a packet and a wake-up.
-	if now.Truncate(probeInterval) > w.probedAt {
+	if now-w.probedAt >= probeInterval {
 		w.startRound()
 		w.renewLease()
 	}
