@@ -43,6 +43,7 @@ type Client struct {
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
 	smoothedLatency atomic.Int64
 	secret          processSecret
+	probeEpoch      time.Time
 	logger          *slog.Logger
 }
 
@@ -61,7 +62,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of etcd addresses is empty")
 	}
-	client := &Client{secret: processSecret(GenerateSecret()), logger: logger}
+	client := &Client{secret: processSecret(GenerateSecret()), probeEpoch: time.Now().Add(-rand.N(probeInterval)), logger: logger}
 	client.preferredIndex.Store(rand.Int32N(int32(len(addresses))))
 	for _, address := range addresses {
 		connection, err := grpc.NewClient("passthrough:///"+address,
@@ -185,6 +186,12 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 			return nil, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 		}
 	}
+}
+
+// calculateProbeDelay returns the time until the client's next periodic requests. They are sent together, so that they
+// share packets and one round of Raft's read protocol.
+func (c *Client) calculateProbeDelay() time.Duration {
+	return probeInterval - time.Since(c.probeEpoch)%probeInterval
 }
 
 // hedgeDelay grows when all members are slow, because duplicates would then only add to their load.

@@ -18,5 +18,5 @@ func (c *Client) IsRenewingLease(ctx context.Context, node topology.Node) (bool,
 	lease, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.LeaseTimeToLiveResponse, error) {
 		return member.LeaseTimeToLive(ctx, &etcdserverpb.LeaseTimeToLiveRequest{ID: registration.Kvs[0].Lease})
 	})
-	return lease.GetTTL() >= int64((leaseDuration - 2*renewalInterval).Seconds()), err
+	return lease.GetTTL() >= int64((leaseDuration - 2*probeInterval).Seconds()), err
 }

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,13 +14,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wait"
 )
 
 const (
 	// leaseDuration is how long a dead node stays registered. No failover waits for it: peers detect a failure by
 	// their own heartbeats.
-	leaseDuration   = 6 * time.Second
-	renewalInterval = time.Second
+	leaseDuration = 6 * time.Second
 	// verificationInterval separates the reads of the node's own key. A second process under the same name takes the
 	// key with it when it exits, while this one's lease stays alive.
 	verificationInterval = 10 * time.Second
@@ -48,13 +49,14 @@ func NewRegistration(client *Client, node topology.Node) *Registration {
 // Run keeps the node registered until ctx ends, and then removes it.
 func (r *Registration) Run(ctx context.Context) {
 	for {
-		delay := renewalInterval
-		if err := r.refresh(ctx); status.Code(err) == codes.PermissionDenied {
+		err := r.refresh(ctx)
+		delay := r.client.calculateProbeDelay()
+		if status.Code(err) == codes.PermissionDenied {
 			r.client.logger.Error("etcd refused the node's registration", "error", err)
 		} else if err != nil {
-			delay = retryDelay // The directory's watch logs the outage.
+			delay = retryDelay/2 + rand.N(retryDelay) // The directory's watch logs the outage.
 		}
-		if !sleepWithJitter(ctx, delay) {
+		if !wait.Sleep(ctx, delay) {
 			break
 		}
 	}

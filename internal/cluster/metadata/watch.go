@@ -143,7 +143,7 @@ func (w *watcher) followUntilProbe(ctx context.Context, stream *watchStream, pre
 	var next probe
 	probeResult := make(chan error, 1)
 	knownRevision, requests := w.revision, w.probeRequests
-	for probeTimer := time.After(probeInterval); ; {
+	for probeTimer := time.After(w.client.calculateProbeDelay()); ; {
 		select {
 		case response := <-stream.responses:
 			if err := w.applyResponse(stream, response); err != nil {
