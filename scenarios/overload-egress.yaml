@@ -1,4 +1,4 @@
-# One edge with 200 Mbit/s, which carries 30 viewers at 1080p and 400 at 240p. Run it with --by-second.
+# One edge with 200 Mbit/s, which carries 30 viewers at 1080p and 500 at 240p. Run it with --by-second.
 duration: 65s
 channels: {count: 2}
 cluster: {controls: 1, origins: 3, relays: 1, edges: 1, edge_arguments: [--workers=1, --max-egress-mbps=200]}
@@ -9,5 +9,5 @@ history: {viewers: 10}
 links: [{name: swiping, queue: 100ms, capacity: [{at: 0s, mbps: 100000}]}]
 audiences:
   - {name: first, viewers: 25, ramp: 2s, mean_swipe_interval: 20s, link: swiping}
-  - {name: fits, viewers: 325, start: 15s, ramp: 1s, end: 45s}
-  - {name: excess, viewers: 550, start: 30s, ramp: 1s, end: 45s}
+  - {name: fits, viewers: 425, start: 15s, ramp: 1s, end: 45s}
+  - {name: excess, viewers: 600, start: 30s, ramp: 1s, end: 45s}

@@ -110,7 +110,7 @@ func (l *waitList) requestRung(viewer *admission.Viewer, rungIndex int, start me
 	last := &l.lastRungRequests[rungIndex]
 	age := now.Sub(last.time)
 	// After a lease has expired, the edge fetches about as much media as the new lease brings.
-	if last.start == start && age < refetchInterval ||
+	if last.start == start && age < refetchInterval || len(l.channel.rungRequests) == cap(l.channel.rungRequests) ||
 		!viewer.ReserveUpstream(min(age, 2*fanout.RungLeaseDuration), now.Sub(l.shard.edge.startTime)) {
 		return
 	}
