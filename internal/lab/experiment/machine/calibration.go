@@ -82,3 +82,17 @@ func deriveCalibration(text []byte, duration time.Duration) ([]byte, error) {
 	}
 	return yaml.Marshal(document)
 }
+
+// computeWeights returns each machine's relative number of viewers. Capacity above the median earns nothing, because
+// it ends when the host's other guests become busy.
+func computeWeights(participants []participant) []float64 {
+	weights := make([]float64, len(participants))
+	for index, machine := range participants {
+		weights[index] = machine.Capacity
+	}
+	median := slices.Sorted(slices.Values(weights))[len(weights)/2]
+	for index := range weights {
+		weights[index] = min(weights[index], median)
+	}
+	return weights
+}

@@ -29,3 +29,7 @@ audiences: [{viewers: 75, ramp: 4s, max_bitrate_kbps: 700}, {viewers: 1, ramp: 4
 	require.NoError(t, err)
 	require.Equal(t, expected, derived)
 }
+
+func TestOnlySlowMachinesGetAnotherShare(t *testing.T) {
+	require.Equal(t, []float64{100, 40, 100}, computeWeights([]participant{{Capacity: 200}, {Capacity: 40}, {Capacity: 100}}))
+}

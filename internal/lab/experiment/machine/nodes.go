@@ -66,7 +66,10 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	if !m.CrossesNetwork && !net.ParseIP(m.Host).IsLoopback() {
 		node.HTTPHost = "127.0.0.1"
 	}
-	if node.Role != topology.RoleEdge {
+	if node.Role == topology.RoleEdge {
+		// In production, an origin's takeover does not wait behind an edge's reconnecting viewers.
+		node.CommandPrefix = append(node.CommandPrefix, "nice", "-n", "5")
+	} else {
 		node.Zone = launcher.FormatZone(m.Shard.Index)
 	}
 }

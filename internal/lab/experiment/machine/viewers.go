@@ -44,10 +44,10 @@ func (m *machine) runViewerProcess(ctx context.Context, plan viewerPlan, index i
 	}
 	processCount := m.self.ViewerProcessCount
 	var weights, playbackURLs []string
-	for _, machine := range m.participants {
-		weights = append(weights, slices.Repeat([]string{fmt.Sprintf("%.5g", machine.Capacity)}, processCount)...)
-		if m.CrossesNetwork || machine.Index == m.self.Index {
-			playbackURLs = append(playbackURLs, machine.PlaybackURL)
+	for rank, weight := range computeWeights(m.participants) {
+		weights = append(weights, slices.Repeat([]string{fmt.Sprintf("%.5g", weight)}, processCount)...)
+		if m.CrossesNetwork || rank == m.rank {
+			playbackURLs = append(playbackURLs, m.participants[rank].PlaybackURL)
 		}
 	}
 	shard := scenario.Shard{Index: m.rank*processCount + index, Count: processCount * len(m.participants)}
