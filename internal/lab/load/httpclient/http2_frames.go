@@ -42,6 +42,9 @@ type frameReader struct {
 	endsStream bool
 	// readsAllFields is set for a block whose fields are needed although its status is 200.
 	readsAllFields bool
+	// An edge repeats cmsd in every playlist while its machine is busy, which is the worst time to decode each block.
+	cmsd        string
+	encodedCMSD []byte
 }
 
 // Prefetch implements eventloop.Prefetcher.
@@ -178,7 +181,11 @@ func (c *http2Conn) handleFrame(frame http2.Frame) {
 
 func (c *http2Conn) startHeaderBlock(frame http2.FrameHeader, fragment []byte) {
 	c.header, c.endsStream = Header{}, frame.Flags.Has(http2.FlagHeadersEndStream)
-	c.readsAllFields = c.target.ReadsAllHeaders || bytes.Contains(fragment, encodedCMSDName)
+	_, afterName, hasCMSD := bytes.Cut(fragment, encodedCMSDName)
+	if hasCMSD && len(c.encodedCMSD) > 0 && bytes.HasPrefix(afterName, c.encodedCMSD) {
+		c.header.CMSDDynamic = c.cmsd
+	}
+	c.readsAllFields = c.target.ReadsAllHeaders || hasCMSD && c.header.CMSDDynamic == ""
 	isWhole := frame.Flags.Has(http2.FlagHeadersEndHeaders) && len(fragment) > 1
 	if isWhole && c.isTableEmpty && fragment[0] == indexedStatusOK && !c.readsAllFields {
 		c.header.Status = http.StatusOK
@@ -221,10 +228,14 @@ func (c *http2Conn) deliverHeader(streamID uint32) {
 }
 
 func (c *http2Conn) handleField(field hpack.HeaderField) {
-	if field.Name != ":status" {
+	switch {
+	case field.Name == ":status":
+		c.header.Status, _ = strconv.Atoi(field.Value) // An invalid status is 0, which no caller accepts.
+		// Once cmsd is in the dynamic table, a block can name it by an index.
+		c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.readsAllFields || c.cmsd != "")
+	case field.Name == cmsdName:
+		c.header.CMSDDynamic, c.cmsd, c.encodedCMSD = field.Value, field.Value, appendLiteral(nil, 0, field.Value)[1:]
+	case c.header.Status != http.StatusOK || c.readsAllFields:
 		c.header.setField(field.Name, field.Value)
-		return
 	}
-	c.header.Status, _ = strconv.Atoi(field.Value) // An invalid status is 0, which no caller accepts.
-	c.decoder.SetEmitEnabled(c.header.Status != http.StatusOK || c.readsAllFields)
 }

@@ -46,6 +46,8 @@ func TestSkippedHeaderBlocksLoseNoFieldAndNoTableEntry(t *testing.T) {
 		require.Equal(t, Header{Status: 200}, exchange("200", "date", "today"))
 		require.Equal(t, Header{Status: 200}, exchange("200", "retry-after", "1"))
 		require.Equal(t, Header{Status: 503, RetryAfter: "1"}, exchange("503", "retry-after", "1"))
-		require.Equal(t, Header{Status: 200, CMSDDynamic: `"a";mb=700`}, exchange("200", cmsdName, `"a";mb=700`))
+		for _, value := range []string{`"edge-1";mb=700`, `"edge-1";mb=700`, `"edge-1";mb=7000`, `"a";mb=700`} {
+			require.Equal(t, Header{Status: 200, CMSDDynamic: value}, exchange("200", cmsdName, value))
+		}
 	}
 }
