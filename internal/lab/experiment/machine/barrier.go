@@ -50,7 +50,9 @@ type release struct {
 }
 
 // findStartTime returns the start of the viewers that follow the barrier.
-func (r release) findStartTime() time.Time { return r.Time.Add(startDelay).Round(time.Second) }
+func (r release) findStartTime(delay time.Duration) time.Time {
+	return r.Time.Add(delay).Round(time.Second)
+}
 
 // barrier lets machines wait for each other.
 type barrier struct {

@@ -34,7 +34,7 @@ func (m *machine) measureCapacity(ctx context.Context, startTime time.Time) (flo
 	}
 	plan := viewerPlan{
 		scenarioPath: filepath.Join(m.DataDirectory, "calibration.yaml"), outputDirectory: filepath.Join(m.DataDirectory, "calibration"),
-		startTime: startTime,
+		startTime: startTime, duration: m.CalibrationDuration,
 	}
 	if err == nil {
 		err = os.WriteFile(plan.scenarioPath, text, 0o644)
@@ -84,7 +84,7 @@ func deriveCalibration(text []byte, duration time.Duration) ([]byte, error) {
 }
 
 // computeWeights returns each machine's relative number of viewers. Capacity above the median earns nothing, because
-// it ends when the host's other guests become busy.
+// it ends when the host's other guests become busy. Of a difference below it, about half is left a minute later.
 func computeWeights(participants []participant) []float64 {
 	weights := make([]float64, len(participants))
 	for index, machine := range participants {
@@ -92,7 +92,7 @@ func computeWeights(participants []participant) []float64 {
 	}
 	median := slices.Sorted(slices.Values(weights))[len(weights)/2]
 	for index := range weights {
-		weights[index] = min(weights[index], median)
+		weights[index] = math.Sqrt(min(weights[index], median))
 	}
 	return weights
 }

@@ -31,5 +31,5 @@ audiences: [{viewers: 75, ramp: 4s, max_bitrate_kbps: 700}, {viewers: 1, ramp: 4
 }
 
 func TestOnlySlowMachinesGetAnotherShare(t *testing.T) {
-	require.Equal(t, []float64{100, 40, 100}, computeWeights([]participant{{Capacity: 200}, {Capacity: 40}, {Capacity: 100}}))
+	require.Equal(t, []float64{10, 7, 10}, computeWeights([]participant{{Capacity: 200}, {Capacity: 49}, {Capacity: 100}}))
 }

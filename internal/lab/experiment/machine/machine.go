@@ -26,8 +26,8 @@ import (
 )
 
 const (
-	// startDelay lets the viewer processes load their traces, and the newest channel gain enough media to be joined.
-	startDelay = 4 * time.Second
+	// startDelay lets the viewer processes load their traces and fault in their heaps. A calibration needs half of it.
+	startDelay = 8 * time.Second
 	// controlOverrun keeps etcd running until the other machines have stopped.
 	controlOverrun = 4 * time.Second
 )
@@ -158,7 +158,7 @@ func (m *machine) WaitForStart(ctx context.Context) (time.Time, error) {
 			m.participants[index] = calibrated.Participants[found]
 		}
 	}
-	m.startTime = calibrated.findStartTime()
+	m.startTime = calibrated.findStartTime(startDelay)
 	return m.startTime, err
 }
 
@@ -168,7 +168,7 @@ func (m *machine) calibrate(ctx context.Context) error {
 	if err != nil || m.CalibrationDuration == 0 || !slices.Contains(live.Participants, m.self) {
 		return err
 	}
-	m.self.Capacity, err = m.measureCapacity(ctx, live.findStartTime())
+	m.self.Capacity, err = m.measureCapacity(ctx, live.findStartTime(startDelay/2))
 	fmt.Fprintf(m.Progress, "%s has a capacity of %.0f viewers\n", m.machineName(), m.self.Capacity)
 	return err
 }
@@ -184,7 +184,9 @@ func (m *machine) Run(ctx context.Context, recorder *history.Recorder) error {
 	auditor := storeaudit.New(origin.Name, origin.DataDirectory, recorder)
 	auditor.SequenceInterval = auditedSequenceInterval
 	var group errgroup.Group
-	group.Go(func() error { return m.runViewers(ctx, viewerPlan{m.ScenarioPath, m.OutputDirectory, m.startTime}) })
+	group.Go(func() error {
+		return m.runViewers(ctx, viewerPlan{m.ScenarioPath, m.OutputDirectory, m.startTime, m.scenario.Duration})
+	})
 	group.Go(func() error { return m.injectFaults(runContext, recorder) })
 	auditor.Run(runContext)
 	return group.Wait()

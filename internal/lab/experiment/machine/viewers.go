@@ -17,13 +17,19 @@ import (
 	"vaselka/internal/lab/load/loadgen"
 )
 
-// baseMemorySize is what a viewer process needs besides its viewers.
-const baseMemorySize = 96 << 20
+const (
+	// baseMemorySize is what a viewer process needs besides its viewers.
+	baseMemorySize = 96 << 20
+	// garbagePerChannel is what parsing a channel's playlists and verifying its parts allocates, in bytes per second.
+	garbagePerChannel = 1 << 20
+	maxGarbageSize    = 1280 << 20
+)
 
 // viewerPlan describes one run of the viewers of all machines.
 type viewerPlan struct {
 	scenarioPath, outputDirectory string
 	startTime                     time.Time
+	duration                      time.Duration
 }
 
 // runViewers runs the machine's group of viewer shards, which watch the small channels that it encodes.
@@ -62,10 +68,18 @@ func (m *machine) runViewerProcess(ctx context.Context, plan viewerPlan, index i
 		arguments = append(arguments, "--source-prefix=127.64.0.0/10")
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "GOGC=off", fmt.Sprint("GOMEMLIMIT=", baseMemorySize+loadgen.EstimateHeapSize(m.scenario, shard)))
+	command.Env = append(os.Environ(), "GOGC=off", fmt.Sprint("GOMEMLIMIT=", m.estimateMemorySize(shard, plan.duration)))
 	command.Stderr, command.Cancel = m.Progress, func() error { return command.Process.Signal(os.Interrupt) }
 	if err := command.Run(); err != nil {
 		return fmt.Errorf("viewer shard %v: %w", shard, err)
 	}
 	return nil
+}
+
+// estimateMemorySize lets a viewer process run for about 100 s without a garbage collection, which would take its one
+// core for as long as a part lasts.
+func (m *machine) estimateMemorySize(shard scenario.Shard, duration time.Duration) int {
+	channelCount := m.scenario.Channels.Count/len(m.participants) + m.scenario.Channels.PopularPerShard + 1
+	garbageSize := min(channelCount*garbagePerChannel*int(duration.Seconds()), maxGarbageSize)
+	return baseMemorySize + loadgen.EstimateHeapSize(m.scenario, shard) + garbageSize
 }

@@ -29,7 +29,6 @@ const (
 	progressInterval = 5 * time.Second
 	// heapSizePerViewer includes the garbage collector's headroom.
 	heapSizePerViewer = 80 << 10
-	maxHugePageSize   = 2 << 30
 )
 
 // Config describes the viewers of one shard.
@@ -80,7 +79,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	}
 	// A busy loop does not yield, and must not delay the process's encoders.
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), threadCount+2))
-	reserveHugePages(min(EstimateHeapSize(config.Scenario, config.Shard), maxHugePageSize))
+	reserveHugePages(EstimateHeapSize(config.Scenario, config.Shard))
 	workers, err := createWorkers(&config)
 	if err == nil {
 		err = runWorkers(ctx, &config, workers)
