@@ -165,3 +165,21 @@ age of a confirmation, as the median and the worst of 60 simulated seeds:
 
 On real processes, `relay.yaml` passed with parts at most 574 ms apart. In `etcd-outage.yaml`, the pause of all relays took
 1,998 and 1,851 ms instead of 3.6 s; both runs were invalid by their timer delay.
+
+### The edges of a failed relay
+
+A zone loss cost more on 250 machines than on 18, and one thing that grows is the largest channel, which needs one relay
+on 18. The edges of every failed relay asked the channel's first relay, which was full, and then walked on. Each step is a
+connection, a barrier and a refusal.
+
+The simulation has 250 origins and relays, a takeover of 150 ms, and five seeds. A cell is the longest time from a
+record's commit to its arrival at any surviving edge, in ms, with the writer lost; and with the writer surviving.
+
+| Change, cumulative | 9 edges | 40 | 120 | 375 |
+|---|---|---|---|---|
+| Before | 118; 23 | 205; 41 | 444; 214 | 722; 464 |
+| A relay takes up to twice its degree of edges that already have a window | 118; 23 | 127; 41 | 255; 194 | 606; 229 |
+| **An edge starts its search where its refusals had led it** (chosen) | 118; 23 | 127; 41 | 362; 126 | 407; 151 |
+
+The median edge is unchanged, at 60 to 130 ms with the writer lost. Keeping each edge on a relay of its own zone would
+remove the search after a zone loss, but triple the relays of every channel with a few edges. It was not built.

@@ -122,3 +122,38 @@ shown that this was the whole cause.
   the kernel's arrival time (`SO_TIMESTAMPNS`), which does not depend on when their loop ran.
 - P5 on the recorded sample gave a false violation (2 viewers, median stall ratio 36%). It is judged on all viewers.
 - Viewers bound to one router never started after it was killed. Playback URLs now rotate like DNS addresses.
+
+## Timer runs, and the goal of 35 µs
+
+Timer runs per part had risen from 0.88 to 1.32 between two large runs, and the player's new rung logic was the suspect.
+**It was lateness.** In one run on 18 machines, generators that were on time had 0.48 to 0.56 runs per part, and those that
+were late had 0.7 to 1.15. A viewer ran ahead only until the next part was due. Once a read came later than that, it did
+not run ahead at all, and woke every 30 ms, which kept the generator late. Viewers on slow links did the same all the time.
+
+A viewer now runs ahead whenever no input can reach it, which includes having no request at the edge. Each pair below ran
+at once on one core, with 1,500 viewers of 360p each. Sequential runs differed by 15% with the machine's other load.
+
+| Change | Timer runs per part | µs per part, without → with | Kept |
+|---|---|---|---|
+| Run ahead without requests; no margin for clock offsets | 0.53 → 0.34 | 46.4 → 46.0, 38.2 → 37.3 | Yes |
+| Reno on the client's socket | | 44.3 → 44.0, 42.1 → 41.7 | Yes |
+| A timer that only writes does not load the viewer; prefetch the next connection | | 44.7 → 44.4 | Yes |
+| Read 16 sockets, then run 16 models, then write, for the instruction cache (`b86f9bb`) | | 39.8 → 41.0; with 48, 40.6 → 42.7 | No |
+| Decode a repeated bitrate ceiling once | | 3% of a busy machine's profile; not timed | Yes |
+
+Deal reach differed by at most 0.05 points within a pair. **The goal was missed**: on the 8-core machines a part of 360p
+still costs 35 to 54 µs. A third of that is the request's write, which on loopback runs the edge's whole receive path and its
+acknowledgement. An eighth is the reads, and a quarter the model and the player. No function has over 6%. One loop with
+4,900 viewers and a core to itself needs 29 to 30 µs, because it sleeps less often.
+
+When should a timer wait for the viewer's unread input? With those 4,900 viewers, in two runs each:
+
+| Read first | µs per part | Socket delay p99 | Deal reach |
+|---|---|---|---|
+| Never | 36, 40 | 150, 1,329 ms | 94.8%, 83.3% |
+| Always | 31, 32 | 150, 220 ms | 94.8%, 94.8% |
+| **With a backlog of 200 ms** (kept) | 30, 29 | 80, 80 ms | 94.8%, 94.8% |
+
+One bug made every overload look worse than it was. The client decoded all header fields when a response had a bitrate
+ceiling, and the edge's real send time was then added to the modelled one. To the player, the edge's clock jumped whenever a
+ceiling began or ended.

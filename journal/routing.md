@@ -139,3 +139,24 @@ weight, and both take the lowest. In `TestSubscriptionsStayFewThroughFlashCrowdA
 | Ranking | 250; 1,543 | 243; 2,237 | 273; 2,014 |
 
 One order changed: a current edge in another location now precedes a stale one in the viewer's own.
+
+## The largest channels move first
+
+At 1,000,000 viewers over TLS, a zone's return left half again as many subscriptions as there were at peak. On 18 machines
+they went from 303 to 429, nearly all within 2 s. There were two causes, and both let every channel decide alone:
+
+1. Each channel of 250 viewers saw the same empty edge, and gained it. Such a channel brings three joins a second.
+2. If the surviving edges were just full, every channel on them lacked the capacity for its next joins, however small it was.
+
+A channel now looks at the larger channels of its own edge. `TestReturningZoneFillsWithFewSubscriptions` plays 16 locations of
+that scenario, which have 242 subscriptions at peak. A cell is the subscriptions 17 s after the return, and the viewers of
+the returned zone, of 64,000. The surviving edges have 2,000 viewers each.
+
+| Rule, cumulative | Capacity 1,900 | 2,400 | 4,000 |
+|---|---|---|---|
+| Before | 391; 9,499 | 306; 7,561 | 295; 6,106 |
+| No relief edge if the larger channels hold the excess | 395; 9,594 | 269; 5,228 | 252; 4,225 |
+| **And small channels may exceed the capacity by 10%** (chosen) | 283; 5,837 | 259; 5,220 | 252; 4,225 |
+
+The zone fills a third more slowly. An edge that is starved used to report a capacity equal to its viewers, which would
+now keep its small channels, so it reports three quarters of them.
