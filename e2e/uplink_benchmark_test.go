@@ -189,7 +189,7 @@ func BenchmarkHostPage(b *testing.B) {
 	fmt.Printf("date error: median %v, most %v, %d of %d pictures within 50 ms\n", dateErrors[len(dateErrors)/2], slices.Max(dateErrors), accurateCount, len(dateErrors))
 
 	current.reportFault(b, "writer killed", 25, current.findWriter(b).Kill)
-	// Without a camera the transcoder's pipeline empties, so the two counts are of the same pictures.
+	// Without a camera the pipeline empties, except for one picture in the second thread of each encoder.
 	require.NoError(b, host.Evaluate(b.Context(), "phone.connections[0].getSenders()[0].replaceTrack(null)", nil))
 	time.Sleep(3 * time.Second)
 	fmt.Printf("%d pictures listed of %v sent\n", len(decodePictures(b, current.listParts())), host.readVideoStatistic(b, "framesSent"))

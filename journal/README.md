@@ -12,6 +12,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Capture time](capture-time.md) | When was a frame captured, if it arrives late? |
 | | [Ingest isolation](ingest-isolation.md) | When does an ingest node release its hosts? |
 | | [SRT receiver](srt-receiver.md) | When is a packet delivered, and what does a viewer see when the uplink is too slow? |
+| | [WHIP](whip.md) | How does a browser's stream enter, and how does it reconnect? |
+| | [WHIP bitrate](whip-bitrate.md) | Who chooses a browser host's bitrate and resolution? |
 | | [Transcoder](transcoder.md) | How does one rendition become a ladder that survives crashes and overload? |
 | | [Ingest failover](ingest-failover.md) | How does an encoder follow its writer? |
 | | [Part boundaries](part-boundaries.md) | Where do parts and segments end? |
