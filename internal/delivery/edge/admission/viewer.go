@@ -29,10 +29,8 @@ type Viewer struct {
 	rungIndex int
 	// output is the connection's as of the last update.
 	output httpserver.Output
-	// bufferEnd is the time at which the media that has been sent has played. It includes initialBuffer while
-	// isBufferAssumed.
-	bufferEnd       time.Duration
-	isBufferAssumed bool
+	// bufferEnd is the time at which the media that has been sent has played.
+	bufferEnd time.Duration
 	// upstreamDebtEnd is the time at which the connection has paid for the rungs that it made the edge receive.
 	upstreamDebtEnd time.Duration
 	// limitedAt is when the player joined, stepped up or was at its ceiling, and compliantAt when it was not above it.
@@ -67,7 +65,7 @@ func (v *Viewer) Admit(priority Priority, isMedia bool, now time.Duration) bool 
 		v.isTracked, v.priority, v.limitedAt, v.compliantAt = true, PriorityPlaying, now, now
 		v.worker.viewers = append(v.worker.viewers, v)
 		if !v.hasStarted {
-			v.hasStarted, v.isBufferAssumed, v.bufferEnd = true, true, now+initialBuffer
+			v.hasStarted, v.bufferEnd = true, now+initialBuffer
 			v.socket.readAt = v.worker.updatedAt // A new socket's counters start at zero.
 			v.setPlaying(true)
 		}
@@ -113,9 +111,6 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 	}
 	duration := time.Duration(8 * float64(added.MediaSize) / v.ladder[v.rungIndex] * float64(time.Second))
 	v.upstreamDebtEnd -= upstreamGain * min(duration, playerTimeout)
-	if v.isBufferAssumed && duration >= UpdateInterval {
-		v.isBufferAssumed, v.bufferEnd = false, previousTime
-	}
 	if isEdgeLate && v.isPlaying {
 		duration = max(duration, (now-previousTime)*3/4)
 	}
