@@ -7,11 +7,12 @@ that had been cut off from etcd. A deal that was sold out on the minority side o
 ingest node that returned after its show had ended replaced `EXT-X-ENDLIST` with an empty timeline.
 
 They have two causes: a node acted on a cache without knowing its age, or the API confirmed something that only two stores knew.
-Listing every change against both causes found five more cases.
+Listing every change against both causes found six more cases.
 
 | Change | Undone by | Rule now |
 |---|---|---|
 | Key revoked, channel deleted | A stale origin starts a broadcast, or takes one over | Each write of a log state compares the channel's revision. |
+| | A new writer does not know whose key the absent host had, and lists gaps for minutes | The summary names the key. |
 | Cue started, updated or ended | A new timeline | Success waits for the summary in etcd. |
 | Cue ID used | A new timeline | The summary has the newest 32 IDs. |
 | Broadcast ended | A session that missed the end | A session that has had an acknowledgement starts no broadcast. |

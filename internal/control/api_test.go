@@ -87,7 +87,7 @@ func (f *fixture) recordCommit(ctx context.Context, change func(*partlog.State))
 	return err
 }
 
-func (f *fixture) ApplyRevocations(context.Context, topology.Node, string, bool) error {
+func (f *fixture) ApplyRevocations(context.Context, topology.Node, string) error {
 	return f.revocationErr
 }
 

@@ -27,7 +27,7 @@ var errNoPlaybackKeys = newError(http.StatusConflict, "playback tokens are off: 
 type Writers interface {
 	RunCueCommand(ctx context.Context, writer topology.Node, channel string, command *packager.CueCommand) ([]media.Cue, error)
 	EndBroadcast(ctx context.Context, writer topology.Node, channel string) error
-	ApplyRevocations(ctx context.Context, writer topology.Node, channel string, areAllKeysNew bool) error
+	ApplyRevocations(ctx context.Context, writer topology.Node, channel string) error
 }
 
 func (a *API) findWriter(state partlog.State) (topology.Node, error) {
@@ -88,7 +88,7 @@ func (c *endCommand) send(ctx context.Context) (stateCondition, error) {
 // confirmRevocation waits until the channel's writer has applied the change that etcd now holds. Every later writer has
 // it from its start. A writer that cannot reach etcd hands the channel over within confirmationTimeout, if a member can.
 // The only error says that the change is pending.
-func (a *API) confirmRevocation(ctx context.Context, channelName string, areAllKeysNew bool) error {
+func (a *API) confirmRevocation(ctx context.Context, channelName string) error {
 	end := &endCommand{API: a, channelName: channelName}
 	err := a.repeatUntilRecorded(ctx, channelName, func(ctx context.Context) (stateCondition, error) {
 		if end.target.Exists() {
@@ -102,7 +102,7 @@ func (a *API) confirmRevocation(ctx context.Context, channelName string, areAllK
 		if err != nil {
 			return nil, err
 		}
-		if err := a.Writers.ApplyRevocations(ctx, writer, channelName, areAllKeysNew); !errors.Is(err, origin.ErrNotLive) {
+		if err := a.Writers.ApplyRevocations(ctx, writer, channelName); !errors.Is(err, origin.ErrNotLive) {
 			return nil, err
 		}
 		end.target = entry

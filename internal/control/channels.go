@@ -80,7 +80,7 @@ func (a *API) deleteChannel(request *http.Request) error {
 	name := request.PathValue("name")
 	isFound, err := a.Channels.Delete(request.Context(), name)
 	if err == nil {
-		err = a.confirmRevocation(request.Context(), name, false) // A repeated request learns whether it is still pending.
+		err = a.confirmRevocation(request.Context(), name) // A repeated request learns whether it is still pending.
 	}
 	if err == nil && !isFound {
 		return newUnknownChannelError(name)
@@ -113,7 +113,7 @@ func (a *API) createKey(request *http.Request, body admin.CreateKeyRequest) (adm
 		return append(keys, key), nil
 	})
 	if err == nil && body.RevokesOthers {
-		err = a.confirmRevocation(request.Context(), issued.ChannelName, body.StreamKey == "")
+		err = a.confirmRevocation(request.Context(), issued.ChannelName)
 		issued.IsPending = err != nil
 	}
 	return issued, err
@@ -132,7 +132,7 @@ func (a *API) revokeKey(request *http.Request) error {
 		return err
 	}
 	// A repeated request learns whether it is still pending.
-	return cmp.Or(a.confirmRevocation(request.Context(), request.PathValue("name"), false), err)
+	return cmp.Or(a.confirmRevocation(request.Context(), request.PathValue("name")), err)
 }
 
 // updateKeys replaces a channel's keys with the result of modify, which receives a copy of them.

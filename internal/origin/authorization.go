@@ -3,8 +3,10 @@ package origin
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/origin/native"
 )
 
@@ -27,7 +29,7 @@ func (b *broadcast) requestAuthorizationCheck() {
 }
 
 // applyRevocations serves Client.ApplyRevocations.
-func (b *broadcast) applyRevocations(areAllKeysNew bool) error {
+func (b *broadcast) applyRevocations() error {
 	ctx, cancel := context.WithTimeout(context.Background(), commandOptions.SilenceTimeout)
 	defer cancel()
 	if err := b.service.config.Channels.WaitUntilConfirmed(ctx); err != nil {
@@ -36,10 +38,6 @@ func (b *broadcast) applyRevocations(areAllKeysNew bool) error {
 	isOver := false
 	apply := func() error {
 		b.checkAuthorization()
-		// The encoder of an earlier writer cannot return. An empty broadcast without a ladder may be the new key's.
-		if areAllKeysNew && b.session.streamKey == "" && (!b.packager.IsEmpty() || len(b.writer.Ladder) > 0) {
-			b.endBroadcast(b.newRevokedKeyRefusal())
-		}
 		isOver = b.isOver()
 		return nil
 	}
@@ -49,13 +47,15 @@ func (b *broadcast) applyRevocations(areAllKeysNew bool) error {
 	return ErrNotLive
 }
 
-func (b *broadcast) newRevokedKeyRefusal() *native.Refusal {
-	return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
+// recordStreamKey ties the broadcast to its encoder's key, also for the writers that follow while that encoder is absent.
+func (b *broadcast) recordStreamKey(secret string) {
+	b.streamKeyID = metadata.NewStreamKey(secret).ID()
+	b.writer.SetStreamKeyID(b.streamKeyID)
 }
 
 // checkAuthorization ends the broadcast if its channel has been deleted or its encoder's stream key revoked.
 func (b *broadcast) checkAuthorization() {
-	cause := b.findRevocation(b.session.streamKey)
+	cause := b.findRevocation(b.streamKeyID)
 	if cause == nil {
 		return
 	}
@@ -67,13 +67,13 @@ func (b *broadcast) checkAuthorization() {
 	b.endBroadcast(cause)
 }
 
-// findRevocation returns nil if the cached channel permits the broadcast. streamKey is empty if no encoder has connected.
-func (b *broadcast) findRevocation(streamKey string) *native.Refusal {
+// findRevocation returns nil if the cached channel permits the broadcast. streamKeyID is empty if no encoder has connected.
+func (b *broadcast) findRevocation(streamKeyID string) *native.Refusal {
 	switch entry := b.service.config.Channels.Cached(b.writer.Channel); {
 	case !entry.Exists() || entry.Value.ID != b.writer.ChannelID:
 		return native.NewRefusal(native.ReasonUnknownChannel, "channel %q was deleted", b.writer.Channel)
-	case streamKey != "" && !entry.Value.AcceptsStreamKey(streamKey):
-		return b.newRevokedKeyRefusal()
+	case streamKeyID != "" && !slices.ContainsFunc(entry.Value.StreamKeys, func(key metadata.StreamKey) bool { return key.ID() == streamKeyID }):
+		return native.NewRefusal(native.ReasonUnauthorized, "the stream key of channel %q was revoked", b.writer.Channel)
 	}
 	return nil
 }

@@ -50,6 +50,8 @@ type broadcast struct {
 	packager *packager.Packager
 	emptyTimeline
 	session encoderSession
+	// streamKeyID names the key of the broadcast's newest encoder.
+	streamKeyID string
 	// uncommitted is in log order. Its first appendedCount records are in the writer.
 	uncommitted   []uncommittedRecord
 	appendedCount int
@@ -86,6 +88,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		calls:               make(chan func()),
 		authorizationChecks: make(chan struct{}, 1),
 		packager:            resumed,
+		streamKeyID:         writer.StreamKeyID,
 		committed:           resumed.Progress(),
 		cueLimiter:          rate.NewLimiter(cueRatePerSecond, cueBurst),
 		retention:           media.Retention,
@@ -201,7 +204,9 @@ func (b *broadcast) releaseWriter() {
 }
 
 // isOver reports whether the broadcast has been ended, or released before its first record.
-func (b *broadcast) isOver() bool { return b.packager.IsEnded() || b.releaseTime.IsZero() }
+func (b *broadcast) isOver() bool {
+	return b.packager.IsEnded() || b.isEndRequested || b.releaseTime.IsZero()
+}
 
 // endBroadcast ends the timeline, and tells the encoder why.
 func (b *broadcast) endBroadcast(cause *native.Refusal) {
@@ -210,11 +215,8 @@ func (b *broadcast) endBroadcast(cause *native.Refusal) {
 		return
 	}
 	b.logger.Info("ending the broadcast", "cause", cause.Message)
-	if b.packager.IsEmpty() {
-		b.markLostTimeline(b.time())
-	}
-	b.packager.End(b.time())
-	if b.packager.IsEmpty() {
+	b.isEndRequested = true
+	if b.packager.End(b.time()); b.packager.IsEmpty() && len(b.writer.Ladder) == 0 {
 		b.releaseWriter()
 	}
 }

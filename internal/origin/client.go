@@ -18,22 +18,19 @@ type Client struct {
 
 // EndBroadcast disconnects the channel's encoder, and returns once the end is committed.
 func (c Client) EndBroadcast(ctx context.Context, writer topology.Node, channel string) error {
-	var request codec.Encoder
-	request.Text(channel)
-	return c.sendCommand(ctx, writer, typeEndBroadcast, request.Buffer)
+	return c.sendCommand(ctx, writer, typeEndBroadcast, channel)
 }
 
 // ApplyRevocations returns once the writer knows every earlier change of the channel: nil if the broadcast is still
-// authorized, and ErrNotLive if its end is committed. areAllKeysNew says that no encoder can have used any of the current keys.
-func (c Client) ApplyRevocations(ctx context.Context, writer topology.Node, channel string, areAllKeysNew bool) error {
-	var request codec.Encoder
-	request.Text(channel)
-	request.Bool(areAllKeysNew)
-	return c.sendCommand(ctx, writer, typeApplyRevocations, request.Buffer)
+// authorized, and ErrNotLive if its end is committed.
+func (c Client) ApplyRevocations(ctx context.Context, writer topology.Node, channel string) error {
+	return c.sendCommand(ctx, writer, typeApplyRevocations, channel)
 }
 
-func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandType wire.MessageType, body []byte) error {
-	switch reply, err := c.exchangeMessages(ctx, writer, commandService, commandOptions, wire.Message{Type: commandType, Body: body}); {
+func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandType wire.MessageType, channel string) error {
+	var request codec.Encoder
+	request.Text(channel)
+	switch reply, err := c.exchangeMessages(ctx, writer, commandService, commandOptions, wire.Message{Type: commandType, Body: request.Buffer}); {
 	case err != nil:
 		return err
 	case reply.Type == typeCommitted:

@@ -60,8 +60,7 @@ func (s *Service) serveCommand(conn *wire.Conn) {
 }
 
 func (s *Service) runCommand(message wire.Message) error {
-	decoder := codec.NewDecoder(message.Body)
-	broadcast := s.findBroadcast(decoder.Text())
+	broadcast := s.findBroadcast(codec.NewDecoder(message.Body).Text())
 	if broadcast == nil {
 		return errBroadcastStopped
 	}
@@ -69,7 +68,7 @@ func (s *Service) runCommand(message wire.Message) error {
 	case typeEndBroadcast:
 		return broadcast.commitEnd()
 	case typeApplyRevocations:
-		return broadcast.applyRevocations(decoder.Bool())
+		return broadcast.applyRevocations()
 	default:
 		return fmt.Errorf("command has type %d, expected %d or %d", message.Type, typeEndBroadcast, typeApplyRevocations)
 	}

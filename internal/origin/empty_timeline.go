@@ -12,6 +12,8 @@ import (
 type emptyTimeline struct {
 	packagerConfig packager.Config
 	emptyDeadline  time.Time
+	// isEndRequested makes the end follow the first gap, so that the lost timeline's parts stay retrievable.
+	isEndRequested bool
 }
 
 func (b *broadcast) isEmptyWithoutEncoder() bool {
@@ -22,7 +24,10 @@ func (b *broadcast) isEmptyWithoutEncoder() bool {
 // had a record.
 func (b *broadcast) resolveEmptyTimeline(now time.Time) {
 	b.emptyDeadline = now.Add(media.PartTarget)
-	if b.markLostTimeline(now); b.packager.IsEmpty() && len(b.writer.Ladder) == 0 {
+	if b.markLostTimeline(now); b.isEndRequested {
+		b.packager.End(now)
+	}
+	if b.packager.IsEmpty() && (b.isEndRequested || len(b.writer.Ladder) == 0) {
 		b.releaseWriter()
 	}
 }

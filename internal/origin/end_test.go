@@ -122,6 +122,19 @@ func TestOriginWithAStaleCacheStartsNoBroadcast(t *testing.T) {
 	require.Equal(t, ended.Timeline, channel.readState().Timeline)
 }
 
+func TestRevocationEndsTheBroadcastOfAnEncoderThatTheWriterHasNotSeen(t *testing.T) {
+	t.Parallel()
+	channel := startCluster(t).createChannel(t)
+	host := channel.startHost(0).publishInBackground()
+	waitUntil(t, func() bool { return channel.readState().IsLive() && len(channel.readState().Members) == 3 })
+	firstIndex := channel.readState().FirstIndex
+	channel.waitForRecord(func(record *media.Record) bool { return record.Index > firstIndex+2 })
+	host.Abort()
+	channel.cluster.findNode(channel.readState().WriterName()).freezeChannels()
+	channel.update(func(value *metadata.Channel) { value.StreamKeys = []metadata.StreamKey{metadata.NewStreamKey("other")} })
+	require.Equal(t, channel.stopWriterAndStore().Timeline, channel.waitForKind(media.KindEnd).Timeline)
+}
+
 func TestBroadcastWithoutARecordIsReleasedWithItsEncoder(t *testing.T) {
 	t.Parallel()
 	channel := startCluster(t).createChannel(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
@@ -18,9 +19,8 @@ const (
 // encoderSession is a broadcast's view of its newest encoder session.
 type encoderSession struct {
 	// conn is nil while the session has no connection.
-	conn      *native.EncoderConn
-	attempt   uint64
-	streamKey string
+	conn    *native.EncoderConn
+	attempt uint64
 	// activityTime is when the session started or last delivered a frame.
 	activityTime time.Time
 	isFinishing  bool
@@ -71,7 +71,8 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 		b.refuseEncoder(native.NewRefusal(native.ReasonBusy, "another encoder took the channel while this one was silent"))
 		b.session = encoderSession{activityTime: now}
 	}
-	b.session.conn, b.session.attempt, b.session.streamKey = conn, hello.Attempt, hello.StreamKey
+	b.session.conn, b.session.attempt = conn, hello.Attempt
+	b.recordStreamKey(hello.StreamKey)
 	b.session.isFinishing = false
 	b.health.setHasEncoder(true)
 
@@ -94,7 +95,7 @@ func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time
 	switch {
 	case b.isOver():
 		return errBroadcastStopped
-	case b.findRevocation(hello.StreamKey) != nil:
+	case b.findRevocation(metadata.NewStreamKey(hello.StreamKey).ID()) != nil:
 		return errKeyNotCached
 	case isResumed && !b.packager.HasFormat(&hello.Format):
 		return native.NewRefusal(native.ReasonInvalidInput, "session %d changed its format", hello.SessionID)

@@ -13,6 +13,8 @@ import (
 type Summary struct {
 	// FirstTimeline is the timeline with which the broadcast started, or 0 if that is the current one.
 	FirstTimeline media.TimelineID `json:"first_timeline,string,omitempty"`
+	// StreamKeyID names the key of the newest encoder, whose revocation ends the broadcast.
+	StreamKeyID string `json:"stream_key_id,omitempty"`
 	// IsHostAway reports that the record is a gap.
 	IsHostAway bool `json:"host_away,omitempty"`
 	// LateSourceDelay is 0 unless the host is late. It is then the source delay when it last doubled.

@@ -62,13 +62,14 @@ type Writer struct {
 	followers  []*follower
 
 	// queue holds the records from queueStart on: those not yet committed, and those that a follower still needs.
-	queue          []queuedRecord
-	queueStart     uint64
-	committedCount uint64
-	isWaiting      bool
-	isTimedOut     bool
-	lastCommitted  *media.Header
-	lastAppended   *media.Header
+	queue             []queuedRecord
+	queueStart        uint64
+	committedCount    uint64
+	isWaiting         bool
+	newestStreamKeyID string
+	isTimedOut        bool
+	lastCommitted     *media.Header
+	lastAppended      *media.Header
 
 	barrierState
 	lease
@@ -90,7 +91,7 @@ func (c *channel) startWriter() {
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
 			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Summary: state.Summary,
 		},
-		node: c.node, channel: c,
+		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
 		barrierState: barrierState{confirmedAt: now, referralsIgnoredUntil: now + progressTimeout},
 	}
@@ -151,6 +152,9 @@ func (w *Writer) validateRecord(record *media.Record) error {
 	}
 	return nil
 }
+
+// SetStreamKeyID changes the state's StreamKeyID.
+func (w *Writer) SetStreamKeyID(id string) { w.newestStreamKeyID = id }
 
 // MarkTimedOut sets the State.IsTimedOut of the timeline's end.
 func (w *Writer) MarkTimedOut() { w.isTimedOut = true }
@@ -240,11 +244,13 @@ func (w *Writer) updateState() {
 		return
 	}
 	isLimitNear := last.Sequence+sequenceReserve/2 > state.SequenceLimit
-	if !isLimitNear && state.IsEnded == w.isEndCommitted() && slices.Equal(state.Ladder, last.Ladder) && !state.isBehind(w.lastCommitted) {
+	isCurrent := state.IsEnded == w.isEndCommitted() && state.StreamKeyID == w.newestStreamKeyID && slices.Equal(state.Ladder, last.Ladder)
+	if !isLimitNear && isCurrent && !state.isBehind(w.lastCommitted) {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
 	state.Ladder, state.IsTimedOut = last.Ladder, state.IsTimedOut || w.isTimedOut && w.isEndCommitted()
+	state.StreamKeyID = w.newestStreamKeyID
 	w.channel.propose(state.recordCommit(w.lastCommitted))
 }
 

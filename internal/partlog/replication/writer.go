@@ -73,6 +73,9 @@ func (w *Writer) Err() error {
 	}
 }
 
+// SetStreamKeyID records the key of the broadcast's encoder for later writers.
+func (w *Writer) SetStreamKeyID(id string) { w.service.post(func() { w.log.SetStreamKeyID(id) }) }
+
 // MarkTimedOut records that the end which is appended next is due to the idle timeout.
 func (w *Writer) MarkTimedOut() { w.service.post(w.log.MarkTimedOut) }
 
