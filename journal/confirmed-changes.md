@@ -62,7 +62,7 @@ starts after the request. Three versions were wrong.
 ## Checks
 
 The seeded simulation changes keys at random, and its encoder continues its session until it is refused. Removing any of three rules
-fails it within 60 seeds. `stale-keys.yaml`, `sold-out.yaml` and `ingest-return.yaml` fail on `bfba07e`, and show no violation now.
+fails it within 100 seeds. `stale-keys.yaml`, `sold-out.yaml` and `ingest-return.yaml` fail on `bfba07e`, and show no violation now.
 
 One gap remains. A broadcast whose encoder leaves before its first record is released after 1.5 s, and takes with it what was left
 of the previous broadcast's 16 s window.

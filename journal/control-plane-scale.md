@@ -68,3 +68,10 @@ process, without media.
 ```sh
 go test -tags e2e ./e2e -v -run NoEtcdTraffic -bench ControlPlane -benchtime 1x
 ```
+
+## Periodic requests in one burst
+
+Each of a node's caches probed etcd once a second on its own schedule, and its lease on another, so each request woke a control node.
+They now follow one schedule per node, with a random phase. With 50 idle nodes on a busy machine, three alternating runs, the three control
+nodes used 0.50, 0.47 and 0.43 cores before, and 0.44, 0.40 and 0.35 after. One probe for all caches would save more, but a cache that joined
+a probe already in flight would take its older revision for a restored etcd.

@@ -45,6 +45,8 @@ The first version named only responsive arbiters. A generation that opened durin
 3 s after the first took 9.2 s. It now names origins that are down if there is no other. They cannot help the writer, but no new
 timeline can start without a second machine anyway.
 
+On idle machines, the final version took 0.25 s for the first fault (nine times), and 2.0 s for the second (five times).
+
 If the store that fails with etcd is another channel's writer, that channel stops for the whole outage. No design without a second
 consensus avoids that.
 

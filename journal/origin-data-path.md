@@ -105,3 +105,21 @@ With 8 channels per origin, cheaper sealing and sending only watched rungs left 
 channels, before and after, in three pairs of runs. In a profile on a busy machine, the scheduler's wake-ups took 20%, sending 19%,
 receiving 16%, the store 12% and allocation 10%. The cost follows messages, not bytes: 50 synchronized channels per origin share
 their wake-ups and cost a third as much each. Batching frames and probes across channels is the untried next step.
+
+That step was then tried, with 32 channels and 100 viewers on four origins, on an idle machine with 8 cores and files in memory. The
+goal was half the CPU, and **it was missed**. Three alternating runs of 15 s, after 30 s of warm-up:
+
+| Version | Cores per channel | Context switches per channel and second | Delivery p99, ms |
+|---|---|---|---|
+| Unchanged | 0.031, 0.029, 0.028 | 472, 469, 459 | 12, 7, 8 |
+| All channels probe in one tick (`6bb3615`, reverted) | 0.031, 0.022, 0.034 | 464, 468, 393 | 9, 9, 11 |
+| That, with `GOMAXPROCS=1` | 0.021, 0.022, 0.024 | 292, 288, 261 | 11, 9, 13 |
+
+Probes were the wrong guess: those of one 20 ms tick already shared their wake-ups. Aligning the heartbeats too saved a tenth of the
+switches, in one run on a busy machine. In a profile, 28% of the samples are in the kernel's context switch, and 13% in the Go
+runtime's monitor thread.
+
+One processor saves a quarter, because a hand-off between goroutines then wakes no second thread. Two saved 9% in one run. It is not
+the default, since a full origin needs more than one core after a zone loss, and a controller that added processors would gain only
+on origins that are nearly idle. What remains is a wake-up per frame, heartbeat, record and sync. Halving that needs one event loop per
+origin, with asynchronous disk writes and one connection per ingest node.

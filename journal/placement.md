@@ -119,6 +119,18 @@ changed too, and the cause was not found.
 Of five later runs in a row, the first made 181 takeovers, with a deal reach of 83.9% and 3.9% in its worst second. The others made
 0 to 2. The first run on a new virtual machine also took the old version 38 s longer, so first-touch page faults are the guess.
 
+That guess was tested later at 43% of the size: 130 channels and 1,500 viewers on three origins, four runs each on two new machines with
+8 cores. All eight starved their load generator, so they explain and do not measure.
+
+- One core fills untouched memory at 220 MB/s there, and memory that was freed before at 410 to 560 MB/s.
+- With files in memory, the stores need 460 MB/s of new pages until they recycle their files, and the full scenario twice that (calculated).
+  The kernel used 2.7 to 4.9 cores at the peak of that time, against about 1.4 afterwards.
+- All 358 takeovers of the measured periods replaced a store that had fallen behind, and none moved a writer. They came in the first 40 s, but for
+  one burst while the host withheld 0.9 cores.
+- The first run made 68 on the untouched machine, and 19 on the one whose memory had been filled once.
+
+That points to the test's memory file system, though no run on a disk has confirmed it. A store on a disk writes with `O_DIRECT`, and touches no new page.
+
 ## Two stores in one zone
 
 After a zone returned, channels kept two stores in one zone for 7 to 25 s, and losing that zone then ended the timeline. The guess
