@@ -70,6 +70,9 @@ reacts to random loss: 10 s of 20% loss took the bitrate down to 100 kbit/s, fro
 
 ## What remains
 
-[The held-out result](../docs/measurements.md#hosts-on-mobile-uplinks) has two kinds of misses. About one point is lost on every
-trace, the perfect ones too, because Chromium does not encode every frame of the camera. Most of the rest is on the few traces whose
+The aim was to come within 4 points of the ceiling. [The held-out result](../docs/measurements.md#hosts-on-mobile-uplinks) is 4.8
+points below it. An earlier run on a busy machine was 4.2 points below; there Chromium's own controller had 83.8%, SRT 71.9% and RTMP 65.9%.
+
+One to two points are lost on every trace, the perfect ones too, because Chromium does not encode every frame of the noisy test
+scene. CPU shortage was the first guess, but an idle machine lost more. Most of the rest is on the few traces whose
 capacity collapses for many seconds. What was sent before the collapse then waits in the modem's queue, which no sender can recall.
