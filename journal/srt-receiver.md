@@ -28,7 +28,7 @@ Median seconds from capture to listing, transcoded, in three alternating runs:
 
 Turning the tracer off is one line, but a sender whose clock is 200 ppm fast would then gain 0.7 s of delay an hour (computed), and the dates
 would not show it. gosrt has no option to deliver early. The node therefore keeps gosrt's packet formats, cookies and
-encryption, and has its own listener and receiver of about 600 lines. They omit forward error correction, which gosrt negotiated.
+encryption, and has its own listener and receiver of under 700 lines. They omit forward error correction, which gosrt negotiated.
 
 Owning the socket also made the guards simple. A conclusion costs one hash and a cache lookup before it is charged to its
 channel's rate, or to one rate for all unknown keys. A limit per address was rejected, because phones share addresses.
