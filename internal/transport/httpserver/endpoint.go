@@ -20,10 +20,14 @@ func (e Endpoints) Find(path string) Endpoint {
 	return e[path[:min(strings.IndexByte(path[1:], '/')+2, len(path))]]
 }
 
-// ServeStream answers a stream of worker.
+// ServeStream answers a stream of worker. A small response, such as that of a health check, does not queue behind media.
 func (e Endpoint) ServeStream(stream Stream, request *Request, worker Worker) {
 	e(request, func(response *Response) {
-		worker.Post(func() { stream.Respond(response, PriorityNormal) })
+		priority := PriorityNormal
+		if response.bodySize <= minBatchLimit {
+			priority = PriorityHigh
+		}
+		worker.Post(func() { stream.Respond(response, priority) })
 	})
 }
 

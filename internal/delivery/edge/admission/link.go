@@ -61,7 +61,11 @@ func (e *linkEstimator) isCongested(now time.Duration) bool {
 
 func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSummary) {
 	share, unimpairedShare := sockets.calculateCongestedShare(), float64(sockets.unimpairedCount+1)/float64(sockets.count+1)
-	e.probeProgress += (now - previousTime).Seconds() * (minProbeSpeed + unimpairedShare*(maxProbeSpeed-minProbeSpeed))
+	speed := minProbeSpeed + unimpairedShare*(maxProbeSpeed-minProbeSpeed)
+	if sockets.unimpairedCount == 0 && sockets.count >= chanceSocketCount {
+		speed = -2 * maxProbeSpeed // A deep buffer delays every socket for seconds before it drops a packet.
+	}
+	e.probeProgress = max(e.probeProgress+speed*(now-previousTime).Seconds(), -1)
 	if share >= congestedShare/2 {
 		e.suspectedAt = now
 	}
