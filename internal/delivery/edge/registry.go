@@ -37,7 +37,7 @@ func (r *channelRegistry) attach(name string, list *waitList) bool {
 	defer r.mutex.Unlock()
 	if list.channel = r.channels[name]; list.channel == nil {
 		isKnown := r.config.IsBroadcasting == nil || r.config.IsBroadcasting(name)
-		if r.isClosed || !r.hasMemory(list.opener.openedListCount) || !isKnown && !r.hasRoomForUnknown() {
+		if r.isClosed || !r.hasMemory(list.opener.openedListCount) || !isKnown && len(r.unknown) >= maxUnknownChannelCount {
 			return false
 		}
 		created := newChannel(name, r.config.Name)
@@ -60,8 +60,6 @@ func (r *channelRegistry) hasMemory(openedCount int) bool {
 	r.removeStartedChannels()
 	return len(r.channels)-len(r.unknown) < limit
 }
-
-func (r *channelRegistry) hasRoomForUnknown() bool { return len(r.unknown) < maxUnknownChannelCount }
 
 func (r *channelRegistry) removeStartedChannels() {
 	r.unknown = slices.DeleteFunc(r.unknown, func(other *channel) bool { return len(other.snapshot.Load().Window) > 0 })

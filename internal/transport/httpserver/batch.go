@@ -20,8 +20,8 @@ func (b *batch) reset(limit int, isPriorityOnly bool) {
 	*b = batch{buffers: b.buffers[:0], scratch: b.scratch[:0], limit: limit, isPriorityOnly: isPriorityOnly}
 }
 
-// room returns the number of body bytes that still fit. Heads and framing may exceed the limit.
-func (b *batch) room() int { return max(b.limit-b.size, 0) }
+// remainingSize returns the number of body bytes that still fit. Heads and framing may exceed the limit.
+func (b *batch) remainingSize() int { return max(b.limit-b.size, 0) }
 
 func (b *batch) isFull() bool { return b.size >= b.limit }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func TestBoundedAnswerCarriesItsSendTime(t *testing.T) {
-	forEachServerAndTransport(t, func(t *testing.T, _ *testServer, client *testClient) {
+	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
 		getTiming := func(path string) string {
 			response, err := client.Get(client.baseURL + path)
 			require.NoError(t, err)
@@ -24,7 +24,7 @@ func TestBoundedAnswerCarriesItsSendTime(t *testing.T) {
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, sendTime, start)
 			require.LessOrEqual(t, sendTime, time.Since(timingEpoch).Milliseconds())
-			time.Sleep(2 * time.Millisecond)
+			server.waitUntil(func() bool { return time.Since(timingEpoch).Milliseconds() > sendTime })
 		}
 	})
 }

@@ -94,6 +94,13 @@ func TestEdgeFollowsACutInBandwidth(t *testing.T) {
 	})
 }
 
+func TestAudienceOnSlowLinksIsNoSharedBottleneck(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 2}, func(t *testing.T, s *simulation) {
+		assert.Zero(t, s.join(1000, 20*time.Second, PriorityNew, func(player *simulatedPlayer) { player.isLossy, player.maxRung = true, 1 }))
+		assert.True(t, math.IsInf(s.Status().Link.PacingBitrate, 1))
+	})
+}
+
 func TestOneClientDoesNotChangeWhatOthersGet(t *testing.T) {
 	for name, test := range map[string]struct {
 		linkBitrate     float64

@@ -32,6 +32,9 @@ type linkEstimator struct {
 	congestedAt, suspectedAt time.Duration
 	// probeProgress is -1 at congestion, and 0 when the assumed rate reaches measuredBitrate.
 	probeProgress float64
+	// isConfirmed reports that many sockets became unimpaired after the last congestion, which slow links of the
+	// viewers' own would not allow.
+	isConfirmed bool
 	// deliveredBitrates holds the last rates of one period in which congestedShare of the sockets were congested.
 	deliveredBitrates []float64
 }
@@ -61,8 +64,11 @@ func (e *linkEstimator) isCongested(now time.Duration) bool {
 
 func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSummary) {
 	share, unimpairedShare := sockets.calculateCongestedShare(), float64(sockets.unimpairedCount+1)/float64(sockets.count+1)
+	e.isConfirmed = e.isConfirmed || sockets.unimpairedCount >= chanceSocketCount && unimpairedShare > congestedShare
+	// Near a confirmed bottleneck, the probe reacts before any viewer is slowed.
+	isProbing := e.isConfirmed && e.calculateProbedBitrate() < 2*e.measuredBitrate
 	speed := minProbeSpeed + unimpairedShare*(maxProbeSpeed-minProbeSpeed)
-	if sockets.unimpairedCount == 0 && sockets.count >= chanceSocketCount {
+	if isProbing && sockets.unimpairedCount == 0 && sockets.count >= chanceSocketCount {
 		speed = -2 * maxProbeSpeed // A deep buffer delays every socket for seconds before it drops a packet.
 	}
 	e.probeProgress = max(e.probeProgress+speed*(now-previousTime).Seconds(), -1)
@@ -75,8 +81,8 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	}
 	e.deliveredBitrates = append(e.deliveredBitrates, sockets.deliveredBitrate)
 	e.deliveredBitrates = e.deliveredBitrates[max(len(e.deliveredBitrates)-int(congestionWindow/UpdateInterval), 0):]
-	if sockets.unimpairedCount == 0 {
-		e.congestedAt, e.probeProgress = now, -1
+	if sockets.unimpairedCount == 0 && (isProbing || 2*sockets.slowedCount > sockets.congestedCount) {
+		e.congestedAt, e.probeProgress, e.isConfirmed = now, -1, isProbing
 	}
 	if e.isCongested(now) {
 		e.measuredBitrate = 0
@@ -86,9 +92,13 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	}
 }
 
+func (e *linkEstimator) calculateProbedBitrate() float64 {
+	return e.measuredBitrate * (1 + probeMargin*e.probeProgress*e.probeProgress*e.probeProgress)
+}
+
 // calculateRates takes the output that the present viewers need on the lowest rung.
 func (e *linkEstimator) calculateRates(minBitrate float64) linkRates {
-	probed := e.measuredBitrate * (1 + probeMargin*e.probeProgress*e.probeProgress*e.probeProgress)
+	probed := e.calculateProbedBitrate()
 	return linkRates{
 		ceilings: min(probed, e.configuredBitrate),
 		// An admission cannot be undone, so it lags behind the probe.

@@ -11,6 +11,8 @@ const (
 	sampledSocketCount = 64
 	// slowStartSize is the output after which a small congestion window is no longer due to the connection's age.
 	slowStartSize = 128 << 10
+	// A player that fills its own link gets more than before. One on a shared bottleneck gets less than slowedShare.
+	slowedShare = 0.7
 	// maxUnimpairedQueueDelay allows for a client that delays its acknowledgments.
 	maxUnimpairedQueueDelay = 45 * time.Millisecond
 	// congestionWindow is the time for which a sign of congestion counts. It spans one keyframe's burst.
@@ -27,6 +29,8 @@ type socketHistory struct {
 // socketSummary describes the sockets that delivered data between two readings.
 type socketSummary struct {
 	count, congestedCount int
+	// slowedCount is the number of congested sockets that delivered less than slowedShare of their usual rate.
+	slowedCount int
 	// unimpairedCount is the number of sockets without any sign of congestion in the last congestionWindow.
 	unimpairedCount int
 	// deliveredBitrate is the rate of acknowledged output in bit/s. It covers all viewers unless isSample.
@@ -37,6 +41,7 @@ type socketSummary struct {
 func (s *socketSummary) add(other socketSummary) {
 	s.count += other.count
 	s.congestedCount += other.congestedCount
+	s.slowedCount += other.slowedCount
 	s.unimpairedCount += other.unimpairedCount
 	s.deliveredBitrate += other.deliveredBitrate
 	s.isSample = s.isSample || other.isSample
@@ -62,7 +67,8 @@ func readSockets(viewers []*Viewer, isLinkSuspect bool, previousTime, now time.D
 		comparedCount++
 		state := history.state
 		deliveredSize := state.AcknowledgedSize - previous.state.AcknowledgedSize
-		summary.deliveredBitrate += 8 * float64(deliveredSize) / (now - previousTime).Seconds()
+		bitrate := 8 * float64(deliveredSize) / (now - previousTime).Seconds()
+		summary.deliveredBitrate += bitrate
 		hasBacklog := state.AcknowledgedSize < previous.state.WrittenSize
 		isCongested := state.RetransmissionCount != previous.state.RetransmissionCount || state.IsCongested && hasBacklog
 		if isCongested || state.QueueDelay > maxUnimpairedQueueDelay || hasBacklog && deliveredSize == 0 {
@@ -73,6 +79,9 @@ func readSockets(viewers []*Viewer, isLinkSuspect bool, previousTime, now time.D
 			summary.count++
 			if isCongested {
 				summary.congestedCount++
+				if bitrate < slowedShare*max(viewer.sentBitrate, viewer.ladder[0]) {
+					summary.slowedCount++
+				}
 			} else if now > history.impairedUntil {
 				summary.unimpairedCount++
 			}

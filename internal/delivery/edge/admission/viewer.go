@@ -29,6 +29,8 @@ type Viewer struct {
 	rungIndex int
 	// output is the connection's as of the last update.
 	output httpserver.Output
+	// sentBitrate is a moving average of the output over about playerTimeout.
+	sentBitrate float64
 	// bufferEnd is the time at which the media that has been sent has played.
 	bufferEnd time.Duration
 	// upstreamDebtEnd is the time at which the connection has paid for the rungs that it made the edge receive.
@@ -109,6 +111,7 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 		Size: v.output.Size - previous.Size, MediaSize: v.output.MediaSize - previous.MediaSize,
 		ResponseCount: v.output.ResponseCount - previous.ResponseCount,
 	}
+	v.sentBitrate += (8*float64(added.Size) - v.sentBitrate*(now-previousTime).Seconds()) / max(playerTimeout, now-previousTime).Seconds()
 	duration := time.Duration(8 * float64(added.MediaSize) / v.ladder[v.rungIndex] * float64(time.Second))
 	v.upstreamDebtEnd -= upstreamGain * min(duration, playerTimeout)
 	if isEdgeLate && v.isPlaying {
