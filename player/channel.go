@@ -10,7 +10,7 @@ const (
 	// A prefetch ends when the part that playback awaits is maxPrefetchLag late, and starts again after prefetchPause.
 	maxPrefetchLag = 700 * time.Millisecond
 	prefetchPause  = 10 * time.Second
-	// minPrefetchThroughput is a multiple of the lowest rung. It leaves room for both channels and their keyframes.
+	// minPrefetchThroughput is a multiple of the lowest rung. It suffices for both channels and their keyframes.
 	minPrefetchThroughput = 3
 	// swipeQuery gives a viewer who was already watching precedence over new ones at a full edge.
 	swipeQuery = "swipe=1"
@@ -19,7 +19,7 @@ const (
 // prefetch is the channel that the viewer will probably watch next.
 type prefetch struct {
 	source *Source
-	// session is nil while the link has no room for it.
+	// session is nil while the link lacks the capacity for it.
 	session    *session
 	resumeTime time.Duration
 }

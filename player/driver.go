@@ -33,7 +33,7 @@ type Driver interface {
 	Connect(connection ConnectionID, server string)
 	// Close resets a connection or abandons its handshake, which ends its requests.
 	Close(connection ConnectionID)
-	// Send issues a GET on an established connection. The result is HandleHeaders and, for status 200, the
+	// Send issues a GET on an established connection. The result is HandleResponse and, for status 200, the
 	// completion event of the request's kind; or HandleFailure. At most MaxRequestCount requests are outstanding.
 	Send(request Request)
 	// Cancel resets the stream of a request.
@@ -48,7 +48,8 @@ type Driver interface {
 // Decoder is a Driver that renders media. It keeps each received body until Decode or Cancel names its request.
 type Decoder interface {
 	// Decode is called for each init section and part that has become playable, in decoding order. A rung's init
-	// section comes once, and not at every switch. After a refetch on a lower rung, positions repeat.
+	// section comes once, and not at every switch, unless a new ladder changes the rungs' indexes. After a refetch on a
+	// lower rung, positions repeat.
 	Decode(media Media)
 }
 

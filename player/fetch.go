@@ -21,7 +21,7 @@ const (
 )
 
 const (
-	// maxMediaRequestCount leaves room for an init section and for playlists.
+	// maxMediaRequestCount reserves requests for an init section and for playlists.
 	maxMediaRequestCount = MaxRequestCount - MaxConnectionCount - maxReloadCount
 	// maxLookahead is within the time for which an edge holds a request for a future part.
 	maxLookahead = 1500 * time.Millisecond

@@ -109,7 +109,7 @@ func TestRetryBudgetBoundsConnectionsToIntermittentEdges(t *testing.T) {
 	assert.LessOrEqual(t, s.connectCount, 10)
 }
 
-func TestPlayerThatBothEdgesRefuseFindsAnEdgeWithRoom(t *testing.T) {
+func TestPlayerThatBothEdgesRefuseFindsAnEdgeWithCapacity(t *testing.T) {
 	for _, s := range []*session{newSession(t, ""), startSteadySession(t)} {
 		s.setFault(primary, faultOverloaded)
 		s.setFault(backup, faultOverloaded)

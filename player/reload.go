@@ -12,7 +12,7 @@ const maxReloadCount = 4
 // playlist's newest part is up to a part duration old, and on a slow link every later playlist waits behind media.
 const joinSegmentCount = 10
 
-// reload is an outstanding request for a media playlist or, on the router's connection, the multivariant playlist.
+// reload is an outstanding request for a playlist of either kind.
 type reload struct {
 	request     RequestID
 	connection  ConnectionID

@@ -29,7 +29,7 @@ type Deadline struct {
 	Deadline float64
 	// A rung is entered up to UpFactor times the throughput, once it has earned a credit of about SwitchCost.
 	UpFactor, SwitchCost float64
-	// MaxLag plus two round trips bounds the predicted lag of a segment on any rung but the lowest.
+	// MaxLag plus two round trips bounds the predicted lag of a segment on any rung but the lowest, as does maxLagShare.
 	MaxLag float64
 	// ProbeInterval is the mean time without congestion after which a rung just under the limit is left by a probe.
 	ProbeInterval float64
