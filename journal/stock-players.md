@@ -57,3 +57,29 @@ edition counts from its *first listing*, so 12 s fits the same 16 s of retention
 | 6 s | 2,260 | 466 |
 | 12 s | 2,881 | 533 |
 | 12 s, delta update | 2,336 | 506 |
+
+## ExoPlayer, run on a JVM
+
+The first recipe was written from ExoPlayer's source and never run. An independent run found that 11 of 12 players ended with it
+when their edge was killed. Media3 1.11.2 was therefore built outside this tree, with small stand-ins for `Looper`, `Handler` and
+`Uri`, and a renderer that reads the capture time from each synthetic frame instead of decoding it. One player per row went
+through outages of 4 and 7 s, a kill of each edge, and a 6 s absence of a host without audio. Parts were listed for 12 s. Each row adds to
+the one above, and latencies are sampled every 3 s.
+
+| Setting | Latency after the 4 s outage | Edge killed | Latency after the absence | First 1080p |
+|---|---|---|---|---|
+| Defaults | 7.2 s, and 6.9 s half a minute later | Ends with error 2001 | | After 60 s, through an outage's backlog |
+| `setMediaItem` and `prepare` on any error | 7.4 s | Resumes | 5.3 s, and 3.7 s after 48 s more | After 33 s, likewise |
+| A target of 2.2 s, at most 2.5 s, and a speed of up to 1.1 | 7.4 s, falling by 0.1 s each second | Resumes | 4.9 s, falling likewise | The same |
+| Hinted parts count as bandwidth samples | 7.2 s | Resumes | 4.9 s | After 12 s |
+| Timeouts of 2 s | 5.1 s | Resumes | 4.8 s | After 12 s |
+| A seek to the default position when it lags | 3.0 s | Resumes | 1.6 to 2.3 s | After 9 to 12 s |
+
+- ExoPlayer ignores hinted parts as samples, because a server may send them at the encoder's pace. An edge sends the header only when
+  the part is complete, and ExoPlayer starts its clock at the header, so the samples are true.
+- A bandwidth fraction of 0.5 with a quicker step-up chose 240p on 1.5 Mbit/s, where the default chose 360p. It was dropped.
+- The first seek rule was `getCurrentLiveOffset() > 3500` whenever playback starts. It passed the same faults with ten players, but it
+  reads the phone's clock, and would seek for ever behind a host who is 4 s late. The recipe compares with the window's default position instead.
+- With loopback's 64 KiB packets, a 1.5 Mbit/s limit lets a whole part through at once, and the player flapped between 360p and 1080p. That
+  was the test's fault: with 1,500-byte packets it settled. A carrier that polices with a large burst could have the same effect.
+- After an absence the player sits 1.7 s behind capture, under its minimum offset, and drifts back only slowly.
