@@ -53,6 +53,9 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Switching](player-switching.md) | Which parameters matter, and should edges steer a crowd? |
 | | [Source delay](player-source-delay.md) | How much margin does the deadline need? |
 | | [Retry budget](player-retry-budget.md) | When does a player race or leave its edge? |
+| | [Weak links](player-weak-links.md) | What did the reference mix hide, and what does bitrate cost? |
+| | [Outages](player-outages.md) | What delays the picture after an outage, and does a warm backup help? |
+| | [Port](player-port.md) | How do two players stay identical? |
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
