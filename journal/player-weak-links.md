@@ -71,6 +71,9 @@ about a rung above the fair share. Each viewer there measures 1.3 to 2 times its
 keeps the spread. A gain that is two to four times as high at the top rung added 0.02 to the mean index, and cost lone viewers 4 to 11% of their bitrate.
 Counting the lag of parts, pulling the level towards the rung in use, and probing every 6 s did no better.
 
+At 5,000 viewers per link, the mean index rose from 0.77 to 0.81 and the worst step-ups fell from 24% to 11%, but the mean switches rose from 1.8 to 2.3
+a minute. With 200 viewers, `hysteresis=0.6` saves 0.3 switches and costs 0.02 of the index. At 0.8, 11% of a crowd near the lowest rung stalls at once again.
+
 ## The clock after a join
 
 The first playlist's newest part is up to 200 ms old, and on a saturated link every later playlist queues, so a browser
