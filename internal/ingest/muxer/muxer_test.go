@@ -137,9 +137,9 @@ func TestIrregularStreamsLoseNothing(t *testing.T) {
 			excludeLoss: applyToTrack(1, applyBetween(5.4, 6, removeMessage))},
 		{name: "a rung starts late", edits: []edit{applyToTrack(1, applyBetween(0, 5, removeMessage))}, rungCount: 2, discontinuityCount: 1,
 			excludeLoss: applyToTrack(1, applyBetween(5, 6, removeMessage))},
-		{name: "uplink stalls for 9 s", edits: []edit{stallUplink(3.3, 9, 3)}, discontinuityCount: 1, maxTimeError: 10 * millisecond,
+		{name: "uplink stalls for 9 s", edits: []edit{stallUplink(3.3, 9, 3)}, discontinuityCount: 1, maxTimeError: 4 * millisecond,
 			excludeLoss: applyBetween(3.25, 6, removeMessage)},
-		{name: "uplink trickles for 9 s", maxTimeError: 10 * millisecond,
+		{name: "uplink trickles for 9 s", maxTimeError: 4 * millisecond,
 			edits: []edit{applyBetween(3, 12, func(m *message) {
 				m.arrivalTime = min(3*second+(m.captureTime-3*second)*10, 12*second+(m.captureTime-12*second)/100)
 			})}},

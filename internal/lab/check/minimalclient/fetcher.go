@@ -62,10 +62,15 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var sendTime atomic.Int64
+	var requestEndOffset atomic.Uint64
 	var conn net.Conn
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:      func(info httptrace.GotConnInfo) { conn = info.Conn },
-		WroteHeaders: func() { sendTime.Store(int64(history.Now())) },
+		GotConn: func(info httptrace.GotConnInfo) { conn = info.Conn },
+		WroteHeaders: func() {
+			sendTime.Store(int64(history.Now()))
+			_, sentSize := measureWireTime(conn)
+			requestEndOffset.Store(sentSize)
+		},
 	})
 	request := (&http.Request{Method: http.MethodGet, URL: target, Header: http.Header{}}).WithContext(ctx)
 	status, header, body, err := f.readResponse(request)
@@ -85,7 +90,10 @@ func (f *fetcher) sendRequest(ctx context.Context, target *url.URL, timeout time
 		return response
 	}
 	if response.Status = status; isPlaylist(target) {
-		response.WireTime = measureWireTime(conn)
+		// An HTTP/2 frame after the request, such as the acknowledgement of a stalled server's settings, restarts the kernel's timer.
+		if wireTime, sentSize := measureWireTime(conn); f.playlistTransport.Protocols.HTTP1() || sentSize == requestEndOffset.Load() {
+			response.WireTime = wireTime
+		}
 	}
 	switch directory, name := path.Split(target.Path); {
 	case status != http.StatusOK:

@@ -7,4 +7,4 @@ import (
 	"time"
 )
 
-func measureWireTime(net.Conn) time.Duration { return 0 }
+func measureWireTime(net.Conn) (wireTime time.Duration, sentSize uint64) { return 0, 0 }
