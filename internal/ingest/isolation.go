@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -27,7 +28,7 @@ const (
 	maxRefusedRoundCount = 60
 )
 
-var errIsolated = native.NewRefusal(native.ReasonUnavailable, "the ingest node cannot reach any origin")
+var errIsolated = native.NewRefusal(native.ReasonUnavailable, "the ingest node is cut off from the cluster")
 
 // isolationMonitor tells a node that is cut off from the origins, whose hosts must move, from an outage of all origins,
 // in which a disconnection would only end the shows of encoders that do not reconnect. See journal/ingest-isolation.md.
@@ -37,8 +38,10 @@ type isolationMonitor struct {
 	// isOriginRunning returns an error if etcd does not answer.
 	isOriginRunning func(context.Context, topology.Node) (bool, error)
 
-	// hasContact reports an answer from an origin in the current round, and isRefused that the newest probe was refused.
+	// hasContact reports an acknowledgement, or answers from two zones. isRefused reports that the newest probe was refused.
 	hasContact, isRefused, isIsolated atomic.Bool
+	// answeredZone is nil, or the zone that has answered a probe since the last contact. It may be cut off together with this node.
+	answeredZone atomic.Pointer[string]
 }
 
 // MonitorIsolation releases and refuses hosts while the node is cut off, until ctx ends. isOriginRunning asks etcd.
@@ -73,17 +76,23 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 		}
 		if silentRoundCount == 0 {
 			continue
+		} else if silentRoundCount == 1 {
+			m.answeredZone.Store(nil)
 		}
-		origins := m.listOrigins()
+		origins, answeredZone := m.listOrigins(), m.answeredZone.Load()
+		hasOneZone := !slices.ContainsFunc(origins, func(origin topology.Node) bool { return origin.Zone != origins[0].Zone })
+		if answeredZone != nil && !hasOneZone {
+			origins = slices.DeleteFunc(origins, func(origin topology.Node) bool { return origin.Zone == *answeredZone })
+		}
 		rand.Shuffle(len(origins), func(a, b int) { origins[a], origins[b] = origins[b], origins[a] })
 		origins = origins[:min(len(origins), probedOriginCount)]
 		for _, origin := range origins {
-			probes.Go(func() { m.probeOrigin(ctx, origin) })
+			probes.Go(func() { m.probeOrigin(ctx, origin, hasOneZone) })
 		}
 		if roundLimit = isolatedRoundCount; silentRoundCount < suspectRoundCount {
 			continue
 		}
-		if isRunning, err := m.isAnyOriginRunning(ctx, origins); err == nil && !isRunning {
+		if isRunning, err := m.isAnyOriginRunning(ctx, origins); err == nil && (!isRunning || answeredZone != nil) {
 			silentRoundCount = 0
 		} else if err != nil && m.isRefused.Load() {
 			roundLimit = maxRefusedRoundCount
@@ -91,12 +100,14 @@ func (m *isolationMonitor) run(ctx context.Context, onChange func(isIsolated boo
 	}
 }
 
-func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node) {
+func (m *isolationMonitor) probeOrigin(ctx context.Context, origin topology.Node, hasOneZone bool) {
 	ctx, cancel := context.WithTimeout(ctx, isolatedRoundCount*probeInterval)
 	defer cancel()
 	err := m.dialOrigin(ctx, origin)
 	if err == nil {
-		m.hasContact.Store(true)
+		if previousZone := m.answeredZone.Swap(&origin.Zone); hasOneZone || previousZone != nil && *previousZone != origin.Zone {
+			m.hasContact.Store(true)
+		}
 	}
 	m.isRefused.Store(errors.Is(err, syscall.ECONNREFUSED))
 }

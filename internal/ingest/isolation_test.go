@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -18,12 +19,16 @@ import (
 func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
 	for name, test := range map[string]struct {
 		areOriginsRunning, isDirectoryEmpty, isIsolated bool
+		reachableZoneCount                              int
 		etcdError, dialError                            error
 	}{
 		"cut off from the cluster":         {isIsolated: true, etcdError: errors.New("etcd does not answer")},
 		"cut off from the origins":         {isIsolated: true, areOriginsRunning: true},
 		"the cluster restarts":             {etcdError: errors.New("etcd does not answer"), dialError: syscall.ECONNREFUSED},
 		"cut off after all leases expired": {isIsolated: true, isDirectoryEmpty: true, etcdError: errors.New("etcd does not answer")},
+		"cut off together with one zone":   {isIsolated: true, reachableZoneCount: 1, etcdError: errors.New("etcd does not answer")},
+		"reaches one zone and etcd":        {reachableZoneCount: 1, areOriginsRunning: true},
+		"etcd and one zone are down":       {reachableZoneCount: 2, etcdError: errors.New("etcd does not answer")},
 		"all leases expired":               {isDirectoryEmpty: true},
 		"all origins are down":             {},
 	} {
@@ -35,10 +40,10 @@ func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
 						if test.isDirectoryEmpty && !isHealed.Load() {
 							return nil
 						}
-						return make([]topology.Node, 5)
+						return []topology.Node{{Zone: "0"}, {Zone: "0"}, {Zone: "1"}, {Zone: "2"}, {Zone: "2"}}
 					},
-					dialOrigin: func(ctx context.Context, _ topology.Node) error {
-						if isHealed.Load() {
+					dialOrigin: func(ctx context.Context, origin topology.Node) error {
+						if isHealed.Load() || origin.Zone < strconv.Itoa(test.reachableZoneCount) {
 							return nil
 						} else if test.dialError == nil {
 							<-ctx.Done()
