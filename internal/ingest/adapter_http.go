@@ -72,7 +72,12 @@ func (s *Server) publishRequest(ctx context.Context, stream *adapterConn, reques
 	sendContinue(stream, request)
 	source, err := fmp4.NewReader(request.Body)
 	if err == nil {
-		err = s.publishHost(ctx, &host{encoder: encoder, protocol: "mp4", source: fragmentSource{source}, interrupt: stream.interruptRead})
+		var headerTime time.Time
+		source.OnFragmentHeader = func() { headerTime = time.Now() }
+		err = s.publishHost(ctx, &host{
+			encoder: encoder, protocol: "mp4", source: fragmentSource{source}, interrupt: stream.interruptRead,
+			getSendTime: func() time.Time { return headerTime },
+		})
 	}
 	return s.describeAdapterError(encoder, err)
 }

@@ -65,7 +65,10 @@ func (s *Server) serveSRTConn(ctx context.Context, conn *srt.Conn, presented cre
 		s.RecordRefusal(encoder.channel, native.NewRefusal(native.ReasonUnauthorized, "%v", err))
 		return
 	}
-	err := s.publishHost(ctx, &host{encoder: encoder, protocol: "srt", source: srt.NewDemuxer(conn), interrupt: conn.Close, retransmissionWait: conn.Latency()})
+	err := s.publishHost(ctx, &host{
+		encoder: encoder, protocol: "srt", source: srt.NewDemuxer(conn), interrupt: conn.Close,
+		retransmissionWait: conn.Latency(), getSendTime: conn.SendTime,
+	})
 	// SRT cannot give a reason after its handshake, so the refusal is only logged.
 	_ = s.describeAdapterError(encoder, err)
 }

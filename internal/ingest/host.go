@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,7 +34,9 @@ type host struct {
 	interrupt func()
 	// requestReconnect is nil if the protocol has no such request. It may block.
 	requestReconnect func()
-	startTime        time.Time
+	// getSendTime is nil, or returns the earliest time by which the encoder is known to have had the frames of the newest read.
+	getSendTime func() time.Time
+	startTime   time.Time
 	// retransmissionWait is the longest time for which SRT waits for a lost packet.
 	retransmissionWait time.Duration
 	getSettings        func() metadata.ChannelSettings
@@ -103,10 +106,11 @@ func (h *host) readSource() ([]media.Frame, error) {
 	defer h.mutex.Unlock()
 	if conn, isRTMP := h.source.(*rtmp.Conn); isRTMP {
 		h.encodesLive = strings.HasPrefix(conn.EncoderName(), "obs-output")
-		if !h.meter.hasPicture {
-			// On an uplink that is slow from the start, only the first byte of the first keyframe meets no queue.
-			arrivalTime = conn.ReadStartTime()
-		}
+	}
+	isKeyframe := func(frame media.Frame) bool { return frame.Track != media.AudioTrack && frame.IsKeyframe }
+	if h.getSendTime != nil && !h.normalizer.HasStarted() && slices.ContainsFunc(frames, isKeyframe) {
+		// On an uplink that is slow from the start, no frame arrives without delay, not even the first.
+		arrivalTime = h.getSendTime()
 	}
 	// Adding monotonic time keeps a step of the wall clock out of the dates.
 	now := h.startTime.Add(arrivalTime.Sub(h.startTime))

@@ -23,7 +23,22 @@ func (s *pacedSource) Format() media.Format { return media.Format{Video: make([]
 func (s *pacedSource) ReadFrames() ([]media.Frame, error) {
 	<-time.After(s.intervals[s.frameCount] * time.Second)
 	s.frameCount++
-	return []media.Frame{{DecodeTime: int64(s.frameCount) * media.Timescale, Data: []byte("\x00\x00\x00\x02\x65\x88")}}, nil
+	return []media.Frame{{DecodeTime: int64(s.frameCount) * media.Timescale, IsKeyframe: true, Data: []byte("\x00\x00\x00\x02\x65\x88")}}, nil
+}
+
+func TestTransferOfTheFirstKeyframeCountsAsQueueing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startTime := time.Now()
+		h := &host{
+			source: &pacedSource{intervals: []time.Duration{2, 2, 2}}, startTime: startTime, getSendTime: func() time.Time { return startTime },
+			getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
+		}
+		for index := range time.Duration(3) {
+			frames, err := h.readSource()
+			require.NoError(t, err)
+			require.WithinDuration(t, startTime.Add(index*time.Second-media.AssumedSourceDelay), frames[0].CaptureTime, 10*time.Millisecond)
+		}
+	})
 }
 
 func TestOnlyAHostWhoStaysLateIsAskedToReconnect(t *testing.T) {

@@ -89,6 +89,9 @@ func (n *Normalizer) Add(declared *media.Format, frames []media.Frame, declaredD
 	return output, nil
 }
 
+// HasStarted reports whether the first keyframe has been added.
+func (n *Normalizer) HasStarted() bool { return n.timeline.hasStarted }
+
 // QueueDelay returns the time for which the newest picture was queued before it arrived.
 func (n *Normalizer) QueueDelay() time.Duration { return n.clock.QueueDelay() }
 

@@ -79,6 +79,11 @@ func (c *Conn) ReadPayload() (payload []byte, followsLoss bool, _ error) {
 	}
 }
 
+// SendTime returns when the payload that ReadPayload returned last would have arrived without queueing or retransmission.
+func (c *Conn) SendTime() time.Time {
+	return c.flow.sendTime.Add(-time.Duration(max(int32(c.flow.timestamp-c.receiver.takenTimestamp), 0)) * time.Microsecond)
+}
+
 func (c *Conn) handlePacket(received packet.Packet, now time.Time) error {
 	c.arrivalTime = now
 	switch header := received.Header(); {
@@ -113,7 +118,7 @@ func (c *Conn) handleData(header *packet.PacketHeader, payload []byte, now time.
 	if c.flow.isLimiting(now) {
 		timeout += 3 * targetQueueDelay // Each retransmission crosses that queue.
 	}
-	c.receiver.addPacket(header.PacketSequenceNumber, payload, now.Add(timeout))
+	c.receiver.addPacket(header.PacketSequenceNumber, header.Timestamp, payload, now.Add(timeout))
 }
 
 // decryptPayload reports whether the packet holds usable data. Message number 0 marks forward error correction.

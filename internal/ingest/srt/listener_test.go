@@ -68,6 +68,20 @@ func TestConnDecryptsAcrossKeyChanges(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+func TestSendTimeExcludesQueueingAndRetransmission(t *testing.T) {
+	conn := &Conn{listener: &Listener{minLatency: DefaultLatency}, request: packet.CIFHandshake{SRTHS: &packet.CIFHandshakeExtension{}}}
+	// The encoder sends a packet each 10 ms, and one arrives each 100 ms.
+	for arrivalIndex, sequence := range []int64{0, 1, 3, 4, 2} {
+		header := &packet.PacketHeader{PacketSequenceNumber: wrapSequence(sequence), Timestamp: uint32((sequence - 2) * 10_000)}
+		conn.handleData(header, nil, time.UnixMilli(int64(100*arrivalIndex)))
+	}
+	for sequence := range int64(5) {
+		_, _, err := conn.ReadPayload()
+		require.NoError(t, err)
+		require.WithinDuration(t, time.UnixMilli(10*sequence), conn.SendTime(), time.Millisecond)
+	}
+}
+
 func TestConnEndsAtItsByteLimit(t *testing.T) {
 	errLimit := errors.New("limit")
 	caller, conn, err := connect(t, "", func(conn *Conn) { assert.NoError(t, conn.Accept("", func(int) error { return errLimit })) })

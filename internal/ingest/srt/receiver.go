@@ -19,13 +19,16 @@ type receiver struct {
 	nextSequence int64
 	// The sender has discarded the packets before droppedSequence.
 	droppedSequence int64
+	// takenTimestamp is the sender's timestamp of the packet that takePacket returned last.
+	takenTimestamp uint32
 	// queue is in the order of sequence numbers.
 	queue []*queuedPacket
 }
 
 type queuedPacket struct {
-	sequence int64
-	payload  []byte
+	sequence  int64
+	timestamp uint32
+	payload   []byte
 	// These apply to the missing packets directly before this one: when they are skipped, and when they were last requested.
 	deadline, requestTime time.Time
 }
@@ -47,8 +50,8 @@ func (r *receiver) endSequence() int64 {
 }
 
 // addPacket queues a packet, which waits for missing ones until deadline. It ignores a duplicate, and a packet that was skipped.
-func (r *receiver) addPacket(number circular.Number, payload []byte, deadline time.Time) {
-	added := &queuedPacket{sequence: r.unwrapSequence(number), payload: payload, deadline: deadline}
+func (r *receiver) addPacket(number circular.Number, timestamp uint32, payload []byte, deadline time.Time) {
+	added := &queuedPacket{sequence: r.unwrapSequence(number), timestamp: timestamp, payload: payload, deadline: deadline}
 	index, isDuplicate := slices.BinarySearchFunc(r.queue, added, func(a, b *queuedPacket) int { return cmp.Compare(a.sequence, b.sequence) })
 	if isDuplicate || added.sequence < r.nextSequence {
 		return
@@ -74,7 +77,7 @@ func (r *receiver) takePacket(now time.Time) (payload []byte, followsLoss, isRea
 		return nil, false, false
 	}
 	followsLoss, r.nextSequence = first.sequence > r.nextSequence, first.sequence+1
-	r.queue[0], r.queue = nil, r.queue[1:]
+	r.queue[0], r.queue, r.takenTimestamp = nil, r.queue[1:], first.timestamp
 	return first.payload, followsLoss, true
 }
 

@@ -23,7 +23,7 @@ func newReceiverTest() *receiverTest {
 // receive returns the packets that become ready, each after "!" if it follows a loss.
 func (r *receiverTest) receive(now int64, indexes ...int64) (ready string) {
 	for _, index := range indexes {
-		r.addPacket(wrapSequence(firstSequence+index), fmt.Append(nil, index), time.UnixMilli(now+500))
+		r.addPacket(wrapSequence(firstSequence+index), 0, fmt.Append(nil, index), time.UnixMilli(now+500))
 	}
 	for {
 		payload, followsLoss, isReady := r.takePacket(time.UnixMilli(now))

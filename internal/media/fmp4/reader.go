@@ -22,6 +22,9 @@ const (
 // Reader reads the frames of a live stream: a moov box, and then pairs of moof and mdat boxes. Another moov box
 // changes the format.
 type Reader struct {
+	// OnFragmentHeader, unless it is nil, is called between reading a fragment's moof box and reading its media data.
+	OnFragmentHeader func()
+
 	source io.Reader
 	// offset is the number of bytes read.
 	offset int64
@@ -57,6 +60,9 @@ func (r *Reader) ReadFrames() ([]media.Frame, error) {
 	movieFragment, err := r.readMediaBox("moof")
 	if err != nil {
 		return nil, err
+	}
+	if r.OnFragmentHeader != nil {
+		r.OnFragmentHeader()
 	}
 	mediaData, err := r.readMediaBox("mdat")
 	if errors.Is(err, io.EOF) {
