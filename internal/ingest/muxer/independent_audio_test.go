@@ -12,7 +12,8 @@ import (
 )
 
 func TestStallAfterAPauseIsNotHeldIfAudioIsIndependent(t *testing.T) {
-	messages := editMessages(buildMessages(1, 6*second), applyBetween(2, 5, applyToVideo(removeMessage)))
+	messages := editMessages(buildMessages(1, 6*second), applyBetween(2, 5, applyToVideo(removeMessage)),
+		applyBetween(2, 5, func(m *message) { m.arrivalTime += 5*second - m.captureTime }))
 	slices.SortStableFunc(messages, func(a, b message) int { return int(a.arrivalTime - b.arrivalTime) })
 	for _, hasIndependentAudio := range []bool{false, true} {
 		p := pipeline{muxer: muxer.Muxer{HasIndependentAudio: hasIndependentAudio}}

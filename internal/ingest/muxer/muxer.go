@@ -56,9 +56,9 @@ type Muxer struct {
 	videoTime int64
 	// originDate is the date of time 0, according to the newest picture.
 	originDate time.Time
-	// now is the current time, in ticks since startTime.
-	startTime time.Time
-	now       int64
+	// now is the current time, and audioArrivalTime that of the newest audio or 0. Both are in ticks since startTime.
+	startTime             time.Time
+	now, audioArrivalTime int64
 }
 
 // Add takes frames as normalizer.Normalizer.Add returns them, and the format that the stream has declared up to them.
@@ -77,6 +77,7 @@ func (m *Muxer) Add(declared media.Format, frames []media.Frame, now time.Time) 
 	m.probe.declaredInterval = media.DurationToTicks(declared.KeyframeInterval)
 	m.setTime(now)
 	for index, track := range m.video {
+		track.audioWait = max(track.audioWait, m.now-m.audioArrivalTime)
 		if err := m.addVideo(track, index, frames); err != nil {
 			return err
 		}
@@ -84,6 +85,7 @@ func (m *Muxer) Add(declared media.Format, frames []media.Frame, now time.Time) 
 	for _, frame := range frames {
 		if frame.Track == media.AudioTrack {
 			m.audio.addFrame(frame)
+			m.audioArrivalTime = m.now
 		}
 	}
 	return m.Tick(now)

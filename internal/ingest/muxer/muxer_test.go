@@ -122,6 +122,7 @@ func TestIrregularStreamsLoseNothing(t *testing.T) {
 		{name: "only audio jumps", edits: []edit{applyToAudio(applyFrom(5.5, shiftTimestamp(-5*second)))}},
 		{name: "jump in fragments", edits: []edit{applyFrom(5.5, shiftTimestamp(60*second)), sendAsFragments(second / 5)}, rungCount: 2},
 		{name: "uplink stalls for 1 s", edits: []edit{stallUplink(3.3, 1, 5)}},
+		{name: "uplink stalls after a pause of the video", edits: []edit{applyToVideo(applyBetween(2.5, 6.5, removeMessage)), stallUplink(8.3, 1, 5)}},
 		{name: "empty NAL unit", edits: []edit{applyToVideo(prependUnits(nil))}},
 		{name: "trailing bytes", edits: []edit{applyToVideo(func(m *message) { m.Data = append(m.Data, 0, 0, 0, 9, 1) })}},
 		{name: "start codes", edits: []edit{applyToVideo(func(m *message) { copy(m.Data, "\x00\x00\x00\x01") })}},

@@ -56,7 +56,9 @@ type videoTrack struct {
 	// These describe the newest picture: its time, the interval before it, its arrival time, the audio received by then,
 	// and the duration of the batch that it ended.
 	latestTime, interval, arrivalTime, audioDuration, batchDuration int64
-	// sparseInterval is the newest interval that exceeded maxFrameDuration, and sparseTime is where it ended.
+	// audioWait is the longest time since the newest picture in which no audio arrived.
+	audioWait int64
+	// sparseTime is the end of the newest interval that exceeded maxFrameDuration. For sparseInterval of it, no audio arrived either.
 	sparseInterval, sparseTime int64
 
 	// receivedTime is the time of the newest picture, decodable or not. Before the first keyframe, keyframeTime is that of
@@ -144,8 +146,9 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
 	t.interval, t.latestTime, t.arrivalTime = max(frame.DecodeTime-t.latestTime, minFrameDuration), frame.DecodeTime, now
 	if interval := max(t.interval, int64(frame.Duration)); interval > maxFrameDuration && !t.isLost {
-		t.sparseInterval, t.sparseTime = min(interval, maxHoldDuration), frame.DecodeTime
+		t.sparseInterval, t.sparseTime = min(interval, t.audioWait, maxHoldDuration), frame.DecodeTime
 	}
+	t.audioWait = 0
 	presentationTime := frame.DecodeTime + int64(frame.CompositionOffset)
 	if frame.IsKeyframe {
 		t.keyframeTime = frame.DecodeTime
@@ -211,7 +214,7 @@ func (t *videoTrack) holdPicture(endTime int64) {
 }
 
 // holdPictures continues video that has paused. A pause differs from a stalled uplink, which must become a gap, in that
-// audio continues, or in that the track has recently had such an interval.
+// audio continues, or in that a recent pause was as silent.
 func (m *Muxer) holdPictures() {
 	for _, track := range m.video {
 		if !track.hasPicture {
@@ -222,7 +225,7 @@ func (m *Muxer) holdPictures() {
 			pauseDuration = track.sparseInterval
 		}
 		if !m.isStopped(track) {
-			pauseDuration = max(pauseDuration, m.audio.receivedDuration-track.audioDuration)
+			pauseDuration += m.audio.receivedDuration - track.audioDuration
 		}
 		endTime := track.compressTime(track.latestTime) + min(pauseDuration, m.now-track.arrivalTime) - holdDelay - track.batchDuration
 		if endTime-track.endTime >= skipDuration {
