@@ -89,7 +89,13 @@ ran four at a time. In the overloaded runs the largest errors were 0.40 s over R
 - **A connection that starts on a slow uplink has no frame that met no queue.** When capture started before the handshake, 5 of
   12 traces had dates over 0.5 s too recent, by up to 3.95 s. Counting from the first byte of the first keyframe brought that to
   4 traces and 2.07 s. The rest is the handshake. Counting from the connection's start would be as wrong for an encoder that
-  starts to capture only when it is connected, so this remains a limit.
+  starts to capture only when it is connected, so this remains a limit. Both encoders produce the same bytes at the same arrival
+  times for as long as the uplink is full, and capture may even precede the first packet, so no rule bounds the error.
+- **Only RTMP counted from the first byte.** With 2 Mbit/s on an uplink of 350 kbit/s, SRT was dated 1.38 s too recent and fragmented
+  MP4 2.29 s, although capture started after the handshake. The SRT packet's own timestamp and the arrival of the MP4 fragment's
+  header now start the clock, and no frame of those runs is too recent.
+- **A stall soon after a still scene was held as another one**, and its late frames were dated up to 2.2 s too recent. A silence is
+  now held only for as long as the earlier pause was silent on the audio track too.
 - **The speed limit refused backlogs.** 45 s that drained at ten times real time looked like ffmpeg without `-re`. The limit now
   runs on capture time. Its first version started that clock at the present after a takeover, so a host who was over 30 s late
   earned nothing and was refused, again and again. Only writer faults on recorded uplinks showed it.

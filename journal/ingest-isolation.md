@@ -22,6 +22,13 @@ Only the last was built. The others were rejected by the cases that they get wro
 Acknowledgements count as answers, so a busy node sends no probe. An idle one makes up to three TLS handshakes a second. The
 monitor counts rounds instead of reading a clock, so a pause of the ingest process cannot look like a partition.
 
+## A node that is cut off with its zone
+
+At first any origin's handshake counted as an answer. When a whole zone was partitioned for 25 s, its ingest node still reached
+the origins of that zone, which could not commit. It stayed healthy and kept its RTMP, SRT and WHIP hosts, which each lost 24 to 26 s.
+Probing only other zones would miss a node that is cut off together with a foreign origin, which a run had also produced. Contact
+therefore needs answers from two zones, or from one zone and etcd. The same partition then cost 5.0 to 6.5 s (one run each).
+
 ## What stays ambiguous
 
 If etcd and all origins are silent together, nothing tells a partition from a frozen cluster, and the node releases its hosts.
