@@ -18,7 +18,8 @@ const (
 	// After congestion the assumed rate starts probeMargin below the measured one. It is a cubic function of the
 	// probe's progress, so it stays near the measured rate for long, and then finds a higher one fast.
 	probeMargin = 0.1
-	// The progress per second lies between these, in proportion to the share of unimpaired sockets.
+	// The progress per second lies between these, in proportion to the share of unimpaired sockets. Beyond a
+	// progress of 1, it is relative.
 	minProbeSpeed, maxProbeSpeed = 0.05, 0.4
 	// pacingGain lets bursts probe the link before the ceilings do.
 	pacingGain = 1.1
@@ -67,7 +68,7 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	e.isConfirmed = e.isConfirmed || sockets.unimpairedCount >= chanceSocketCount && unimpairedShare > congestedShare
 	// Near a confirmed bottleneck, the probe reacts before any viewer is slowed.
 	isProbing := e.isConfirmed && e.calculateProbedBitrate() < 2*e.measuredBitrate
-	speed := minProbeSpeed + unimpairedShare*(maxProbeSpeed-minProbeSpeed)
+	speed := (minProbeSpeed + unimpairedShare*(maxProbeSpeed-minProbeSpeed)) * max(e.probeProgress, 1)
 	if isProbing && sockets.unimpairedCount == 0 && sockets.count >= chanceSocketCount {
 		speed = -2 * maxProbeSpeed // A deep buffer delays every socket for seconds before it drops a packet.
 	}
@@ -81,7 +82,7 @@ func (e *linkEstimator) update(previousTime, now time.Duration, sockets socketSu
 	}
 	e.deliveredBitrates = append(e.deliveredBitrates, sockets.deliveredBitrate)
 	e.deliveredBitrates = e.deliveredBitrates[max(len(e.deliveredBitrates)-int(congestionWindow/UpdateInterval), 0):]
-	if sockets.unimpairedCount == 0 && (isProbing || 2*sockets.slowedCount > sockets.congestedCount) {
+	if sockets.unimpairedCount == 0 && (isProbing || 4*sockets.slowedCount > sockets.congestedCount) {
 		e.congestedAt, e.probeProgress, e.isConfirmed = now, -1, isProbing
 	}
 	if e.isCongested(now) {
