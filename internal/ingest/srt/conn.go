@@ -109,8 +109,8 @@ func (c *Conn) handlePacket(received packet.Packet, now time.Time) error {
 func (c *Conn) handleData(header *packet.PacketHeader, payload []byte, now time.Time) {
 	c.feedback.observePacket(header, len(payload), now)
 	if missingCount := c.receiver.unwrapSequence(header.PacketSequenceNumber) - c.receiver.endSequence(); missingCount >= 0 {
-		if c.flow.observePacket(header.Timestamp, now) > 2*c.Latency() && missingCount > minCredit {
-			// Retransmitting so much would keep the host late.
+		if c.flow.observePacket(header.Timestamp, now) > 2*c.Latency() && missingCount > minCredit || c.flow.isDraining() {
+			// Retransmissions ignore the credit, so these would keep the uplink's queue full and the host late.
 			c.receiver.dropPackets(header.PacketSequenceNumber.Dec())
 		}
 	}

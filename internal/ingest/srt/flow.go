@@ -10,11 +10,13 @@ const (
 	minCredit = 16
 	// targetQueueDelay is the queue that the sender may build on its uplink.
 	targetQueueDelay = 200 * time.Millisecond
-	// maxBacklog is how late a sender may be before it is made to lose its backlog.
+	// maxBacklog is how late a sender may be before it is made to lose its backlog. Twice that much of the stream
+	// arrives between two such skips, because each also costs the wait for a keyframe.
 	maxBacklog = 4 * time.Second
-	// The limit starts when losses have recurred for lossRunDuration, and lasts for limitDuration after the last one.
+	// The limit starts when a late sender has a loss, or losses have recurred for lossRunDuration. It lasts for
+	// limitDuration after the last one, unless the sender catches up.
 	lossRunDuration = 500 * time.Millisecond
-	limitDuration   = 5 * maxBacklog
+	limitDuration   = time.Minute
 )
 
 // flowControl limits a sender that keeps losing packets to what its uplink carries. SRT has no congestion control for live
@@ -25,20 +27,26 @@ type flowControl struct {
 	// timestamp is the sender's own for the newest packet, and sendTime is the same on this node's clock.
 	timestamp uint32
 	sendTime  time.Time
-	// flushTime is when the sender was last allowed to send its whole backlog.
-	flushTime time.Time
+	// The credit is limited from limitStartTime to limitEndTime.
+	limitStartTime, limitEndTime time.Time
 	// The newest run of losses lasted from firstLossTime to lastLossTime.
-	firstLossTime, lastLossTime, limitEndTime time.Time
+	firstLossTime, lastLossTime time.Time
 }
 
 func (f *flowControl) isLimiting(now time.Time) bool { return now.Before(f.limitEndTime) }
+
+// isDraining reports whether the newest packet was sent before the current limit took effect.
+func (f *flowControl) isDraining() bool { return f.sendTime.Before(f.limitStartTime) }
 
 // observeLoss takes a loss that was not repaired.
 func (f *flowControl) observeLoss(now time.Time) {
 	if now.Sub(f.lastLossTime) > lossRunDuration {
 		f.firstLossTime = now
 	}
-	if f.lastLossTime = now; now.Sub(f.firstLossTime) > lossRunDuration || f.isLimiting(now) {
+	if f.lastLossTime = now; max(now.Sub(f.firstLossTime), now.Sub(f.sendTime)) > lossRunDuration || f.isLimiting(now) {
+		if !f.isLimiting(now) {
+			f.limitStartTime = now
+		}
 		f.limitEndTime = now.Add(limitDuration)
 	}
 }
@@ -50,8 +58,12 @@ func (f *flowControl) observePacket(timestamp uint32, now time.Time) (interval t
 	if f.sendTime = f.sendTime.Add(interval + interval/500); f.sendTime.After(now) || len(f.arrivalTimes) == 0 {
 		f.sendTime = now
 	}
-	if now.Sub(f.sendTime) > maxBacklog && f.sendTime.After(f.flushTime) {
-		f.flushTime = now
+	if now.Sub(f.sendTime) < targetQueueDelay && now.Sub(f.lastLossTime) > maxBacklog {
+		f.limitEndTime = now
+	}
+	if now.Sub(f.sendTime) > maxBacklog && f.sendTime.Sub(f.limitStartTime) > 2*maxBacklog && f.isLimiting(now) {
+		// A receiver cannot tell the sender to skip packets, but the uplink drops most of a backlog that is sent at once.
+		f.limitStartTime = now.Add(targetQueueDelay)
 	}
 	f.timestamp, f.arrivalTimes = timestamp, append(f.arrivalTimes[max(len(f.arrivalTimes)-windowSize, 0):], now)
 	return interval
@@ -59,8 +71,7 @@ func (f *flowControl) observePacket(timestamp uint32, now time.Time) (interval t
 
 // calculateCredit returns the number of packets that may follow the newest one that has arrived.
 func (f *flowControl) calculateCredit(minRoundTrip time.Duration, now time.Time) int {
-	// A receiver cannot tell the sender to skip packets, but the uplink drops most of a backlog that is sent at once.
-	if !f.isLimiting(now) || now.Sub(f.flushTime) < targetQueueDelay {
+	if !f.isLimiting(now) || now.Before(f.limitStartTime) {
 		return windowSize
 	}
 	newestTime := f.arrivalTimes[len(f.arrivalTimes)-1]

@@ -44,6 +44,6 @@ func TestFlowControlDelaysNothingOnAFastUplink(t *testing.T) {
 // An unlimited sender completes only the 8 seconds before the queue is full.
 func TestFlowControlKeepsMostSecondsCompleteOnASlowUplink(t *testing.T) {
 	maxAge, completeCount := simulateUplink(13 * time.Millisecond)
-	require.Less(t, maxAge, 5*time.Second)
+	require.Less(t, maxAge, 6*time.Second)
 	require.Greater(t, completeCount, 35)
 }

@@ -98,10 +98,12 @@ func (c *Conn) Accept(passphrase string, chargeBytes func(size int) error) error
 	response := c.request
 	response.SRTSocketId, response.SynCookie, response.HasSID, response.HasFilter = c.id.socketID, 0, false, false
 	response.MaxFlowWindowSize, response.MaxTransmissionUnitSize = windowSize, min(response.MaxTransmissionUnitSize, maxDatagramSize)
+	// With this flag, libsrt 1.5 retransmits nothing while it has a backlog. gosrt, which reports 1.4.1, requires the flag.
+	mayDrop := c.request.SRTHS.SRTVersion <= protocolVersion
 	response.SRTHS = &packet.CIFHandshakeExtension{
 		SRTVersion: protocolVersion,
-		SRTFlags:   packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true},
-		// The sender drops single packets of this age, which would damage every frame of a standing backlog.
+		SRTFlags:   packet.CIFHandshakeExtensionFlags{TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: mayDrop, PERIODICNAK: true, REXMITFLG: true},
+		// A sender that may drop does so at this age, which would damage every frame of a standing backlog.
 		RecvTSBPDDelay: uint16(max(c.Latency(), 2*maxBacklog).Milliseconds()),
 		SendTSBPDDelay: c.request.SRTHS.RecvTSBPDDelay,
 	}
