@@ -56,7 +56,21 @@ kernel's share stays, because it depends on the hosts' memory policy.
 
 ## At full size
 
-`docs/measurements.md` has the three runs of `3038e36` on 250 machines. None collapsed, and none was valid.
+`3038e36` ran three times on 250 machines. No run collapsed, and none was valid.
+
+| `scenarios/peak/` | `1m-tls` | `2m` | `3m-360p` |
+|---|--:|--:|--:|
+| Event loops per edge; the load generator's `--workers` | 2; 3 | 2; 3 | 3; 4 |
+| Viewers whose load generator ran late (a valid run has at most 5%) | 21% | 78% | 90% |
+| Deal reach at peak (ceiling 95.9%); worst second | 94.1%; 91.3% | 94.4%; 93.3% | 92.5%; 84.7% |
+| kbit/s at peak | 3,167 | 2,130 | 421 |
+| Delivery delay p99 at peak; in the 5 s after the loss | 164; 872 ms | 213; 998 ms | 288; 1,392 ms |
+| Takeovers from the loss on, for about 667 lost writers | 652 | 680 | 697 |
+| Late answers (P3); of them, on machines that kept 95% of their CPU | 0 | 515; 151 | 5,891; 4,836 |
+| Machines that kept less of their CPU than that | 91 | 43 | 40 |
+| Sampled parts with two copies (P1) | all 3,033 | 3,006 of 3,016 | all 3,106 |
+| Cores at peak: edges, load generators | 388, 514 | 501, 629 | 523, 710 |
+| Cores at peak: origins, relays, routers | 88, 10, 22 | 86, 9, 16 | 79, 13, 21 |
 
 | | First release (other traces) | Now |
 |---|---|---|

@@ -101,3 +101,26 @@ starved its four cores and was invalid as a test of the promises.
 | A cache that was up to 2.5 s behind denied a new broadcast with a 404. | An absence waits for a confirmation that starts after the request. One read serves all names, so its cost does not follow viewers. | 77 reads a second instead of 30 in a cluster of 12 nodes, under 200 viewers of unknown channels; up to 100 ms more for a 404 |
 | The duplicate of a creation, delayed by a paused member, could apply after the deletion. | A deletion writes a tombstone, and a creation compares its revision. | One read per creation, and one small key per deleted name |
 | A draining store was replaced at the cluster's rate: one channel per 6 s and writer, with 120 origins. | The rate does not apply to it. | None: 120 origins with 8 channels each release the store within 2 s. |
+
+## What grows with the cluster
+
+Delivery p99 in the 5 s after a zone loss was 872 ms on 250 machines and under 300 ms on 18, at the same density. We first
+suspected the fan-out tree's cold connections. Simulated, they add about 60 ms to a small channel at any size; only channels
+with over 100 edges were slow ([fan-out tree](fanout-tree.md#the-edges-of-a-failed-relay)). The other thing that grows is the
+load on five control machines. Each machine below has 6 nodes and 8 channels, and the times run from the loss.
+
+| Machines; cores per control machine | etcd's leader | Takeovers end after: median, last | Delivery p99 | Busiest control machine, cores: before, after |
+|---|---|---|---|---|
+| 18 with full load; 2 (four runs) | Survives | 281 to 312 ms, 458 to 563 ms | 430 to 637 ms | |
+| 18 with full load; 2 (five runs) | Lost | 254 to 370 ms, 425 to 695 ms | 617 to 1,290 ms | |
+| 90 with 600 viewers each; 8 | Survives | 297 ms, 553 ms | 330 ms | 2.4, 3.9 |
+| The same machines; 2 | Lost | 2,784 ms, over 3.4 s | 3,153 ms | 1.4, 2.0 |
+
+Size itself costs nothing while etcd has CPU time. The last two rows also differ in the leader, but its loss costs little on 18
+machines, and here the election began after 0.2 s. Then two of the three surviving machines stayed saturated for seconds, and the new
+leader missed heartbeats. In proportion, 250 machines need about 11 cores per member in that second, which is more than those runs
+had. **That is inferred, and not fixed.** In a profile of another run, about half of a control machine's busy time was its network tunnel,
+so the thing to reduce is the number of small messages: each node's reports to all five control nodes, its lease renewals and its reads.
+
+A first attempt, on 100 machines with 2 cores, showed nothing about takeovers: one core cannot carry six nodes and the tunnel, and the
+cluster had collapsed before the loss.
