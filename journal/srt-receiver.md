@@ -28,7 +28,7 @@ Median seconds from capture to listing, transcoded, in three alternating runs:
 
 Turning the tracer off is one line, but a sender whose clock is 200 ppm fast would then gain 0.7 s of delay an hour (computed), and the dates
 would not show it. gosrt has no option to deliver early. The node therefore keeps gosrt's packet formats, cookies and
-encryption, and has its own listener and receiver of under 700 lines. They omit forward error correction, which gosrt negotiated.
+encryption, and has its own listener and receiver of about 700 lines. They omit forward error correction, which gosrt negotiated.
 
 Owning the socket also made the guards simple. A conclusion costs one hash and a cache lookup before it is charged to its
 channel's rate, or to one rate for all unknown keys. A limit per address was rejected, because phones share addresses.
@@ -50,7 +50,7 @@ the sender keeps it. No message makes a sender skip, so at 4 s of backlog the wi
 
 Frames listed, and the longest time without a new picture; passed through, one run each, side by side:
 
-| Uplink | No window (commit acba89b) | Always a window (commit d8f1281) | **A window after recurring loss** |
+| Uplink | No window (commit acba89b) | Always a window (commit d8f1281) | A window after recurring loss (commit 6e097ef) |
 |---|---|---|---|
 | Steady 80% | 16%, 33.0 s | 72%, 3.5 s | 75%, 2.8 s |
 | Steady 92% | 35%, 23.9 s | 89%, 1.5 s | 82%, 2.5 s |
@@ -62,6 +62,24 @@ Frames listed, and the longest time without a new picture; passed through, one r
 The permanent window was the first guess. It mistook a 2 s step in delay for a queue and listed no part for 8.3 s, against
 1.5 s now, and it slowed healthy hosts whenever the node lacked CPU to acknowledge. The window gives a late picture in place of
 none; it gains no frame that is on time. Only libsrt was tried as the limited sender.
+
+### With random loss too
+
+A second check found almost no picture on a slow uplink that also lost 2% of its packets. The first guess, too short a wait
+for retransmissions, was wrong: three more round trips listed 2 to 10%. A trace showed that none were sent. libsrt 1.5 prefers
+new packets whenever it may drop old ones, and a limited sender always has new packets. The handshake now clears that flag.
+
+Retransmissions ignore the window, so they then refilled the queue after each skip. The final receiver requests nothing that was
+sent before the limit, skips at most once in 8 s of the stream, and limits a late sender at its first loss.
+
+| Uplink, one run each | Commit 6e097ef | With the flag cleared | With skips 4 s apart | **Final** |
+|---|---|---|---|---|
+| Steady 80% | 76%, 4.2 s | 64%, 3.9 s | 71%, 3.7 s | 77%, 3.7 s |
+| Steady 80%, 2% loss | 6%, 18.4 s | 55%, 3.1 s | 46%, 8.2 s | 55%, 3.4 s |
+| Steady 66%, 2% loss | 5%, 8.8 s | 7%, 20.3 s | 36%, 4.3 s | 50%, 3.2 s |
+| A 4 s stall, then 105% with 5% loss | 4%, 12.5 s | 78%, 5.5 s | 85%, 5.5 s | 88%, 5.5 s |
+
+On the 18 traces the final receiver lists 92.2% of the frames, and 84.9% within 1.5 s; the longest time without a picture is 10.6 s.
 
 ## MPEG-TS
 
