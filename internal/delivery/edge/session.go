@@ -77,8 +77,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	now := request.LatestArrival
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}
-	isMedia := !pending.isPlaylist() && request.Method == http.MethodGet
-	if !s.viewer.Admit(selectPriority(isMedia, &parsedQuery), isMedia, now.Sub(s.shard.edge.startTime)) {
+	if !s.admit(request, pending.isPlaylist(), &parsedQuery) {
 		if request.IsTLS {
 			return refusedTLSResponse
 		}
@@ -122,15 +121,19 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	return nil
 }
 
-// selectPriority returns the priority of a connection that starts with the given request.
-func selectPriority(isMedia bool, parsedQuery *query) admission.Priority {
-	switch {
-	case parsedQuery.isSwipe:
-		return admission.PriorityPlaying
-	case isMedia || parsedQuery.target.Sequence > 0: // Only a playlist on another connection can have named these.
-		return admission.PriorityFailover
+func (s *session) admit(request *httpserver.Request, isPlaylist bool, parsedQuery *query) bool {
+	kind, priority := admission.RequestMedia, admission.PriorityNew
+	if request.Method == http.MethodHead {
+		kind = admission.RequestHead
+	} else if isPlaylist {
+		kind = admission.RequestPlaylist
 	}
-	return admission.PriorityNew
+	if parsedQuery.isSwipe {
+		priority = admission.PriorityPlaying
+	} else if !isPlaylist || parsedQuery.target.Sequence > 0 { // Only a playlist on another connection can have named these.
+		priority = admission.PriorityFailover
+	}
+	return s.viewer.Admit(priority, kind, request.LatestArrival.Sub(s.shard.edge.startTime))
 }
 
 // recordMediaRequest notes the rung that the connection plays, and keeps the edge subscribed to it.
