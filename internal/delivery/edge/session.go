@@ -77,7 +77,8 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	now := request.LatestArrival
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}
-	if !s.admit(request, pending.isPlaylist(), &parsedQuery) {
+	isMedia := !pending.isPlaylist() && request.Method == http.MethodGet
+	if !s.viewer.Admit(selectPriority(isMedia, &parsedQuery), isMedia, now.Sub(s.shard.edge.startTime)) {
 		if request.IsTLS {
 			return refusedTLSResponse
 		}
@@ -121,19 +122,15 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	return nil
 }
 
-func (s *session) admit(request *httpserver.Request, isPlaylist bool, parsedQuery *query) bool {
-	kind, priority := admission.RequestMedia, admission.PriorityNew
-	if request.Method == http.MethodHead {
-		kind = admission.RequestHead
-	} else if isPlaylist {
-		kind = admission.RequestPlaylist
+// selectPriority returns the priority of a connection that starts with the given request.
+func selectPriority(isMedia bool, parsedQuery *query) admission.Priority {
+	switch {
+	case parsedQuery.isSwipe:
+		return admission.PriorityPlaying
+	case isMedia || parsedQuery.target.Sequence > 0: // Only a playlist on another connection can have named these.
+		return admission.PriorityFailover
 	}
-	if parsedQuery.isSwipe {
-		priority = admission.PriorityPlaying
-	} else if !isPlaylist || parsedQuery.target.Sequence > 0 { // Only a playlist on another connection can have named these.
-		priority = admission.PriorityFailover
-	}
-	return s.viewer.Admit(priority, kind, request.LatestArrival.Sub(s.shard.edge.startTime))
+	return admission.PriorityNew
 }
 
 // recordMediaRequest notes the rung that the connection plays, and keeps the edge subscribed to it.

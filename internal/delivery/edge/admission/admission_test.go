@@ -63,21 +63,6 @@ func TestViewersOfALostZoneAreRefusedLast(t *testing.T) {
 	})
 }
 
-func TestCrowdIsRefusedBeforeItsPlaylists(t *testing.T) {
-	forEachSeed(t, Config{WorkerCount: 1}, func(t *testing.T, s *simulation) {
-		for range 2 {
-			s.run(initialBuffer)
-			acceptedCount := 0
-			for range 10_000 {
-				if viewer := s.Worker(0).NewViewer(nil, 0); viewer.Admit(PriorityNew, RequestPlaylist, s.now) {
-					acceptedCount++
-				}
-			}
-			assert.Equal(t, s.Status().Limits[PriorityNew], acceptedCount)
-		}
-	})
-}
-
 func TestEgressLimitIsUsedByViewersWithFastLinks(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 16, LinkBitrate: 200e6}, func(t *testing.T, s *simulation) {
 		s.join(60, time.Second, PriorityNew)

@@ -59,9 +59,7 @@ type Controller struct {
 	config      Config
 	workers     []*Worker
 	viewerCount atomic.Int64
-	// joinCount is the number of connections that have had a playlist lately, and no media yet.
-	joinCount atomic.Int64
-	status    atomic.Pointer[Status]
+	status      atomic.Pointer[Status]
 
 	// mutex guards the remaining members.
 	mutex     sync.Mutex
@@ -81,9 +79,6 @@ type Status struct {
 	CongestedShare float64
 	Link           httpserver.Link
 
-	// processorLimit bounds the viewers and joins for PriorityNew. Joins do not count against the link, of which a
-	// playlist takes next to nothing.
-	processorLimit  int
 	linkFairBitrate float64
 	// isLinkSuspect makes the workers read the state of every socket.
 	isLinkSuspect bool
@@ -152,7 +147,6 @@ func (c *Controller) updateStatus(now time.Duration) {
 		}
 		status.Limits[priority] = int(min(limit, float64(c.config.ConnectionLimit)))
 	}
-	status.processorLimit = max(int(processorThresholds.limits[PriorityNew]*processor.minRateCapacity), 2*c.config.FixedLimit)
 	status.FullRateCapacity = status.Limits[PriorityNew]
 	if c.config.FixedLimit == 0 || !math.IsInf(status.FairBitrate, 1) {
 		status.FullRateCapacity = int(min(float64(status.FullRateCapacity), processor.fullRateCapacity, link.fullRateCapacity))

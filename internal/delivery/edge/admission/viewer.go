@@ -33,8 +33,6 @@ type Viewer struct {
 	sentBitrate float64
 	// bufferEnd is the time at which the media that has been sent has played.
 	bufferEnd time.Duration
-	// joinDeadline is 0 unless the connection is included in Controller.joinCount.
-	joinDeadline time.Duration
 	// upstreamDebtEnd is the time at which the connection has paid for the rungs that it made the edge receive.
 	upstreamDebtEnd time.Duration
 	// limitedAt is when the player joined, stepped up or was at its ceiling, and compliantAt when it was not above it.
@@ -54,56 +52,27 @@ func (w *Worker) NewViewer(connection httpserver.Connection, rank float64) Viewe
 	return Viewer{worker: w, connection: connection, Rank: rank, ladder: typicalLadder}
 }
 
-// RequestKind says what a playback request asks for.
-type RequestKind uint8
-
-// The kinds of requests. RequestHead is one without a response body.
-const (
-	RequestHead RequestKind = iota
-	RequestPlaylist
-	RequestMedia
-)
-
 // Admit decides on a playback request. It can refuse a connection's first one, and one for media from a connection
-// that has not played lately. Only the first request's priority counts. Workers that decide at the same moment can
-// each exceed the limit by one.
-func (v *Viewer) Admit(priority Priority, kind RequestKind, now time.Duration) bool {
-	if v.isTracked || v.isAccepted && kind != RequestMedia {
+// that has not played lately. Only the first request's priority counts. Workers that decide at the same
+// moment can each exceed the limit by one.
+func (v *Viewer) Admit(priority Priority, isMedia bool, now time.Duration) bool {
+	if v.isTracked || v.isAccepted && !isMedia {
 		return true
 	}
 	if !v.hasPriority {
 		v.priority, v.hasPriority = priority, true
 	}
-	worker, controller := v.worker, v.worker.controller
-	status, viewerCount := controller.Status(), controller.ViewerCount()
-	// A crowd must be refused before its playlists, with which it would return as viewers who fail over.
-	isCrowded := !v.isAccepted && v.priority == PriorityNew && viewerCount+int(controller.joinCount.Load()) >= status.processorLimit
-	v.endJoin()
-	switch v.isAccepted = viewerCount < status.Limits[v.priority] && !isCrowded; {
-	case v.isAccepted && kind == RequestPlaylist:
-		v.joinDeadline, worker.joins = now+initialBuffer, append(worker.joins, v)
-		controller.joinCount.Add(1)
-	case v.isAccepted && kind == RequestMedia:
-		v.startTracking(now)
+	controller := v.worker.controller
+	if v.isAccepted = controller.ViewerCount() < controller.Status().Limits[v.priority]; v.isAccepted && isMedia {
+		v.isTracked, v.priority, v.limitedAt, v.compliantAt = true, PriorityPlaying, now, now
+		v.worker.viewers = append(v.worker.viewers, v)
+		if !v.hasStarted {
+			v.hasStarted, v.bufferEnd = true, now+initialBuffer
+			v.socket.readAt = v.worker.updatedAt // A new socket's counters start at zero.
+			v.setPlaying(true)
+		}
 	}
 	return v.isAccepted
-}
-
-func (v *Viewer) endJoin() {
-	if v.joinDeadline > 0 {
-		v.joinDeadline = 0
-		v.worker.controller.joinCount.Add(-1)
-	}
-}
-
-func (v *Viewer) startTracking(now time.Duration) {
-	v.isTracked, v.priority, v.limitedAt, v.compliantAt = true, PriorityPlaying, now, now
-	v.worker.viewers = append(v.worker.viewers, v)
-	if !v.hasStarted {
-		v.hasStarted, v.bufferEnd = true, now+initialBuffer
-		v.socket.readAt = v.worker.updatedAt // A new socket's counters start at zero.
-		v.setPlaying(true)
-	}
 }
 
 // SetRung records the rung of a request for a part or a segment.
@@ -119,7 +88,6 @@ func (v *Viewer) IsPlaying() bool { return v.isPlaying }
 
 // Close must be called when the connection has closed.
 func (v *Viewer) Close() {
-	v.endJoin()
 	v.setPlaying(false)
 	v.connection = nil
 }

@@ -45,8 +45,6 @@ type Worker struct {
 	controller *Controller
 	// viewers also holds those that have closed since the last update.
 	viewers []*Viewer
-	// joins also holds those that have ended since then.
-	joins []*Viewer
 	// load is the only member that other goroutines read.
 	load atomic.Pointer[workerLoad]
 
@@ -105,12 +103,6 @@ func (w *Worker) Update(now time.Duration, usage Usage) {
 		}
 		viewer.isTracked = now-viewer.bufferEnd < playerTimeout
 		return !viewer.isTracked
-	})
-	w.joins = slices.DeleteFunc(w.joins, func(viewer *Viewer) bool {
-		if now >= viewer.joinDeadline {
-			viewer.endJoin()
-		}
-		return viewer.joinDeadline == 0
 	})
 	load.sockets = readSockets(w.viewers, status.isLinkSuspect, w.updatedAt, now)
 
