@@ -67,7 +67,9 @@ var logMutations = []struct {
 	{"let a session outlive its broadcast", "partlog/acquire.go",
 		"return r.ContinuesBroadcast &&", "return false &&", "lasting changes"},
 	{"lose the end with the stores", "partlog/transition.go",
-		"decodeHeader(s.EndHeader)", "decodeHeader(nil)", "lasting changes"},
+		"decodeHeader(s.EndHeader)", "decodeHeader(nil)", "lasting changes|no loss"},
+	{"release the previous broadcast's window", "partlog/channel.go",
+		"&& c.state.Predecessor != nil:", "&& false:", "no loss: a broadcast without a record"},
 	{"skip the sync", "partlog/store/store.go",
 		"err = file.Sync()", "err = nil", "does not serve"},
 }

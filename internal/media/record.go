@@ -14,6 +14,9 @@ const PartTarget = 200 * time.Millisecond
 // stay, from its first listing, for its own duration plus that of the longest playlist.
 const Retention = 16 * time.Second
 
+// MaxListingDelay covers the time from the observation that a record can be listed until a viewer has the playlist.
+const MaxListingDelay = time.Second
+
 // TimelineID identifies one unbroken numbering of a channel's log. It is random, and unique for all time.
 type TimelineID uint64
 

@@ -91,13 +91,13 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 		streamKeyID:         writer.StreamKeyID,
 		committed:           resumed.Progress(),
 		cueLimiter:          rate.NewLimiter(cueRatePerSecond, cueBurst),
-		retention:           media.Retention,
+		retention:           media.Retention + media.MaxListingDelay,
 		releaseTime:         now.Add(config.IdleTimeout),
 	}
 	b.health.lastFrameTime = now
 	b.emptyTimeline = emptyTimeline{packagerConfig: config, emptyDeadline: now.Add(packager.LossTimeout)}
 	if resumed.IsEnded() {
-		b.isEndCommitted, b.releaseTime = true, now.Add(media.Retention)
+		b.isEndCommitted, b.releaseTime = true, now.Add(b.retention)
 	} else if writer.Last != nil && writer.Last.Kind == media.KindPart {
 		// The predecessor's encoder is on its way here, and keeps its priority over a second one.
 		b.session.activityTime = now

@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
@@ -8,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -142,6 +144,46 @@ func TestBroadcastWithoutARecordIsReleasedWithItsEncoder(t *testing.T) {
 	require.NoError(t, host.WaitUntilAccepted(t.Context()))
 	host.Abort()
 	waitUntil(t, func() bool { return !channel.readState().HasWriter() })
+}
+
+// runBarrier returns the result of a read barrier at the writer, or at any origin if there is none.
+func (c *channel) runBarrier() partlog.Confirmation {
+	result := make(chan partlog.Confirmation, 1)
+	writer := c.cluster.findNode(cmp.Or(c.readState().WriterName(), c.cluster.nodes[0].Name))
+	writer.logs.Confirm([]string{c.name}, func(_ string, confirmation partlog.Confirmation) { result <- confirmation })
+	return <-result
+}
+
+func TestBroadcastWithoutARecordKeepsThePreviousWindow(t *testing.T) {
+	t.Parallel()
+	channel, ended := startEndedChannel(t)
+	expected := partlog.Confirmation{Status: partlog.BarrierConfirmed, Position: channel.waitForKind(media.KindEnd).Position}
+	for _, stopHost := range []func(*host){(*host).Abort, func(h *host) { require.NoError(t, h.End(t.Context())) }} {
+		host := channel.startHost(0)
+		require.NoError(t, host.WaitUntilAccepted(t.Context()))
+		require.NotEqual(t, ended.Timeline, channel.readState().Timeline)
+		waitUntil(t, func() bool { return channel.runBarrier() == expected })
+
+		stopHost(host)
+		waitUntil(t, func() bool { return !channel.readState().IsOpen() })
+		state := channel.readState()
+		require.Equal(t, []any{ended.BroadcastID(), ended.Ladder, true}, []any{state.BroadcastID(), state.Ladder, state.IsEnded})
+		waitUntil(t, func() bool { return channel.runBarrier() == expected })
+	}
+}
+
+// An edge lists the last segment only after its next barrier, and the window counts from that listing.
+func TestEndedWindowOutlastsALateListing(t *testing.T) {
+	t.Parallel()
+	const listingDelay = 500 * time.Millisecond
+	channel := startCluster(t).createChannel(t)
+	host := channel.startHost(0)
+	host.writeFrames(12)
+	channel.waitForKind(media.KindPart)
+	endTime := time.Now()
+	require.NoError(t, host.End(t.Context()))
+	require.Eventually(t, func() bool { return !channel.readState().HasWriter() }, media.Retention+waitTimeout, 10*pollInterval)
+	require.Greater(t, time.Since(endTime), media.Retention+listingDelay)
 }
 
 func TestNewTimelineRefusesTheIDOfACueThatHasLeftThePlaylists(t *testing.T) {

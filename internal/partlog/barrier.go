@@ -1,8 +1,11 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	"vaselka/internal/media"
 )
 
 // maxBarrierCount bounds the barriers that wait at one writer. Further ones are unavailable at once.
@@ -51,13 +54,16 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 
 func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
-	if w.lastCommitted == nil || len(w.barriers) == maxBarrierCount {
+	if w.findNewestServed() == nil || len(w.barriers) == maxBarrierCount {
 		reply(Confirmation{Status: BarrierUnavailable})
 		return
 	}
 	w.barriers = append(w.barriers, barrier{round: w.round + 1, deadline: w.node.readClock() + barrierTimeout, reply: reply})
 	w.answerBarriers()
 }
+
+// findNewestServed returns the header of the channel's last committed record, or nil if the writer knows of none.
+func (w *Writer) findNewestServed() *media.Header { return cmp.Or(w.lastCommitted, w.predecessorEnd) }
 
 func (w *Writer) startRound() {
 	w.round++
@@ -82,7 +88,7 @@ func (w *Writer) answerBarriers() {
 	}
 	count := 0
 	for ; count < len(w.barriers) && w.barriers[count].round <= confirmedRound; count++ {
-		w.barriers[count].reply(Confirmation{Status: BarrierConfirmed, Position: w.lastCommitted.Position})
+		w.barriers[count].reply(Confirmation{Status: BarrierConfirmed, Position: w.findNewestServed().Position})
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
 	if len(w.barriers) > 0 && confirmedRound == w.round {

@@ -104,19 +104,19 @@ func (c *channel) observeState(state State, revision int64) {
 	c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
 	c.node.addLoad(state.Members, 1, c.isNamedAsWriter())
 	if state.Generation != previous.Generation {
-		c.enterGeneration()
+		c.enterGeneration(previous)
 	}
 	c.advance()
 }
 
 // enterGeneration discards what belonged to earlier generations, and starts, continues or stops the writer.
-func (c *channel) enterGeneration() {
+func (c *channel) enterGeneration(previous State) {
 	n := c.node
 	if c.takeover != nil && c.isNamedAsWriter() {
 		n.observer.OnGenerationOpened(c.name, c.state, c.takeover.cause, c.takeover.finishTiming())
 	}
 	c.takeover, c.finalReport, c.writerSeenAt = nil, nil, n.readClock()
-	c.isReleasing = c.isReleasing && c.isNamedAsWriter()
+	c.isReleasing = c.isReleasing && c.isNamedAsWriter() && c.state.Timeline == previous.Timeline
 	if c.replica != nil && c.replica.key.Generation < c.state.Generation {
 		c.replica = nil
 	}
@@ -143,6 +143,8 @@ func (c *channel) isNamedAsWriter() bool {
 func (c *channel) advance() {
 	c.answerAcquisitions()
 	switch {
+	case c.isReleasing && c.finalReport.last == nil && c.state.Predecessor != nil:
+		c.propose(c.state.revertTimeline())
 	case c.isReleasing:
 		c.propose(c.state.release(c.finalReport.last))
 	case c.takeover != nil:

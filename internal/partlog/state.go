@@ -51,6 +51,9 @@ type State struct {
 	IsTimedOut bool `json:"timed_out,omitempty"`
 	// EndHeader is the encoded header of the end, so that the end outlasts the loss of the stores.
 	EndHeader []byte `json:"end_header,omitempty"`
+	// Predecessor is the ended timeline that this one directly follows, without its generations. It is served until
+	// this one has a record, and is reinstated if this one is released without any.
+	Predecessor *State `json:"predecessor,omitempty"`
 	Summary
 }
 

@@ -38,6 +38,9 @@ func (s State) closeAt(last *media.Header, copyHolders []string) State {
 
 // recordCommit returns the state with the summary and the end mark of the last committed record, which may be nil.
 func (s State) recordCommit(committed *media.Header) State {
+	if committed != nil {
+		s.Predecessor = nil
+	}
 	if s.Summary = s.advanceTo(committed); isEnd(committed) {
 		s.IsEnded, s.EndHeader = true, encodeHeader(committed)
 	}
@@ -78,7 +81,7 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 	if last := s.decodePreviousHeader(); isEnd(last) {
 		highestSequence = last.Sequence
 	}
-	s.Summary = s.inheritSummary(channelID)
+	s.Predecessor, s.Summary = s.buildPredecessor(channelID), s.inheritSummary(channelID)
 	if channelID != s.ChannelID {
 		s.History = nil
 	}
@@ -94,6 +97,22 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 		s.FirstDiscontinuityCount = media.CalculateFirstDiscontinuityCount(s.FirstSequence, followsLoss)
 	}
 	return s
+}
+
+// buildPredecessor returns the Predecessor of the next timeline of the given channel, which may be nil.
+func (s State) buildPredecessor(channelID uint64) *State {
+	if channelID != s.ChannelID || !s.IsEnded {
+		return nil
+	}
+	s.Members, s.Arbiters, s.History = nil, nil, nil
+	return &s
+}
+
+// revertTimeline returns the state in which the same members serve Predecessor. The timeline must have no commit.
+func (s State) revertTimeline() State {
+	ended := *s.Predecessor
+	ended.Generation, ended.SequenceLimit, ended.History, ended.IsTimedOut = s.Generation, s.SequenceLimit, s.History, s.IsTimedOut
+	return ended.openGeneration(s.Members, s.RequiredStore, s.Arbiters)
 }
 
 // openGeneration returns the state in which members store the next generation.

@@ -70,6 +70,8 @@ type Writer struct {
 	isTimedOut        bool
 	lastCommitted     *media.Header
 	lastAppended      *media.Header
+	// predecessorEnd is the last record of State.Predecessor, or nil.
+	predecessorEnd *media.Header
 
 	barrierState
 	lease
@@ -94,6 +96,9 @@ func (c *channel) startWriter() {
 		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
 		barrierState: barrierState{confirmedAt: now, referralsIgnoredUntil: now + progressTimeout},
+	}
+	if state.Predecessor != nil {
+		c.writer.predecessorEnd = decodeHeader(state.Predecessor.EndHeader)
 	}
 	c.activate()
 	c.node.congestion.writerCount++
@@ -160,6 +165,7 @@ func (w *Writer) SetStreamKeyID(id string) { w.newestStreamKeyID = id }
 func (w *Writer) MarkTimedOut() { w.isTimedOut = true }
 
 // Release stops the writer and ends its timeline, so that the channel is absent until the next Acquire.
+// A timeline without a committed record reverts to State.Predecessor instead, if there is one.
 func (w *Writer) Release() {
 	if w.isStopped() {
 		return

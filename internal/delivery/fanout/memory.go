@@ -35,7 +35,7 @@ func (t *tree) evictPlayedPayloads(state *channel) {
 	window, index := state.window, len(state.window)-1
 	keptTicks := int64(playedSegmentCount * window.Last().TargetDuration * media.Timescale)
 	if t.self.Role == topology.RoleRelay {
-		keptTicks = media.DurationToTicks(media.Retention + maxListingDelay)
+		keptTicks = media.DurationToTicks(media.Retention + media.MaxListingDelay)
 	}
 	for ; index >= 0 && keptTicks > 0; index-- {
 		keptTicks -= window[index].Duration

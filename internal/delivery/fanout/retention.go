@@ -9,9 +9,6 @@ import (
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
-// maxListingDelay covers the time from the observation that a record can be listed until a viewer has the playlist.
-const maxListingDelay = time.Second
-
 // trim drops the whole segments that are older than media.Retention in media time, and that end by lastExpired. So a
 // stalled channel keeps its window, and a burst of media does not shorten the life of a listed name.
 func (w Window) trim(lastExpired media.Position) Window {
@@ -51,7 +48,7 @@ func (t *tree) recordListing(now time.Duration, state *channel) {
 	if last := settled.Last(); last != nil && state.listings[len(state.listings)-1].position.IsBefore(last.Position) {
 		state.listings = append(state.listings, listing{now, last.Position})
 	}
-	for len(state.listings) > 1 && now-state.listings[1].at >= media.Retention+maxListingDelay {
+	for len(state.listings) > 1 && now-state.listings[1].at >= media.Retention+media.MaxListingDelay {
 		state.listings = state.listings[1:]
 	}
 }

@@ -147,6 +147,12 @@ func TestEncoderAfterTheEndStartsANewTimeline(t *testing.T) {
 	require.NotEqual(t, first.Timeline, second.Timeline)
 
 	second.Release()
+	c.waitForState(func(state partlog.State) bool { return state.Timeline == first.Timeline && state.IsEnded })
+
+	third := c.acquire(0, channel)
+	require.Greater(t, third.FirstSequence, end.Sequence)
+	commitRecords(t, third, media.Position{Sequence: third.FirstSequence}, 1)
+	third.Release()
 	state := c.waitForState(func(state partlog.State) bool { return !state.HasWriter() })
 	require.Greater(t, c.acquire(1, channel).FirstSequence, state.SequenceLimit)
 }

@@ -81,5 +81,6 @@ func (w *Writer) MarkTimedOut() { w.service.post(w.log.MarkTimedOut) }
 
 // Release stops the writer and ends the timeline: barriers report the channel as absent, and the next Acquire starts
 // a new timeline. Call it when the window has expired after the last record, or when the channel has been deleted.
-// It does not block, so the onWriter function may call it.
+// If the timeline has no record and follows an ended one, a new Writer serves that one instead.
+// Release does not block, so the onWriter function may call it.
 func (w *Writer) Release() { go w.service.post(w.log.Release) }

@@ -27,6 +27,8 @@ type channel struct {
 	openSince time.Duration
 	// keyRevision is the revision of the channel's configuration. Each change revokes the previous stream key.
 	keyRevision int64
+	// endedState is the last state of the ended timeline that the current one directly follows, or zero.
+	endedState partlog.State
 
 	isEncoderIdle    bool
 	skipsSequences   bool
@@ -127,8 +129,11 @@ func (c *channel) checkTransition(next partlog.State) {
 	}
 	switch {
 	case !next.HasWriter():
+		w.require(!c.isEmptyAfterEnd(), "no loss: a broadcast without a record was released with the previous one's window")
 		w.outcomes["released timeline"]++
-		c.window = nil
+		c.window, c.endedState = nil, partlog.State{}
+	case next.Timeline == c.endedState.Timeline:
+		c.checkRevertedTimeline(next)
 	case next.Timeline != previous.Timeline:
 		c.checkNewTimeline(next)
 	case next.Generation != previous.Generation:
@@ -145,7 +150,7 @@ func (c *channel) checkAuthorization(next partlog.State, requests []*partlog.Acq
 	isAuthorized := slices.ContainsFunc(requests, func(request *partlog.AcquireRequest) bool {
 		return request.Channel == c.name && request.ChannelRevision == c.keyRevision && !request.ContinuesBroadcast
 	})
-	c.world.require(isAuthorized || !next.HasWriter() || next.BroadcastID() == c.state.BroadcastID(),
+	c.world.require(isAuthorized || !next.IsOpen() || next.BroadcastID() == c.state.BroadcastID(),
 		"lasting changes: a broadcast started without a new session that has the current stream key")
 }
 
@@ -164,6 +169,18 @@ func (c *channel) checkNewGeneration(next partlog.State) {
 	}
 }
 
+func (c *channel) isEmptyAfterEnd() bool {
+	return c.endedState.HasWriter() && len(c.timelines[c.state.Timeline].committed) == 0
+}
+
+func (c *channel) checkRevertedTimeline(next partlog.State) {
+	c.world.outcomes["reverted timeline"]++
+	c.world.require(c.isEmptyAfterEnd(), "no loss: a timeline with a committed record was reverted")
+	c.world.require(next.IsEnded && next.BroadcastID() == c.endedState.BroadcastID(), "lasting changes: a revert changed the ended broadcast")
+	c.checkNewGeneration(next)
+	c.endedState = partlog.State{}
+}
+
 func (c *channel) checkNewTimeline(next partlog.State) {
 	w, previous := c.world, c.state
 	w.require(c.newest == nil || c.newest.Sequence < next.FirstSequence,
@@ -175,6 +192,11 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 	}
 	if next.BroadcastID() != previous.BroadcastID() {
 		c.openSince = w.now
+	}
+	w.require(next.IsOpen() && c.timelines[next.Timeline] == nil, "timeline %v is not new, or starts as ended", next.Timeline)
+	if c.endedState = (partlog.State{}); previous.HasWriter() && next.ChannelID == previous.ChannelID && next.BroadcastID() != previous.BroadcastID() {
+		c.endedState = previous
+		c.markCommitted(c.findEnd(next))
 	}
 	c.timelines[next.Timeline] = &timeline{channelID: next.ChannelID}
 	switch {
@@ -189,6 +211,12 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 			w.outcomes["abandoned timeline whose writer still runs"]++
 		}
 	}
+}
+
+// findEnd returns the record that ends the broadcast before next. The write of next may be what commits it.
+func (c *channel) findEnd(next partlog.State) *recordFacts {
+	c.world.require(next.Predecessor != nil, "no loss: a broadcast starts without the end of the previous one")
+	return c.findRecord(new(media.DecodeHeader(codec.NewDecoder(next.Predecessor.EndHeader))))
 }
 
 // startBarrierCheck returns the function that checks the result of a barrier which starts now.

@@ -75,7 +75,7 @@ func TestSeeds(t *testing.T) {
 // requiredOutcomes keeps a change of the fault model from silently removing a case.
 var requiredOutcomes = []string{
 	"takeover: encoder", "takeover: abandoned", "takeover: handover", "takeover: stores", "takeover that commits copies",
-	"abandoned timeline", "abandoned timeline whose writer still runs", "released timeline", "recreated channel",
+	"abandoned timeline", "abandoned timeline whose writer still runs", "released timeline", "reverted timeline", "recreated channel",
 	"raised sequence limit", "swap applied after its timeout", "confirmed barrier", "history check", "damaged file",
 	"ended watch", "proven absence", "dropped member", "required store", "swap for a revoked key", "session of an ended broadcast",
 }

@@ -108,7 +108,7 @@ func (b *broadcast) runPackager() {
 	if !b.isActive() {
 		return
 	}
-	if b.isEnded() && w.drawEvent(0.3) || !w.isHealed() && w.drawEvent(0.002) {
+	if b.isEnded() && w.drawEvent(0.3) || !w.isHealed() && (w.drawEvent(0.002) || b.channel.isEmptyAfterEnd() && w.drawEvent(0.4)) {
 		b.writer.Release()
 		return
 	}

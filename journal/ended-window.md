@@ -1,0 +1,34 @@
+# The window of an ended broadcast
+
+P1 keeps a name retrievable for 16 s from its first listing. Two paths cut that short after a broadcast had ended.
+
+## The release came too early
+
+The scenarios `stale-keys` and `ingest-return` printed 8 and 9 answers of 404 that the checker could not explain. They
+were for playlists, so they counted as no violation, and the first guess was that the checker lacked a cause.
+
+The logs showed the writer's release 16.00 s after the end, and the first such answer 36 and 130 ms later. But an edge lists the
+last segment only after its next barrier, so the retention had started before the listing. A request for that segment would have
+got the same 404. The fan-out tree already allowed 1 s for this delay, and the origin now adds the same constant. In
+`TestEndedWindowOutlastsALateListing`, the old code released after 16.06 s. The checker is unchanged.
+
+## An empty timeline replaced the window
+
+An encoder that connects starts a timeline. While that had no record, every barrier failed, so an edge could serve only the
+media that it already held. When the encoder left, the release made the channel absent, and every name answered 404.
+The simulation missed this because it forgot a channel's window at every release.
+
+| Option | Result |
+|---|---|
+| Delay the release | Not built. Barriers still fail, and the broadcast stays open in etcd, so an operator's end is pending for 17 s. |
+| End the empty timeline with a gap, as after a lost timeline | Not built. A broadcast without media would send `started` and `ended` webhooks, and a silent encoder would still block the barriers. |
+| Start the timeline only with its first record | Not built. The write that starts a timeline is what checks the stream key, and the encoder's acceptance depends on it. |
+| Keep the ended state as the `Predecessor` of the new one | Chosen. Barriers confirm its end until the first commit. A release without a commit writes it back as a new generation, which then behaves as any takeover of an ended broadcast. |
+
+The write back needs no seal, for the same reason as a release: the writer's own report is final. An older origin drops the
+field when it writes the state, and then behaves as before. The simulation now releases such timelines, reverts 80 in 2,000 seeds, and
+detects the removal of the rule.
+
+Two limits remain. A reverted broadcast is served for a further 17 s even if its files have expired, and an edge without the window answers
+503 meanwhile. And if the empty timeline loses two stores, nobody knows that it was empty, so its successor has no predecessor: the earlier window
+returns only if an encoder does.
