@@ -24,6 +24,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Placement](placement.md) | Who chooses a channel's stores? |
 | | [Fencing](fencing.md) | How soon may a writer be replaced, and how do numbers keep rising? |
 | Delivery | [Fan-out tree](fanout-tree.md) | How does an edge find its parent, and know that it is current? |
+| | [Retention](retention.md) | When do a name's 16 s start? |
 | | [Routing](routing.md) | Which edges serve a channel? |
 | | [Playlist shape](playlist-shape.md) | What does a playlist list? |
 | Edge | [Requests](edge-requests.md) | How is a held request answered? |
@@ -64,6 +65,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
 | | [Load generator](load-generator.md) | How does one machine run thousands of players? |
 | | [Peak load of the first release](peak-load-first-release.md) | What did its largest runs measure? |
+| | [Valid runs at peak](valid-peak-runs.md) | What keeps a load generator on time, and how are shards sized? |
 | | [Shard density](shard-density.md) | Why did generators fall behind while cores were idle? |
 | | [TCP model](tcp-model.md) | How cheap can a faithful model of TCP be? |
 | | [Packet shaper](packet-shaper.md) | How is the kernel's TCP shaped? |
