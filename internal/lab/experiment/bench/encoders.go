@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/topology"
@@ -22,7 +23,6 @@ const (
 	// maxAdminCallCount bounds one process's concurrent calls of the admin API.
 	maxAdminCallCount    = 8
 	maxAdminAttemptCount = 5
-	adminRetryDelay      = 500 * time.Millisecond
 	// channelStartTimeout bounds the wait for every channel's first commit.
 	channelStartTimeout = time.Minute
 	// prerollTime gives a new channel more media than a joining player is behind live.
@@ -43,14 +43,15 @@ func (r *run) forEachChannel(ctx context.Context, task func(ctx context.Context,
 
 // retryAdminCall repeats a call that timed out or met a server error, as when all shards start at once.
 func retryAdminCall[T any](ctx context.Context, call func() (T, error)) (T, error) {
-	for attemptCount := 1; ; attemptCount++ {
+	return backoff.Retry(ctx, func() (T, error) {
 		result, err := call()
 		refusal, isRefusal := errors.AsType[*admin.Error](err)
 		isTransient := isRefusal && refusal.StatusCode >= http.StatusInternalServerError || errors.Is(err, context.DeadlineExceeded)
-		if !isTransient || attemptCount == maxAdminAttemptCount || !wait.Sleep(ctx, time.Duration(attemptCount)*adminRetryDelay) {
-			return result, err
+		if !isTransient {
+			return result, backoff.Permanent(err)
 		}
-	}
+		return result, err
+	}, backoff.WithMaxTries(maxAdminAttemptCount))
 }
 
 // createHosts creates the shard's channels, or replaces their keys, and returns their encoders.

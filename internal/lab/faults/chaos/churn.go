@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"net/url"
 	"sync"
 	"time"
+
+	"github.com/cenkalti/backoff/v5"
 
 	"vaselka/internal/control/admin"
 	"vaselka/internal/lab/check/history"
@@ -150,14 +153,21 @@ func (b *shortBroadcast) finish(ctx context.Context, stopEncoder func()) error {
 func retryAdminCall(ctx context.Context, call func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, churnTimeout)
 	defer cancel()
-	for isRepeated := false; ; isRepeated = true {
+	var transientErr error
+	_, err := backoff.Retry(ctx, func() (struct{}, error) {
 		err := call(ctx)
 		refusal, isRefusal := errors.AsType[*admin.Error](err)
-		if admin.IsPending(err) || isRefusal && isRepeated && refusal.StatusCode == http.StatusNotFound {
-			return nil
+		switch {
+		case err == nil, admin.IsPending(err), isRefusal && transientErr != nil && refusal.StatusCode == http.StatusNotFound:
+			return struct{}{}, nil
+		case isRefusal && refusal.StatusCode < http.StatusInternalServerError:
+			return struct{}{}, backoff.Permanent(err)
 		}
-		if err == nil || isRefusal && refusal.StatusCode < http.StatusInternalServerError || !wait.Sleep(ctx, pollInterval) {
-			return err
-		}
+		transientErr = err
+		return struct{}{}, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(pollInterval)))
+	if err != nil && ctx.Err() != nil {
+		return cmp.Or(transientErr, err) // Retry reports only the context's error.
 	}
+	return err
 }
