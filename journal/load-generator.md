@@ -123,7 +123,7 @@ shown that this was the whole cause.
 - P5 on the recorded sample gave a false violation (2 viewers, median stall ratio 36%). It is judged on all viewers.
 - Viewers bound to one router never started after it was killed. Playback URLs now rotate like DNS addresses.
 
-## Timer runs, and the goal of 35 µs
+## Timer runs and the cost of a part
 
 Timer runs per part had risen from 0.88 to 1.32 between two large runs, and the player's new rung logic was the suspect.
 **It was lateness.** In one run on 18 machines, generators that were on time had 0.48 to 0.56 runs per part, and those that
@@ -141,7 +141,7 @@ at once on one core, with 1,500 viewers of 360p each. Sequential runs differed b
 | Read 16 sockets, then run 16 models, then write, for the instruction cache (`b86f9bb`) | | 39.8 → 41.0; with 48, 40.6 → 42.7 | No |
 | Decode a repeated bitrate ceiling once | | 3% of a busy machine's profile; not timed | Yes |
 
-Deal reach differed by at most 0.05 points within a pair. **The goal was missed**: on the 8-core machines a part of 360p
+Deal reach differed by at most 0.05 points within a pair. **The goal of 35 µs was missed**: on the 8-core machines a part of 360p
 still costs 35 to 54 µs. A third of that is the request's write, which on loopback runs the edge's whole receive path and its
 acknowledgement. An eighth is the reads, and a quarter the model and the player. No function has over 6%. One loop with
 4,900 viewers and a core to itself needs 29 to 30 µs, because it sleeps less often.

@@ -10,7 +10,7 @@ each is in the list after the table.
 | Layout, cumulative | Late viewers at 12,000 per machine, 360p | At 8,000, full mix | At 4,000, TLS |
 |---|---|---|---|
 | Nodes and viewers on four cores each; two processes with two loops; synthetic speed test | 56% (15 machines' results) | | |
-| One process pinned to each core; phases by channel number; [longer lookahead](load-generator.md#timer-runs-and-the-goal-of-35-µs) | 35% | | 1.5% |
+| One process pinned to each core; phases by channel number; [longer lookahead](load-generator.md#timer-runs-and-the-cost-of-a-part) | 35% | | 1.5% |
 | Cores with few interrupts; shares in proportion to a calibration; no admission flag | 28% | 0% | |
 | No share above the median's; edges at `nice 5` | 10.5% | 1.5% | 0% |
 | **Square root of the calibration; no garbage collection in generators** | 9.9%; at 10,000, 1.2% | 0% | 0% |

@@ -36,7 +36,7 @@ type machine struct {
 	Options
 	scenario *scenario.Scenario
 	cluster  *launcher.Cluster
-	// nodeCores and viewerCores are disjoint, unless the machine has only one.
+	// nodeCores and viewerCores are disjoint, unless the machine has fewer than minDividedCoreCount.
 	nodeCores, viewerCores affinity.Cores
 	self                   participant
 	// participants are the machines that carry load, and rank is this one's index among them.

@@ -66,11 +66,11 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	if !m.CrossesNetwork && !net.ParseIP(m.Host).IsLoopback() {
 		node.HTTPHost = "127.0.0.1"
 	}
-	if node.Role == topology.RoleEdge {
+	if node.Role != topology.RoleEdge {
+		node.Zone = launcher.FormatZone(m.Shard.Index)
+	} else if !slices.Equal(m.nodeCores, m.viewerCores) {
 		// In production, an origin's takeover does not wait behind an edge's reconnecting viewers.
 		node.CommandPrefix = append(node.CommandPrefix, "nice", "-n", "5")
-	} else {
-		node.Zone = launcher.FormatZone(m.Shard.Index)
 	}
 }
 

@@ -15,6 +15,9 @@ import (
 	"vaselka/internal/lab/experiment/scenario"
 )
 
+// minDividedCoreCount leaves the nodes two cores. One cannot carry them.
+const minDividedCoreCount = 4
+
 // Options holds the flags of `vaselka bench machine`.
 type Options struct {
 	ScenarioPath, TraceDirectory string
@@ -56,7 +59,7 @@ func (o *Options) divideCores(cores affinity.Cores) (nodeCores, viewerCores affi
 	if o.ViewerCoreCount < 0 || o.ViewerCoreCount >= len(cores) {
 		return nil, nil, fmt.Errorf("--viewer-cores is %d, expected 0 to %d", o.ViewerCoreCount, len(cores)-1)
 	}
-	if len(cores) == 1 {
+	if o.ViewerCoreCount == 0 && len(cores) < minDividedCoreCount {
 		return cores, cores, nil
 	}
 	// A node's threads can leave a core that is busy with interrupts, and a pinned viewer process cannot.

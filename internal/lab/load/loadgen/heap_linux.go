@@ -10,7 +10,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const maxHugePageSize = 2 << 30
+const (
+	maxHugePageSize = 2 << 30
+	// unreservedSize is the part of a memory limit that the runtime and the traces may have taken.
+	unreservedSize = 128 << 20
+)
 
 // reserveHugePages asks for huge pages under size bytes of the heap. A loop visits its viewers in no order, so with
 // small pages nearly every access misses the TLB, and most distributions grant huge pages only on request.
@@ -21,7 +25,7 @@ const maxHugePageSize = 2 << 30
 func reserveHugePages(size int) {
 	limit := debug.SetMemoryLimit(-1)
 	if limit != math.MaxInt64 {
-		size = int(limit - limit/8)
+		size = int(max(0, limit-unreservedSize))
 	}
 	block := make([]byte, min(size, maxHugePageSize))
 	_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // Without this or the next advice, the run is only slower.
