@@ -24,6 +24,17 @@ const tcpScript = `globalThis.RTCPeerConnection = class extends RTCPeerConnectio
 	setRemoteDescription({type, sdp}) { return super.setRemoteDescription({type, sdp: sdp.replace(/a=candidate:.* udp .*\r\n/g, "")}); }
 }`
 
+// lostRefusalScript hides why the page's next session ends, as a restart of its ingest node does.
+const lostRefusalScript = `{
+	const fetchDirectly = fetch;
+	let reportURL;
+	globalThis.fetch = async (url, options) => {
+		const response = await fetchDirectly(url, options);
+		const isFirstSession = response.url.endsWith("/report") && response.url === (reportURL ??= response.url);
+		return isFirstSession && (await response.clone().text()).includes("refusal") ? new Response("", {status: 404}) : response;
+	};
+}`
+
 func TestHostPage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, configureIngestNodes(nil, nil))
@@ -168,6 +179,10 @@ func testHostRefusals(t *testing.T, current *recordedChannel) {
 		second.addEventListener("statechange", () => resolve(second.getStatus().errorReason));
 	}))`, current.StreamKey)))
 
+	require.NoError(t, current.cluster.Admin.EndBroadcast(t.Context(), current.ChannelName))
+	waitForHostState(t, page, "ended")
+	require.NoError(t, page.Evaluate(t.Context(), lostRefusalScript, nil))
+	goLive()
 	require.NoError(t, current.cluster.Admin.EndBroadcast(t.Context(), current.ChannelName))
 	waitForHostState(t, page, "ended")
 	goLive()

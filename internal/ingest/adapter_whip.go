@@ -43,7 +43,9 @@ type whipReport struct {
 }
 
 // startWHIPSession publishes a host's stream until the session or ctx ends. It returns the SDP answer.
-func (s *Server) startWHIPSession(ctx context.Context, stream *adapterConn, presented credentials, offerText []byte) (*whipSession, string, *native.Refusal) {
+func (s *Server) startWHIPSession(
+	ctx context.Context, stream *adapterConn, presented credentials, offerText []byte, continuesBroadcast bool,
+) (*whipSession, string, *native.Refusal) {
 	slot := s.sockets.add(stream.RemoteAddr(), func() { _ = stream.Close() })
 	encoder, refusal := s.authenticate(ctx, client{slot: slot, lacksRequiredTLS: stream.client.lacksRequiredTLS}, presented)
 	if refusal != nil {
@@ -57,7 +59,7 @@ func (s *Server) startWHIPSession(ctx context.Context, stream *adapterConn, pres
 		return nil, "", refusal
 	}
 	session := &whipSession{Session: accepted, id: rand.Text(), audienceToken: rand.Text(), ended: make(chan struct{})}
-	session.host = &host{encoder: encoder, protocol: "whip", source: session, interrupt: func() { session.Close(io.EOF) }}
+	session.host = &host{encoder: encoder, protocol: "whip", source: session, interrupt: func() { session.Close(io.EOF) }, continuesBroadcast: continuesBroadcast}
 	s.whipSessions.Store(session.id, session)
 	go func() {
 		defer slot.release()

@@ -87,7 +87,7 @@ func (s *Server) answerWHIPOffer(ctx context.Context, stream *adapterConn, reque
 		return response
 	}
 	presented := credentials{channel: request.URL.Query().Get("channel"), streamKey: readBearerToken(request)}
-	session, answer, refusal := s.startWHIPSession(ctx, stream, presented, offer)
+	session, answer, refusal := s.startWHIPSession(ctx, stream, presented, offer, request.URL.Query().Get("continue_broadcast") == "true")
 	if refusal != nil {
 		return buildRefusalResponse(refusal)
 	}

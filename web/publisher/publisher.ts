@@ -36,6 +36,8 @@ export class Publisher extends EventTarget {
   #error?: Error;
   /** The last time at which the state was confirmed as live. */
   #liveTime = -Infinity;
+  /** Keeps an automatic reconnection from reopening a show that an operator has ended meanwhile. */
+  #continuesBroadcast = false;
   #lifetime = new AbortController();
   /** A session that has become silent is kept until its successor is connected, because most outages end first. */
   #session?: Session;
@@ -60,6 +62,7 @@ export class Publisher extends EventTarget {
     void this.#closeSessions();
     this.#stream = new MediaStream([...stream.getVideoTracks().slice(0, 1), ...stream.getAudioTracks().slice(0, 1)]);
     const { signal } = this.#lifetime = new AbortController();
+    this.#continuesBroadcast = false;
     this.#setState("connecting");
     void this.#pollReports(signal);
     this.#maintainSession(signal).catch((error: Error) => {
@@ -135,8 +138,10 @@ export class Publisher extends EventTarget {
     const mayBeOwnSession = refusal?.reason === "busy" && performance.now() - this.#liveTime < handoverTimeoutMs;
     if (refusal?.isFinal && !mayBeOwnSession) throw refusal;
     this.#error ??= refusal;
+    if (refusal?.reason === "timed_out") this.#continuesBroadcast = false;
     if (isConnected && session?.report?.live) {
       this.#liveTime = performance.now();
+      this.#continuesBroadcast = true;
       this.#setState("live");
     } else if (!isConnected && this.#state === "live") {
       this.#setState("reconnecting", refusal);
@@ -156,7 +161,7 @@ export class Publisher extends EventTarget {
     const attempt = new AbortController();
     const timeoutMs = Math.min(attemptTimeoutMs.first * 2 ** Math.floor(roundCount), attemptTimeoutMs.max);
     setTimeout(() => attempt.abort(new Error(`no connection to ${successor.endpointURL} within ${timeoutMs} ms`)), timeoutMs);
-    successor.negotiate(this.#stream, attempt.signal).catch((error) => attempt.abort(error));
+    successor.negotiate(this.#stream, this.#continuesBroadcast, attempt.signal).catch((error) => attempt.abort(error));
     let unused: Session | undefined = successor;
     try {
       while (!await successor.checkConnection()) {

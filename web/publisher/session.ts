@@ -35,14 +35,16 @@ export class Session {
   }
 
   /** Exchanges offer and answer. Media starts when the connection is complete, a few round trips later. */
-  async negotiate(stream: MediaStream, signal: AbortSignal): Promise<void> {
+  async negotiate(stream: MediaStream, continuesBroadcast: boolean, signal: AbortSignal): Promise<void> {
     this.#video = new VideoSender(this.#connection, stream);
     for (const track of stream.getAudioTracks()) this.#connection.addTransceiver(track, { direction: "sendonly", streams: [stream] });
     await this.#connection.setLocalDescription();
     // The node learns the browser's addresses from its connectivity checks, so the offer waits for no candidate.
     // Chromium retransmits audio on request, but does not offer that.
     const body = this.#connection.localDescription?.sdp.replace(/a=rtpmap:(\d+) opus.*\r\n/, "$&a=rtcp-fb:$1 nack\r\n");
-    const response = await fetch(this.endpointURL, { method: "POST", headers: { ...this.#authorization, "Content-Type": "application/sdp" }, body, signal });
+    const url = new URL(this.endpointURL);
+    url.searchParams.set("continue_broadcast", String(continuesBroadcast));
+    const response = await fetch(url, { method: "POST", headers: { ...this.#authorization, "Content-Type": "application/sdp" }, body, signal });
     const sdp = await response.text();
     if (response.status !== 201) throw new Refusal(sdp);
     this.#resourceURL = new URL(response.headers.get("Location") ?? "", response.url).href;
