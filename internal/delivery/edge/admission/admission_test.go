@@ -63,6 +63,16 @@ func TestViewersOfALostZoneAreRefusedLast(t *testing.T) {
 	})
 }
 
+func TestCostOfReconnectionsRefusesNoViewerWhoFailsOver(t *testing.T) {
+	forEachSeed(t, Config{WorkerCount: 3}, func(t *testing.T, s *simulation) {
+		limitRung := func(player *simulatedPlayer) { player.maxRung = 1 }
+		s.cpuShare = 0.3
+		require.Zero(t, s.join(4000, 10*time.Second, PriorityNew, limitRung))
+		s.cpuShare = 0.18 // Accepts and cold channels take the rest.
+		assert.Zero(t, s.join(2000, 3*time.Second, PriorityFailover, limitRung))
+	})
+}
+
 func TestEgressLimitIsUsedByViewersWithFastLinks(t *testing.T) {
 	forEachSeed(t, Config{WorkerCount: 16, LinkBitrate: 200e6}, func(t *testing.T, s *simulation) {
 		s.join(60, time.Second, PriorityNew)

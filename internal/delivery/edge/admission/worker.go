@@ -27,6 +27,8 @@ const (
 	// batchingGain is the most by which the estimate understates a worker that has spare time. A busier one serves
 	// more viewers per wake-up and per rendered playlist.
 	batchingGain = 0.45
+	// recentCapacityDecay applies per update, and makes 2% per second.
+	recentCapacityDecay = 0.996
 	// maxHandshakeShare is the most of a worker's time that ceilings free for waiting TLS handshakes. It bounds the
 	// bitrate that a flood of handshakes can take from viewers.
 	maxHandshakeShare = 0.3
@@ -55,6 +57,9 @@ type Worker struct {
 	viewerCount, responseRate, overheadBitrate float64
 	// handshakeBacklog is a decaying maximum.
 	handshakeBacklog float64
+	// recentCapacity lets viewers who fail over fill the capacity that was measured before they came. Their
+	// reconnections saturate the worker for some seconds, which looks like a loss of capacity.
+	recentCapacity float64
 }
 
 // Usage holds a worker's totals.
@@ -134,5 +139,10 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	target := processorThresholds.target - maxHandshakeShare*w.handshakeBacklog
 	load.processor = load.demand.allocate(target*capacity, capacity, responseWork*responseRate)
 	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min((1-w.utilization)/(1-processorThresholds.limits[PriorityNew]), 1))
+	if limit := processorThresholds.limits[PriorityFailover]; w.utilization < limit {
+		w.recentCapacity = max(w.recentCapacity, load.processor.minRateCapacity/limit)
+	}
+	w.recentCapacity *= recentCapacityDecay
+	load.saturatedCapacity = max(load.saturatedCapacity, w.recentCapacity)
 	w.load.Store(load)
 }
