@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -111,7 +112,7 @@ func (d *Demuxer) shouldSkipPacket(packet *astits.Packet) bool {
 	}
 	unit := d.units[header.PID]
 	if header.PayloadUnitStartIndicator {
-		d.heldCount, unit = d.heldCount-unit.packetCount, payloadUnit{continuityCounter: unit.continuityCounter}
+		unit = payloadUnit{continuityCounter: unit.continuityCounter}
 	}
 	if header.HasAdaptationField {
 		unit.paddedCount++
@@ -125,7 +126,8 @@ func (d *Demuxer) shouldSkipPacket(packet *astits.Packet) bool {
 	// With consecutive counters, astits discards nothing unreported.
 	unit.packetCount, unit.continuityCounter = unit.packetCount+1, (unit.continuityCounter+1)%16
 	header.ContinuityCounter = unit.continuityCounter
-	d.units[header.PID], d.heldCount = unit, d.heldCount+1
+	d.heldCount += unit.packetCount - d.units[header.PID].packetCount
+	d.units[header.PID] = unit
 	return false
 }
 
@@ -158,9 +160,20 @@ func (d *Demuxer) markLoss(current *stream) {
 	current.firstPacket.Header.TransportErrorIndicator = true
 	current.firstPacket, current.picture.Data = nil, nil
 	current.audioParser.DiscardRemainder()
-	if current.track != media.AudioTrack {
+	if current.track != media.AudioTrack && !d.endsWithLoss(current.track) {
 		d.frames = append(d.frames, media.Frame{Track: current.track, FollowsLoss: true})
 	}
+}
+
+// endsWithLoss reports whether the newest pending frame of track reports a loss. Further reports would accumulate without
+// limit, because astits does not return until it has parsed a table or a PES packet.
+func (d *Demuxer) endsWithLoss(track int) bool {
+	for _, frame := range slices.Backward(d.frames) {
+		if frame.Track == track {
+			return frame.FollowsLoss
+		}
+	}
+	return false
 }
 
 func (d *Demuxer) handleData(data *astits.DemuxerData) error {

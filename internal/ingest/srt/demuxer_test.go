@@ -17,6 +17,8 @@ import (
 const (
 	videoPID, audioPID = 0x100, 0x101
 	frameTicks         = 3000
+	// These are in the second byte of a transport packet.
+	transportErrorFlag, unitStartFlag = 0x80, 0x40
 	// adtsFrame is one byte of AAC at 48 kHz.
 	adtsFrame = "\xff\xf1\x4c\x80\x01\x1f\xfc\x2a"
 )
@@ -187,6 +189,33 @@ func TestPacketsThatNeverCompleteAreBounded(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 		require.True(t, pid == videoPID || demuxer.heldCount < 2*maxTablePacketCount, "PID %#x has %d packets", pid, demuxer.heldCount)
 	}
+}
+
+// writeVideoPackets writes count transport packets with the given header flags, and continuity counters from 1.
+func (b *streamBuilder) writeVideoPackets(flags byte, count int) {
+	for index := range count {
+		b.Write(append([]byte{0x47, flags | videoPID>>8, videoPID & 0xff, 0x10 | byte(index+1)%16}, make([]byte, 184)...))
+	}
+}
+
+func TestConsecutiveLossesOfATrackAreReportedOnce(t *testing.T) {
+	stream := startStream(t, astits.StreamTypeH264Video)
+	_, err := stream.muxer.WriteTables()
+	require.NoError(t, err)
+	stream.writeVideoPackets(transportErrorFlag|unitStartFlag, 1000)
+	frames, _ := stream.demultiplex()
+	require.Equal(t, []media.Frame{{FollowsLoss: true}}, frames)
+}
+
+func TestSkippedPacketsDoNotRaiseTheLimitOnIncompleteFrames(t *testing.T) {
+	stream := startStream(t, astits.StreamTypeH264Video)
+	stream.writePacket(videoPID, 0, 0, []byte{0, 0, 1, 0x65})
+	stream.writeVideoPackets(0, 1000)
+	stream.writeVideoPackets(transportErrorFlag|unitStartFlag, 1000)
+	stream.writeVideoPackets(unitStartFlag, 16)
+	stream.writeVideoPackets(0, 2*maxIncompleteSize/astits.MpegTsPacketSize)
+	_, _, err := readAllFrames(splitPayloads(stream.Bytes(), 1316))
+	require.ErrorContains(t, err, "incomplete frames")
 }
 
 func TestUnsupportedStreamsAreNamed(t *testing.T) {
