@@ -41,6 +41,8 @@ func (l *Listener) handleHandshake(received packet.Packet, caller peer) *Conn {
 	// The local socket ID follows from the caller's, so that a repeated conclusion finds its connection.
 	id := connID{caller.address, request.SRTSocketId%maxSocketID + 1}
 	switch existing, isRepeated := l.conns.Load(id); {
+	case request.ExtensionField == inductionMagic:
+		// This is another listener's response. Two listeners that answered those would exchange datagrams forever.
 	case request.HandshakeType == packet.HSTYPE_INDUCTION:
 		request.Version, request.EncryptionField, request.ExtensionField = handshakeVersion, 0, inductionMagic
 		request.SynCookie = l.cookies.Get(caller.address.String())

@@ -128,6 +128,27 @@ func TestWildcardListenerRepliesFromTheAddressThatWasCalled(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestInductionResponseIsNotAnswered(t *testing.T) {
+	listener, err := Listen("127.0.0.1:0", DefaultLatency)
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() { _, _ = listener.ReadRequest() }()
+	socket, err := net.Dial("udp", listener.socket.LocalAddr().String())
+	require.NoError(t, err)
+	defer socket.Close()
+	require.NoError(t, socket.SetDeadline(time.Now().Add(time.Minute)))
+	for _, socketID := range []uint32{1, 2} {
+		_, err = socket.Write(encodeWords(1<<31, 0, 0, 0, 4, 2, 1, 1500, 8192, uint32(packet.HSTYPE_INDUCTION), socketID, 0, 0, 0, 0, 0))
+		require.NoError(t, err)
+		response := make([]byte, maxDatagramSize)
+		size, err := socket.Read(response)
+		require.NoError(t, err)
+		require.Equal(t, socketID, binary.BigEndian.Uint32(response[headerSize-4:]), "destination socket ID")
+		_, err = socket.Write(response[:size])
+		require.NoError(t, err)
+	}
+}
+
 func encodeWords(words ...uint32) (data []byte) {
 	for _, word := range words {
 		data = binary.BigEndian.AppendUint32(data, word)
