@@ -39,6 +39,11 @@ type section struct {
 
 // ParseOffer selects the first codec of each track that the node accepts.
 func ParseOffer(text []byte) (*Offer, error) {
+	// pion/sdp compares each of these attributes with every other, once for each codec.
+	const maxWildcardCount = 32
+	if wildcardCount := strings.Count(string(text), "rtcp-fb:*"); wildcardCount > maxWildcardCount {
+		return nil, fmt.Errorf("the offer has %d a=rtcp-fb:* attributes, limit %d", wildcardCount, maxWildcardCount)
+	}
 	var description sdp.SessionDescription
 	if err := description.UnmarshalString(strings.TrimSpace(string(text)) + "\r\n"); err != nil {
 		return nil, fmt.Errorf("the offer is not SDP: %w", err)

@@ -56,6 +56,7 @@ func TestInvalidOfferNamesItsDefect(t *testing.T) {
 		`audio codecs are "AAC`:       {"opus/", "AAC/"},
 		"several audio tracks":        {"m=video", "m=audio"},
 		"does not send its audio":     {"a=sendonly", "a=recvonly"},
+		"33 a=rtcp-fb:* attributes":   {"a=mid:1", strings.Repeat("a=rtcp-fb:* nack\r\n", 33) + "a=mid:1"},
 		"no a=fingerprint":            {"a=fingerprint", "a=other"},
 		"both have payload type 111,": {"SAVPF 96", "SAVPF 111", ":96 ", ":111 "},
 	} {
