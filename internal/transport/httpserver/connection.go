@@ -135,6 +135,9 @@ func (c *connection) HandleWritable() {
 	if c.protocol == nil || c.isLingering || c.conn.IsBlocked() {
 		return
 	}
+	if c.worker.answers.isLinkCongested {
+		c.batchLimit = minBatchLimit // Players are about to cancel their large parts.
+	}
 	output := &c.worker.batch
 	output.reset(c.batchLimit, isPriorityOnly)
 	c.protocol.fillBatch(output)
