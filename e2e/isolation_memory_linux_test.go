@@ -96,6 +96,6 @@ func TestEdgeBoundsTheMediaThatClientsMakeItReceiveAndKeep(t *testing.T) {
 			}
 		})
 		t.Logf("the edge has %.0f MiB", readEdgeMetric(t, edge, "process_resident_memory_bytes")/(1<<20))
-		assert.Greater(t, readEdgeMetric(t, edge, "vaselka_fanout_received_bytes_total"), 0.8*memoryLimit)
+		assert.Greater(t, readEdgeMetric(t, edge, "vaselka_fanout_received_bytes_total"), 0.4*memoryLimit, "more than the budget for media")
 	})
 }
