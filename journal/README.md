@@ -31,6 +31,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Server](edge-server.md) | Why an event loop, and not `net/http`? |
 | | [Overload](edge-overload.md) | What does a full edge refuse, and what does it send first? |
 | | [Bitrate ceiling](bitrate-ceiling.md) | How does an edge shed bitrate before viewers? |
+| | [Measured admission](measured-admission.md) | What does a viewer cost, and whose congestion is it? |
+| | [Slowest 1%](edge-tail.md) | What delays the end of a burst? |
 | | [Watched rungs](watched-rungs.md) | What do a channel, a session start and an unknown name cost? |
 | | [Deadlines](edge-deadlines.md) | Why were answers late on busy machines? |
 | | [TLS records](tls-records.md) | Why does each response end its record? |

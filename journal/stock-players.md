@@ -83,3 +83,16 @@ the one above, and latencies are sampled every 3 s.
 - With loopback's 64 KiB packets, a 1.5 Mbit/s limit lets a whole part through at once, and the player flapped between 360p and 1080p. That
   was the test's fault: with 1,500-byte packets it settled. A carrier that polices with a large burst could have the same effect.
 - After an absence the player sits 1.7 s behind capture, under its minimum offset, and drifts back only slowly.
+
+## Parts for ExoPlayer
+
+When ExoPlayer was later run, 8 of 10 players ended after an outage of 4 or 7 s, because parts were listed for only 3 s. With 12 s all resumed.
+A delta update must keep everything within its 6 s, so listing more would have cost our own player on its weakest links.
+
+| Five rungs; bytes, and with gzip | Full | Delta update |
+|---|---|---|
+| Parts of every segment, now the default | 6,296; 735 | 3,615; 570 |
+| Parts of three segments, as before | 3,092; 556 | 2,547; 525 |
+
+Our player asks for the second row with values of `_HLS_skip`. A new parameter, or a choice by `User-Agent`, would need a change to every cache's key,
+and a new path would be a 404 on an edge that has not been upgraded yet.
