@@ -362,3 +362,73 @@ A reviewer that wrote none of the code ran 20 fault scenarios once each on `86c7
 | `new-timeline` | A viewer stalled for 5.8 s, although parts were 1.8 s apart | Unknown | Open |
 | `zone-loss` (invalid) | P3: one request unanswered after 725 ms | Unknown | Needs a valid run |
 | 8,400 idle ingest sockets | A host with the same address failed 7 of 7 times | Its handshake was the oldest socket after 130 ms. | Fixed: silent sockets go first, and 9 of 9 succeed. |
+
+## The fourth check: real hosts through transcoders
+
+The fault scenarios pass synthetic streams through, so a model that had written none of the code tested what they leave out.
+It also wrote the fixes for findings 1, 2, 4 and 5 and for `WireTime`, which no one else has reviewed.
+
+### Method
+
+ffmpeg 5.1 published over RTMP and SRT, and Chromium over WHIP, at 240p or 360p, through the packet shaper into the 14 nodes of
+`vaselka up`. Each picture showed its capture time and its channel. A separate recorder followed up to two rungs on different
+edges, and a separate checker decoded every part. Everything ran on one machine at load averages of 60 to 190, once for each
+version, so no time below is a benchmark.
+
+| Run | What happened |
+|---|---|
+| Faults, 300 s | Uplinks at 650 to 1,000 kbit/s with 1 to 5% loss, and outages of 1.2 to 4 s. Transcoders were killed and stopped, also with their writer. A writer and a store were killed, and an ingest node while etcd was paused. Ingest nodes and all origins were paused, and ingest nodes cut off. Finally etcd and all origins were killed, and the next 60 s recorded. |
+| Lasting changes | A deal sold out in an uplink outage, before all origins lost their disks. Shows were ended while ingest nodes were paused, and in an uplink outage. Keys were revoked while writers were cut off from etcd, which was then killed, and the next 60 s recorded. Channels were deleted and created again. "End show" was pressed during four different faults. |
+| Zone | One zone was cut off for 25 s, together with the hosts' ingest node. |
+| Watch page | Six recorded uplinks of 100 s, three each for RTMP and SRT, were played in Chromium. |
+
+### Promises
+
+The first two runs were repeated on the code of `af67024`, without the deletion and "End show". The fault run was in two halves,
+because the recorder crashed. That gave 10,030 playlist responses, 8,808 parts and 50,818 decoded frames.
+
+| Promise | Source | Result |
+|---|---|---|
+| Numbers only move forward, and mean the same frames and date on both rungs and edges | P2 | Holds |
+| A 200 lists the requested part; a listed part can be fetched at once | P3, P1 | Holds |
+| No frame is repeated, reordered or from another channel, and no step of over 250 ms is unmarked | P4 | Holds |
+| Video resumes on a keyframe, and decodes without an error | [ingest](../docs/ingest.md) | Holds at 97 marks |
+| Dates are within 0.5 s | ingest | -0.28 to +0.19 s. Negative is older: these hosts are faster than the assumed source delay. |
+| Hosts resume after transcoder, ingest, origin and etcd faults | ingest, [transcoding](../docs/transcoding.md) | Holds |
+| Nothing revoked, sold out or ended comes back | [admin API](../docs/admin-api.md), [host page](../docs/host-page.md) | Holds |
+
+The watch page's latency was compared with the displayed clock 2,316 times, at true latencies of up to 38 s; one trace counts with its
+run after the fix of finding 4. The median difference of each trace was +0.18 to +0.29 s. The page never understated by more than
+0.23 s. In 14 samples it overstated by 0.5 to 1.8 s.
+
+Not checked: two copies and power loss, the 600 ms of P3, audio content, webhooks, full ladders, transcoding on another node,
+and separate machines. In one earlier run, a WHIP picture was held for 0.4 s without a mark, 2 s after the start. The camera may have
+stalled, which was not proven.
+
+### Findings
+
+| | Steps | Result | After the fix |
+|---|---|---|---|
+| 1 | Cut off a zone with its ingest node. | The node kept its hosts off the air for all 25 s, and stayed healthy. | [Released](ingest-isolation.md#a-node-that-is-cut-off-with-its-zone) after 4.7 s |
+| 2 | Kill the host page's ingest node, and end the show. | The page reconnected by itself, and put the seller back on the air. | Its new session may only continue the broadcast. |
+| 3 | Cut a writer off from etcd, and replace the key by a chosen one. | 201 and no more media, but no `EXT-X-ENDLIST`: the next writer did not know the broadcast's key. | The log state names the key, and the show ends. |
+| 4 | Start 2 Mbit/s on an uplink of 350 kbit/s. | SRT was dated 1.38 s too recent, and fragmented MP4 2.29 s. One recorded trace gave 0.96 s. | [None too recent](capture-time.md#what-went-wrong) |
+| 5 | Pause the video for 4 s, and soon stall the uplink for 2.5 s. | A held picture without a mark, and then dates up to 2.2 s too recent | Gaps and true dates |
+| 6 | Send SRT at about 80% capacity with 2% loss. | About 3 s of video in 36 s | About 30 s in 40 s |
+
+Findings 2 and 3 first appeared on one channel in one run, so each case needs several channels and protocols. Finding 5 remains
+if no audio arrived during the earlier pause either, because the two silences then look the same.
+
+### Changed tests since bfba07e
+
+| Change | Verdict |
+|---|---|
+| `WireTime`, the kernel's time for a request | **It could hide a violation.** An HTTP/2 server that stalled for 1 s measured 52 ms, because the client's acknowledgement of its settings restarted the timer. It now counts only if nothing was sent after the request. |
+| `sumObserverDelay` | Sound. Overlapping delays count once, which is stricter. Delays under 20 ms apart count as one, which is slightly looser. |
+| The exemption for TCP's backoff | Unchanged |
+| `HiddenDelay` | Sound. It shifts the expected date by a scenario's constant, which no fault scenario sets, and the tolerance was halved. |
+| `removeTransportUnits` | Sound. It removes at most one exact copy of three known units. |
+| Silent audio frames are accepted | **Looser.** A fault run would pass if all audio became silence. Only unit tests and the host page's test would fail. |
+| Dates may overlap by under 1 s, not 0.5 s | Justified. It is the limit of HLS, and lets a date that was too recent be corrected sooner. Three tests need it. |
+| Two backlog cases allowed 10 ms, not 1 ms | The permitted drift needs more than 1 ms. They now allow 4 ms. |
+| A paused or 1% slow clock no longer has true dates | It follows from believing timestamps. |
