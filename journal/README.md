@@ -63,7 +63,9 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Baselines](player-baselines.md) | How are other players compared fairly? |
 | | [Watch page](watch-page.md) | How does hls.js leave a failed edge? |
 | | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
-| | [Browser player](browser-player.md) | How do real viewers get the Go player's decisions? |
+| | [First visit](first-visit.md) | What does a shopper with an empty cache lose, and where? |
+| | [Media element](media-element.md) | How is a `<video>` moved when seeks and changes of rate stop its picture? |
+| | [Stock player tuning](stock-player-tuning.md) | What do hls.js and Shaka Player reach with their best settings? |
 | Test equipment | [Synthetic encoder](synthetic-encoder.md) | How does a receiver know the right bytes? |
 | | [Load generator](load-generator.md) | How does one machine run thousands of players? |
 | | [Peak load of the first release](peak-load-first-release.md) | What did its largest runs measure? |

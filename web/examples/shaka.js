@@ -7,10 +7,10 @@ const player = new /** @type {any} */ (globalThis).shaka.Player();
 player.configure(player.getConfigurationForLowLatency());
 player.configurationForLowLatency({});
 player.configure({
-  manifest: { retryParameters, defaultPresentationDelay: 0.5 },
+  manifest: { retryParameters, defaultPresentationDelay: 1.5 },
   streaming: {
-    // With parts, it counts the time for which an edge holds a request as download time, and stays on the lowest rung.
-    lowLatencyMode: false,
+    // It counts the time for which an edge holds a request as download time, and so stays on the lowest rungs.
+    lowLatencyMode: true,
     retryParameters,
     liveSync: { enabled: true, targetLatency: 0.2, targetLatencyTolerance: 0.2, maxPlaybackRate: 1.2, minPlaybackRate: 0.95 },
   },
@@ -18,8 +18,6 @@ player.configure({
     defaultBandwidthEstimate: 400e3,
     useNetworkInformation: false,
     switchInterval: 2,
-    bandwidthUpgradeTarget: 0.45,
-    bandwidthDowngradeTarget: 0.65,
     advanced: { minBytes: 2e3, minTotalBytes: 20e3 },
   },
 });
