@@ -22,3 +22,9 @@ the same payloads as before, and fetches older ones from the writer on request.
 ## What remains
 
 Stores keep 20 to 22 s. A name that was listed over 4 s late can therefore still expire early if its writer is also lost.
+
+## A segment that ends early
+
+`scenarios/faults/cold-start.yaml` then gave one 404 for a whole segment, 15.6 s after its listing. Its only part had been listed
+just before all nodes were paused for 20 s. The segment itself was first listed after the pause, when the next record ended it,
+but it expired with its own last record. A segment now expires with the first record after it, which costs one more part of retention.

@@ -9,13 +9,14 @@ import (
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
-// trim drops the whole segments that are older than media.Retention in media time, and that end by lastExpired. So a
-// stalled channel keeps its window, and a burst of media does not shorten the life of a listed name.
+// trim drops the whole segments that are older than media.Retention in media time, and whose successor starts by
+// lastExpired: a segment that ends early is first listed with that record. So a stalled channel keeps its window, and a
+// burst of media does not shorten the life of a listed name.
 func (w Window) trim(lastExpired media.Position) Window {
 	var duration int64
 	for index := len(w) - 1; index > 0; index-- {
 		duration += w[index].Duration
-		if duration >= retentionTicks && w[index].Part == 0 && !lastExpired.IsBefore(w[index-1].Position) {
+		if duration >= retentionTicks && w[index].Part == 0 && !lastExpired.IsBefore(w[index].Position) {
 			clear(w[:index]) // The backing array would otherwise keep these payloads alive.
 			return w[index:]
 		}

@@ -69,3 +69,11 @@ func FuzzDecodeMessage(f *testing.F) {
 		require.Equal(t, decoded, again)
 	})
 }
+
+func TestSegmentThatEndsEarlyExpiresWithTheRecordThatEndsIt(t *testing.T) {
+	window := Window{new(media.Record), new(media.Record)}
+	window[0].Sequence = 1
+	window[1].Sequence, window[1].Duration = 2, retentionTicks
+	require.Len(t, slices.Clone(window).trim(window[0].Position), 2)
+	require.Len(t, slices.Clone(window).trim(window[1].Position), 1)
+}
