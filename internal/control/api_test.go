@@ -304,9 +304,9 @@ func TestChannelWithTwoStoresInOneZoneIsUnderReplicated(t *testing.T) {
 	f := newFixture(t)
 	var state partlog.State
 	for _, name := range []string{"a1", "a2", "b1"} {
-		node := topology.Node{Name: name, Role: topology.RoleOrigin, Zone: name[:1]}
+		node := topology.Node{Name: name, Role: topology.RoleOrigin, Zone: name[:1], BootID: 1}
 		metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), node).Run)
-		f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name})
+		f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name, BootID: node.BootID})
 	}
 	waitUntil(t, func() bool { return !f.isUnderReplicated(state, 2) })
 	assert.True(t, f.isUnderReplicated(state, 3))
