@@ -46,3 +46,21 @@ One run each, on separate machines with 4 cores.
   keyframe for about 10 s. The scenario's limit of 5 s is therefore missed by any server. It was left as it is.
 - The first attempt ran eight scenarios side by side on a shared machine. Timers were 200 to 600 ms late, and nothing could
   be concluded. Each scenario now gets a machine of its own.
+
+## What they found in the new code
+
+The scenarios ran three times while the fixes were being made, one per machine. Each pass found something that the unit tests had not.
+
+| Finding | Cause |
+|---|---|
+| P1: a name expired 11 s after its listing, in `cpu-shortage` | Retention counted from a record's arrival. |
+| P1: a segment expired after 15.6 s, in `cold-start` | It expired with its last part, but was first listed with the next one. |
+| P4: two cues started 1.6 s before their request | The conversion from a time to a date included the delay to the writer. |
+| An RTMP host never resumed in `mobile-uplinks` | After a takeover, the speed limit refused a host who was over 30 s late. |
+| No picture for 23 s over SRT at 80% | Every group of pictures lost a packet. The receiver now limits the sender. |
+| A native host was refused for good after the idle timeout | The rule that an ended show stays ended covered too much. |
+| 30 late answers (P3) that no edge had counted, on machines whose timers were up to 463 ms late | Undecidable with the client's own clock. The minimal client now reads the kernel's packet times, and the next pass, with 2.4 million timed requests, had none. |
+
+Phone to phone, the first eight seeds gave 88.5% over WHIP, 76.5% over SRT and 74.8% over RTMP, of a ceiling of 92.5%. The published figures
+are from other seeds and later code. The first reader of the burnt-in clock took the red component, and measured a latency of 60 s: the host
+page's fixture set only the luma.
