@@ -38,8 +38,8 @@ Three edges with two workers each shared one core, as co-located edges do.
 - **Waiting handshakes now lower the target,** which the first design had rejected. The cap of 30% means that a flood
   costs bitrate only on an edge that is over half full. It was not timed by itself.
 
-In one valid run of `scenarios/overload-cpu.yaml`, the step to four times the viewers cost 0.1 points for one second. Under the excess,
-viewers who swipe fell to 91% (**a miss**): their new handshake waits behind those of viewers who will be refused, and nothing before
+In three runs of `scenarios/overload-cpu.yaml` on an idle machine, the step to four times the viewers cost no reach. Under the excess,
+viewers who swipe fell to 98.6, 98.9 and 97.6%, and to 91% in one run on the busy machine (**a miss**). The likely cause is that their new handshake waits behind those of viewers who will be refused, and nothing before
 the handshake tells them apart.
 
 12,000 cleartext joins in one second on one core stall the present viewers for about 5 s, and for over 10 s before this change. Counting
