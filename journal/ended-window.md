@@ -10,7 +10,8 @@ were for playlists, so they counted as no violation, and the first guess was tha
 The logs showed the writer's release 16.00 s after the end, and the first such answer 36 and 130 ms later. But an edge lists the
 last segment only after its next barrier, so the retention had started before the listing. A request for that segment would have
 got the same 404. The fan-out tree already allowed 1 s for this delay, and the origin now adds the same constant. In
-`TestEndedWindowOutlastsALateListing`, the old code released after 16.06 s. The checker is unchanged.
+`TestEndedWindowOutlastsALateListing`, the old code released after 16.06 s. The checker is unchanged, and one run
+of each scenario with the fix printed no unexplained answer.
 
 ## An empty timeline replaced the window
 

@@ -156,3 +156,21 @@ Twelve zone losses in `zone-return.yaml` lost 30 frames before, and none after.
 
 An origin above its capacity still loses third copies, even if no other in its zone has room. That is the one change that takes a
 healthy zone from a channel, and the test of every write exempts it.
+
+## Six runs on a contended host
+
+`many-channels.yaml` ran six times in a row at c46a343, on a new virtual machine with 32 cores that ran nothing else. The servers had 14 cores,
+the load generator 18, and files were in memory. The goal was five healthy runs. The host withheld so much CPU time that none was valid.
+
+| Run | Cores waiting for the host | Stolen | Generator's p99 timer delay | Store replacements from the start | Takeovers in the 75 s | Deal reach; worst second | Checker |
+|---|--:|--:|--:|--:|--:|---|---|
+| 1 | 13.4 | | | 1,387 | | A channel did not start; commits took 32.8 s | |
+| 2 | 11.0 | | | 2,089 | | A channel did not start; commits took 4.0 s | |
+| 3 | 15.6 | 53.7% | 1,210 ms | 1,567 | 1,337 | 0.14%; 0% | P3: 221 late answers, and 20,678 by the edges' count. P4: 2 wrong dates. |
+| 4 | 5.0 | 17.9% | 35 ms | 0 | 0 | 98.49%; 97.70% | No violation |
+| 5 | 3.7 | 13.1% | 26 ms | 11 | 10 | 98.60%; 98.01% | No violation |
+| 6 | 3.9 | 13.7% | 419 ms | 38 | 38 | 98.19%; 97.14% | P3: 4 late answers, and none by the edges' count |
+
+The load generator of run 3 also ran out of file descriptors. The histories were not kept, so the cause of its wrong dates is unknown.
+The first three runs show that stores are still replaced by the thousand when CPU time is this short. Whether that prolongs the shortage was not measured.
+Run 2 failed as the first did, so these runs neither confirm nor refute the guess about first-touch page faults.
