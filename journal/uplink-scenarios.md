@@ -64,3 +64,7 @@ The scenarios ran three times while the fixes were being made, one per machine. 
 Phone to phone, the first eight seeds gave 88.5% over WHIP, 76.5% over SRT and 74.8% over RTMP, of a ceiling of 92.5%. The published figures
 are from other seeds and later code. The first reader of the burnt-in clock took the red component, and measured a latency of 60 s: the host
 page's fixture set only the luma.
+
+The soak had 49 late answers, of which the five that the report describes are from one second and from the load generator's viewers. In the
+20 s around it, that process's timers were up to 1.2 s late, and in the rest of the hour never over 0.35 s. That points to the shared machine, but
+does not prove it: those viewers have no exact kernel times yet. The run was not repeated.
