@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -14,9 +13,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node/launcher"
-	"vaselka/internal/partlog"
-	"vaselka/internal/partlog/store"
-	"vaselka/internal/partlog/store/storetest"
 )
 
 // checkPlaylistIsServed returns nil if edge-1 answers with the playlist of "shop" within 5 s.
@@ -76,32 +72,4 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 		limits = append(limits, backup.SequenceLimit)
 	}
 	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
-}
-
-func TestKnownIssueOriginOverItsCapacityCostsAChannelAZone(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{
-		NodeCounts:    map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3},
-		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_STORE_CAPACITY=1"} },
-	})
-	startChannel(t, cluster, "shop")
-	initialStores := readChannel(t, cluster, "shop").Stores
-	for index := range 2 {
-		startHost(t, cluster, fmt.Sprint("other-", index))
-	}
-	time.Sleep(6 * time.Second)
-	stores := readChannel(t, cluster, "shop").Stores
-	expectKnownIssue(t, "LOSS-16", describeViolation(len(stores) < len(initialStores), "the stores changed from %v to %v", initialStores, stores))
-}
-
-func TestKnownIssueFullDiskLosesAStalledPlaylist(t *testing.T) {
-	t.Parallel()
-	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()
-	records, err := store.Open(fileSystem, 0)
-	require.NoError(t, err)
-	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
-	fileSystem.IsFull = true
-	require.Error(t, records.WriteBatch([]partlog.Entry{entry}, 25*time.Second))
-	_, err = records.ReadRecord(entry.Key, 0)
-	expectKnownIssue(t, "LOSS-11", err)
 }

@@ -154,8 +154,7 @@ The last is the root, since the others only set how long the state lasts.
 
 Twelve zone losses in `zone-return.yaml` lost 30 frames before, and none after.
 
-An origin above its capacity still loses third copies, even if no other in its zone has room. That is the one change that takes a
-healthy zone from a channel, and the test of every write exempts it.
+An origin above its capacity at first lost third copies even if no other had room. It [now keeps them](bugs/loss-16-origin-over-capacity.md).
 
 ## Six runs on a contended host
 

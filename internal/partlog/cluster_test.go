@@ -42,10 +42,9 @@ type testNode struct {
 	cluster *largeCluster
 	isDown  bool
 	// isUnconfirmed withholds etcd's confirmations from the node.
-	isUnconfirmed    bool
-	hasStalled       bool
-	wasAboveCapacity bool
-	isWatching       map[string]bool
+	isUnconfirmed bool
+	hasStalled    bool
+	isWatching    map[string]bool
 }
 
 // startLargeCluster gives each origin channelsPerOrigin channels to write.
@@ -111,7 +110,6 @@ func (c *largeCluster) runFor(duration time.Duration) {
 					n.ConfirmStates(c.now - TickInterval)
 					n.ConfirmBroadcasts(c.now - TickInterval)
 				}
-				n.wasAboveCapacity = n.wasAboveCapacity || n.load.StoreCount > c.capacity
 				n.Tick()
 			})
 		}
@@ -161,10 +159,9 @@ func (n *testNode) applySwap(name string, expectedRevision int64, next State, do
 	n.schedule(0, func() { done(c.states[name], c.revisions[name], nil) })
 }
 
-// checkZones lets a channel leave a zone only if its store there has stopped, or is above its capacity.
+// checkZones lets a channel leave a zone only if its store there has stopped.
 func (c *largeCluster) checkZones(previous, next State) {
-	isAboveCapacity := func(member Member) bool { return c.nodes[member.Name].wasAboveCapacity }
-	if next.HasWriter() && !slices.ContainsFunc(previous.Members, isAboveCapacity) {
+	if next.HasWriter() {
 		require.GreaterOrEqual(c.t, c.countZones(next), c.countZones(previous), "at %v, %v follow %v", c.now, next.Members, previous.Members)
 	}
 }

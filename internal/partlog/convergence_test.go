@@ -2,6 +2,7 @@ package partlog
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -23,12 +24,30 @@ func TestPlacementConvergesAtAnyRatioOfReplicasToCapacity(t *testing.T) {
 			c.runFor(10 * time.Second)
 			require.Zero(t, c.writeCount, "writes to etcd in the steady state")
 			for _, n := range c.nodes {
-				if 2*test.channelsPerOrigin < test.capacity {
-					require.LessOrEqual(t, n.load.StoreCount, test.capacity)
+				for _, active := range n.activeChannels {
+					for _, member := range active.state.Members[1:] {
+						store := n.peersByName[member.Name]
+						canReplace := func(p *peer) bool {
+							return p.Zone == store.Zone && p.countFreeSlots() > 0 && active.state.findMember(p.Name) < 0
+						}
+						require.False(t, store.load.StoreCount > test.capacity && slices.ContainsFunc(n.peers, canReplace), "%s stays over its capacity", store.Name)
+					}
 				}
 			}
 		})
 	}
+}
+
+func TestOriginOverItsCapacityKeepsACopyThatNoOtherCanTake(t *testing.T) {
+	t.Parallel()
+	c, name := startClusterWithCapacity(t, 3, 1, 4), buildRequest(0).Channel
+	require.Len(t, c.states[name].Members, storeCount)
+	for index := 3; index < 9; index++ {
+		require.NoError(t, c.node(index%3).acquire(buildRequest(index)))
+	}
+	c.runFor(time.Minute)
+	require.Greater(t, c.node(1).load.StoreCount, c.capacity)
+	require.Len(t, c.states[name].Members, storeCount)
 }
 
 func TestBroadcastsPastCapacityAreRefusedAndTakeoversAreNot(t *testing.T) {

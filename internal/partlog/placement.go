@@ -45,7 +45,7 @@ type candidate struct {
 // placeMembers returns this node followed by the best one or two peers, or nil if no peer can be the second store.
 // assess lowers the health of peers about which the caller knows more than their pongs say.
 //
-// The members are on distinct machines. Peers are ranked by health, then by adding a zone, then by load. A third
+// The members are on distinct machines. Peers are ranked by health, then by adding a zone, then by load. A new third
 // store is optional: it must be healthy and below its capacity, so that losing a zone does not overload the others.
 func (c *channel) placeMembers(assess func(Member) Health) []Member {
 	candidates := c.listCandidates(assess)
@@ -56,8 +56,9 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 			isReturning := c.node.readClock()-option.returnedAt < HoldDownPeriod
 			isAvoided := isReturning || c.node.isOverloaded() || c.node.isZoneMissing() && countInZone(chosen, option.Zone) > 0
 			isIneligibleAsThird := option.excessCount > 0 || option.health != HealthGood || isAvoided
-			if c.state.findMember(option.Name) >= 0 { // A member whose disk is no slower than this node's stays.
-				isIneligibleAsThird = option.excessCount > 0 || option.health > min(c.node.health(), HealthDegraded) || assess(option.member()) != HealthGood
+			// A member whose disk is no slower than this node's stays. Over its capacity, it only ranks below a peer that has room.
+			if c.state.findMember(option.Name) >= 0 {
+				isIneligibleAsThird = option.health > min(c.node.health(), HealthDegraded) || assess(option.member()) != HealthGood
 			}
 			return option.Machine == chosen[len(chosen)-1].Machine || len(members) == copyCount && isIneligibleAsThird
 		})
@@ -138,8 +139,8 @@ func (c *channel) drawOptionalChange(members []Member) bool {
 	addsZone := n.countZones(members) > n.countZones(c.state.Members)
 	var neededCount int
 	switch {
-	case added == nil && removed != nil:
-		neededCount = removed.load.StoreCount - removed.capacity
+	case addsZone && n.countZones(c.state.Members) == 1: // The loss of that zone would take every copy.
+		return true
 	case added != nil && removed != nil && !addsZone && removed.load.StoreCount > added.load.StoreCount:
 		neededCount = min(added.countFreeSlots(), removed.load.StoreCount-added.load.StoreCount)
 	case added != nil:

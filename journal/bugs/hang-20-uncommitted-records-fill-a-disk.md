@@ -18,4 +18,6 @@ follows from the file numbers. A node that lacks space also stops its repairs, w
 
 **Cost.** A full disk can lose its copy of a stalled playlist, or of a part that was listed over 4 s late. That counts as a disk error.
 
-**Tests.** `TestFullDisksOfItsPeersDoNotFillAHealthyDisk` and `TestFullDiskLosesOnlyOldFilesAndAcceptsWritesAgain`.
+**Later.** That cost was lost data, so [the early deletion was removed](loss-11-full-disk-deletes-listed-records.md). A full disk recovers as its retentions pass.
+
+**Tests.** `TestFullDisksOfItsPeersDoNotFillAHealthyDisk`, `TestFullDisksRecoverAfterAllNodesRestart` and `TestFullDiskKeepsRetainedRecordsAndAcceptsWritesOnceOneExpires`.
