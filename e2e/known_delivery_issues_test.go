@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/node/launcher"
 )
 
@@ -51,24 +50,4 @@ func TestKnownIssuePausedEdgeAnswersLate(t *testing.T) {
 	defer response.Body.Close()
 	duration := time.Since(start)
 	expectKnownIssue(t, "PROMISE-1", describeViolation(duration > 600*time.Millisecond, "a blocking request took %v", duration))
-}
-
-func TestKnownIssueCacheAcceptsADeletedChannelsToken(t *testing.T) {
-	t.Parallel()
-	keyPath := writeTemporaryFile(t, "playback.keys", strings.Repeat("k", token.MinKeySize))
-	cluster := startCluster(t, launcher.Config{NodeCounts: playbackClusterConfig.NodeCounts, ConfigureNode: func(node *launcher.NodeConfig) {
-		if node.Role == topology.RoleEdge || node.Role == topology.RoleControl {
-			node.ExtraArguments = []string{"--playback-key-file", keyPath}
-		}
-	}})
-	edge := cluster.ListNodes(topology.RoleEdge)[0]
-	cacheURL := startVarnish(t, edge)
-	runChannelCommand(t, cluster, "create", "shop")
-	path := token.FormatPathPrefix(strings.TrimSpace(runChannelCommand(t, cluster, "token", "shop"))) + "/live/shop/authorize"
-	waitForAnswer(t, cacheURL+path, http.StatusNoContent, "")
-	runChannelCommand(t, cluster, "delete", "shop")
-	runChannelCommand(t, cluster, "create", "shop")
-	waitForAnswer(t, edge.URL+path, http.StatusForbidden, "")
-	statusCode, _ := fetchURL(t, cacheURL+path)
-	expectKnownIssue(t, "SECURITY-5", describeViolation(statusCode == http.StatusNoContent, "the cache accepts a token that the edge refuses"))
 }

@@ -3,8 +3,6 @@
 package e2e
 
 import (
-	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,18 +17,6 @@ import (
 	"vaselka/player"
 	"vaselka/player/httpplayer"
 )
-
-func TestKnownIssueCacheServesAStaleBlockingPlaylist(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
-	startChannel(t, cluster, "shop")
-	playlistURL := startVarnish(t, cluster.FindNode("edge-1")) + "/live/shop/240p.m3u8"
-	blockingURL := fmt.Sprint(playlistURL, "?_HLS_msn=", fetchMediaPlaylist(t, playlistURL).MediaSequence, "&_HLS_part=0")
-	statusCode, first := fetchURL(t, blockingURL)
-	time.Sleep(850 * time.Millisecond) // The next part is then over 600 ms old.
-	_, second := fetchURL(t, blockingURL)
-	expectKnownIssue(t, "PROMISE-6", describeViolation(statusCode == http.StatusOK && first == second, "the playlist is unchanged after 850 ms"))
-}
 
 func TestKnownIssueDeletedChannelHasNoEndedPlaylist(t *testing.T) {
 	t.Parallel()

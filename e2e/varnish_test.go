@@ -85,7 +85,7 @@ func TestPromisesHoldThroughVarnish(t *testing.T) {
 	})
 	historyDirectory := t.TempDir()
 	runVaselka(t, "record", historyDirectory, "--duration", "20s", "--url", strings.Join(urls, ","))
-	t.Log(runVaselka(t, "check", historyDirectory, "--cache-lifetime", "1s"))
+	t.Log(runVaselka(t, "check", historyDirectory))
 	require.Positive(t, countPlaylistRequests(t, cluster.ListNodes(topology.RoleEdge)[0], "unconfirmed"))
 }
 

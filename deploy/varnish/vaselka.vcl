@@ -1,5 +1,7 @@
 vcl 4.1;
 
+import std;
+
 # Varnish 7 in front of one Vaselka edge. Change the backend, and leave the rest. docs/playback.md explains the rules.
 
 backend edge {
@@ -13,6 +15,8 @@ backend edge {
 sub vcl_recv {
     if (req.restarts == 0) {
         unset req.http.X-Requested-URL;
+        unset req.http.X-Recheck-Time;
+        set req.http.X-Arrival-Time = std.real(time=now);
         if (req.url !~ "^(/t/[^/?]+)?/live/[^/?]+/") {
             return (synth(404));
         }
@@ -21,8 +25,9 @@ sub vcl_recv {
         }
         # Viewers with different tokens share cached objects, so the edge is first asked whether this token, or the
         # lack of one, may play the channel. Its answer is cached per token, and vcl_deliver restarts the request.
-        set req.http.X-Requested-URL = req.url;
-        set req.url = regsub(req.url, "^((/t/[^/?]+)?/live/[^/?]+/).*$", "\1authorize");
+        call request_authorization;
+    }
+    if (req.http.X-Requested-URL) {
         return (hash);
     }
     if (req.url ~ "^[^?]*\.m3u8") {
@@ -35,6 +40,11 @@ sub vcl_recv {
         set req.url = regsub(req.url, "\?.*$", "");
     }
     return (hash);
+}
+
+sub request_authorization {
+    set req.http.X-Requested-URL = req.url;
+    set req.url = regsub(req.url, "^((/t/[^/?]+)?/live/[^/?]+/).*$", "\1authorize");
 }
 
 # Other parameters, such as CMCD, differ per viewer and would defeat coalescing.
@@ -53,7 +63,11 @@ sub keep_blocking_directives {
 sub vcl_hash {
     if (req.url ~ "/authorize$") {
         hash_data(req.url);
+        # Varnish compares a lifetime with the request's arrival, so a second check would find the first one's answer.
+        hash_data(req.http.X-Recheck-Time);
     } else {
+        # Channels that have the same name, one after the other, share no object.
+        hash_data(req.http.X-Cache-Key);
         hash_data(regsub(req.url, "^/t/[^/?]+", ""));
     }
     return (lookup);
@@ -61,8 +75,13 @@ sub vcl_hash {
 
 sub vcl_backend_fetch {
     if (bereq.url ~ "\.m3u8\?_HLS_msn=|/authorize$") {
-        # The edge answers within 600 ms. After that, the viewer is better served by an error and another edge.
-        set bereq.first_byte_timeout = 700ms;
+        # The edge holds a request for up to 400 ms. The authorization and the playlist share the promised 600 ms.
+        set bereq.first_byte_timeout = std.time(bereq.http.X-Arrival-Time, now) + 570ms - now;
+        if (bereq.first_byte_timeout < 10ms) {
+            return (error);
+        }
+        set bereq.connect_timeout = bereq.first_byte_timeout;
+        set bereq.between_bytes_timeout = bereq.first_byte_timeout;
     }
 }
 
@@ -81,6 +100,13 @@ sub vcl_backend_response {
         # One client's header fields may have caused this. Later requests are coalesced again.
         set beresp.uncacheable = true;
         set beresp.ttl = 1ms;
+    } elsif (bereq.url ~ "\.m3u8\?_HLS_msn=") {
+        if (now - std.time(bereq.http.X-Arrival-Time, now) > 600ms) {
+            # Varnish itself was stalled, and later requests may have been coalesced with an old answer.
+            return (error);
+        }
+        # The playlist may already be as old as is promised.
+        call share_with_waiting_requests;
     }
     return (deliver);
 }
@@ -107,7 +133,15 @@ sub share_with_waiting_requests {
 sub vcl_deliver {
     if (req.http.X-Requested-URL && resp.status == 204) {
         set req.url = req.http.X-Requested-URL;
+        set req.http.X-Cache-Key = resp.http.Vaselka-Cache-Key;
         unset req.http.X-Requested-URL;
+        return (restart);
+    }
+    if (req.restarts == 1 && resp.status < 300 && req.url !~ "\.m3u8" && now - std.time(req.http.X-Arrival-Time, now) > 1s) {
+        # The request has waited for its media, perhaps under another viewer's token. Its own may no longer be accepted.
+        set req.http.X-Recheck-Time = now;
+        set req.http.X-Arrival-Time = std.real(time=now);
+        call request_authorization;
         return (restart);
     }
     # hls.js reads Age as a sign that it is behind, and asks for parts too far ahead.

@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/node/config"
 	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/suspension"
 )
 
 type edgeRole struct {
@@ -49,6 +50,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 		entry, absentAt := catalog.FindEntry(name)
 		return edge.CatalogEntry{Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, ID: entry.Value.ID, AbsentAt: absentAt}
 	}
+	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)
 	config.Watcher = node.addFanout(fanout.Config{})
 	config.Endpoints, config.Logger, config.Registerer = node.endpoints, node.logger, node.registry
 	server, err := edge.New(config)

@@ -5,9 +5,10 @@
 **Cause.** The log assumed that monotonic clocks run during a suspension. Go reads Linux's `CLOCK_MONOTONIC`, which does not. A writer and one store that resumed
 together could confirm barriers for the rest of the lease, although a new timeline had replaced theirs.
 
-**Fix** (`internal/partlog/replication/clock.go`). An origin's clock adds the difference to `CLOCK_BOOTTIME`. Confirmations from etcd carry Go's time, so those from
-before a suspension are ignored. An edge still uses Go's clock, and can serve its last playlist for up to 1 s after it has resumed.
+**Fix** (`internal/transport/suspension`). An origin's clock adds the difference to `CLOCK_BOOTTIME`. Confirmations from etcd carry Go's time, so those from
+before a suspension are ignored. An edge could likewise serve its last playlist after it had resumed. It now ignores the barriers and
+confirmations that started before a suspension.
 
-**Cost.** At most one system call every 0.2 ms on an origin.
+**Cost.** At most one system call every 0.2 ms on an origin or an edge.
 
-**Test.** `TestUptimeIncludesASuspensionAndEarlierConfirmationsDoNot`, with a model of the two clocks.
+**Test.** `TestUptimeIncludesASuspensionAndEarlierConfirmationsDoNot` and `TestBarrierFromBeforeASuspensionJustifiesNoPlaylist`, with a model of the two clocks.

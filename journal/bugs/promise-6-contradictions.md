@@ -14,7 +14,7 @@
 | CON-3, CON-5 | P5 with equal weights, and in the simulated browser | Open: PROMISE-2 |
 | CON-4 | P5 and the source; P5 under faults | Open: PROMISE-2. The README now says that the fault runs check P1 to P4. |
 | CON-6 | Unmarked loss | The transcoder marks its losses (MEDIA-4). Open: MEDIA-20 for audio, and MEDIA-6 for held pictures. |
-| CON-7 | Staleness and timeouts behind a cache | Open: PROMISE-6 |
+| CON-7 | Staleness and timeouts behind a cache | [Fixed](promise-6-stale-playlist-behind-a-cache.md) |
 | CON-8 | A late part that expires early | Stores now keep it for its window, and the exception is gone. Open: LOSS-11, on a full disk. |
 | CON-9 | Deleting a channel | The API's 2 s for removing its media is intended. Open: STATE-25, the playlist answers 404 instead of ending. |
 | CON-10, CON-11, CON-13 | Failover times without arbiters, and with a damaged disk | Open: PROMISE-3. The simulation's 18 s is its test's limit. |
@@ -48,5 +48,5 @@ Since the last release, the manual had also gained these exceptions:
 | A store that restarts without etcd | Removed. Open: HANG-9 |
 | `MaxBitrate`, if all lower rungs lack a segment | Open: MEDIA-18. The alternative is no picture. |
 
-**Tests.** `e2e/known_promise_issues_test.go` shows PROMISE-6, MEDIA-18, MEDIA-20, STATE-25 and STATE-26 as expected failures. No fix was tried for
+**Tests.** `e2e/known_promise_issues_test.go` shows MEDIA-18, MEDIA-20, STATE-25 and STATE-26 as expected failures. No fix was tried for
 them. No expected failure shows the 33 minutes, the differing wall clocks, the stop after 0.8 s, Varnish's timeouts or the alert for one host; they come from reading.

@@ -22,12 +22,35 @@
 - Thumbnails, connections' grants and the tokens that the admin API issues are bound to the ID.
 
 **Cost.** One catalog lookup per request, and the catalog's memory on edges without playback keys. An edge that is cut off from etcd answers
-503 for a name that was created again meanwhile. An edge that reaches neither etcd nor an origin still serves the parts that it has.
+503 for a name that was created again meanwhile.
 The barrier result, the log state, the catalog, the thumbnail report and the token each have new optional fields. Nodes of the
 previous release ignore or drop them, so the fix is complete once all nodes are upgraded.
 
 **Tests.** `internal/delivery/edge/access_test.go`, `TestWindowsDropTheRecordsOfADeletedChannel` and
 `TestThumbnailIsNotServedForASuccessorOfItsChannel`.
 
-**Still open.** A cache keeps an `authorize` answer for up to 60 s, so it accepts a deleted channel's token for that long. A lifetime of 2 s would close this
-at 30 times the rate of such requests; that was not tried. `TestKnownIssueCacheAcceptsADeletedChannelsToken` shows it.
+## Behind a cache, and on an isolated edge
+
+**Found by** a review of the first fix.
+
+**Symptom.** Varnish accepted a deleted channel's token for 60 s, and served that channel's cached parts to the viewers of its successor. A
+request without a token that was coalesced with another got its segment 3 s after the channel had become private. An edge that reached
+neither etcd nor an origin served its parts for as long as that lasted.
+
+**Cause.** The cache kept objects by name, checked a request only on arrival, and kept that answer for 60 s. The edge asked for evidence of
+a deletion, and for none of the channel's existence.
+
+**Fix.**
+
+- `authorize` lasts 1 s, and returns `Vaselka-Cache-Key`, which Varnish adds to every key. It is the channel's ID while etcd has confirmed
+  the catalog within 2 s. Otherwise it changes every second, so the edge decides on each object again and the cache needs no rule for deletions.
+- Varnish authorizes a request again if it has waited for media for over 1 s. Varnish compares lifetimes with a request's arrival, so that
+  second lookup has the current second in its key. Doing so for all requests would make all tokens expire at the same instant.
+- An edge serves nothing unless a barrier or a confirmation of the catalog is at most 2 s old.
+
+**Cost.** An edge behind a cache gets one `authorize` request per token and second, instead of one a minute. A cache stops serving its
+media 1 s after its edge has failed. While etcd is down, its objects last for only a second. An edge that has lost both etcd and the
+writer answers 503 for listed parts after 2 s.
+
+**Tests.** `TestVarnishSeparatesChannelsOfOneName`, `TestVarnishAuthorizesAWaitingRequestAgain`,
+`TestCacheKeyIsStableOnlyWhileTheChannelIsKnownToExist` and `TestMediaNeedsARecentAnswerFromTheWriterOrFromEtcd`.

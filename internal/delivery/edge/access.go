@@ -2,7 +2,9 @@ package edge
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"vaselka/internal/delivery/frontend"
@@ -12,8 +14,12 @@ import (
 // The catalog and the window reach an edge on separate paths, and either may be stale. A window is served only for the
 // channel that the catalog has under its name, and only while the request's grant holds.
 
-// deletionGracePeriod lets the viewers of a deleted channel see its end. The promised bound is 2 s.
-const deletionGracePeriod = 1500 * time.Millisecond
+const (
+	// deletionBound is the promised time after which no edge serves a deleted channel.
+	deletionBound = 2 * time.Second
+	// deletionGracePeriod lets the viewers of a deleted channel see its end.
+	deletionGracePeriod = 1500 * time.Millisecond
+)
 
 var revokedResponse = frontend.NewError(http.StatusForbidden, "the channel needs a playback token, which is missing or has expired")
 
@@ -49,6 +55,26 @@ func (a *channelAccess) update(entry CatalogEntry, now time.Time) {
 // allowsWindow reports whether the window of the channel with the given ID may be served.
 func (a *channelAccess) allowsWindow(channelID uint64) bool {
 	return !isOtherChannel(a.ID, channelID) && a.AbsentAt.IsZero() && (channelID == 0 || channelID != a.deletedID)
+}
+
+// isCatalogRecent reports that the catalog has every deletion that is older than deletionBound.
+func (e *Edge) isCatalogRecent(now time.Time) bool {
+	config := e.channels.config
+	return config.GetCatalogConfirmationTime == nil || config.isRecent(config.GetCatalogConfirmationTime(), now, deletionBound)
+}
+
+// mayHaveMissedDeletion reports that neither the channel's writer nor etcd has answered for deletionBound.
+func (e *Edge) mayHaveMissedDeletion(current *snapshot, now time.Time) bool {
+	return !e.channels.config.isRecent(current.ConfirmedAt, now, deletionBound) && !e.isCatalogRecent(now)
+}
+
+// formatCacheKey separates the cached objects of channels that share a name. Unless the channel is known to exist, the
+// key changes every second, so that the edge decides on each object again.
+func (e *Edge) formatCacheKey(entry CatalogEntry, now time.Time) string {
+	if entry.ID != 0 && e.isCatalogRecent(now) {
+		return strconv.FormatUint(entry.ID, 10)
+	}
+	return fmt.Sprintf("%d-%d", entry.ID, now.Unix())
 }
 
 func isOtherChannel(id, otherID uint64) bool { return id != 0 && otherID != 0 && id != otherID }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -93,8 +94,47 @@ func TestHeldRequestsLoseAccessToAPrivateChannel(t *testing.T) {
 func TestPublicAuthorizationAlwaysHasALifetime(t *testing.T) {
 	runWithCatalog(t, func(f *fixture, _ *CatalogEntry, _ string) {
 		f.advance(500 * time.Millisecond)
-		expected := httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{frontend.AllowOriginField, {Name: "Cache-Control", Value: "max-age=1"}})
-		require.Equal(f, expected, f.get("/live/shoes/authorize").response())
+		require.Equal(f, buildAuthorization("1"), f.get("/live/shoes/authorize").response())
+	})
+}
+
+func buildAuthorization(cacheKey string) *httpserver.Response {
+	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
+		frontend.AllowOriginField, {Name: "Cache-Control", Value: "max-age=1"}, {Name: "Vaselka-Cache-Key", Value: cacheKey},
+	})
+}
+
+func TestCacheKeyIsStableOnlyWhileTheChannelIsKnownToExist(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, entry *CatalogEntry, prefix string) {
+		confirmedAt := time.Now()
+		f.edge.channels.config.GetCatalogConfirmationTime = func() time.Time { return confirmedAt }
+		authorize := func() *httpserver.Response { return f.get(prefix + "/live/shoes/authorize").response() }
+		require.Equal(f, buildAuthorization("1"), authorize())
+		time.Sleep(2010 * time.Millisecond)
+		require.Equal(f, buildAuthorization(fmt.Sprint("1-", time.Now().Unix())), authorize())
+		*entry, confirmedAt = CatalogEntry{AbsentAt: time.Now()}, time.Now()
+		require.Equal(f, buildAuthorization(fmt.Sprint("0-", time.Now().Unix())), authorize())
+	})
+}
+
+func TestMediaNeedsARecentAnswerFromTheWriterOrFromEtcd(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, _ *CatalogEntry, _ string) {
+		confirmedAt := time.Now()
+		f.edge.channels.config.GetCatalogConfirmationTime = func() time.Time { return confirmedAt }
+		f.advance(1900 * time.Millisecond)
+		f.requireBody(f.get(listedPartPath), http.StatusOK, formatParts("107.1"))
+		f.advance(110 * time.Millisecond)
+		refused := f.get(listedPartPath)
+		f.advance(mediaHold)
+		f.requireResponse(refused, unconfirmedResponse)
+
+		confirmedAt = time.Now()
+		f.requireBody(f.get(listedPartPath), http.StatusOK, formatParts("107.1"))
+		f.advance(2010 * time.Millisecond)
+		held := f.get(listedPartPath)
+		f.requireHeld(held)
+		f.confirm()
+		f.requireBody(held, http.StatusOK, formatParts("107.1"))
 	})
 }
 

@@ -12,11 +12,12 @@ import (
 
 // channel is the part of a channel's state that all shards share.
 type channel struct {
-	name, edgeName string
-	createdAt      time.Time
-	snapshot       atomic.Pointer[snapshot]
-	viewers        viewerCounter
-	playerReports  cmcd.Counter
+	name          string
+	config        *Config
+	createdAt     time.Time
+	snapshot      atomic.Pointer[snapshot]
+	viewers       viewerCounter
+	playerReports cmcd.Counter
 	// waitLists is replaced, never modified, and only with the registry's lock held.
 	waitLists atomic.Pointer[[]*waitList]
 
@@ -32,13 +33,13 @@ type rungRequest struct {
 	isLeased bool
 }
 
-func newChannel(name, edgeName string) *channel {
+func newChannel(name string, config *Config) *channel {
 	// The name is a substring of a request, which must not stay in memory.
 	created := &channel{
-		name: strings.Clone(name), edgeName: edgeName, rungRequests: make(chan rungRequest, 64), closed: make(chan struct{}),
+		name: strings.Clone(name), config: config, rungRequests: make(chan rungRequest, 64), closed: make(chan struct{}),
 		createdAt: time.Now(),
 	}
-	created.snapshot.Store(&snapshot{})
+	created.snapshot.Store(&snapshot{channel: created})
 	created.waitLists.Store(new([]*waitList))
 	return created
 }

@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/suspension"
 )
 
 // Watcher delivers the views of a channel. *fanout.Node implements it.
@@ -48,6 +49,11 @@ type Config struct {
 	IsBroadcasting func(channel string) bool
 	// FindChannel reads the cached catalog. It must not block, and may be nil.
 	FindChannel func(name string) CatalogEntry
+	// GetCatalogConfirmationTime returns a time before which FindChannel reflects every change. It must not block, and
+	// may be nil.
+	GetCatalogConfirmationTime func() time.Time
+	// Suspensions may be nil.
+	Suspensions *suspension.Detector
 	// MayBeRestored reports whether an absent channel may be one that a restore has not reached. It must not block, and
 	// may be nil.
 	MayBeRestored func() bool

@@ -75,7 +75,7 @@ func TestHeadersOnBothServers(t *testing.T) {
 				{http.MethodHead, mediaPath + "107.m4s", 200, "max-age=60, immutable"},
 				{http.MethodGet, mediaPath + "106.1.m4s", 200, "max-age=60, immutable"},
 				{http.MethodGet, mediaPath + "106.5.m4s", 404, "no-store"},
-				{http.MethodGet, "/live/shoes/authorize", 204, "max-age=60"},
+				{http.MethodGet, "/live/shoes/authorize", 204, "max-age=1"},
 				{http.MethodGet, "/live/shoes/", 404, "no-store"},
 				{http.MethodPost, playlistPath, 405, "no-store"},
 				{http.MethodOptions, playlistPath, 204, ""},

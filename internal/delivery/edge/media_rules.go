@@ -8,7 +8,8 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
-// Media is immutable, so it is served whether or not the snapshot is fresh. Only a 404 needs evidence.
+// Media is immutable, so it is served whether or not the snapshot is fresh, as long as its channel is known to exist.
+// Only a 404 needs further evidence.
 
 func (w *waiter) evaluatePart(current *snapshot, now time.Time) outcome {
 	index, isFound := current.findRecord(w.resource.Timeline, w.resource.Position)

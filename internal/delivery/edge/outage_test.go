@@ -9,6 +9,7 @@ import (
 
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/transport/httpserver"
+	"vaselka/internal/transport/suspension"
 )
 
 func TestViewerKeepsCountingWhileItsChannelStalls(t *testing.T) {
@@ -76,5 +77,22 @@ func TestMediaConnectionKeepsCountingWhileAnotherReloads(t *testing.T) {
 			f.get(playlistPath + "?_HLS_msn=100")
 			require.Equal(f, 1, f.report().ViewerCount)
 		}
+	})
+}
+
+func TestBarrierFromBeforeASuspensionJustifiesNoPlaylist(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		const path = playlistPath + "?_HLS_msn=100"
+		bootedAt := time.Now()
+		f.edge.channels.config.Suspensions = suspension.NewDetector(func() time.Duration { return time.Since(bootedAt) })
+		unsent := f.get(path)
+		f.requirePlaylist(unsent, "107.1")
+		bootedAt = bootedAt.Add(-time.Minute)
+		time.Sleep(time.Millisecond)
+		f.requireResponse(unsent, unconfirmedResponse)
+		held := f.get(path)
+		f.requireHeld(held)
+		f.confirm()
+		f.requirePlaylist(held, "107.1")
 	})
 }

@@ -116,7 +116,7 @@ func (p *newestPlaylist) GetExpiry() time.Time {
 func (s *playlistSource) build() {
 	head, bodyVariant := playlistHeads[s.variant], s.variant&^variantBlocking
 	if s.ceilingKbps > 0 {
-		ceiling := httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", s.set.channel.edgeName, s.ceilingKbps)}
+		ceiling := httpserver.Field{Name: "CMSD-Dynamic", Value: fmt.Sprintf("%q;mb=%d", s.set.channel.config.Name, s.ceilingKbps)}
 		head = httpserver.NewHead(http.StatusOK, append(buildPlaylistFields(s.variant), ceiling))
 	}
 	switch {

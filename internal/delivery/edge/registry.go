@@ -40,7 +40,7 @@ func (r *channelRegistry) attach(name string, list *waitList) bool {
 		if r.isClosed || !r.hasMemory(list.opener.openedListCount) || !isKnown && len(r.unknown) >= maxUnknownChannelCount {
 			return false
 		}
-		created := newChannel(name, r.config.Name)
+		created := newChannel(name, r.config)
 		list.channel, r.channels[created.name] = created, created
 		if !isKnown {
 			r.unknown = append(r.unknown, created)

@@ -17,8 +17,10 @@ const (
 	// authorizationName is the resource with which a cache checks a token, so that it can leave tokens out of the
 	// keys of everything else.
 	authorizationName = "authorize"
-	// maxAuthorizationLifetime bounds the time for which a cache honors a key that has been removed.
-	maxAuthorizationLifetime = time.Minute
+	// maxAuthorizationLifetime is the time by which a cache lags a deletion, a change of access or the removal of a key.
+	maxAuthorizationLifetime = time.Second
+	// cacheKeyHeader holds a value that a cache adds to the keys of the channel's objects.
+	cacheKeyHeader = "Vaselka-Cache-Key"
 )
 
 // session is the state of one connection.
@@ -78,7 +80,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		return response
 	}
 	if resourceName == authorizationName {
-		return s.describeAuthorization(request.LatestArrival)
+		return s.describeAuthorization(entry, request.LatestArrival)
 	}
 	resource, isValid := hls.ParseResource(resourceName)
 	if !isValid {
@@ -179,13 +181,14 @@ func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, n
 }
 
 // describeAuthorization answers a request that authorize has accepted. The answer expires with the token.
-func (s *session) describeAuthorization(now time.Time) *httpserver.Response {
+func (s *session) describeAuthorization(entry CatalogEntry, now time.Time) *httpserver.Response {
 	lifetime := maxAuthorizationLifetime
 	if s.shard.edge.tokenKeys != nil {
 		lifetime = min(lifetime, s.grant.expiry.Sub(now))
 	}
 	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
 		frontend.AllowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
+		{Name: cacheKeyHeader, Value: s.shard.edge.formatCacheKey(entry, now)},
 	})
 }
 

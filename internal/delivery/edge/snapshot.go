@@ -86,7 +86,13 @@ func (s *snapshot) isStalled(now time.Time) bool {
 
 // isFresh reports whether a barrier that the snapshot satisfies started recently enough.
 func (s *snapshot) isFresh(now time.Time) bool {
-	return !s.ConfirmedAt.IsZero() && now.Sub(s.ConfirmedAt) <= freshnessLimit
+	return s.channel.config.isRecent(s.ConfirmedAt, now, freshnessLimit)
+}
+
+// isRecent reports that confirmedAt is at most maxAge old. Its age is unknown if the machine has been suspended since.
+func (c *Config) isRecent(confirmedAt, now time.Time, maxAge time.Duration) bool {
+	return !confirmedAt.IsZero() && now.Sub(confirmedAt) <= maxAge &&
+		(c.Suspensions == nil || confirmedAt.After(c.Suspensions.ReadHistory(now).ResumedAt))
 }
 
 // isConfirmedAfter reports whether the snapshot holds everything that was committed at the given time, and so

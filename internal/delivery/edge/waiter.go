@@ -72,7 +72,7 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		result = w.fail(absentChannelResponse)
 	case refusal != nil:
 		result = w.fail(refusal)
-	case !access.allowsWindow(current.ChannelID):
+	case !access.allowsWindow(current.ChannelID) || w.list.shard.edge.mayHaveMissedDeletion(current, now):
 		result = outcomeHeld
 	case w.isPlaylist():
 		result = w.evaluatePlaylist(current, now)

@@ -23,6 +23,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/store"
+	"vaselka/internal/transport/suspension"
 )
 
 const (
@@ -91,7 +92,7 @@ type Service struct {
 func New(config Config) (*Service, error) {
 	s := &Service{
 		config:           config,
-		clock:            newClock(readBootTime),
+		clock:            newClock(suspension.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
 		tasks:            make(chan func(), maxTaskCount),
 		stopped:          make(chan struct{}),

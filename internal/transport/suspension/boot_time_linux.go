@@ -1,4 +1,4 @@
-package replication
+package suspension
 
 import (
 	"time"
@@ -6,7 +6,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func readBootTime() time.Duration {
+// ReadBootTime returns the time since the boot, with suspensions.
+func ReadBootTime() time.Duration {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now) // Every kernel that Go supports has this clock.
 	return time.Duration(now.Nano())
