@@ -72,8 +72,8 @@ func TestConnectionFromAnOutageOfTheOriginsDoesNotReopenAShow(t *testing.T) {
 	t.Parallel()
 	upload := startUnansweredUpload(t)
 	upload.signalOrigins(t, syscall.SIGCONT)
-	time.Sleep(3 * time.Second) // The ingest node repeats its request.
-	upload.sendBytes(t, 1)      // This restarts the connection's silence timeout.
+	time.Sleep(3 * time.Second)
+	upload.sendBytes(t, 1) // This restarts the connection's silence timeout.
 	upload.endBroadcast(t)
 	upload.sendBytes(t, len(upload.unsent))
 	response := upload.readResponse(t)

@@ -13,6 +13,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 )
 
 const (
@@ -53,7 +54,17 @@ func (a *API) endBroadcast(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	return a.repeatUntilRecorded(request.Context(), channel.Key, (&endCommand{API: a, channelName: channel.Key}).send)
+	if err := a.repeatUntilRecorded(request.Context(), channel.Key, (&endCommand{API: a, channelName: channel.Key}).send); err != nil {
+		return err
+	}
+	// The idle timeout may have ended the broadcast first, which alone would let its host resume.
+	return a.repeatUntilRecorded(request.Context(), channel.Key, func(ctx context.Context) (stateCondition, error) {
+		entry, err := a.readState(ctx, channel.Key)
+		if err != nil {
+			return nil, err
+		}
+		return nil, replication.ClearTimeout(ctx, a.States, entry)
+	})
 }
 
 // endCommand ends one broadcast, through any number of writers. It spares the next, which a host that reconnects starts.

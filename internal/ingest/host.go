@@ -66,7 +66,6 @@ func (s *Server) publishHost(ctx context.Context, h *host) error {
 	h.startTime = time.Now()
 	h.openTime = cmp.Or(h.openTime, h.startTime)
 	h.opening = s.startOpening(ctx, h.encoder.channel, h.openTime)
-	defer h.opening.stopRetries()
 	if h.requestReconnect != nil {
 		defer context.AfterFunc(s.drainContext, h.requestReconnect)()
 	}

@@ -8,7 +8,6 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
-	"vaselka/internal/transport/wait"
 )
 
 const (
@@ -28,25 +27,19 @@ type opening struct {
 	pauses   *pauseMonitor
 	// nextEndSequence delivers the connection's native.Identity.NextEndSequence, and is then closed.
 	nextEndSequence chan uint64
-	// stopRetries makes nextEndSequence deliver 0 if no origin has answered yet.
-	stopRetries context.CancelFunc
 }
 
-// startOpening starts to find out which end of the channel's broadcasts preceded the connection.
+// startOpening starts to find out which end of the channel's broadcasts preceded the connection. Without an answer, the
+// origin decides from the connection's age alone.
 func (s *Server) startOpening(ctx context.Context, channel string, openTime time.Time) opening {
-	retryContext, stopRetries := context.WithCancel(ctx)
-	o := opening{liveTime: openTime, pauses: &s.pauses, nextEndSequence: make(chan uint64, 1), stopRetries: stopRetries}
+	o := opening{liveTime: openTime, pauses: &s.pauses, nextEndSequence: make(chan uint64, 1)}
 	go func() {
 		defer close(o.nextEndSequence)
 		sequence := s.readNextEndSequence(ctx, channel, 0)
-		// A late answer refuses no valid host: each end that follows it also follows the connection.
-		for sequence == 0 && wait.Sleep(retryContext, stateReadTimeout/4) {
-			sequence = s.readNextEndSequence(retryContext, channel, 0)
-		}
 		if pause, isFound := s.pauses.findPause(openTime); isFound {
-			// Without the state from before the pause, any end may have followed the connection.
-			if sequence = 1; pause.revision != 0 {
-				sequence = max(s.readNextEndSequence(ctx, channel, pause.revision), 1)
+			// Only the state from before the pause precedes the connection.
+			if sequence = 0; pause.revision != 0 {
+				sequence = s.readNextEndSequence(ctx, channel, pause.revision)
 			}
 		}
 		o.nextEndSequence <- sequence

@@ -146,7 +146,6 @@ func (p *publishedStream) startSession(ctx context.Context, format media.Format)
 	}
 	p.config.Logger.Info("encoder probed", "channel", p.config.Channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
 	p.config.Format, p.config.Identity, p.config.OpenTime = format, p.host.identity, p.host.openTime
-	p.host.opening.stopRetries()
 	p.config.NextEndSequence = cmp.Or(p.config.NextEndSequence, <-p.host.opening.nextEndSequence)
 	p.publisher, err = native.NewPublisher(p.config)
 	return err

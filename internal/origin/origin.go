@@ -145,7 +145,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	}
 	writer, err := s.config.Replication.Acquire(ctx, partlog.AcquireRequest{
 		Channel: name, ChannelID: channel.Value.ID, ChannelRevision: channel.Revision, ContinuesBroadcast: encoder.Hello.ContinuesBroadcast,
-		BroadcastID: encoder.Hello.BroadcastID, NextEndSequence: encoder.Hello.NextEndSequence,
+		BroadcastID: encoder.Hello.BroadcastID, NextEndSequence: encoder.Hello.NextEndSequence, ConnectionAge: encoder.Hello.ConnectionAge,
 		MayFollowTimeout: encoder.Hello.ConnectionAge < s.config.IdleTimeout, StreamKeyIDs: keyIDs, IsEndRequest: encoder.Hello.IsEndRequest,
 	})
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {

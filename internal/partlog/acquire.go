@@ -64,6 +64,8 @@ type AcquireRequest struct {
 	// MayFollowTimeout exempts an end by the idle timeout, for a host that connected only after the last part.
 	NextEndSequence  uint64
 	MayFollowTimeout bool
+	// ConnectionAge, unless it is 0, is the time since the host connected. It replaces a NextEndSequence that is 0 or too low.
+	ConnectionAge time.Duration
 	// StreamKeyIDs are the channel's keys. An end is exempt too if its broadcast used another, revoked key.
 	StreamKeyIDs []string
 	// IsEndRequest keeps ContinuesBroadcast from starting a broadcast after a restore.
@@ -99,10 +101,21 @@ type acquisition struct {
 // done may run before Acquire returns, and must not call the Node.
 func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c := n.channel(request.Channel)
+	if request.ConnectionAge > 0 {
+		request.NextEndSequence = max(request.NextEndSequence, c.findEndBefore(n.readClock()-request.ConnectionAge)+1)
+	}
 	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock(), done})
 	c.activate()
 	c.watchState()
 	c.advance()
+}
+
+// findEndBefore returns State.EndSequence if this node had observed it at openedAt, and otherwise 0.
+func (c *channel) findEndBefore(openedAt time.Duration) uint64 {
+	if c.endObservedAt < openedAt {
+		return c.state.EndSequence
+	}
+	return 0
 }
 
 func (c *channel) answerAcquisitions() {

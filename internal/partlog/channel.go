@@ -29,6 +29,8 @@ type channel struct {
 	// writerSeenAt is the time of the last evidence that the state's writer is running.
 	writerSeenAt time.Duration
 	referredAt   time.Duration
+	// endObservedAt is when this node first observed the state's EndSequence.
+	endObservedAt time.Duration
 	// revokedGeneration is the highest generation for which this node, as an arbiter, grants no lease.
 	revokedGeneration uint64
 	playlistStart     playlistStart
@@ -121,6 +123,9 @@ func (c *channel) observeState(state State, revision int64) {
 	}
 	previous := c.state
 	c.state, c.revision = state, revision
+	if state.EndSequence != previous.EndSequence {
+		c.endObservedAt = c.node.readClock()
+	}
 	c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
 	c.node.addLoad(state.Members, 1, c.isNamedAsWriter())
 	if state.Generation != previous.Generation {

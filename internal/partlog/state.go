@@ -57,7 +57,7 @@ type State struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsEnded reports that the timeline's last record is committed.
 	IsEnded bool `json:"ended,omitempty"`
-	// IsTimedOut reports that the last broadcast ended by the idle timeout, and not on request.
+	// IsTimedOut reports that the last broadcast ended by the idle timeout, and that no operator has ended it since.
 	IsTimedOut bool `json:"timed_out,omitempty"`
 	// EndSequence is the media sequence number of the newest end of any broadcast, or 0.
 	EndSequence uint64 `json:"end_sequence,omitempty"`

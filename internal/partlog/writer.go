@@ -263,7 +263,7 @@ func (w *Writer) updateState() {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
-	state.Ladder, state.IsTimedOut = last.Ladder, state.IsTimedOut || w.isTimedOut && w.isEndCommitted()
+	state.Ladder, state.IsTimedOut = last.Ladder, state.IsTimedOut || w.isTimedOut && w.isEndCommitted() && !state.IsEnded
 	state.StreamKeyID, state.Source = w.newestStreamKeyID, w.newestSource
 	w.channel.propose(state.recordCommit(w.lastCommitted))
 }

@@ -27,9 +27,9 @@ next keyframe: in single runs of `new-timeline.yaml`, the longest interval after
 A change of encoder is one write to etcd. The hello, the acceptance and the packager's state have optional trailing fields.
 A new timeline takes the newer of etcd's value and that of the surviving store's last record.
 
-**Still open.** `channel end` records nothing for a broadcast that the idle timeout has ended, so a host that returns before etcd
-forgets that broadcast gets `timed_out`, and starts another (`TestKnownIssueEndAfterTheIdleTimeoutDoesNotStopAReturningHost`). A fix
-must change the log state with and without a writer, and was not tried.
+**An end after the idle timeout.** `channel end` at first recorded nothing for a broadcast that had timed out, so a returning host got `timed_out` and started another.
+The control node now clears that mark in the log state, with or without a writer, and a writer sets it only together with the end. That costs each `channel end` one read of etcd
+(`TestEndAfterTheIdleTimeoutStopsAReturningHost`, `TestWriterDoesNotRestoreAClearedTimeout`).
 
 **Tests.** `TestNoFrameFollowsANewerOneOfAnotherEncoder`, `TestSupersededEncoderIsRefusedAndItsSuccessorIsNot`,
 `TestEncoderOfAnEndedBroadcastNeitherJoinsNorEndsTheNext`, and `next-show` in `TestHostPageShowsWhatTheClusterHasConfirmed`.

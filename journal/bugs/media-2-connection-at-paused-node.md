@@ -22,13 +22,13 @@ broadcast was released without a record; the release now waits for its retry.
 
 **Cost.** The peer service `end-sequence/1`, and one read of etcd per connection, which delays the first session by at most 1 s while etcd is unreachable.
 
-**Still open.** At first one failed read skipped the check. The node now repeats it until the first session starts, because a late
-answer refuses no valid host. A session that starts without an answer is still not checked
-(`TestKnownIssueSessionFromAnOutageOfTheOriginsReopensAShow`). Refusing it would end the show of an encoder that connects during an
-election, and waiting would keep every host from origins of the previous release, so neither was tried. A host who connects to a node that
-was paused within a second after an end, or that is still starting within about a minute after one, is refused once (HANG-30,
-`TestKnownIssuePauseJustAfterAnEndRefusesTheNextHost`): the node has no revision that orders the two events.
+**Without an answer.** A session that started while etcd or the origins did not answer was not checked. Repeating the read only narrowed that, and a late answer could
+miss an end. A paused node also refused a valid host, if its newest revision preceded the end (HANG-30). One rule replaces the repetition and covers both: each origin notes when it first observed the
+newest end, and compares that with the connection's age, on its own clock. A host may start a broadcast if either the read or the age shows that it connected after the end.
 
-**Tests.** `TestConnectionFromAnOutageOfTheOriginsDoesNotReopenAShow`,
+**Still open** (HANG-30, `TestKnownIssueRestartedOriginsRefuseAHostOfAPausedNode`). If the read has failed and the origin has not watched the end, nothing orders the two events but two wall clocks. The host is then refused once.
+
+**Tests.** `TestSessionFromAnOutageOfTheOriginsDoesNotReopenAShow`, `TestPauseJustAfterAnEndDoesNotRefuseTheNextHost`, `TestAgeOfAConnectionOrdersItWithAnEnd`,
+`TestConnectionFromAnOutageOfTheOriginsDoesNotReopenAShow`,
 `TestConnectionsThatWaitAtAPausedIngestNode`, `TestFramesThatWaitedInAPauseDoNotStartAStream`,
 `TestConnectionFromBeforeAnEndStartsNoBroadcast` and `TestBroadcastDoesNotStartWithFramesFromBeforeAForgottenEnd`.

@@ -122,3 +122,13 @@ func (s *Service) recordExit(ctx context.Context, channelName string) {
 		s.config.Logger.Warn("the exit of a store was not recorded", "channel", channelName, "error", err)
 	}
 }
+
+// ClearTimeout turns an end by the idle timeout into one on request, after which no earlier session starts a broadcast.
+func ClearTimeout(ctx context.Context, states *States, entry metadata.Entry[partlog.State]) error {
+	_, err := modifyState(ctx, states, entry, func(state partlog.State) (partlog.State, bool) {
+		isChanged := state.IsTimedOut
+		state.IsTimedOut = false
+		return state, isChanged
+	})
+	return err
+}
