@@ -4,8 +4,6 @@ package e2e
 
 import (
 	"net/http"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -34,27 +32,6 @@ func TestKnownIssueRestartedStoreDoesNotResumeAChannelWithoutEtcd(t *testing.T) 
 	require.NoError(t, store.Start())
 	time.Sleep(8 * time.Second) // The writer's lease expires.
 	expectKnownIssue(t, "HANG-9", checkPlaylistIsServed(t, cluster))
-}
-
-func TestKnownIssueEdgeFindsNoOriginThatHasLostEtcd(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 3, topology.RoleRelay: 0}})
-	control, edge := cluster.FindNode("control-3"), cluster.FindNode("edge-1")
-	restartNode := func(node *launcher.Node) {
-		node.Kill()
-		require.NoError(t, node.Start())
-		require.NoError(t, node.WaitUntilHealthy(t.Context()))
-	}
-	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
-		index := slices.IndexFunc(origin.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") })
-		origin.Command[index] = "--etcd=" + control.Address("etcd")
-		restartNode(origin)
-	}
-	startChannel(t, cluster, "shop")
-	control.Kill()
-	time.Sleep(15 * time.Second) // The origins' registrations expire.
-	restartNode(edge)
-	expectKnownIssue(t, "HANG-24", checkPlaylistIsServed(t, cluster))
 }
 
 func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/delivery/fanout"
 )
@@ -30,6 +31,9 @@ func (n *Node) addFanout(config fanout.Config) *fanout.Node {
 	}
 	config.Self, config.Directory, config.TLSConfig = n.self, n.directory, n.peerTLS
 	config.MemoryBudget, config.Logger, config.Registerer = applyMemoryLimit(), n.logger, n.registry
+	roster := metadata.NewOriginRoster(n.etcd)
+	n.addTask(roster.Run)
+	config.ListRosterOrigins = roster.ListOrigins
 	tree := fanout.NewNode(config)
 	n.addTask(tree.Run)
 	n.statusSources = append(n.statusSources, treeReporter{tree})

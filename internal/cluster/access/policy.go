@@ -39,11 +39,11 @@ var policy = map[topology.Role]struct {
 		services{"ingest/1": {origin}, "ingest-forward/1": {origin}, "end-sequence/1": {origin}, "log/1": {origin}},
 	},
 	relay: {
-		metadata.Permissions{ReadTables: []string{"nodes"}},
+		metadata.Permissions{ReadTables: []string{"nodes", "roster/origin"}},
 		services{"fanout-media/1": {origin}, "fanout-barrier/1": {origin}},
 	},
 	edge: {
-		metadata.Permissions{ReadTables: []string{"nodes/upstream", "broadcasts", "catalog"}},
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "roster/origin", "broadcasts", "catalog"}},
 		services{"fanout-media/1": {origin, relay}, "fanout-barrier/1": {origin, relay}},
 	},
 	router: {

@@ -3,6 +3,7 @@ package edge
 import (
 	"testing"
 
+	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media/mediatest"
 )
 
@@ -16,7 +17,7 @@ func BenchmarkPlaylist(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				newPlaylistSet(nil, log.Records).useSource(playlistKey{rung: "480p", variant: variant}).build()
+				newPlaylistSet(nil, fanout.View{Window: log.Records}).useSource(playlistKey{rung: "480p", variant: variant}).build()
 			}
 		})
 	}

@@ -61,13 +61,13 @@ type playlistSource struct {
 	response *httpserver.Response
 }
 
-// newPlaylistSet returns nil if window cannot yield the playlists that other edges serve for its last record.
-func newPlaylistSet(owner *channel, window fanout.Window) *playlistSet {
-	records, isComplete := media.SelectListedRecords(window)
+// newPlaylistSet returns nil if the window lacks a record that the playlists of its last one list.
+func newPlaylistSet(owner *channel, view fanout.View) *playlistSet {
+	records, isComplete := view.Window.SelectListedRecords(view.ListingStart)
 	if !isComplete {
 		return nil
 	}
-	last := window.Last()
+	last := view.Window.Last()
 	return &playlistSet{channel: owner, records: records, last: last, lastPart: hls.GetLastListedPart(&last.Header)}
 }
 

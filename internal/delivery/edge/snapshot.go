@@ -40,14 +40,14 @@ type recordResponses struct {
 // newSnapshot carries over the responses of previous that are still valid.
 func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot {
 	next := &snapshot{View: view, channel: owner, playlists: previous.playlists, ladder: previous.ladder, responses: previous.responses}
-	if next.lastPartAt = previous.lastPartAt; isSameWindow(view.Window, previous.Window) {
+	if next.lastPartAt = previous.lastPartAt; isSameWindow(view.Window, previous.Window) && view.ListingStart == previous.ListingStart {
 		return next
 	}
 	if last := view.Window.Last(); last != nil && last.Kind == media.KindPart && previous.Window.FindRecord(last.Position) == nil {
 		next.lastPartAt = time.Now()
 	}
 	if last := view.Window.Last(); last == nil || next.playlists == nil || next.playlists.last.Position != last.Position {
-		next.playlists = newPlaylistSet(owner, view.Window)
+		next.playlists = newPlaylistSet(owner, view)
 	}
 	if last := view.Window.Last(); last != nil && (last.EndsSegment || previous.playlists == nil || len(last.Ladder) != len(next.ladder)) {
 		next.ladder = measureLadder(view.Window)

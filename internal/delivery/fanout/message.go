@@ -63,8 +63,9 @@ type message struct {
 	barrierStart time.Duration
 	// channels is set in typeBarrierRequest.
 	channels []string
-	// confirmation is set in typeBarrierResult.
+	// confirmation and the writer's channel.holeEnd are set in typeBarrierResult.
 	confirmation partlog.Confirmation
+	holeEnd      media.Position
 }
 
 type subscriptionRequest struct {
@@ -124,6 +125,7 @@ func (m *message) encode() [][]byte {
 		encoder.Text(m.confirmation.Writer)
 		encoder.Uint(m.confirmation.ChannelID)
 		encoder.Uint(m.confirmation.ChannelFirstSequence)
+		m.holeEnd.Encode(encoder)
 	}
 	return [][]byte{encoder.Buffer}
 }
@@ -173,6 +175,9 @@ func decodeMessage(received wire.Message) (message, error) {
 		}
 		if decoder.HasMore() {
 			decoded.confirmation.ChannelID, decoded.confirmation.ChannelFirstSequence = decoder.Uint(), decoder.Uint()
+		}
+		if decoder.HasMore() {
+			decoded.holeEnd = media.DecodePosition(decoder)
 		}
 	default:
 		decoder.Fail("unknown fan-out message type %d", received.Type)

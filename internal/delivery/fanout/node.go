@@ -24,7 +24,11 @@ type Config struct {
 	// Self is this node's registration. Its role decides whether the node is a root, a relay or a leaf.
 	Self      topology.Node
 	Directory topology.Directory
-	TLSConfig *tls.Config
+	// ListRosterOrigins returns the origins that are expected to run, sorted by name. One that is cut off from etcd leaves
+	// the Directory, and keeps serving its channels. It is called only if the Directory lacks an origin that is needed,
+	// must not block, and may be nil.
+	ListRosterOrigins func() []topology.Node
+	TLSConfig         *tls.Config
 	// Source answers barriers. Only an origin has one.
 	Source Source
 	// DirectEdgeLimit is the number of edges that an origin serves with one channel before relays take over.
@@ -64,16 +68,20 @@ func NewNode(config Config) *Node {
 }
 
 func newTree(config Config, random *rand.Rand, connect func(*parent) link) tree {
+	if config.ListRosterOrigins == nil {
+		config.ListRosterOrigins = func() []topology.Node { return nil }
+	}
 	return tree{
-		self:            config.Self,
-		directory:       config.Directory,
-		directEdgeLimit: config.DirectEdgeLimit,
-		memoryBudget:    config.MemoryBudget,
-		random:          random,
-		metrics:         newMetrics(config.Registerer),
-		connect:         connect,
-		channels:        map[string]*channel{},
-		parents:         map[string]*parent{},
+		self:              config.Self,
+		directory:         config.Directory,
+		listRosterOrigins: config.ListRosterOrigins,
+		directEdgeLimit:   config.DirectEdgeLimit,
+		memoryBudget:      config.MemoryBudget,
+		random:            random,
+		metrics:           newMetrics(config.Registerer),
+		connect:           connect,
+		channels:          map[string]*channel{},
+		parents:           map[string]*parent{},
 	}
 }
 
@@ -150,7 +158,7 @@ func (n *Node) Watch(name string, onChange func(View)) (cancel func()) {
 }
 
 func (n *Node) buildView(state *channel) View {
-	view := View{ChannelID: state.id, IsAbsent: state.isAbsent, requestRungs: func(rungs media.RungSet, start media.Position) {
+	view := View{ChannelID: state.id, ListingStart: state.listingStart, IsAbsent: state.isAbsent, requestRungs: func(rungs media.RungSet, start media.Position) {
 		n.update(func(tree *tree, now time.Duration) { tree.requestRungs(now, state, rungs, start) })
 	}}
 	view.FetchPayload = func(rungs media.RungSet, position media.Position) {

@@ -29,13 +29,19 @@ func (p *parent) isRelay() bool { return p.node.Role == topology.RoleRelay }
 // findNode looks a name up among the roles that can be a parent.
 func (t *tree) findNode(name string) (topology.Node, bool) {
 	for _, role := range []topology.Role{topology.RoleRelay, topology.RoleOrigin} {
-		nodes := t.directory.ListNodes(role)
-		index, isFound := slices.BinarySearchFunc(nodes, name, func(node topology.Node, name string) int {
-			return strings.Compare(node.Name, name)
-		})
-		if isFound {
-			return nodes[index], true
+		if node, isFound := searchNodes(t.directory.ListNodes(role), name); isFound {
+			return node, true
 		}
+	}
+	return topology.Node{}, false
+}
+
+func searchNodes(sorted []topology.Node, name string) (topology.Node, bool) {
+	index, isFound := slices.BinarySearchFunc(sorted, name, func(node topology.Node, name string) int {
+		return strings.Compare(node.Name, name)
+	})
+	if isFound {
+		return sorted[index], true
 	}
 	return topology.Node{}, false
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
 
@@ -174,7 +175,7 @@ func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, ref
 		}
 	}
 	for _, edge := range edges {
-		edge.send(newBarrierResult(state.name, 0, referral))
+		edge.send(newBarrierResult(state.name, 0, referral, media.Position{}))
 	}
 }
 

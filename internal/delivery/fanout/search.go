@@ -114,7 +114,11 @@ func (t *tree) selectOfferedWriter(now time.Duration, state *channel, name strin
 
 // selectNamedNode returns the node with the given name, or none if it is unknown or its connection just failed.
 func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
-	if node, isFound := t.findNode(name); isFound && t.isReachable(now, name) {
+	node, isFound := t.findNode(name)
+	if !isFound && name != "" {
+		node, isFound = searchNodes(t.listRosterOrigins(), name)
+	}
+	if isFound && t.isReachable(now, name) {
 		return []topology.Node{node}
 	}
 	return nil
@@ -123,7 +127,11 @@ func (t *tree) selectNamedNode(now time.Duration, name string) []topology.Node {
 // selectCandidate returns the next of the first few usable nodes of a role in the channel's rendezvous order, or none.
 // The order alternates zones, because a zone that is cut off would otherwise hold all candidates of some channels.
 func (t *tree) selectCandidate(now time.Duration, state *channel, role topology.Role, cursor *int) []topology.Node {
-	ranked := topology.RankNodes(state.name, t.directory.ListNodes(role))
+	nodes := t.directory.ListNodes(role)
+	if len(nodes) == 0 && role == topology.RoleOrigin {
+		nodes = t.listRosterOrigins()
+	}
+	ranked := topology.RankNodes(state.name, nodes)
 	ranked = topology.InterleaveZones(ranked, func(node topology.Node) string { return node.Zone })
 	candidates := slices.DeleteFunc(ranked, func(node topology.Node) bool {
 		isParent := state.route.parent != nil && state.route.parent.node.Name == node.Name

@@ -38,6 +38,7 @@ type simulator struct {
 	now       time.Duration
 	events    []event
 	directory staticDirectory
+	roster    []topology.Node
 	nodes     map[string]*simulatedNode
 
 	log         *mediatest.Log
@@ -45,7 +46,7 @@ type simulator struct {
 	// writer is nil during a takeover. Other origins keep referring children to the last one.
 	writer                          *simulatedNode
 	writerName                      string
-	isAbsent                        bool
+	isAbsent, hasLostRecords        bool
 	channelID, channelFirstSequence uint64
 
 	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
@@ -92,7 +93,8 @@ func newSimulator(t *testing.T, seed uint64, directEdgeLimit int, countByRole ma
 
 func (s *simulator) startNode(self topology.Node, directEdgeLimit int) {
 	node := &simulatedNode{simulator: s, receivedRecordCount: map[media.Position]int{}}
-	node.tree = newTree(Config{Self: self, Directory: s.directory, DirectEdgeLimit: directEdgeLimit}, s.random, node.connect)
+	config := Config{Self: self, Directory: s.directory, ListRosterOrigins: func() []topology.Node { return s.roster }, DirectEdgeLimit: directEdgeLimit}
+	node.tree = newTree(config, s.random, node.connect)
 	s.nodes[self.Name] = node
 	if self.Role == topology.RoleEdge {
 		node.schedule(s.now+s.drawDuration(barrierInterval), func() {
@@ -232,8 +234,10 @@ func (n *simulatedNode) checkView(state *channel) {
 	recordCount := int(state.window.Last().Index) + 1
 	require.GreaterOrEqual(s.t, recordCount, committedCount, "%s confirmed a stale window", n.tree.self.Name)
 	expected, _ := media.SelectListedRecords(s.log.Records[:recordCount])
-	listed, _ := media.SelectListedRecords(state.window)
-	require.Len(s.t, listed, len(expected))
+	listed, _ := state.window.SelectListedRecords(state.listingStart)
+	if !s.hasLostRecords {
+		require.Len(s.t, listed, len(expected))
+	}
 }
 
 // schedule runs a step of the node at the given time, or when its pause ends, and then re-arms its timer.

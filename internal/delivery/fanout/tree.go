@@ -29,12 +29,13 @@ type link interface {
 // tree is one node's part of the fan-out tree. Its times are readings of a monotonic clock that start above zero,
 // so zero means never.
 type tree struct {
-	self            topology.Node
-	directory       topology.Directory
-	directEdgeLimit int
-	memoryBudget    int
-	random          *rand.Rand
-	metrics         *metrics
+	self              topology.Node
+	directory         topology.Directory
+	listRosterOrigins func() []topology.Node
+	directEdgeLimit   int
+	memoryBudget      int
+	random            *rand.Rand
+	metrics           *metrics
 	// connect opens a link to a parent. Its messages go to handleParentMessage, and its end to handleParentFailure.
 	connect func(*parent) link
 
@@ -65,6 +66,12 @@ type channel struct {
 	checkpoints   []checkpoint
 	lastBarrierAt time.Duration
 	lastUsedAt    time.Duration
+	// listingStart is View.ListingStart.
+	listingStart media.Position
+	// At the root, holeAge is the time for which the window has lacked a listed record. From holeTimeout on, holeEnd is the
+	// start of the first segment after the newest such record.
+	holeAge time.Duration
+	holeEnd media.Position
 	// windowEnd is the window's last position at the newest barrier, and windowEndAt the first barrier that saw it.
 	windowEnd   media.Position
 	windowEndAt time.Duration
@@ -163,7 +170,7 @@ func (t *tree) withdraw(name string) {
 	for _, subscription := range state.subscriptions {
 		subscription.child.send(message{messageType: typeWithdrawn, channel: name})
 	}
-	state.window, state.listings, state.subscriptions = nil, nil, nil
+	state.window, state.listings, state.subscriptions, state.holeAge, state.holeEnd = nil, nil, nil, 0, media.Position{}
 }
 
 // advance runs the timers that are due. It visits every channel once per barrierInterval.
@@ -178,6 +185,9 @@ func (t *tree) advance(now time.Duration) {
 			if len(state.window) > 0 {
 				t.windowCount++
 				t.recordListing(now, state)
+				if t.isRoot() {
+					state.measureHole()
+				}
 			}
 		}
 	}
