@@ -153,3 +153,24 @@ func TestShortStallThatWasHeldAsAPauseLosesNothing(t *testing.T) {
 		require.True(t, stored[readIdentity(m.Data)].record != nil || m.isBetween(0, 7), "frame %s is lost", readIdentity(m.Data))
 	}
 }
+
+func TestStallOfAnyLengthAfterASilentPauseKeepsItsDates(t *testing.T) {
+	for _, frameInterval := range []int64{frameDuration, 3 * frameDuration, 6 * frameDuration} {
+		for duration := 0.3; duration < 2.5; duration += 0.1 {
+			for _, speed := range []float64{1.2, 100} {
+				t.Run(fmt.Sprintf("interval %d, %.1f s, speed %g", frameInterval, duration, speed), func(t *testing.T) {
+					messages := editMessages(buildMessages(1, 22*second), applyToAudio(removeMessage), keepOneFramePer(frameInterval),
+						applyBetween(4, 7, removeMessage), stallUplink(10.01, duration, speed))
+					p, err := runPipeline(t, messages)
+					require.NoError(t, err)
+					stored := p.checkDates(messages, 250*millisecond)
+					isMarked := p.lastRecord().DiscontinuityCount > stored[fmt.Sprint(0, 9*second)].record.DiscontinuityCount
+					require.False(t, isMarked && duration < 1.35, "a short stall is a loss")
+					for _, m := range messages {
+						require.True(t, stored[readIdentity(m.Data)].record != nil || m.isBetween(0, 8) || isMarked, "frame %s is lost", readIdentity(m.Data))
+					}
+				})
+			}
+		}
+	}
+}

@@ -18,8 +18,10 @@ const (
 	minFrameDuration = 3 * millisecond
 	// holdDelay is how overdue a frame is when skip pictures start.
 	holdDelay = 200 * millisecond
-	// maxHoldOverlap is the time that skip pictures take from the longest uplink stall that must lose nothing.
-	maxHoldOverlap = 1100 * millisecond
+	// A silence of up to maxStallDuration may be an uplink stall, which must lose nothing. It is held only for maxFrameDuration,
+	// which completes a part and so postpones the packager's first gap. Pictures may be maxHoldOverlap late without a mark.
+	maxStallDuration = 1400 * millisecond
+	maxHoldOverlap   = 300 * millisecond
 	// maxHoldDuration bounds the skip pictures that one event inserts. A longer interval is a loss.
 	maxHoldDuration = 10_000 * millisecond
 	// A composition offset above maxReorderDuration spans a pause. H.264 reorders at most maxReorderCount pictures.
@@ -93,7 +95,7 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 // pictures after a pause before that pause. Browsers stall on them, so they wait as they would in a live encoder.
 //
 // A live encoder sends the last pictures before a pause after it. They wait too if the picture was held beyond
-// confirmedTime, because more of them than an encoder keeps show that the uplink had stalled instead.
+// confirmedTime. The uplink had stalled instead if they are more than an encoder keeps, or if no pause follows them.
 func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []picture {
 	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
 	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
@@ -103,13 +105,21 @@ func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []pic
 	measureOverlap := func(late *picture) int64 {
 		return t.endTime - max(late.DecodeTime+int64(late.CompositionOffset), confirmedTime)
 	}
-	isLate := t.isHolding && measureOverlap(first) > maxHoldOverlap && measureOverlap(&arrived) > holdDelay
+	startsLate := t.isHolding && measureOverlap(first) > maxHoldOverlap
+	isLate := startsLate && measureOverlap(&arrived) > holdDelay
 	if t.deferred = nil; (isEarly || isLate) && len(pictures) <= maxReorderCount {
 		t.deferred, pictures = pictures, nil
-	} else if isLate {
+	} else if isLate || startsLate && !endsWithPause(pictures) {
 		return t.revokeHold(pictures)
 	}
 	return pictures
+}
+
+// endsWithPause reports whether the last of two or more pictures is presented after the others by more than they last together.
+func endsWithPause(pictures []picture) bool {
+	getTime := func(index int) int64 { return pictures[index].DecodeTime + int64(pictures[index].CompositionOffset) }
+	last := len(pictures) - 1
+	return getTime(last)-getTime(last-1) > max(getTime(last-1)-getTime(0), maxFrameDuration)
 }
 
 // revokeHold marks a loss where skip pictures took the time of the given pictures, and returns those from a keyframe on.
@@ -242,13 +252,18 @@ func (m *Muxer) holdPictures() {
 			continue
 		}
 		var pauseDuration int64
-		if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
-			pauseDuration = track.sparseInterval
-		}
 		if !m.isStopped(track) {
-			pauseDuration += m.measurePause(track)
+			pauseDuration = m.measurePause(track)
 		}
-		endTime := track.compressTime(track.latestTime) + min(pauseDuration, m.now-track.arrivalTime) - holdDelay - track.batchDuration
+		elapsed, delay := m.now-track.arrivalTime, holdDelay+track.batchDuration
+		if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
+			if elapsed-pauseDuration > maxStallDuration {
+				pauseDuration += track.sparseInterval
+			} else {
+				pauseDuration = min(pauseDuration+track.sparseInterval, max(pauseDuration, delay+maxFrameDuration))
+			}
+		}
+		endTime := track.compressTime(track.latestTime) + min(pauseDuration, elapsed) - delay
 		if endTime-track.endTime >= skipDuration {
 			track.completePicture(track.selectHoldStep())
 			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)
