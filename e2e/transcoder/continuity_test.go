@@ -200,15 +200,8 @@ func TestVideoResumesAfterALossWithIntactPictures(t *testing.T) {
 			require.EqualValues(t, 149, stream.getPictureIndex(stream.pictures[len(stream.pictures)-1]))
 			require.Greater(t, len(stream.pictures), 40)
 			for position, picture := range stream.pictures[1:] {
-				// A loss can take the B-frames that precede the last two pictures before its mark.
-				following := stream.pictures[position+1 : min(position+4, len(stream.pictures))]
-				if stream.getPictureIndex(picture) == stream.getPictureIndex(stream.pictures[position])+1 {
-					require.False(t, picture.FollowsLoss)
-				} else {
-					omittedCount := stream.getPictureIndex(picture) - stream.getPictureIndex(stream.pictures[position]) - 1
-					require.True(t, picture.FollowsLoss || name != "intra refresh" && omittedCount <= 3, "%d pictures are omitted without a mark", omittedCount)
-					require.True(t, slices.ContainsFunc(following, func(frame media.Frame) bool { return frame.FollowsLoss }))
-				}
+				omittedCount := stream.getPictureIndex(picture) - stream.getPictureIndex(stream.pictures[position]) - 1
+				require.Equal(t, omittedCount != 0, picture.FollowsLoss, "%d pictures are omitted before picture %d", omittedCount, stream.getPictureIndex(picture))
 			}
 			stream.checkPictures(stream.pictures, func(index int64) int64 { return index })
 		})

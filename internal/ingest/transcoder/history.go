@@ -51,7 +51,8 @@ type audioFormat struct {
 
 type inputFrame struct {
 	isAudio, isKeyframe, isReference, isFiller bool
-	// isDamaged reports a picture that is only to be decoded because it refers to a lost one, or audio beside such pictures.
+	// isDamaged reports a picture that is only to be decoded because it refers to or is presented after a lost one, or audio
+	// beside such pictures.
 	isDamaged bool
 	// needsNewDecoder reports a recovery point after a loss. An H.264 decoder may output it before older pictures that it holds.
 	needsNewDecoder bool
@@ -87,7 +88,8 @@ type history struct {
 	hasKeyframe bool
 	// decodeTime is that of the newest picture, in ticks: its timestamp plus videoShift.
 	decodeTime, videoShift int64
-	meanInterval           int64
+	// decodeInterval is the one before the newest picture.
+	decodeInterval, meanInterval int64
 	// sourceChangeTime is when the pictures' format last changed.
 	sourceChangeTime int64
 	// audioDuration is that of all audio frames so far, in ticks. AAC needs audioFrameCount, because a tick does not divide
@@ -215,7 +217,7 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 		h.videoShift, h.reorderDelay = limit-frame.DecodeTime, int64(frame.CompositionOffset)
 	case frame.FollowsLoss:
 		h.lossCount++
-		h.videoShift = h.decodeTime + keyframeInterval*ticksPerMillisecond - frame.DecodeTime
+		h.videoShift = h.discardIncompleteGroup() + keyframeInterval*ticksPerMillisecond - frame.DecodeTime
 	case interval > limit && h.pause.fillerCount > 0:
 		h.videoShift = h.decodeTime + limit - frame.DecodeTime
 	case interval < 2*ticksPerMillisecond || interval > limit:
@@ -233,7 +235,7 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 		h.flushedSourceTime = h.pause.last.sourceTime
 		h.videoShift = max(h.videoShift, (h.pause.last.time+fillerSpan)*ticksPerMillisecond-min(added.sourceTime, frame.DecodeTime+h.reorderDelay))
 	}
-	h.decodeTime, h.pause = frame.DecodeTime+h.videoShift, pause{}
+	h.decodeTime, h.decodeInterval, h.pause = frame.DecodeTime+h.videoShift, frame.DecodeTime+h.videoShift-h.decodeTime, pause{}
 	h.audioLead = max(h.audioSourceTime-max(added.sourceTime, frame.DecodeTime+h.reorderDelay), 0)
 	added.time = (added.sourceTime + h.videoShift) / ticksPerMillisecond &^ decodeOnlyFlag
 	added.isReference = h.format.videoCodec != media.VideoH264 || isReference(added.data)

@@ -177,3 +177,22 @@ func TestSixRoundedPresentationTimesFitInAPart(t *testing.T) {
 		presentationTime += intervals[index%len(intervals)] * ticksPerMillisecond
 	}
 }
+
+func TestLossWithinAGroupOfBFramesOmitsPicturesOnlyAtItsMark(t *testing.T) {
+	decodeOrder := []int{0, 4, 2, 1, 3, 8, 6, 5, 7}
+	for arrivedCount, expectedCount := range map[int]int{1: 1, 2: 1, 3: 1, 4: 3, 5: 5, 6: 5, 7: 5, 8: 7, 9: 9} {
+		var host testHost
+		for position, index := range decodeOrder[:arrivedCount] {
+			host.addPicture(0, int32(index-position+2)*frameTicks)
+		}
+		session := encoder.NewSession("shop", 1, startTime)
+		frame := session.BuildFrame(0, 30)
+		frame.DecodeTime, frame.CompositionOffset, frame.FollowsLoss = 30*frameTicks, 2*frameTicks, true
+		keyframe := host.add(new(session.Format()), &frame, startTime)
+		slices.SortFunc(host.pictures, func(a, b *inputFrame) int { return cmp.Compare(a.time, b.time) })
+		for position, picture := range host.pictures {
+			require.Equal(t, position < expectedCount, host.outputPicture(picture.time) != nil, "picture %d of %d", position, arrivedCount)
+			require.GreaterOrEqual(t, keyframe.time-picture.time, int64(keyframeInterval-maxRoundingError))
+		}
+	}
+}

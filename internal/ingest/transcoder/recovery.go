@@ -1,5 +1,7 @@
 package transcoder
 
+import "slices"
+
 import "math"
 
 // recovery finds the pictures after a loss that refer to lost ones although a keyframe precedes them: the leading pictures
@@ -24,4 +26,25 @@ func (r *recovery) isDamaged(picture *inputFrame, followsLoss bool, recoveryCoun
 		r.remainingCount--
 	}
 	return picture.time < r.intactTime
+}
+
+// discardIncompleteGroup is called at a loss. It keeps the pictures that are presented after lost B-frames from being output,
+// because they would precede the loss's mark. It returns the decode time that the picture presented last has without reordering.
+func (h *history) discardIncompleteGroup() (endTime int64) {
+	times := make([]int64, len(h.recentPictures))
+	for index := range times {
+		times[index] = h.recentPictures[index].time * ticksPerMillisecond
+	}
+	slices.Sort(times)
+	for index := 1; index < len(times); index++ {
+		if times[index] < h.decodeTime-h.decodeInterval/2 || times[index]-times[index-1] <= h.decodeInterval*3/2 {
+			continue
+		}
+		for position := range h.frames {
+			frame := &h.frames[position]
+			frame.isDamaged = frame.isDamaged || !frame.isAudio && frame.time*ticksPerMillisecond >= times[index]
+		}
+		break
+	}
+	return max(h.decodeTime, slices.Max(append(times, 0))-h.reorderDelay)
 }
