@@ -171,6 +171,7 @@ func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
 		size += len(batch.Frames[index].Data)
 	}
 	b.packager.SetSourceDelay(batch.SourceDelay, b.session.conn.Hello.HasDates)
+	b.packager.RecordBatch(batch.Frames, batch.Age, now)
 	if len(batch.Frames) > 0 {
 		b.health.recordFrames(size, now)
 		b.service.metrics.ingestBytes.Add(float64(size))

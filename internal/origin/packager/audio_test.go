@@ -66,3 +66,43 @@ func TestLateAudioResumesAfterSilence(t *testing.T) {
 	s.checkInvariants()
 	assert.InDelta(t, 3*media.Timescale/audioFrameDuration, s.checkAudioCoverage(), 12)
 }
+
+func TestLostAudioIsMarkedOnceAtTheNextKeyframeAndLosesNoVideo(t *testing.T) {
+	for duration, expectedCount := range map[time.Duration]uint64{time.Millisecond: 0, 100 * time.Millisecond: 1, time.Second: 1, 6 * time.Second: 1} {
+		var runs [2]*simulator
+		for index := range runs {
+			s := newSimulator(t, getDefaultSettings())
+			runFor := func(duration time.Duration) {
+				for end := s.now.Add(duration); s.now.Before(end); {
+					if s.step(); index > 0 {
+						s.takeOver()
+					}
+				}
+			}
+			runFor(2300 * time.Millisecond)
+			s.isAudioStopped = true
+			runFor(duration)
+			s.isAudioStopped = false
+			runFor(1300 * time.Millisecond)
+			require.Equal(t, expectedCount, s.lastRecord().DiscontinuityCount, duration)
+			runFor(3 * time.Second)
+			require.Equal(t, expectedCount, s.lastRecord().DiscontinuityCount, duration)
+			s.checkInvariants()
+			s.checkAudioCoverage()
+			require.Zero(t, s.packager.Progress().DroppedFrameCount)
+			runs[index] = s
+		}
+		for index, output := range runs[0].outputs {
+			require.Equal(t, output.Record.DiscontinuityCount, runs[1].outputs[index].Record.DiscontinuityCount)
+		}
+	}
+}
+
+func TestAudioThatStartsLateIsNoLoss(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.isAudioStopped = true
+	s.runFor(3 * time.Second)
+	s.isAudioStopped = false
+	s.runFor(3 * time.Second)
+	require.Zero(t, s.lastRecord().DiscontinuityCount)
+}

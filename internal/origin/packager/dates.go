@@ -30,6 +30,7 @@ type frameDates struct {
 	// A connection's first batch, which arrived at firstBatchTime, was sent after acceptanceTime. That gives maxDateOffset.
 	acceptanceTime, firstBatchTime time.Time
 	maxDateOffset                  time.Duration
+	dateShift
 }
 
 // RecordAcceptance is called for each connection of the current session. helloDate is when an ingest node sent its hello,
@@ -37,8 +38,12 @@ type frameDates struct {
 func (p *Packager) RecordAcceptance(helloDate, now time.Time) {
 	s := p.session
 	s.acceptanceTime, s.firstBatchTime = now, time.Time{}
-	if offset := helloDate.Sub(now); !helloDate.IsZero() && s.captureTime.IsZero() && (offset > 0 || offset < -maxHelloDelay) {
-		s.dateOffset = offset
+	if s.settlingTime = (time.Time{}); helloDate.IsZero() {
+		return
+	}
+	offset := helloDate.Sub(now)
+	if p.updateShift(offsetRange{true, offset, offset + maxHelloDelay}); s.captureTime.IsZero() && (offset > 0 || offset < -maxHelloDelay || s.shift != 0) {
+		s.dateOffset = offset + s.shift
 	}
 }
 
@@ -72,6 +77,11 @@ func (p *Packager) ConvertToDate(nodeTime time.Time) time.Time {
 
 // dateFrame gives a video frame its date, before it is queued. writeTime is now less its age.
 func (s *session) dateFrame(frame *media.Frame, writeTime, now time.Time) {
+	s.dateFrameOnSessionClock(frame, writeTime, now)
+	frame.CaptureTime, s.dateOffset = frame.CaptureTime.Add(s.shift), s.dateOffset+s.shift
+}
+
+func (s *session) dateFrameOnSessionClock(frame *media.Frame, writeTime, now time.Time) {
 	if s.hasDates {
 		s.sourceDelay, s.dateOffset = s.declaredDelay, s.removeTransitDelay(frame.CaptureTime.Add(s.declaredDelay.Duration).Sub(writeTime), now)
 		return

@@ -112,7 +112,7 @@ func (s *session) findAnchor(acceptsLateKeyframe bool) {
 	if s.hasStarted && keyframe.DecodeTime < s.cutTime-alignmentTolerance && !acceptsLateKeyframe {
 		return
 	}
-	s.hasStarted, s.isAtAnchor = true, true
+	s.hasStarted, s.isAtAnchor, s.hasRecentAudio, s.hasUnmarkedAudioLoss = true, true, false, false
 	s.cutTime, s.audioStartTime = keyframe.DecodeTime, keyframe.DecodeTime
 	s.admitRungs()
 }

@@ -76,6 +76,8 @@ type Packager struct {
 	session *session
 	segment segment
 	captureOrder
+	// broadcastOffsets describes the clock of the newest earlier session that had a part.
+	broadcastOffsets offsetRange
 	// gapCount counts the gaps since the last part.
 	gapCount int
 	// lossDeadline is the time at which the next gap is due. It is meaningful once the broadcast has started.
@@ -157,6 +159,7 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 	p.earlierDroppedCount = p.countDroppedFrames()
 	if p.session != nil {
 		p.limits.advanceTo(now.Add(-p.session.sourceDelay.Duration))
+		p.retireSessionClock()
 	}
 	p.session = next
 	return nil

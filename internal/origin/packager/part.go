@@ -76,7 +76,9 @@ func (p *Packager) startPart(startsSegment bool, frame *media.Frame) media.Heade
 		header.DiscontinuityCount++
 		header.MediaTime += media.DurationToTicks(min(max(date.Sub(header.CaptureDate), 0), maxAnchorJump))
 	} else {
-		header.MediaTime -= p.segment.listedExcess
+		if header.MediaTime -= p.segment.listedExcess; s.takeAudioLoss() {
+			header.DiscontinuityCount++
+		}
 	}
 	header.CaptureDate = date
 	return header

@@ -54,6 +54,8 @@ type session struct {
 	// isAudioStopped reports that parts carry silentFrame in place of the encoder's audio.
 	isAudioStopped bool
 	silentFrame    media.Frame
+	// hasRecentAudio reports that the encoder's audio has been packaged since the newest anchor or loss of audio.
+	hasRecentAudio, hasUnmarkedAudioLoss bool
 
 	frameDates
 	// captureTime is that of the newest video frame, on this node's clock.

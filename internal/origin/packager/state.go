@@ -47,6 +47,9 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 	encoder.Uint(p.source.EncoderID)
 	encoder.Uint(p.source.FirstSequence)
 	s.clock.EncodeMeasurement(encoder)
+	encoder.Int(s.shift.Milliseconds())
+	encoder.Bool(s.hasRecentAudio)
+	encoder.Bool(s.hasUnmarkedAudioLoss)
 	return encoder.Buffer
 }
 
@@ -95,6 +98,9 @@ func (p *Packager) decodeState(state []byte) error {
 		s.encoderID, s.streamKeyID = decoder.Uint(), decoder.Text()
 		p.source = media.Source{EncoderID: decoder.Uint(), FirstSequence: decoder.Uint()}
 		s.clock.DecodeMeasurement(decoder)
+	}
+	if s.isShiftFinal = s.hasStarted; decoder.HasMore() {
+		s.shift, s.hasRecentAudio, s.hasUnmarkedAudioLoss = time.Duration(decoder.Int())*time.Millisecond, decoder.Bool(), decoder.Bool()
 	}
 	return decoder.Err()
 }
