@@ -13,6 +13,8 @@ const (
 	opusClockRate = 48000
 	// Viewers do not notice an offset under minSyncShift.
 	minSyncShift = 45 * time.Millisecond
+	// A packet that is maxTransitStep later than its predecessor may follow an interruption of the microphone.
+	maxTransitStep = 200 * time.Millisecond
 	// A sender's audio overtakes its video, which waits in the pacer. Video that is maxAudioLead behind has paused.
 	maxAudioLead = media.Timescale / 2
 	// maxQueuedAudioCount holds 10 s of the usual packets. Beyond it the oldest are discarded.
@@ -25,6 +27,8 @@ type audioTrack struct {
 	// queue holds the frames that are ahead of the video. The newest of them ends at endTime.
 	queue   []media.Frame
 	endTime int64
+	// previousTransit is the transit time at the previous synchronization.
+	previousTransit time.Duration
 }
 
 func (t *audioTrack) appendFrames(frames []media.Frame, video *videoTrack, now time.Duration) []media.Frame {
@@ -57,13 +61,19 @@ func (t *audioTrack) getTimeout() time.Duration {
 }
 
 // synchronize moves the audio to the video's timeline. Until both have a sender report, the tracks are aligned by the
-// arrival of their first packets. A shift that no source delay explains means that the reports use different clocks.
+// arrival of their first packets. A shift that neither a source delay nor the audio's lateness on arrival explains means
+// that the reports use different clocks.
 func (t *audioTrack) synchronize(video *track) {
-	if !t.hasSenderReport() || !video.hasSenderReport() {
+	// Chromium's timestamps stand still while the track has no source, so only a newer report describes them.
+	if t.transit-t.previousTransit > maxTransitStep {
+		t.senderReport = nil
+	}
+	if t.previousTransit = t.transit; !t.hasSenderReport() || !video.hasSenderReport() {
 		return
 	}
-	if shift := t.getSenderOrigin() - video.getSenderOrigin(); shift.Abs() > minSyncShift && shift.Abs() < media.MaxTimelySourceDelay {
-		t.firstDecodeTime += media.DurationToTicks(shift)
+	shift := t.getSenderOrigin() - video.getSenderOrigin()
+	if shift.Abs() > minSyncShift && min(shift.Abs(), (t.transit-video.transit-shift).Abs()) < media.MaxTimelySourceDelay {
+		t.firstDecodeTime, t.transit, t.previousTransit = t.firstDecodeTime+media.DurationToTicks(shift), t.transit-shift, t.transit-shift
 	}
 }
 

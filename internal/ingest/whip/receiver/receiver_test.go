@@ -171,6 +171,21 @@ func TestSenderReportsSynchronizeAudio(t *testing.T) {
 	assert.InDelta(t, picture.trueCaptureTime-audio.trueCaptureTime, media.TicksToDuration(picture.DecodeTime-audio.DecodeTime), float64(time.Millisecond))
 }
 
+// Chromium's audio timestamps stand still while the track has no source.
+func TestAudioIsSynchronizedSoonAfterEachInterruptionOfTheMicrophone(t *testing.T) {
+	s := newSimulation(t, 0)
+	for _, seconds := range []uint32{5, 1, 60, 2, 1} {
+		s.runFor(3 * time.Second)
+		s.isMicrophoneStopped = true
+		s.runFor(time.Duration(seconds) * time.Second)
+		s.isMicrophoneStopped, s.audio.firstTimestamp = false, s.audio.firstTimestamp-seconds*opusClockRate
+		s.runFor(300 * time.Millisecond)
+		picture, audio := s.pictures[len(s.pictures)-1], s.audioFrames[len(s.audioFrames)-1]
+		require.Less(t, s.now-audio.trueCaptureTime, 100*time.Millisecond)
+		require.InDelta(t, picture.trueCaptureTime-audio.trueCaptureTime, media.TicksToDuration(picture.DecodeTime-audio.DecodeTime), float64(time.Millisecond), seconds)
+	}
+}
+
 func TestAudioContinuesWhileOnlyOneTrackReportsAClockStep(t *testing.T) {
 	s := newSimulation(t, 0)
 	s.runFor(2 * time.Second)

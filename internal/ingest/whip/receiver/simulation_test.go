@@ -57,7 +57,7 @@ type simulation struct {
 	// A test may change these at any time. Video is sent encoderDelay after its capture.
 	uplinkDelay, downlinkDelay, jitter, encoderDelay, clockOffset time.Duration
 	lossRate                                                      float64
-	ignoresNACK, ignoresReportRequests                            bool
+	ignoresNACK, ignoresReportRequests, isMicrophoneStopped       bool
 
 	video, audio               sentTrack
 	history                    map[uint16]rtp.Packet
@@ -87,7 +87,7 @@ func (s *simulation) runFor(duration time.Duration) {
 		if captureTime := s.now - s.encoderDelay; captureTime%pictureInterval == 0 {
 			s.sendPicture(captureTime)
 		}
-		if s.now%audioInterval == 0 {
+		if s.now%audioInterval == 0 && !s.isMicrophoneStopped {
 			const twentyMillisecondsOfCELT = 0xf8
 			s.sendRTP(&s.audio, s.now, binary.BigEndian.AppendUint64([]byte{twentyMillisecondsOfCELT}, uint64(s.now)), false)
 		}
