@@ -18,7 +18,6 @@ import (
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
-	"vaselka/internal/transport/wait"
 )
 
 // publishRecording encodes a recording with the given options, and sends it in real time to a new cluster.
@@ -65,20 +64,6 @@ func TestKnownIssuePauseWithholdsReorderedH265Pictures(t *testing.T) {
 		violation = fmt.Errorf("%d of 60 pictures were published", count)
 	}
 	expectKnownIssue(t, "MEDIA-8", violation)
-}
-
-func TestKnownIssueStallAfterASilentPauseIsHeldAsAnother(t *testing.T) {
-	t.Parallel()
-	current, host := publishRecording(t, `:duration=60 -vf select=lt(mod(t\,9)\,2)+gt(mod(t\,9)\,3.2) -c:v libx264 -bf 0 -g 30`, "rtmp", true)
-	current.waitForParts(t, 20)
-	require.NoError(t, host.command.Process.Signal(syscall.SIGSTOP))
-	wait.Sleep(t.Context(), 1100*time.Millisecond)
-	require.NoError(t, host.command.Process.Signal(syscall.SIGCONT))
-	var violation error
-	if count := countMatchingPictures(current.waitForParts(t, 8), func(frame media.Frame) bool { return frame.Duration < media.Timescale/100 }); count > 20 {
-		violation = fmt.Errorf("%d pictures were published after their time", count)
-	}
-	expectKnownIssue(t, "MEDIA-6", violation)
 }
 
 func TestKnownIssuePauseOfTheWholeClusterDisconnectsHosts(t *testing.T) {

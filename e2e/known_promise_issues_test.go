@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
 	"vaselka/player"
 	"vaselka/player/httpplayer"
@@ -26,17 +24,6 @@ func TestKnownIssueDeletedChannelHasNoEndedPlaylist(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	statusCode, body := fetchURL(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8")
 	expectKnownIssue(t, "STATE-25", describeViolation(!strings.Contains(body, "#EXT-X-ENDLIST"), "status %d and no EXT-X-ENDLIST", statusCode))
-}
-
-func TestKnownIssueLostAudioIsNotMarked(t *testing.T) {
-	t.Parallel()
-	const maxSilentFrameSize = 16
-	current, _ := publishRecording(t, ":duration=40 -f lavfi -i sine=duration=3 -c:a aac -c:v libx264 -bf 0 -g 30", "rtmp", true)
-	parts := current.waitForParts(t, 30)
-	hasSilence := slices.ContainsFunc(parts[29].frames, func(frame media.Frame) bool {
-		return frame.Track == media.AudioTrack && len(frame.Data) <= maxSilentFrameSize
-	})
-	expectKnownIssue(t, "MEDIA-20", describeViolation(hasSilence && findLoss(parts) == nil, "silence replaces the audio without a gap or discontinuity"))
 }
 
 func TestKnownIssuePlayerExceedsMaxBitrateWithoutALowerRung(t *testing.T) {

@@ -13,4 +13,16 @@ the test below, and requires the old dates. Any rule that corrects one case ther
 shows, beside a queue or a takeover (MEDIA-10). The wrong dates that were seen once under CPU shortage, and once over SRT, were
 not investigated again.
 
-**Test.** `TestKnownIssueSlowTimestampsGiveOldDates`, which is expected to fail.
+**A move to a node with another clock.** Each connection was dated on its own node's wall clock, so a host who moved to a node that was 8 s behind
+repeated 8 s of dates, and with them the range of a deal. The writer now bounds each session's clock against its own: a hello or a batch cannot arrive
+before it was sent, and the first batch was sent after the acceptance. If the ranges of two sessions are over 0.4 s apart, the later one's dates are shifted
+by the distance between the ranges. A delay can only widen a range, so nodes whose clocks agree never get a shift. The packager's state carries it. A writer
+that has not measured the earlier session knows only that its clock had reached the newest record's date.
+
+The range first used for cues (`maxDateOffset`) could not serve: a session's first batch holds a whole keyframe interval, and only its newest frame has the
+declared delay, so the first part would have been shifted on a wrong bound.
+
+**Cost.** Three bytes per record. A broadcast that starts on a wrong clock keeps it until it ends. A writer of an earlier release drops the shift.
+
+**Tests.** `TestDatesSurviveAnyMovesBetweenNodesWithWrongClocks` (300 seeds) and `TestDatesDoNotRepeatIfTheWriterAndTheIngestNodeChangeTogether` in
+`internal/origin/packager`. `TestKnownIssueSlowTimestampsGiveOldDates` is expected to fail.

@@ -13,11 +13,21 @@ time. (3) The indicator excused the jump of the continuity counter. (4) Until fr
 none, audio stops too, so gaps are listed. (2) The normalizer remembers the audio's newest hole. (3) The indicator is a loss, and so is a jump of
 both the timestamps and the program list's counter. (4) When frames arrive for over 1.1 s of held time, video resumes at a keyframe behind a discontinuity.
 
-**Failed attempt, and what stays open.** Marking every stall of case 4 lost 57 frames after a stall of 1 s, which must lose nothing. Held frames that are
-listed cannot be taken back, so a stall of up to 1.3 s is still held, and its frames are dated up to 1.1 s too recent while they catch up:
-`TestKnownIssueStallAfterASilentPauseIsHeldAsAnother`.
+**Failed attempt.** Marking every stall of case 4 lost 57 frames after a stall of 1 s, which must lose nothing.
 
-**Cost.** A discontinuity for each `discontinuity_indicator`, even where nothing was lost.
+**Short stalls.** Held frames that are listed cannot be taken back, so a stall of up to 1.3 s stayed held, and its frames were dated up to 1.1 s too recent.
+A silence is now held for only 200 ms until it has lasted 1.4 s. That completes a part, which postpones the first gap, and stays within the 0.5 s that P4
+allows a date. The new test also showed that longer stalls had no mark at 5 and 10 frames/s, where fewer than 17 pictures were late. Late pictures now
+count as an encoder's lookahead only if a pause follows them.
+
+**B-frames.** A picture that is decoded before lost B-frames is presented after them, so up to three pictures were missing before the mark. The transcoder now
+discards such pictures, which ffmpeg still holds at that time. The muxer withholds passed-through ones until their group is complete, for at most 200 ms,
+and discards them at a loss or a disconnection. A longer group is published in part, as before.
+
+**Cost.** A discontinuity for each `discontinuity_indicator`, even where nothing was lost. Video without audio whose pauses last 0.4 to 1.4 s reaches viewers in
+bursts, up to 1 s later. Passed-through video with three B-frames completes a part up to 100 ms later. Both figures are calculated.
 
 **Tests.** `TestRestartLongAfterAKeyframeContinuesOrStopsTheAudio`, `TestDiscardIsMarkedIfAudioResumesBeforeTheKeyframe`, `TestRestartOfTheMultiplexerIsALoss`,
-`TestStallThatWasHeldAsAPauseIsMarkedAndKeepsItsDates` and `TestShortStallThatWasHeldAsAPauseLosesNothing`, under `internal/ingest`.
+`TestStallThatWasHeldAsAPauseIsMarkedAndKeepsItsDates`, `TestStallOfAnyLengthAfterASilentPauseKeepsItsDates`,
+`TestLossWithinAGroupOfBFramesOmitsPicturesOnlyAtItsMark` and `TestPicturesOfAnIncompleteGroupAreOmittedOnlyAtAMark`, under `internal/ingest`.
+`TestVideoResumesAfterALossWithIntactPictures` in `e2e/transcoder` allows no unmarked omission.
