@@ -8,11 +8,12 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/origin"
-	"vaselka/internal/transport/wait"
 )
 
 const (
 	cueIDReclaimInterval = time.Minute
+	// cueIDCopyInterval is far below the 8 s in which a channel's rate limit lets its log state forget an ID.
+	cueIDCopyInterval = time.Second
 	// cueIDReclaimBatchSize is within etcd's limit on the operations of a transaction.
 	cueIDReclaimBatchSize = 100
 )
@@ -28,13 +29,44 @@ func (a *API) recordCueID(ctx context.Context, key string) error {
 	return nil
 }
 
-// ReclaimCueIDs deletes the cue IDs of ended broadcasts, until ctx ends.
+// ReclaimCueIDs keeps UsedCueIDs in step with the log states, until ctx ends. It deletes the IDs of ended broadcasts, and adds
+// those of encoders' cues, which pass no control node.
 func (a *API) ReclaimCueIDs(ctx context.Context) {
-	for wait.Sleep(ctx, cueIDReclaimInterval) {
-		if err := a.deleteEndedCueIDs(ctx); err != nil {
-			a.Logger.Debug("cue IDs were not reclaimed", "error", err)
+	for copyTicks, reclaimTicks := time.Tick(cueIDCopyInterval), time.Tick(cueIDReclaimInterval); ; {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case <-copyTicks:
+			err = a.copyRecentCueIDs(ctx)
+		case <-reclaimTicks:
+			err = a.deleteEndedCueIDs(ctx)
+		}
+		if err != nil {
+			a.Logger.Debug("the used cue IDs were not updated", "error", err)
 		}
 	}
+}
+
+func (a *API) copyRecentCueIDs(ctx context.Context) error {
+	if !a.UsedCueIDs.IsCurrent() {
+		return metadata.ErrUnavailable
+	}
+	for _, entry := range a.States.ListCached() {
+		state := entry.Value
+		ids := slices.Clone(state.RecentCueIDs)
+		for _, event := range state.Events { // After an outage of etcd, one write can have more cues than RecentCueIDs holds.
+			if event.Cue.ID != "" && event.BroadcastID == state.BroadcastID() {
+				ids = append(ids, event.Cue.ID)
+			}
+		}
+		for index := 0; index < len(ids) && state.IsOpen(); index++ {
+			if err := a.recordCueID(ctx, origin.FormatCueKey(entry.Key, state.BroadcastID(), ids[index])); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (a *API) deleteEndedCueIDs(ctx context.Context) error {

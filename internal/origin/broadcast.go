@@ -66,6 +66,8 @@ type broadcast struct {
 	cueLimiter *rate.Limiter
 	// loadedCueIDs is nil unless the packager awaits the IDs that earlier writers have used.
 	loadedCueIDs <-chan []metadata.Entry[struct{}]
+	// hasMarks reports that an encoder has sent a cue. etcd's use of its quota is then followed, to be known at the next one.
+	hasMarks bool
 	// releaseTime is when the writer of an ended or unstarted broadcast is released.
 	releaseTime    time.Time
 	isEndCommitted bool
@@ -272,6 +274,9 @@ func (b *broadcast) handleCommit(header *media.Header) {
 	}
 	if header.Kind == media.KindEnd {
 		b.isEndCommitted, b.releaseTime = true, now.Add(b.retention)
+	}
+	if b.hasMarks {
+		b.service.etcdSpace.RequestRead()
 	}
 	b.confirmStreamKey()
 	b.acknowledgeRecord(header, record.Progress)

@@ -130,3 +130,25 @@ func TestEncodersCuesAreDroppedWhileEtcdIsNearlyFull(t *testing.T) {
 	}
 	require.Fail(t, "all 20 cues were listed")
 }
+
+func TestEncodersCueIsCheckedAgainstEtcdsQuotaLongAfterThePreviousOne(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcdWithQuota(t, 16<<20)
+	channel := startClusterOnEtcd(t, time.Hour, etcd).createChannel(t)
+	filler := metadata.NewTable[string](etcd.NewClient(t), "filler")
+	for index := range 200 {
+		_, _, err := filler.CompareAndSwap(t.Context(), fmt.Sprint(index), 0, strings.Repeat("a", 63<<10))
+		require.NoError(t, err)
+	}
+	host := channel.startHost(0).publishInBackground()
+	channel.waitForKind(media.KindPart)
+	for index := range 4 { // The first cue makes the origin read etcd's status.
+		id, recordCount := fmt.Sprint(index), len(channel.listRecords())
+		require.NoError(t, host.WriteCue(media.Cue{ID: id}, 0))
+		record := channel.waitForRecord(func(record *media.Record) bool { return int(record.Index) > recordCount+20 })
+		if !slices.ContainsFunc(record.Cues, func(cue media.Cue) bool { return cue.ID == id }) {
+			return
+		}
+	}
+	require.Fail(t, "all 4 cues were listed")
+}

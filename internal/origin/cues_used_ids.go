@@ -3,6 +3,7 @@ package origin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"time"
 
@@ -15,10 +16,12 @@ const (
 	usedCueIDTableName = "cue-ids"
 	// usedCueIDTimeout is how long after a writer's start an encoder's cue may wait for the used IDs.
 	usedCueIDTimeout    = 500 * time.Millisecond
-	usedCueIDRetryDelay = 5 * time.Second
+	usedCueIDRetryDelay = time.Second
 )
 
-// UsedCueIDs has one key for each cue of an open broadcast that the admin API has confirmed. Records and log states hold
+var errUsedCueIDsUnknown = errors.New("etcd has not listed the cue IDs that the broadcast has used")
+
+// UsedCueIDs has one key for each cue of an open broadcast. Control nodes write it. Records and log states hold
 // only the newest IDs, because they are rewritten whole.
 type UsedCueIDs = metadata.Table[struct{}]
 
@@ -61,17 +64,15 @@ func (b *broadcast) startLoadingUsedCueIDs() {
 
 // addMark starts an encoder's cue, which has passed no control node.
 func (b *broadcast) addMark(entry uint64, mark native.Mark, now time.Time) error {
-	b.service.etcdSpace.RequestRead()
-	if err := cmp.Or(b.service.etcdSpace.CheckSpace(), b.admitCueRevision(now)); err != nil {
+	b.hasMarks = true
+	if err := cmp.Or(b.service.etcdSpace.CheckSpace(), b.admitCueRevision(now), b.applyUsedCueIDs()); err != nil {
 		return err
-	}
-	for _, used := range b.takeLoadedCueIDs() {
-		b.packager.AddUsedCueID(used.Key)
 	}
 	return b.packager.AddMark(entry, mark.Cue, mark.DecodeTime)
 }
 
-func (b *broadcast) takeLoadedCueIDs() (entries []metadata.Entry[struct{}]) {
+// applyUsedCueIDs returns nil once the packager has the IDs that earlier writers have used.
+func (b *broadcast) applyUsedCueIDs() error {
 	if b.loadedCueIDs == nil {
 		return nil
 	}
@@ -80,9 +81,13 @@ func (b *broadcast) takeLoadedCueIDs() (entries []metadata.Entry[struct{}]) {
 		timeout = time.After(time.Until(b.startTime.Add(usedCueIDTimeout)))
 	}
 	select {
-	case entries = <-b.loadedCueIDs:
+	case entries := <-b.loadedCueIDs:
+		for _, used := range entries {
+			b.packager.AddUsedCueID(used.Key)
+		}
 		b.loadedCueIDs = nil
+		return nil
 	case <-timeout:
+		return errUsedCueIDsUnknown
 	}
-	return entries
 }

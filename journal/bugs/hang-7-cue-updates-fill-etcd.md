@@ -19,3 +19,8 @@ updates a second reach the threshold of the default quota (extrapolated). Origin
 
 **Tests.** `TestSpaceMonitorRefusesWhileHistoryFillsMostOfTheQuota`, `TestCueRequestNamesItsBroadcastAndLimitsSpareEndsAndRepetitions`,
 `TestEncodersCuesAreDroppedWhileEtcdIsNearlyFull`, `TestSummaryHasEveryListedRevisionAndOnlyTheNewEvents`.
+
+## A gap in the fix
+
+Found by reading. An origin read etcd's status only when a cue arrived, and a reading counts for 3 s, so an encoder's cues that were further apart were never refused. It now reads the status once
+a second from a broadcast's first such cue on. That first cue is still unchecked (`TestEncodersCueIsCheckedAgainstEtcdsQuotaLongAfterThePreviousOne`).
