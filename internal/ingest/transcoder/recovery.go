@@ -1,8 +1,9 @@
 package transcoder
 
-import "slices"
-
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // recovery finds the pictures after a loss that refer to lost ones although a keyframe precedes them: the leading pictures
 // of an open GOP, and those of an intra refresh that is not complete.
