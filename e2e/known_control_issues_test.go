@@ -4,8 +4,6 @@ package e2e
 
 import (
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -14,12 +12,9 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func TestKnownIssueSnapshotOfAControlNodeLosesWrites(t *testing.T) {
+func TestKnownIssueSnapshotWithoutAWitnessLosesWrites(t *testing.T) {
 	t.Parallel()
-	// Without its marker, a copy is taken for the original, as a disk snapshot is.
-	cluster := restartOnOldData(t, func(directory string) {
-		require.NoError(t, os.Remove(filepath.Join(directory, "etcd", "member", "original")))
-	})
+	cluster := restartOnOldData(t, func(directory string) { markAsOriginal(t, directory) })
 	require.NoError(t, cluster.Nodes[0].WaitUntilHealthy(t.Context()))
 	_, err := cluster.Admin.Channel(t.Context(), "confirmed")
 	expectKnownIssue(t, "LOSS-12", err)

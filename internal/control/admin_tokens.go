@@ -102,12 +102,16 @@ func (a *API) listScopedTokens(request *http.Request, _ noBody) (admin.ScopedTok
 // learns from it whether the revocation is still pending.
 func (a *API) revokeScopedToken(request *http.Request) error {
 	errUnknown, wasValid := newError(http.StatusNotFound, "admin token %.80q does not exist", request.PathValue("name")), false
+	witnessedWrite, err := metadata.BuildWitnessedWrite()
+	if err != nil {
+		return err
+	}
 	entry, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (revoked admin.StoredToken, err error) {
 		if wasValid = entry.Value.SHA256 != ""; !entry.Exists() {
 			err = errUnknown
 		}
 		return revoked, err
-	})
+	}, witnessedWrite)
 	if err == nil {
 		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleControl)
 	}

@@ -47,6 +47,8 @@ type Config struct {
 	// GetReport returns a node's current status report, or nil.
 	GetReport      func(nodeName string) *status.Report
 	DefragmentEtcd func(context.Context) error
+	// GetRollbackError fails while etcd lacks confirmed changes.
+	GetRollbackError func() error
 	// TokenKeys is nil if playback needs no token.
 	TokenKeys *token.Keys
 	Logger    *slog.Logger
@@ -154,6 +156,11 @@ func NewAPI(config Config) *API {
 var errUnauthorized = newError(http.StatusUnauthorized, `the header "Authorization: Bearer <admin token>" is missing or wrong`)
 
 func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := a.GetRollbackError(); err != nil { // The cached tokens may be revoked ones.
+		writer.Header().Set("Retry-After", "1")
+		writeError(writer, newError(http.StatusServiceUnavailable, "%v", err))
+		return
+	}
 	if !a.isServing.Load() {
 		writer.Header().Set("Retry-After", "1")
 		writeError(writer, errStarting)

@@ -58,6 +58,7 @@ func (r *controlRole) setUp(node *Node) error {
 	if err != nil {
 		return err
 	}
+	node.addWitness()
 	channels, states := metadata.NewChannels(node.etcd), replication.NewStates(node.etcd)
 	node.addCache(channels)
 	node.addCache(states)
@@ -77,12 +78,16 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Roster: roster, DefragmentEtcd: node.etcd.Defragment, TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
+		Roster: roster, DefragmentEtcd: node.etcd.Defragment, GetRollbackError: node.etcd.GetRollbackError,
+		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.TrackHosts)
 	node.addTask(api.ReclaimCueIDs)
 	node.statusSources = append(node.statusSources, api)
-	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded, func(context.Context) error {
+	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded, func(ctx context.Context) error {
+		if err := node.waitForWitnesses(ctx, reports); err != nil {
+			return err
+		}
 		api.StartServing()
 		return nil
 	})

@@ -52,6 +52,8 @@ func (r *originRole) setUp(node *Node) error {
 	if err != nil {
 		return err
 	}
+	node.addWitness()
+	node.addTask(node.etcd.WitnessRevocations)
 	tree := node.addFanout(fanout.Config{Source: logs, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
 		Self: node.self, Directory: node.directory, Channels: channels, Etcd: node.etcd, Replication: logs, PeerTLSConfig: node.peerTLS,

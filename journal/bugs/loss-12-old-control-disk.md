@@ -17,14 +17,13 @@ match is treated as one without data: it waits for a quorum of the others, and j
 to start from them, so that a cluster can still be moved. The change time was rejected as the mark, because `chown -R` changes it, as
 Kubernetes does at each mount.
 
-Still open: a restored disk snapshot, and old copies of all members. No local rule can fix these. Let A and C confirm a write that B misses,
+That left a restored disk snapshot, and old copies of all members. No local rule can fix these. Let A and C confirm a write that B misses,
 stop C, and restore A's snapshot. A and B then hold exactly the bytes that they would hold if A had only been off. Refusing that state would
-also refuse the documented recovery in which a second control node returns. A witness outside the control nodes, such as the newest revision
-that running origins have seen, would narrow the case and has not been tried.
+also refuse the documented recovery in which a second control node returns. The last section narrows the case with witnesses.
 
 ## Cost
 
-One file and one fsync at each start. Moving two of three members by copying at the same time needs the deletion of their markers.
+One file and one fsync at each start. Moving two of three members by copying at the same time needs the word `current` in their markers.
 
 ## Tests
 
@@ -33,4 +32,40 @@ One file and one fsync at each start. Moving two of three members by copying at 
 ## What an independent test of the fix found
 
 A copy of a running member that was written back over the same files kept a matching marker. The marker is now replaced each second, at
-the cost of an fsync (`TestCopyThatIsRestoredInPlaceIsRecognized`). Copies of all members with different ages make etcd panic; that is open.
+the cost of an fsync (`TestCopyThatIsRestoredInPlaceIsRecognized`). Copies of all members with different ages made etcd panic.
+
+## Witnesses
+
+Every client of etcd now remembers the newest revision, write and deletion that it has seen, and its probe reads those keys in the same
+request. The revision alone was rejected: three restarting control nodes register within a second, which reuses the revision of a lost
+revocation. Raft's term was rejected too, because the two histories elect the same next term. A write has a random ID, so it is unique to its history.
+
+- A client that misses its change treats etcd as unavailable, and keeps its caches. That also works with an external etcd.
+- It attaches the witness to its probes. An embedded member checks it against its own store, and refuses all clients for 10 s. Only origins
+  and control nodes count, so that an edge's certificate cannot stop etcd. A rebuilt etcd has another history ID, and is accepted as before.
+- Origins and control nodes keep the witness in a file, for a power cycle. Origins may not read admin tokens, so a revocation also writes `history/revocation`.
+- A starting control node checks the witnesses in the other nodes' status reports before it serves the admin API. Without that, it would accept a
+  revoked token until the first origin had reconnected.
+- A member checks its own witness before it starts. The first attempt only caught Raft's panic in the returning member, and failed: that member
+  acknowledged an index beyond the leader's log, and the leader panicked where no hook reaches.
+- A member that lacks what it had acknowledged to a running leader marks its data as a copy and exits, in place of Raft's panic.
+- If all members have copies, the smallest quorum with the highest commit indexes starts first. Its leader needs every vote, so it has the newest log.
+
+An independent test of the operator's tools found two more cases. A copy from before the upgrade had no marker, and passed as the original.
+Members now publish through Raft that they have one, and a member without one asks a quorum's Raft ports first. Copies at new addresses
+never elected a leader, because etcd keeps the old ones; the log now says so, and the manual gives the way.
+
+Reading found that a member which had agreed to start from its copy took a starting peer's silence for a withdrawal. It then removed its own ID, and
+could start under that ID. It now keeps the agreement once any member has started.
+
+**What no rule can fix.** If no reachable process and no reachable disk has seen the lost change, the reachable world is bit for bit the one
+in which the change never happened, and in that one the cluster must start. Waiting for every node that ever ran would turn one lost machine into
+an outage for good. So a quorum of old data answers until a witness reaches it, and what it confirms meanwhile is in a second history.
+
+**What could still be fixed.** The file is up to 100 ms old and is not synchronized. A member that kept running behind a partition is not stopped before
+it meets the old quorum. Edges and ingest nodes protect only themselves.
+
+**Cost.** A periodic probe reads two or three keys in place of one. Each origin has one more watch. A control node that starts while the others run
+without a quorum waits up to 0.5 s longer. An origin's certificate can stop etcd with a false witness, for as long as it repeats it.
+
+**Tests.** `TestClientRefusesAnEtcdThatLacksWhatItHasSeen` in `internal/cluster/metadata`, `survey_test.go` in its `etcdserver`, and `e2e/etcd_rollback_test.go`.

@@ -68,7 +68,11 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 	certificate := client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0] // The listener requires one.
 	var storeError error
 	denial := a.authorizeCertificate(certificate, func(role topology.Role) (err error) {
-		if role != control {
+		// A false report stops etcd, which only these roles could corrupt anyway.
+		if role == control || role == origin {
+			a.rollbackGuard.CheckWitness(ctx, store)
+		}
+		if storeError = a.rollbackGuard.GetRefusal(); storeError == nil && role != control {
 			err = a.authorizeRole(ctx, role, request, store)
 		}
 		if errors.Is(err, metadata.ErrUnavailable) {

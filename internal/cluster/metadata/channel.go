@@ -152,7 +152,7 @@ func (c *Channels) Delete(ctx context.Context, name string) (isFound bool, err e
 		return false, err
 	}
 	for createRevision := int64(0); ; isFound = true {
-		response, _, err := c.client.readRange(ctx, c.buildGetRequest(name))
+		response, err := c.client.readRange(ctx, c.buildGetRequest(name))
 		if err != nil || len(response.Kvs) == 0 || isFound && response.Kvs[0].CreateRevision != createRevision {
 			return isFound, err
 		}

@@ -3,6 +3,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -48,6 +49,11 @@ type Client struct {
 	isPopulated   atomic.Bool
 	lastEmptyTime atomic.Pointer[time.Time]
 	secret        processSecret
+	recorder      witnessRecorder
+	// hasProbeFailed is the outcome of the newest scheduled probe.
+	hasProbeFailed atomic.Bool
+	// rollback is nil unless the newest answer to a probe has shown one.
+	rollback atomic.Pointer[rollbackError]
 	// probePhase is a multiple of minProbeInterval on the wall clock, so that the periodic reads of many clients share rounds of
 	// Raft's read protocol. Clocks that disagree only lose that saving.
 	probePhase                      time.Duration
@@ -71,6 +77,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 		return nil, errors.New("the list of etcd addresses is empty")
 	}
 	client := &Client{secret: processSecret(GenerateSecret()), probePhase: rand.N(probeInterval).Truncate(minProbeInterval), logger: logger}
+	client.recorder.changed = make(chan struct{}, 1)
 	// In a random order, the clients of a lost member spread over all others.
 	for _, index := range rand.Perm(len(addresses)) {
 		address := addresses[index]
@@ -146,6 +153,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 	defer cancel()
 	memberCount, firstIndex := len(client.members), int(client.preferredIndex.Load())
 	results := make(chan attempt[R])
+	var rollbackErr error // It says more than the failure of a member that is down.
 	for sentCount, failureCount := 0, 0; failureCount < memberCount; {
 		var hedge <-chan time.Time
 		if sentCount < memberCount {
@@ -160,11 +168,14 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 				client.preferredIndex.Store(int32(result.memberIndex))
 				return result.response, client.members[result.memberIndex], nil
 			}
-			failureCount++
+			if failureCount++; parseRollbackError(err) != nil {
+				rollbackErr = err
+			}
 		case <-ctx.Done():
 			err, failureCount = ctx.Err(), memberCount
 		}
 	}
+	err = cmp.Or(rollbackErr, err)
 	return response, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 
@@ -176,9 +187,12 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 //
 // If isRepeated, a response with a failed comparison does not prove that the transaction had no effect.
 func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (response *etcdserverpb.TxnResponse, isRepeated bool, err error) {
+	if err := c.GetRollbackError(); err != nil {
+		return nil, false, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	results := make(chan attempt[*etcdserverpb.TxnResponse])
+	results, knownRevision := make(chan attempt[*etcdserverpb.TxnResponse]), c.GetWitness().Revision
 	for memberIndex, failureCount, repeatCount := int(c.preferredIndex.Load()), 0, 0; ; {
 		startAttempt(ctx, c, memberIndex, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
 			return member.Txn(ctx, transaction)
@@ -187,7 +201,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		readTimer := time.AfterFunc(c.hedgeDelay()<<repeatCount, func() {
 			defer close(readEnded)
 			// etcd fails the reads that wait when its leader changes, so an error is a reason to repeat too.
-			_, _, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + historyTableName + "/" + historyKey)})
+			_, _ = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: []byte(keyPrefix + historyTableName + "/" + historyKey)})
 		})
 		select {
 		case <-readEnded:
@@ -195,7 +209,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		case result := <-results:
 			if readTimer.Stop(); result.err == nil {
 				c.preferredIndex.Store(int32(result.memberIndex))
-				return result.response, failureCount+repeatCount > 0, nil
+				return result.response, failureCount+repeatCount > 0, c.checkResponse(ctx, result.response.Header, knownRevision)
 			}
 			if failureCount++; failureCount == len(c.members) {
 				return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
@@ -217,10 +231,18 @@ func (c *Client) recordLatency(latency time.Duration) {
 }
 
 // readRange is a linearizable read.
-func (c *Client) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, *member, error) {
-	return callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.RangeResponse, error) {
+func (c *Client) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
+	knownRevision := c.GetWitness().Revision
+	response, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.RangeResponse, error) {
 		return member.Range(ctx, request)
 	})
+	if err == nil {
+		err = c.checkResponse(ctx, response.Header, knownRevision)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // sleepWithJitter waits for 0.5 to 1.5 times delay, and reports whether ctx is still active.

@@ -16,6 +16,9 @@ type hookedKVClient struct {
 }
 
 func (c hookedKVClient) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, _ ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
+	if len(request.Compare) == 0 { // A probe only reads.
+		return c.KVClient.Txn(ctx, request)
+	}
 	return c.hook(ctx, func(ctx context.Context) (*etcdserverpb.TxnResponse, error) { return c.KVClient.Txn(ctx, request) })
 }
 

@@ -11,7 +11,7 @@ import (
 // IsRenewingLease reports whether an origin has renewed its lease within the last two renewal intervals. That shows that it
 // runs, seconds before the expiry of the lease would show that it does not.
 func (c *Client) IsRenewingLease(ctx context.Context, node topology.Node) (bool, error) {
-	registration, _, err := c.readRange(ctx, NewTable[topology.Node](c, selectNodeTable(node.Role)).buildGetRequest(node.Name))
+	registration, err := c.readRange(ctx, NewTable[topology.Node](c, selectNodeTable(node.Role)).buildGetRequest(node.Name))
 	if err != nil || len(registration.Kvs) == 0 {
 		return false, err
 	}

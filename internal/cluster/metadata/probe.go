@@ -22,27 +22,45 @@ type probe struct {
 	member *member
 }
 
-func (c *Client) sendProbe(ctx context.Context) (probe, error) {
-	table := NewTable[string](c, historyTableName)
+func (c *Client) sendProbe(ctx context.Context) (probe, error) { return c.runProbe(ctx, false) }
+
+// runProbe compares only the revision of the client's Witness if isBrief, which saves etcd up to two reads.
+func (c *Client) runProbe(ctx context.Context, isBrief bool) (probe, error) {
 	for {
 		startedAt := time.Now()
-		response, member, err := c.readRange(ctx, table.buildGetRequest(historyKey))
+		history, member, err := c.readHistory(ctx, isBrief)
 		if err != nil {
 			return probe{}, err
 		}
-		entry, err := table.decodeResponse(historyKey, response)
-		if err != nil {
-			return probe{}, err
+		if history.entry.Exists() {
+			historyID, _, _ := strings.Cut(history.entry.Value, " ")
+			c.updatePopulation(history.entry.Value[len(historyID):])
+			c.recorder.enterHistory(historyID, history.revision)
+			return probe{startedAt: startedAt, revision: history.revision, historyID: historyID, member: member}, nil
 		}
-		if entry.Exists() {
-			historyID, _, _ := strings.Cut(entry.Value, " ")
-			c.updatePopulation(entry.Value[len(historyID):])
-			return probe{startedAt: startedAt, revision: response.Header.Revision, historyID: historyID, member: member}, nil
-		}
-		if _, _, err := table.CompareAndSwap(ctx, historyKey, 0, rand.Text()+emptyHistorySuffix); err != nil {
+		c.recorder.enterHistory("", 0)
+		if _, _, err := NewTable[string](c, historyTableName).CompareAndSwap(ctx, historyKey, 0, rand.Text()+emptyHistorySuffix); err != nil {
 			return probe{}, err
 		}
 	}
+}
+
+// readHistory compares etcd with the client's Witness. After a rollback it also shows that to each member.
+func (c *Client) readHistory(ctx context.Context, isBrief bool) (historyState, *member, error) {
+	witness, previous := c.GetWitness(), c.rollback.Load()
+	if previous != nil {
+		ctx = attachWitness(ctx, witness)
+	} else if isBrief {
+		witness = Witness{HistoryID: witness.HistoryID, Revision: witness.Revision}
+	}
+	history, member, err := witness.askMembers(ctx, c)
+	// A probe that started before the rollback was found does not disprove it.
+	if rollback := parseRollbackError(err); rollback != nil || err == nil && previous != nil {
+		if c.rollback.Swap(rollback) == nil && rollback != nil {
+			c.logger.Error("etcd has been rolled back; serving from the cache", "error", *rollback)
+		}
+	}
+	return history, member, err
 }
 
 // scheduledProbe is a probe that starts after its creation. done is closed once the other fields are set.
@@ -74,7 +92,8 @@ func (c *Client) joinProbe(ctx context.Context, s *probeSchedule, delay time.Dur
 		s.mutex.Lock()
 		s.next, s.lastStart = nil, time.Now()
 		s.mutex.Unlock()
-		scheduled.result, scheduled.err = c.sendProbe(context.WithoutCancel(ctx))
+		scheduled.result, scheduled.err = c.runProbe(context.WithoutCancel(ctx), s == &c.requestedProbes && !c.hasProbeFailed.Load())
+		c.hasProbeFailed.Store(scheduled.err != nil)
 	})
 	s.next = scheduled
 	return scheduled

@@ -70,7 +70,7 @@ func (t *Table[T]) reclaimKeys(ctx context.Context, oldRevision int64, isUnused 
 	request := t.buildListRequest()
 	request.Limit = reclaimPageSize
 	for {
-		page, _, err := t.client.readRange(ctx, request)
+		page, err := t.client.readRange(ctx, request)
 		if err != nil {
 			return 0, err
 		}

@@ -22,7 +22,7 @@ func (c *Client) findWrite(ctx context.Context, put *etcdserverpb.PutRequest, ex
 		if version.ModRevision <= expectedRevision {
 			return 0, nil
 		}
-		if response, _, err = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: put.Key, Revision: version.ModRevision - 1}); err != nil {
+		if response, err = c.readRange(ctx, &etcdserverpb.RangeRequest{Key: put.Key, Revision: version.ModRevision - 1}); err != nil {
 			return 0, err
 		}
 	}

@@ -95,7 +95,7 @@ func (c *Channels) createBatch(ctx context.Context, batch []restoredChannel, flo
 func (t *Table[T]) readRevisions(ctx context.Context) (map[string]int64, error) {
 	request := t.buildListRequest()
 	request.KeysOnly = true
-	response, _, err := t.client.readRange(ctx, request)
+	response, err := t.client.readRange(ctx, request)
 	revisions := make(map[string]int64, len(response.GetKvs()))
 	for _, pair := range response.GetKvs() {
 		revisions[string(pair.Key[len(t.prefix):])] = pair.ModRevision

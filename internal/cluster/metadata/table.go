@@ -60,7 +60,7 @@ func NewTable[T any](client *Client, name string) *Table[T] {
 
 // Get reads one key. A key that does not exist is not an error.
 func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
-	response, _, err := t.client.readRange(ctx, t.buildGetRequest(key))
+	response, err := t.client.readRange(ctx, t.buildGetRequest(key))
 	if err != nil {
 		return Entry[T]{}, err
 	}
@@ -77,7 +77,7 @@ func (t *Table[T]) List(ctx context.Context) ([]Entry[T], error) {
 func (t *Table[T]) ListAtRevision(ctx context.Context, revision int64) (entries []Entry[T], currentRevision int64, err error) {
 	request := t.buildListRequest()
 	request.Revision = revision
-	response, _, err := t.client.readRange(ctx, request)
+	response, err := t.client.readRange(ctx, request)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -166,9 +166,9 @@ func (t *Table[T]) CompareAndDelete(ctx context.Context, key string, expectedRev
 }
 
 // Update replaces the key's value with the result of modify, which it calls again after each conflicting write.
-// An error from modify ends the update and is returned unchanged.
-func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T]) (T, error)) (Entry[T], error) {
-	return t.updateWith(ctx, key, modify, func(T) ([]Clause, error) { return nil, nil })
+// An error from modify ends the update and is returned unchanged. others holds writes for the same transaction.
+func (t *Table[T]) Update(ctx context.Context, key string, modify func(Entry[T]) (T, error), others ...Clause) (Entry[T], error) {
+	return t.updateWith(ctx, key, modify, func(T) ([]Clause, error) { return others, nil })
 }
 
 // updateWith is Update, and applies the writes that buildOthers derives from the new value in the same transaction.

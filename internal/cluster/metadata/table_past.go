@@ -6,7 +6,7 @@ import "context"
 func (t *Table[T]) GetAtRevision(ctx context.Context, key string, revision int64) (Entry[T], error) {
 	request := t.buildGetRequest(key)
 	request.Revision = revision
-	response, _, err := t.client.readRange(ctx, request)
+	response, err := t.client.readRange(ctx, request)
 	if err != nil {
 		return Entry[T]{}, err
 	}

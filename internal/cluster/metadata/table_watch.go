@@ -25,7 +25,7 @@ func (t *tableTarget[T]) hasReached(pending probe) bool { return t.Revision() >=
 
 func (t *tableTarget[T]) startWatches(ctx context.Context, stream *watchStream) error {
 	if t.Revision() == 0 {
-		if err := t.loadEntries(ctx, stream.member); err != nil {
+		if err := t.loadEntries(ctx, stream); err != nil {
 			return err
 		}
 	}
@@ -37,16 +37,19 @@ func (t *tableTarget[T]) startWatches(ctx context.Context, stream *watchStream) 
 
 // loadEntries is neither hedged nor timed out: it is slow when many nodes load at once, and duplicates would multiply
 // their load. The member has just answered a probe, and the connection's keepalive detects its failure.
-func (t *tableTarget[T]) loadEntries(ctx context.Context, member *member) error {
+func (t *tableTarget[T]) loadEntries(ctx context.Context, stream *watchStream) error {
 	startedAt, request := time.Now(), t.buildListRequest()
 	request.KeysOnly = t.OmitsValues
-	response, err := member.Range(ctx, request)
+	response, err := stream.member.Range(ctx, request)
 	if err != nil {
 		return err
 	}
 	isListed := make(map[string]bool, len(response.Kvs))
 	for _, pair := range response.Kvs {
 		isListed[string(pair.Key)] = true
+		if !t.OmitsValues {
+			t.client.recorder.recordChange(stream.historyID, pair, false)
+		}
 		t.deliverWrite(pair, t.applyEntry)
 	}
 	for _, entry := range t.ListCached() {

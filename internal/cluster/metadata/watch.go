@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 const (
@@ -94,6 +95,7 @@ func (w *watcher) synchronize(ctx context.Context) error {
 	defer deadline.Stop()
 	stream, err := openStream(ctx, pending.member)
 	if deadline.Stop(); err == nil {
+		stream.historyID = w.historyID
 		err = w.target.startWatches(ctx, stream)
 	}
 	for err == nil {
@@ -180,12 +182,19 @@ func (w *watcher) applyResponse(stream *watchStream, response *etcdserverpb.Watc
 		return fmt.Errorf("%w: compacted at revision %d", errHistoryLost, response.CompactRevision)
 	}
 	stream.respondedAt, w.revision = time.Now(), max(w.revision, response.Header.Revision)
+	if err := w.client.GetRollbackError(); err != nil {
+		return err
+	}
+	for _, event := range response.Events {
+		w.client.recorder.recordChange(w.historyID, event.Kv, event.Type == mvccpb.DELETE)
+	}
 	return w.target.applyResponse(response)
 }
 
 // watchStream adapts a gRPC watch to a channel, which is closed after err is set.
 type watchStream struct {
 	member      *member
+	historyID   string
 	responses   chan *etcdserverpb.WatchResponse
 	err         error
 	respondedAt time.Time

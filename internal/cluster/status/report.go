@@ -2,6 +2,8 @@
 // of edges, and control nodes, for the admin API. Reports change with every viewer, so they never pass through etcd.
 package status
 
+import "vaselka/internal/cluster/metadata"
+
 // Report is a snapshot of one node. Ages are measured on the reporting node's monotonic clock.
 type Report struct {
 	// AcceptsDivisor is false for a node of an earlier release, which drops a subscriber that sends any message.
@@ -19,6 +21,8 @@ type Report struct {
 	BootID uint64 `json:"boot_id,string"`
 	// CacheRevision is an etcd revision up to which all of the node's caches reflect every write.
 	CacheRevision int64 `json:"cache_revision,omitempty"`
+	// EtcdWitness is set by the roles whose report of a rollback counts.
+	EtcdWitness metadata.Witness `json:"etcd_witness,omitzero"`
 	// LacksPlaybackKeys is set by an edge or router that serves every channel without a token.
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.

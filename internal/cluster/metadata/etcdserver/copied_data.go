@@ -8,13 +8,25 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
 
 	"vaselka/internal/transport/wait"
 )
 
 // A copy of a member's data may lack votes and writes, and etcd cannot tell. The marker is a file that holds its own
 // birth time, which no copy preserves.
+
+const (
+	// acceptedMarker is what an operator writes into the marker of a copy that is the newest version of the data.
+	acceptedMarker = "current"
+	// markedFragment ends the client URL that a member publishes through Raft. It tells the others that the member's data
+	// has a marker, so that data without one is from before its upgrade.
+	markedFragment = "marked"
+)
 
 func getMarkerPath(dataDirectory string) string {
 	return filepath.Join(dataDirectory, "member", "original")
@@ -44,18 +56,37 @@ func renewMarker(ctx context.Context, dataDirectory string) {
 	}
 }
 
-// isDataCopied is false for data without a marker.
-func isDataCopied(dataDirectory string) (bool, error) {
+// invalidateMarker makes the next start treat the data as a copy.
+func invalidateMarker(dataDirectory string) error {
+	return os.WriteFile(getMarkerPath(dataDirectory), []byte("outdated"), 0o600)
+}
+
+// readCommitIndex returns the newest Raft index that the data shows as committed.
+func readCommitIndex(dataDirectory string) (uint64, error) {
+	directory := filepath.Join(dataDirectory, "member", "wal")
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), directory)
+	if err != nil || len(snapshots) == 0 {
+		return 0, err
+	}
+	state, err := wal.Verify(zap.NewNop(), directory, snapshots[len(snapshots)-1])
+	return state.GetCommit(), err
+}
+
+// readCopyState returns copyAbsent for the original, copyFound or copyUnmarked.
+func readCopyState(dataDirectory string) (int64, error) {
 	path := getMarkerPath(dataDirectory)
 	recorded, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return copyUnmarked, nil
 	}
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	birthTime, err := readBirthTime(path)
-	return string(recorded) != strconv.FormatInt(birthTime, 10), err
+	if string(recorded) == strconv.FormatInt(birthTime, 10) || strings.TrimSpace(string(recorded)) == acceptedMarker {
+		return copyAbsent, err
+	}
+	return copyFound, err
 }
 
 // archiveCopy moves the data to a directory that etcd ignores.

@@ -71,8 +71,8 @@ func prepareStart(ctx context.Context, config Config, client *metadata.Client) (
 			return config, errors.New("--etcd reaches a running cluster, but --etcd-members lists only this node, which would found a second one")
 		}
 	}
-	isCopied, err := isDataCopied(config.DataDirectory)
-	if err != nil || len(config.Members) == 1 || hasData && !isCopied {
+	copyState, err := readCopyState(config.DataDirectory)
+	if err != nil || len(config.Members) == 1 || hasData && copyState == copyAbsent {
 		config.clusterToken = rand.Text()
 		return config, err
 	}
@@ -81,7 +81,8 @@ func prepareStart(ctx context.Context, config Config, client *metadata.Client) (
 		return config, err
 	}
 	if hasData {
-		member.copyState.Store(copyFound)
+		member.copyState.Store(copyState)
+		member.commitIndex, _ = readCommitIndex(config.DataDirectory) // A damaged copy counts as the oldest.
 	} else if member.proposedToken, err = loadOrCreateToken(config.DataDirectory); err != nil {
 		return config, err
 	}
@@ -96,8 +97,10 @@ func prepareStart(ctx context.Context, config Config, client *metadata.Client) (
 			return prepared, nil
 		}
 		if time.Since(loggedAt) > 10*time.Second {
-			if loggedAt = time.Now(); hasData {
-				config.Logger.Warn("this etcd member's data is a copy, so it is waiting for the others; delete the marker if no newer version of the data has ever run",
+			if loggedAt = time.Now(); member.copyState.Load() == copyUnmarked {
+				config.Logger.Warn("this etcd member is waiting for the others", "error", err)
+			} else if hasData {
+				config.Logger.Warn("this etcd member's data is a copy, so it is waiting for the others; write \"current\" into the marker if no newer version of the data has ever run",
 					"marker", getMarkerPath(config.DataDirectory), "error", err)
 			} else {
 				config.Logger.Warn("this etcd member has no data, and is waiting for the others", "error", err)
@@ -116,6 +119,9 @@ type waitingMember struct {
 	tlsConfig     *tls.Config
 	proposedToken string
 	copyState     atomic.Int64
+	commitIndex   uint64
+	// isInNewestQuorum is set with copyAgreed.
+	isInNewestQuorum bool
 }
 
 // tryPreparation returns the configuration to start with, or the reason to wait.
@@ -123,10 +129,23 @@ func (m *waitingMember) tryPreparation(ctx context.Context) (config Config, err 
 	config = m.config
 	survey := surveyMembers(ctx, config.Members, m.tlsConfig)
 	switch state := m.copyState.Load(); {
+	case state == copyUnmarked && survey.hasSeenMarker(config.Name):
+		m.copyState.Store(copyFound)
+		return config, errors.New("the data is from before this member's upgrade")
+	case state == copyUnmarked && survey.hasQuorumOfAnswers():
+		return config, nil
+	case state == copyUnmarked:
+		return config, errors.New("fewer than a quorum of --etcd-members answer")
 	case state == copyAgreed && survey.haveAllAgreed():
+		if !m.isInNewestQuorum {
+			if _, err := metadata.NewRoster(m.client).Get(ctx, config.Name); err != nil {
+				return config, fmt.Errorf("the members with newer copies have not elected a leader: %w", err)
+			}
+		}
 		config.Logger.Warn("the data of every etcd member is a copy; changes that were made after the copies are lost")
 		return config, nil
 	case survey.hasOnlyCopies():
+		m.isInNewestQuorum = survey.isInNewestQuorum(config.Name)
 		m.copyState.Store(copyAgreed)
 		return config, errors.New("the other members have not yet agreed to start from their copies")
 	case !survey.hasCluster():

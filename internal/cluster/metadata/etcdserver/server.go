@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -26,7 +27,11 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-const raftScheme = "https://"
+const (
+	raftScheme = "https://"
+	// rollbackCheckTimeout delays each start of a member that finds others running without a quorum.
+	rollbackCheckTimeout = 500 * time.Millisecond
+)
 
 // AnyLoopbackPort is the address that makes the kernel choose a port.
 const AnyLoopbackPort = "127.0.0.1:0"
@@ -50,6 +55,7 @@ type Config struct {
 
 	// onServe is called with the server of the clients' requests.
 	onServe func(*grpc.Server)
+	faults  raftFaultHook
 	// clusterToken distinguishes a new cluster from every earlier one at the same addresses.
 	clusterToken string
 	// isJoining makes a member without data join a running cluster, to which it has been added as memberID.
@@ -62,6 +68,11 @@ type Config struct {
 func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
 	// Otherwise Close waits 6 s for watches, which never end. Clients repeat their requests at another member.
 	config.onServe = func(server *grpc.Server) { context.AfterFunc(ctx, server.Stop) }
+	config.faults = make(raftFaultHook, 1)
+	// A log with changes that the running quorum has lost would crash its leader, or merge with its log unnoticed.
+	if client.WaitWhileRolledBack(ctx, rollbackCheckTimeout); ctx.Err() != nil {
+		return nil
+	}
 	server, err := startOrJoin(ctx, config, client)
 	if err != nil && ctx.Err() != nil {
 		return nil // The node is exiting, and the member has not started.
@@ -69,7 +80,12 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	if err != nil {
 		return err
 	}
-	defer stopMember(server)
+	hasFault := false
+	defer func() {
+		if !hasFault && len(config.faults) == 0 {
+			stopMember(server)
+		}
+	}()
 	if err := writeMarker(config.DataDirectory); err != nil {
 		return fmt.Errorf("mark %s as the original: %w", config.DataDirectory, err)
 	}
@@ -80,7 +96,8 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	monitorContext, stopMonitor := context.WithCancel(ctx)
 	defer stopMonitor()
 	go leaderMonitor{server.Server, tlsConfig}.run(monitorContext)
-	go renewMarker(monitorContext, config.DataDirectory)
+	var markerTask sync.WaitGroup
+	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
 	replaced := make(chan string, 1)
 	go func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) }()
 	for ready := server.Server.ReadyNotify(); ; {
@@ -88,6 +105,16 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 		case <-ready:
 			close(joined)
 			ready = nil
+		case fault := <-config.faults:
+			if hasFault = true; fault == faultOutdatedQuorum {
+				// The node keeps running, because its client shows the others what they have lost.
+				config.Logger.Error(`this etcd member has stopped, because the others have started from old data and lack changes that it has confirmed; see "Old data of control nodes" in docs/deployment.md`)
+				continue
+			}
+			stopMonitor()
+			markerTask.Wait()
+			return errors.Join(fmt.Errorf("%s is older than what this etcd member has confirmed to the others; at its next start, the node replaces it with their data",
+				config.DataDirectory), invalidateMarker(config.DataDirectory))
 		case clusterID := <-replaced:
 			if clusterID != "" {
 				return fmt.Errorf("%s holds the etcd cluster %s, but other control nodes have been rebuilt as the cluster %s; if that one has the right data, delete this directory, and otherwise stop those nodes",
@@ -117,12 +144,20 @@ func stopMember(server *embed.Etcd) {
 
 // waitForReplacement returns the ID of the cluster that has replaced this member's, or "" when ctx ends.
 func waitForReplacement(ctx context.Context, server *embed.Etcd, config Config, tlsConfig *tls.Config) (clusterID string) {
+	addressLog := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		clusterID = surveyMembers(ctx, config.Members, tlsConfig).findReplacement(server.Server.Cluster().ID().String())
 		if clusterID != "" || !wait.Sleep(ctx, surveyTimeout) {
 			return clusterID
 		}
 		config.OnLeaderCheck(server.Server.Leader() != 0)
+		if own := server.Server.Cluster().Member(server.Server.MemberID()); server.Server.Leader() == 0 && own != nil &&
+			!slices.Contains(own.PeerURLs, raftScheme+config.Members[config.Name]) {
+			addressLog.Do(func() {
+				config.Logger.Error("this etcd member has no leader, and its data has another address than --etcd-members; start it at that address, and move control nodes one at a time with empty data directories",
+					"stored_address", own.PeerURLs, "configured_address", config.Members[config.Name])
+			})
+		}
 	}
 }
 
@@ -145,6 +180,7 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.Dir = config.DataDirectory
 	etcdConfig.ListenClientUrls = buildURLs(clientAddress.String())
 	etcdConfig.AdvertiseClientUrls = buildURLs(config.ClientListen)
+	etcdConfig.AdvertiseClientUrls[0].Fragment = markedFragment
 	// While one port serves both protocols, etcd runs gRPC inside net/http, which is slower and starves watches.
 	if config.ClientListen != AnyLoopbackPort {
 		etcdConfig.ListenClientHttpUrls = buildURLs(AnyLoopbackPort)
@@ -184,7 +220,7 @@ func Start(config Config) (*embed.Etcd, error) {
 	etcdConfig.AutoCompactionMode = embed.CompactorModePeriodic
 	etcdConfig.AutoCompactionRetention = (5 * time.Minute).String()
 	etcdConfig.QuotaBackendBytes = config.QuotaBytes
-	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger))
+	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger, config.faults))
 
 	server, err := embed.StartEtcd(etcdConfig)
 	if err != nil {

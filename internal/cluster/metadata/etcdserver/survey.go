@@ -1,6 +1,7 @@
 package etcdserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -20,6 +22,7 @@ const (
 	clusterIDHeader     = "X-Etcd-Cluster-ID"
 	proposedTokenHeader = "Vaselka-Proposed-Token"
 	copyStateHeader     = "Vaselka-Copy-State"
+	commitIndexHeader   = "Vaselka-Commit-Index"
 	surveyTimeout       = time.Second
 )
 
@@ -29,6 +32,8 @@ const (
 	copyAbsent = iota
 	copyFound
 	copyAgreed
+	// copyUnmarked is data of an earlier release, which is a copy if the member has been upgraded since.
+	copyUnmarked
 )
 
 // memberAnswer is what one member's Raft address says about its data.
@@ -38,9 +43,12 @@ type memberAnswer struct {
 	// proposedToken is set until the member starts etcd, and clusterID from then on.
 	proposedToken, clusterID string
 	copyState                int64
+	// commitIndex is that of the copy.
+	commitIndex uint64
 	// hasRun reports that the member's cluster has had a quorum.
 	hasRun      bool
 	memberCount int
+	markedNames []string
 }
 
 // memberSurvey has the answer of every configured member, in name order.
@@ -51,11 +59,30 @@ func (s memberSurvey) hasCluster() bool {
 }
 
 func (s memberSurvey) hasOnlyCopies() bool {
-	return !slices.ContainsFunc(s, func(answer memberAnswer) bool { return answer.copyState == copyAbsent })
+	return !slices.ContainsFunc(s, func(answer memberAnswer) bool { return answer.copyState != copyFound && answer.copyState != copyAgreed })
 }
 
+// hasSeenMarker reports whether any member knows that the named one has run with a marker.
+func (s memberSurvey) hasSeenMarker(name string) bool {
+	return slices.ContainsFunc(s, func(answer memberAnswer) bool { return slices.Contains(answer.markedNames, name) })
+}
+
+// hasQuorumOfAnswers counts the member that asks too.
+func (s memberSurvey) hasQuorumOfAnswers() bool {
+	return len(slices.DeleteFunc(slices.Clone(s), func(answer memberAnswer) bool { return answer.err != nil })) > len(s)/2
+}
+
+// haveAllAgreed is asked by a member that has agreed. Another that has started since then has seen all agree.
 func (s memberSurvey) haveAllAgreed() bool {
-	return !slices.ContainsFunc(s, func(answer memberAnswer) bool { return answer.copyState != copyAgreed && answer.clusterID == "" })
+	return slices.ContainsFunc(s, func(answer memberAnswer) bool { return answer.clusterID != "" }) ||
+		!slices.ContainsFunc(s, func(answer memberAnswer) bool { return answer.copyState != copyAgreed })
+}
+
+// isInNewestQuorum reports whether a member is in the smallest quorum that has the newest copies. The leader of that
+// quorum needs all of its votes, and so has the newest log.
+func (s memberSurvey) isInNewestQuorum(name string) bool {
+	newestFirst := slices.SortedStableFunc(slices.Values(s), func(a, b memberAnswer) int { return cmp.Compare(b.commitIndex, a.commitIndex) })
+	return slices.ContainsFunc(newestFirst[:len(s)/2+1], func(answer memberAnswer) bool { return answer.name == name })
 }
 
 // selectFoundingToken returns the token from which etcd derives the IDs of a new cluster and of its members, or the
@@ -116,14 +143,24 @@ func askMember(ctx context.Context, raftAddress string, peers *http.Client) (mem
 	}
 	defer response.Body.Close()
 	// A member publishes its client URLs through Raft, before it serves any request.
-	type listedMember struct{ ClientURLs []string }
+	type listedMember struct {
+		Name       string
+		ClientURLs []string
+	}
 	var members []listedMember
 	err = json.NewDecoder(response.Body).Decode(&members)
 	copyState, _ := strconv.ParseInt(response.Header.Get(copyStateHeader), 10, 64) // etcd itself sends none.
+	commitIndex, _ := strconv.ParseUint(response.Header.Get(commitIndexHeader), 10, 64)
+	var markedNames []string
+	for _, member := range members {
+		if len(member.ClientURLs) > 0 && strings.HasSuffix(member.ClientURLs[0], "#"+markedFragment) {
+			markedNames = append(markedNames, member.Name)
+		}
+	}
 	return memberAnswer{
 		proposedToken: response.Header.Get(proposedTokenHeader), clusterID: response.Header.Get(clusterIDHeader), copyState: copyState,
-		memberCount: len(members),
-		hasRun:      slices.ContainsFunc(members, func(member listedMember) bool { return len(member.ClientURLs) > 0 }),
+		memberCount: len(members), commitIndex: commitIndex, markedNames: markedNames,
+		hasRun: slices.ContainsFunc(members, func(member listedMember) bool { return len(member.ClientURLs) > 0 }),
 	}, err
 }
 
@@ -137,6 +174,7 @@ func (m *waitingMember) serveEmptyMemberList() (io.Closer, error) {
 	mux.HandleFunc(membersPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set(proposedTokenHeader, m.proposedToken)
 		writer.Header().Set(copyStateHeader, strconv.FormatInt(m.copyState.Load(), 10))
+		writer.Header().Set(commitIndexHeader, strconv.FormatUint(m.commitIndex, 10))
 		fmt.Fprint(writer, "[]")
 	})
 	server := &http.Server{Handler: mux, ReadTimeout: surveyTimeout, ErrorLog: slog.NewLogLogger(m.config.Logger.Handler(), slog.LevelDebug)}

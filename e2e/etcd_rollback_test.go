@@ -1,0 +1,154 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+func startAndWaitUntilHealthy(t *testing.T, nodes ...*launcher.Node) {
+	t.Helper()
+	for _, node := range nodes {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range nodes {
+		require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	}
+}
+
+// copyData restarts nodes together, and copies their data meanwhile.
+func copyData(t *testing.T, nodes ...*launcher.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		runProgram(t, "cp", "-a", node.DataDirectory, node.DataDirectory+".copy")
+	}
+	startAndWaitUntilHealthy(t, nodes...)
+}
+
+// markAsOriginal makes a copy pass for the original, as a disk snapshot does.
+func markAsOriginal(t *testing.T, dataDirectory string) {
+	require.NoError(t, os.WriteFile(filepath.Join(dataDirectory, "etcd", "member", "original"), []byte("current\n"), 0o600))
+}
+
+// restoreData stops nodes, and gives them the data of copyData.
+func restoreData(t *testing.T, isSnapshot bool, nodes ...*launcher.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.Rename(node.DataDirectory+".copy", node.DataDirectory))
+		if isSnapshot {
+			markAsOriginal(t, node.DataDirectory)
+		}
+	}
+}
+
+func waitForRefusal(t *testing.T, cluster *launcher.Cluster, node *launcher.Node, token string) {
+	t.Helper()
+	waitUntil(t, node.Name+" names the rollback", func() bool {
+		_, err := admin.NewClient(token, node.URL).ListScopedTokens(t.Context())
+		require.False(t, token != cluster.AdminToken && err == nil, "the revoked token is accepted")
+		return err != nil && strings.Contains(err.Error(), "control nodes have started from old data")
+	})
+}
+
+func TestOriginKeepsSnapshotsOfAllControlNodesFromRevivingAToken(t *testing.T) {
+	t.Parallel()
+	counts := buildControlOnlyCounts(3)
+	counts[topology.RoleOrigin] = 1
+	cluster := startCluster(t, launcher.Config{NodeCounts: counts})
+	controls, origin := cluster.ListNodes(topology.RoleControl), cluster.ListNodes(topology.RoleOrigin)[0]
+	runChannelCommand(t, cluster, "create", "shop")
+	issued, err := cluster.Admin.CreateScopedToken(t.Context(), admin.ScopedTokenRequest{Name: "leaked", Scopes: []admin.Scope{admin.ScopeAdmin}})
+	require.NoError(t, err)
+	copyData(t, controls...)
+	waitUntil(t, "the revocation is confirmed", func() bool { return !admin.IsPending(cluster.Admin.RevokeScopedToken(t.Context(), "leaked")) })
+	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness")
+	waitUntil(t, "the origin has seen it", func() bool { return strings.Contains(readTextFile(t, witnessPath), "history/revocation") })
+
+	restoreData(t, true, controls...)
+	for _, node := range controls {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range controls {
+		waitForRefusal(t, cluster, node, issued.Token)
+	}
+	waitForLogText(t, origin, "etcd has been rolled back")
+
+	// The operator accepts the loss.
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "etcd-witness")))
+	}
+	startAndWaitUntilHealthy(t, cluster.Nodes...)
+	assert.Equal(t, "shop", readChannel(t, cluster, "shop").Name)
+}
+
+func TestReturningControlNodeStopsAQuorumOfOldData(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	outdated, current := cluster.Nodes[:2], cluster.Nodes[2]
+	copyData(t, outdated...)
+	runChannelCommand(t, cluster, "create", "confirmed")
+	require.NoError(t, current.Drain(t.Context()))
+	restoreData(t, true, outdated...)
+	startAndWaitUntilHealthy(t, outdated...)
+	require.NoError(t, current.Start())
+	for _, node := range cluster.Nodes {
+		waitForRefusal(t, cluster, node, cluster.AdminToken)
+		response, err := http.Get(node.URL + "/healthz") //nolint:noctx // The node has just answered.
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	}
+	assert.NotContains(t, readTextFile(t, current.LogPath), "panic")
+}
+
+func TestSnapshotOfOneControlNodeIsReplaced(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	node := cluster.Nodes[0]
+	copyData(t, node) // After its restart it is not the leader, so the leader remembers what it has acknowledged.
+	_, err := admin.NewClient(cluster.AdminToken, node.URL).ProvisionChannel(t.Context(), "confirmed", "")
+	require.NoError(t, err)
+	restoreData(t, true, node)
+	require.NoError(t, node.Start())
+	waitForLogText(t, node, "is older than what this etcd member has confirmed")
+	<-node.Exited()
+	startAndWaitUntilHealthy(t, node)
+	_, err = admin.NewClient(cluster.AdminToken, node.URL).Channel(t.Context(), "confirmed")
+	require.NoError(t, err)
+}
+
+func TestCopiesOfDifferentAgesContinueFromTheNewest(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	outdated, newest := cluster.Nodes[:2], cluster.Nodes[2]
+	copyData(t, outdated...)
+	runChannelCommand(t, cluster, "create", "confirmed")
+	require.NoError(t, newest.Drain(t.Context()))
+	runProgram(t, "cp", "-a", newest.DataDirectory, newest.DataDirectory+".copy")
+	restoreData(t, false, cluster.Nodes...)
+	startAndWaitUntilHealthy(t, cluster.Nodes...)
+	assert.Equal(t, "confirmed", readChannel(t, cluster, "confirmed").Name)
+}
+
+func TestCopyFromBeforeAnUpgradeDoesNotVote(t *testing.T) {
+	t.Parallel()
+	cluster := restartOnOldData(t, func(directory string) { // Earlier releases wrote no marker.
+		require.NoError(t, os.Remove(filepath.Join(directory, "etcd", "member", "original")))
+	})
+	waitForLogText(t, cluster.Nodes[0], "data is a copy, so it is waiting")
+	startAndWaitUntilHealthy(t, cluster.Nodes[2])
+	assert.Equal(t, "confirmed", readChannel(t, cluster, "confirmed").Name)
+}

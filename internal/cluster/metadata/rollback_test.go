@@ -1,0 +1,86 @@
+package metadata_test
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
+)
+
+// startHistory returns an etcd whose history has the given ID, and whose table "keys" has the key "shop".
+func startHistory(t *testing.T, historyID string) (*metadatatest.Etcd, *metadata.Table[string]) {
+	etcd := metadatatest.StartEtcd(t)
+	client := etcd.NewClient(t)
+	replaceValue(t, metadata.NewTable[string](client, "history"), "id", historyID)
+	table := metadata.NewTable[string](client, "keys")
+	replaceValue(t, table, "shop", "revoked")
+	return etcd, table
+}
+
+func replaceValue(t *testing.T, table *metadata.Table[string], key, value string) {
+	_, err := table.Update(t.Context(), key, func(metadata.Entry[string]) (string, error) { return value, nil })
+	require.NoError(t, err)
+}
+
+func TestClientRefusesAnEtcdThatLacksWhatItHasSeen(t *testing.T) {
+	t.Parallel()
+	rotate := func(t *testing.T, table *metadata.Table[string]) { replaceValue(t, table, "shop", "current") }
+	remove := func(t *testing.T, table *metadata.Table[string]) {
+		entry, err := table.Get(t.Context(), "shop")
+		require.NoError(t, err)
+		_, err = table.CompareAndDelete(t.Context(), "shop", entry.Revision)
+		require.NoError(t, err)
+	}
+	for name, test := range map[string]struct {
+		lostChange func(*testing.T, *metadata.Table[string])
+		historyID  string
+		// laterKeys are written in place of lostChange.
+		laterKeys []string
+		isRefused bool
+	}{
+		"lower revision":                 {rotate, "same", nil, true},
+		"revision reused for other keys": {rotate, "same", []string{"a", "b"}, true},
+		"revision reused for the key":    {rotate, "same", []string{"shop"}, true},
+		"key written again":              {rotate, "same", []string{"a", "shop"}, true},
+		"lost deletion":                  {remove, "same", []string{"a", "b"}, true},
+		"rebuilt":                        {rotate, "other", nil, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "witness")
+			original, writer := startHistory(t, "same")
+			client := original.NewClient(t)
+			cache := metadata.NewTable[string](client, "keys")
+			stopCache := metadatatest.RunInBackground(t, cache.Run)
+			stopSaving := metadatatest.RunInBackground(t, func(ctx context.Context) { client.SaveWitness(ctx, path) })
+			require.NoError(t, cache.WaitUntilLoaded(t.Context()))
+			test.lostChange(t, writer)
+			require.NoError(t, cache.WaitUntilConfirmed(t.Context()))
+			stopCache()
+			stopSaving()
+			replaceValue(t, writer, "shop", "later")
+			require.NoError(t, client.CheckWitness(t.Context(), client.GetWitness()), "a later change is no rollback")
+
+			successor, writer := startHistory(t, test.historyID)
+			for _, key := range test.laterKeys {
+				replaceValue(t, writer, key, "revoked")
+			}
+			client = successor.NewClient(t)
+			client.LoadWitness(path)
+			cache = metadata.NewTable[string](client, "keys")
+			metadatatest.RunInBackground(t, cache.Run)
+			require.Eventually(t, func() bool { return client.GetRollbackError() != nil || cache.Cached("shop").Exists() }, 20*time.Second, time.Millisecond)
+			_, readErr := cache.Get(t.Context(), "shop")
+			_, _, writeErr := cache.CompareAndSwap(t.Context(), "new", 0, "")
+			assert.Equal(t, test.isRefused, !cache.Cached("shop").Exists())
+			assert.Equal(t, test.isRefused, readErr != nil, readErr)
+			assert.Equal(t, test.isRefused, writeErr != nil, writeErr)
+		})
+	}
+}

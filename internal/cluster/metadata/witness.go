@@ -1,0 +1,166 @@
+package metadata
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"vaselka/internal/transport/wait"
+)
+
+// Raft cannot detect that a quorum has started from old disks, but a client that saw the lost writes can. Each client
+// therefore keeps a Witness, which its probes compare with etcd. See journal/bugs/loss-12-old-control-disk.md.
+
+const (
+	// witnessSaveInterval bounds the rate of file writes, and so the age of the file.
+	witnessSaveInterval = 100 * time.Millisecond
+	revocationKey       = "revocation"
+)
+
+// Witness is the newest state of one etcd history that a client has seen.
+type Witness struct {
+	HistoryID string `json:"history_id"`
+	Revision  int64  `json:"revision"`
+	// A rolled-back etcd soon reuses the lost revision numbers, but not for the same changes. Write is the newest write,
+	// and Deletion the newest deletion that no lease has caused.
+	Write    witnessedChange `json:"write,omitzero"`
+	Deletion witnessedChange `json:"deletion,omitzero"`
+}
+
+// witnessedChange is the state of one key at Revision.
+type witnessedChange struct {
+	Key        string `json:"key"`
+	Revision   int64  `json:"revision"`
+	IsDeletion bool   `json:"deletion,omitempty"`
+	// Checksum is that of the value, which includes a random write ID.
+	Checksum uint32 `json:"checksum,omitempty"`
+}
+
+// matches reports whether pairs, the result of reading the key, is that state.
+func (w witnessedChange) matches(pairs []*mvccpb.KeyValue) bool {
+	if len(pairs) == 0 || w.IsDeletion {
+		return len(pairs) == 0 && w.IsDeletion
+	}
+	return pairs[0].ModRevision == w.Revision && crc32.ChecksumIEEE(pairs[0].Value) == w.Checksum
+}
+
+func (w Witness) listChanges() (changes []witnessedChange) {
+	if w.Write.Revision > 0 {
+		changes = append(changes, w.Write)
+	}
+	if w.Deletion.Revision > w.Write.Revision {
+		changes = append(changes, w.Deletion)
+	}
+	return changes
+}
+
+// witnessRecorder maintains the Witness of a client.
+type witnessRecorder struct {
+	mutex   sync.Mutex
+	witness Witness
+	// changed has a capacity of one.
+	changed chan struct{}
+}
+
+// GetWitness returns the newest state of etcd that the client has seen.
+func (c *Client) GetWitness() Witness {
+	c.recorder.mutex.Lock()
+	defer c.recorder.mutex.Unlock()
+	return c.recorder.witness
+}
+
+// enterHistory takes the result of a probe. A rebuilt etcd has another history, which owes nothing to the previous one.
+func (r *witnessRecorder) enterHistory(historyID string, revision int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if historyID != r.witness.HistoryID {
+		r.witness = Witness{HistoryID: historyID}
+	}
+	r.advanceRevision(revision)
+}
+
+func (r *witnessRecorder) recordChange(historyID string, pair *mvccpb.KeyValue, isDeletion bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if historyID != r.witness.HistoryID {
+		return
+	}
+	newest := &r.witness.Write
+	if isDeletion {
+		newest = &r.witness.Deletion
+	}
+	r.advanceRevision(pair.ModRevision)
+	// A lease can expire in both histories.
+	if pair.ModRevision > newest.Revision && (!isDeletion || !isInTables(pair.Key, nil, nodeTableName)) {
+		*newest = witnessedChange{Key: string(pair.Key), Revision: pair.ModRevision, IsDeletion: isDeletion, Checksum: crc32.ChecksumIEEE(pair.Value)}
+		signal(r.changed)
+	}
+}
+
+func (r *witnessRecorder) advanceRevision(revision int64) {
+	if revision > r.witness.Revision {
+		r.witness.Revision = revision
+		signal(r.changed)
+	}
+}
+
+// LoadWitness continues from the file of SaveWitness. It must precede the client's first request. The file is not
+// synchronized to the disk, so a missing or damaged one is skipped: other nodes have witnesses too.
+func (c *Client) LoadWitness(path string) {
+	var witness Witness
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &witness)
+	}
+	if err == nil {
+		c.recorder.witness = witness
+	} else if !errors.Is(err, os.ErrNotExist) {
+		c.logger.Warn("ignoring the record of etcd's newest state", "path", path, "error", err)
+	}
+}
+
+// SaveWitness keeps the client's Witness in a file until ctx ends.
+func (c *Client) SaveWitness(ctx context.Context, path string) {
+	for isLast := false; !isLast; {
+		select {
+		case <-c.recorder.changed:
+		case <-ctx.Done():
+			isLast = true
+		}
+		if witness := c.GetWitness(); witness.HistoryID != "" {
+			// After a failure the previous file is still true, and the disk's other users report its faults.
+			if os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(path+".new", []byte(witness.encode()), 0o600) == nil {
+				_ = os.Rename(path+".new", path)
+			}
+		}
+		wait.Sleep(ctx, witnessSaveInterval)
+	}
+}
+
+func (w Witness) encode() string {
+	data, _ := json.Marshal(w) // It has only strings, numbers and booleans.
+	return string(data)
+}
+
+// BuildWitnessedWrite returns a Clause that lets the nodes which run WitnessRevocations detect the loss of a
+// transaction whose other keys they may not read.
+func BuildWitnessedWrite() (Clause, error) {
+	return NewTable[string](nil, historyTableName).BuildPut(revocationKey, "")
+}
+
+// WitnessRevocations adds the writes of BuildWitnessedWrite to the client's Witness until ctx ends.
+func (c *Client) WitnessRevocations(ctx context.Context) {
+	NewTable[string](c, historyTableName).Run(ctx)
+}
+
+func (w witnessedChange) String() string {
+	return fmt.Sprintf("the change of %.200q at revision %d", w.Key, w.Revision)
+}
