@@ -203,6 +203,7 @@ func testOutageIsReportedOnce(f *pageFixture) {
 	f.watchThroughOutage()
 	waitForScript(f.T, f.page, "(globalThis.missedMs = "+missedTimes+".reduce((a, b) => a + b, 0)) > 4000")
 	assert.LessOrEqual(f, evaluateScript[float64](f.T, f.page, "missedMs / performance.now()"), 1.0, "reported missed time over the page's age")
+	waitForScript(f.T, f.page, "performance.now() - initialUnreportedMs - "+reportedMsScript+" < 1000")
 	time.Sleep(3 * time.Second) // A later report could repeat the outage.
 	assert.LessOrEqual(f, evaluateScript[float64](f.T, f.page, reportedMsScript+" / performance.now()"), 1.0, "reported time over the page's age")
 }

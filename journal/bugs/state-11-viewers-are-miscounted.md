@@ -13,11 +13,17 @@ after the host's return at the latest. Times are sent once, and only to a server
 outage is reported when it is over.
 
 **Cost.** The first request to each server in an outage takes its times with it, so the start of an outage can go uncounted. Counting
-exactly would need cumulative reports and state for each viewer across edges. An outage also replaces later playback in the reports, so the watched time
-is too short by its length (`TestKnownIssueOutageIsMissingFromTheWatchedTime`).
+exactly would need cumulative reports and state for each viewer across edges.
 
 **Tests.** The cases `waiting viewer` and `outage report` of `TestWatchPageStates` in `e2e`.
 
 **Failed attempt.** Sending the whole outage in one report counted 4 of 18 s: an edge spreads such time over a connection's later reports,
-and the player soon left the backup. The player now spreads it, at most 1.5 s to a report.
-Three outages in which the viewer missed 17.3 s are now counted as 11.5 s.
+and the player soon left the backup. Spreading it at 1.5 s to a report counted 11.5 of 17.3 s: the first report on a connection
+counts as no time, so each change of edge still lost one. The player also dropped the playback that the outage replaced.
+
+**Second fix.** A report has all of the time that was on time, and as much missed time as has passed since the previous report to that edge.
+The first has none. An edge therefore never has missed time left over when the player leaves (`web/test/reporter.test.ts`).
+
+**Open.** An edge credits a connection with no more time than it has lasted, so that a false report weighs at most as much as one viewer.
+On a new connection, the outage therefore still replaces playback (`TestKnownIssueOutageReplacesPlaybackOnANewConnection`). Credit for time
+before the connection would let a client that reconnects count as many viewers.

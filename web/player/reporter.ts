@@ -5,11 +5,8 @@ import { requestOptions } from "./fetch-driver.js";
 import type { Status } from "./status.js";
 
 const reportIntervalMs = 1000;
-/**
- * An edge counts no more time than a connection has lasted, and after an outage a player soon leaves the backup again. So a
- * report to an edge covers at most this time, and further missed time replaces the next time that is on time.
- */
-const maxEdgeReportMs = 1500;
+/** An edge closes a browser's connection that has been idle for this time. */
+const idleConnectionTimeoutMs = 5000;
 const maxUnreportedMs = 60000;
 /** The time after a join in which a missing picture is not yet a missed deal. */
 const joinGraceMs = 2000;
@@ -24,8 +21,10 @@ export class Reporter {
   #reportTime = -Infinity;
   #sampleTime = 0;
   #joinTime = 0;
-  /** The viewing time since the last report, and the unreported time without a picture within the deadline. */
-  #watchedMs = 0;
+  /** The edge that last received times, and when. */
+  #lastEdgeReport = { origin: "", time: -Infinity };
+  /** The unreported viewing time with a picture within the deadline, and without one. */
+  #onTimeMs = 0;
   #missedMs = 0;
   #hasStalled = false;
   #answeringServer = "";
@@ -34,7 +33,7 @@ export class Reporter {
 
   /** Forgets the times of the previous channel. */
   clearTimes(): void {
-    this.#watchedMs = this.#missedMs = 0;
+    this.#onTimeMs = this.#missedMs = 0;
   }
 
   restartJoin(status: Status): void {
@@ -50,8 +49,8 @@ export class Reporter {
     if (state === "live" && latencySeconds === Infinity) return;
     this.#hasStalled ||= state === "buffering";
     if (!(state === "live" || state === "buffering" || (state === "connecting" && now > this.#joinTime + joinGraceMs))) return;
-    this.#watchedMs += elapsedMs;
-    if (state !== "live" || 1000 * latencySeconds > deadlineMs) this.#missedMs += elapsedMs;
+    if (state === "live" && 1000 * latencySeconds <= deadlineMs) this.#onTimeMs += elapsedMs;
+    else this.#missedMs = Math.min(this.#missedMs + elapsedMs, maxUnreportedMs);
   }
 
   /**
@@ -73,22 +72,37 @@ export class Reporter {
     const [now, status] = [performance.now(), this.#status];
     if (!status || (!isRouter && now < this.#reportTime + reportIntervalMs)) return this.#addSessionID(url);
     if (!isRouter) this.#reportTime = now;
-    const watchedMs = includesTimes ? Math.min(this.#watchedMs, isRouter ? Infinity : maxEdgeReportMs) : 0;
-    const missedMs = Math.min(this.#missedMs, watchedMs);
+    const [onTimeMs, missedMs] = includesTimes ? this.#takeTimes(new URL(url).origin, isRouter, now) : [0, 0];
     const roundToHundred = (value: number) => 100 * Math.round(value / 100);
     const members = [
       `bl=${roundToHundred(1000 * status.bufferSeconds)}`,
       status.bitrate && `br=${Math.round(status.bitrate / 1000)}`,
       this.#hasStalled && "bs",
-      `com.vaselka-ot=${Math.round(watchedMs - missedMs)}`,
-      `com.vaselka-wt=${Math.round(watchedMs)}`,
+      `com.vaselka-ot=${Math.round(onTimeMs)}`,
+      `com.vaselka-wt=${Math.round(onTimeMs + missedMs)}`,
       status.throughput && `mtp=${roundToHundred(status.throughput / 1000)}`,
       `sid="${this.#sessionID}"`,
       status.state === "connecting" && "su",
     ];
-    if (includesTimes) [this.#watchedMs, this.#missedMs] = [0, Math.min(this.#missedMs - missedMs, maxUnreportedMs)];
     this.#hasStalled = false;
     return addMembers(url, members);
+  }
+
+  /**
+   * An edge counts no more time than a connection has lasted, and after an outage a player soon leaves the backup again. So a
+   * report to an edge has only as much missed time as has passed since the previous one, and the rest follows in later reports.
+   */
+  #takeTimes(origin: string, isRouter: boolean, now: number): [onTimeMs: number, missedMs: number] {
+    let missedMs = this.#missedMs;
+    if (!isRouter) {
+      const elapsedMs = now - this.#lastEdgeReport.time;
+      const isSameConnection = origin === this.#lastEdgeReport.origin && elapsedMs < idleConnectionTimeoutMs;
+      missedMs = isSameConnection ? Math.min(missedMs, elapsedMs) : 0;
+      this.#lastEdgeReport = { origin, time: now };
+    }
+    const onTimeMs = this.#onTimeMs;
+    [this.#onTimeMs, this.#missedMs] = [0, this.#missedMs - missedMs];
+    return [onTimeMs, missedMs];
   }
 
   /** Without TLS a browser uses several connections, which only the session ID makes one viewer. */
