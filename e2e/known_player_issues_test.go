@@ -4,34 +4,38 @@ package e2e
 
 import (
 	"fmt"
+	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/lab/load/browser"
-	"vaselka/internal/node/launcher"
-	"vaselka/player"
-	"vaselka/player/httpplayer"
 )
 
-func TestKnownIssuePlayerWaitsOutItsBackoff(t *testing.T) {
+// The test runs itself again in a new network namespace, where it can drop packets.
+func TestKnownIssueBrowserWaitsOutTheBackoffOfItsSockets(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
-	runChannelCommand(t, cluster, "create", "shop")
-	viewer, err := httpplayer.Start(httpplayer.Config{Player: player.Config{URL: cluster.PlaybackURL + "/live/shop/index.m3u8", Seed: 1}})
-	require.NoError(t, err)
-	defer viewer.Close()
-	time.Sleep(17 * time.Second) // The intervals between its attempts have reached their maximum.
-	startChannel(t, cluster, "shop")
-	time.Sleep(3 * time.Second)
-	var violation error
-	if state := viewer.GetStatus().State; state != player.StatePlaying {
-		violation = fmt.Errorf("the player is %v 3 s after the channel is live", state)
+	const resultVariable = "E2E_RECOVERY_RESULT_PATH"
+	if path := os.Getenv(resultVariable); path != "" {
+		enableLoopback(t)
+		page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
+		require.NoError(t, err)
+		t.Cleanup(page.Close)
+		require.NoError(t, os.WriteFile(path, fmt.Append(nil, slices.Max(measureRecoveries(t, page, 2*time.Second, 8, 8))), 0o600))
+		return
 	}
-	expectKnownIssue(t, "HANG-17", violation)
+	path := filepath.Join(t.TempDir(), "seconds.json")
+	command := exec.CommandContext(t.Context(), "unshare", "--net", "--map-root-user", os.Args[0], "-test.run=^"+t.Name()+"$")
+	command.Env = append(os.Environ(), resultVariable+"="+path)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	seconds := readJSONFile[float64](t, path)
+	expectKnownIssue(t, "HANG-17", describeViolation(seconds > 1, "the picture is back %.1f s after the link, expected at most 1 s", seconds))
 }
 
 // Generated traces stand in for the reference traces, which are not in the repository.
@@ -46,15 +50,16 @@ func TestKnownIssueStallRatioWithoutAnEncoderClock(t *testing.T) {
 	expectKnownIssue(t, "PROMISE-2", violation)
 }
 
-func TestKnownIssueOutageIsMissingFromTheWatchedTime(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
-	page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
-	require.NoError(t, err)
-	t.Cleanup(page.Close)
-	require.NoError(t, page.AddStartScript(t.Context(), faultyFetchScript))
-	(&pageFixture{t, cluster, page, "shop"}).watchThroughOutage()
-	time.Sleep(6 * time.Second) // The player spreads the outage over several reports.
-	unreportedMs := evaluateScript[float64](t, page, "performance.now() - initialUnreportedMs - "+reportedMsScript)
-	expectKnownIssue(t, "STATE-11", describeViolation(unreportedMs > 1000, "%.0f ms are unreported, expected at most 1000", unreportedMs))
+// The reports are those of the browser player after an outage of 5 s that has cost it its connection.
+func TestKnownIssueOutageReplacesPlaybackOnANewConnection(t *testing.T) {
+	var meter cmcd.Meter
+	var reportedTime, countedTime time.Duration
+	startTime := time.Now()
+	for index, text := range slices.Concat([]string{"com.vaselka-wt=0"}, slices.Repeat([]string{"com.vaselka-ot=1000,com.vaselka-wt=2000"}, 5)) {
+		report := cmcd.Parse(text, "")
+		reportedTime += report.WatchedTime
+		meter.LimitReport(&report, startTime.Add(time.Duration(index)*time.Second))
+		countedTime += report.WatchedTime
+	}
+	expectKnownIssue(t, "STATE-11", describeViolation(countedTime < reportedTime, "%v of %v are counted", countedTime, reportedTime))
 }

@@ -12,8 +12,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node/launcher"
-	"vaselka/player"
-	"vaselka/player/httpplayer"
 )
 
 func TestKnownIssueDeletedChannelHasNoEndedPlaylist(t *testing.T) {
@@ -24,20 +22,6 @@ func TestKnownIssueDeletedChannelHasNoEndedPlaylist(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	statusCode, body := fetchURL(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8")
 	expectKnownIssue(t, "STATE-25", describeViolation(!strings.Contains(body, "#EXT-X-ENDLIST"), "status %d and no EXT-X-ENDLIST", statusCode))
-}
-
-func TestKnownIssuePlayerExceedsMaxBitrateWithoutALowerRung(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
-	host := startChannel(t, cluster, "shop")
-	viewer, err := httpplayer.Start(httpplayer.Config{Player: player.Config{URL: cluster.PlaybackURL + "/live/shop/index.m3u8", MaxBitrate: 400_000}})
-	require.NoError(t, err)
-	defer viewer.Close()
-	waitUntil(t, "playback", func() bool { return viewer.GetStatus().State == player.StatePlaying })
-	host.SetRungStopped(0, true)
-	time.Sleep(6 * time.Second)
-	rung := viewer.GetStatus().Rung
-	expectKnownIssue(t, "MEDIA-18", describeViolation(rung > 0, "the player uses rung %d, which is above MaxBitrate", rung))
 }
 
 func TestKnownIssueAlertsAboutViewersOnlyWarn(t *testing.T) {

@@ -31,17 +31,13 @@ const resumeScript = `globalThis.resumeTime = 0, (function observeFrame(count) {
 // the time from the end of that to a timely picture. A browser keeps its socket to the backup edge for a while, so
 // the outages follow each other closely. Run it with -exec 'unshare --net --map-root-user' -benchtime 1x.
 func BenchmarkPageRecoveryFromOutages(b *testing.B) {
-	interfaces, err := net.Interfaces()
-	require.NoError(b, err)
-	require.False(b, slices.ContainsFunc(interfaces, func(candidate net.Interface) bool { return candidate.Flags&net.FlagUp != 0 }),
-		"expected a new network namespace for the packet filter")
-	runNetworkCommand(b, "ip", "link", "set", "lo", "up")
+	enableLoopback(b)
 	for name, startBrowser := range browserStarters {
 		b.Run(name, func(b *testing.B) {
 			page, err := startBrowser(b.Context())
 			require.NoError(b, err)
 			b.Cleanup(page.Close)
-			seconds := measureRecoveries(b, page)
+			seconds := measureRecoveries(b, page, 15*time.Second, 4, 7, 30, 5, 9, 14, 3, 20, 8)
 			b.Logf("seconds: %.2f", seconds)
 			slices.Sort(seconds)
 			b.ReportMetric(seconds[len(seconds)/2], "median-s")
@@ -50,12 +46,21 @@ func BenchmarkPageRecoveryFromOutages(b *testing.B) {
 	}
 }
 
-func runNetworkCommand(b *testing.B, name string, arguments ...string) {
+func enableLoopback(b testing.TB) {
+	interfaces, err := net.Interfaces()
+	require.NoError(b, err)
+	require.False(b, slices.ContainsFunc(interfaces, func(candidate net.Interface) bool { return candidate.Flags&net.FlagUp != 0 }),
+		"expected a new network namespace for the packet filter")
+	runNetworkCommand(b, "ip", "link", "set", "lo", "up")
+}
+
+func runNetworkCommand(b testing.TB, name string, arguments ...string) {
 	output, err := exec.Command(name, arguments...).CombinedOutput()
 	require.NoError(b, err, "%s", output)
 }
 
-func measureRecoveries(b *testing.B, page browser.Page) (seconds []float64) {
+// measureRecoveries plays for interval before each outage.
+func measureRecoveries(b testing.TB, page browser.Page, interval time.Duration, outagesSeconds ...int) (seconds []float64) {
 	cluster := startCluster(b, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
 	host, err := demo.NewHost(b.Context(), cluster, "shop", 0)
 	require.NoError(b, err)
@@ -68,11 +73,11 @@ func measureRecoveries(b *testing.B, page browser.Page) (seconds []float64) {
 	for _, node := range slices.Concat(cluster.ListNodes(topology.RoleRouter), cluster.ListNodes(topology.RoleEdge)) {
 		ports = append(ports, node.TLSURL[strings.LastIndex(node.TLSURL, ":")+1:])
 	}
-	for _, outageSeconds := range []time.Duration{4, 7, 30, 5, 9, 14, 3, 20, 8} {
-		time.Sleep(15 * time.Second)
+	for _, outageSeconds := range outagesSeconds {
+		time.Sleep(interval)
 		runNetworkCommand(b, "nft", fmt.Sprintf(`table ip outage { chain input { type filter hook input priority 0;
 			tcp dport {%[1]s} drop; tcp sport {%[1]s} drop; }; }`, strings.Join(ports, ",")))
-		time.Sleep(outageSeconds * time.Second)
+		time.Sleep(time.Duration(outageSeconds) * time.Second)
 		require.NoError(b, page.Evaluate(b.Context(), resumeScript, nil))
 		endTime := time.Now()
 		runNetworkCommand(b, "nft", "delete table ip outage")

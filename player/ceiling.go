@@ -37,6 +37,9 @@ func (s *session) findMaxRung() int {
 	return s.findHighestRung(selectLowerLimit(s.config.MaxBitrate, s.bitrateCeiling))
 }
 
+// countAllowedRungs returns the number of rungs within Config.MaxBitrate, which is at least 1.
+func (s *session) countAllowedRungs() int { return s.findHighestRung(s.config.MaxBitrate) + 1 }
+
 // findHighestRung returns the highest rung of at most limit bit/s, or else the lowest rung. A limit of 0 stands for none.
 func (s *session) findHighestRung(limit int) int {
 	rung := len(s.bitrates) - 1

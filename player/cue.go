@@ -37,6 +37,16 @@ func (s *session) estimateLiveDate(now time.Duration) time.Time {
 	return time.Unix(0, int64(s.clock.liveDate(now)+s.pathDelay()+s.deadlineExtension))
 }
 
+// omitExpiredCues returns listed without the revisions that are active at captureDate and have ended by cueDate. It does
+// not modify listed.
+func omitExpiredCues(listed []Cue, captureDate, cueDate time.Time) []Cue {
+	isExpired := func(cue Cue) bool { return cue.IsActiveAt(captureDate) && !cue.IsActiveAt(cueDate) }
+	if !slices.ContainsFunc(listed, isExpired) {
+		return listed
+	}
+	return slices.DeleteFunc(slices.Clone(listed), isExpired)
+}
+
 // collectCues keeps the starts and early ends by which listed differs from the previous list. Playback can trail a
 // playlist's window, so they are copied.
 func (s *session) collectCues(now time.Duration, listed []Cue) {

@@ -161,3 +161,38 @@ func TestUpdatedScheduledCueWaitsForItsStart(t *testing.T) {
 	s.runFor(deadline + time.Second)
 	assert.Equal(t, []string{"2:"}, s.listCueReports())
 }
+
+func (s *session) listActiveRevisions(getDate func(player.Status) time.Time) (revisions []int) {
+	status := s.getStatus()
+	for _, cue := range status.Cues {
+		if cue.IsActiveAt(getDate(status)) {
+			revisions = append(revisions, cue.Revision)
+		}
+	}
+	return revisions
+}
+
+func TestStatusFollowsACueByTheDeadlineWhileThePictureStandsStill(t *testing.T) {
+	getCaptureDate := func(status player.Status) time.Time { return status.CaptureDate }
+	getCueDate := func(status player.Status) time.Time { return status.CueDate }
+	for reason, expected := range map[string][]int{"": nil, media.CueSoldOut: nil, media.CueUpdated: {2}} {
+		s := startSessionWithDeal(t)
+		endTime := s.now + 5*time.Second
+		if deal := s.channel.cues[0]; reason == "" {
+			deal.Duration = s.channel.dateOrigin.Add(endTime).Sub(deal.StartDate)
+			s.channel.cues = []media.Cue{deal}
+			s.channel.next.Cues = s.channel.cues
+		} else {
+			s.runAt(endTime, func() { s.endDeal(reason) })
+		}
+		s.runAt(endTime+deadline-100*time.Millisecond, func() {
+			assert.Equal(t, []int{1}, s.listActiveRevisions(getCaptureDate), "reason %q", reason)
+			assert.Equal(t, []int{1}, s.listActiveRevisions(getCueDate), "reason %q", reason)
+		})
+		s.runAt(endTime+deadline+100*time.Millisecond, func() {
+			assert.Empty(t, s.listActiveRevisions(getCaptureDate), "reason %q", reason)
+			assert.Equal(t, expected, s.listActiveRevisions(getCueDate), "reason %q", reason)
+		})
+		s.runAbsence(10)
+	}
+}

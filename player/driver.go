@@ -124,8 +124,12 @@ type Status struct {
 	Server string
 	// IsHostAway reports that the broadcast continues, but that its host sends no media.
 	IsHostAway bool
-	// Cues lists the running and the recently ended cues. Cue.IsActiveAt(CaptureDate) selects those to display. It is
-	// empty while the newest playlist is over 3 s old, because they may have changed since.
+	// CueDate is CaptureDate, or the date of the frame that was captured 3 s ago if that is later, as during a stall or
+	// the host's absence.
+	CueDate time.Time
+	// Cues lists the running and the recently ended cues. Cue.IsActiveAt(CueDate) selects those to display. It omits
+	// those that ended between CaptureDate and CueDate. It is empty while the newest playlist is over 3 s old, because
+	// they may have changed since.
 	Cues []Cue
 	// RefusalStatus is the HTTP status with which a playlist was refused since the last new part, or 0. The player
 	// keeps retrying, so it is for the application to stop on 403 or 404.

@@ -45,7 +45,7 @@ func (s *session) recordCall(call ...any) {
 
 func (s *session) describeStatus() map[string]any {
 	status, cues := s.getStatus(), []any{}
-	for _, cue := range status.Cues {
+	for _, cue := range s.player.ListCurrentCues(s.now) {
 		cues = append(cues, describeCue(cue))
 	}
 	fields := map[string]any{

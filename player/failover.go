@@ -30,6 +30,8 @@ const (
 	// up to maxDoublingCount times. The whole service may be failing, and then every viewer is retrying.
 	minBackoff       = time.Second
 	maxDoublingCount = 3
+	// notLiveDoublingCount takes the place of maxDoublingCount while the channel has no broadcast.
+	notLiveDoublingCount = 1
 	// maxRouterDoublingCount gives the router the same longest interval, that of a rotation, while no edge is reached.
 	maxRouterDoublingCount = 5
 )
@@ -240,6 +242,12 @@ func (f *failover) restartBackoff(hasSeen *bool) {
 	if !*hasSeen {
 		*hasSeen, f.contactCount, f.routerContactCount, f.routerRetryTime = true, min(f.contactCount, routerAttemptPeriod-1), 0, 0
 	}
+}
+
+// limitBackoff follows each answer that the channel has no broadcast. Its server works, and one can start at any time.
+func (f *failover) limitBackoff(now time.Duration) {
+	f.contactCount = min(f.contactCount, routerAttemptPeriod+notLiveDoublingCount)
+	f.routerRetryTime = min(f.routerRetryTime, now+minBackoff<<notLiveDoublingCount)
 }
 
 // closeAttempt closes the second-oldest attempt, or the oldest after handshakeTimeout.

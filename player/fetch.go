@@ -144,7 +144,8 @@ func (s *session) chooseRung(now time.Duration, part *Part) (rung int, isChosen 
 }
 
 // findPresentRung returns the rung to use in place of rung for the segment at position. It prefers one that has lacked
-// no part recently, but exceeds rung or a bitrate limit only if all lower rungs lack a part of this segment.
+// no part recently. It exceeds rung or the edge's ceiling only if all lower rungs lack a part of this segment, and never
+// exceeds Config.MaxBitrate.
 func (s *session) findPresentRung(rung int, position Position) int {
 	rung = min(rung, s.findMaxRung())
 	if present := s.absence.rungs.FindNearestOther(rung, len(s.bitrates)); present <= rung {
@@ -153,25 +154,25 @@ func (s *session) findPresentRung(rung int, position Position) int {
 	if position.Sequence != s.absence.sequence {
 		return rung
 	}
-	return s.absence.sequenceRungs.FindNearestOther(rung, len(s.bitrates))
+	return s.absence.sequenceRungs.FindNearestOther(rung, s.countAllowedRungs())
 }
 
-// markAbsent restarts the segment on another rung. It skips the segment if the loss is the channel's: no rung has
-// the part, or the playlist shows a gap from the segment's start that has already ended.
+// markAbsent restarts the segment on another rung. It skips the segment if no allowed rung has the part, or if
+// the playlist shows a gap from the segment's start that has already ended.
 func (s *session) markAbsent(rung int, position Position) {
 	if position.Sequence != s.absence.sequence {
 		s.absence.sequence, s.absence.sequenceRungs = position.Sequence, 0
 	}
 	s.absence.sequenceRungs.Add(rung)
 	s.absence.rungs.Add(rung)
-	if s.absence.rungs.Count() == len(s.bitrates) {
+	if s.absence.rungs.HasAll(s.countAllowedRungs()) {
 		s.absence.rungs = s.absence.sequenceRungs
 	}
 	s.cursor, s.nextRung = cursor{position: Position{Sequence: position.Sequence}, rung: noRung}, 0
 	first, _ := s.playlist.part(s.cursor.position)
 	last := s.playlist.lastPart()
 	isPastGap := first.IsGap && !last.IsGap && last.Position.Sequence > position.Sequence+1
-	if isPastGap || s.absence.sequenceRungs.Count() == len(s.bitrates) {
+	if isPastGap || s.absence.sequenceRungs.HasAll(s.countAllowedRungs()) {
 		s.absence.rungs, s.nextRung = 0, noRung
 		s.cursor.position.Sequence++
 	}

@@ -37,3 +37,28 @@ func TestChangedBitratesOfTheSameRungsAreAdopted(t *testing.T) {
 		assert.Equal(t, 1, countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestMultivariant && r.Source.Server != router }), "outage %v", outage)
 	}
 }
+
+func TestAbsentRungsLeaveTheMaxBitrateInForce(t *testing.T) {
+	for maxRung := range 2 {
+		for partIndex := range 5 {
+			s := newConfiguredSession(t, player.Config{URL: routerURL, MaxBitrate: testLadder[maxRung].Bitrate}, nil)
+			s.runFor(10 * time.Second)
+			s.runUntilPart(partIndex)
+			s.channel.absentRungs, s.requests = []int{0, 1}[:maxRung+1], nil
+			s.runFor(20 * time.Second)
+			assert.Less(t, len(s.requests), 20*12, "more requests than in playback")
+			s.runUntilPart(0)
+			s.channel.absentRungs = nil
+			s.requireReach(10*time.Second, 0)
+			assert.Zero(t, countRequests(s, func(r player.Request) bool { return r.Rung > maxRung }), "maxRung %d, part %d", maxRung, partIndex)
+		}
+	}
+}
+
+func TestAbsentRungOverridesTheCeilingOfAnEdge(t *testing.T) {
+	s := startSteadySession(t)
+	s.bitrateCeiling = 1
+	s.runFor(5 * time.Second)
+	s.channel.absentRungs = []int{0}
+	s.requireReach(10*time.Second, 0)
+}

@@ -44,6 +44,8 @@ const (
 	faultOverloaded
 	// faultSlow has each part one part duration late.
 	faultSlow
+	// faultNotLive answers 404, as for a channel that exists and has no broadcast.
+	faultNotLive
 )
 
 type testConnection struct {
@@ -154,7 +156,7 @@ func (s *session) serve(request *heldRequest) bool {
 	switch {
 	case fault == faultPaused || fault == faultKilled:
 		return false
-	case fault == faultUnknownChannel:
+	case fault == faultUnknownChannel || fault == faultNotLive:
 		s.refuse(request, http.StatusNotFound)
 	case request.Kind == player.RequestMultivariant && fault == faultOverloaded:
 		s.refuse(request, http.StatusServiceUnavailable)
@@ -235,7 +237,7 @@ func (s *session) completeBody(id player.RequestID, byteCount int) {
 
 func (s *session) refuse(request *heldRequest, status int) {
 	reason := map[serverFault]string{
-		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded",
+		faultDraining: "draining", faultStarved: "overloaded", faultOverloaded: "overloaded", faultNotLive: "not-live",
 	}[s.faults[request.Source.Server]]
 	s.deliverResponseAt(max(s.now+s.roundTrip/2, s.linkFreeTime), request, true, func() {
 		s.handleResponse(request.ID, status, map[string]string{"Vaselka-Reason": cmp.Or(reason, "not-ready"), "Retry-After": s.retryAfter})

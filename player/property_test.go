@@ -115,7 +115,7 @@ func (s *session) changeNetwork(draw indexDrawer) {
 		}
 	default:
 		s.retryAfter = drawValue(draw, "Retry-After", "1", "", "3")
-		s.setFault(drawValue(draw, "server", primary, backup, router), serverFault(draw("server fault", int(faultSlow)+1)))
+		s.setFault(drawValue(draw, "server", primary, backup, router), serverFault(draw("server fault", int(faultNotLive)+1)))
 	}
 }
 

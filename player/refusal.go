@@ -68,6 +68,9 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, res
 		s.failover.rotation = routerAttemptPeriod - 1 // The ladder may have changed.
 		s.failover.restartBackoff(&s.failover.hasSeenNotFound)
 	}
+	if response.reason == "not-live" {
+		s.failover.limitBackoff(now)
+	}
 	isRouter := slot.edgeIndex == routerIndex
 	if isRouter && response.status == statusNotFound && s.playlist != nil && !s.isPlaylistCurrent(now) {
 		s.collectCues(now, nil) // The broadcast is over, and its last playlist has expired.

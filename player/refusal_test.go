@@ -103,3 +103,23 @@ func TestPlaybackIsBackWithinThreeSecondsOfAColdStart(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingPlayerJoinsANewBroadcastWithinThreeSeconds(t *testing.T) {
+	for _, earlierPlayback := range []time.Duration{0, 5 * time.Second} {
+		for _, url := range []string{routerURL, primary + "/live/demo/index.m3u8"} {
+			for wait := 5 * time.Second; wait < 5*time.Minute; wait += wait / 4 {
+				s := newConfiguredSession(t, player.Config{URL: url, Seed: uint64(wait), HasConnectionPool: wait%2 == 0}, nil)
+				s.runFor(earlierPlayback)
+				for _, server := range []string{primary, backup, router} {
+					s.setFault(server, faultNotLive)
+				}
+				s.connectCount = 0
+				s.runFor(wait)
+				assert.LessOrEqual(t, s.connectCount, 12+int(wait.Seconds()), "connections in %v", wait)
+				s.clearFaults()
+				s.runFor(deadline)
+				assert.Equal(t, player.StatePlaying, s.getStatus().State, "%s after %v and a wait of %v", url, earlierPlayback, wait)
+			}
+		}
+	}
+}

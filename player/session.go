@@ -102,8 +102,11 @@ func (s *session) readStatus(now time.Duration) Status {
 		status.IsSourceDelayMeasured = s.playlist.isSourceDelayMeasured
 	}
 	if s.playlist != nil {
+		if status.CueDate = s.estimateLiveDate(now - convertSeconds(deadlineSeconds)); status.CaptureDate.After(status.CueDate) {
+			status.CueDate = status.CaptureDate
+		}
 		if status.IsHostAway = s.playlist.isHostAway; s.isPlaylistCurrent(now) {
-			status.Cues = s.playlist.Cues
+			status.Cues = omitExpiredCues(s.playlist.Cues, status.CaptureDate, status.CueDate)
 		}
 	}
 	if active := s.findActive(); active != nil {

@@ -9,10 +9,21 @@ s when an outage ended with a short phase of 404 or of refused connections.
 counted as an attempt, so the interval grew fourfold in each round. The first commit after 87da2dd had already removed the backoff for edges
 that refuse connections.
 
-**Fix.** The first reset and the first 404 of a failover restart the backoff, and the router's refusals do not count. Still open: after 404
-for more than a few seconds, the Go player asks only about every 8 s. A browser whose socket is in TCP's own backoff still waits for it,
-because a page cannot close a pooled connection.
+**Fix.** The first reset and the first 404 of a failover restart the backoff, and the router's refusals do not count. The answer `not-live`
+limits the backoff to 2 s, as on the watch page: before that, a waiting Go player joined a new broadcast up to 10 s late.
 
-**Cost.** A few more attempts in each outage, within the limits of `TestServiceOutageCausesLessLoadThanPlayback`.
+**Cost.** A few more attempts in each outage, within the limits of `TestServiceOutageCausesLessLoadThanPlayback`. A Go player that waits
+for a show asks the router four times as often.
 
-**Tests.** `TestPlaybackIsBackWithinThreeSecondsOfAColdStart` in `player`.
+**Tests.** `TestPlaybackIsBackWithinThreeSecondsOfAColdStart` and `TestWaitingPlayerJoinsANewBroadcastWithinThreeSeconds` in `player`.
+
+## Open: a browser's sockets
+
+A request that is sent during an outage starts the client's own retransmission backoff, which doubles. A page has one socket per edge, and
+cannot close it. After a single outage the backup has no socket yet, so a new one finds the link's end. After a recent failover both edges
+have one, and both are in backoff (`TestKnownIssueBrowserWaitsOutTheBackoffOfItsSockets`).
+
+No schedule of two sockets bounds the wait: the player learns of the outage's end only by using one, and the last one that it uses waits
+for up to as long as the outage lasts after that. A third socket per edge, which a request with credentials would get, only moves the limit.
+A probe that always opens a new connection, such as a WebSocket handshake, could keep the backup's socket unused until the link is back.
+That was not built.

@@ -78,8 +78,8 @@ type RungSet uint8
 // Add adds rung to the set.
 func (s *RungSet) Add(rung int) { *s |= 1 << rung }
 
-// Count returns the number of rungs in the set.
-func (s RungSet) Count() int { return bits.OnesCount8(uint8(s)) }
+// HasAll reports whether the set holds every rung below rungCount.
+func (s RungSet) HasAll(rungCount int) bool { return bits.TrailingZeros8(^uint8(s)) >= rungCount }
 
 // FindNearestOther returns the highest rung up to rung that is not in the set, or else the lowest one above it. If
 // the set holds all rungCount rungs, it returns rung.

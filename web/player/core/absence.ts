@@ -1,5 +1,6 @@
 // Avoids the rungs that lack parts.
 
+import { findHighestRung } from "./abr/prediction.js";
 import { findMaxRung } from "./measurement.js";
 import { findPart } from "./playlist.js";
 import { getNextSegmentStart, getSegmentStart, getSequence, type Position } from "./position.js";
@@ -20,29 +21,37 @@ export function findNearestOtherRung({ bitrates }: Session, excluded: Set<number
 
 /**
  * Returns the rung to use in place of selectedRung for the segment at position. It prefers one that has lacked no part
- * recently, but exceeds selectedRung or a bitrate limit only if all lower rungs lack a part of this segment.
+ * recently. It exceeds selectedRung or the edge's ceiling only if all lower rungs lack a part of this segment, and never
+ * exceeds maxBitrate.
  */
 export function findPresentRung(session: Session, selectedRung: number, position: Position): number {
   const [{ absence }, rung] = [session, Math.min(selectedRung, findMaxRung(session))];
   const present = findNearestOtherRung(session, absence.rungs, rung);
   if (present <= rung) return present;
-  return getSequence(position) === absence.sequence ? findNearestOtherRung(session, absence.sequenceRungs, rung) : rung;
+  if (getSequence(position) !== absence.sequence || hasAllAllowedRungs(session, absence.sequenceRungs)) return rung;
+  return findNearestOtherRung(session, absence.sequenceRungs, rung);
+}
+
+/** Reports whether rungs holds every rung within maxBitrate. The lowest rung is always allowed. */
+function hasAllAllowedRungs(session: Session, rungs: Set<number>): boolean {
+  const maxRung = findHighestRung(session.bitrates, session.player.settings.maxBitrate || Infinity);
+  return session.bitrates.every((_, rung) => rung > maxRung || rungs.has(rung));
 }
 
 /**
- * Restarts the segment on another rung. It skips the segment if the loss is the channel's: no rung has the part, or the
+ * Restarts the segment on another rung. It skips the segment if no allowed rung has the part, or if the
  * playlist shows a gap from the segment's start that has already ended.
  */
 export function markAbsent(session: JoinedSession, rung: number, position: Position): void {
-  const { absence, playlist, bitrates } = session;
+  const { absence, playlist } = session;
   const sequence = getSequence(position);
   if (sequence !== absence.sequence) absence.sequenceRungs.clear();
   absence.sequence = sequence;
   absence.sequenceRungs.add(rung);
-  if (absence.rungs.add(rung).size === bitrates.length) absence.rungs = new Set(absence.sequenceRungs);
+  if (hasAllAllowedRungs(session, absence.rungs.add(rung))) absence.rungs = new Set(absence.sequenceRungs);
   const { lastPart } = playlist;
   const isPastGap = findPart(playlist, getSegmentStart(position)).isGap && !lastPart.isGap && getSequence(lastPart.position) > sequence + 1;
-  const isLost = isPastGap || absence.sequenceRungs.size === bitrates.length;
+  const isLost = isPastGap || hasAllAllowedRungs(session, absence.sequenceRungs);
   if (isLost) absence.rungs.clear();
   session.cursor = { position: isLost ? getNextSegmentStart(position) : getSegmentStart(position), rung: noRung };
   session.nextRung = isLost ? noRung : 0;

@@ -2,7 +2,7 @@
 
 import { markAbsent } from "./absence.js";
 import { closeConnection, refusalDelay, releaseConnection } from "./connection.js";
-import { getSilenceDeadline, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
+import { getSilenceDeadline, limitBackoff, recordContact, recordEdgeFailure, restartBackoff, routerAttemptPeriod, scheduleRetry } from "./failover.js";
 import { abandonMigration, handleUnavailableEdge } from "./migration.js";
 import { truncateQueue } from "./queue.js";
 import { type Connection, type Entry, type JoinedSession, type Reload, routerIndex, type Session } from "./state.js";
@@ -63,6 +63,7 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
   // The ladder may have changed.
   if (refusal.status === statusNotFound) failover.rotation = routerAttemptPeriod - 1;
   if (refusal.status === statusNotFound) restartBackoff(session, "not-found");
+  if (refusal.reason === "not-live") limitBackoff(session, now);
   closeConnection(session, connection);
   scheduleRetry(session, now);
   if (connection.edgeIndex !== routerIndex) {

@@ -26,6 +26,8 @@ const fastAttemptCount = 300;
 const offlineSpeedUp = 3;
 /** The interval after an attempt that reaches a server and brings no media doubles, after one rotation, up to this many times. */
 const maxDoublingCount = 3;
+/** Takes the place of maxDoublingCount while the channel has no broadcast. */
+const notLiveDoublingCount = 1;
 /** Gives the router the same longest interval, that of a rotation, while no edge is reached. */
 const maxRouterDoublingCount = 5;
 
@@ -160,6 +162,12 @@ export function restartBackoff({ failover }: Session, cause: "reset" | "not-foun
   failover.backoffRestartCauses.add(cause);
   failover.contactCount = Math.min(failover.contactCount, routerAttemptPeriod - 1);
   failover.routerContactCount = failover.routerRetryTime = 0;
+}
+
+/** Follows each answer that the channel has no broadcast. Its server works, and one can start at any time. */
+export function limitBackoff({ failover }: Session, now: Duration): void {
+  failover.contactCount = Math.min(failover.contactCount, routerAttemptPeriod + notLiveDoublingCount);
+  failover.routerRetryTime = Math.min(failover.routerRetryTime, now + attemptInterval * 2 ** notLiveDoublingCount);
 }
 
 /** Follows an explicit refusal. Another server is tried at once, and the only one after a delay. */
