@@ -6,9 +6,12 @@
 
 **Cause.** A fix for browsers, which recover slowly from an outage on an old connection, had shortened the timeout for every client.
 
-**Fix.** The timeout is 5 minutes again. The 5 s apply only to a browser's HTTP/2 connection, and not after `authorize`. Removing them for browsers
-too would bring back stalls of up to 20 s in Firefox (`journal/player-outages.md`).
+**Fix.** The timeout is 5 minutes again, unless a request on the connection has `short-idle=1`, as those of the browser player do. Removing the 5 s
+altogether would bring back stalls of up to 20 s in Firefox (`journal/player-outages.md`).
 
-**Cost.** A browser that has been idle for 5 s makes a new connection.
+**Failed attempt.** The first fix kept the 5 s for every browser that had been served, which it recognized by its `User-Agent`. That still broke the
+promise for other people's pages.
 
-**Test.** `TestOnlyServedBrowsersOnHTTP2HaveTheShortIdleTimeout`.
+**Cost.** A page with another player has to ask for the short timeout.
+
+**Tests.** `TestShortIdleTimeoutAppliesOnlyOnRequest` and `TestIdleTimeoutIsShortOnlyOnRequest`.

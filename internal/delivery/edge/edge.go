@@ -100,13 +100,12 @@ func New(config Config) (*Edge, error) {
 	}
 	edge := newEdge(config, workerCount)
 	options := httpserver.Options{
-		NewHandler:  func(worker httpserver.Worker) httpserver.Handler { return newShard(edge, worker) },
-		WorkerCount: workerCount,
-		Socket:      config.Socket,
-		Logger:      config.Logger,
-		Registerer:  config.Registerer,
-		IdleTimeout: idleConnectionTimeout,
-		// A browser would reuse an idle connection during its next outage, and then wait for its own TCP backoff.
+		NewHandler:        func(worker httpserver.Worker) httpserver.Handler { return newShard(edge, worker) },
+		WorkerCount:       workerCount,
+		Socket:            config.Socket,
+		Logger:            config.Logger,
+		Registerer:        config.Registerer,
+		IdleTimeout:       idleConnectionTimeout,
 		ServedIdleTimeout: admission.PlayerTimeout,
 	}
 	var err error

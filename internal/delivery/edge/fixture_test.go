@@ -128,8 +128,11 @@ func (f *fixture) SetLink(httpserver.Link) {}
 // fakeConnection has the output that a test gives it.
 type fakeConnection struct {
 	httpserver.Session
-	output httpserver.Output
+	output              httpserver.Output
+	hasShortIdleTimeout bool
 }
+
+func (c *fakeConnection) ShortenIdleTimeout() { c.hasShortIdleTimeout = true }
 
 func (c *fakeConnection) Output() httpserver.Output { return c.output }
 

@@ -112,6 +112,9 @@ func (p *newestPlaylist) GetExpiry() time.Time {
 	return p.channel.snapshot.Load().ConfirmedAt.Add(httpserver.AnswerBound)
 }
 
+// GetRefusal implements httpserver.ExpiringSource.
+func (*newestPlaylist) GetRefusal() *httpserver.Response { return noWindowResponse }
+
 // build takes the body from a simpler response where there is one, so each text is rendered and compressed once.
 func (s *playlistSource) build() {
 	head, bodyVariant := playlistHeads[s.variant], s.variant&^variantBlocking

@@ -12,10 +12,14 @@ import (
 // wholeSegment is the part number of a blocking request without _HLS_part.
 const wholeSegment = -1
 
+// shortIdleParameter lets a page have its idle connections closed. A browser would reuse one during its next outage, and
+// then wait for its own TCP backoff.
+const shortIdleParameter = "short-idle"
+
 // query holds the parameters that the edge reads. It ignores all others, as HLS requires.
 type query struct {
-	isSwipe    bool
-	isBlocking bool
+	isSwipe, isShortIdle bool
+	isBlocking           bool
 	// skipVariant holds the flags that _HLS_skip selects.
 	skipVariant playlistVariant
 	target      media.Position
@@ -38,6 +42,8 @@ func parseQuery(text string) (query, error) {
 			parsed.target.Part = int(part)
 		case frontend.SwipeParameter:
 			parsed.isSwipe = true
+		case shortIdleParameter:
+			parsed.isShortIdle = true
 		case "_HLS_skip":
 			parsed.skipVariant = parseSkipDirective(value)
 		case "CMCD":

@@ -26,6 +26,7 @@ const (
 // session is the state of one connection.
 type session struct {
 	shard           *shard
+	connection      httpserver.Connection
 	viewer          admission.Viewer
 	openedListCount int
 	errors          frontend.ErrorCounter
@@ -89,6 +90,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	parsedQuery, err := parseQuery(request.Query)
 	if err != nil {
 		return frontend.NewError(http.StatusBadRequest, err.Error())
+	}
+	if parsedQuery.isShortIdle {
+		s.connection.ShortenIdleTimeout()
 	}
 	now := request.LatestArrival
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}

@@ -184,3 +184,12 @@ func FuzzRequest(f *testing.F) {
 		})
 	})
 }
+
+func TestIdleTimeoutIsShortOnlyOnRequest(t *testing.T) {
+	runFixture(t, Config{}, func(f *fixture) {
+		f.get(playlistPath+"?_HLS_msn=100&_HLS_skip=ALL", func(request *httpserver.Request) { request.UserAgent = "Mozilla/5.0" })
+		require.False(f, f.session.hasShortIdleTimeout)
+		f.get(playlistPath + "?_HLS_msn=100&short-idle=1")
+		require.True(f, f.session.hasShortIdleTimeout)
+	})
+}

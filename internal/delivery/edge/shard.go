@@ -48,7 +48,7 @@ func newShard(edge *Edge, worker httpserver.Worker) *shard {
 
 // OpenSession implements httpserver.Handler.
 func (s *shard) OpenSession(connection httpserver.Connection) httpserver.Session {
-	return &session{shard: s, viewer: s.admission.NewViewer(connection, rand.Float64())}
+	return &session{shard: s, connection: connection, viewer: s.admission.NewViewer(connection, rand.Float64())}
 }
 
 // Tick implements httpserver.Handler.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -61,8 +60,8 @@ type connection struct {
 	output       Output
 
 	isTLS bool
-	// isBrowser means that a browser uses HTTP/2, and isServed also that its last response was neither a 204 nor a 503.
-	isBrowser, isServed bool
+	// hasShortIdleTimeout means that an HTTP/2 client has asked for it, and isServed also that its last response was no 503.
+	hasShortIdleTimeout, isServed bool
 	// isWritePending means that requests are being parsed, and that a write follows at once.
 	isWritePending bool
 	// isClosing means that no further request is taken, and isLingering that the output has ended too.
@@ -229,7 +228,6 @@ func (c *connection) serveRequest(s *stream, request *Request) {
 	// The loop's own time precedes the read, so the request may be younger than that.
 	request.LatestArrival = time.Now()
 	request.IsTLS, request.IsHTTP2, request.IsHTTP10 = c.isTLS, s.id != 0, s.isHTTP10
-	c.isBrowser = request.IsHTTP2 && strings.HasPrefix(request.UserAgent, "Mozilla/")
 	c.session.ServeRequest(s, request)
 }
 

@@ -17,6 +17,10 @@ type expiringSource struct {
 
 func (s *expiringSource) GetExpiry() time.Time { return s.expiry }
 
+func (*expiringSource) GetRefusal() *Response {
+	return NewResponse(http.StatusServiceUnavailable, testFields, testData[:10])
+}
+
 func (s *expiringSource) Response() *Response {
 	s.isResolved.Store(true)
 	return NewResponse(http.StatusOK, testFields, testData[:1000])
@@ -33,10 +37,45 @@ func (s *testServer) respondWithWindow(source ResponseSource, windowSize uint32)
 
 func TestExpiringSourceIsResolvedOnlyWithAWindow(t *testing.T) {
 	source := &expiringSource{expiry: time.Now().Add(time.Hour)}
-	client := startServer(t, true, Options{}).respondWithWindow(source, 0)
+	client := startServer(t, true, Options{}).respondWithoutConnectionWindow(source, false)
+	time.Sleep(AnswerBound)
 	_ = client.WritePing(false, [8]byte{})
 	readUntil[*http2.PingFrame](client)
 	require.False(t, source.isResolved.Load())
+	_ = client.WriteWindowUpdate(0, 1000)
+	require.Len(t, readUntil[*http2.DataFrame](client).Data(), 1000)
+}
+
+// respondWithoutConnectionWindow answers stream 3, after the body of stream 1 has used up the connection's window.
+func (s *testServer) respondWithoutConnectionWindow(source ResponseSource, isBounded bool) *frameClient {
+	client := s.dialFrames()
+	client.writeRequest(1, "/data?65535")
+	for isEnded := false; !isEnded; {
+		isEnded = readUntil[*http2.DataFrame](client).StreamEnded()
+	}
+	client.writeRequest(3, "/hold")
+	_ = client.WritePing(false, [8]byte{})
+	readUntil[*http2.PingFrame](client)
+	held := <-s.held
+	s.run(func() {
+		if isBounded {
+			held.MarkBounded()
+		}
+		held.Respond(source, PriorityHigh)
+	})
+	return client
+}
+
+func TestBoundedRequestIsRefusedWithoutAConnectionWindow(t *testing.T) {
+	source := &expiringSource{expiry: time.Now().Add(time.Hour)}
+	client := startServer(t, true, Options{}).respondWithoutConnectionWindow(source, true)
+	require.Equal(t, "503", readUntil[*http2.MetaHeadersFrame](client).PseudoValue("status"))
+	require.False(t, source.isResolved.Load())
+}
+
+func TestClientThatOpensAStreamWindowAfterTheHeadGetsItsResponse(t *testing.T) {
+	client := startServer(t, true, Options{}).respondWithWindow(&expiringSource{expiry: time.Now().Add(time.Hour)}, 0)
+	readUntil[*http2.MetaHeadersFrame](client)
 	_ = client.WriteWindowUpdate(1, 1000)
 	require.Len(t, readUntil[*http2.DataFrame](client).Data(), 1000)
 }

@@ -98,10 +98,12 @@ type ResponseSource interface {
 	Response() *Response
 }
 
-// ExpiringSource is a ResponseSource whose 200 responses go out of date. On HTTP/2 it is resolved only when flow control
+// ExpiringSource is a ResponseSource whose 200 responses go out of date. On HTTP/2 it waits until flow control
 // admits a part of the body, and the stream is reset if the rest is held back until the expiry.
 type ExpiringSource interface {
 	ResponseSource
 	// GetExpiry returns that of the response that Response has just returned.
 	GetExpiry() time.Time
+	// GetRefusal returns the answer to a bounded request whose connection has no window in time.
+	GetRefusal() *Response
 }

@@ -63,9 +63,7 @@ func (p *http2Protocol) addStreamFrames(output *batch, s *stream) bool {
 		return false
 	}
 	isFinished := false
-	if _, isExpiring := s.source.(ExpiringSource); isExpiring && !s.isHead && min(s.sendWindow, p.sendWindow) <= 0 {
-		s.hasWaitedForClient = true
-	} else if s.source != nil {
+	if s.source != nil && !p.awaitWindow(s) {
 		isFinished = p.addHeadersFrame(output, s)
 	}
 	for s.isHeadSent && !isFinished {

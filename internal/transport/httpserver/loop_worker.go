@@ -30,12 +30,13 @@ type loopWorker struct {
 	isDraining         bool
 	isOverloaded       bool
 
-	request     Request
-	batch       batch
-	headerBlock []byte
-	frames      *http2frame.Codec
-	fields      fieldCollector
-	answers     answerTimer
+	request       Request
+	batch         batch
+	headerBlock   []byte
+	frames        *http2frame.Codec
+	fields        fieldCollector
+	answers       answerTimer
+	windowWaiters []windowWaiter
 	// sentSize is the total output, and countedSize the part of it that the metrics include.
 	sentSize, countedSize int64
 
@@ -107,6 +108,7 @@ func (w *loopWorker) tick() {
 	}
 	w.countOverload()
 	w.handler.Tick(now)
+	w.expireWindowWaits(now)
 	w.sweepConnections(now)
 	w.answers.checkDeliveries(now, w.metrics)
 	w.answers.checkTransmissions(now, w.metrics)

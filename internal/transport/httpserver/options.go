@@ -40,7 +40,7 @@ type Options struct {
 	IdleTimeout  time.Duration
 	ReadTimeout  time.Duration
 	WriteTimeout time.Duration
-	// ServedIdleTimeout replaces IdleTimeout on the event loop for a browser's HTTP/2 connection, except after a 204 or
+	// ServedIdleTimeout replaces IdleTimeout on the event loop after Connection.ShortenIdleTimeout, except after
 	// a 503. A refused client keeps its connection, so that its retry costs no handshake.
 	ServedIdleTimeout time.Duration
 	// TickInterval replaces the default period of Handler.Tick, which costs an idle worker 1% of a core.

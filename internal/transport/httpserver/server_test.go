@@ -181,24 +181,25 @@ func TestSilentAndSlowConnectionsTimeOut(t *testing.T) {
 	}
 }
 
-func TestOnlyServedBrowsersOnHTTP2HaveTheShortIdleTimeout(t *testing.T) {
+func TestShortIdleTimeoutAppliesOnlyOnRequest(t *testing.T) {
 	server := startServer(t, true, Options{ServedIdleTimeout: time.Millisecond})
 	for _, request := range []struct {
-		isHTTP2   bool
-		status    int
-		userAgent string
-	}{
-		{false, http.StatusOK, "Mozilla/5.0"}, {true, http.StatusServiceUnavailable, "Mozilla/5.0"}, {true, http.StatusNoContent, "Mozilla/5.0"},
-		{true, http.StatusOK, "AppleCoreMedia/1.0"}, {true, http.StatusOK, "Mozilla/5.0"},
-	} {
+		isHTTP2, isShort bool
+		status           int
+	}{{false, true, http.StatusOK}, {true, true, http.StatusServiceUnavailable}, {true, false, http.StatusOK}, {true, true, http.StatusOK}} {
 		go func() {
-			stream := <-server.held
-			server.run(func() { stream.Respond(NewResponse(request.status, nil), PriorityHigh) })
+			held := <-server.held
+			server.run(func() {
+				if request.isShort {
+					held.(*stream).connection.ShortenIdleTimeout()
+				}
+				held.Respond(NewResponse(request.status, nil), PriorityHigh)
+			})
 		}()
 		client := server.newClient(transport{isHTTP2: request.isHTTP2})
 		sent, err := http.NewRequest(http.MethodGet, client.baseURL+"/hold", nil)
 		require.NoError(t, err)
-		sent.Header.Set("User-Agent", request.userAgent)
+		sent.Header.Set("User-Agent", "Mozilla/5.0")
 		response, err := client.Do(sent)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
@@ -209,7 +210,7 @@ func TestOnlyServedBrowsersOnHTTP2HaveTheShortIdleTimeout(t *testing.T) {
 			c.checkTimeouts(time.Now())
 		}
 	})
-	server.waitUntil(func() bool { return server.sessionCount.Load() == 4 })
+	server.waitUntil(func() bool { return server.sessionCount.Load() == 3 })
 	require.InDelta(t, 1, testutil.ToFloat64(server.Server.(*LoopServer).metrics.closes), 0)
 }
 

@@ -143,6 +143,8 @@ func (c *standardConnection) Output() Output { return c.output }
 
 func (c *standardConnection) ReadSocketState() SocketState { return SocketState{} }
 
+func (*standardConnection) ShortenIdleTimeout() {}
+
 func (c *standardConnection) countOutput(size int, priority Priority) {
 	c.output.ResponseCount++
 	if c.output.Size += int64(size); priority == PriorityNormal {

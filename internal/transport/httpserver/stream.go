@@ -38,6 +38,8 @@ type stream struct {
 	isBounded bool
 	// hasWaitedForClient means that the socket has been full since start.
 	hasWaitedForClient bool
+	// isWindowAwaited means that the request has been added to the worker's windowWaiters.
+	isWindowAwaited bool
 
 	priority   Priority
 	isHead     bool
@@ -110,7 +112,7 @@ func (s *stream) takeResponse() *Response {
 	s.source, s.isHeadSent = nil, true
 	s.connection.worker.answers.addAnswer(s)
 	s.connection.output.ResponseCount++
-	s.connection.isServed = s.connection.isBrowser && response.status != http.StatusServiceUnavailable && response.status != http.StatusNoContent
+	s.connection.isServed = s.connection.hasShortIdleTimeout && response.status != http.StatusServiceUnavailable
 	if !s.isHead && response.bodySize > 0 {
 		s.chunks, s.buffers, s.unsentSize = response.body, response.buffers, response.bodySize
 	}

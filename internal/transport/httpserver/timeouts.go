@@ -31,6 +31,9 @@ func (w *loopWorker) sweepConnections(now time.Time) {
 	}
 }
 
+// ShortenIdleTimeout implements Connection.
+func (c *connection) ShortenIdleTimeout() { c.hasShortIdleTimeout = c.protocol == protocol(&c.http2) }
+
 func (c *connection) checkTimeouts(now time.Time) {
 	options, start := &c.worker.options, c.idleStart
 	if len(c.streams) > 0 {

@@ -8,6 +8,8 @@ type Connection interface {
 	Output() Output
 	// ReadSocketState makes a system call.
 	ReadSocketState() SocketState
+	// ShortenIdleTimeout selects Options.ServedIdleTimeout, if the connection uses HTTP/2 on the event loop.
+	ShortenIdleTimeout()
 }
 
 // Output holds the totals that have been written to one connection, before TLS.

@@ -44,6 +44,7 @@ type simulatedPlayer struct {
 
 func (p *simulatedPlayer) Output() httpserver.Output               { return p.output }
 func (p *simulatedPlayer) ReadSocketState() httpserver.SocketState { return p.socket }
+func (*simulatedPlayer) ShortenIdleTimeout()                       {}
 
 func forEachSeed(t *testing.T, config Config, test func(t *testing.T, s *simulation)) {
 	config.ConnectionLimit = 1e6
