@@ -5,15 +5,19 @@ import { requestOptions } from "./fetch-driver.js";
 import type { Status } from "./status.js";
 
 const reportIntervalMs = 1000;
-/** An edge closes a browser's connection that has been idle for this time. */
+/** An edge closes a connection with `short-idle=1` that has been idle for this time. */
 const idleConnectionTimeoutMs = 5000;
 const maxUnreportedMs = 60000;
 /** The time after a join in which a missing picture is not yet a missed deal. */
 const joinGraceMs = 2000;
 
+function addParameter(url: string, parameter: string): string {
+  return `${url}${url.includes("?") ? "&" : "?"}${parameter}`;
+}
+
 /** Omits the members that are falsy. */
 function addMembers(url: string, members: unknown[]): string {
-  return `${url}${url.includes("?") ? "&" : "?"}CMCD=${encodeURIComponent(members.filter(Boolean).join())}`;
+  return addParameter(url, `CMCD=${encodeURIComponent(members.filter(Boolean).join())}`);
 }
 
 export class Reporter {
@@ -59,6 +63,8 @@ export class Reporter {
    */
   async fetchPlaylist(url: string, signal: AbortSignal, isPrefetch: boolean, isRouter: boolean): Promise<Response> {
     const [{ origin }, options] = [new URL(url), { ...requestOptions, signal }];
+    // The edge then closes an idle socket, which the browser would reuse in an outage and leave in TCP's backoff.
+    if (!isRouter) url = addParameter(url, "short-idle=1");
     if (isPrefetch) return fetch(this.#addSessionID(url), options);
     const includesTimes = origin === this.#answeringServer;
     if (includesTimes) this.#answeringServer = "";

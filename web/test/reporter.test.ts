@@ -48,3 +48,11 @@ for (const outageMs of [1000, 8000, 40000]) {
     }
   });
 }
+
+test("each playlist request asks its edge to close an idle connection soon", async (context) => {
+  const { mock } = context.mock.method(globalThis, "fetch", async () => new Response());
+  for (const isPrefetch of [false, true]) {
+    await new Reporter().fetchPlaylist("https://primary/live/shop/240p.m3u8?_HLS_msn=1", new AbortController().signal, isPrefetch, false);
+  }
+  assert.deepEqual(mock.calls.map((call) => new URL(String(call.arguments.at(0))).searchParams.get("short-idle")), ["1", "1"]);
+});
