@@ -25,9 +25,24 @@ export function countTracks(initSection: Uint8Array): number {
   return findBoxes(initSection, "moov", "trak").length;
 }
 
-/** Returns the decode time and the duration of a part's first track, which is the video, in seconds. */
-export function readTiming(part: Uint8Array): { decodeTime: number; duration: number } {
-  const [track] = findBoxes(part, "moof", "traf");
+/** In seconds. */
+export interface Timing {
+  decodeTime: number;
+  duration: number;
+}
+
+/** Returns the timing of a part's first track, which is the video. */
+export function readTiming(part: Uint8Array): Timing {
+  return readTrackTiming(findBoxes(part, "moof", "traf")[0]);
+}
+
+/** Returns the timing of a part's second track, if it has one. */
+export function readAudioTiming(part: Uint8Array): Timing | undefined {
+  const track = findBoxes(part, "moof", "traf").at(1);
+  return track && readTrackTiming(track);
+}
+
+function readTrackTiming(track: DataView): Timing {
   const [[time], [run]] = [findBoxes(track, "tfdt"), findBoxes(track, "trun")];
   // The packager writes a duration for each sample, which is the first field of its entry.
   const [firstOffset, entrySize] = [8 + measureFields(run, 0x5), measureFields(run, 0xf00)];

@@ -88,7 +88,7 @@ export class ElementController {
     this.#startCorrection("unmeasured");
   }
 
-  /** Reports that another rung has replaced the segment that starts at time. */
+  /** Reports that the frames from time on have been replaced. */
   handleReplacement(time: number): void {
     this.#replacedTime = time;
   }

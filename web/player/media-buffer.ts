@@ -1,7 +1,7 @@
 // Appends parts to a media element, and maps between their positions, their dates and the element's time. That time has
 // no holes: after skipped or lost media, a part starts where the previous one ends, so the element needs no seek.
 
-import { countTracks, readTiming } from "./boxes.js";
+import { countTracks, readAudioTiming, readTiming } from "./boxes.js";
 import type { DecodedPart, Rung } from "./core/index.js";
 import { SourceWriter } from "./source-writer.js";
 
@@ -19,18 +19,22 @@ export interface BufferedPart extends DecodedPart {
   /** The element's time at the first frame, and after the last, in seconds. */
   time: number;
   endTime: number;
+  /** The element's time after the last audio sample, if the part has audio. */
+  audioEndTime?: number;
 }
 
 export interface BufferObserver {
   handleNewSource(): void;
   /** Reports a new part, and again once the element has it. */
   handleUpdate(): void;
-  /** Reports that another rung has replaced the segment that starts at time. */
+  /** Reports that the frames from time on have been replaced, by another rung or by an overlap. */
   handleReplacement(time: number): void;
 }
 
 /** The first part starts here, so that rounding never puts its keyframe before 0. */
 const firstTimeSeconds = 0.001;
+/** A longer hole in the audio splits the buffered range, and the seek across it restores synchronization. */
+const maxAudioHoleSeconds = 0.1;
 const backBufferSeconds = 10;
 const defaultAudioCodec = "mp4a.40.2";
 
@@ -90,15 +94,22 @@ export class MediaBuffer {
       this.#observer.handleNewSource();
     }
     const offsetSeconds = (last?.endTime ?? firstTimeSeconds) - decodeTime;
+    const audio = readAudioTiming(data);
+    let overlapSeconds = 0;
     if (!last || (part.sequence !== last.sequence && Math.abs(offsetSeconds - this.#offsetSeconds) > firstTimeSeconds)) {
-      this.#offsetSeconds = offsetSeconds;
-      this.#writer.setTimestampOffset(offsetSeconds);
+      // Chromium trims overlapping audio but fills no hole, by which the sound would stay ahead of the picture.
+      const audioHoleSeconds = audio && last?.audioEndTime ? audio.decodeTime + offsetSeconds - last.audioEndTime : 0;
+      if (audioHoleSeconds > firstTimeSeconds && audioHoleSeconds < maxAudioHoleSeconds) overlapSeconds = audioHoleSeconds;
+      this.#offsetSeconds = offsetSeconds - overlapSeconds;
+      this.#writer.setTimestampOffset(this.#offsetSeconds);
     }
     if (format !== last?.format) this.#writer.appendData(format.initSection);
     if (format !== last?.format && part.sequence === last?.sequence) this.#replaceSegment(this.#writer, part.sequence, format, data);
     else this.#writer.appendData(data);
     const time = decodeTime + this.#offsetSeconds;
-    this.#parts.push({ ...part, format, time, endTime: time + duration });
+    if (overlapSeconds > 0) this.#writer.runAfterAppends(() => this.#observer.handleReplacement(time));
+    const audioEndTime = audio && audio.decodeTime + audio.duration + this.#offsetSeconds;
+    this.#parts.push({ ...part, format, time, endTime: time + duration, audioEndTime });
     this.#trimBackBuffer(this.#writer);
     queueMicrotask(this.#observer.handleUpdate);
   }

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 
 const partSeconds = 0.2;
 
@@ -14,29 +14,57 @@ function buildPart(index: number): Uint8Array<ArrayBuffer> {
   return new Uint8Array(buildBox("moof", buildBox("traf", buildBox("tfdt", 1 << 24, 0, index * ticks), buildBox("trun", 0x100, 1, ticks))));
 }
 
+const rung = { name: "240p", bitrate: 300e3, codecs: "avc1.42c015" };
+let sourceBuffer: object;
+
+class FakeMediaSource extends EventTarget {
+  readyState = "open";
+
+  addSourceBuffer() {
+    return sourceBuffer;
+  }
+}
+
+/** The module reads MediaSource when it is first imported. */
+async function createBuffer(context: TestContext, video: object, methods: object, handleReplacement: (time: number) => void = () => {}) {
+  sourceBuffer = Object.assign(new EventTarget(), { appendBuffer() {} }, methods);
+  Object.assign(globalThis, { MediaSource: FakeMediaSource });
+  context.mock.method(URL, "createObjectURL", () => "blob:");
+  const { MediaBuffer } = await import("../player/media-buffer.js");
+  const buffer = new MediaBuffer(video as HTMLVideoElement, { handleNewSource() {}, handleUpdate() {}, handleReplacement });
+  buffer.addInitSection(rung, new Uint8Array(buildBox("moov", buildBox("trak"))));
+  return buffer;
+}
+
 test("a removal from the back buffer, which extends to the next keyframe, spares the frame on the screen", async (context) => {
   const keyframePartCount = 85;
   const video = { currentTime: 0 };
   const margins: number[] = [];
-  class FakeMediaSource extends EventTarget {
-    readyState = "open";
-
-    addSourceBuffer() {
-      const keyframeSeconds = keyframePartCount * partSeconds;
-      const remove = (_: number, end: number) => margins.push(video.currentTime - Math.ceil(end / keyframeSeconds) * keyframeSeconds);
-      return Object.assign(new EventTarget(), { appendBuffer() {}, remove });
-    }
-  }
-  Object.assign(globalThis, { MediaSource: FakeMediaSource });
-  context.mock.method(URL, "createObjectURL", () => "blob:");
-  const { MediaBuffer } = await import("../player/media-buffer.js");
-  const buffer = new MediaBuffer(video as HTMLVideoElement, { handleNewSource() {}, handleUpdate() {}, handleReplacement() {} });
-  const rung = { name: "240p", bitrate: 300e3, codecs: "avc1.42c015" };
-  buffer.addInitSection(rung, new Uint8Array(buildBox("moov", buildBox("trak"))));
+  const keyframeSeconds = keyframePartCount * partSeconds;
+  const remove = (_: number, end: number) => margins.push(video.currentTime - Math.ceil(end / keyframeSeconds) * keyframeSeconds);
+  const buffer = await createBuffer(context, video, { remove });
   for (let index = 0; index < 500; index++) {
     video.currentTime = index * partSeconds - 2;
     const position = { sequence: Math.floor(index / 5), partIndex: index % 5 };
     buffer.addPart(rung, { ...position, date: 0, durationMs: 200, discontinuityCount: 0, isIndependent: index % keyframePartCount === 0 }, buildPart(index));
   }
   assert.ok(margins.length > 2 && margins.every((margin) => margin > 0), `seconds between each removal's end and the picture: ${margins}`);
+});
+
+test("a discontinuity leaves a hole in neither track", async (context) => {
+  const buildTrack = (startMs: number, durationMs: number) =>
+    buildBox("traf", buildBox("tfdt", 1 << 24, 0, 90 * startMs), buildBox("trun", 0x100, 1, 90 * durationMs));
+  const offsets: number[] = [];
+  const replacedTimes: number[] = [];
+  const appendBuffer = function (this: SourceBuffer, data: Uint8Array) {
+    if (Buffer.from(data).includes("moof")) offsets.push(this.timestampOffset);
+  };
+  const buffer = await createBuffer(context, { currentTime: 0 }, { appendBuffer }, (time) => replacedTimes.push(time));
+  // The video lasts 200 ms. The audio's start and duration give a hole of 33 ms, an overlap of 15 ms, and a hole of 153 ms.
+  for (const [sequence, [audioStartMs, audioDurationMs]] of [[0, 170], [3, 212], [0, 50], [3, 200]].entries()) {
+    const part = { sequence, partIndex: 0, date: 0, durationMs: 200, discontinuityCount: sequence, isIndependent: true };
+    buffer.addPart(rung, part, new Uint8Array(buildBox("moof", buildTrack(5000 * sequence, 200), buildTrack(5000 * sequence + audioStartMs, audioDurationMs))));
+  }
+  assert.deepEqual(offsets.map((offset, sequence) => Math.round(1000 * offset) + 5000 * sequence), [1, 168, 368, 568]);
+  assert.deepEqual(replacedTimes.map((time) => Math.round(1000 * time)), [168]);
 });
