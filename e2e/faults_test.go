@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -53,6 +55,14 @@ func runFaultScenario(t *testing.T, nodeExecutable, scenarioText string, environ
 	return run
 }
 
+// ignoreMissedTarget returns nil for the exit status of a run that only missed a time target, which needs idle cores.
+func ignoreMissedTarget(err error) error {
+	if exitErr, isExit := errors.AsType[*exec.ExitError](err); isExit && exitErr.ExitCode() == 2 {
+		return nil
+	}
+	return err
+}
+
 // TestPromisesHoldUnderFaults is one of each kind of fault. scenarios/faults has the whole suite, with time limits.
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	skipUnlessRoot(t)
@@ -72,14 +82,31 @@ faults:
   - {action: recreate_channel}
   - {action: power_loss, targets: [all]}
 `)
-	require.NoError(t, run.exitErr, run.output)
+	require.NoError(t, ignoreMissedTarget(run.exitErr), run.output)
 	assert.Len(t, run.Check.Faults, 9, run.output)
 	assert.Empty(t, run.Check.StoppedChannels, run.output)
 	assert.Positive(t, run.Check.AuditedPartCount)
 	for _, promise := range []checker.Promise{checker.P1, checker.P2, checker.P3, checker.P4} {
 		assert.Positive(t, run.Check.Promises[promise].CheckCount, promise)
 	}
-	assert.Contains(t, runVaselka(t, "check", run.historyDirectory), "holds")
+	output, err := exec.CommandContext(t.Context(), executablePath, "check", run.historyDirectory).CombinedOutput()
+	assert.Equal(t, fmt.Sprint(run.exitErr), fmt.Sprint(err), "check and bench agree")
+	assert.Contains(t, string(output), "holds")
+}
+
+func TestMissedTargetFailsBench(t *testing.T) {
+	t.Parallel()
+	// Nothing can be committed while one of only two origins is paused.
+	run := runFaultScenario(t, executablePath, `
+duration: 12s
+shaper: none
+cluster: {controls: 1, origins: 2, relays: 1}
+audiences: [{viewers: 3}]
+faults: [{action: pause, targets: [store], duration: 1s}]
+`)
+	require.EqualError(t, run.exitErr, "exit status 2", run.output)
+	assert.Contains(t, run.output, "a time target was missed: pause store")
+	require.EqualError(t, exec.CommandContext(t.Context(), executablePath, "check", run.historyDirectory).Run(), "exit status 2")
 }
 
 // TestRecordedClusterPassesTheCheck uses the commands for a cluster that bench does not control.

@@ -168,5 +168,8 @@ func (f *benchOutputFlags) publish(command *cobra.Command, build func() (*bench.
 	if report.ViolationCount > 0 {
 		err = errors.Join(err, fmt.Errorf("%d violations: %s", report.ViolationCount, strings.Join(report.DescribeViolations(), ", ")))
 	}
+	if err == nil && report.Check != nil {
+		return report.Check.CheckTargets()
+	}
 	return err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -16,6 +17,7 @@ func newCheckCommand() *cobra.Command {
 		Use:   "check HISTORY",
 		Short: "Judge a recorded history against the promises P1 to P5",
 		Long: `Judge a recorded history against the promises P1 to P5, and exit with status 1 on a violation.
+The status is 2 if a fault only missed its time target.
 
 HISTORY is a directory that "vaselka bench", "vaselka record" or "vaselka encode" wrote, or one file of it.`,
 		Args: cobra.ExactArgs(1),
@@ -36,7 +38,7 @@ HISTORY is a directory that "vaselka bench", "vaselka record" or "vaselka encode
 			if err != nil {
 				return err
 			}
-			return report.Err()
+			return cmp.Or(report.Err(), report.CheckTargets())
 		},
 	}
 	flags := command.Flags()

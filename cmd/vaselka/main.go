@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/check/checker"
 	"vaselka/internal/node"
 )
 
@@ -20,6 +22,9 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "vaselka:", err)
+		if errors.Is(err, checker.ErrMissedTarget) {
+			os.Exit(2)
+		}
 		os.Exit(1)
 	}
 }

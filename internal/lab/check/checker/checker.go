@@ -210,6 +210,7 @@ func (c *checker) handleMedia(e *exchange) {
 		c.checkUnchanged(e, &e.channel.init(e.name).media)
 		return
 	}
+	e.viewer.channelName = e.channelName
 	c.measureViewerInterval(e.viewer, e.EndTime)
 	segment := c.segment(e.channel, e.position.Sequence)
 	if segment == nil || !c.checkTimeline(e, segment, e.timeline) {

@@ -23,9 +23,13 @@ func addPlainReload(f *fixture, viewer uint64, newest int, at history.Time) {
 // addSilence gives the channel audio, which its first partCount parts lack.
 func addSilence(f *fixture, partCount int) {
 	f.events[1].Sent.HasAudio = true
-	for _, part := range f.parts[partCount:] {
-		part.Media.HasTone = true
+	for number, part := range f.parts {
+		part.Media.HasTone, part.Media.HasSilence = number >= partCount, number < partCount
 	}
+}
+
+func addUplinkFault(f *fixture, channel string) {
+	f.addFault(getPartTime(-5), getPartTime(-1), history.Fault{UplinkChannel: channel})
 }
 
 func TestEachRuleReportsItsViolation(t *testing.T) {
@@ -125,7 +129,7 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 		"other channel":      {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Channel++ }},
 		"other rung":         {ruleWrongContent, func(f *fixture) { f.parts[12].Media.Runs[0].Rung = "720p" }},
 		"frames never sent":  {ruleWrongContent, func(f *fixture) { f.events[1].Sent.FrameCount-- }},
-		"audio replaced":     {ruleLostAudio, func(f *fixture) { addSilence(f, maxSilentPartCount+1) }},
+		"audio replaced":     {ruleLostAudio, func(f *fixture) { addSilence(f, maxSilentPartCount+1); addUplinkFault(f, "shop") }},
 		"frames skipped":     {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30) }},
 		"frames replayed":    {ruleRepeatedFrame, func(f *fixture) { f.shiftFrames(-30); f.markDiscontinuity() }},
 		"delta after a mark": {ruleUndecodable, func(f *fixture) { f.markDiscontinuity(); f.parts[15].Media.Runs[0].IsKeyframe = false }},
@@ -134,7 +138,9 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 			f.parts[14].Status = 0
 		}},
 
-		"loss behind a new timeline": {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30); f.startTimeline() }},
+		"silence without a fault":                {ruleLostAudio, func(f *fixture) { addSilence(f, 1) }},
+		"silence near a fault of another uplink": {ruleLostAudio, func(f *fixture) { addSilence(f, 1); addUplinkFault(f, "other") }},
+		"loss behind a new timeline":             {ruleUnmarkedLoss, func(f *fixture) { f.shiftFrames(30); f.startTimeline() }},
 		"discontinuity sequence falls": {ruleDiscontinuityBackwards, func(f *fixture) {
 			f.startTimeline()
 			for _, playlist := range f.playlists[:partAfterLoss] {
@@ -163,7 +169,8 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 				part.Media.Runs[0].CaptureTime -= 2_000_000
 			}
 		}},
-		"slow playback": {ruleManyStalls, func(f *fixture) { f.displays[12].MediaDuration /= 2 }},
+		"slow playback":     {ruleManyStalls, func(f *fixture) { f.displays[12].MediaDuration /= 2 }},
+		"playback at 0.94x": {ruleManyStalls, func(f *fixture) { f.displays[12].MediaDuration = 188 * millisecond }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(30)
@@ -177,9 +184,11 @@ func TestEachRuleReportsItsViolation(t *testing.T) {
 
 func TestAllowedBehaviorIsNoViolation(t *testing.T) {
 	for name, change := range map[string]func(*fixture){
+		"playback at 0.95x":                     func(f *fixture) { f.displays[12].MediaDuration = 190 * millisecond },
+		"audio that follows in the next part":   func(f *fixture) { addSilence(f, 1); f.parts[0].Media.HasSilence = false },
 		"unchanged":                             func(*fixture) {},
 		"marked loss":                           func(f *fixture) { f.shiftFrames(30); f.markDiscontinuity() },
-		"short silence":                         func(f *fixture) { addSilence(f, maxSilentPartCount) },
+		"short silence":                         func(f *fixture) { addSilence(f, maxSilentPartCount); addUplinkFault(f, "shop") },
 		"part not fetched":                      func(f *fixture) { f.parts[14].Status = 0 },
 		"power loss after the sync":             func(f *fixture) { f.addPowerLoss(13, 0) },
 		"power loss of a disk that was emptied": func(f *fixture) { f.addPowerLoss(0, getPartTime(12).Add(30*millisecond)) },

@@ -7,8 +7,14 @@ import (
 	"vaselka/internal/lab/check/history"
 )
 
-// minOutage is the shortest interval between parts that counts as an outage, from which a channel recovers.
-const minOutage = 400 * time.Millisecond
+const (
+	// minOutage is the shortest interval between parts that counts as an outage, from which a channel recovers.
+	minOutage = 400 * time.Millisecond
+	// stableDuration is the time without an outage that completes a recovery. A later outage has another cause.
+	stableDuration = 3 * time.Second
+	// maxFinalOutage and maxFinalTraceOutage bound the outage in which a channel may end a run.
+	maxFinalOutage, maxFinalTraceOutage = 2 * time.Second, 30 * time.Second
+)
 
 type faultEntry struct {
 	*history.Fault
@@ -22,6 +28,7 @@ type faultLog struct {
 	// causes omits the background faults.
 	causes     []*faultEntry
 	partitions []*faultEntry
+	traces     []*faultEntry
 }
 
 func (l *faultLog) add(fault *history.Fault, at history.Time) {
@@ -29,6 +36,9 @@ func (l *faultLog) add(fault *history.Fault, at history.Time) {
 		entry := &faultEntry{Fault: fault, period: period{at, endOfTime}}
 		if fault.DropsPackets && len(fault.UnreachableServers) > 0 {
 			l.partitions = append(l.partitions, entry)
+		}
+		if fault.IsTrace {
+			l.traces = append(l.traces, entry)
 		}
 		if l.entries = append(l.entries, entry); !fault.IsBackground {
 			l.causes = append(l.causes, entry)
@@ -47,6 +57,27 @@ func (l *faultLog) add(fault *history.Fault, at history.Time) {
 func (l *faultLog) findLatest(at history.Time) *faultEntry {
 	for _, entry := range slices.Backward(l.causes) {
 		if entry.start <= at {
+			return entry
+		}
+	}
+	return nil
+}
+
+// findTrace returns the trace that the host of channel replays, or nil.
+func (l *faultLog) findTrace(channel string) *faultEntry {
+	if index := slices.IndexFunc(l.traces, func(entry *faultEntry) bool { return entry.UplinkChannel == channel }); index >= 0 {
+		return l.traces[index]
+	}
+	return nil
+}
+
+// findCause returns the fault to which an effect on channel at the given time belongs, or nil.
+func (l *faultLog) findCause(channel string, at history.Time) *faultEntry {
+	if trace := l.findTrace(channel); trace != nil && trace.start <= at {
+		return trace
+	}
+	for _, entry := range slices.Backward(l.causes) {
+		if entry.start <= at && !entry.IsTrace {
 			return entry
 		}
 	}
@@ -96,10 +127,11 @@ func (c *checker) measurePartInterval(channel *channelState, advance observation
 		return
 	}
 	channel.lastAdvance = advance
-	if fault := c.faults.findLatest(advance.time); fault != nil && channel.isProbed && previous.time != 0 {
+	if fault := c.faults.findCause(channel.name, advance.time); fault != nil && channel.isProbed && previous.time != 0 {
 		interval := advance.time.Sub(previous.time)
 		fault.PartInterval = max(fault.PartInterval, interval)
-		if interval >= minOutage && fault.end < advance.time {
+		hadRecovered := previous.time.Sub(fault.end) > max(fault.Recovery+stableDuration, fault.Limits.Recovery)
+		if interval >= minOutage && fault.end < advance.time && !hadRecovered {
 			fault.Recovery = max(fault.Recovery, advance.time.Sub(fault.end))
 		}
 	}
@@ -107,8 +139,11 @@ func (c *checker) measurePartInterval(channel *channelState, advance observation
 
 // measureFinalOutage reports a channel that had not resumed when its clients stopped.
 func (c *checker) measureFinalOutage(channel *channelState) {
-	const maxFinalOutage = 2 * time.Second
-	if channel.isProbed && channel.lastRequestTime.Sub(channel.lastAdvance.time) > maxFinalOutage {
+	limit := maxFinalOutage
+	if c.faults.findTrace(channel.name) != nil {
+		limit = maxFinalTraceOutage
+	}
+	if channel.isProbed && channel.lastRequestTime.Sub(channel.lastAdvance.time) > limit {
 		c.report.StoppedChannels = append(c.report.StoppedChannels, channel.name)
 		next := channel.lastAdvance
 		next.position.Part, next.time = next.position.Part+1, channel.lastRequestTime
@@ -116,9 +151,9 @@ func (c *checker) measureFinalOutage(channel *channelState) {
 	}
 }
 
-func (c *checker) measureLoss(frameCount int, at history.Time) {
+func (c *checker) measureLoss(channel *channelState, frameCount int, at history.Time) {
 	c.report.LostFrameCount += frameCount
-	if fault := c.faults.findLatest(at); fault != nil {
+	if fault := c.faults.findCause(channel.name, at); fault != nil {
 		fault.LostFrameCount += frameCount
 	}
 }
@@ -130,14 +165,14 @@ func isUnshapedPlayer(viewer *viewerState) bool {
 
 // measureViewerInterval handles the arrival of media, or the end of the session.
 func (c *checker) measureViewerInterval(viewer *viewerState, end history.Time) {
-	if fault := c.faults.findLatest(end); fault != nil && isUnshapedPlayer(viewer) && viewer.lastMediaTime != 0 {
+	if fault := c.faults.findCause(viewer.channelName, end); fault != nil && isUnshapedPlayer(viewer) && viewer.lastMediaTime != 0 {
 		fault.ViewerInterval = max(fault.ViewerInterval, end.Sub(viewer.lastMediaTime))
 	}
 	viewer.lastMediaTime = max(viewer.lastMediaTime, end)
 }
 
 func (c *checker) measureStall(viewer *viewerState, display *history.Display) {
-	if fault := c.faults.findLatest(display.StartTime); fault != nil && isUnshapedPlayer(viewer) && viewer.lastDisplay != nil {
+	if fault := c.faults.findCause(display.Channel, display.StartTime); fault != nil && isUnshapedPlayer(viewer) && viewer.lastDisplay != nil {
 		fault.Stall = max(fault.Stall, display.StartTime.Sub(viewer.lastDisplay.EndTime))
 	}
 }

@@ -25,8 +25,10 @@ const (
 	partTargetTicks = ticksPerSecond / 5
 	// dateTolerance is the error that a date may have, on any uplink.
 	dateTolerance = 500 * time.Millisecond
-	// maxSilentPartCount allows for the audio that an uplink loses next to lost video. The synthetic encoder never pauses it.
+	// maxSilentPartCount allows for the audio that an uplink loses next to lost video, until maxUplinkBacklog after the
+	// uplink's fault. The synthetic encoder never pauses its audio.
 	maxSilentPartCount = 10
+	maxUplinkBacklog   = 5 * time.Second
 	// endedPlaylistLifetime is how long after its end a playlist's discontinuity sequence binds the next broadcast.
 	endedPlaylistLifetime = time.Minute
 )
@@ -161,7 +163,14 @@ func (c *checker) checkDecodable(channel *channelState, part *partState, positio
 
 // checkAudio bounds the silence that a server may put in place of the encoder's tone.
 func (c *checker) checkAudio(channel *channelState, part *partState, position m3u8.Position) {
-	state := &channel.continuity
+	state, at := &channel.continuity, part.advertised.time
+	isUplinkFault := func(fault *history.Fault) bool { return fault.UplinkChannel == channel.name }
+	for rung, rendition := range part.renditions {
+		if rendition.media != nil && rendition.media.HasSilence && !c.faults.hasOverlap(period{at.Add(-maxUplinkBacklog), at}, isUplinkFault) {
+			c.reportViolation(ruleLostAudio, at, "%s %s part %v has silence, although the host's uplink had no fault", channel.name, rung, position)
+			break
+		}
+	}
 	for rung, rendition := range part.renditions {
 		if channel.hasAudio && rendition.media != nil && !rendition.media.HasTone {
 			if state.silentPartCount++; state.silentPartCount > maxSilentPartCount {
@@ -210,7 +219,7 @@ func (c *checker) checkFrames(channel *channelState, part *partState, position m
 			report(ruleUnmarkedLoss, "after %s and %v of other listed media", describeRuns(*previous), state.skippedDuration)
 		}
 		if isSameSession && lostCount > 0 && !state.hasUnknown {
-			c.measureLoss(lostCount, part.advertised.time)
+			c.measureLoss(channel, lostCount, part.advertised.time)
 		}
 	}
 	state.nextIndexes[frames.Session] = getEndIndex(frames)

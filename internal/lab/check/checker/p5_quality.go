@@ -18,7 +18,9 @@ const (
 	maxMedianLatency    = 3 * time.Second
 	maxMedianStallRatio = 0.01
 	// minPlaybackRate is the rate below which playback counts as a stall.
-	minPlaybackRate = 0.85
+	minPlaybackRate = 0.95
+	// displayTolerance absorbs the rounding of a display's times to microseconds.
+	displayTolerance = 2 * time.Microsecond
 	// unknownLatency is the latency of a viewer who displayed nothing.
 	unknownLatency = time.Hour
 )
@@ -46,7 +48,7 @@ func (c *checker) addQuality(viewer *viewerState, display *history.Display) {
 		quality.firstDisplayTime, quality.latencies = display.StartTime, report.Histogram{}
 	}
 	duration := display.EndTime.Sub(display.StartTime)
-	if display.MediaDuration.Seconds() >= minPlaybackRate*duration.Seconds() {
+	if display.MediaDuration.Seconds() >= minPlaybackRate*(duration-displayTolerance).Seconds() {
 		quality.playingDuration += duration
 	}
 	if captureTime, isKnown := findCaptureTime(c.channel(display.Channel), display); isKnown {

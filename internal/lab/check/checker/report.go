@@ -102,7 +102,7 @@ type FaultResult struct {
 	Label string `json:"label"`
 	Count int    `json:"count"`
 	Effect
-	// MissedTargets describes each limit that a repetition exceeded. A missed target is not a violation.
+	// MissedTargets describes each limit that a repetition exceeded. A missed target is not a violation of P1 to P5.
 	MissedTargets []string `json:"missed_targets,omitempty"`
 }
 
@@ -166,15 +166,26 @@ func (r *Report) Err() error {
 	return r.CheckRecovery()
 }
 
+// ErrMissedTarget reports that the only failure of a run is a fault's time, which depends on spare CPU.
+var ErrMissedTarget = errors.New("a time target was missed")
+
+// CheckTargets returns ErrMissedTarget if the effect of a fault exceeded one of its limits.
+func (r *Report) CheckTargets() error {
+	for _, fault := range r.Faults {
+		if len(fault.MissedTargets) > 0 {
+			return fmt.Errorf("%w: %s at %s", ErrMissedTarget, fault.Label, fault.MissedTargets[0])
+		}
+	}
+	return nil
+}
+
 // CheckRecovery returns an error if a channel did not resume, or lost frames in a fault that allows none.
 func (r *Report) CheckRecovery() error {
-	// A host that replays a trace, which is a fault with a negative ID, loses frames in its outages, and may end the run in one.
-	replaysUplinks := slices.ContainsFunc(r.faultLog.entries, func(fault *faultEntry) bool { return fault.ID < 0 })
-	if len(r.StoppedChannels) > 0 && !replaysUplinks {
+	if len(r.StoppedChannels) > 0 {
 		return fmt.Errorf("these channels did not resume: %s", strings.Join(r.StoppedChannels, ", "))
 	}
 	for _, fault := range r.faultLog.entries {
-		if fault.Limits.IsLossless && fault.LostFrameCount > 0 && !replaysUplinks {
+		if fault.Limits.IsLossless && fault.LostFrameCount > 0 {
 			return fmt.Errorf("fault %q lost %d frames, expected 0", fault.Label, fault.LostFrameCount)
 		}
 	}

@@ -198,6 +198,8 @@ type viewerKey struct {
 
 type viewerState struct {
 	history.Viewer
+	// channelName is that of the viewer's last media.
+	channelName   string
 	lastEventTime history.Time
 	connections   map[int]*connectionState
 	newest        progress

@@ -105,6 +105,8 @@ type Media struct {
 	Runs []FrameRun `json:"runs,omitempty"`
 	// HasTone reports that the last audio frame is the synthetic encoder's tone, and not silence.
 	HasTone bool `json:"tone,omitempty"`
+	// HasSilence reports that any audio frame is silence. A part has neither if its audio arrived late, and follows in the next.
+	HasSilence bool `json:"silence,omitempty"`
 	// Error is set if the bytes are not what an encoder produced.
 	Error string `json:"error,omitempty"`
 }
@@ -236,6 +238,10 @@ type Fault struct {
 	DeletedChannel string `json:"deleted_channel,omitempty"`
 	// IsBackground reports that the fault concerns only DeletedChannel, and that no effect is attributed to it.
 	IsBackground bool `json:"background,omitempty"`
+	// UplinkChannel names a channel whose host loses media in the fault. IsTrace reports that the host replays a trace,
+	// whose outages explain every later effect on that channel.
+	UplinkChannel string `json:"uplink_channel,omitempty"`
+	IsTrace       bool   `json:"trace,omitempty"`
 	// MayDestroyMedia reports that the fault can destroy every copy of a part, which is more than P1 covers.
 	MayDestroyMedia bool   `json:"may_destroy_media,omitempty"`
 	Limits          Limits `json:"limits,omitzero"`

@@ -48,6 +48,8 @@ func (r *run) replayUplinks(ctx context.Context) {
 		detail := fmt.Sprintf("the host of %s replays %s/%s from %.0f s",
 			r.channelNames[index], uplink.Trace.Set, uplink.Trace.Name, uplink.Offset.Seconds())
 		fmt.Fprintln(r.options.Progress, detail)
-		r.recorder.Record(history.Event{Fault: &history.Fault{ID: -1 - index, Label: "mobile uplink", Detail: detail}})
+		r.recorder.Record(history.Event{Fault: &history.Fault{
+			ID: -1 - index, Label: "mobile uplink", Detail: detail, UplinkChannel: r.channelNames[index], IsTrace: true,
+		}})
 	}
 }

@@ -109,6 +109,9 @@ func (j *injection) begin(ctx context.Context) {
 	if j.fault.Action == scenario.ActionRecreateChannel || j.fault.During == scenario.ActionRecreateChannel {
 		event.DeletedChannel = j.channel
 	}
+	if j.fault.Action == scenario.ActionStallUplink || j.fault.Action == scenario.ActionShapeUplink {
+		event.UplinkChannel = j.channel
+	}
 	if j.isOverlapping {
 		event.Label = "random " + string(j.fault.Action)
 		event.Detail = describeFault(j.fault) + ": " + event.Detail

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"vaselka/internal/media"
 )
@@ -77,4 +78,14 @@ func verifyAudio(data []byte) error {
 		}
 	}
 	return nil
+}
+
+// hasSilentFrame reports whether a sequence of tone frames and silence has any of the latter.
+func hasSilentFrame(data []byte) bool {
+	for frame := range slices.Chunk(data, audioFrameSize) {
+		if bytes.HasPrefix(frame, silentFrame) {
+			return true
+		}
+	}
+	return false
 }

@@ -32,6 +32,8 @@ func TestAudioIsContinuousAndVerified(t *testing.T) {
 	silenced := DescribeMedia(bytes.Join(pieces, nil))
 	require.Empty(t, silenced.Error)
 	require.False(t, silenced.HasTone)
+	require.True(t, silenced.HasSilence)
+	require.False(t, DescribeMedia(part).HasSilence)
 
 	part[len(part)-1] ^= 1
 	_, err = VerifyMedia(part, nil)

@@ -20,6 +20,7 @@ func DescribeMedia(data []byte) *history.Media {
 	}
 	description.HasTone = verifyAudio(data[len(data)-audioFrameSize:]) == nil // No run of silent frames has this size.
 	for index, frame := range frames {
+		description.HasSilence = description.HasSilence || frame.HasSilence
 		if index == 0 || !isSuccessor(frames[index-1], frame) {
 			description.Runs = append(description.Runs, history.FrameRun{
 				Channel:       uint64(frame.Channel),

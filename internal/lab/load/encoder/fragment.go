@@ -30,6 +30,8 @@ const (
 )
 
 type sample struct {
+	// audio holds the fragment's audio frames, in its last video sample.
+	audio      []byte
 	data       []byte
 	decodeTime int64
 	duration   uint32
@@ -137,7 +139,7 @@ func visitRun(track [3][]byte, dataOffset int, mediaData []byte, hasAudio bool, 
 		return fmt.Errorf("trun box has data offset %d, expected %d", offset, dataOffset)
 	}
 	flags := run.readOptional(runHasFirstSampleFlags, defaultFlags)
-	for range sampleCount {
+	for index := range sampleCount {
 		duration := run.readOptional(runHasDuration, defaultDuration)
 		size := int(run.readOptional(runHasSize, defaultSize))
 		flags = run.readOptional(runHasFlags, flags)
@@ -147,7 +149,11 @@ func visitRun(track [3][]byte, dataOffset int, mediaData []byte, hasAudio bool, 
 		if header.isTruncated || timing.isTruncated || run.isTruncated || size > len(mediaData) {
 			return fmt.Errorf("fragment of %d samples is truncated", sampleCount)
 		}
-		if err := visit(sample{mediaData[:size], decodeTime, duration, flags&sampleIsNotSync == 0}); err != nil {
+		current := sample{data: mediaData[:size], decodeTime: decodeTime, duration: duration, isSync: flags&sampleIsNotSync == 0}
+		if index == sampleCount-1 {
+			current.audio = mediaData[size:]
+		}
+		if err := visit(current); err != nil {
 			return err
 		}
 		mediaData, decodeTime, flags = mediaData[size:], decodeTime+int64(duration), defaultFlags

@@ -9,8 +9,10 @@ import (
 
 // FrameInfo identifies one received frame whose bytes have been verified.
 type FrameInfo struct {
-	Channel   ChannelID
-	SessionID uint64
+	// HasSilence reports that the frame ends a fragment whose audio has a silent frame.
+	HasSilence bool
+	Channel    ChannelID
+	SessionID  uint64
 	// Rung is an index into GetLadder().
 	Rung  int
 	Index int
@@ -41,6 +43,7 @@ func VerifyMedia(data []byte, frames []FrameInfo) ([]FrameInfo, error) {
 			return fmt.Errorf("frame %d has sync flag %t, expected %t", frame.Index, sample.isSync, frame.IsKeyframe)
 		}
 		frame.DecodeTime, frame.Duration = sample.decodeTime, sample.duration
+		frame.HasSilence = hasSilentFrame(sample.audio)
 		frames = append(frames, frame)
 		return nil
 	})
