@@ -7,9 +7,11 @@
 **Cause.** The origins did what they should. Round trips of over 200 ms made a writer hand its channel over, or count the cluster as
 overloaded and add no third store. The tests expect the first origin to stay the writer of three stores.
 
-**Fix.** These tests cover the sockets, files and etcd, and assert no time; the simulation covers the timeouts. Their services now run on a clock that is eight
-times slower, so the smallest of those limits is 1.6 s. Their assertions are unchanged, and they wait for 90 s instead of 20. Under the
-same load, 0 of 135 failed.
+**First fix, undone.** Their services ran on a clock that was eight times slower, and the tests waited for 90 s instead of 20. That changed the timing of fault tests.
 
-**Cost.** The package takes about 14 s instead of 7. These tests no longer show that the service meets its real timeouts. `TestPromisesHoldUnderFaults`,
-`TestRollingUpgrade`, `TestRealEncodersSurviveAWriterCrash` and the tests of `internal/origin` run it on the real clock.
+**Fix.** The clock and the wait are those of `87da2dd` again. The load came from the tests themselves, each of which starts etcd and three or four origins, so they now run one at a time.
+With the race detector on two cores, 1 of 3 parallel runs of the package failed. Of 10 serial runs, two at a time on the same cores, none did.
+
+A fake clock was not possible: the tests exist to cover real sockets, files and etcd, which `testing/synctest` cannot contain. A machine that stops them for over a second can therefore still fail them.
+
+**Cost.** The package takes about 23 s under that load.

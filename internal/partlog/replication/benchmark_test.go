@@ -41,7 +41,7 @@ func BenchmarkCommit(b *testing.B) {
 
 func measureCommits(b *testing.B, phaseRange time.Duration) {
 	const partCount = 100
-	c := startCluster(b, *originCount, 1)
+	c := startCluster(b, *originCount)
 	writers := acquireChannels(c, *channelCount)
 	template, latencies := buildRecord(media.Position{}, make([]byte, *recordSize)), make([][]time.Duration, len(writers))
 	startRevision, start, startCPU := readRevision(c), time.Now().Add(media.PartTarget), readCPUTime()
@@ -124,7 +124,7 @@ func reportQuantiles(b *testing.B, durations []time.Duration) {
 // BenchmarkEndedBroadcasts starts, ends and releases b.N broadcasts, each under a new name. Every minute it prints
 // what three origins and etcd retain, which must stop growing after partlog.StateRetention and etcd's first compaction.
 func BenchmarkEndedBroadcasts(b *testing.B) {
-	c := startCluster(b, 3, 1)
+	c := startCluster(b, 3)
 	metadatatest.RunInBackground(b, func(ctx context.Context) { replication.ReclaimStates(ctx, c.states, partlog.StateRetention) })
 	var startedCount atomic.Int64
 	metadatatest.RunInBackground(b, func(ctx context.Context) {

@@ -11,17 +11,15 @@ import (
 type clock struct {
 	suspensions *suspension.Detector
 	startedAt   time.Time
-	// divisor is 1, except in tests that must not meet the protocol's timeouts.
-	divisor time.Duration
 }
 
 func newClock(readBootTime func() time.Duration) *clock {
-	return &clock{suspensions: suspension.NewDetector(readBootTime), startedAt: time.Now(), divisor: 1}
+	return &clock{suspensions: suspension.NewDetector(readBootTime), startedAt: time.Now()}
 }
 
 func (c *clock) readUptime() time.Duration {
 	now := time.Now()
-	return (now.Sub(c.startedAt) + c.suspensions.ReadHistory(now).TotalDuration) / c.divisor
+	return now.Sub(c.startedAt) + c.suspensions.ReadHistory(now).TotalDuration
 }
 
 // convertToUptime returns the uptime at a past time. It is unknown for the zero time, and for one before the last suspension.
@@ -30,5 +28,5 @@ func (c *clock) convertToUptime(past time.Time) (uptime time.Duration, isKnown b
 	if !past.After(history.ResumedAt) {
 		return 0, false
 	}
-	return (past.Sub(c.startedAt) + history.TotalDuration) / c.divisor, true
+	return past.Sub(c.startedAt) + history.TotalDuration, true
 }

@@ -8,9 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// SetClockDivisor multiplies every timeout of the protocol. It must precede Run.
-func (s *Service) SetClockDivisor(divisor time.Duration) { s.clock.divisor = divisor }
-
 func TestUptimeIncludesASuspensionAndEarlierConfirmationsDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var suspendedDuration time.Duration

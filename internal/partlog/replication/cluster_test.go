@@ -24,9 +24,7 @@ import (
 )
 
 const (
-	// clockDivisor keeps the origins from taking a busy test machine for a fault. The simulation tests their timeouts.
-	clockDivisor = 8
-	waitTimeout  = 90 * time.Second
+	waitTimeout  = 20 * time.Second
 	pollInterval = 5 * time.Millisecond
 	channel      = "shop"
 	channelID    = 7
@@ -34,12 +32,11 @@ const (
 
 // cluster is a set of origins in one process, with real sockets, files and etcd.
 type cluster struct {
-	t            testing.TB
-	etcd         *metadatatest.Etcd
-	states       *replication.States
-	channels     *metadata.Channels
-	origins      []*origin
-	clockDivisor time.Duration
+	t        testing.TB
+	etcd     *metadatatest.Etcd
+	states   *replication.States
+	channels *metadata.Channels
+	origins  []*origin
 }
 
 // origin is one run of a node. It is its service's Sink.
@@ -53,8 +50,8 @@ type origin struct {
 	records map[media.Position]*media.Record
 }
 
-func startCluster(t testing.TB, count int, clockDivisor time.Duration) *cluster {
-	c := &cluster{t: t, etcd: metadatatest.StartEtcd(t), clockDivisor: clockDivisor}
+func startCluster(t testing.TB, count int) *cluster {
+	c := &cluster{t: t, etcd: metadatatest.StartEtcd(t)}
 	client := c.etcd.NewClient(t)
 	c.states, c.channels = replication.NewStates(client), metadata.NewChannels(client)
 	for range count {
@@ -90,7 +87,6 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
 	})
 	require.NoError(c.t, err)
-	service.SetClockDivisor(c.clockDivisor)
 	o := &origin{
 		Service: service, node: node, dataDirectory: dataDirectory,
 		records: map[media.Position]*media.Record{},

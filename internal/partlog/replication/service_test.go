@@ -17,10 +17,10 @@ import (
 	"vaselka/internal/partlog/replication"
 )
 
-// startBroadcast makes the first origin the writer of three stores, and commits 12 records.
+// startBroadcast makes the first origin the writer of three stores, and commits 12 records. Its tests are not parallel: clusters
+// that start together starve each other, and an origin that is starved is rightly replaced.
 func startBroadcast(t *testing.T, nodeCount int) (*cluster, *replication.Writer, []*media.Record) {
-	t.Parallel()
-	c := startCluster(t, nodeCount, clockDivisor)
+	c := startCluster(t, nodeCount)
 	writer := c.acquire(0, channel)
 	c.waitForState(func(state partlog.State) bool { return len(state.Members) == 3 })
 	return c, writer, commitRecords(t, writer, getFirstPosition(writer), 12)
