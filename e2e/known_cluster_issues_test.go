@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -30,35 +31,36 @@ func describeViolation(isViolated bool, format string, arguments ...any) error {
 func TestKnownIssueCPUShortageCausesTakeovers(t *testing.T) {
 	t.Parallel()
 	const channelCount = 12
-	cluster := startCluster(t, launcher.Config{})
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleOrigin: 6}})
 	for index := range channelCount {
 		startHost(t, cluster, fmt.Sprint("shop-", index))
 	}
 	for index := range channelCount {
 		waitUntilPlaying(t, cluster, fmt.Sprint("shop-", index))
 	}
+	time.Sleep(3 * time.Second) // The channels get their third stores.
 	countTakeovers := func() (count float64) {
 		for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
 			count += fetchNodeMetrics(t, origin)["vaselka_log_takeover_seconds_count"]
 		}
 		return count
 	}
-	initialCount, endTime := countTakeovers(), time.Now().Add(15*time.Second)
+	initialCount, endTime := countTakeovers(), time.Now().Add(10*time.Second)
 	var throttles sync.WaitGroup
 	for index, node := range cluster.Nodes {
 		throttles.Go(func() {
 			for random := rand.New(rand.NewPCG(1, uint64(index))); time.Now().Before(endTime); {
-				pause := time.Duration(50+random.IntN(650)) * time.Millisecond
+				drawDuration := func() time.Duration { return time.Duration(float64(time.Second) / math.Pow(30, random.Float64())) }
 				assert.NoError(t, node.Signal(syscall.SIGSTOP))
-				time.Sleep(pause)
+				time.Sleep(drawDuration())
 				assert.NoError(t, node.Signal(syscall.SIGCONT))
-				time.Sleep(pause / 9)
+				time.Sleep(drawDuration())
 			}
 		})
 	}
 	throttles.Wait()
 	count := countTakeovers() - initialCount
-	expectKnownIssue(t, "HANG-16", describeViolation(count > channelCount, "%d channels had %.0f takeovers, although no node failed", channelCount, count))
+	expectKnownIssue(t, "HANG-16", describeViolation(count > 0, "%d channels had %.0f takeovers, although no node failed", channelCount, count))
 }
 
 func TestKnownIssueRandomFaultsBreakAPromise(t *testing.T) {
