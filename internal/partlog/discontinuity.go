@@ -18,6 +18,15 @@ func InheritDiscontinuityCount(count uint64) uint64 {
 	return count
 }
 
+// MergeDiscontinuityLimits returns the floor that covers another state's limit. Earlier releases used media sequence numbers, which
+// cannot be continued. They must not restart the floor of all other channels.
+func MergeDiscontinuityLimits(floor, limit uint64) uint64 {
+	if limit > 2*maxInheritedDiscontinuityCount {
+		return floor
+	}
+	return InheritDiscontinuityCount(max(floor, limit))
+}
+
 // findDiscontinuityLimit returns a number that no record of the channel exceeds. A segment adds at most one discontinuity.
 func (s State) findDiscontinuityLimit() uint64 {
 	if last := s.decodePreviousHeader(); isEnd(last) {

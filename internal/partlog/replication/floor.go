@@ -17,7 +17,7 @@ func buildInitialState(floor partlog.State) partlog.State {
 
 func mergeIntoFloor(floor, state partlog.State) partlog.State {
 	floor.SequenceLimit, floor.Generation = max(floor.SequenceLimit, state.SequenceLimit), max(floor.Generation, state.Generation)
-	floor.DiscontinuityLimit = partlog.InheritDiscontinuityCount(max(floor.DiscontinuityLimit, state.DiscontinuityLimit))
+	floor.DiscontinuityLimit = partlog.MergeDiscontinuityLimits(floor.DiscontinuityLimit, state.DiscontinuityLimit)
 	return floor
 }
 
