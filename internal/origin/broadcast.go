@@ -82,6 +82,10 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	config.MaxBitrate = service.config.MaxChannelBitrate
 	config.FindLostRecord, config.WasHostAway, config.InheritedSource = writer.NewestLoaded, writer.IsHostAway, writer.Source
 	config.MaxFirstFrameAge = partlog.StateRetention // An older frame may precede an end that etcd no longer has.
+	config.Clocks = packager.WriterClocks{NodeName: service.config.Self.Name, Offsets: writer.ClockOffsets, ReadStep: func() time.Duration {
+		current := time.Now()
+		return current.Round(0).Sub(now) - current.Sub(now) // Round removes the monotonic reading.
+	}}
 	resumed, err := packager.New(config, now)
 	if err != nil {
 		return nil, err

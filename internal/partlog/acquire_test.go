@@ -44,3 +44,15 @@ func TestWriterDoesNotRestoreAClearedTimeout(t *testing.T) {
 	require.Equal(t, "key", c.states[w.Channel].StreamKeyID)
 	require.False(t, c.states[w.Channel].IsTimedOut)
 }
+
+func TestSuccessorKnowsTheClockOfTheDeadWriter(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 3, 1), buildRequest(0)
+	c.node(0).wallOffset, c.node(2).wallOffset = 90*time.Second, 50*time.Millisecond
+	c.runFor(time.Second)
+	c.node(0).isDown = true
+	c.runFor(suspicionTimeout)
+	require.NoError(t, c.node(1).acquire(request))
+	expected := map[string]time.Duration{"origin-0": 90 * time.Second, "origin-1": 0, "origin-2": 0}
+	require.Equal(t, expected, c.node(1).channel(request.Channel).writer.ClockOffsets)
+}

@@ -43,6 +43,7 @@ type testNode struct {
 	isDown  bool
 	// isUnconfirmed withholds etcd's confirmations from the node.
 	isUnconfirmed bool
+	wallOffset    time.Duration
 	hasStalled    bool
 	isWatching    map[string]bool
 }
@@ -130,7 +131,7 @@ func (n *testNode) schedule(delay time.Duration, run func()) {
 }
 
 func (n *testNode) Uptime() time.Duration { return n.cluster.now }
-func (n *testNode) WallTime() time.Time   { return sequenceEpoch }
+func (n *testNode) WallTime() time.Time   { return sequenceEpoch.Add(n.cluster.now + n.wallOffset) }
 
 func (n *testNode) Send(nodeName string, message *Message) {
 	target := n.cluster.nodes[nodeName]

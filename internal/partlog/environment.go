@@ -11,7 +11,7 @@ import (
 type Environment interface {
 	// Uptime reads a monotonic clock.
 	Uptime() time.Duration
-	// WallTime is used only to number a new timeline, and to date events.
+	// WallTime is used only to number a new timeline, to date events, and for WriterInfo.ClockOffsets.
 	WallTime() time.Time
 	// Send delivers a message to the named node, which may be this one, or loses it.
 	Send(nodeName string, message *Message)

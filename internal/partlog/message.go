@@ -16,7 +16,7 @@ type MessageType uint8
 // The types of message.
 const (
 	// TypePing asks for TypePong, which has Capacity and Load, and echoes Probe.SentAt. Neither has a Key.
-	// Its Status is StatusOK if the sender is eligible as a writer.
+	// Its Status is StatusOK if the sender is eligible as a writer. Its Index is the Unix time in milliseconds, or 0 from earlier releases.
 	TypePing MessageType = iota + 1
 	TypePong
 

@@ -45,6 +45,8 @@ type Node struct {
 	peersByName    map[string]*peer
 	// peers is in the rendezvous order of this node's name, which gives each node other candidates.
 	peers []*peer
+	// peerClocks outlasts the peers.
+	peerClocks map[string]peerClock
 	// origins are the registered ones, and load is this node's own.
 	origins []topology.Node
 	load    Load
@@ -85,6 +87,7 @@ func NewNode(config Config) *Node {
 		self:           Member{Name: config.Self.Name, BootID: config.Self.BootID},
 		channelsByName: map[string]*channel{},
 		peersByName:    map[string]*peer{},
+		peerClocks:     map[string]peerClock{},
 		congestion:     congestion{progressAt: map[string]time.Duration{}},
 		fetcher:        fetcher{timedOutAt: map[string]time.Duration{}},
 	}
@@ -102,6 +105,7 @@ func (n *Node) Tick() {
 		n.pingPeers()
 		n.adoptAbandonedChannels()
 		n.endUnusedWatches()
+		n.expirePeerClocks()
 	}
 	n.expireAbsenceChecks()
 	n.maintainWriters()
@@ -128,6 +132,7 @@ func (n *Node) Receive(message *Message) {
 	switch message.Type {
 	case TypePing:
 		pong := &Message{Type: TypePong, Capacity: n.config.Capacity, Load: n.load, Probe: message.Probe}
+		pong.Index = uint64(max(n.environment.WallTime().UnixMilli(), 0))
 		if !n.isEligibleWriter() {
 			pong.Status = StatusRefused
 		}

@@ -181,6 +181,7 @@ func (n *Node) observeSender(message *Message) {
 		silentSince := min(cmp.Or(p.unansweredSince, message.Probe.SentAt), message.Probe.SentAt)
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
 		p.isEligibleWriter = message.Status == StatusOK
+		n.measurePeerClock(p, message)
 		// One outage delays many pongs, so only one ping per round trip gives a sample.
 		if message.Probe.SentAt >= p.sampledAt {
 			p.roundTripSamples[0], p.sampledAt = max(p.roundTripSamples[0], p.roundTrip), p.answeredAt

@@ -39,6 +39,8 @@ type WriterInfo struct {
 	// Summary and Ladder are the state's when the writer started.
 	Summary
 	Ladder media.Ladder
+	// ClockOffsets holds, by name, how far the wall clocks of origins were ahead of this node's, as far as it had measured them.
+	ClockOffsets map[string]time.Duration
 }
 
 // FirstIndex returns the index of the writer's first record.
@@ -98,7 +100,7 @@ func (c *channel) startWriter() {
 	c.writer = &Writer{
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
-			ChannelFirstSequence:    state.ChannelFirstSequence,
+			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(),
 			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Summary: state.Summary,
 		},
 		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source,

@@ -27,6 +27,8 @@ type dateShift struct {
 	// shift is added to the session's dates. It is final once the session's first batches have arrived.
 	shift        time.Duration
 	isShiftFinal bool
+	// isInherited reports that the session had a part before a takeover.
+	isInherited bool
 	// offsets describes the clock of the session's dates, before the shift.
 	offsets offsetRange
 	// settlingTime ends the measurement of a connection's offsets. It is zero until its first batch.
@@ -39,8 +41,8 @@ func (p *Packager) RecordBatch(frames []media.Frame, age time.Duration, now time
 	if !s.hasDates {
 		// A takeover may have taken a queue for skew.
 		offset := s.clock.ConvertToDate(now).Sub(now)
+		s.isShiftFinal = s.hasStarted
 		p.updateShift(offsetRange{true, offset, max(offset, 0)})
-		s.isShiftFinal = true
 		return
 	}
 	for _, newest := range slices.Backward(frames) {
@@ -81,8 +83,8 @@ func (p *Packager) updateShift(offsets offsetRange) {
 // findBroadcastOffsets describes the clock of the dates before the current session. Without a measurement, that clock
 // had at least reached the inherited record's date when this Packager started.
 func (p *Packager) findBroadcastOffsets() offsetRange {
-	if p.broadcastOffsets.isKnown {
-		return p.broadcastOffsets
+	if measured := p.findMeasuredOffsets(); measured.isKnown {
+		return measured
 	}
 	inherited := p.config.Last
 	if inherited == nil && len(p.config.InheritedLadder) > 0 && p.config.FindLostRecord != nil {
@@ -96,7 +98,5 @@ func (p *Packager) findBroadcastOffsets() offsetRange {
 
 // retireSessionClock is called before another session replaces the current one.
 func (p *Packager) retireSessionClock() {
-	if s := p.session; s.hasStarted && s.offsets.isKnown {
-		p.broadcastOffsets = offsetRange{true, s.offsets.lower + s.shift, s.offsets.upper + s.shift}
-	}
+	p.broadcastOffsets = p.findCurrentOffsets()
 }

@@ -36,6 +36,7 @@ type Config struct {
 	// WasHostAway reports that the previous timeline ended in gaps.
 	FindLostRecord func() *media.Header
 	WasHostAway    bool
+	Clocks         WriterClocks
 	// IdleTimeout is the duration of consecutive gaps after which the broadcast ends.
 	IdleTimeout time.Duration
 	// MaxFirstFrameAge, unless it is 0, bounds how long before its start a broadcast's first frame was captured.
@@ -78,6 +79,7 @@ type Packager struct {
 	captureOrder
 	// broadcastOffsets describes the clock of the newest earlier session that had a part.
 	broadcastOffsets offsetRange
+	recordedClock    recordedClock
 	// gapCount counts the gaps since the last part.
 	gapCount int
 	// lossDeadline is the time at which the next gap is due. It is meaningful once the broadcast has started.
@@ -105,6 +107,7 @@ func New(config Config, now time.Time) (*Packager, error) {
 		if err := p.decodeState(config.Last.ResumeState); err != nil {
 			return nil, fmt.Errorf("resume after record %v: %w", config.Last.Position, err)
 		}
+		p.session.isInherited, p.session.dateOffset = p.session.hasStarted, p.estimateDateOffset()
 	}
 	p.resumeCaptureOrder(now)
 	return p, nil
@@ -161,7 +164,7 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 		p.limits.advanceTo(now.Add(-p.session.sourceDelay.Duration))
 		p.retireSessionClock()
 	}
-	p.session = next
+	p.session, next.dateOffset = next, p.estimateDateOffset()
 	return nil
 }
 

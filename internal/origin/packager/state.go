@@ -50,6 +50,7 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 	encoder.Int(s.shift.Milliseconds())
 	encoder.Bool(s.hasRecentAudio)
 	encoder.Bool(s.hasUnmarkedAudioLoss)
+	p.encodeClock(encoder)
 	return encoder.Buffer
 }
 
@@ -101,6 +102,9 @@ func (p *Packager) decodeState(state []byte) error {
 	}
 	if s.isShiftFinal = s.hasStarted; decoder.HasMore() {
 		s.shift, s.hasRecentAudio, s.hasUnmarkedAudioLoss = time.Duration(decoder.Int())*time.Millisecond, decoder.Bool(), decoder.Bool()
+	}
+	if decoder.HasMore() {
+		p.recordedClock = decodeClock(decoder)
 	}
 	return decoder.Err()
 }

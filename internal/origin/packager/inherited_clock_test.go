@@ -1,0 +1,56 @@
+package packager_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/origin/packager"
+)
+
+func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
+	const skew, outage, tolerance = 90 * time.Second, 20 * time.Second, 50 * time.Millisecond
+	for name, test := range map[string]struct {
+		firstSkew, step, successorSkew, nextIngestSkew time.Duration
+		losesTimeline                                  bool
+	}{
+		"origins ahead of the ingest node": {firstSkew: skew, successorSkew: skew},
+		"successor ahead":                  {successorSkew: skew},
+		"successor behind":                 {successorSkew: -skew},
+		"first writer corrected":           {firstSkew: skew, step: -skew},
+		"both new nodes ahead":             {successorSkew: skew, nextIngestSkew: skew},
+		"new timeline ahead":               {successorSkew: skew, nextIngestSkew: skew, losesTimeline: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			host := &movingHost{t: t, now: epoch, transitDelay: 2 * time.Millisecond}
+			startWriter := func(config packager.Config, writerSkew time.Duration) {
+				var err error
+				host.writerSkew = writerSkew
+				host.packager, err = packager.New(config, host.now.Add(writerSkew))
+				require.NoError(t, err)
+			}
+			startWriter(packager.Config{Clocks: packager.WriterClocks{NodeName: "first", ReadStep: func() time.Duration { return test.step }}}, test.firstSkew)
+			host.startSession(0)
+			host.publish(0, 3, func() {})
+
+			host.now = host.now.Add(outage)
+			last, offsets := host.last, map[string]time.Duration{"first": test.firstSkew + test.step - test.successorSkew}
+			config := packager.Config{Last: last, Clocks: packager.WriterClocks{Offsets: offsets}}
+			if test.losesTimeline {
+				config.Last, config.InheritedLadder, config.FindLostRecord = nil, last.Ladder, func() *media.Header { return last }
+			}
+			startWriter(config, test.successorSkew)
+			host.now = host.now.Add(packager.LossTimeout)
+			host.packager.Tick(host.now.Add(host.writerSkew))
+			gap := host.packager.TakeOutputs()[0].Record
+			require.WithinDuration(t, host.now.Add(-packager.LossTimeout), gap.CaptureDate, uplinkDelay+tolerance)
+
+			host.now = host.now.Add(2 * time.Second)
+			host.startSession(test.nextIngestSkew)
+			host.publish(0, 3, func() { require.InDelta(t, 0, host.dateError, float64(tolerance)) })
+			require.NotSame(t, last, host.last)
+		})
+	}
+}
