@@ -33,7 +33,7 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 			}
 			startWriter(packager.Config{Clocks: packager.WriterClocks{NodeName: "first", ReadStep: func() time.Duration { return test.step }}}, test.firstSkew)
 			host.startSession(0)
-			host.publish(0, 3, func() {})
+			host.publish(0, 2, func() {})
 
 			host.now = host.now.Add(outage)
 			last, offsets := host.last, map[string]time.Duration{"first": test.firstSkew + test.step - test.successorSkew}
