@@ -10,6 +10,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
 )
 
 // offlineScript fails the page's requests while isOffline is set.
@@ -63,6 +64,25 @@ func TestHostPageShowsWhatTheClusterHasConfirmed(t *testing.T) {
 			test.run(t, current, page)
 		})
 	}
+}
+
+// The session outlasts the idle timeout, so the writer refuses it while it is connected.
+func TestHostPageReturnsAfterAnIdleTimeoutDuringItsSession(t *testing.T) {
+	t.Parallel()
+	config := configureIngestNodes(nil)
+	config.ConfigureNode = func(node *launcher.NodeConfig) {
+		if node.Role == topology.RoleOrigin {
+			node.ExtraArguments = []string{"--idle-timeout=5s"}
+		}
+	}
+	current := recordHostedChannel(t, startCluster(t, config), "shop")
+	page := openHostPage(t, current.formatHostURL())
+	goLiveOnPage(t, page)
+	require.NoError(t, page.Evaluate(t.Context(), `navigator.mediaDevices.getUserMedia = () => Promise.reject(new DOMException("", "NotReadableError"));
+		preview.srcObject.getTracks().forEach((track) => track.stop())`, nil))
+	waitUntil(t, "the idle timeout", func() bool { return current.fetchState(t) == "ended" })
+	require.NoError(t, page.Evaluate(t.Context(), "delete navigator.mediaDevices.getUserMedia", nil))
+	waitForHostState(t, page, "live")
 }
 
 func testEndFromASecondPage(t *testing.T, current *recordedChannel, page *browser.Browser) {

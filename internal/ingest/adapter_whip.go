@@ -131,7 +131,10 @@ func joinAddress(address netip.Addr, port string) netip.AddrPort {
 // publishWHIPSession keeps the refusal that ends a session for a while, because DTLS cannot carry it to the host.
 func (s *Server) publishWHIPSession(ctx context.Context, session *whipSession) {
 	session.endCause = s.publishHost(ctx, session.host)
-	if refusal := s.describeAdapterError(session.host.encoder, session.endCause); refusal != nil {
+	// A page answers a timeout with a new broadcast. One whose own silence caused it must first ask for the old one again,
+	// when its media returns: an operator may have ended that by then.
+	refusal := s.describeAdapterError(session.host.encoder, session.endCause)
+	if refusal != nil && (refusal.Reason != native.ReasonTimedOut || session.commit.Load() == nil) {
 		id := session.id // The timer must not keep the session's buffers alive.
 		s.whipRefusals.Store(id, refusal)
 		time.AfterFunc(adapterSilenceTimeout, func() { s.whipRefusals.Delete(id) })

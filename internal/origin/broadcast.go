@@ -204,7 +204,12 @@ func (b *broadcast) handleTimer() {
 		b.packager.Tick(now)
 		if b.packager.IsEnded() {
 			b.writer.MarkTimedOut()
-			b.refuseEncoder(b.newIdleRefusal())
+			refusal := b.newIdleRefusal()
+			// An ingest node starts a session only with frames, so one that has sent none may start another.
+			if conn := b.session.conn; conn != nil && conn.Hello.HasDates && now.Sub(b.session.activityTime) >= sessionTimeout {
+				refusal.Reason = native.ReasonTimedOut
+			}
+			b.refuseEncoder(refusal)
 		}
 	}
 }

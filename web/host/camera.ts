@@ -6,6 +6,7 @@ const audioConstraints = { echoCancellation: false };
 const errorTexts: Record<string, string> = {
   NotAllowedError: "Allow this page to use the camera and the microphone, and then reload it.",
   NotFoundError: "This device has no camera or no microphone.",
+  OverconstrainedError: "The camera is disconnected. Connect it again, or switch to another one.",
   NotReadableError: "Another app is using the camera. Close it, and then reload this page.",
 };
 
@@ -19,15 +20,16 @@ export function describeCameraError(error: Error): string {
 export class Camera {
   readonly stream = new MediaStream();
   #deviceIDs: string[] = [];
-  #selection: MediaTrackConstraints = { facingMode: "user" };
+  /** Those of the camera that was opened last. Only the host selects another, which may show what viewers must not see. */
+  #settings: MediaTrackSettings = {};
   #isMuted = false;
 
   get canFlip(): boolean {
-    return this.#deviceIDs.length > 1;
+    return this.#deviceIDs.some((deviceID) => deviceID !== this.#settings.deviceId);
   }
 
   get facesHost(): boolean {
-    return this.#getSettings().facingMode !== "environment";
+    return this.#settings.facingMode !== "environment";
   }
 
   get isMuted(): boolean {
@@ -46,31 +48,29 @@ export class Camera {
 
   /** Opens the tracks that are not running: both at first, and later any that the system has ended. */
   async open(): Promise<void> {
+    const { deviceId } = this.#settings;
+    const video = { ...videoConstraints, ...deviceId ? { deviceId: { exact: deviceId } } : { facingMode: "user" } };
+    if (this.stream.getTracks().length === 0) return this.#openTracks({ video, audio: audioConstraints });
     const isRunning = (kind: string) => this.stream.getTracks().some((track) => track.kind === kind && track.readyState === "live");
-    if (isRunning("video") && isRunning("audio")) return;
-    const opened = await navigator.mediaDevices.getUserMedia({
-      video: !isRunning("video") && { ...videoConstraints, ...this.#selection }, audio: !isRunning("audio") && audioConstraints,
-    });
-    for (const track of this.stream.getTracks()) if (track.readyState === "ended") this.stream.removeTrack(track);
-    for (const track of opened.getTracks()) this.stream.addTrack(track);
-    this.setMuted(this.#isMuted);
-    const devices = await navigator.mediaDevices.enumerateDevices();
-    this.#deviceIDs = devices.filter((device) => device.kind === "videoinput").map((device) => device.deviceId);
+    // Neither device waits for the other.
+    try {
+      if (!isRunning("audio")) await this.#openTracks({ audio: audioConstraints });
+    } finally {
+      if (!isRunning("video")) await this.#openTracks({ video });
+    }
   }
 
   /** Changes between a phone's front and back, which may have several cameras each, or else to the next camera. */
   async flip(): Promise<void> {
-    const { facingMode, deviceId = "" } = this.#getSettings();
-    const previousSelection = this.#selection;
-    this.#selection = facingMode
+    const { facingMode, deviceId = "" } = this.#settings;
+    const selection = facingMode
       ? { facingMode: facingMode === "user" ? "environment" : "user" }
       : { deviceId: { exact: this.#deviceIDs[(this.#deviceIDs.indexOf(deviceId) + 1) % this.#deviceIDs.length] } };
     // Most phones cannot run two cameras at once.
     this.stream.getVideoTracks()[0].stop();
     try {
-      await this.open();
+      await this.#openTracks({ video: { ...videoConstraints, ...selection } });
     } catch {
-      this.#selection = previousSelection;
       await this.open();
     }
   }
@@ -80,7 +80,19 @@ export class Camera {
     for (const track of this.stream.getAudioTracks()) track.enabled = !isMuted;
   }
 
-  #getSettings(): MediaTrackSettings {
-    return this.stream.getVideoTracks()[0]?.getSettings() ?? {};
+  /** Replaces the tracks of the requested kinds. */
+  async #openTracks(constraints: MediaStreamConstraints): Promise<void> {
+    try {
+      for (const track of (await navigator.mediaDevices.getUserMedia(constraints)).getTracks()) {
+        for (const previous of this.stream.getTracks()) if (previous.kind === track.kind) this.stream.removeTrack(previous);
+        this.stream.addTrack(track);
+        if (track.kind === "video") this.#settings = track.getSettings();
+      }
+      this.setMuted(this.#isMuted);
+    } finally {
+      // An insecure page has no mediaDevices, and a page without permission gets empty IDs.
+      const devices = await navigator.mediaDevices?.enumerateDevices() ?? [];
+      this.#deviceIDs = devices.filter((device) => device.kind === "videoinput" && device.deviceId).map((device) => device.deviceId);
+    }
   }
 }

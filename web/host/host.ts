@@ -80,10 +80,11 @@ async function updateCamera(publisher: Publisher, operation: "open" | "flip"): P
     await camera[operation]();
     [cameraNotice, preview.srcObject] = ["", camera.stream];
     preview.classList.toggle("mirrored", camera.facesHost);
-    await Promise.all(camera.stream.getTracks().map((track) => publisher.replaceTrack(track)));
   } catch (error) {
     cameraNotice = describeCameraError(error as Error);
   }
+  // One device may have opened although the other has not. A session that has just closed rejects the track.
+  await Promise.allSettled(camera.stream.getTracks().filter((track) => track.readyState === "live").map((track) => publisher.replaceTrack(track)));
   isCameraBusy = false;
 }
 
