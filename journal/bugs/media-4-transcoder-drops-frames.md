@@ -20,6 +20,10 @@ after a stall of 2 s.
 
 **Cost.** A node that lacks CPU now gives discontinuities and gaps, where it gave a lower frame rate.
 
+**The delay of a slow process.** The one rule let it reach 1.5 s with half of the CPU time, and the test's bound was raised from 1.2 to 1.6 s. A lower limit for
+all backlogs would lose frames in a stall or a restart that drains by itself. A backlog is now skipped at 1.1 s only if ffmpeg has been slower than real
+time for three periods of 250 ms, and the bound is 1.2 s again. The same test now requires that a stall of 1.3 s, instead of 0.9 s, loses nothing.
+
 **Tests.** `TestAudioThatOvertakesItsPicturesWaitsForThem`, `TestEveryOmittedPictureIsALoss`, `TestBurstOfTheHostLosesNothingAndIsNoLackOfCPU` and
 `TestProcessWithHalfOfItsCPUStaysLiveMarksItsLossesAndRecovers` in `internal/ingest/transcoder`.
 

@@ -61,13 +61,13 @@ func TestProcessWithHalfOfItsCPUStaysLiveMarksItsLossesAndRecovers(t *testing.T)
 	var process simulatedProcess
 	result := process.simulateBursts(t, 1, 2*nominalFrameDuration)
 	require.Greater(t, result.encodedCount, 200)
-	require.Less(t, result.maxDelay, 1600*time.Millisecond)
+	require.Less(t, result.maxDelay, 1200*time.Millisecond)
 	require.Greater(t, result.maxOwnDelay, time.Second)
 	require.Greater(t, result.maxDroppedShare, 0.5)
 	process.simulateBursts(t, 1, nominalFrameDuration/2)
 	require.Equal(t, 600, process.simulateBursts(t, 1, nominalFrameDuration/2).encodedCount)
 
-	process.busyUntil = process.busyUntil.Add(900 * time.Millisecond)
+	process.busyUntil = process.busyUntil.Add(1300 * time.Millisecond)
 	require.Equal(t, 600, process.simulateBursts(t, 1, nominalFrameDuration/2).encodedCount, "after a stall")
 }
 
