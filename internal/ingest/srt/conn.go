@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/datarhei/gosrt/crypto"
+	"github.com/datarhei/gosrt/fec"
 	"github.com/datarhei/gosrt/packet"
 )
 
@@ -32,6 +33,8 @@ type Conn struct {
 	passphrase  string
 	// cipher is nil without a passphrase.
 	cipher crypto.Crypto
+	// reconstructor is nil without forward error correction.
+	reconstructor *fec.Reconstructor
 	// keyRequest waits for the next tick, which limits the rate of key derivations.
 	keyRequest  packet.Packet
 	receiver    receiver
@@ -84,8 +87,10 @@ func (c *Conn) handlePacket(received packet.Packet, now time.Time) error {
 	c.arrivalTime = now
 	switch header := received.Header(); {
 	case !header.IsControlPacket:
-		if c.decryptPayload(received) {
-			c.handleData(header, received.Data(), now)
+		for _, next := range append([]packet.Packet{received}, c.rebuildPackets(received)...) {
+			if c.decryptPayload(next) {
+				c.handleData(next.Header(), next.Data(), now)
+			}
 		}
 	case header.ControlType == packet.CTRLTYPE_ACKACK:
 		c.feedback.observeConfirmation(header.TypeSpecific, now)

@@ -100,7 +100,7 @@ func (c *Conn) Accept(passphrase string, chargeBytes func(size int) error) error
 	_ = c.openCallerSocket()
 	c.start(chargeBytes)
 	response := c.request
-	response.SRTSocketId, response.SynCookie, response.HasSID, response.HasFilter = c.id.socketID, 0, false, false
+	response.SRTSocketId, response.SynCookie, response.HasSID, response.HasFilter = c.id.socketID, 0, false, c.startErrorCorrection()
 	response.MaxFlowWindowSize, response.MaxTransmissionUnitSize = windowSize, min(response.MaxTransmissionUnitSize, maxDatagramSize)
 	// With this flag, libsrt 1.5 retransmits nothing while it has a backlog. gosrt, which reports 1.4.1, requires the flag.
 	mayDrop := c.request.SRTHS.SRTVersion <= protocolVersion
@@ -111,6 +111,7 @@ func (c *Conn) Accept(passphrase string, chargeBytes func(size int) error) error
 		RecvTSBPDDelay: uint16(max(c.Latency(), 2*maxBacklog).Milliseconds()),
 		SendTSBPDDelay: c.request.SRTHS.RecvTSBPDDelay,
 	}
+	response.SRTHS.SRTFlags.PACKET_FILTER = response.HasFilter
 	c.response.Store(&response)
 	c.peer.sendHandshake(response)
 	return nil

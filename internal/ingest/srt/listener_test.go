@@ -31,6 +31,10 @@ func TestStreamIDForms(t *testing.T) {
 
 // connect returns both ends of a connection from gosrt's caller, whose keys change every 40 packets.
 func connect(t *testing.T, passphrase string, answer func(*Conn)) (gosrt.Conn, *Conn, error) {
+	return connectWithFilter(t, passphrase, "", answer)
+}
+
+func connectWithFilter(t *testing.T, passphrase, packetFilter string, answer func(*Conn)) (gosrt.Conn, *Conn, error) {
 	listener, err := Listen(":0", DefaultLatency)
 	require.NoError(t, err)
 	t.Cleanup(listener.Close)
@@ -41,6 +45,7 @@ func connect(t *testing.T, passphrase string, answer func(*Conn)) (gosrt.Conn, *
 	})
 	config := gosrt.DefaultConfig()
 	config.StreamId, config.Passphrase, config.PeerLatency, config.KMRefreshRate, config.KMPreAnnounce = "key", passphrase, 3*time.Second, 40, 19
+	config.PacketFilter = packetFilter
 	caller, err := gosrt.Dial("srt", fmt.Sprint("127.0.0.1:", listener.socket.LocalAddr().(*net.UDPAddr).Port), config)
 	return caller, <-answered, err
 }
