@@ -9,6 +9,9 @@
 **Fix.** It opens only the camera that it had, by its exact ID, and says that this is disconnected. "Switch camera" selects another, also if only one is left.
 The microphone is opened separately, so that sound continues. It still falls back to the system's default, as a seller who unplugs a headset expects.
 
+That also fixes a later find of an independent test of clients: while the microphone was unavailable, a working camera was not opened again, because one
+request asked for both.
+
 **Cost.** A camera that returns under another ID needs a tap.
 
 **Test.** `web/test/camera.test.ts`.
