@@ -5,8 +5,8 @@ package e2e
 import (
 	"bufio"
 	"fmt"
+	"net"
 	"net/http"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -27,14 +27,35 @@ func startEdgeWithChannel(t *testing.T, arguments ...string) *launcher.Node {
 	return cluster.ListNodes(topology.RoleEdge)[0]
 }
 
-func TestKnownIssueConnectionsThatDoNotReadTakeCapacity(t *testing.T) {
-	t.Parallel()
+// requestLowestSegments passes the path of a listed segment to request 50 times, and returns a viewer's answer after that.
+func requestLowestSegments(t *testing.T, request func(conn net.Conn, path string)) (statusCode int) {
 	edge := startEdgeWithChannel(t, "--max-viewers=10")
+	var path string
+	waitUntil(t, "a segment", func() bool {
+		playlist := fetchMediaPlaylist(t, edge.URL+"/live/shop/240p.m3u8")
+		path = "/live/shop/" + playlist.Segments[0].URI
+		return playlist.Segments[0].URI != ""
+	})
 	for range 50 {
-		requestWithoutWindow(t, openConnection(t, edge), "/live/shop/0000000000000001/240p/1.m4s", 1)
+		conn := openConnection(t, edge)
+		request(conn, path)
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(waitTimeout)))
+		_, err := conn.Read(make([]byte, 1))
+		require.NoError(t, err)
 	}
-	_, body := fetchURL(t, edge.URL+"/live/shop/0000000000000001/240p/1.m4s")
-	expectKnownIssue(t, "SECURITY-10", describeViolation(strings.Contains(body, "viewer limit"), "an edge on which nobody plays refused a viewer"))
+	statusCode, _ = fetchURL(t, edge.URL+path)
+	return statusCode
+}
+
+func TestConnectionsWithoutAWindowTakeNoCapacity(t *testing.T) {
+	t.Parallel()
+	require.Equal(t, http.StatusOK, requestLowestSegments(t, func(conn net.Conn, path string) { requestWithoutWindow(t, conn, path, 1) }))
+}
+
+func TestKnownIssueConnectionsOfOneClientTakeAllCapacity(t *testing.T) {
+	t.Parallel()
+	statusCode := requestLowestSegments(t, func(conn net.Conn, path string) { fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", path) })
+	expectKnownIssue(t, "SECURITY-10", describeViolation(statusCode != http.StatusOK, "an edge on which nobody plays gave a viewer status %d", statusCode))
 }
 
 func TestKnownIssuePausedEdgeAnswersLate(t *testing.T) {

@@ -38,3 +38,15 @@ In Chromium on the reference mix, two seeds gave 3.6% less and 2% more bitrate w
 Reading `TCP_INFO` before every write raised a viewer-part at 240p over TLS from 16.7, 16.2 and 17.5 µs to 17.7, 17.7 and 18.8, with both versions on
 one core at once. A connection now keeps its unused allowance for up to a second, and asks only when that falls below its batch limit. That gave 17.3, 15.5 and
 17.0 µs, against 18.0, 16.2 and 16.2. The price is that a fast link which fails can be given up to one old allowance, and that answers written on it are not checked for transmission.
+
+## With loss
+
+Forty Go players ran for 35 s over TLS through the packet shaper, on links of 0.45 to 20 Mbit/s with round trips of 60 to 200 ms and 1 to 5% loss. Each cell is one
+valid run. The edge counted no late answer in any; its blocked answers were not collected.
+
+| Deal reach, and kbit/s | `--unsent-limit 0` | The default |
+|---|---|---|
+| BBR | 99.8%, 996 | 99.7%, 1,038 |
+| CUBIC | 85.7%, 407 | 81.1%, 374 |
+
+CUBIC's window cannot carry the lowest rung on some of these links. One run each does not show whether the limit costs it reach.

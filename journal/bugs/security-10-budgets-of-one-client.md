@@ -16,6 +16,20 @@ showed that the test passed only because a few lossy connections had been lucky.
 **Other cases.** WHIP's DTLS and STUN bytes are charged to their host, SRT hosts have their own sockets, and idle handshake limiters are dropped. Closed
 connections leave their upstream debt to the worker.
 
-**Still open.** A client with many connections looks like a crowd: each counts as a viewer for its first second, even if it reads nothing. Counting it later
-would let a real crowd exceed the limit, and a limit per address would refuse a carrier's viewers. No other fix was tried. A client can also make an edge
-receive any part by requesting it (LOSS-25). `TestKnownIssueConnectionsThatDoNotReadTakeCapacity` shows the first.
+## Connections that get no media
+
+**Symptom.** Fifty connections that named a segment which did not exist, or had a flow control window of one byte, filled an edge for a second.
+
+**Cause.** A connection counted as a viewer from its first request for media, so that a crowd could not exceed the limit before its output was measured.
+
+**Fix.** The limit is checked again when the media is ready, and the connection counts from then on. That still stops a crowd exactly at the limit.
+An init section, a gap, a partial range or a window under 16 KiB gets no advance, and counts only by its output.
+
+**Cost.** A viewer of a crowd can be refused after its request was held, or after its init section.
+
+**Tests.** `TestRequestsThatGetAlmostNoMediaTakeNoCapacity`, `TestCrowdOfHeldRequestsStaysWithinTheLimit` and `TestConnectionsWithoutAWindowTakeNoCapacity`.
+
+**Still open.** A client whose connections each take one part a second looks like a crowd, and one with a connection for each rung makes the edge receive
+them all. Only the address tells it from real viewers, and a carrier, a venue or a cache has one address too. A limit per address would refuse those on an
+edge with room. Sharing a full edge among addresses would have to evict viewers who are playing. Neither was built.
+`TestKnownIssueConnectionsOfOneClientTakeAllCapacity` shows the first case.

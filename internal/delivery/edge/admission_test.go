@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -92,4 +94,46 @@ func TestIdleConnectionIsNoViewerOfItsChannel(t *testing.T) {
 			require.Equal(t, expected, f.report().Channels["shoes"].ViewerCount)
 		}
 	})
+}
+
+func TestRequestsThatGetAlmostNoMediaTakeNoCapacity(t *testing.T) {
+	runFixture(t, Config{MaxViewerCount: 1}, func(f *fixture) {
+		get := func(path string, changes ...func(*httpserver.Request)) *fakeStream {
+			f.session = f.openSession()
+			return f.get(path, changes...)
+		}
+		f.advance(reportInterval * 3 / 4)
+		f.requireHeld(get(mediaPath + "200.0.m4s"))
+		f.requireResponse(get(mediaPath+"106.5.m4s"), missingMediaResponse)
+		require.Equal(f, http.StatusOK, get(fmt.Sprintf("/live/shoes/%v", hls.Resource{
+			Kind: hls.ResourceInit, Timeline: testTimeline, Rung: "480p", InitID: f.log.Records[0].InitID,
+		})).response().Status())
+		ranged := get(listedPartPath, func(request *httpserver.Request) { request.Range = "bytes=0-0" })
+		require.Equal(f, http.StatusPartialContent, ranged.response().Status())
+		get(mediaPath + "107.2.m4s").lacksWindow = true
+		get(mediaPath + "107.2.m4s")
+		f.session.Close()
+		f.publishParts(1)
+		require.Zero(f, f.report().ViewerCount)
+		f.advance(reportInterval / 4)
+		require.Zero(f, f.report().ViewerCount)
+		f.joinViewers(1)
+		require.Equal(f, 1, f.report().ViewerCount)
+	})
+}
+
+func TestCrowdOfHeldRequestsStaysWithinTheLimit(t *testing.T) {
+	for _, name := range []string{"107.2.m4s", "108.m4s"} {
+		runFixture(t, Config{MaxViewerCount: 2}, func(f *fixture) {
+			var streams []*fakeStream
+			for range 3 {
+				f.session = f.openSession()
+				streams = append(streams, f.get(mediaPath+name))
+			}
+			f.publishParts(8)
+			require.Equal(f, http.StatusOK, streams[1].response().Status())
+			f.requireResponse(streams[2], refusedResponse)
+			require.Equal(f, 2, f.report().ViewerCount)
+		})
+	}
 }

@@ -57,9 +57,9 @@ func (w *fakeWatcher) update(change func(view *fanout.View)) {
 
 // fakeStream records what the edge sends. Like a real stream, it resolves a source only when it is read.
 type fakeStream struct {
-	source                         httpserver.ResponseSource
-	chunks                         [][]byte
-	isEnded, isAborted, isCanceled bool
+	source                                      httpserver.ResponseSource
+	chunks                                      [][]byte
+	isEnded, isAborted, isCanceled, lacksWindow bool
 }
 
 func (s *fakeStream) Respond(source httpserver.ResponseSource, _ httpserver.Priority) {
@@ -70,10 +70,11 @@ func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response 
 func (s *fakeStream) Append(chunk []byte, _ *httpserver.SharedBuffer) {
 	s.chunks = append(s.chunks, chunk)
 }
-func (s *fakeStream) End()             { s.isEnded = true }
-func (s *fakeStream) Abort()           { s.isEnded, s.isAborted = true, true }
-func (s *fakeStream) Prefetch()        {}
-func (s *fakeStream) IsCanceled() bool { return s.isCanceled }
+func (s *fakeStream) End()               { s.isEnded = true }
+func (s *fakeStream) Abort()             { s.isEnded, s.isAborted = true, true }
+func (s *fakeStream) HasWindow(int) bool { return !s.lacksWindow }
+func (s *fakeStream) Prefetch()          {}
+func (s *fakeStream) IsCanceled() bool   { return s.isCanceled }
 
 // response returns nil while the request is held.
 func (s *fakeStream) response() *httpserver.Response {

@@ -5,6 +5,7 @@ import (
 
 	"vaselka/internal/delivery/fanout"
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
 
@@ -107,6 +108,9 @@ func (w *waiter) streamSegment(records []*media.Record, responses []*recordRespo
 			continue
 		}
 		if !w.isStreaming {
+			if !w.startMedia(true) {
+				return w.fail(w.refusal)
+			}
 			w.stream.Begin(streamedSegmentResponse)
 			w.isStreaming = true
 		}
@@ -192,11 +196,28 @@ func isExcluded(window fanout.Window, index int, timeline media.TimelineID, posi
 }
 
 func (w *waiter) serveMedia(response *httpserver.Response) outcome {
+	size := response.BodySize()
 	if w.rangeValue != "" {
 		response = response.SelectRange(w.rangeValue)
 	}
+	if !w.startMedia(response.BodySize() == size) {
+		return w.fail(w.refusal)
+	}
 	w.stream.Respond(response, httpserver.PriorityNormal)
 	return classifyResponse(response)
+}
+
+// minPlayerWindow is a quarter of HTTP/2's default flow control window.
+const minPlayerWindow = 16 << 10
+
+// startMedia reports whether the edge has capacity for the connection. A request that is held, fails, or takes only a
+// few bytes costs its client nothing, and so must not take a viewer's capacity.
+func (w *waiter) startMedia(isWhole bool) bool {
+	if w.refusal == nil {
+		return true
+	}
+	isPlayable := isWhole && w.resource.Kind != hls.ResourceInit && !w.resource.IsGap && w.stream.HasWindow(minPlayerWindow)
+	return w.stream.IsCanceled() || w.viewer.StartMedia(isPlayable, time.Since(w.list.shard.edge.startTime))
 }
 
 // findRecord returns the index of the first record at or after position, and whether it is the requested one.

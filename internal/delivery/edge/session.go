@@ -98,11 +98,15 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	pending := waiter{stream: stream, resource: resource, arrival: now, rangeValue: request.Range, viewer: &s.viewer, rank: s.viewer.Rank}
 	pending.isHead, pending.needsLength = request.Method == http.MethodHead, request.IsHTTP10
 	isMedia := !pending.isPlaylist() && !pending.isHead
-	if !s.viewer.Admit(selectPriority(isMedia, &parsedQuery), isMedia, now.Sub(s.shard.edge.startTime)) {
-		if request.IsTLS || request.IsHTTP2 {
-			return refusedResponse
-		}
-		return closingRefusedResponse
+	refusal := closingRefusedResponse
+	if request.IsTLS || request.IsHTTP2 {
+		refusal = refusedResponse
+	}
+	if !s.viewer.Admit(selectPriority(isMedia, &parsedQuery), isMedia) {
+		return refusal
+	}
+	if isMedia && !s.viewer.IsEstablished() {
+		pending.refusal = refusal
 	}
 	list := s.shard.waitLists[channelName]
 	if list == nil {

@@ -36,6 +36,8 @@ type waiter struct {
 	rank float64
 
 	grant requestGrant
+	// refusal is nil unless the connection must be admitted again when the media is ready.
+	refusal *httpserver.Response
 
 	rangeValue          string
 	isHead              bool

@@ -87,6 +87,8 @@ type Stream interface {
 	Abort()
 	// IsCanceled reports that the client has left. The other methods then send nothing.
 	IsCanceled() bool
+	// HasWindow reports whether HTTP/2 flow control admits size bytes now. net/http does not tell, and reports true.
+	HasWindow(size int) bool
 	// Prefetch starts to load the stream into the processor's cache.
 	Prefetch()
 }

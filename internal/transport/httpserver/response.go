@@ -137,3 +137,6 @@ func encodeHTTP2Fields(fields ...Field) []byte {
 	// The encoder starts with disableDynamicTable, which a connection sends only in its first block.
 	return block.Bytes()[1:]
 }
+
+// BodySize returns the total size of Body.
+func (r *Response) BodySize() int { return r.bodySize }

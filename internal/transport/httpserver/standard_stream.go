@@ -181,6 +181,8 @@ func (s *standardStream) Abort() {
 
 func (*standardStream) Prefetch() {}
 
+func (*standardStream) HasWindow(int) bool { return true }
+
 func (s *standardStream) IsCanceled() bool { return s.ctx.Err() != nil }
 
 func (s *standardStream) signal() {

@@ -90,6 +90,10 @@ func (s *stream) Abort() {
 
 func (s *stream) IsCanceled() bool { return s.isRemoved }
 
+func (s *stream) HasWindow(size int) bool {
+	return s.id == 0 || min(s.sendWindow, s.connection.http2.sendWindow) >= size
+}
+
 func (s *stream) Prefetch() { prefetch.LoadValue(s) }
 
 func (s *stream) hasPriority() bool { return s.priority > PriorityNormal }

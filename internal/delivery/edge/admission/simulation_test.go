@@ -68,7 +68,7 @@ func (s *simulation) join(count int, duration time.Duration, priority Priority, 
 			for _, change := range configure {
 				change(player)
 			}
-			if player.viewer = s.Worker(player.workerIndex).NewViewer(player, s.random.Float64()); player.viewer.Admit(priority, true, s.now) {
+			if player.viewer = s.Worker(player.workerIndex).NewViewer(player, s.random.Float64()); player.viewer.Admit(priority, true) && player.viewer.StartMedia(true, s.now) {
 				s.players = append(s.players, player)
 			} else {
 				refusedCount++

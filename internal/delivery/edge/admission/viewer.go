@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// initialBuffer is the time for which a connection counts as a viewer before any media has been sent to it.
+	// initialBuffer is the time for which a connection counts as a viewer before its first media has been sent to it.
 	initialBuffer = time.Second
 	// PlayerTimeout exceeds a player's buffer, and the time in which it finds its rung under a higher ceiling.
 	PlayerTimeout = 5 * time.Second
@@ -44,7 +44,7 @@ type Viewer struct {
 
 	priority    Priority
 	hasPriority bool
-	// isAccepted means that Admit has accepted the last request, and hasStarted one for media. isTracked means that the
+	// isAccepted means that Admit has accepted the last request, and hasStarted that a playable response has begun. isTracked means that the
 	// viewer is in worker.viewers, and isPlaying that it is included in the controller's count.
 	isAccepted, hasStarted, isTracked, isPlaying bool
 
@@ -57,31 +57,52 @@ func (w *Worker) NewViewer(connection httpserver.Connection, rank float64) Viewe
 }
 
 // Admit decides on a playback request. It can refuse a connection's first one, and one for media from a connection
-// that has not played lately. Only the first request's priority counts. Workers that decide at the same
-// moment can each exceed the limit by one.
-func (v *Viewer) Admit(priority Priority, isMedia bool, now time.Duration) bool {
-	if v.isTracked || v.isAccepted && !isMedia {
-		return true
-	}
+// that has not played lately. Only the first request's priority counts. It takes no capacity.
+func (v *Viewer) Admit(priority Priority, isMedia bool) bool {
 	if !v.hasPriority {
 		v.priority, v.hasPriority = priority, true
 	}
+	if v.isPlaying || v.IsEstablished() || v.isAccepted && !isMedia {
+		return true
+	}
 	controller := v.worker.controller
-	if v.isAccepted = controller.ViewerCount() < controller.Status().Limits[v.priority]; v.isAccepted && isMedia {
-		v.isTracked, v.priority, v.limitedAt, v.compliantAt = true, PriorityPlaying, now, now
+	v.isAccepted = controller.ViewerCount() < controller.Status().Limits[v.priority]
+	return v.isAccepted
+}
+
+// IsEstablished reports that the connection has played lately, and so needs no call of StartMedia.
+func (v *Viewer) IsEstablished() bool { return v.isTracked && v.hasStarted }
+
+// StartMedia decides on an admitted request again when its media is ready. The connection counts as a viewer in advance
+// only if isPlayable, which means that it can take a whole part or segment. Workers that decide at the same moment can
+// each exceed the limit by one.
+func (v *Viewer) StartMedia(isPlayable bool, now time.Duration) bool {
+	if v.IsEstablished() || v.connection == nil {
+		return true
+	}
+	if !v.Admit(v.priority, true) {
+		return false
+	}
+	if !v.isTracked {
+		v.isTracked, v.bufferEnd, v.limitedAt, v.compliantAt = true, now, now, now
 		v.worker.viewers = append(v.worker.viewers, v)
-		if v.bufferEnd = now; !v.hasStarted {
-			v.hasStarted, v.bufferEnd = true, now+initialBuffer
+		if !v.hasStarted {
+			v.bufferEnd = v.worker.updatedAt // The next update counts it only for what it has taken.
+		}
+		if v.output == (httpserver.Output{}) {
 			v.socket.readAt = v.worker.updatedAt // A new socket's counters start at zero.
 		}
-		v.setPlaying(true)
 	}
-	return v.isAccepted
+	if isPlayable && !v.hasStarted {
+		v.hasStarted, v.priority, v.bufferEnd = true, PriorityPlaying, max(v.bufferEnd, now+initialBuffer)
+	}
+	v.setPlaying(v.isPlaying || v.hasStarted)
+	return true
 }
 
 // WaitForMedia keeps a viewer counted whose channel has nothing to send, because it will resume without being admitted again.
 func (v *Viewer) WaitForMedia(now time.Duration) {
-	if v.isTracked && v.output.MediaSize > 0 {
+	if v.IsEstablished() && v.output.MediaSize > 0 {
 		v.bufferEnd = max(v.bufferEnd, now+reloadTimeout)
 		v.setPlaying(true)
 	}
@@ -133,7 +154,7 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 	if duration > 0 {
 		v.bufferEnd = min(max(v.bufferEnd, previousTime)+duration, now+PlayerTimeout)
 	}
-	if v.isPlaying && v.output.MediaSize > 0 && v.IsChannelStalled != nil && *v.IsChannelStalled {
+	if v.isPlaying && v.hasStarted && v.output.MediaSize > 0 && v.IsChannelStalled != nil && *v.IsChannelStalled {
 		v.bufferEnd = max(v.bufferEnd, now+initialBuffer) // Its player may reload the playlist on another connection.
 	}
 	v.setPlaying(v.bufferEnd > (previousTime+now)/2)

@@ -1,0 +1,17 @@
+# STATE-25: A deleted channel's playlist answers 404 instead of ending
+
+**Found by** comparing the promises of the manual. One says that a deletion ends the playlist, and another that its URLs answer 404 within 2 s.
+
+**What happens.** The writer commits `EXT-X-ENDLIST`, and serves the channel for one more second. A viewer at the live edge gets that playlist and plays
+to the end. `TestViewerSeesTheEndOfADeletedChannel` shows this for the Go player; it needed no change.
+
+**Still open.** A viewer who is in an outage during that second gets 404, and its player reports that the channel does not exist. A stock player that is seconds
+behind cannot load the last parts.
+
+| Option | Why it was not taken |
+|---|---|
+| Keep the ended playlist and its media for the window | A deletion is how an operator takes content down, and the release promises 404 within 2 s |
+| Keep only the playlist | It breaks the same promise, shows the deals' text, and lists media that fails |
+| Players report an end after `no-such-channel` | A router also gives that answer during a restore, after which the show continues |
+
+`TestKnownIssueDeletedChannelHasNoEndedPlaylist` shows it.
