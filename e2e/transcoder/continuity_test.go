@@ -149,6 +149,7 @@ func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 	for name, options := range map[string]string{
 		"H.264": x264Options + " -qp 10", "three references": " -c:v libx264 -bf 0 -qp 10", "B-frames": " -c:v libx264 -b_strategy 0 -qp 10",
 		"VP8": " -c:v libvpx -deadline realtime -b:v 1M -qmax 4 -error-resilient 1", "H.265": x265Options + ":qp=10:bframes=0:ref=3:sao=1",
+		"H.265 with B-frames": x265Options + ":qp=10:b-adapt=0:bframes=3:keyint=60",
 	} {
 		input := encodeCounter(t, 2, options)
 		format := audio[0].format

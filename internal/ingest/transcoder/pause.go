@@ -11,6 +11,7 @@ import (
 const (
 	// Video has paused when audio has continued for flushDelay without a picture. stillDelay applies instead if pictures are
 	// often that far apart, and reorderTimeout if the B-frames before the newest one are outstanding, because those are then lost.
+	// It also applies if fillers need a new process afterwards, and keeps those within startRate.
 	flushDelay     = 200 * time.Millisecond
 	stillDelay     = 1200 * time.Millisecond
 	reorderTimeout = 4 * time.Second
@@ -75,8 +76,11 @@ func (h *history) detectPause(audio *inputFrame) bool {
 			next = picture
 		}
 	}
-	delay := max(flushDelay, 3*media.TicksToDuration(h.meanInterval))
-	if next.time == 0 && last.time*ticksPerMillisecond > h.decodeTime+h.reorderDelay+h.meanInterval/2 {
+	delay, needsRestart := max(flushDelay, 3*media.TicksToDuration(h.meanInterval)), h.pictures.hevcHistory.HasReordering()
+	if needsRestart && (next.time > 0 || !h.canReplay(maxOptionalReplayCount)) {
+		return false
+	}
+	if needsRestart || next.time == 0 && last.time*ticksPerMillisecond > h.decodeTime+h.reorderDelay+h.meanInterval/2 {
 		delay = reorderTimeout
 	} else if h.format.isSparse {
 		delay = stillDelay

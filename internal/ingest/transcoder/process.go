@@ -47,6 +47,8 @@ type process struct {
 	isInputClosed, isWaitingForKeyframe bool
 	// endsAtLoss reports that the keyframe of endTime needs a new decoder.
 	endsAtLoss bool
+	// isDecoderInvalid reports fillers after which the host's pictures cannot be decoded.
+	isDecoderInvalid bool
 }
 
 // addFrame queues the history's newest frame, or ends the process if that needs another.
@@ -56,6 +58,8 @@ func (p *process) addFrame(frame *inputFrame) {
 	switch isOutdated := input.format != p.format || !p.accepts(&input.pictures.source); {
 	case p.isInputClosed:
 		return
+	case p.isDecoderInvalid && !frame.isAudio:
+		p.stop(errFormatChanged)
 	case frame.isKeyframe && (isOutdated || frame.needsNewDecoder || p.needsRefit(input)):
 		p.endTime, p.endsAtLoss = frame.time, frame.needsNewDecoder
 		p.closeInput()
@@ -75,6 +79,7 @@ func (p *process) addFrame(frame *inputFrame) {
 	if p.queueFrame(frame); frame.isAudio {
 		if filler := input.buildFiller(frame); filler != nil {
 			p.queueFrame(filler)
+			p.isDecoderInvalid = input.pictures.hevcHistory.HasReordering()
 		}
 	}
 }

@@ -22,6 +22,15 @@ type HEVCHistory struct {
 	// distances holds the differences of order count to the picture itself and to its references. It is nil if they are unknown.
 	distances             []int
 	orderCount, skipCount int
+	// lastOrderCount is that of the picture which is presented last.
+	lastOrderCount int
+}
+
+// HasReordering reports that a decoder cannot continue the stream after skip pictures. It holds some of those back in place
+// of the stream's own, under order counts that the next pictures have too.
+func (h *HEVCHistory) HasReordering() bool {
+	count := len(h.sps.MaxNumReorderPics)
+	return count > 0 && h.sps.MaxNumReorderPics[count-1] > 0
 }
 
 // AddUnit takes the stream's next NAL unit, which is not empty.
@@ -35,16 +44,22 @@ func (h *HEVCHistory) AddUnit(unit []byte) {
 	case unitType == h265.NALUType_PPS_NUT:
 		_ = h.pps.Unmarshal(unit) // A decoder cannot use a malformed one either.
 	case ClassifyUnit(media.VideoH265, unit) >= UnitSlice && startsPicture(media.VideoH265, unit):
-		h.distances = h.parseSliceHeader(unit)
+		if h.distances = h.parseSliceHeader(unit); h.distances != nil && h.HasReordering() {
+			mask := 1<<(h.sps.Log2MaxPicOrderCntLsbMinus4+4) - 1
+			if unitType >= h265.NALUType_BLA_W_LP || (h.orderCount-h.lastOrderCount)&mask <= mask/2 {
+				h.lastOrderCount = h.orderCount
+			}
+			h.distances, h.skipCount = h.distances[:1], 0
+		}
 	}
 }
 
 // parseSliceHeader reads up to the reference picture set (ITU-T H.265 section 7.3.6.1). It returns nil for a stream that
-// reorders pictures or has long-term references.
+// has long-term references.
 func (h *HEVCHistory) parseSliceHeader(unit []byte) (distances []int) {
 	const maxHeaderSize, maxOrderCountExponent = 64, 12
 	sps, unitType := &h.sps, readHEVCUnitType(unit)
-	if count := len(sps.MaxNumReorderPics); count == 0 || sps.MaxNumReorderPics[count-1] > 0 || sps.LongTermRefPicsPresentFlag ||
+	if len(sps.MaxNumReorderPics) == 0 || sps.LongTermRefPicsPresentFlag ||
 		sps.SeparateColourPlaneFlag || sps.Log2MaxPicOrderCntLsbMinus4 > maxOrderCountExponent {
 		return nil
 	}
@@ -101,7 +116,7 @@ func (h *HEVCHistory) parseSliceHeader(unit []byte) (distances []int) {
 }
 
 // BuildSkipPicture returns an access unit that shows the newest picture again and keeps all references, or nil. It is only
-// for ffmpeg's decoder, which needs no end of the slice.
+// for ffmpeg's decoder, which needs no end of the slice. With reordering, it shows and keeps only the picture that is presented last.
 func (h *HEVCHistory) BuildSkipPicture() []byte {
 	const sliceTypeP, oneMergeCandidate, quantizerDelta = 1, 4, 25
 	if h.distances == nil {
@@ -109,7 +124,10 @@ func (h *HEVCHistory) BuildSkipPicture() []byte {
 	}
 	// The order count must differ from those of the previous skip picture and of the stream's next picture.
 	h.skipCount++
-	sps, offset := &h.sps, 5+2*(h.skipCount%2)
+	sps, orderCount, offset := &h.sps, h.orderCount, 5+2*(h.skipCount%2)
+	if h.HasReordering() {
+		orderCount, offset = h.lastOrderCount, h.skipCount
+	}
 	writer := &avc.BitWriter{Buffer: []byte{byte(h265.NALUType_TRAIL_N) << 1, 1}}
 	writeZeroFlags := func(arePresent ...bool) {
 		for _, isPresent := range arePresent {
@@ -121,7 +139,7 @@ func (h *HEVCHistory) BuildSkipPicture() []byte {
 	writer.WriteBits(1, 1) // first_slice_segment_in_pic_flag
 	writer.WriteUnsigned(skipPictureSetID, sliceTypeP)
 	bitCount := int(sps.Log2MaxPicOrderCntLsbMinus4) + 4
-	writer.WriteBits(uint64(h.orderCount+offset)&(1<<bitCount-1), bitCount)
+	writer.WriteBits(uint64(orderCount+offset)&(1<<bitCount-1), bitCount)
 	writeZeroFlags(true, len(sps.ShortTermRefPicSets) > 0) // The reference picture set is explicit.
 	writer.WriteUnsigned(len(h.distances), 0, offset-1)
 	writer.WriteBits(1, 1)
