@@ -180,6 +180,29 @@ func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 	}
 }
 
+// The muxer holds the picture in a silence that follows a pause, so that must be the host's last one.
+func TestRepeatedPauseWithoutAudioOutputsTheHostsLastPicture(t *testing.T) {
+	t.Parallel()
+	const firstPauseIndex, secondPauseIndex, pauseLength = 15, 40, 9
+	input := encodeCounter(t, 2, x264Options+" -qp 10")
+	for index := firstPauseIndex; index < len(input); index++ {
+		input[index].DecodeTime += pauseLength * 3000
+	}
+	runWithEachFFmpeg(t, "H.264", func(t *testing.T, executable string) {
+		stream := startCounterStream(t, executable)
+		for index, frame := range input {
+			for index == secondPauseIndex && len(stream.pictures) < index {
+				require.True(t, stream.readPicture(10*time.Second), "%d of %d pictures were output", len(stream.pictures), index)
+			}
+			stream.writeFrame(frame, stream.selectTimeout(frame))
+		}
+		stream.finish()
+		require.Len(t, stream.pictures, len(input))
+		require.False(t, slices.ContainsFunc(stream.pictures, func(picture media.Frame) bool { return picture.FollowsLoss }))
+		stream.checkPictures(stream.pictures, func(index int64) int64 { return max(min(index, firstPauseIndex-1), index-pauseLength) })
+	})
+}
+
 func TestVideoResumesAfterALossWithIntactPictures(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]string{

@@ -13,12 +13,18 @@ at a transport packet with stuffing, once the multiplexer has shown that it stuf
 **Rejected.** Without frame threads, ffmpeg 5 needs 2.5 times as long for a ladder. Closing ffmpeg's input flushes it too, but each pause would then need a
 new process and a replay from the host's last keyframe, which a browser sends only every few minutes.
 
-**Still open.** H.265 with B-frames or long-term references gets no fillers: with reordering, their order counts would collide with those of the host's next
-pictures (`TestKnownIssuePauseWithholdsReorderedH265Pictures`). Nor does a pause without audio, which looks like a stall, or one of under 2.8 s in a
-recording with B-frames.
+**H.265 with B-frames.** A decoder outputs its last pictures only for later ones with higher order counts, which the host's next pictures have too. These fillers
+therefore give up the decoder: they keep only the last picture, and a new process replays from the keyframe when video resumes. That happens after 4 s of pause,
+because a transcoder may start only one process in 4 s, and only within 300 pictures of a keyframe. The still also lets viewers join.
+
+**A pause without audio.** A first one is a marked loss or is not held. For 10 s after any pause the muxer holds a silence, so a timer then sends the fillers
+after 200 ms. Doing so for every silence would add a keyframe to each stall of an uplink.
+
+**Still open.** The first 4 s of a pause in H.265 with B-frames (`TestKnownIssuePauseWithholdsReorderedH265Pictures`), H.265 with long-term references, and a
+pause of under 2.8 s in a recording with B-frames.
 
 **Cost.** One more keyframe after each pause. If a live encoder pauses for over 4 s before it has sent the B-frames of its newest picture, those are lost, behind a
 discontinuity. SRT has one frame less delay.
 
-**Tests.** `TestPauseRepeatsTheHostsLastPictureAsAKeyframe` in `e2e/transcoder`, with three versions of ffmpeg, and
+**Tests.** `TestPauseRepeatsTheHostsLastPictureAsAKeyframe` in `e2e/transcoder`, with three versions of ffmpeg, `TestRepeatedPauseWithoutAudioOutputsTheHostsLastPicture` beside it, and
 `TestLastPictureBeforeAPauseIsReturnedDuringIt` in `internal/ingest/srt`.

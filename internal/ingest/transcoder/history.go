@@ -90,6 +90,8 @@ type history struct {
 	decodeTime, videoShift int64
 	// decodeInterval is the one before the newest picture.
 	decodeInterval, meanInterval int64
+	// pauseEndTime is the decodeTime of the newest picture after a pause, or 0.
+	pauseEndTime int64
 	// sourceChangeTime is when the pictures' format last changed.
 	sourceChangeTime int64
 	// audioDuration is that of all audio frames so far, in ticks. AAC needs audioFrameCount, because a tick does not divide
@@ -212,6 +214,7 @@ func (h *history) appendSlices(data []byte) {
 func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 	const limit, sparseTicks = maxInterval * ticksPerMillisecond, sparseInterval * ticksPerMillisecond
 	isFirst := h.decodeTime == 0
+	followsPause := !isFirst && !frame.FollowsLoss && media.TicksToDuration(frame.DecodeTime+h.videoShift-h.decodeTime) > flushDelay
 	switch interval := frame.DecodeTime + h.videoShift - h.decodeTime; {
 	case isFirst:
 		h.videoShift, h.reorderDelay = limit-frame.DecodeTime, int64(frame.CompositionOffset)
@@ -236,6 +239,9 @@ func (h *history) mapVideoTime(frame *media.Frame, added *inputFrame) {
 		h.videoShift = max(h.videoShift, (h.pause.last.time+fillerSpan)*ticksPerMillisecond-min(added.sourceTime, frame.DecodeTime+h.reorderDelay))
 	}
 	h.decodeTime, h.decodeInterval, h.pause = frame.DecodeTime+h.videoShift, frame.DecodeTime+h.videoShift-h.decodeTime, pause{}
+	if followsPause {
+		h.pauseEndTime = h.decodeTime
+	}
 	h.audioLead = max(h.audioSourceTime-max(added.sourceTime, frame.DecodeTime+h.reorderDelay), 0)
 	added.time = (added.sourceTime + h.videoShift) / ticksPerMillisecond &^ decodeOnlyFlag
 	added.isReference = h.format.videoCodec != media.VideoH264 || isReference(added.data)

@@ -15,6 +15,8 @@ const (
 	flushDelay     = 200 * time.Millisecond
 	stillDelay     = 1200 * time.Millisecond
 	reorderTimeout = 4 * time.Second
+	// For silentPauseWindow after a pause, the muxer takes a silence of both tracks for another. It then gets fillers too.
+	silentPauseWindow = 10 * time.Second
 	// A pause gets at most maxFillerCount fillers, whose times are fillerInterval apart.
 	maxFillerCount = 24
 	fillerInterval = 34
@@ -61,6 +63,21 @@ func (h *history) buildFiller(audio *inputFrame) *inputFrame {
 	return filler
 }
 
+// buildSilenceFiller returns the filler for a time since the newest picture in which no frame has arrived, or nil.
+// isFinal reports that no later one will be needed.
+func (h *history) buildSilenceFiller(now time.Time) (filler *inputFrame, isFinal bool) {
+	if h.pauseEndTime == 0 || media.TicksToDuration(h.decodeTime-h.pauseEndTime) > silentPauseWindow {
+		return nil, true
+	}
+	newest := &h.recentPictures[len(h.recentPictures)-1]
+	elapsed := now.Sub(newest.arrivalTime)
+	if h.pause.startTime.IsZero() {
+		h.pause.startTime = newest.arrivalTime
+	}
+	filler = h.buildFiller(&inputFrame{arrivalTime: now, sourceTime: h.decodeTime - h.videoShift + h.reorderDelay + media.DurationToTicks(elapsed)})
+	return filler, h.pause.isFlushed || elapsed > 2*reorderTimeout
+}
+
 // detectPause reports whether the video has paused, and then sets the pause's last picture.
 func (h *history) detectPause(audio *inputFrame) bool {
 	elapsed := audio.arrivalTime.Sub(h.pause.startTime)
@@ -93,7 +110,7 @@ func (h *history) detectPause(audio *inputFrame) bool {
 // takeStill returns the still as the picture that would have arrived with the audio of audioTime, if a keyframe is due.
 func (h *history) takeStill(audioTime int64) []media.Frame {
 	p, sourceTime := &h.pause, audioTime-h.audioLead
-	if p.still == nil || sourceTime < h.keyframeSourceTime+media.Timescale {
+	if p.still == nil || sourceTime < max(h.keyframeSourceTime+media.Timescale, p.last.sourceTime+media.DurationToTicks(flushDelay)) {
 		return nil
 	}
 	// A still that is due just now keeps the segments' rhythm.

@@ -77,10 +77,14 @@ func (p *process) addFrame(frame *inputFrame) {
 		return
 	}
 	if p.queueFrame(frame); frame.isAudio {
-		if filler := input.buildFiller(frame); filler != nil {
-			p.queueFrame(filler)
-			p.isDecoderInvalid = input.pictures.hevcHistory.HasReordering()
-		}
+		p.queueFiller(input.buildFiller(frame))
+	}
+}
+
+func (p *process) queueFiller(filler *inputFrame) {
+	if filler != nil {
+		p.queueFrame(filler)
+		p.isDecoderInvalid = p.transcoder.history.pictures.hevcHistory.HasReordering()
 	}
 }
 

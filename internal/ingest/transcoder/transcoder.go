@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"sync"
 	"time"
 
@@ -72,6 +73,8 @@ type Transcoder struct {
 	pendingAudio  [][]media.Frame
 	isInputClosed bool
 	failureCount  int
+	// silenceTimer calls handleSilence while no frame arrives.
+	silenceTimer *time.Timer
 	// process is nil until the first keyframe.
 	process *process
 }
@@ -83,6 +86,8 @@ func New(config Config) *Transcoder {
 	}
 	t := &Transcoder{config: config, outputs: make(chan Output), reservation: reservation{channel: config.Channel}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
+	t.silenceTimer = time.AfterFunc(math.MaxInt64, t.handleSilence)
+	context.AfterFunc(t.ctx, func() { t.silenceTimer.Stop() })
 	return t
 }
 
@@ -98,6 +103,7 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 	for index := range frames {
 		if frame := t.history.add(&declared, &frames[index], time.Now()); frame != nil && t.process != nil {
 			t.process.addFrame(frame)
+			t.silenceTimer.Reset(flushDelay)
 		}
 	}
 	if t.process == nil && t.history.hasKeyframe {
@@ -110,6 +116,19 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 		t.task.Go(func() { t.superviseProcesses(first) })
 	}
 	return t.process != nil, nil
+}
+
+// handleSilence takes the place of the audio that would make ffmpeg output the last pictures before a pause.
+func (t *Transcoder) handleSilence() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil || t.process.isInputClosed {
+		return
+	}
+	filler, isFinal := t.history.buildSilenceFiller(time.Now())
+	if t.process.queueFiller(filler); !isFinal {
+		t.silenceTimer.Reset(nominalFrameDuration)
+	}
 }
 
 // planJob returns the job for the newest pictures. The caller holds the mutex.
