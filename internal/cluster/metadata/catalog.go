@@ -46,9 +46,10 @@ func (c Catalog) FindEntry(name string) (entry Entry[CatalogEntry], absentAt tim
 	return entry, confirmedAt
 }
 
-// FindID returns the cached ID of a channel, or 0, and whether the cache is current.
-func (c Catalog) FindID(name string) (id uint64, isCurrent bool) {
-	return c.Cached(name).Value.ID, c.IsCurrent()
+// FindID returns the cached ID of a channel, or 0, and whether the cache is current and has reached minRevision.
+func (c Catalog) FindID(name string, minRevision int64) (id uint64, isCurrent bool) {
+	isCurrent = c.IsCurrent() && c.Revision() >= minRevision
+	return c.Cached(name).Value.ID, isCurrent
 }
 
 // HasChannel accepts from the cache, and has etcd confirm the cache before it reports an absence. It fails until

@@ -95,12 +95,12 @@ func (g requestGrant) extendUntil(end time.Time) requestGrant {
 	return g
 }
 
-// checkGrant returns an error response if granted no longer holds.
-func (l *waitList) checkGrant(granted requestGrant, now time.Time) *httpserver.Response {
+// checkGrant returns an error response if granted does not hold for the window of the channel with windowID.
+func (l *waitList) checkGrant(granted requestGrant, windowID uint64, now time.Time) *httpserver.Response {
 	switch {
 	case l.shard.edge.tokenKeys == nil || l.access.IsPublic:
 		return nil
-	case isOtherChannel(granted.channelID, l.access.ID):
+	case isOtherChannel(granted.channelID, cmp.Or(l.access.ID, windowID)):
 		return unconfirmedResponse
 	case !now.After(granted.tokenExpiry):
 		return nil
@@ -110,11 +110,11 @@ func (l *waitList) checkGrant(granted requestGrant, now time.Time) *httpserver.R
 	return revokedResponse
 }
 
-func (w *waiter) checkGrant(now time.Time) *httpserver.Response {
+func (w *waiter) checkGrant(windowID uint64, now time.Time) *httpserver.Response {
 	if w.isPlaylist() || w.isStreaming {
-		return w.list.checkGrant(w.grant.extendUntil(now), now)
+		return w.list.checkGrant(w.grant.extendUntil(now), windowID, now)
 	}
-	return w.list.checkGrant(w.grant, now)
+	return w.list.checkGrant(w.grant, windowID, now)
 }
 
 // grantedPlaylist checks the access again when the playlist is chosen, which a client can put off by not reading.
@@ -135,8 +135,9 @@ func (w *waiter) guardPlaylist(playlist *newestPlaylist) httpserver.ResponseSour
 func (p *grantedPlaylist) Response() *httpserver.Response {
 	response, now := p.newestPlaylist.Response(), time.Now()
 	p.list.access.update(p.list.shard.edge.findChannel(p.channel.name), now)
-	if !p.list.access.allowsWindow(p.channel.snapshot.Load().ChannelID) {
+	windowID := p.channel.snapshot.Load().ChannelID
+	if !p.list.access.allowsWindow(windowID) {
 		return unconfirmedResponse
 	}
-	return cmp.Or(p.list.checkGrant(p.grant, now), response)
+	return cmp.Or(p.list.checkGrant(p.grant, windowID, now), response)
 }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"time"
@@ -177,13 +178,13 @@ func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, n
 	if keys == nil || tokenText == s.grant.token && channelName == s.grant.channel && now.Before(s.grant.expiry) && !s.grant.isRevokedBy(entry) {
 		return nil
 	}
-	verifiedToken, expiry, err := keys.Authorize(tokenText, channelName, now)
+	granted, err := keys.Authorize(tokenText, channelName, now)
 	if err != nil {
 		return frontend.NewAuthorizationError(err)
 	}
-	s.grant = grant{token: tokenText, channel: channelName, expiry: expiry, channelID: entry.ID}
-	if verifiedToken != "" {
-		s.grant.tokenExpiry = expiry
+	s.grant = grant{token: tokenText, channel: channelName, expiry: granted.Expiry, channelID: cmp.Or(granted.ChannelID, entry.ID)}
+	if granted.VerifiedToken != "" {
+		s.grant.tokenExpiry = granted.Expiry
 	}
 	return nil
 }

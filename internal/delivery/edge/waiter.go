@@ -67,7 +67,7 @@ func (w *waiter) hold(blockingHold time.Duration) time.Duration {
 // evaluate answers the request if current or the deadline allows it, and returns outcomeHeld otherwise.
 func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outcome {
 	var result outcome
-	switch refusal, access := w.checkGrant(now), &w.list.access; {
+	switch refusal, access := w.checkGrant(current.ChannelID, now), &w.list.access; {
 	case current.IsAbsent && w.list.shard.edge.mayBeRestored():
 		result = w.fail(awaitingRestoreResponse)
 	case current.IsAbsent && current.isConfirmedAfter(w.arrival), access.AbsentAt.After(w.arrival):

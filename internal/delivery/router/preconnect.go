@@ -31,7 +31,7 @@ func (s *session) servePageWithPreconnect(stream httpserver.Stream, request *htt
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
 	if config.TokenKeys != nil {
-		if _, _, err := config.TokenKeys.Authorize(query.Get("token"), channel, request.LatestArrival); err != nil {
+		if _, err := config.TokenKeys.Authorize(query.Get("token"), channel, request.LatestArrival); err != nil {
 			return false
 		}
 	}

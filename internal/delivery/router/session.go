@@ -81,11 +81,12 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName && !isSteering {
 		return frontend.UnknownPathResponse
 	}
-	var err error
 	if config.TokenKeys == nil {
 		target.Token = "" // Only a verified token may be written into a playlist.
-	} else if target.Token, _, err = config.TokenKeys.Authorize(target.Token, target.Channel, request.LatestArrival); err != nil {
+	} else if granted, err := config.TokenKeys.Authorize(target.Token, target.Channel, request.LatestArrival); err != nil {
 		return frontend.NewAuthorizationError(err)
+	} else {
+		target.Token = granted.VerifiedToken
 	}
 	if target.Resource == thumbnailName {
 		return s.router.findThumbnail(target.Channel)

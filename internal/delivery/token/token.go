@@ -32,8 +32,9 @@ var ErrAccessUnknown = errors.New("this node does not know yet whether the chann
 type Keys struct {
 	// IsPublic, if set, reports whether a channel plays without a token. It must not block.
 	IsPublic func(channel string) (isPublic, isKnown bool)
-	// FindChannelID, if set, returns the cached ID of a channel, or 0. It must not block.
-	FindChannelID func(channel string) (id uint64, isCurrent bool)
+	// FindChannelID, if set, returns the cached ID of a channel, or 0, and whether the cache is current and has reached
+	// minRevision. It must not block.
+	FindChannelID func(channel string, minRevision int64) (id uint64, isCurrent bool)
 	set           jwt.VerificationKeySet
 }
 
@@ -71,65 +72,77 @@ type playbackClaims struct {
 	jwt.RegisteredClaims
 	// ChannelID, unless it is 0, excludes other channels of the same name.
 	ChannelID uint64 `json:"vaselka_channel,string,omitempty"`
+	// Revision is one of etcd at which that channel existed, or 0. A cache from before it cannot know the channel.
+	Revision int64 `json:"vaselka_revision,omitempty"`
+}
+
+// Grant is the access that a request has.
+type Grant struct {
+	// VerifiedToken is empty if the request may only play because the channel is public.
+	VerifiedToken string
+	Expiry        time.Time
+	// ChannelID is the only channel that the token plays, or 0.
+	ChannelID uint64
 }
 
 // Sign returns a token that plays any channel of the given name until expiry.
 func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
-	return k.SignForChannelID(channel, 0, expiry)
+	return k.SignForChannelID(channel, 0, 0, expiry)
 }
 
-// SignForChannelID is Sign for only the channel with the given ID.
-func (k *Keys) SignForChannelID(channel string, channelID uint64, expiry time.Time) (string, error) {
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID}
+// SignForChannelID is Sign for only the channel with the given ID, which existed at revision.
+func (k *Keys) SignForChannelID(channel string, channelID uint64, revision int64, expiry time.Time) (string, error) {
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
 }
 
-// Authorize is Verify, but also allows any request for a public channel. verifiedToken is then empty unless it is valid.
-func (k *Keys) Authorize(token, channel string, now time.Time) (verifiedToken string, expiry time.Time, err error) {
-	if expiry, err = k.Verify(token, channel, now); err == nil {
-		return token, expiry, nil
+// Authorize is Verify, but also allows any request for a public channel.
+func (k *Keys) Authorize(token, channel string, now time.Time) (Grant, error) {
+	granted, err := k.Verify(token, channel, now)
+	if err == nil {
+		return granted, nil
 	}
 	if k.IsPublic != nil {
 		switch isPublic, isKnown := k.IsPublic(channel); {
 		case isPublic:
-			return "", now.Add(publicGrantLifetime), nil
+			return Grant{Expiry: now.Add(publicGrantLifetime)}, nil
 		case !isKnown:
 			err = ErrAccessUnknown
 		}
 	}
-	return "", time.Time{}, err
+	return Grant{}, err
 }
 
-// Verify returns the expiry of a token that allows playing channel at now.
-func (k *Keys) Verify(token, channel string, now time.Time) (expiry time.Time, err error) {
+// Verify returns the grant of a token that allows playing channel at now.
+func (k *Keys) Verify(token, channel string, now time.Time) (Grant, error) {
 	if token == "" {
-		return time.Time{}, ErrMissing
+		return Grant{}, ErrMissing
 	}
 	// The base64 decoder skips line breaks, and a verified token is written into playlists.
 	if strings.ContainsAny(token, "\r\n") {
-		return time.Time{}, errors.New("playback token contains a line break")
+		return Grant{}, errors.New("playback token contains a line break")
 	}
 	var claims playbackClaims
-	_, err = jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return k.set, nil },
+	_, err := jwt.ParseWithClaims(token, &claims, func(*jwt.Token) (any, error) { return k.set, nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
 		jwt.WithExpirationRequired(),
 		jwt.WithTimeFunc(func() time.Time { return now }))
 	if err != nil {
-		return time.Time{}, fmt.Errorf("playback token is invalid: %w", err)
+		return Grant{}, fmt.Errorf("playback token is invalid: %w", err)
 	}
 	if claims.Subject != channel {
-		return time.Time{}, fmt.Errorf("playback token is for channel %q, not %q", claims.Subject, channel)
+		return Grant{}, fmt.Errorf("playback token is for channel %q, not %q", claims.Subject, channel)
 	}
 	if claims.ChannelID != 0 && k.FindChannelID != nil {
-		switch id, isCurrent := k.FindChannelID(channel); {
+		switch id, isCurrent := k.FindChannelID(channel, claims.Revision); {
 		case id == 0 || id == claims.ChannelID:
 		case isCurrent:
-			return time.Time{}, fmt.Errorf("playback token is for a deleted channel of the name %q", channel)
+			return Grant{}, fmt.Errorf("playback token is for a deleted channel of the name %q", channel)
 		default:
-			return time.Time{}, ErrAccessUnknown
+			return Grant{}, ErrAccessUnknown
 		}
 	}
-	return claims.ExpiresAt.Time, nil
+	return Grant{token, claims.ExpiresAt.Time, claims.ChannelID}, nil
 }
 
 // FormatPathPrefix returns what precedes "/live/" in a path that carries token.

@@ -24,9 +24,9 @@ func parseKeys(t *testing.T, text string) *Keys {
 func TestRotatedKeysStillVerify(t *testing.T) {
 	token, err := parseKeys(t, oldKey).Sign("shoes", now.Add(time.Hour))
 	require.NoError(t, err)
-	expiry, err := parseKeys(t, newKey+"\r\n\r\n"+oldKey+"\r\n").Verify(token, "shoes", now)
+	granted, err := parseKeys(t, newKey+"\r\n\r\n"+oldKey+"\r\n").Verify(token, "shoes", now)
 	require.NoError(t, err)
-	require.WithinDuration(t, now.Add(time.Hour), expiry, 0)
+	require.WithinDuration(t, now.Add(time.Hour), granted.Expiry, 0)
 }
 
 func TestVerifyRejectsBadTokens(t *testing.T) {
@@ -83,4 +83,16 @@ func TestTitleIsNoKey(t *testing.T) {
 		_, err := ParseKeys(text)
 		require.ErrorContains(t, err, "comment", text)
 	}
+}
+
+func TestOnlyACacheThatHasReachedItsRevisionRefusesATokenForAnotherID(t *testing.T) {
+	keys, cacheRevision := parseKeys(t, oldKey), int64(9)
+	keys.FindChannelID = func(_ string, minRevision int64) (uint64, bool) { return 1, cacheRevision >= minRevision }
+	signed, err := keys.SignForChannelID("shoes", 2, 10, time.Now().Add(time.Minute))
+	require.NoError(t, err)
+	_, err = keys.Verify(signed, "shoes", time.Now())
+	require.ErrorIs(t, err, ErrAccessUnknown)
+	cacheRevision = 10
+	_, err = keys.Verify(signed, "shoes", time.Now())
+	require.ErrorContains(t, err, "deleted channel")
 }
