@@ -154,7 +154,7 @@ func (l cueList) updateCue(index int, command CueCommand, dates commandDates) (c
 		tracking.RequestIDs = append(slices.Clip(tracking.RequestIDs[max(len(tracking.RequestIDs)+1-maxRequestIDCount, 0):]), command.RequestID)
 	}
 	ended := l.endCue(index, media.CueUpdated, dates)
-	ended[index].Tracking = media.CueTracking{EndRecordDate: dates.record}
+	ended[index].Tracking = media.CueTracking{EndRecordDate: ended[index].Tracking.EndRecordDate}
 	next := media.Cue{ID: current.ID, Revision: current.Revision + 1, StartDate: ended[index].EndDate, Attributes: attributes, Tracking: tracking}
 	elapsed := selectLaterTime(next.StartDate, dates.record).Sub(current.FirstStartDate())
 	if totalDuration, err := next.ParseTotalDuration(); err == nil && totalDuration <= elapsed {
@@ -167,6 +167,11 @@ func (l cueList) endCue(index int, reason string, dates commandDates) cueList {
 	ended := slices.Clone(l)
 	cue := &ended[index]
 	cue.EndDate, cue.EndReason, cue.Tracking.EndRecordDate = selectLaterTime(dates.effect, cue.StartDate), reason, dates.record
+	for _, earlier := range l[:index] { // Record dates go back after gaps, and revisions must still expire in order.
+		if earlier.ID == cue.ID {
+			cue.Tracking.EndRecordDate = selectLaterTime(cue.Tracking.EndRecordDate, earlier.Tracking.EndRecordDate)
+		}
+	}
 	return ended
 }
 
