@@ -14,3 +14,10 @@ other trace of the first recovery. A margin from the clock alone would have to g
 **Cost.** A restore writes each existing log key once.
 
 **Tests.** `TestSequenceLimitSurvivesReclamationAndRestore`, `TestRestoreRaisesTheNumbersOfExistingLogsOnlyAfterALoss` and `TestRestoredLimitOutlastsTheBroadcastThatWasRunning`.
+
+## Discontinuity numbers
+
+Reclaiming one log of an earlier release, whose numbers are in the millions, restarted the floor of all channels at 0. The floor now ignores such a log (`TestNumberOfAnEarlierReleaseDoesNotLowerTheFloor`).
+
+Two falls remain. Numbers that hls.js needs to stay bounded cannot rise for ever, so they restart above 500,000, and so does the channel that had an earlier release's. After a restore they start at about 42,000, which is
+too low for a cluster that had lost nine timelines in succession. A backup could carry the floor's value; that was not tried.

@@ -1,0 +1,23 @@
+# PROMISE-3: Some failovers miss their time targets
+
+**Found by** the project's own measurements, in [cost-of-the-fixes.md](../cost-of-the-fixes.md). **This bug is open.**
+
+These are the longest intervals between parts, with `87da2dd` and `932a7f6` side by side on the same three cores. Each figure is from one run with four channels.
+
+| Fault | `87da2dd` | With the fixes |
+|---|--:|--:|
+| 12 kills of the writer, native encoders | 573 ms; 4 over 400 ms | 841 ms; 4 over 400 ms |
+| 3 power losses of the writer, native encoders | 333 ms | 320 ms |
+| 4 kills of the writer and a store, with two RTMP hosts connected to origins | 2,342 ms | 3,039 ms |
+
+**A killed writer.** Both versions miss the target equally often on shared cores, and the power losses do not repeat the earlier difference. No fix was identified as a cause. With two native channels and the
+cores to itself, the new code needed at most 255 ms in four kills.
+
+**The writer and a store.** An RTMP host whose origin has died returns as a new encoder. [MEDIA-1](media-1-superseded-session.md) drops such an encoder's frames from before the new timeline, so it starts at a later keyframe.
+That cannot be undone: the two stores may only be cut off, and may have published newer frames until their lease expired, just before that start. Allowing for the lost encoder's source delay would gain about 0.3 s,
+but the survivor does not know its last value. This follows from the code, and was not isolated in a run.
+
+**Lost arbiters.** A writer that has lost etcd and a store, and a takeover that reaches one store, may be the two sides of one partition, and P3 lets only one of them serve. If the writer plays for 6 s,
+the takeover must wait for longer than that, so a target of 3 s cannot hold too. Arbiters tell the two which rule applies, and no rule can if half of them are lost. See [fencing.md](../fencing.md).
+
+**Test.** `TestKnownIssueNewTimelineIsLateWithoutArbiters` is expected to fail.
