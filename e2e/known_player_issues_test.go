@@ -39,7 +39,7 @@ func TestKnownIssueBrowserWaitsOutTheBackoffOfItsSockets(t *testing.T) {
 }
 
 // Generated traces stand in for the reference traces, which are not in the repository.
-func TestKnownIssueStallRatioWithoutAnEncoderClock(t *testing.T) {
+func TestKnownIssueStallRatioOnWeakLinks(t *testing.T) {
 	t.Parallel()
 	traces := t.TempDir()
 	runVaselka(t, "trace", "generate", traces, "--count", "10", "--duration", "5m")

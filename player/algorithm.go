@@ -41,8 +41,8 @@ func (deadlineAlgorithm) NewStrategy(read ParameterReader, random *rand.Rand) St
 			Random:        random,
 		},
 		Controller: &latency.Deadline{
-			Target:         read("target_latency", 2.45, 1, 2.9),
-			UnsteadyTarget: read("unsteady_latency", 2.8, 1, 2.95),
+			Target:         read("target_latency", 2.9, 1, 2.9),
+			UnsteadyTarget: read("unsteady_latency", 2.9, 1, 2.95),
 			Deadline:       deadlineSeconds,
 		},
 		FetchMode:       FetchPipelined,

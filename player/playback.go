@@ -124,8 +124,10 @@ func (s *session) measurePlayback(now time.Duration) latency.State {
 	state := latency.State{
 		Now: now.Seconds(), HasStarted: s.state != StateStarting, IsPlaying: s.playhead.rate > 0,
 		StallCount: s.stallCount, Rate: s.playhead.rate, IsSourceLate: s.deadlineExtension > 0,
-		Latency: (now - s.captureTime(&s.playhead.part) - offset).Seconds(),
-		Margin:  (s.deadlineMargin() + s.clock.joinError).Seconds(), ResumeBuffer: s.config.ResumeBuffer.Seconds(),
+		Throughput: s.strategy.Estimator.Throughput(), MinRoundTrip: s.roundTrip.minimum.Seconds(),
+		FollowsSourceLoss: s.playhead.part.Position.Sequence <= s.clock.epochStart.Sequence+1,
+		Latency:           (now - s.captureTime(&s.playhead.part) - offset).Seconds(),
+		Margin:            (s.deadlineMargin() + s.clock.joinError).Seconds(), ResumeBuffer: s.config.ResumeBuffer.Seconds(),
 		MinLatency: (s.pathDelay() + s.playlist.partTarget).Seconds(),
 		HoldBack:   (s.playlist.partHoldBack + s.pathDelay()).Seconds(),
 	}

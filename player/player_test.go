@@ -30,7 +30,7 @@ func TestSteadyPlaybackNeedsOneRequestPairPerPartAndNoTimer(t *testing.T) {
 	assert.Len(t, s.requests, 2*int(20*time.Second/partDuration))
 	assert.Zero(t, s.timerCount)
 	assert.Zero(t, s.connectCount)
-	assert.InDelta(t, 2.45, s.latency().Seconds(), 0.05)
+	assert.InDelta(t, 2.9, s.latency().Seconds(), 0.05)
 	assert.InDelta(t, s.latency().Seconds(), s.getStatus().Latency.Seconds(), 0.01)
 }
 
@@ -237,7 +237,7 @@ func TestDiscontinuityWithAnotherEncoderClock(t *testing.T) {
 		s.channel.dateOrigin = s.channel.dateOrigin.Add(step)
 		s.requests = nil
 		s.requireReach(10*time.Second, 0)
-		assert.InDelta(t, 2.45, s.latency().Seconds(), 0.1)
+		assert.InDelta(t, 2.9, s.latency().Seconds(), 0.1)
 		assert.Condition(t, func() bool {
 			return countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestInit && r.InitID == 2 }) > 0
 		})

@@ -119,6 +119,7 @@ func (s *session) describeFetch(now time.Duration, part *Part) *abr.State {
 	for index := range s.queue {
 		s.fetchState.QueuedByteCount += s.queue[index].remainingByteCount()
 	}
+	s.fetchState.MaxSourceDelay = (s.pathDelay() - s.roundTrip.minimum/2 + s.deadlineMargin() - s.config.DisplayDelay).Seconds()
 	s.fetchState.PrecedesJoin = part.Position.IsBefore(s.joinPosition)
 	s.fetchState.OldestLag = s.measureOldestLag(now).Seconds()
 	return &s.fetchState

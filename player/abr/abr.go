@@ -41,6 +41,8 @@ type State struct {
 	ServerDelay float64
 	// MinLatency is the age of a part's first frame at its earliest possible arrival.
 	MinLatency float64
+	// MaxSourceDelay is the most that the time from capture to ingest may take of the deadline.
+	MaxSourceDelay float64
 	// QueuedByteCount is the number of bytes that outstanding requests are still expected to bring.
 	QueuedByteCount float64
 	// Transfer is the part's response so far. It is set in ReviseRung, if the part has been requested.

@@ -25,6 +25,10 @@ const (
 	// part blocks a fading link for longer, and small parts measure less than the link could carry.
 	neutralBitrate = 1.4e6
 	usableExponent = 0.86
+	// A source delay shortens the buffer. Between these two delays, UpFactor and MaxLag fall by maxBufferReduction.
+	shortSourceDelaySeconds = 0.3
+	longSourceDelaySeconds  = 0.9
+	maxBufferReduction      = 0.7
 )
 
 // Deadline chooses the highest rung whose parts are predicted to arrive well before their display deadline, within
@@ -74,7 +78,7 @@ func (d *Deadline) SelectRung(state *State) int {
 		return d.rung
 	}
 	limit := min(d.Limit.update(state, elapsed), state.MaxRung)
-	usableThroughput := min(state.Throughput, neutralBitrate*math.Pow(d.UpFactor*state.Throughput/neutralBitrate, usableExponent))
+	usableThroughput := min(state.Throughput, neutralBitrate*math.Pow(d.UpFactor*getBufferFactor(state)*state.Throughput/neutralBitrate, usableExponent))
 	rung := d.findTimelyRung(state, min(limit, state.Rung))
 	safeRung := d.findTimelyRung(state, min(limit, state.FindHighestRung(usableThroughput)))
 	if rung < d.rung {
@@ -95,12 +99,17 @@ func (d *Deadline) SelectRung(state *State) int {
 	return d.rung
 }
 
+func getBufferFactor(state *State) float64 {
+	share := (state.MaxSourceDelay - shortSourceDelaySeconds) / (longSourceDelaySeconds - shortSourceDelaySeconds)
+	return 1 - maxBufferReduction*min(max(share, 0), 1)
+}
+
 // findTimelyRung returns the highest rung up to rung whose predicted lag is within MaxLag, or the lowest.
 func (d *Deadline) findTimelyRung(state *State, rung int) int {
 	// The edge may not have sent the outstanding parts yet.
 	startLag := max(0, state.OldestLag-state.MinRoundTrip-state.ServerDelay, state.predictStartLag(state.Throughput)-state.ServerDelay)
 	// A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
-	maxLag := min(d.MaxLag+2*state.MinRoundTrip, maxLagShare*(state.allowedLag(d.Deadline)-state.MinRoundTrip))
+	maxLag := min(d.MaxLag*getBufferFactor(state)+2*state.MinRoundTrip, maxLagShare*(state.allowedLag(d.Deadline)-state.MinRoundTrip))
 	for rung > 0 && state.predictPeakLag(rung, startLag, state.Throughput) > maxLag {
 		rung--
 	}

@@ -15,14 +15,18 @@ type State struct {
 	HoldBack float64
 	// Margin is how much later than Latency a frame may really be displayed.
 	Margin float64
+	// Throughput, in bit/s, and MinRoundTrip describe the link.
+	Throughput, MinRoundTrip float64
 	// ResumeBuffer is the buffer that the renderer needs after a seek.
 	ResumeBuffer float64
 	// IsSourceLate reports that the source misses the deadline, and that the latencies leave out its delay.
 	IsSourceLate bool
-	HasStarted   bool
-	IsPlaying    bool
-	Rate         float64
-	StallCount   int
+	// FollowsSourceLoss reports that the playhead is in the first media after a discontinuity.
+	FollowsSourceLoss bool
+	HasStarted        bool
+	IsPlaying         bool
+	Rate              float64
+	StallCount        int
 }
 
 // Decision is a controller's output.

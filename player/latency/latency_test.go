@@ -44,3 +44,38 @@ func TestLatencyReturnsToTargetAfterTheLinkHasBeenSteady(t *testing.T) {
 	assert.Equal(t, 1.0, controller.Decide(newState(9+holdSeconds, 2.8, 2.3)).Rate)
 	assert.Equal(t, fastRate, controller.Decide(newState(11+holdSeconds, 2.8, 2.3)).Rate)
 }
+
+func newPreciseState(now, latency, buffer float64) *State {
+	state := newState(now, latency, buffer)
+	state.Throughput, state.MinRoundTrip = 10e6, 0.05
+	return state
+}
+
+func TestTargetsAreCappedUntilTheLinkHasBeenFast(t *testing.T) {
+	controller := &Deadline{Target: 2.9, UnsteadyTarget: 2.9, Deadline: 3}
+	assert.Equal(t, 1.0, controller.Decide(newState(10, 2.45, 2)).Rate)
+	assert.Equal(t, slowRate, controller.Decide(newPreciseState(11, 2.45, 2)).Rate)
+	assert.Equal(t, 1.0, controller.Decide(newState(12, 2.9, 2.4)).Rate)
+}
+
+func TestDrainingBufferSlowsPlaybackUpToTheDeadline(t *testing.T) {
+	assert.Equal(t, slowRate, newController().Decide(newPreciseState(10, 2.9, 1)).Rate)
+	assert.Equal(t, 1.0, newController().Decide(newPreciseState(10, 2.99, 1)).Rate)
+}
+
+func TestSeekWaitsForTheLinkToRecover(t *testing.T) {
+	for name, next := range map[string]*State{"recovery": newPreciseState(11, 4, 3), "timeout": newPreciseState(13.1, 4, 1.2)} {
+		controller := newController()
+		controller.Decide(newPreciseState(10, 4, 0.2))
+		assert.Zero(t, controller.Decide(newPreciseState(10.5, 4, 1.2)).SeekLatency, name)
+		assert.InDelta(t, 2.98, controller.Decide(next).SeekLatency, 1e-9, name)
+	}
+}
+
+func TestPlaybackWaitsForABufferOnlyAfterALossAtTheSource(t *testing.T) {
+	state := newState(10, 1, 0.4)
+	state.IsPlaying, state.Rate = false, 0
+	assert.Equal(t, slowRate, newController().Decide(state).Rate)
+	state.FollowsSourceLoss = true
+	assert.Zero(t, newController().Decide(state).Rate)
+}

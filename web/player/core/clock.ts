@@ -22,7 +22,7 @@ export class LiveClock {
   /** How much too late the offset may still be. The first playlist's newest part is up to one part old, and each sample halves that. */
   joinError: Duration = 0;
   /** A discontinuity may change the encoder's clock, so parts before epochStart keep previousOffset. */
-  #epochStart: Position = 0;
+  epochStart: Position = 0;
   #previousOffset: Duration = 0;
   /** The offset has taken in a lag, part of which may be a longer round trip. */
   needsRoundTrip = false;
@@ -64,7 +64,7 @@ export class LiveClock {
 
   /** Returns the time at which the part's first byte arrives if it is requested in advance and meets no queue. */
   getEarliestArrival(part: Part): Duration {
-    return part.date + part.duration + (part.position < this.#epochStart ? this.#previousOffset : this.#offset);
+    return part.date + part.duration + (part.position < this.epochStart ? this.#previousOffset : this.#offset);
   }
 
   /** Returns the end date of the newest media that could have arrived by now. */
@@ -85,7 +85,7 @@ export class LiveClock {
     const step = previous.date + previous.duration - next.date;
     if (step > 0) this.#offset = Math.min(this.#offset + step, Math.max(this.#offset, sample));
     if (step <= playlist.partTarget / 2) return;
-    this.#epochStart = next.position;
+    this.epochStart = next.position;
     this.#previousOffset = this.#offset - step;
   }
 
@@ -94,7 +94,7 @@ export class LiveClock {
     this.#previousOffset = this.#offset;
     this.#followSourceDelay(playlist);
     if (!this.#lastPart || sample - this.#offset > maxSteadyLag) [this.#offset, this.needsRoundTrip] = [sample, this.#lastPart !== undefined];
-    if (this.#lastPart) this.#epochStart = playlist.parts.find((part) => part.discontinuityCount === last.discontinuityCount)!.position;
+    if (this.#lastPart) this.epochStart = playlist.parts.find((part) => part.discontinuityCount === last.discontinuityCount)!.position;
     this.#startWindow(now);
   }
 

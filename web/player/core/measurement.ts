@@ -7,7 +7,10 @@ import { findSegmentAt, type Part } from "./playlist.js";
 import { getPartIndex, type Position } from "./position.js";
 import { findFirstOutstanding, sumRemainingBytes } from "./queue.js";
 import type { Entry, JoinedSession, Session } from "./state.js";
-import { divideDuration, type Duration, fromMilliseconds, fromSeconds, toSeconds } from "./time.js";
+import { divideDuration, type Duration, fromMilliseconds, fromSeconds, millisecond, toSeconds } from "./time.js";
+
+/** How far the true source delay may exceed one that is not measured. OBS's default lookahead and frame threads add that much. */
+const maxSourceDelayError = 600 * millisecond;
 
 export function recordProgress({ arrivals, failover }: Session, now: Duration, entry: Entry, byteCount: number): void {
   if (byteCount <= entry.byteCount && entry.firstByteTime !== undefined) return;
@@ -59,6 +62,10 @@ export function getPathDelay({ clock, roundTrip, deadlineExtension }: Session): 
   return clock.sourceDelay + divideDuration(roundTrip.minimum, 2) - deadlineExtension;
 }
 
+export function getSourceDelayError({ playlist }: JoinedSession): Duration {
+  return playlist.isSourceDelayMeasured ? 0 : maxSourceDelayError;
+}
+
 export function findSegmentCapturedAt(session: JoinedSession, captureTime: Duration): Position {
   return findSegmentAt(session.playlist, session.clock.getLiveDate(captureTime + getPathDelay(session)));
 }
@@ -94,6 +101,7 @@ export function describeFetch(session: JoinedSession, now: Duration, part: Part)
     oldestLag: toSeconds(measureOldestLag(session, now)),
     serverDelay: toSeconds(session.sendClock.peakServerDelay),
     allowedLag: deadline - toSeconds(getPathDelay(session) + part.duration + fromMilliseconds(session.player.settings.displayDelayMs)),
+    maxSourceDelay: toSeconds(session.clock.sourceDelay - session.deadlineExtension + getSourceDelayError(session)),
     queuedByteCount: sumRemainingBytes(session.queue),
   };
 }

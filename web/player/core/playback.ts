@@ -1,15 +1,13 @@
 // Moves the playhead.
 
 import { deadline, type Decision, type PlaybackState, startLatency } from "./latency.js";
-import { findSegmentCapturedAt, getPathDelay } from "./measurement.js";
+import { findSegmentCapturedAt, getPathDelay, getSourceDelayError } from "./measurement.js";
 import { findSegmentAt, type Part } from "./playlist.js";
-import type { Position } from "./position.js";
+import { getSequence, type Position } from "./position.js";
 import { findFirstOutstandingPosition, isPlayable, jumpTo } from "./queue.js";
 import type { JoinedSession, Session } from "./state.js";
-import { divideDuration, type Duration, fromMilliseconds, fromSeconds, millisecond, toSeconds } from "./time.js";
+import { divideDuration, type Duration, fromMilliseconds, fromSeconds, toSeconds } from "./time.js";
 
-/** How far the true source delay may exceed one that is not measured. OBS's default lookahead and frame threads add that much. */
-const maxSourceDelayError = 600 * millisecond;
 /** The deadline's extension falls by 5% of the media time, which playback follows by its rate. */
 const extensionDecayDivisor = 20;
 
@@ -61,8 +59,8 @@ export function findStartSegment(session: JoinedSession, now: Duration): Positio
 }
 
 /** Returns how much later than the player estimates a frame may be on the screen. */
-function getDeadlineMargin({ playlist, player }: JoinedSession): Duration {
-  return fromMilliseconds(player.settings.displayDelayMs) + (playlist.isSourceDelayMeasured ? 0 : maxSourceDelayError);
+function getDeadlineMargin(session: JoinedSession): Duration {
+  return fromMilliseconds(session.player.settings.displayDelayMs) + getSourceDelayError(session);
 }
 
 /**
@@ -99,6 +97,9 @@ export function measurePlayback(session: JoinedSession, now: Duration, displayed
     margin: toSeconds(getDeadlineMargin(session) + session.clock.joinError),
     resumeBuffer: toSeconds(fromMilliseconds(settings.resumeBufferMs)),
     isSourceLate: session.deadlineExtension > 0,
+    throughput: session.strategy.estimator.throughput,
+    minRoundTrip: toSeconds(session.roundTrip.minimum),
+    followsSourceLoss: getSequence(displayed.position) <= getSequence(session.clock.epochStart) + 1,
     hasStarted: session.state !== "starting",
     rate: session.playhead.rate,
   };

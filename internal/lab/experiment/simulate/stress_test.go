@@ -87,3 +87,24 @@ func runScenario(t *testing.T, text string) *Outcome {
 	require.NoError(t, err)
 	return outcome
 }
+
+func TestBufferUsesTheLatencyBudgetBeforeTheFirstOutage(t *testing.T) {
+	good := trace.Row{Duration: time.Minute, Bandwidth: 50e6, RTT: 40 * time.Millisecond}
+	outcome := replay(t, newSet(good, trace.Row{Duration: 2200 * time.Millisecond, RTT: good.RTT}, good), Options{})
+	assert.Zero(t, outcome.MeanStallRatio)
+	assert.InDelta(t, 1, outcome.DealReach, 1e-9)
+}
+
+func TestShortBufferNeedsMoreSpareCapacity(t *testing.T) {
+	measureBitrate := func(channels string) float64 {
+		return runScenario(t, `
+duration: 15s
+channels: {count: 5, `+channels+`}
+traces: {steady: {min_mbps: 5, max_mbps: 5, min_rtt: 40ms, max_rtt: 40ms}}
+audiences: [{viewers: 10, ramp: 1s}]
+`).MeanBitrateKbps
+	}
+	reference := measureBitrate("source_delay: 300ms")
+	assert.Less(t, measureBitrate("source_delay: 900ms"), 0.8*reference)
+	assert.Less(t, measureBitrate("source_clock: none"), 0.8*reference)
+}

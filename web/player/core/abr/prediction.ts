@@ -27,6 +27,8 @@ export interface FetchState {
   serverDelay: number;
   /** The greatest lag with which the part is still displayed within the deadline. */
   allowedLag: number;
+  /** The most that the time from capture to ingest may take of the deadline. */
+  maxSourceDelay: number;
   /** The bytes that outstanding requests are still expected to bring. */
   queuedByteCount: number;
 }

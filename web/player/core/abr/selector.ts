@@ -28,6 +28,10 @@ const catchUpSpeed = 3;
 const skipMargin = 0.15;
 /** It is relative to the lowest rung, and keeps an estimate near zero from skipping everything. */
 const minSkipThroughput = 0.3;
+/** A source delay shortens the buffer. From shortSourceDelay to longSourceDelay, upFactor and maxLag fall by maxBufferReduction. */
+const shortSourceDelay = 0.3;
+const longSourceDelay = 0.9;
+const maxBufferReduction = 0.7;
 
 /** Chooses the highest rung whose parts are predicted to arrive well before their deadline, within a CongestionLimit. */
 export class RungSelector {
@@ -70,7 +74,7 @@ export class RungSelector {
       return (this.#rung = Math.min(this.#rung, findHighestRung(state.bitrates, state.throughput / catchUpSpeed)));
     }
     const limit = Math.min(this.#limit.update(state, elapsed), state.maxRung);
-    const usableThroughput = Math.min(state.throughput, neutralBitrate * ((upFactor * state.throughput) / neutralBitrate) ** usableExponent);
+    const usableThroughput = Math.min(state.throughput, neutralBitrate * ((upFactor * getBufferFactor(state) * state.throughput) / neutralBitrate) ** usableExponent);
     const rung = findTimelyRung(state, Math.min(limit, state.rung));
     const safeRung = findTimelyRung(state, Math.min(limit, findHighestRung(state.bitrates, usableThroughput)));
     // The cost is random, so that a crowd that stepped down together does not return together.
@@ -83,13 +87,17 @@ export class RungSelector {
   }
 }
 
+function getBufferFactor({ maxSourceDelay }: FetchState): number {
+  return 1 - maxBufferReduction * Math.min(Math.max((maxSourceDelay - shortSourceDelay) / (longSourceDelay - shortSourceDelay), 0), 1);
+}
+
 /** Returns the highest rung up to rung whose predicted lag is within maxLag, or the lowest. */
 function findTimelyRung(state: FetchState, rung: number): number {
   const { throughput, minRoundTrip, serverDelay } = state;
   // The edge may not have sent the outstanding parts yet.
   const startLag = Math.max(0, state.oldestLag - minRoundTrip - serverDelay, predictStartLag(state, throughput) - serverDelay);
   // A keyframe that exceeds the congestion window waits for round trips, however fast the link is.
-  const lagLimit = Math.min(maxLag + 2 * minRoundTrip, maxLagShare * (state.allowedLag - minRoundTrip));
+  const lagLimit = Math.min(maxLag * getBufferFactor(state) + 2 * minRoundTrip, maxLagShare * (state.allowedLag - minRoundTrip));
   while (rung > 0 && predictPeakLag(state, rung, startLag, throughput) > lagLimit) rung--;
   return rung;
 }
