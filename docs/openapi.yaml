@@ -30,6 +30,7 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateChannelRequest" } } } }
       responses:
         "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -456,6 +457,11 @@ components:
                     sha256: { type: string }
                     created_at: { type: string, format: date-time }
         revoked_admin_tokens: { type: array, items: { type: string }, description: "Names that no later restore creates; since version 3" }
+        revoked_admin_token_hashes:
+          type: object
+          description: Keyed by name. A restore revokes these tokens if an older backup has created them.
+          additionalProperties: { type: array, items: { type: string } }
+        history_id: { type: string, description: "Identifies the etcd cluster, until a recovery" }
         admin_tokens:
           type: object
           description: Keyed by name
@@ -463,6 +469,7 @@ components:
             type: object
             properties:
               sha256: { type: string }
+              revoked_sha256: { type: array, items: { type: string }, description: Absent; see revoked_admin_token_hashes }
               scopes: { $ref: "#/components/schemas/Scopes" }
               created_at: { type: string, format: date-time }
     AdminToken:

@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
 )
@@ -176,4 +178,65 @@ func TestEmptyControlNodeWithoutItsMemberListIsRefused(t *testing.T) {
 	restartWithEmptyDisks(t, lone)
 	waitForLogText(t, lone, "would found a second one")
 	assert.Equal(t, "shop", readChannel(t, cluster, "shop").Name)
+}
+
+func TestEmptyControlNodeWithoutAnySettingOfItsClusterIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	lone := cluster.Nodes[2]
+	lone.Command = slices.DeleteFunc(lone.Command, func(argument string) bool {
+		return strings.HasPrefix(argument, "--etcd-members=") || strings.HasPrefix(argument, "--etcd=")
+	})
+	lone.Command = append(lone.Command, "--etcd="+lone.Address("etcd"))
+	restartWithEmptyDisks(t, lone)
+	waitForLogText(t, lone, "a running cluster expects its member")
+}
+
+func TestRemovedControlNodeLosesItsVote(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(4)})
+	retired := cluster.Nodes[3]
+	require.ErrorContains(t, cluster.Admin.RemoveNode(t.Context(), retired.Name), "still registered")
+	require.NoError(t, retired.Drain(t.Context()))
+	waitUntil(t, "the removal", func() bool { return cluster.Admin.RemoveNode(t.Context(), retired.Name) == nil })
+	cluster.Nodes[2].Kill()
+	waitUntil(t, "two of three members are a quorum", func() bool {
+		_, err := cluster.Admin.ProvisionChannel(t.Context(), "shop", "")
+		return err == nil
+	})
+}
+
+func TestReplacementThatNeverStartedDoesNotBlockTheNext(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	lost := cluster.Nodes[2]
+	lost.Kill()
+	tlsConfig, err := pki.LoadNodeConfig(pki.GetRoleFiles(filepath.Dir(cluster.AuthorityPath), topology.RoleControl))
+	require.NoError(t, err)
+	client := newEtcdClient(t, cluster, tlsConfig)
+	raftURLs := map[string]string{}
+	for _, node := range cluster.Nodes {
+		raftURLs[node.Name] = "https://" + node.Address("raft")
+	}
+	raftURLs[lost.Name] = "https://" + lost.Address("peer") // The first replacement is added, and never listens there.
+	waitUntil(t, "the first replacement is added", func() bool {
+		_, err := client.ReplaceMember(t.Context(), lost.Name, raftURLs)
+		return err == nil
+	})
+	restartWithEmptyDisks(t, lost)
+	require.NoError(t, lost.WaitUntilHealthy(t.Context()))
+}
+
+func TestControlNodeThatCannotJoinServesNoAdminAPI(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	node := cluster.Nodes[2]
+	require.NoError(t, node.Drain(t.Context()))
+	// The others fill its caches, but it never joins, because its list lacks one of them.
+	node.Command = slices.DeleteFunc(node.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-members=") })
+	node.Command = append(node.Command, "--etcd-members=control-1="+cluster.Nodes[0].Address("raft")+",control-3="+node.Address("raft"))
+	restartWithEmptyDisks(t, node)
+	waitForLogText(t, node, "etcd has the member control-2")
+	_, err := admin.NewClient(cluster.AdminToken, node.URL).ListNodes(t.Context())
+	require.ErrorContains(t, err, "this control node is starting", "revocations do not wait for a node that has not registered")
 }

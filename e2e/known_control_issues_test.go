@@ -3,13 +3,33 @@
 package e2e
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 )
 
 func TestKnownIssueSnapshotWithoutAWitnessLosesWrites(t *testing.T) {
@@ -33,14 +53,85 @@ func TestKnownIssueEdgeCertificateRegistersAnyName(t *testing.T) {
 	expectKnownIssue(t, "SECURITY-11", violation)
 }
 
-func TestKnownIssueRetiredControlNodeKeepsItsVote(t *testing.T) {
+func TestKnownIssueCompactionOfAnExternalEtcdLosesWebhooks(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(4)})
-	retired := cluster.Nodes[3]
-	require.NoError(t, retired.Drain(t.Context()))
-	_ = cluster.Admin.RemoveNode(t.Context(), retired.Name) // It answers that there is no such node.
-	cluster.Nodes[2].Kill()
-	time.Sleep(2 * time.Second) // An election would have ended.
-	_, err := cluster.Admin.ProvisionChannel(t.Context(), "shop", "")
-	expectKnownIssue(t, "HANG-19", err)
+	started := make(chan string, 100)
+	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		var event admin.Event
+		if json.NewDecoder(request.Body).Decode(&event) == nil && event.Type == admin.EventStarted {
+			started <- event.BroadcastID
+		}
+	}))
+	t.Cleanup(receiver.Close)
+	client := metadatatest.StartEtcd(t).NewClient(t)
+	states, directory := replication.NewStates(client), metadata.NewDirectory(client)
+	self := topology.Node{Name: "control-1", Role: topology.RoleControl}
+	for _, run := range []func(context.Context){states.Run, directory.Run, metadata.NewRegistration(client, self).Run} {
+		metadatatest.RunInBackground(t, run)
+	}
+	startBroadcast := func(timeline media.TimelineID) {
+		_, err := states.Update(t.Context(), "shop", func(metadata.Entry[partlog.State]) (partlog.State, error) {
+			return partlog.State{Timeline: timeline, Members: []partlog.Member{{Name: "origin-1"}}, Ladder: make(media.Ladder, 1)}, nil
+		})
+		require.NoError(t, err)
+	}
+	startSender := func() (stop func()) {
+		return metadatatest.RunInBackground(t, control.NewWebhookSender(control.WebhookConfig{
+			URL: receiver.URL, SelfName: self.Name, Directory: directory, States: states, Etcd: client, Logger: slog.New(slog.DiscardHandler),
+		}).Run)
+	}
+	reportedIDs := map[string]bool{}
+	waitForStart := func(timeline media.TimelineID) {
+		waitUntil(t, "the start is reported", func() bool {
+			for len(started) > 0 {
+				reportedIDs[<-started] = true
+			}
+			return reportedIDs[timeline.String()]
+		})
+	}
+	stopSender := startSender()
+	startBroadcast(1)
+	waitForStart(1)
+	stopSender()
+	startBroadcast(2)
+	startBroadcast(3)
+	require.NoError(t, client.Defragment(t.Context(), nil)) // An external etcd's compactor knows no cursor either.
+	startSender()
+	waitForStart(3)
+	expectKnownIssue(t, "LOSS-60", describeViolation(len(reportedIDs) < 3, "%d of 3 broadcasts were reported", len(reportedIDs)))
+}
+
+func TestKnownIssueEtcdThatHidesItsSizeGetsNoLimit(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	require.NoError(t, pki.WriteDirectory(directory, nil))
+	files, logger := pki.GetRoleFiles(directory, topology.RoleControl), slog.New(slog.DiscardHandler)
+	// etcd 3.6 answers so unless the user has the role root.
+	denyStatus := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if _, isStatus := request.(*etcdserverpb.StatusRequest); isStatus {
+			return nil, rpctypes.ErrGRPCPermissionDenied
+		}
+		return handle(ctx, request)
+	}
+	const anyPort, quotaBytes = etcdserver.AnyLoopbackPort, 8 << 20
+	server, err := etcdserver.Start(etcdserver.Config{
+		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
+		QuotaBytes: quotaBytes, Certificate: files, Logger: logger, Interceptors: []grpc.ServerOption{grpc.ChainUnaryInterceptor(denyStatus)},
+	})
+	require.NoError(t, err)
+	t.Cleanup(server.Close)
+	<-server.Server.ReadyNotify()
+	tlsConfig, err := pki.LoadNodeConfig(files)
+	require.NoError(t, err)
+	client, err := metadata.NewClient([]string{server.Clients[0].Addr().String()}, tlsConfig, logger)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	for index := range 13 {
+		_, _, err := metadata.NewTable[string](client, "filler").CompareAndSwap(t.Context(), strconv.Itoa(index), 0, strings.Repeat("x", quotaBytes/16))
+		require.NoError(t, err)
+	}
+	monitor := &metadata.SpaceMonitor{Client: client}
+	metadatatest.RunInBackground(t, monitor.Run)
+	time.Sleep(4 * time.Second) // It reads about once a second.
+	expectKnownIssue(t, "HANG-60", describeViolation(monitor.CheckSpace() == nil, "cues are accepted above 80%% of the quota"))
 }

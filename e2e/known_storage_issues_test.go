@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
 )
 
@@ -39,12 +40,9 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 	var limits []uint64
 	for _, backupAge := range []time.Duration{48 * time.Hour, 24 * time.Hour} {
 		cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(1)})
+		_, err := cluster.Admin.RestoreBackup(t.Context(), admin.Backup{Version: 3, CreatedAt: time.Now().Add(-backupAge)})
+		require.NoError(t, err)
 		backup, err := cluster.Admin.Backup(t.Context())
-		require.NoError(t, err)
-		backup.CreatedAt = backup.CreatedAt.Add(-backupAge)
-		_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
-		require.NoError(t, err)
-		backup, err = cluster.Admin.Backup(t.Context())
 		require.NoError(t, err)
 		limits = append(limits, backup.SequenceLimit)
 	}

@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,7 +28,13 @@ func TestPrivateIsPendingWhileAnEdgeLacksPlaybackKeys(t *testing.T) {
 			}
 		},
 	})
-	runChannelCommand(t, cluster, "create", "shop")
-	_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
+	waitUntil(t, "the edge reports", func() bool {
+		list, err := cluster.Admin.ListNodes(t.Context())
+		return err == nil && slices.ContainsFunc(list.Nodes, func(node admin.Node) bool { return node.Role == topology.RoleEdge && node.IsReporting })
+	})
+	key, err := cluster.Admin.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "shop"})
+	require.ErrorIs(t, err, admin.ErrPending)
+	require.NotEmpty(t, key.StreamKey)
+	_, err = cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
 	require.ErrorIs(t, err, admin.ErrPending)
 }

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"net/http"
+	"os"
 	"path/filepath"
 	"text/tabwriter"
 
@@ -52,10 +53,16 @@ such as VASELKA_ADMIN_URL and VASELKA_ADMIN_TOKEN.`,
 	return command, options
 }
 
-// applyEnvironment lets --admin-token-file on the command line take precedence over VASELKA_ADMIN_TOKEN.
+// applyEnvironment lets --admin-token-file on the command line take precedence over VASELKA_ADMIN_TOKEN, and --data-dir
+// over VASELKA_ADMIN_URL and the credentials of that cluster.
 func (o *adminOptions) applyEnvironment(command *cobra.Command) error {
 	if o.tokenPath != "" {
 		command.Flag("admin-token").Changed = true
+	}
+	if command.Flag("data-dir").Changed && len(o.urls) == 0 && os.Getenv("VASELKA_ADMIN_URL") != "" {
+		for _, name := range []string{"admin-url", "admin-token", "admin-token-file", "admin-ca"} {
+			command.Flag(name).Changed = true
+		}
 	}
 	return applyEnvironment(command)
 }
@@ -75,7 +82,7 @@ func (o *adminOptions) newClient() (client *admin.Client, err error) {
 	}
 	client.Token = cmp.Or(o.token, client.Token)
 	if o.token == "" && o.tokenPath != "" {
-		if client.Token, err = config.ReadSecret(o.tokenPath); err != nil {
+		if client.Token, err = config.ReadToken(o.tokenPath); err != nil {
 			return nil, fmt.Errorf("--admin-token-file: %w", err)
 		}
 	}

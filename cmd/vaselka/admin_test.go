@@ -36,3 +36,18 @@ func TestHostLinkUsesThePublicURLOfAProxiedRouter(t *testing.T) {
 		assert.Equal(t, expected, routerURL)
 	}
 }
+
+func TestDataDirectoryOnTheCommandLineOverridesTheURLVariable(t *testing.T) {
+	t.Chdir(t.TempDir())
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { t.Error("the other cluster got a request") }))
+	defer server.Close()
+	t.Setenv("VASELKA_ADMIN_URL", server.URL)
+	t.Setenv("VASELKA_ADMIN_TOKEN", "token-of-another-cluster")
+	require.ErrorContains(t, runCommandLine(t, "channel delete shop --data-dir local"), "no cluster is selected")
+}
+
+func TestTokenFileWithSeveralLinesIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.WriteFile("token", []byte("Admin token\r\ntoken-from-the-file\r\n"), 0o600))
+	require.ErrorContains(t, runCommandLine(t, "channel list --admin-token-file token --admin-url http://127.0.0.1:1"), "token has several lines")
+}

@@ -1,10 +1,11 @@
-# Alert rules for a scrape job named "vaselka". Every control node exports the vaselka_cluster_* values, hence max().
+# Alert rules for a scrape job named "vaselka". Every control node exports the vaselka_cluster_* values, hence max(),
+# or the median where one that is cut off from other nodes would see a fault.
 # Severity "page" means that viewers are affected or soon will be.
 groups:
   - name: vaselka
     rules:
       - alert: VaselkaChannelsImpaired
-        expr: max(vaselka_cluster_channels{health="cluster"}) > 0
+        expr: quantile(0.5, vaselka_cluster_channels{health="cluster"}) > 0
         for: 1m
         labels: { severity: page }
         annotations:
@@ -50,7 +51,7 @@ groups:
           summary: "{{ $labels.instance }} does not answer."
 
       - alert: VaselkaNodesFailed
-        expr: max by (role) (sum by (instance, role) (vaselka_cluster_nodes{state=~"down|unreachable"})) > 0
+        expr: quantile by (role) (0.5, sum by (instance, role) (vaselka_cluster_nodes{state=~"down|unreachable"})) > 0
         for: 1m
         labels: { severity: warning }
         annotations:
@@ -64,9 +65,9 @@ groups:
           summary: "{{ $value | humanize }} viewers get no picture. Check the edges' public URLs and certificates."
 
       - alert: VaselkaDealReachLow
-        expr: max(vaselka_cluster_on_time_viewers / (vaselka_cluster_timed_viewers > 20)) < 0.75
+        expr: max(vaselka_cluster_deal_reach_ratio) < 0.75
         for: 5m
-        labels: { severity: warning }
+        labels: { severity: page }
         annotations:
           summary: "Only {{ $value | humanizePercentage }} of viewers would see a deal within 3 s."
 
@@ -83,8 +84,14 @@ groups:
         annotations:
           summary: *quota
 
+      # During an upgrade, control nodes refuse the etcd keys that only the newer origins know.
       - alert: VaselkaAccessDenied
-        expr: increase(vaselka_access_denials_total[10m]) > 0
+        expr: >-
+          increase(vaselka_access_denials_total[10m]) > 0
+          unless on (instance) (
+            last_over_time(vaselka_node_info{role="control"}[10m])
+            and on () count(count by (version) (last_over_time(vaselka_node_info{role=~"control|origin"}[11m]))) > 1
+          )
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refused what a peer's certificate does not permit. Its log has the request."
@@ -104,6 +111,13 @@ groups:
           summary: "{{ $labels.instance }} is cut off from the other etcd members. Check its Raft port before you restart another."
 
       - alert: VaselkaEdgeAnswersLate
+        expr: increase(vaselka_http_late_answers_total[2m]) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} keeps answering blocking requests after 600 ms. Check its stalls and its machine's CPU."
+
+      - alert: VaselkaEdgeAnsweredLate
         expr: increase(vaselka_http_late_answers_total[10m]) > 0
         labels: { severity: warning }
         annotations:
@@ -137,9 +151,9 @@ groups:
           summary: "The disk of {{ $labels.instance }} is full or failing."
 
       - alert: VaselkaPlayersStall
-        expr: sum(rate(vaselka_player_stalls_total[5m])) / clamp_min(sum(rate(vaselka_player_reports_total[5m])), 100) > 0.01
+        expr: max(avg_over_time(vaselka_cluster_stall_report_ratio[2m])) > 0.01
         for: 5m
-        labels: { severity: warning }
+        labels: { severity: page }
         annotations:
           summary: More than 1% of player reports show a stall.
 

@@ -85,11 +85,56 @@ tests:
     input_series:
       - { series: 'vaselka_cluster_viewers{instance="c1"}', values: 0x6 }
       - { series: 'vaselka_cluster_unstarted_viewers{instance="c1"}', values: 50x6 }
-      - { series: 'vaselka_cluster_timed_viewers{instance="c1"}', values: 50x6 }
-      - { series: 'vaselka_cluster_on_time_viewers{instance="c1"}', values: 0x6 }
+      - { series: 'vaselka_cluster_deal_reach_ratio{instance="c1"}', values: 0x6 }
     promql_expr_test:
       - expr: ALERTS
         eval_time: 6m
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaViewersDoNotStart",alertstate="firing",severity="page"}' }
-          - { value: 1, labels: 'ALERTS{alertname="VaselkaDealReachLow",alertstate="firing",severity="warning"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaDealReachLow",alertstate="firing",severity="page"}' }
+
+  - name: stalls and lasting late answers page, and one late answer warns
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_stall_report_ratio{instance="c1"}', values: 0.02x8 }
+      - { series: 'vaselka_http_late_answers_total{instance="e1"}', values: 0+5x8 }
+      - { series: 'vaselka_http_late_answers_total{instance="e2"}', values: 0 1x7 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 8m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaPlayersStall",alertstate="firing",severity="page"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaEdgeAnswersLate",alertstate="firing",instance="e1",severity="page"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaEdgeAnsweredLate",alertstate="firing",instance="e1",severity="warning"}' }
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaEdgeAnsweredLate",alertstate="firing",instance="e2",severity="warning"}' }
+
+  - name: denials of a control node count only outside an upgrade
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_node_info{instance="o1",role="origin",version="new"}', values: 1x30 }
+      - { series: 'vaselka_node_info{instance="c1",role="control",version="old"}', values: 1x5 stale }
+      - { series: 'vaselka_node_info{instance="c1",role="control",version="new"}', values: _x6 1x24 }
+      - { series: 'vaselka_access_denials_total{instance="c1"}', values: 0+5x5 0x20 1x3 }
+      - { series: 'vaselka_access_denials_total{instance="o1"}', values: 0 1x29 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 8m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaAccessDenied",alertstate="firing",instance="o1",severity="warning"}' }
+      - expr: ALERTS
+        eval_time: 30m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaAccessDenied",alertstate="firing",instance="c1",severity="warning"}' }
+
+  - name: impaired channels page only if most control nodes see them
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_cluster_channels{instance="c1",health="cluster"}', values: 3x9 }
+      - { series: 'vaselka_cluster_channels{instance="c2",health="cluster"}', values: 0x4 3x4 }
+      - { series: 'vaselka_cluster_channels{instance="c3",health="cluster"}', values: 0x9 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 4m, exp_samples: [] }
+      - expr: ALERTS
+        eval_time: 9m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaChannelsImpaired",alertstate="firing",severity="page"}' }

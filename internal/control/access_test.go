@@ -40,6 +40,7 @@ func TestScopedTokenAllowsOnlyItsOperations(t *testing.T) {
 func TestScopedTokenSurvivesARestoreAndAnEtcdOutageUnlessRevoked(t *testing.T) {
 	t.Parallel()
 	source, target := newFixture(t), newFixture(t)
+	require.NoError(t, source.Channels.MarkPopulated(t.Context()))
 	authorization := source.issueToken(t, admin.ScopeRead)
 	backup, err := source.client.Backup(t.Context())
 	require.NoError(t, err)

@@ -1,9 +1,11 @@
 package control
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -18,6 +20,9 @@ import (
 
 // scopedTokenPrefix starts every issued token, so that secret scanners can find one.
 const scopedTokenPrefix = "vaselka_"
+
+// maxRevokedHashCount bounds the size of one name's value.
+const maxRevokedHashCount = 1000
 
 var tokenNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,63}$`)
 
@@ -45,6 +50,22 @@ func (a *API) authenticate(request *http.Request) []admin.Scope {
 	}
 	_ = waitUntilConfirmed(request.Context(), a.ScopedTokens) // Without etcd, the cache decides.
 	return a.findScopes(credential)
+}
+
+var (
+	// errTokenIsRevoked accompanies a 404 that no restore can change.
+	errTokenIsRevoked    = errors.New("the admin token is revoked")
+	errTokensNotRestored = newError(http.StatusServiceUnavailable, "the cluster is new, and has no admin tokens until a restore")
+)
+
+// mayAwaitToken reports whether the request has an issued token that a restore may yet create.
+func (a *API) mayAwaitToken(request *http.Request) bool {
+	if !strings.Contains(request.Header.Get("Authorization"), " "+scopedTokenPrefix) || len(a.ScopedTokens.ListCached()) > 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)
+	defer cancel()
+	return a.Channels.CheckPopulated(ctx) != nil
 }
 
 func (a *API) findScopes(token string) []admin.Scope {
@@ -83,7 +104,7 @@ func (a *API) createScopedToken(request *http.Request, body admin.ScopedTokenReq
 		if entry.Value.SHA256 != "" {
 			return entry.Value, newError(http.StatusConflict, "admin token %q already exists", body.Name)
 		}
-		return admin.StoredToken{SHA256: hashToken(issued.Token), Scopes: issued.Scopes, CreatedAt: issued.CreatedAt}, nil
+		return admin.StoredToken{SHA256: hashToken(issued.Token), Scopes: issued.Scopes, CreatedAt: issued.CreatedAt, RevokedHashes: entry.Value.RevokedHashes}, nil
 	})
 	return issued, err
 }
@@ -98,7 +119,22 @@ func (a *API) listScopedTokens(request *http.Request, _ noBody) (admin.ScopedTok
 	return list, nil
 }
 
-// revokeScopedToken leaves an empty value, which keeps a restore from creating the token again. A repeated request
+// addRevocations returns stored with the given hashes recorded, and without its token if that is one of them.
+func addRevocations(stored admin.StoredToken, hashes ...string) admin.StoredToken {
+	revoked := slices.Clone(stored.RevokedHashes)
+	for _, hash := range hashes {
+		if hash != "" && !slices.Contains(revoked, hash) {
+			revoked = append(revoked, hash)
+		}
+	}
+	if slices.Contains(revoked, stored.SHA256) {
+		stored = admin.StoredToken{}
+	}
+	stored.RevokedHashes = revoked[max(0, len(revoked)-maxRevokedHashCount):]
+	return stored
+}
+
+// revokeScopedToken leaves a value without a token, which keeps a restore from creating the token again. A repeated request
 // learns from it whether the revocation is still pending.
 func (a *API) revokeScopedToken(request *http.Request) error {
 	errUnknown, wasValid := newError(http.StatusNotFound, "admin token %.80q does not exist", request.PathValue("name")), false
@@ -106,17 +142,17 @@ func (a *API) revokeScopedToken(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	entry, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (revoked admin.StoredToken, err error) {
+	entry, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (_ admin.StoredToken, err error) {
 		if wasValid = entry.Value.SHA256 != ""; !entry.Exists() {
 			err = errUnknown
 		}
-		return revoked, err
+		return addRevocations(entry.Value, entry.Value.SHA256), err
 	}, witnessedWrite)
 	if err == nil {
 		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleControl)
 	}
 	if err == nil && !wasValid {
-		return errUnknown
+		return errors.Join(errUnknown, errTokenIsRevoked)
 	}
 	return err
 }

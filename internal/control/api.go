@@ -47,6 +47,8 @@ type Config struct {
 	// GetReport returns a node's current status report, or nil.
 	GetReport      func(nodeName string) *status.Report
 	DefragmentEtcd func(context.Context) error
+	// RemoveEtcdMember is nil if etcd is external.
+	RemoveEtcdMember func(ctx context.Context, name string) (isFound bool, err error)
 	// GetRollbackError fails while etcd lacks confirmed changes.
 	GetRollbackError func() error
 	// TokenKeys is nil if playback needs no token.
@@ -167,6 +169,11 @@ func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if a.authenticate(request) == nil {
+		if a.mayAwaitToken(request) {
+			writer.Header().Set("Retry-After", "1")
+			writeError(writer, errTokensNotRestored)
+			return
+		}
 		writeError(writer, errUnauthorized)
 		return
 	}
@@ -195,7 +202,16 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 	if err := authorize(); err != nil {
 		return nil, err
 	}
-	return route.handle(request, authorize)
+	// A client takes a 404 to mean that a deletion or revocation is certain, which a restore would undo.
+	var populationErr error
+	if request.Method != http.MethodGet && request.PathValue("name") != "" && !strings.HasPrefix(request.URL.Path, "/v1/nodes/") {
+		populationErr = a.Channels.CheckPopulated(request.Context())
+	}
+	result, err := route.handle(request, authorize)
+	if refusal, isRefusal := errors.AsType[*admin.Error](err); isRefusal && refusal.StatusCode == http.StatusNotFound && populationErr != nil && !errors.Is(err, errTokenIsRevoked) {
+		return nil, populationErr
+	}
+	return result, err
 }
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {

@@ -51,8 +51,9 @@ func newFixture(t *testing.T) *fixture {
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
-		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: etcd.Defragment, GetRollbackError: etcd.GetRollbackError,
-		Writers: f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
+		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: func(ctx context.Context) error { return etcd.Defragment(ctx, nil) },
+		GetRollbackError: etcd.GetRollbackError,
+		Writers:          f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
 	f.StartServing()
@@ -153,6 +154,7 @@ func TestEveryRouteRequiresTheToken(t *testing.T) {
 func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
+	require.NoError(t, f.Channels.MarkPopulated(t.Context()))
 	for _, test := range []struct {
 		pattern, body string
 		statusCode    int

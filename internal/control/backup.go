@@ -4,10 +4,12 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
@@ -22,6 +24,9 @@ const (
 
 // backup leaves out log states, which describe broadcasts in progress and are obsolete within seconds.
 func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
+	if err := a.Channels.CheckPopulated(request.Context()); err != nil {
+		return admin.Backup{}, err // An empty backup could replace the one that the cluster waits for.
+	}
 	entries, revision, err := a.Channels.ListAtRevision(request.Context(), 0)
 	if err != nil {
 		return admin.Backup{}, err
@@ -30,6 +35,7 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	for _, entry := range entries {
 		backup.Channels[entry.Key] = entry.Value
 	}
+	backup.HistoryID, backup.RevokedTokenHashes = a.Channels.GetHistoryID(), map[string][]string{}
 	backup.CreatedAt = time.Now().UTC().Truncate(time.Second)
 	if backup.SequenceLimit, err = replication.ReadSequenceLimit(request.Context(), a.States); err != nil {
 		return admin.Backup{}, err
@@ -37,6 +43,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	tokens, _, err := a.ScopedTokens.ListAtRevision(request.Context(), revision)
 	backup.ScopedTokens = make(map[string]admin.StoredToken, len(tokens))
 	for _, entry := range tokens {
+		if hashes := entry.Value.RevokedHashes; len(hashes) > 0 {
+			backup.RevokedTokenHashes[entry.Key], entry.Value.RevokedHashes = hashes, nil
+		}
 		if entry.Value.SHA256 == "" {
 			backup.RevokedTokenNames = append(backup.RevokedTokenNames, entry.Key)
 		} else {
@@ -73,7 +82,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		}
 	}
 	for name, stored := range tokens {
-		if _, _, err := a.ScopedTokens.CompareAndSwap(request.Context(), name, 0, stored); err != nil {
+		if err := a.restoreToken(request.Context(), name, stored, backup.RevokedTokenHashes[name]); err != nil {
 			return admin.RestoreResult{}, err
 		}
 	}
@@ -84,7 +93,33 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	return admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}, err
 }
 
-// restoreSequenceLimit adds no margin to a cluster that still has a channel and the numbers of the backup. Other backups
+// restoreToken creates a token unless its name exists, and revokes the name's token if revokedHashes has it. Hashes
+// need no order among backups, and spare an unrelated token of the same name.
+func (a *API) restoreToken(ctx context.Context, name string, stored admin.StoredToken, revokedHashes []string) error {
+	stored = addRevocations(stored, revokedHashes...)
+	existing, isCreated, err := a.ScopedTokens.CompareAndSwap(ctx, name, 0, stored)
+	if err != nil || isCreated || reflect.DeepEqual(addRevocations(existing.Value, revokedHashes...), addRevocations(existing.Value)) {
+		return err
+	}
+	witnessedWrite, err := metadata.BuildWitnessedWrite()
+	if err != nil {
+		return err
+	}
+	entry, err := a.ScopedTokens.Update(ctx, name, func(entry tokenEntry) (admin.StoredToken, error) {
+		updated := addRevocations(entry.Value, revokedHashes...)
+		if updated.SHA256 != entry.Value.SHA256 { // The backup may have its successor.
+			return addRevocations(stored, updated.RevokedHashes...), nil
+		}
+		return updated, nil
+	}, witnessedWrite)
+	if err == nil && entry.Value.SHA256 != existing.Value.SHA256 {
+		_ = a.waitForCaches(ctx, entry.Revision, topology.RoleControl) // A control node that is down must not fail a recovery.
+	}
+	return err
+}
+
+// restoreSequenceLimit adds no margin to a cluster that still has the backup's numbers, and its etcd or one of its channels.
+// Other backups
 // would not cover that margin, so a recovery from one of them would lower the numbers.
 func (a *API) restoreSequenceLimit(ctx context.Context, backup admin.Backup) error {
 	limit, err := replication.ReadSequenceLimit(ctx, a.States)
@@ -94,7 +129,7 @@ func (a *API) restoreSequenceLimit(ctx context.Context, backup admin.Backup) err
 	hasChannel := slices.ContainsFunc(a.Channels.ListCached(), func(entry metadata.Entry[metadata.Channel]) bool {
 		return entry.Value.ID == backup.Channels[entry.Key].ID
 	})
-	if hasChannel && partlog.CanSequenceLimitFollow(limit, backup.SequenceLimit) {
+	if (hasChannel || backup.HistoryID == a.Channels.GetHistoryID() && backup.HistoryID != "") && partlog.CanSequenceLimitFollow(limit, backup.SequenceLimit) {
 		return nil
 	}
 	return replication.RestoreSequenceLimit(ctx, a.States, backup.SequenceLimit, estimateBackupTime(backup))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 )
@@ -50,6 +51,9 @@ func (a *API) findChannel(request *http.Request) (channelEntry, error) {
 }
 
 func (a *API) channel(request *http.Request, _ noBody) (admin.Channel, error) {
+	if request.PathValue("name") == admin.ProbeChannelName && len(a.Directory.ListNodes(topology.RoleOrigin)) > 0 && !a.hasNodeUp(topology.RoleOrigin) {
+		return admin.Channel{}, errors.New("this control node reaches no origin")
+	}
 	entry, err := a.findChannel(request)
 	if err != nil {
 		return admin.Channel{}, err
@@ -72,6 +76,10 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 	isCreated, err := a.Channels.Create(request.Context(), body.Name, channel)
 	if err == nil && !isCreated {
 		err = newError(http.StatusConflict, "channel %q already exists", body.Name)
+	}
+	if err == nil {
+		err = a.checkPlaybackKeys(body.Name)
+		issued.IsPending = err != nil
 	}
 	return issued, err
 }

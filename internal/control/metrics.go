@@ -19,8 +19,13 @@ var (
 	unstartedDescription = prometheus.NewDesc("vaselka_cluster_unstarted_viewers", "Viewers that joined over 2 s ago and report no picture.", nil, nil)
 	timedDescription     = prometheus.NewDesc("vaselka_cluster_timed_viewers", "Viewers that report their viewing time.", nil, nil)
 	onTimeDescription    = prometheus.NewDesc("vaselka_cluster_on_time_viewers", "Viewers that report a picture within 3 s of its capture.", nil, nil)
-	viewersDescription   = prometheus.NewDesc("vaselka_cluster_viewers", "Viewers on all edges.", nil, nil)
-	capacityDescription  = prometheus.NewDesc("vaselka_cluster_viewer_capacity", "Viewers that the edges which are not draining can serve at full bitrate.", nil, nil)
+	// One host's uplink must not page an operator, so these two omit the channels whose health is "host".
+	dealReachDescription = prometheus.NewDesc("vaselka_cluster_deal_reach_ratio",
+		"Share of timed viewers that are on time, in channels without a problem of the host. It is 1 with up to 20 viewers.", nil, nil)
+	stallShareDescription = prometheus.NewDesc("vaselka_cluster_stall_report_ratio",
+		"Share of the recent player reports, taken as at least 1,000, that show a stall, in channels without a problem of the host.", nil, nil)
+	viewersDescription  = prometheus.NewDesc("vaselka_cluster_viewers", "Viewers on all edges.", nil, nil)
+	capacityDescription = prometheus.NewDesc("vaselka_cluster_viewer_capacity", "Viewers that the edges which are not draining can serve at full bitrate.", nil, nil)
 )
 
 // clusterCollector exports what the admin API shows, summed so that no label names a channel. Every control node
@@ -30,7 +35,12 @@ type clusterCollector struct {
 }
 
 func (c clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(c, descriptions)
+	for _, description := range []*prometheus.Desc{
+		channelsDescription, underReplicatedDescription, nodesDescription, unstartedDescription, timedDescription, onTimeDescription,
+		dealReachDescription, stallShareDescription, viewersDescription, capacityDescription,
+	} {
+		descriptions <- description
+	}
 }
 
 func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
@@ -47,13 +57,16 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, node := range c.api.Directory.ListNodes(topology.RoleOrigin) {
 		originZones[node.Zone] = true
 	}
-	var total status.Audience
+	var total, withHealthyHost status.Audience
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
 		state := c.api.state(entry)
-		channelCounts[c.api.diagnoseHealth(entry.Key, state, trees[entry.Key]).State]++
+		health := c.api.diagnoseHealth(entry.Key, state, trees[entry.Key]).State
+		channelCounts[health]++
 		audience, _ := sumAudience(trees[entry.Key])
-		total.Add(audience)
+		if total.Add(audience); health != admin.HealthHost {
+			withHealthyHost.Add(audience)
+		}
 		if len(state.IncompleteStores) > 0 || state.IsLive() && c.api.isUnderReplicated(state, len(originZones)) {
 			underReplicatedCount++
 		}
@@ -65,6 +78,13 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(unstartedDescription, total.UnstartedViewerCount)
 	sendGauge(timedDescription, total.TimedViewerCount)
 	sendGauge(onTimeDescription, total.OnTimeViewerCount)
+	const minViewerCount, minReportCount = 20, 1000
+	dealReach := 1.0
+	if withHealthyHost.TimedViewerCount > minViewerCount {
+		dealReach = *withHealthyHost.EstimateDealReach()
+	}
+	sendGauge(dealReachDescription, dealReach)
+	sendGauge(stallShareDescription, float64(withHealthyHost.PlayerStallCount)/float64(max(withHealthyHost.PlayerReportCount, minReportCount)))
 
 	viewerCount, capacity, nodeCounts := 0, 0, map[[2]string]float64{}
 	for _, node := range c.api.describeNodes().Nodes {

@@ -74,6 +74,15 @@ func (a *API) removeNode(request *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if a.RemoveEtcdMember != nil {
+		isMember, err := a.RemoveEtcdMember(ctx, name)
+		if err != nil {
+			return err
+		}
+		if isMember {
+			removedCount++
+		}
+	}
 	for _, entry := range roster {
 		if entry.Value.Name != name {
 			continue

@@ -43,7 +43,7 @@ func (o Outbox) recordState(entry stateEntry, now time.Time) Outbox {
 		if o.BroadcastID == state.BroadcastID().String() && event.BroadcastID != state.BroadcastID() {
 			continue // An earlier release, which stored no EventPosition, has recorded the previous broadcast.
 		}
-		o.enterBroadcast(entry.Key, event.BroadcastID, event.Time)
+		o.enterBroadcast(entry.Key, event.BroadcastID, selectStartTime(state, event.BroadcastID, event.Time))
 		o.recordChange(entry.Key, event, event.Position.String())
 	}
 	o.EventPosition = state.GetEventPosition()
@@ -54,7 +54,7 @@ func (o Outbox) recordState(entry stateEntry, now time.Time) Outbox {
 	}
 	// An ended broadcast with events has been recorded, and may be back because its successor had no record.
 	if state.IsLive() || state.HasWriter() && state.IsEnded && len(state.Events) == 0 {
-		o.enterBroadcast(entry.Key, state.BroadcastID(), now)
+		o.enterBroadcast(entry.Key, state.BroadcastID(), selectStartTime(state, state.BroadcastID(), now))
 	}
 	var cueEventIDs []string
 	for _, event := range describeState(state) {
@@ -66,6 +66,14 @@ func (o Outbox) recordState(entry stateEntry, now time.Time) Outbox {
 	}
 	o.CueEventIDs = cueEventIDs
 	return o
+}
+
+// selectStartTime returns fallback unless state has the start time of the broadcast.
+func selectStartTime(state partlog.State, broadcastID media.TimelineID, fallback time.Time) time.Time {
+	if state.BroadcastID() != broadcastID || state.StartTime.IsZero() {
+		return fallback
+	}
+	return state.StartTime
 }
 
 // describeState returns events that would bring a broadcast to state.

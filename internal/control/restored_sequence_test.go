@@ -24,3 +24,19 @@ func TestRestoreRaisesTheNumbersOfExistingLogsOnlyAfterALoss(t *testing.T) {
 		require.Equal(t, floor.Value.SequenceLimit, entry.Value.RestoredSequenceLimit)
 	}
 }
+
+func TestRestoreOfADeletedChannelIntoItsOwnClusterAddsNoMargin(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, err := f.client.ProvisionChannel(t.Context(), "shop", "")
+	require.NoError(t, err)
+	backup, err := f.client.Backup(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, f.client.DeleteChannel(t.Context(), "shop"))
+	require.NoError(t, f.Channels.WaitUntilConfirmed(t.Context()))
+	_, err = f.client.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	floor, err := f.States.ReadFloor(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, floor.Value.SequenceLimit)
+}

@@ -114,6 +114,7 @@ func TestSequenceLimitSurvivesReclamationAndRestore(t *testing.T) {
 	floor, err := f.States.ReadFloor(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, 12, floor.Value.DiscontinuityLimit)
+	require.NoError(t, f.Channels.MarkPopulated(t.Context()))
 	backup, err := f.client.Backup(t.Context())
 	require.NoError(t, err)
 	require.EqualValues(t, limit, backup.SequenceLimit)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"net/http"
 
 	"vaselka/internal/cluster/metadata"
@@ -33,16 +34,23 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	}
 	if makesPrivate {
 		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleRouter, topology.RoleEdge)
-		for node, report := range a.listReports(topology.RoleRouter, topology.RoleEdge) {
-			if report.LacksPlaybackKeys && a.TokenKeys != nil {
-				err = newPendingError("the change is recorded, but %s has no --playback-key-file", node.Name)
-				a.Logger.Warn("a private channel plays without a token", "channel", entry.Key, "error", err)
-			}
-		}
+		err = cmp.Or(a.checkPlaybackKeys(entry.Key), err)
 	}
 	channel := a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key])
 	channel.IsPending = err != nil
 	return channel, err
+}
+
+// checkPlaybackKeys returns a pending error while a node would serve the private channel without a token.
+func (a *API) checkPlaybackKeys(channelName string) error {
+	for node, report := range a.listReports(topology.RoleRouter, topology.RoleEdge) {
+		if report.LacksPlaybackKeys && a.TokenKeys != nil {
+			err := newPendingError("the change is recorded, but %s has no --playback-key-file", node.Name)
+			a.Logger.Warn("a private channel plays without a token", "channel", channelName, "error", err)
+			return err
+		}
+	}
+	return nil
 }
 
 func assignIfSet[T any](target, value *T) {

@@ -15,7 +15,7 @@ import (
 
 const (
 	cursorKey = "logs"
-	// cursorInterval keeps the cursor of an idle cluster ahead of etcd's compaction, which trails by 5 minutes.
+	// cursorInterval keeps the cursor of an idle cluster ahead of an external etcd's compaction, which trails by 5 minutes.
 	cursorInterval = 30 * time.Second
 	// maxTransactionEventCount is the number of events from which a transaction takes no further log state. Each channel
 	// needs two of the 128 operations that etcd allows.
@@ -38,6 +38,12 @@ type eventRecorder struct {
 	outboxesByChannel map[string]metadata.Entry[Outbox]
 	changedChannels   map[string]bool
 	eventCount        int
+}
+
+// ReadCursor is a metadata.CursorReader.
+func (s *WebhookSender) ReadCursor(ctx context.Context) (int64, error) {
+	cursor, err := s.cursors.Get(ctx, cursorKey)
+	return cursor.Value, err
 }
 
 // recordEvents runs a recorder until it fails, or this node is no longer elected.
@@ -95,6 +101,10 @@ func (r *eventRecorder) recordSteps(ctx context.Context, steps <-chan metadata.H
 func (r *eventRecorder) recordStep(ctx context.Context, step metadata.HistoryStep[partlog.State]) error {
 	states := map[string]stateEntry{}
 	if step.IsSnapshot {
+		if r.revision != 0 {
+			r.Logger.Error("etcd has discarded revisions before their webhook events were recorded, so only their net change is reported",
+				"first_revision", r.revision, "last_revision", step.Revision)
+		}
 		for channelName := range r.outboxesByChannel {
 			states[channelName] = stateEntry{Key: channelName}
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -33,6 +34,13 @@ func buildEndedState(timeline media.TimelineID) partlog.State {
 
 func TestOutboxRecordsEachStartAndEndOnce(t *testing.T) {
 	var outbox Outbox
+	needsWrite := func(entry stateEntry) bool {
+		recorder := eventRecorder{
+			revision: 1, outboxesByChannel: map[string]metadata.Entry[Outbox]{"shop": {Value: outbox}}, changedChannels: map[string]bool{},
+		}
+		assert.NoError(t, recorder.recordState(t.Context(), entry, entry.Revision))
+		return recorder.changedChannels["shop"]
+	}
 	for index, step := range []struct {
 		description string
 		state       partlog.State
@@ -47,6 +55,7 @@ func TestOutboxRecordsEachStartAndEndOnce(t *testing.T) {
 		{"short broadcast", buildEndedState(3), []string{"0000000000000003.broadcast.started", "0000000000000003.broadcast.ended"}},
 	} {
 		entry := stateEntry{Key: "shop", Value: step.state, Revision: int64(index + 1)}
+		assert.Equal(t, step.expected != nil, needsWrite(entry), step.description)
 		outbox = outbox.recordState(entry, time.Now())
 		var eventIDs []string
 		for _, event := range outbox.Pending {
@@ -55,7 +64,7 @@ func TestOutboxRecordsEachStartAndEndOnce(t *testing.T) {
 		assert.Equal(t, step.expected, eventIDs, step.description)
 		outbox.Pending = nil
 	}
-	assert.Empty(t, outbox.recordState(stateEntry{Value: buildLiveState(2, "origin-2"), Revision: 4}, time.Now()).Pending, "a stale cache records nothing")
+	assert.False(t, needsWrite(stateEntry{Key: "shop", Value: buildLiveState(2, "origin-2"), Revision: 4}), "a stale cache records nothing")
 }
 
 func TestOutboxRecordsAbsencesAndCuesOnce(t *testing.T) {
@@ -133,6 +142,7 @@ func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
 	isAvailable.Store(true)
 	successor := NewWebhookSender(config)
 	metadatatest.RunInBackground(t, successor.Run)
+	waitUntil(t, func() bool { return len(events) >= 2 }) // The release of the state ends the broadcast, before its deletion.
 	_, err := f.States.CompareAndDelete(t.Context(), "shop", f.States.Cached("shop").Revision)
 	assert.NoError(t, err)
 	waitUntil(t, func() bool {
@@ -146,4 +156,11 @@ func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
 		assert.Equal(t, "shop", started.ChannelName)
 		assert.Equal(t, started.BroadcastID, ended.BroadcastID)
 	}
+}
+
+func TestStartThatIsRecordedLateHasItsOwnTime(t *testing.T) {
+	state := buildLiveState(1, "origin-1")
+	state.StartTime = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
+	outbox := Outbox{}.recordState(stateEntry{Key: "shop", Value: state, Revision: 1}, state.StartTime.Add(time.Minute))
+	assert.Equal(t, state.StartTime, outbox.Pending[0].Time)
 }

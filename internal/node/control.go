@@ -32,6 +32,8 @@ type controlRole struct {
 	etcdQuotaMiB      uint16
 	etcdMembers       []string
 	playbackKeys      playbackKeyFile
+	// readWebhookCursor is nil without webhooks.
+	readWebhookCursor metadata.CursorReader
 }
 
 func (r *controlRole) addFlags(flags *pflag.FlagSet) {
@@ -50,7 +52,7 @@ func (r *controlRole) setUp(node *Node) error {
 	if r.adminTokenPath == "" {
 		return errors.New("--admin-token-file is required")
 	}
-	adminToken, err := config.ReadSecret(r.adminTokenPath)
+	adminToken, err := config.ReadToken(r.adminTokenPath)
 	if err != nil {
 		return fmt.Errorf("--admin-token-file: %w", err)
 	}
@@ -78,22 +80,25 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Roster: roster, DefragmentEtcd: node.etcd.Defragment, GetRollbackError: node.etcd.GetRollbackError,
-		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
+		Roster: roster, DefragmentEtcd: func(ctx context.Context) error { return node.etcd.Defragment(ctx, r.readWebhookCursor) },
+		GetRollbackError: node.etcd.GetRollbackError,
+		TokenKeys:        tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.TrackHosts)
 	node.addTask(api.ReclaimCueIDs)
 	node.statusSources = append(node.statusSources, api)
-	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded, func(ctx context.Context) error {
-		if err := node.waitForWitnesses(ctx, reports); err != nil {
+	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded, func(ctx context.Context) error { return node.waitForWitnesses(ctx, reports) })
+	// A revocation waits only for registered nodes, so the cache must have every earlier one.
+	node.onRegistered = func(ctx context.Context) error {
+		if err := scopedTokens.WaitUntilConfirmed(ctx); err != nil {
 			return err
 		}
 		api.StartServing()
 		return nil
-	})
+	}
 	node.mux.Handle("/v1/", api)
 	web.RegisterClusterPage(node.mux)
-	return errors.Join(r.setUpWebhooks(node, api), r.setUpEtcd(node, api.ListRunningNodes))
+	return errors.Join(r.setUpWebhooks(node, api), r.setUpEtcd(node, api))
 }
 
 func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
@@ -114,11 +119,12 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
 		States: api.States, Etcd: node.etcd, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(sender.Run)
+	r.readWebhookCursor = sender.ReadCursor
 	api.CueLimits = append(api.CueLimits, sender.CheckBacklog)
 	return nil
 }
 
-func (r *controlRole) setUpEtcd(node *Node, listRunning metadata.RunningNodes) error {
+func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 	if r.isEtcdExternal {
 		node.tasks = append(node.tasks, node.etcd.CheckVersion)
 		return nil
@@ -130,8 +136,13 @@ func (r *controlRole) setUpEtcd(node *Node, listRunning metadata.RunningNodes) e
 	config := etcdserver.Config{
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
-		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(listRunning), Logger: node.logger,
+		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(api.ListRunningNodes), Logger: node.logger,
+		IsCompactedByClients: true,
 	}
+	api.RemoveEtcdMember = node.etcd.RemoveMember
+	node.addTask(func(ctx context.Context) {
+		node.etcd.RunCompactor(ctx, metadata.CompactionInterval, r.readWebhookCursor)
+	})
 	// The directory stays current for up to 3 s after a loss of the quorum, which must not fail every control node's health.
 	const maxLeaderlessCheckCount = 3
 	var leaderlessCheckCount atomic.Int64

@@ -65,6 +65,8 @@ type Node struct {
 	caches        []etcdCache
 	// loadSteps must complete before the node registers and accepts work.
 	loadSteps []func(context.Context) error
+	// onRegistered, if it is set, must complete before the node is ready.
+	onRegistered func(context.Context) error
 	// drainSteps run in order after the node has been marked as draining.
 	drainSteps []func(context.Context)
 	// localDrainSteps need no other node. They run after the drain delay, also while etcd is unavailable.
@@ -226,7 +228,7 @@ func (n *Node) runRegistered(ctx context.Context) {
 	if waitUntil(ctx, func() bool {
 		// Raising etcd's quota takes a rolling restart of the control nodes.
 		return registration.HasRegistered() && n.hasSeenOwnRegistration() || n.self.Role == topology.RoleControl && registration.IsEtcdFull()
-	}) {
+	}) && (n.onRegistered == nil || n.onRegistered(ctx) == nil) {
 		n.isReady.Store(true)
 		n.logger.Info("node is ready")
 	}

@@ -12,6 +12,8 @@ import (
 type Summary struct {
 	// FirstTimeline is the timeline with which the broadcast started, or 0 if that is the current one.
 	FirstTimeline media.TimelineID `json:"first_timeline,string,omitempty"`
+	// StartTime is when the broadcast's first timeline was created. Earlier releases stored none.
+	StartTime time.Time `json:"start_time,omitzero"`
 	// IsFirstBroadcast reports that etcd knows of no earlier one, so that it may continue a broadcast from before a restore.
 	IsFirstBroadcast bool `json:"first_broadcast,omitempty"`
 	// Source is that of the writer's newest part.

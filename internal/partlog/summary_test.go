@@ -85,9 +85,35 @@ func TestSummaryHasEveryListedRevisionAndOnlyTheNewEvents(t *testing.T) {
 		cue := media.Cue{ID: "deal", Revision: revision, StartDate: sequenceEpoch, Duration: time.Hour}
 		log.appendHeader(media.Header{Cues: append(slices.Clone(cues), cue)})
 		log.state = log.state.recordCommit(&log.last)
-		require.Len(t, log.state.Cues, revision)
+		require.Equal(t, append(slices.Clone(cues), cue), log.state.Cues)
 		require.Len(t, log.state.Events, 1)
 		cue.EndDate, cue.EndReason = sequenceEpoch, media.CueUpdated
 		cues = append(cues, cue)
 	}
+}
+
+func TestOnlyAnEarlyEndOfACueNeedsAWrite(t *testing.T) {
+	running := media.Cue{ID: "deal", Revision: 1, StartDate: sequenceEpoch, Duration: time.Hour}
+	ended := running
+	ended.EndDate, ended.EndReason = sequenceEpoch.Add(time.Second), media.CueSoldOut
+	var log eventLog
+	log.appendHeader(media.Header{Cues: []media.Cue{running}})
+	log.state = log.state.recordCommit(&log.last)
+
+	expired := log
+	expired.appendHeader(media.Header{CaptureDate: sequenceEpoch.Add(2 * time.Hour)})
+	require.False(t, expired.state.isBehind(&expired.last), "a planned end needs no write")
+
+	log.appendHeader(media.Header{Cues: []media.Cue{ended}})
+	log.appendHeader(media.Header{CaptureDate: sequenceEpoch.Add(time.Minute)})
+	require.True(t, log.state.isBehind(&log.last), "also after the cue has left the playlists")
+	log.state = log.state.recordCommit(&log.last)
+	require.False(t, log.state.isBehind(&log.last))
+}
+
+func TestStartTimeIsThatOfTheBroadcastsFirstTimeline(t *testing.T) {
+	first := State{}.startTimeline(1, 1, sequenceEpoch).openGeneration([]Member{{Name: "a"}, {Name: "b"}}, "", nil)
+	later := sequenceEpoch.Add(time.Minute)
+	require.Equal(t, sequenceEpoch, first.startTimeline(1, 2, later).StartTime)
+	require.Equal(t, later, first.release(nil).startTimeline(1, 2, later).StartTime)
 }

@@ -108,6 +108,9 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 		s.ChannelFirstSequence = firstSequence
 	}
 	s.Predecessor, s.Summary = s.buildPredecessor(channelID), s.inheritSummary(channelID)
+	if s.FirstTimeline == 0 {
+		s.StartTime = wallTime.UTC().Truncate(time.Microsecond)
+	}
 	s.IsFirstBroadcast = s.IsFirstBroadcast || !s.mayFollowBroadcast()
 	if channelID != s.ChannelID {
 		s.History, s.FormerStores, s.IncompleteStores = nil, nil, nil

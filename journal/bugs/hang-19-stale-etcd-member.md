@@ -12,13 +12,13 @@ A joining member was added whatever the cluster's other members were, and no com
 
 ## Fix
 
-Partly fixed: an operator who lists both, and later drops the old name, still keeps its vote.
-A node does not join while etcd has a member that its `--etcd-members` lacks. Its log names that member, and says to take its name.
+`vaselka node remove` also removes the etcd member of a control node that is not registered.
+A node does not join while etcd has a member that its `--etcd-members` lacks. Its log names that member, and that command.
 
 ## Cost
 
-None. Reducing the number of control nodes is still not supported.
+A removed control node that returns needs an empty data directory.
 
 ## Tests
 
-`TestMemberUnderANewNameIsRefused` in `internal/cluster/metadata`.
+`TestMemberUnderANewNameIsRefused` in `internal/cluster/metadata`, and `TestRemovedControlNodeLosesItsVote` in `e2e`.

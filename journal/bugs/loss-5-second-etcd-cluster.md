@@ -39,3 +39,6 @@ now asks each second, and exits if another cluster has a quorum of its own (`Tes
 A second test showed what that costs: one empty node that lacked `--etcd-members` made the intact quorum exit, with the advice to delete
 its data. Such a node now refuses to start while `--etcd` reaches a cluster (`TestEmptyControlNodeWithoutItsMemberListIsRefused`), and the
 error no longer presumes which cluster is right.
+
+A third test started that node without `--etcd` too. A lone empty node now listens on its Raft address for 0.4 s first, and refuses if a
+cluster calls its member there (`TestEmptyControlNodeWithoutAnySettingOfItsClusterIsRefused`). That delays the first start of a single control node.

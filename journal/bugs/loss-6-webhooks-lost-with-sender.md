@@ -21,3 +21,7 @@ lease. An external etcd must keep its history for longer than all control nodes 
 
 **Tests.** `TestSuccessorRecordsTheStatesThatCameAndWentWithoutASender`, `TestRecorderContinuesFromTheOldestRevisionAfterACompaction`,
 `TestAnotherNodeDeliversAllThatTheElectedOneCannot`, `TestOutboxOfAnEarlierReleaseIsDeliveredAndContinued`.
+
+**During an upgrade.** An independent test killed the one upgraded control node, and an earlier one then sent later events before the queued
+ones. That release cannot learn of the queue. The upgrade now starts with the last name, so that an earlier node is never elected after a
+newer one. That order was not run.

@@ -15,6 +15,14 @@ other trace of the first recovery. A margin from the clock alone would have to g
 
 **Tests.** `TestSequenceLimitSurvivesReclamationAndRestore`, `TestRestoreRaisesTheNumbersOfExistingLogsOnlyAfterALoss` and `TestRestoredLimitOutlastsTheBroadcastThatWasRunning`.
 
+**A partial restore.** An independent test restored one deleted channel, so the cluster had none of the backup's, and got the margin. A backup now has etcd's history ID, which shows
+that nothing was lost (`TestRestoreOfADeletedChannelIntoItsOwnClusterAddsNoMargin`).
+
+**Why the repeated recovery has no fix.** On empty disks, the second recovery knows only its backup and the clock, and must start above the first whatever that one's backup was. So the
+first one's start must be bounded by a function of the clock alone. Below 2^31 for ten years, that function rises by under 7 a second on average, or 4,000 in ten minutes, which is less than
+one abandoned timeline takes. Either this case or the repetition with the same backup can therefore fall. Rounding a backup's time down to a month was considered on paper: it covers most
+pairs of backups, but makes the same backup's margin grow five times more slowly. Repeat a recovery with the same backup.
+
 ## Discontinuity numbers
 
 Reclaiming one log of an earlier release, whose numbers are in the millions, restarted the floor of all channels at 0. The floor now ignores such a log (`TestNumberOfAnEarlierReleaseDoesNotLowerTheFloor`).

@@ -15,7 +15,9 @@ A backup omitted the empty values that keep a restore from creating a revoked to
 
 A backup lists their names, and a restore creates the empty values.
 
-Still open: a restore changes nothing that exists, so restoring the older backup first keeps the token valid.
+Restoring the older backup first still kept the token valid. A revocation therefore keeps the token's hash, up to 1,000 for a name, and a restore
+revokes a token whose hash its backup lists. Comparing the backups' times was rejected: it trusts clocks, and would revoke an unrelated token of
+the same name. Backups without these hashes revoke nothing. A channel that exists keeps its keys, and the restore names it as unchanged.
 
 ## Cost
 
@@ -23,4 +25,4 @@ The backup has version 3, which earlier releases refuse. Versions 1 and 2 are re
 
 ## Tests
 
-`TestOlderBackupRevivesNoTokenAfterARecovery` in `internal/control`.
+`TestOlderBackupRevivesNoTokenAfterARecovery` and `TestNewerBackupRevokesTheTokensOfAnOlderOne` in `internal/control`.

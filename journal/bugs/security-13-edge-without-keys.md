@@ -12,7 +12,8 @@ The confirmation compared only cache revisions.
 
 ## Fix
 
-Edges and routers report that they lack keys. The change is then pending, and the control node logs the node's name.
+Edges and routers report that they lack keys. The change is then pending, and the control node logs the node's name. The creation of a channel, which is
+private at first, lacked this check, and is now pending too.
 
 ## Cost
 

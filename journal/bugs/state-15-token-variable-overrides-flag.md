@@ -21,3 +21,8 @@ None.
 ## Tests
 
 `TestTokenFileOnTheCommandLineOverridesTheVariable` in `cmd/vaselka`.
+
+## The same mistake elsewhere
+
+`--data-dir` lost to `VASELKA_ADMIN_URL`, so a command changed another cluster. It now wins (`TestDataDirectoryOnTheCommandLineOverridesTheURLVariable`).
+An admin token with several lines, which no header field can carry, is now refused (`TestTokenFileWithSeveralLinesIsRefused`).

@@ -17,8 +17,10 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/status"
 
 	"vaselka/internal/transport/wait"
 )
@@ -153,7 +155,7 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 	defer cancel()
 	memberCount, firstIndex := len(client.members), int(client.preferredIndex.Load())
 	results := make(chan attempt[R])
-	var rollbackErr error // It says more than the failure of a member that is down.
+	var refusal error // It says more than the failure of a member that is down.
 	for sentCount, failureCount := 0, 0; failureCount < memberCount; {
 		var hedge <-chan time.Time
 		if sentCount < memberCount {
@@ -168,14 +170,14 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 				client.preferredIndex.Store(int32(result.memberIndex))
 				return result.response, client.members[result.memberIndex], nil
 			}
-			if failureCount++; parseRollbackError(err) != nil {
-				rollbackErr = err
+			if failureCount++; status.Code(err) != codes.Unavailable && parseRollbackError(refusal) == nil {
+				refusal = err
 			}
 		case <-ctx.Done():
 			err, failureCount = ctx.Err(), memberCount
 		}
 	}
-	err = cmp.Or(rollbackErr, err)
+	err = cmp.Or(refusal, err)
 	return response, nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 

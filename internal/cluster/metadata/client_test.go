@@ -91,6 +91,6 @@ func TestOldEtcdIsRefused(t *testing.T) {
 
 func TestMemberUnderANewNameIsRefused(t *testing.T) {
 	t.Parallel()
-	_, err := metadatatest.StartEtcd(t).NewClient(t).ReplaceMember(t.Context(), "new", "https://localhost:0", []string{"new"})
+	_, err := metadatatest.StartEtcd(t).NewClient(t).ReplaceMember(t.Context(), "new", map[string]string{"new": "https://localhost:0"})
 	require.ErrorContains(t, err, "etcd has the member test, which --etcd-members lacks")
 }

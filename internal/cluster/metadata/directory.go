@@ -36,9 +36,15 @@ type Directory struct {
 	lists atomic.Pointer[map[topology.Role][]topology.Node]
 
 	mutex         sync.Mutex
-	nodes         map[string]topology.Node
-	expiredNames  map[string]struct{}
+	nodes         map[directoryKey]topology.Node
+	expiredNames  map[directoryKey]struct{}
 	previousLists map[topology.Role][]topology.Node
+}
+
+// directoryKey keeps two registrations of one name apart, which only an external etcd accepts. The origin or relay is listed.
+type directoryKey struct {
+	name    string
+	isOther bool
 }
 
 // NewDirectory returns a directory of all nodes, which is empty until Run has loaded it.
@@ -51,8 +57,8 @@ func NewUpstreamDirectory(client *Client) *Directory { return newDirectory(clien
 func newDirectory(client *Client, tableName string) *Directory {
 	directory := &Directory{
 		table:        NewTable[topology.Node](client, tableName),
-		nodes:        make(map[string]topology.Node),
-		expiredNames: make(map[string]struct{}),
+		nodes:        make(map[directoryKey]topology.Node),
+		expiredNames: make(map[directoryKey]struct{}),
 	}
 	directory.table.Subscribe(directory.applyChange)
 	return directory
@@ -91,7 +97,10 @@ func (d *Directory) ConfirmationTime() time.Time { return d.table.ConfirmationTi
 func (d *Directory) FindNode(name string) (topology.Node, bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	node, isListed := d.nodes[name]
+	node, isListed := d.nodes[directoryKey{name: name}]
+	if !isListed {
+		node, isListed = d.nodes[directoryKey{name: name, isOther: true}]
+	}
 	return node, isListed
 }
 
@@ -110,8 +119,10 @@ func (d *Directory) rebuildLists() map[topology.Role][]topology.Node {
 		return *lists
 	}
 	lists := make(map[topology.Role][]topology.Node)
-	for _, node := range d.nodes {
-		lists[node.Role] = append(lists[node.Role], node)
+	for key, node := range d.nodes {
+		if _, isHidden := d.nodes[directoryKey{name: key.name}]; !key.isOther || !isHidden {
+			lists[node.Role] = append(lists[node.Role], node)
+		}
 	}
 	for role, list := range lists {
 		slices.SortFunc(list, func(a, b topology.Node) int { return cmp.Compare(a.Name, b.Name) })
@@ -128,7 +139,7 @@ func (d *Directory) rebuildLists() map[topology.Role][]topology.Node {
 func (d *Directory) applyChange(change Change[topology.Node]) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	name := path.Base(change.Current.Key)
+	name := directoryKey{name: path.Base(change.Current.Key), isOther: path.Dir(change.Current.Key) == path.Base(otherTableName)}
 	switch {
 	case change.Current.Exists():
 		d.nodes[name] = change.Current.Value

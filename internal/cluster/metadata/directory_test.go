@@ -115,3 +115,28 @@ func TestReplacedProcessRegistersAgainWhenItsSuccessorExits(t *testing.T) {
 	stopSecond()
 	waitForEdges(t, directory, first)
 }
+
+func TestEdgeWithTheNameOfAnOriginDoesNotHideIt(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t)
+	directory := metadata.NewDirectory(etcd.NewClient(t))
+	metadatatest.RunInBackground(t, directory.Run)
+	nodes := metadata.NewTable[topology.Node](etcd.NewClient(t), "nodes")
+	origin := topology.Node{Name: "a1", Role: topology.RoleOrigin}
+	assertOnlyOriginIsListed := func() {
+		require.NoError(t, directory.WaitUntilConfirmed(t.Context()))
+		found, _ := directory.FindNode("a1")
+		require.Equal(t, origin, found)
+		require.Equal(t, []topology.Node{origin}, directory.ListNodes(topology.RoleOrigin))
+		require.Empty(t, directory.ListNodes(topology.RoleEdge))
+	}
+	_, _, err := nodes.CompareAndSwap(t.Context(), "upstream/a1", 0, origin)
+	require.NoError(t, err)
+	assertOnlyOriginIsListed()
+	edge, _, err := nodes.CompareAndSwap(t.Context(), "other/a1", 0, topology.Node{Name: "a1", Role: topology.RoleEdge, IsDraining: true})
+	require.NoError(t, err)
+	assertOnlyOriginIsListed()
+	_, err = nodes.CompareAndDelete(t.Context(), edge.Key, edge.Revision)
+	require.NoError(t, err)
+	assertOnlyOriginIsListed()
+}

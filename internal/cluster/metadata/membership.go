@@ -3,36 +3,35 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // ReplaceMember makes room in the etcd cluster for a member without data, and returns the resulting members. A member
-// that has run under the same name or Raft URL is removed first. It can be repeated after an error. It refuses while the
-// cluster has another member that configuredNames lacks, whose vote would stay behind.
-func (c *Client) ReplaceMember(ctx context.Context, name, raftURL string, configuredNames []string) ([]*etcdserverpb.Member, error) {
-	list, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberListResponse, error) {
-		return member.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
-	})
+// that has run under the same name or Raft URL is removed first, as is one that never ran and is not configured. It can be repeated
+// after an error. It refuses while the cluster has another member that configuredURLs lacks, whose vote would stay
+// behind. configuredURLs maps names to Raft URLs.
+func (c *Client) ReplaceMember(ctx context.Context, name string, configuredURLs map[string]string) ([]*etcdserverpb.Member, error) {
+	raftURL := configuredURLs[name]
+	members, err := c.listMembers(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for _, existing := range list.Members {
-		if existing.Name != "" && !slices.Contains(configuredNames, existing.Name) && !slices.Contains(existing.PeerURLs, raftURL) {
-			return nil, fmt.Errorf("etcd has the member %s, which --etcd-members lacks; list it if it stays, or give this node that --name to replace it", existing.Name)
+	for _, existing := range members {
+		if existing.Name != "" && configuredURLs[existing.Name] == "" && !slices.Contains(existing.PeerURLs, raftURL) {
+			return nil, fmt.Errorf("etcd has the member %s, which --etcd-members lacks; list it if it stays, or run \"vaselka node remove\" for it", existing.Name)
 		}
 	}
-	for _, existing := range list.Members {
+	for _, existing := range members {
 		hasSameURL, hasRun := slices.Contains(existing.PeerURLs, raftURL), len(existing.ClientURLs) > 0
 		if hasSameURL && !hasRun {
-			return list.Members, nil
+			return members, nil
 		}
-		if hasSameURL || existing.Name == name {
-			_, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberRemoveResponse, error) {
-				return member.MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: existing.ID})
-			})
-			if err != nil {
+		isAbandoned := !hasRun && !slices.Contains(slices.Collect(maps.Values(configuredURLs)), existing.PeerURLs[0])
+		if hasSameURL || existing.Name == name || isAbandoned {
+			if err := c.removeMemberByID(ctx, existing.ID); err != nil {
 				return nil, err
 			}
 		}
@@ -41,4 +40,29 @@ func (c *Client) ReplaceMember(ctx context.Context, name, raftURL string, config
 		return member.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: []string{raftURL}})
 	})
 	return added.GetMembers(), err
+}
+
+// RemoveMember takes the vote of the named member away, and reports whether there was one. etcd refuses if the other
+// members would lack a quorum.
+func (c *Client) RemoveMember(ctx context.Context, name string) (isFound bool, err error) {
+	members, err := c.listMembers(ctx)
+	index := slices.IndexFunc(members, func(existing *etcdserverpb.Member) bool { return existing.Name == name })
+	if index < 0 {
+		return false, err
+	}
+	return true, c.removeMemberByID(ctx, members[index].ID)
+}
+
+func (c *Client) listMembers(ctx context.Context) ([]*etcdserverpb.Member, error) {
+	list, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberListResponse, error) {
+		return member.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
+	})
+	return list.GetMembers(), err
+}
+
+func (c *Client) removeMemberByID(ctx context.Context, id uint64) error {
+	_, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberRemoveResponse, error) {
+		return member.MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: id})
+	})
+	return err
 }

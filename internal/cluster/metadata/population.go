@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"errors"
+	"strings"
 	"time"
 )
 
@@ -29,6 +30,21 @@ func (c *Client) updatePopulation(historySuffix string) {
 	lastEmptyTime := c.lastEmptyTime.Load()
 	c.isPopulated.Store(historySuffix == "" || lastEmptyTime == nil || time.Since(*lastEmptyTime) > probeInterval+hostReturnTime)
 }
+
+// CheckPopulated fails unless etcd is populated. Unlike IsPopulated, it succeeds as soon as a restore has completed.
+func (c *Channels) CheckPopulated(ctx context.Context) error {
+	if c.client.IsPopulated() {
+		return nil
+	}
+	entry, err := NewTable[string](c.client, historyTableName).Get(ctx, historyKey)
+	if err == nil && (!entry.Exists() || strings.HasSuffix(entry.Value, emptyHistorySuffix)) {
+		return errNotPopulated
+	}
+	return err
+}
+
+// GetHistoryID returns the ID of the etcd cluster that answered the last probe, or "".
+func (c *Channels) GetHistoryID() string { return c.client.GetWitness().HistoryID }
 
 // MarkPopulated records that the channels which etcd lacks do not exist.
 func (c *Channels) MarkPopulated(ctx context.Context) error { return c.replaceEmptySuffix(ctx, "") }

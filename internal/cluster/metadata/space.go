@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 )
 
 // maxUsedPercent is the share of etcd's quota from which the rest is kept for takeovers, new broadcasts and revocations.
@@ -17,7 +19,8 @@ type SpaceMonitor struct {
 	Client  *Client
 	reading atomic.Pointer[spaceReading]
 	// requestSecond is the Unix time of the last read that RequestRead started.
-	requestSecond atomic.Int64
+	requestSecond   atomic.Int64
+	hasLoggedDenial atomic.Bool
 }
 
 type spaceReading struct {
@@ -45,6 +48,8 @@ func (m *SpaceMonitor) readStatus(ctx context.Context) {
 	})
 	if err == nil {
 		m.reading.Store(&spaceReading{status, time.Now()})
+	} else if grpcstatus.Code(err) == codes.PermissionDenied && !m.hasLoggedDenial.Swap(true) {
+		m.Client.logger.Error("etcd does not let this user read its size, so cues can fill its quota; etcd 3.7 does", "error", err)
 	}
 }
 

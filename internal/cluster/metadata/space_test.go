@@ -21,6 +21,6 @@ func TestSpaceMonitorRefusesWhileHistoryFillsMostOfTheQuota(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool { return monitor.CheckSpace() != nil }, 20*time.Second, 10*time.Millisecond)
-	require.NoError(t, client.Defragment(t.Context()))
+	require.NoError(t, client.Defragment(t.Context(), nil))
 	require.Eventually(t, func() bool { return monitor.CheckSpace() == nil }, 20*time.Second, 10*time.Millisecond)
 }

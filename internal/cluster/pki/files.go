@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/pemfile"
 )
 
 var dnsNamePattern = regexp.MustCompile(`^(\*\.)?[\w.-]+$`)
@@ -81,7 +82,7 @@ func WriteDirectory(directory string, hosts []string) error {
 
 // listCertifiedHosts returns the hosts of an HTTPS certificate, or none unless authority has issued it.
 func listCertifiedHosts(files Files, authority *Authority) []string {
-	pair, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	pair, err := pemfile.LoadKeyPair(files.Certificate, files.Key)
 	if err != nil || pair.Leaf.CheckSignatureFrom(authority.parsed.Leaf) != nil {
 		return nil
 	}
@@ -93,7 +94,7 @@ func listCertifiedHosts(files Files, authority *Authority) []string {
 }
 
 func loadOrCreateAuthority(files Files) (*Authority, error) {
-	certificate, err := os.ReadFile(files.Certificate)
+	certificate, err := pemfile.Read(files.Certificate)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := checkHasNoKey(filepath.Dir(files.Key)); err != nil {
 			return nil, err
@@ -107,7 +108,7 @@ func loadOrCreateAuthority(files Files) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	key, err := os.ReadFile(files.Key)
+	key, err := pemfile.Read(files.Key)
 	if err != nil {
 		return nil, fmt.Errorf("read the private key of %s: %w", files.Certificate, err)
 	}
@@ -137,7 +138,7 @@ func writeKeyPair(files Files, pair KeyPair) error {
 
 // LoadRoots reads a PEM file of certificate authorities.
 func LoadRoots(path string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(path)
+	data, err := pemfile.Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +155,7 @@ func LoadMutualConfig(files Files) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := tls.LoadX509KeyPair(files.Certificate, files.Key)
+	certificate, err := pemfile.LoadKeyPair(files.Certificate, files.Key)
 	if err != nil {
 		return nil, fmt.Errorf("load certificate %s with key %s: %w", files.Certificate, files.Key, err)
 	}

@@ -49,12 +49,14 @@ type ScopedTokenList struct {
 	Tokens []ScopedToken `json:"tokens"`
 }
 
-// StoredToken is a ScopedToken in etcd and in a backup. A revoked one is stored as the zero value, so that a restore
+// StoredToken is a ScopedToken in etcd and in a backup. A revoked one is stored without SHA256, so that a restore
 // cannot bring it back.
 type StoredToken struct {
 	SHA256    string    `json:"sha256"`
 	Scopes    []Scope   `json:"scopes"`
 	CreatedAt time.Time `json:"created_at"`
+	// RevokedHashes are those of the name's earlier tokens, oldest first. A backup has them in RevokedTokenHashes.
+	RevokedHashes []string `json:"revoked_sha256,omitempty"`
 }
 
 // CreateScopedToken issues an admin token.

@@ -118,7 +118,8 @@ type IssuedKey struct {
 	ChannelName string `json:"name"`
 	KeyID       string `json:"key_id"`
 	StreamKey   string `json:"stream_key"`
-	// IsPending reports that the other keys are revoked, but that a broadcast may still be using one.
+	// IsPending reports that the other keys are revoked, but that a broadcast may still be using one. For a new
+	// channel, it reports that a router or edge would serve it without a token.
 	IsPending bool `json:"pending,omitempty"`
 }
 
@@ -163,6 +164,10 @@ type Backup struct {
 	ScopedTokens  map[string]StoredToken      `json:"admin_tokens,omitempty"`
 	// RevokedTokenNames keeps an older backup from bringing those tokens back after a recovery.
 	RevokedTokenNames []string `json:"revoked_admin_tokens,omitempty"`
+	// RevokedTokenHashes lists, by name, the tokens that a restore revokes if an older backup has created them.
+	RevokedTokenHashes map[string][]string `json:"revoked_admin_token_hashes,omitempty"`
+	// HistoryID identifies the etcd cluster. A recovery changes it.
+	HistoryID string `json:"history_id,omitempty"`
 }
 
 // RestoreResult is the response of POST /v1/restore.

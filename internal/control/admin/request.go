@@ -21,8 +21,8 @@ const (
 	// probeTimeout counts from the first connection. It is what a command loses while no node reaches etcd.
 	probeTimeout = 400 * time.Millisecond
 	dialTimeout  = 2 * time.Second
-	// probeChannelName is not a valid name, so only a control node that reaches etcd can answer for it.
-	probeChannelName = "@probe"
+	// ProbeChannelName is not a valid name, so only a control node that reaches etcd, and an origin, answers 404 for it.
+	ProbeChannelName = "@probe"
 )
 
 // PreferAvailableNode moves the first control node that reaches etcd, or else that answers, to the front of URLs. A write cannot
@@ -59,7 +59,7 @@ const (
 )
 
 func (c *Client) probeAvailability(ctx context.Context) (result availability) {
-	for _, path := range []string{"/v1/" + probeChannelName, buildChannelPath(probeChannelName)} {
+	for _, path := range []string{"/v1/" + ProbeChannelName, buildChannelPath(ProbeChannelName)} {
 		_, err := callAPI[struct{}](ctx, c, http.MethodGet, path, nil)
 		refusal, isRefusal := errors.AsType[*Error](err)
 		if !isRefusal || refusal.StatusCode != http.StatusNotFound && refusal.StatusCode != http.StatusForbidden {

@@ -35,3 +35,12 @@ func ReadSecret(path string) (string, error) {
 	}
 	return secret, nil
 }
+
+// ReadToken is ReadSecret for the value of a header field, which cannot have a line break.
+func ReadToken(path string) (string, error) {
+	token, err := ReadSecret(path)
+	if strings.ContainsAny(token, "\r\n") {
+		return "", fmt.Errorf("%s has several lines, expected only the token", path)
+	}
+	return token, err
+}

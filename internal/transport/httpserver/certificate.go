@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/transport/pemfile"
 	"vaselka/internal/transport/wait"
 )
 
@@ -20,7 +21,7 @@ func WatchCertificate(ctx context.Context, certificatePath, keyPath string, logg
 	var current atomic.Pointer[tls.Certificate]
 	tickets := new(ticketKeys)
 	load := func() error {
-		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		certificate, err := pemfile.LoadKeyPair(certificatePath, keyPath)
 		if err != nil {
 			return fmt.Errorf("load certificate %s with key %s: %w", certificatePath, keyPath, err)
 		}

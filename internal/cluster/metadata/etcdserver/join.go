@@ -7,10 +7,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -67,8 +65,8 @@ func discardMember(server *embed.Etcd, config Config) error {
 func prepareStart(ctx context.Context, config Config, client *metadata.Client) (Config, error) {
 	hasData := wal.Exist(filepath.Join(config.DataDirectory, "member", "wal"))
 	if !hasData && len(config.Members) == 1 {
-		if _, err := metadata.NewRoster(client).Get(ctx, config.Name); err == nil {
-			return config, errors.New("--etcd reaches a running cluster, but --etcd-members lists only this node, which would found a second one")
+		if err := checkIsAlone(ctx, config, client); err != nil {
+			return config, err
 		}
 	}
 	copyState, err := readCopyState(config.DataDirectory)
@@ -152,7 +150,11 @@ func (m *waitingMember) tryPreparation(ctx context.Context) (config Config, err 
 		config.clusterToken, err = survey.selectFoundingToken(config.Name)
 		return config, err
 	}
-	members, err := m.client.ReplaceMember(ctx, config.Name, raftScheme+config.Members[config.Name], slices.Collect(maps.Keys(config.Members)))
+	raftURLs := map[string]string{}
+	for name, address := range config.Members {
+		raftURLs[name] = raftScheme + address
+	}
+	members, err := m.client.ReplaceMember(ctx, config.Name, raftURLs)
 	if err != nil {
 		return config, err
 	}

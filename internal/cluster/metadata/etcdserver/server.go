@@ -47,6 +47,8 @@ type Config struct {
 	Certificate pki.Files
 	// QuotaBytes is the size of the database above which writes are refused, or 0 for etcd's default.
 	QuotaBytes int64
+	// IsCompactedByClients disables etcd's own compaction, in favour of metadata.Client.RunCompactor.
+	IsCompactedByClients bool
 	// Interceptors authorize the requests of clients.
 	Interceptors []grpc.ServerOption
 	Logger       *slog.Logger
@@ -197,10 +199,14 @@ func Start(config Config) (*embed.Etcd, error) {
 		etcdConfig.ClusterState = embed.ClusterStateFlagExisting
 	}
 
+	certificate, err := convertCertificate(config.Certificate, config.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	etcdConfig.ClientTLSInfo = transport.TLSInfo{
-		CertFile:       config.Certificate.Certificate,
-		KeyFile:        config.Certificate.Key,
-		TrustedCAFile:  config.Certificate.Authority,
+		CertFile:       certificate.Certificate,
+		KeyFile:        certificate.Key,
+		TrustedCAFile:  certificate.Authority,
 		ClientCertAuth: true,
 		ServerName:     pki.NodeName,
 		// A node certificate names no address, so there is none to compare with the connection's source.
@@ -217,8 +223,10 @@ func Start(config Config) (*embed.Etcd, error) {
 
 	// Takeovers need etcd, so its own failover is twice as fast as the default. It suits an RTT of up to 50 ms.
 	etcdConfig.TickMs, etcdConfig.ElectionMs = 50, 500
-	etcdConfig.AutoCompactionMode = embed.CompactorModePeriodic
-	etcdConfig.AutoCompactionRetention = (5 * time.Minute).String()
+	if !config.IsCompactedByClients {
+		etcdConfig.AutoCompactionMode = embed.CompactorModePeriodic
+		etcdConfig.AutoCompactionRetention = metadata.CompactionInterval.String()
+	}
 	etcdConfig.QuotaBackendBytes = config.QuotaBytes
 	etcdConfig.ZapLoggerBuilder = embed.NewZapLoggerBuilder(newZapLogger(config.Logger, config.faults))
 

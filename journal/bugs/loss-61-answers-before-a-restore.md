@@ -1,0 +1,24 @@
+# LOSS-61: a rebuilt cluster gives final answers before its restore
+
+Found by an independent test of the operator's tools.
+
+## How it showed
+
+A scheduled backup succeeded with no channel. A deletion or revocation got 404, which means that it is certain, and the restore then undid it.
+
+## Cause
+
+Only hosts and viewers were told to retry until etcd is populated.
+
+## Fix
+
+A backup, a change of a missing channel or token, and an issued token in a cluster without any, get 503 until then. A read of a channel still gets 404: a
+rebuilt cluster cannot be told from a new one, where a program that creates a channel after a 404 would otherwise wait for good.
+
+## Cost
+
+A new cluster has no backup until it has had a channel.
+
+## Tests
+
+`TestClusterThatAwaitsItsRestoreConfirmsNoAbsence` in `internal/control`.
