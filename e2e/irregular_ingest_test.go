@@ -27,6 +27,7 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 		"pauses-with-b-frames":   source + ` -vf select=lt(mod(n\,25)\,15) -g 15 -bf 2 -coder cabac -threads 1`,
 		"one-frame-per-second":   source + ` -vf select=not(mod(n\,30)) -g 2 -tune zerolatency`,
 		"stills-of-four-seconds": source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency`,
+		"stills-without-audio":   source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency -an`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +39,10 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 			assert.True(t, evaluateScript[bool](t, page, video+".error === null"))
 			body := channel.waitForSegments(t, "144p", 2)
 			assert.NotContains(t, body, "GAP")
-			assert.NotRegexp(t, "DISCONTINUITY(\n|-SEQUENCE:[1-9])", body)
+			// ffmpeg 5 withholds its audio during a still. Audio that is 4 s late is lost, which has a mark.
+			if name != "stills-of-four-seconds" {
+				assert.NotRegexp(t, "DISCONTINUITY(\n|-SEQUENCE:[1-9])", body)
+			}
 		})
 	}
 	t.Run("size changes in band", func(t *testing.T) {

@@ -17,4 +17,5 @@ keyframe, so an immediate one would discard the video up to the next, which is 8
 **Cost.** One discontinuity for each loss, at which [some stock players](../../docs/playback.md#stock-players) stop.
 
 **Tests.** `TestLostAudioIsMarkedOnceAtTheNextKeyframeAndLosesNoVideo` and `TestAudioThatStartsLateIsNoLoss` in `internal/origin/packager`. Two rows of
-`TestIrregularStreamsLoseNothing` required the missing mark, and now require the mark.
+`TestIrregularStreamsLoseNothing` required the missing mark, and now require the mark. So did the stills of four seconds in
+`TestIrregularEncodersPlayInABrowser`, whose audio ffmpeg 5 sends 4 s late. The same stills without audio must now have no discontinuity.

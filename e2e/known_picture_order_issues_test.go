@@ -1,0 +1,61 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/ingest/muxer"
+	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/media"
+	"vaselka/internal/media/fmp4"
+)
+
+// The video stalls for 1 s between a P-frame and its B-frames, while audio continues. Arrival times are simulated.
+func TestKnownIssueLateBFramesAreReordered(t *testing.T) {
+	t.Parallel()
+	const stallTime, resumeTime = 61*3000 + 1500, 3 * media.Timescale
+	reader, err := fmp4.NewReader(bytes.NewReader(pipeThroughFFmpeg(t, "-v error -f lavfi -i testsrc2=size=128x72:rate=30 -f lavfi -i sine -t 5 -c:a aac"+
+		" -c:v libx264 -bf 2 -b_strategy 0 -sc_threshold 0 -g 30 -movflags empty_moov+default_base_moof -frag_duration 100000 -f mp4 -", nil)))
+	require.NoError(t, err)
+	var input []media.Frame
+	for frames, err := reader.ReadFrames(); err == nil; frames, err = reader.ReadFrames() {
+		input = append(input, frames...)
+	}
+	getArrivalTime := func(frame media.Frame) int64 {
+		if frame.Track == 0 && frame.DecodeTime > stallTime {
+			return max(frame.DecodeTime, resumeTime)
+		}
+		return frame.DecodeTime
+	}
+	slices.SortStableFunc(input, func(a, b media.Frame) int { return cmp.Compare(getArrivalTime(a), getArrivalTime(b)) })
+	var first normalizer.Normalizer
+	var second muxer.Muxer
+	format, sourceTimes := reader.Format(), map[string]int64{}
+	for _, frame := range input {
+		sourceTimes[string(frame.Data)] = frame.DecodeTime + int64(frame.CompositionOffset)
+		now := time.Unix(1_800_000_000, 0).Add(media.TicksToDuration(getArrivalTime(frame)))
+		frames, err := first.Add(&format, []media.Frame{frame}, 0, now)
+		require.NoError(t, cmp.Or(err, second.Add(format, frames, now)))
+	}
+	var pictures []media.Frame
+	for _, output := range second.TakeOutputs() {
+		for _, frame := range output.Frames {
+			if _, isFromHost := sourceTimes[string(frame.Data)]; isFromHost && frame.Track == 0 {
+				pictures = append(pictures, frame)
+			}
+		}
+	}
+	require.NotEmpty(t, pictures)
+	slices.SortFunc(pictures, func(a, b media.Frame) int {
+		return cmp.Compare(a.DecodeTime+int64(a.CompositionOffset), b.DecodeTime+int64(b.CompositionOffset))
+	})
+	isInOrder := slices.IsSortedFunc(pictures, func(a, b media.Frame) int { return cmp.Compare(sourceTimes[string(a.Data)], sourceTimes[string(b.Data)]) })
+	expectKnownIssue(t, "MEDIA-72", describeViolation(!isInOrder, "the pictures are presented in another order than the host's"))
+}
