@@ -26,7 +26,7 @@ func TestKnownIssueBrowserWaitsOutTheBackoffOfItsSockets(t *testing.T) {
 		page, err := browser.Start(t.Context(), "--ignore-certificate-errors")
 		require.NoError(t, err)
 		t.Cleanup(page.Close)
-		require.NoError(t, os.WriteFile(path, fmt.Append(nil, slices.Max(measureRecoveries(t, page, 2*time.Second, 8, 8))), 0o600))
+		require.NoError(t, os.WriteFile(path, fmt.Append(nil, slices.Max(measureRecoveries(t, page, 2*time.Second, 8, 8, 8))), 0o600))
 		return
 	}
 	path := filepath.Join(t.TempDir(), "seconds.json")
