@@ -56,6 +56,8 @@ func TestKnownIssueLateBFramesAreReordered(t *testing.T) {
 	slices.SortFunc(pictures, func(a, b media.Frame) int {
 		return cmp.Compare(a.DecodeTime+int64(a.CompositionOffset), b.DecodeTime+int64(b.CompositionOffset))
 	})
-	isInOrder := slices.IsSortedFunc(pictures, func(a, b media.Frame) int { return cmp.Compare(sourceTimes[string(a.Data)], sourceTimes[string(b.Data)]) })
+	isInOrder := slices.IsSortedFunc(pictures, func(a, b media.Frame) int {
+		return cmp.Compare(sourceTimes[string(a.Data)], sourceTimes[string(b.Data)])
+	})
 	expectKnownIssue(t, "MEDIA-72", describeViolation(!isInOrder, "the pictures are presented in another order than the host's"))
 }
