@@ -439,6 +439,7 @@ components:
       properties:
         version: { type: integer, enum: [1, 2, 3] }
         created_at: { type: string, format: date-time }
+        discontinuity_limit: { type: integer, description: A restore continues the discontinuity sequence numbers above it }
         sequence_limit: { type: integer, description: A restore numbers all media above it }
         channels:
           type: object

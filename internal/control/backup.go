@@ -37,7 +37,7 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	}
 	backup.HistoryID, backup.RevokedTokenHashes = a.Channels.GetHistoryID(), map[string][]string{}
 	backup.CreatedAt = time.Now().UTC().Truncate(time.Second)
-	if backup.SequenceLimit, err = replication.ReadSequenceLimit(request.Context(), a.States); err != nil {
+	if backup.SequenceLimit, backup.DiscontinuityLimit, err = replication.ReadSequenceLimit(request.Context(), a.States); err != nil {
 		return admin.Backup{}, err
 	}
 	tokens, _, err := a.ScopedTokens.ListAtRevision(request.Context(), revision)
@@ -122,7 +122,7 @@ func (a *API) restoreToken(ctx context.Context, name string, stored admin.Stored
 // Other backups
 // would not cover that margin, so a recovery from one of them would lower the numbers.
 func (a *API) restoreSequenceLimit(ctx context.Context, backup admin.Backup) error {
-	limit, err := replication.ReadSequenceLimit(ctx, a.States)
+	limit, _, err := replication.ReadSequenceLimit(ctx, a.States)
 	if err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (a *API) restoreSequenceLimit(ctx context.Context, backup admin.Backup) err
 	if (hasChannel || backup.HistoryID == a.Channels.GetHistoryID() && backup.HistoryID != "") && partlog.CanSequenceLimitFollow(limit, backup.SequenceLimit) {
 		return nil
 	}
-	return replication.RestoreSequenceLimit(ctx, a.States, backup.SequenceLimit, estimateBackupTime(backup))
+	return replication.RestoreSequenceLimit(ctx, a.States, backup.SequenceLimit, backup.DiscontinuityLimit, estimateBackupTime(backup))
 }
 
 // estimateBackupTime returns the latest time that a backup mentions, or the present if it mentions none.

@@ -125,4 +125,12 @@ func TestSequenceLimitSurvivesReclamationAndRestore(t *testing.T) {
 	entry, err := restored.States.CreateFromFloor(t.Context(), "shop", func(floor partlog.State) partlog.State { return floor })
 	require.NoError(t, err)
 	require.Greater(t, entry.Value.SequenceLimit, uint64(limit+100*24*3600))
+
+	require.EqualValues(t, 12, backup.DiscontinuityLimit)
+	backup.SequenceLimit, backup.DiscontinuityLimit, restored = 0, 100_000, newFixture(t)
+	_, err = restored.client.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	floor, err = restored.States.ReadFloor(t.Context())
+	require.NoError(t, err)
+	require.Greater(t, floor.Value.DiscontinuityLimit, uint64(100_000+4800))
 }

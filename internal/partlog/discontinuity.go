@@ -6,7 +6,7 @@ import "vaselka/internal/media"
 const (
 	// maxInheritedDiscontinuityCount is the number above which the next broadcast starts at 0 again.
 	maxInheritedDiscontinuityCount = 500_000
-	// restoredSequenceDivisor derives a number from the media sequence after a restore, because a backup has only that.
+	// restoredSequenceDivisor derives a number from the media sequence after a restore, which grows with the age of the backup.
 	restoredSequenceDivisor = 1000
 )
 
@@ -25,6 +25,12 @@ func MergeDiscontinuityLimits(floor, limit uint64) uint64 {
 		return floor
 	}
 	return InheritDiscontinuityCount(max(floor, limit))
+}
+
+// EstimateDiscontinuityLimit returns the floor after a restore that has chosen sequenceLimit. The margin covers the timelines
+// that were lost since the backup.
+func EstimateDiscontinuityLimit(backupLimit, sequenceLimit uint64) uint64 {
+	return min(InheritDiscontinuityCount(backupLimit)+sequenceLimit/restoredSequenceDivisor, maxInheritedDiscontinuityCount)
 }
 
 // findDiscontinuityLimit returns a number that no record of the channel exceeds. A segment adds at most one discontinuity.

@@ -27,5 +27,6 @@ pairs of backups, but makes the same backup's margin grow five times more slowly
 
 Reclaiming one log of an earlier release, whose numbers are in the millions, restarted the floor of all channels at 0. The floor now ignores such a log (`TestNumberOfAnEarlierReleaseDoesNotLowerTheFloor`).
 
-Two falls remain. Numbers that hls.js needs to stay bounded cannot rise for ever, so they restart above 500,000, and so does the channel that had an earlier release's. After a restore they start at about 42,000, which is
-too low for a cluster that had lost nine timelines in succession. A backup could carry the floor's value; that was not tried.
+Two falls remain. Numbers that hls.js needs to stay bounded cannot rise for ever, so they restart above 500,000, and so does the channel that had an earlier release's. A restore used to start at about 42,000, which was
+too low for a cluster that had ever lost nine timelines in succession. Backups now have `discontinuity_limit`, to which that margin is added, so only nine losses since the backup exceed it
+(`TestSequenceLimitSurvivesReclamationAndRestore`).

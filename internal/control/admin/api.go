@@ -157,6 +157,8 @@ type NodeList struct {
 // Backup holds the state that cannot be recomputed.
 type Backup struct {
 	CreatedAt time.Time `json:"created_at,omitzero"`
+	// DiscontinuityLimit is at least the discontinuity sequence number of every channel, unless that has restarted.
+	DiscontinuityLimit uint64 `json:"discontinuity_limit,omitempty"`
 	// SequenceLimit is at least the media sequence number of every channel.
 	SequenceLimit uint64                      `json:"sequence_limit"`
 	Version       int                         `json:"version"`

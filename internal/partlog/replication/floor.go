@@ -27,24 +27,25 @@ func ReclaimStates(ctx context.Context, states *States, retention time.Duration)
 	states.RunReclaimer(ctx, retention, func(state partlog.State) bool { return !state.HasWriter() }, mergeIntoFloor)
 }
 
-// ReadSequenceLimit returns a number that no channel's media sequence number exceeds.
-func ReadSequenceLimit(ctx context.Context, states *States) (uint64, error) {
+// ReadSequenceLimit returns numbers that no channel's media and discontinuity sequence numbers exceed.
+func ReadSequenceLimit(ctx context.Context, states *States) (limit, discontinuityLimit uint64, err error) {
 	entries, err := states.List(ctx)
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	floor, err := states.ReadFloor(ctx)
 	for _, entry := range entries {
 		floor.Value = mergeIntoFloor(floor.Value, entry.Value)
 	}
-	return floor.Value.SequenceLimit, err
+	return floor.Value.SequenceLimit, floor.Value.DiscontinuityLimit, err
 }
 
-// RestoreSequenceLimit makes new timelines start above those of the cluster that had backupLimit at backupTime.
-func RestoreSequenceLimit(ctx context.Context, states *States, backupLimit uint64, backupTime time.Time) error {
+// RestoreSequenceLimit makes new timelines start above those of the cluster that had the given limits at backupTime.
+func RestoreSequenceLimit(ctx context.Context, states *States, backupLimit, backupDiscontinuityLimit uint64, backupTime time.Time) error {
 	limit := partlog.EstimateSequenceLimit(backupLimit, backupTime, time.Now())
 	err := states.RaiseFloor(ctx, func(floor partlog.State) partlog.State {
 		floor.SequenceLimit, floor.IsRestored = max(floor.SequenceLimit, limit), true
+		floor.DiscontinuityLimit = max(floor.DiscontinuityLimit, partlog.EstimateDiscontinuityLimit(backupDiscontinuityLimit, limit))
 		return floor
 	})
 	if err != nil {
