@@ -224,7 +224,9 @@ func TestReplacementThatNeverStartedDoesNotBlockTheNext(t *testing.T) {
 		return err == nil
 	})
 	restartWithEmptyDisks(t, lost)
-	require.NoError(t, lost.WaitUntilHealthy(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, lost.WaitUntilHealthy(ctx))
 }
 
 func TestControlNodeThatCannotJoinServesNoAdminAPI(t *testing.T) {

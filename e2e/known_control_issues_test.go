@@ -113,7 +113,7 @@ func TestKnownIssueEtcdThatHidesItsSizeGetsNoLimit(t *testing.T) {
 		}
 		return handle(ctx, request)
 	}
-	const anyPort, quotaBytes = etcdserver.AnyLoopbackPort, 8 << 20
+	const anyPort, quotaBytes = etcdserver.AnyLoopbackPort, 16 << 20
 	server, err := etcdserver.Start(etcdserver.Config{
 		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
 		QuotaBytes: quotaBytes, Certificate: files, Logger: logger, Interceptors: []grpc.ServerOption{grpc.ChainUnaryInterceptor(denyStatus)},
@@ -126,12 +126,12 @@ func TestKnownIssueEtcdThatHidesItsSizeGetsNoLimit(t *testing.T) {
 	client, err := metadata.NewClient([]string{server.Clients[0].Addr().String()}, tlsConfig, logger)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
-	for index := range 13 {
-		_, _, err := metadata.NewTable[string](client, "filler").CompareAndSwap(t.Context(), strconv.Itoa(index), 0, strings.Repeat("x", quotaBytes/16))
+	for index := range 100 { // Small values leave few free pages, which count against the quota.
+		_, _, err := metadata.NewTable[string](client, "filler").CompareAndSwap(t.Context(), strconv.Itoa(index), 0, strings.Repeat("x", quotaBytes/128))
 		require.NoError(t, err)
 	}
 	monitor := &metadata.SpaceMonitor{Client: client}
 	metadatatest.RunInBackground(t, monitor.Run)
 	time.Sleep(4 * time.Second) // It reads about once a second.
-	expectKnownIssue(t, "HANG-60", describeViolation(monitor.CheckSpace() == nil, "cues are accepted above 80%% of the quota"))
+	expectKnownIssue(t, "HANG-60", describeViolation(monitor.CheckSpace() == nil, "cues are accepted above 78%% of the quota"))
 }
