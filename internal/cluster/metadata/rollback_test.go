@@ -2,7 +2,9 @@ package metadata_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -83,4 +85,32 @@ func TestClientRefusesAnEtcdThatLacksWhatItHasSeen(t *testing.T) {
 			assert.Equal(t, test.isRefused, writeErr != nil, writeErr)
 		})
 	}
+}
+
+func TestWitnessFileWithAFlippedBitIsIgnored(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), "witness")
+	server, writer := startHistory(t, "same")
+	client := server.NewClient(t)
+	cache := metadata.NewTable[string](client, "keys")
+	metadatatest.RunInBackground(t, cache.Run)
+	stopSaving := metadatatest.RunInBackground(t, func(ctx context.Context) { client.SaveWitness(ctx, path) })
+	require.NoError(t, cache.WaitUntilLoaded(t.Context()))
+	replaceValue(t, writer, "shop", "current")
+	require.NoError(t, cache.WaitUntilConfirmed(t.Context()))
+	stopSaving()
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	restarted := server.NewClient(t)
+	for index := range data {
+		damaged := slices.Clone(data)
+		damaged[index] ^= 1
+		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		restarted.LoadWitness(path)
+		require.Zero(t, restarted.GetWitness(), "%s", damaged)
+	}
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	restarted.LoadWitness(path)
+	assert.Equal(t, client.GetWitness(), restarted.GetWitness())
 }

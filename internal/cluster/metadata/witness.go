@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -118,7 +119,7 @@ func (c *Client) LoadWitness(path string) {
 	var witness Witness
 	data, err := os.ReadFile(path)
 	if err == nil {
-		err = json.Unmarshal(data, &witness)
+		witness, err = decodeWitnessFile(data)
 	}
 	if err == nil {
 		c.recorder.witness = witness
@@ -137,7 +138,7 @@ func (c *Client) SaveWitness(ctx context.Context, path string) {
 		}
 		if witness := c.GetWitness(); witness.HistoryID != "" {
 			// After a failure the previous file is still true, and the disk's other users report its faults.
-			if os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(path+".new", []byte(witness.encode()), 0o600) == nil {
+			if os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(path+".new", witness.encodeFile(), 0o600) == nil {
 				_ = os.Rename(path+".new", path)
 			}
 		}
@@ -148,6 +149,20 @@ func (c *Client) SaveWitness(ctx context.Context, path string) {
 func (w Witness) encode() string {
 	data, _ := json.Marshal(w) // It has only strings, numbers and booleans.
 	return string(data)
+}
+
+// encodeFile adds a line with a checksum, because a damaged Witness would accuse a correct etcd.
+func (w Witness) encodeFile() []byte {
+	text := w.encode()
+	return fmt.Appendf(nil, "%s\n%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
+}
+
+func decodeWitnessFile(data []byte) (witness Witness, err error) {
+	text, _, _ := bytes.Cut(data, []byte("\n"))
+	if err = json.Unmarshal(text, &witness); err == nil && !bytes.Equal(data, witness.encodeFile()) {
+		err = errors.New("the checksum does not match")
+	}
+	return witness, err
 }
 
 // BuildWitnessedWrite returns a Clause that lets the nodes which run WitnessRevocations detect the loss of a
