@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -73,7 +74,7 @@ func TestOriginKeepsSnapshotsOfAllControlNodesFromRevivingAToken(t *testing.T) {
 	require.NoError(t, err)
 	copyData(t, controls...)
 	waitUntil(t, "the revocation is confirmed", func() bool { return !admin.IsPending(cluster.Admin.RevokeScopedToken(t.Context(), "leaked")) })
-	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness")
+	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness-origin")
 	waitUntil(t, "the origin has seen it", func() bool { return strings.Contains(readTextFile(t, witnessPath), "history/revocation") })
 
 	restoreData(t, true, controls...)
@@ -88,7 +89,7 @@ func TestOriginKeepsSnapshotsOfAllControlNodesFromRevivingAToken(t *testing.T) {
 	// The operator accepts the loss.
 	for _, node := range cluster.Nodes {
 		node.Kill()
-		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "etcd-witness")))
+		require.NoError(t, os.Remove(filepath.Join(node.DataDirectory, "etcd-witness-"+string(node.Role))))
 	}
 	startAndWaitUntilHealthy(t, cluster.Nodes...)
 	assert.Equal(t, "shop", readChannel(t, cluster, "shop").Name)
@@ -151,4 +152,24 @@ func TestCopyFromBeforeAnUpgradeDoesNotVote(t *testing.T) {
 	waitForLogText(t, cluster.Nodes[0], "data is a copy, so it is waiting")
 	startAndWaitUntilHealthy(t, cluster.Nodes[2])
 	assert.Equal(t, "confirmed", readChannel(t, cluster, "confirmed").Name)
+}
+
+func TestOriginRestartsInTheDataDirectoryOfAControlNode(t *testing.T) {
+	t.Parallel()
+	counts, directory := buildControlOnlyCounts(1), t.TempDir()
+	counts[topology.RoleOrigin] = 1
+	cluster := startCluster(t, launcher.Config{NodeCounts: counts, ConfigureNode: func(node *launcher.NodeConfig) { node.DataDirectory = directory }})
+	origin := cluster.ListNodes(topology.RoleOrigin)[0]
+	origin.Kill()
+	_, err := cluster.Admin.CreateScopedToken(t.Context(), admin.ScopedTokenRequest{Name: "shop", Scopes: []admin.Scope{admin.ScopeAdmin}})
+	require.NoError(t, err)
+	waitUntil(t, "the control node saves a key that origins may not read", func() bool {
+		paths, err := filepath.Glob(filepath.Join(directory, "etcd-witness*"))
+		require.NoError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			data, _ := os.ReadFile(path) // A temporary file may be gone.
+			return strings.Contains(string(data), "admin-tokens/")
+		})
+	})
+	startAndWaitUntilHealthy(t, origin)
 }

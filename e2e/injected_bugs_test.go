@@ -63,7 +63,7 @@ var injectedBugs = []injectedBug{{
 }, {
 	name: "skip the barrier",
 	edits: []sourceEdit{
-		{"internal/delivery/edge/snapshot.go", "return !s.ConfirmedAt.IsZero() &&", "return BUG || !s.ConfirmedAt.IsZero() &&"},
+		{"internal/delivery/edge/snapshot.go", "return s.channel.config.isRecent(s.ConfirmedAt,", "return BUG || s.channel.config.isRecent(s.ConfirmedAt,"},
 		{"internal/delivery/edge/snapshot.go", "return s.ConfirmedAt.After(arrival)", "return BUG || s.ConfirmedAt.After(arrival)"},
 	},
 	fault: "{action: partition, targets: [edge], direction: cluster, duration: 3s}", needsRoot: true,

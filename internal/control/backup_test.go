@@ -67,6 +67,7 @@ func TestClusterThatAwaitsItsRestoreConfirmsNoAbsence(t *testing.T) {
 		assert.Equal(t, unknownToken, f.sendRequest("GET /v1/nodes", "Bearer "+scopedTokenPrefix+"unknown", "").Code)
 	}
 	assertStatuses(http.StatusServiceUnavailable, http.StatusServiceUnavailable, http.StatusServiceUnavailable)
+	assert.Equal(t, http.StatusNotFound, f.sendRequest("POST /v1/channels/a/keys", "Bearer "+testToken, "{}").Code, "the client then creates the channel")
 	_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion})
 	require.NoError(t, err)
 	assertStatuses(http.StatusNotFound, http.StatusOK, http.StatusUnauthorized)
