@@ -78,7 +78,7 @@ var injectedBugs = []injectedBug{{
 	edits: []sourceEdit{
 		{"internal/origin/packager/loss.go", "p.emitRecord(&media.Record{Header: header}, Progress{})",
 			"if !BUG { p.emitRecord(&media.Record{Header: header}, Progress{}) }"},
-		{"internal/origin/packager/part.go", "header.DiscontinuityCount++", "if !BUG { header.DiscontinuityCount++ }"},
+		{"internal/origin/packager/part.go", "isAtAnchor {\n\t\theader.DiscontinuityCount++", "isAtAnchor { if !BUG { header.DiscontinuityCount++ }"},
 	},
 	fault:   "{action: stall_uplink, duration: 3s}",
 	promise: checker.P4, rule: "unmarked loss or session change",

@@ -24,7 +24,7 @@ func TestVarnishSeparatesChannelsOfOneName(t *testing.T) {
 	t.Parallel()
 	keyPath := writeTemporaryFile(t, "playback.keys", strings.Repeat("k", token.MinKeySize))
 	cluster := startCluster(t, launcher.Config{NodeCounts: playbackClusterConfig.NodeCounts, ConfigureNode: func(node *launcher.NodeConfig) {
-		if node.Role == topology.RoleEdge || node.Role == topology.RoleControl {
+		if node.Role == topology.RoleEdge || node.Role == topology.RoleRouter || node.Role == topology.RoleControl {
 			node.ExtraArguments = []string{"--playback-key-file", keyPath}
 		}
 	}})
