@@ -12,6 +12,9 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
+	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/store"
+	"vaselka/internal/partlog/store/storetest"
 )
 
 // checkPlaylistIsServed returns nil if edge-1 answers with the playlist of "shop" within 5 s.
@@ -63,4 +66,16 @@ func TestKnownIssueEndedShowListsPartsUntilTheyExpire(t *testing.T) {
 	time.Sleep(9 * time.Second)
 	statusCode, _ := fetchURL(t, channelURL+first.URI)
 	expectKnownIssue(t, "PROMISE-50", describeViolation(statusCode != http.StatusOK, "a segment has status %d, 9 s after its first listing", statusCode))
+}
+
+func TestKnownIssueFullDiskLosesAStalledPlaylist(t *testing.T) {
+	t.Parallel()
+	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()
+	records, err := store.Open(fileSystem, 0)
+	require.NoError(t, err)
+	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
+	fileSystem.IsFull = true
+	require.Error(t, records.WriteBatch([]partlog.Entry{entry}, 5*time.Minute))
+	_, err = records.ReadRecord(entry.Key, 0)
+	expectKnownIssue(t, "LOSS-11", err)
 }

@@ -17,6 +17,11 @@ fix of [HANG-20](hang-20-uncommitted-records-fill-a-disk.md) brought the old rul
 **Rejected.** Keeping the listed records and deleting the others after 22 s would let a disk of 26 s work. But the first viewer of a channel gets names that are 12 s old, and P1 keeps those for 16 s more.
 
 **Cost.** A disk with less space than about 35 s of its channels, or 55 s after a restart (both calculated), refuses writes for some seconds at a time. If all disks are that small, their channels stall
-meanwhile. A disk that holds only listed records stays full until other stores have committed newer ones, or an operator frees space. A former member sends three queries a second per channel instead of one.
+meanwhile. A former member sends three queries a second per channel instead of one.
 
 **Tests.** `TestFullDiskKeepsRetainedRecordsAndAcceptsWritesOnceOneExpires`, `TestFullDiskKeepsAStalledPlaylistThroughARestart` and `TestFullDisksRecoverAfterAllNodesRestart`.
+
+**What an independent test of the fix found.** A burst of 14 channels filled all disks with listed records, and nothing was ever committed again: a gap or an end needs space too.
+A full disk now deletes a file that is 4 minutes old, by when the default idle timeout and the retention would have removed its playlist
+(`TestDiskThatIsFullOfListedRecordsAcceptsWritesAfterFourMinutes`). So the bug stays open for stalls of that length, and such a burst stops the channels for that long.
+Space that is reserved for gaps and ends would remove both, and has not been tried.

@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -80,6 +81,9 @@ func (d *disk) run(ctx context.Context) {
 			d.store.DiscardUncommitted(d.service.node.FindEndIndex)
 			d.store.StartRetentions(d.service.clock.readUptime(), d.service.node.MayBeListed)
 		})
+		if count := d.store.TakeEarlyRemovalCount(); count > 0 {
+			d.reportError("expire", fmt.Errorf("the disk has stayed full, so %d files were deleted before the end of their retention", count))
+		}
 		d.reportError("expire", d.store.RemoveExpiredFiles(d.service.clock.readUptime()))
 	})
 	tasks.Wait()

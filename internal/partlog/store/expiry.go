@@ -17,6 +17,9 @@ const (
 	// maxFileAge bounds the disk use. It counts only the time in which later files were written, so a stall of all channels
 	// copies nothing. The records that may still be listed at that age are copied to the newest file.
 	maxFileAge = time.Minute
+	// maxFullDiskAge is the age at which a full disk gives up a file. A channel that stalls for that long would have reached
+	// the default idle timeout and expired, if there had been space for its end.
+	maxFullDiskAge = 4 * time.Minute
 )
 
 // channelRetention is what one channel requires of a file.
@@ -92,16 +95,28 @@ func (s *Store) DiscardUncommitted(findEndIndex func(partlog.Key) (endIndex uint
 	}
 }
 
-// freeSpace deletes a spare, and reports whether there was one. A full disk never costs a retained record: the write fails
-// until a retention has passed. The caller holds writeMutex.
-func (s *Store) freeSpace() bool {
+// freeSpace deletes a spare, or else the oldest file if it has reached maxFullDiskAge, and reports whether there was one.
+// Only a commit starts a retention, so disks that hold only listed records would otherwise stay full. The caller holds writeMutex.
+func (s *Store) freeSpace(now time.Duration) bool {
 	if len(s.spares) == 0 {
-		return false
+		var isFound bool
+		s.spares = s.detachFiles(func(file *logFile) bool {
+			isOldest := !isFound && now-file.createdAt >= maxFullDiskAge
+			isFound = isFound || isOldest
+			return isOldest
+		})
+		if !isFound {
+			return false
+		}
+		s.earlyRemovalCount.Add(1)
 	}
 	spare := s.spares[0]
 	s.spares = s.spares[1:]
 	return s.removeFile(spare) == nil
 }
+
+// TakeEarlyRemovalCount returns the number of files that a full disk has given up since the previous call.
+func (s *Store) TakeEarlyRemovalCount() int64 { return s.earlyRemovalCount.Swap(0) }
 
 // RemoveExpiredFiles forgets the files whose retention has passed, and deletes those that will not be recycled.
 func (s *Store) RemoveExpiredFiles(now time.Duration) error {

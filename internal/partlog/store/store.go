@@ -48,8 +48,9 @@ type logFile struct {
 
 // Store is the set of files in one directory. It is safe for concurrent use.
 type Store struct {
-	fileSystem       FileSystem
-	damagedFileCount int
+	fileSystem        FileSystem
+	damagedFileCount  int
+	earlyRemovalCount atomic.Int64
 	// isCompactionBlocked is set while listed records cannot be copied out of a file that has reached maxFileAge.
 	isCompactionBlocked atomic.Bool
 
@@ -126,7 +127,7 @@ func (s *Store) WriteBatch(entries []partlog.Entry, now time.Duration) error {
 	defer s.writeMutex.Unlock()
 	for {
 		err := s.appendBatch(entries, now)
-		if !IsDiskFull(err) || !s.freeSpace() {
+		if !IsDiskFull(err) || !s.freeSpace(now) {
 			return err
 		}
 	}

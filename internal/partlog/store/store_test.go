@@ -345,3 +345,14 @@ func TestFullDiskKeepsAStalledPlaylistThroughARestart(t *testing.T) {
 		_ = s.RemoveExpiredFiles(now) // The compaction fails too.
 	}
 }
+
+func TestDiskThatIsFullOfListedRecordsAcceptsWritesAfterFourMinutes(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	s := openStore(t, fileSystem)
+	require.NoError(t, s.WriteBatch(buildEntries(0, 3), 0))
+	fileSystem.Capacity = fileSystem.MeasureSize()
+	require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(3, 4), 239*time.Second)))
+	require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, s))
+	require.NoError(t, s.WriteBatch(buildEntries(3, 4), 240*time.Second))
+	require.EqualValues(t, 1, s.TakeEarlyRemovalCount())
+}
