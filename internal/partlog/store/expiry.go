@@ -99,15 +99,14 @@ func (s *Store) DiscardUncommitted(findEndIndex func(partlog.Key) (endIndex uint
 // Only a commit starts a retention, so disks that hold only listed records would otherwise stay full. The caller holds writeMutex.
 func (s *Store) freeSpace(now time.Duration) bool {
 	if len(s.spares) == 0 {
-		var isFound bool
-		s.spares = s.detachFiles(func(file *logFile) bool {
-			isOldest := !isFound && now-file.createdAt >= maxFullDiskAge
-			isFound = isFound || isOldest
-			return isOldest
-		})
-		if !isFound {
+		s.mutex.Lock()
+		files := slices.Clone(s.files)
+		s.mutex.Unlock()
+		index := slices.IndexFunc(files, func(file *logFile) bool { return now-file.createdAt >= maxFullDiskAge })
+		if index < 0 {
 			return false
 		}
+		s.spares = s.detachFiles(func(file *logFile) bool { return file == files[index] })
 		s.earlyRemovalCount.Add(1)
 	}
 	spare := s.spares[0]

@@ -355,4 +355,5 @@ func TestDiskThatIsFullOfListedRecordsAcceptsWritesAfterFourMinutes(t *testing.T
 	require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, s))
 	require.NoError(t, s.WriteBatch(buildEntries(3, 4), 240*time.Second))
 	require.EqualValues(t, 1, s.TakeEarlyRemovalCount())
+	require.Equal(t, []uint64{3}, listReadableIndexes(t, s))
 }
