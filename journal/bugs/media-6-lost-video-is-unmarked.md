@@ -21,13 +21,15 @@ allows a date. The new test also showed that longer stalls had no mark at 5 and 
 count as an encoder's lookahead only if a pause follows them.
 
 **B-frames.** A picture that is decoded before lost B-frames is presented after them, so up to three pictures were missing before the mark. The transcoder now
-discards such pictures, which ffmpeg still holds at that time. The muxer withholds passed-through ones until their group is complete, for at most 200 ms,
-and discards them at a loss or a disconnection. A longer group is published in part, as before.
+discards such pictures, which ffmpeg still holds at that time. Passed-through video still has the bug (`TestKnownIssueDisconnectionOmitsBFramesBeforeItsMark`).
+
+**Failed attempt.** 3c7232d withheld passed-through pictures until their group was complete, and was reverted. An independent test found that stalls of 1.25 s then caused
+discontinuities (6 of 60, against 0), and that a variable frame rate lost its last two or three pictures at a clean end.
 
 **Cost.** A discontinuity for each `discontinuity_indicator`, even where nothing was lost. Video without audio whose pauses last 0.4 to 1.4 s reaches viewers in
-bursts, up to 1 s later. Passed-through video with three B-frames completes a part up to 100 ms later. Both figures are calculated.
+bursts, up to 1 s later. That figure is calculated.
 
 **Tests.** `TestRestartLongAfterAKeyframeContinuesOrStopsTheAudio`, `TestDiscardIsMarkedIfAudioResumesBeforeTheKeyframe`, `TestRestartOfTheMultiplexerIsALoss`,
-`TestStallThatWasHeldAsAPauseIsMarkedAndKeepsItsDates`, `TestStallOfAnyLengthAfterASilentPauseKeepsItsDates`,
-`TestLossWithinAGroupOfBFramesOmitsPicturesOnlyAtItsMark` and `TestPicturesOfAnIncompleteGroupAreOmittedOnlyAtAMark`, under `internal/ingest`.
+`TestStallThatWasHeldAsAPauseIsMarkedAndKeepsItsDates`, `TestStallOfAnyLengthAfterASilentPauseKeepsItsDates`
+and `TestLossWithinAGroupOfBFramesOmitsPicturesOnlyAtItsMark`, under `internal/ingest`.
 `TestVideoResumesAfterALossWithIntactPictures` in `e2e/transcoder` allows no unmarked omission.

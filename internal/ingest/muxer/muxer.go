@@ -5,7 +5,6 @@
 //
 //	assembler  one access unit per frame, with the parameter sets that it uses
 //	video      frames that each start where the previous one ended, and fit in a part
-//	group      pictures that wait for their B-frames
 //	audio      times that follow the count of samples
 //	probe      bitrates and the keyframe interval, before the first session
 //	output     interleaved tracks, and a new session for each change of format
@@ -165,7 +164,6 @@ func (m *Muxer) Flush() error {
 		for _, due := range track.deferred {
 			track.addPicture(due, m.now)
 		}
-		track.discardGroup()
 		track.completePicture(track.interval)
 		if m.audio.hasStarted && m.audio.nextTime()-m.audio.format.CalculateDuration(1) >= track.endTime && !m.isStopped(track) {
 			track.holdPicture(m.audio.nextTime())

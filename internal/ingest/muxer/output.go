@@ -47,12 +47,6 @@ func (q *queue) pop() queuedFrame {
 	return frame
 }
 
-func (q *queue) popNewest() queuedFrame {
-	frame := q.frames[len(q.frames)-1]
-	q.frames, q.size = slices.Delete(q.frames, len(q.frames)-1, len(q.frames)), q.size-len(frame.Data)
-	return frame
-}
-
 // releaseFrames outputs the frames that no other track's can still precede, in order of decode time.
 func (m *Muxer) releaseFrames(isFinal bool) error {
 	if m.session == nil {
@@ -85,7 +79,7 @@ func (m *Muxer) releaseFrames(isFinal bool) error {
 func (m *Muxer) findNextRung() (rungIndex int, decodeTime int64) {
 	rungIndex, decodeTime = -1, math.MaxInt64
 	for index, rung := range m.session.rungs {
-		if first := rung.track.queue.peek(); len(rung.track.queue.frames) > rung.track.countWithheldFrames() && first.DecodeTime-int64(rung.decodeShift) < decodeTime {
+		if first := rung.track.queue.peek(); first != nil && first.DecodeTime-int64(rung.decodeShift) < decodeTime {
 			rungIndex, decodeTime = index, first.DecodeTime-int64(rung.decodeShift)
 		}
 	}
@@ -99,7 +93,7 @@ func (m *Muxer) isRungAwaited(decodeTime int64) bool {
 		stalledTime = max(stalledTime, rung.track.endTime-int64(rung.decodeShift)-rung.track.batchDuration-maxRungSkew)
 	}
 	for _, track := range m.video {
-		endTime := track.findReleasableEndTime() - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
+		endTime := track.endTime - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
 		if track.hasPicture && !track.isUndeclared && endTime >= stalledTime && endTime <= decodeTime {
 			return true
 		}

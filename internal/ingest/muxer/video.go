@@ -38,7 +38,6 @@ type videoTrack struct {
 	assembler assembler
 	history   avc.History
 	queue     queue
-	group     pictureGroup
 
 	// pending is the newest picture while its duration is unknown. Its Data is nil otherwise.
 	pending picture
@@ -87,7 +86,6 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 		t.hasReceived, t.keyframeTime = true, frame.DecodeTime
 	}
 	if frame.FollowsLoss && t.hasPicture {
-		t.discardGroup()
 		t.completePicture(t.interval)
 		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
 	}
@@ -170,7 +168,6 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	added.FollowsLoss = t.isLost
 	t.pending, t.isHolding, t.isLost = added, false, false
 	t.history.Add(added.slice, presentationTime)
-	t.recordGroup(added.IsKeyframe)
 	// A longer declared duration may span a jump, so only the next timestamp confirms it.
 	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
 		t.completePicture(endTime - t.endTime)
@@ -242,7 +239,6 @@ func (t *videoTrack) holdPicture(endTime int64) {
 			return
 		}
 		t.queue.push(queuedFrame{Frame: frame})
-		t.group.count, t.group.startTime = 0, t.group.endTime
 		t.maxStep = max(t.maxStep, 2*int64(frame.Duration))
 		t.endTime, t.isHolding = t.endTime+int64(frame.Duration), true
 	}
