@@ -79,3 +79,13 @@ func TestKnownIssueFullDiskLosesAStalledPlaylist(t *testing.T) {
 	_, err = records.ReadRecord(entry.Key, 0)
 	expectKnownIssue(t, "LOSS-11", err)
 }
+
+func TestKnownIssueSmallDiskRefusesWrites(t *testing.T) {
+	t.Parallel()
+	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()
+	records, err := store.Open(fileSystem, 0)
+	require.NoError(t, err)
+	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
+	fileSystem.Capacity = fileSystem.MeasureSize()
+	expectKnownIssue(t, "HANG-20", records.WriteBatch([]partlog.Entry{entry}, 30*time.Second))
+}
