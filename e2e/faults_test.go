@@ -57,7 +57,7 @@ func runFaultScenario(t *testing.T, nodeExecutable, scenarioText string, environ
 
 // ignoreMissedTarget returns nil for the exit status of a run that only missed a time target, which needs idle cores.
 func ignoreMissedTarget(err error) error {
-	if exitErr, isExit := errors.AsType[*exec.ExitError](err); isExit && exitErr.ExitCode() == 2 {
+	if exitErr, isExit := errors.AsType[*exec.ExitError](err); isExit && exitErr.ExitCode() == 3 {
 		return nil
 	}
 	return err
@@ -104,9 +104,9 @@ cluster: {controls: 1, origins: 2, relays: 1}
 audiences: [{viewers: 3}]
 faults: [{action: pause, targets: [store], duration: 1s}]
 `)
-	require.EqualError(t, run.exitErr, "exit status 2", run.output)
+	require.EqualError(t, run.exitErr, "exit status 3", run.output)
 	assert.Contains(t, run.output, "a time target was missed: pause store")
-	require.EqualError(t, exec.CommandContext(t.Context(), executablePath, "check", run.historyDirectory).Run(), "exit status 2")
+	require.EqualError(t, exec.CommandContext(t.Context(), executablePath, "check", run.historyDirectory).Run(), "exit status 3")
 }
 
 // TestRecordedClusterPassesTheCheck uses the commands for a cluster that bench does not control.

@@ -23,7 +23,7 @@ func main() {
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "vaselka:", err)
 		if errors.Is(err, checker.ErrMissedTarget) {
-			os.Exit(2)
+			os.Exit(3) // A panic exits with 2.
 		}
 		os.Exit(1)
 	}

@@ -19,7 +19,7 @@ not be enforced.
 
 ## Fix
 
-The limit is 3 s, and `bench` fails as `check` does. A run that only misses a time exits with 2, so that tests on busy machines can tell it
+The limit is 3 s, and `bench` fails as `check` does. A run that only misses a time exits with 3, so that tests on busy machines can tell it
 from a violation. A recovery ends after 3 s without an outage, but not before its target. Faults name their uplink's channel: silence is
 allowed only on that channel and until 5 s after the fault, and a trace explains only its own channel's losses. The stall rate is 0.95.
 
@@ -32,7 +32,7 @@ this audio into one PES packet, so one part in five has no audio, and the next h
 
 ## Cost
 
-Scripts that run `bench` or `check` on busy machines can get status 2. `slow-uplink-rtmp.yaml` gets it on idle ones: with 2 s more delay in each
+Scripts that run `bench` or `check` on busy machines can get status 3. `slow-uplink-rtmp.yaml` gets it on idle ones: with 2 s more delay in each
 direction, the longest interval was 7.0 s in two runs (8.5 s on 87da2dd), where the target is 5 s. The likely cause is the host's TCP, which
 sends one window per 4 s round trip.
 
