@@ -75,17 +75,7 @@ func TestKnownIssueFullDiskLosesAStalledPlaylist(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
 	fileSystem.IsFull = true
-	require.Error(t, records.WriteBatch([]partlog.Entry{entry}, 5*time.Minute))
+	require.Error(t, records.WriteBatch([]partlog.Entry{entry}, 25*time.Second))
 	_, err = records.ReadRecord(entry.Key, 0)
 	expectKnownIssue(t, "LOSS-11", err)
-}
-
-func TestKnownIssueSmallDiskRefusesWrites(t *testing.T) {
-	t.Parallel()
-	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()
-	records, err := store.Open(fileSystem, 0)
-	require.NoError(t, err)
-	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
-	fileSystem.Capacity = fileSystem.MeasureSize()
-	expectKnownIssue(t, "HANG-20", records.WriteBatch([]partlog.Entry{entry}, 30*time.Second))
 }

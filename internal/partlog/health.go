@@ -31,6 +31,8 @@ type diskHealth struct {
 	progressAt time.Duration
 	slowAt     time.Duration
 	failedAt   time.Duration
+	// lackedSpaceAt is the time of the last ObserveLackOfSpace.
+	lackedSpaceAt time.Duration
 }
 
 func (n *Node) health() Health {
@@ -47,6 +49,11 @@ func (n *Node) health() Health {
 		return HealthGood
 	}
 }
+
+// ObserveLackOfSpace reports that the store has deleted records early, to make room for others.
+func (n *Node) ObserveLackOfSpace() { n.disk.lackedSpaceAt = n.readClock() }
+
+func (n *Node) lacksSpace() bool { return n.readClock()-n.disk.lackedSpaceAt < RecoveryPeriod }
 
 // canBecomeWriter reports whether the node may take on another channel.
 func (n *Node) canBecomeWriter() bool { return n.health() <= HealthDegraded }

@@ -108,7 +108,7 @@ func (r *windowRepair) receive(message *Message) {
 	}
 	n, record := r.channel.node, r.takePending(message)
 	// The local writer's requests do not wait for the disk, so their replies can exceed the bound. The repair then asks again.
-	if record == nil || n.copyWriteSize >= 2*maxFetchSize {
+	if record == nil || n.lacksSpace() || n.copyWriteSize >= 2*maxFetchSize {
 		return
 	}
 	index := slices.IndexFunc(r.generations, func(g *generationHistory) bool { return g.key == record.key })
@@ -123,6 +123,9 @@ func (r *windowRepair) receive(message *Message) {
 
 // canStoreCopies reports whether repairs may request more records. They get only what live records leave of the disk.
 func (n *Node) canStoreCopies() bool {
+	if n.lacksSpace() {
+		return false
+	}
 	if n.isOverloaded() || n.health() == HealthDegraded {
 		return n.copyWriteSize == 0 && len(n.fetcher.inFlight) == 0
 	}

@@ -13,7 +13,7 @@ type playlistStart struct {
 	firstListedSequence uint64
 	// segments holds what this node knows to be committed from firstListedSequence on. It may lack records.
 	segments []committedSegment
-	// updatedAt is the time of the last commit, or of the last query to the members.
+	// updatedAt is the time of the last commit, or of the last query to the writer.
 	updatedAt time.Duration
 	// firstRetainedSequence is a value that firstListedSequence had, on any node, at least RecordRetention ago.
 	firstRetainedSequence uint64
@@ -79,7 +79,7 @@ func (p *playlistStart) removeUnlistedSegments(now time.Duration) {
 }
 
 // MayBeListed reports whether a playlist can still list a sequence number that was stored at least ProgressTimeout ago,
-// or by an earlier process. A node that receives no commits asks the members, so a later call may know more.
+// or by an earlier process. A node that receives no commits asks the writer, so a later call may know more.
 func (n *Node) MayBeListed(channelName string, sequence uint64) bool {
 	c, now := n.channel(channelName), n.readClock()
 	if sequence < c.playlistStart.firstListedSequence {
@@ -87,9 +87,7 @@ func (n *Node) MayBeListed(channelName string, sequence uint64) bool {
 	}
 	if c.watchState(); c.state.HasWriter() && now-c.playlistStart.updatedAt >= failureTimeout {
 		c.playlistStart.updatedAt = now
-		for _, name := range removeName(c.state.ListStoreNames(), n.self.Name) {
-			n.send(name, &Message{Type: TypePlaylistQuery, Key: c.state.key(c.name)})
-		}
+		n.send(c.state.WriterName(), &Message{Type: TypePlaylistQuery, Key: c.state.key(c.name)})
 	}
 	return c.mayHaveWriter() || now-c.confirmationTime() >= ProgressTimeout
 }

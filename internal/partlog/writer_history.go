@@ -66,29 +66,8 @@ func (w *Writer) announceRecords(generation *generationHistory) {
 	}
 	if len(announced) > 0 {
 		w.history.sortPending()
-		w.advancePlaylistStart()
 		w.node.observer.OnHistoryLoaded(w, announced)
 	}
-}
-
-// advancePlaylistStart derives the playlists' start from the announced records. Restarted stores whose disks are full can
-// learn it from no commit.
-func (w *Writer) advancePlaylistStart() {
-	var headers []*media.Header
-	for _, generation := range w.history.generations {
-		for _, record := range generation.records {
-			if record.isAnnounced {
-				headers = append(headers, record.header)
-			}
-		}
-	}
-	slices.SortFunc(headers, func(a, b *media.Header) int { return a.Compare(b.Position) })
-	var derived playlistStart
-	now := w.node.readClock()
-	for _, header := range headers {
-		derived.recordCommit(header, now)
-	}
-	w.channel.playlistStart.advanceTo(derived.firstListedSequence, now)
 }
 
 // RequestPayload makes the channel's local writer pass a committed record to Observer.OnHistoryLoaded, ahead of its history.

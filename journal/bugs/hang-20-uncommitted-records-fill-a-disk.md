@@ -18,11 +18,4 @@ follows from the file numbers. A node that lacks space also stops its repairs, w
 
 **Cost.** A full disk can lose its copy of a stalled playlist, or of a part that was listed over 4 s late. That counts as a disk error.
 
-**Later.** That cost was lost data, so [the early deletion was removed](loss-11-full-disk-deletes-listed-records.md). A full disk recovers as its retentions pass.
-
-**Tests.** `TestFullDisksOfItsPeersDoNotFillAHealthyDisk`, `TestFullDisksRecoverAfterAllNodesRestart` and `TestFullDiskKeepsRetainedRecordsAndAcceptsWritesOnceOneExpires`.
-
-**Open again.** Since a full disk [keeps its retained records](loss-11-full-disk-deletes-listed-records.md), an independent test saw channels slow to a standstill on disks of 26 and 30 s, and
-on larger ones whose free space another file had taken. Disks of 40 s held. The likely cause is that sparse commits spread a playlist over ever more files, and that compaction
-needs space itself. The fix of LOSS-11 stays, because lost data is worse. Space that is reserved for compaction has not been tried. The expected failure is
-`TestKnownIssueSmallDiskRefusesWrites`.
+**Tests.** `TestFullDisksOfItsPeersDoNotFillAHealthyDisk` and `TestFullDiskLosesOnlyOldFilesAndAcceptsWritesAgain`.

@@ -1,27 +1,22 @@
 # LOSS-11: Stores delete records that are still listed
 
-**Found by** independent tests of the log and of clients' requests under faults.
+**Found by** independent tests of the log and of clients' requests under faults. **This bug is open on full disks.**
 
 **Symptom.** Files expired 22 s after their write, so a stalled or ended show lost listed parts. [Retention by playlist](../retention.md#the-stores) cured that, but the
 fix of [HANG-20](hang-20-uncommitted-records-fill-a-disk.md) brought the old rule back on a full disk.
 
-**Cause.** A store made room for new records by deleting confirmed ones.
+**Cause.** A store makes room for new records by deleting confirmed ones.
 
-**Fix.** A full disk deletes only spares, and its writes fail until a retention has passed. Retentions run on the clock, so that needs no commit. Two other paths had relied on the deletion:
+**Failed attempts.** Both were reverted, because they stopped all channels for good, also on disks of the size that 87da2dd documents.
 
-| Path | Change |
+| Attempt | Result |
 |---|---|
-| A restarted store learnt where the playlist starts only from commits, so full disks would have kept every file for good. | A new writer derives it from the loaded headers, and a store asks all members. |
-| `Open` deletes files that are 77 s older than the newest, because compaction has emptied them. On a full disk it has not. | File numbers stand still while a compaction fails. |
+| 18fc419: a full disk deletes nothing, and refuses writes until a retention has passed. | An independent test saw channels slow to a standstill on disks of 26 and 30 s, and on larger ones whose free space another file had taken. Disks of 40 s held. After a burst of 14 channels had filled all disks, nothing was committed for the remaining 241 s. The old rule recovers in 23 s. |
+| 93e685d and c301632: it also gives up a file that is 4 minutes old. | After the same burst, one channel advanced briefly at 227 s. The disks then filled again, and nothing advanced at 300 s. |
 
-**Rejected.** Keeping the listed records and deleting the others after 22 s would let a disk of 26 s work. But the first viewer of a channel gets names that are 12 s old, and P1 keeps those for 16 s more.
+By reading, only a commit starts a retention, and gaps, ends and compaction all need space. Sparse commits spread a playlist over ever more files, which takeovers pad with uncommitted copies.
 
-**Cost.** A disk with less space than about 35 s of its channels, or 55 s after a restart (both calculated), refuses writes for some seconds at a time. If all disks are that small, their channels stall
-meanwhile. A former member sends three queries a second per channel instead of one.
+**Not tried.** Space that is reserved for gaps, ends and compaction, together with a backoff of takeovers while all candidates are full. Or deleting only unlisted files on a full disk:
+that keeps stalled playlists, but shortens the 16 s of names that a first viewer gets late, and does not end the standstill after a burst.
 
-**Tests.** `TestFullDiskKeepsRetainedRecordsAndAcceptsWritesOnceOneExpires`, `TestFullDiskKeepsAStalledPlaylistThroughARestart` and `TestFullDisksRecoverAfterAllNodesRestart`.
-
-**What an independent test of the fix found.** A burst of 14 channels filled all disks with listed records, and nothing was ever committed again: a gap or an end needs space too.
-A full disk now deletes a file that is 4 minutes old, by when the default idle timeout and the retention would have removed its playlist
-(`TestDiskThatIsFullOfListedRecordsAcceptsWritesAfterFourMinutes`). So the bug stays open for stalls of that length, and such a burst stops the channels for that long.
-Space that is reserved for gaps and ends would remove both, and has not been tried.
+**Test.** `TestKnownIssueFullDiskLosesAStalledPlaylist` is expected to fail.

@@ -82,7 +82,8 @@ func (d *disk) run(ctx context.Context) {
 			d.store.StartRetentions(d.service.clock.readUptime(), d.service.node.MayBeListed)
 		})
 		if count := d.store.TakeEarlyRemovalCount(); count > 0 {
-			d.reportError("expire", fmt.Errorf("the disk has stayed full, so %d files were deleted before the end of their retention", count))
+			d.service.post(d.service.node.ObserveLackOfSpace)
+			d.reportError("expire", fmt.Errorf("the disk is full, so %d files were deleted before the end of their retention", count))
 		}
 		d.reportError("expire", d.store.RemoveExpiredFiles(d.service.clock.readUptime()))
 	})

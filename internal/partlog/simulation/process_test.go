@@ -25,6 +25,8 @@ type host struct {
 	isGoneForGood      bool
 	syncDelay          time.Duration
 	areReadsHung       bool
+	// hasRemovedFilesEarly reports that the disk has been full while it had old files.
+	hasRemovedFilesEarly bool
 	// capacity is that of the next process, or 0 for a random one.
 	capacity int
 }
@@ -94,8 +96,7 @@ func (h *host) start() {
 	p.repeat(time.Second, func() {
 		p.store.DiscardUncommitted(p.node.FindEndIndex)
 		p.store.StartRetentions(p.Uptime(), p.node.MayBeListed)
-		err := p.store.RemoveExpiredFiles(p.Uptime())
-		w.require(err == nil || store.IsDiskFull(err), "expiry failed: %v", err) // A compaction needs space.
+		w.require(p.store.RemoveExpiredFiles(p.Uptime()) == nil, "expiry failed")
 		p.pollEtcd()
 	})
 	p.pollEtcd()
@@ -170,6 +171,10 @@ func (p *process) startBatch() {
 	p.executeAfter(2*p.world.drawLatency()+p.syncDelay, func() {
 		batch := p.syncing
 		err := p.store.WriteBatch(listEntries(batch), p.Uptime())
+		if p.store.TakeEarlyRemovalCount() > 0 {
+			p.hasRemovedFilesEarly = true
+			p.node.ObserveLackOfSpace()
+		}
 		for _, write := range batch {
 			p.verifyCopy(write.entry)
 			write.done(err)

@@ -131,3 +131,22 @@ func TestSurvivorOfThreeStoresSuppliesItsNewestRecord(t *testing.T) {
 		w.runUntilTrue(media.Retention, "the window", func() bool { return c.areServed(stored) })
 	})
 }
+
+func TestStoreThatLacksSpaceCopiesNothingAndStaysIncomplete(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		oldest, isHolder := c.selectListedRecords()[0], map[*host]bool{}
+		for _, h := range w.hosts {
+			h.process.node.ObserveLackOfSpace()
+		}
+		w.runUntil(w.now + time.Second)
+		for _, h := range w.hosts {
+			isHolder[h] = h.hasRecord(c, oldest)
+		}
+		c.listMembers()[0].kill(true)
+		w.runUntil(w.now + recoveryTimeout)
+		for _, h := range c.listMembers() {
+			isIncomplete := !h.hasRecord(c, oldest) && slices.Contains(c.state.IncompleteStores, h.identity.Name)
+			w.require(isIncomplete || isHolder[h], "%s has copied the window", h.identity.Name)
+		}
+	})
+}

@@ -89,30 +89,3 @@ func TestFullDisksOfItsPeersDoNotFillAHealthyDisk(t *testing.T) {
 		c.requireCopies(listed, 1)
 	})
 }
-
-// No process has seen a commit, and none can commit, so only the files show which of their records have left the playlist.
-func TestFullDisksRecoverAfterAllNodesRestart(t *testing.T) {
-	forEachSettledWorld(t, func(w *world, c *channel) {
-		w.runUntil(w.now + 2*media.Retention)
-		members := c.listMembers()
-		lacksOldFile := func(h *host) bool {
-			names, _ := h.fileSystem.ListNames()
-			return len(names) < 12
-		}
-		if len(w.channels) > 1 || slices.ContainsFunc(members, lacksOldFile) {
-			w.outcomes[skippedOutcome]++
-			return
-		}
-		for _, h := range w.hosts {
-			h.kill(false)
-			h.fileSystem.Capacity = h.fileSystem.MeasureSize()
-		}
-		for _, h := range members {
-			h.start()
-		}
-		last := c.window[len(c.window)-1]
-		w.schedule(3*time.Second, func() { c.isWorkloadPaused = true }) // An origin bounds its uncommitted records.
-		w.schedule(media.Retention, func() { c.isWorkloadPaused = false })
-		w.runUntilTrue(2*media.Retention, "a commit", func() bool { return c.window[len(c.window)-1] != last })
-	})
-}

@@ -17,9 +17,8 @@ const (
 	// maxFileAge bounds the disk use. It counts only the time in which later files were written, so a stall of all channels
 	// copies nothing. The records that may still be listed at that age are copied to the newest file.
 	maxFileAge = time.Minute
-	// maxFullDiskAge is the age at which a full disk gives up a file. A channel that stalls for that long would have reached
-	// the default idle timeout and expired, if there had been space for its end.
-	maxFullDiskAge = 4 * time.Minute
+	// minFileAge is the age from which a full disk may lose a file. It covers the records that were listed within 4 s of their commit.
+	minFileAge = FileInterval + 4*time.Second + media.Retention
 )
 
 // channelRetention is what one channel requires of a file.
@@ -95,18 +94,18 @@ func (s *Store) DiscardUncommitted(findEndIndex func(partlog.Key) (endIndex uint
 	}
 }
 
-// freeSpace deletes a spare, or else the oldest file if it has reached maxFullDiskAge, and reports whether there was one.
-// Only a commit starts a retention, so disks that hold only listed records would otherwise stay full. The caller holds writeMutex.
+// freeSpace deletes a spare, or else the oldest file beyond minFileAge, and reports whether there was one. Files with listed
+// records come last. Only a commit ends a retention, so a full disk would otherwise stay full. The caller holds writeMutex.
 func (s *Store) freeSpace(now time.Duration) bool {
 	if len(s.spares) == 0 {
 		s.mutex.Lock()
-		files := slices.Clone(s.files)
+		old := slices.DeleteFunc(slices.Clone(s.files), func(file *logFile) bool { return now < file.removableAt })
+		index := max(slices.IndexFunc(old, func(file *logFile) bool { return !file.mayBeListed() }), 0)
 		s.mutex.Unlock()
-		index := slices.IndexFunc(files, func(file *logFile) bool { return now-file.createdAt >= maxFullDiskAge })
-		if index < 0 {
+		if len(old) == 0 {
 			return false
 		}
-		s.spares = s.detachFiles(func(file *logFile) bool { return file == files[index] })
+		s.spares = s.detachFiles(func(file *logFile) bool { return file == old[index] })
 		s.earlyRemovalCount.Add(1)
 	}
 	spare := s.spares[0]
@@ -114,7 +113,7 @@ func (s *Store) freeSpace(now time.Duration) bool {
 	return s.removeFile(spare) == nil
 }
 
-// TakeEarlyRemovalCount returns the number of files that a full disk has given up since the previous call.
+// TakeEarlyRemovalCount returns the number of files that a full disk has lost since the previous call.
 func (s *Store) TakeEarlyRemovalCount() int64 { return s.earlyRemovalCount.Swap(0) }
 
 // RemoveExpiredFiles forgets the files whose retention has passed, and deletes those that will not be recycled.
@@ -130,7 +129,6 @@ func (s *Store) RemoveExpiredFiles(now time.Duration) error {
 func (s *Store) compactOldestFile(now time.Duration) error {
 	file, locations := s.selectLocationsToCompact(now)
 	if file == nil {
-		s.isCompactionBlocked.Store(false)
 		return nil
 	}
 	var errs []error
@@ -140,11 +138,9 @@ func (s *Store) compactOldestFile(now time.Duration) error {
 			continue // Another store supplies a corrupt record.
 		}
 		if err := s.WriteBatch([]partlog.Entry{{Key: stored.Key, CommittedCount: stored.CommittedCount, Record: record}}, now); err != nil {
-			s.isCompactionBlocked.Store(true)
 			return err
 		}
 	}
-	s.isCompactionBlocked.Store(false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(file.retentions, func(_ string, retention channelRetention) bool { return retention.mayBeListed() })

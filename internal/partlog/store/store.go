@@ -41,6 +41,8 @@ type logFile struct {
 	// allocatedSize is the size on the disk. It is 0 for a file that must not be written again.
 	allocatedSize int64
 	createdAt     time.Duration
+	// removableAt is a time at which the file is at least minFileAge old.
+	removableAt time.Duration
 	// expiredAt is when the file became a spare.
 	expiredAt  time.Duration
 	retentions map[string]channelRetention
@@ -51,8 +53,6 @@ type Store struct {
 	fileSystem        FileSystem
 	damagedFileCount  int
 	earlyRemovalCount atomic.Int64
-	// isCompactionBlocked is set while listed records cannot be copied out of a file that has reached maxFileAge.
-	isCompactionBlocked atomic.Bool
 
 	// writeMutex is held during a write and its sync. It is taken before mutex.
 	writeMutex sync.Mutex
@@ -107,6 +107,7 @@ func (s *Store) recoverFile(name string, number uint64, now time.Duration) error
 	}
 	// Its records precede everything that this process learns, so StartRetentions may ask about them at once.
 	file := &logFile{File: handle, name: name, number: number, size: size, createdAt: now - media.ListedDuration}
+	file.removableAt = now + minFileAge - time.Duration(s.nextNumber-number)*time.Millisecond
 	s.files, file.retentions = slices.Insert(s.files, 0, file), map[string]channelRetention{}
 	// A killed process leaves its last batch unsynced, and a listed entry counts as a durable copy.
 	locations, isDamaged := scanFile(file, file.Sync() == nil)
@@ -163,9 +164,6 @@ func (s *Store) appendBatch(entries []partlog.Entry, now time.Duration) error {
 func (s *Store) startFile(now time.Duration) error {
 	elapsed := max(now-s.numberedAt, 0).Truncate(time.Millisecond)
 	number := s.nextNumber + uint64(min(elapsed, FileInterval).Milliseconds())
-	if s.isCompactionBlocked.Load() { // Open would delete the file that awaits it, if its age grew further.
-		number = s.nextNumber
-	}
 	name := formatFileName(number)
 	s.active, s.nextNumber, s.numberedAt = nil, number+1, s.numberedAt+elapsed+time.Millisecond
 	file, err := s.allocateFile(name)
@@ -173,7 +171,7 @@ func (s *Store) startFile(now time.Duration) error {
 		return fmt.Errorf("create record file: %w", err)
 	}
 	file.name, file.number, file.createdAt, file.retentions = name, number, now, map[string]channelRetention{}
-	s.active = file
+	s.active, file.removableAt = file, now+minFileAge
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files = append(s.files, s.active)

@@ -305,55 +305,33 @@ func TestFileWithACorruptVersionAndSaltIsSkipped(t *testing.T) {
 	}
 }
 
-func TestFullDiskKeepsRetainedRecordsAndAcceptsWritesOnceOneExpires(t *testing.T) {
-	const listedCount = uint64(media.ListedDuration / time.Second)
+func TestFullDiskLosesOnlyOldFilesAndAcceptsWritesAgain(t *testing.T) {
 	fileSystem := storetest.NewFileSystem()
 	s := openStore(t, fileSystem)
-	var writeTimes []time.Duration
-	for now := time.Duration(0); now < 200*time.Second; now += time.Second {
-		if now == 25*time.Second {
+	for second := range uint64(100) {
+		if second == 30 {
 			fileSystem.Capacity = fileSystem.MeasureSize()
 		}
-		index := uint64(len(writeTimes))
-		expireFiles(t, s, now, index)
-		entry := buildEntry(index)
-		entry.Record.Sequence = listedCount + index
-		if err := s.WriteBatch([]partlog.Entry{entry}, now); err == nil {
-			writeTimes = append(writeTimes, now)
-		} else {
-			require.True(t, store.IsDiskFull(err))
-		}
-		for index := range writeTimes {
-			if next := index + int(listedCount); next >= len(writeTimes) || now < writeTimes[next]+partlog.RecordRetention {
-				_, err := s.ReadRecord(key, uint64(index))
-				require.NoError(t, err, "at %v", now)
-			}
-		}
+		require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
+		require.Contains(t, listReadableIndexes(t, s), max(second, 20)-20)
 	}
-	require.Greater(t, len(writeTimes), 100)
-}
+	require.Positive(t, s.TakeEarlyRemovalCount())
 
-func TestFullDiskKeepsAStalledPlaylistThroughARestart(t *testing.T) {
-	fileSystem := storetest.NewFileSystem()
-	s := openStore(t, fileSystem)
-	require.NoError(t, s.WriteBatch(buildEntries(0, 3), 0))
 	fileSystem.IsFull = true
-	for now := time.Second; now < 200*time.Second; now += time.Second {
-		require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(3, 4), now)))
-		require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, s), "at %v", now)
-		require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, openStore(t, fileSystem.Clone())), "after a restart at %v", now)
-		_ = s.RemoveExpiredFiles(now) // The compaction fails too.
-	}
+	require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(100, 101), 100*time.Second)))
+	require.Contains(t, listReadableIndexes(t, s), uint64(80))
 }
 
-func TestDiskThatIsFullOfListedRecordsAcceptsWritesAfterFourMinutes(t *testing.T) {
+func TestFullDiskKnowsTheAgeOfItsFilesAfterARestart(t *testing.T) {
 	fileSystem := storetest.NewFileSystem()
 	s := openStore(t, fileSystem)
-	require.NoError(t, s.WriteBatch(buildEntries(0, 3), 0))
-	fileSystem.Capacity = fileSystem.MeasureSize()
-	require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(3, 4), 239*time.Second)))
-	require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, s))
-	require.NoError(t, s.WriteBatch(buildEntries(3, 4), 240*time.Second))
-	require.EqualValues(t, 1, s.TakeEarlyRemovalCount())
-	require.Equal(t, []uint64{3}, listReadableIndexes(t, s))
+	for second := range uint64(30) {
+		require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
+	}
+	fileSystem.Capacity, s = fileSystem.MeasureSize(), openStore(t, fileSystem)
+	require.NoError(t, s.WriteBatch(buildEntries(30, 31), 0))
+
+	fileSystem.IsFull = true
+	require.Error(t, s.WriteBatch(buildEntries(31, 32), 11*time.Second))
+	require.Contains(t, listReadableIndexes(t, s), uint64(21))
 }
