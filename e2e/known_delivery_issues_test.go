@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -71,4 +72,21 @@ func TestKnownIssuePausedEdgeAnswersLate(t *testing.T) {
 	defer response.Body.Close()
 	duration := time.Since(start)
 	expectKnownIssue(t, "PROMISE-1", describeViolation(duration > 600*time.Millisecond, "a blocking request took %v", duration))
+}
+
+func TestKnownIssueIsolatedEdgeRefusesMediaThatItHolds(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, playbackClusterConfig)
+	startChannel(t, cluster, "shop")
+	channelURL := cluster.ListNodes(topology.RoleEdge)[0].URL + "/live/shop/"
+	segmentURL := channelURL + fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments[0].URI
+	statusCode, _ := fetchURL(t, segmentURL)
+	require.Equal(t, http.StatusOK, statusCode)
+	for _, node := range slices.Concat(cluster.ListNodes(topology.RoleControl), cluster.ListNodes(topology.RoleOrigin)) {
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+		t.Cleanup(func() { _ = node.Signal(syscall.SIGCONT) })
+	}
+	time.Sleep(2500 * time.Millisecond)
+	statusCode, _ = fetchURL(t, segmentURL)
+	expectKnownIssue(t, "HANG-130", describeViolation(statusCode != http.StatusOK, "a listed segment got status %d", statusCode))
 }

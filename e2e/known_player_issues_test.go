@@ -13,7 +13,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/lab/load/browser"
 )
 
@@ -48,18 +47,4 @@ func TestKnownIssueStallRatioOnWeakLinks(t *testing.T) {
 		violation = fmt.Errorf("the median stall ratio is %.4f, expected under 0.01", ratio)
 	}
 	expectKnownIssue(t, "PROMISE-2", violation)
-}
-
-// The reports are those of the browser player after an outage of 5 s that has cost it its connection.
-func TestKnownIssueOutageReplacesPlaybackOnANewConnection(t *testing.T) {
-	var meter cmcd.Meter
-	var reportedTime, countedTime time.Duration
-	startTime := time.Now()
-	for index, text := range slices.Concat([]string{"com.vaselka-wt=0"}, slices.Repeat([]string{"com.vaselka-ot=1000,com.vaselka-wt=2000"}, 5)) {
-		report := cmcd.Parse(text, "")
-		reportedTime += report.WatchedTime
-		meter.LimitReport(&report, startTime.Add(time.Duration(index)*time.Second))
-		countedTime += report.WatchedTime
-	}
-	expectKnownIssue(t, "STATE-11", describeViolation(countedTime < reportedTime, "%v of %v are counted", countedTime, reportedTime))
 }

@@ -29,7 +29,27 @@ An init section, a gap, a partial range or a window under 16 KiB gets no advance
 
 **Tests.** `TestRequestsThatGetAlmostNoMediaTakeNoCapacity`, `TestCrowdOfHeldRequestsStaysWithinTheLimit` and `TestConnectionsWithoutAWindowTakeNoCapacity`.
 
-**Still open.** A client whose connections each take one part a second looks like a crowd, and one with a connection for each rung makes the edge receive
-them all. Only the address tells it from real viewers, and a carrier, a venue or a cache has one address too. A limit per address would refuse those on an
-edge with room. Sharing a full edge among addresses would have to evict viewers who are playing. Neither was built.
-`TestKnownIssueConnectionsOfOneClientTakeAllCapacity` shows the first case.
+## One address fills an edge
+
+**Symptom.** Sixty connections that each took a segment a second made an edge with a limit of 40 refuse everyone else.
+
+**Cause.** Capacity was divided among connections. Only the address tells one client from a crowd.
+
+**Options.** A limit per address would refuse a carrier's, a venue's or a cache's viewers on an edge with room. A reserve for other addresses is such a limit too.
+If one address may fill an edge and the edge may not exceed its capacity, only an eviction can make room.
+
+**Fix** (`admission/source.go`). An address with over half of the viewers yields up to half of each resource. The others' bitrate in that half counts as their minimum,
+so the existing limits fall, and the address's newest viewers beyond them are displaced.
+
+**Failed attempt.** Displacing only beyond the limit for failovers left a simulated worker at 50 to 56% of its demand, if the client ignored its ceiling. That limit remembers
+the capacity on the lowest rung. Such viewers are now displaced beyond the limit for new ones.
+
+**Cost.** A viewer who is playing can now be evicted, which the manual had excluded. It takes a full edge on which its address has most viewers. Each connection costs one
+more system call, and the table takes 1 MiB. A client is known to ignore a ceiling only after 3 s: in the simulation the link carried 95 to 97% of the demand 3 s after
+further viewers had joined, and over 97% after 6 s.
+
+**Tests.** `source_test.go`, and `TestConnectionsOfOneAddressLeaveCapacityToOthers` in `e2e`.
+
+**Still open.** Nothing tells the client from the viewers at its own address (`TestKnownIssueConnectionsOfOneClientTakeAllCapacity`), and one with several addresses
+has no majority. A client that requests every rung must get it, because P1 promises each listed name, and a cache makes the same requests. That costs an edge at most one
+copy of each channel that fits into its memory.

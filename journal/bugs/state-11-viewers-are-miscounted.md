@@ -24,6 +24,7 @@ counts as no time, so each change of edge still lost one. The player also droppe
 **Second fix.** A report has all of the time that was on time, and as much missed time as has passed since the previous report to that edge.
 The first has none. An edge therefore never has missed time left over when the player leaves (`web/test/reporter.test.ts`).
 
-**Open.** An edge credits a connection with no more time than it has lasted, so that a false report weighs at most as much as one viewer.
-On a new connection, the outage therefore still replaces playback (`TestKnownIssueOutageReplacesPlaybackOnANewConnection`). Credit for time
-before the connection would let a client that reconnects count as many viewers.
+**Third fix.** An edge credited a connection with no more time than it had lasted, so on a new connection the outage still replaced playback.
+Time on time and missed time now have that limit each. Credit for time before the connection would have let a client that reconnects count as many viewers.
+The cost is that a false report can count as one viewer who is on time and one who is not, instead of either.
+`TestOutageBeforeAConnectionIsCountedInFull` expected the replacement, and now expects all of the reported time.

@@ -88,6 +88,6 @@ func TestOutageBeforeAConnectionIsCountedInFull(t *testing.T) {
 		meter.LimitReport(&report, time.Unix(second, 0))
 		watchedTime, onTime = watchedTime+report.WatchedTime, onTime+report.OnTime
 	}
-	assert.Equal(t, 10*time.Second, watchedTime)
-	assert.Equal(t, 7500*time.Millisecond, onTime)
+	assert.Equal(t, 12500*time.Millisecond, watchedTime)
+	assert.Equal(t, 10*time.Second, onTime)
 }

@@ -1,15 +1,18 @@
 package cmcd
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // startupAllowance is the time after a join in which a viewer is not expected to have a picture.
 const startupAllowance = 2 * time.Second
 
-// Meter checks the reports of one connection against the time that has passed, so that the connection counts as one
-// viewer at most. The zero value is ready for the first report.
+// Meter checks the reports of one connection against the time that has passed, so that the connection counts as at most
+// one viewer who is on time, and one who is not. The zero value is ready for the first report.
 type Meter struct {
-	// countedUntil starts at the first report, and advances by each watched time that has been counted.
-	countedUntil time.Time
+	// These start at the first report, and advance by each time on time, and each missed time, that has been counted.
+	onTimeCountedUntil, missedCountedUntil time.Time
 	// uncountedMissedTime is reported time without a timely picture that exceeded the time that had passed.
 	uncountedMissedTime time.Duration
 	lastStall           time.Time
@@ -17,19 +20,22 @@ type Meter struct {
 	unstartedUntil time.Time
 }
 
-// LimitReport reduces the times of report to the time that has passed, and its stalls to two per second. The first
-// report after a failover covers an outage from before the connection. That time replaces the next time on time, so
-// no miss is lost.
+// takeElapsedTime returns as much of duration as has passed since countedUntil, and advances countedUntil by that.
+func takeElapsedTime(countedUntil *time.Time, duration time.Duration, now time.Time) time.Duration {
+	elapsed := min(now.Sub(cmp.Or(*countedUntil, now)), maxReportedTime)
+	duration = min(duration, elapsed)
+	*countedUntil = now.Add(duration - elapsed)
+	return duration
+}
+
+// LimitReport reduces the time on time and the missed time of report each to the time that has passed, and its stalls to
+// two per second. An outage from before the connection is thereby counted beside the playback that follows it.
 func (m *Meter) LimitReport(report *Report, now time.Time) {
-	if m.countedUntil.IsZero() {
-		m.countedUntil = now
-	}
-	elapsed := min(now.Sub(m.countedUntil), maxReportedTime)
 	missedTime := min(m.uncountedMissedTime+report.WatchedTime-report.OnTime, maxReportedTime)
-	report.WatchedTime = min(report.WatchedTime, elapsed)
-	report.OnTime, m.uncountedMissedTime = max(report.WatchedTime-missedTime, 0), max(missedTime-report.WatchedTime, 0)
-	report.UnstartedTime = min(report.UnstartedTime, report.WatchedTime)
-	m.countedUntil = now.Add(report.WatchedTime - elapsed)
+	report.OnTime = takeElapsedTime(&m.onTimeCountedUntil, report.OnTime, now)
+	countedTime := takeElapsedTime(&m.missedCountedUntil, min(missedTime, report.WatchedTime, maxReportedTime-report.OnTime), now)
+	report.WatchedTime, m.uncountedMissedTime = report.OnTime+countedTime, missedTime-countedTime
+	report.UnstartedTime = min(report.UnstartedTime, countedTime)
 	if report.HasStalled = report.HasStalled && now.Sub(m.lastStall) >= periodDuration/2; report.HasStalled {
 		m.lastStall = now
 	}

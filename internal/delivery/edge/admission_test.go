@@ -137,3 +137,25 @@ func TestCrowdOfHeldRequestsStaysWithinTheLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestStallReportsOfAnAddressAreLimitedByItsViewers(t *testing.T) {
+	for viewerCount, expectedCount := range map[int]int{0: 1, 1: 4, 20: 40} {
+		runFixture(t, Config{}, func(f *fixture) {
+			var viewers []*fakeConnection
+			for range viewerCount {
+				f.joinViewers(1)
+				viewers = append(viewers, f.session)
+			}
+			for range 40 {
+				for _, viewer := range viewers {
+					viewer.output.MediaSize += minRungBitrate / 8
+					viewer.output.Size = viewer.output.MediaSize
+				}
+				f.session = f.openSession()
+				f.get(playlistPath, func(request *httpserver.Request) { request.CMCD = "bs" })
+				f.advanceConfirmed(200 * time.Millisecond)
+			}
+			require.Equal(f, expectedCount, f.report().Channels["shoes"].PlayerStallCount, "%d viewers", viewerCount)
+		})
+	}
+}

@@ -3,6 +3,7 @@ package edge
 import (
 	"bytes"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -134,6 +135,8 @@ type fakeConnection struct {
 }
 
 func (c *fakeConnection) ShortenIdleTimeout() { c.hasShortIdleTimeout = true }
+
+func (*fakeConnection) ReadPeerAddress() netip.Addr { return netip.Addr{} }
 
 func (c *fakeConnection) Output() httpserver.Output { return c.output }
 

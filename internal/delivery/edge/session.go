@@ -132,6 +132,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 			s.meter.MeasureStartup(&report, now)
 		}
 		s.shard.edge.metrics.observePlayerReport(report)
+		report.HasStalled = report.HasStalled && s.viewer.AcceptStall(now.Sub(s.shard.edge.startTime))
 		list.channel.playerReports.Add(report, now)
 	}
 	if resource.Kind == hls.ResourcePlaylist {

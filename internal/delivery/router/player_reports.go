@@ -9,9 +9,10 @@ import (
 )
 
 // recordPlayerReport counts the CMCD of a request for a broadcasting channel. A viewer who reaches no edge can report
-// only here.
+// only here. Its missed time counts, but not its stalls, because a router cannot limit them by the viewers of an address.
 func (s *session) recordPlayerReport(channel, text string, now time.Time) {
 	report := cmcd.Parse(text, "")
+	report.HasStalled = false
 	if s.meter.LimitReport(&report, now); report.WatchedTime > 0 {
 		// The name is a substring of a request, which must not stay in memory.
 		counter, _ := s.router.playerReports.LoadOrStore(strings.Clone(channel), new(cmcd.Counter))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,8 +36,9 @@ type standardWorker struct {
 type standardConnection struct {
 	worker *standardWorker
 	// session is nil once the connection has closed.
-	session Session
-	output  Output
+	session     Session
+	output      Output
+	peerAddress netip.Addr
 }
 
 type connectionKey struct{}
@@ -98,7 +100,8 @@ func (s *StandardServer) Close() {
 
 func (s *StandardServer) openConnection(ctx context.Context, conn net.Conn) context.Context {
 	worker := s.workers[s.nextWorker.Add(1)%uint64(len(s.workers))]
-	connection := &standardConnection{worker: worker}
+	peer, _ := conn.RemoteAddr().(*net.TCPAddr)
+	connection := &standardConnection{worker: worker, peerAddress: peer.AddrPort().Addr()}
 	worker.run(func() { connection.session = worker.handler.OpenSession(connection) })
 	s.connections.Store(conn, connection)
 	return context.WithValue(ctx, connectionKey{}, connection)
@@ -142,6 +145,8 @@ func (w *standardWorker) Usage() Usage { return Usage{} }
 func (c *standardConnection) Output() Output { return c.output }
 
 func (c *standardConnection) ReadSocketState() SocketState { return SocketState{} }
+
+func (c *standardConnection) ReadPeerAddress() netip.Addr { return c.peerAddress }
 
 func (*standardConnection) ShortenIdleTimeout() {}
 

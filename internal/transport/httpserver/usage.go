@@ -1,6 +1,11 @@
 package httpserver
 
-import "time"
+import (
+	"net/netip"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Connection tells a Session what its connection has cost. Its methods must be called on the session's worker, and
 // before Session.Close.
@@ -8,6 +13,8 @@ type Connection interface {
 	Output() Output
 	// ReadSocketState makes a system call.
 	ReadSocketState() SocketState
+	// ReadPeerAddress makes a system call. It returns the zero value if the client has gone.
+	ReadPeerAddress() netip.Addr
 	// ShortenIdleTimeout selects Options.ServedIdleTimeout, if the connection uses HTTP/2 on the event loop.
 	ShortenIdleTimeout()
 }
@@ -56,6 +63,17 @@ type Link struct {
 }
 
 func (c *connection) Output() Output { return c.output }
+
+func (c *connection) ReadPeerAddress() netip.Addr {
+	peer, _ := unix.Getpeername(c.conn.Descriptor())
+	switch peer := peer.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrFrom4(peer.Addr)
+	case *unix.SockaddrInet6:
+		return netip.AddrFrom16(peer.Addr)
+	}
+	return netip.Addr{}
+}
 
 func (w *loopWorker) Usage() Usage {
 	return Usage{

@@ -6,6 +6,7 @@
 package admission
 
 import (
+	"hash/maphash"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -64,6 +65,7 @@ type Controller struct {
 	workers     []*Worker
 	viewerCount atomic.Int64
 	status      atomic.Pointer[Status]
+	sources     *sourceTable
 
 	// mutex guards the remaining members.
 	mutex     sync.Mutex
@@ -83,14 +85,18 @@ type Status struct {
 	CongestedShare float64
 	Link           httpserver.Link
 
-	linkFairBitrate float64
+	linkFairBitrate, linkMinorityBitrate float64
+	viewerCount                          int
+	// majority is the source of most viewers, or nil. hasMinority means that it exists, and that another has viewers too.
+	majority    *source
+	hasMinority bool
 	// isLinkSuspect makes the workers read the state of every socket.
 	isLinkSuspect bool
 }
 
 // NewController returns the controller of an edge without viewers.
 func NewController(config Config) *Controller {
-	c := &Controller{config: config, link: newLinkEstimator(config.LinkBitrate)}
+	c := &Controller{config: config, link: newLinkEstimator(config.LinkBitrate), sources: &sourceTable{seed: maphash.MakeSeed()}}
 	for range config.WorkerCount {
 		c.workers = append(c.workers, newWorker(c))
 	}
@@ -119,7 +125,8 @@ func (c *Controller) updateIfDue(now time.Duration) {
 
 func (c *Controller) updateStatus(now time.Duration) {
 	var (
-		total             demand
+		total, minority   demand
+		majority          *source
 		sockets           socketSummary
 		processor         = allocation{fairBitrate: math.Inf(1)}
 		saturatedCapacity float64
@@ -127,6 +134,10 @@ func (c *Controller) updateStatus(now time.Duration) {
 	for _, worker := range c.workers {
 		load := worker.load.Load()
 		total.add(&load.demand)
+		minority.add(&load.minorityDemand)
+		if load.majority != nil {
+			majority = load.majority
+		}
 		sockets.add(load.sockets)
 		processor.fairBitrate = min(processor.fairBitrate, load.processor.fairBitrate)
 		processor.fullRateCapacity += load.processor.fullRateCapacity
@@ -141,7 +152,9 @@ func (c *Controller) updateStatus(now time.Duration) {
 	status := &Status{
 		FairBitrate: min(processor.fairBitrate, link.fairBitrate), linkFairBitrate: link.fairBitrate,
 		CongestedShare: sockets.calculateCongestedShare(), isLinkSuspect: c.link.isSuspect(now),
-		Link: httpserver.Link{PacingBitrate: rates.pacing, IsCongested: c.link.isCongested(now)},
+		Link:        httpserver.Link{PacingBitrate: rates.pacing, IsCongested: c.link.isCongested(now)},
+		viewerCount: c.ViewerCount(), majority: majority, hasMinority: majority != nil && minority.viewerCount > 0,
+		linkMinorityBitrate: minority.allocate(minorityShare*linkThresholds.target*rates.ceilings, rates.admission, total.overheadBitrate).fairBitrate,
 	}
 	// A new viewer can try again when the estimate has grown. One who was playing would stall, and gets the upper estimate.
 	for priority, capacity := range [priorityCount]float64{processor.minRateCapacity, saturatedCapacity, saturatedCapacity} {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"strconv"
 	"testing"
@@ -33,6 +34,7 @@ type simulation struct {
 type simulatedPlayer struct {
 	viewer      Viewer
 	workerIndex int
+	address     netip.Addr
 	// A player changes to the highest allowed rung up to maxRung at every fifth step, counted from phase.
 	rung, maxRung, phase int
 	// speed is the media that it takes per second of time.
@@ -44,6 +46,7 @@ type simulatedPlayer struct {
 
 func (p *simulatedPlayer) Output() httpserver.Output               { return p.output }
 func (p *simulatedPlayer) ReadSocketState() httpserver.SocketState { return p.socket }
+func (p *simulatedPlayer) ReadPeerAddress() netip.Addr             { return p.address }
 func (*simulatedPlayer) ShortenIdleTimeout()                       {}
 
 func forEachSeed(t *testing.T, config Config, test func(t *testing.T, s *simulation)) {
@@ -103,11 +106,12 @@ func (p *simulatedPlayer) calculatePartSize() float64 {
 
 func (s *simulation) step() {
 	s.now += UpdateInterval
+	s.players = slices.DeleteFunc(s.players, func(player *simulatedPlayer) bool { return !player.viewer.isAccepted })
 	utilizations, bitrate := make([]float64, len(s.workers)), 0.0
 	for _, player := range s.players {
 		if (int(s.now/UpdateInterval)+player.phase)%5 == 0 {
 			if player.rung = min(player.rung+2, player.maxRung); !player.ignoresCeiling {
-				player.rung = min(player.rung, referenceLadder.SelectCeiling(player.viewer.worker.FairBitrate(), player.viewer.Rank))
+				player.rung = min(player.rung, referenceLadder.SelectCeiling(player.viewer.worker.SelectFairBitrate(&player.viewer), player.viewer.Rank))
 			}
 		}
 		player.viewer.SetRung(referenceLadder, player.rung, s.now)

@@ -25,6 +25,7 @@ var typicalLadder = Ladder{typicalMinBitrate, typicalMaxBitrate}
 type Viewer struct {
 	worker     *Worker
 	connection httpserver.Connection
+	source     *source
 	// Rank is uniform in [0, 1). When the fair bitrate lies between two rungs, the low ranks get the upper one.
 	Rank float64
 	// IsChannelStalled points to whether players wait for the channel of the last request for media. It may be nil.
@@ -53,7 +54,8 @@ type Viewer struct {
 
 // NewViewer returns the state of a new connection, which must not be copied after its first use.
 func (w *Worker) NewViewer(connection httpserver.Connection, rank float64) Viewer {
-	return Viewer{worker: w, connection: connection, Rank: rank, ladder: typicalLadder}
+	source := w.controller.sources.findSource(connection.ReadPeerAddress())
+	return Viewer{worker: w, connection: connection, source: source, Rank: rank, ladder: typicalLadder}
 }
 
 // Admit decides on a playback request. It can refuse a connection's first one, and one for media from a connection
@@ -65,8 +67,7 @@ func (v *Viewer) Admit(priority Priority, isMedia bool) bool {
 	if v.isPlaying || v.IsEstablished() || v.isAccepted && !isMedia {
 		return true
 	}
-	controller := v.worker.controller
-	v.isAccepted = controller.ViewerCount() < controller.Status().Limits[v.priority]
+	v.isAccepted = v.hasCapacity()
 	return v.isAccepted
 }
 
@@ -130,8 +131,10 @@ func (v *Viewer) setPlaying(isPlaying bool) {
 	switch {
 	case isPlaying && !v.isPlaying:
 		v.worker.controller.viewerCount.Add(1)
+		v.source.viewerCount.Add(1)
 	case v.isPlaying && !isPlaying:
 		v.worker.controller.viewerCount.Add(-1)
+		v.source.viewerCount.Add(-1)
 	}
 	v.isPlaying = isPlaying
 }
@@ -161,9 +164,9 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 	return added
 }
 
-// addDemand takes the fair bitrate that was in force since the previous update.
-func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration) {
-	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(fairBitrate, v.Rank)
+// addDemand takes the status that was in force since the previous update.
+func (v *Viewer) addDemand(load *workerLoad, status *Status, now time.Duration) {
+	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(v.worker.SelectFairBitrate(v), v.Rank)
 	if ceiling < topIndex && v.rungIndex >= ceiling {
 		v.limitedAt = now
 	}
@@ -176,5 +179,9 @@ func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration
 			maxIndex = topIndex
 		}
 	}
-	total.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
+	if v.isInMinority(status) {
+		load.minorityDemand.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
+		minIndex = min(max(minIndex, v.ladder.SelectCeiling(v.worker.calculateMinorityBitrate(status), v.Rank)), maxIndex)
+	}
+	load.demand.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
 }

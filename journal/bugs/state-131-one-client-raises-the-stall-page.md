@@ -1,0 +1,15 @@
+# STATE-131: One client's reports raised `VaselkaPlayersStall`
+
+**Found by** a review of the alert rules.
+
+**Symptom.** Five reported stalls a second are 40 in the window of 8 s. The page needs 1% of at least 1,000 reports.
+
+**Cause.** Stalls were limited to two a second on each connection. That alone exceeds the threshold, and a new connection renewed the limit.
+
+**Fix.** The limit belongs to the client's address, and follows the media that it takes: one stall in 2 s for each of its viewers, and one in 8 s without any. A NAT
+or a cache therefore keeps the weight of its audience. A router serves no media, so it counts missed time but no stalls.
+
+**Cost.** A lasting stall counts every 2 s, or every 8 s if no media arrives, instead of every second. Deal reach still counts all of its time, and pages too.
+Each edge applies the limit by itself, so a client that plays on three edges at once, or reports to ten, still reaches the threshold of a small cluster.
+
+**Test.** `TestStallReportsOfAnAddressAreLimitedByItsViewers`.
