@@ -20,7 +20,7 @@ not be enforced.
 ## Fix
 
 The limit is 3 s, and `bench` fails as `check` does. A run that only misses a time exits with 3, so that tests on busy machines can tell it
-from a violation. A recovery ends after 3 s without an outage, but not before its target. Faults name their uplink's channel: silence is
+from a violation. A recovery ends after 3 s without an outage, but not before its target; a later outage is timed from its own start. Faults name their uplink's channel: silence is
 allowed only on that channel and until 5 s after the fault, and a trace explains only its own channel's losses. The stall rate is 0.95.
 
 The memory test needed no change: with both evictions of `fanout/memory.go` switched off, it fails.

@@ -10,7 +10,7 @@ import (
 const (
 	// minOutage is the shortest interval between parts that counts as an outage, from which a channel recovers.
 	minOutage = 400 * time.Millisecond
-	// stableDuration is the time without an outage that completes a recovery. A later outage has another cause.
+	// stableDuration is the time without an outage that completes a recovery. A later outage is timed from its own start.
 	stableDuration = 3 * time.Second
 	// maxFinalOutage and maxFinalTraceOutage bound the outage in which a channel may end a run.
 	maxFinalOutage, maxFinalTraceOutage = 2 * time.Second, 30 * time.Second
@@ -131,8 +131,12 @@ func (c *checker) measurePartInterval(channel *channelState, advance observation
 		interval := advance.time.Sub(previous.time)
 		fault.PartInterval = max(fault.PartInterval, interval)
 		hadRecovered := previous.time.Sub(fault.end) > max(fault.Recovery+stableDuration, fault.Limits.Recovery)
-		if interval >= minOutage && fault.end < advance.time && !hadRecovered {
-			fault.Recovery = max(fault.Recovery, advance.time.Sub(fault.end))
+		if interval >= minOutage && fault.end < advance.time {
+			recovery := advance.time.Sub(fault.end)
+			if hadRecovered {
+				recovery = interval
+			}
+			fault.Recovery = max(fault.Recovery, recovery)
 		}
 	}
 }

@@ -33,6 +33,7 @@ func TestMissedTargetFailsTheCheck(t *testing.T) {
 		"slow recovery":              {history.Limits{Recovery: time.Second}, 15, 25, true},
 		"outage just after recovery": {history.Limits{Recovery: time.Second}, 25, 27, true},
 		"outage long after recovery": {history.Limits{Recovery: time.Second}, 45, 47, false},
+		"long outage after recovery": {history.Limits{Recovery: time.Second}, 45, 52, true},
 	} {
 		f := newOutageFixture(60, test.first, test.last)
 		f.addFault(getPartTime(14), getPartTime(16), history.Fault{Limits: test.limits})
