@@ -159,3 +159,20 @@ func TestStallReportsOfAnAddressAreLimitedByItsViewers(t *testing.T) {
 		})
 	}
 }
+
+func TestRefusalsOfBlockingRequestsAreTimedAndOvertakeMedia(t *testing.T) {
+	runFixture(t, Config{MaxViewerCount: 1}, func(f *fixture) {
+		f.joinViewers(1)
+		f.session = f.openSession()
+		var streams []*fakeStream
+		for range 50 {
+			streams = append(streams, f.get(playlistPath+"?_HLS_msn=0"))
+		}
+		f.advance(300 * time.Millisecond)
+		for index, stream := range streams {
+			f.requireResponse(stream, refusedResponse)
+			require.True(f, stream.isBounded, "request %d", index)
+			require.Equal(f, httpserver.PriorityHigh, stream.priority, "request %d", index)
+		}
+	})
+}

@@ -61,12 +61,14 @@ type fakeStream struct {
 	source                                      httpserver.ResponseSource
 	chunks                                      [][]byte
 	isEnded, isAborted, isCanceled, lacksWindow bool
+	isBounded                                   bool
+	priority                                    httpserver.Priority
 }
 
-func (s *fakeStream) Respond(source httpserver.ResponseSource, _ httpserver.Priority) {
-	s.source, s.isEnded = source, true
+func (s *fakeStream) Respond(source httpserver.ResponseSource, priority httpserver.Priority) {
+	s.source, s.priority, s.isEnded = source, priority, true
 }
-func (*fakeStream) MarkBounded()                          {}
+func (s *fakeStream) MarkBounded()                        { s.isBounded = true }
 func (s *fakeStream) Begin(response *httpserver.Response) { s.source = response }
 func (s *fakeStream) Append(chunk []byte, _ *httpserver.SharedBuffer) {
 	s.chunks = append(s.chunks, chunk)

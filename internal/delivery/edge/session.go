@@ -92,6 +92,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if err != nil {
 		return frontend.NewError(http.StatusBadRequest, err.Error())
 	}
+	if resource.Kind == hls.ResourcePlaylist && parsedQuery.isBlocking {
+		stream.MarkBounded()
+	}
 	if parsedQuery.isShortIdle {
 		s.connection.ShortenIdleTimeout()
 	}
@@ -139,7 +142,6 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		s.recordPlaylistRequest(list.channel, viewerID(report.SessionHash), now)
 		pending.variant |= parsedQuery.skipVariant
 		if parsedQuery.isBlocking {
-			stream.MarkBounded()
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
 		}
 	}

@@ -88,7 +88,7 @@ func (d *Dispatcher) Tick(now time.Time) {
 	dueCount := 0
 	for ; dueCount < len(d.delayedErrors) && !now.Before(d.delayedErrors[dueCount].sendTime); dueCount++ {
 		due := d.delayedErrors[dueCount]
-		due.stream.Respond(due.response, httpserver.PriorityNormal)
+		due.stream.Respond(due.response, httpserver.PriorityHigh)
 	}
 	d.delayedErrors = slices.Delete(d.delayedErrors, 0, dueCount)
 }

@@ -32,13 +32,17 @@ const (
 	// classBurst is the scheduled writes, and then the input that they caused.
 	classBurst
 	classHandshake
+	// classThrottled is the accepts and their first input, while the loop is behind with its open connections.
+	classThrottled
 	// classClose is the release of closed connections, each of which costs as much as several requests.
 	classClose
 	classCount
 )
 
 // classWeights gives handshakes an eighth of the time during a burst, and accepts half.
-var classWeights = [classCount]time.Duration{classDue: 35, classAccept: 7, classEvent: 7, classBurst: 7, classHandshake: 1, classClose: 1}
+var classWeights = [classCount]time.Duration{
+	classDue: 35, classAccept: 7, classEvent: 7, classBurst: 7, classHandshake: 1, classThrottled: 1, classClose: 1,
+}
 
 // queuedConn is a connection with the time from which its work has been waiting.
 type queuedConn struct {
@@ -132,14 +136,24 @@ func (l *Loop) selectTask() (selected workClass, task func(*Loop)) {
 		}
 	}
 	selected, task = classDue, l.selectDueTask()
-	consider(classAccept, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
-	consider(classEvent, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
+	acceptClass, firstEventClass := classAccept, classEvent
+	if l.isBehind() {
+		acceptClass, firstEventClass = classThrottled, classThrottled
+	}
+	consider(firstEventClass, l.firstEvents.len() > 0, (*Loop).runFirstEvent)
+	consider(acceptClass, slices.ContainsFunc(l.listeners, (*Listener).isReady), (*Loop).runAccepts)
 	consider(classEvent, l.events.len() > 0, (*Loop).runEvent)
 	consider(classBurst, l.scheduledWrites.len() > 0 && l.pacer.calculateDelay(l.now) == 0, (*Loop).runScheduledWrite)
 	consider(classBurst, l.deferredReads.len() > 0, (*Loop).runDeferredRead)
 	consider(classHandshake, l.handshakes.len() > 0, (*Loop).runHandshake)
 	consider(classClose, l.closedConns.len() > 0, (*Loop).runClose)
 	return selected, task
+}
+
+// isBehind reports that open connections have waited for the processor for half of a part. New ones are then never due,
+// because a crowd of them is always the oldest work (journal/bugs/hang-16-crowd-stalls-admitted-viewers.md).
+func (l *Loop) isBehind() bool {
+	return l.queueDelay(&l.events) > DefaultBudget/4 || l.queueDelay(&l.scheduledWrites) > DefaultBudget/4 && l.pacer.calculateDelay(l.now) == 0
 }
 
 // selectDueTask returns the due task of the oldest request, or nil.
@@ -150,6 +164,9 @@ func (l *Loop) selectDueTask() func(*Loop) {
 		if listener.isReady() {
 			acceptAge = max(acceptAge, l.now.Sub(listener.backlogStart))
 		}
+	}
+	if l.isBehind() {
+		firstEventAge, acceptAge = 0, 0
 	}
 	switch oldest := max(eventAge, readAge, answerAge, firstEventAge, acceptAge); {
 	case l.urgentWrites.len() > 0:

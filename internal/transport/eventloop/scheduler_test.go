@@ -75,6 +75,23 @@ func TestHandshakesGetAnEighthOfABurst(t *testing.T) {
 	}
 }
 
+func TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst(t *testing.T) {
+	loop := newManualLoop(t)
+	crowdArrival := loop.Now().Add(-time.Second)
+	loop.listeners = []*Listener{{backlogStart: crowdArrival}}
+	defer func() { loop.listeners = nil }()
+	loop.firstEvents.push(queuedConn{start: crowdArrival})
+	loop.scheduledWrites.push(queuedConn{start: loop.Now().Add(-DefaultBudget / 2)})
+	writeCount := 0
+	for range 800 {
+		class, _ := loop.selectTask()
+		if loop.chargeClass(class, workSlice); class == classBurst {
+			writeCount++
+		}
+	}
+	require.InDelta(t, 700, writeCount, 2)
+}
+
 func TestHandshakeThatWaitedTooLongIsReset(t *testing.T) {
 	loop, expired, recent := newManualLoop(t), newRecordingHandler(), newRecordingHandler()
 	adoptSocketPair(t, loop, loop.Now().Add(-maxHandshakeWait-time.Millisecond), new(tls.Config), expired)
