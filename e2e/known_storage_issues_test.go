@@ -68,12 +68,13 @@ func TestKnownIssueEndedShowListsPartsUntilTheyExpire(t *testing.T) {
 	expectKnownIssue(t, "PROMISE-50", describeViolation(statusCode != http.StatusOK, "a segment has status %d, 9 s after its first listing", statusCode))
 }
 
-func TestKnownIssueFullDiskLosesAStalledPlaylist(t *testing.T) {
+func TestKnownIssueFullDiskShortensTheRetentionOfUnlistedParts(t *testing.T) {
 	t.Parallel()
 	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()
 	records, err := store.Open(fileSystem, 0)
 	require.NoError(t, err)
 	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
+	records.StartRetentions(12*time.Second, func(string, uint64) bool { return false })
 	fileSystem.IsFull = true
 	require.Error(t, records.WriteBatch([]partlog.Entry{entry}, 25*time.Second))
 	_, err = records.ReadRecord(entry.Key, 0)

@@ -158,6 +158,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	switch {
 	case c.state.ChannelID != 0 && c.state.ChannelID != request.ChannelID && c.state.ChannelID != request.SupersededID:
 		request.done(nil, &ChannelMismatchError{ChannelID: c.state.ChannelID})
+	case c.isLoaded && !isEnded && !request.IsEndRequest && c.node.areDisksFull():
+		request.done(nil, errDisksFull)
 	case isWritable && w.isStalled():
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable:

@@ -148,6 +148,8 @@ func (c *channel) enterGeneration(previous State) {
 	}
 	if w := c.writer; w != nil && (!c.isNamedAsWriter() || w.Timeline != c.state.Timeline || w.committedCount != c.state.FirstIndex) {
 		w.stop(fmt.Errorf("%w by generation %d of %q", ErrSuperseded, c.state.Generation, c.state.WriterName()))
+	} else if w != nil && w.isBlockedByFullDisks() {
+		w.stop(errDisksFull)
 	}
 	if c.isReleasing {
 		c.finalReport = &report{status: StatusFinal, syncedCount: c.state.FirstIndex, committedCount: c.state.FirstIndex, last: c.state.decodePreviousHeader()}

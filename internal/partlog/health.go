@@ -16,7 +16,7 @@ type Health uint8
 const (
 	// HealthGood means that the node may receive any work.
 	HealthGood Health = iota
-	// HealthDegraded means that the disk was slow or failed recently. The node is chosen only if no other is left.
+	// HealthDegraded means that the disk is full, or was slow or failed recently. The node is chosen only if no other is left.
 	HealthDegraded
 	// HealthDraining means that the node is about to exit.
 	HealthDraining
@@ -33,6 +33,7 @@ type diskHealth struct {
 	failedAt   time.Duration
 	// lackedSpaceAt is the time of the last ObserveLackOfSpace.
 	lackedSpaceAt time.Duration
+	isFull        bool
 }
 
 func (n *Node) health() Health {
@@ -42,7 +43,7 @@ func (n *Node) health() Health {
 		return HealthFailed
 	case n.isDraining:
 		return HealthDraining
-	case now-max(disk.failedAt, disk.slowAt) < HoldDownPeriod,
+	case disk.isFull, now-max(disk.failedAt, disk.slowAt) < HoldDownPeriod,
 		disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > slowWriteThreshold:
 		return HealthDegraded
 	default:
@@ -53,7 +54,9 @@ func (n *Node) health() Health {
 // ObserveLackOfSpace reports that the store has deleted records early, to make room for others.
 func (n *Node) ObserveLackOfSpace() { n.disk.lackedSpaceAt = n.readClock() }
 
-func (n *Node) lacksSpace() bool { return n.readClock()-n.disk.lackedSpaceAt < RecoveryPeriod }
+func (n *Node) lacksSpace() bool {
+	return n.disk.isFull || n.readClock()-n.disk.lackedSpaceAt < RecoveryPeriod
+}
 
 // canBecomeWriter reports whether the node may take on another channel.
 func (n *Node) canBecomeWriter() bool { return n.health() <= HealthDegraded }

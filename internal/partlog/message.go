@@ -17,6 +17,7 @@ type MessageType uint8
 const (
 	// TypePing asks for TypePong, which has Capacity and Load, and echoes Probe.SentAt. Neither has a Key.
 	// Its Status is StatusOK if the sender is eligible as a writer. Its Index is the Unix time in milliseconds, or 0 from earlier releases.
+	// Its FirstIndex is 1 if the sender's disk is full.
 	TypePing MessageType = iota + 1
 	TypePong
 

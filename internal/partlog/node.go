@@ -136,6 +136,9 @@ func (n *Node) Receive(message *Message) {
 		if !n.isEligibleWriter() {
 			pong.Status = StatusRefused
 		}
+		if n.disk.isFull {
+			pong.FirstIndex = 1
+		}
 		n.reply(message, pong)
 	case TypePong:
 	case TypeLeaseRequest:

@@ -35,6 +35,7 @@ type peer struct {
 	roundTripSamples [roundTripSampleCount]time.Duration
 	sampledAt        time.Duration
 	isEligibleWriter bool
+	isDiskFull       bool
 	health           Health
 	capacity         int
 	load             Load
@@ -180,7 +181,7 @@ func (n *Node) observeSender(message *Message) {
 		p.answeredAt, p.isDisconnected, p.capacity, p.load = n.readClock(), false, message.Capacity, message.Load
 		silentSince := min(cmp.Or(p.unansweredSince, message.Probe.SentAt), message.Probe.SentAt)
 		p.roundTrip, p.unansweredSince = p.answeredAt-message.Probe.SentAt, 0
-		p.isEligibleWriter = message.Status == StatusOK
+		p.isEligibleWriter, p.isDiskFull = message.Status == StatusOK, message.FirstIndex != 0
 		n.measurePeerClock(p, message)
 		// One outage delays many pongs, so only one ping per round trip gives a sample.
 		if message.Probe.SentAt >= p.sampledAt {

@@ -35,6 +35,8 @@ func (n *Node) addLoad(members []Member, delta int, isOwnPlacement bool) {
 type candidate struct {
 	*peer
 	health Health
+	// fullDiskCount is 1 for a peer that stores only gaps and ends.
+	fullDiskCount int
 	// excessCount is 1 for a peer that has no capacity for the channel.
 	excessCount int
 	// moveCount is 1 for a peer that is no member during a zone loss or an overload, when no store moves for balance alone.
@@ -67,6 +69,7 @@ func (c *channel) placeMembers(assess func(Member) Health) []Member {
 		}
 		best := slices.MinFunc(candidates, func(a, b candidate) int {
 			return cmp.Or(
+				cmp.Compare(a.fullDiskCount, b.fullDiskCount),
 				cmp.Compare(a.health, b.health),
 				cmp.Compare(countInZone(chosen, a.Zone), countInZone(chosen, b.Zone)),
 				cmp.Compare(a.excessCount, b.excessCount),
@@ -88,6 +91,9 @@ func (c *channel) listCandidates(assess func(Member) Health) []candidate {
 		option := candidate{peer: p, health: max(p.health, assess(p.member()))}
 		if option.health == HealthFailed || !n.isResponsive(p) {
 			continue
+		}
+		if p.isDiskFull {
+			option.fullDiskCount = 1
 		}
 		if c.state.findMember(p.Name) >= 0 {
 			if p.health == HealthDegraded && n.isOverloaded() {

@@ -211,7 +211,7 @@ func (t *takeover) determineEnd() (sourceIndex int, committedCount uint64, isDet
 		committedCount = max(committedCount, result.committedCount)
 	}
 	// A source that has died since its report cannot supply the tail, and no other report can replace it.
-	return sourceIndex, committedCount, t.intersectsEveryQuorum(isTrusted) && !t.copier.isSourceLost(t)
+	return sourceIndex, committedCount, t.intersectsEveryQuorum(isTrusted) && !t.copier.isSourceLost(t) && !t.copier.isBlockedByFullDisks(t)
 }
 
 // intersectsEveryQuorum reports whether each commit and barrier needs one of the members whose report is selected.

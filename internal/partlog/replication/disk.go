@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,7 +41,7 @@ type disk struct {
 	writes      chan diskWrite
 	queuedBytes atomic.Int64
 	reads       chan func()
-	// writeErr is set from a failed write until one succeeds.
+	// writeErr is set from a failed write until the next one. It excludes a lack of space.
 	writeErr atomic.Pointer[error]
 }
 
@@ -83,9 +84,10 @@ func (d *disk) run(ctx context.Context) {
 		})
 		if count := d.store.TakeEarlyRemovalCount(); count > 0 {
 			d.service.post(d.service.node.ObserveLackOfSpace)
-			d.reportError("expire", fmt.Errorf("the disk is full, so %d files were deleted before the end of their retention", count))
+			d.reportError("expire", fmt.Errorf("the disk is full, so %d files lost unlisted records before the end of their retention", count))
 		}
 		d.reportError("expire", d.store.RemoveExpiredFiles(d.service.clock.readUptime()))
+		d.service.post(d.reportSpace)
 	})
 	tasks.Wait()
 	d.reportError("close", errors.Join(d.store.Close(), d.directory.Close()))
@@ -122,21 +124,34 @@ func (d *disk) writeBatch(first diskWrite) {
 	}
 	startedAt := time.Now()
 	err := d.store.WriteBatch(entries, d.service.clock.readUptime())
+	// A full disk still takes the batch's gaps and ends.
+	gapErr := err
+	if gaps := slices.DeleteFunc(entries, store.HasPayload); store.IsDiskFull(err) && len(gaps) > 0 && len(gaps) < len(batch) {
+		gapErr = d.store.WriteBatch(gaps, d.service.clock.readUptime())
+	}
 	d.queuedBytes.Add(-int64(size))
-	if err != nil {
+	if err != nil && !store.IsDiskFull(err) {
 		d.writeErr.Store(&err)
 	} else {
 		d.writeErr.Store(nil)
 	}
 	d.service.post(func() {
+		d.reportSpace()
 		for _, write := range batch {
-			write.done(err)
+			if store.HasPayload(write.entry) {
+				write.done(err)
+			} else {
+				write.done(gapErr)
+			}
 		}
 	})
 	d.service.metrics.syncSeconds.Observe(time.Since(startedAt).Seconds())
 	d.service.metrics.writtenBytes.Add(float64(size))
 	d.reportError("write", err)
 }
+
+// reportSpace runs in the loop.
+func (d *disk) reportSpace() { d.service.node.SetDiskFull(d.store.IsFull()) }
 
 func (d *disk) queueRead(key partlog.Key, index uint64, done func(*media.Record)) {
 	select {

@@ -22,7 +22,6 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
-	"vaselka/internal/partlog/store"
 	"vaselka/internal/transport/suspension"
 )
 
@@ -267,10 +266,9 @@ func (s *Service) RequestPayload(channel string, header *media.Header) {
 // FillReport implements status.Source.
 func (s *Service) FillReport(report *status.Report) {
 	switch err := s.disk.writeErr.Load(); {
-	case err == nil:
-	case store.IsDiskFull(*err):
+	case s.disk.store.IsFull():
 		report.DiskFault = "is full"
-	default:
+	case err != nil:
 		report.DiskFault = "fails: " + (*err).Error()
 	}
 }

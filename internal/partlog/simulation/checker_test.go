@@ -157,7 +157,7 @@ func (c *channel) checkCompleteStores() {
 	listed := c.selectListedRecords()
 	for _, member := range c.state.Members {
 		h := c.world.findHost(member.Name)
-		if h.process == nil || h.process.bootID != member.BootID || h.hasRemovedFilesEarly || slices.Contains(c.state.IncompleteStores, member.Name) {
+		if h.process == nil || h.process.bootID != member.BootID || slices.Contains(c.state.IncompleteStores, member.Name) {
 			continue
 		}
 		for _, record := range listed {

@@ -25,8 +25,6 @@ type host struct {
 	isGoneForGood      bool
 	syncDelay          time.Duration
 	areReadsHung       bool
-	// hasRemovedFilesEarly reports that the disk has been full while it had old files.
-	hasRemovedFilesEarly bool
 	// capacity is that of the next process, or 0 for a random one.
 	capacity int
 }
@@ -97,6 +95,7 @@ func (h *host) start() {
 		p.store.DiscardUncommitted(p.node.FindEndIndex)
 		p.store.StartRetentions(p.Uptime(), p.node.MayBeListed)
 		w.require(p.store.RemoveExpiredFiles(p.Uptime()) == nil, "expiry failed")
+		p.node.SetDiskFull(p.store.IsFull())
 		p.pollEtcd()
 	})
 	p.pollEtcd()
@@ -171,8 +170,8 @@ func (p *process) startBatch() {
 	p.executeAfter(2*p.world.drawLatency()+p.syncDelay, func() {
 		batch := p.syncing
 		err := p.store.WriteBatch(listEntries(batch), p.Uptime())
+		p.node.SetDiskFull(p.store.IsFull())
 		if p.store.TakeEarlyRemovalCount() > 0 {
-			p.hasRemovedFilesEarly = true
 			p.node.ObserveLackOfSpace()
 		}
 		for _, write := range batch {

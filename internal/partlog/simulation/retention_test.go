@@ -81,11 +81,22 @@ func TestFullDisksOfItsPeersDoNotFillAHealthyDisk(t *testing.T) {
 		initialSize := 0
 		for range 12 {
 			w.runUntil(w.now + time.Second)
-			initialSize = max(initialSize, healthy.fileSystem.MeasureSize())
+			initialSize = max(initialSize, healthy.fileSystem.MeasureFileSize())
 		}
 		w.runUntil(w.now + 45*time.Second)
-		size := healthy.fileSystem.MeasureSize()
+		size := healthy.fileSystem.MeasureFileSize()
 		w.require(size < 2*initialSize, "the disk grew from %d to %d bytes without a commit", initialSize, size)
 		c.requireCopies(listed, 1)
+	})
+}
+
+func TestFullDisksKeepAStalledPlaylist(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		listed := c.selectListedRecords()
+		for _, h := range w.hosts {
+			h.fileSystem.IsFull = true
+		}
+		w.runUntil(w.now + 2*media.Retention)
+		c.requireCopies(listed, 2)
 	})
 }

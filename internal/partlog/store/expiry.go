@@ -17,8 +17,6 @@ const (
 	// maxFileAge bounds the disk use. It counts only the time in which later files were written, so a stall of all channels
 	// copies nothing. The records that may still be listed at that age are copied to the newest file.
 	maxFileAge = time.Minute
-	// minFileAge is the age from which a full disk may lose a file. It covers the records that were listed within 4 s of their commit.
-	minFileAge = FileInterval + 4*time.Second + media.Retention
 )
 
 // channelRetention is what one channel requires of a file.
@@ -71,9 +69,9 @@ func (s *Store) DiscardUncommitted(findEndIndex func(partlog.Key) (endIndex uint
 		channel string
 	}
 	endedUses := map[fileUse]bool{}
-	for key, locations := range s.locations {
+	for key := range s.locations {
 		if endIndex, isClosed := findEndIndex(key); isClosed {
-			s.locations[key] = slices.DeleteFunc(locations, func(stored location) bool {
+			s.forgetLocations(key, func(stored location) bool {
 				if stored.Record.Index >= endIndex {
 					endedUses[fileUse{stored.file, key.Channel}] = true
 				}
@@ -94,41 +92,19 @@ func (s *Store) DiscardUncommitted(findEndIndex func(partlog.Key) (endIndex uint
 	}
 }
 
-// freeSpace deletes a spare, or else the oldest file beyond minFileAge, and reports whether there was one. Files with listed
-// records come last. Only a commit ends a retention, so a full disk would otherwise stay full. The caller holds writeMutex.
-func (s *Store) freeSpace(now time.Duration) bool {
-	if len(s.spares) == 0 {
-		s.mutex.Lock()
-		old := slices.DeleteFunc(slices.Clone(s.files), func(file *logFile) bool { return now < file.removableAt })
-		index := max(slices.IndexFunc(old, func(file *logFile) bool { return !file.mayBeListed() }), 0)
-		s.mutex.Unlock()
-		if len(old) == 0 {
-			return false
-		}
-		s.spares = s.detachFiles(func(file *logFile) bool { return file == old[index] })
-		s.earlyRemovalCount.Add(1)
-	}
-	spare := s.spares[0]
-	s.spares = s.spares[1:]
-	return s.removeFile(spare) == nil
-}
-
-// TakeEarlyRemovalCount returns the number of files that a full disk has lost since the previous call.
-func (s *Store) TakeEarlyRemovalCount() int64 { return s.earlyRemovalCount.Swap(0) }
-
 // RemoveExpiredFiles forgets the files whose retention has passed, and deletes those that will not be recycled.
 func (s *Store) RemoveExpiredFiles(now time.Duration) error {
 	errs := []error{s.compactOldestFile(now)}
 	for _, file := range s.detachUnusedFiles(now) {
 		errs = append(errs, s.removeFile(file))
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, s.updateReserve(now))...)
 }
 
 // compactOldestFile lets a file expire at maxFileAge, so that a stalled channel does not retain the other channels' records.
 func (s *Store) compactOldestFile(now time.Duration) error {
 	file, locations := s.selectLocationsToCompact(now)
-	if file == nil {
+	if s.isCompactionDue.Store(file != nil); file == nil || s.IsFull() {
 		return nil
 	}
 	var errs []error
@@ -137,10 +113,13 @@ func (s *Store) compactOldestFile(now time.Duration) error {
 		if errs = append(errs, err); err != nil {
 			continue // Another store supplies a corrupt record.
 		}
-		if err := s.WriteBatch([]partlog.Entry{{Key: stored.Key, CommittedCount: stored.CommittedCount, Record: record}}, now); err != nil {
+		if err := s.WriteBatch([]partlog.Entry{{Key: stored.Key, CommittedCount: stored.CommittedCount, Record: record}}, now); IsDiskFull(err) {
+			return nil
+		} else if err != nil {
 			return err
 		}
 	}
+	s.isCompactionDue.Store(false)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	maps.DeleteFunc(file.retentions, func(_ string, retention channelRetention) bool { return retention.mayBeListed() })

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -23,6 +24,8 @@ type FileSystem interface {
 	Remove(name string) error
 	// BlockSize returns the number of bytes of which each write's offset and size must be a multiple.
 	BlockSize() int
+	// ReserveSpace sets the number of bytes that no file may use. After an error, the previous number applies.
+	ReserveSpace(size int64) error
 }
 
 // File is an open file. ReadAt may run concurrently with the other methods.
@@ -35,12 +38,19 @@ type File interface {
 	Sync() error
 	// Truncate removes the bytes from size on.
 	Truncate(size int64) error
+	// PunchHole frees the blocks within size bytes at offset, which then read as zeros.
+	PunchHole(offset, size int64) error
+	// FindFirstHole returns an offset before which PunchHole has freed nothing.
+	FindFirstHole() (int64, error)
 }
 
 // Directory is a FileSystem on the operating system's disk.
 type Directory struct {
 	handle      *os.File
 	writeBuffer alignedBuffer
+	// reserve is nil, or a file without a name that occupies reserveSize bytes.
+	reserve     *os.File
+	reserveSize int64
 }
 
 // OpenDirectory creates the directory if necessary, and locks it against other processes until Close.
@@ -87,8 +97,38 @@ func (d *Directory) ProbeDirectIO() (bool, error) {
 	return enableDirectIO(file), os.Remove(file.Name())
 }
 
-// Close releases the lock.
-func (d *Directory) Close() error { return d.handle.Close() }
+// Close releases the lock and the reserved space.
+func (d *Directory) Close() error {
+	if d.reserve != nil {
+		return errors.Join(d.reserve.Close(), d.handle.Close())
+	}
+	return d.handle.Close()
+}
+
+// ReserveSpace implements FileSystem.
+func (d *Directory) ReserveSpace(size int64) (err error) {
+	if size == d.reserveSize {
+		return nil
+	}
+	if d.reserve == nil {
+		if d.reserve, err = os.Create(d.path("reserve")); err != nil {
+			return err
+		}
+		if err := d.Remove("reserve"); err != nil {
+			return err
+		}
+	}
+	if size < d.reserveSize {
+		err = d.reserve.Truncate(size)
+	} else if err = allocateRange(d.reserve, d.reserveSize, size-d.reserveSize); errors.Is(err, errors.ErrUnsupported) {
+		_, err = io.CopyN(io.NewOffsetWriter(d.reserve, d.reserveSize), rand.Reader, size-d.reserveSize) // Zeros could be compressed.
+	}
+	if err != nil {
+		return errors.Join(err, d.reserve.Truncate(d.reserveSize))
+	}
+	d.reserveSize = size
+	return nil
+}
 
 // ListNames implements FileSystem.
 func (d *Directory) ListNames() ([]string, error) {
@@ -114,7 +154,10 @@ func (d *Directory) Create(name string) (File, error) {
 
 // Open implements FileSystem.
 func (d *Directory) Open(name string) (File, int64, error) {
-	file, err := os.Open(d.path(name))
+	file, err := os.OpenFile(d.path(name), os.O_RDWR, 0)
+	if err != nil { // Only PunchHole needs to write, so a read-only disk still supplies its records.
+		file, err = os.Open(d.path(name))
+	}
 	if err != nil {
 		return nil, 0, err
 	}

@@ -64,7 +64,7 @@ func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSi
 	return head
 }
 
-// scanFile returns the file's intact entries, and whether its last batch is incomplete. It reads payloads only in the
+// scanFile returns the file's intact entries, and whether its last batch is incomplete. It reads payloads only after a hole and in the
 // last batch: a batch is written after the previous one has been synced, so no earlier batch can be torn.
 func scanFile(file *logFile, isSynced bool) (locations []location, isDamaged bool) {
 	header := make([]byte, len(fileHeader)+saltSize)
@@ -90,14 +90,24 @@ func scanFile(file *logFile, isSynced bool) (locations []location, isDamaged boo
 		return nil, true
 	}
 	if !isSynced { // A cache may return a batch that the disk has refused.
-		return locations[:lastBatchStart], true
+		locations = locations[:lastBatchStart]
 	}
-	for index := lastBatchStart; index < len(locations); index++ {
-		if _, err := locations[index].readRecord(); err != nil {
-			return locations[:index], true // The entries before a torn one are intact.
+	holeOffset, err := file.FindFirstHole()
+	if err != nil {
+		holeOffset = file.size
+	}
+	var intact []location
+	for index, found := range locations {
+		mayBeFreed := holeOffset < min(found.payloadOffset+int64(found.Record.PayloadSize()), file.size)
+		if mayBeFreed || index >= lastBatchStart {
+			if _, err := found.readRecord(); err != nil {
+				isDamaged = isDamaged || !mayBeFreed
+				continue
+			}
 		}
+		intact = append(intact, found)
 	}
-	return locations, !isBatchComplete
+	return intact, isDamaged || !isSynced || !isBatchComplete
 }
 
 // checkVersion returns an error if a later release has written the newest of files. The header has no checksum, so a version that

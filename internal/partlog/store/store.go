@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"vaselka/internal/media"
@@ -46,6 +45,8 @@ type logFile struct {
 	// expiredAt is when the file became a spare.
 	expiredAt  time.Duration
 	retentions map[string]channelRetention
+	// unusedRanges holds the payloads of forgotten entries that still occupy the disk.
+	unusedRanges []byteRange
 }
 
 // Store is the set of files in one directory. It is safe for concurrent use.
@@ -53,19 +54,25 @@ type Store struct {
 	fileSystem        FileSystem
 	damagedFileCount  int
 	earlyRemovalCount atomic.Int64
+	// refusedSize is the payload size of the largest batch that has not fitted, or 0 once the disk has space again.
+	refusedSize atomic.Int64
+	// isCompactionDue is set until the listed records of a file beyond maxFileAge have been copied.
+	isCompactionDue atomic.Bool
 
 	// writeMutex is held during a write and its sync. It is taken before mutex.
 	writeMutex sync.Mutex
 	active     *logFile
 	// spares holds the expired files that startFile may recycle, oldest first.
 	spares []*logFile
+	// channelNames holds the channels for which space is reserved.
+	channelNames map[string]bool
 	// File numbers count the milliseconds in which the store has been writing, across restarts. The difference of two is
 	// thus a lower bound on the older file's age that needs no wall clock. nextNumber is the count at numberedAt.
 	nextNumber uint64
 	numberedAt time.Duration
 
 	mutex sync.Mutex
-	// files is in order of number.
+	// files is in order of number. A change needs both mutexes.
 	files     []*logFile
 	locations map[partlog.Key][]location
 }
@@ -76,7 +83,7 @@ func Open(fileSystem FileSystem, now time.Duration) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list record files: %w", err)
 	}
-	s := &Store{fileSystem: fileSystem, locations: map[partlog.Key][]location{}}
+	s := &Store{fileSystem: fileSystem, locations: map[partlog.Key][]location{}, channelNames: map[string]bool{}}
 	for _, name := range slices.Backward(names) {
 		number, isLogFile := parseFileName(name)
 		if !isLogFile {
@@ -126,22 +133,15 @@ func (s *Store) DamagedFileCount() int { return s.damagedFileCount }
 func (s *Store) WriteBatch(entries []partlog.Entry, now time.Duration) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	for {
-		err := s.appendBatch(entries, now)
-		if !IsDiskFull(err) || !s.freeSpace(now) {
-			return err
-		}
-	}
-}
-
-// IsDiskFull reports whether a write has failed for lack of space.
-func IsDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return s.writeWithinSpace(entries, now)
 }
 
 func (s *Store) appendBatch(entries []partlog.Entry, now time.Duration) error {
+	// Failed writes must not age the existing files, which Open would then delete.
+	nextNumber := s.nextNumber
 	if s.active == nil || now-s.active.createdAt >= FileInterval {
 		if err := s.startFile(now); err != nil {
+			s.nextNumber = nextNumber
 			return err
 		}
 	}
@@ -152,9 +152,15 @@ func (s *Store) appendBatch(entries []partlog.Entry, now time.Duration) error {
 		err = file.Sync()
 	}
 	if err != nil {
-		s.active, file.allocatedSize = nil, 0
+		s.active, file.allocatedSize, file.size = nil, 0, syncedSize
 		// Without direct I/O the batch may stay in the page cache, where the next process would read it.
-		return errors.Join(fmt.Errorf("store %d records: %w", len(entries), err), file.Truncate(syncedSize))
+		err = errors.Join(fmt.Errorf("store %d records: %w", len(entries), err), file.Truncate(syncedSize))
+		if syncedSize == 0 {
+			if s.detachFiles(func(other *logFile) bool { return other == file }); s.removeFile(file) == nil {
+				s.nextNumber = nextNumber
+			}
+		}
+		return err
 	}
 	file.allocatedSize = max(file.allocatedSize, file.size)
 	s.addLocations(locations)
@@ -164,6 +170,9 @@ func (s *Store) appendBatch(entries []partlog.Entry, now time.Duration) error {
 func (s *Store) startFile(now time.Duration) error {
 	elapsed := max(now-s.numberedAt, 0).Truncate(time.Millisecond)
 	number := s.nextNumber + uint64(min(elapsed, FileInterval).Milliseconds())
+	if s.isCompactionDue.Load() { // Open would delete the file that awaits it, if its age grew further.
+		number = s.nextNumber
+	}
 	name := formatFileName(number)
 	s.active, s.nextNumber, s.numberedAt = nil, number+1, s.numberedAt+elapsed+time.Millisecond
 	file, err := s.allocateFile(name)

@@ -312,6 +312,7 @@ func TestFullDiskLosesOnlyOldFilesAndAcceptsWritesAgain(t *testing.T) {
 		if second == 30 {
 			fileSystem.Capacity = fileSystem.MeasureSize()
 		}
+		s.StartRetentions(time.Duration(second)*time.Second, func(string, uint64) bool { return second < 30 })
 		require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
 		require.Contains(t, listReadableIndexes(t, s), max(second, 20)-20)
 	}
@@ -329,6 +330,7 @@ func TestFullDiskKnowsTheAgeOfItsFilesAfterARestart(t *testing.T) {
 		require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
 	}
 	fileSystem.Capacity, s = fileSystem.MeasureSize(), openStore(t, fileSystem)
+	expireFiles(t, s, 0, 1)
 	require.NoError(t, s.WriteBatch(buildEntries(30, 31), 0))
 
 	fileSystem.IsFull = true

@@ -27,7 +27,8 @@ type FileSystem struct {
 	// IsSyncSkipped makes a sync return without effect, which models a crash that happens before it completes.
 	IsSyncSkipped bool
 
-	files map[string]*file
+	files       map[string]*file
+	reserveSize int
 }
 
 type file struct {
@@ -36,6 +37,8 @@ type file struct {
 	data, durableData []byte
 	// dirtyStart and dirtyEnd bound the bytes written since the last sync.
 	dirtyStart, dirtyEnd int
+	// holeSizes holds the size of each hole by its offset.
+	holeSizes map[int]int
 }
 
 // NewFileSystem returns an empty directory.
@@ -81,12 +84,27 @@ func (f *FileSystem) Remove(name string) error {
 // Content returns a file's bytes, which the caller may modify in place.
 func (f *FileSystem) Content(name string) []byte { return f.files[name].data }
 
-// MeasureSize returns the sum of the files' sizes.
-func (f *FileSystem) MeasureSize() (size int) {
+// MeasureSize returns the space that the files and the reserve occupy.
+func (f *FileSystem) MeasureSize() int { return f.MeasureFileSize() + f.reserveSize }
+
+// MeasureFileSize returns the space that the files occupy.
+func (f *FileSystem) MeasureFileSize() (size int) {
 	for _, stored := range f.files {
 		size += len(stored.data)
+		for _, holeSize := range stored.holeSizes {
+			size -= holeSize
+		}
 	}
 	return size
+}
+
+// ReserveSpace implements store.FileSystem.
+func (f *FileSystem) ReserveSpace(size int64) error {
+	if int(size) > f.reserveSize && (f.IsFull || f.Capacity > 0 && f.MeasureFileSize()+int(size) > f.Capacity) {
+		return syscall.ENOSPC
+	}
+	f.reserveSize = int(size)
+	return nil
 }
 
 // LosePower keeps a random prefix of each file's unsynced bytes, and may leave a range in it unwritten.
@@ -143,6 +161,7 @@ func (f *file) WriteSlices(slices [][]byte, offset int64) (err error) {
 		data, err = data[:len(data)/2], syscall.ENOSPC
 	}
 	f.data = writeAt(f.data, data, start)
+	maps.DeleteFunc(f.holeSizes, func(holeOffset, _ int) bool { return holeOffset >= start })
 	if f.dirtyStart == f.dirtyEnd {
 		f.dirtyStart = start
 	}
@@ -183,3 +202,17 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Close() error { return nil }
+
+func (f *file) PunchHole(offset, size int64) error {
+	if f.holeSizes == nil {
+		f.holeSizes = map[int]int{}
+	}
+	f.holeSizes[int(offset)] = int(size)
+	clear(f.data[offset : offset+size])
+	f.persistRange(int(offset), int(offset+size))
+	return nil
+}
+
+func (f *file) FindFirstHole() (int64, error) {
+	return int64(slices.Min(append(slices.Collect(maps.Keys(f.holeSizes)), len(f.data)))), nil
+}

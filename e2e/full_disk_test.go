@@ -1,0 +1,67 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/node/launcher"
+)
+
+// countDisksWithBody returns the number of origins whose record files contain body.
+func countDisksWithBody(t *testing.T, cluster *launcher.Cluster, body string) (diskCount int) {
+	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+		paths, err := filepath.Glob(filepath.Join(origin.DataDirectory, "records", "*.log"))
+		require.NoError(t, err)
+		if slices.ContainsFunc(paths, func(path string) bool {
+			content, _ := os.ReadFile(path) // The file may have expired.
+			return bytes.Contains(content, []byte(body))
+		}) {
+			diskCount++
+		}
+	}
+	return diskCount
+}
+
+// The disks hold 7 s of the channel, so all of their records are listed when they are full.
+func TestFullDisksKeepListedPartsAndTheChannelResumes(t *testing.T) {
+	skipUnlessRoot(t)
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3},
+		ConfigureNode: func(node *launcher.NodeConfig) {
+			if node.Role == topology.RoleOrigin {
+				mountPath := t.TempDir()
+				runDiskCommand(t, "mount", "-t", "tmpfs", "-o", "size=9m", "tmpfs", mountPath)
+				t.Cleanup(func() { runDiskCommand(t, "umount", "--lazy", mountPath) })
+				node.DataDirectory = mountPath
+			}
+		},
+	})
+	startChannel(t, cluster, "shop")
+	channelURL, deadline := cluster.FindNode("edge-1").URL+"/live/shop/", time.Now().Add(2*waitTimeout)
+	for hasGap, hasResumed := false, false; !hasResumed; time.Sleep(250 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "no media has followed a gap; hasGap is %t", hasGap)
+		segments := fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments
+		if len(segments) == 0 {
+			continue
+		}
+		isGap := strings.Contains(segments[len(segments)-1].URI, "gap-")
+		hasGap, hasResumed = hasGap || isGap, hasGap && !isGap
+		if oldest := segments[0]; !strings.Contains(oldest.URI, "gap-") {
+			_, body := fetchURL(t, channelURL+oldest.Parts[0].URI)
+			if strings.Contains(body, "moof") && countDisksWithBody(t, cluster, body) < 2 {
+				require.NotEqual(t, oldest.URI, fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments[0].URI, "a listed part is on fewer than 2 disks")
+			}
+		}
+	}
+}
