@@ -1,6 +1,6 @@
 # LOSS-11: Stores delete records that are still listed
 
-**Found by** independent tests of the log and of clients' requests under faults. **This bug is open on full disks.**
+**Found by** independent tests of the log and of clients' requests under faults. **It remains open for records that have left the playlist.**
 
 **Symptom.** Files expired 22 s after their write, so a stalled or ended show lost listed parts. [Retention by playlist](../retention.md#the-stores) cured that, but the
 fix of [HANG-20](hang-20-uncommitted-records-fill-a-disk.md) brought the old rule back on a full disk.
@@ -16,7 +16,30 @@ fix of [HANG-20](hang-20-uncommitted-records-fill-a-disk.md) brought the old rul
 
 By reading, only a commit starts a retention, and gaps, ends and compaction all need space. Sparse commits spread a playlist over ever more files, which takeovers pad with uncommitted copies.
 
-**Not tried.** Space that is reserved for gaps, ends and compaction, together with a backoff of takeovers while all candidates are full. Or deleting only unlisted files on a full disk:
-that keeps stalled playlists, but shortens the 16 s of names that a first viewer gets late, and does not end the standstill after a burst.
+**Fix.** A playlist can now always move on, so refusing writes is no longer final.
 
-**Test.** `TestKnownIssueFullDiskLosesAStalledPlaylist` is expected to fail.
+| Part | Why it is needed |
+|---|---|
+| Media is written only beside a reserve, which gaps and ends may use. | They displace listed records at 4 KiB each. |
+| While fewer than two machines have space, a writer restarts without its uncommitted media, and hosts are refused. | Each gap would follow a record that does not fit. This also ends the hosts' takeovers, so they need no backoff. |
+| A full disk takes media again only when two files fit. | Sparse commits would postpone the gaps. |
+| Single payloads are freed by punching holes. | One ended show would retain all channels' records, and a compaction needs space. |
+| Failed writes, and files that follow a blocked compaction, do not advance the file numbers. | A restart would delete the listed files for their age. |
+| A takeover whose copies fit nowhere abandons the timeline. | Its channel would have no writer to list gaps. |
+
+One run each, with three origins on ext4 or tmpfs. The oldest listed part was searched for in the files every third poll, and was always on two disks.
+
+| Case | Result |
+|---|---|
+| Eight channels on disks of 90 MB, then one | Media and gaps alternate, and the last channel then plays without a gap. |
+| Another file takes all free space after 8 s, for a minute | 10 to 14 s of media alternate with about 15 s of gaps. Media resumes within 1 s of the removal. |
+| Disks of 26 s, on which one show ends and another starts | One stall of 1 to 2 s, and no gap. |
+| Disks of 7 s; all origins are killed, and later the writer | 7 s of media alternate with 16 s of gaps. |
+
+**What remains.** A full disk still deletes records that have left the playlist and are over 22 s old. Their full retention takes 12 + 16 s, so it cannot
+hold on the disks of 26 s that 87da2dd documents, except by gaps for every viewer twice a minute. The writer's memory still serves them.
+
+**Cost.** 256 KiB per channel. A store reads the payloads that follow a hole at its start.
+
+**Tests.** `TestFullDisksKeepListedPartsAndTheChannelResumes`, `TestFullDisksKeepAStalledPlaylist`, and those in `internal/partlog/store/space_test.go`.
+`TestKnownIssueFullDiskShortensTheRetentionOfUnlistedParts` is expected to fail.

@@ -25,7 +25,7 @@ func allocateRange(file *os.File, offset, size int64) error {
 		return unix.ENOSPC
 	}
 	for {
-		if err := unix.Fallocate(int(file.Fd()), 0, offset, size); err != unix.EINTR { //nolint:errorlint // It is not wrapped.
+		if err := unix.Fallocate(int(file.Fd()), 0, offset, size); err != unix.EINTR {
 			return err
 		}
 	}

@@ -49,7 +49,7 @@ func TestFullDiskStoresGapsAndReportsWhenItHasSpace(t *testing.T) {
 		require.True(t, s.IsFull())
 	}
 	require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, openStore(t, fileSystem.Clone())))
-	fileSystem.Capacity *= 2
+	fileSystem.Capacity *= 3
 	expireFiles(t, s, 200*time.Second, 0)
 	require.False(t, s.IsFull())
 }
