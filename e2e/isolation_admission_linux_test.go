@@ -11,6 +11,8 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -122,7 +124,15 @@ func TestClaimsOfHostsAndClientsTakeNoCapacity(t *testing.T) {
 	})
 }
 
+// The test runs itself again to request the gaps. In this process, those 800 goroutines would delay the bystanders and their host.
 func TestCostlyRequestsDoNotSlowOthers(t *testing.T) {
+	const urlsVariable = "E2E_GAP_URLS"
+	if gapURLs := strings.Fields(os.Getenv(urlsVariable)); len(gapURLs) > 0 {
+		ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second-offenderDelay)
+		defer cancel()
+		requestRepeatedly(ctx, t, 8, http.MethodHead, func() string { return gapURLs[rand.IntN(2)] })
+		return
+	}
 	cluster, edge := startSingleEdge(t, func(*launcher.NodeConfig) {})
 
 	t.Run("connections that drop their packets", func(t *testing.T) {
@@ -159,8 +169,11 @@ func TestCostlyRequestsDoNotSlowOthers(t *testing.T) {
 			require.Equal(t, http.StatusOK, statusCode)
 			require.Contains(t, url, "gap-")
 		}
-		cluster.requireNoHarm(t, func(ctx context.Context) {
-			requestRepeatedly(ctx, t, 8, http.MethodHead, func() string { return gapURLs[rand.IntN(2)] })
+		cluster.requireNoHarm(t, func(context.Context) {
+			command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestCostlyRequestsDoNotSlowOthers$")
+			command.Env = append(os.Environ(), urlsVariable+"="+strings.Join(gapURLs, " "))
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "%s", output)
 		})
 		// A rebuilt pair of pictures allocates over 64 kB.
 		requestCount := readEdgeMetric(t, edge, "vaselka_edge_requests_total")
