@@ -9,14 +9,28 @@ import (
 
 var retentionTicks = media.DurationToTicks(media.Retention)
 
-// trim drops the whole segments that are older than media.Retention in media time, and whose successor starts by
+// calculateRetentionTicks exceeds media.Retention for long segments. HLS requires a segment's duration plus that of the longest
+// playlist, which can exceed media.ListedDuration by its oldest segment and by the one in progress.
+func (w Window) calculateRetentionTicks() int64 {
+	var segmentTicks, maxSegmentTicks int64
+	for index, record := range w {
+		if index > 0 && record.Sequence != w[index-1].Sequence {
+			segmentTicks, maxSegmentTicks = 0, max(maxSegmentTicks, segmentTicks)
+		}
+		segmentTicks += record.Duration
+	}
+	return max(retentionTicks, media.DurationToTicks(media.ListedDuration)+3*maxSegmentTicks)
+}
+
+// trim drops the whole segments that are older than their retention in media time, and whose successor starts by
 // lastExpired: a segment that ends early is first listed with that record. So a stalled channel keeps its window, and a
 // burst of media does not shorten the life of a listed name.
 func (w Window) trim(lastExpired media.Position) Window {
 	var duration int64
+	keptTicks := w.calculateRetentionTicks()
 	for index := len(w) - 1; index > 0; index-- {
 		duration += w[index].Duration
-		if duration >= retentionTicks && w[index].Part == 0 && !lastExpired.IsBefore(w[index].Position) {
+		if duration >= keptTicks && w[index].Part == 0 && !lastExpired.IsBefore(w[index].Position) {
 			clear(w[:index]) // The backing array would otherwise keep these payloads alive.
 			return w[index:]
 		}

@@ -77,3 +77,21 @@ func TestSegmentThatEndsEarlyExpiresWithTheRecordThatEndsIt(t *testing.T) {
 	require.Len(t, slices.Clone(window).trim(window[0].Position), 2)
 	require.Len(t, slices.Clone(window).trim(window[1].Position), 1)
 }
+
+func TestSegmentStaysForItsDurationPlusThatOfTheLongestPlaylist(t *testing.T) {
+	partTicks := media.DurationToTicks(media.PartTarget)
+	for partCount := 5; partCount <= 25; partCount++ {
+		var window Window
+		maxListedCount := 0
+		for index := range 300 {
+			record := new(media.Record)
+			record.Kind, record.Index, record.Duration = media.KindPart, uint64(index), partTicks
+			record.Sequence, record.Part, record.EndsSegment = uint64(index/partCount), index%partCount, (index+1)%partCount == 0
+			window, _ = window.merge(media.Position{Sequence: math.MaxUint64}, record)
+			listed, _ := media.SelectListedRecords(window)
+			if maxListedCount = max(maxListedCount, len(listed)); window[0].Index > 0 {
+				require.GreaterOrEqual(t, len(window), partCount+maxListedCount, "segments of %d parts", partCount)
+			}
+		}
+	}
+}
