@@ -45,6 +45,7 @@ type origin struct {
 	node          topology.Node
 	dataDirectory string
 	stop          func()
+	channels      *metadata.Channels
 
 	mutex   sync.Mutex
 	records map[media.Position]*media.Record
@@ -87,7 +88,7 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
 	})
 	require.NoError(c.t, err)
-	o := &origin{
+	o := &origin{channels: channels,
 		Service: service, node: node, dataDirectory: dataDirectory,
 		records: map[media.Position]*media.Record{},
 	}

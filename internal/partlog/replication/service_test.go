@@ -183,6 +183,7 @@ func TestOnlyTheCurrentChannelReplacesALog(t *testing.T) {
 	c, first, _ := startBroadcast(t, 3)
 	_, _, err := c.channels.CompareAndSwap(t.Context(), channel, 0, metadata.Channel{ID: channelID + 1})
 	require.NoError(t, err)
+	require.NoError(t, c.origins[1].channels.WaitUntilConfirmed(t.Context()))
 	second, err := c.origins[1].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID + 1})
 	require.NoError(t, err)
 	require.NotEqual(t, first.Timeline, second.Timeline)
