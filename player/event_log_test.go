@@ -44,16 +44,15 @@ func (s *session) recordCall(call ...any) {
 }
 
 func (s *session) describeStatus() map[string]any {
-	status, cues := s.getStatus(), []any{}
-	for _, cue := range s.player.ListCurrentCues(s.now) {
-		cues = append(cues, describeCue(cue))
-	}
+	status := s.getStatus()
 	fields := map[string]any{
 		"state": status.State.String(), "sequence": status.Position.Sequence, "partIndex": status.Position.Part,
 		"offsetMs": convertToMilliseconds(status.Offset), "rate": status.Rate, "throughput": status.Throughput,
-		"isHostAway": status.IsHostAway, "server": status.Server, "refusalStatus": status.RefusalStatus, "cues": cues,
+		"isHostAway": status.IsHostAway, "server": status.Server, "refusalStatus": status.RefusalStatus,
+		"cues": describeCues(s.player.ListCurrentCues(s.now)), "unexpiredCues": describeCues(status.Cues),
 	}
 	if !status.CaptureDate.IsZero() {
+		fields["captureDate"] = status.CaptureDate.UnixMilli()
 		fields["liveDate"] = float64(status.CaptureDate.Add(status.Latency).UnixMicro()) / 1000
 		fields["isSourceDelayMeasured"] = status.IsSourceDelayMeasured
 	}
@@ -62,6 +61,14 @@ func (s *session) describeStatus() map[string]any {
 		fields["wakeDelay"] = convertToMilliseconds(min(wakeTime-s.now, time.Hour))
 	}
 	return fields
+}
+
+func describeCues(cues []player.Cue) []any {
+	descriptions := []any{}
+	for _, cue := range cues {
+		descriptions = append(descriptions, describeCue(cue))
+	}
+	return descriptions
 }
 
 func describeCue(cue player.Cue) map[string]any {

@@ -2,7 +2,8 @@
 
 import assert from "node:assert/strict";
 
-import { Core, type Driver, type Settings } from "../player/core/index.js";
+import { Core, type CoreStatus, type Driver, type ListedCue, type Settings } from "../player/core/index.js";
+import { deadlineMs } from "../player/cues.js";
 
 /** A method's name and its arguments. */
 type Call = [string, ...unknown[]];
@@ -34,8 +35,17 @@ function applyCall(core: Core, [name, ...values]: Call): void {
   else Reflect.apply(Reflect.get(core, name), core, values);
 }
 
-function compareStatus(core: Core, expectedStatus: Record<string, unknown>): void {
-  const status: Record<string, unknown> = { ...core.getStatus(), wakeDelay: Math.min(core.getWakeDelay(), maxLoggedWakeDelayMs) };
+/** Returns what Go's Status.Cues must hold: the port's cues, less those that run at captureDate and have ended by the deadline. */
+function omitExpiredCues({ cues, liveDate = 0 }: CoreStatus, captureDate = 0): ListedCue[] {
+  return cues.filter(({ startDate, endDate }) => captureDate < startDate || captureDate >= endDate || liveDate - deadlineMs < endDate);
+}
+
+function compareStatus(core: Core, { captureDate, ...expectedStatus }: Record<string, unknown>): void {
+  const coreStatus = core.getStatus();
+  const status: Record<string, unknown> = {
+    ...coreStatus, wakeDelay: Math.min(core.getWakeDelay(), maxLoggedWakeDelayMs),
+    unexpiredCues: omitExpiredCues(coreStatus, captureDate as number | undefined),
+  };
   for (const [name, expected] of Object.entries(expectedStatus)) {
     const isClose = status[name] === expected || Math.abs(Number(status[name]) / Number(expected) - 1) < relativeTolerances[name];
     if (!isClose) assert.deepEqual({ [name]: status[name] }, { [name]: expected });
