@@ -27,3 +27,8 @@ No schedule of two sockets bounds the wait: the player learns of the outage's en
 for up to as long as the outage lasts after that. A third socket per edge, which a request with credentials would get, only moves the limit.
 A probe that always opens a new connection, such as a WebSocket handshake, could keep the backup's socket unused until the link is back.
 That was not built.
+
+A listing of Chromium's sockets during one run of that test (recoveries of 0.5, 1.9 and 1.5 s) showed a second source of open sockets. The attempts of
+the first outage left six handshakes with the backup pending. Five of them were established afterwards, and Chromium kept the four that it did not
+need. In the third outage it sent on one of those, and so entered the backoff instead of making a new handshake. A fix therefore has to remove these
+sockets too. They carry no request, so `short-idle=1` cannot reach them.

@@ -75,3 +75,31 @@ The lowest rung alone gives 0.86% in the reference case, and 1.24% without a clo
 other losing changes, gives 0.87% at a deal reach of 89.3% and 2,219 kbit/s. That was not kept: a lower `up_factor` fails the bounds of
 `TestPlayerOnStressSets`, and staying late for even 30 s leaves 1.2% without a clock. Never seeking gave 0.94% there on the tuning half, at a
 deal reach of 56% and a median latency of 3.09 s.
+
+## A second search, which failed
+
+All traces, with one to six of the seeds 1 to 6. Seeds move a median by about 0.1 points. Each cell is the stall ratio of the mix and of equal weights.
+Deal reach and bitrate are those of the reference case.
+
+| Player | Reference | Browser | No clock | Browser, no clock | Deal reach | kbit/s |
+|---|--:|--:|--:|--:|--:|--:|
+| Default | 0.62, 1.05 | 0.89, 1.33 | 0.86, 1.44 | 1.12, 1.77 | 94.7% | 3,095 |
+| A: the lowest rung only | 0.33, 0.89 | 0.49, 1.14 | 0.63, 1.28 | 0.85, 1.56 | 95.0% | 286 |
+| B: a browser that can replace its sockets | | 0.82, 1.30 | | 1.09, 1.70 | | |
+| C: every cautious setting | 0.43, 0.94 | 0.59, 1.18 | 0.72, 1.36 | 0.92, 1.64 | 94.9% | 2,417 |
+| D: a milder C that stays late for 8 s | 0.47, 0.95 | 0.64, 1.17 | 0.71, 1.36 | 0.90, 1.58 | 91.1% | 2,538 |
+| E: no reserve of 600 ms for 180 s after a lag of 0.4 s | | | 0.66, 1.06 | 0.78, 1.34 | | |
+| F: no reserve and a deadline 1 s later, for 30 s after a lag of 0.8 s | 0.48, 0.87 | 0.75, 1.11 | 0.74, 1.09 | 0.95, 1.32 | 60.1% | 3,073 |
+| G: the same with 2 s, for 60 s after a lag of 0.6 s | 0.29, 0.61 | 0.40, 0.86 | 0.50, 0.94 | 0.61, 1.04 | 35.9% | 3,072 |
+
+C has `abandon_lag=0.3`, `max_lag=0.1`, `unsteady_latency=2.95` and a slow rate of 0.95. It limits the throughput to that of the last part, and
+lowers `up_factor` by 80% after a lag of 0.3 s, with a decay of 60 s.
+
+- A shows that the choice of rungs cannot fix equal weights in a browser or without a clock, and B that new sockets cannot.
+- C fails `TestPlayerOnStressSets` (319 kbit/s on `lossy`, where 602 are required) and `TestTopRungReturnsSoonAfterADip` (22 s instead of 12). Of seven
+  milder settings, six failed a test of `simulate`, and the seventh did not move the median of equal weights.
+- Parts of C for a short buffer only would leave those tests alone. They gave the browser without a clock 0.99 to 1.09% on the mix, and cost up to 36% of its bitrate.
+- E spends the reserve that a source delay of 900 ms needs, so such a source would be played about 3.5 s late.
+- G comes closest, and has a median latency of 3.3 to 4.7 s with equal weights.
+
+None was kept. This is a search and not a proof. A lower lowest rung is the remaining option, and that changes the ladder and not the player.
