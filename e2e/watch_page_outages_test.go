@@ -85,6 +85,7 @@ func TestWatchPageStates(t *testing.T) {
 		"held playlist": testHeldPlaylist, "failed channel in a feed": testFailedChannelInFeed, "swipe while offline": testSwipeWhileOffline,
 		"refusals": testPageRecoversFromRefusals, "deal text": testDealText, "pause": testPause, "waiting viewer": testWaitingViewerIsReported,
 		"outage report": testOutageIsReportedOnce, "absence": testDealsDuringAbsence, "native client": testNativeClientPlaysWholeShow,
+		"native audio change": testNativeClientFollowsAudioChanges,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -237,4 +238,18 @@ func testNativeClientPlaysWholeShow(f *pageFixture) {
 	runChannelCommand(f.T, f.cluster, "end", f.channel)
 	waitForText(f.T, f.page, "state", "ENDED")
 	assert.Less(f, evaluateScript[float64](f.T, f.page, "unplayedSeconds"), 0.3)
+}
+
+func testNativeClientFollowsAudioChanges(f *pageFixture) {
+	require.NoError(f, f.page.AddStartScript(f.Context(), "delete globalThis.MediaSource"))
+	host := startHostWithoutDeals(f.T, f.cluster, f.channel)
+	f.openChannel("", "LIVE")
+	f.runScript(`globalThis.states = [], playback.addEventListener("statechange", () => states.push(playback.state))`)
+	for _, hasAudio := range []bool{false, true} {
+		config := host.Config()
+		config.HasAudio = hasAudio
+		host.RestartSession(config)
+		waitForScript(f.T, f.page, fmt.Sprintf(`playback.state === "live" && video.currentTime > 1 && video.webkitAudioDecodedByteCount > 0 === %t`, hasAudio))
+		require.NotContains(f, evaluateScript[[]string](f.T, f.page, "states"), "failed", "hasAudio is %t", hasAudio)
+	}
 }

@@ -1,8 +1,10 @@
 // Plays with the browser's own HLS client, as iPhones before iOS 17.1 must. That client tells the page nothing about the
 // show, so the page polls a playlist too.
 
+import { countTracks } from "./boxes.js";
 import { parseMultivariant, parseShowState, type ShowState } from "./core/index.js";
 import { deadlineMs } from "./cues.js";
+import { requestOptions } from "./fetch-driver.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
 
 const pollIntervalMs = 500;
@@ -10,10 +12,15 @@ const pollIntervalMs = 500;
 const maxDriftRatio = 0.002;
 /** An edge holds a request for at most 1.8 s. */
 const requestTimeoutMs = 3000;
-/** Chromium's client fails on a live playlist with fewer complete segments. */
+/** Chromium's client fails on a live playlist with fewer complete segments. It starts that many from the end. */
 const minSegmentCount = 3;
 /** After the playlist's end, a picture that has stood still for this long is the last. A client need not send `ended`. */
 const endTimeoutMs = 2000;
+
+function checkStatus(response: Response): Response {
+  if (!response.ok) throw new Error(`the status of ${response.url} is ${response.status}, expected 200`);
+  return response;
+}
 
 export class NativePlayback implements Playback {
   /** It includes the client's own start, and its own attempt at another edge. */
@@ -30,8 +37,14 @@ export class NativePlayback implements Playback {
   #requestTime = -Infinity;
   /** The date on the capture clock minus performance.now(). */
   #liveDateOffsetMs = -Infinity;
-  /** The element has a source, and the session has not been interrupted since. */
+  /** The element has a source, and neither the session has been interrupted nor the tracks have changed since. */
   #isAttached = false;
+  /** The number of tracks with which that source started. It can neither gain nor lose one. */
+  #attachedTrackCount = 0;
+  /** It is keyed by the EXT-X-MAP of the segments with which a new source would start. */
+  #trackCounts = new Map<string, number>();
+  /** The element's error, once a playlist that was requested after it has shown no change of tracks. */
+  #error: MediaError | null = null;
   /** The element's time, and when that last changed. */
   #progress = { mediaTime: 0, time: 0 };
 
@@ -69,6 +82,7 @@ export class NativePlayback implements Playback {
       isHostAway: false, sourceDelayMs: 0, ...show, isPlaylistCurrent, cues: isPlaylistCurrent ? show.cues : [],
       hasEnded: Boolean(show?.hasEnded) && !isPlaying,
       hasMedia: Boolean(this.#isAttached && this.#playlistURL && show && !show.isHostAway),
+      error: this.#isAttached ? this.#error : null,
       server: this.#playlistURL && new URL(this.#playlistURL).origin,
       liveDate: show && this.#liveDateOffsetMs + performance.now(),
       // Only WebKit has getStartDate, whose date is invalid before the first playlist.
@@ -80,10 +94,15 @@ export class NativePlayback implements Playback {
     if (this.#request) this.#playlistURL = "";
     this.#request?.abort();
     const { signal } = (this.#request = new AbortController());
+    const { error } = this.#video;
     this.#requestTime = performance.now();
     try {
       this.#playlistURL ||= await this.#findPlaylistURL(signal);
-      this.#adoptShowState(parseShowState(await (await this.#fetchPlaylist(this.#playlistURL, signal)).text()));
+      const show = parseShowState(await (await this.#fetchPlaylist(this.#playlistURL, signal)).text());
+      this.#adoptShowState(show);
+      const startIndex = show.completeSegmentCount - minSegmentCount;
+      if (!show.hasEnded && startIndex >= 0) await this.#updateSource(show.mapURIs.slice(startIndex), signal);
+      this.#error = error && this.#video.error;
     } catch {
       if (signal.aborted) return;
       this.#playlistURL = "";
@@ -92,9 +111,24 @@ export class NativePlayback implements Playback {
   }
 
   async #fetchPlaylist(url: string, signal: AbortSignal): Promise<Response> {
-    const response = await this.#observer.fetchPlaylist(url, signal);
-    if (!response.ok) throw new Error(`the status of ${url} is ${response.status}, expected 200`);
-    return response;
+    return checkStatus(await this.#observer.fetchPlaylist(url, signal));
+  }
+
+  async #fetchTrackCount(mapURI: string, signal: AbortSignal): Promise<number> {
+    const response = checkStatus(await fetch(new URL(mapURI, this.#playlistURL).href, { ...requestOptions, signal }));
+    return countTracks(new Uint8Array(await response.arrayBuffer()));
+  }
+
+  /** Attaches a source if there is none, or if the host has added or removed audio. It waits until all of mapURIs agree on that. */
+  async #updateSource(mapURIs: string[], signal: AbortSignal): Promise<void> {
+    const trackCounts = new Map<string, number>();
+    for (const mapURI of new Set(mapURIs)) trackCounts.set(mapURI, this.#trackCounts.get(mapURI) ?? await this.#fetchTrackCount(mapURI, signal));
+    signal.throwIfAborted();
+    this.#trackCounts = trackCounts;
+    const [trackCount, ...otherCounts] = new Set(trackCounts.values());
+    this.#isAttached &&= otherCounts.length === 0 && trackCount === this.#attachedTrackCount;
+    if (this.#isAttached || otherCounts.length > 0) return;
+    [this.#video.src, this.#isAttached, this.#attachedTrackCount] = [this.#url, true, trackCount];
   }
 
   async #findPlaylistURL(signal: AbortSignal): Promise<string> {
@@ -108,7 +142,6 @@ export class NativePlayback implements Playback {
     [this.#show, this.#showRequestTime] = [show, this.#requestTime];
     // The playlist that waited least gives the best estimate.
     this.#liveDateOffsetMs = Math.max(this.#liveDateOffsetMs - maxDriftRatio * pollIntervalMs, show.endDate + show.sourceDelayMs - performance.now());
-    if (!this.#isAttached && !show.hasEnded && show.completeSegmentCount >= minSegmentCount) [video.src, this.#isAttached] = [this.#url, true];
     // After a stall, the client resumes where it stopped.
     const liveTime = video.seekable.length > 0 ? video.seekable.end(video.seekable.length - 1) : 0;
     const isBehind = Number.isFinite(liveTime) && 1000 * (liveTime - video.currentTime) > deadlineMs;

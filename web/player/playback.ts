@@ -11,7 +11,7 @@ export interface PlaybackStatus extends Pick<CoreStatus, "cues" | "isHostAway" |
   rung?: Rung;
   isSourceDelayMeasured?: boolean;
   throughput?: number;
-  error?: Error;
+  error?: Error | MediaError | null;
 }
 
 export interface Playback {

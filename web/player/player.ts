@@ -206,8 +206,7 @@ export class Player extends EventTarget {
   #update = (): void => {
     clearTimeout(this.#timer);
     this.#timer = setTimeout(this.#update, Math.min(updateIntervalMs, Math.ceil(this.#playback.update())));
-    const [now, { hasEnded, hasMedia, isHostAway, error: sourceError }] = [performance.now(), this.#playback.getStatus()];
-    const error = this.#video.error ?? sourceError;
+    const [now, { hasEnded, hasMedia, isHostAway, error }] = [performance.now(), this.#playback.getStatus()];
     this.#hasSessionMedia ||= hasMedia;
     if (this.#detectProgress(now) && this.#hasSessionMedia) [this.#progressTime, this.#errorMessage, this.#refusalCount] = [now, "", 0];
     if (this.#progressTime === now || !hasMedia) this.#healthyTime = now;

@@ -67,7 +67,7 @@ export class SourcePlayback implements Playback {
   getStatus(): PlaybackStatus {
     const [status, part] = [this.#core.getStatus(), this.#buffer.findDisplayedPart()];
     return {
-      ...status, hasEnded: status.state === "ended", hasMedia: this.#controller.hasMedia, error: this.#buffer.error,
+      ...status, hasEnded: status.state === "ended", hasMedia: this.#controller.hasMedia, error: this.#video.error ?? this.#buffer.error,
       rung: part?.format.rung, frameDate: part && part.date + 1000 * (this.#video.currentTime - part.time),
     };
   }

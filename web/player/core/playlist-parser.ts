@@ -155,11 +155,14 @@ export interface ShowState {
   endDate: number;
   sourceDelayMs: number;
   completeSegmentCount: number;
+  /** The EXT-X-MAP of each segment, including the incomplete one. */
+  mapURIs: string[];
 }
 
 export function parseShowState(text: string): ShowState {
   const { cues, isHostAway, hasEnded, segments, sourceDelay } = parseMediaPlaylist(text);
   const { date = 0, duration = 0 } = segments.at(-1) ?? {};
   const completeSegmentCount = segments.filter((segment) => segment.isComplete).length;
-  return { cues, isHostAway, hasEnded, completeSegmentCount, endDate: date + duration / millisecond, sourceDelayMs: sourceDelay / millisecond };
+  const mapURIs = segments.map((segment) => segment.mapURI);
+  return { cues, isHostAway, hasEnded, completeSegmentCount, mapURIs, endDate: date + duration / millisecond, sourceDelayMs: sourceDelay / millisecond };
 }
