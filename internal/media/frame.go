@@ -7,10 +7,6 @@ import "time"
 // Timescale is the number of media timestamp ticks per second, for video and audio.
 const Timescale = 90000
 
-// MaxGroupDuration is that of the longest group of a picture and its B-frames that is withheld until it is complete. It keeps
-// the interval between parts below the deadline of a blocking request.
-const MaxGroupDuration = 450 * time.Millisecond
-
 // AudioTrack is the Frame.Track value of audio, which is multiplexed into every rung.
 const AudioTrack = -1
 

@@ -52,7 +52,7 @@ func (r *controlRole) setUp(node *Node) error {
 	if r.adminTokenPath == "" {
 		return errors.New("--admin-token-file is required")
 	}
-	adminToken, err := config.ReadSecret(r.adminTokenPath)
+	adminToken, err := config.ReadToken(r.adminTokenPath)
 	if err != nil {
 		return fmt.Errorf("--admin-token-file: %w", err)
 	}
@@ -126,7 +126,6 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
 
 func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 	if r.isEtcdExternal {
-		node.etcd.AcceptsEmptyHistory = true // A restore needs this node.
 		node.tasks = append(node.tasks, node.etcd.CheckVersion)
 		return nil
 	}

@@ -65,13 +65,6 @@ func (w *Writer) startBarrier(reply func(Confirmation)) {
 // findNewestServed returns the header of the channel's last committed record, or nil if the writer knows of none.
 func (w *Writer) findNewestServed() *media.Header { return cmp.Or(w.lastCommitted, w.predecessorEnd) }
 
-func (w *Writer) isNewestServedUnlisted() bool {
-	if predecessor := w.channel.state.Predecessor; w.lastCommitted == nil && predecessor != nil {
-		return predecessor.IsUnlisted
-	}
-	return w.isUnlisted
-}
-
 func (w *Writer) startRound() {
 	w.round++
 	w.probedAt = w.node.readClock()
@@ -96,7 +89,7 @@ func (w *Writer) answerBarriers() {
 	count := 0
 	for ; count < len(w.barriers) && w.barriers[count].round <= confirmedRound; count++ {
 		w.barriers[count].reply(Confirmation{
-			Status: BarrierConfirmed, Position: w.findNewestServed().Position, IsUnlisted: w.isNewestServedUnlisted(),
+			Status: BarrierConfirmed, Position: w.findNewestServed().Position,
 			ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
 		})
 	}

@@ -17,8 +17,6 @@ const maxPrefixSize = 64 << 10
 type picture struct {
 	media.Frame
 	slice avc.Slice
-	// isReordered reports that an earlier picture has a higher order count.
-	isReordered bool
 }
 
 // assembler turns the messages of one video track into access units. It treats declared parameter sets as if they had
@@ -85,7 +83,7 @@ func (a *assembler) assemble(frame media.Frame) (_ picture, isComplete bool) {
 	if a.prefix != nil || !isWellFormed(frame.Data) {
 		frame.Data, a.prefix = avc.AppendUnits(a.prefix, units...), nil
 	}
-	return picture{Frame: frame, slice: slice}, true
+	return picture{frame, slice}, true
 }
 
 // isWellFormed reports whether data is valid in a media.Frame as it is, so that it needs no copy.

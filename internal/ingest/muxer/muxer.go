@@ -4,7 +4,6 @@
 // A frame passes these stages, each in its own file:
 //
 //	assembler  one access unit per frame, with the parameter sets that it uses
-//	group      pictures that wait for their B-frames
 //	video      frames that each start where the previous one ended, and fit in a part
 //	audio      times that follow the count of samples
 //	probe      bitrates and the keyframe interval, before the first session
@@ -15,8 +14,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -113,7 +110,8 @@ func (m *Muxer) setTime(now time.Time) {
 
 // addVideo adds the frames of one track.
 func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame) error {
-	firstTime, hasPicture := int64(math.MaxInt64), false
+	var firstTime int64
+	hasPicture := false
 	for index := range frames {
 		if frames[index].Track != trackIndex {
 			continue
@@ -127,8 +125,13 @@ func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame
 		default:
 			m.originDate = picture.CaptureTime.Add(-media.TicksToDuration(picture.DecodeTime))
 			m.probe.recordOriginDate(m.originDate, m.now)
-			if hasPicture = m.addPicture(track, picture) || hasPicture; hasPicture || len(track.deferred) == 0 {
-				firstTime = min(firstTime, picture.DecodeTime)
+			for _, due := range track.takeDuePictures(picture, track.compressTime(track.latestTime)+m.measurePause(track)) {
+				if !hasPicture {
+					firstTime, hasPicture = picture.DecodeTime, true
+				}
+				m.motionDuration += min(max(due.DecodeTime-m.videoTime, 0), maxFrameDuration)
+				m.videoTime, track.motionDuration = max(m.videoTime, due.DecodeTime), m.motionDuration
+				track.addPicture(due, m.now)
 			}
 		}
 		if err := m.checkQueueLimits(); err != nil {
@@ -136,32 +139,13 @@ func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame
 		}
 	}
 	if hasPicture {
-		track.batchDuration = max(track.latestTime+track.group.duration-firstTime, 0)
+		track.batchDuration = track.latestTime - firstTime
 		track.audioDuration = m.audio.receivedDuration
 	}
 	if (track.assembler.hasRecoveryPoint || m.session == nil && !track.hasPicture) && track.receivedTime-track.keyframeTime > maxRecoveryDuration {
 		return m.explainMissingKeyframe(fmt.Sprintf("the first %v of the stream have no video keyframe", media.TicksToDuration(maxRecoveryDuration)))
 	}
 	return nil
-}
-
-// addPicture reports whether any picture has become due with the one that arrived.
-func (m *Muxer) addPicture(track *videoTrack, arrived picture) (hasDuePicture bool) {
-	if arrived.IsKeyframe && track.isHolding && track.group.isIncomplete() {
-		track.markLoss() // The B-frames from before the pause never arrived.
-	}
-	for _, complete := range track.group.addPicture(arrived) {
-		for _, due := range track.takeDuePictures(complete, track.compressTime(track.latestTime)+m.measurePause(track)) {
-			m.motionDuration += min(max(due.DecodeTime-m.videoTime, 0), maxFrameDuration)
-			m.videoTime, track.motionDuration = max(m.videoTime, due.DecodeTime), m.motionDuration
-			track.addPicture(due, m.now)
-			hasDuePicture = true
-		}
-	}
-	if hasDuePicture {
-		track.audioWait = 0
-	}
-	return hasDuePicture
 }
 
 // Tick holds the picture of video that has paused. Call it every TickInterval.
@@ -178,12 +162,6 @@ func (m *Muxer) Flush() error {
 	}
 	for _, track := range m.video {
 		for _, due := range track.deferred {
-			track.addPicture(due, m.now)
-		}
-		if track.group.isIncomplete() {
-			track.markLoss()
-		}
-		for _, due := range track.group.takePictures() {
 			track.addPicture(due, m.now)
 		}
 		track.completePicture(track.interval)
@@ -206,8 +184,8 @@ func (m *Muxer) checkQueueLimits() error {
 	var duration int64
 	for _, track := range m.video {
 		size, frameCount = size+track.queue.size+len(track.pending.Data), frameCount+len(track.queue.frames)
-		for _, waiting := range slices.Concat(track.deferred, track.group.pictures) {
-			size += len(waiting.Data)
+		for index := range track.deferred {
+			size += len(track.deferred[index].Data)
 		}
 		if len(track.queue.frames) > 0 {
 			duration = max(duration, track.endTime-track.queue.frames[0].DecodeTime)

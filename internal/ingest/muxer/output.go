@@ -94,7 +94,7 @@ func (m *Muxer) isRungAwaited(decodeTime int64) bool {
 	}
 	for _, track := range m.video {
 		endTime := track.endTime - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
-		if track.hasPicture && !track.isUndeclared && endTime+track.group.duration >= stalledTime && endTime <= decodeTime {
+		if track.hasPicture && !track.isUndeclared && endTime >= stalledTime && endTime <= decodeTime {
 			return true
 		}
 	}

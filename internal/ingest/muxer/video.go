@@ -36,8 +36,6 @@ const (
 // videoTrack makes the frames of one track contiguous. Its times are on the timeline, unless they are arrival times.
 type videoTrack struct {
 	assembler assembler
-	group     pictureGroup
-	order     presentationOrder
 	history   avc.History
 	queue     queue
 
@@ -88,16 +86,9 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 		t.hasReceived, t.keyframeTime = true, frame.DecodeTime
 	}
 	if frame.FollowsLoss && t.hasPicture {
-		t.markLoss()
-		t.assembler.activeSPS = nil
+		t.completePicture(t.interval)
+		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
 	}
-}
-
-// markLoss discards the pictures that wait.
-func (t *videoTrack) markLoss() {
-	t.completePicture(t.interval)
-	t.group.takePictures()
-	t.isLost, t.deferred = true, nil
 }
 
 // takeDuePictures returns the pictures to add, now that another has arrived. A recording with B-frames sends the first
@@ -106,7 +97,8 @@ func (t *videoTrack) markLoss() {
 // A live encoder sends the last pictures before a pause after it. They wait too if the picture was held beyond
 // confirmedTime. The uplink had stalled instead if they are more than an encoder keeps, or if no pause follows them.
 func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []picture {
-	pictures := append(t.deferred, arrived) //nolint:gocritic // The result replaces t.deferred, or empties it.
+	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
+	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
 	first := &pictures[0]
 	isEarly := first.DecodeTime+int64(first.CompositionOffset)-arrived.DecodeTime > maxReorderDuration &&
 		t.hasPicture && first.DecodeTime-t.latestTime <= maxFrameDuration
@@ -142,9 +134,6 @@ func (t *videoTrack) revokeHold(pictures []picture) []picture {
 }
 
 func (t *videoTrack) addPicture(added picture, now int64) {
-	if t.isLost && !added.IsKeyframe {
-		return
-	}
 	if !t.hasPicture {
 		t.hasPicture, t.endTime, t.latestTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
 	}
@@ -152,9 +141,6 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		added.CompositionOffset = 0 // The timestamps jumped between this picture's decode time and its presentation.
 	}
 	t.recordPicture(&added.Frame, now)
-	if t.isLost {
-		t.order = nil
-	}
 
 	earliestTime := t.endTime
 	if t.pending.Data != nil {
@@ -169,13 +155,7 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		t.catchUpSource, t.catchUpTarget = added.DecodeTime, max(added.DecodeTime, earliestTime)
 	}
 	startTime := t.compressTime(added.DecodeTime)
-	presentationTime, isInOrder := t.order.addPicture(t.presentationTime, t.compressTime(t.presentationTime))
-	if added.isReordered && !isInOrder {
-		// The group was too long to withhold, and the picture that follows this one has been output with an earlier time.
-		t.completePicture(t.interval)
-		t.isLost = true
-		return
-	}
+	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
 	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
 
 	t.completePicture(startTime - t.endTime)
@@ -199,6 +179,7 @@ func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
 	if interval := max(t.interval, int64(frame.Duration)); interval > maxFrameDuration && !t.isLost {
 		t.sparseInterval, t.sparseTime = min(interval, t.audioWait, maxHoldDuration), frame.DecodeTime
 	}
+	t.audioWait = 0
 	presentationTime := frame.DecodeTime + int64(frame.CompositionOffset)
 	if frame.IsKeyframe {
 		t.keyframeTime = frame.DecodeTime
@@ -216,9 +197,7 @@ func (t *videoTrack) compressTime(frameTime int64) int64 {
 
 // appendSlices adds further slices of the pending picture, which arrived as a message of their own.
 func (t *videoTrack) appendSlices(data []byte) {
-	if count := len(t.group.pictures); count > 0 {
-		t.group.pictures[count-1].Data = append(t.group.pictures[count-1].Data, data...)
-	} else if count := len(t.deferred); count > 0 {
+	if count := len(t.deferred); count > 0 {
 		t.deferred[count-1].Data = append(t.deferred[count-1].Data, data...)
 	} else if t.pending.Data != nil {
 		t.pending.Data = append(t.pending.Data, data...)
@@ -276,7 +255,7 @@ func (m *Muxer) holdPictures() {
 		if !m.isStopped(track) {
 			pauseDuration = m.measurePause(track)
 		}
-		elapsed, delay := m.now-track.arrivalTime, holdDelay+track.batchDuration+track.group.duration
+		elapsed, delay := m.now-track.arrivalTime, holdDelay+track.batchDuration
 		if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
 			if elapsed-pauseDuration > maxStallDuration {
 				pauseDuration += track.sparseInterval
@@ -305,7 +284,7 @@ func (m *Muxer) measurePause(track *videoTrack) int64 {
 // isStopped reports whether other rungs continue without the track. It is then not held, because its gaps make players
 // change to a rung that moves.
 func (m *Muxer) isStopped(track *videoTrack) bool {
-	return m.videoTime-track.compressTime(track.latestTime)-track.group.duration > maxFrameDuration
+	return m.videoTime-track.compressTime(track.latestTime) > maxFrameDuration
 }
 
 // hasEnded reports whether a new session must omit the track, so that the packager gives its rung the nearest other one.

@@ -23,11 +23,6 @@ type SPS struct {
 func (s *SPS) frameNumberBitCount() int { return int(s.Log2MaxFrameNumMinus4) + 4 }
 func (s *SPS) orderCountBitCount() int  { return int(s.Log2MaxPicOrderCntLsbMinus4) + 4 }
 
-// DeclaresReordering reports whether the SPS says that pictures may be presented in another order than they are decoded in.
-func (s *SPS) DeclaresReordering() bool {
-	return s.VUI != nil && s.VUI.BitstreamRestriction != nil && s.VUI.BitstreamRestriction.MaxNumReorderFrames > 0
-}
-
 // PPS is a picture parameter set. It is immutable.
 type PPS struct {
 	Unit []byte
@@ -85,20 +80,6 @@ type Slice struct {
 	// orderCount is pic_order_cnt_lsb.
 	orderCount int
 }
-
-// MeasureOrderDistance returns the slice's picture order count less that of reference, the newest reference picture before it
-// (section 8.2.1.1). The result is 0 unless pic_order_cnt_type is 0.
-func (s *Slice) MeasureOrderDistance(reference *Slice) int {
-	modulus := 1 << s.SPS.orderCountBitCount()
-	distance := (s.orderCount - reference.orderCount) & (modulus - 1)
-	if distance > modulus/2 {
-		return distance - modulus
-	}
-	return distance
-}
-
-// IsReference reports whether other pictures may refer to the slice's.
-func (s *Slice) IsReference() bool { return s.isReference }
 
 // ParseSlice reads the header of a coded slice.
 func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {

@@ -80,35 +80,17 @@ func (p *Packager) postponeGap(frame *media.Frame, now time.Time) {
 	if p.session.findLeader() != &p.session.rungs[frame.Track] {
 		return
 	}
-	if p.unlistedDuration += int64(frame.Duration); p.isPartAdvancing() {
+	if p.unlistedDuration += int64(frame.Duration); p.unlistedDuration <= int64(partTarget)+maxRungSkew {
 		p.lossDeadline = selectLaterTime(p.lossDeadline, now.Add(gapDuration))
 	}
 }
-
-// postponeGapForGroup lets video with B-frames outlast the same silence of its host as other video. Its frames arrive only in
-// whole groups, so this node sees a silence that is longer by one group, or by one of the host's batches.
-func (p *Packager) postponeGapForGroup(frame *media.Frame, now time.Time) {
-	s := p.session
-	rung, presentationTime := &s.rungs[frame.Track], frame.DecodeTime+int64(frame.CompositionOffset)
-	if distance := rung.maxPresentationTime - presentationTime; distance <= 0 || frame.IsKeyframe {
-		rung.maxPresentationTime = presentationTime
-	} else {
-		s.groupDuration = max(s.groupDuration, media.PartTarget, min(media.TicksToDuration(distance+int64(frame.Duration)), media.MaxGroupDuration))
-	}
-	if s.groupDuration > 0 && s.findLeader() == rung && p.isPartAdvancing() {
-		p.lossDeadline = selectLaterTime(p.lossDeadline, now.Add(LossTimeout-media.PartTarget+s.groupDuration))
-	}
-}
-
-// isPartAdvancing reports whether the video that has arrived since the newest record may still complete a part.
-func (p *Packager) isPartAdvancing() bool { return p.unlistedDuration <= int64(partTarget)+maxRungSkew }
 
 // endSegmentBeforeLoss packages the frames that precede a loss mark, or a silence that has left more backlog than may
 // arrive at once. Such a silence has no gaps if this node was paused too. delayIncrease is how much later frame is than
 // the previous one.
 func (p *Packager) endSegmentBeforeLoss(frame *media.Frame, delayIncrease time.Duration, now time.Time) {
 	s := p.session
-	if delayIncrease > maxBurstDuration+s.groupDuration {
+	if delayIncrease > maxBurstDuration {
 		p.flushVideo(now)
 		s.cutTime = max(s.cutTime, frame.DecodeTime+media.DurationToTicks(delayIncrease-LossTimeout))
 	} else if frame.FollowsLoss && s.findLeader() == &s.rungs[frame.Track] {

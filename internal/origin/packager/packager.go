@@ -214,7 +214,6 @@ func (p *Packager) packageParts(frame *media.Frame, now time.Time) {
 	p.postponeGap(frame, now)
 	for p.packagePart(now, false) {
 	}
-	p.postponeGapForGroup(frame, now)
 }
 
 // Flush packages the frames that every present rung has delivered, and ends the segment. Further frames start from

@@ -62,8 +62,6 @@ type session struct {
 	captureTime time.Time
 	// These are the arrival times of the newest video frame, and of the newest keyframe.
 	lastArrivalTime, keyframeArrivalTime time.Time
-	// groupDuration bounds the duration of a frame with its B-frames. It is 0 until the session has had one.
-	groupDuration time.Duration
 }
 
 func newSession(id uint64, format media.Format, ladder media.Ladder, renditions []rendition) (*session, error) {

@@ -25,8 +25,6 @@ type track struct {
 	endTime int64
 	// arrivedTime is the decode time of a rung's newest frame, queued or not.
 	arrivedTime int64
-	// maxPresentationTime is the highest one of a rung's frames since its newest keyframe.
-	maxPresentationTime int64
 	// isPresent reports that a rung continues the previous part, so that the next part waits for it. The queue of
 	// any other rung is empty or starts with a keyframe.
 	isPresent bool

@@ -17,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
-	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -68,23 +67,13 @@ type Config struct {
 
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
 // It closes joined when the member has caught up with a quorum.
-func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) (err error) {
+func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
 	// Otherwise Close waits 6 s for watches, which never end. Clients repeat their requests at another member.
 	config.onServe = func(server *grpc.Server) { context.AfterFunc(ctx, server.Stop) }
 	config.faults = make(raftFaultHook, 1)
 	// A log with changes that the running quorum has lost would crash its leader, or merge with its log unnoticed.
 	if client.WaitWhileRolledBack(ctx, rollbackCheckTimeout); ctx.Err() != nil {
 		return nil
-	}
-	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
-	if err != nil {
-		return err
-	}
-	// A proposal to a leader that is not admitted would be lost, which delays the member's start by etcd's request timeout.
-	hadData := hasData(config.DataDirectory)
-	var initialLeader types.ID
-	if hadData {
-		initialLeader = findLeader(ctx, client)
 	}
 	server, err := startOrJoin(ctx, config, client)
 	if err != nil && ctx.Err() != nil {
@@ -98,28 +87,21 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 		if !hasFault && len(config.faults) == 0 {
 			stopMember(server)
 		}
-		if errors.Is(err, errWithdrawn) {
-			err = errors.Join(err, archiveCopy(config.DataDirectory))
-		}
 	}()
-	monitorContext, stopMonitor := context.WithCancel(ctx)
-	defer stopMonitor()
-	go func() { // etcd closes its store only after the goroutines of GoAttach have returned.
-		<-server.Server.StoppingNotify()
-		stopMonitor()
-	}()
-	if hadData && server.Config().ClusterState != embed.ClusterStateFlagExisting {
-		admission := newPeerAdmission(server.Server, initialLeader, tlsConfig, config.Logger)
-		server.Server.GoAttach(func() { admission.run(monitorContext) })
-	}
 	if err := writeMarker(config.DataDirectory); err != nil {
 		return fmt.Errorf("mark %s as the original: %w", config.DataDirectory, err)
 	}
+	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
+	if err != nil {
+		return err
+	}
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
 	go leaderMonitor{server.Server, tlsConfig}.run(monitorContext)
 	var markerTask sync.WaitGroup
 	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
-	replaced := make(chan error, 1)
-	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) })
+	replaced := make(chan string, 1)
+	go func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) }()
 	for ready := server.Server.ReadyNotify(); ; {
 		select {
 		case <-ready:
@@ -135,11 +117,10 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 			markerTask.Wait()
 			return errors.Join(fmt.Errorf("%s is older than what this etcd member has confirmed to the others; at its next start, the node replaces it with their data",
 				config.DataDirectory), invalidateMarker(config.DataDirectory))
-		case err := <-replaced:
-			if err != nil {
-				stopMonitor()
-				markerTask.Wait()
-				return err
+		case clusterID := <-replaced:
+			if clusterID != "" {
+				return fmt.Errorf("%s holds the etcd cluster %s, but other control nodes have been rebuilt as the cluster %s; if that one has the right data, delete this directory, and otherwise stop those nodes",
+					config.DataDirectory, server.Server.Cluster().ID(), clusterID)
 			}
 		case <-ctx.Done():
 			return nil
@@ -153,14 +134,6 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	}
 }
 
-// findLeader returns 0 unless a running member has a leader.
-func findLeader(ctx context.Context, client *metadata.Client) types.ID {
-	ctx, cancel := context.WithTimeout(ctx, firstComparisonTimeout)
-	defer cancel()
-	status, _ := client.ReadMemberStatus(ctx)
-	return types.ID(status.GetLeader())
-}
-
 // stopMember passes the leadership to another member, and stops this one.
 func stopMember(server *embed.Etcd) {
 	select {
@@ -171,12 +144,13 @@ func stopMember(server *embed.Etcd) {
 	server.Close()
 }
 
-// waitForReplacement returns the first error of checkReplacement, or nil when ctx ends.
-func waitForReplacement(ctx context.Context, server *embed.Etcd, config Config, tlsConfig *tls.Config) error {
+// waitForReplacement returns the ID of the cluster that has replaced this member's, or "" when ctx ends.
+func waitForReplacement(ctx context.Context, server *embed.Etcd, config Config, tlsConfig *tls.Config) (clusterID string) {
 	addressLog := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		if err := checkReplacement(ctx, server.Server, config, tlsConfig); err != nil || !wait.Sleep(ctx, surveyTimeout) {
-			return err
+		clusterID = surveyMembers(ctx, config.Members, tlsConfig).findReplacement(server.Server.Cluster().ID().String())
+		if clusterID != "" || !wait.Sleep(ctx, surveyTimeout) {
+			return clusterID
 		}
 		config.OnLeaderCheck(server.Server.Leader() != 0)
 		if own := server.Server.Cluster().Member(server.Server.MemberID()); server.Server.Leader() == 0 && own != nil &&
