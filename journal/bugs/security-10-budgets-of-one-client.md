@@ -53,3 +53,5 @@ further viewers had joined, and over 97% after 6 s.
 **Still open.** Nothing tells the client from the viewers at its own address (`TestKnownIssueConnectionsOfOneClientTakeAllCapacity`), and one with several addresses
 has no majority. A client that requests every rung must get it, because P1 promises each listed name, and a cache makes the same requests. That costs an edge at most one
 copy of each channel that fits into its memory.
+
+**Regression (open).** A review found that the displacement breaks the promise that a playing viewer is never evicted. It has to go; the share of the bitrate can stay.
