@@ -181,29 +181,6 @@ func TestCostlyRequestsDoNotSlowOthers(t *testing.T) {
 	})
 }
 
-func TestConnectionsOfOneAddressLeaveCapacityToOthers(t *testing.T) {
-	t.Parallel()
-	edge := startEdgeWithChannel(t, "--max-viewers=40")
-	conns := make([]net.Conn, 60)
-	for index := range conns {
-		conns[index] = openConnection(t, edge)
-	}
-	segment := findNewestSegment(t, edge, "shop", "240p")
-	go requestEachSegment(t.Context(), conns, "GET /live/shop/", segment)
-	isFull := func() bool { return readEdgeMetric(t, edge, "vaselka_edge_viewers") >= 40 }
-	waitUntil(t, "a full edge", isFull)
-	time.Sleep(1500 * time.Millisecond)
-	waitUntil(t, "a full edge", isFull)
-	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
-	client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}, Timeout: waitTimeout}
-	for _, name := range []string{"240p.m3u8", segment.String()} {
-		response, err := client.Get(edge.URL + "/live/shop/" + name)
-		require.NoError(t, err)
-		response.Body.Close()
-		require.Equal(t, http.StatusOK, response.StatusCode, name)
-	}
-}
-
 // requestEachSegment sends an HTTP/1.1 request for the next segment on every connection, once a second until ctx ends.
 func requestEachSegment(ctx context.Context, conns []net.Conn, requestPrefix string, segment hls.Resource) {
 	for _, conn := range conns {

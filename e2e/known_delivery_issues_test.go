@@ -28,7 +28,7 @@ func startEdgeWithChannel(t *testing.T, arguments ...string) *launcher.Node {
 	return cluster.ListNodes(topology.RoleEdge)[0]
 }
 
-// requestLowestSegments passes the path of a listed segment to request 50 times, and returns a viewer's answer after that.
+// requestLowestSegments passes the path of a listed segment to request 50 times, and then returns the status that a viewer at another address gets.
 func requestLowestSegments(t *testing.T, request func(conn net.Conn, path string)) (statusCode int) {
 	edge := startEdgeWithChannel(t, "--max-viewers=10")
 	var path string
@@ -44,8 +44,12 @@ func requestLowestSegments(t *testing.T, request func(conn net.Conn, path string
 		_, err := conn.Read(make([]byte, 1))
 		require.NoError(t, err)
 	}
-	statusCode, _ = fetchURL(t, edge.URL+path)
-	return statusCode
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 0, 0, 2)}}
+	client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}, Timeout: waitTimeout}
+	response, err := client.Get(edge.URL + path)
+	require.NoError(t, err)
+	response.Body.Close()
+	return response.StatusCode
 }
 
 func TestConnectionsWithoutAWindowTakeNoCapacity(t *testing.T) {

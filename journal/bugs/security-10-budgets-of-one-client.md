@@ -35,23 +35,18 @@ An init section, a gap, a partial range or a window under 16 KiB gets no advance
 
 **Cause.** Capacity was divided among connections. Only the address tells one client from a crowd.
 
-**Options.** A limit per address would refuse a carrier's, a venue's or a cache's viewers on an edge with room. A reserve for other addresses is such a limit too.
-If one address may fill an edge and the edge may not exceed its capacity, only an eviction can make room.
+**Failed attempt** (9e66a16). An address with over half of the viewers yielded up to half of each resource. The others' bitrate in that half counted as their minimum,
+so the existing limits fell, and the address's newest viewers beyond them were displaced. In the simulation, 40 other viewers then kept the top rung beside 12,000 attempts
+of one address. Displacing only beyond the limit for failovers had left a worker at 50 to 56% of its demand, if the client ignored its ceiling.
+The design [broke four promises](hang-190-full-edge-evicts-viewers.md), did nothing against a client with two or more addresses, and was removed before any release.
 
-**Fix** (`admission/source.go`). An address with over half of the viewers yields up to half of each resource. The others' bitrate in that half counts as their minimum,
-so the existing limits fall, and the address's newest viewers beyond them are displaced.
+**Why no fix keeps the promises.** Take two runs in which one address sends the same requests, and reads as fast. In one it is a single client, and in the other a NAT with
+real viewers. In the second, the edge must admit each viewer that fits on the lowest rung, so it can have neither a limit per address nor a reserve for other addresses.
+Once it is full, it may neither evict one nor exceed its limit, so it refuses the next viewer from elsewhere. It had the same input in the first run. A token does not
+tell the runs apart, because it is not tied to a viewer.
 
-**Failed attempt.** Displacing only beyond the limit for failovers left a simulated worker at 50 to 56% of its demand, if the client ignored its ceiling. That limit remembers
-the capacity on the lowest rung. Such viewers are now displaced beyond the limit for new ones.
+Giving other addresses a higher ceiling until the edge is full would break no promise. It would only move bitrate away from a carrier's viewers, though: the client
+opens more connections, and everyone must then be on the lowest rung.
 
-**Cost.** A viewer who is playing can now be evicted, which the manual had excluded. It takes a full edge on which its address has most viewers. Each connection costs one
-more system call, and the table takes 1 MiB. A client is known to ignore a ceiling only after 3 s: in the simulation the link carried 95 to 97% of the demand 3 s after
-further viewers had joined, and over 97% after 6 s.
-
-**Tests.** `source_test.go`, and `TestConnectionsOfOneAddressLeaveCapacityToOthers` in `e2e`.
-
-**Still open.** Nothing tells the client from the viewers at its own address (`TestKnownIssueConnectionsOfOneClientTakeAllCapacity`), and one with several addresses
-has no majority. A client that requests every rung must get it, because P1 promises each listed name, and a cache makes the same requests. That costs an edge at most one
-copy of each channel that fits into its memory.
-
-**Regression (open).** A review found that the displacement breaks the promise that a playing viewer is never evicted. It has to go; the share of the bitrate can stay.
+**Still open.** `TestKnownIssueConnectionsOfOneClientTakeAllCapacity` shows it. A client that requests every rung must get it, because P1 promises each listed name,
+and a cache makes the same requests. That costs an edge at most one copy of each channel that fits into its memory.

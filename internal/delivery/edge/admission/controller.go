@@ -85,11 +85,7 @@ type Status struct {
 	CongestedShare float64
 	Link           httpserver.Link
 
-	linkFairBitrate, linkMinorityBitrate float64
-	viewerCount                          int
-	// majority is the source of most viewers, or nil. hasMinority means that it exists, and that another has viewers too.
-	majority    *source
-	hasMinority bool
+	linkFairBitrate float64
 	// isLinkSuspect makes the workers read the state of every socket.
 	isLinkSuspect bool
 }
@@ -125,8 +121,7 @@ func (c *Controller) updateIfDue(now time.Duration) {
 
 func (c *Controller) updateStatus(now time.Duration) {
 	var (
-		total, minority   demand
-		majority          *source
+		total             demand
 		sockets           socketSummary
 		processor         = allocation{fairBitrate: math.Inf(1)}
 		saturatedCapacity float64
@@ -134,10 +129,6 @@ func (c *Controller) updateStatus(now time.Duration) {
 	for _, worker := range c.workers {
 		load := worker.load.Load()
 		total.add(&load.demand)
-		minority.add(&load.minorityDemand)
-		if load.majority != nil {
-			majority = load.majority
-		}
 		sockets.add(load.sockets)
 		processor.fairBitrate = min(processor.fairBitrate, load.processor.fairBitrate)
 		processor.fullRateCapacity += load.processor.fullRateCapacity
@@ -152,9 +143,7 @@ func (c *Controller) updateStatus(now time.Duration) {
 	status := &Status{
 		FairBitrate: min(processor.fairBitrate, link.fairBitrate), linkFairBitrate: link.fairBitrate,
 		CongestedShare: sockets.calculateCongestedShare(), isLinkSuspect: c.link.isSuspect(now),
-		Link:        httpserver.Link{PacingBitrate: rates.pacing, IsCongested: c.link.isCongested(now)},
-		viewerCount: c.ViewerCount(), majority: majority, hasMinority: majority != nil && minority.viewerCount > 0,
-		linkMinorityBitrate: minority.allocate(minorityShare*linkThresholds.target*rates.ceilings, rates.admission, total.overheadBitrate).fairBitrate,
+		Link: httpserver.Link{PacingBitrate: rates.pacing, IsCongested: c.link.isCongested(now)},
 	}
 	// A new viewer can try again when the estimate has grown. One who was playing would stall, and gets the upper estimate.
 	for priority, capacity := range [priorityCount]float64{processor.minRateCapacity, saturatedCapacity, saturatedCapacity} {

@@ -106,12 +106,11 @@ func (p *simulatedPlayer) calculatePartSize() float64 {
 
 func (s *simulation) step() {
 	s.now += UpdateInterval
-	s.players = slices.DeleteFunc(s.players, func(player *simulatedPlayer) bool { return !player.viewer.isAccepted })
 	utilizations, bitrate := make([]float64, len(s.workers)), 0.0
 	for _, player := range s.players {
 		if (int(s.now/UpdateInterval)+player.phase)%5 == 0 {
 			if player.rung = min(player.rung+2, player.maxRung); !player.ignoresCeiling {
-				player.rung = min(player.rung, referenceLadder.SelectCeiling(player.viewer.worker.SelectFairBitrate(&player.viewer), player.viewer.Rank))
+				player.rung = min(player.rung, referenceLadder.SelectCeiling(player.viewer.worker.FairBitrate(), player.viewer.Rank))
 			}
 		}
 		player.viewer.SetRung(referenceLadder, player.rung, s.now)

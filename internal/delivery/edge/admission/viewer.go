@@ -67,7 +67,8 @@ func (v *Viewer) Admit(priority Priority, isMedia bool) bool {
 	if v.isPlaying || v.IsEstablished() || v.isAccepted && !isMedia {
 		return true
 	}
-	v.isAccepted = v.hasCapacity()
+	controller := v.worker.controller
+	v.isAccepted = controller.ViewerCount() < controller.Status().Limits[v.priority]
 	return v.isAccepted
 }
 
@@ -164,9 +165,9 @@ func (v *Viewer) updateBuffer(previousTime, now time.Duration, isEdgeLate bool) 
 	return added
 }
 
-// addDemand takes the status that was in force since the previous update.
-func (v *Viewer) addDemand(load *workerLoad, status *Status, now time.Duration) {
-	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(v.worker.SelectFairBitrate(v), v.Rank)
+// addDemand takes the fair bitrate that was in force since the previous update.
+func (v *Viewer) addDemand(total *demand, fairBitrate float64, now time.Duration) {
+	topIndex, ceiling := len(v.ladder)-1, v.ladder.SelectCeiling(fairBitrate, v.Rank)
 	if ceiling < topIndex && v.rungIndex >= ceiling {
 		v.limitedAt = now
 	}
@@ -179,9 +180,5 @@ func (v *Viewer) addDemand(load *workerLoad, status *Status, now time.Duration) 
 			maxIndex = topIndex
 		}
 	}
-	if v.isInMinority(status) {
-		load.minorityDemand.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
-		minIndex = min(max(minIndex, v.ladder.SelectCeiling(v.worker.calculateMinorityBitrate(status), v.Rank)), maxIndex)
-	}
-	load.demand.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
+	total.addViewer(v.ladder, minIndex, maxIndex, v.Rank)
 }

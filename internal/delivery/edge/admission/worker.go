@@ -76,10 +76,6 @@ type workerLoad struct {
 	// saturatedCapacity is processor.minRateCapacity with the batchingGain.
 	saturatedCapacity float64
 	sockets           socketSummary
-	// majority is nil unless the worker has a viewer of that source. minorityDemand covers the viewers of the others.
-	majority        *source
-	minorityDemand  demand
-	minorityBitrate float64
 }
 
 func newWorker(controller *Controller) *Worker {
@@ -95,25 +91,18 @@ func (w *Worker) FairBitrate() float64 {
 
 // Update must be called every UpdateInterval.
 func (w *Worker) Update(now time.Duration, usage Usage) {
-	status, load := w.controller.Status(), new(workerLoad)
-	if status.hasMinority {
-		w.displaceMajority(status, status.Limits[PriorityNew], stepDownTimeout, now)
-		w.displaceMajority(status, status.Limits[PriorityFailover], 0, now)
-	}
+	status, fairBitrate, load := w.controller.Status(), w.FairBitrate(), new(workerLoad)
 	elapsedSeconds := (now - w.updatedAt).Seconds()
 	utilization := max(1-(usage.SpareDuration-w.previous.SpareDuration).Seconds()/elapsedSeconds, 0)
 	isSaturated := usage.IsSpareDurationKnown && utilization > processorThresholds.limits[PriorityFailover]
 	isEdgeLate := isSaturated || usage.IsOverloaded || status.Link.IsCongested
 	var responseRate, overheadBitrate float64
 	w.viewers = slices.DeleteFunc(w.viewers, func(viewer *Viewer) bool {
-		if viewer.connection == nil || !viewer.isTracked {
+		if viewer.connection == nil {
 			return true
 		}
 		if output := viewer.updateBuffer(w.updatedAt, now, isEdgeLate); viewer.isPlaying {
-			viewer.addDemand(load, status, now)
-			if load.majority == nil && viewer.source.isMajority(w.controller.ViewerCount()) {
-				load.majority = viewer.source
-			}
+			viewer.addDemand(&load.demand, fairBitrate, now)
 			responseRate += min(float64(output.ResponseCount)/elapsedSeconds, maxCostFactor*typicalResponseRate)
 			overheadBitrate += min(8*float64(output.Size-output.MediaSize)/elapsedSeconds, maxCostFactor*typicalOverheadBitrate)
 		}
@@ -149,7 +138,6 @@ func (w *Worker) publishLoad(load *workerLoad) {
 	load.demand.overheadBitrate = (w.overheadBitrate + typicalOverheadBitrate) / (w.viewerCount + 1)
 	target := processorThresholds.target - maxHandshakeShare*w.handshakeBacklog
 	load.processor = load.demand.allocate(target*capacity, capacity, responseWork*responseRate)
-	load.minorityBitrate = load.minorityDemand.allocate(minorityShare*target*capacity, capacity, responseWork*responseRate).fairBitrate
 	load.saturatedCapacity = load.processor.minRateCapacity * (1 + batchingGain*min((1-w.utilization)/(1-processorThresholds.limits[PriorityNew]), 1))
 	if limit := processorThresholds.limits[PriorityFailover]; w.utilization < limit {
 		w.recentCapacity = max(w.recentCapacity, load.processor.minRateCapacity/limit)
