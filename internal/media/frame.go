@@ -44,10 +44,8 @@ type VideoTrack struct {
 	SPS   []byte
 	PPS   []byte
 	Codec VideoCodec
-	// QuarterTurnCount is the counterclockwise rotation that the container asks for. Only the transcoder applies it.
-	QuarterTurnCount int
-	// PixelAspectRatio is 0, or what the container declares in place of the SPS. Only the transcoder applies it.
-	PixelAspectRatio float64
+	// The transcoder applies Display. The init section of a track that passes through declares it.
+	Display
 }
 
 // Format describes the tracks of one encoder session.

@@ -1,9 +1,17 @@
-# MEDIA-153: A rotated MP4 upload passes through sideways (open)
+# MEDIA-153: A rotated MP4 upload passes through sideways
 
 **Found by** an independent test of the clients.
 
 **Symptom.** A track with a quarter turn was displayed as 320x180 instead of 180x320, with `--pass-through` or `--transcode-cores 0` (2 of 2 runs; also 87da2dd).
 
-**Cause.** The muxer drops the rotation that `fmp4` has read, and `BuildInitSection` writes no matrix. By reading, `pasp` is dropped too.
+**Cause.** The muxer dropped the rotation and the `pasp` box that `fmp4` had read, and `BuildInitSection` wrote neither. Chromium also
+ignores a pixel aspect ratio that only the SPS declares, so anamorphic video over any protocol was distorted there.
 
-No fix has been attempted, and no test shows it.
+**Fix.** The muxer resolves both as the transcoder does, from SEI, container and SPS. The hello and the packager's state carry them
+as trailing fields, and the init section declares them. `RESOLUTION` is that of the rotated picture. A resumed session's format is compared
+without these fields, because a writer or forwarder of an earlier release drops them, and the host would otherwise be refused.
+
+**Cost.** Two bytes per rung in each record. A session that an origin of an earlier release has written stays without them.
+
+**Tests.** `TestVideoThatPassesThroughKeepsItsRotationAndPixelAspectRatio` in `e2e`, with ffprobe and Chromium, and
+`TestInitSectionsKeepTheDisplayAcrossATakeover` in `internal/ingest/muxer`.

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
+	"vaselka/internal/media/bitstream"
 )
 
 // maxPrefixSize bounds the NAL units that wait for a slice.
@@ -17,6 +18,8 @@ const maxPrefixSize = 64 << 10
 type picture struct {
 	media.Frame
 	slice avc.Slice
+	// display is set only for a keyframe.
+	display media.Display
 }
 
 // assembler turns the messages of one video track into access units. It treats declared parameter sets as if they had
@@ -83,7 +86,22 @@ func (a *assembler) assemble(frame media.Frame) (_ picture, isComplete bool) {
 	if a.prefix != nil || !isWellFormed(frame.Data) {
 		frame.Data, a.prefix = avc.AppendUnits(a.prefix, units...), nil
 	}
-	return picture{frame, slice}, true
+	assembled := picture{Frame: frame, slice: slice}
+	if frame.IsKeyframe {
+		assembled.display = describeDisplay(a.declared.Display, &assembled)
+	}
+	return assembled, true
+}
+
+// describeDisplay adds what keyframe declares to the container's display, because browsers read only the init section.
+func describeDisplay(display media.Display, keyframe *picture) media.Display {
+	format, _ := bitstream.ParsePictureFormat(media.VideoH264, keyframe.slice.SPS.Unit)
+	display = bitstream.ResolveDisplay(media.VideoH264, avc.SplitUnits(keyframe.Data, avc.LengthSize), display, format)
+	display.PixelAspectRatio = min(max(display.PixelAspectRatio, 1./media.MaxPixelAspectRatio), media.MaxPixelAspectRatio)
+	if display.PixelAspectRatio == 1 && format.PixelAspectRatio == 1 {
+		display.PixelAspectRatio = 0
+	}
+	return display
 }
 
 // isWellFormed reports whether data is valid in a media.Frame as it is, so that it needs no copy.

@@ -20,6 +20,7 @@ type queuedFrame struct {
 	media.Frame
 	sps         *avc.SPS
 	pps         *avc.PPS
+	display     media.Display
 	audioFormat *aac.Format
 }
 

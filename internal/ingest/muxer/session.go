@@ -26,6 +26,7 @@ type rung struct {
 	track   *videoTrack
 	sps     *avc.SPS
 	pps     *avc.PPS
+	display media.Display
 	bitrate int
 	// reorderDelay is the composition offset of the first keyframe, which is not 0 with B-frames.
 	reorderDelay int32
@@ -44,9 +45,9 @@ func (s *session) findRung(track *videoTrack) *rung {
 	return nil
 }
 
-// changesFormat reports whether a keyframe of the rung has other parameter sets than the session.
+// changesFormat reports whether a keyframe of the rung has other parameter sets or another display than the session.
 func (r *rung) changesFormat(keyframe *queuedFrame) bool {
-	return !bytes.Equal(keyframe.sps.Unit, r.sps.Unit) || !bytes.Equal(keyframe.pps.Unit, r.pps.Unit)
+	return !bytes.Equal(keyframe.sps.Unit, r.sps.Unit) || !bytes.Equal(keyframe.pps.Unit, r.pps.Unit) || keyframe.display != r.display
 }
 
 // findAudioFormat returns the format of the audio that accompanies a keyframe with the given time.
@@ -66,7 +67,7 @@ func (m *Muxer) startSession(startTime int64) error {
 	for index, track := range m.video {
 		added := *cmp.Or(previous.findRung(track), &rung{track: track})
 		if first := track.queue.peek(); first != nil && first.IsKeyframe && (added.sps == nil || added.changesFormat(first)) {
-			added.sps, added.pps, added.reorderDelay = first.sps, first.pps, first.CompositionOffset
+			added.sps, added.pps, added.display, added.reorderDelay = first.sps, first.pps, first.display, first.CompositionOffset
 		}
 		if added.sps != nil && !m.hasEnded(track) {
 			added.bitrate = max(track.assembler.declared.Rung.Bitrate, m.probe.videoBitrates[index]) + m.probe.audioBitrate
@@ -96,10 +97,14 @@ func (m *Muxer) startSession(startTime int64) error {
 
 // describe names a rung after its shorter side, so that 720x1280 portrait video is "720p" too.
 func (r *rung) describe() media.VideoTrack {
-	return media.VideoTrack{SPS: r.sps.Unit, PPS: r.pps.Unit, Rung: media.Rung{
-		Name:    fmt.Sprintf("%dp", min(r.sps.Width(), r.sps.Height())),
-		Width:   r.sps.Width(),
-		Height:  r.sps.Height(),
+	width, height := r.sps.Width(), r.sps.Height()
+	if r.display.QuarterTurnCount%2 == 1 {
+		width, height = height, width
+	}
+	return media.VideoTrack{SPS: r.sps.Unit, PPS: r.pps.Unit, Display: r.display, Rung: media.Rung{
+		Name:    fmt.Sprintf("%dp", min(width, height)),
+		Width:   width,
+		Height:  height,
 		Bitrate: (r.bitrate/bitrateGranularity + 1) * bitrateGranularity,
 		Codecs:  fmt.Sprintf("avc1.%x", r.sps.Unit[1:4]),
 	}}

@@ -214,7 +214,7 @@ func (t *videoTrack) completePicture(duration int64) {
 	}
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
 	t.maxStep, t.pending.Data = 2*int64(t.pending.Duration), t.history.RenumberPicture(t.pending.Data)
-	t.queue.push(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS})
+	t.queue.push(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
 	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}
 }
 

@@ -130,12 +130,11 @@ func (a *pictureAssembler) buildSkipPicture(presentationTime int64) (data []byte
 
 // describeSource prefers what a keyframe's SEI declares to what its container does, and that to its parameter sets.
 func describeSource(format bitstream.PictureFormat, container *media.VideoTrack, keyframe []byte) sourceFormat {
-	source := sourceFormat{format, container.QuarterTurnCount}
-	source.PixelAspectRatio = cmp.Or(container.PixelAspectRatio, source.PixelAspectRatio)
-	for _, unit := range avc.SplitAtStartCodes(keyframe) {
-		if quarterTurnCount, isFound := bitstream.ParseRotation(container.Codec, unit); isFound {
-			source.QuarterTurnCount = quarterTurnCount
-		}
+	units := avc.SplitAtStartCodes(keyframe)
+	display := bitstream.ResolveDisplay(container.Codec, units, container.Display, format)
+	source := sourceFormat{format, display.QuarterTurnCount}
+	source.PixelAspectRatio = display.PixelAspectRatio
+	for _, unit := range units {
 		source.Transfer = cmp.Or(bitstream.ParsePreferredTransfer(container.Codec, unit), source.Transfer)
 	}
 	return source

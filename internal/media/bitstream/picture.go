@@ -1,6 +1,7 @@
 package bitstream
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -92,6 +93,17 @@ func ParseRotation(codec media.VideoCodec, unit []byte) (quarterTurnCount int, i
 	// The angle follows three flags.
 	angle := int(binary.BigEndian.Uint16(message) << 3)
 	return (angle + quarterTurn/2) / quarterTurn % 4, true
+}
+
+// ResolveDisplay prefers what the SEI of keyframeUnits declares to what the container does, and that to the parameter sets' format.
+func ResolveDisplay(codec media.VideoCodec, keyframeUnits [][]byte, container media.Display, format PictureFormat) media.Display {
+	display := media.Display{QuarterTurnCount: container.QuarterTurnCount, PixelAspectRatio: cmp.Or(container.PixelAspectRatio, format.PixelAspectRatio)}
+	for _, unit := range keyframeUnits {
+		if quarterTurnCount, isFound := ParseRotation(codec, unit); isFound {
+			display.QuarterTurnCount = quarterTurnCount
+		}
+	}
+	return display
 }
 
 // ParsePreferredTransfer returns the transfer characteristics that replace those of the SPS, if a NAL unit is SEI that

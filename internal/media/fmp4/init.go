@@ -51,29 +51,46 @@ func BuildInitSection(video *media.VideoTrack, audioConfig []byte) ([]byte, erro
 	if hasCustomLayout {
 		boxes = replaceAudioConfig(boxes, audioConfig)
 	}
+	if video.Display != (media.Display{}) {
+		boxes = addDisplay(boxes, video.Display)
+	}
 	return append([]byte(fileTypeBox), boxes[binary.BigEndian.Uint32(boxes):]...), nil
 }
 
-// childOffsets has the size of the fields before the children, for each box on the path to an esds box.
+// childOffsets has the size of the fields before the children, for each box on the path to an avc1 or esds box.
 var childOffsets = map[string]int{"moov": 0, "trak": 0, "mdia": 0, "minf": 0, "stbl": 0, "stsd": 8, "mp4a": 28}
 
 // replaceAudioConfig returns boxes with an esds box (ISO/IEC 14496-14 section 6.7) that has audioConfig.
-func replaceAudioConfig(boxes, audioConfig []byte) (replaced []byte) {
+func replaceAudioConfig(boxes, audioConfig []byte) []byte {
 	const streamTag, decoderTag, configTag, syncLayerTag, aacObjectType, audioStreamType = 3, 4, 5, 6, 0x40, 0x15
 	buildDescriptor := func(tag byte, fields ...[]byte) []byte {
 		body := slices.Concat(fields...)
 		return append([]byte{tag, 0x80 | byte(len(body)>>7), byte(len(body) & 0x7f)}, body...)
 	}
+	return rewriteBoxes(boxes, func(boxType string, body []byte) []byte {
+		if boxType != "esds" {
+			return body
+		}
+		// The buffer size and the two bitrates are unknown.
+		decoder := buildDescriptor(decoderTag, []byte{aacObjectType, audioStreamType}, make([]byte, 11), buildDescriptor(configTag, audioConfig))
+		return slices.Concat(make([]byte, 4), buildDescriptor(streamTag, []byte{0, audioTrackID, 0}, decoder, buildDescriptor(syncLayerTag, []byte{2})))
+	})
+}
+
+// rewriteBoxes replaces the body of each box that is not in childOffsets with the result of rewriteBody.
+func rewriteBoxes(boxes []byte, rewriteBody func(boxType string, body []byte) []byte) (rewritten []byte) {
 	for box := range newParser("", boxes).listChildren() {
 		body := box.remaining
 		if offset, isParent := childOffsets[box.boxType]; isParent {
-			body = slices.Concat(body[:offset], replaceAudioConfig(body[offset:], audioConfig))
-		} else if box.boxType == "esds" {
-			// The buffer size and the two bitrates are unknown.
-			decoder := buildDescriptor(decoderTag, []byte{aacObjectType, audioStreamType}, make([]byte, 11), buildDescriptor(configTag, audioConfig))
-			body = slices.Concat(make([]byte, 4), buildDescriptor(streamTag, []byte{0, audioTrackID, 0}, decoder, buildDescriptor(syncLayerTag, []byte{2})))
+			body = slices.Concat(body[:offset], rewriteBoxes(body[offset:], rewriteBody))
+		} else {
+			body = rewriteBody(box.boxType, body)
 		}
-		replaced = slices.Concat(binary.BigEndian.AppendUint32(replaced, uint32(boxHeaderSize+len(body))), []byte(box.boxType), body)
+		rewritten = appendWholeBox(rewritten, box.boxType, body)
 	}
-	return replaced
+	return rewritten
+}
+
+func appendWholeBox(boxes []byte, boxType string, body []byte) []byte {
+	return slices.Concat(binary.BigEndian.AppendUint32(boxes, uint32(boxHeaderSize+len(body))), []byte(boxType), body)
 }

@@ -124,6 +124,7 @@ func (h *Hello) marshal() []byte {
 	encoder.Int(h.ConnectionAge.Microseconds())
 	encoder.Bool(h.IsEndRequest)
 	encoder.Int(h.Date.UnixMilli())
+	h.Format.EncodeDisplays(&encoder)
 	return encoder.Buffer
 }
 
@@ -144,6 +145,7 @@ func unmarshalHello(body []byte) (Hello, error) {
 		hello.ConnectionAge, hello.IsEndRequest = media.DecodeDelay(decoder), decoder.Bool()
 		hello.Date = time.UnixMilli(decoder.Int()).UTC()
 	}
+	hello.Format.DecodeDisplays(decoder)
 	hello.EncoderID = cmp.Or(hello.EncoderID, hello.SessionID)
 	if err := decoder.Err(); err != nil {
 		return Hello{}, err

@@ -6,13 +6,14 @@
 package packager
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
 )
 
 // DefaultIdleTimeout is the default of Config.IdleTimeout. It outlasts a host's phone call of two minutes.
@@ -122,9 +123,13 @@ func (p *Packager) Progress() Progress {
 	return Progress{SessionID: s.id, StreamKeyID: s.streamKeyID, NextEntry: s.nextEntryNumber(), RecentCues: p.recentCues, DroppedFrameCount: p.countDroppedFrames()}
 }
 
-// HasFormat reports whether the current session, which must exist, has the given format.
+// HasFormat reports whether the current session, which must exist, has the given format. It ignores media.Display, which
+// a writer or forwarder of an earlier release drops.
 func (p *Packager) HasFormat(format *media.Format) bool {
-	return reflect.DeepEqual(&p.session.format, format)
+	var current, other codec.Encoder
+	p.session.format.Encode(&current)
+	format.Encode(&other)
+	return bytes.Equal(current.Buffer, other.Buffer)
 }
 
 // IsEmpty reports whether the timeline has no record.
@@ -154,8 +159,8 @@ func (p *Packager) StartSession(id uint64, format media.Format, now time.Time) e
 	}
 	ladder, renditions := buildLadder(previous, format.Ladder())
 	ladder, renditions = removeExcessCopies(ladder, renditions, p.limits.maxBitrate)
-	next, err := newSession(id, format, ladder, renditions)
-	if err != nil {
+	next := newSession(id, format, ladder, renditions)
+	if err := next.buildInitSections(); err != nil {
 		return err
 	}
 	p.Flush(now)

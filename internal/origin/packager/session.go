@@ -64,21 +64,25 @@ type session struct {
 	lastArrivalTime, keyframeArrivalTime time.Time
 }
 
-func newSession(id uint64, format media.Format, ladder media.Ladder, renditions []rendition) (*session, error) {
+func newSession(id uint64, format media.Format, ladder media.Ladder, renditions []rendition) *session {
 	s := &session{id: id, encoderID: id, format: format, ladder: ladder, renditions: renditions, rungs: make([]track, len(format.Video))}
 	s.silentFrame = aac.BuildSilentFrame(format.AudioConfig)
+	return s
+}
+
+func (s *session) buildInitSections() error {
 	hash := sha256.New()
-	for index, rendition := range renditions {
-		section, err := fmp4.BuildInitSection(&format.Video[rendition.trackIndex], format.AudioConfig)
+	for index, rendition := range s.renditions {
+		section, err := fmp4.BuildInitSection(&s.format.Video[rendition.trackIndex], s.format.AudioConfig)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		s.initSections = append(s.initSections, section)
-		hash.Write([]byte(ladder[index].Name))
+		hash.Write([]byte(s.ladder[index].Name))
 		hash.Write(section)
 	}
 	s.initID = binary.BigEndian.Uint64(hash.Sum(nil))
-	return s, nil
+	return nil
 }
 
 func (s *session) getTrack(index int) *track {

@@ -51,6 +51,7 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 	encoder.Bool(s.hasRecentAudio)
 	encoder.Bool(s.hasUnmarkedAudioLoss)
 	p.encodeClock(encoder)
+	s.format.EncodeDisplays(encoder)
 	return encoder.Buffer
 }
 
@@ -74,10 +75,7 @@ func (p *Packager) decodeState(state []byte) error {
 	if err := decoder.Err(); err != nil {
 		return err
 	}
-	s, err := newSession(id, format, p.last.Ladder, renditions)
-	if err != nil {
-		return err
-	}
+	s := newSession(id, format, p.last.Ladder, renditions)
 	s.measuredSegmentCount = measuredSegmentCount
 	s.hasStarted, s.cutTime = decoder.Bool(), decoder.Int()
 	s.audioStartTime, s.isAudioStopped = s.cutTime+decoder.Int(), decoder.Bool()
@@ -106,7 +104,11 @@ func (p *Packager) decodeState(state []byte) error {
 	if decoder.HasMore() {
 		p.recordedClock = decodeClock(decoder)
 	}
-	return decoder.Err()
+	s.format.DecodeDisplays(decoder)
+	if err := decoder.Err(); err != nil {
+		return err
+	}
+	return s.buildInitSections()
 }
 
 func (s *session) encodeRenditions(encoder *codec.Encoder) {
