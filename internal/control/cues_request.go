@@ -22,6 +22,8 @@ type cueExchange struct {
 	// cues or refusal is the newest answer.
 	cues    []media.Cue
 	refusal error
+	// wasSent reports that an attempt may have reached a writer.
+	wasSent bool
 }
 
 // sendCueRequest returns the running cues if command is nil. With a pending error, it returns the committed cue too,
@@ -106,7 +108,10 @@ func (e *cueExchange) send(ctx context.Context) (_ stateCondition, err error) {
 	}
 	// The command may have taken effect, so a repetition must not reach the next broadcast.
 	e.request.BroadcastID = cmp.Or(e.request.BroadcastID, answer.BroadcastID, entry.Value.BroadcastID())
-	if err != nil && !origin.IsRefusal(err) {
+	if e.wasSent && errors.Is(err, packager.ErrTooManyCues) {
+		return nil, fmt.Errorf("an earlier attempt may take effect, and its repetition met a limit: %s", err.Error())
+	}
+	if e.wasSent = true; err != nil && !origin.IsRefusal(err) {
 		return nil, err
 	}
 	e.cues, e.refusal = answer.Cues, err

@@ -151,3 +151,15 @@ func TestStaleCacheDoesNotDenyALiveBroadcast(t *testing.T) {
 		assert.Equal(t, http.StatusNoContent, f.sendRequest("DELETE /v1/channels/shop/cues/deal", "Bearer "+testToken, "").Code, firstErr)
 	}
 }
+
+func TestLimitIsFinalOnlyIfNoEarlierAttemptMayTakeEffect(t *testing.T) {
+	t.Parallel()
+	for firstErr, statusCode := range map[error]int{origin.ErrNotSent: 429, errors.New("the reply was lost"): 503} {
+		nextErr := firstErr
+		f, _ := newCueFixture(t, func(origin.CueRequest) (_ origin.CueAnswer, err error) {
+			err, nextErr = nextErr, packager.ErrTooManyCues
+			return origin.CueAnswer{}, err
+		})
+		assert.Equal(t, statusCode, f.sendRequest("POST /v1/channels/shop/cues", "Bearer "+testToken, `{"id":"deal"}`).Code, firstErr)
+	}
+}

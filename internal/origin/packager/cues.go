@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// maxPendingCueCount is the length from which the queue takes only commands that change a cue. The size of a
+	// playlist's cues bounds those.
 	maxPendingCueCount = 128
 	// maxMarkOffset bounds the distance between a cue mark and the part that carries it.
 	maxMarkOffset = 60 * media.Timescale
@@ -45,21 +47,49 @@ func (p *Packager) ListRunningCues(now time.Time) *CueResult {
 	return &CueResult{IsDecided: true, Position: p.last.Position, Cues: running}
 }
 
-// WouldAddCue reports whether command adds a revision to the cues of the newest record, which must exist.
+// WouldAddCue reports whether command adds a revision to those of the newest record, which must exist, and of the pending commands.
 func (p *Packager) WouldAddCue(command CueCommand, now time.Time) bool {
-	cues, err := p.tryCommand(pendingCue{command: command, requestTime: now.Add(-command.RequestAge)})
-	return len(cues) > len(p.last.Cues) || errors.Is(err, ErrTooManyCues) // The next record may have room.
+	if p.findPendingResult(command) != nil {
+		return false
+	}
+	cues := p.predictCues()
+	changed, err := p.tryCommand(cues, pendingCue{command: command, requestTime: now.Add(-command.RequestAge)})
+	return len(changed) > len(cues) || errors.Is(err, ErrTooManyCues) // The next record may have room.
 }
 
-func (p *Packager) tryCommand(pending pendingCue) (cueList, error) {
+// findPendingResult returns the result of the pending command that command repeats, or nil.
+func (p *Packager) findPendingResult(command CueCommand) *CueResult {
+	for _, pending := range p.pendingCues {
+		if command.RequestID != 0 && pending.command.RequestID == command.RequestID {
+			return pending.result
+		}
+	}
+	return nil
+}
+
+// predictCues returns the cues of the newest record, which must exist, after the pending commands.
+func (p *Packager) predictCues() cueList {
+	cues := cueList(p.last.Cues)
+	for _, pending := range p.pendingCues {
+		if changed, _ := p.tryCommand(cues, pending); changed != nil {
+			cues = changed
+		}
+	}
+	return cues
+}
+
+func (p *Packager) tryCommand(cues cueList, pending pendingCue) (cueList, error) {
 	date := calculateCommandDate(p.last)
-	return cueList(p.last.Cues).applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date})
+	return cues.applyCommand(p.resolveCommand(pending), commandDates{record: date, effect: date})
 }
 
 // AddCueCommand queues a command for the next record. An update or an end takes effect with the first frame after that
 // record, which no viewer has seen yet. A cue without a StartDate starts at the frame that was captured at the time of
-// its request.
+// its request. The repetitions of a pending command share its result.
 func (p *Packager) AddCueCommand(command CueCommand, now time.Time) (*CueResult, error) {
+	if result := p.findPendingResult(command); result != nil {
+		return result, nil
+	}
 	pending := pendingCue{command: command, result: new(CueResult), requestTime: now.Add(-command.RequestAge)}
 	pending.requestDate = p.ConvertToDate(pending.requestTime).Truncate(time.Millisecond)
 	return pending.result, p.addPendingCue(pending)
@@ -76,7 +106,7 @@ func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error 
 	command := CueCommand{Action: CueStart, Cue: media.Cue{ID: cue.ID, Attributes: cue.Attributes}}
 	if p.last != nil {
 		// An encoder receives no result, so a refusal is returned now, for the caller to count.
-		if _, err := p.tryCommand(pendingCue{command: command}); err != nil {
+		if _, err := p.tryCommand(p.last.Cues, pendingCue{command: command}); err != nil {
 			return err
 		}
 	}
@@ -84,14 +114,24 @@ func (p *Packager) AddMark(entry uint64, cue media.Cue, decodeTime int64) error 
 }
 
 func (p *Packager) addPendingCue(added pendingCue) error {
-	if err := added.command.Validate(); err != nil {
+	if err := cmp.Or(added.command.Validate(), p.checkQueueLength(added)); err != nil {
 		return err
-	}
-	if len(p.pendingCues) >= maxPendingCueCount {
-		return fmt.Errorf("%w: %d commands await the next record", ErrTooManyCues, maxPendingCueCount)
 	}
 	p.pendingCues = append(p.pendingCues, added)
 	return nil
+}
+
+func (p *Packager) checkQueueLength(added pendingCue) error {
+	if len(p.pendingCues) < maxPendingCueCount {
+		return nil
+	}
+	if p.last != nil {
+		if changed, err := p.tryCommand(p.predictCues(), added); changed != nil || errors.Is(err, ErrTooManyCues) {
+			return err
+		}
+	}
+	// This is no refusal, because the command may repeat one that has taken effect.
+	return fmt.Errorf("%d commands await the next record, limit %d", len(p.pendingCues), maxPendingCueCount)
 }
 
 // takeCues returns the cues of header: those of the previous record, changed by the pending commands. startTime is

@@ -172,3 +172,42 @@ func TestDurationIsHonoredOrRefused(t *testing.T) {
 		require.Equal(t, expected == 0, err != nil, text)
 	}
 }
+
+func TestPendingCommandsCountOnceTowardsTheLimits(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(time.Second)
+	for index, command := range []packager.CueCommand{
+		{Cue: buildCue("deal", "PRICE=19")},
+		{Action: packager.CueUpdate, Cue: buildCue("deal", "PRICE=15")},
+		{Action: packager.CueUpdate, Cue: buildCue("deal", "PRICE=19")},
+	} {
+		command.RequestID = uint64(index + 1)
+		require.True(t, s.packager.WouldAddCue(command, s.now), "command %d", index)
+		result, err := s.packager.AddCueCommand(command, s.now)
+		require.NoError(t, err)
+		require.False(t, s.packager.WouldAddCue(command, s.now), "a control node repeats command %d", index)
+		repeated, err := s.packager.AddCueCommand(command, s.now)
+		require.NoError(t, err)
+		require.Same(t, result, repeated)
+		command.RequestID += 100
+		require.False(t, s.packager.WouldAddCue(command, s.now), "a client repeats command %d", index)
+	}
+	s.runFor(media.PartTarget)
+	require.Len(t, s.lastRecord().Cues, 3)
+}
+
+func TestFullQueueRefusesNoCommandAndTakesAnEnd(t *testing.T) {
+	s := newSimulator(t, getDefaultSettings())
+	s.runFor(time.Second)
+	runCueCommand(t, s, packager.CueStart, buildCue("deal"), nil)
+	var err error
+	for range 200 {
+		_, err = s.packager.AddCueCommand(packager.CueCommand{Cue: buildCue("deal")}, s.now)
+	}
+	require.Error(t, err)
+	require.NotErrorIs(t, err, packager.ErrTooManyCues)
+	result, err := s.packager.AddCueCommand(packager.CueCommand{Action: packager.CueEnd, Cue: media.Cue{ID: "deal", EndReason: media.CueSoldOut}}, s.now)
+	require.NoError(t, err)
+	s.runFor(media.PartTarget)
+	require.Equal(t, media.CueSoldOut, result.Cues[0].EndReason)
+}
