@@ -52,22 +52,6 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
 }
 
-func TestKnownIssueEndedShowListsPartsUntilTheyExpire(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{})
-	startHost(t, cluster, "shop")
-	waitUntil(t, "the broadcast", func() bool { return readChannel(t, cluster, "shop").State == "live" })
-	time.Sleep(2 * time.Second)
-	require.NoError(t, cluster.Admin.EndBroadcast(t.Context(), "shop"))
-	time.Sleep(10 * time.Second)
-	channelURL := cluster.FindNode("edge-1").URL + "/live/shop/"
-	require.NoError(t, checkPlaylistIsServed(t, cluster))
-	first := fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments[0]
-	time.Sleep(9 * time.Second)
-	statusCode, _ := fetchURL(t, channelURL+first.URI)
-	expectKnownIssue(t, "PROMISE-50", describeViolation(statusCode != http.StatusOK, "a segment has status %d, 9 s after its first listing", statusCode))
-}
-
 func TestKnownIssueFullDiskShortensTheRetentionOfUnlistedParts(t *testing.T) {
 	t.Parallel()
 	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()

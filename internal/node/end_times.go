@@ -28,7 +28,7 @@ func watchEndTimes(broadcasts *replication.Broadcasts, catalog metadata.Catalog)
 func (e *endTimes) handleBroadcastChange(change metadata.Change[replication.Broadcast]) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !change.Current.Exists() && len(change.Previous.Value.Ladder) > 0 && e.hasChannel(change.Previous.Key) {
+	if (!change.Current.Exists() || change.Current.Value.IsUnlisted) && len(change.Previous.Value.Ladder) > 0 && e.hasChannel(change.Previous.Key) {
 		e.times[change.Previous.Key] = time.Now()
 	}
 }

@@ -71,7 +71,8 @@ type broadcast struct {
 	// releaseTime is when the writer of an ended or unstarted broadcast is released.
 	releaseTime    time.Time
 	isEndCommitted bool
-	// retention is the time from the commit of the end to the release.
+	isUnlisted     bool
+	// retention is the time from the commit of the end to that of the playlists, and from there to the release.
 	retention time.Duration
 }
 
@@ -111,7 +112,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	}
 	b.health.lastFrameTime, b.isKeyUnconfirmed = now, resumed.IsEmpty() && resumed.HasStarted()
 	if resumed.IsEnded() {
-		b.isEndCommitted, b.releaseTime = true, now.Add(b.retention)
+		b.isEndCommitted, b.isUnlisted, b.releaseTime = true, writer.WasUnlisted, now.Add(b.retention)
 	} else if writer.Last != nil && writer.Last.Kind == media.KindPart {
 		// The predecessor's encoder is on its way here, and keeps its priority over a second one.
 		b.session.activityTime = now
@@ -195,6 +196,10 @@ func (b *broadcast) handleTimer() {
 	now, deadline := b.time(), b.deadline()
 	switch {
 	case deadline.IsZero() || now.Before(deadline):
+	case b.isEndCommitted && !b.isUnlisted && b.retention != deletedRetention:
+		// An edge may have listed a part for the first time just now.
+		b.isUnlisted, b.releaseTime = true, now.Add(b.retention)
+		b.writer.MarkUnlisted()
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()

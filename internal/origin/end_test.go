@@ -217,8 +217,11 @@ func TestEndedWindowOutlastsALateListing(t *testing.T) {
 	channel.waitForKind(media.KindPart)
 	endTime := time.Now()
 	require.NoError(t, host.End(t.Context()))
-	require.Eventually(t, func() bool { return !channel.readState().HasWriter() }, media.Retention+waitTimeout, 10*pollInterval)
+	require.Eventually(t, func() bool { return channel.readState().IsUnlisted }, media.Retention+waitTimeout, 10*pollInterval)
 	require.Greater(t, time.Since(endTime), media.Retention+listingDelay)
+	waitUntil(t, func() bool { return channel.runBarrier().IsUnlisted })
+	require.Eventually(t, func() bool { return !channel.readState().HasWriter() }, media.Retention+waitTimeout, 10*pollInterval)
+	require.Greater(t, time.Since(endTime), 2*(media.Retention+listingDelay))
 }
 
 func TestNewTimelineRefusesTheIDOfACueThatHasLeftThePlaylists(t *testing.T) {

@@ -54,7 +54,7 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 
 func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
-	if w.findNewestServed() == nil || len(w.barriers) == maxBarrierCount {
+	if !w.canAnswerBarriers() || len(w.barriers) == maxBarrierCount {
 		reply(Confirmation{Status: BarrierUnavailable})
 		return
 	}
@@ -64,6 +64,19 @@ func (w *Writer) startBarrier(reply func(Confirmation)) {
 
 // findNewestServed returns the header of the channel's last committed record, or nil if the writer knows of none.
 func (w *Writer) findNewestServed() *media.Header { return cmp.Or(w.lastCommitted, w.predecessorEnd) }
+
+// canAnswerBarriers is false between an unlisted broadcast and the next one's first commit, if etcd may already call that one live.
+func (w *Writer) canAnswerBarriers() bool {
+	awaitsFirstCommit := w.lastCommitted == nil && (w.lastAppended != nil || len(w.channel.state.Ladder) > 0)
+	return w.findNewestServed() != nil && (!awaitsFirstCommit || !w.isNewestServedUnlisted())
+}
+
+func (w *Writer) isNewestServedUnlisted() bool {
+	if predecessor := w.channel.state.Predecessor; w.lastCommitted == nil && predecessor != nil {
+		return predecessor.IsUnlisted
+	}
+	return w.isUnlisted
+}
 
 func (w *Writer) startRound() {
 	w.round++
@@ -89,7 +102,7 @@ func (w *Writer) answerBarriers() {
 	count := 0
 	for ; count < len(w.barriers) && w.barriers[count].round <= confirmedRound; count++ {
 		w.barriers[count].reply(Confirmation{
-			Status: BarrierConfirmed, Position: w.findNewestServed().Position,
+			Status: BarrierConfirmed, Position: w.findNewestServed().Position, IsUnlisted: w.isNewestServedUnlisted(),
 			ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
 		})
 	}

@@ -21,6 +21,8 @@ type Confirmation struct {
 	Status BarrierStatus
 	// Position is that of the last committed record, if Status is BarrierConfirmed.
 	Position media.Position
+	// IsUnlisted reports that Position is the end of a broadcast whose playlists must no longer be served.
+	IsUnlisted bool
 	// ChannelID and ChannelFirstSequence are those of the State, if Status is BarrierConfirmed. A node of an earlier
 	// release leaves them at 0.
 	ChannelID, ChannelFirstSequence uint64

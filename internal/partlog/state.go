@@ -57,6 +57,8 @@ type State struct {
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsEnded reports that the timeline's last record is committed.
 	IsEnded bool `json:"ended,omitempty"`
+	// IsUnlisted reports that an ended timeline has no playlists any more. Its records stay retrievable until the release.
+	IsUnlisted bool `json:"unlisted,omitempty"`
 	// IsTimedOut reports that the last broadcast ended by the idle timeout, and that no operator has ended it since.
 	IsTimedOut bool `json:"timed_out,omitempty"`
 	// EndSequence is the media sequence number of the newest end of any broadcast, or 0.
@@ -103,7 +105,7 @@ func (g ClosedGeneration) buildKey(channelName string) Key {
 	return Key{Channel: channelName, Timeline: g.Timeline, Generation: g.Generation}
 }
 
-// HasWriter reports whether the channel has an open generation. It stays true for one window after the end.
+// HasWriter reports whether the channel has an open generation. It stays true for two windows after the end.
 func (s State) HasWriter() bool { return len(s.Members) > 0 }
 
 // IsOpen reports whether the channel has a broadcast that has not ended, with or without a record.

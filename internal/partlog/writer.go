@@ -36,6 +36,8 @@ type WriterInfo struct {
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
 	// It has no InitSections.
 	Last *media.Header
+	// WasUnlisted is the state's IsUnlisted when the writer started.
+	WasUnlisted bool
 	// Summary and Ladder are the state's when the writer started.
 	Summary
 	Ladder media.Ladder
@@ -76,6 +78,7 @@ type Writer struct {
 	newestStreamKeyID string
 	newestSource      media.Source
 	isTimedOut        bool
+	isUnlisted        bool
 	lastCommitted     *media.Header
 	lastAppended      *media.Header
 	// predecessorEnd is the last record of State.Predecessor, or nil.
@@ -101,9 +104,9 @@ func (c *channel) startWriter() {
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
 			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(),
-			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Summary: state.Summary,
+			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Summary: state.Summary, WasUnlisted: state.IsUnlisted,
 		},
-		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source,
+		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.IsUnlisted,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
 		barrierState: barrierState{confirmedAt: now, referralsIgnoredUntil: now + ProgressTimeout},
 	}
@@ -180,6 +183,9 @@ func (w *Writer) SetSource(source media.Source) { w.newestSource = source }
 
 // MarkTimedOut sets the State.IsTimedOut of the timeline's end.
 func (w *Writer) MarkTimedOut() { w.isTimedOut = true }
+
+// MarkUnlisted ends the playlists of a timeline whose end is committed.
+func (w *Writer) MarkUnlisted() { w.isUnlisted = w.isEndCommitted() }
 
 // Release stops the writer and ends its timeline, so that the channel is absent until the next Acquire.
 // A timeline without a committed record reverts to State.Predecessor instead, if there is one.
@@ -261,12 +267,12 @@ func (w *Writer) updateState() {
 	}
 	isLimitNear := last.Sequence+minSequenceReserve > state.SequenceLimit
 	isCurrent := state.IsEnded == w.isEndCommitted() && state.StreamKeyID == w.newestStreamKeyID && slices.Equal(state.Ladder, last.Ladder)
-	if !isLimitNear && isCurrent && state.Source == w.newestSource && !state.isBehind(w.lastCommitted) {
+	if !isLimitNear && isCurrent && state.IsUnlisted == w.isUnlisted && state.Source == w.newestSource && !state.isBehind(w.lastCommitted) {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
 	state.Ladder, state.IsTimedOut = last.Ladder, state.IsTimedOut || w.isTimedOut && w.isEndCommitted() && !state.IsEnded
-	state.StreamKeyID, state.Source = w.newestStreamKeyID, w.newestSource
+	state.StreamKeyID, state.Source, state.IsUnlisted = w.newestStreamKeyID, w.newestSource, w.isUnlisted
 	w.channel.propose(state.recordCommit(w.lastCommitted))
 }
 

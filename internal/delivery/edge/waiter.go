@@ -67,14 +67,17 @@ func (w *waiter) hold(blockingHold time.Duration) time.Duration {
 // evaluate answers the request if current or the deadline allows it, and returns outcomeHeld otherwise.
 func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outcome {
 	var result outcome
+	isUnlisted := current.IsUnlisted && w.isPlaylist()
 	switch refusal, access := w.checkGrant(current.ChannelID, now), &w.list.access; {
 	case current.IsAbsent && w.list.shard.edge.mayBeRestored():
 		result = w.fail(awaitingRestoreResponse)
-	case current.IsAbsent && current.isConfirmedAfter(w.arrival), access.AbsentAt.After(w.arrival):
+	case (current.IsAbsent || isUnlisted) && current.isConfirmedAfter(w.arrival), access.AbsentAt.After(w.arrival):
 		result = w.fail(absentChannelResponse)
 	case refusal != nil:
 		result = w.fail(refusal)
 	case !access.allowsWindow(current.ChannelID) || w.list.shard.edge.mayHaveMissedDeletion(current, now):
+		result = outcomeHeld
+	case isUnlisted:
 		result = outcomeHeld
 	case w.isPlaylist():
 		result = w.evaluatePlaylist(current, now)

@@ -123,6 +123,9 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		state.resultStart = result.barrierStart
 		state.isBroadcasting = confirmation.Status == partlog.BarrierConfirmed
 		state.id, state.firstSequence = confirmation.ChannelID, confirmation.ChannelFirstSequence
+		if confirmation.IsUnlisted {
+			state.unlistedEnd = confirmation.Position
+		}
 		if len(state.window) > 0 && state.isOfDeletedChannel(state.window[0]) {
 			t.discardWindow(state)
 			state.notifyWatchers()

@@ -126,6 +126,7 @@ func (m *message) encode() [][]byte {
 		encoder.Uint(m.confirmation.ChannelID)
 		encoder.Uint(m.confirmation.ChannelFirstSequence)
 		m.holeEnd.Encode(encoder)
+		encoder.Bool(m.confirmation.IsUnlisted)
 	}
 	return [][]byte{encoder.Buffer}
 }
@@ -179,6 +180,7 @@ func decodeMessage(received wire.Message) (message, error) {
 		if decoder.HasMore() {
 			decoded.holeEnd = media.DecodePosition(decoder)
 		}
+		decoded.confirmation.IsUnlisted = decoder.HasMore() && decoder.Bool()
 	default:
 		decoder.Fail("unknown fan-out message type %d", received.Type)
 	}

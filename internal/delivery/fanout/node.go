@@ -167,6 +167,9 @@ func (n *Node) buildView(state *channel) View {
 	if !state.isAbsent {
 		view.Window = state.window
 	}
+	if last := view.Window.Last(); last != nil && last.Kind == media.KindEnd {
+		view.IsUnlisted = last.Position == state.unlistedEnd
+	}
 	if state.confirmedAt > 0 {
 		view.ConfirmedAt = n.epoch.Add(state.confirmedAt)
 	}

@@ -55,6 +55,8 @@ type channel struct {
 	window   Window
 	listings listingHistory
 	isAbsent bool
+	// unlistedEnd is the newest position that a barrier has reported as unlisted, or zero.
+	unlistedEnd media.Position
 	// id and firstSequence are from the newest barrier that passed. Earlier records belong to a deleted channel.
 	id, firstSequence uint64
 	// resultStart is the start of the newest barrier that passed, and isBroadcasting whether it found the channel.

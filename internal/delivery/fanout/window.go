@@ -19,6 +19,8 @@ type View struct {
 	ConfirmedAt time.Time
 	// IsAbsent reports that the channel does not exist or is not broadcasting. Window is then empty.
 	IsAbsent bool
+	// IsUnlisted reports that Window ends a broadcast which has only media left, and no playlists.
+	IsUnlisted bool
 
 	requestRungs func(rungs media.RungSet, start media.Position)
 	// FetchPayload makes an edge fetch rungs of the one record at position. It is nil in the zero View.

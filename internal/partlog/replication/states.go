@@ -25,8 +25,10 @@ func NewStates(client *metadata.Client) *States {
 
 // Broadcast is what every router and origin knows about a channel whose log has a writer. A takeover does not change it.
 type Broadcast struct {
-	// Ladder is empty until the broadcast has a record.
+	// Ladder is empty until the broadcast has a record, and once it IsUnlisted.
 	Ladder media.Ladder `json:"ladder,omitempty"`
+	// IsUnlisted is that of the state.
+	IsUnlisted bool `json:"unlisted,omitempty"`
 }
 
 // Broadcasts is the etcd table of broadcasts, keyed by channel name. It changes in the same transaction as States.
@@ -53,7 +55,7 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 	if entry = broadcasts.Cached(channelName); len(entry.Value.Ladder) > 0 {
 		return entry.Value.Ladder, nil
 	}
-	if entry.Exists() {
+	if entry.Exists() && !entry.Value.IsUnlisted {
 		return nil, errors.New("the broadcast is starting")
 	}
 	return nil, err
@@ -64,10 +66,14 @@ func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, 
 	switch {
 	case !next.HasWriter():
 		return []metadata.Clause{broadcasts.BuildDeletion(channelName)}, nil
-	case previous.HasWriter() && slices.Equal(previous.Ladder, next.Ladder):
+	case previous.HasWriter() && previous.IsUnlisted == next.IsUnlisted && slices.Equal(previous.Ladder, next.Ladder):
 		return nil, nil
 	}
-	write, err := broadcasts.BuildPut(channelName, Broadcast{Ladder: next.Ladder})
+	value := Broadcast{Ladder: next.Ladder}
+	if next.IsUnlisted {
+		value = Broadcast{IsUnlisted: true}
+	}
+	write, err := broadcasts.BuildPut(channelName, value)
 	return []metadata.Clause{write}, err
 }
 

@@ -91,6 +91,9 @@ func (w *Writer) SetSource(source media.Source) { w.service.post(func() { w.log.
 // MarkTimedOut records that the end which is appended next is due to the idle timeout.
 func (w *Writer) MarkTimedOut() { w.service.post(w.log.MarkTimedOut) }
 
+// MarkUnlisted ends the playlists of a timeline whose end is committed. Its records stay retrievable until Release.
+func (w *Writer) MarkUnlisted() { w.service.post(w.log.MarkUnlisted) }
+
 // Release stops the writer and ends the timeline: barriers report the channel as absent, and the next Acquire starts
 // a new timeline. Call it when the window has expired after the last record, or when the channel has been deleted.
 // If the timeline has no record and follows an ended one, a new Writer serves that one instead.
