@@ -82,7 +82,7 @@ func (o *adminOptions) newClient() (client *admin.Client, err error) {
 	}
 	client.Token = cmp.Or(o.token, client.Token)
 	if o.token == "" && o.tokenPath != "" {
-		if client.Token, err = config.ReadToken(o.tokenPath); err != nil {
+		if client.Token, err = config.ReadSecret(o.tokenPath); err != nil {
 			return nil, fmt.Errorf("--admin-token-file: %w", err)
 		}
 	}

@@ -52,7 +52,7 @@ func (r *controlRole) setUp(node *Node) error {
 	if r.adminTokenPath == "" {
 		return errors.New("--admin-token-file is required")
 	}
-	adminToken, err := config.ReadToken(r.adminTokenPath)
+	adminToken, err := config.ReadSecret(r.adminTokenPath)
 	if err != nil {
 		return fmt.Errorf("--admin-token-file: %w", err)
 	}

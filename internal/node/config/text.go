@@ -30,17 +30,11 @@ func ReadSecret(path string) (string, error) {
 	if strings.Contains(secret, "\n#") || strings.HasPrefix(secret, "#") && strings.ContainsAny(secret, " \t\n") {
 		return "", fmt.Errorf("%s has a line that looks like a comment, expected only the secret", path)
 	}
+	if strings.ContainsAny(secret, "\r\n") {
+		return "", fmt.Errorf("%s has several lines, expected only the secret", path)
+	}
 	if len(secret) < minLength {
 		return "", fmt.Errorf("the secret in %s has %d characters, expected at least %d", path, len(secret), minLength)
 	}
 	return secret, nil
-}
-
-// ReadToken is ReadSecret for the value of a header field, which cannot have a line break.
-func ReadToken(path string) (string, error) {
-	token, err := ReadSecret(path)
-	if strings.ContainsAny(token, "\r\n") {
-		return "", fmt.Errorf("%s has several lines, expected only the token", path)
-	}
-	return token, err
 }
