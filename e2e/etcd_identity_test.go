@@ -144,6 +144,7 @@ func TestQuorumOfThePreviousEtcdIsRefused(t *testing.T) {
 	rebuilt.Command = slices.DeleteFunc(rebuilt.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-members=") })
 	restartWithEmptyDisks(t, rebuilt)
 	require.NoError(t, rebuilt.WaitUntilHealthy(t.Context()))
+	runChannelCommand(t, cluster, "create", "new")
 	require.NoError(t, errors.Join(cluster.Nodes[1].Start(), cluster.Nodes[2].Start()))
 	for _, node := range cluster.Nodes[1:] {
 		waitForLogText(t, node, "other control nodes have been rebuilt")
@@ -190,6 +191,34 @@ func TestEmptyControlNodeWithoutAnySettingOfItsClusterIsRefused(t *testing.T) {
 	lone.Command = append(lone.Command, "--etcd="+lone.Address("etcd"))
 	restartWithEmptyDisks(t, lone)
 	waitForLogText(t, lone, "a running cluster expects its member")
+}
+
+func TestClusterThatReturnsStopsAnEmptyControlNodeWithoutItsSettings(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 3}})
+	startChannel(t, cluster, "shop")
+	controls := cluster.ListNodes(topology.RoleControl)
+	for _, node := range controls {
+		node.Kill()
+	}
+	lone, command := controls[2], controls[2].Command
+	lone.Command = append(slices.DeleteFunc(slices.Clone(command), func(argument string) bool {
+		return strings.HasPrefix(argument, "--etcd-members=") || strings.HasPrefix(argument, "--etcd=")
+	}), "--etcd="+lone.Address("etcd"))
+	restartWithEmptyDisks(t, lone)
+	require.NoError(t, lone.WaitUntilHealthy(t.Context()))
+	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+		waitForLogText(t, origin, "this node has seen another's channels")
+	}
+	startAndWaitUntilHealthy(t, controls[:2]...)
+	waitForLogText(t, lone, "the cluster that has a member at its address has returned")
+	<-lone.Exited()
+
+	lone.Command = command
+	startAndWaitUntilHealthy(t, lone)
+	_, err := admin.NewClient(cluster.AdminToken, lone.URL).Channel(t.Context(), "shop")
+	require.NoError(t, err)
+	waitUntilPlaying(t, cluster, "shop")
 }
 
 func TestRemovedControlNodeLosesItsVote(t *testing.T) {

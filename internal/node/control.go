@@ -126,6 +126,7 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
 
 func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 	if r.isEtcdExternal {
+		node.etcd.AcceptsEmptyHistory = true // A restore needs this node.
 		node.tasks = append(node.tasks, node.etcd.CheckVersion)
 		return nil
 	}

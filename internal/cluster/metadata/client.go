@@ -43,6 +43,10 @@ var ErrUnavailable = errors.New("etcd is unavailable")
 // so one paused or partitioned member stalls a third of all requests. This one stays with the member that answered
 // last, and hedges. See journal/etcd-client.md.
 type Client struct {
+	// AcceptsEmptyHistory lets a client that has seen a populated etcd use a rebuilt one before that is populated. It must
+	// be set before any use.
+	AcceptsEmptyHistory bool
+
 	members        []*member
 	preferredIndex atomic.Int32
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
@@ -52,6 +56,8 @@ type Client struct {
 	lastEmptyTime atomic.Pointer[time.Time]
 	secret        processSecret
 	recorder      witnessRecorder
+	// hasSeenPopulated reports that any probe has found a populated etcd.
+	hasSeenPopulated atomic.Bool
 	// hasProbeFailed is the outcome of the newest scheduled probe.
 	hasProbeFailed atomic.Bool
 	// rollback is nil unless the newest answer to a probe has shown one.

@@ -66,3 +66,11 @@ func (c *Client) removeMemberByID(ctx context.Context, id uint64) error {
 	})
 	return err
 }
+
+// ReadMemberStatus returns the status of any one member.
+func (c *Client) ReadMemberStatus(ctx context.Context) (*etcdserverpb.StatusResponse, error) {
+	status, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.StatusResponse, error) {
+		return member.Status(ctx, &etcdserverpb.StatusRequest{})
+	})
+	return status, err
+}

@@ -16,6 +16,8 @@ const (
 	restoredHistorySuffix = " restored"
 	// hostReturnTime is how long after a restore a channel without a broadcast may be one whose host is reconnecting.
 	hostReturnTime = 3 * time.Second
+
+	errEmptyHistory rollbackError = "etcd is refused until it has a restore or a channel, because it is a new cluster, and this node has seen another's channels"
 )
 
 var errNotPopulated = errors.New("the cluster is new, and waits for its first channel or for a restore")
@@ -24,11 +26,25 @@ var errNotPopulated = errors.New("the cluster is new, and waits for its first ch
 func (c *Client) IsPopulated() bool { return c.isPopulated.Load() }
 
 func (c *Client) updatePopulation(historySuffix string) {
-	if historySuffix == emptyHistorySuffix {
+	if strings.HasSuffix(historySuffix, emptyHistorySuffix) {
 		c.lastEmptyTime.Store(new(time.Now()))
+	} else {
+		c.hasSeenPopulated.Store(true)
 	}
 	lastEmptyTime := c.lastEmptyTime.Load()
 	c.isPopulated.Store(historySuffix == "" || lastEmptyTime == nil || time.Since(*lastEmptyTime) > probeInterval+hostReturnTime)
+}
+
+// refuseEmptyHistory keeps a client from taking its channels for deleted when a control node has founded another etcd.
+func (c *Client) refuseEmptyHistory(history Entry[string]) error {
+	if c.AcceptsEmptyHistory || !c.hasSeenPopulated.Load() || isPopulatedHistory(history) {
+		return nil
+	}
+	return errEmptyHistory
+}
+
+func isPopulatedHistory(history Entry[string]) bool {
+	return history.Exists() && !strings.HasSuffix(history.Value, emptyHistorySuffix)
 }
 
 // CheckPopulated fails unless etcd is populated. Unlike IsPopulated, it succeeds as soon as a restore has completed.
@@ -36,31 +52,42 @@ func (c *Channels) CheckPopulated(ctx context.Context) error {
 	if c.client.IsPopulated() {
 		return nil
 	}
-	entry, err := NewTable[string](c.client, historyTableName).Get(ctx, historyKey)
-	if err == nil && (!entry.Exists() || strings.HasSuffix(entry.Value, emptyHistorySuffix)) {
+	isPopulated, err := c.client.ReadIsPopulated(ctx)
+	if err == nil && !isPopulated {
 		return errNotPopulated
 	}
 	return err
+}
+
+// ReadIsPopulated asks etcd whether it is populated.
+func (c *Client) ReadIsPopulated(ctx context.Context) (bool, error) {
+	entry, err := NewTable[string](c, historyTableName).Get(ctx, historyKey)
+	return isPopulatedHistory(entry), err
 }
 
 // GetHistoryID returns the ID of the etcd cluster that answered the last probe, or "".
 func (c *Channels) GetHistoryID() string { return c.client.GetWitness().HistoryID }
 
 // MarkPopulated records that the channels which etcd lacks do not exist.
-func (c *Channels) MarkPopulated(ctx context.Context) error { return c.replaceEmptySuffix(ctx, "") }
+func (c *Channels) MarkPopulated(ctx context.Context) error {
+	return c.client.replaceEmptySuffix(ctx, "")
+}
 
-func (c *Channels) replaceEmptySuffix(ctx context.Context, suffix string) error {
-	if c.client.IsPopulated() {
+func (c *Client) replaceEmptySuffix(ctx context.Context, suffix string) error {
+	if c.IsPopulated() {
 		return nil
 	}
-	table := NewTable[string](c.client, historyTableName)
-	current, err := c.client.sendProbe(ctx)
+	table := NewTable[string](c, historyTableName)
+	current, err := c.sendProbe(ctx)
 	if err != nil {
 		return err
 	}
 	entry, err := table.Get(ctx, historyKey)
 	if err == nil && entry.Value == current.historyID+emptyHistorySuffix {
-		_, _, err = table.CompareAndSwap(ctx, historyKey, entry.Revision, current.historyID+suffix) // A conflict has replaced it too.
+		entry, _, err = table.CompareAndSwap(ctx, historyKey, entry.Revision, current.historyID+suffix) // A conflict has replaced it too.
+	}
+	if strings.HasSuffix(entry.Value, withdrawnHistorySuffix) {
+		return errWithdrawn
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"strings"
 	"sync"
 	"time"
@@ -54,6 +55,9 @@ func (c *Client) readHistory(ctx context.Context, isBrief bool) (historyState, *
 		witness = Witness{HistoryID: witness.HistoryID, Revision: witness.Revision}
 	}
 	history, member, err := witness.askMembers(ctx, c)
+	if errors.Is(err, errEmptyHistory) {
+		c.updatePopulation(emptyHistorySuffix)
+	}
 	// A probe that started before the rollback was found does not disprove it.
 	if rollback := parseRollbackError(err); rollback != nil || err == nil && previous != nil {
 		if c.rollback.Swap(rollback) == nil && rollback != nil {

@@ -52,7 +52,7 @@ func (c *Channels) Restore(ctx context.Context, channels map[string]Channel) (ex
 		}
 	}
 	slices.Sort(existingNames)
-	return existingNames, c.replaceEmptySuffix(ctx, restoredHistorySuffix)
+	return existingNames, c.client.replaceEmptySuffix(ctx, restoredHistorySuffix)
 }
 
 type restoredChannel struct {

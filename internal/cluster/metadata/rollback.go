@@ -69,7 +69,11 @@ type historyState struct {
 
 func (w Witness) askMembers(ctx context.Context, client *Client) (historyState, *member, error) {
 	return callMembers(ctx, client, func(ctx context.Context, member *member) (historyState, error) {
-		return w.readHistory(ctx, remoteReader{member})
+		history, err := w.readHistory(ctx, remoteReader{member})
+		if err == nil {
+			err = client.refuseEmptyHistory(history.entry)
+		}
+		return history, err
 	})
 }
 
@@ -131,7 +135,10 @@ func (c *Client) GetRollbackError() error {
 // checkResponse fails if a response shows a rollback. knownRevision had been seen before its request was sent.
 func (c *Client) checkResponse(ctx context.Context, header *etcdserverpb.ResponseHeader, knownRevision int64) error {
 	if header.GetRevision() < knownRevision {
-		_, err := c.sendProbe(ctx) // It succeeds if etcd has been rebuilt.
+		current, err := c.sendProbe(ctx) // It succeeds if etcd has been rebuilt, or another member answers.
+		if err == nil && current.revision >= knownRevision {
+			return fmt.Errorf("%w: a member answered at revision %d, expected at least %d", ErrUnavailable, header.GetRevision(), knownRevision)
+		}
 		return err
 	}
 	return c.GetRollbackError()

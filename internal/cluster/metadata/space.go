@@ -43,9 +43,7 @@ func (m *SpaceMonitor) RequestRead() {
 }
 
 func (m *SpaceMonitor) readStatus(ctx context.Context) {
-	status, _, err := callMembers(ctx, m.Client, func(ctx context.Context, member *member) (*etcdserverpb.StatusResponse, error) {
-		return member.Status(ctx, &etcdserverpb.StatusRequest{})
-	})
+	status, err := m.Client.ReadMemberStatus(ctx)
 	if err == nil {
 		m.reading.Store(&spaceReading{status, time.Now()})
 	} else if grpcstatus.Code(err) == codes.PermissionDenied && !m.hasLoggedDenial.Swap(true) {

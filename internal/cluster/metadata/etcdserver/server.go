@@ -67,7 +67,7 @@ type Config struct {
 
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
 // It closes joined when the member has caught up with a quorum.
-func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
+func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) (err error) {
 	// Otherwise Close waits 6 s for watches, which never end. Clients repeat their requests at another member.
 	config.onServe = func(server *grpc.Server) { context.AfterFunc(ctx, server.Stop) }
 	config.faults = make(raftFaultHook, 1)
@@ -87,6 +87,9 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 		if !hasFault && len(config.faults) == 0 {
 			stopMember(server)
 		}
+		if errors.Is(err, errWithdrawn) {
+			err = errors.Join(err, archiveCopy(config.DataDirectory))
+		}
 	}()
 	if err := writeMarker(config.DataDirectory); err != nil {
 		return fmt.Errorf("mark %s as the original: %w", config.DataDirectory, err)
@@ -100,7 +103,7 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	go leaderMonitor{server.Server, tlsConfig}.run(monitorContext)
 	var markerTask sync.WaitGroup
 	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
-	replaced := make(chan string, 1)
+	replaced := make(chan error, 1)
 	go func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) }()
 	for ready := server.Server.ReadyNotify(); ; {
 		select {
@@ -117,11 +120,10 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 			markerTask.Wait()
 			return errors.Join(fmt.Errorf("%s is older than what this etcd member has confirmed to the others; at its next start, the node replaces it with their data",
 				config.DataDirectory), invalidateMarker(config.DataDirectory))
-		case clusterID := <-replaced:
-			if clusterID != "" {
-				return fmt.Errorf("%s holds the etcd cluster %s, but other control nodes have been rebuilt as the cluster %s; if that one has the right data, delete this directory, and otherwise stop those nodes",
-					config.DataDirectory, server.Server.Cluster().ID(), clusterID)
-			}
+		case err := <-replaced:
+			stopMonitor()
+			markerTask.Wait()
+			return err
 		case <-ctx.Done():
 			return nil
 		case err := <-server.Err():
@@ -144,13 +146,12 @@ func stopMember(server *embed.Etcd) {
 	server.Close()
 }
 
-// waitForReplacement returns the ID of the cluster that has replaced this member's, or "" when ctx ends.
-func waitForReplacement(ctx context.Context, server *embed.Etcd, config Config, tlsConfig *tls.Config) (clusterID string) {
+// waitForReplacement returns the first error of checkReplacement, or nil when ctx ends.
+func waitForReplacement(ctx context.Context, server *embed.Etcd, config Config, tlsConfig *tls.Config) error {
 	addressLog := rate.Sometimes{Interval: 10 * time.Second}
 	for {
-		clusterID = surveyMembers(ctx, config.Members, tlsConfig).findReplacement(server.Server.Cluster().ID().String())
-		if clusterID != "" || !wait.Sleep(ctx, surveyTimeout) {
-			return clusterID
+		if err := checkReplacement(ctx, server.Server, config, tlsConfig); err != nil || !wait.Sleep(ctx, surveyTimeout) {
+			return err
 		}
 		config.OnLeaderCheck(server.Server.Leader() != 0)
 		if own := server.Server.Cluster().Member(server.Server.MemberID()); server.Server.Leader() == 0 && own != nil &&

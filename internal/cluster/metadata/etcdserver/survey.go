@@ -49,6 +49,8 @@ type memberAnswer struct {
 	hasRun      bool
 	memberCount int
 	markedNames []string
+	// clientURLs has those of the members that have run.
+	clientURLs []string
 }
 
 // memberSurvey has the answer of every configured member, in name order.
@@ -108,17 +110,17 @@ func (s memberSurvey) selectFoundingToken(ownName string) (string, error) {
 	return first.proposedToken, nil
 }
 
-// findReplacement returns the ID of a cluster other than ownClusterID that has a quorum of its own members running, or "".
-func (s memberSurvey) findReplacement(ownClusterID string) string {
+// findOtherQuorum returns a member of a cluster other than ownClusterID that has a quorum of its own members running.
+func (s memberSurvey) findOtherQuorum(ownClusterID string) (_ memberAnswer, isFound bool) {
 	memberCounts := map[string]int{}
 	for _, answer := range s {
 		if answer.hasRun && answer.clusterID != ownClusterID {
 			if memberCounts[answer.clusterID]++; memberCounts[answer.clusterID] > answer.memberCount/2 {
-				return answer.clusterID
+				return answer, true
 			}
 		}
 	}
-	return ""
+	return memberAnswer{}, false
 }
 
 // surveyMembers asks each of members, which maps names to Raft addresses.
@@ -151,8 +153,9 @@ func askMember(ctx context.Context, raftAddress string, peers *http.Client) (mem
 	err = json.NewDecoder(response.Body).Decode(&members)
 	copyState, _ := strconv.ParseInt(response.Header.Get(copyStateHeader), 10, 64) // etcd itself sends none.
 	commitIndex, _ := strconv.ParseUint(response.Header.Get(commitIndexHeader), 10, 64)
-	var markedNames []string
+	var markedNames, clientURLs []string
 	for _, member := range members {
+		clientURLs = append(clientURLs, member.ClientURLs...)
 		if len(member.ClientURLs) > 0 && strings.HasSuffix(member.ClientURLs[0], "#"+markedFragment) {
 			markedNames = append(markedNames, member.Name)
 		}
@@ -160,7 +163,7 @@ func askMember(ctx context.Context, raftAddress string, peers *http.Client) (mem
 	return memberAnswer{
 		proposedToken: response.Header.Get(proposedTokenHeader), clusterID: response.Header.Get(clusterIDHeader), copyState: copyState,
 		memberCount: len(members), commitIndex: commitIndex, markedNames: markedNames,
-		hasRun: slices.ContainsFunc(members, func(member listedMember) bool { return len(member.ClientURLs) > 0 }),
+		clientURLs: clientURLs, hasRun: len(clientURLs) > 0,
 	}, err
 }
 
