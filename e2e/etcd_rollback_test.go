@@ -3,12 +3,15 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -113,6 +116,53 @@ func TestReturningControlNodeStopsAQuorumOfOldData(t *testing.T) {
 		assert.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 	}
 	assert.NotContains(t, readTextFile(t, current.LogPath), "panic")
+}
+
+// restoreTwoOfThreeSnapshots stops the first two control nodes, and gives them snapshots that lack the channel "confirmed-0".
+func restoreTwoOfThreeSnapshots(t *testing.T) *launcher.Cluster {
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	copyData(t, cluster.Nodes[:2]...)
+	cluster.Nodes[2].Kill() // After its restart it is a follower.
+	waitUntil(t, "a leader", func() bool {
+		_, err := cluster.Admin.ProvisionChannel(t.Context(), "shop", "")
+		return err == nil
+	})
+	startAndWaitUntilHealthy(t, cluster.Nodes[2])
+	for index := range 50 {
+		_, err := admin.NewClient(cluster.AdminToken, cluster.Nodes[2].URL).ProvisionChannel(t.Context(), fmt.Sprint("confirmed-", index), "")
+		require.NoError(t, err)
+	}
+	restoreData(t, true, cluster.Nodes[:2]...)
+	return cluster
+}
+
+func TestRunningControlNodeRepairsTheSnapshotsOfTheOthers(t *testing.T) {
+	t.Parallel()
+	cluster := restoreTwoOfThreeSnapshots(t)
+	for _, node := range cluster.Nodes[:2] {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range cluster.Nodes {
+		waitUntil(t, node.Name+" has the channel", func() bool {
+			_, err := admin.NewClient(cluster.AdminToken, node.URL).Channel(t.Context(), "confirmed-0")
+			return err == nil
+		})
+	}
+}
+
+func TestResumedControlNodeDoesNotCrashAQuorumOfOldData(t *testing.T) {
+	t.Parallel()
+	cluster := restoreTwoOfThreeSnapshots(t)
+	require.NoError(t, cluster.Nodes[2].Signal(syscall.SIGSTOP))
+	startAndWaitUntilHealthy(t, cluster.Nodes[:2]...)
+	require.NoError(t, cluster.Nodes[2].Signal(syscall.SIGCONT))
+	time.Sleep(2 * time.Second) // The members reconnect every 100 ms.
+	for _, node := range cluster.Nodes {
+		require.NotContains(t, readTextFile(t, node.LogPath), "panic")
+	}
+	for _, node := range cluster.Nodes {
+		waitForRefusal(t, cluster, node, cluster.AdminToken)
+	}
 }
 
 func TestSnapshotOfOneControlNodeIsReplaced(t *testing.T) {

@@ -62,10 +62,35 @@ could start under that ID. It now keeps the agreement once any member has starte
 in which the change never happened, and in that one the cluster must start. Waiting for every node that ever ran would turn one lost machine into
 an outage for good. So a quorum of old data answers until a witness reaches it, and what it confirms meanwhile is in a second history.
 
-**What could still be fixed.** The file is up to 100 ms old and is not synchronized. A member that kept running behind a partition is not stopped before
-it meets the old quorum. Edges and ingest nodes protect only themselves.
+**What could still be fixed.** The file is up to 100 ms old. Edges and ingest nodes protect only themselves.
 
 **Cost.** A periodic probe reads two or three keys in place of one. Each origin has one more watch. A control node that starts while the others run
 without a quorum waits up to 0.5 s longer. An origin's certificate can stop etcd with a false witness, for as long as it repeats it.
 
 **Tests.** `TestClientRefusesAnEtcdThatLacksWhatItHasSeen` in `internal/cluster/metadata`, `survey_test.go` in its `etcdserver`, and `e2e/etcd_rollback_test.go`.
+
+## A member that ran on with the newer data
+
+A paused or cut-off member never restarts, so it never checked its witness before it met the old quorum. It acknowledged an index beyond the
+leader's log, and the leader panicked; or the logs had the same terms, and the two histories merged unnoticed. Four runs gave two panics, and two clusters that refused nothing.
+
+A resumed process cannot act before its Raft streams do, so the rule is on the other side. A member that starts from its disk drops a peer's Raft
+messages until it has compared etcd's hash of their keys at the highest common revision.
+
+| The peer | Admitted |
+|---|---|
+| Has another hash | No. Its witness then stops the quorum. |
+| Has more revisions | While the member has no leader, or if it is the leader. Without a leader, too few others are admitted for a quorum without its vote. |
+| Has no more revisions | Yes, within that limit |
+| Led a quorum when the member started | At once. Otherwise the member's first proposal was lost, and its start waited for etcd's request timeout. |
+
+The first version also filtered a joining member's peers, and crashed it: etcd panics if a node that is not yet a member is cut twice.
+The witness file is now synchronized, because a power loss is the usual occasion for a restore.
+
+**Limit.** Hashes are comparable only from the same compaction. If the old quorum has compacted and has passed the member's revision, the member is admitted as before.
+
+**Cost.** Each start hashes the peers' databases, which blocks their writes meanwhile, so a repetition waits ten times as long as the hash took. A start
+without a leader waits up to 0.3 s for a silent peer. Origins and control nodes make two fsyncs per 100 ms while etcd changes.
+
+**Tests.** `TestResumedControlNodeDoesNotCrashAQuorumOfOldData` in `e2e`, `TestSelectPeers` and `TestWitnessFileIsSynchronizedBeforeAndAfterItsRename`.
+`TestRunningControlNodeRepairsTheSnapshotsOfTheOthers` also passes without the fix: it shows that the filter does not prevent that repair.

@@ -113,8 +113,8 @@ func (r *witnessRecorder) advanceRevision(revision int64) {
 	}
 }
 
-// LoadWitness continues from the file of SaveWitness. It must precede the client's first request. The file is not
-// synchronized to the disk, so a missing or damaged one is skipped: other nodes have witnesses too.
+// LoadWitness continues from the file of SaveWitness. It must precede the client's first request. A missing or
+// damaged file is skipped: other nodes have witnesses too.
 func (c *Client) LoadWitness(path string) {
 	var witness Witness
 	data, err := os.ReadFile(path)
@@ -138,12 +138,33 @@ func (c *Client) SaveWitness(ctx context.Context, path string) {
 		}
 		if witness := c.GetWitness(); witness.HistoryID != "" {
 			// After a failure the previous file is still true, and the disk's other users report its faults.
-			if os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.WriteFile(path+".new", witness.encodeFile(), 0o600) == nil {
-				_ = os.Rename(path+".new", path)
-			}
+			_ = replaceFile(path, witness.encodeFile(), (*os.File).Sync)
 		}
 		wait.Sleep(ctx, witnessSaveInterval)
 	}
+}
+
+// replaceFile leaves the previous or the new content after a power loss, and the new one once it has returned.
+func replaceFile(path string, data []byte, syncFile func(*os.File) error) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, syncFile(file), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(syncFile(directory), directory.Close())
 }
 
 func (w Witness) encode() string {

@@ -63,7 +63,7 @@ func discardMember(server *embed.Etcd, config Config) error {
 //
 // A copy of the data may have forgotten them too. It is used only if every member has a copy, as after a move of the cluster.
 func prepareStart(ctx context.Context, config Config, client *metadata.Client) (Config, error) {
-	hasData := wal.Exist(filepath.Join(config.DataDirectory, "member", "wal"))
+	hasData := hasData(config.DataDirectory)
 	if !hasData && len(config.Members) == 1 {
 		if err := checkIsAlone(ctx, config, client); err != nil {
 			return config, err
@@ -108,6 +108,10 @@ func prepareStart(ctx context.Context, config Config, client *metadata.Client) (
 			return config, ctx.Err()
 		}
 	}
+}
+
+func hasData(dataDirectory string) bool {
+	return wal.Exist(filepath.Join(dataDirectory, "member", "wal"))
 }
 
 // waitingMember is a member that has no data, or a copy.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -75,6 +76,16 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	if client.WaitWhileRolledBack(ctx, rollbackCheckTimeout); ctx.Err() != nil {
 		return nil
 	}
+	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
+	if err != nil {
+		return err
+	}
+	// A proposal to a leader that is not admitted would be lost, which delays the member's start by etcd's request timeout.
+	hadData := hasData(config.DataDirectory)
+	var initialLeader types.ID
+	if hadData {
+		initialLeader = findLeader(ctx, client)
+	}
 	server, err := startOrJoin(ctx, config, client)
 	if err != nil && ctx.Err() != nil {
 		return nil // The node is exiting, and the member has not started.
@@ -91,20 +102,24 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 			err = errors.Join(err, archiveCopy(config.DataDirectory))
 		}
 	}()
+	monitorContext, stopMonitor := context.WithCancel(ctx)
+	defer stopMonitor()
+	go func() { // etcd closes its store only after the goroutines of GoAttach have returned.
+		<-server.Server.StoppingNotify()
+		stopMonitor()
+	}()
+	if hadData && server.Config().ClusterState != embed.ClusterStateFlagExisting {
+		admission := newPeerAdmission(server.Server, initialLeader, tlsConfig, config.Logger)
+		server.Server.GoAttach(func() { admission.run(monitorContext) })
+	}
 	if err := writeMarker(config.DataDirectory); err != nil {
 		return fmt.Errorf("mark %s as the original: %w", config.DataDirectory, err)
 	}
-	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
-	if err != nil {
-		return err
-	}
-	monitorContext, stopMonitor := context.WithCancel(ctx)
-	defer stopMonitor()
 	go leaderMonitor{server.Server, tlsConfig}.run(monitorContext)
 	var markerTask sync.WaitGroup
 	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
 	replaced := make(chan error, 1)
-	go func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) }()
+	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) })
 	for ready := server.Server.ReadyNotify(); ; {
 		select {
 		case <-ready:
@@ -121,9 +136,11 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 			return errors.Join(fmt.Errorf("%s is older than what this etcd member has confirmed to the others; at its next start, the node replaces it with their data",
 				config.DataDirectory), invalidateMarker(config.DataDirectory))
 		case err := <-replaced:
-			stopMonitor()
-			markerTask.Wait()
-			return err
+			if err != nil {
+				stopMonitor()
+				markerTask.Wait()
+				return err
+			}
 		case <-ctx.Done():
 			return nil
 		case err := <-server.Err():
@@ -134,6 +151,14 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 			return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
 		}
 	}
+}
+
+// findLeader returns 0 unless a running member has a leader.
+func findLeader(ctx context.Context, client *metadata.Client) types.ID {
+	ctx, cancel := context.WithTimeout(ctx, firstComparisonTimeout)
+	defer cancel()
+	status, _ := client.ReadMemberStatus(ctx)
+	return types.ID(status.GetLeader())
 }
 
 // stopMember passes the leadership to another member, and stops this one.
