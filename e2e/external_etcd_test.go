@@ -76,9 +76,8 @@ func enableAuthorization(t *testing.T, etcd *embed.Etcd) {
 	requireSuccess(server.AuthEnable(ctx, &etcdserverpb.AuthEnableRequest{}))
 }
 
-// TestExternalEtcd uses the settings of docs/deployment.md for a broadcast and a takeover.
-func TestExternalEtcd(t *testing.T) {
-	t.Parallel()
+// startClusterOnExternalEtcd uses the settings of docs/deployment.md.
+func startClusterOnExternalEtcd(t *testing.T, controlArguments ...string) (*launcher.Cluster, *embed.Etcd) {
 	certificateDirectory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(certificateDirectory, []string{"127.0.0.1"}))
 	etcd := startExternalEtcd(t, certificateDirectory)
@@ -87,13 +86,20 @@ func TestExternalEtcd(t *testing.T) {
 		clientFiles := pki.GetRoleFiles(certificateDirectory, node.Role)
 		node.ExtraArguments = []string{"--etcd-ca", clientFiles.Authority, "--etcd-certificate", clientFiles.Certificate, "--etcd-key", clientFiles.Key}
 		if node.Role == topology.RoleControl {
-			node.ExtraArguments = append(node.ExtraArguments, "--external-etcd")
+			node.ExtraArguments = slices.Concat(node.ExtraArguments, []string{"--external-etcd"}, controlArguments)
 		}
 		node.ConfigureCommand = func(command *exec.Cmd) {
 			index := slices.IndexFunc(command.Args, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") })
 			command.Args[index] = "--etcd=" + etcd.Clients[0].Addr().String()
 		}
 	}})
+	return cluster, etcd
+}
+
+// TestExternalEtcd uses the settings of docs/deployment.md for a broadcast and a takeover.
+func TestExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster, etcd := startClusterOnExternalEtcd(t)
 	startChannel(t, cluster, "shop")
 	channel, err := cluster.Admin.Channel(t.Context(), "shop")
 	require.NoError(t, err)

@@ -4,11 +4,8 @@ package e2e
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -24,12 +21,7 @@ import (
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/control"
-	"vaselka/internal/control/admin"
-	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
-	"vaselka/internal/partlog"
-	"vaselka/internal/partlog/replication"
 )
 
 func TestKnownIssueSnapshotWithoutAWitnessLosesWrites(t *testing.T) {
@@ -51,54 +43,6 @@ func TestKnownIssueEdgeCertificateRegistersAnyName(t *testing.T) {
 		}
 	}
 	expectKnownIssue(t, "SECURITY-11", violation)
-}
-
-func TestKnownIssueCompactionOfAnExternalEtcdLosesWebhooks(t *testing.T) {
-	t.Parallel()
-	started := make(chan string, 100)
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		var event admin.Event
-		if json.NewDecoder(request.Body).Decode(&event) == nil && event.Type == admin.EventStarted {
-			started <- event.BroadcastID
-		}
-	}))
-	t.Cleanup(receiver.Close)
-	client := metadatatest.StartEtcd(t).NewClient(t)
-	states, directory := replication.NewStates(client), metadata.NewDirectory(client)
-	self := topology.Node{Name: "control-1", Role: topology.RoleControl}
-	for _, run := range []func(context.Context){states.Run, directory.Run, metadata.NewRegistration(client, self).Run} {
-		metadatatest.RunInBackground(t, run)
-	}
-	startBroadcast := func(timeline media.TimelineID) {
-		_, err := states.Update(t.Context(), "shop", func(metadata.Entry[partlog.State]) (partlog.State, error) {
-			return partlog.State{Timeline: timeline, Members: []partlog.Member{{Name: "origin-1"}}, Ladder: make(media.Ladder, 1)}, nil
-		})
-		require.NoError(t, err)
-	}
-	startSender := func() (stop func()) {
-		return metadatatest.RunInBackground(t, control.NewWebhookSender(control.WebhookConfig{
-			URL: receiver.URL, SelfName: self.Name, Directory: directory, States: states, Etcd: client, Logger: slog.New(slog.DiscardHandler),
-		}).Run)
-	}
-	reportedIDs := map[string]bool{}
-	waitForStart := func(timeline media.TimelineID) {
-		waitUntil(t, "the start is reported", func() bool {
-			for len(started) > 0 {
-				reportedIDs[<-started] = true
-			}
-			return reportedIDs[timeline.String()]
-		})
-	}
-	stopSender := startSender()
-	startBroadcast(1)
-	waitForStart(1)
-	stopSender()
-	startBroadcast(2)
-	startBroadcast(3)
-	require.NoError(t, client.Defragment(t.Context(), nil)) // An external etcd's compactor knows no cursor either.
-	startSender()
-	waitForStart(3)
-	expectKnownIssue(t, "LOSS-60", describeViolation(len(reportedIDs) < 3, "%d of 3 broadcasts were reported", len(reportedIDs)))
 }
 
 func TestKnownIssueEtcdThatHidesItsSizeGetsNoLimit(t *testing.T) {

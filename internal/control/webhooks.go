@@ -41,6 +41,8 @@ type WebhookConfig struct {
 	Etcd       *metadata.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// IsEtcdExternal reports that etcd is compacted without regard to the cursor.
+	IsEtcdExternal bool
 }
 
 // WebhookSender reports the events of each broadcast at least once, in order for each channel. An event is queued in etcd
@@ -52,6 +54,7 @@ type WebhookSender struct {
 	failureLog   rate.Sometimes
 	standbyDelay time.Duration
 
+	copies   *replication.StateCopies
 	cursors  *metadata.Table[int64]
 	outboxes *metadata.Table[Outbox]
 	// batches holds the undelivered events. A key is a channel's name and a rising number, and is written only once.
@@ -79,6 +82,7 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		}, []string{"outcome"}),
 		failureLog:   rate.Sometimes{Interval: time.Second},
 		standbyDelay: standbyDelay,
+		copies:       replication.NewStateCopies(config.Etcd),
 		cursors:      metadata.NewTable[int64](config.Etcd, "webhook-cursors"),
 		outboxes:     metadata.NewTable[Outbox](config.Etcd, "webhooks"),
 		batches:      metadata.NewTable[[]admin.Event](config.Etcd, batchTableName),
@@ -103,6 +107,7 @@ func (s *WebhookSender) Run(ctx context.Context) {
 		}
 	})
 	tasks.Go(func() { s.batchKeys.Run(ctx) })
+	tasks.Go(func() { s.reclaimCopies(ctx) })
 	for wait.Sleep(ctx, electionCheckInterval) {
 		if !s.isElected() || !s.States.IsCurrent() {
 			continue

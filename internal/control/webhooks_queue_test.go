@@ -210,3 +210,29 @@ func TestFullQueueRefusesOnlyItsOwnChannel(t *testing.T) {
 	sender.updateQueue("shop/00000", false)
 	require.NoError(t, sender.CheckBacklog("shop"))
 }
+
+func TestCompactionLimitPassesTheCursorUpToTheFirstUnrecordedEvent(t *testing.T) {
+	t.Parallel()
+	f := newWebhookFixture(t, acceptEveryEvent)
+	sender := f.newSender(t, "control-1")
+	stopSender := metadatatest.RunInBackground(t, sender.Run)
+	f.writeState(t, buildLiveState(1, "origin-1"))
+	f.waitForEvents(t, 1)
+	stopSender()
+	f.writeState(t, buildLiveState(1, "origin-2"))
+	takeoverRevision := f.States.Cached("shop").Revision
+	other, _, err := f.UsedCueIDs.CompareAndSwap(t.Context(), "other", 0, struct{}{})
+	require.NoError(t, err)
+	limit, err := sender.FindCompactionLimit(t.Context())
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, limit, other.Revision)
+
+	for changeCount := range uint64(3) {
+		f.writeState(t, buildAbsenceState(changeCount+1))
+	}
+	require.NoError(t, sender.Etcd.Defragment(t.Context(), sender.FindCompactionLimit))
+	_, err = f.States.GetAtRevision(t.Context(), "shop", takeoverRevision-1)
+	require.ErrorContains(t, err, "compacted")
+	metadatatest.RunInBackground(t, f.newSender(t, "control-1").Run)
+	require.Equal(t, []string{admin.EventStarted, admin.EventHostAway, admin.EventHostReturned, admin.EventHostAway}, f.waitForEvents(t, 4))
+}

@@ -48,8 +48,11 @@ func (s *WebhookSender) ReadCursor(ctx context.Context) (int64, error) {
 
 // recordEvents runs a recorder until it fails, or this node is no longer elected.
 func (s *WebhookSender) recordEvents(ctx context.Context) error {
-	recorder := &eventRecorder{WebhookSender: s, outboxesByChannel: map[string]metadata.Entry[Outbox]{}, changedChannels: map[string]bool{}}
-	if err := recorder.loadOutboxes(ctx); err != nil {
+	if err := s.requestCopies(ctx); err != nil {
+		return err
+	}
+	recorder, err := s.loadRecorder(ctx)
+	if err != nil {
 		return err
 	}
 	startRevision, steps := recorder.revision, make(chan metadata.HistoryStep[partlog.State], historyQueueLength)
@@ -64,6 +67,11 @@ func (s *WebhookSender) recordEvents(ctx context.Context) error {
 	})
 	group.Go(func() error { return recorder.recordSteps(ctx, steps) })
 	return group.Wait()
+}
+
+func (s *WebhookSender) loadRecorder(ctx context.Context) (*eventRecorder, error) {
+	recorder := &eventRecorder{WebhookSender: s, outboxesByChannel: map[string]metadata.Entry[Outbox]{}, changedChannels: map[string]bool{}}
+	return recorder, recorder.loadOutboxes(ctx)
 }
 
 func (r *eventRecorder) loadOutboxes(ctx context.Context) (err error) {
@@ -102,8 +110,11 @@ func (r *eventRecorder) recordStep(ctx context.Context, step metadata.HistorySte
 	states := map[string]stateEntry{}
 	if step.IsSnapshot {
 		if r.revision != 0 {
-			r.Logger.Error("etcd has discarded revisions before their webhook events were recorded, so only their net change is reported",
+			r.Logger.Warn("etcd has discarded revisions after the webhook cursor; any events in them that have no copy are reported as their net change",
 				"first_revision", r.revision, "last_revision", step.Revision)
+			if err := r.recordCopies(ctx, step.Revision); err != nil {
+				return err
+			}
 		}
 		for channelName := range r.outboxesByChannel {
 			states[channelName] = stateEntry{Key: channelName}

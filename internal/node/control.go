@@ -32,8 +32,8 @@ type controlRole struct {
 	etcdQuotaMiB      uint16
 	etcdMembers       []string
 	playbackKeys      playbackKeyFile
-	// readWebhookCursor is nil without webhooks.
-	readWebhookCursor metadata.CursorReader
+	// readWebhookCursor and findCompactionLimit are nil without webhooks.
+	readWebhookCursor, findCompactionLimit metadata.CursorReader
 }
 
 func (r *controlRole) addFlags(flags *pflag.FlagSet) {
@@ -80,7 +80,7 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Roster: roster, DefragmentEtcd: func(ctx context.Context) error { return node.etcd.Defragment(ctx, r.readWebhookCursor) },
+		Roster: roster, DefragmentEtcd: func(ctx context.Context) error { return node.etcd.Defragment(ctx, r.findCompactionLimit) },
 		GetRollbackError: node.etcd.GetRollbackError,
 		TokenKeys:        tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
@@ -103,6 +103,9 @@ func (r *controlRole) setUp(node *Node) error {
 
 func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
 	if r.webhookURL == "" {
+		if r.isEtcdExternal {
+			node.addTask(func(ctx context.Context) { control.DiscardStateCopies(ctx, node.etcd) })
+		}
 		return nil
 	}
 	if _, isValid := parseHTTPURL(r.webhookURL); !isValid {
@@ -116,10 +119,10 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
 	}
 	sender := control.NewWebhookSender(control.WebhookConfig{
 		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory,
-		States: api.States, Etcd: node.etcd, Logger: node.logger, Registerer: node.registry,
+		States: api.States, Etcd: node.etcd, IsEtcdExternal: r.isEtcdExternal, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(sender.Run)
-	r.readWebhookCursor = sender.ReadCursor
+	r.readWebhookCursor, r.findCompactionLimit = sender.ReadCursor, sender.FindCompactionLimit
 	api.CueLimits = append(api.CueLimits, sender.CheckBacklog)
 	return nil
 }

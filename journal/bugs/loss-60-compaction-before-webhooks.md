@@ -13,15 +13,25 @@ etcd's compactor and `node defragment` did not know the recorder's cursor. The c
 ## Fix
 
 Control nodes compact the embedded etcd themselves, and neither they nor `node defragment` pass the cursor, unless it is 100,000 revisions behind.
-The recorder logs an error when it has to skip revisions.
+The recorder logs a warning when it has to skip revisions.
 
-Still open: an external etcd compacts by its own schedule while no control node runs. Only writers that queue their own events would fix
-that, which [the earlier release's permissions rule out](loss-6-webhooks-lost-with-sender.md) during an upgrade.
+That had two gaps.
+
+| Gap | Fix |
+|---|---|
+| An external etcd compacts by its own schedule while no control node runs. | Origins write a copy of each state that has an event, in the state's transaction. The recorder replays the copies of a discarded period, and deletes those behind its cursor. |
+| The cursor is stored only every 30 s without events, and not at all in a full etcd. `node defragment` then freed nothing that had been written since. | It replays the history from the cursor without storing anything, and compacts up to the first revision that has an unrecorded event. |
+
+Two objections had [ruled out](loss-6-webhooks-lost-with-sender.md) writes by origins: earlier control nodes refuse a new key, and a cluster without webhooks would fill a queue. Origins therefore copy only
+while the key `floors/log-copies` exists. A recorder with an external etcd creates it, and a control node without webhooks deletes it at its start. Each transaction with an event
+compares that key's revision, so no origin watches it or can miss a change. An origin that is denied the prefix logs an error, and writes the state alone.
+
+Keeping all unrecorded events in the state itself needs no prefix, but its history would grow with the square of their number, as in [HANG-7](hang-7-cue-updates-fill-etcd.md).
 
 ## Cost
 
-A cursor that nobody advances keeps up to 100,000 revisions.
+A cursor that nobody advances keeps up to 100,000 revisions. With webhooks and an external etcd, an event takes up to twice the space. Copies stop at 75% of the quota, as cues do, because the rest is for failovers.
 
 ## Tests
 
-`TestCompactionStopsAtTheCursor` in `internal/cluster/metadata`, and the expected failure `LOSS-60`.
+`TestWebhooksOutlastTheCompactionOfAnExternalEtcd`, `TestCompactionLimitPassesTheCursorUpToTheFirstUnrecordedEvent` and `TestCompactionStopsAtTheCursor`.

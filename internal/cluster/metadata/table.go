@@ -58,6 +58,9 @@ func NewTable[T any](client *Client, name string) *Table[T] {
 	}
 }
 
+// GetClient returns the client that the table uses.
+func (t *Table[T]) GetClient() *Client { return t.client }
+
 // Get reads one key. A key that does not exist is not an error.
 func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
 	response, err := t.client.readRange(ctx, t.buildGetRequest(key))

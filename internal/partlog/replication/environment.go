@@ -70,7 +70,7 @@ func (e environment) commitSwap(swap partlog.StateSwap) (current metadata.Entry[
 		return current, partlog.ErrStaleChannel
 	}
 	clauses = append(clauses, e.config.Channels.BuildCondition(swap.Channel, cachedRevision))
-	current, isSwapped, err := e.config.States.CompareAndSwap(ctx, swap.Channel, swap.Revision, swap.Next, clauses...)
+	current, isSwapped, err := e.copier.swapState(ctx, swap, clauses)
 	if err == nil && !isSwapped && current.Revision == swap.Revision {
 		err = partlog.ErrStaleChannel
 	}

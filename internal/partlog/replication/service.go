@@ -65,6 +65,7 @@ type Service struct {
 	clock         *clock
 	metrics       *metrics
 	disk          *disk
+	copier        *stateCopier
 	tasks         chan func()
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
@@ -93,6 +94,7 @@ func New(config Config) (*Service, error) {
 		config:           config,
 		clock:            newClock(suspension.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
+		copier:           newStateCopier(config),
 		tasks:            make(chan func(), maxTaskCount),
 		stopped:          make(chan struct{}),
 		stateChanges:     map[string]metadata.Entry[partlog.State]{},
@@ -178,6 +180,7 @@ func (s *Service) tick() {
 		s.node.ConfirmBroadcasts(uptime)
 	}
 	s.node.Tick()
+	s.copier.monitorSpace()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 }
 
