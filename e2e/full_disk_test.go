@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
 )
 
@@ -49,8 +51,10 @@ func TestFullDisksKeepListedPartsAndTheChannelResumes(t *testing.T) {
 	})
 	startChannel(t, cluster, "shop")
 	channelURL, deadline := cluster.FindNode("edge-1").URL+"/live/shop/", time.Now().Add(2*waitTimeout)
+	listingTimesByBody := map[string]time.Time{}
 	for hasGap, hasResumed := false, false; !hasResumed; time.Sleep(250 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "no media has followed a gap; hasGap is %t", hasGap)
+		listingTime := time.Now()
 		segments := fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments
 		if len(segments) == 0 {
 			continue
@@ -58,9 +62,14 @@ func TestFullDisksKeepListedPartsAndTheChannelResumes(t *testing.T) {
 		isGap := strings.Contains(segments[len(segments)-1].URI, "gap-")
 		hasGap, hasResumed = hasGap || isGap, hasGap && !isGap
 		if oldest := segments[0]; !strings.Contains(oldest.URI, "gap-") {
-			_, body := fetchURL(t, channelURL+oldest.Parts[0].URI)
-			if strings.Contains(body, "moof") && countDisksWithBody(t, cluster, body) < 2 {
-				require.NotEqual(t, oldest.URI, fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments[0].URI, "a listed part is on fewer than 2 disks")
+			statusCode, body := fetchURL(t, channelURL+oldest.Parts[0].URI)
+			require.Equal(t, http.StatusOK, statusCode, oldest.Parts[0].URI)
+			listingTimesByBody[body] = listingTime
+		}
+		for body, listingTime := range listingTimesByBody {
+			if countDisksWithBody(t, cluster, body) < 2 {
+				require.Greater(t, time.Since(listingTime), media.Retention, "a recently listed part is on fewer than 2 disks")
+				delete(listingTimesByBody, body)
 			}
 		}
 	}

@@ -12,9 +12,6 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
-	"vaselka/internal/partlog"
-	"vaselka/internal/partlog/store"
-	"vaselka/internal/partlog/store/storetest"
 )
 
 // checkPlaylistIsServed returns nil if edge-1 answers with the playlist of "shop" within 5 s.
@@ -50,17 +47,4 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 		limits = append(limits, backup.SequenceLimit)
 	}
 	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
-}
-
-func TestKnownIssueFullDiskShortensTheRetentionOfUnlistedParts(t *testing.T) {
-	t.Parallel()
-	fileSystem, entry := storetest.NewFileSystem(), buildStoreEntry()
-	records, err := store.Open(fileSystem, 0)
-	require.NoError(t, err)
-	require.NoError(t, records.WriteBatch([]partlog.Entry{entry}, 0))
-	records.StartRetentions(12*time.Second, func(string, uint64) bool { return false })
-	fileSystem.IsFull = true
-	require.Error(t, records.WriteBatch([]partlog.Entry{entry}, 25*time.Second))
-	_, err = records.ReadRecord(entry.Key, 0)
-	expectKnownIssue(t, "LOSS-11", err)
 }

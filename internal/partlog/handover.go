@@ -66,7 +66,7 @@ func (w *Writer) findSuccessor() *follower {
 	switch {
 	case n.isDraining:
 		return w.selectFollower(func(p *peer) bool { return p.health <= HealthDegraded })
-	case w.followers[0].isLost, w.isWaitingForOwnDisk(), isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
+	case w.followers[0].isLost, n.IsDiskBlocked(), w.isWaitingForOwnDisk(), isUnreachable && n.measureSilence(max(w.barrierAt, w.openedAt)) > barrierTimeout:
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood })
 	case isUnreachable && w.referrals.firstAt > w.referralsIgnoredUntil, n.isolation.hasLasted(failureTimeout, now):
 		return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })

@@ -39,7 +39,7 @@ type diskHealth struct {
 func (n *Node) health() Health {
 	now, disk := n.readClock(), &n.disk
 	switch {
-	case now-disk.failedAt < failureTimeout, disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > blockedWriteThreshold:
+	case now-disk.failedAt < failureTimeout, n.IsDiskBlocked():
 		return HealthFailed
 	case n.isDraining:
 		return HealthDraining
@@ -51,7 +51,12 @@ func (n *Node) health() Health {
 	}
 }
 
-// ObserveLackOfSpace reports that the store has deleted records early, to make room for others.
+// IsDiskBlocked reports whether a write is pending, and none has returned for blockedWriteThreshold.
+func (n *Node) IsDiskBlocked() bool {
+	return n.disk.pendingCount > 0 && n.measureSilence(n.disk.progressAt) > blockedWriteThreshold
+}
+
+// ObserveLackOfSpace suspends repairs for RecoveryPeriod, so that their copies do not fill the disk again.
 func (n *Node) ObserveLackOfSpace() { n.disk.lackedSpaceAt = n.readClock() }
 
 func (n *Node) lacksSpace() bool {

@@ -1,6 +1,6 @@
 # LOSS-11: Stores delete records that are still listed
 
-**Found by** independent tests of the log and of clients' requests under faults. **It remains open for records that have left the playlist.**
+**Found by** independent tests of the log and of clients' requests under faults.
 
 **Symptom.** Files expired 22 s after their write, so a stalled or ended show lost listed parts. [Retention by playlist](../retention.md#the-stores) cured that, but the
 fix of [HANG-20](hang-20-uncommitted-records-fill-a-disk.md) brought the old rule back on a full disk.
@@ -36,10 +36,23 @@ One run each, with three origins on ext4 or tmpfs. The oldest listed part was se
 | Disks of 26 s, on which one show ends and another starts | One stall of 1 to 2 s, and no gap. |
 | Disks of 7 s; all origins are killed, and later the writer | 7 s of media alternate with 16 s of gaps. |
 
-**What remains.** A full disk still deletes records that have left the playlist and are over 22 s old. Their full retention takes 12 + 16 s, so it cannot
-hold on the disks of 26 s that 87da2dd documents, except by gaps for every viewer twice a minute. The writer's memory still serves them.
+**Unlisted records.** In those runs a full disk still deleted records that had left the playlist and were over 22 s old. That kept disks of 26 s free of gaps, but a part that was
+first listed late could be lost with its writer. No rule can give both: a part is listed for 12 s and promised for 16 s more. Nothing is now deleted within its retention.
 
-**Cost.** 256 KiB per channel. A store reads the payloads that follow a hole at its start.
+The reserve was a file without a name, so another program could take its space during a restart. It now has a name, and a starting store reserves for all channels in its files.
+Its check of the free space no longer counts the blocks that only root may use, unless the node is root; no test covers that.
+
+One run each of 130 s, with one channel and three origins on tmpfs:
+
+| Disks | Seconds in which the newest part was a gap |
+|---|--:|
+| 52 and 46 MiB (about 40 and 35 s) | 0 |
+| 42 MiB (32 s) | 5 |
+| 34 MiB (26 s) | 24 |
+| 9 MiB (7 s); all origins restart while full | About 29 of every 37 |
+| 60 MiB; all origins are killed, and another file takes all free space before they start | 36 of the 75 until its removal, and none afterwards |
+
+**Cost.** Disks that hold less than about 35 s give gaps. The reserve is 384 KiB per channel. A store reads the payloads that follow a hole at its start.
 
 **Tests.** `TestFullDisksKeepListedPartsAndTheChannelResumes`, `TestFullDisksKeepAStalledPlaylist`, and those in `internal/partlog/store/space_test.go`.
-`TestKnownIssueFullDiskShortensTheRetentionOfUnlistedParts` is expected to fail.
+`TestFullDiskKeepsUnlistedRecordsForExactlyTheirRetention` replaces two tests that required the early deletion.

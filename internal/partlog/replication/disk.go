@@ -3,12 +3,13 @@ package replication
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
@@ -26,7 +27,10 @@ const (
 	readerCount        = 2
 )
 
-var errWriteQueueFull = errors.New("the disk's write queue is full")
+var (
+	errWriteQueueFull = errors.New("the disk's write queue is full")
+	errWriteBlocked   = errors.New("a write does not return")
+)
 
 type diskWrite struct {
 	entry partlog.Entry
@@ -43,6 +47,9 @@ type disk struct {
 	reads       chan func()
 	// writeErr is set from a failed write until the next one. It excludes a lack of space.
 	writeErr atomic.Pointer[error]
+	// isBlocked is the loop's last result of partlog.Node.IsDiskBlocked.
+	isBlocked      atomic.Bool
+	blockedReports rate.Sometimes
 }
 
 func openDisk(s *Service) (*disk, error) {
@@ -63,7 +70,7 @@ func openDisk(s *Service) (*disk, error) {
 		s.config.Logger.Info("store opened", "O_DIRECT", isDirect)
 	}
 	return &disk{
-		service: s, directory: directory, store: records,
+		service: s, directory: directory, store: records, blockedReports: rate.Sometimes{Interval: partlog.HoldDownPeriod},
 		writes: make(chan diskWrite, maxQueuedWriteCount), reads: make(chan func(), maxQueuedReadCount),
 	}, nil
 }
@@ -82,10 +89,6 @@ func (d *disk) run(ctx context.Context) {
 			d.store.DiscardUncommitted(d.service.node.FindEndIndex)
 			d.store.StartRetentions(d.service.clock.readUptime(), d.service.node.MayBeListed)
 		})
-		if count := d.store.TakeEarlyRemovalCount(); count > 0 {
-			d.service.post(d.service.node.ObserveLackOfSpace)
-			d.reportError("expire", fmt.Errorf("the disk is full, so %d files lost unlisted records before the end of their retention", count))
-		}
 		d.reportError("expire", d.store.RemoveExpiredFiles(d.service.clock.readUptime()))
 		d.service.post(d.reportSpace)
 	})
@@ -151,7 +154,19 @@ func (d *disk) writeBatch(first diskWrite) {
 }
 
 // reportSpace runs in the loop.
-func (d *disk) reportSpace() { d.service.node.SetDiskFull(d.store.IsFull()) }
+func (d *disk) reportSpace() {
+	isFull := d.store.IsFull()
+	if d.service.node.SetDiskFull(isFull); isFull {
+		d.service.node.ObserveLackOfSpace()
+	}
+}
+
+// reportBlockedWrite runs in the loop, because the disk's own goroutines wait for that write.
+func (d *disk) reportBlockedWrite() {
+	if d.isBlocked.Store(d.service.node.IsDiskBlocked()); d.isBlocked.Load() {
+		d.blockedReports.Do(func() { d.reportError("write", errWriteBlocked) })
+	}
+}
 
 func (d *disk) queueRead(key partlog.Key, index uint64, done func(*media.Record)) {
 	select {

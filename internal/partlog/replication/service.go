@@ -180,6 +180,7 @@ func (s *Service) tick() {
 		s.node.ConfirmBroadcasts(uptime)
 	}
 	s.node.Tick()
+	s.disk.reportBlockedWrite()
 	s.copier.monitorSpace()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 }
@@ -269,6 +270,8 @@ func (s *Service) RequestPayload(channel string, header *media.Header) {
 // FillReport implements status.Source.
 func (s *Service) FillReport(report *status.Report) {
 	switch err := s.disk.writeErr.Load(); {
+	case s.disk.isBlocked.Load():
+		report.DiskFault = "has not completed a write for several seconds"
 	case s.disk.store.IsFull():
 		report.DiskFault = "is full"
 	case err != nil:

@@ -171,9 +171,6 @@ func (p *process) startBatch() {
 		batch := p.syncing
 		err := p.store.WriteBatch(listEntries(batch), p.Uptime())
 		p.node.SetDiskFull(p.store.IsFull())
-		if p.store.TakeEarlyRemovalCount() > 0 {
-			p.node.ObserveLackOfSpace()
-		}
 		for _, write := range batch {
 			p.verifyCopy(write.entry)
 			write.done(err)

@@ -7,9 +7,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
+
+const reserveName = "reserve"
 
 // FileSystem is the one directory that a Store uses.
 type FileSystem interface {
@@ -48,7 +51,7 @@ type File interface {
 type Directory struct {
 	handle      *os.File
 	writeBuffer alignedBuffer
-	// reserve is nil, or a file without a name that occupies reserveSize bytes.
+	// reserve is nil, or a file that occupies reserveSize bytes. It outlasts the process, so that no other program takes them during a restart.
 	reserve     *os.File
 	reserveSize int64
 }
@@ -97,7 +100,7 @@ func (d *Directory) ProbeDirectIO() (bool, error) {
 	return enableDirectIO(file), os.Remove(file.Name())
 }
 
-// Close releases the lock and the reserved space.
+// Close releases the lock.
 func (d *Directory) Close() error {
 	if d.reserve != nil {
 		return errors.Join(d.reserve.Close(), d.handle.Close())
@@ -107,16 +110,8 @@ func (d *Directory) Close() error {
 
 // ReserveSpace implements FileSystem.
 func (d *Directory) ReserveSpace(size int64) (err error) {
-	if size == d.reserveSize {
-		return nil
-	}
-	if d.reserve == nil {
-		if d.reserve, err = os.Create(d.path("reserve")); err != nil {
-			return err
-		}
-		if err := d.Remove("reserve"); err != nil {
-			return err
-		}
+	if err := d.openReserve(); err != nil || size == d.reserveSize {
+		return err
 	}
 	if size < d.reserveSize {
 		err = d.reserve.Truncate(size)
@@ -130,6 +125,23 @@ func (d *Directory) ReserveSpace(size int64) (err error) {
 	return nil
 }
 
+func (d *Directory) openReserve() error {
+	if d.reserve != nil {
+		return nil
+	}
+	file, err := os.OpenFile(d.path(reserveName), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	const statBlockSize = 512
+	d.reserve, d.reserveSize = file, min(status.Size, status.Blocks*statBlockSize) // A copy of the file may be sparse.
+	return nil
+}
+
 // ListNames implements FileSystem.
 func (d *Directory) ListNames() ([]string, error) {
 	entries, err := os.ReadDir(d.handle.Name())
@@ -137,7 +149,7 @@ func (d *Directory) ListNames() ([]string, error) {
 	for index, entry := range entries {
 		names[index] = entry.Name()
 	}
-	return names, err
+	return slices.DeleteFunc(names, func(name string) bool { return name == reserveName }), err
 }
 
 // Create implements FileSystem.

@@ -7,18 +7,15 @@ import (
 	"syscall"
 	"time"
 
-	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
 
-// A full disk keeps every record that may be listed. Only commits move a playlist on, so the store reserves space for gaps and
+// A full disk keeps every record for its retention. Only commits move a playlist on, so the store reserves space for gaps and
 // ends, which have no payload. See journal/bugs/loss-11-full-disk-deletes-listed-records.md.
 
 const (
-	// minFileAge is the age from which a full disk may lose unlisted records. It covers those that were listed within 4 s of their commit.
-	minFileAge = FileInterval + 4*time.Second + media.Retention
-	// channelReserveSize holds a channel's gaps until all of its media has expired: one batch of two blocks a second, for 32 s.
-	channelReserveSize = 32 * 2 * directBlockSize
+	// channelReserveSize holds a channel's gaps until all of its media has expired: one batch of two blocks a second, for 48 s.
+	channelReserveSize = 48 * 2 * directBlockSize
 )
 
 // byteRange is a part of a file.
@@ -34,9 +31,6 @@ func HasPayload(entry partlog.Entry) bool { return len(entry.Record.Payload) > 0
 
 // IsFull reports whether the store refuses payloads. It does no I/O.
 func (s *Store) IsFull() bool { return s.refusedSize.Load() > 0 }
-
-// TakeEarlyRemovalCount returns the number of files that have lost records within their retention since the previous call.
-func (s *Store) TakeEarlyRemovalCount() int64 { return s.earlyRemovalCount.Swap(0) }
 
 // writeWithinSpace appends a batch with payloads only beside the reserve, and one without in its place if necessary.
 func (s *Store) writeWithinSpace(entries []partlog.Entry, now time.Duration) error {
@@ -106,27 +100,20 @@ func (s *Store) retryWhileFreeingSpace(now time.Duration, allocate func() error)
 	}
 }
 
-// freeSpace frees a spare, or else expired records, or else unlisted ones beyond minFileAge, and reports whether there were any.
+// freeSpace frees a spare, or else expired records, and reports whether there were any.
 func (s *Store) freeSpace(now time.Duration) bool {
 	if len(s.spares) > 0 {
 		spare := s.spares[0]
 		s.spares = s.spares[1:]
 		return s.removeFile(spare) == nil
 	}
-	if s.freeOldestRecords(func(_ *logFile, retention channelRetention) bool { return now >= retention.neededUntil }) {
-		return true
-	}
-	if !s.freeOldestRecords(func(file *logFile, _ channelRetention) bool { return now >= file.removableAt }) {
-		return false
-	}
-	s.earlyRemovalCount.Add(1)
-	return true
+	return s.freeOldestRecords(now)
 }
 
-// freeOldestRecords frees the unlisted records that isRemovable selects, in the oldest file that has any. If that file has others, it
+// freeOldestRecords frees the expired and uncommitted records in the oldest file that has any. If that file has others, it
 // gets holes, because a copy of those would need space.
-func (s *Store) freeOldestRecords(isRemovable func(*logFile, channelRetention) bool) (isFound bool) {
-	file, ranges, isEmpty := s.forgetOldestRecords(isRemovable)
+func (s *Store) freeOldestRecords(now time.Duration) (isFound bool) {
+	file, ranges, isEmpty := s.forgetOldestRecords(now)
 	if isEmpty {
 		s.detachFiles(func(other *logFile) bool { return other == file })
 		return s.removeFile(file) == nil
@@ -137,13 +124,13 @@ func (s *Store) freeOldestRecords(isRemovable func(*logFile, channelRetention) b
 	return file != nil
 }
 
-func (s *Store) forgetOldestRecords(isRemovable func(*logFile, channelRetention) bool) (oldest *logFile, ranges []byteRange, isEmpty bool) {
+func (s *Store) forgetOldestRecords(now time.Duration) (oldest *logFile, ranges []byteRange, isEmpty bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, file := range s.files {
 		channelCount := len(file.retentions)
 		for channel, retention := range file.retentions {
-			if !retention.mayBeListed() && isRemovable(file, retention) {
+			if !retention.mayBeListed() && now >= retention.neededUntil {
 				delete(file.retentions, channel)
 			}
 		}

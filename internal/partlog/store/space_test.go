@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -41,6 +43,7 @@ func TestFullDiskStoresGapsAndReportsWhenItHasSpace(t *testing.T) {
 	s := openStore(t, fileSystem)
 	require.NoError(t, s.WriteBatch(buildEntries(0, 3), 0))
 	fileSystem.Capacity = fileSystem.MeasureSize()
+	fileSize, reserveSize := fileSystem.MeasureFileSize(), fileSystem.Capacity-fileSystem.MeasureFileSize()
 	for second := range uint64(200) {
 		now := time.Duration(second) * time.Second
 		require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(3, 4), now)))
@@ -49,7 +52,11 @@ func TestFullDiskStoresGapsAndReportsWhenItHasSpace(t *testing.T) {
 		require.True(t, s.IsFull())
 	}
 	require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, openStore(t, fileSystem.Clone())))
-	fileSystem.Capacity *= 3
+	// Media resumes exactly when the reserves of both channels and two more files fit.
+	fileSystem.Capacity = fileSystem.MeasureFileSize() + 2*reserveSize + 2*fileSize - 1
+	expireFiles(t, s, 200*time.Second, 0)
+	require.True(t, s.IsFull())
+	fileSystem.Capacity++
 	expireFiles(t, s, 200*time.Second, 0)
 	require.False(t, s.IsFull())
 }
@@ -68,11 +75,51 @@ func TestFullDiskFreesUnusedRecordsBesideListedOnes(t *testing.T) {
 		require.NoError(t, s.WriteBatch([]partlog.Entry{buildEntry(0), other, buildEntry(1)}, 0))
 		fileSystem.Capacity = fileSystem.MeasureSize()
 		releaseOther(s)
-		require.NoError(t, s.WriteBatch(buildEntries(2, 3), 25*time.Second), name)
+		require.NoError(t, s.WriteBatch(buildEntries(2, 3), media.ListedDuration+partlog.RecordRetention), name)
 		for _, s := range []*store.Store{s, openStore(t, fileSystem)} {
 			require.Equal(t, []uint64{0, 1, 2}, listReadableIndexes(t, s), name)
 			require.Empty(t, s.ListEntries(other.Key), name)
 			require.Zero(t, s.DamagedFileCount(), name)
 		}
 	}
+}
+
+func TestFullDiskKeepsUnlistedRecordsForExactlyTheirRetention(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		const unlistedAt = 30 * time.Second
+		fileSystem := storetest.NewFileSystem()
+		s := openStore(t, fileSystem)
+		for second := range uint64(30) {
+			require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
+		}
+		if fileSystem.Capacity = fileSystem.MeasureSize(); isRestarted {
+			s = openStore(t, fileSystem)
+		}
+		for now := unlistedAt; now < unlistedAt+partlog.RecordRetention; now += time.Second {
+			expireFiles(t, s, now, 1)
+			require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(30, 31), now)), "at %v", now)
+			require.Len(t, listReadableIndexes(t, s), 30)
+		}
+		require.NoError(t, s.WriteBatch(buildEntries(30, 31), unlistedAt+partlog.RecordRetention))
+	}
+}
+
+func TestReserveOutlastsItsProcess(t *testing.T) {
+	path := t.TempDir()
+	for _, size := range []int64{1 << 20, 2 << 20, 0} {
+		directory, err := store.OpenDirectory(path)
+		require.NoError(t, err)
+		require.NoError(t, directory.ReserveSpace(size))
+		require.NoError(t, directory.Close())
+		info, err := os.Stat(filepath.Join(path, "reserve"))
+		require.NoError(t, err)
+		require.Equal(t, size, info.Size())
+	}
+}
+
+func TestRestartedStoreGivesNoChannelsReserveToMedia(t *testing.T) {
+	fileSystem := storetest.NewFileSystem()
+	require.NoError(t, openStore(t, fileSystem).WriteBatch([]partlog.Entry{buildEntry(0), buildOtherEntry(0, 10)}, 0))
+	fileSystem.Capacity = fileSystem.MeasureSize()
+	require.True(t, store.IsDiskFull(openStore(t, fileSystem).WriteBatch(buildEntries(1, 2), 0)))
 }

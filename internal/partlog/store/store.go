@@ -40,8 +40,6 @@ type logFile struct {
 	// allocatedSize is the size on the disk. It is 0 for a file that must not be written again.
 	allocatedSize int64
 	createdAt     time.Duration
-	// removableAt is a time at which the file is at least minFileAge old.
-	removableAt time.Duration
 	// expiredAt is when the file became a spare.
 	expiredAt  time.Duration
 	retentions map[string]channelRetention
@@ -51,9 +49,8 @@ type logFile struct {
 
 // Store is the set of files in one directory. It is safe for concurrent use.
 type Store struct {
-	fileSystem        FileSystem
-	damagedFileCount  int
-	earlyRemovalCount atomic.Int64
+	fileSystem       FileSystem
+	damagedFileCount int
 	// refusedSize is the payload size of the largest batch that has not fitted, or 0 once the disk has space again.
 	refusedSize atomic.Int64
 	// isCompactionDue is set until the listed records of a file beyond maxFileAge have been copied.
@@ -103,6 +100,9 @@ func Open(fileSystem FileSystem, now time.Duration) (*Store, error) {
 	if err := checkVersion(s.files); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	for key := range s.locations {
+		s.channelNames[key.Channel] = true
+	}
 	s.numberedAt = now
 	return s, nil
 }
@@ -114,7 +114,6 @@ func (s *Store) recoverFile(name string, number uint64, now time.Duration) error
 	}
 	// Its records precede everything that this process learns, so StartRetentions may ask about them at once.
 	file := &logFile{File: handle, name: name, number: number, size: size, createdAt: now - media.ListedDuration}
-	file.removableAt = now + minFileAge - time.Duration(s.nextNumber-number)*time.Millisecond
 	s.files, file.retentions = slices.Insert(s.files, 0, file), map[string]channelRetention{}
 	// A killed process leaves its last batch unsynced, and a listed entry counts as a durable copy.
 	locations, isDamaged := scanFile(file, file.Sync() == nil)
@@ -180,7 +179,7 @@ func (s *Store) startFile(now time.Duration) error {
 		return fmt.Errorf("create record file: %w", err)
 	}
 	file.name, file.number, file.createdAt, file.retentions = name, number, now, map[string]channelRetention{}
-	s.active, file.removableAt = file, now+minFileAge
+	s.active = file
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.files = append(s.files, s.active)

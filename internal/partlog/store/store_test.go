@@ -304,36 +304,3 @@ func TestFileWithACorruptVersionAndSaltIsSkipped(t *testing.T) {
 		require.Len(t, listReadableIndexes(t, reopened), 2)
 	}
 }
-
-func TestFullDiskLosesOnlyOldFilesAndAcceptsWritesAgain(t *testing.T) {
-	fileSystem := storetest.NewFileSystem()
-	s := openStore(t, fileSystem)
-	for second := range uint64(100) {
-		if second == 30 {
-			fileSystem.Capacity = fileSystem.MeasureSize()
-		}
-		s.StartRetentions(time.Duration(second)*time.Second, func(string, uint64) bool { return second < 30 })
-		require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
-		require.Contains(t, listReadableIndexes(t, s), max(second, 20)-20)
-	}
-	require.Positive(t, s.TakeEarlyRemovalCount())
-
-	fileSystem.IsFull = true
-	require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(100, 101), 100*time.Second)))
-	require.Contains(t, listReadableIndexes(t, s), uint64(80))
-}
-
-func TestFullDiskKnowsTheAgeOfItsFilesAfterARestart(t *testing.T) {
-	fileSystem := storetest.NewFileSystem()
-	s := openStore(t, fileSystem)
-	for second := range uint64(30) {
-		require.NoError(t, s.WriteBatch(buildEntries(second, second+1), time.Duration(second)*time.Second))
-	}
-	fileSystem.Capacity, s = fileSystem.MeasureSize(), openStore(t, fileSystem)
-	expireFiles(t, s, 0, 1)
-	require.NoError(t, s.WriteBatch(buildEntries(30, 31), 0))
-
-	fileSystem.IsFull = true
-	require.Error(t, s.WriteBatch(buildEntries(31, 32), 11*time.Second))
-	require.Contains(t, listReadableIndexes(t, s), uint64(21))
-}
