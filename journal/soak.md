@@ -96,4 +96,4 @@ requests was late or undecided. The machine changed too, so that does not prove 
 | Ingest node without ffmpeg: resident, MB | 45.5 | 46.0 | 46.4 | 46.6 | 46.6 | 46.7 |
 | Origin: disk, MB | 159 | 168 | 167 | 168 | 167 | 167 |
 
-The control nodes' heap still grows, although etcd's data does not. It has not been profiled in a soak.
+The control nodes' heap still grows, although etcd's data does not. [Profiles of a faster churn](bugs/hang-18-memory-under-churn.md) show where that stops.
