@@ -147,6 +147,6 @@ func (a *API) createToken(request *http.Request, body admin.TokenRequest) (admin
 	}
 	lifetime := time.Duration(cmp.Or(body.LifetimeSeconds, defaultTokenLifetimeSeconds)) * time.Second
 	expiry := time.Now().UTC().Add(lifetime).Truncate(time.Second)
-	signed, err := a.TokenKeys.SignForChannelID(channel.Key, channel.Value.ID, channel.Revision, expiry)
+	signed, err := a.TokenKeys.SignForChannelID(channel.Key, channel.Value.ID, a.Channels.GetHistoryID(), channel.Revision, expiry)
 	return admin.Token{Token: signed, ExpiresAt: expiry}, err
 }

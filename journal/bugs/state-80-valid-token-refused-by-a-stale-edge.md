@@ -8,6 +8,6 @@
 
 **Fix.** A token from the admin API also has the channel's etcd revision. A catalog that has not reached it answers 503.
 
-**Cost.** The token has the new optional claim `vaselka_revision`. After a restore, which can lower etcd's revision, a deleted channel's token can get 503 instead of 403.
+**Cost.** The token has the new optional claim `vaselka_revision`. It caused [STATE-210](state-210-token-from-before-a-recovery.md).
 
 **Test.** `TestOnlyACacheThatHasReachedItsRevisionRefusesATokenForAnotherID`.

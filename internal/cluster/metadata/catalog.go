@@ -47,8 +47,9 @@ func (c Catalog) FindEntry(name string) (entry Entry[CatalogEntry], absentAt tim
 }
 
 // FindID returns the cached ID of a channel, or 0, and whether the cache is current and has reached minRevision.
-func (c Catalog) FindID(name string, minRevision int64) (id uint64, isCurrent bool) {
-	isCurrent = c.IsCurrent() && c.Revision() >= minRevision
+// The revisions of another historyID, which a recovery has replaced, count as reached.
+func (c Catalog) FindID(name, historyID string, minRevision int64) (id uint64, isCurrent bool) {
+	isCurrent = c.IsCurrent() && (c.Revision() >= minRevision || historyID != "" && historyID != c.client.GetWitness().HistoryID)
 	return c.Cached(name).Value.ID, isCurrent
 }
 

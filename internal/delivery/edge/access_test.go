@@ -23,9 +23,9 @@ func runWithCatalog(t *testing.T, test func(f *fixture, entry *CatalogEntry, pre
 	require.NoError(t, err)
 	entry := CatalogEntry{Exists: true, IsPublic: true, ID: 1}
 	keys.IsPublic = func(string) (bool, bool) { return entry.IsPublic, true }
-	keys.FindChannelID = func(string, int64) (uint64, bool) { return entry.ID, true }
+	keys.FindChannelID = func(string, string, int64) (uint64, bool) { return entry.ID, true }
 	runFixture(t, Config{TokenKeys: keys, FindChannel: func(string) CatalogEntry { return entry }}, func(f *fixture) {
-		signed, err := keys.SignForChannelID("shoes", 1, 0, time.Now().Add(time.Minute))
+		signed, err := keys.SignForChannelID("shoes", 1, "", 0, time.Now().Add(time.Minute))
 		require.NoError(f, err)
 		f.update(func(view *fanout.View) { view.ChannelID = 1 })
 		f.requireBody(f.get(listedPartPath), http.StatusOK, formatParts("107.1"))
@@ -57,7 +57,7 @@ func TestDeletionInTheCatalogNeedsNoBarrier(t *testing.T) {
 		*entry = CatalogEntry{}
 		f.requireHeld(f.get(prefix + listedPartPath))
 		f.update(func(view *fanout.View) { view.ChannelID = 2 }) // An edge without etcd serves a channel that it does not know.
-		signed, err := f.edge.tokenKeys.SignForChannelID("shoes", 2, 0, time.Now().Add(time.Minute))
+		signed, err := f.edge.tokenKeys.SignForChannelID("shoes", 2, "", 0, time.Now().Add(time.Minute))
 		require.NoError(f, err)
 		f.requireBody(f.get(token.FormatPathPrefix(signed)+listedPartPath), http.StatusOK, formatParts("107.1"))
 		f.requireResponse(f.get(prefix+listedPartPath), unconfirmedResponse)

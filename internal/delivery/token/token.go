@@ -33,8 +33,8 @@ type Keys struct {
 	// IsPublic, if set, reports whether a channel plays without a token. It must not block.
 	IsPublic func(channel string) (isPublic, isKnown bool)
 	// FindChannelID, if set, returns the cached ID of a channel, or 0, and whether the cache is current and has reached
-	// minRevision. It must not block.
-	FindChannelID func(channel string, minRevision int64) (id uint64, isCurrent bool)
+	// minRevision of the etcd with historyID. It must not block.
+	FindChannelID func(channel, historyID string, minRevision int64) (id uint64, isCurrent bool)
 	set           jwt.VerificationKeySet
 }
 
@@ -74,6 +74,8 @@ type playbackClaims struct {
 	ChannelID uint64 `json:"vaselka_channel,string,omitempty"`
 	// Revision is one of etcd at which that channel existed, or 0. A cache from before it cannot know the channel.
 	Revision int64 `json:"vaselka_revision,omitempty"`
+	// HistoryID names the etcd cluster that Revision belongs to, or is empty.
+	HistoryID string `json:"vaselka_history,omitempty"`
 }
 
 // Grant is the access that a request has.
@@ -87,12 +89,12 @@ type Grant struct {
 
 // Sign returns a token that plays any channel of the given name until expiry.
 func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
-	return k.SignForChannelID(channel, 0, 0, expiry)
+	return k.SignForChannelID(channel, 0, "", 0, expiry)
 }
 
-// SignForChannelID is Sign for only the channel with the given ID, which existed at revision.
-func (k *Keys) SignForChannelID(channel string, channelID uint64, revision int64, expiry time.Time) (string, error) {
-	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision}
+// SignForChannelID is Sign for only the channel with the given ID, which existed at revision of historyID.
+func (k *Keys) SignForChannelID(channel string, channelID uint64, historyID string, revision int64, expiry time.Time) (string, error) {
+	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision, historyID}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
 }
 
@@ -134,7 +136,7 @@ func (k *Keys) Verify(token, channel string, now time.Time) (Grant, error) {
 		return Grant{}, fmt.Errorf("playback token is for channel %q, not %q", claims.Subject, channel)
 	}
 	if claims.ChannelID != 0 && k.FindChannelID != nil {
-		switch id, isCurrent := k.FindChannelID(channel, claims.Revision); {
+		switch id, isCurrent := k.FindChannelID(channel, claims.HistoryID, claims.Revision); {
 		case id == 0 || id == claims.ChannelID:
 		case isCurrent:
 			return Grant{}, fmt.Errorf("playback token is for a deleted channel of the name %q", channel)

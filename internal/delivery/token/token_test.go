@@ -87,8 +87,11 @@ func TestTitleIsNoKey(t *testing.T) {
 
 func TestOnlyACacheThatHasReachedItsRevisionRefusesATokenForAnotherID(t *testing.T) {
 	keys, cacheRevision := parseKeys(t, oldKey), int64(9)
-	keys.FindChannelID = func(_ string, minRevision int64) (uint64, bool) { return 1, cacheRevision >= minRevision }
-	signed, err := keys.SignForChannelID("shoes", 2, 10, time.Now().Add(time.Minute))
+	keys.FindChannelID = func(_, historyID string, minRevision int64) (uint64, bool) {
+		require.Equal(t, "history", historyID)
+		return 1, cacheRevision >= minRevision
+	}
+	signed, err := keys.SignForChannelID("shoes", 2, "history", 10, time.Now().Add(time.Minute))
 	require.NoError(t, err)
 	_, err = keys.Verify(signed, "shoes", time.Now())
 	require.ErrorIs(t, err, ErrAccessUnknown)
