@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/experiment/usage"
 	"vaselka/internal/node/launcher"
 )
 
@@ -61,6 +62,24 @@ func TestKnownIssueConnectionsOfOneClientTakeAllCapacity(t *testing.T) {
 	t.Parallel()
 	statusCode := requestLowestSegments(t, func(conn net.Conn, path string) { fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", path) })
 	expectKnownIssue(t, "SECURITY-10", describeViolation(statusCode != http.StatusOK, "an edge on which nobody plays gave a viewer status %d", statusCode))
+}
+
+func TestKnownIssueOneClientOnThreeEdgesRaisesTheStallPage(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleEdge: 3}})
+	startChannel(t, cluster, "shop")
+	for end := time.Now().Add(9 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+		for _, edge := range cluster.ListNodes(topology.RoleEdge) {
+			channelURL := edge.URL + "/live/shop/"
+			statusCode, _ := fetchURL(t, channelURL+fetchMediaPlaylist(t, channelURL+"240p.m3u8?CMCD=bs").Segments[0].URI)
+			require.Equal(t, http.StatusOK, statusCode)
+		}
+	}
+	metrics, err := usage.ScrapeMetrics(t.Context(), http.DefaultClient, cluster.ListNodes(topology.RoleControl)[0].URL)
+	require.NoError(t, err)
+	require.Contains(t, metrics, "vaselka_cluster_stall_report_ratio")
+	ratio := metrics["vaselka_cluster_stall_report_ratio"]
+	expectKnownIssue(t, "STATE-131", describeViolation(ratio > 0.01, "the stall report ratio is %.3f, and the page fires above 0.01", ratio))
 }
 
 func TestKnownIssuePausedEdgeAnswersLate(t *testing.T) {

@@ -22,3 +22,20 @@ They now have their own, so that they cannot starve handshakes.
 **Cost.** The crowd waits longer for its admission or refusal, as the last column shows.
 
 **Test.** `TestCrowdOfNewConnectionsGetsAnEighthOfALateBurst`.
+
+## Whether the cost is worth it
+
+A review doubted it, so 6944209 and the fix ran alternately, three times each, with a third build that gave new connections a weight of 4. One worker shared its core with three busy
+loops, and was at `--max-viewers`. Its viewers took up to 1 Mbit/s. For 7 s, each client of the crowd sent one blocking request on a new connection, a second after its previous answer.
+
+| Viewers, crowd | Build | Deal reach in the worst second, % | p99 delivery delay, ms | Viewers' `503 overloaded` | The crowd's answers after 600 ms, % |
+|---|---|---|---|---|---|
+| 1,000, 12,000 | 6944209 | 100, 92, 56 | 1,841, 2,506, 2,859 | 0, 267, 0 | 61, 81, 86 |
+| | Weight 1 | 100, 100, 100\* | 361, 398, 369 | 0, 0, 0 | 83, 93, 88 |
+| | Weight 4 | 100, 100\*, 100\* | 404, 387, 411 | 0, 0, 0 | 91, 88, 83 |
+| 3,500, 500 | 6944209 | 10\*, 9\*, 72\* | 6,504, 5,411, 2,946 | 27,747, 25,859, 11,153 | 25, 10, 0 |
+| | Weight 1 | 100\*, 100\*, 100\* | 296, 1,717, 894 | 0, 0, 0 | 0, 59, 29 |
+| | Weight 4 | 100\*, 64\*, 100\* | 2,064, 3,048, 1,594 | 0, 171, 0 | 2, 45, 10 |
+
+The benchmark marked the runs with a star as invalid, so the second half only indicates a direction. The fix stays. Without it most of a large crowd is late too, and the viewers
+miss their deals. A weight of 4 did not make the crowd's answers timely, and cost the viewers in one run. Those late answers remain a part of [PROMISE-1](promise-1-late-answers.md).

@@ -7,7 +7,7 @@
 | A blocking request is held for 400 ms, and not for three target durations | P3 requires an answer within 600 ms. A request without `_HLS_part` waits for a whole segment of 1 s, so it cannot meet both. |
 | A new timeline replaces the playlist | It begins only when the previous log cannot be read. Continuing its playlist would list parts that are gone (P1), or reuse numbers (P2). |
 | A deleted channel's segments leave early | A deletion must take effect within 2 s. |
-| `EXT-X-INDEPENDENT-SEGMENTS` comes and goes | The host decides where keyframes are, so a constant tag would be false. Without it, players find no keyframe in segments that are listed without parts ([MEDIA-17](media-17-segment-is-not-a-keyframe.md)). |
+| `EXT-X-INDEPENDENT-SEGMENTS` comes and goes | The host decides where keyframes are, so a constant tag would be false. Without it, players find no keyframe in segments that are listed without parts ([MEDIA-17](media-17-segment-is-not-a-keyframe.md)). Playlists that list all parts could omit it. That was not tried: the manual has promised the tag, and the stock players were measured with it. |
 | VLC 3 stops at a discontinuity in fMP4 | P4 requires that mark. `--loop` works around it. |
 | ExoPlayer with its defaults stops when its edge crashes | The player decides that without a request to the cluster. The [documented settings](../../docs/playback.md#exoplayer) reload it. |
 | ffmpeg exits after 3.6 s of 503 | P3 forbids the alternative, a stale playlist that is presented as fresh. |
@@ -22,5 +22,6 @@
 **Fix.** A window keeps 12 s plus three of its longest segments, if that exceeds 16 s. Segments of 1 s are unchanged.
 
 **Cost.** A few seconds of headers, since an edge drops played payloads anyway. Stores keep a record for 17 s after its 12 s in the playlist, which covers segments of up to 5 s.
+The packager cuts none longer than 2.3 s. An ended show's media [outlasts its playlist](promise-50-ended-show-lists-parts-until-they-expire.md) by 17 s.
 
 **Test.** `TestSegmentStaysForItsDurationPlusThatOfTheLongestPlaylist`.

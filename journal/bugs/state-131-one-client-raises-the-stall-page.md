@@ -13,3 +13,11 @@ or a cache therefore keeps the weight of its audience. A router serves no media,
 Each edge applies the limit by itself, so a client that plays on three edges at once, or reports to ten, still reaches the threshold of a small cluster.
 
 **Test.** `TestStallReportsOfAnAddressAreLimitedByItsViewers`.
+
+**Still open.** `TestKnownIssueOneClientOnThreeEdgesRaisesTheStallPage` shows the remainder. Three connections to one edge have the same effect, because they equal three
+viewers [behind one address](security-10-budgets-of-one-client.md#one-address-fills-an-edge). These options were not built:
+
+| Option | Why |
+|---|---|
+| Require stalls from several addresses, or omit the largest | All viewers behind a cache have one address, so their stalls would never page |
+| Take the reports as at least 1,000 for each edge | It hides real stalls of a small audience on many edges, and three connections to one edge still page |

@@ -12,6 +12,8 @@ behind cannot load the last parts.
 |---|---|
 | Keep the ended playlist and its media for the window | A deletion is how an operator takes content down, and the release promises 404 within 2 s |
 | Keep only the playlist | It breaks the same promise, shows the deals' text, and lists media that fails |
+| Keep an ended playlist without segments or deals | It breaks the same promise, and gives a late viewer none of the last parts |
+| Let a deletion end the show first, and stay pending for the window | A takedown would take 17 s instead of 2 s |
 | Players report an end after `no-such-channel` | A router also gives that answer during a restore, after which the show continues |
 
 `TestKnownIssueDeletedChannelHasNoEndedPlaylist` shows it.

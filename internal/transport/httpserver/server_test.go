@@ -183,13 +183,19 @@ func TestSilentAndSlowConnectionsTimeOut(t *testing.T) {
 
 func TestShortIdleTimeoutAppliesOnlyOnRequest(t *testing.T) {
 	server := startServer(t, true, Options{ServedIdleTimeout: time.Millisecond})
+	connectionNames := map[*connection]string{}
 	for _, request := range []struct {
+		name             string
 		isHTTP2, isShort bool
 		status           int
-	}{{false, true, http.StatusOK}, {true, true, http.StatusServiceUnavailable}, {true, false, http.StatusOK}, {true, true, http.StatusOK}} {
+	}{
+		{"HTTP/1.1", false, true, http.StatusOK}, {"refused", true, true, http.StatusServiceUnavailable},
+		{"not requested", true, false, http.StatusOK}, {"requested", true, true, http.StatusOK},
+	} {
 		go func() {
 			held := <-server.held
 			server.run(func() {
+				connectionNames[held.(*stream).connection] = request.name
 				if request.isShort {
 					held.(*stream).connection.ShortenIdleTimeout()
 				}
@@ -212,6 +218,13 @@ func TestShortIdleTimeoutAppliesOnlyOnRequest(t *testing.T) {
 	})
 	server.waitUntil(func() bool { return server.sessionCount.Load() == 3 })
 	require.InDelta(t, 1, testutil.ToFloat64(server.Server.(*LoopServer).metrics.closes), 0)
+	var openNames []string
+	server.run(func() {
+		for _, c := range server.worker.(*loopWorker).connections {
+			openNames = append(openNames, connectionNames[c])
+		}
+	})
+	require.ElementsMatch(t, []string{"HTTP/1.1", "refused", "not requested"}, openNames)
 }
 
 func TestStalledTLSHandshakeTimesOut(t *testing.T) {
