@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -190,7 +191,16 @@ func TestCopiesOfDifferentAgesContinueFromTheNewest(t *testing.T) {
 	require.NoError(t, newest.Drain(t.Context()))
 	runProgram(t, "cp", "-a", newest.DataDirectory, newest.DataDirectory+".copy")
 	restoreData(t, false, cluster.Nodes...)
-	startAndWaitUntilHealthy(t, cluster.Nodes...)
+	for _, node := range outdated {
+		require.NoError(t, node.Start())
+	}
+	time.Sleep(5 * time.Second) // The outdated copies form a quorum, and could elect a leader.
+	require.NoError(t, newest.Start())
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
+	defer cancel()
+	for _, node := range cluster.Nodes {
+		require.NoError(t, node.WaitUntilHealthy(ctx))
+	}
 	assert.Equal(t, "confirmed", readChannel(t, cluster, "confirmed").Name)
 }
 

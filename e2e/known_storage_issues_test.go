@@ -4,6 +4,10 @@ package e2e
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -47,4 +51,37 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 		limits = append(limits, backup.SequenceLimit)
 	}
 	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
+}
+
+func TestKnownIssueEdgesListDifferentSegmentsAfterALostRecord(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 6}})
+	startHost(t, cluster, "shop")
+	waitUntil(t, "three stores", func() bool { return len(readChannel(t, cluster, "shop").Stores) == 3 })
+	time.Sleep(4 * time.Second)
+	require.NoError(t, checkPlaylistIsServed(t, cluster))
+	storeNames := readChannel(t, cluster, "shop").Stores
+	for _, name := range storeNames {
+		paths, err := filepath.Glob(filepath.Join(cluster.FindNode(name).DataDirectory, "records", "*.log"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Truncate(path, 0))
+		}
+	}
+	for _, name := range storeNames { // The writer goes first, because it has the records in memory.
+		cluster.FindNode(name).Kill()
+		waitUntil(t, "the next store", func() bool {
+			current := readChannel(t, cluster, "shop").Stores
+			return len(current) == 3 && !slices.Contains(current, name)
+		})
+		require.NoError(t, checkPlaylistIsServed(t, cluster))
+	}
+	cluster.FindNode(readChannel(t, cluster, "shop").Writer).Kill() // It has the headers of the lost records.
+	time.Sleep(3 * time.Second)
+	var sequences []string
+	for _, name := range []string{"edge-2", "edge-1"} {
+		_, body := fetchURL(t, cluster.FindNode(name).URL+"/live/shop/240p.m3u8")
+		sequences = append(sequences, regexp.MustCompile(`MEDIA-SEQUENCE:\d+`).FindString(body))
+	}
+	expectKnownIssue(t, "PROMISE-161", describeViolation(sequences[1] != "" && sequences[1] < sequences[0], "two edges in turn list %v", sequences))
 }
