@@ -145,8 +145,8 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	}
 	writer, err := s.config.Replication.Acquire(ctx, partlog.AcquireRequest{
 		Channel: name, ChannelID: channel.Value.ID, ChannelRevision: channel.Revision, ContinuesBroadcast: encoder.Hello.ContinuesBroadcast,
-		BroadcastID: encoder.Hello.BroadcastID, NextEndSequence: encoder.Hello.NextEndSequence, ConnectionAge: encoder.Hello.ConnectionAge,
-		MayFollowTimeout: encoder.Hello.ConnectionAge < s.config.IdleTimeout, StreamKeyIDs: keyIDs, IsEndRequest: encoder.Hello.IsEndRequest,
+		BroadcastID: encoder.Hello.BroadcastID, NextEndSequence: encoder.Hello.NextEndSequence, ConnectionAge: encoder.MeasureConnectionAge(),
+		MayFollowTimeout: encoder.MeasureConnectionAge() < s.config.IdleTimeout, StreamKeyIDs: keyIDs, IsEndRequest: encoder.Hello.IsEndRequest,
 	})
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()

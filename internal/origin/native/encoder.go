@@ -35,6 +35,15 @@ type EncoderConn struct {
 	conn *wire.Conn
 }
 
+// MeasureConnectionAge returns an upper bound on the time since the host connected, or 0 if that is unknown. Unlike the hello's value,
+// it includes the hello's transit from another node.
+func (c *EncoderConn) MeasureConnectionAge() time.Duration {
+	if c.Hello.ConnectionAge == 0 || c.conn.AcceptTime.IsZero() {
+		return c.Hello.ConnectionAge
+	}
+	return c.Hello.ConnectionAge + time.Since(c.conn.AcceptTime)
+}
+
 // Input is a batch, or the encoder's request to finish.
 type Input struct {
 	Batch
@@ -123,7 +132,9 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 	}
 	defer writer.Close()
 	defer context.AfterFunc(ctx, writer.Close)()
-	_ = writer.Send(typeHello, c.Hello.marshal()) // ReceiveAll returns the failure.
+	hello := c.Hello
+	hello.ConnectionAge = c.MeasureConnectionAge()
+	_ = writer.Send(typeHello, hello.marshal()) // ReceiveAll returns the failure.
 	go func() {
 		defer writer.Close()
 		c.conn.SetMaxMessageSize(maxMessageSize)

@@ -52,6 +52,9 @@ type Options struct {
 
 // Conn is one connection. Send and Close are safe for concurrent use; one goroutine calls Receive.
 type Conn struct {
+	// AcceptTime precedes the handshake of a Server, and thus the return of the peer's Dial. It is zero for other connections.
+	AcceptTime time.Time
+
 	options Options
 	// established is closed once transport and reader are set.
 	established chan struct{}

@@ -78,6 +78,7 @@ func AcceptSockets(ctx context.Context, listener net.Listener, logger *slog.Logg
 }
 
 func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
+	acceptTime := time.Now()
 	stream := tlsrecord.NewConn(socket, s.config, tlsrecord.Server)
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := stream.HandshakeContext(handshakeContext)
@@ -90,6 +91,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 		return
 	}
 	conn := newPendingConn(service.options)
+	conn.AcceptTime = acceptTime
 	conn.establish(newTransport(stream))
 	defer context.AfterFunc(ctx, conn.Close)()
 	service.handler(conn)
