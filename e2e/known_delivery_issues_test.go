@@ -71,8 +71,10 @@ func TestKnownIssueOneClientOnThreeEdgesRaisesTheStallPage(t *testing.T) {
 	for end := time.Now().Add(9 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
 		for _, edge := range cluster.ListNodes(topology.RoleEdge) {
 			channelURL := edge.URL + "/live/shop/"
-			statusCode, _ := fetchURL(t, channelURL+fetchMediaPlaylist(t, channelURL+"240p.m3u8?CMCD=bs").Segments[0].URI)
-			require.Equal(t, http.StatusOK, statusCode)
+			for _, name := range []string{fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments[0].URI, "index.m3u8?CMCD=bs"} {
+				statusCode, _ := fetchURL(t, channelURL+name)
+				require.Equal(t, http.StatusOK, statusCode, name)
+			}
 		}
 	}
 	metrics, err := usage.ScrapeMetrics(t.Context(), http.DefaultClient, cluster.ListNodes(topology.RoleControl)[0].URL)
