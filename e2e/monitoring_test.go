@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node/launcher"
 )
@@ -118,11 +117,7 @@ func TestRecoveryFromAFullEtcd(t *testing.T) {
 	})
 	prometheusURL := startPrometheus(t, cluster)
 	startChannel(t, cluster, "shop")
-	table := metadata.NewTable[string](newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl)), "filler")
-	waitUntil(t, "a full etcd", func() bool {
-		_, err := table.Update(t.Context(), "key", func(metadata.Entry[string]) (string, error) { return strings.Repeat("x", 256<<10), nil })
-		return strings.Contains(fmt.Sprint(err), "database space exceeded")
-	})
+	fillEtcd(t, cluster)
 	_, err := cluster.Admin.ProvisionChannel(t.Context(), "new", "")
 	require.ErrorContains(t, err, "database space exceeded")
 	waitForSample(t, prometheusURL, `ALERTS{alertname="VaselkaEtcdQuotaExhausted",alertstate="firing"}`)

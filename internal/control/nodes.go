@@ -3,9 +3,11 @@ package control
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog/replication"
@@ -76,6 +78,9 @@ func (a *API) removeNode(request *http.Request) error {
 	}
 	if a.RemoveEtcdMember != nil {
 		isMember, err := a.RemoveEtcdMember(ctx, name)
+		if errors.Is(err, metadata.ErrMemberIsRunning) {
+			return newError(http.StatusConflict, "the etcd member of node %q is still running; stop it", name)
+		}
 		if err != nil {
 			return err
 		}

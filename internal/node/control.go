@@ -143,7 +143,9 @@ func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(api.ListRunningNodes), Logger: node.logger,
 		IsCompactedByClients: true,
 	}
-	api.RemoveEtcdMember = node.etcd.RemoveMember
+	api.RemoveEtcdMember = func(ctx context.Context, name string) (bool, error) {
+		return etcdserver.RemoveStoppedMember(ctx, node.etcd, config.Certificate, name)
+	}
 	node.addTask(func(ctx context.Context) {
 		node.etcd.RunCompactor(ctx, metadata.CompactionInterval, r.readWebhookCursor)
 	})

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,10 +10,15 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
+// ErrMemberIsRunning refuses the removal of a member.
+var ErrMemberIsRunning = errors.New("the etcd member is running")
+
 // ReplaceMember makes room in the etcd cluster for a member without data, and returns the resulting members. A member
 // that has run under the same name or Raft URL is removed first, as is one that never ran and is not configured. It can be repeated
 // after an error. It refuses while the cluster has another member that configuredURLs lacks, whose vote would stay
 // behind. configuredURLs maps names to Raft URLs.
+//
+// A single voter would have no quorum until a second one runs, so it gets a learner, which needs PromoteMember.
 func (c *Client) ReplaceMember(ctx context.Context, name string, configuredURLs map[string]string) ([]*etcdserverpb.Member, error) {
 	raftURL := configuredURLs[name]
 	members, err := c.listMembers(ctx)
@@ -24,6 +30,7 @@ func (c *Client) ReplaceMember(ctx context.Context, name string, configuredURLs 
 			return nil, fmt.Errorf("etcd has the member %s, which --etcd-members lacks; list it if it stays, or run \"vaselka node remove\" for it", existing.Name)
 		}
 	}
+	voterCount := 0
 	for _, existing := range members {
 		hasSameURL, hasRun := slices.Contains(existing.PeerURLs, raftURL), len(existing.ClientURLs) > 0
 		if hasSameURL && !hasRun {
@@ -34,21 +41,34 @@ func (c *Client) ReplaceMember(ctx context.Context, name string, configuredURLs 
 			if err := c.removeMemberByID(ctx, existing.ID); err != nil {
 				return nil, err
 			}
+		} else if !existing.IsLearner {
+			voterCount++
 		}
 	}
 	added, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberAddResponse, error) {
-		return member.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: []string{raftURL}})
+		return member.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: []string{raftURL}, IsLearner: voterCount == 1})
 	})
 	return added.GetMembers(), err
 }
 
+// PromoteMember gives a learner its vote. etcd refuses until it has caught up.
+func (c *Client) PromoteMember(ctx context.Context, id uint64) error {
+	_, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberPromoteResponse, error) {
+		return member.MemberPromote(ctx, &etcdserverpb.MemberPromoteRequest{ID: id})
+	})
+	return err
+}
+
 // RemoveMember takes the vote of the named member away, and reports whether there was one. etcd refuses if the other
-// members would lack a quorum.
-func (c *Client) RemoveMember(ctx context.Context, name string) (isFound bool, err error) {
+// members would lack a quorum. It returns ErrMemberIsRunning if isRunning accepts the member's Raft URL.
+func (c *Client) RemoveMember(ctx context.Context, name string, isRunning func(raftURL string) bool) (isFound bool, err error) {
 	members, err := c.listMembers(ctx)
 	index := slices.IndexFunc(members, func(existing *etcdserverpb.Member) bool { return existing.Name == name })
 	if index < 0 {
 		return false, err
+	}
+	if slices.ContainsFunc(members[index].PeerURLs, isRunning) {
+		return true, ErrMemberIsRunning
 	}
 	return true, c.removeMemberByID(ctx, members[index].ID)
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -16,6 +17,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
@@ -43,6 +45,27 @@ func startOrJoin(ctx context.Context, config Config, client *metadata.Client) (*
 			return server, err
 		}
 		config.Logger.Warn("joining the etcd cluster failed; trying again", "attempt", attempt, "error", err)
+	}
+}
+
+// waitUntilVoting reports whether the member has caught up and has a vote before ctx ends. It promotes a learner.
+func waitUntilVoting(ctx context.Context, server *embed.Etcd, client *metadata.Client, logger *slog.Logger) bool {
+	select {
+	case <-server.Server.ReadyNotify():
+	case <-ctx.Done():
+		return false
+	}
+	failureLog := rate.Sometimes{Interval: 10 * time.Second}
+	for id := server.Server.MemberID(); ; {
+		if own := server.Server.Cluster().Member(id); own != nil && !own.IsLearner {
+			return true
+		}
+		if err := client.PromoteMember(ctx, uint64(id)); err != nil {
+			failureLog.Do(func() { logger.Warn("this etcd member has no vote yet", "error", err) })
+		}
+		if !wait.Sleep(ctx, joinRetryDelay) {
+			return false
+		}
 	}
 }
 

@@ -67,7 +67,7 @@ type Config struct {
 }
 
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
-// It closes joined when the member has caught up with a quorum.
+// It closes joined when the member has caught up with a quorum, and votes.
 func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) (err error) {
 	// Otherwise Close waits 6 s for watches, which never end. Clients repeat their requests at another member.
 	config.onServe = func(server *grpc.Server) { context.AfterFunc(ctx, server.Stop) }
@@ -120,11 +120,13 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
 	replaced := make(chan error, 1)
 	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) })
-	for ready := server.Server.ReadyNotify(); ; {
-		select {
-		case <-ready:
+	go func() {
+		if waitUntilVoting(monitorContext, server, client, config.Logger) {
 			close(joined)
-			ready = nil
+		}
+	}()
+	for {
+		select {
 		case fault := <-config.faults:
 			if hasFault = true; fault == faultOutdatedQuorum {
 				// The node keeps running, because its client shows the others what they have lost.

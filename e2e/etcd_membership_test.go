@@ -1,0 +1,76 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	recovered, returning := cluster.Nodes[0], cluster.Nodes[1:]
+	recovered.Command = slices.DeleteFunc(recovered.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-members=") })
+	restartWithEmptyDisks(t, recovered)
+	require.NoError(t, recovered.WaitUntilHealthy(t.Context()))
+
+	// A joining node makes this request, and is then killed.
+	raftURLs := map[string]string{}
+	for _, node := range cluster.Nodes {
+		raftURLs[node.Name] = "https://" + node.Address("raft")
+	}
+	client := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl))
+	_, err := client.ReplaceMember(t.Context(), returning[0].Name, raftURLs)
+	require.NoError(t, err)
+	_, err = admin.NewClient(cluster.AdminToken, recovered.URL).ProvisionChannel(t.Context(), "shop", "")
+	require.NoError(t, err)
+
+	restartWithEmptyDisks(t, returning...)
+	for _, node := range returning {
+		require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	}
+	recovered.Kill()
+	waitUntil(t, "the new members have a quorum", func() bool {
+		_, err := admin.NewClient(cluster.AdminToken, returning[0].URL).CreateKey(t.Context(), "shop", admin.CreateKeyRequest{})
+		return err == nil
+	})
+}
+
+func TestControlNodeThatRunsWithAFullEtcdIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{
+		NodeCounts:    buildControlOnlyCounts(3),
+		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_ETCD_QUOTA_MIB=8"} },
+	})
+	fillEtcd(t, cluster)
+	node := cluster.Nodes[2]
+	require.NoError(t, node.Drain(t.Context()))
+	startAndWaitUntilHealthy(t, node)
+	waitUntil(t, "the removal is refused without a registration", func() bool {
+		err := admin.NewClient(cluster.AdminToken, cluster.Nodes[0].URL).RemoveNode(t.Context(), node.Name)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "is still running")
+	})
+}
+
+func fillEtcd(t *testing.T, cluster *launcher.Cluster) {
+	t.Helper()
+	table := metadata.NewTable[string](newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl)), "filler")
+	waitUntil(t, "a full etcd", func() bool {
+		_, err := table.Update(t.Context(), "key", func(metadata.Entry[string]) (string, error) { return strings.Repeat("x", 256<<10), nil })
+		return strings.Contains(fmt.Sprint(err), "database space exceeded")
+	})
+}
