@@ -177,6 +177,7 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Backup" } } } }
       responses:
         "200": { description: The result, content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
+        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/admin-tokens:
     get:
@@ -491,6 +492,7 @@ components:
       properties:
         restored_count: { type: integer }
         existing_names: { type: array, items: { type: string }, description: Channels that existed and were not changed }
+        pending: { type: boolean, description: A router or edge without playback keys serves private channels without a token }
     Event:
       type: object
       properties:

@@ -37,4 +37,10 @@ func TestPrivateIsPendingWhileAnEdgeLacksPlaybackKeys(t *testing.T) {
 	require.NotEmpty(t, key.StreamKey)
 	_, err = cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
 	require.ErrorIs(t, err, admin.ErrPending)
+	backup, err := cluster.Admin.Backup(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, cluster.Admin.DeleteChannel(t.Context(), "shop"))
+	result, err := cluster.Admin.RestoreBackup(t.Context(), backup)
+	require.ErrorIs(t, err, admin.ErrPending)
+	require.Equal(t, 1, result.RestoredCount)
 }

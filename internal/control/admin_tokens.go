@@ -38,11 +38,20 @@ func hashToken(token string) string {
 	return hex.EncodeToString(hash[:])
 }
 
+// getBearerToken returns "" if the request has none.
+func getBearerToken(request *http.Request) string {
+	scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(credential)
+}
+
 // authenticate returns the scopes of the request's token. It accepts from the cache, so tokens work while etcd is
 // down, and has etcd confirm the cache before it refuses, so a token works as soon as it has been issued.
 func (a *API) authenticate(request *http.Request) []admin.Scope {
-	scheme, credential, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if credential = strings.TrimSpace(credential); !strings.EqualFold(scheme, "Bearer") || credential == "" {
+	credential := getBearerToken(request)
+	if credential == "" {
 		return nil
 	}
 	if scopes := a.findScopes(credential); scopes != nil || !strings.HasPrefix(credential, scopedTokenPrefix) {
@@ -55,12 +64,15 @@ func (a *API) authenticate(request *http.Request) []admin.Scope {
 var (
 	// errTokenIsRevoked accompanies a 404 that no restore can change.
 	errTokenIsRevoked    = errors.New("the admin token is revoked")
-	errTokensNotRestored = newError(http.StatusServiceUnavailable, "the cluster is new, and has no admin tokens until a restore")
+	errTokensNotRestored = newError(http.StatusServiceUnavailable, "the cluster is new, and does not have this admin token, which a restore may create")
 )
 
 // mayAwaitToken reports whether the request has an issued token that a restore may yet create.
 func (a *API) mayAwaitToken(request *http.Request) bool {
-	if !strings.Contains(request.Header.Get("Authorization"), " "+scopedTokenPrefix) || len(a.ScopedTokens.ListCached()) > 0 {
+	credential := getBearerToken(request)
+	hash := hashToken(credential)
+	hasRevokedIt := func(entry tokenEntry) bool { return slices.Contains(entry.Value.RevokedHashes, hash) }
+	if !strings.HasPrefix(credential, scopedTokenPrefix) || a.findScopes(credential) != nil || slices.ContainsFunc(a.ScopedTokens.ListCached(), hasRevokedIt) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), readTimeout)

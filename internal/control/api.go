@@ -168,8 +168,9 @@ func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		writeError(writer, errStarting)
 		return
 	}
+	mayAwaitToken := a.mayAwaitToken(request) // A restore may complete during the authentication.
 	if a.authenticate(request) == nil {
-		if a.mayAwaitToken(request) {
+		if mayAwaitToken {
 			writer.Header().Set("Retry-After", "1")
 			writeError(writer, errTokensNotRestored)
 			return

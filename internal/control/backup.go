@@ -82,7 +82,7 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		}
 	}
 	for name, stored := range tokens {
-		if err := a.restoreToken(request.Context(), name, stored, backup.RevokedTokenHashes[name]); err != nil {
+		if err := a.restoreToken(request.Context(), name, stored, backup); err != nil {
 			return admin.RestoreResult{}, err
 		}
 	}
@@ -90,15 +90,38 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		return admin.RestoreResult{}, err
 	}
 	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)
-	return admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}, err
+	result := admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}
+	for name, channel := range backup.Channels {
+		if err == nil && !channel.Settings.IsPublic {
+			err = a.checkPlaybackKeys(name)
+			result.IsPending = err != nil
+			break
+		}
+	}
+	return result, err
 }
 
-// restoreToken creates a token unless its name exists, and revokes the name's token if revokedHashes has it. Hashes
-// need no order among backups, and spare an unrelated token of the same name.
-func (a *API) restoreToken(ctx context.Context, name string, stored admin.StoredToken, revokedHashes []string) error {
-	stored = addRevocations(stored, revokedHashes...)
+// mergeToken returns a name's value after the restore of restored, from a backup of backupTime. Hashes need no order
+// among backups, and spare an unrelated token of the same name.
+func mergeToken(existing, restored admin.StoredToken, backupTime time.Time) admin.StoredToken {
+	merged := addRevocations(existing, restored.RevokedHashes...)
+	// A backup that has all of the name's revocations was made after them.
+	isSuccessor := existing.SHA256 == "" && len(existing.RevokedHashes) > 0 &&
+		!slices.ContainsFunc(existing.RevokedHashes, func(hash string) bool { return !slices.Contains(restored.RevokedHashes, hash) })
+	switch {
+	case isSuccessor, merged.SHA256 != existing.SHA256:
+		return addRevocations(restored, merged.RevokedHashes...)
+	case restored.SHA256 == "" && len(restored.RevokedHashes) == 0 && existing.CreatedAt.Before(backupTime):
+		return addRevocations(existing, existing.SHA256) // A revocation by the third release has no hash.
+	}
+	return merged
+}
+
+// restoreToken creates a token unless its name exists, and otherwise applies mergeToken.
+func (a *API) restoreToken(ctx context.Context, name string, stored admin.StoredToken, backup admin.Backup) error {
+	stored = addRevocations(stored, backup.RevokedTokenHashes[name]...)
 	existing, isCreated, err := a.ScopedTokens.CompareAndSwap(ctx, name, 0, stored)
-	if err != nil || isCreated || reflect.DeepEqual(addRevocations(existing.Value, revokedHashes...), addRevocations(existing.Value)) {
+	if err != nil || isCreated || reflect.DeepEqual(mergeToken(existing.Value, stored, backup.CreatedAt), addRevocations(existing.Value)) {
 		return err
 	}
 	witnessedWrite, err := metadata.BuildWitnessedWrite()
@@ -106,11 +129,7 @@ func (a *API) restoreToken(ctx context.Context, name string, stored admin.Stored
 		return err
 	}
 	entry, err := a.ScopedTokens.Update(ctx, name, func(entry tokenEntry) (admin.StoredToken, error) {
-		updated := addRevocations(entry.Value, revokedHashes...)
-		if updated.SHA256 != entry.Value.SHA256 { // The backup may have its successor.
-			return addRevocations(stored, updated.RevokedHashes...), nil
-		}
-		return updated, nil
+		return mergeToken(entry.Value, stored, backup.CreatedAt), nil
 	}, witnessedWrite)
 	if err == nil && entry.Value.SHA256 != existing.Value.SHA256 {
 		_ = a.waitForCaches(ctx, entry.Revision, topology.RoleControl) // A control node that is down must not fail a recovery.

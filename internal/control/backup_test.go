@@ -3,6 +3,7 @@ package control
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -71,4 +72,48 @@ func TestClusterThatAwaitsItsRestoreConfirmsNoAbsence(t *testing.T) {
 	_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion})
 	require.NoError(t, err)
 	assertStatuses(http.StatusNotFound, http.StatusOK, http.StatusUnauthorized)
+}
+
+func TestTokenThatARestoreHasNotReachedGetsRetryLater(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.issueToken(t, admin.ScopeRead)
+	revoked := f.issueToken(t, admin.ScopeAdmin)
+	require.NoError(t, f.client.RevokeScopedToken(t.Context(), "admin"))
+	require.NoError(t, f.ScopedTokens.WaitUntilConfirmed(t.Context()))
+	assert.Equal(t, http.StatusServiceUnavailable, f.sendRequest("GET /v1/nodes", "Bearer "+scopedTokenPrefix+"later", "").Code)
+	assert.Equal(t, http.StatusUnauthorized, f.sendRequest("GET /v1/nodes", revoked, "").Code)
+}
+
+func TestTokensDoNotDependOnTheOrderOfRestores(t *testing.T) {
+	t.Parallel()
+	createdAt := time.Now().UTC().Truncate(time.Second).Add(-time.Hour)
+	buildToken := func(secret string) admin.StoredToken {
+		return admin.StoredToken{SHA256: hashToken(scopedTokenPrefix + secret), Scopes: []admin.Scope{admin.ScopeRead}, CreatedAt: createdAt}
+	}
+	// The third release, which kept no hash, has revoked the tokens "no-hash" and "twice".
+	older := admin.Backup{
+		Version: backupVersion, CreatedAt: createdAt, RevokedTokenNames: []string{"reissued"},
+		ScopedTokens:       map[string]admin.StoredToken{"no-hash": buildToken("no-hash")},
+		RevokedTokenHashes: map[string][]string{"reissued": {hashToken("first")}},
+	}
+	newer := admin.Backup{
+		Version: backupVersion, CreatedAt: createdAt.Add(time.Minute), RevokedTokenNames: []string{"no-hash", "twice", "read"},
+		ScopedTokens:       map[string]admin.StoredToken{"reissued": buildToken("reissued")},
+		RevokedTokenHashes: map[string][]string{"reissued": {hashToken("first")}, "twice": {hashToken("second")}},
+	}
+	oldest := admin.Backup{Version: 2, CreatedAt: createdAt, ScopedTokens: map[string]admin.StoredToken{"twice": buildToken("twice")}}
+	for index, backups := range [][]admin.Backup{{older, newer, oldest}, {newer, older, oldest}} {
+		f := newFixture(t)
+		laterToken := f.issueToken(t, admin.ScopeRead)
+		for _, backup := range backups {
+			_, err := f.client.RestoreBackup(t.Context(), backup)
+			require.NoError(t, err)
+		}
+		require.NoError(t, f.ScopedTokens.WaitUntilConfirmed(t.Context()))
+		assert.Equal(t, http.StatusOK, f.sendRequest("GET /v1/nodes", laterToken, "").Code)
+		for secret, expected := range map[string]int{"no-hash": http.StatusUnauthorized, "twice": http.StatusUnauthorized, "reissued": http.StatusOK} {
+			assert.Equal(t, expected, f.sendRequest("GET /v1/nodes", "Bearer "+scopedTokenPrefix+secret, "").Code, "%s in order %d", secret, index)
+		}
+	}
 }

@@ -177,6 +177,8 @@ type RestoreResult struct {
 	RestoredCount int `json:"restored_count"`
 	// ExistingNames lists the channels that were left unchanged because they exist.
 	ExistingNames []string `json:"existing_names"`
+	// IsPending reports that a router or edge would serve a private channel of the backup without a token.
+	IsPending bool `json:"pending,omitempty"`
 }
 
 // Event is the body of a webhook.
