@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -16,16 +17,47 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
-	for _, node := range cluster.Nodes {
+// recoverOnOneControlNode kills the control nodes, and starts the first one empty and alone.
+func recoverOnOneControlNode(t *testing.T, cluster *launcher.Cluster) (recovered *launcher.Node, others []*launcher.Node) {
+	controls := cluster.ListNodes(topology.RoleControl)
+	for _, node := range controls {
 		node.Kill()
 	}
-	recovered, returning := cluster.Nodes[0], cluster.Nodes[1:]
+	recovered = controls[0]
 	recovered.Command = slices.DeleteFunc(recovered.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-members=") })
 	restartWithEmptyDisks(t, recovered)
 	require.NoError(t, recovered.WaitUntilHealthy(t.Context()))
+	return recovered, controls[1:]
+}
+
+func TestPreviousEtcdIsRefusedWhileTheRecoveredOneIsDown(t *testing.T) {
+	t.Parallel()
+	counts := buildControlOnlyCounts(3)
+	counts[topology.RoleOrigin] = 1
+	cluster := startCluster(t, launcher.Config{NodeCounts: counts})
+	recovered, previous := recoverOnOneControlNode(t, cluster)
+	runChannelCommand(t, cluster, "create", "confirmed")
+	witnessPath := filepath.Join(cluster.ListNodes(topology.RoleOrigin)[0].DataDirectory, "etcd-witness-origin")
+	waitUntil(t, "the origin has seen the channel", func() bool { return strings.Contains(readTextFile(t, witnessPath), "populated") })
+	recovered.Kill()
+	for _, node := range previous {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range previous {
+		waitForRefusal(t, cluster, node, cluster.AdminToken)
+	}
+	startAndWaitUntilHealthy(t, recovered)
+	for _, node := range previous {
+		waitForLogText(t, node, "other control nodes have been rebuilt")
+	}
+	_, err := admin.NewClient(cluster.AdminToken, recovered.URL).Channel(t.Context(), "confirmed")
+	require.NoError(t, err)
+}
+
+func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	recovered, returning := recoverOnOneControlNode(t, cluster)
 
 	// A joining node makes this request, and is then killed.
 	raftURLs := map[string]string{}

@@ -56,6 +56,8 @@ type Client struct {
 	lastEmptyTime atomic.Pointer[time.Time]
 	secret        processSecret
 	recorder      witnessRecorder
+	// clusterID is that of the etcd which the newest successful probe has reached, or 0.
+	clusterID atomic.Uint64
 	// hasSeenPopulated reports that any probe has found a populated etcd.
 	hasSeenPopulated atomic.Bool
 	// hasProbeFailed is the outcome of the newest scheduled probe.

@@ -2,7 +2,6 @@ package metadata
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"strings"
 	"sync"
@@ -33,14 +32,15 @@ func (c *Client) runProbe(ctx context.Context, isBrief bool) (probe, error) {
 		if err != nil {
 			return probe{}, err
 		}
+		c.clusterID.Store(history.clusterID)
 		if history.entry.Exists() {
 			historyID, _, _ := strings.Cut(history.entry.Value, " ")
 			c.updatePopulation(history.entry.Value[len(historyID):])
-			c.recorder.enterHistory(historyID, history.revision)
+			c.recorder.enterHistory(historyID, history.revision, isPopulatedHistory(history.entry))
 			return probe{startedAt: startedAt, revision: history.revision, historyID: historyID, member: member}, nil
 		}
-		c.recorder.enterHistory("", 0)
-		if _, _, err := NewTable[string](c, historyTableName).CompareAndSwap(ctx, historyKey, 0, rand.Text()+emptyHistorySuffix); err != nil {
+		c.recorder.enterHistory("", 0, false)
+		if _, _, err := NewTable[string](c, historyTableName).CompareAndSwap(ctx, historyKey, 0, generateHistoryID()+emptyHistorySuffix); err != nil {
 			return probe{}, err
 		}
 	}
@@ -52,7 +52,7 @@ func (c *Client) readHistory(ctx context.Context, isBrief bool) (historyState, *
 	if previous != nil {
 		ctx = attachWitness(ctx, witness)
 	} else if isBrief {
-		witness = Witness{HistoryID: witness.HistoryID, Revision: witness.Revision}
+		witness.Write, witness.Deletion = witnessedChange{}, witnessedChange{}
 	}
 	history, member, err := witness.askMembers(ctx, c)
 	if errors.Is(err, errEmptyHistory) {

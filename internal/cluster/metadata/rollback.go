@@ -22,14 +22,14 @@ const (
 	// refusalDuration is how long a member refuses requests after the last report of a rollback. Clients repeat
 	// theirs several times a second.
 	refusalDuration = 10 * time.Second
+	rollbackAdvice  = `: control nodes have started from old data; see "Old data of control nodes" in docs/deployment.md`
 )
 
 // rollbackError says what etcd has lost. It has a gRPC status, so that a member can pass it to its clients.
 type rollbackError string
 
 func newRollbackError(loss string) rollbackError {
-	return rollbackError("etcd is refused, because it lacks " + loss + ": control nodes have started from old data; " +
-		`see "Old data of control nodes" in docs/deployment.md`)
+	return rollbackError("etcd is refused, because it lacks " + loss + rollbackAdvice)
 }
 
 func (e rollbackError) Error() string { return string(e) }
@@ -63,8 +63,9 @@ func (r remoteReader) Txn(ctx context.Context, request *etcdserverpb.TxnRequest)
 
 // historyState is the key of the history ID, and etcd's revision when it was read.
 type historyState struct {
-	entry    Entry[string]
-	revision int64
+	entry     Entry[string]
+	revision  int64
+	clusterID uint64
 }
 
 func (w Witness) askMembers(ctx context.Context, client *Client) (historyState, *member, error) {
@@ -78,7 +79,7 @@ func (w Witness) askMembers(ctx context.Context, client *Client) (historyState, 
 }
 
 // readHistory is a linearizable read of the history ID and of etcd's revision. It returns a rollbackError if etcd has
-// the history of w, but not its state.
+// the history of w, but not its state, or an earlier history.
 func (w Witness) readHistory(ctx context.Context, reader historyReader) (history historyState, err error) {
 	table, changes := NewTable[string](nil, historyTableName), w.listChanges()
 	reads := []*etcdserverpb.RequestOp{buildReadOperation(table.buildGetRequest(historyKey))}
@@ -90,8 +91,11 @@ func (w Witness) readHistory(ctx context.Context, reader historyReader) (history
 		return history, err
 	}
 	history.entry, err = table.decodeResponse(historyKey, response.Responses[0].GetResponseRange())
-	history.revision = response.Header.Revision
+	history.revision, history.clusterID = response.Header.Revision, response.Header.ClusterId
 	if historyID, _, _ := strings.Cut(history.entry.Value, " "); !history.entry.Exists() || historyID != w.HistoryID {
+		if w.IsPopulated && history.entry.Exists() && parseHistoryTime(historyID) < parseHistoryTime(w.HistoryID) {
+			return history, errEarlierHistory
+		}
 		return history, err
 	}
 	if history.revision < w.Revision {
@@ -134,6 +138,12 @@ func (c *Client) GetRollbackError() error {
 
 // checkResponse fails if a response shows a rollback. knownRevision had been seen before its request was sent.
 func (c *Client) checkResponse(ctx context.Context, header *etcdserverpb.ResponseHeader, knownRevision int64) error {
+	if clusterID := c.clusterID.Load(); clusterID != 0 && clusterID != header.GetClusterId() {
+		if _, err := c.sendProbe(ctx); err != nil || c.clusterID.Load() == header.GetClusterId() {
+			return err
+		}
+		return fmt.Errorf("%w: a member answered for the cluster %x, expected %x", ErrUnavailable, header.GetClusterId(), clusterID)
+	}
 	if header.GetRevision() < knownRevision {
 		current, err := c.sendProbe(ctx) // It succeeds if etcd has been rebuilt, or another member answers.
 		if err == nil && current.revision >= knownRevision {
@@ -144,7 +154,8 @@ func (c *Client) checkResponse(ctx context.Context, header *etcdserverpb.Respons
 	return c.GetRollbackError()
 }
 
-// WaitWhileRolledBack returns at once unless a probe shows a rollback within timeout.
+// WaitWhileRolledBack returns at once unless a probe shows a rollback within timeout. It does not wait for an earlier
+// history, which is that of another etcd cluster.
 func (c *Client) WaitWhileRolledBack(ctx context.Context, timeout time.Duration) {
 	if c.GetWitness().HistoryID == "" {
 		return
@@ -152,7 +163,8 @@ func (c *Client) WaitWhileRolledBack(ctx context.Context, timeout time.Duration)
 	for {
 		probeContext, cancel := context.WithTimeout(ctx, timeout)
 		_, _, _ = c.readHistory(probeContext, false) // Without a quorum there is nothing to compare.
-		if cancel(); c.GetRollbackError() == nil || !sleepWithJitter(ctx, retryDelay) {
+		cancel()
+		if err := c.GetRollbackError(); err == nil || errors.Is(err, errEarlierHistory) || !sleepWithJitter(ctx, retryDelay) {
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"context"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/etcdserver"
 	"vaselka/internal/cluster/metadata/metadatatest"
 )
 
@@ -113,4 +115,42 @@ func TestWitnessFileWithAFlippedBitIsIgnored(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, data, 0o600))
 	restarted.LoadWitness(path)
 	assert.Equal(t, client.GetWitness(), restarted.GetWitness())
+}
+
+func TestClientRefusesThePredecessorOfAPopulatedEtcd(t *testing.T) {
+	t.Parallel()
+	for _, isPopulated := range []bool{false, true} {
+		previous, recovered := metadatatest.StartEtcd(t), metadatatest.StartEtcd(t)
+		require.NoError(t, metadata.NewChannels(previous.NewClient(t)).MarkPopulated(t.Context()))
+		client := recovered.NewClient(t)
+		channels := metadata.NewChannels(client)
+		metadatatest.RunInBackground(t, channels.Run)
+		if isPopulated {
+			require.NoError(t, channels.MarkPopulated(t.Context()))
+		}
+		require.NoError(t, channels.WaitUntilConfirmed(t.Context()))
+		err := previous.NewClient(t).CheckWitness(t.Context(), client.GetWitness())
+		assert.Equal(t, isPopulated, err != nil, err)
+	}
+}
+
+func TestAnswerOfThePreviousEtcdIsRefusedBeforeTheNextProbe(t *testing.T) {
+	t.Parallel()
+	previous, _ := startHistory(t, "previous")
+	recovered := metadatatest.StartConfiguredEtcd(t, func(config *etcdserver.Config) {
+		config.Certificate, config.Members[config.Name] = previous.Certificate, "127.0.0.2:0" // The address determines the cluster ID.
+	})
+	require.NoError(t, metadata.NewChannels(recovered.NewClient(t)).MarkPopulated(t.Context()))
+	for { // A client starts at a random member.
+		client, err := metadata.NewClient([]string{recovered.Address, previous.Address}, previous.TLSConfig, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		t.Cleanup(client.Close)
+		require.NoError(t, metadata.NewChannels(client).MarkPopulated(t.Context()))
+		if client.GetWitness().HistoryID != "previous" {
+			recovered.Stop()
+			_, err = metadata.NewTable[string](client, "keys").Get(t.Context(), "shop")
+			require.ErrorIs(t, err, metadata.ErrUnavailable)
+			return
+		}
+	}
 }

@@ -30,6 +30,8 @@ const (
 type Witness struct {
 	HistoryID string `json:"history_id"`
 	Revision  int64  `json:"revision"`
+	// IsPopulated reports that the history has had a channel or a restore, so that no earlier one may replace it.
+	IsPopulated bool `json:"populated,omitempty"`
 	// A rolled-back etcd soon reuses the lost revision numbers, but not for the same changes. Write is the newest write,
 	// and Deletion the newest deletion that no lease has caused.
 	Write    witnessedChange `json:"write,omitzero"`
@@ -79,11 +81,15 @@ func (c *Client) GetWitness() Witness {
 }
 
 // enterHistory takes the result of a probe. A rebuilt etcd has another history, which owes nothing to the previous one.
-func (r *witnessRecorder) enterHistory(historyID string, revision int64) {
+func (r *witnessRecorder) enterHistory(historyID string, revision int64, isPopulated bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if historyID != r.witness.HistoryID {
 		r.witness = Witness{HistoryID: historyID}
+	}
+	if isPopulated && !r.witness.IsPopulated {
+		r.witness.IsPopulated = true
+		signal(r.changed)
 	}
 	r.advanceRevision(revision)
 }

@@ -36,32 +36,34 @@ func StartEtcd(t testing.TB) *Etcd {
 // StartEtcdWithQuota is StartEtcd with a quota in bytes, where 0 is the default.
 func StartEtcdWithQuota(t testing.TB, quotaBytes int64) *Etcd {
 	t.Helper()
-	directory := t.TempDir()
-	require.NoError(t, pki.WriteDirectory(directory, nil))
-	return startMember(t, pki.GetRoleFiles(directory, topology.RoleControl), quotaBytes)
+	return StartConfiguredEtcd(t, func(config *etcdserver.Config) { config.QuotaBytes = quotaBytes })
 }
 
 // StartEtcdWithCertificate is StartEtcd for a member that the clients of another one trust.
 func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
 	t.Helper()
-	return startMember(t, certificate, 0)
+	return StartConfiguredEtcd(t, func(config *etcdserver.Config) { config.Certificate = certificate })
 }
 
-func startMember(t testing.TB, certificate pki.Files, quotaBytes int64) *Etcd {
+// StartConfiguredEtcd is StartEtcd with the changes that configure makes.
+func StartConfiguredEtcd(t testing.TB, configure func(*etcdserver.Config)) *Etcd {
 	t.Helper()
-	tlsConfig, err := pki.LoadNodeConfig(certificate)
-	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, pki.WriteDirectory(directory, nil))
 	const anyPort = etcdserver.AnyLoopbackPort
-	server, err := etcdserver.Start(etcdserver.Config{
-		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort},
-		ClientListen: anyPort, RaftListen: anyPort, QuotaBytes: quotaBytes,
-		Certificate: certificate, Logger: slog.New(slog.DiscardHandler),
-	})
+	config := etcdserver.Config{
+		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
+		Certificate: pki.GetRoleFiles(directory, topology.RoleControl), Logger: slog.New(slog.DiscardHandler),
+	}
+	configure(&config)
+	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
+	require.NoError(t, err)
+	server, err := etcdserver.Start(config)
 	require.NoError(t, err)
 	stop := sync.OnceFunc(server.Close)
 	t.Cleanup(stop)
 	<-server.Server.ReadyNotify()
-	return &Etcd{Server: server, Stop: stop, Address: server.Clients[0].Addr().String(), Certificate: certificate, TLSConfig: tlsConfig}
+	return &Etcd{Server: server, Stop: stop, Address: server.Clients[0].Addr().String(), Certificate: config.Certificate, TLSConfig: tlsConfig}
 }
 
 // NewClient returns a client of the member, which is closed when the test ends.
