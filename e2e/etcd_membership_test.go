@@ -35,9 +35,12 @@ func TestPreviousEtcdIsRefusedWhileTheRecoveredOneIsDown(t *testing.T) {
 	counts := buildControlOnlyCounts(3)
 	counts[topology.RoleOrigin] = 1
 	cluster := startCluster(t, launcher.Config{NodeCounts: counts})
+	origin := cluster.ListNodes(topology.RoleOrigin)[0]
+	origin.Kill()
 	recovered, previous := recoverOnOneControlNode(t, cluster)
+	startAndWaitUntilHealthy(t, origin)
 	runChannelCommand(t, cluster, "create", "confirmed")
-	witnessPath := filepath.Join(cluster.ListNodes(topology.RoleOrigin)[0].DataDirectory, "etcd-witness-origin")
+	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness-origin")
 	waitUntil(t, "the origin has seen the channel", func() bool { return strings.Contains(readTextFile(t, witnessPath), "populated") })
 	recovered.Kill()
 	for _, node := range previous {
@@ -52,6 +55,25 @@ func TestPreviousEtcdIsRefusedWhileTheRecoveredOneIsDown(t *testing.T) {
 	}
 	_, err := admin.NewClient(cluster.AdminToken, recovered.URL).Channel(t.Context(), "confirmed")
 	require.NoError(t, err)
+}
+
+func TestOriginsThatRunThroughARecoveryExitAndResumeTheShow(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{})
+	startChannel(t, cluster, "shop")
+	backup, err := cluster.Admin.Backup(t.Context())
+	require.NoError(t, err)
+	recoverOnOneControlNode(t, cluster)
+	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	origins := cluster.ListNodes(topology.RoleOrigin)
+	for _, origin := range origins {
+		waitForLogText(t, origin, "the origin must be started again")
+		<-origin.Exited()
+	}
+	startAndWaitUntilHealthy(t, origins...)
+	waitUntil(t, "a broadcast that etcd has", func() bool { return readChannel(t, cluster, "shop").IsLive })
+	waitUntilPlaying(t, cluster, "shop")
 }
 
 func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -54,6 +55,12 @@ func (r *originRole) setUp(node *Node) error {
 	}
 	node.addWitness()
 	node.addTask(node.etcd.WitnessRevocations)
+	node.tasks = append(node.tasks, func(ctx context.Context) error {
+		if node.etcd.WaitForHistoryChange(ctx) {
+			return errors.New("etcd has been rebuilt without this origin's logs, so the origin must be started again")
+		}
+		return nil
+	})
 	tree := node.addFanout(fanout.Config{Source: logs, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
 		Self: node.self, Directory: node.directory, Channels: channels, Etcd: node.etcd, Replication: logs, PeerTLSConfig: node.peerTLS,

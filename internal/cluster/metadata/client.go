@@ -52,10 +52,13 @@ type Client struct {
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
 	smoothedLatency atomic.Int64
 	// isPopulated is the result of the newest probe.
-	isPopulated   atomic.Bool
-	lastEmptyTime atomic.Pointer[time.Time]
-	secret        processSecret
-	recorder      witnessRecorder
+	isPopulated    atomic.Bool
+	lastEmptyTime  atomic.Pointer[time.Time]
+	secret         processSecret
+	recorder       witnessRecorder
+	firstHistoryID atomic.Pointer[string]
+	// historyChanged has a capacity of one.
+	historyChanged chan struct{}
 	// clusterID is that of the etcd which the newest successful probe has reached, or 0.
 	clusterID atomic.Uint64
 	// hasSeenPopulated reports that any probe has found a populated etcd.
@@ -87,7 +90,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 		return nil, errors.New("the list of etcd addresses is empty")
 	}
 	client := &Client{secret: processSecret(GenerateSecret()), probePhase: rand.N(probeInterval).Truncate(minProbeInterval), logger: logger}
-	client.recorder.changed = make(chan struct{}, 1)
+	client.recorder.changed, client.historyChanged = make(chan struct{}, 1), make(chan struct{}, 1)
 	// In a random order, the clients of a lost member spread over all others.
 	for _, index := range rand.Perm(len(addresses)) {
 		address := addresses[index]

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"strconv"
@@ -19,4 +20,22 @@ func parseHistoryTime(historyID string) int64 {
 	_, text, _ := strings.Cut(historyID, "-")
 	nanoseconds, _ := strconv.ParseInt(text, 10, 64)
 	return nanoseconds
+}
+
+// compareWithFirstHistory takes the history ID of each successful probe.
+func (c *Client) compareWithFirstHistory(historyID string) {
+	if !c.firstHistoryID.CompareAndSwap(nil, &historyID) && *c.firstHistoryID.Load() != historyID {
+		signal(c.historyChanged)
+	}
+}
+
+// WaitForHistoryChange reports whether the client follows a rebuilt etcd before ctx ends. Revisions from before that cannot
+// be compared with later ones. A client supports one call.
+func (c *Client) WaitForHistoryChange(ctx context.Context) bool {
+	select {
+	case <-c.historyChanged:
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
