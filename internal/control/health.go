@@ -1,7 +1,6 @@
 package control
 
 import (
-	"fmt"
 	"iter"
 	"math"
 	"slices"
@@ -54,12 +53,18 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 	return channel
 }
 
-// attributeToDisk names a store's disk as the cause of a fault of the cluster, if it cannot be written.
+// attributeToDisk names a store's disk as the cause of a fault of the cluster, if it cannot be written. Without two
+// working disks it also explains an apparent fault of the host, because the writer then refuses the encoder.
 func (a *API) attributeToDisk(health admin.Health, storeNames []string) admin.Health {
+	var faults []admin.Health
 	for _, name := range storeNames {
-		if report := a.GetReport(name); health.State == admin.HealthCluster && report != nil && report.DiskFault != "" {
-			return admin.Health{State: health.State, Reason: fmt.Sprintf("the disk of %s %s", name, report.DiskFault)}
+		if report := a.GetReport(name); report != nil && report.DiskFault != "" {
+			faults = append(faults, newHealth(admin.HealthCluster, "the disk of %s %s", name, report.DiskFault))
 		}
+	}
+	canCommit := len(storeNames)-len(faults) >= 2
+	if len(faults) > 0 && (health.State == admin.HealthCluster || health.State == admin.HealthHost && !canCommit) {
+		return faults[0]
 	}
 	return health
 }

@@ -109,3 +109,18 @@ func TestHealthNamesAFullDisk(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "the disk of origin-2 is full", channel.Health.Reason)
 }
+
+func TestHealthNamesTheDisksThatRefuseAnEncoder(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.startBroadcast(t)
+	for _, role := range []topology.Role{topology.RoleEdge, topology.RoleRouter} {
+		f.registerNode(t, string(role), role)
+		f.reports[string(role)] = &status.Report{}
+	}
+	f.reports["origin-1"] = &status.Report{DiskFault: "is full", Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{}}}}
+	f.reports["origin-2"] = &status.Report{DiskFault: "is full"}
+	channel, err := f.client.Channel(t.Context(), "shop")
+	require.NoError(t, err)
+	require.Equal(t, admin.Health{State: admin.HealthCluster, Reason: "the disk of origin-1 is full"}, channel.Health)
+}
