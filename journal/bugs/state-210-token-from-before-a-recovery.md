@@ -8,6 +8,6 @@
 
 **Fix.** A token names the etcd of its revision, and a revision of another etcd is not awaited.
 
-**Cost.** The new claim `vaselka_history` makes a token about 63 characters longer. Tokens without it behave as before until they expire.
+**Cost.** The new claim `vaselka_history` makes a token about 39 characters longer. Tokens without it behave as before until they expire.
 
 **Test.** `TestCatalogAwaitsOnlyRevisionsOfItsOwnHistory`.

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -47,9 +48,9 @@ func (c Catalog) FindEntry(name string) (entry Entry[CatalogEntry], absentAt tim
 }
 
 // FindID returns the cached ID of a channel, or 0, and whether the cache is current and has reached minRevision.
-// The revisions of another historyID, which a recovery has replaced, count as reached.
+// The revisions of another historyID, which a recovery has replaced, count as reached. historyID may be a prefix.
 func (c Catalog) FindID(name, historyID string, minRevision int64) (id uint64, isCurrent bool) {
-	isCurrent = c.IsCurrent() && (c.Revision() >= minRevision || historyID != "" && historyID != c.client.GetWitness().HistoryID)
+	isCurrent = c.IsCurrent() && (c.Revision() >= minRevision || !strings.HasPrefix(c.client.GetWitness().HistoryID, historyID))
 	return c.Cached(name).Value.ID, isCurrent
 }
 

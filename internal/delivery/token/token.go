@@ -20,6 +20,8 @@ const (
 	MinKeySize = 32
 	// publicGrantLifetime bounds the time for which a channel still plays without a token after it is made private.
 	publicGrantLifetime = time.Second
+	// historyPrefixLength keeps URLs short, and leaves 40 random bits.
+	historyPrefixLength = 8
 )
 
 // ErrMissing is returned for an empty token.
@@ -74,7 +76,7 @@ type playbackClaims struct {
 	ChannelID uint64 `json:"vaselka_channel,string,omitempty"`
 	// Revision is one of etcd at which that channel existed, or 0. A cache from before it cannot know the channel.
 	Revision int64 `json:"vaselka_revision,omitempty"`
-	// HistoryID names the etcd cluster that Revision belongs to, or is empty.
+	// HistoryID is a prefix of the ID of the etcd cluster that Revision belongs to.
 	HistoryID string `json:"vaselka_history,omitempty"`
 }
 
@@ -94,6 +96,7 @@ func (k *Keys) Sign(channel string, expiry time.Time) (string, error) {
 
 // SignForChannelID is Sign for only the channel with the given ID, which existed at revision of historyID.
 func (k *Keys) SignForChannelID(channel string, channelID uint64, historyID string, revision int64, expiry time.Time) (string, error) {
+	historyID = historyID[:min(len(historyID), historyPrefixLength)]
 	claims := playbackClaims{jwt.RegisteredClaims{Subject: channel, ExpiresAt: jwt.NewNumericDate(expiry)}, channelID, revision, historyID}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(k.set.Keys[0])
 }
