@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,4 +85,35 @@ func TestKnownIssueEdgesListDifferentSegmentsAfterALostRecord(t *testing.T) {
 		sequences = append(sequences, regexp.MustCompile(`MEDIA-SEQUENCE:\d+`).FindString(body))
 	}
 	expectKnownIssue(t, "PROMISE-161", describeViolation(sequences[1] != "" && sequences[1] < sequences[0], "two edges in turn list %v", sequences))
+}
+
+func TestKnownIssueChannelServesNothingWithOneUsableDisk(t *testing.T) {
+	skipUnlessRoot(t)
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3},
+		ConfigureNode: func(node *launcher.NodeConfig) {
+			if node.Name == "origin-1" {
+				mountPath := t.TempDir()
+				runDiskCommand(t, "mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", mountPath)
+				t.Cleanup(func() { runDiskCommand(t, "umount", "--lazy", mountPath) })
+				node.DataDirectory = mountPath
+				require.NoError(t, os.WriteFile(filepath.Join(mountPath, "other"), make([]byte, 1<<20), 0o600))
+			}
+		},
+	})
+	startHost(t, cluster, "shop")
+	channelURL := cluster.FindNode("edge-1").URL + "/live/shop/"
+	waitUntil(t, "the playlist", func() bool { return checkPlaylistIsServed(t, cluster) == nil })
+	time.Sleep(4 * time.Second) // The full disk is dropped.
+	segments := fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments
+	storeNames := readChannel(t, cluster, "shop").Stores
+	survivor := cluster.FindNode(storeNames[1])
+	require.NoError(t, survivor.Signal(syscall.SIGSTOP))
+	time.Sleep(250 * time.Millisecond) // The survivor gets a record, and never learns whether it was committed.
+	cluster.FindNode(storeNames[0]).Kill()
+	require.NoError(t, survivor.Signal(syscall.SIGCONT))
+	time.Sleep(6 * time.Second)
+	statusCode, _ := fetchURL(t, cluster.FindNode("edge-2").URL+"/live/shop/"+segments[len(segments)-1].URI)
+	expectKnownIssue(t, "HANG-162", describeViolation(statusCode != http.StatusOK, "a listed segment has status %d", statusCode))
 }

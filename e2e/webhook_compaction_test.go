@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -16,9 +17,11 @@ import (
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
 )
 
 func TestWebhooksOutlastTheCompactionOfAnExternalEtcd(t *testing.T) {
@@ -73,4 +76,27 @@ func TestWebhooksOutlastTheCompactionOfAnExternalEtcd(t *testing.T) {
 	require.NoError(t, err)
 	host.StopSession()
 	waitForNextEvent(admin.EventHostAway)
+}
+
+func TestDefragmentFreesAQuotaThatFilledSinceTheWebhookCursor(t *testing.T) {
+	t.Parallel()
+	receiver := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(receiver.Close)
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(1), ConfigureNode: func(node *launcher.NodeConfig) {
+		node.ExtraArguments = []string{"--etcd-quota-mib=2", "--webhook-url", receiver.URL}
+	}})
+	client := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl))
+	waitUntil(t, "the cursor", func() bool {
+		cursors, _ := metadata.NewTable[int64](client, "webhook-cursors").List(t.Context())
+		return len(cursors) > 0
+	})
+	waitUntil(t, "a full etcd", func() bool {
+		_, err := metadata.NewTable[string](client, "filler").Update(t.Context(), "key", func(metadata.Entry[string]) (string, error) {
+			return strings.Repeat("x", 64<<10), nil
+		})
+		return err != nil && strings.Contains(err.Error(), "space exceeded")
+	})
+	runVaselka(t, "node", "defragment", "--admin-url", cluster.AdminURL, "--admin-token", cluster.AdminToken)
+	_, _, err := metadata.NewTable[string](client, "filler").CompareAndSwap(t.Context(), "other", 0, strings.Repeat("x", 512<<10))
+	require.NoError(t, err)
 }

@@ -34,4 +34,5 @@ A cursor that nobody advances keeps up to 100,000 revisions. With webhooks and a
 
 ## Tests
 
-`TestWebhooksOutlastTheCompactionOfAnExternalEtcd`, `TestCompactionLimitPassesTheCursorUpToTheFirstUnrecordedEvent` and `TestCompactionStopsAtTheCursor`.
+`TestWebhooksOutlastTheCompactionOfAnExternalEtcd`, `TestDefragmentFreesAQuotaThatFilledSinceTheWebhookCursor`,
+`TestCompactionLimitPassesTheCursorUpToTheFirstUnrecordedEvent` and `TestCompactionStopsAtTheCursor`.

@@ -1,0 +1,19 @@
+# HANG-162: With one usable disk, a channel that loses its writer serves nothing (open)
+
+**Found by** an independent test of full disks.
+
+**Symptom.** Of three origins, one had no free byte, and the writer was killed. An edge that had not had the channel answered 503 for listed parts that the survivor held.
+
+**Cause.** The survivor cannot tell whether its last record was committed, and cannot copy it, so it starts a new timeline. That passes no barrier before its first commit, and
+edges subscribe only where a barrier has passed. Its first gap fits on no second disk, because an origin reserves space only for the channels that it stores.
+
+**Options.** None was built.
+
+| Option | Why not |
+|---|---|
+| Continue the timeline with that record. | A playlist could list a part that has one copy. |
+| Continue it without. | A playlist could lose a part that viewers have seen. |
+| Every origin keeps a minimal reserve. | A disk that is full at the node's start gets none. |
+| Edges subscribe without a barrier, for parts only. | It should work, but changes the choice of parents in every failover. |
+
+**Test.** `TestKnownIssueChannelServesNothingWithOneUsableDisk` is expected to fail.
