@@ -48,7 +48,8 @@ func (b *broadcast) startLoadingUsedCueIDs() {
 	go func() {
 		for {
 			entries, err := table.List(context.Background())
-			if err == nil {
+			// Control nodes of the third release deny the read, and write no such keys.
+			if err == nil || metadata.IsDeniedByControlNodes(err) {
 				loaded <- entries
 				return
 			}
