@@ -3,23 +3,21 @@
 package e2e
 
 import (
-	"context"
 	"errors"
-	"log/slog"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/etcdserver"
 	"vaselka/internal/cluster/metadata/metadatatest"
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/node/launcher"
 )
@@ -47,29 +45,17 @@ func TestKnownIssueEdgeCertificateRegistersAnyName(t *testing.T) {
 
 func TestKnownIssueEtcdThatHidesItsSizeGetsNoLimit(t *testing.T) {
 	t.Parallel()
-	directory := t.TempDir()
-	require.NoError(t, pki.WriteDirectory(directory, nil))
-	files, logger := pki.GetRoleFiles(directory, topology.RoleControl), slog.New(slog.DiscardHandler)
-	// etcd 3.6 answers so unless the user has the role root.
-	denyStatus := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if _, isStatus := request.(*etcdserverpb.StatusRequest); isStatus {
-			return nil, rpctypes.ErrGRPCPermissionDenied
-		}
-		return handle(ctx, request)
-	}
-	const anyPort, quotaBytes = etcdserver.AnyLoopbackPort, 16 << 20
-	server, err := etcdserver.Start(etcdserver.Config{
-		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
-		QuotaBytes: quotaBytes, Certificate: files, Logger: logger, Interceptors: []grpc.ServerOption{grpc.ChainUnaryInterceptor(denyStatus)},
+	const quotaBytes = 16 << 20
+	etcd := metadatatest.StartConfiguredEtcd(t, func(config *etcdserver.Config) {
+		metadatatest.DenyStatus(config)
+		config.QuotaBytes, config.ClientListen = quotaBytes, "127.0.0.2:0" // HTTP then has a listener of its own.
 	})
-	require.NoError(t, err)
-	t.Cleanup(server.Close)
-	<-server.Server.ReadyNotify()
-	tlsConfig, err := pki.LoadNodeConfig(files)
-	require.NoError(t, err)
-	client, err := metadata.NewClient([]string{server.Clients[0].Addr().String()}, tlsConfig, logger)
-	require.NoError(t, err)
-	t.Cleanup(client.Close)
+	for _, listener := range etcd.Server.Clients {
+		if address := listener.Addr().String(); strings.HasPrefix(address, "127.0.0.2:") {
+			etcd.Address = address
+		}
+	}
+	client := etcd.NewClient(t)
 	for index := range 100 { // Small values leave few free pages, which count against the quota.
 		_, _, err := metadata.NewTable[string](client, "filler").CompareAndSwap(t.Context(), strconv.Itoa(index), 0, strings.Repeat("x", quotaBytes/128))
 		require.NoError(t, err)
@@ -78,4 +64,37 @@ func TestKnownIssueEtcdThatHidesItsSizeGetsNoLimit(t *testing.T) {
 	metadatatest.RunInBackground(t, monitor.Run)
 	time.Sleep(4 * time.Second) // It reads about once a second.
 	expectKnownIssue(t, "HANG-60", describeViolation(monitor.CheckSpace() == nil, "cues are accepted above 78%% of the quota"))
+}
+
+func TestKnownIssueControlNodesWithoutCPUTimeDelayATakeover(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 5}})
+	startChannel(t, cluster, "shop")
+	writer, isDone := readChannel(t, cluster, "shop").Writer, new(atomic.Bool)
+	var throttles sync.WaitGroup
+	defer throttles.Wait()
+	defer isDone.Store(true)
+	lostControls, survivors := divideControls(t, &launcher.Cluster{Nodes: cluster.ListNodes(topology.RoleControl)}, true)
+	for index, node := range survivors.ListNodes(topology.RoleControl) {
+		require.NoError(t, node.Signal(syscall.SIGSTOP))
+		throttles.Go(func() {
+			for !isDone.Load() {
+				assert.NoError(t, node.Signal(syscall.SIGSTOP))
+				time.Sleep(time.Duration(300+70*index) * time.Millisecond)
+				assert.NoError(t, node.Signal(syscall.SIGCONT))
+				time.Sleep(5 * time.Millisecond)
+			}
+		})
+	}
+	for _, node := range append(lostControls, cluster.FindNode(writer)) {
+		node.Kill()
+	}
+	time.Sleep(3 * time.Second)
+	var takeoverCount float64
+	for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+		if origin.Name != writer {
+			takeoverCount += fetchNodeMetrics(t, origin)["vaselka_log_takeover_seconds_count"]
+		}
+	}
+	expectKnownIssue(t, "PROMISE-178", describeViolation(takeoverCount == 0, "the channel had no writer 3s after the loss of %s", writer))
 }

@@ -178,7 +178,7 @@ func (f *logFleet) startOrigin(index int) {
 }
 
 // divideControls returns two control nodes, and a cluster of the others.
-func divideControls(b *testing.B, cluster *launcher.Cluster, includesLeader bool) ([]*launcher.Node, *launcher.Cluster) {
+func divideControls(b testing.TB, cluster *launcher.Cluster, includesLeader bool) ([]*launcher.Node, *launcher.Cluster) {
 	controls := slices.Clone(cluster.Nodes)
 	leaderIndex := slices.IndexFunc(controls, func(control *launcher.Node) bool {
 		_, metrics := fetchURL(b, control.URL+"/metrics")

@@ -12,12 +12,15 @@ That version answers `Status` only for root, and the monitor dropped the error.
 
 ## Fix
 
-Not fixed. Nodes log the denial, and the manual asks for 3.7. No other request gives the quota, and refusing all cues would stop clusters that work today.
+After a denial, nodes read the size and the quota from `/metrics` on the client port, which needs no role. That refused cues at 79% on etcd 3.6.4.
+
+It stays open if `--listen-client-http-urls` moves that page, because no request names its address. Nodes log that. No other request gives the
+quota, and refusing all cues would stop clusters that work today.
 
 ## Cost
 
-None.
+With such an etcd, each control node, and each origin with encoders' cues, scrapes a member once a second.
 
 ## Tests
 
-The expected failure `HANG-60`.
+`TestSpaceMonitorReadsTheMetricsOfAnEtcdThatDeniesItsStatus` in `internal/cluster/metadata`, and the expected failure `HANG-60`.

@@ -21,6 +21,8 @@ Not fixed, and no attempt was made beyond this analysis.
 | ffmpeg before Linux 5.13 | Landlock does not exist there. The alternatives need privileges or user namespaces, which the units do not grant. |
 | A node that is cut off | No message reaches it. It could only refuse everybody after a timeout, which ends the promise that shows outlast an outage of etcd. The API reports the change as pending. |
 
+The manual now says how to [replace the CA](../../docs/deployment.md#replace-the-ca). In one run, a show played after each of its three rolling restarts.
+
 ## Cost
 
 None.

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,7 @@ type Client struct {
 	AcceptsEmptyHistory bool
 
 	members        []*member
+	httpTransport  *http.Transport
 	preferredIndex atomic.Int32
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
 	smoothedLatency atomic.Int64
@@ -91,6 +93,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 	}
 	client := &Client{secret: processSecret(GenerateSecret()), probePhase: rand.N(probeInterval).Truncate(minProbeInterval), logger: logger}
 	client.recorder.changed, client.historyChanged = make(chan struct{}, 1), make(chan struct{}, 1)
+	client.httpTransport = &http.Transport{TLSClientConfig: tlsConfig}
 	// In a random order, the clients of a lost member spread over all others.
 	for _, index := range rand.Perm(len(addresses)) {
 		address := addresses[index]
@@ -125,6 +128,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 
 // Close closes the connections.
 func (c *Client) Close() {
+	c.httpTransport.CloseIdleConnections()
 	for _, member := range c.members {
 		member.connection.Close()
 	}

@@ -44,10 +44,14 @@ func (m *SpaceMonitor) RequestRead() {
 
 func (m *SpaceMonitor) readStatus(ctx context.Context) {
 	status, err := m.Client.ReadMemberStatus(ctx)
+	isDenied := grpcstatus.Code(err) == codes.PermissionDenied // etcd 3.6 tells only root its status.
+	if isDenied {
+		status, err = m.Client.readSizeMetrics(ctx)
+	}
 	if err == nil {
 		m.reading.Store(&spaceReading{status, time.Now()})
-	} else if grpcstatus.Code(err) == codes.PermissionDenied && !m.hasLoggedDenial.Swap(true) {
-		m.Client.logger.Error("etcd does not let this user read its size, so cues can fill its quota; etcd 3.7 does", "error", err)
+	} else if isDenied && !m.hasLoggedDenial.Swap(true) {
+		m.Client.logger.Error("etcd denies this user its status, and its client port has no /metrics, so cues can fill its quota; use etcd 3.7", "error", err)
 	}
 }
 

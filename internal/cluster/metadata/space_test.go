@@ -8,12 +8,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/etcdserver"
 	"vaselka/internal/cluster/metadata/metadatatest"
 )
 
 func TestSpaceMonitorRefusesWhileHistoryFillsMostOfTheQuota(t *testing.T) {
 	t.Parallel()
-	client := metadatatest.StartEtcdWithQuota(t, 8<<20).NewClient(t)
+	checkSpaceMonitor(t, metadatatest.StartEtcdWithQuota(t, 8<<20).NewClient(t))
+}
+
+// It is not parallel, because etcd's metrics describe the member that the process has started last.
+func TestSpaceMonitorReadsTheMetricsOfAnEtcdThatDeniesItsStatus(t *testing.T) {
+	checkSpaceMonitor(t, metadatatest.StartConfiguredEtcd(t, func(config *etcdserver.Config) {
+		config.QuotaBytes = 8 << 20
+		metadatatest.DenyStatus(config)
+	}).NewClient(t))
+}
+
+func checkSpaceMonitor(t *testing.T, client *metadata.Client) {
 	monitor, table := &metadata.SpaceMonitor{Client: client}, metadata.NewTable[string](client, "test")
 	metadatatest.RunInBackground(t, monitor.Run)
 	for range 200 {
