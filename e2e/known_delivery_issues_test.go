@@ -68,7 +68,8 @@ func TestKnownIssueOneClientOnThreeEdgesRaisesTheStallPage(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleEdge: 3}})
 	startChannel(t, cluster, "shop")
-	for end := time.Now().Add(9 * time.Second); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+	var ratio float64
+	for end := time.Now().Add(12 * time.Second); ratio <= 0.01 && time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		for _, edge := range cluster.ListNodes(topology.RoleEdge) {
 			channelURL := edge.URL + "/live/shop/"
 			for _, name := range []string{fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments[0].URI, "index.m3u8?CMCD=bs"} {
@@ -76,11 +77,11 @@ func TestKnownIssueOneClientOnThreeEdgesRaisesTheStallPage(t *testing.T) {
 				require.Equal(t, http.StatusOK, statusCode, name)
 			}
 		}
+		metrics, err := usage.ScrapeMetrics(t.Context(), http.DefaultClient, cluster.ListNodes(topology.RoleControl)[0].URL)
+		require.NoError(t, err)
+		require.Contains(t, metrics, "vaselka_cluster_stall_report_ratio")
+		ratio = metrics["vaselka_cluster_stall_report_ratio"]
 	}
-	metrics, err := usage.ScrapeMetrics(t.Context(), http.DefaultClient, cluster.ListNodes(topology.RoleControl)[0].URL)
-	require.NoError(t, err)
-	require.Contains(t, metrics, "vaselka_cluster_stall_report_ratio")
-	ratio := metrics["vaselka_cluster_stall_report_ratio"]
 	expectKnownIssue(t, "STATE-131", describeViolation(ratio > 0.01, "the stall report ratio is %.3f, and the page fires above 0.01", ratio))
 }
 

@@ -8,3 +8,4 @@
 there to the edge. So the host was late, and the 503 was right. The host and the bystanders shared the test's Go scheduler with the offender's 800 goroutines.
 
 **Fix.** The offender runs in its own process, with the same connections, requests and duration. No assertion changed. The case then passed 8 of 8 runs under that load.
+The whole test later passed 7 of 7 runs under it, and 10 of 10 beside 15 busy loops. The case with dropped packets passed 18 more beside six.

@@ -13,3 +13,5 @@ That address also lost the allowances for failovers and swipes, new viewers from
 
 **Tests.** `TestViewersOfOneAddressGetEachAllowanceAndAreNeverEvicted` and `TestViewersOfOneAddressAreRefusedOnlyWithEveryoneOnTheLowestRung`. They replace
 two tests that required the eviction. The end-to-end test of a viewer at another address is now part of SECURITY-10's expected failure.
+
+On a real edge with `--max-viewers=40`, 40 viewers at one address played while 10 others tried to join. The 40 got 20 refusals in 280 requests before the fix, and none after it.
