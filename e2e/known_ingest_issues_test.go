@@ -26,7 +26,7 @@ func publishRecording(t *testing.T, options, protocol string, isPassThrough bool
 	pipeThroughFFmpeg(t, "-v error -f lavfi -i testsrc2=size=128x72:rate=30"+options+" -fps_mode passthrough "+path, nil)
 	current := recordChannel(t, startCluster(t, configureIngestNodes(nil)), "shop", "72p")
 	current.updateSettings(t, admin.SettingsPatch{IsPassThrough: &isPassThrough})
-	return current, startFFmpeg(t, "-re -i "+path+" -c copy -max_interleave_delta 100000"+current.formatOutput(protocol, "ingest-1"))
+	return current, startFFmpeg(t, "-re -i "+path+" -map 0 -c copy -max_interleave_delta 100000"+current.formatOutput(protocol, "ingest-1"))
 }
 
 // recordStoppedVideo returns the first 8 s of a show whose video stops after 60 pictures.

@@ -26,6 +26,10 @@ discards such pictures, which ffmpeg still holds at that time. Passed-through vi
 **Failed attempt.** 3c7232d withheld passed-through pictures until their group was complete, and was reverted. An independent test found that stalls of 1.25 s then caused
 discontinuities (6 of 60, against 0), and that a variable frame rate lost its last two or three pictures at a clean end.
 
+**Second failed attempt.** 6ee5d7f found incomplete groups by their order counts, which a variable frame rate does not disturb, and let the packager wait longer.
+It [regressed with ladders](media-72-late-b-frames-are-reordered.md). Withholding cannot be complete either: a discontinuity cuts all rungs at one decode time, and
+rungs with different groups need not have a common end of a group between two keyframes.
+
 **Cost.** A discontinuity for each `discontinuity_indicator`, even where nothing was lost. Video without audio whose pauses last 0.4 to 1.4 s reaches viewers in
 bursts, up to 1 s later. That figure is calculated.
 

@@ -1,13 +1,29 @@
 # MEDIA-72: Late B-frames are presented out of order
 
-**Found by** an independent test of clients. **This bug is open, and no fix has been tried.**
+**Found by** an independent test of clients.
 
-**How it shows.** Video that passes through arrives 2 s after its audio, starting within a group of B-frames. Two pictures are then presented after the one that
-should follow them, without a mark.
+**How it showed.** Video that passes through arrived 2 s after its audio, starting within a group of B-frames. Two pictures were then presented after the one that
+should follow them, without a mark. Sending x264's output on the schedule of a live encoder whose camera pauses showed it in 7 of 8 runs.
 
-**Cause.** The muxer publishes an incomplete group when it starts to hold the picture. The group's B-frames arrive later, and get times after the held pictures.
+**Cause.** The muxer has published a part of the group when it starts to hold the picture. The group's B-frames arrive later, and got times after the held pictures.
 
-**Options.** Marking a loss would cost the video up to a keyframe at each such pause of a live encoder. The group could instead be withheld through the hold, and
-be added again with its B-frames. That needs it removed from `avc.History`, and dropped if a keyframe follows, because it would otherwise be dated a whole pause too recent.
+**Fix.** The muxer compares each picture's new time with those of its neighbours in the host's order. A B-frame that no longer fits is replaced with a skip picture,
+and the next keyframe of every rung marks a loss. If it is a reference, so are all pictures up to that keyframe. Decode times do not change, so audio
+continues and no gap is listed.
 
-**Test.** `TestKnownIssueLateBFramesAreReordered`, which is expected to fail.
+**Failed attempts.** Each tried to lose nothing, by not publishing the group's first picture before the pause.
+
+| Attempt | Result |
+|---|---|
+| 3c7232d withheld incomplete groups by their timestamps | See [MEDIA-6](media-6-lost-video-is-unmarked.md). |
+| 6ee5d7f withheld them for up to 450 ms, by their order counts | It passed with one track. A ladder with 0 and 2 B-frames failed at 9 of 13 positions of a pause, and a stall of 1.3 s with 0 and 8 B-frames regressed at 3 of 13. [MEDIA-180](media-180-rungs-have-gaps-after-a-pause.md) may explain the first. |
+| The fix, and withholding only the newest picture if a reference B-frame is missing | Simulated runs that lost over 8 more pictures fell from 193 to 92. But 225 runs that had been in order lost pictures, mostly where the encoder never sent those B-frames. |
+
+**Comparison.** 12,000 seeded runs in virtual time had 1 to 3 rungs, 0 to 16 B-frames, 2 to 30 frames/s, and nine kinds of pause, stall and loss. They compared the previous code with
+this fix and those of MEDIA-180 and [MEDIA-181](media-181-pause-is-counted-twice.md). 1,370 runs had pictures out of order before, and none has now. Of 5,256 runs with one rung that had been in order,
+5,251 have the same bytes, and one has one more wrong date. Of 5,368 such ladders, five lose more, all at 10 frames/s or fewer, and 23 have more discontinuities.
+
+**Cost.** Such a pause loses its late B-frames and has a discontinuity. With x264's three B-frames, one position in four also holds the picture until the next keyframe:
+the 8 runs above now lose 0, 0, 1, 1, 2, 2, 14 and 50 pictures.
+
+**Tests.** `TestLateBFramesKeepTheirOrderOrAreMarkedAsLost` and `TestStallWithinAGroupOfBFramesLosesNothing` in `internal/ingest/muxer`, and `TestLateBFramesAreNotReordered` in `e2e`.

@@ -22,6 +22,8 @@ type queuedFrame struct {
 	pps         *avc.PPS
 	display     media.Display
 	audioFormat *aac.Format
+	// followsOmission reports that the muxer has omitted a picture of the track since the previous frame.
+	followsOmission bool
 }
 
 type queue struct {
@@ -91,7 +93,7 @@ func (m *Muxer) findNextRung() (rungIndex int, decodeTime int64) {
 func (m *Muxer) isRungAwaited(decodeTime int64) bool {
 	var stalledTime int64 = math.MinInt64
 	for _, rung := range m.session.rungs {
-		stalledTime = max(stalledTime, rung.track.endTime-int64(rung.decodeShift)-rung.track.batchDuration-maxRungSkew)
+		stalledTime = max(stalledTime, rung.track.endTime-int64(rung.decodeShift)-rung.track.batchDuration-rung.track.measureRecentFill(m.now)-maxRungSkew)
 	}
 	for _, track := range m.video {
 		endTime := track.endTime - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
@@ -130,7 +132,17 @@ func (m *Muxer) isFormatChanged(decodeTime int64) bool {
 // releaseVideo outputs a rung's next frame, after the audio that starts before that frame ends.
 func (m *Muxer) releaseVideo(rungIndex int) {
 	rung := &m.session.rungs[rungIndex]
-	frame := rung.track.queue.pop().Frame
+	queued := rung.track.queue.pop()
+	frame := queued.Frame
+	if queued.followsOmission {
+		// All rungs share their discontinuities.
+		for _, track := range m.video {
+			track.isMarkDue = true
+		}
+	}
+	if frame.IsKeyframe && rung.track.isMarkDue {
+		frame.FollowsLoss, rung.track.isMarkDue = true, false
+	}
 	frame.Track = rungIndex
 	frame.DecodeTime -= int64(rung.decodeShift)
 	frame.CompositionOffset += rung.decodeShift

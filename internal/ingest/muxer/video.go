@@ -37,10 +37,15 @@ const (
 type videoTrack struct {
 	assembler assembler
 	history   avc.History
+	order     presentationOrder
 	queue     queue
 
 	// pending is the newest picture while its duration is unknown. Its Data is nil otherwise.
 	pending picture
+	// hasOmission reports an omitted picture that no other has followed yet, and lacksReference an omitted reference since the newest keyframe.
+	hasOmission, lacksReference bool
+	// isMarkDue reports that the next keyframe that is output must mark an omission in any track.
+	isMarkDue bool
 	// endTime is where the newest queued frame ends.
 	endTime    int64
 	hasPicture bool
@@ -56,12 +61,16 @@ type videoTrack struct {
 	motionDuration int64
 	// isLost reports a loss that no picture has followed yet.
 	isLost bool
+	// forwardShift is the sum of the frames' positive ShiftChange values.
+	forwardShift int64
 	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
 	catchUpSource, catchUpTarget int64
 
 	// These describe the newest picture: its time, the interval before it, its arrival time, the audio received by then,
 	// and the duration of the batch that it ended.
 	latestTime, interval, arrivalTime, audioDuration, batchDuration int64
+	// fillDuration is how far endTime advanced at once for the pictures that ended a pause or a loss, at the arrival time fillArrivalTime.
+	fillDuration, fillArrivalTime int64
 	// audioWait is the longest time since the newest picture in which no audio arrived.
 	audioWait int64
 	// sparseTime is the end of the newest interval that exceeded maxFrameDuration. For sparseInterval of it, no audio arrived either.
@@ -85,6 +94,7 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 	if t.receivedTime = frame.DecodeTime; !t.hasReceived {
 		t.hasReceived, t.keyframeTime = true, frame.DecodeTime
 	}
+	t.applyShiftChange(frame)
 	if frame.FollowsLoss && t.hasPicture {
 		t.completePicture(t.interval)
 		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
@@ -97,11 +107,15 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 // A live encoder sends the last pictures before a pause after it. They wait too if the picture was held beyond
 // confirmedTime. The uplink had stalled instead if they are more than an encoder keeps, or if no pause follows them.
 func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []picture {
+	arrived.sourceTime = arrived.DecodeTime + int64(arrived.CompositionOffset) - t.forwardShift
 	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
 	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
 	first := &pictures[0]
 	isEarly := first.DecodeTime+int64(first.CompositionOffset)-arrived.DecodeTime > maxReorderDuration &&
 		t.hasPicture && first.DecodeTime-t.latestTime <= maxFrameDuration
+	isEarly = isEarly || t.hasPicture && slices.ContainsFunc(pictures, func(p picture) bool {
+		return p.DecodeTime+int64(p.CompositionOffset)-max(arrived.DecodeTime, t.endTime) > maxHoldDuration
+	})
 	measureOverlap := func(late *picture) int64 {
 		return t.endTime - max(late.DecodeTime+int64(late.CompositionOffset), confirmedTime)
 	}
@@ -137,10 +151,14 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	if !t.hasPicture {
 		t.hasPicture, t.endTime, t.latestTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
 	}
-	if offset := int64(added.CompositionOffset); max(offset, -offset) > maxHoldDuration {
-		added.CompositionOffset = 0 // The timestamps jumped between this picture's decode time and its presentation.
+	if offset := int64(added.CompositionOffset); max(offset-max(t.endTime-added.DecodeTime, 0), -offset) > maxHoldDuration {
+		// The timestamps jumped between this picture's decode time and its presentation.
+		added.CompositionOffset, added.sourceTime = 0, added.sourceTime-offset
 	}
 	t.recordPicture(&added.Frame, now)
+	if t.isLost {
+		t.order, t.hasOmission = nil, false
+	}
 
 	earliestTime := t.endTime
 	if t.pending.Data != nil {
@@ -161,17 +179,23 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	t.completePicture(startTime - t.endTime)
 	// A declared duration that was slightly short moves this decode time instead of adding a skip picture.
 	if t.isHolding || t.isLost || startTime-t.endTime >= skipDuration {
+		t.fillDuration, t.fillArrivalTime = t.measureRecentFill(now)+startTime-t.endTime, now
 		t.holdPicture(startTime)
 		t.endTime = startTime
 	}
-	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
-	added.FollowsLoss = t.isLost
-	t.pending, t.isHolding, t.isLost = added, false, false
-	t.history.Add(added.slice, presentationTime)
+	t.setPending(added, presentationTime)
 	// A longer declared duration may span a jump, so only the next timestamp confirms it.
 	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
 		t.completePicture(endTime - t.endTime)
 	}
+}
+
+// measureRecentFill returns the part of endTime that is no lead over other rungs, whose pictures for the same time are about to arrive.
+func (t *videoTrack) measureRecentFill(now int64) int64 {
+	if now-t.fillArrivalTime > maxRungSkew {
+		return 0
+	}
+	return t.fillDuration
 }
 
 func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
@@ -213,9 +237,17 @@ func (t *videoTrack) completePicture(duration int64) {
 		duration = t.selectHoldStep()
 	}
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
+	presentationTime := t.pending.DecodeTime + int64(t.pending.CompositionOffset)
+	t.history.Add(t.pending.slice, presentationTime)
+	t.order.addPicture(t.pending.sourceTime, presentationTime)
 	t.maxStep, t.pending.Data = 2*int64(t.pending.Duration), t.history.RenumberPicture(t.pending.Data)
-	t.queue.push(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
+	t.queueFrame(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
 	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}
+}
+
+func (t *videoTrack) queueFrame(frame queuedFrame) {
+	frame.followsOmission, t.hasOmission = t.hasOmission, false
+	t.queue.push(frame)
 }
 
 func (t *videoTrack) selectHoldStep() int64 {
@@ -238,7 +270,7 @@ func (t *videoTrack) holdPicture(endTime int64) {
 		if frame.Data = t.history.BuildSkipPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
 			return
 		}
-		t.queue.push(queuedFrame{Frame: frame})
+		t.queueFrame(queuedFrame{Frame: frame})
 		t.maxStep = max(t.maxStep, 2*int64(frame.Duration))
 		t.endTime, t.isHolding = t.endTime+int64(frame.Duration), true
 	}

@@ -56,6 +56,8 @@ type videoMapping struct {
 	interval, arrivalTime, audioDuration, batchDuration int64
 	// minTime is the time that the track has reached, by its own pictures or by the audio that continued without them.
 	minTime int64
+	// groupEndTime is the presentation time of the newest picture that was not reordered.
+	groupEndTime int64
 	// isBehind reports that every picture since the arrival time behindSince has had a time below minTime.
 	// catchUpTime is the time that the first of them should have had.
 	isBehind                 bool
@@ -94,6 +96,9 @@ func (n *Normalizer) mapVideoTime(track *videoMapping, frame *media.Frame, follo
 		track.minTime = max(track.minTime, track.latestTime+pauseDuration-MaxJitter-track.batchDuration)
 	}
 	expectedTime := max(track.latestTime+min(track.interval, MaxJitter), track.minTime)
+	// A forward shift within a group would present its remaining B-frames after the picture that follows them.
+	isReordered := ownTime > track.latestTime && ownTime+int64(frame.CompositionOffset) < track.groupEndTime
+	jumpsBack := ownTime < track.latestTime-MaxJitter
 	switch {
 	case !track.hasStarted:
 		if track.shift = line.shift; !n.isNearVideo(sharedTime) {
@@ -101,10 +106,10 @@ func (n *Normalizer) mapVideoTime(track *videoMapping, frame *media.Frame, follo
 		}
 	case track.shift != line.shift && abs(sharedTime-expectedTime) <= MaxJitter:
 		track.shift = line.shift
-	case ownTime < track.minTime && track.isBehind && n.now-track.behindSince > maxCatchUpDuration:
+	case ownTime < track.minTime && track.isBehind && n.now-track.behindSince > maxCatchUpDuration && !isReordered:
 		line.shift = max(expectedTime, track.catchUpTime+n.now-track.behindSince) - frame.DecodeTime
 		track.shift = line.shift
-	case ownTime < track.latestTime-MaxJitter, ownTime > max(n.calculateLiveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead,
+	case jumpsBack, ownTime > max(n.calculateLiveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead,
 		!followsLoss && n.isPictureEarly(track, ownTime) && (!frame.IsKeyframe || !n.hasEncoderSkipped(track, ownTime)):
 		if track.shift == line.shift || !n.isNearVideo(sharedTime) {
 			// Time that passed without a frame is kept, and the jitter of arrivals is not.
@@ -113,8 +118,13 @@ func (n *Normalizer) mapVideoTime(track *videoMapping, frame *media.Frame, follo
 		track.shift = line.shift
 	}
 	frame.FollowsLoss = frame.FollowsLoss || frame.IsKeyframe && frame.DecodeTime+track.shift == ownTime && n.hasEncoderSkipped(track, ownTime)
+	if change := frame.DecodeTime + track.shift - ownTime; track.hasStarted && !jumpsBack && abs(change) <= math.MaxInt32 {
+		frame.ShiftChange = int32(change)
+	}
 	track.recordPicture(frame.DecodeTime+track.shift, n.now, n.audio.receivedDuration)
-	track.apply(frame)
+	if track.apply(frame); !isReordered {
+		track.groupEndTime = frame.DecodeTime + min(int64(frame.CompositionOffset), maxCatchUpDuration)
+	}
 	line.videoTime, line.arrivalTime = max(line.videoTime, frame.DecodeTime), n.now
 }
 

@@ -66,9 +66,10 @@ type Transcoder struct {
 	// canPassThrough is set before the first process starts.
 	canPassThrough bool
 
-	mutex   sync.Mutex
-	history history
-	load    loadMeter
+	mutex     sync.Mutex
+	history   history
+	lookahead lookaheadQueue
+	load      loadMeter
 	// pendingAudio holds the frames of the audio Outputs that wait for their pictures.
 	pendingAudio  [][]media.Frame
 	isInputClosed bool
@@ -100,11 +101,8 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 		t.cancel(err)
 		return false, err
 	}
-	for index := range frames {
-		if frame := t.history.add(&declared, &frames[index], time.Now()); frame != nil && t.process != nil {
-			t.process.addFrame(frame)
-			t.silenceTimer.Reset(flushDelay)
-		}
+	for _, frame := range frames {
+		t.addFrames(t.lookahead.takeDueFrames(declaredFrame{frame, declared}, time.Now()))
 	}
 	if t.process == nil && t.history.hasKeyframe {
 		t.canPassThrough = declared.CheckCodecs() == nil && t.config.RequestKeyframe == nil
@@ -116,6 +114,16 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 		t.task.Go(func() { t.superviseProcesses(first) })
 	}
 	return t.process != nil, nil
+}
+
+// addFrames passes frames to the history and the process. The caller holds the mutex.
+func (t *Transcoder) addFrames(frames []declaredFrame) {
+	for index := range frames {
+		if frame := t.history.add(&frames[index].declared, &frames[index].Frame, time.Now()); frame != nil && t.process != nil {
+			t.process.addFrame(frame)
+			t.silenceTimer.Reset(flushDelay)
+		}
+	}
 }
 
 // handleSilence takes the place of the audio that would make ffmpeg output the last pictures before a pause.
@@ -241,6 +249,7 @@ func (t *Transcoder) Read() (Output, error) {
 func (t *Transcoder) CloseInput() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.addFrames(t.lookahead.takeFrames())
 	t.isInputClosed = true
 	t.process.closeInput()
 	time.AfterFunc(progressTimeout, func() { t.cancel(io.EOF) })

@@ -81,6 +81,12 @@ type Slice struct {
 	orderCount int
 }
 
+// IsReference reports whether other pictures may refer to the slice's.
+func (s *Slice) IsReference() bool { return s.isReference }
+
+// IsBSlice reports whether the slice may refer to a picture that is presented after it.
+func (s *Slice) IsBSlice() bool { return s.isBSlice }
+
 // ParseSlice reads the header of a coded slice.
 func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {
 	reader := newBitReader(unit)

@@ -1,0 +1,125 @@
+package muxer_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+)
+
+// checkPictureOrder requires each track's stored pictures to be presented in the order of their capture, and a discontinuity
+// between an omitted picture and the track's next keyframe. It returns the number of pictures that are not stored.
+func checkPictureOrder(t *testing.T, messages []message) (_ *pipeline, omittedCount int) {
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Zero(t, p.countGaps())
+	stored, previous, hasOmission := p.readStoredFrames(), map[int]storedFrame{}, map[int]bool{}
+	messages = editMessages(slices.Clone(messages), applyToAudio(removeMessage))
+	slices.SortFunc(messages, func(a, b message) int { return cmp.Compare(a.captureTime, b.captureTime) })
+	for _, m := range messages {
+		frame, isStored := stored[readIdentity(m.Data)]
+		if !isStored {
+			omittedCount, hasOmission[m.Track] = omittedCount+1, true
+			continue
+		}
+		if last, isFound := previous[m.Track]; isFound && last.record.DiscontinuityCount == frame.record.DiscontinuityCount {
+			require.False(t, hasOmission[m.Track] && m.IsKeyframe, "pictures are missing before %s", readIdentity(m.Data))
+			require.Greater(t, frame.DecodeTime+int64(frame.CompositionOffset), last.DecodeTime+int64(last.CompositionOffset), readIdentity(m.Data))
+		} else {
+			hasOmission[m.Track] = false
+		}
+		previous[m.Track] = frame
+	}
+	require.Equal(t, omittedCount > 0, p.lastRecord().DiscontinuityCount > 0)
+	return p, omittedCount
+}
+
+// runAtEachPicture runs a test with a time before each of 9 pictures. They have every position in a group and in a part.
+func runAtEachPicture(t *testing.T, name string, run func(t *testing.T, startSecond float64)) {
+	for index := range 9 {
+		t.Run(fmt.Sprint(name, "/", index), func(t *testing.T) { run(t, 4+(float64(index)-1.5)/30) })
+	}
+}
+
+func buildPause(encoder bFrameEncoder, start, duration float64) []message {
+	messages := buildMessages(len(encoder.bFrameCounts), int64(start+duration+4)*second)
+	return encoder.encodeMessages(editMessages(messages, applyToVideo(applyBetween(start, start+duration, removeMessage))))
+}
+
+func TestLateBFramesKeepTheirOrderOrAreMarkedAsLost(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		encoder         bFrameEncoder
+		maxOmittedCount int
+	}{
+		{bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, 0},
+		{bFrameEncoder{bFrameCounts: []int{3}, isLive: true}, 3},
+		{bFrameEncoder{bFrameCounts: []int{3}, isLive: true, hasPyramid: true}, 28},
+		{bFrameEncoder{bFrameCounts: []int{16}, isLive: true}, 16},
+		{bFrameEncoder{bFrameCounts: []int{0, 2}, isLive: true}, 2},
+	} {
+		runAtEachPicture(t, fmt.Sprint(test.encoder), func(t *testing.T, start float64) {
+			_, omittedCount := checkPictureOrder(t, buildPause(test.encoder, start, 1.5))
+			require.LessOrEqual(t, omittedCount, test.maxOmittedCount)
+		})
+	}
+}
+
+func TestStallWithinAGroupOfBFramesLosesNothing(t *testing.T) {
+	t.Parallel()
+	runAtEachPicture(t, "1.3 s", func(t *testing.T, start float64) {
+		messages := editMessages(buildMessages(2, 7*second), stallUplink(start, 1.3, 3))
+		_, omittedCount := checkPictureOrder(t, bFrameEncoder{bFrameCounts: []int{0, 8}, isLive: true}.encodeMessages(messages))
+		require.Zero(t, omittedCount)
+	})
+}
+
+func TestPicturesThatAreDecodedBeforeAPauseAndPresentedAfterItKeepTheirTimes(t *testing.T) {
+	t.Parallel()
+	for lookaheadCount, duration := range map[int]float64{0: 11.5, 40: 2.5} {
+		runAtEachPicture(t, fmt.Sprint(lookaheadCount), func(t *testing.T, start float64) {
+			messages := buildPause(bFrameEncoder{bFrameCounts: []int{3}, isLive: true, lookaheadCount: lookaheadCount}, start, duration)
+			p, _ := checkPictureOrder(t, messages)
+			stored := p.readStoredFrames()
+			dateOffset := stored[fmt.Sprint(0, 0)].captureTime()
+			for _, m := range messages {
+				if frame, isStored := stored[readIdentity(m.Data)]; isStored && m.isVideo() && m.isBetween(start+duration, start+duration+0.5) {
+					require.InDelta(t, m.captureTime+dateOffset, frame.captureTime(), 300*millisecond, readIdentity(m.Data))
+				}
+			}
+		})
+	}
+}
+
+func TestEveryRungResumesAfterAPause(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []float64{0.35, 1.3} {
+		runAtEachPicture(t, fmt.Sprint(duration), func(t *testing.T, start float64) {
+			messages := buildPause(bFrameEncoder{bFrameCounts: []int{0, 0}}, start, duration)
+			p, omittedCount := checkPictureOrder(t, editMessages(messages, sendAsFragments(second/5)))
+			require.Zero(t, omittedCount)
+			for _, record := range p.records {
+				require.False(t, slices.ContainsFunc(record.Parts, func(part media.RungPart) bool { return part.Size == 0 }), record.Position)
+			}
+		})
+	}
+}
+
+func TestJumpOfAnEncodersClockWithinAGroupOfBFramesLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, jump := range []int64{second / 2, 5 * second, 3600 * second} {
+		runAtEachPicture(t, fmt.Sprint(jump), func(t *testing.T, start float64) {
+			addJump := func(time int64) int64 { return time + jump*min(max(time-int64(start*second), 0), 1) }
+			messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true, isLive: true}.encodeMessages(buildMessages(1, 7*second))
+			_, omittedCount := checkPictureOrder(t, editMessages(messages, func(m *message) {
+				m.DecodeTime = addJump(m.DecodeTime)
+				m.CompositionOffset = int32(addJump(m.captureTime) - m.DecodeTime)
+			}))
+			require.Zero(t, omittedCount)
+		})
+	}
+}

@@ -1,0 +1,30 @@
+package transcoder
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+)
+
+func TestPauseOfAnEncoderWithALookaheadIsCountedOnce(t *testing.T) {
+	const pauseDuration = 3 * media.Timescale
+	transcoder, session := New(Config{}), encoder.NewSession("shop", 1, startTime)
+	transcoder.process = &process{transcoder: transcoder, placement: &placement{}, isInputClosed: true}
+	defer transcoder.cancel(nil)
+	for index, input := range []struct{ shiftChange, offset int32 }{
+		{0, frameTicks}, {pauseDuration, frameTicks}, {0, pauseDuration + 3*frameTicks}, {0, 0}, {-pauseDuration, 0}, {0, frameTicks},
+	} {
+		frame := session.BuildFrame(0, index)
+		frame.DecodeTime, frame.CompositionOffset, frame.ShiftChange, frame.CaptureTime = int64(index)*frameTicks, input.offset, input.shiftChange, startTime
+		_, err := transcoder.Write(session.Format(), []media.Frame{frame})
+		require.NoError(t, err)
+	}
+	var presentationIndexes []int64
+	for _, frame := range transcoder.history.frames {
+		presentationIndexes = append(presentationIndexes, frame.sourceTime/frameTicks)
+	}
+	require.Equal(t, []int64{1, 2, 5, 3, 4, 6}, presentationIndexes)
+}
