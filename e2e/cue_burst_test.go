@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -17,10 +18,8 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-func TestBurstOfCuesWithinTheLimitIsNotRefusedWhileCommitsWait(t *testing.T) {
-	t.Parallel()
-	cluster := startCluster(t, launcher.Config{})
-	startChannel(t, cluster, "shop")
+// pauseStores stops every origin but the writer of "shop".
+func pauseStores(t *testing.T, cluster *launcher.Cluster) (resumeStores func()) {
 	writerName := readChannel(t, cluster, "shop").Writer
 	signalStores := func(signal syscall.Signal) {
 		for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
@@ -30,6 +29,14 @@ func TestBurstOfCuesWithinTheLimitIsNotRefusedWhileCommitsWait(t *testing.T) {
 		}
 	}
 	signalStores(syscall.SIGSTOP)
+	return func() { signalStores(syscall.SIGCONT) }
+}
+
+func TestBurstOfCuesWithinTheLimitIsNotRefusedWhileCommitsWait(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{})
+	startChannel(t, cluster, "shop")
+	resumeStores := pauseStores(t, cluster)
 	time.Sleep(2 * time.Second) // The writer releases its encoder, so no record takes the commands.
 	var requests sync.WaitGroup
 	for index := range 14 {
@@ -39,6 +46,25 @@ func TestBurstOfCuesWithinTheLimitIsNotRefusedWhileCommitsWait(t *testing.T) {
 		})
 	}
 	time.Sleep(3 * time.Second)
-	signalStores(syscall.SIGCONT)
+	resumeStores()
 	requests.Wait()
+}
+
+func TestSellOutDuringALongStallIsListedAfterIt(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{})
+	startChannel(t, cluster, "shop")
+	_, err := cluster.Admin.CreateCue(t.Context(), "shop", admin.CreateCueRequest{ID: "deal", Attributes: admin.CueAttributes{"duration": "5m"}})
+	require.NoError(t, err)
+	resumeStores, resumeTime := pauseStores(t, cluster), time.Now().Add(19*time.Second)
+	require.Error(t, cluster.Admin.EndCue(t.Context(), "shop", "deal", "sold-out"))
+	time.Sleep(time.Until(resumeTime))
+	resumeStores()
+	waitUntilPlaying(t, cluster, "shop")
+	time.Sleep(3 * time.Second) // The dates catch up.
+	require.NoError(t, cluster.Admin.EndCue(t.Context(), "shop", "deal", "sold-out"))
+	waitUntil(t, "the sell-out", func() bool {
+		_, playlist := fetchURL(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8")
+		return strings.Contains(playlist, `X-END-REASON="sold-out"`)
+	})
 }

@@ -190,6 +190,21 @@ func (l cueList) addRevision(cue media.Cue, firstStartDate time.Time) (cueList, 
 	return extended, nil
 }
 
+// postponeExpiry returns the list after a step in the records' dates. No playlist has covered the skipped time, so it does not count
+// towards the retention of a cue that has ended early.
+func (l cueList) postponeExpiry(dateStep time.Duration) cueList {
+	if dateStep <= maxGapLag {
+		return l
+	}
+	postponed := slices.Clone(l)
+	for index, cue := range l {
+		if l[l.findNewest(cue.ID)].EndReason != "" {
+			postponed[index].Tracking.EndRecordDate = cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate).Add(dateStep)
+		}
+	}
+	return postponed
+}
+
 // dropExpired returns the list without the revisions that no playlist lists from recordDate on, if the host's frames
 // continue at nextFrameDate.
 func (l cueList) dropExpired(recordDate, nextFrameDate time.Time) cueList {

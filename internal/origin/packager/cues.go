@@ -139,7 +139,7 @@ func (p *Packager) checkQueueLength(added pendingCue) error {
 func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 	cues := cueList(p.config.InheritedCues)
 	if p.last != nil {
-		cues = p.last.Cues
+		cues = cueList(p.last.Cues).postponeExpiry(header.CaptureDate.Sub(calculateCommandDate(p.last)).Truncate(time.Millisecond))
 	}
 	commandDate := calculateCommandDate(header)
 	// A late host's next frames may have been captured during the gaps.

@@ -1,0 +1,13 @@
+# STATE-163: A sell-out during a long stall leaves the playlists at once
+
+**Found by** an independent test of the core.
+
+**Symptom.** A deal was ended while two stores were paused for 18 s. The repeated request then got 404, and playlists had no tag for the deal, so viewers saw it vanish instead of sell out.
+
+**Cause.** An ended cue expired 16 s after the date of the record that ended it. That record was committed only after the stall, and the next ones were dated 18 s later.
+
+**Fix.** A step of over 1 s in the dates postpones the expiry of cues that have ended early. A cue whose last revision merely runs out is left alone, or its replaced revisions would outlast that one.
+
+**Cost.** Such cues count towards the playlist's 16 KiB for up to 16 s after a stall.
+
+**Test.** `TestSellOutDuringALongStallIsListedAfterIt`.
