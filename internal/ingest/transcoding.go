@@ -45,6 +45,7 @@ func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 	if err := source.start(); err != nil {
 		return err
 	}
+	h.hasTranscoder.Store(true)
 	var input sync.WaitGroup
 	input.Go(source.copyInput)
 	err := s.publishSource(ctx, h.encoder, source)
