@@ -30,7 +30,10 @@ Keeping all unrecorded events in the state itself needs no prefix, but its histo
 
 ## Cost
 
-A cursor that nobody advances keeps up to 100,000 revisions. With webhooks and an external etcd, an event takes up to twice the space. Copies stop at 75% of the quota, as cues do, because the rest is for failovers.
+A cursor that nobody advances keeps up to 100,000 revisions. With webhooks and an external etcd, an event takes up to twice the space.
+
+Copies stop at half of the quota, and if etcd hides its size. The later events of such an outage are again reported as their net change. At first they stopped at 75%, as cues do. An independent
+test with a quota of 3 MB showed that they then held etcd at that limit, so encoders' deals were dropped, and that they filled an etcd which hid its size (`TestCopiesStopBeforeEtcdRefusesCues`).
 
 ## Tests
 

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -56,14 +57,27 @@ func (m *SpaceMonitor) readStatus(ctx context.Context) {
 }
 
 // CheckSpace returns an error if writes that can be refused must be. Without a recent reading, it refuses nothing.
-func (m *SpaceMonitor) CheckSpace() error {
+func (m *SpaceMonitor) CheckSpace() error { return m.checkUsage(maxUsedPercent, nil) }
+
+// CheckSpareSpace is CheckSpace for keys that accumulate, which no compaction frees. They must leave room for the writes that
+// CheckSpace admits, and need an etcd that tells its size.
+func (m *SpaceMonitor) CheckSpareSpace() error {
+	const maxPercent = 50
+	if m.hasLoggedDenial.Load() {
+		return m.checkUsage(maxPercent, errors.New("etcd does not tell its size"))
+	}
+	return m.checkUsage(maxPercent, nil)
+}
+
+// checkUsage returns unknownErr if there is no recent reading.
+func (m *SpaceMonitor) checkUsage(maxPercent int64, unknownErr error) error {
 	reading := m.reading.Load()
 	if reading == nil || time.Since(reading.readAt) > stalenessLimit {
-		return nil
+		return unknownErr
 	}
 	status := reading.status
-	if quota := status.GetDbSizeQuota(); quota > 0 && status.DbSizeInUse > quota/100*maxUsedPercent {
-		return fmt.Errorf("etcd uses %d of its %d bytes, limit %d%%", status.DbSizeInUse, quota, maxUsedPercent)
+	if quota := status.GetDbSizeQuota(); quota > 0 && status.DbSizeInUse > quota/100*maxPercent {
+		return fmt.Errorf("etcd uses %d of its %d bytes, limit %d%%", status.DbSizeInUse, quota, maxPercent)
 	}
 	return nil
 }

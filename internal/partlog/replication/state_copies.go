@@ -158,7 +158,7 @@ func hasEvent(previous, next partlog.State) bool {
 
 // buildCopy omits the large fields that no event needs.
 func (c *stateCopier) buildCopy(swap partlog.StateSwap) (metadata.Clause, error) {
-	if err := c.space.CheckSpace(); err != nil {
+	if err := c.space.CheckSpareSpace(); err != nil {
 		return metadata.Clause{}, err
 	}
 	state := swap.Next
