@@ -28,7 +28,7 @@ func TestVideoThatPassesThroughKeepsItsRotationAndPixelAspectRatio(t *testing.T)
 	} {
 		current := recordChannel(t, cluster, name, "72p")
 		current.updateSettings(t, admin.SettingsPatch{IsPassThrough: new(true)})
-		startFFmpeg(t, "-re -i "+path+" -c copy "+test.options+current.formatOutput(test.protocol, "ingest-1"))
+		host := startFFmpeg(t, "-re -i "+path+" -c copy "+test.options+current.formatOutput(test.protocol, "ingest-1"))
 		part := current.waitForParts(t, 1)[0]
 		output, err := exec.CommandContext(t.Context(), "ffprobe", "-v", "error", "-show_streams", "-protocol_whitelist", "concat,http,tcp",
 			"concat:"+current.playbackURL+part.segment.MapURI+"|"+current.playbackURL+part.URI).CombinedOutput()
@@ -37,5 +37,11 @@ func TestVideoThatPassesThroughKeepsItsRotationAndPixelAspectRatio(t *testing.T)
 		require.NoError(t, page.Navigate(t.Context(), cluster.PlaybackURL+"/watch/"+name))
 		waitForScript(t, page, "video.getVideoPlaybackQuality().totalVideoFrames > 5")
 		assert.InDelta(t, test.aspectRatio, evaluateScript[float64](t, page, "video.videoWidth / video.videoHeight"), 0.01, name)
+		if name == "matrix" {
+			// The host returns without the rotation, while the viewer stays.
+			require.NoError(t, host.command.Process.Kill())
+			startFFmpeg(t, "-re -i "+path+" -c copy"+current.formatOutput(test.protocol, "ingest-1"))
+			waitForScript(t, page, "video.videoWidth > video.videoHeight")
+		}
 	}
 }

@@ -11,6 +11,10 @@ ignores a pixel aspect ratio that only the SPS declares, so anamorphic video ove
 as trailing fields, and the init section declares them. `RESOLUTION` is that of the rotated picture. A resumed session's format is compared
 without these fields, because a writer or forwarder of an earlier release drops them, and the host would otherwise be refused.
 
+**Follow-up.** An independent test of the fix found that Firefox and Chromium read the matrix only from a source's first init section, so a viewer who stayed
+while the host returned with another rotation saw the old one. The browser player now starts a new source then, as it does for added audio. Firefox also ignores
+a `pasp` box that contradicts the SPS. Correcting that would change the host's own bytes.
+
 **Cost.** Two bytes per rung in each record. A session that an origin of an earlier release has written stays without them.
 
 **Tests.** `TestVideoThatPassesThroughKeepsItsRotationAndPixelAspectRatio` in `e2e`, with ffprobe and Chromium, and

@@ -25,6 +25,13 @@ export function countTracks(initSection: Uint8Array): number {
   return findBoxes(initSection, "moov", "trak").length;
 }
 
+/** Identifies what browsers read only from a source's first init section: the tracks, and their rotations. */
+export function readTrackLayout(initSection: Uint8Array): string {
+  // A tkhd box ends with the matrix and the size, and the matrix starts with the rotation's cosine and sine.
+  const readRotation = (header: DataView) => header.getBigUint64(header.byteLength - 44);
+  return findBoxes(initSection, "moov", "trak").map((track) => `[${findBoxes(track, "tkhd").map(readRotation).join()}]`).join();
+}
+
 /** In seconds. */
 export interface Timing {
   decodeTime: number;

@@ -1,7 +1,7 @@
 // Appends parts to a media element, and maps between their positions, their dates and the element's time. That time has
 // no holes: after skipped or lost media, a part starts where the previous one ends, so the element needs no seek.
 
-import { countTracks, readAudioTiming, readTiming } from "./boxes.js";
+import { countTracks, readAudioTiming, readTiming, readTrackLayout } from "./boxes.js";
 import type { DecodedPart, Rung } from "./core/index.js";
 import { SourceWriter } from "./source-writer.js";
 
@@ -12,6 +12,7 @@ interface Format {
   initSection: Uint8Array<ArrayBuffer>;
   /** One entry for each track. */
   codecs: string[];
+  trackLayout: string;
 }
 
 export interface BufferedPart extends DecodedPart {
@@ -75,7 +76,7 @@ export class MediaBuffer {
     if (this.#formats.get(rung.name)?.initSection.every((byte, index) => byte === initSection[index])) return;
     // A host may have added or removed audio since the multivariant playlist listed the codecs.
     const codecs = [...rung.codecs.split(","), defaultAudioCodec].slice(0, countTracks(initSection));
-    this.#formats.set(rung.name, { rung, initSection, codecs });
+    this.#formats.set(rung.name, { rung, initSection, codecs, trackLayout: readTrackLayout(initSection) });
   }
 
   /** Parts come in decoding order. After a refetch, the positions of one or more segments repeat. */
@@ -88,8 +89,8 @@ export class MediaBuffer {
       this.#repeatedData.push(data);
       return;
     }
-    // A source can neither gain nor lose a track.
-    if (!this.#writer || format.codecs.length !== last?.format.codecs.length) {
+    // A source can neither gain, lose nor rotate a track.
+    if (!this.#writer || format.trackLayout !== last?.format.trackLayout) {
       [this.#writer, this.#parts, last] = [new SourceWriter(this.#video, format.codecs, this.#observer.handleUpdate), [], undefined];
       this.#observer.handleNewSource();
     }

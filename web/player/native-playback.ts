@@ -1,7 +1,7 @@
 // Plays with the browser's own HLS client, as iPhones before iOS 17.1 must. That client tells the page nothing about the
 // show, so the page polls a playlist too.
 
-import { countTracks } from "./boxes.js";
+import { readTrackLayout } from "./boxes.js";
 import { parseMultivariant, parseShowState, type ShowState } from "./core/index.js";
 import { deadlineMs } from "./cues.js";
 import { requestOptions } from "./fetch-driver.js";
@@ -39,10 +39,10 @@ export class NativePlayback implements Playback {
   #liveDateOffsetMs = -Infinity;
   /** The element has a source, and neither the session has been interrupted nor the tracks have changed since. */
   #isAttached = false;
-  /** The number of tracks with which that source started. It can neither gain nor lose one. */
-  #attachedTrackCount = 0;
+  /** The tracks with which that source started. It can neither gain, lose nor rotate one. */
+  #attachedTrackLayout = "";
   /** It is keyed by the EXT-X-MAP of the segments with which a new source would start. */
-  #trackCounts = new Map<string, number>();
+  #trackLayouts = new Map<string, string>();
   /** The element's error, once a playlist that was requested after it has shown no change of tracks. */
   #error: MediaError | null = null;
   /** The element's time, and when that last changed. */
@@ -114,21 +114,21 @@ export class NativePlayback implements Playback {
     return checkStatus(await this.#observer.fetchPlaylist(url, signal));
   }
 
-  async #fetchTrackCount(mapURI: string, signal: AbortSignal): Promise<number> {
+  async #fetchTrackLayout(mapURI: string, signal: AbortSignal): Promise<string> {
     const response = checkStatus(await fetch(new URL(mapURI, this.#playlistURL).href, { ...requestOptions, signal }));
-    return countTracks(new Uint8Array(await response.arrayBuffer()));
+    return readTrackLayout(new Uint8Array(await response.arrayBuffer()));
   }
 
-  /** Attaches a source if there is none, or if the host has added or removed audio. It waits until all of mapURIs agree on that. */
+  /** Attaches a source if there is none, or if the track layout has changed. It waits until all of mapURIs agree on that. */
   async #updateSource(mapURIs: string[], signal: AbortSignal): Promise<void> {
-    const trackCounts = new Map<string, number>();
-    for (const mapURI of new Set(mapURIs)) trackCounts.set(mapURI, this.#trackCounts.get(mapURI) ?? await this.#fetchTrackCount(mapURI, signal));
+    const trackLayouts = new Map<string, string>();
+    for (const mapURI of new Set(mapURIs)) trackLayouts.set(mapURI, this.#trackLayouts.get(mapURI) ?? await this.#fetchTrackLayout(mapURI, signal));
     signal.throwIfAborted();
-    this.#trackCounts = trackCounts;
-    const [trackCount, ...otherCounts] = new Set(trackCounts.values());
-    this.#isAttached &&= otherCounts.length === 0 && trackCount === this.#attachedTrackCount;
-    if (this.#isAttached || otherCounts.length > 0) return;
-    [this.#video.src, this.#isAttached, this.#attachedTrackCount] = [this.#url, true, trackCount];
+    this.#trackLayouts = trackLayouts;
+    const [trackLayout, ...otherLayouts] = new Set(trackLayouts.values());
+    this.#isAttached &&= otherLayouts.length === 0 && trackLayout === this.#attachedTrackLayout;
+    if (this.#isAttached || otherLayouts.length > 0) return;
+    [this.#video.src, this.#isAttached, this.#attachedTrackLayout] = [this.#url, true, trackLayout];
   }
 
   async #findPlaylistURL(signal: AbortSignal): Promise<string> {
