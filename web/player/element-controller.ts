@@ -28,10 +28,14 @@ const settlingSeconds = 0.1;
 const correctionTimeoutSeconds = 1;
 /** An element may present two more frames before a seek takes effect, and a shorter seek would go back behind them. */
 const minSeekSeconds = 0.07;
+/** Keeps a rounded time within its frame. In WebKit, a seek to the exact start of a buffered range may never end. */
+const roundingMarginSeconds = 0.001;
 /** How far ahead of the picture a decoder reads. */
 const decodeAheadSeconds = 0.4;
 /** The element buffers a part from its first audio sample and its first presented frame, which may be this late. */
 const maxStartOffsetSeconds = 0.25;
+/** Every element skips to a first frame that is at most this late. It is WebKit's limit, two frames at 24 frames/s. */
+const maxSkippedStartSeconds = 0.083;
 const [haveCurrentData, haveFutureData] = [2, 3];
 
 /** Returns the buffered range that contains time, or that begins just after it. */
@@ -60,6 +64,8 @@ export class ElementController {
   /** The start of a segment that was replaced by another rung's. A decoder that has read from it needs a seek. */
   #replacedTime?: number;
   #correction?: Correction;
+  /** When the current source first had media at the playhead. */
+  #firstMediaTime?: number;
   /** The mean time for which recent seeks stopped the picture, by which the next one aims ahead. */
   #seekCostSeconds = 0.05;
   /** The number of consecutive changes of rate that stopped the picture. One can be a busy machine. */
@@ -84,7 +90,7 @@ export class ElementController {
 
   /** Reports that the element has a new source, which starts by itself. */
   handleNewSource(): void {
-    [this.#presentedTime, this.#replacedTime] = [0, undefined];
+    [this.#presentedTime, this.#replacedTime, this.#firstMediaTime] = [0, undefined, undefined];
     this.#startCorrection("unmeasured");
   }
 
@@ -95,7 +101,7 @@ export class ElementController {
 
   /** Reports the start time of the frame on the screen. */
   handleFrame(time: number): void {
-    this.#presentedTime = time + 0.001;
+    this.#presentedTime = time + roundingMarginSeconds;
   }
 
   /** Moves the element towards playhead, and never back. There is no playhead while the core waits for media. */
@@ -107,13 +113,12 @@ export class ElementController {
     if (this.#correction && !range) this.#correction.kind = "unmeasured";
     this.#finishCorrection();
     if (!range) return;
-    if ((this.#replacedTime ?? 0) > currentTime + decodeAheadSeconds) this.#replacedTime = undefined;
-    const earliest = Math.max(Math.max(currentTime, this.#presentedTime) + minSeekSeconds, range.start);
+    const isAcrossHole = this.#detectHole(range.start);
+    if (isAcrossHole || (this.#replacedTime ?? 0) > currentTime + decodeAheadSeconds) this.#replacedTime = undefined;
+    const earliest = Math.max(Math.max(currentTime, this.#presentedTime) + minSeekSeconds, range.start + roundingMarginSeconds);
     const target = Math.min(Math.max(playhead.time + this.#seekCostSeconds, earliest), range.end - minBufferSeconds);
     // This seek cannot wait for more media, because the decoder would meanwhile skip the rest of the segment.
     if (this.#replacedTime !== undefined) return this.#seekTo(Math.max(target, earliest), "unmeasured");
-    // An element skips to its first frame by itself, and a seek before that may never end in WebKit.
-    const isAcrossHole = Math.max(currentTime + lagToleranceSeconds, maxStartOffsetSeconds) < range.start;
     if (this.#correction && !isAcrossHole) return;
     // Each underflow doubles the media that Chromium needs before it resumes by itself, and a seek resets that.
     const needsSeek = isAcrossHole || element.readyState < haveFutureData || this.#isSeekCheaper(playhead);
@@ -123,6 +128,15 @@ export class ElementController {
     if (rate === element.playbackRate || element.readyState < haveFutureData) return;
     element.playbackRate = rate;
     this.#startCorrection(range.end - currentTime > decodeAheadSeconds ? "rate" : "unmeasured");
+  }
+
+  /** Reports whether the element needs a seek to reach rangeStart. */
+  #detectHole(rangeStart: number): boolean {
+    const { currentTime, readyState } = this.#element;
+    this.#firstMediaTime ??= this.#getTime();
+    if (currentTime > 0 || readyState >= haveCurrentData) return Math.max(currentTime + lagToleranceSeconds, maxStartOffsetSeconds) < rangeStart;
+    // A seek while WebKit creates its decoders may fail or block the page, and no event reports the end of that.
+    return rangeStart > maxSkippedStartSeconds && this.#getTime() > this.#firstMediaTime + correctionTimeoutSeconds;
   }
 
   /** After one costly change, the return to the normal rate is the second sample. */

@@ -20,7 +20,7 @@ export interface BufferedPart extends DecodedPart {
   /** The element's time at the first frame, and after the last, in seconds. */
   time: number;
   endTime: number;
-  /** The element's time after the last audio sample, if the part has audio. */
+  /** The element's time after the last audio sample of this or an earlier part. */
   audioEndTime?: number;
 }
 
@@ -97,10 +97,13 @@ export class MediaBuffer {
     const offsetSeconds = (last?.endTime ?? firstTimeSeconds) - decodeTime;
     const audio = readAudioTiming(data);
     let overlapSeconds = 0;
-    if (!last || (part.sequence !== last.sequence && Math.abs(offsetSeconds - this.#offsetSeconds) > firstTimeSeconds)) {
+    const followsJump = part.sequence !== last?.sequence && Math.abs(offsetSeconds - this.#offsetSeconds) > firstTimeSeconds;
+    if (followsJump || part.discontinuityCount !== last?.discontinuityCount) {
       // Chromium trims overlapping audio but fills no hole, by which the sound would stay ahead of the picture.
       const audioHoleSeconds = audio && last?.audioEndTime ? audio.decodeTime + offsetSeconds - last.audioEndTime : 0;
       if (audioHoleSeconds > firstTimeSeconds && audioHoleSeconds < maxAudioHoleSeconds) overlapSeconds = audioHoleSeconds;
+      const mayAudioJump = audio ? Math.abs(audioHoleSeconds - overlapSeconds) > firstTimeSeconds : last?.audioEndTime !== undefined;
+      if (last && mayAudioJump && part.isIndependent) this.#writer.resetParser(last.format.initSection);
       this.#offsetSeconds = offsetSeconds - overlapSeconds;
       this.#writer.setTimestampOffset(this.#offsetSeconds);
     }
@@ -109,7 +112,7 @@ export class MediaBuffer {
     else this.#writer.appendData(data);
     const time = decodeTime + this.#offsetSeconds;
     if (overlapSeconds > 0) this.#writer.runAfterAppends(() => this.#observer.handleReplacement(time));
-    const audioEndTime = audio && audio.decodeTime + audio.duration + this.#offsetSeconds;
+    const audioEndTime = audio ? audio.decodeTime + audio.duration + this.#offsetSeconds : last?.audioEndTime;
     this.#parts.push({ ...part, format, time, endTime: time + duration, audioEndTime });
     this.#trimBackBuffer(this.#writer);
     queueMicrotask(this.#observer.handleUpdate);

@@ -35,6 +35,15 @@ export class SourceWriter {
     this.#operations.push((buffer) => (buffer.timestampOffset = offsetSeconds));
   }
 
+  /**
+   * Announces a keyframe with which a track's timestamps jump. A browser that detects a jump of the audio by itself does so
+   * after that keyframe, and drops the video up to the next one. WebKitGTK forgets initSection at a reset.
+   */
+  resetParser(initSection: Uint8Array<ArrayBuffer>): void {
+    this.#operations.push((buffer) => buffer.abort());
+    this.appendData(initSection);
+  }
+
   appendData(data: Uint8Array<ArrayBuffer>): void {
     this.#operations.push((buffer) => buffer.appendBuffer(data));
     this.#runOperations();

@@ -98,3 +98,33 @@ test("seeks converge whatever they cost", () => {
     assert.ok(element.seekCount <= 5, `${element.seekCount} seeks with a cost of ${seek} s`);
   }
 });
+
+/** Returns a controller whose element does not move by itself, and has buffered range. */
+function createStoppedElement(currentTime: number, readyState: number, range: { start: number; end: number }) {
+  let now = 0;
+  const element = { buffered: { length: 1, start: () => range.start, end: () => range.end }, currentTime, readyState, playbackRate: 1, seeking: false };
+  const controller = new ElementController(element, () => now, true);
+  const updateAt = (time: number, playheadTime: number) => {
+    now = time;
+    controller.update({ time: playheadTime, rate: 1, slackSeconds: 0 });
+    return element.currentTime;
+  };
+  return { controller, updateAt };
+}
+
+test("an element that does not skip to a late first frame gets a seek once its decoders exist", () => {
+  for (const [start, needsSeek] of [[0.068, false], [0.084, true], [0.134, true], [0.401, true]] as const) {
+    const { controller, updateAt } = createStoppedElement(0, 1, { start, end: 3 });
+    controller.handleNewSource();
+    assert.deepEqual([updateAt(5, 0.2), updateAt(5.9, 1.1), updateAt(6.1, 1.3) > start], [0, 0, needsSeek], `the first frame is at ${start} s`);
+  }
+});
+
+test("a seek across the hole that a replacement left waits for media, and ends inside the buffered range", () => {
+  const range = { start: 35.181, end: 35.251 };
+  const { controller, updateAt } = createStoppedElement(35.047, 2, range);
+  controller.handleReplacement(35.048);
+  assert.equal(updateAt(0, 35.05), 35.047);
+  range.end = 35.46;
+  assert.ok(updateAt(0, 35.05) > range.start);
+});

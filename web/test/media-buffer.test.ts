@@ -14,6 +14,10 @@ function buildPart(index: number): Uint8Array<ArrayBuffer> {
   return new Uint8Array(buildBox("moof", buildBox("traf", buildBox("tfdt", 1 << 24, 0, index * ticks), buildBox("trun", 0x100, 1, ticks))));
 }
 
+function buildTrack(startMs: number, durationMs: number): Buffer {
+  return buildBox("traf", buildBox("tfdt", 1 << 24, 0, 90 * startMs), buildBox("trun", 0x100, 1, 90 * durationMs));
+}
+
 const rung = { name: "240p", bitrate: 300e3, codecs: "avc1.42c015" };
 let sourceBuffer: object;
 
@@ -27,7 +31,7 @@ class FakeMediaSource extends EventTarget {
 
 /** The module reads MediaSource when it is first imported. */
 async function createBuffer(context: TestContext, video: object, methods: object, handleReplacement: (time: number) => void = () => {}) {
-  sourceBuffer = Object.assign(new EventTarget(), { appendBuffer() {} }, methods);
+  sourceBuffer = Object.assign(new EventTarget(), { appendBuffer() {}, abort() {} }, methods);
   Object.assign(globalThis, { MediaSource: FakeMediaSource });
   context.mock.method(URL, "createObjectURL", () => "blob:");
   const { MediaBuffer } = await import("../player/media-buffer.js");
@@ -52,8 +56,6 @@ test("a removal from the back buffer, which extends to the next keyframe, spares
 });
 
 test("a discontinuity leaves a hole in neither track", async (context) => {
-  const buildTrack = (startMs: number, durationMs: number) =>
-    buildBox("traf", buildBox("tfdt", 1 << 24, 0, 90 * startMs), buildBox("trun", 0x100, 1, 90 * durationMs));
   const offsets: number[] = [];
   const replacedTimes: number[] = [];
   const appendBuffer = function (this: SourceBuffer, data: Uint8Array) {
@@ -68,3 +70,29 @@ test("a discontinuity leaves a hole in neither track", async (context) => {
   assert.deepEqual(offsets.map((offset, sequence) => Math.round(1000 * offset) + 5000 * sequence), [1, 168, 368, 568]);
   assert.deepEqual(replacedTimes.map((time) => Math.round(1000 * time)), [168]);
 });
+
+// Each part is its discontinuity count, and the start and duration in milliseconds of its video and of any audio.
+const audioJumpCases: [name: string, parts: number[][], expectedOperations: string][] = [
+  ["a last part without audio", [[0, 0, 200, 0, 211], [0, 200, 33], [1, 2233, 200, 2277, 163]], "init 1 1 -2065"],
+  ["a first part without audio", [[0, 0, 200, 0, 200], [1, 2200, 200]], "init 1 abort init -1999"],
+  ["a long hole", [[0, 0, 200, 0, 50], [1, 2200, 200, 2200, 200]], "init 1 abort init -1999"],
+  ["an overlap", [[0, 0, 200, 0, 200], [0, 2200, 200, 2000, 256]], "init 1 abort init -1999"],
+  ["a hole in continuous video", [[0, 0, 200, 0, 50], [1, 200, 200, 200, 200]], "init 1 abort init 1"],
+  ["continuous audio", [[0, 0, 200, 0, 190], [1, 200, 200, 190, 200]], "init 1 1"],
+  ["no audio", [[0, 0, 200], [1, 2200, 200]], "init 1 -1999"],
+];
+
+for (const [name, parts, expectedOperations] of audioJumpCases) {
+  test(`the browser detects no jump of the audio after a keyframe: ${name}`, async (context) => {
+    const operations: (string | number)[] = [];
+    const appendBuffer = function (this: SourceBuffer, data: Uint8Array) {
+      operations.push(Buffer.from(data).includes("moof") ? Math.round(1000 * this.timestampOffset) : "init");
+    };
+    const buffer = await createBuffer(context, { currentTime: 0 }, { appendBuffer, abort: () => operations.push("abort") });
+    for (const [sequence, [discontinuityCount, startMs, durationMs, ...audio]] of parts.entries()) {
+      const tracks = [buildTrack(startMs, durationMs), ...(audio.length > 0 ? [buildTrack(audio[0], audio[1])] : [])];
+      buffer.addPart(rung, { sequence, partIndex: 0, date: 0, durationMs, discontinuityCount, isIndependent: true }, new Uint8Array(buildBox("moof", ...tracks)));
+    }
+    assert.equal(operations.join(" "), expectedOperations);
+  });
+}
