@@ -24,11 +24,12 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
-// startExternalEtcd runs etcd with its default settings. Unlike an embedded member's, its certificate names its
+// startExternalEtcd runs etcd with its default settings, unless quotaBytes is not 0. Unlike an embedded member's, its certificate names its
 // address, and is from another authority than the nodes'.
-func startExternalEtcd(t *testing.T, certificateDirectory string) *embed.Etcd {
+func startExternalEtcd(t *testing.T, certificateDirectory string, quotaBytes int64) *embed.Etcd {
 	certificate := pki.GetServerFiles(certificateDirectory)
 	config := embed.NewConfig()
+	config.QuotaBackendBytes = quotaBytes
 	config.Dir, config.LogLevel, config.EnableGRPCGateway = t.TempDir(), "fatal", false
 	config.ListenClientUrls = []url.URL{{Scheme: "https", Host: "127.0.0.1:0"}}
 	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
@@ -77,10 +78,10 @@ func enableAuthorization(t *testing.T, etcd *embed.Etcd) {
 }
 
 // startClusterOnExternalEtcd uses the settings of docs/deployment.md.
-func startClusterOnExternalEtcd(t *testing.T, controlArguments ...string) (*launcher.Cluster, *embed.Etcd) {
+func startClusterOnExternalEtcd(t *testing.T, quotaBytes int64, controlArguments ...string) (*launcher.Cluster, *embed.Etcd) {
 	certificateDirectory := t.TempDir()
 	require.NoError(t, pki.WriteDirectory(certificateDirectory, []string{"127.0.0.1"}))
-	etcd := startExternalEtcd(t, certificateDirectory)
+	etcd := startExternalEtcd(t, certificateDirectory, quotaBytes)
 	enableAuthorization(t, etcd)
 	cluster := startCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
 		clientFiles := pki.GetRoleFiles(certificateDirectory, node.Role)
@@ -99,7 +100,7 @@ func startClusterOnExternalEtcd(t *testing.T, controlArguments ...string) (*laun
 // TestExternalEtcd uses the settings of docs/deployment.md for a broadcast and a takeover.
 func TestExternalEtcd(t *testing.T) {
 	t.Parallel()
-	cluster, etcd := startClusterOnExternalEtcd(t)
+	cluster, etcd := startClusterOnExternalEtcd(t, 0)
 	startChannel(t, cluster, "shop")
 	channel, err := cluster.Admin.Channel(t.Context(), "shop")
 	require.NoError(t, err)

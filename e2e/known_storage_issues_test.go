@@ -117,3 +117,17 @@ func TestKnownIssueChannelServesNothingWithOneUsableDisk(t *testing.T) {
 	statusCode, _ := fetchURL(t, cluster.FindNode("edge-2").URL+"/live/shop/"+segments[len(segments)-1].URI)
 	expectKnownIssue(t, "HANG-162", describeViolation(statusCode != http.StatusOK, "a listed segment has status %d", statusCode))
 }
+
+func TestKnownIssueCompactionOfAHalfFullExternalEtcdLosesWebhooks(t *testing.T) {
+	t.Parallel()
+	const quotaBytes = 16 << 20
+	cluster := startWebhookCluster(t, quotaBytes)
+	for index := range byte(150) {
+		cluster.etcd.Server.KV().Put([]byte{'f', index}, make([]byte, quotaBytes/256), 0)
+	}
+	time.Sleep(time.Second) // Origins read etcd's size.
+	cluster.compactUnrecordedAbsence(t)
+	waitUntil(t, "the end", func() bool { return cluster.Admin.EndBroadcast(t.Context(), "shop") == nil })
+	eventTypes := cluster.waitForNextEvent(t, admin.EventEnded)
+	expectKnownIssue(t, "LOSS-60", describeViolation(!slices.Contains(eventTypes, admin.EventHostAway), "the host's absence was not reported"))
+}

@@ -15,67 +15,93 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
+	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 )
 
-func TestWebhooksOutlastTheCompactionOfAnExternalEtcd(t *testing.T) {
-	t.Parallel()
-	var mutex sync.Mutex
-	var eventIDs, eventTypes []string
+// webhookCluster has an external etcd, a webhook receiver and the live channel "shop".
+type webhookCluster struct {
+	*launcher.Cluster
+	etcd *embed.Etcd
+	host *encoder.Host
+
+	mutex                sync.Mutex
+	eventIDs, eventTypes []string
+}
+
+func startWebhookCluster(t *testing.T, quotaBytes int64) *webhookCluster {
+	c := new(webhookCluster)
 	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		mutex.Lock()
-		defer mutex.Unlock()
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
 		var event admin.Event
-		if json.NewDecoder(request.Body).Decode(&event) == nil && !slices.Contains(eventIDs, event.ID) {
-			eventIDs, eventTypes = append(eventIDs, event.ID), append(eventTypes, event.Type)
+		if json.NewDecoder(request.Body).Decode(&event) == nil && !slices.Contains(c.eventIDs, event.ID) {
+			c.eventIDs, c.eventTypes = append(c.eventIDs, event.ID), append(c.eventTypes, event.Type)
 		}
 	}))
 	t.Cleanup(receiver.Close)
-	waitForNextEvent := func(eventType string) {
-		waitUntil(t, eventType, func() bool {
-			mutex.Lock()
-			defer mutex.Unlock()
-			index := slices.Index(eventTypes, eventType)
-			eventTypes = eventTypes[index+1:]
-			return index >= 0
-		})
-	}
-	cluster, etcd := startClusterOnExternalEtcd(t, "--webhook-url", receiver.URL)
-	readTable := func(name string) *mvcc.RangeResult {
-		result, err := etcd.Server.KV().Range(t.Context(), []byte("/vaselka/v1/"+name+"/"), []byte("/vaselka/v1/"+name+"0"), mvcc.RangeOptions{})
-		require.NoError(t, err)
-		return result
-	}
-	host, controls := startChannel(t, cluster, "shop"), cluster.ListNodes(topology.RoleControl)
-	waitForNextEvent(admin.EventStarted)
+	c.Cluster, c.etcd = startClusterOnExternalEtcd(t, quotaBytes, "--webhook-url", receiver.URL)
+	c.host = startChannel(t, c.Cluster, "shop")
+	c.waitForNextEvent(t, admin.EventStarted)
+	return c
+}
+
+// waitForNextEvent consumes the events up to one of eventType, and returns the types of the earlier ones.
+func (c *webhookCluster) waitForNextEvent(t *testing.T, eventType string) (skippedTypes []string) {
+	waitUntil(t, eventType, func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		index := slices.Index(c.eventTypes, eventType)
+		skippedTypes, c.eventTypes = c.eventTypes[:max(index, 0)], c.eventTypes[index+1:]
+		return index >= 0
+	})
+	return skippedTypes
+}
+
+func (c *webhookCluster) readTable(t *testing.T, name string) *mvcc.RangeResult {
+	result, err := c.etcd.Server.KV().Range(t.Context(), []byte("/vaselka/v1/"+name+"/"), []byte("/vaselka/v1/"+name+"0"), mvcc.RangeOptions{})
+	require.NoError(t, err)
+	return result
+}
+
+// compactUnrecordedAbsence lets the host leave and return while all control nodes are down, and discards that history.
+func (c *webhookCluster) compactUnrecordedAbsence(t *testing.T) {
+	controls := c.ListNodes(topology.RoleControl)
 	for _, node := range controls {
 		node.Kill()
 	}
-	isHostAway := func() bool { return bytes.Contains(readTable("logs").KVs[0].Value, []byte(`"host_away":true`)) }
-	host.StopSession()
+	isHostAway := func() bool { return bytes.Contains(c.readTable(t, "logs").KVs[0].Value, []byte(`"host_away":true`)) }
+	c.host.StopSession()
 	waitUntil(t, "the host's absence", isHostAway)
-	host.RestartSession(host.Config())
+	c.host.RestartSession(c.host.Config())
 	waitUntil(t, "the host's return", func() bool { return !isHostAway() })
-	_, err := etcd.Server.KV().Compact(traceutil.TODO(), readTable("logs").Rev)
+	_, err := c.etcd.Server.KV().Compact(traceutil.TODO(), c.readTable(t, "logs").Rev)
 	require.NoError(t, err)
 	startAndWaitUntilHealthy(t, controls...)
-	waitForNextEvent(admin.EventHostAway)
-	waitForNextEvent(admin.EventHostReturned)
-	waitUntil(t, "the deletion of the copies", func() bool { return len(readTable("log-copies").KVs) == 0 })
+}
+
+func TestWebhooksOutlastTheCompactionOfAnExternalEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := startWebhookCluster(t, 0)
+	cluster.compactUnrecordedAbsence(t)
+	cluster.waitForNextEvent(t, admin.EventHostAway)
+	cluster.waitForNextEvent(t, admin.EventHostReturned)
+	waitUntil(t, "the deletion of the copies", func() bool { return len(cluster.readTable(t, "log-copies").KVs) == 0 })
 
 	// An origin that may not write copies still writes its states.
-	_, err = etcd.Server.AuthStore().RoleRevokePermission(&etcdserverpb.AuthRoleRevokePermissionRequest{
+	_, err := cluster.etcd.Server.AuthStore().RoleRevokePermission(&etcdserverpb.AuthRoleRevokePermissionRequest{
 		Role: pki.FormatCommonName(topology.RoleOrigin), Key: []byte("/vaselka/v1/log-copies/"), RangeEnd: []byte("/vaselka/v1/log-copies0"),
 	})
 	require.NoError(t, err)
-	host.StopSession()
-	waitForNextEvent(admin.EventHostAway)
+	cluster.host.StopSession()
+	cluster.waitForNextEvent(t, admin.EventHostAway)
 }
 
 func TestDefragmentFreesAQuotaThatFilledSinceTheWebhookCursor(t *testing.T) {

@@ -1,6 +1,6 @@
 # LOSS-60: a compaction discards events before they are recorded
 
-Found by reading the code.
+Found by reading the code. **It remains open for an external etcd that is over half full.**
 
 ## How it showed
 
@@ -34,8 +34,10 @@ A cursor that nobody advances keeps up to 100,000 revisions. With webhooks and a
 
 Copies stop at half of the quota, and if etcd hides its size. The later events of such an outage are again reported as their net change. At first they stopped at 75%, as cues do. An independent
 test with a quota of 3 MB showed that they then held etcd at that limit, so encoders' deals were dropped, and that they filled an etcd which hid its size (`TestCopiesStopBeforeEtcdRefusesCues`).
+In one rerun each with etcd 3.6 and 3.7, 147 of about 165 deals per channel were listed instead of 72, and 18 to 25 of those had no webhook.
 
 ## Tests
 
 `TestWebhooksOutlastTheCompactionOfAnExternalEtcd`, `TestDefragmentFreesAQuotaThatFilledSinceTheWebhookCursor`,
 `TestCompactionLimitPassesTheCursorUpToTheFirstUnrecordedEvent` and `TestCompactionStopsAtTheCursor`.
+`TestKnownIssueCompactionOfAHalfFullExternalEtcdLosesWebhooks` is expected to fail.
