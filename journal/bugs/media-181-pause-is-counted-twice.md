@@ -11,12 +11,13 @@ jump a few pictures earlier, so those pictures had both the shift and the jump. 
 offset of over 10 s for a jump, even if it had held the picture for that long.
 
 **Fix.** The normalizer shifts forward only between groups, and reports each change of its shift. The muxer corrects the pictures that wait for the end of a pause, and
-orders later ones after those that it has output. The transcoder withholds such pictures while the track is shifted forward. The four runs now lose nothing.
+orders later ones after those that it has output. The transcoder withholds such pictures. The four runs now lose nothing. At first it did so only while the track was shifted
+forward, and an independent test found that a step of 5 s in the encoder's clock still lost 150 to 179 pictures (`TestStepOfAnEncodersClockIsRemovedFromPresentationTimes`).
 
 **Failed attempt.** Withholding them in the normalizer, for both stages. At 2 frames/s that took ordinary composition offsets for pauses, and lost the last pictures of
 21 of 12,000 runs. With a threshold in frame intervals it missed short pauses, and the muxer's correction of those conflicted with it in 16 runs.
 
-**Cost.** In that state, the transcoder gets a few pictures late: by two frame intervals, or by up to 1.2 s if a recording pauses.
+**Cost.** The transcoder gets those few pictures two frame intervals late. If a recording pauses, they are late by two reads and 50 ms, or by 1.2 s in a track that is shifted forward.
 
 **Tests.** `TestPicturesThatAreDecodedBeforeAPauseAndPresentedAfterItKeepTheirTimes` and `TestJumpOfAnEncodersClockWithinAGroupOfBFramesLosesNothing` in
 `internal/ingest/muxer`, and `TestPauseOfAnEncoderWithALookaheadIsCountedOnce` in `internal/ingest/transcoder`.

@@ -7,7 +7,7 @@ should follow them, without a mark. Sending x264's output on the schedule of a l
 
 **Cause.** The muxer has published a part of the group when it starts to hold the picture. The group's B-frames arrive later, and got times after the held pictures.
 
-**Fix.** The muxer compares each picture's new time with those of its neighbours in the host's order. A B-frame that no longer fits is replaced with a skip picture,
+**Fix.** The muxer compares each picture's new time with those of its neighbours by order count. A B-frame that does not fit even at the earliest decode time is replaced with a skip picture,
 and the next keyframe of every rung marks a loss. If it is a reference, so are all pictures up to that keyframe. Decode times do not change, so audio
 continues and no gap is listed.
 
@@ -19,11 +19,15 @@ continues and no gap is listed.
 | 6ee5d7f withheld them for up to 450 ms, by their order counts | It passed with one track. A ladder with 0 and 2 B-frames failed at 9 of 13 positions of a pause, and a stall of 1.3 s with 0 and 8 B-frames regressed at 3 of 13. [MEDIA-180](media-180-rungs-have-gaps-after-a-pause.md) may explain the first. |
 | The fix, and withholding only the newest picture if a reference B-frame is missing | Simulated runs that lost over 8 more pictures fell from 193 to 92. But 225 runs that had been in order lost pictures, mostly where the encoder never sent those B-frames. |
 
+**Regression.** The first version, 1d738c3, took the host's order from its timestamps. An independent test found that a step back of 190 ms then lost up to 54 pictures, where
+the previous code had reordered two. With order counts, steps and jitter do neither (`TestIrregularTimestampsWithBFramesLoseAndReorderNothing`). Of 3,000 further seeded runs with
+such faults, none is out of order, but 68 lose more pictures than before the fix, and 34 ladders have more gap parts.
+
 **Comparison.** 12,000 seeded runs in virtual time had 1 to 3 rungs, 0 to 16 B-frames, 2 to 30 frames/s, and nine kinds of pause, stall and loss. They compared the previous code with
 this fix and those of MEDIA-180 and [MEDIA-181](media-181-pause-is-counted-twice.md). 1,370 runs had pictures out of order before, and none has now. Of 5,256 runs with one rung that had been in order,
-5,251 have the same bytes, and one has one more wrong date. Of 5,368 such ladders, five lose more, all at 10 frames/s or fewer, and 23 have more discontinuities.
+5,253 have the same bytes, and one has one more wrong date. Of 5,368 such ladders, five lose more, all at 10 frames/s or fewer, and about 20 have more discontinuities.
 
 **Cost.** Such a pause loses its late B-frames and has a discontinuity. With x264's three B-frames, one position in four also holds the picture until the next keyframe:
-the 8 runs above now lose 0, 0, 1, 1, 2, 2, 14 and 50 pictures.
+the 8 runs above now lose 0, 0, 1, 1, 2, 2, 14 and 50 pictures. The same holds for video that is 0.4 s or more behind its audio, and a longer keyframe interval loses more: 174 pictures with one of 6 s.
 
 **Tests.** `TestLateBFramesKeepTheirOrderOrAreMarkedAsLost` and `TestStallWithinAGroupOfBFramesLosesNothing` in `internal/ingest/muxer`, and `TestLateBFramesAreNotReordered` in `e2e`.

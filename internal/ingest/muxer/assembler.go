@@ -20,8 +20,6 @@ type picture struct {
 	slice avc.Slice
 	// display is set only for a keyframe.
 	display media.Display
-	// sourceTime is the presentation time less videoTrack.forwardShift, which gives the host's order.
-	sourceTime int64
 }
 
 // assembler turns the messages of one video track into access units. It treats declared parameter sets as if they had

@@ -1,74 +1,99 @@
 package muxer
 
 import (
+	"math"
 	"slices"
 
 	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
 )
 
 // Video can pause within a group of B-frames. The rest of the group then arrives after skip pictures have taken its time, and
 // must not be presented after the picture that follows it. See journal/bugs/media-72-late-b-frames-are-reordered.md.
 
-// maxPresentationSpeed is the rate at which pictures play that must follow one with a later time. It leaves time for their B-frames.
-const maxPresentationSpeed = 32
+// Pictures are at least ticksPerOrderCount apart for each of up to maxOrderDistance counts, which leaves time for their B-frames.
+const ticksPerOrderCount, maxOrderDistance = millisecond / 6, 4 * maxReorderCount
 
-// presentationOrder holds the pictures of a track's newest two groups, to keep the host's order among them while late ones get new times.
-type presentationOrder []presentedPicture
-
-// presentedPicture has the presentation time that the host gave a picture, and the one with which it was output.
-type presentedPicture struct{ sourceTime, outputTime int64 }
-
-// findTime returns the earliest time from outputTime on that follows the pictures with a lower sourceTime, and whether that
-// time also precedes those with a higher one.
-func (o *presentationOrder) findTime(sourceTime, outputTime int64) (_ int64, isInOrder bool) {
-	for _, other := range *o {
-		if other.sourceTime < sourceTime {
-			outputTime = max(outputTime, other.outputTime+(sourceTime-other.sourceTime)/maxPresentationSpeed)
-		}
-	}
-	return outputTime, !slices.ContainsFunc(*o, func(other presentedPicture) bool {
-		return other.sourceTime > sourceTime && other.outputTime <= outputTime
-	})
+// presentationOrder keeps the host's order among pictures that get new times. Order counts give that order, because timestamps may jitter.
+type presentationOrder struct {
+	// pictures holds the track's newest two groups.
+	pictures []presentedPicture
+	// reference is the newest reference picture, whose count is referenceCount.
+	reference                avc.Slice
+	referenceCount, maxCount int64
 }
 
-func (o *presentationOrder) addPicture(sourceTime, outputTime int64) {
-	*o = append(slices.Delete(*o, 0, max(len(*o)-2*maxReorderCount, 0)), presentedPicture{sourceTime, outputTime})
+type presentedPicture struct{ orderCount, presentationTime int64 }
+
+// unwrapCount takes the first slice of each picture, and returns an order count that rises across wraps and IDR pictures.
+func (o *presentationOrder) unwrapCount(slice *avc.Slice) int64 {
+	count := o.referenceCount + int64(slice.MeasureOrderDistance(&o.reference))
+	if slice.IsIDR {
+		count = o.maxCount + 1
+	} else if count <= o.maxCount && !slice.IsBSlice() {
+		o.pictures, o.maxCount = o.pictures[:0], count // The encoder has reset its counts, or does not send them.
+	}
+	if o.maxCount = max(o.maxCount, count); slice.IsReference() {
+		o.reference, o.referenceCount = *slice, count
+	}
+	return count
 }
 
-// applyShiftChange keeps the source times of pictures comparable across next.ShiftChange. Pictures that are decoded before a jump
-// of the timestamps can be presented after it, so it removes the jump from their times too.
-func (t *videoTrack) applyShiftChange(next *media.Frame) {
-	change := int64(next.ShiftChange)
-	if change >= 0 {
-		t.forwardShift += change
-		return
-	}
-	removeJump := func(sourceTime *int64) (followsJump bool) {
-		if followsJump = *sourceTime+t.forwardShift+change > next.DecodeTime+int64(t.minCompositionOffset)-minFrameDuration; followsJump {
-			*sourceTime += change
+// findTime returns the earliest time from minTime on that follows the pictures with a lower orderCount, and whether that time
+// also precedes those with a higher one.
+func (o *presentationOrder) findTime(orderCount, minTime int64) (_ int64, isInOrder bool) {
+	var maxTime int64 = math.MaxInt64
+	for _, other := range o.pictures {
+		distance := min(max(orderCount-other.orderCount, -maxOrderDistance), maxOrderDistance)
+		if limit := other.presentationTime + distance*ticksPerOrderCount; distance > 0 {
+			minTime = max(minTime, limit)
+		} else if distance < 0 {
+			maxTime = min(maxTime, limit)
 		}
-		return followsJump
 	}
+	return minTime, minTime <= maxTime
+}
+
+func (o *presentationOrder) addPicture(added presentedPicture) {
+	o.pictures = append(slices.Delete(o.pictures, 0, max(len(o.pictures)-2*maxReorderCount, 0)), added)
+}
+
+// calculateMinOffset returns the lowest composition offset that leaves time to decode the B-frames before a picture with orderCount.
+func (t *videoTrack) calculateMinOffset(orderCount int64) int64 {
+	missingCount := int64(min(len(t.order.pictures), maxReorderCount))
+	for _, other := range t.order.pictures {
+		if other.orderCount < orderCount {
+			missingCount = min(missingCount, (orderCount-other.orderCount-1)/2)
+		}
+	}
+	if missingCount == 0 || !t.history.HasBSlices() {
+		return int64(t.minCompositionOffset)
+	}
+	return int64(t.minCompositionOffset) + (missingCount+2)*minFrameDuration
+}
+
+// removeJump corrects the deferred pictures that are decoded before a jump of the timestamps and presented after it, if the
+// normalizer has removed one before next.
+func (t *videoTrack) removeJump(next *media.Frame) {
+	minTime := next.DecodeTime + int64(t.minCompositionOffset) - minFrameDuration
 	for index := range t.deferred {
-		if removeJump(&t.deferred[index].sourceTime) {
-			t.deferred[index].CompositionOffset += next.ShiftChange
+		waiting := &t.deferred[index]
+		if next.ShiftChange < 0 && waiting.DecodeTime+int64(waiting.CompositionOffset)+int64(next.ShiftChange) > minTime {
+			waiting.CompositionOffset += next.ShiftChange
 		}
-	}
-	// The others keep their output times, and later pictures catch up after them.
-	removeJump(&t.pending.sourceTime)
-	for index := range t.order {
-		removeJump(&t.order[index].sourceTime)
 	}
 }
 
 // setPending gives a picture the next decode time. It omits one that cannot be presented in order, or that may refer to an
 // omitted one. Skip pictures then take its time, and the next keyframe marks the loss.
-func (t *videoTrack) setPending(added picture, presentationTime int64) {
-	presentationTime, isInOrder := t.order.findTime(added.sourceTime, presentationTime)
-	if t.lacksReference = t.lacksReference && !added.IsKeyframe; t.lacksReference || !isInOrder && added.slice.IsBSlice() {
+func (t *videoTrack) setPending(added picture, orderCount, presentationTime int64) {
+	presentationTime, isInOrder := t.order.findTime(orderCount, presentationTime)
+	if t.lacksReference = t.lacksReference && !added.IsKeyframe; t.lacksReference || !isInOrder {
 		t.lacksReference, t.hasOmission, t.isHolding = t.lacksReference || added.slice.IsReference(), true, true
 		return
 	}
+	t.order.addPicture(presentedPicture{orderCount, presentationTime})
+	t.history.Add(added.slice, presentationTime)
 	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
 	added.FollowsLoss = t.isLost
 	t.pending, t.isHolding, t.isLost = added, false, false

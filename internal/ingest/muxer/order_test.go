@@ -123,3 +123,24 @@ func TestJumpOfAnEncodersClockWithinAGroupOfBFramesLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestIrregularTimestampsWithBFramesLoseAndReorderNothing(t *testing.T) {
+	t.Parallel()
+	for name, getError := range map[string]func(elapsed int64) int64{
+		"step back":    func(int64) int64 { return -190 * millisecond },
+		"small step":   func(int64) int64 { return -50 * millisecond },
+		"step forward": func(int64) int64 { return 190 * millisecond },
+		"jitter":       func(elapsed int64) int64 { return (elapsed/frameDuration*elapsed%51 - 25) * millisecond },
+		"repetition":   func(elapsed int64) int64 { return -elapsed * min(max(150*millisecond-elapsed, 0), 1) },
+	} {
+		runAtEachPicture(t, name, func(t *testing.T, start float64) {
+			messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}.encodeMessages(buildMessages(1, 7*second))
+			_, omittedCount := checkPictureOrder(t, editMessages(messages, applyToVideo(func(m *message) {
+				if elapsed := m.DecodeTime - int64(start*second); elapsed >= 0 {
+					m.DecodeTime += getError(elapsed)
+				}
+			})))
+			require.Zero(t, omittedCount)
+		})
+	}
+}

@@ -61,8 +61,6 @@ type videoTrack struct {
 	motionDuration int64
 	// isLost reports a loss that no picture has followed yet.
 	isLost bool
-	// forwardShift is the sum of the frames' positive ShiftChange values.
-	forwardShift int64
 	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
 	catchUpSource, catchUpTarget int64
 
@@ -94,7 +92,7 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 	if t.receivedTime = frame.DecodeTime; !t.hasReceived {
 		t.hasReceived, t.keyframeTime = true, frame.DecodeTime
 	}
-	t.applyShiftChange(frame)
+	t.removeJump(frame)
 	if frame.FollowsLoss && t.hasPicture {
 		t.completePicture(t.interval)
 		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
@@ -107,7 +105,6 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 // A live encoder sends the last pictures before a pause after it. They wait too if the picture was held beyond
 // confirmedTime. The uplink had stalled instead if they are more than an encoder keeps, or if no pause follows them.
 func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []picture {
-	arrived.sourceTime = arrived.DecodeTime + int64(arrived.CompositionOffset) - t.forwardShift
 	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
 	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
 	first := &pictures[0]
@@ -153,11 +150,11 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	}
 	if offset := int64(added.CompositionOffset); max(offset-max(t.endTime-added.DecodeTime, 0), -offset) > maxHoldDuration {
 		// The timestamps jumped between this picture's decode time and its presentation.
-		added.CompositionOffset, added.sourceTime = 0, added.sourceTime-offset
+		added.CompositionOffset = 0
 	}
 	t.recordPicture(&added.Frame, now)
 	if t.isLost {
-		t.order, t.hasOmission = nil, false
+		t.order.pictures, t.hasOmission = nil, false
 	}
 
 	earliestTime := t.endTime
@@ -175,6 +172,17 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	startTime := t.compressTime(added.DecodeTime)
 	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
 	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
+	orderCount := t.order.unwrapCount(&added.slice)
+	minOffset := t.calculateMinOffset(orderCount)
+	if minOffset > int64(t.minCompositionOffset) {
+		presentationTime = max(presentationTime, startTime+minOffset)
+	}
+	if _, isInOrder := t.order.findTime(orderCount, presentationTime); !isInOrder {
+		// A B-frame whose timestamps are too late gets the earliest ones, if those still precede the picture that follows it.
+		if _, isInOrder := t.order.findTime(orderCount, earliestTime+minOffset); isInOrder {
+			startTime, presentationTime, added.Duration = earliestTime, earliestTime+minOffset, 0
+		}
+	}
 
 	t.completePicture(startTime - t.endTime)
 	// A declared duration that was slightly short moves this decode time instead of adding a skip picture.
@@ -183,7 +191,7 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		t.holdPicture(startTime)
 		t.endTime = startTime
 	}
-	t.setPending(added, presentationTime)
+	t.setPending(added, orderCount, presentationTime)
 	// A longer declared duration may span a jump, so only the next timestamp confirms it.
 	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
 		t.completePicture(endTime - t.endTime)
@@ -237,9 +245,6 @@ func (t *videoTrack) completePicture(duration int64) {
 		duration = t.selectHoldStep()
 	}
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
-	presentationTime := t.pending.DecodeTime + int64(t.pending.CompositionOffset)
-	t.history.Add(t.pending.slice, presentationTime)
-	t.order.addPicture(t.pending.sourceTime, presentationTime)
 	t.maxStep, t.pending.Data = 2*int64(t.pending.Duration), t.history.RenumberPicture(t.pending.Data)
 	t.queueFrame(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
 	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}

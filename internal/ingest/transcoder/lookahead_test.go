@@ -10,12 +10,20 @@ import (
 )
 
 func TestPauseOfAnEncoderWithALookaheadIsCountedOnce(t *testing.T) {
-	const pauseDuration = 3 * media.Timescale
+	checkJumpIsRemoved(t, 3*media.Timescale, 3*media.Timescale)
+}
+
+func TestStepOfAnEncodersClockIsRemovedFromPresentationTimes(t *testing.T) {
+	checkJumpIsRemoved(t, 0, 5*media.Timescale)
+	checkJumpIsRemoved(t, 0, media.Timescale*2/5)
+}
+
+func checkJumpIsRemoved(t *testing.T, forwardShift, jump int32) {
 	transcoder, session := New(Config{}), encoder.NewSession("shop", 1, startTime)
 	transcoder.process = &process{transcoder: transcoder, placement: &placement{}, isInputClosed: true}
 	defer transcoder.cancel(nil)
 	for index, input := range []struct{ shiftChange, offset int32 }{
-		{0, frameTicks}, {pauseDuration, frameTicks}, {0, pauseDuration + 3*frameTicks}, {0, 0}, {-pauseDuration, 0}, {0, frameTicks},
+		{0, frameTicks}, {forwardShift, frameTicks}, {0, jump + 3*frameTicks}, {0, 0}, {-jump, 0}, {0, frameTicks},
 	} {
 		frame := session.BuildFrame(0, index)
 		frame.DecodeTime, frame.CompositionOffset, frame.ShiftChange, frame.CaptureTime = int64(index)*frameTicks, input.offset, input.shiftChange, startTime

@@ -102,7 +102,7 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 		return false, err
 	}
 	for _, frame := range frames {
-		t.addFrames(t.lookahead.takeDueFrames(declaredFrame{frame, declared}, time.Now()))
+		t.addFrames(t.lookahead.takeDueFrames(declaredFrame{Frame: frame, declared: declared}, time.Now()))
 	}
 	if t.process == nil && t.history.hasKeyframe {
 		t.canPassThrough = declared.CheckCodecs() == nil && t.config.RequestKeyframe == nil
@@ -133,8 +133,9 @@ func (t *Transcoder) handleSilence() {
 	if t.ctx.Err() != nil || t.process.isInputClosed {
 		return
 	}
+	t.addFrames(t.lookahead.takeExpiredFrames(time.Now()))
 	filler, isFinal := t.history.buildSilenceFiller(time.Now())
-	if t.process.queueFiller(filler); !isFinal {
+	if t.process.queueFiller(filler); !isFinal || len(t.lookahead.frames) > 0 {
 		t.silenceTimer.Reset(nominalFrameDuration)
 	}
 }

@@ -81,6 +81,17 @@ type Slice struct {
 	orderCount int
 }
 
+// MeasureOrderDistance returns the slice's picture order count less that of reference, the newest reference picture before it
+// (section 8.2.1.1). The result is 0 unless pic_order_cnt_type is 0.
+func (s *Slice) MeasureOrderDistance(reference *Slice) int {
+	modulus := 1 << s.SPS.orderCountBitCount()
+	distance := (s.orderCount - reference.orderCount) & (modulus - 1)
+	if distance > modulus/2 {
+		return distance - modulus
+	}
+	return distance
+}
+
 // IsReference reports whether other pictures may refer to the slice's.
 func (s *Slice) IsReference() bool { return s.isReference }
 
