@@ -52,6 +52,9 @@ One run each of 130 s, with one channel and three origins on tmpfs:
 | 9 MiB (7 s); all origins restart while full | About 29 of every 37 |
 | 60 MiB; all origins are killed, and another file takes all free space before they start | 36 of the 75 until its removal, and none afterwards |
 
+**During an upgrade.** Stores that still run 87da2dd expire their files by age. An independent test killed the only upgraded store of an ended show, whose listed parts then got 503.
+By reading, the other two had deleted them, which no newer node can prevent.
+
 **Cost.** Disks that hold less than about 35 s give gaps. The reserve is 384 KiB per channel. A store reads the payloads that follow a hole at its start.
 
 **Tests.** `TestFullDisksKeepListedPartsAndTheChannelResumes`, `TestFullDisksKeepAStalledPlaylist`, and those in `internal/partlog/store/space_test.go`.
