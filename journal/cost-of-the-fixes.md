@@ -13,4 +13,19 @@ Each entry in [`bugs/`](bugs) names its own cost. These figures compare all of t
 
 In the two undisturbed pairs, the edge needs 5 and 12% more CPU time. Which change causes that was not isolated.
 
+## The later fixes
+
+`87da2dd` and `1c2e91a` alternated three times on an otherwise idle machine. Each run had `origin-crash.yaml` on 12 cores, and beside it three of the above trials on 16.
+
+| Quantity | `87da2dd` | `1c2e91a` |
+|---|---|---|
+| Edge CPU per viewer-part: median and range of nine trials | 52.1 µs, 46.1 to 64.1 | 47.5 µs, 41.5 to 56.1 |
+| Delivery delay, p99: the same | 182 ms, 147 to 259 | 157 ms, 132 to 181 |
+| Longest time between parts in 20 kills of the writer | 297, 310 and 278 ms | 274, 380 and 280 ms |
+| The same in 5 power losses of the writer | 296, 247 and 275 ms | 273, 307 and 311 ms |
+| The same in 5 kills of a store | 205, 314 and 250 ms | 231, 238 and 213 ms |
+| CPU time of a whole run, with the load generators | 569, 548 and 505 s | 574, 585 and 587 s |
+
+Only the whole run's CPU time is outside the earlier range, with a median that is 7% higher. No failover exceeded 400 ms, as some did on four cores.
+
 Not measured: copying the windows of an origin at its capacity, the extra copy of each frame at ingest, and the longer record headers.
