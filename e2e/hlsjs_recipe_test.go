@@ -121,3 +121,18 @@ func waitForPlayback(t *testing.T, page *browser.Browser, seconds int) {
 	waitForScript(t, page, `playback.state === "live" && (globalThis.firstCaptureTime = playback.getCaptureTime())`)
 	waitForScript(t, page, fmt.Sprintf(`playback.state === "live" && playback.getCaptureTime() - firstCaptureTime > %d`, seconds*1000))
 }
+
+// hls.js sometimes omits endOfStream, which the page does here at every end.
+func TestHLSJSRecipeDetectsTheEndWithoutTheElement(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	channel := createIngestChannel(t, cluster, "shop")
+	startFFmpeg(t, formatSilentArguments(30, 30)+" -f flv rtmp"+channel.ingestPath)
+	channel.waitForSegments(t, "144p", 2)
+	page := openRecipePage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), `MediaSource.prototype.endOfStream = () => {},
+		void playback.hls.on(Hls.Events.DESTROYING, () => (globalThis.finalState = playback.state))`, nil))
+	runChannelCommand(t, cluster, "end", "shop")
+	waitForScript(t, page, "globalThis.finalState")
+	assert.Equal(t, "offline", evaluateScript[string](t, page, "finalState"), "the state in which the session ended")
+}

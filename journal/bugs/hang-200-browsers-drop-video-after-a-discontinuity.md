@@ -15,7 +15,8 @@ At 15 frames/s with B-frames, WebKit had a second cause: a seek to the exact sta
 keyframe, which makes the browser forget the previous decode times. A seek across a hole waits for 210 ms of media, and aims 1 ms into the range.
 
 **Failed attempts.** After `abort()` alone, WebKitGTK parsed no more media, so the init section follows it. Waiting for media without the 1 ms left one
-endless seek in 30 restarts.
+endless seek in 30 restarts. With both, one of 144 remained: WebKit's clock had run past the buffer, and the player sought to its end. That seek
+now waits for its frame.
 
 **Tests.** "the browser detects no jump of the audio after a keyframe" in `web/test/media-buffer.test.ts`, and "a seek across the hole that a
 replacement left" in `web/test/element-controller.test.ts`.

@@ -24,6 +24,8 @@ const retryPolicy = { maxNumRetry: 1000, retryDelayMs: 100, maxRetryDelayMs: 500
 const edgeTimeoutMs = 1000;
 /** The time without progress after which playback starts afresh. */
 const sessionTimeoutMs = 10000;
+/** After the playlist's end, a picture that has stood still for this long is the last. hls.js may never cause `ended`. */
+const endTimeoutMs = 1000;
 const offlineRetryMs = 2000;
 const watchdogIntervalMs = 100;
 
@@ -186,7 +188,9 @@ export class Playback {
     if (isHostSilent) this.#progressedAt = now;
     // The timeout grows, because on a slow link each new connection costs several round trips.
     const isEdgeSilent = now - this.#edgeSelectedAt > edgeTimeoutMs * Math.min(1 + this.#attemptCount, 4);
-    if (now - this.#progressedAt > sessionTimeoutMs) {
+    if (this.#hasEnded && now - this.#progressedAt > endTimeoutMs && this.hls.inFlightFragments.main.state !== "FRAG_LOADING") {
+      this.#restartSession("offline", offlineRetryMs);
+    } else if (now - this.#progressedAt > sessionTimeoutMs) {
       this.#restartSession("connecting", 0);
     } else if (isEdgeSilent && !this.#hasEnded && this.#switchEdge()) {
       // Requests to a silent edge never fail, so they are canceled. The buffer is kept.

@@ -117,8 +117,8 @@ export class ElementController {
     if (isAcrossHole || (this.#replacedTime ?? 0) > currentTime + decodeAheadSeconds) this.#replacedTime = undefined;
     const earliest = Math.max(Math.max(currentTime, this.#presentedTime) + minSeekSeconds, range.start + roundingMarginSeconds);
     const target = Math.min(Math.max(playhead.time + this.#seekCostSeconds, earliest), range.end - minBufferSeconds);
-    // This seek cannot wait for more media, because the decoder would meanwhile skip the rest of the segment.
-    if (this.#replacedTime !== undefined) return this.#seekTo(Math.max(target, earliest), "unmeasured");
+    // This seek waits only for its frame, because the decoder would meanwhile skip the rest of the segment.
+    if (this.#replacedTime !== undefined && earliest < range.end) return this.#seekTo(Math.max(target, earliest), "unmeasured");
     if (this.#correction && !isAcrossHole) return;
     // Each underflow doubles the media that Chromium needs before it resumes by itself, and a seek resets that.
     const needsSeek = isAcrossHole || element.readyState < haveFutureData || this.#isSeekCheaper(playhead);

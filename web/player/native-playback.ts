@@ -2,7 +2,7 @@
 // show, so the page polls a playlist too.
 
 import { readTrackLayout } from "./boxes.js";
-import { parseMultivariant, parseShowState, type ShowState } from "./core/index.js";
+import { parseMultivariant, parseShowState, type SegmentStart, type ShowState } from "./core/index.js";
 import { deadlineMs } from "./cues.js";
 import { requestOptions } from "./fetch-driver.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
@@ -101,7 +101,7 @@ export class NativePlayback implements Playback {
       const show = parseShowState(await (await this.#fetchPlaylist(this.#playlistURL, signal)).text());
       this.#adoptShowState(show);
       const startIndex = show.completeSegmentCount - minSegmentCount;
-      if (!show.hasEnded && startIndex >= 0) await this.#updateSource(show.mapURIs.slice(startIndex), signal);
+      if (!show.hasEnded && startIndex >= 0) await this.#updateSource(show.mapURIs.slice(startIndex), show.segmentStarts.slice(startIndex), signal);
       this.#error = error && this.#video.error;
     } catch {
       if (signal.aborted) return;
@@ -120,15 +120,26 @@ export class NativePlayback implements Playback {
   }
 
   /** Attaches a source if there is none, or if the track layout has changed. It waits until all of mapURIs agree on that. */
-  async #updateSource(mapURIs: string[], signal: AbortSignal): Promise<void> {
+  async #updateSource(mapURIs: string[], segmentStarts: SegmentStart[], signal: AbortSignal): Promise<void> {
     const trackLayouts = new Map<string, string>();
     for (const mapURI of new Set(mapURIs)) trackLayouts.set(mapURI, this.#trackLayouts.get(mapURI) ?? await this.#fetchTrackLayout(mapURI, signal));
     signal.throwIfAborted();
     this.#trackLayouts = trackLayouts;
     const [trackLayout, ...otherLayouts] = new Set(trackLayouts.values());
     this.#isAttached &&= otherLayouts.length === 0 && trackLayout === this.#attachedTrackLayout;
-    if (this.#isAttached || otherLayouts.length > 0) return;
-    [this.#video.src, this.#isAttached, this.#attachedTrackLayout] = [this.#url, true, trackLayout];
+    const url = this.#selectSourceURL(segmentStarts);
+    if (this.#isAttached || otherLayouts.length > 0 || !url) return;
+    [this.#video.src, this.#isAttached, this.#attachedTrackLayout] = [url, true, trackLayout];
+  }
+
+  /**
+   * Returns nothing while the client cannot start. Chromium's does not look for a keyframe when it starts or
+   * changes variants, and it fails on a start among gaps. A media playlist leaves it no variant to change to.
+   */
+  #selectSourceURL(segmentStarts: SegmentStart[]): string | undefined {
+    if (this.#video.getStartDate) return this.#url;
+    if (segmentStarts[0] !== "keyframe" || segmentStarts.includes("gap")) return undefined;
+    return segmentStarts.includes("dependent") ? this.#playlistURL.split("?")[0] : this.#url;
   }
 
   async #findPlaylistURL(signal: AbortSignal): Promise<string> {

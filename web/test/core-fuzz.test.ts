@@ -85,6 +85,7 @@ test("parseShowState reads the cues and the end of a playlist with either line e
       endDate: firstDate + 22200, sourceDelayMs: 300, isHostAway: false, hasEnded: false,
       completeSegmentCount: renderPlaylist(20).match(/#EXTINF/g)!.length,
       mapURIs: Array(renderPlaylist(20).match(/#EXTINF/g)!.length + 1).fill(/#EXT-X-MAP:URI="(.*?)"/.exec(renderPlaylist(20))![1]),
+      segmentStarts: Array(renderPlaylist(20).match(/#EXTINF/g)!.length + 1).fill("keyframe"),
       cues: [{
         id: "deal", firstStartDate: firstDate, startDate: firstDate + 10e3, plannedEndDate: firstDate + 60e3, endDate: firstDate + 60e3,
         endReason: "", attributes: { title: "50%, off", duration: "1m" },

@@ -128,3 +128,12 @@ test("a seek across the hole that a replacement left waits for media, and ends i
   range.end = 35.46;
   assert.ok(updateAt(0, 35.05) > range.start);
 });
+
+test("the seek after a replacement waits until its frame is buffered", () => {
+  const range = { start: 60, end: 66.572 };
+  const { controller, updateAt } = createStoppedElement(66.544, 2, range);
+  controller.handleReplacement(64.369);
+  assert.equal(updateAt(0, 64.5), 66.544);
+  range.end = 66.7;
+  assert.ok(updateAt(0, 64.5) > 66.544);
+});

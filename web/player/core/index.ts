@@ -5,5 +5,5 @@ export { Core } from "./core.js";
 export type { ListedCue } from "./cue.js";
 export type { CoreRequest, DecodedPart, Driver, Environment, Settings } from "./driver.js";
 export { type Multivariant, parseMultivariant, type Rung } from "./multivariant.js";
-export { parseShowState, type ShowState } from "./playlist-parser.js";
+export { parseShowState, type SegmentStart, type ShowState } from "./playlist-parser.js";
 export type { CoreStatus } from "./status.js";

@@ -146,6 +146,13 @@ function parsePlaylistTag(playlist: MediaPlaylist, tag: string, value: string): 
   }
 }
 
+export type SegmentStart = "keyframe" | "dependent" | "gap";
+
+function classifySegmentStart({ isGap, parts: [first] }: Segment): SegmentStart {
+  if (isGap || first?.isGap) return "gap";
+  return first?.isIndependent === false ? "dependent" : "keyframe";
+}
+
 /** What a page needs of a media playlist while the browser plays the stream by itself. */
 export interface ShowState {
   cues: ListedCue[];
@@ -157,6 +164,8 @@ export interface ShowState {
   completeSegmentCount: number;
   /** The EXT-X-MAP of each segment, including the incomplete one. */
   mapURIs: string[];
+  /** How each of those segments starts. */
+  segmentStarts: SegmentStart[];
 }
 
 export function parseShowState(text: string): ShowState {
@@ -164,5 +173,8 @@ export function parseShowState(text: string): ShowState {
   const { date = 0, duration = 0 } = segments.at(-1) ?? {};
   const completeSegmentCount = segments.filter((segment) => segment.isComplete).length;
   const mapURIs = segments.map((segment) => segment.mapURI);
-  return { cues, isHostAway, hasEnded, completeSegmentCount, mapURIs, endDate: date + duration / millisecond, sourceDelayMs: sourceDelay / millisecond };
+  return {
+    cues, isHostAway, hasEnded, completeSegmentCount, mapURIs, segmentStarts: segments.map(classifySegmentStart),
+    endDate: date + duration / millisecond, sourceDelayMs: sourceDelay / millisecond,
+  };
 }

@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+
+import { NativePlayback } from "../player/native-playback.js";
+
+const routerURL = "https://router/live/shop/index.m3u8";
+const rungURL = "https://edge/live/shop/240p.m3u8";
+const multivariant = `#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=300000,CODECS="avc1.42c015"\n${rungURL}\n`;
+const partAttributes: Record<string, string> = { keyframe: ",INDEPENDENT=YES", dependent: "", gap: ",GAP=YES" };
+
+function renderPlaylist(segmentStarts: string[]): string {
+  return [
+    "#EXTM3U", "#EXT-X-TARGETDURATION:1", "#EXT-X-PART-INF:PART-TARGET=0.2", '#EXT-X-MAP:URI="init.mp4"',
+    ...segmentStarts.map((start) => `#EXT-X-PART:DURATION=0.2,URI="part.m4s"${partAttributes[start]}\n#EXTINF:0.2,\nsegment.m4s`), "",
+  ].join("\n");
+}
+
+for (const [segmentStarts, isWebKit, expectedSource] of [
+  ["gap keyframe keyframe keyframe", false, routerURL],
+  ["keyframe dependent dependent", false, rungURL],
+  ["keyframe dependent dependent keyframe", false, ""],
+  ["keyframe keyframe gap", false, ""],
+  ["gap keyframe keyframe", false, ""],
+  ["dependent gap keyframe", true, routerURL],
+] as const) {
+  test(`${isWebKit ? "WebKit" : "Chromium"}'s own client gets the source "${expectedSource}" for the segments ${segmentStarts}`, async (context) => {
+    const video = { src: "", currentTime: 0, seekable: { length: 0 }, getStartDate: isWebKit ? () => new Date(0) : undefined };
+    const fetchPlaylist = async (url: string) =>
+      ({ ok: true, url, text: async () => (url === routerURL ? multivariant : renderPlaylist(segmentStarts.split(" "))) }) as Response;
+    const fetchInitSection = context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
+    const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, handleDelivery() {} });
+    playback.load(routerURL);
+    playback.update();
+    await setImmediate();
+    assert.equal(fetchInitSection.mock.callCount(), 1);
+    assert.equal(video.src, expectedSource);
+  });
+}
