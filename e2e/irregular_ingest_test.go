@@ -3,17 +3,28 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/node/launcher"
 )
+
+// countDiscontinuities includes those that have left the playlist.
+func countDiscontinuities(t *testing.T, playlist string) int {
+	_, sequence, _ := strings.Cut(playlist, "#EXT-X-DISCONTINUITY-SEQUENCE:")
+	var count int
+	_, err := fmt.Sscan(sequence, &count)
+	require.NoError(t, err, playlist)
+	return count + strings.Count(playlist, "#EXT-X-DISCONTINUITY\n")
+}
 
 func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 	t.Parallel()
@@ -23,15 +34,21 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 		video  = `document.querySelector("video")`
 	)
 	cluster := startCluster(t, launcher.Config{})
+	// A recording of the stills delivers its audio in time.
+	stillsPath := filepath.Join(t.TempDir(), "stills.flv")
+	stills := pipeThroughFFmpeg(t, strings.ReplaceAll(source, "-re ", "")+` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency -t 91 -flvflags no_duration_filesize -f flv -`, nil)
+	require.NoError(t, os.WriteFile(stillsPath, stills, 0o600))
 	for name, arguments := range map[string]string{
 		"pauses-with-b-frames":   source + ` -vf select=lt(mod(n\,25)\,15) -g 15 -bf 2 -coder cabac -threads 1`,
 		"one-frame-per-second":   source + ` -vf select=not(mod(n\,30)) -g 2 -tune zerolatency`,
 		"stills-of-four-seconds": source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency`,
 		"stills-without-audio":   source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency -an`,
+		"recorded-stills":        "-re -i " + stillsPath + " -c copy",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			channel := createIngestChannel(t, cluster, name)
+			startTime := time.Now()
 			startFFmpeg(t, arguments+output+channel.ingestPath)
 			channel.waitForSegments(t, "144p", 2)
 			page := openRecipePage(t, cluster, name)
@@ -39,10 +56,12 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 			assert.True(t, evaluateScript[bool](t, page, video+".error === null"))
 			body := channel.waitForSegments(t, "144p", 2)
 			assert.NotContains(t, body, "GAP")
-			// ffmpeg 5 withholds its audio during a still. Audio that is 4 s late is lost, which has a mark.
-			if name != "stills-of-four-seconds" {
-				assert.NotRegexp(t, "DISCONTINUITY(\n|-SEQUENCE:[1-9])", body)
+			maxMarkCount := 0
+			if name == "stills-of-four-seconds" {
+				// ffmpeg 5 withholds its audio during a still. Audio that is 4 s late is lost, which has one mark after the still.
+				maxMarkCount = int(time.Since(startTime) / (5 * time.Second))
 			}
+			assert.LessOrEqual(t, countDiscontinuities(t, body), maxMarkCount, body)
 		})
 	}
 	t.Run("size changes in band", func(t *testing.T) {
