@@ -81,15 +81,8 @@ func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
 	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
 	recovered, returning := recoverOnOneControlNode(t, cluster)
 
-	// A joining node makes this request, and is then killed.
-	raftURLs := map[string]string{}
-	for _, node := range cluster.Nodes {
-		raftURLs[node.Name] = "https://" + node.Address("raft")
-	}
-	client := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl))
-	_, err := client.ReplaceMember(t.Context(), returning[0].Name, raftURLs)
-	require.NoError(t, err)
-	_, err = admin.NewClient(cluster.AdminToken, recovered.URL).ProvisionChannel(t.Context(), "shop", "")
+	interruptJoin(t, cluster, returning[0])
+	_, err := admin.NewClient(cluster.AdminToken, recovered.URL).ProvisionChannel(t.Context(), "shop", "")
 	require.NoError(t, err)
 
 	restartWithEmptyDisks(t, returning...)
@@ -101,6 +94,15 @@ func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
 		_, err := admin.NewClient(cluster.AdminToken, returning[0].URL).CreateKey(t.Context(), "shop", admin.CreateKeyRequest{})
 		return err == nil
 	})
+}
+
+func TestInterruptedJoinDoesNotBlockAnotherControlNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	_, returning := recoverOnOneControlNode(t, cluster)
+	interruptJoin(t, cluster, returning[0])
+	restartWithEmptyDisks(t, returning[1])
+	require.NoError(t, returning[1].WaitUntilHealthy(t.Context()))
 }
 
 func TestControlNodeThatRunsWithAFullEtcdIsNotRemoved(t *testing.T) {
@@ -127,4 +129,15 @@ func fillEtcd(t *testing.T, cluster *launcher.Cluster) {
 		_, err := table.Update(t.Context(), "key", func(metadata.Entry[string]) (string, error) { return strings.Repeat("x", 256<<10), nil })
 		return strings.Contains(fmt.Sprint(err), "database space exceeded")
 	})
+}
+
+// interruptJoin makes the request of a joining node that is killed before its member starts.
+func interruptJoin(t *testing.T, cluster *launcher.Cluster, joining *launcher.Node) {
+	raftURLs := map[string]string{}
+	for _, node := range cluster.Nodes {
+		raftURLs[node.Name] = "https://" + node.Address("raft")
+	}
+	client := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl))
+	_, err := client.ReplaceMember(t.Context(), joining.Name, raftURLs)
+	require.NoError(t, err)
 }

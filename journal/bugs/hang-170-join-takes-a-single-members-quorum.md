@@ -10,6 +10,9 @@ written any data. After a restart, its first request needed one too.
 **Fix.** A single voter gets a learner, which promotes itself before it becomes healthy. Larger clusters still get a voter: they keep their
 quorum without it, and etcd allows only one learner at a time.
 
+An independent test of that fix found that a learner which never started blocked all other joins. A node that it has blocked for 5 s removes it.
+Raising etcd's limit was rejected: each member applies its own, and earlier releases have the default.
+
 **Cost.** A second joining node waits until the first has its vote.
 
-**Test.** `TestInterruptedJoinLeavesASingleControlNodeItsQuorum` in `e2e`.
+**Tests.** `TestInterruptedJoinLeavesASingleControlNodeItsQuorum` and `TestInterruptedJoinDoesNotBlockAnotherControlNode` in `e2e`.

@@ -59,6 +59,18 @@ func (c *Client) PromoteMember(ctx context.Context, id uint64) error {
 	return err
 }
 
+// RemoveUnstartedLearner removes a learner that has never run, unless isRunning accepts its Raft URL. etcd allows only one
+// learner, and such a one has no name for RemoveMember.
+func (c *Client) RemoveUnstartedLearner(ctx context.Context, isRunning func(raftURL string) bool) error {
+	members, err := c.listMembers(ctx)
+	for _, existing := range members {
+		if existing.IsLearner && len(existing.ClientURLs) == 0 && !slices.ContainsFunc(existing.PeerURLs, isRunning) {
+			return c.removeMemberByID(ctx, existing.ID)
+		}
+	}
+	return err
+}
+
 // RemoveMember takes the vote of the named member away, and reports whether there was one. etcd refuses if the other
 // members would lack a quorum. It returns ErrMemberIsRunning if isRunning accepts the member's Raft URL.
 func (c *Client) RemoveMember(ctx context.Context, name string, isRunning func(raftURL string) bool) (isFound bool, err error) {

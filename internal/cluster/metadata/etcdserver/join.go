@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"golang.org/x/time/rate"
@@ -27,6 +28,8 @@ import (
 const (
 	joinRetryDelay      = 100 * time.Millisecond
 	maxJoinAttemptCount = 20
+	// learnerStartTimeout is how long a joining member waits for another one to start, before it removes that one.
+	learnerStartTimeout = 5 * time.Second
 )
 
 // startOrJoin repeats a failed join. etcd refuses to start with a list of members that has changed meanwhile, which
@@ -147,6 +150,8 @@ type waitingMember struct {
 	commitIndex   uint64
 	// isInNewestQuorum is set with copyAgreed.
 	isInNewestQuorum bool
+	// blockedAt is when another learner first kept this member from joining.
+	blockedAt time.Time
 }
 
 // tryPreparation returns the configuration to start with, or the reason to wait.
@@ -182,6 +187,12 @@ func (m *waitingMember) tryPreparation(ctx context.Context) (config Config, err 
 		raftURLs[name] = raftScheme + address
 	}
 	members, err := m.client.ReplaceMember(ctx, config.Name, raftURLs)
+	if errors.Is(err, rpctypes.ErrGRPCTooManyLearners) {
+		if m.blockedAt = cmp.Or(m.blockedAt, time.Now()); time.Since(m.blockedAt) > learnerStartTimeout {
+			m.blockedAt = time.Time{}
+			err = errors.Join(err, m.client.RemoveUnstartedLearner(ctx, func(raftURL string) bool { return isMemberRunning(ctx, raftURL, m.tlsConfig) }))
+		}
+	}
 	if err != nil {
 		return config, err
 	}

@@ -2,6 +2,7 @@ package etcdserver
 
 import (
 	"context"
+	"crypto/tls"
 	"strings"
 
 	"vaselka/internal/cluster/metadata"
@@ -15,7 +16,9 @@ func RemoveStoppedMember(ctx context.Context, client *metadata.Client, certifica
 	if err != nil {
 		return false, err
 	}
-	return client.RemoveMember(ctx, name, func(raftURL string) bool {
-		return surveyMembers(ctx, map[string]string{name: strings.TrimPrefix(raftURL, raftScheme)}, tlsConfig)[0].hasRun
-	})
+	return client.RemoveMember(ctx, name, func(raftURL string) bool { return isMemberRunning(ctx, raftURL, tlsConfig) })
+}
+
+func isMemberRunning(ctx context.Context, raftURL string, tlsConfig *tls.Config) bool {
+	return surveyMembers(ctx, map[string]string{raftURL: strings.TrimPrefix(raftURL, raftScheme)}, tlsConfig)[0].hasRun
 }
