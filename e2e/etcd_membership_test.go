@@ -39,9 +39,7 @@ func TestPreviousEtcdIsRefusedWhileTheRecoveredOneIsDown(t *testing.T) {
 	origin.Kill()
 	recovered, previous := recoverOnOneControlNode(t, cluster)
 	startAndWaitUntilHealthy(t, origin)
-	runChannelCommand(t, cluster, "create", "confirmed")
-	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness-origin")
-	waitUntil(t, "the origin has seen the channel", func() bool { return strings.Contains(readTextFile(t, witnessPath), "populated") })
+	createWitnessedChannel(t, cluster, origin)
 	recovered.Kill()
 	for _, node := range previous {
 		require.NoError(t, node.Start())
@@ -76,6 +74,21 @@ func TestOriginsThatRunThroughARecoveryExitAndResumeTheShow(t *testing.T) {
 	waitUntilPlaying(t, cluster, "shop")
 }
 
+func TestRestartedOriginRefusesAnEmptyEtcd(t *testing.T) {
+	t.Parallel()
+	counts := buildControlOnlyCounts(1)
+	counts[topology.RoleOrigin] = 1
+	cluster := startCluster(t, launcher.Config{NodeCounts: counts})
+	origin := cluster.ListNodes(topology.RoleOrigin)[0]
+	createWitnessedChannel(t, cluster, origin)
+	origin.Kill()
+	recoverOnOneControlNode(t, cluster)
+	require.NoError(t, origin.Start())
+	waitForLogText(t, origin, "this node has seen another's channels")
+	runChannelCommand(t, cluster, "create", "new")
+	require.NoError(t, origin.WaitUntilHealthy(t.Context()))
+}
+
 func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
@@ -102,6 +115,7 @@ func TestInterruptedJoinDoesNotBlockAnotherControlNode(t *testing.T) {
 	_, returning := recoverOnOneControlNode(t, cluster)
 	interruptJoin(t, cluster, returning[0])
 	restartWithEmptyDisks(t, returning[1])
+	waitForLogText(t, returning[1], "joining the existing etcd cluster")
 	require.NoError(t, returning[1].WaitUntilHealthy(t.Context()))
 }
 
@@ -140,4 +154,10 @@ func interruptJoin(t *testing.T, cluster *launcher.Cluster, joining *launcher.No
 	client := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl))
 	_, err := client.ReplaceMember(t.Context(), joining.Name, raftURLs)
 	require.NoError(t, err)
+}
+
+func createWitnessedChannel(t *testing.T, cluster *launcher.Cluster, origin *launcher.Node) {
+	runChannelCommand(t, cluster, "create", "confirmed")
+	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness-origin")
+	waitUntil(t, "the origin has seen the channel", func() bool { return strings.Contains(readTextFile(t, witnessPath), "populated") })
 }

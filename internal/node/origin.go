@@ -54,6 +54,7 @@ func (r *originRole) setUp(node *Node) error {
 		return err
 	}
 	node.addWitness()
+	node.etcd.RefuseEmptyHistoryAfterRestart()
 	node.addTask(node.etcd.WitnessRevocations)
 	node.tasks = append(node.tasks, func(ctx context.Context) error {
 		if node.etcd.WaitForHistoryChange(ctx) {

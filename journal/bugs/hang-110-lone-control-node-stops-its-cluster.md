@@ -17,7 +17,8 @@ its own for a recovery. Clients accepted any new history, and dropped their cach
 An etcd that has neither a channel nor a restore replaces nothing.
 
 - A running client that has seen a populated etcd treats an empty one as an outage, and keeps its caches. A control node with an external etcd
-  does not, because the restore needs it.
+  does not, because the restore needs it. An independent test found that a restarted origin accepted it and lost its witness, so its file now counts too
+  (`TestRestartedOriginRefusesAnEmptyEtcd`).
 - A member exits for a smaller cluster only if that is populated. Otherwise, once it has a leader, it marks that cluster as withdrawn. The mark and the
   first channel compare the same key, so only one succeeds.
 - A withdrawn member archives its data and exits. It joins at its next start, if it has the settings.

@@ -85,6 +85,8 @@ messages until it has compared etcd's hash of their keys at the highest common r
 | Led a quorum when the member started | At once. Otherwise the member's first proposal was lost, and its start waited for etcd's request timeout. |
 
 The first version also filtered a joining member's peers, and crashed it: etcd panics if a node that is not yet a member is cut twice.
+The second cut a peer that was ahead again after the election, which can lose its first proposal. An independent test saw 2 of 40 restarts take 7 s.
+Now that such a peer stays, one member's start took that long in 1 of 90, for an unknown cause. Shows resumed within 2 s in all.
 The witness file is now synchronized, because a power loss is the usual occasion for a restore.
 
 **Limit.** Hashes are comparable only from the same compaction. If the old quorum has compacted and has passed the member's revision, the member is admitted as before.

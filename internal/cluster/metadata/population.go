@@ -43,6 +43,12 @@ func (c *Client) refuseEmptyHistory(history Entry[string]) error {
 	return errEmptyHistory
 }
 
+// RefuseEmptyHistoryAfterRestart makes the client refuse an empty etcd if LoadWitness has loaded a populated one.
+// A control node must not call it, because the restore needs one.
+func (c *Client) RefuseEmptyHistoryAfterRestart() {
+	c.hasSeenPopulated.Store(c.GetWitness().IsPopulated)
+}
+
 func isPopulatedHistory(history Entry[string]) bool {
 	return history.Exists() && !strings.HasSuffix(history.Value, emptyHistorySuffix)
 }

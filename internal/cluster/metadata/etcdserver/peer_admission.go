@@ -48,17 +48,19 @@ type peerComparison struct {
 	revision int64
 	// hashDuration is 0 if the peer is unreachable.
 	hashDuration time.Duration
+	isAdmitted   bool
 }
 
 // selectPeers returns the peers with which a member may exchange Raft messages. One that is ahead must not meet a leader that
-// lacks its entries. So it waits while there is a leader, and otherwise no quorum is possible without its vote.
+// lacks its entries. So it waits while there is a leader, and otherwise no quorum is possible without its vote. One that
+// has taken part in the election stays, or its first proposal would be lost.
 func selectPeers(peers []peerComparison, leader types.ID) (selected []types.ID) {
 	isBehind := slices.ContainsFunc(peers, func(peer peerComparison) bool { return peer.relation == peerAhead })
 	for _, peer := range slices.SortedStableFunc(slices.Values(peers), func(a, b peerComparison) int {
 		return cmp.Or(cmp.Compare(b.relation, a.relation), cmp.Compare(b.revision, a.revision))
 	}) {
 		isNeededForQuorum := len(selected) < (len(peers)+1)/2
-		if peer.relation == peerAhead && leader == 0 || peer.id == leader && peer.relation != peerDiverged ||
+		if peer.relation == peerAhead && (leader == 0 || peer.isAdmitted) || peer.id == leader && peer.relation != peerDiverged ||
 			peer.relation == peerContained && (leader != 0 || !isBehind || isNeededForQuorum) {
 			selected = append(selected, peer.id)
 		}
@@ -93,10 +95,11 @@ func newPeerAdmission(server *etcdserver.EtcdServer, initialLeader types.ID, tls
 }
 
 func (a *peerAdmission) admitPeers(ids []types.ID) {
-	for _, peer := range a.peers {
+	for index, peer := range a.peers {
+		a.peers[index].isAdmitted = slices.Contains(ids, peer.id)
 		switch {
 		case a.server.Cluster().Member(peer.id) == nil: // etcd panics if a node that is no member is cut twice.
-		case slices.Contains(ids, peer.id):
+		case a.peers[index].isAdmitted:
 			a.server.MendPeer(peer.id)
 		default:
 			a.server.CutPeer(peer.id)
@@ -128,7 +131,9 @@ func (a *peerAdmission) run(ctx context.Context) {
 			firstTimeout = nil
 		case <-time.After(comparisonInterval): // The member may have lost its leader.
 		case result := <-comparisons:
-			a.peers[slices.IndexFunc(a.peers, func(peer peerComparison) bool { return peer.id == result.id })] = result
+			index := slices.IndexFunc(a.peers, func(peer peerComparison) bool { return peer.id == result.id })
+			result.isAdmitted = a.peers[index].isAdmitted
+			a.peers[index] = result
 			switch comparedIDs[result.id] = true; {
 			case result.relation == peerContained && a.server.Leader() != 0, a.server.IsIDRemoved(uint64(result.id)):
 				pendingCount--

@@ -28,3 +28,8 @@ func TestSelectPeers(t *testing.T) {
 		assert.ElementsMatch(t, test.expected, selectPeers(peers, test.leader), name)
 	}
 }
+
+func TestPeerThatIsAheadStaysAdmittedAfterTheElection(t *testing.T) {
+	peers := []peerComparison{{id: 1, relation: peerAhead, isAdmitted: true}, {id: 2, relation: peerDiverged, isAdmitted: true}}
+	assert.Equal(t, []types.ID{1}, selectPeers(peers, 3))
+}
