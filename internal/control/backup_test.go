@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 )
 
@@ -116,4 +118,21 @@ func TestTokensDoNotDependOnTheOrderOfRestores(t *testing.T) {
 			assert.Equal(t, expected, f.sendRequest("GET /v1/nodes", "Bearer "+scopedTokenPrefix+secret, "").Code, "%s in order %d", secret, index)
 		}
 	}
+}
+
+func TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	channel := metadata.Channel{ID: 1}
+	channel.Settings.IsPublic = true
+	_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{"shop": channel}})
+	require.NoError(t, err)
+	result := make(chan error, 1)
+	go func() {
+		_, err := f.client.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
+		result <- err
+	}()
+	time.Sleep(500 * time.Millisecond)
+	f.registerNode(t, "edge-1", topology.RoleEdge) // It never confirms the change.
+	require.ErrorIs(t, <-result, admin.ErrPending)
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"context"
 	"net/http"
 
 	"vaselka/internal/cluster/metadata"
@@ -33,12 +34,21 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 		return admin.Channel{}, err
 	}
 	if makesPrivate {
-		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleRouter, topology.RoleEdge)
+		err = a.waitForRoutersAndEdges(request.Context(), entry.Revision)
 		err = cmp.Or(a.checkPlaybackKeys(entry.Key), err)
 	}
 	channel := a.describeChannel(entry, a.buildTrees(entry.Key)[entry.Key])
 	channel.IsPending = err != nil
 	return channel, err
+}
+
+func (a *API) waitForRoutersAndEdges(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := a.Channels.WaitUntilSettled(ctx); err != nil {
+		return newPendingError("the change is recorded, but nodes may not have registered since the restore: %v", err)
+	}
+	return a.waitForCaches(ctx, revision, topology.RoleRouter, topology.RoleEdge)
 }
 
 // checkPlaybackKeys returns a pending error while a node would serve the private channel without a token.

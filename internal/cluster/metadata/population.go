@@ -65,6 +65,16 @@ func (c *Channels) CheckPopulated(ctx context.Context) error {
 	return err
 }
 
+// WaitUntilSettled returns once IsPopulated is true. The nodes that have run through a recovery and reach etcd have then registered again.
+func (c *Channels) WaitUntilSettled(ctx context.Context) error {
+	for !c.client.IsPopulated() {
+		if err := c.WaitUntilConfirmed(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // ReadIsPopulated asks etcd whether it is populated.
 func (c *Client) ReadIsPopulated(ctx context.Context) (bool, error) {
 	entry, err := NewTable[string](c, historyTableName).Get(ctx, historyKey)
