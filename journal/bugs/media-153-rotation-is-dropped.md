@@ -15,6 +15,9 @@ without these fields, because a writer or forwarder of an earlier release drops 
 while the host returned with another rotation saw the old one. The browser player now starts a new source then, as it does for added audio. Firefox also ignores
 a `pasp` box that contradicts the SPS. Correcting that would change the host's own bytes.
 
+**Still open.** WebKitGTK, which the tests run without its GL sink, ignored the matrix in 40 of 40 loads: `TestKnownIssueWebKitIgnoresTheRotationOfVideoThatPassesThrough`.
+Rotating the element in the page was not tried.
+
 **Cost.** Two bytes per rung in each record. A session that an origin of an earlier release has written stays without them.
 
 **Tests.** `TestVideoThatPassesThroughKeepsItsRotationAndPixelAspectRatio` in `e2e`, with ffprobe and Chromium, and
