@@ -155,11 +155,23 @@ func (c *channel) runBarrier() partlog.Confirmation {
 	return <-result
 }
 
+// buildEndConfirmation returns the result of a barrier for the channel's only broadcast with records.
+func (c *channel) buildEndConfirmation(ended partlog.State) partlog.Confirmation {
+	if require.Positive(c.t, ended.ChannelFirstSequence); ended.IsFirstBroadcast && ended.FirstTimeline == 0 {
+		require.Equal(c.t, ended.FirstSequence, ended.ChannelFirstSequence)
+	} else { // On a busy machine, an earlier timeline can end without a record.
+		require.Greater(c.t, ended.FirstSequence, ended.ChannelFirstSequence)
+	}
+	return partlog.Confirmation{
+		Status: partlog.BarrierConfirmed, Position: c.waitForKind(media.KindEnd).Position,
+		ChannelID: ended.ChannelID, ChannelFirstSequence: ended.ChannelFirstSequence,
+	}
+}
+
 func TestBroadcastWithoutARecordKeepsThePreviousWindow(t *testing.T) {
 	t.Parallel()
 	channel, ended := startEndedChannel(t)
-	expected := partlog.Confirmation{Status: partlog.BarrierConfirmed, Position: channel.waitForKind(media.KindEnd).Position}
-	expected.ChannelID, expected.ChannelFirstSequence = ended.ChannelID, ended.FirstSequence
+	expected := channel.buildEndConfirmation(ended)
 	for _, stopHost := range []func(*host){(*host).Abort, func(h *host) { require.NoError(t, h.End(t.Context())) }} {
 		host := channel.startHost(0)
 		require.NoError(t, host.WaitUntilAccepted(t.Context()))
@@ -177,8 +189,7 @@ func TestBroadcastWithoutARecordKeepsThePreviousWindow(t *testing.T) {
 func TestPreviousWindowOutlastsTwoStoresOfABroadcastWithoutARecord(t *testing.T) {
 	t.Parallel()
 	channel, ended := startEndedChannel(t)
-	expected := partlog.Confirmation{Status: partlog.BarrierConfirmed, Position: channel.waitForKind(media.KindEnd).Position}
-	expected.ChannelID, expected.ChannelFirstSequence = ended.ChannelID, ended.FirstSequence
+	expected := channel.buildEndConfirmation(ended)
 	host := channel.startHost(0)
 	require.NoError(t, host.WaitUntilAccepted(t.Context()))
 	waitUntil(t, func() bool { return len(channel.readState().Members) == 3 })

@@ -170,7 +170,9 @@ func (p *process) startBatch() {
 	p.executeAfter(2*p.world.drawLatency()+p.syncDelay, func() {
 		batch := p.syncing
 		err := p.store.WriteBatch(listEntries(batch), p.Uptime())
-		p.node.SetDiskFull(p.store.IsFull())
+		if p.node.SetDiskFull(p.store.IsFull()); p.store.IsFull() {
+			p.node.ObserveLackOfSpace()
+		}
 		for _, write := range batch {
 			p.verifyCopy(write.entry)
 			write.done(err)
