@@ -49,7 +49,7 @@ type Cue struct {
 
 // CueTracking is what a channel log keeps about a revision besides what playlists list.
 type CueTracking struct {
-	// EndRecordDate is the date of the record that ended the revision early, plus later steps of the dates. EndDate is earlier if that record is a gap,
+	// EndRecordDate is the date of the record that ended the revision early, or later if a stall followed. EndDate is earlier if that record is a gap,
 	// and later if the revision was still to start.
 	EndRecordDate time.Time `json:"end_record_date,omitzero"`
 	// FirstAttributesHash identifies the attributes of revision 1, and RequestIDs the newest updates, oldest first.

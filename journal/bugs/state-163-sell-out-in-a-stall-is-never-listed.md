@@ -6,8 +6,11 @@
 
 **Cause.** An ended cue expired 16 s after the date of the record that ended it. That record was committed only after the stall, and the next ones were dated 18 s later.
 
-**Fix.** A step of over 1 s in the dates postpones the expiry of cues that have ended early. A cue whose last revision merely runs out is left alone, or its replaced revisions would outlast that one.
+**Fix.** A cue that ended early within 4 s before a step in the dates stays for at least 8 s after it. A cue whose last revision merely runs out is left alone, or its replaced revisions would outlast that one.
 
-**Cost.** Such cues count towards the playlist's 16 KiB for up to 16 s after a stall.
+**Failed attempt.** At first, every step of over 1 s postponed all ended cues by its length. An independent test saw cues return that had left the playlists, so the Go player
+reported their sell-out twice. On a slow uplink, repeated steps kept ended cues for 36 s.
 
-**Test.** `TestSellOutDuringALongStallIsListedAfterIt`.
+**Cost.** Such cues count towards the playlist's 16 KiB for up to 8 s after a stall.
+
+**Tests.** `TestSellOutDuringALongStallIsListedAfterIt` and `TestStepOfTheDatesPostponesOnlyARecentEndAndOnlyOnce`.

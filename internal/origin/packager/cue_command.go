@@ -190,19 +190,18 @@ func (l cueList) addRevision(cue media.Cue, firstStartDate time.Time) (cueList, 
 	return extended, nil
 }
 
-// postponeExpiry returns the list after a step in the records' dates. No playlist has covered the skipped time, so it does not count
-// towards the retention of a cue that has ended early.
-func (l cueList) postponeExpiry(dateStep time.Duration) cueList {
-	if dateStep <= maxGapLag {
-		return l
-	}
-	postponed := slices.Clone(l)
+// postponeExpiry returns the list after the records' dates have stepped from previousDate to date. A cue that had just ended early
+// keeps half of its retention, because no viewer may have seen that end. It is then too old to be postponed again.
+func (l cueList) postponeExpiry(previousDate, date time.Time) cueList {
+	earliestDate := date.Add(-media.Retention / 2).Truncate(time.Millisecond)
 	for index, cue := range l {
-		if l[l.findNewest(cue.ID)].EndReason != "" {
-			postponed[index].Tracking.EndRecordDate = cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate).Add(dateStep)
+		endDate := cmp.Or(cue.Tracking.EndRecordDate, cue.EndDate)
+		if previousDate.Sub(endDate) < media.Retention/4 && endDate.Before(earliestDate) && l[l.findNewest(cue.ID)].EndReason != "" {
+			l = slices.Clone(l)
+			l[index].Tracking.EndRecordDate = earliestDate
 		}
 	}
-	return postponed
+	return l
 }
 
 // dropExpired returns the list without the revisions that no playlist lists from recordDate on, if the host's frames

@@ -32,3 +32,17 @@ func TestNoRevisionExpiresBeforeOneThatItReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestStepOfTheDatesPostponesOnlyARecentEndAndOnlyOnce(t *testing.T) {
+	endDate := time.Unix(1_800_000_000, 0)
+	for _, test := range []struct{ age, step, expectedDelay time.Duration }{
+		{0, 3 * time.Second, 0}, {time.Second, 19 * time.Second, 12 * time.Second}, {13 * time.Second, 19 * time.Second, 0},
+	} {
+		cues := cueList{{ID: "deal", EndReason: media.CueSoldOut, Tracking: media.CueTracking{EndRecordDate: endDate}}}
+		date := endDate.Add(test.age)
+		for range 3 {
+			cues, date = cues.postponeExpiry(date, date.Add(test.step)), date.Add(test.step)
+			require.Equal(t, test.expectedDelay, cues[0].Tracking.EndRecordDate.Sub(endDate), "%+v", test)
+		}
+	}
+}

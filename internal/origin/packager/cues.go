@@ -139,7 +139,7 @@ func (p *Packager) checkQueueLength(added pendingCue) error {
 func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 	cues := cueList(p.config.InheritedCues)
 	if p.last != nil {
-		cues = cueList(p.last.Cues).postponeExpiry(header.CaptureDate.Sub(calculateCommandDate(p.last)).Truncate(time.Millisecond))
+		cues = cueList(p.last.Cues).postponeExpiry(calculateCommandDate(p.last), header.CaptureDate)
 	}
 	commandDate := calculateCommandDate(header)
 	// A late host's next frames may have been captured during the gaps.
