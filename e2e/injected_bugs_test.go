@@ -65,6 +65,8 @@ var injectedBugs = []injectedBug{{
 	edits: []sourceEdit{
 		{"internal/delivery/edge/snapshot.go", "return s.channel.config.isRecent(s.ConfirmedAt,", "return BUG || s.channel.config.isRecent(s.ConfirmedAt,"},
 		{"internal/delivery/edge/snapshot.go", "return s.ConfirmedAt.After(arrival)", "return BUG || s.ConfirmedAt.After(arrival)"},
+		{"internal/delivery/edge/access.go", "return !e.channels.config.isRecent(current.ConfirmedAt,",
+			"return !BUG && !e.channels.config.isRecent(current.ConfirmedAt,"},
 	},
 	fault: "{action: partition, targets: [edge], direction: cluster, duration: 3s}", needsRoot: true,
 	promise: checker.P3, rule: "stale playlist",
