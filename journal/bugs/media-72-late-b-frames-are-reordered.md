@@ -23,11 +23,14 @@ continues and no gap is listed.
 the previous code had reordered two. With order counts, steps and jitter do neither (`TestIrregularTimestampsWithBFramesLoseAndReorderNothing`). Of 3,000 further seeded runs with
 such faults, none is out of order, but 68 lose more pictures than before the fix, and 34 ladders have more gap parts.
 
+A host that sent bursts of 0.5 s with the audio first lost half of its pictures, because each burst's audio started a hold. With B-frames, a hold now starts no earlier than
+100 ms into a burst (`TestAudioThatPrecedesItsVideoInEachBurstIsNoPause`).
+
 **Comparison.** 12,000 seeded runs in virtual time had 1 to 3 rungs, 0 to 16 B-frames, 2 to 30 frames/s, and nine kinds of pause, stall and loss. They compared the previous code with
 this fix and those of MEDIA-180 and [MEDIA-181](media-181-pause-is-counted-twice.md). 1,370 runs had pictures out of order before, and none has now. Of 5,256 runs with one rung that had been in order,
 5,253 have the same bytes, and one has one more wrong date. Of 5,368 such ladders, five lose more, all at 10 frames/s or fewer, and about 20 have more discontinuities.
 
 **Cost.** Such a pause loses its late B-frames and has a discontinuity. With x264's three B-frames, one position in four also holds the picture until the next keyframe:
-the 8 runs above now lose 0, 0, 1, 1, 2, 2, 14 and 50 pictures. The same holds for video that is 0.4 s or more behind its audio, and a longer keyframe interval loses more: 174 pictures with one of 6 s.
+the 8 runs above now lose 0, 0, 1, 1, 2, 2, 14 and 50 pictures. The same holds for video that suddenly falls 0.4 s behind its audio, but not for a constant delay, and a longer keyframe interval loses more: 174 pictures with one of 6 s.
 
 **Tests.** `TestLateBFramesKeepTheirOrderOrAreMarkedAsLost` and `TestStallWithinAGroupOfBFramesLosesNothing` in `internal/ingest/muxer`, and `TestLateBFramesAreNotReordered` in `e2e`.

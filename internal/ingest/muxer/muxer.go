@@ -61,6 +61,8 @@ type Muxer struct {
 	// now is the current time, and audioArrivalTime that of the newest audio or 0. Both are in ticks since startTime.
 	startTime             time.Time
 	now, audioArrivalTime int64
+	// audioBurstTime is the arrival time of the newest audio that followed a silence of over holdDelay.
+	audioBurstTime int64
 }
 
 // Add takes frames as normalizer.Normalizer.Add returns them, and the format that the stream has declared up to them.
@@ -93,6 +95,9 @@ func (m *Muxer) Add(declared media.Format, frames []media.Frame, now time.Time) 
 	for _, frame := range frames {
 		if frame.Track == media.AudioTrack {
 			m.audio.addFrame(frame)
+			if m.now-m.audioArrivalTime > holdDelay {
+				m.audioBurstTime = m.now
+			}
 			m.audioArrivalTime = m.now
 		}
 	}

@@ -144,3 +144,14 @@ func TestIrregularTimestampsWithBFramesLoseAndReorderNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAudioThatPrecedesItsVideoInEachBurstIsNoPause(t *testing.T) {
+	t.Parallel()
+	for _, duration := range []int64{second / 2, second} {
+		messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}.encodeMessages(buildMessages(1, 7*second))
+		_, omittedCount := checkPictureOrder(t, editMessages(messages, delayArrival(5*frameDuration), func(m *message) {
+			m.arrivalTime = (m.arrivalTime/duration+1)*duration + m.arrivalTime%duration/100
+		}, applyToVideo(delayArrival(10*millisecond))))
+		require.Zero(t, omittedCount)
+	}
+}

@@ -284,8 +284,10 @@ func (t *videoTrack) holdPicture(endTime int64) {
 // holdPictures continues video that has paused. A pause differs from a stalled uplink, which must become a gap, in that
 // audio continues, or in that a recent pause was as silent.
 func (m *Muxer) holdPictures() {
+	// A burst's pictures may follow its audio, and skip pictures would take the time of their B-frames.
+	awaitsBurst := m.now-m.audioBurstTime < skipDuration && slices.ContainsFunc(m.video, func(track *videoTrack) bool { return track.history.HasBSlices() })
 	for _, track := range m.video {
-		if !track.hasPicture {
+		if !track.hasPicture || awaitsBurst && !track.isHolding {
 			continue
 		}
 		var pauseDuration int64
