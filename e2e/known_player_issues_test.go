@@ -3,17 +3,21 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
 )
 
 // The test runs itself again in a new network namespace, where it can drop packets.
@@ -47,4 +51,20 @@ func TestKnownIssueStallRatioOnWeakLinks(t *testing.T) {
 		violation = fmt.Errorf("the median stall ratio is %.4f, expected under 0.01", ratio)
 	}
 	expectKnownIssue(t, "PROMISE-2", violation)
+}
+
+func TestKnownIssueNativeClientChangesRungsWithoutAKeyframe(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	channel := createIngestChannel(t, cluster, "shop")
+	startFFmpeg(t, strings.Replace(ladderArguments, "-g 30", "-g 120", 1)+"http"+channel.ingestPath)
+	page, err := browser.Start(t.Context())
+	require.NoError(t, err)
+	t.Cleanup(page.Close)
+	require.NoError(t, errors.Join(page.AddStartScript(t.Context(), "delete globalThis.MediaSource"),
+		page.Navigate(t.Context(), cluster.PlaybackURL+"/watch/shop")))
+	waitForScript(t, page, `["live", "failed"].includes(playback.state)`)
+	time.Sleep(5 * time.Second)
+	frameCount := evaluateScript[int](t, page, "video.getVideoPlaybackQuality().totalVideoFrames")
+	expectKnownIssue(t, "HANG-154", describeViolation(frameCount < 135, "%d frames were decoded in 5 s, expected 150", frameCount))
 }

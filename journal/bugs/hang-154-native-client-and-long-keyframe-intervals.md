@@ -1,4 +1,4 @@
-# HANG-154: Chromium's own HLS client fails with long keyframe intervals
+# HANG-154: Chromium's own HLS client fails with long keyframe intervals (partly open)
 
 **Found by** an independent test of the clients.
 
@@ -10,9 +10,18 @@ second segment to the next keyframe, but only with the multivariant playlist, in
 
 **Failed attempt.** Only waiting for a keyframe removed the errors, and left the freeze in 9 of 9 joins.
 
-**Fix.** The page attaches the stream while that segment has a keyframe. If the following ones have none, it attaches the lowest rung's media playlist.
-All of 18 joins then played without a freeze. WebKit's client is not treated so, because no Apple device has shown the fault.
+**Fix.** The page attaches the stream while that segment has a keyframe. If the following ones have none and there is one rung, it attaches that rung's media playlist.
+On loopback, all of 18 joins then played without a freeze. WebKit's client is not treated so, because no Apple device has shown the fault.
 
-**Cost.** A join waits for up to one keyframe interval. Such a viewer stays on the lowest rung, and changes edges by reloading.
+**Cost.** A join waits for up to one keyframe interval. Such a viewer changes edges by reloading.
 
 **Test.** `web/test/native-playback.test.ts`.
+
+## Open: long round trips, and several rungs
+
+An independent test of the fix found that 2 of 6 joins still fail once with a round trip of 200 ms. The client requests its own playlist some round trips
+after the page, and a segment can end meanwhile. Attaching only early in a segment would narrow
+that interval without closing it, and was not tried.
+
+The first version attached the lowest rung of any ladder. That kept 4 of 7 viewers who joined a transcoded channel after a still at 240p.
+A ladder therefore gets the multivariant playlist, and can still freeze (`TestKnownIssueNativeClientChangesRungsWithoutAKeyframe`).

@@ -31,6 +31,7 @@ export class NativePlayback implements Playback {
   #url = "";
   /** The lowest rung's playlist on the primary edge. It is "" when the router has to name one. */
   #playlistURL = "";
+  #rungCount = 0;
   #show?: ShowState;
   #showRequestTime = 0;
   #request?: AbortController;
@@ -139,12 +140,13 @@ export class NativePlayback implements Playback {
   #selectSourceURL(segmentStarts: SegmentStart[]): string | undefined {
     if (this.#video.getStartDate) return this.#url;
     if (segmentStarts[0] !== "keyframe" || segmentStarts.includes("gap")) return undefined;
-    return segmentStarts.includes("dependent") ? this.#playlistURL.split("?")[0] : this.#url;
+    return this.#rungCount === 1 && segmentStarts.includes("dependent") ? this.#playlistURL.split("?")[0] : this.#url;
   }
 
   async #findPlaylistURL(signal: AbortSignal): Promise<string> {
     const response = await this.#fetchPlaylist(this.#url, signal);
     const { rungs, edges } = parseMultivariant(await response.text(), response.url);
+    this.#rungCount = rungs.length;
     return `${edges[0].server}${edges[0].directory}${rungs[0].name}.m3u8?_HLS_skip=YES`;
   }
 

@@ -16,9 +16,10 @@ function renderPlaylist(segmentStarts: string[]): string {
   ].join("\n");
 }
 
-for (const [segmentStarts, isWebKit, expectedSource] of [
+for (const [segmentStarts, isWebKit, expectedSource, extraVariant = ""] of [
   ["gap keyframe keyframe keyframe", false, routerURL],
   ["keyframe dependent dependent", false, rungURL],
+  ["keyframe dependent keyframe", false, routerURL, `#EXT-X-STREAM-INF:BANDWIDTH=700000\n${rungURL.replace("240p", "360p")}\n`],
   ["keyframe dependent dependent keyframe", false, ""],
   ["keyframe keyframe gap", false, ""],
   ["gap keyframe keyframe", false, ""],
@@ -27,7 +28,7 @@ for (const [segmentStarts, isWebKit, expectedSource] of [
   test(`${isWebKit ? "WebKit" : "Chromium"}'s own client gets the source "${expectedSource}" for the segments ${segmentStarts}`, async (context) => {
     const video = { src: "", currentTime: 0, seekable: { length: 0 }, getStartDate: isWebKit ? () => new Date(0) : undefined };
     const fetchPlaylist = async (url: string) =>
-      ({ ok: true, url, text: async () => (url === routerURL ? multivariant : renderPlaylist(segmentStarts.split(" "))) }) as Response;
+      ({ ok: true, url, text: async () => (url === routerURL ? multivariant + extraVariant : renderPlaylist(segmentStarts.split(" "))) }) as Response;
     const fetchInitSection = context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
     const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, handleDelivery() {} });
     playback.load(routerURL);
