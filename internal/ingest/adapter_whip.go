@@ -48,8 +48,6 @@ type whipSession struct {
 type whipReport struct {
 	// IsLive reports that the host's media is being committed.
 	IsLive bool `json:"live"`
-	// HasTranscoder is false while the session may still be refused for lack of capacity, which its first keyframe decides.
-	HasTranscoder bool `json:"transcoding"`
 	// BroadcastID names the broadcast, once it has committed the host's media.
 	BroadcastID string `json:"broadcast_id,omitempty"`
 	// DelaySeconds is the age of the newest picture.
@@ -178,7 +176,7 @@ func (s *whipSession) recordProgress(publisher *native.Publisher) {
 }
 
 func (s *Server) buildWHIPReport(session *whipSession) whipReport {
-	report := whipReport{IsDraining: s.drainContext.Err() != nil, AudienceToken: session.audienceToken, HasTranscoder: session.host.hasTranscoder.Load()}
+	report := whipReport{IsDraining: s.drainContext.Err() != nil, AudienceToken: session.audienceToken}
 	if commit := session.commit.Load(); commit != nil {
 		report.BroadcastID = commit.broadcastID.String()
 		report.IsLive = time.Since(commit.time) < liveTimeout && time.Since(*session.frameTime.Load()) < liveTimeout

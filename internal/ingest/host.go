@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
@@ -44,8 +43,6 @@ type host struct {
 	// unread holds frames that ReadFrames returns again.
 	unread     []media.Frame
 	acceptance acceptance
-	// hasTranscoder reports that capacity for transcoding the stream has been reserved.
-	hasTranscoder atomic.Bool
 	// openTime is when the host connected, if that may be long before publishHost.
 	openTime time.Time
 	opening  opening

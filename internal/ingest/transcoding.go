@@ -45,7 +45,6 @@ func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 	if err := source.start(); err != nil {
 		return err
 	}
-	h.hasTranscoder.Store(true)
 	var input sync.WaitGroup
 	input.Go(source.copyInput)
 	err := s.publishSource(ctx, h.encoder, source)

@@ -29,7 +29,7 @@ both clusters have confirmed data, and the operator must still choose.
 ## Cost
 
 A recovery on fewer control nodes is given up if a quorum of the previous cluster returns before the restore. Nodes that run through a recovery
-register only after the restore.
+register only after the restore. So do origins that keep their data, and `vaselka up` therefore does not start if only its control nodes' data is deleted.
 
 ## Tests
 

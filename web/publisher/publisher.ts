@@ -17,8 +17,6 @@ const checkIntervalMs = 50;
 const reportIntervalMs = 1000;
 /** An attempt's timeout doubles with each round of all nodes, so that a slow link connects too. */
 const attemptTimeoutMs = { first: 2500, max: 10_000 };
-/** An attempt to leave a draining node shares the uplink with the live session, so failed ones are this far apart. */
-const moveIntervalMs = 3000;
 /** A node may hold the last picture of a lost session for 10 s, and so keep the channel from its successor. */
 const handoverTimeoutMs = 15_000;
 /** A host stays live for this long while it moves to a session that has not committed anything yet. */
@@ -161,10 +159,9 @@ export class Publisher extends EventTarget {
 
   /** Rejects with a final refusal, or when signal is aborted. */
   async #maintainSession(signal: AbortSignal): Promise<never> {
-    for (let failureCount = 0, nextMoveTime = 0; ;) {
-      const canStay = await this.#checkSession(signal);
-      if (canStay || this.#state === "live" && performance.now() < nextMoveTime) {
-        if (canStay && this.#state === "live") failureCount = 0;
+    for (let failureCount = 0; ;) {
+      if (await this.#checkSession(signal)) {
+        if (this.#state === "live") failureCount = 0;
         await sleep(2 * checkIntervalMs);
         continue;
       }
@@ -173,7 +170,6 @@ export class Publisher extends EventTarget {
       } catch (error) {
         if (signal.aborted || error instanceof Refusal && error.isFinal) throw error;
         if (this.#state !== "live") this.#error = error as Error;
-        else nextMoveTime = performance.now() + moveIntervalMs;
       }
     }
   }
@@ -214,7 +210,7 @@ export class Publisher extends EventTarget {
     successor.negotiate(this.#stream, this.#continuation, attempt.signal).catch((error) => attempt.abort(error));
     let unused: Session | undefined = successor;
     try {
-      while (!await this.#checkSuccessor(successor)) {
+      while (!await successor.checkConnection()) {
         await sleep(checkIntervalMs);
         attempt.signal.throwIfAborted();
         if (await this.#checkSession(signal)) return;
@@ -226,16 +222,6 @@ export class Publisher extends EventTarget {
       unused?.close();
       if (this.#successor === successor) this.#successor = undefined;
     }
-  }
-
-  /** Reports whether successor can replace the current session. One that still works is kept unless the next node has capacity. */
-  async #checkSuccessor(successor: Session): Promise<boolean> {
-    const isConnected = await successor.checkConnection();
-    if (!isConnected && !successor.isClosedByNode || !await this.#session?.checkConnection()) return isConnected;
-    await successor.updateReport();
-    const refusal = successor.report?.refusal;
-    if (refusal) throw new Error(refusal); // Only the current session's refusal is final.
-    return successor.report !== undefined && successor.report.transcoding !== false;
   }
 
   /** Takes the nodes in the router's order, with that of lastSession last. */

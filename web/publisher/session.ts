@@ -4,8 +4,6 @@ import { VideoSender } from "./video-sender.js";
 /** What the ingest node reports about a session. */
 export interface SessionReport {
   live: boolean;
-  /** False until the node has reserved transcoding capacity. An ingest node of an earlier release omits it. */
-  transcoding?: boolean;
   /** Set once the broadcast has committed media of the session. */
   broadcast_id?: string;
   delay_seconds: number;
