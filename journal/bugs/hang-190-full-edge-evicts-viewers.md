@@ -13,5 +13,6 @@ That address also lost the allowances for failovers and swipes, new viewers from
 
 **Tests.** `TestViewersOfOneAddressGetEachAllowanceAndAreNeverEvicted` and `TestViewersOfOneAddressAreRefusedOnlyWithEveryoneOnTheLowestRung`. They replace
 two tests that required the eviction. The end-to-end test of a viewer at another address is now part of SECURITY-10's expected failure.
+`TestConnectionsWithoutAWindowTakeNoCapacity` no longer has a case for the same address, because admission ignores addresses.
 
 On a real edge with `--max-viewers=40`, 40 viewers at one address played while 10 others tried to join. The 40 got 20 refusals in 280 requests before the fix, and none after it.
