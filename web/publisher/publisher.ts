@@ -61,7 +61,10 @@ export class Publisher extends EventTarget {
     return this.#state;
   }
 
-  /** Publishes the stream's first video track and its first audio track, if it has one, until stop is called. */
+  /**
+   * Publishes the stream's first video track and its first audio track, if it has one, until stop is called. It connects
+   * only after a pending stop has finished.
+   */
   start(stream: MediaStream): void {
     if (stream.getVideoTracks().length === 0) throw new TypeError("stream has no video track");
     this.#releaseSession()?.close();
@@ -96,7 +99,7 @@ export class Publisher extends EventTarget {
       return this.#setState("ended");
     }
     const { signal } = this.#lifetime = new AbortController();
-    this.#pendingEnd = this.#endBroadcast(session, signal).then((error) => {
+    this.#pendingEnd = this.#endBroadcast(session).then((error) => {
       if (!signal.aborted) this.#setState(error ? "refused" : "ended", error);
     });
     this.#setState("ending");
@@ -131,13 +134,14 @@ export class Publisher extends EventTarget {
   }
 
   /** Returns the last error unless the cluster confirms the end. Only the first attempt needs a session, whose last frames it publishes. */
-  async #endBroadcast(session: Session | undefined, signal: AbortSignal): Promise<Error | undefined> {
-    const startTime = performance.now();
+  async #endBroadcast(session: Session | undefined): Promise<Error | undefined> {
+    const [startTime, continuation, previousEnd] = [performance.now(), this.#continuation, this.#pendingEnd];
     if (await session?.endBroadcast().then(() => true, () => false)) return;
-    for (let failureCount = 0, unsupportedCount = 0; !signal.aborted; failureCount++) {
+    await previousEnd;
+    for (let failureCount = 0, unsupportedCount = 0; ; failureCount++) {
       try {
         if (this.#directory.whip_urls.length === 0) await this.#updateDirectory();
-        const response = await fetch(addParameters(this.#selectEndpoint(failureCount, session), { ...this.#continuation, end_broadcast: "true" }), {
+        const response = await fetch(addParameters(this.#selectEndpoint(failureCount, session), { ...continuation, end_broadcast: "true" }), {
           method: "DELETE", headers: { Authorization: `Bearer ${this.#streamKey}` }, keepalive: true, signal: AbortSignal.timeout(endTimeoutMs.attempt),
         });
         if (response.ok) return;
@@ -159,6 +163,7 @@ export class Publisher extends EventTarget {
 
   /** Rejects with a final refusal, or when signal is aborted. */
   async #maintainSession(signal: AbortSignal): Promise<never> {
+    await this.#pendingEnd; // A session would otherwise join the broadcast that is being ended.
     for (let failureCount = 0; ;) {
       if (await this.#checkSession(signal)) {
         if (this.#state === "live") failureCount = 0;
