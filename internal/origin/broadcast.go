@@ -183,7 +183,7 @@ func (b *broadcast) deadline() time.Time {
 	case len(b.uncommitted) > 0 || b.releaseTime.IsZero():
 		return time.Time{}
 	case !b.packager.HasStarted() && b.session.conn == nil:
-		// An encoder that was refused as busy gets the time to retry. It would take the release for an end.
+		// An encoder that was refused as busy gets the time to retry. One of an earlier release would take the release for an end.
 		return b.startTime.Add(max(b.session.activityTime.Add(sessionTimeout).Sub(b.startTime), 0) + packager.LossTimeout)
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		return b.releaseTime

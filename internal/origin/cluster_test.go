@@ -75,10 +75,18 @@ func startClusterOnEtcd(t *testing.T, timeout time.Duration, etcd *metadatatest.
 	return c
 }
 
+// usedAddresses keeps a host that dials a stopped node from reaching another test's cluster, whose refusal would be final.
+var usedAddresses sync.Map
+
 func listen(t *testing.T) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	return listener
+	for {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		if _, isUsed := usedAddresses.LoadOrStore(listener.Addr().String(), true); !isUsed {
+			return listener
+		}
+		require.NoError(t, listener.Close())
+	}
 }
 
 func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {

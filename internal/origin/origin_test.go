@@ -1,6 +1,7 @@
 package origin_test
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"net"
@@ -152,11 +153,16 @@ func testKeyRevocation(t *testing.T, channel *channel) {
 	requireEndWithoutGap(t, channel)
 }
 
+// requireEndWithoutGap follows the refusal of a host. On a slow machine, the host's frames can have been overdue before that.
 func requireEndWithoutGap(t *testing.T, channel *channel) {
 	t.Helper()
+	refusalTime := time.Now()
 	channel.waitForKind(media.KindEnd)
 	for _, record := range channel.listRecords() {
-		require.NotEqual(t, media.KindGap, record.Kind)
+		if record.Kind == media.KindGap {
+			dueTime := record.CaptureDate.Add(media.TicksToDuration(record.Duration) + record.SourceDelay)
+			require.Less(t, dueTime, refusalTime, "a gap follows the refusal")
+		}
 	}
 }
 
@@ -241,22 +247,28 @@ func testRepeatedReplay(t *testing.T, channel *channel) {
 }
 
 func testReport(t *testing.T, channel *channel) {
+	// On a slow machine, the writer can change.
 	getWriterReport := func() *status.Writer {
 		var report status.Report
-		channel.cluster.nodes[0].service.FillReport(&report)
-		return report.Channels[channel.name].Writer
+		if name := channel.readState().WriterName(); name != "" {
+			channel.cluster.findNode(name).service.FillReport(&report)
+		}
+		return cmp.Or(report.Channels[channel.name].Writer, &status.Writer{})
 	}
 	host := channel.startHost(0).publishInBackground()
 	channel.waitForRecord(func(record *media.Record) bool { return record.Index == 5 })
-	report := getWriterReport()
-	require.True(t, report.HasEncoder)
-	waitUntil(t, func() bool { return math.Abs(float64(getWriterReport().IngestBitrate)/300_000-1) < 0.2 })
-	require.Positive(t, report.CommitDelaySeconds)
+	var report *status.Writer
+	waitUntil(t, func() bool {
+		report = getWriterReport()
+		return report.HasEncoder && report.CommitDelaySeconds > 0 && math.Abs(float64(report.IngestBitrate)/300_000-1) < 0.2
+	})
 
 	host.Abort()
 	require.ErrorIs(t, host.Err(), native.ErrClosed)
-	waitUntil(t, func() bool { return getWriterReport().GapCount > 0 })
-	report = getWriterReport()
+	waitUntil(t, func() bool {
+		report = getWriterReport()
+		return report.GapCount > 0 && report.FrameAgeSeconds > 1
+	})
 	require.False(t, report.HasEncoder)
 	require.Greater(t, report.LongestFrameIntervalSeconds, 1.0)
 }

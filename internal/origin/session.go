@@ -126,7 +126,9 @@ func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time
 	case b.session.attempt == 0:
 		return errEncoderExpected
 	default:
-		return native.NewRefusal(native.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
+		refusal := native.NewRefusal(native.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
+		refusal.IsBroadcastEmpty = !b.packager.HasStarted()
+		return refusal
 	}
 	return nil
 }

@@ -1,13 +1,17 @@
 package origin_test
 
 import (
+	"bytes"
 	"context"
+	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
@@ -155,10 +159,55 @@ func TestWaitingEncoderFollowsOneThatFailsBeforeItsFirstKeyframe(t *testing.T) {
 	for ticks, startTime := time.Tick(100*time.Millisecond), time.Now(); time.Since(startTime) < packager.LossTimeout; <-ticks {
 		require.NoError(t, first.WriteFrames(first.session.BuildFrame(0, 1)))
 	}
+	var hasBusyRefusal atomic.Bool
+	channel.dial = func(ctx context.Context, address string) (net.Conn, error) {
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return busyDetectingConn{socket, &hasBusyRefusal}, err
+	}
 	second := channel.startHost(0)
-	waitUntil(t, func() bool { return second.GetIdentity().ContinuesBroadcast || second.Statistics().ConnectionCount > 0 })
+	waitUntil(t, func() bool { return hasBusyRefusal.Load() || second.Statistics().ConnectionCount > 0 })
 	first.Abort()
 	require.NoError(t, second.WaitUntilAccepted(t.Context()))
+}
+
+func TestWaitingEncoderStartsAfterTheReleaseOfABroadcastWithoutARecord(t *testing.T) {
+	t.Parallel()
+	channel := startCluster(t).createChannel(t)
+	first := channel.startHost(0)
+	metadatatest.RunInBackground(t, func(ctx context.Context) {
+		for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil && first.WriteFrames(first.session.BuildFrame(0, 1)) == nil; {
+			<-ticks
+		}
+	})
+	require.NoError(t, first.WaitUntilAccepted(t.Context()))
+	var hasBusyRefusal, isReleased atomic.Bool
+	channel.dial = func(ctx context.Context, address string) (net.Conn, error) {
+		if hasBusyRefusal.Load() && !isReleased.Load() {
+			return nil, net.ErrClosed
+		}
+		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return busyDetectingConn{socket, &hasBusyRefusal}, err
+	}
+	second := channel.startHost(0)
+	waitUntil(t, func() bool { return hasBusyRefusal.Load() || second.Statistics().ConnectionCount > 0 })
+	first.Abort()
+	waitUntil(t, func() bool { return !channel.readState().HasWriter() || second.Statistics().ConnectionCount > 0 })
+	isReleased.Store(true)
+	require.NoError(t, second.WaitUntilAccepted(t.Context()))
+}
+
+// busyDetectingConn sets hasBusyRefusal when it receives a refusal with native.ReasonBusy.
+type busyDetectingConn struct {
+	net.Conn
+	hasBusyRefusal *atomic.Bool
+}
+
+func (c busyDetectingConn) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if bytes.Contains(buffer[:size], []byte(native.ReasonBusy)) {
+		c.hasBusyRefusal.Store(true)
+	}
+	return size, err
 }
 
 func TestEndRequestCreatesNoState(t *testing.T) {
