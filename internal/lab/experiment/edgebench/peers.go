@@ -42,6 +42,7 @@ type peerConfig struct {
 	Rung      string
 	Files     pki.Files
 	SourceURL string
+	LoopCount int
 }
 
 func (s *server) startPeer(name string) error {
@@ -85,7 +86,7 @@ func ServePeer(ctx context.Context, configText string) error {
 	}
 	return roofline.Serve(ctx, listener, roofline.Config{
 		SourceURL: config.SourceURL, PlaylistPath: newReferenceStream(config.Rung).formatPlaylistPath(),
-		UsesHTTP2: config.Protocol.UsesHTTP2(), TLSConfig: tlsConfig,
+		UsesHTTP2: config.Protocol.UsesHTTP2(), TLSConfig: tlsConfig, LoopCount: config.LoopCount,
 	})
 }
 

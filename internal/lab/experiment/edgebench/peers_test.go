@@ -40,6 +40,7 @@ func TestViewersReceiveVerifiedPartsFromEachPeer(t *testing.T) {
 			require.NoError(t, err)
 			config, err := json.Marshal(peerConfig{
 				Name: tested.Server, Address: peer.address.String(), Protocol: tested.Protocol, Rung: tested.Rung, Files: files, SourceURL: sourceURL,
+				LoopCount: 2, // The load must not grow with the machine's core count.
 			})
 			require.NoError(t, err)
 			ctx, cancel := context.WithCancel(t.Context())

@@ -6,6 +6,7 @@
 package roofline
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -27,16 +28,18 @@ type Config struct {
 	UsesHTTP2    bool
 	// TLSConfig is nil for cleartext.
 	TLSConfig *tls.Config
+	// LoopCount is the number of event loops, each with its own copy of the responses. 0 means one per available core.
+	LoopCount int
 }
 
-// Serve runs one loop per available core, until ctx ends. The loops then stay blocked, so the process should exit.
+// Serve runs the loops until ctx ends. They then stay blocked, so the process should exit.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	if config.TLSConfig != nil && !aesgcm.IsSupported() {
 		return errors.New("the roofline over TLS needs a processor with VAES")
 	}
-	loops := make([]*loop, runtime.NumCPU())
+	loops := make([]*loop, cmp.Or(config.LoopCount, runtime.NumCPU()))
 	// The loops never yield, and the mirror must not wait for one.
-	runtime.GOMAXPROCS(len(loops) + 2)
+	runtime.GOMAXPROCS(runtime.NumCPU() + 2)
 	for index := range loops {
 		var err error
 		if loops[index], err = newLoop(config); err != nil {
