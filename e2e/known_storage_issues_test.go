@@ -54,7 +54,7 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
 }
 
-func TestKnownIssueEdgesListDifferentSegmentsAfterALostRecord(t *testing.T) {
+func TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 6}})
 	startHost(t, cluster, "shop")
@@ -84,7 +84,8 @@ func TestKnownIssueEdgesListDifferentSegmentsAfterALostRecord(t *testing.T) {
 		_, body := fetchURL(t, cluster.FindNode(name).URL+"/live/shop/240p.m3u8")
 		sequences = append(sequences, regexp.MustCompile(`MEDIA-SEQUENCE:\d+`).FindString(body))
 	}
-	expectKnownIssue(t, "PROMISE-161", describeViolation(sequences[1] != "" && sequences[1] < sequences[0], "two edges in turn list %v", sequences))
+	require.False(t, sequences[1] != "" && sequences[1] < sequences[0], "two edges in turn list %v", sequences)
+	expectKnownIssue(t, "HANG-80", describeViolation(sequences[0] == "", "the new edge has no playlist"))
 }
 
 func TestKnownIssueChannelServesNothingWithOneUsableDisk(t *testing.T) {

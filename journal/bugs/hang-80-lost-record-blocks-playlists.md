@@ -1,4 +1,4 @@
-# HANG-80: One lost record kept an edge from serving any playlist for up to 12 s
+# HANG-80: One lost record kept an edge from serving any playlist for up to 12 s (open)
 
 **Found by** independent tests of the log and of clients' requests under faults.
 
@@ -7,13 +7,10 @@ first known cause, files that expired during a stall, was fixed with LOSS-1. Los
 
 **Cause.** A barrier confirmed a window only if that had all 12 s of the playlist, so the edge waited until the hole had left it.
 
-**Fix.** If the writer's own window has had a hole for 1 s, its barrier results name the first segment after it. A node that has the hole too
+**A fix that was undone**, because it caused [a wrong answer](promise-161-edges-differ-after-a-lost-record.md). If the writer's own window has had a hole for 1 s, its barrier results name the first segment after it. A node that has the hole too
 starts its playlists there. They do not grow back if the record arrives after all, because a playlist's media sequence number must not fall.
 The timeout stands in for a proof: the usual reason for a hole is a holder that is gone, which never answers.
 
 **Failed attempt.** The same timeout at each edge needs no new field. In `TestRandomFaults` it shortened playlists in 2 of the seeds, although nothing was lost.
 
-**Cost.** Until the hole is 12 s old, edges that had the record list more segments than the others. The lost names get 503, not 404. The barrier
-result has a new optional field.
-
-**Tests.** `TestLostRecordDelaysANewEdgeOnlyForTheHoleTimeout` and `TestPlaylistStartsAfterALastingHole`.
+**Test.** `TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge` is expected to fail.

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/delivery/fanout"
-	"vaselka/internal/media"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/suspension"
 )
@@ -98,16 +97,14 @@ func TestBarrierFromBeforeASuspensionJustifiesNoPlaylist(t *testing.T) {
 	})
 }
 
-func TestPlaylistStartsAfterALastingHole(t *testing.T) {
+func TestPlaylistWaitsForAMissingRecord(t *testing.T) {
 	runFixture(t, Config{}, func(f *fixture) {
 		f.log.AppendParts(1)
 		f.setWindow(f.log.Records[:21], f.log.Records[22:])
 		held := f.get(playlistPath)
 		f.confirm()
 		f.requireHeld(held)
-		f.update(func(view *fanout.View) { view.ListingStart = media.Position{Sequence: 105} })
-		require.EqualValues(f, 105, f.requirePlaylist(held, "107.2").Segments[0].Sequence)
-		f.publishParts(1)
-		require.EqualValues(f, 105, f.requirePlaylist(held, "107.3").Segments[0].Sequence)
+		f.setWindow(f.log.Records)
+		require.Equal(f, f.log.Records[0].Sequence, f.requirePlaylist(held, "107.2").Segments[0].Sequence)
 	})
 }

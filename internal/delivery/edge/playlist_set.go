@@ -63,7 +63,7 @@ type playlistSource struct {
 
 // newPlaylistSet returns nil if the window lacks a record that the playlists of its last one list.
 func newPlaylistSet(owner *channel, view fanout.View) *playlistSet {
-	records, isComplete := view.Window.SelectListedRecords(view.ListingStart)
+	records, isComplete := media.SelectListedRecords(view.Window)
 	if !isComplete {
 		return nil
 	}

@@ -40,7 +40,7 @@ type recordResponses struct {
 // newSnapshot carries over the responses of previous that are still valid.
 func newSnapshot(owner *channel, view fanout.View, previous *snapshot) *snapshot {
 	next := &snapshot{View: view, channel: owner, playlists: previous.playlists, ladder: previous.ladder, responses: previous.responses}
-	if next.lastPartAt = previous.lastPartAt; isSameWindow(view.Window, previous.Window) && view.ListingStart == previous.ListingStart {
+	if next.lastPartAt = previous.lastPartAt; isSameWindow(view.Window, previous.Window) {
 		return next
 	}
 	if last := view.Window.Last(); last != nil && last.Kind == media.KindPart && previous.Window.FindRecord(last.Position) == nil {

@@ -32,9 +32,9 @@ type barrierSchedule struct {
 
 // checkpoint is a passed barrier. It confirms the channel once the window has reached position.
 type checkpoint struct {
-	start             time.Duration
-	position, holeEnd media.Position
-	isFromParent      bool
+	start        time.Duration
+	position     media.Position
+	isFromParent bool
 }
 
 // barrierWaiter is a child's barrier at a relay. Only a barrier that the relay starts after arrivedAt can answer it.
@@ -118,7 +118,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		t.handleMoved(now, state, sender, result)
 		return
 	}
-	state.answerBarrierWaiters(result.barrierStart, confirmation, result.holeEnd)
+	state.answerBarrierWaiters(result.barrierStart, confirmation)
 	if result.barrierStart >= state.resultStart {
 		state.resultStart = result.barrierStart
 		state.isBroadcasting = confirmation.Status == partlog.BarrierConfirmed
@@ -130,7 +130,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 			t.discardWindow(state)
 			state.notifyWatchers()
 		}
-		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, result.holeEnd, sender == state.route.parent})
+		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent})
 	}
 	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, now}, result.barrierStart)
 }
@@ -165,7 +165,7 @@ func (t *tree) applyResult(state *channel, passed checkpoint) {
 func (t *tree) discardWindow(state *channel) {
 	t.unsubscribeUpstream(state)
 	state.window, state.listings, state.checkpoints, state.windowEnd = nil, nil, nil, media.Position{}
-	state.lastPlayed, state.listingStart = media.Position{}, media.Position{}
+	state.lastPlayed = media.Position{}
 }
 
 func (c *channel) recordWindowEnd(barrierStart time.Duration) {
@@ -180,7 +180,7 @@ func (r *route) recordHealth(satisfied checkpoint) {
 	}
 }
 
-func (c *channel) answerBarrierWaiters(start time.Duration, confirmation partlog.Confirmation, holeEnd media.Position) {
+func (c *channel) answerBarrierWaiters(start time.Duration, confirmation partlog.Confirmation) {
 	if len(c.subscriptions) > maxOfferedEdgeCount {
 		confirmation.Writer = ""
 	}
@@ -188,19 +188,19 @@ func (c *channel) answerBarrierWaiters(start time.Duration, confirmation partlog
 		if waiter.arrivedAt >= start {
 			return false
 		}
-		waiter.child.send(newBarrierResult(c.name, waiter.childStart, confirmation, holeEnd))
+		waiter.child.send(newBarrierResult(c.name, waiter.childStart, confirmation))
 		return true
 	})
 }
 
-func newBarrierResult(channel string, start time.Duration, confirmation partlog.Confirmation, holeEnd media.Position) message {
-	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation, holeEnd: holeEnd}
+func newBarrierResult(channel string, start time.Duration, confirmation partlog.Confirmation) message {
+	return message{messageType: typeBarrierResult, channel: channel, barrierStart: start, confirmation: confirmation}
 }
 
 // applyCheckpoints removes the checkpoints that the window has reached, and reports whether confirmedAt advanced.
 func (c *channel) applyCheckpoints() (isAdvanced bool) {
 	c.checkpoints = slices.DeleteFunc(c.checkpoints, func(passed checkpoint) bool {
-		if !c.satisfyCheckpoint(passed) {
+		if !c.window.hasReached(passed.position) {
 			return false
 		}
 		c.route.recordHealth(passed)
@@ -216,12 +216,8 @@ func (c *channel) applyCheckpoints() (isAdvanced bool) {
 // function may be called from any goroutine.
 func (t *tree) startRootBarrier(child link, request message) func(channel string, confirmation partlog.Confirmation) {
 	acceptsEdge := make(map[string]bool, len(request.channels))
-	holeEnds := map[string]media.Position{}
 	for _, name := range request.channels {
 		acceptsEdge[name] = t.canAcceptEdge(name, subscriptionRequest{})
-		if state := t.channels[name]; state != nil && state.holeAge > holeTimeout {
-			holeEnds[name] = state.holeEnd
-		}
 	}
 	return func(channel string, confirmation partlog.Confirmation) {
 		if confirmation.Status != partlog.BarrierMoved {
@@ -230,6 +226,6 @@ func (t *tree) startRootBarrier(child link, request message) func(channel string
 				confirmation.Writer = t.self.Name
 			}
 		}
-		child.send(newBarrierResult(channel, request.barrierStart, confirmation, holeEnds[channel]))
+		child.send(newBarrierResult(channel, request.barrierStart, confirmation))
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"vaselka/internal/media"
 )
 
-func TestLostRecordDelaysANewEdgeOnlyForTheHoleTimeout(t *testing.T) {
+func TestEdgeListsNothingUntilALostRecordArrivesOrLeavesThePlaylist(t *testing.T) {
 	forEachSeed(t, 6, func(t *testing.T, seed uint64) {
 		s := newSimulator(t, seed, 0, map[topology.Role]int{topology.RoleOrigin: 3, topology.RoleRelay: int(seed % 3)})
 		s.runFor(20 * time.Second)
@@ -19,29 +19,17 @@ func TestLostRecordDelaysANewEdgeOnlyForTheHoleTimeout(t *testing.T) {
 		lostIndex := len(root.window) - 12
 		lost := root.window[lostIndex]
 		root.window = slices.Delete(slices.Clone(root.window), lostIndex, lostIndex+1)
-		s.hasLostRecords = true
 		s.startNode(topology.Node{Name: "edge", Role: topology.RoleEdge}, 0)
-		s.runFor(holeTimeout)
+		s.runFor(3 * time.Second)
 		state := s.nodes["edge"].channel()
-		require.Zero(t, state.confirmedAt, "the record may still arrive")
+		require.Zero(t, state.confirmedAt, "the playlist would be shorter than at an edge that has the record")
 
-		requireListingAfterHole := func() {
-			require.Less(t, s.now-state.confirmedAt, staleAfter)
-			listed, isComplete := state.window.SelectListedRecords(state.listingStart)
-			require.True(t, isComplete)
-			require.Equal(t, media.Position{Sequence: lost.Sequence + 1}, listed[0].Position)
+		if seed < 3 {
+			s.writer.tree.addRecords(root, []*media.Record{lost}, false)
+			s.runFor(time.Second)
+		} else {
+			s.runFor(media.ListedDuration - 3*time.Second)
 		}
-		s.runFor(time.Second)
-		requireListingAfterHole()
-
-		s.writer.tree.addRecords(root, []*media.Record{lost}, false)
-		s.runFor(time.Second)
-		require.NotNil(t, state.window.FindRecord(lost.Position))
-		requireListingAfterHole() // A playlist must not grow at its start.
-
-		s.runFor(media.ListedDuration)
-		s.hasLostRecords = false
-		s.runFor(time.Second)
 		require.Less(t, s.now-state.confirmedAt, staleAfter)
 	})
 }

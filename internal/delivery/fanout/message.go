@@ -63,9 +63,8 @@ type message struct {
 	barrierStart time.Duration
 	// channels is set in typeBarrierRequest.
 	channels []string
-	// confirmation and the writer's channel.holeEnd are set in typeBarrierResult.
+	// confirmation is set in typeBarrierResult.
 	confirmation partlog.Confirmation
-	holeEnd      media.Position
 }
 
 type subscriptionRequest struct {
@@ -125,7 +124,7 @@ func (m *message) encode() [][]byte {
 		encoder.Text(m.confirmation.Writer)
 		encoder.Uint(m.confirmation.ChannelID)
 		encoder.Uint(m.confirmation.ChannelFirstSequence)
-		m.holeEnd.Encode(encoder)
+		media.Position{}.Encode(encoder) // Reserved.
 		encoder.Bool(m.confirmation.IsUnlisted)
 	}
 	return [][]byte{encoder.Buffer}
@@ -178,7 +177,7 @@ func decodeMessage(received wire.Message) (message, error) {
 			decoded.confirmation.ChannelID, decoded.confirmation.ChannelFirstSequence = decoder.Uint(), decoder.Uint()
 		}
 		if decoder.HasMore() {
-			decoded.holeEnd = media.DecodePosition(decoder)
+			media.DecodePosition(decoder) // Reserved.
 		}
 		decoded.confirmation.IsUnlisted = decoder.HasMore() && decoder.Bool()
 	default:

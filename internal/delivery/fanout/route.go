@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 )
 
@@ -175,7 +174,7 @@ func (t *tree) prepareDirectSubscriptions(now time.Duration, state *channel, ref
 		}
 	}
 	for _, edge := range edges {
-		edge.send(newBarrierResult(state.name, 0, referral, media.Position{}))
+		edge.send(newBarrierResult(state.name, 0, referral))
 	}
 }
 

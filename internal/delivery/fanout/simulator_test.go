@@ -46,7 +46,7 @@ type simulator struct {
 	// writer is nil during a takeover. Other origins keep referring children to the last one.
 	writer                          *simulatedNode
 	writerName                      string
-	isAbsent, hasLostRecords        bool
+	isAbsent                        bool
 	channelID, channelFirstSequence uint64
 
 	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
@@ -234,10 +234,8 @@ func (n *simulatedNode) checkView(state *channel) {
 	recordCount := int(state.window.Last().Index) + 1
 	require.GreaterOrEqual(s.t, recordCount, committedCount, "%s confirmed a stale window", n.tree.self.Name)
 	expected, _ := media.SelectListedRecords(s.log.Records[:recordCount])
-	listed, _ := state.window.SelectListedRecords(state.listingStart)
-	if !s.hasLostRecords {
-		require.Len(s.t, listed, len(expected))
-	}
+	listed, _ := media.SelectListedRecords(state.window)
+	require.Len(s.t, listed, len(expected))
 }
 
 // schedule runs a step of the node at the given time, or when its pause ends, and then re-arms its timer.

@@ -68,12 +68,6 @@ type channel struct {
 	checkpoints   []checkpoint
 	lastBarrierAt time.Duration
 	lastUsedAt    time.Duration
-	// listingStart is View.ListingStart.
-	listingStart media.Position
-	// At the root, holeAge is the time for which the window has lacked a listed record. From holeTimeout on, holeEnd is the
-	// start of the first segment after the newest such record.
-	holeAge time.Duration
-	holeEnd media.Position
 	// windowEnd is the window's last position at the newest barrier, and windowEndAt the first barrier that saw it.
 	windowEnd   media.Position
 	windowEndAt time.Duration
@@ -172,7 +166,7 @@ func (t *tree) withdraw(name string) {
 	for _, subscription := range state.subscriptions {
 		subscription.child.send(message{messageType: typeWithdrawn, channel: name})
 	}
-	state.window, state.listings, state.subscriptions, state.holeAge, state.holeEnd = nil, nil, nil, 0, media.Position{}
+	state.window, state.listings, state.subscriptions = nil, nil, nil
 }
 
 // advance runs the timers that are due. It visits every channel once per barrierInterval.
@@ -187,9 +181,6 @@ func (t *tree) advance(now time.Duration) {
 			if len(state.window) > 0 {
 				t.windowCount++
 				t.recordListing(now, state)
-				if t.isRoot() {
-					state.measureHole()
-				}
 			}
 		}
 	}

@@ -10,8 +10,6 @@ import (
 // View is an immutable snapshot of what a node knows about a channel.
 type View struct {
 	Window Window
-	// ListingStart is the position before which playlists list nothing, because the window has a lasting hole there.
-	ListingStart media.Position
 	// ChannelID is that of the channel to which Window belongs, or 0 if it is not known.
 	ChannelID uint64
 	// ConfirmedAt is the start time of the newest successful read barrier that the view satisfies: Window holds
@@ -61,6 +59,16 @@ func (w Window) FindRecord(position media.Position) *media.Record {
 		return w[index]
 	}
 	return nil
+}
+
+// hasReached reports whether the window can render the playlist of position, or of a later one. Being past
+// position is not enough: after etcd is restored, a window from before the restore is past every new position.
+func (w Window) hasReached(position media.Position) bool {
+	if w.FindRecord(position) == nil {
+		return false
+	}
+	_, isComplete := media.SelectListedRecords(w)
+	return isComplete
 }
 
 // merge returns a window that also holds records, and those of them whose position was new. Every record is a

@@ -43,11 +43,11 @@ func TestWindowWithAHoleHasNotReachedItsEnd(t *testing.T) {
 	log := mediatest.NewLog(7, 1000)
 	last := log.AppendParts(60)
 	window, _ := Window{}.merge(media.Position{Sequence: math.MaxUint64}, slices.Concat(log.Records[:40], log.Records[41:])...)
-	assert.False(t, (&channel{window: window}).satisfyCheckpoint(checkpoint{position: last.Position}))
+	assert.False(t, window.hasReached(last.Position))
 
 	window, _ = window.merge(media.Position{Sequence: math.MaxUint64}, log.Records[40])
-	assert.True(t, (&channel{window: window}).satisfyCheckpoint(checkpoint{position: last.Position}))
-	assert.False(t, (&channel{window: window}).satisfyCheckpoint(checkpoint{position: last.NextPosition()}))
+	assert.True(t, window.hasReached(last.Position))
+	assert.False(t, window.hasReached(last.NextPosition()))
 }
 
 func FuzzDecodeMessage(f *testing.F) {
