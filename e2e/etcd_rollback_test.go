@@ -4,12 +4,18 @@ package e2e
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/json"
 	"fmt"
+	"io"
+	"log"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +23,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
@@ -122,6 +129,7 @@ func TestReturningControlNodeStopsAQuorumOfOldData(t *testing.T) {
 // restoreTwoOfThreeSnapshots stops the first two control nodes, and gives them snapshots that lack the channel "confirmed-0".
 func restoreTwoOfThreeSnapshots(t *testing.T) *launcher.Cluster {
 	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	runChannelCommand(t, cluster, "create", "earlier") // Snapshots without a channel would be refused for that alone.
 	copyData(t, cluster.Nodes[:2]...)
 	cluster.Nodes[2].Kill() // After its restart it is a follower.
 	waitUntil(t, "a leader", func() bool {
@@ -133,6 +141,11 @@ func restoreTwoOfThreeSnapshots(t *testing.T) *launcher.Cluster {
 		_, err := admin.NewClient(cluster.AdminToken, cluster.Nodes[2].URL).ProvisionChannel(t.Context(), fmt.Sprint("confirmed-", index), "")
 		require.NoError(t, err)
 	}
+	channels := metadata.NewChannels(newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl)))
+	waitUntil(t, "a probe after the last write", func() bool {
+		entry, err := channels.Get(t.Context(), "confirmed-49")
+		return err == nil && readWitnessFile(t, cluster.Nodes[2]).Epoch.Revision >= entry.Revision
+	})
 	restoreData(t, true, cluster.Nodes[:2]...)
 	return cluster
 }
@@ -151,6 +164,35 @@ func TestRunningControlNodeRepairsTheSnapshotsOfTheOthers(t *testing.T) {
 	}
 }
 
+// A real peer usually wins the election anyway, so this one only answers comparisons.
+func TestRestartedControlNodesElectNoLeaderWhileAPeerIsAhead(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	listener, err := tls.Listen("tcp", cluster.Nodes[2].Address("raft"), loadRoleCertificate(t, cluster, topology.RoleControl))
+	require.NoError(t, err)
+	var requestCount atomic.Int64
+	mux := http.NewServeMux()
+	mux.HandleFunc("/members/hashkv", func(writer http.ResponseWriter, _ *http.Request) {
+		requestCount.Add(1)
+		fmt.Fprint(writer, `{"header": {"revision": 1000000}, "compact_revision": 1}`)
+	})
+	peer := &httptest.Server{Listener: listener, Config: &http.Server{Handler: mux, ErrorLog: log.New(io.Discard, "", 0)}}
+	peer.Start()
+	defer peer.Close()
+	for _, node := range cluster.Nodes[:2] {
+		require.NoError(t, node.Start())
+		waitUntil(t, "a completed comparison", func() bool { return requestCount.Load() > 2 })
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	require.Error(t, cluster.Nodes[1].WaitUntilHealthy(ctx))
+	require.NoError(t, listener.Close())
+	require.NoError(t, cluster.Nodes[1].WaitUntilHealthy(t.Context()))
+}
+
 func TestResumedControlNodeDoesNotCrashAQuorumOfOldData(t *testing.T) {
 	t.Parallel()
 	cluster := restoreTwoOfThreeSnapshots(t)
@@ -164,6 +206,47 @@ func TestResumedControlNodeDoesNotCrashAQuorumOfOldData(t *testing.T) {
 	for _, node := range cluster.Nodes {
 		waitForRefusal(t, cluster, node, cluster.AdminToken)
 	}
+}
+
+func TestQuorumOfOldDataIsRefusedAfterItsCompaction(t *testing.T) {
+	t.Parallel()
+	for name, isPaused := range map[string]bool{"resumed": true, "restarted": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := restoreTwoOfThreeSnapshots(t)
+			outdated, current := cluster.Nodes[:2], cluster.Nodes[2]
+			require.NoError(t, current.Signal(syscall.SIGSTOP))
+			startAndWaitUntilHealthy(t, outdated...)
+			client := newEtcdClient(t, &launcher.Cluster{Nodes: outdated}, loadRoleCertificate(t, cluster, topology.RoleControl))
+			lostRevision := readWitnessFile(t, current).Revision
+			for revision := int64(0); revision <= lostRevision+10; {
+				waitUntil(t, "a write", func() bool {
+					entry, err := metadata.NewTable[int](client, "filler").Update(t.Context(), "key", func(metadata.Entry[int]) (int, error) { return 0, nil })
+					revision = entry.Revision
+					return err == nil
+				})
+			}
+			waitUntil(t, "the compaction", func() bool { return client.Defragment(t.Context(), nil) == nil })
+			if isPaused {
+				require.NoError(t, current.Signal(syscall.SIGCONT))
+			} else {
+				current.Kill()
+				require.NoError(t, current.Start())
+			}
+			for _, node := range cluster.Nodes {
+				waitForRefusal(t, cluster, node, cluster.AdminToken)
+			}
+			if isPaused {
+				waitForLogText(t, outdated[0], "ignores another, whose data has other changes")
+			}
+		})
+	}
+}
+
+func readWitnessFile(t *testing.T, node *launcher.Node) (witness metadata.Witness) {
+	text := readTextFile(t, filepath.Join(node.DataDirectory, "etcd-witness-"+string(node.Role)))
+	require.NoError(t, json.NewDecoder(strings.NewReader(text)).Decode(&witness))
+	return witness
 }
 
 func TestSnapshotOfOneControlNodeIsReplaced(t *testing.T) {

@@ -89,11 +89,34 @@ The second cut a peer that was ahead again after the election, which can lose it
 Now that such a peer stays, one member's start took that long in 1 of 90, for an unknown cause. Shows resumed within 2 s in all.
 The witness file is now synchronized, because a power loss is the usual occasion for a restore.
 
-**Limit.** Hashes are comparable only from the same compaction. If the old quorum has compacted and has passed the member's revision, the member is admitted as before.
-
 **Cost.** Each start hashes the peers' databases, which blocks their writes meanwhile, so a repetition waits ten times as long as the hash took. A start
 without a leader waits up to 0.3 s for a silent peer. Origins and control nodes make two fsyncs per 100 ms while etcd changes.
 In 96 random restarts of three and five members under writes, none was refused and no write was lost. A restart of all members took about 0.5 s longer.
 
 **Tests.** `TestResumedControlNodeDoesNotCrashAQuorumOfOldData` in `e2e`, `TestSelectPeers` and `TestWitnessFileIsSynchronizedBeforeAndAfterItsRename`.
 `TestRunningControlNodeRepairsTheSnapshotsOfTheOthers` also passes without the fix: it shows that the filter does not prevent that repair.
+`TestRestartedControlNodesElectNoLeaderWhileAPeerIsAhead` fails without the filter.
+
+## After the old quorum has compacted
+
+Both checks above need etcd's history. Ten minutes after its start, or after `node defragment`, the old quorum has compacted it. A witness then
+took its missing key for a later deletion, and hashes were incomparable, so a control node with the newer data returned and stopped nothing.
+
+A history can fork only when a quorum forms anew. A member that starts from its disk and finds no leader therefore rewrites the key of the history ID,
+which starts an **epoch**. The value lists the write ID and revision of the 16 epochs before it. Every probe reads that key already, and a witness
+keeps its epoch and revision. An etcd that was in another epoch at that revision is refused. Members compare their epochs if their hashes are incomparable.
+
+| Rejected | Why |
+|---|---|
+| No compaction while a member is absent | etcd would fill, and a bound would only postpone the loss. |
+| Refusing whatever cannot be compared | That includes every node that was off for ten minutes. |
+| A key of its own for the epochs | Each probe would read one more, which the users of an external etcd may not be permitted. |
+
+**Limits.** A witness from before the listed epochs, or about five restarts of all members, is accepted. An external etcd has no epochs, so there
+the check still ends with its compaction. Neither does a full etcd get one.
+
+**Cost.** One write for each such start, and up to 0.8 KB in each probe's answer. A member that starts after missing a compaction waits 3 s for
+a peer that has restarted meanwhile, because its client port, which that peer asks, does not answer yet.
+
+**Tests.** `TestWitnessDetectsAForkAfterACompaction` in `internal/cluster/metadata`, and `TestQuorumOfOldDataIsRefusedAfterItsCompaction` in `e2e`.
+Its first version passed without the fix: the snapshots had no channel, which is refused by another rule.

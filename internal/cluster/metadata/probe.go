@@ -37,6 +37,7 @@ func (c *Client) runProbe(ctx context.Context, isBrief bool) (probe, error) {
 			historyID, _, _ := strings.Cut(history.entry.Value, " ")
 			c.updatePopulation(history.entry.Value[len(historyID):])
 			c.recorder.enterHistory(historyID, history.revision, isPopulatedHistory(history.entry))
+			c.recorder.recordEpoch(historyID, history.epochs.getCurrentEpoch())
 			c.compareWithFirstHistory(historyID)
 			return probe{startedAt: startedAt, revision: history.revision, historyID: historyID, member: member}, nil
 		}

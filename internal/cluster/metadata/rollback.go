@@ -66,6 +66,7 @@ type historyState struct {
 	entry     Entry[string]
 	revision  int64
 	clusterID uint64
+	epochs    EpochList
 }
 
 func (w Witness) askMembers(ctx context.Context, client *Client) (historyState, *member, error) {
@@ -92,6 +93,7 @@ func (w Witness) readHistory(ctx context.Context, reader historyReader) (history
 	}
 	history.entry, err = table.decodeResponse(historyKey, response.Responses[0].GetResponseRange())
 	history.revision, history.clusterID = response.Header.Revision, response.Header.ClusterId
+	history.epochs = decodeEpochList(response.Responses[0].GetResponseRange(), history.revision)
 	if historyID, _, _ := strings.Cut(history.entry.Value, " "); !history.entry.Exists() || historyID != w.HistoryID {
 		if w.IsPopulated && history.entry.Exists() && parseHistoryTime(historyID) < parseHistoryTime(w.HistoryID) {
 			return history, errEarlierHistory
@@ -105,6 +107,9 @@ func (w Witness) readHistory(ctx context.Context, reader historyReader) (history
 		if err := change.verify(ctx, reader, response.Responses[1+index].GetResponseRange().Kvs); err != nil {
 			return history, err
 		}
+	}
+	if history.epochs.contradictsEpoch(w.Epoch) {
+		return history, newRollbackError(fmt.Sprintf("the changes up to revision %d that a node has seen", w.Epoch.Revision))
 	}
 	return history, nil
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 )
 
 // withdrawnHistorySuffix marks an etcd that can never be populated, and whose members stop. It ends with
@@ -25,7 +23,7 @@ func (c *Client) WithdrawIfEmpty(ctx context.Context) error {
 // IsWithdrawn reports whether a member in this process has applied the write of WithdrawIfEmpty. It needs no quorum.
 func IsWithdrawn(ctx context.Context, store historyReader) bool {
 	table := NewTable[string](nil, historyTableName)
-	response, err := store.Range(ctx, &etcdserverpb.RangeRequest{Key: []byte(table.prefix + historyKey), Serializable: true})
+	response, err := readLocalHistoryKey(ctx, store)
 	if err != nil {
 		return false
 	}

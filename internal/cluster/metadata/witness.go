@@ -36,6 +36,8 @@ type Witness struct {
 	// and Deletion the newest deletion that no lease has caused.
 	Write    witnessedChange `json:"write,omitzero"`
 	Deletion witnessedChange `json:"deletion,omitzero"`
+	// Epoch is that of the newest probe. Unlike Write and Deletion, it can be compared after a compaction.
+	Epoch epoch `json:"epoch,omitzero"`
 }
 
 // witnessedChange is the state of one key at Revision.
@@ -92,6 +94,15 @@ func (r *witnessRecorder) enterHistory(historyID string, revision int64, isPopul
 		signal(r.changed)
 	}
 	r.advanceRevision(revision)
+}
+
+func (r *witnessRecorder) recordEpoch(historyID string, current epoch) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if historyID == r.witness.HistoryID && current.Revision > r.witness.Epoch.Revision {
+		r.witness.Epoch = current
+		signal(r.changed)
+	}
 }
 
 func (r *witnessRecorder) recordChange(historyID string, pair *mvccpb.KeyValue, isDeletion bool) {

@@ -170,6 +170,8 @@ type Backup struct {
 	RevokedTokenHashes map[string][]string `json:"revoked_admin_token_hashes,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
+	// NodeRoles has, by name, the nodes that pending changes wait for. After a recovery they are down until they register.
+	NodeRoles map[string]topology.Role `json:"nodes,omitempty"`
 }
 
 // RestoreResult is the response of POST /v1/restore.

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/time/rate"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/transport/wait"
 )
 
@@ -49,6 +52,10 @@ type peerComparison struct {
 	// hashDuration is 0 if the peer is unreachable.
 	hashDuration time.Duration
 	isAdmitted   bool
+	// hasEqualHash is false if the hashes differ, or a compaction has made them incomparable.
+	hasEqualHash bool
+	// isProvisional keeps the peer from being admitted while its epochs are compared.
+	isProvisional bool
 }
 
 // selectPeers returns the peers with which a member may exchange Raft messages. One that is ahead must not meet a leader that
@@ -65,15 +72,18 @@ func selectPeers(peers []peerComparison, leader types.ID) (selected []types.ID) 
 			selected = append(selected, peer.id)
 		}
 	}
-	return selected
+	return slices.DeleteFunc(selected, func(id types.ID) bool {
+		return slices.ContainsFunc(peers, func(peer peerComparison) bool { return peer.id == id && peer.isProvisional && !peer.isAdmitted })
+	})
 }
 
 // peerAdmission applies selectPeers until each peer has been peerContained while the member had a leader.
 type peerAdmission struct {
-	server *etcdserver.EtcdServer
-	client *http.Client
-	logger *slog.Logger
-	peers  []peerComparison
+	server    *etcdserver.EtcdServer
+	client    *http.Client
+	tlsConfig *tls.Config
+	logger    *slog.Logger
+	peers     []peerComparison
 	// initialLeader led a quorum when this member started, or is 0.
 	initialLeader types.ID
 }
@@ -82,7 +92,7 @@ type peerAdmission struct {
 func newPeerAdmission(server *etcdserver.EtcdServer, initialLeader types.ID, tlsConfig *tls.Config, logger *slog.Logger) *peerAdmission {
 	dialer := newPeerDialer(tlsConfig, surveyTimeout)
 	admission := &peerAdmission{
-		server: server, logger: logger, initialLeader: initialLeader,
+		server: server, tlsConfig: tlsConfig, logger: logger, initialLeader: initialLeader,
 		client: &http.Client{Timeout: hashTimeout, Transport: &http.Transport{DialTLSContext: dialer.DialContext, DisableKeepAlives: true}},
 	}
 	for _, member := range server.Cluster().Members() {
@@ -110,16 +120,28 @@ func (a *peerAdmission) admitPeers(ids []types.ID) {
 func (a *peerAdmission) run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	comparisons := make(chan peerComparison, len(a.peers))
-	startComparison := func(id types.ID, delay time.Duration) {
+	comparisons := make(chan peerComparison, 2*len(a.peers))
+	startComparison := func(previous peerComparison, delay time.Duration) {
 		tasks.Go(func() {
-			if wait.Sleep(ctx, delay) {
-				comparisons <- a.comparePeer(ctx, id)
+			if !wait.Sleep(ctx, delay) {
+				return
 			}
+			result := a.comparePeer(ctx, previous.id)
+			if (result.relation == peerContained || result.relation == peerAhead) && !result.hasEqualHash && !previous.isAdmitted {
+				provisional := result
+				if provisional.isProvisional = true; previous.relation != peerDiverged {
+					comparisons <- provisional
+				}
+				// A starting peer serves no client before it has a quorum, but it has checked its own witness.
+				if hasDiverged, err := a.compareEpochs(ctx, result.id); hasDiverged || err != nil && previous.relation == peerDiverged {
+					result.relation = peerDiverged
+				}
+			}
+			comparisons <- result
 		})
 	}
 	for _, peer := range a.peers {
-		startComparison(peer.id, 0)
+		startComparison(peer, 0)
 	}
 	divergenceLog := rate.Sometimes{Interval: 10 * time.Second}
 	comparedIDs, firstTimeout := map[types.ID]bool{}, time.After(firstComparisonTimeout)
@@ -135,15 +157,16 @@ func (a *peerAdmission) run(ctx context.Context) {
 			result.isAdmitted = a.peers[index].isAdmitted
 			a.peers[index] = result
 			switch comparedIDs[result.id] = true; {
+			case result.isProvisional:
 			case result.relation == peerContained && a.server.Leader() != 0, a.server.IsIDRemoved(uint64(result.id)):
 				pendingCount--
 			case result.relation == peerDiverged:
 				divergenceLog.Do(func() {
 					a.logger.Error(`this etcd member ignores another, whose data has other changes; see "Old data of control nodes" in docs/deployment.md`, "member_id", result.id.String())
 				})
-				startComparison(result.id, max(surveyTimeout, comparisonDelayFactor*result.hashDuration))
+				startComparison(result, max(surveyTimeout, comparisonDelayFactor*result.hashDuration))
 			default:
-				startComparison(result.id, max(comparisonInterval, comparisonDelayFactor*result.hashDuration))
+				startComparison(result, max(comparisonInterval, comparisonDelayFactor*result.hashDuration))
 			}
 		}
 		if firstTimeout == nil || len(comparedIDs) == len(a.peers) {
@@ -176,8 +199,29 @@ func (a *peerAdmission) comparePeer(ctx context.Context, id types.ID) peerCompar
 	}
 	// Hashes are comparable only from the same compaction.
 	own, _, err := a.server.KV().HashStorage().HashByRev(commonRevision)
-	if err == nil && own.CompactRevision == peer.CompactRevision && own.Hash != peer.Hash {
-		result.relation = peerDiverged
+	if err == nil && own.CompactRevision == peer.CompactRevision {
+		if result.hasEqualHash = own.Hash == peer.Hash; !result.hasEqualHash {
+			result.relation = peerDiverged
+		}
 	}
 	return result
+}
+
+// compareEpochs asks the peer's client port, because its Raft port serves no keys.
+func (a *peerAdmission) compareEpochs(ctx context.Context, id types.ID) (hasDiverged bool, _ error) {
+	member := a.server.Cluster().Member(id)
+	if member == nil {
+		return false, fmt.Errorf("etcd has no member %s", id)
+	}
+	client, err := metadata.NewClient(listClientAddresses(member.ClientURLs, strings.TrimPrefix(member.PeerURLs[0], raftScheme)), a.tlsConfig, a.logger)
+	if err != nil {
+		return false, err
+	}
+	defer client.Close()
+	own, err := metadata.ReadEpochList(ctx, a.server)
+	if err != nil {
+		return false, err
+	}
+	peer, err := client.ReadEpochList(ctx)
+	return own.HasDivergedFrom(peer), err
 }

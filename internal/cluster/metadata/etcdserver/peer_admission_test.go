@@ -33,3 +33,8 @@ func TestPeerThatIsAheadStaysAdmittedAfterTheElection(t *testing.T) {
 	peers := []peerComparison{{id: 1, relation: peerAhead, isAdmitted: true}, {id: 2, relation: peerDiverged, isAdmitted: true}}
 	assert.Equal(t, []types.ID{1}, selectPeers(peers, 3))
 }
+
+func TestNoQuorumFormsWhileTheEpochsOfAPeerThatIsAheadAreCompared(t *testing.T) {
+	peers := []peerComparison{{id: 1, relation: peerContained}, {id: 2, relation: peerAhead, isProvisional: true}}
+	assert.Empty(t, selectPeers(peers, 0))
+}

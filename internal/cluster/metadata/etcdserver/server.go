@@ -19,6 +19,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
+	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -111,6 +112,9 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	if hadData && server.Config().ClusterState != embed.ClusterStateFlagExisting {
 		admission := newPeerAdmission(server.Server, initialLeader, tlsConfig, config.Logger)
 		server.Server.GoAttach(func() { admission.run(monitorContext) })
+		if initialLeader == 0 {
+			server.Server.GoAttach(func() { startEpoch(monitorContext, server) })
+		}
 	}
 	if err := writeMarker(config.DataDirectory); err != nil {
 		return fmt.Errorf("mark %s as the original: %w", config.DataDirectory, err)
@@ -161,6 +165,15 @@ func findLeader(ctx context.Context, client *metadata.Client) types.ID {
 	defer cancel()
 	status, _ := client.ReadMemberStatus(ctx)
 	return types.ID(status.GetLeader())
+}
+
+// startEpoch repeats metadata.StartEpoch until it succeeds, etcd is full, or ctx ends.
+func startEpoch(ctx context.Context, server *embed.Etcd) {
+	for {
+		if err := metadata.StartEpoch(ctx, server.Server); err == nil || errors.Is(err, etcderrors.ErrNoSpace) || !wait.Sleep(ctx, joinRetryDelay) {
+			return
+		}
+	}
 }
 
 // stopMember passes the leadership to another member, and stops this one.
