@@ -464,7 +464,7 @@ components:
           description: Keyed by name. A restore revokes these tokens if an older backup has created them.
           additionalProperties: { type: array, items: { type: string } }
         history_id: { type: string, description: "Identifies the etcd cluster, until a recovery" }
-        nodes:
+        node_roles:
           type: object
           description: The role of each node that pending changes wait for, keyed by name. After a recovery they are down until they register.
           additionalProperties: { type: string, enum: [control, edge, router] }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,6 +73,36 @@ func TestOriginsThatRunThroughARecoveryExitAndResumeTheShow(t *testing.T) {
 	startAndWaitUntilHealthy(t, origins...)
 	waitUntil(t, "a broadcast that etcd has", func() bool { return readChannel(t, cluster, "shop").IsLive })
 	waitUntilPlaying(t, cluster, "shop")
+}
+
+// recoverWithAPausedEdge restores the public channel "shop" while the cluster's only edge is paused.
+func recoverWithAPausedEdge(t *testing.T, isEdgeInBackup bool) *launcher.Cluster {
+	counts := buildControlOnlyCounts(1)
+	counts[topology.RoleEdge] = 1
+	cluster := startCluster(t, launcher.Config{NodeCounts: counts})
+	runChannelCommand(t, cluster, "create", "shop")
+	runChannelCommand(t, cluster, "set", "shop", "--public")
+	backup, err := cluster.Admin.Backup(t.Context())
+	require.NoError(t, err)
+	edge := cluster.ListNodes(topology.RoleEdge)[0]
+	if !isEdgeInBackup {
+		delete(backup.NodeRoles, edge.Name)
+	}
+	require.NoError(t, edge.Signal(syscall.SIGSTOP))
+	recoverOnOneControlNode(t, cluster)
+	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	return cluster
+}
+
+func makePrivate(t *testing.T, cluster *launcher.Cluster) error {
+	_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
+	return err
+}
+
+func TestPrivateWaitsForAnEdgeThatMissedARecovery(t *testing.T) {
+	t.Parallel()
+	require.ErrorIs(t, makePrivate(t, recoverWithAPausedEdge(t, true)), admin.ErrPending)
 }
 
 func TestRestartedOriginRefusesAnEmptyEtcd(t *testing.T) {

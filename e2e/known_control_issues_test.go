@@ -19,7 +19,6 @@ import (
 	"vaselka/internal/cluster/metadata/etcdserver"
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
 )
 
@@ -100,21 +99,8 @@ func TestKnownIssueControlNodesWithoutCPUTimeDelayATakeover(t *testing.T) {
 	expectKnownIssue(t, "PROMISE-178", describeViolation(takeoverCount == 0, "the channel had no writer 3s after the loss of %s", writer))
 }
 
-func TestKnownIssuePrivateIgnoresAnEdgeThatMissedARecovery(t *testing.T) {
+func TestKnownIssuePrivateIgnoresAnEdgeThatTheBackupLacks(t *testing.T) {
 	t.Parallel()
-	counts := buildControlOnlyCounts(1)
-	counts[topology.RoleEdge] = 1
-	cluster := startCluster(t, launcher.Config{NodeCounts: counts})
-	runChannelCommand(t, cluster, "create", "shop")
-	runChannelCommand(t, cluster, "set", "shop", "--public")
-	backup, err := cluster.Admin.Backup(t.Context())
-	require.NoError(t, err)
-	edge := cluster.ListNodes(topology.RoleEdge)[0]
-	require.NoError(t, edge.Signal(syscall.SIGSTOP))
-	defer edge.Kill()
-	recoverOnOneControlNode(t, cluster)
-	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
-	require.NoError(t, err)
-	_, err = cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
-	expectKnownIssue(t, "SECURITY-179", describeViolation(err == nil, "the change succeeded without %s", edge.Name))
+	err := makePrivate(t, recoverWithAPausedEdge(t, false))
+	expectKnownIssue(t, "SECURITY-179", describeViolation(err == nil, "the change succeeded without the edge"))
 }

@@ -40,6 +40,9 @@ func (a *API) backup(request *http.Request, _ noBody) (admin.Backup, error) {
 	if backup.SequenceLimit, backup.DiscontinuityLimit, err = replication.ReadSequenceLimit(request.Context(), a.States); err != nil {
 		return admin.Backup{}, err
 	}
+	if backup.NodeRoles, err = a.readNodeRoles(request.Context(), revision); err != nil {
+		return admin.Backup{}, err
+	}
 	tokens, _, err := a.ScopedTokens.ListAtRevision(request.Context(), revision)
 	backup.ScopedTokens = make(map[string]admin.StoredToken, len(tokens))
 	for _, entry := range tokens {
@@ -74,6 +77,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 			return admin.RestoreResult{}, newError(http.StatusBadRequest, "backup: %v", err)
 		}
 	}
+	if err := validateNodeRoles(backup.NodeRoles); err != nil {
+		return admin.RestoreResult{}, err
+	}
 	tokens := map[string]admin.StoredToken{}
 	maps.Copy(tokens, backup.ScopedTokens)
 	for _, name := range backup.RevokedTokenNames {
@@ -87,6 +93,9 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 		}
 	}
 	if err := a.restoreSequenceLimit(request.Context(), backup); err != nil {
+		return admin.RestoreResult{}, err
+	}
+	if err := a.restoreRoster(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
 	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)

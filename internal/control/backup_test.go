@@ -136,3 +136,32 @@ func TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain(t *testing.T) {
 	f.registerNode(t, "edge-1", topology.RoleEdge) // It never confirms the change.
 	require.ErrorIs(t, <-result, admin.ErrPending)
 }
+
+func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
+	t.Parallel()
+	original, recovered := newFixture(t), newFixture(t)
+	original.startBroadcast(t)
+	original.issueToken(t, admin.ScopeRead)
+	original.registerNode(t, "edge-1", topology.RoleEdge)
+	original.registerNode(t, "control-1", topology.RoleControl)
+	backup, err := original.client.Backup(t.Context())
+	require.NoError(t, err)
+	restoreAndListNodes := func() (names []string) {
+		_, err := recovered.client.RestoreBackup(t.Context(), backup)
+		require.NoError(t, err)
+		require.NoError(t, recovered.Roster.WaitUntilConfirmed(t.Context()))
+		require.NoError(t, recovered.Channels.WaitUntilConfirmed(t.Context()))
+		for _, node := range recovered.describeNodes().Nodes {
+			names = append(names, node.Name)
+		}
+		return names
+	}
+	assert.Equal(t, []string{"control-1", "edge-1"}, restoreAndListNodes())
+	require.True(t, admin.IsPending(recovered.client.RevokeScopedToken(t.Context(), "read")))
+	require.NoError(t, recovered.client.RemoveNode(t.Context(), "edge-1"))
+	assert.Equal(t, []string{"control-1"}, restoreAndListNodes())
+
+	backup.NodeRoles["a/b"] = topology.RoleEdge
+	_, err = recovered.client.RestoreBackup(t.Context(), backup)
+	require.ErrorContains(t, err, `node_roles has "a/b"`)
+}

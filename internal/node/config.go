@@ -9,7 +9,6 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"time"
 
@@ -95,8 +94,6 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.DurationVar(&c.drainTimeout, "drain-timeout", 20*time.Second, "longest time to hand over work after SIGTERM")
 }
 
-var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
-
 // resolve fills in the defaults that depend on other settings, and checks the result.
 func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err error) {
 	flags.VisitAll(func(flag *pflag.Flag) {
@@ -148,7 +145,7 @@ func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err er
 }
 
 func validateLabel(flagName, value string) error {
-	if !labelPattern.MatchString(value) {
+	if !topology.IsValidLabel(value) {
 		return fmt.Errorf(`--%s is %q, expected 1 to 128 letters, digits, ".", "-" and "_"`, flagName, value)
 	}
 	return nil

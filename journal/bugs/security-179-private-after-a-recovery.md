@@ -6,10 +6,15 @@
 
 **Cause.** A change waits for the nodes of the roster, which the new etcd lacks until they register again.
 
-**Partly fixed.** The change also waits until 4 s after the restore. That leaves a node that was not stopped, as the procedure requires, and stays cut off.
-By reading, a control node that starts within those 4 s does not wait, because it never saw the empty etcd.
-A roster in the backup was rejected without a trial: it lacks the nodes that started later, and those that have left, or belong to another cluster, would keep every such change pending.
+**Fix.** A backup names the control nodes, edges and routers of the roster, and a restore in another etcd adds them before the channels. The revocation of an
+admin token had the same fault. A restore that creates no channel adds no node, so repeating it does not undo `node remove`.
+For the nodes that the backup lacks, the change waits until 3 to 4 s after the restore. A control node that starts later cannot tell the restore's age, and waits from its own start.
 
-**Cost.** The request takes up to 4 s longer just after a restore.
+**What has no fix.** A node started after the backup, was not stopped as the procedure requires, and stays cut off. No data of the new cluster names it.
+It could only stop serving by itself, which would end shows in every outage of etcd.
 
-**Tests.** `TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain` in `internal/control`, and the expected failure `SECURITY-179`.
+**Cost.** Nodes that left after the backup, or belong to another cluster, keep such changes pending until they are removed. That had ruled this fix out at
+first, but the answer names the node, and a wrong success is worse. In a restored cluster, the request is slow in a control node's first 3 s.
+
+**Tests.** `TestPrivateWaitsForAnEdgeThatMissedARecovery` in `e2e`, `TestChangesAfterARestoreWaitForTheNodesOfTheBackup` and
+`TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain` in `internal/control`, `TestClientThatStartsAfterARestoreWaitsForRegistrations`, and the expected failure `SECURITY-179`.

@@ -59,6 +59,8 @@ type Client struct {
 	secret         processSecret
 	recorder       witnessRecorder
 	firstHistoryID atomic.Pointer[string]
+	// restoreTime is when a probe first found a restored etcd, or nil.
+	restoreTime atomic.Pointer[time.Time]
 	// historyChanged has a capacity of one.
 	historyChanged chan struct{}
 	// clusterID is that of the etcd which the newest successful probe has reached, or 0.

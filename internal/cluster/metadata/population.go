@@ -5,6 +5,8 @@ import (
 	"errors"
 	"strings"
 	"time"
+
+	"vaselka/internal/transport/wait"
 )
 
 // A new etcd may be about to receive a backup, so it proves no absence until it is populated: until a restore has
@@ -30,6 +32,9 @@ func (c *Client) updatePopulation(historySuffix string) {
 		c.lastEmptyTime.Store(new(time.Now()))
 	} else {
 		c.hasSeenPopulated.Store(true)
+	}
+	if historySuffix == restoredHistorySuffix {
+		c.restoreTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	lastEmptyTime := c.lastEmptyTime.Load()
 	c.isPopulated.Store(historySuffix == "" || lastEmptyTime == nil || time.Since(*lastEmptyTime) > probeInterval+hostReturnTime)
@@ -71,6 +76,10 @@ func (c *Channels) WaitUntilSettled(ctx context.Context) error {
 		if err := c.WaitUntilConfirmed(ctx); err != nil {
 			return err
 		}
+	}
+	// A client that has started after the restore cannot tell how recent that was.
+	if restoreTime := c.client.restoreTime.Load(); restoreTime != nil && !wait.Sleep(ctx, hostReturnTime-time.Since(*restoreTime)) {
+		return ctx.Err()
 	}
 	return nil
 }

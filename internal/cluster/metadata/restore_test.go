@@ -65,3 +65,14 @@ func TestListAtRevisionOmitsLaterWrites(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, expected, entries)
 }
+
+func TestClientThatStartsAfterARestoreWaitsForRegistrations(t *testing.T) {
+	t.Parallel()
+	etcd := metadatatest.StartEtcd(t)
+	_, err := metadata.NewChannels(etcd.NewClient(t)).Restore(t.Context(), nil)
+	require.NoError(t, err)
+	restoredAt, channels := time.Now(), metadata.NewChannels(etcd.NewClient(t))
+	metadatatest.RunInBackground(t, channels.Run)
+	require.NoError(t, channels.WaitUntilSettled(t.Context()))
+	assert.GreaterOrEqual(t, time.Since(restoredAt), 3*time.Second)
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"vaselka/internal/cluster/topology"
 )
 
@@ -20,6 +22,21 @@ func selectRosterTable(role topology.Role) string { return rosterTableName + "/"
 
 func newRoleRoster(client *Client, role topology.Role) *Roster {
 	return NewTable[topology.Node](client, selectRosterTable(role))
+}
+
+// RestoreRoster adds the nodes that roster lacks. roles is keyed by their names.
+func RestoreRoster(ctx context.Context, roster *Roster, roles map[string]topology.Role) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(restoreConcurrency)
+	for name, role := range roles {
+		if key := string(role) + "/" + name; !roster.Cached(key).Exists() {
+			group.Go(func() error {
+				_, _, err := roster.CompareAndSwap(ctx, key, 0, topology.Node{Name: name, Role: role})
+				return err
+			})
+		}
+	}
+	return group.Wait()
 }
 
 // OriginRoster lists the origins of the Roster. It reads etcd only from its first use on, because most nodes never need it.

@@ -1,6 +1,8 @@
 // Package topology describes the nodes of a cluster and orders them by rendezvous hashing.
 package topology
 
+import "regexp"
+
 // Role is the function of a node.
 type Role string
 
@@ -18,6 +20,11 @@ const (
 func ListRoles() []Role {
 	return []Role{RoleControl, RoleIngest, RoleOrigin, RoleRelay, RoleEdge, RoleRouter}
 }
+
+var labelPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
+
+// IsValidLabel reports whether text can name a node, zone, machine or location.
+func IsValidLabel(text string) bool { return labelPattern.MatchString(text) }
 
 // Node is the registration of one running process.
 type Node struct {

@@ -171,7 +171,7 @@ type Backup struct {
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
 	// NodeRoles has, by name, the nodes that pending changes wait for. After a recovery they are down until they register.
-	NodeRoles map[string]topology.Role `json:"nodes,omitempty"`
+	NodeRoles map[string]topology.Role `json:"node_roles,omitempty"`
 }
 
 // RestoreResult is the response of POST /v1/restore.
