@@ -39,15 +39,55 @@ func (p *Packager) SetRecentCueIDs(ids []string) {
 	}
 }
 
-// commandHistory describes the commands that this Packager has applied. Records do not carry it.
+// commandHistory describes the commands that this Packager has applied. Records carry only its restatements.
 type commandHistory struct {
 	startTime     time.Time
 	usedCueHashes map[uint64]bool
 	// requestTimes holds the newest request that set an attribute, for maxRequestAge.
 	requestTimes map[attributeKey]time.Time
+	restatements restatementFilter
 }
 
 type attributeKey struct{ cueID, name string }
+
+// restatementFilter is a Bloom filter of the attributes that an update has set to their current value, which no revision shows.
+// Each element is the date of the newest such record, or zero.
+type restatementFilter [64]time.Time
+
+func (f *restatementFilter) findElement(cueID, name string) *time.Time {
+	return &f[hashText(cueID+"/"+name)%uint64(len(f))]
+}
+
+// buildMask returns a bit for each element that is at most maxRequestAge older than date.
+func (f *restatementFilter) buildMask(date time.Time) (mask uint64) {
+	for index, element := range f {
+		if !element.IsZero() && date.Sub(element) <= maxRequestAge {
+			mask |= 1 << index
+		}
+	}
+	return mask
+}
+
+func (f *restatementFilter) addMask(mask uint64, date time.Time) {
+	for index := range f {
+		if mask&(1<<index) != 0 {
+			f[index] = date
+		}
+	}
+}
+
+// addCommand adds the attributes that command sets to their value in cues. A repetition of an applied request sets none.
+func (f *restatementFilter) addCommand(command CueCommand, cues cueList, date time.Time) {
+	index := cues.findNewest(command.ID)
+	if command.Action != CueUpdate || index < 0 || slices.Contains(cues[index].Tracking.RequestIDs, command.RequestID) {
+		return
+	}
+	for _, attribute := range command.Attributes {
+		if attribute.Value == getAttributeValue(cues[index], attribute.Name) {
+			*f.findElement(command.ID, attribute.Name) = date
+		}
+	}
+}
 
 // AddUsedCueID keeps id from starting another cue.
 func (h *commandHistory) AddUsedCueID(id string) {
@@ -87,7 +127,7 @@ func (p *Packager) resolveCommand(pending pendingCue) CueCommand {
 // The clocks of two writers cannot be compared.
 func (h *commandHistory) checkOrder(cues cueList, pending pendingCue) error {
 	command, index := pending.command, cues.findNewest(pending.command.ID)
-	if command.Action != CueUpdate || command.KnownRevision == 0 || index < 0 || !pending.requestTime.Before(h.startTime) {
+	if command.Action != CueUpdate || index < 0 || !pending.requestTime.Before(h.startTime) {
 		return nil
 	}
 	knownIndex := slices.IndexFunc(cues, func(cue media.Cue) bool { return cue.ID == command.ID && cue.Revision == command.KnownRevision })
@@ -96,7 +136,9 @@ func (h *commandHistory) checkOrder(cues cueList, pending pendingCue) error {
 		hasOtherValue := func(cue media.Cue) bool {
 			return cue.ID == command.ID && getAttributeValue(cue, change.Name) != getAttributeValue(cues[index], change.Name)
 		}
-		if !isOrdered && (knownIndex < 0 || slices.ContainsFunc(cues[knownIndex:], hasOtherValue)) {
+		wasChanged := command.KnownRevision != 0 && !isOrdered && (knownIndex < 0 || slices.ContainsFunc(cues[knownIndex:], hasOtherValue))
+		wasRestated := !h.restatements.findElement(command.ID, change.Name).IsZero()
+		if wasChanged || wasRestated && change.Value != getAttributeValue(cues[index], change.Name) {
 			return fmt.Errorf("%w: another request set attribute %s of cue %q while the channel's writer changed", ErrCueOrderUnknown, change.Name, command.ID)
 		}
 	}

@@ -162,3 +162,21 @@ func TestNewWriterRefusesAnUpdateThatMayHaveBeenOvertaken(t *testing.T) {
 	require.NoError(t, sendUpdate("TITLE=Hat", 2, 3*time.Second))
 	require.NoError(t, sendUpdate("PRICE=15", 1, 0))
 }
+
+func TestNewWriterRefusesAnUpdateThatARestatedValueMayHaveOvertaken(t *testing.T) {
+	for _, later := range []packager.CueCommand{buildUpdate("PRICE=20"), buildUpdate("PRICE=20", "TITLE=Shirt")} {
+		s := startSimulatorWithCue(t, "PRICE=20")
+		require.NoError(t, decideCommand(t, s, later).Err)
+		sendUpdate := func(attribute string, requestAge time.Duration) error {
+			command := buildUpdate(attribute)
+			command.KnownRevision, command.RequestAge = 1, requestAge
+			return decideCommand(t, s, command).Err
+		}
+		for range 2 {
+			s.takeOver()
+			require.ErrorIs(t, sendUpdate("PRICE=1", 3*time.Second), packager.ErrCueOrderUnknown)
+		}
+		require.NoError(t, sendUpdate("STOCK=9", 3*time.Second))
+		require.NoError(t, sendUpdate("PRICE=1", 0))
+	}
+}

@@ -158,6 +158,9 @@ func (p *Packager) takeCues(header *media.Header, startTime int64) []media.Cue {
 		if changed != nil {
 			err = p.checkOrder(cues, pending)
 		}
+		if err == nil {
+			p.restatements.addCommand(pending.command, cues, header.CaptureDate)
+		}
 		if changed != nil && err == nil {
 			cues, p.recentCues = changed, p.recentCues.add(pending.command.ID)
 		}

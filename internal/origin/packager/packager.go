@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"vaselka/internal/media"
@@ -109,6 +110,8 @@ func New(config Config, now time.Time) (*Packager, error) {
 			return nil, fmt.Errorf("resume after record %v: %w", config.Last.Position, err)
 		}
 		p.session.isInherited, p.session.dateOffset = p.session.hasStarted, p.estimateDateOffset()
+	} else if len(config.InheritedCues) > 0 { // The lost timeline may have restated any attribute.
+		p.restatements.addMask(math.MaxUint64, now)
 	}
 	p.resumeCaptureOrder(now)
 	return p, nil

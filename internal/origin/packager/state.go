@@ -52,6 +52,7 @@ func (p *Packager) encodeState(recordDate time.Time) []byte {
 	encoder.Bool(s.hasUnmarkedAudioLoss)
 	p.encodeClock(encoder)
 	s.format.EncodeDisplays(encoder)
+	encoder.Uint(p.restatements.buildMask(recordDate))
 	return encoder.Buffer
 }
 
@@ -105,6 +106,9 @@ func (p *Packager) decodeState(state []byte) error {
 		p.recordedClock = decodeClock(decoder)
 	}
 	s.format.DecodeDisplays(decoder)
+	if decoder.HasMore() {
+		p.restatements.addMask(decoder.Uint(), p.last.CaptureDate)
+	}
 	if err := decoder.Err(); err != nil {
 		return err
 	}
