@@ -12,7 +12,7 @@ import (
 func TestKnownIssueDisconnectionOmitsBFramesBeforeItsMark(t *testing.T) {
 	t.Parallel()
 	times := muxBFrames(t, func(frame media.Frame) int64 {
-		if frame.DecodeTime > betweenBFrames {
+		if frame.DecodeTime > betweenBFrames+3000 { // Only the first of two B-frames arrives.
 			return -1
 		}
 		return frame.DecodeTime
@@ -23,9 +23,9 @@ func TestKnownIssueDisconnectionOmitsBFramesBeforeItsMark(t *testing.T) {
 
 func TestKnownIssuePauseOfALadderWithBFramesListsAGap(t *testing.T) {
 	t.Parallel()
-	// Each pause has another length. Only the recorded rung has B-frames.
-	current, _ := publishRecording(t, `:duration=30,select=lt(mod(n\,71)\,24+floor(n/71)) -f lavfi -i sine=duration=30 -map 0 -map 0 -map 1`+
-		" -c:a aac -c:v libx264 -g 30 -sc_threshold 0 -b_strategy 0 -s:v:0 64x36 -bf:v:0 0 -bf:v:1 8", "srt", true)
+	// The video has 10 frames/s. Only the recorded rung has B-frames.
+	current, _ := publishRecording(t, `:duration=30,select=lt(mod(n\,71)\,24+floor(n/71))*not(mod(n\,3)) -f lavfi -i sine=duration=30 -map 0 -map 0 -map 1`+
+		" -c:a aac -c:v libx264 -g 10 -sc_threshold 0 -b_strategy 0 -s:v:0 64x36 -bf:v:0 0 -bf:v:1 8", "srt", true)
 	hasGap := slices.ContainsFunc(current.waitForParts(t, 50), func(part recordedPart) bool { return part.IsGap })
 	expectKnownIssue(t, "MEDIA-180", describeViolation(hasGap, "a part of one rung is a gap"))
 }

@@ -30,10 +30,19 @@ discontinuities (6 of 60, against 0), and that a variable frame rate lost its la
 It [regressed with ladders](media-72-late-b-frames-are-reordered.md). Withholding cannot be complete either: a discontinuity cuts all rungs at one decode time, and
 rungs with different groups need not have a common end of a group between two keyframes.
 
+**Fix for a group's first picture.** RTMP and SRT declare no durations, so the muxer keeps the newest picture until the next anyway. If that picture has none of its B-frames yet,
+a loss or the end of the stream now drops it, and a pause leaves it for afterwards. No part is later than before. This was the position with the largest hole, and the one at which
+[a pause](media-72-late-b-frames-are-reordered.md) dropped x264's reference B-frame. With a keyframe every 6 s, video that was 0.45 or 2 s late lost 174, 2, 1 and 0 pictures at the four positions, and now loses 0, 2, 1 and 0.
+If the encoder discards the B-frames and resumes with a keyframe, that now has a mark. The group's pictures are dated after the pause, as are all that arrive after their time was held.
+
+**Why the other positions stay.** Their first picture would have to be kept out of a part that is otherwise complete, as it would in any position of an MP4 upload. A stall and a loss look the same until the stall ends. The wait for a part
+can already reach 0.2 s plus a stall of 1.3 s, which must lose nothing, and a gap is due after 1.5 s. So no time is left to wait for a group, which is what the first attempt measured.
+
 **Cost.** A discontinuity for each `discontinuity_indicator`, even where nothing was lost. Video without audio whose pauses last 0.4 to 1.4 s reaches viewers in
 bursts, up to 1 s later. That figure is calculated.
 
 **Tests.** `TestRestartLongAfterAKeyframeContinuesOrStopsTheAudio`, `TestDiscardIsMarkedIfAudioResumesBeforeTheKeyframe`, `TestRestartOfTheMultiplexerIsALoss`,
+`TestDelayAfterTheFirstPictureOfAGroupLosesNothing`, `TestPictureWhoseBFramesAreAllLostDoesNotPrecedeTheMark`,
 `TestStallThatWasHeldAsAPauseIsMarkedAndKeepsItsDates`, `TestStallOfAnyLengthAfterASilentPauseKeepsItsDates`
 and `TestLossWithinAGroupOfBFramesOmitsPicturesOnlyAtItsMark`, under `internal/ingest`.
 `TestVideoResumesAfterALossWithIntactPictures` in `e2e/transcoder` allows no unmarked omission.

@@ -30,7 +30,13 @@ A host that sent bursts of 0.5 s with the audio first lost half of its pictures,
 this fix and those of MEDIA-180 and [MEDIA-181](media-181-pause-is-counted-twice.md). 1,370 runs had pictures out of order before, and none has now. Of 5,256 runs with one rung that had been in order,
 5,253 have the same bytes, and one has one more wrong date. Of 5,368 such ladders, five lose more, all at 10 frames/s or fewer, and about 20 have more discontinuities.
 
-**Cost.** Such a pause loses its late B-frames and has a discontinuity. With x264's three B-frames, one position in four also holds the picture until the next keyframe:
-the 8 runs above now lose 0, 0, 1, 1, 2, 2, 14 and 50 pictures. The same holds for video that suddenly falls 0.4 s behind its audio, but not for a constant delay, and a longer keyframe interval loses more: 174 pictures with one of 6 s.
+**Cost.** Such a pause loses its late B-frames and has a discontinuity. With x264's three B-frames, one position in four also held the picture until the next keyframe:
+the 8 runs above lost 0, 0, 1, 1, 2, 2, 14 and 50 pictures. The same holds for video that suddenly falls 0.4 s behind its audio, but not for a constant delay, and a longer keyframe interval loses more: 174 pictures with one of 6 s.
+Over RTMP and SRT, that position [now loses nothing](media-6-lost-video-is-unmarked.md).
 
-**Tests.** `TestLateBFramesKeepTheirOrderOrAreMarkedAsLost` and `TestStallWithinAGroupOfBFramesLosesNothing` in `internal/ingest/muxer`, and `TestLateBFramesAreNotReordered` in `e2e`.
+**The wrong dates.** The comparison's run had 2 frames/s and a pause of 12 s. The first picture after the pause was still late, so it continued the catch-up of those before it, and a quarter of the pause was output
+a second time. A catch-up now restarts there. A step of 5 s in the encoder's clock at that rate froze the picture for 5 s: two pictures were published with the step, and the others were ordered after them. Those two now wait
+for the decode times to jump. Doing so without audio gave 7 of 15,000 runs more gaps, so such a stream keeps the fault. Timestamps that stand still for 1 s also give up to 18 wrong dates more than before the fix, where it had pictures out of order.
+
+**Tests.** `TestLateBFramesKeepTheirOrderOrAreMarkedAsLost`, `TestStallWithinAGroupOfBFramesLosesNothing`,
+`TestPauseIsNotOutputAgainWhileLatePicturesCatchUp` and `TestStepOfAnEncodersClockAtALowFrameRateKeepsDates` in `internal/ingest/muxer`, and `TestLateBFramesAreNotReordered` in `e2e`.

@@ -1,6 +1,7 @@
 package muxer_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,6 +31,29 @@ func TestRungOfATrackThatEndsCarriesAnotherTrack(t *testing.T) {
 			require.Len(t, p.pictures, 600)
 			require.Len(t, p.formats, 3)
 			require.Len(t, p.formats[2].Video, 2, "the track returns")
+		})
+	}
+}
+
+func TestPauseOfALadderLeavesNoRungWithGaps(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		encoder       bFrameEncoder
+		frameInterval int64
+	}{
+		{bFrameEncoder{bFrameCounts: []int{0, 8}, hasPyramid: true}, frameDuration},
+		{bFrameEncoder{bFrameCounts: []int{2, 3, 1}, hasPyramid: true, isLive: true, lookaheadCount: 40}, frameDuration},
+		{bFrameEncoder{bFrameCounts: []int{3, 3}, hasPyramid: true}, second / 5},
+	} {
+		runAtEachPicture(t, fmt.Sprint(test), func(t *testing.T, start float64) {
+			messages := editMessages(buildMessages(len(test.encoder.bFrameCounts), 9*second),
+				keepOneFramePer(test.frameInterval), applyToVideo(applyBetween(start, start+0.9, removeMessage)))
+			p, _ := checkPictureOrder(t, test.encoder.encodeMessages(messages))
+			for _, record := range p.records {
+				for rungIndex, part := range record.Parts {
+					require.NotZero(t, part.Size, "rung %d of %v", rungIndex, record.Position)
+				}
+			}
 		})
 	}
 }

@@ -117,7 +117,7 @@ func (m *Muxer) setTime(now time.Time) {
 // addVideo adds the frames of one track.
 func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame) error {
 	var firstTime int64
-	hasPicture := false
+	hasPicture, previousEndTime := false, track.endTime
 	for index := range frames {
 		if frames[index].Track != trackIndex {
 			continue
@@ -147,6 +147,9 @@ func (m *Muxer) addVideo(track *videoTrack, trackIndex int, frames []media.Frame
 	if hasPicture {
 		track.batchDuration = track.latestTime - firstTime
 		track.audioDuration = m.audio.receivedDuration
+		if advance := track.endTime - previousEndTime - track.batchDuration; advance > maxFrameDuration && len(track.otherRungs) > 0 {
+			track.fillDuration, track.fillArrivalTime = max(track.measureRecentFill(m.now), advance), m.now
+		}
 	}
 	if (track.assembler.hasRecoveryPoint || m.session == nil && !track.hasPicture) && track.receivedTime-track.keyframeTime > maxRecoveryDuration {
 		return m.explainMissingKeyframe(fmt.Sprintf("the first %v of the stream have no video keyframe", media.TicksToDuration(maxRecoveryDuration)))
@@ -170,6 +173,7 @@ func (m *Muxer) Flush() error {
 		for _, due := range track.deferred {
 			track.addPicture(due, m.now)
 		}
+		track.withholdGroupStart()
 		track.completePicture(track.interval)
 		if m.audio.hasStarted && m.audio.nextTime()-m.audio.format.CalculateDuration(1) >= track.endTime && !m.isStopped(track) {
 			track.holdPicture(m.audio.nextTime())

@@ -72,6 +72,15 @@ func (t *videoTrack) calculateMinOffset(orderCount int64) int64 {
 	return int64(t.minCompositionOffset) + (missingCount+2)*minFrameDuration
 }
 
+// isPresentedAfterJump reports whether next is presented far later than its order count explains, and than the output has reached.
+func (t *videoTrack) isPresentedAfterJump(next *picture) bool {
+	frameCount := int64(maxJumpLead)
+	if !next.IsKeyframe {
+		frameCount += int64(max(next.slice.MeasureOrderDistance(&t.order.reference)/2, 0))
+	}
+	return next.DecodeTime+int64(next.CompositionOffset)-max(next.DecodeTime, t.endTime) > maxReorderDuration+frameCount*(next.DecodeTime-t.latestTime)
+}
+
 // removeJump corrects the deferred pictures that are decoded before a jump of the timestamps and presented after it, if the
 // normalizer has removed one before next.
 func (t *videoTrack) removeJump(next *media.Frame) {
@@ -97,4 +106,46 @@ func (t *videoTrack) setPending(added picture, orderCount, presentationTime int6
 	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
 	added.FollowsLoss = t.isLost
 	t.pending, t.isHolding, t.isLost = added, false, false
+}
+
+type orderedPicture struct {
+	picture
+	orderCount int64
+}
+
+// isGroupStart reports whether both the order count and the time of next leave room for B-frames after all other pictures.
+func (o *presentationOrder) isGroupStart(next presentedPicture, frameInterval int64) bool {
+	const orderCountsPerFrame = 2
+	return len(o.pictures) > 0 && !slices.ContainsFunc(o.pictures, func(other presentedPicture) bool {
+		return next.orderCount-other.orderCount <= orderCountsPerFrame || next.presentationTime-other.presentationTime <= frameInterval*3/2
+	})
+}
+
+// withholdGroupStart takes back a pending picture whose B-frames are all outstanding. After a pause they can then still be
+// presented before it, and a loss leaves no hole before its mark.
+func (t *videoTrack) withholdGroupStart() {
+	if t.groupStart == nil || t.pending.Data == nil {
+		return
+	}
+	t.groupStart.Data, t.pending = t.pending.Data, picture{}
+	t.order.pictures = t.order.pictures[:len(t.order.pictures)-1]
+	t.history.RemoveNewest()
+}
+
+// takeWithheldPicture returns the picture that must be decoded before next, or nil. A keyframe shows that its B-frames are lost.
+func (t *videoTrack) takeWithheldPicture(next *picture) *orderedPicture {
+	withheld := t.groupStart
+	if t.groupStart = nil; withheld == nil || t.pending.Data != nil || t.isLost {
+		return nil
+	} else if next.IsKeyframe {
+		t.hasOmission = true
+		return nil
+	}
+	return withheld
+}
+
+// restorePicture makes a withheld picture pending again, after the skip pictures.
+func (t *videoTrack) restorePicture(withheld *orderedPicture) {
+	presentationTime := t.compressTime(withheld.DecodeTime + int64(withheld.CompositionOffset))
+	t.setPending(withheld.picture, withheld.orderCount, max(presentationTime, t.endTime+t.calculateMinOffset(withheld.orderCount)))
 }

@@ -155,3 +155,66 @@ func TestAudioThatPrecedesItsVideoInEachBurstIsNoPause(t *testing.T) {
 		require.Zero(t, omittedCount)
 	}
 }
+
+// groupStartTime is the decode time of a P-frame that three B-frames follow.
+const groupStartTime = 4*second + 3*frameDuration
+
+func TestDelayAfterTheFirstPictureOfAGroupLosesNothing(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []int64{second / 2, 3 * second} {
+		messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}.encodeMessages(buildMessages(1, 10*second))
+		_, omittedCount := checkPictureOrder(t, editMessages(messages, applyToVideo(func(m *message) {
+			if m.DecodeTime > groupStartTime {
+				m.arrivalTime = max(m.arrivalTime, groupStartTime+2*frameDuration+delay)
+			}
+		})))
+		require.Zero(t, omittedCount)
+	}
+}
+
+func TestPictureWhoseBFramesAreAllLostDoesNotPrecedeTheMark(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		apply   edit
+		endTime int64
+	}{"disconnection": {removeMessage, 7 * second}, "discard": {removeMessage, 5 * second}, "loss": {reportLoss, 5 * second}} {
+		messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}.encodeMessages(buildMessages(1, 7*second))
+		p, err := runPipeline(t, editMessages(messages, applyIf(func(m *message) bool {
+			return m.isVideo() && m.DecodeTime > groupStartTime && m.captureTime < test.endTime
+		}, test.apply)))
+		require.NoError(t, err)
+		stored := p.readStoredFrames()
+		require.NotNil(t, stored[fmt.Sprint(0, 4*second+4*frameDuration)].record, name)
+		require.Nil(t, stored[fmt.Sprint(0, 4*second+8*frameDuration)].Data, name)
+		require.Equal(t, test.endTime < 7*second, p.lastRecord().DiscontinuityCount > 0, name)
+	}
+}
+
+// checkDatesFrom requires the pictures that were captured in the 5 s from startSecond to be dated within P4's bound.
+func checkDatesFrom(t *testing.T, messages []message, startSecond float64) {
+	p, omittedCount := checkPictureOrder(t, messages)
+	require.Zero(t, omittedCount)
+	stored := p.readStoredFrames()
+	dateOffset := stored[fmt.Sprint(0, 2*second)].captureTime() - 2*second
+	for _, m := range messages {
+		if identity := readIdentity(m.Data); m.isVideo() && m.isBetween(startSecond, startSecond+5) {
+			require.InDelta(t, m.captureTime+dateOffset, stored[identity].captureTime(), second/2, identity)
+		}
+	}
+}
+
+func TestPauseIsNotOutputAgainWhileLatePicturesCatchUp(t *testing.T) {
+	t.Parallel()
+	messages := editMessages(buildMessages(1, 22*second), keepOneFramePer(second/2), applyToVideo(applyBetween(3.3, 15.3, removeMessage)))
+	checkDatesFrom(t, bFrameEncoder{bFrameCounts: []int{2}, isLive: true}.encodeMessages(messages), 15.3)
+}
+
+func TestStepOfAnEncodersClockAtALowFrameRateKeepsDates(t *testing.T) {
+	t.Parallel()
+	addStep := func(time int64) int64 { return time + 5*second*min(max(time-4*second, 0), 1) }
+	messages := bFrameEncoder{bFrameCounts: []int{2}, isLive: true}.encodeMessages(editMessages(buildMessages(1, 11*second), keepOneFramePer(second/2)))
+	checkDatesFrom(t, editMessages(messages, func(m *message) {
+		m.DecodeTime = addStep(m.DecodeTime)
+		m.CompositionOffset = int32(addStep(m.captureTime) - m.DecodeTime)
+	}), 2)
+}

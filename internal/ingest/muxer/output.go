@@ -97,7 +97,9 @@ func (m *Muxer) isRungAwaited(decodeTime int64) bool {
 	}
 	for _, track := range m.video {
 		endTime := track.endTime - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
-		if track.hasPicture && !track.isUndeclared && endTime >= stalledTime && endTime <= decodeTime {
+		// A rung whose pictures have arrived is behind only because it reorders them.
+		isDelivering := endTime >= stalledTime || endTime >= stalledTime-maxRungSkew && track.isSynchronized()
+		if track.hasPicture && !track.isUndeclared && isDelivering && endTime <= decodeTime {
 			return true
 		}
 	}

@@ -92,6 +92,7 @@ func (m *Muxer) startSession(startTime int64) error {
 		return err
 	}
 	m.session, m.outputs = next, append(m.outputs, Output{Format: format})
+	m.linkRungs()
 	return nil
 }
 

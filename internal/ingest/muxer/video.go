@@ -2,6 +2,7 @@ package muxer
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -27,6 +28,8 @@ const (
 	// A composition offset above maxReorderDuration spans a pause. H.264 reorders at most maxReorderCount pictures.
 	maxReorderDuration = 1000 * millisecond
 	maxReorderCount    = 16
+	// maxJumpLead is the number of pictures by which a jump of presentation times precedes that of decode times, with a pyramid of B-frames.
+	maxJumpLead = 2
 	// maxStopDuration is how long other tracks continue without one before that leaves the session.
 	maxStopDuration = 4000 * millisecond
 	// catchUpSpeed is the rate at which frames play whose time has already been output.
@@ -42,6 +45,9 @@ type videoTrack struct {
 
 	// pending is the newest picture while its duration is unknown. Its Data is nil otherwise.
 	pending picture
+	// groupStart is the newest picture, with its original times, if all B-frames that are presented before it are outstanding.
+	// It is withheld in a pause, and pending otherwise.
+	groupStart *orderedPicture
 	// hasOmission reports an omitted picture that no other has followed yet, and lacksReference an omitted reference since the newest keyframe.
 	hasOmission, lacksReference bool
 	// isMarkDue reports that the next keyframe that is output must mark an omission in any track.
@@ -63,6 +69,10 @@ type videoTrack struct {
 	isLost bool
 	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
 	catchUpSource, catchUpTarget int64
+	// otherRungs is empty unless the track is a rung of a host's own ladder. decodeShift is that of its rung.
+	otherRungs  []*videoTrack
+	decodeShift int64
+	timings     []pictureTiming
 
 	// These describe the newest picture: its time, the interval before it, its arrival time, the audio received by then,
 	// and the duration of the batch that it ended.
@@ -94,6 +104,7 @@ func (t *videoTrack) recordFrame(frame *media.Frame) {
 	}
 	t.removeJump(frame)
 	if frame.FollowsLoss && t.hasPicture {
+		t.withholdGroupStart()
 		t.completePicture(t.interval)
 		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
 	}
@@ -108,8 +119,10 @@ func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []pic
 	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
 	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
 	first := &pictures[0]
+	// At a low frame rate, waiting causes gaps unless audio lets the picture be held.
+	mayAwaitJump := len(pictures) <= maxJumpLead && t.audioWait < maxStallDuration
 	isEarly := first.DecodeTime+int64(first.CompositionOffset)-arrived.DecodeTime > maxReorderDuration &&
-		t.hasPicture && first.DecodeTime-t.latestTime <= maxFrameDuration
+		t.hasPicture && (first.DecodeTime-t.latestTime <= maxFrameDuration || mayAwaitJump && t.isPresentedAfterJump(first))
 	isEarly = isEarly || t.hasPicture && slices.ContainsFunc(pictures, func(p picture) bool {
 		return p.DecodeTime+int64(p.CompositionOffset)-max(arrived.DecodeTime, t.endTime) > maxHoldDuration
 	})
@@ -153,6 +166,7 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		added.CompositionOffset = 0
 	}
 	t.recordPicture(&added.Frame, now)
+	withheld := t.takeWithheldPicture(&added)
 	if t.isLost {
 		t.order.pictures, t.hasOmission = nil, false
 	}
@@ -166,15 +180,23 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		shift := min(max(earliestTime-added.DecodeTime, 0), int64(added.CompositionOffset))
 		added.DecodeTime, added.CompositionOffset = added.DecodeTime+shift, added.CompositionOffset-int32(shift)
 	}
-	if added.DecodeTime >= earliestTime || t.compressTime(added.DecodeTime) < earliestTime {
+	// A late picture can follow a pause that skip pictures have already filled. Compressing that would output it again.
+	if lead := t.compressTime(added.DecodeTime) - earliestTime; added.DecodeTime >= earliestTime || lead < 0 || lead > maxFrameDuration {
 		t.catchUpSource, t.catchUpTarget = added.DecodeTime, max(added.DecodeTime, earliestTime)
 	}
-	startTime := t.compressTime(added.DecodeTime)
+	if sharedTime, isFound := t.findSharedTime(added.DecodeTime, t.compressTime(added.DecodeTime)); isFound && sharedTime != t.compressTime(added.DecodeTime) {
+		t.catchUpSource, t.catchUpTarget = added.DecodeTime, sharedTime
+	}
+	if withheld != nil {
+		t.restorePicture(withheld)
+		earliestTime += minFrameDuration
+	}
+	startTime := max(t.compressTime(added.DecodeTime), earliestTime)
 	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
 	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
 	orderCount := t.order.unwrapCount(&added.slice)
 	minOffset := t.calculateMinOffset(orderCount)
-	if minOffset > int64(t.minCompositionOffset) {
+	if minOffset > int64(t.minCompositionOffset) || startTime > t.compressTime(added.DecodeTime) {
 		presentationTime = max(presentationTime, startTime+minOffset)
 	}
 	if _, isInOrder := t.order.findTime(orderCount, presentationTime); !isInOrder {
@@ -184,6 +206,7 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		}
 	}
 
+	t.recordTiming(added.DecodeTime, max(startTime, added.DecodeTime))
 	t.completePicture(startTime - t.endTime)
 	// A declared duration that was slightly short moves this decode time instead of adding a skip picture.
 	if t.isHolding || t.isLost || startTime-t.endTime >= skipDuration {
@@ -191,7 +214,11 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		t.holdPicture(startTime)
 		t.endTime = startTime
 	}
-	t.setPending(added, orderCount, presentationTime)
+	frameInterval := t.compressTime(added.DecodeTime+t.interval) - t.compressTime(added.DecodeTime)
+	startsGroup := t.history.HasBSlices() && !added.IsKeyframe && t.order.isGroupStart(presentedPicture{orderCount, presentationTime}, frameInterval)
+	if t.setPending(added, orderCount, presentationTime); startsGroup && t.pending.Data != nil {
+		t.groupStart = &orderedPicture{added, orderCount}
+	}
 	// A longer declared duration may span a jump, so only the next timestamp confirms it.
 	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
 		t.completePicture(endTime - t.endTime)
@@ -247,7 +274,7 @@ func (t *videoTrack) completePicture(duration int64) {
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
 	t.maxStep, t.pending.Data = 2*int64(t.pending.Duration), t.history.RenumberPicture(t.pending.Data)
 	t.queueFrame(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
-	t.endTime, t.pending = t.endTime+int64(t.pending.Duration), picture{}
+	t.endTime, t.pending, t.groupStart = t.endTime+int64(t.pending.Duration), picture{}, nil
 }
 
 func (t *videoTrack) queueFrame(frame queuedFrame) {
@@ -269,7 +296,12 @@ func (t *videoTrack) holdPicture(endTime int64) {
 		if t.hasReordering {
 			frame.CompositionOffset += millisecond // A picture that is already decoded may be presented at this very time.
 		}
-		if remaining := endTime - t.endTime; remaining < max(min(t.maxStep, maxFrameDuration), int64(frame.Duration)+minFrameDuration) {
+		remaining := endTime - t.endTime
+		if len(t.otherRungs) > 0 {
+			// A skip picture that spans a whole part of another rung would leave its own rung's part empty.
+			remaining = (remaining-minFrameDuration)%skipDuration + minFrameDuration
+		}
+		if remaining < max(min(t.maxStep, maxFrameDuration), int64(frame.Duration)+minFrameDuration) {
 			frame.Duration = uint32(remaining)
 		}
 		if frame.Data = t.history.BuildSkipPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
@@ -290,24 +322,40 @@ func (m *Muxer) holdPictures() {
 		if !track.hasPicture || awaitsBurst && !track.isHolding {
 			continue
 		}
-		var pauseDuration int64
-		if !m.isStopped(track) {
-			pauseDuration = m.measurePause(track)
+		rungs := track.listSynchronizedRungs()
+		var startTime, endTime int64 = math.MinInt64, math.MaxInt64
+		for _, held := range rungs {
+			startTime, endTime = max(startTime, held.endTime-held.decodeShift), min(endTime, m.calculateHoldEnd(held)-held.decodeShift)
 		}
-		elapsed, delay := m.now-track.arrivalTime, holdDelay+track.batchDuration
-		if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
-			if elapsed-pauseDuration > maxStallDuration {
-				pauseDuration += track.sparseInterval
-			} else {
-				pauseDuration = min(pauseDuration+track.sparseInterval, max(pauseDuration, delay+maxFrameDuration))
-			}
+		if endTime-startTime < skipDuration {
+			continue
 		}
-		endTime := track.compressTime(track.latestTime) + min(pauseDuration, elapsed) - delay
-		if endTime-track.endTime >= skipDuration {
-			track.completePicture(track.selectHoldStep())
-			track.holdPicture(endTime - (endTime-track.endTime)%skipDuration)
+		for _, held := range rungs {
+			held.withholdGroupStart()
+			held.completePicture(held.selectHoldStep())
+			startTime = max(startTime, held.endTime-held.decodeShift)
+		}
+		for _, held := range rungs {
+			held.holdPicture(endTime - (endTime-startTime)%skipDuration + held.decodeShift)
 		}
 	}
+}
+
+// calculateHoldEnd returns the time up to which the track is known to have paused.
+func (m *Muxer) calculateHoldEnd(track *videoTrack) int64 {
+	var pauseDuration int64
+	if !m.isStopped(track) {
+		pauseDuration = m.measurePause(track)
+	}
+	elapsed, delay := m.now-track.arrivalTime, holdDelay+track.batchDuration
+	if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
+		if elapsed-pauseDuration > maxStallDuration {
+			pauseDuration += track.sparseInterval
+		} else {
+			pauseDuration = min(pauseDuration+track.sparseInterval, max(pauseDuration, delay+maxFrameDuration))
+		}
+	}
+	return track.compressTime(track.latestTime) + min(pauseDuration, elapsed) - delay
 }
 
 // measurePause returns the duration of the audio that has arrived since the track's newest picture. The transcoder may output
@@ -323,7 +371,7 @@ func (m *Muxer) measurePause(track *videoTrack) int64 {
 // isStopped reports whether other rungs continue without the track. It is then not held, because its gaps make players
 // change to a rung that moves.
 func (m *Muxer) isStopped(track *videoTrack) bool {
-	return m.videoTime-track.compressTime(track.latestTime) > maxFrameDuration
+	return m.videoTime-track.compressTime(track.latestTime) > maxFrameDuration && !track.isSynchronized()
 }
 
 // hasEnded reports whether a new session must omit the track, so that the packager gives its rung the nearest other one.

@@ -62,6 +62,8 @@ type videoMapping struct {
 	// catchUpTime is the time that the first of them should have had.
 	isBehind                 bool
 	behindSince, catchUpTime int64
+	// isShiftDue reports that another track that was behind has been shifted forward since this one's newest picture.
+	isShiftDue bool
 }
 
 // calculateLiveEdge returns the time that a video frame would have if it arrived now without queueing.
@@ -104,10 +106,14 @@ func (n *Normalizer) mapVideoTime(track *videoMapping, frame *media.Frame, follo
 		if track.shift = line.shift; !n.isNearVideo(sharedTime) {
 			track.shift = line.videoTime - frame.DecodeTime
 		}
-	case track.shift != line.shift && abs(sharedTime-expectedTime) <= MaxJitter:
+	case track.shift != line.shift && abs(sharedTime-expectedTime) <= MaxJitter, track.isShiftDue && abs(ownTime-track.latestTime) <= MaxJitter:
 		track.shift = line.shift
 	case ownTime < track.minTime && track.isBehind && n.now-track.behindSince > maxCatchUpDuration && !isReordered:
 		line.shift = max(expectedTime, track.catchUpTime+n.now-track.behindSince) - frame.DecodeTime
+		for index := range n.video {
+			other := &n.video[index]
+			other.isShiftDue = other.isBehind && other.shift == track.shift
+		}
 		track.shift = line.shift
 	case jumpsBack, ownTime > max(n.calculateLiveEdge(), expectedTime, n.audio.latestTime)+maxVideoLead,
 		!followsLoss && n.isPictureEarly(track, ownTime) && (!frame.IsKeyframe || !n.hasEncoderSkipped(track, ownTime)):
@@ -150,5 +156,5 @@ func (m *videoMapping) recordPicture(mappedTime, now, audioDuration int64) {
 		m.behindSince, m.catchUpTime = now, min(m.latestTime+now-m.arrivalTime, m.minTime+MaxJitter)
 	}
 	m.isBehind, m.minTime = mappedTime < m.minTime, max(m.minTime, mappedTime+1)
-	m.arrivalTime, m.audioDuration = now, audioDuration
+	m.arrivalTime, m.audioDuration, m.isShiftDue = now, audioDuration, false
 }

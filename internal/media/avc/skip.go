@@ -37,6 +37,9 @@ func (h *History) Add(slice Slice, presentationTime int64) {
 	h.pictures = append(h.pictures, timedPicture{slice, presentationTime})
 }
 
+// RemoveNewest undoes the Add of a picture that is not an IDR picture.
+func (h *History) RemoveNewest() { h.pictures = h.pictures[:len(h.pictures)-1] }
+
 // HasBSlices reports whether the stream has ever had one.
 func (h *History) HasBSlices() bool { return h.hasBSlices }
 
