@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"image"
 	"io"
 	"net"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/ingest/whip"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
@@ -37,6 +39,8 @@ type whipSession struct {
 	commit atomic.Pointer[whipCommit]
 	// pictureTime is when the newest picture arrived, and frameTime when the newest frame of any track did.
 	pictureTime, frameTime atomic.Pointer[time.Time]
+	// reportTime is when the host last requested a report.
+	reportTime atomic.Pointer[time.Time]
 	// captureTime is that of the newest picture, or zero. It belongs to the caller of ReadFrames.
 	captureTime time.Time
 	// ended is closed when the last frames are published. endCause is valid from then on.
@@ -59,7 +63,7 @@ type whipReport struct {
 
 // startWHIPSession publishes a host's stream until the session or ctx ends. It returns the SDP answer.
 func (s *Server) startWHIPSession(
-	ctx context.Context, stream *adapterConn, presented credentials, offerText []byte, identity native.Identity,
+	ctx context.Context, stream *adapterConn, presented credentials, offerText []byte, identity native.Identity, pictureSize image.Point,
 ) (*whipSession, string, *native.Refusal) {
 	slot := s.sockets.add(stream.RemoteAddr(), func() { _ = stream.Close() })
 	encoder, refusal := s.authenticate(ctx, client{slot: slot, lacksRequiredTLS: stream.client.lacksRequiredTLS}, presented)
@@ -68,6 +72,12 @@ func (s *Server) startWHIPSession(
 		return nil, "", refusal
 	}
 	accepted, answer, refusal := s.acceptWHIPOffer(ctx, slot, offerText)
+	var releaseHold func()
+	if refusal == nil {
+		if releaseHold, refusal = s.holdWHIPCapacity(ctx, encoder.channel, pictureSize); refusal != nil {
+			accepted.Close(refusal)
+		}
+	}
 	if refusal != nil {
 		slot.release()
 		s.RecordRefusal(encoder.channel, refusal)
@@ -76,11 +86,12 @@ func (s *Server) startWHIPSession(
 	session := &whipSession{Session: accepted, id: rand.Text(), audienceToken: rand.Text(), ended: make(chan struct{})}
 	session.host = &host{
 		encoder: encoder, protocol: "whip", source: session, interrupt: func() { session.Close(io.EOF) },
-		getSendTime: session.getSendTime, identity: identity,
+		getSendTime: session.getSendTime, identity: identity, releaseHold: releaseHold,
 	}
 	s.whipSessions.Store(session.id, session)
 	go func() {
 		defer slot.release()
+		defer releaseHold()
 		s.publishWHIPSession(ctx, session)
 	}()
 	return session, answer, nil
@@ -103,6 +114,19 @@ func (s *Server) acceptWHIPOffer(ctx context.Context, slot *socketSlot, offerTex
 		return nil, "", native.GetRefusal(err)
 	}
 	return session, answer, nil
+}
+
+// holdWHIPCapacity lets a host that declares its pictureSize learn of a lack of capacity before it leaves another node.
+func (s *Server) holdWHIPCapacity(ctx context.Context, channel string, pictureSize image.Point) (release func(), _ *native.Refusal) {
+	if pictureSize.X == 0 || pictureSize.Y == 0 {
+		return func() {}, nil
+	}
+	config := transcoder.Config{Pool: s.Transcoders, Channel: channel, Ladder: s.Channels.Cached(channel).Value.Settings.Ladder}
+	release, err := transcoder.HoldCapacity(ctx, config, pictureSize.X, pictureSize.Y)
+	if err != nil {
+		return nil, native.NewRefusal(native.ReasonAtCapacity, "the stream cannot be transcoded: %v", err)
+	}
+	return release, nil
 }
 
 // resolveCandidates resolves the node's own name, because a candidate must be an IP address (RFC 8839 section 5.1).
@@ -186,6 +210,19 @@ func (s *Server) buildWHIPReport(session *whipSession) whipReport {
 		report.DelaySeconds = input.SourceDelaySeconds + input.UplinkDelaySeconds + time.Since(*pictureTime).Seconds()
 	}
 	return report
+}
+
+// awaitsReportRequest reports whether a WHIP host sends media, but has recently lost the connection on which it polled its report.
+func (s *Server) awaitsReportRequest() bool {
+	for _, value := range s.whipSessions.Range {
+		session := value.(*whipSession)
+		reportTime, frameTime := session.reportTime.Load(), session.frameTime.Load()
+		if reportTime != nil && frameTime != nil && time.Since(*frameTime) < liveTimeout &&
+			time.Since(*reportTime) > liveTimeout && time.Since(*reportTime) < 2*adapterSilenceTimeout {
+			return true
+		}
+	}
+	return false
 }
 
 // ListAudienceTokens returns the channel of each WHIP host, keyed by its audience token.

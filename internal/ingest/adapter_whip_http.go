@@ -7,6 +7,7 @@ import (
 	"crypto/subtle"
 	"encoding/json"
 	"fmt"
+	"image"
 	"io"
 	"mime"
 	"net/http"
@@ -68,6 +69,7 @@ func (s *Server) answerWHIPRequest(ctx context.Context, stream *adapterConn, req
 	case id != "" && !isFound:
 		return buildTextResponse(http.StatusNotFound, "the WHIP session does not exist")
 	case isReport:
+		session.reportTime.Store(new(time.Now()))
 		return buildJSONResponse(s.buildWHIPReport(session))
 	case request.Method == http.MethodGet:
 		return buildResponse(http.StatusNoContent, "", http.Header{})
@@ -96,7 +98,11 @@ func (s *Server) answerWHIPOffer(ctx context.Context, stream *adapterConn, reque
 	if refusal != nil {
 		return buildRefusalResponse(refusal)
 	}
-	session, answer, refusal := s.startWHIPSession(ctx, stream, presented, offer, identity)
+	pictureSize, refusal := readPictureSize(request)
+	if refusal != nil {
+		return buildRefusalResponse(refusal)
+	}
+	session, answer, refusal := s.startWHIPSession(ctx, stream, presented, offer, identity, pictureSize)
 	if refusal != nil {
 		return buildRefusalResponse(refusal)
 	}
@@ -113,6 +119,18 @@ func readIdentity(request *http.Request) (identity native.Identity, _ *native.Re
 		return identity, native.NewRefusal(native.ReasonInvalidInput, "broadcast_id is %.40q, expected 16 hexadecimal digits", query.Get("broadcast_id"))
 	}
 	return native.Identity{ContinuesBroadcast: id != 0 || query.Get("continue_broadcast") == "true", BroadcastID: media.TimelineID(id)}, nil
+}
+
+// readPictureSize returns the size that a request's query declares, or zero.
+func readPictureSize(request *http.Request) (size image.Point, _ *native.Refusal) {
+	text := cmp.Or(request.URL.Query().Get("picture_size"), "0x0")
+	widthText, heightText, _ := strings.Cut(text, "x")
+	width, widthError := strconv.ParseUint(widthText, 10, 16)
+	height, heightError := strconv.ParseUint(heightText, 10, 16)
+	if widthError != nil || heightError != nil {
+		return size, native.NewRefusal(native.ReasonInvalidInput, "picture_size is %.40q, expected WIDTHxHEIGHT, such as 1280x720", text)
+	}
+	return image.Pt(int(width), int(height)), nil
 }
 
 func isEndRequest(request *http.Request) bool {

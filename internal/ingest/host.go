@@ -43,6 +43,8 @@ type host struct {
 	// unread holds frames that ReadFrames returns again.
 	unread     []media.Frame
 	acceptance acceptance
+	// releaseHold, unless it is nil, releases the transcoding capacity that is held until the first keyframe.
+	releaseHold func()
 	// openTime is when the host connected, if that may be long before publishHost.
 	openTime time.Time
 	opening  opening

@@ -96,28 +96,13 @@ func (s *Server) HostCount() int { return s.sockets.countAuthenticated() }
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	go s.pauses.run(ctx, s.GetRevision)
 	defer context.AfterFunc(s.drainContext, func() { _ = listener.Close() })()
-	wire.AcceptSockets(ctx, drainingListener{listener, ctx, s.drainContext}, s.Logger, func(ctx context.Context, socket net.Conn) {
+	wire.AcceptSockets(ctx, drainingListener{listener, ctx, s.drainContext, s.awaitsReportRequest}, s.Logger, func(ctx context.Context, socket net.Conn) {
 		defer socket.Close()
 		defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 		slot := s.sockets.add(socket.RemoteAddr(), func() { _ = socket.Close() })
 		defer slot.release()
 		s.serveSocket(ctx, socket, slot)
 	})
-}
-
-// drainingListener delays the error of a listener that a drain has closed until serveContext ends, because that error
-// ends the accepted connections too.
-type drainingListener struct {
-	net.Listener
-	serveContext, drainContext context.Context
-}
-
-func (l drainingListener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if err != nil && l.drainContext.Err() != nil {
-		<-l.serveContext.Done()
-	}
-	return socket, err
 }
 
 // peekedConn is a connection whose first byte has been read.

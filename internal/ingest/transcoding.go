@@ -45,6 +45,9 @@ func (s *Server) publishTranscoded(ctx context.Context, h *host) error {
 	if err := source.start(); err != nil {
 		return err
 	}
+	if h.releaseHold != nil {
+		h.releaseHold()
+	}
 	var input sync.WaitGroup
 	input.Go(source.copyInput)
 	err := s.publishSource(ctx, h.encoder, source)

@@ -1,4 +1,4 @@
-# HANG-182: A drain takes the host page off the air if the other ingest nodes are full (open)
+# HANG-182: A drain takes the host page off the air if the other ingest nodes are full
 
 **Found by** an independent test of the clients.
 
@@ -12,8 +12,15 @@ That fixed the case, but an independent test found two new bugs, each in 3 of 3 
 - Both sessions shared the uplink until a keyframe and a report had crossed it. At 200 kbit/s, an ordinary drain stopped the video for 11 s instead of 4 s.
 - A draining node accepts no connections. After an uplink outage, the page got no more reports, and said `reconnecting` while it was on the air.
 
-**Untried.** Reserve capacity with the offer, for a size that the page declares, and let a draining node accept connections for its sessions.
+**Fix.** The page declares its picture size with the offer. The node holds the capacity of the lowest rung, or that of the ladder on a peer, until the stream is
+placed, and otherwise refuses the offer. A move with capacity thus takes the same steps as before, and one without sends no media. A channel's holds count
+once, and not among its two transcoders, so an abandoned offer blocks no later one.
 
-**Rejected.** Refusing the offer. It has no picture size, and two hosts could both pass a check for the last free core.
+A draining node listens again for one connection when a session sends media and has stopped polling its report. Keeping the port open was rejected: ffmpeg tries
+its next address only after a refused connection.
 
-**Test.** `TestKnownIssueHostPageLeavesForAFullNode` in `e2e`.
+**Cost.** An abandoned offer holds 0.2 cores for 30 s at 720p. A new host that connects while the port is open again gets `unavailable`.
+A full node of an earlier release ignores the size, and still accepts the offer.
+
+**Tests.** `TestHostPageStaysOnADrainingNodeWhileTheOtherIsFull` in `e2e`, `TestHeldCapacityBelongsToItsChannel` and
+`TestDrainingListenerReopensForOneAwaitedConnection`.

@@ -17,6 +17,8 @@ const checkIntervalMs = 50;
 const reportIntervalMs = 1000;
 /** An attempt's timeout doubles with each round of all nodes, so that a slow link connects too. */
 const attemptTimeoutMs = { first: 2500, max: 10_000 };
+/** An offer shares the uplink with the session on a draining node, so it waits this long after a full node's refusal. */
+const moveIntervalMs = 3000;
 /** A node may hold the last picture of a lost session for 10 s, and so keep the channel from its successor. */
 const handoverTimeoutMs = 15_000;
 /** A host stays live for this long while it moves to a session that has not committed anything yet. */
@@ -164,9 +166,10 @@ export class Publisher extends EventTarget {
   /** Rejects with a final refusal, or when signal is aborted. */
   async #maintainSession(signal: AbortSignal): Promise<never> {
     await this.#pendingEnd; // A session would otherwise join the broadcast that is being ended.
-    for (let failureCount = 0; ;) {
-      if (await this.#checkSession(signal)) {
-        if (this.#state === "live") failureCount = 0;
+    for (let failureCount = 0, nextMoveTime = 0; ;) {
+      const canStay = await this.#checkSession(signal);
+      if (canStay || this.#state === "live" && performance.now() < nextMoveTime) {
+        if (canStay && this.#state === "live") failureCount = 0;
         await sleep(2 * checkIntervalMs);
         continue;
       }
@@ -175,6 +178,7 @@ export class Publisher extends EventTarget {
       } catch (error) {
         if (signal.aborted || error instanceof Refusal && error.isFinal) throw error;
         if (this.#state !== "live") this.#error = error as Error;
+        else if (error instanceof Refusal && error.reason === "at_capacity") nextMoveTime = performance.now() + moveIntervalMs;
       }
     }
   }

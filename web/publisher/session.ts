@@ -53,7 +53,8 @@ export class Session {
     // The node learns the browser's addresses from its connectivity checks, so the offer waits for no candidate.
     // Chromium retransmits audio on request, but does not offer that.
     const body = this.#connection.localDescription?.sdp.replace(/a=rtpmap:(\d+) opus.*\r\n/, "$&a=rtcp-fb:$1 nack\r\n");
-    const url = addParameters(this.endpointURL, continuation);
+    // With the size, a node that lacks capacity refuses the offer, while the previous session can still be kept.
+    const url = addParameters(this.endpointURL, { ...continuation, picture_size: this.#video.formatStartSize() });
     const response = await fetch(url, { method: "POST", headers: { ...this.#authorization, "Content-Type": "application/sdp" }, body, signal });
     const sdp = await response.text();
     if (response.status !== 201) throw new Refusal(sdp);

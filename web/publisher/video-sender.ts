@@ -30,6 +30,12 @@ export class VideoSender {
     this.#sender = transceiver.sender;
   }
 
+  /** Returns the size of the first picture as WIDTHxHEIGHT, with zeros if the track does not report it. */
+  formatStartSize(): string {
+    const { width = 0, height = 0 } = this.#sender.track?.getSettings() ?? {};
+    return [width, height].map((side) => Math.ceil(side / this.#resolution.getScale(Math.min(width, height)))).join("x");
+  }
+
   /** Fixes the resolution before the first frame. Chromium would start with a smaller one, and so with a shorter ladder. */
   start(): void {
     this.#applyParameters(this.#resolution.getScale(measureShortSide(this.#sender.track)), maxBitrate);

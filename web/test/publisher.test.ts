@@ -17,15 +17,14 @@ class FakeConnection {
 
 Object.assign(globalThis, { location: { href: "https://router/" }, MediaStream: FakeStream, RTCPeerConnection: FakeConnection });
 
-/** Returns a live publisher whose requests for an end wait in pendingEnds. Its offers fail while cluster.refusal is set. */
+/** Returns a live publisher whose requests for an end wait in pendingEnds. */
 async function startPublisher(context: TestContext) {
-  const cluster = { offers: [] as Continuation[], pendingEnds: [] as { url: string; respond(response: Response): void }[], refusal: undefined as Error | undefined };
+  const cluster = { offers: [] as Continuation[], pendingEnds: [] as { url: string; respond(response: Response): void }[] };
   let timeMs = 0;
   context.mock.timers.enable({ apis: ["setTimeout"] });
   context.mock.method(performance, "now", () => timeMs);
   context.mock.method(Session.prototype, "negotiate", async function (this: Session, _: MediaStream, continuation: Continuation) {
     cluster.offers.push(continuation);
-    if (cluster.refusal) throw cluster.refusal;
     this.report = { live: true, broadcast_id: `broadcast${cluster.offers.length}`, delay_seconds: 0, draining: false, audience_token: "" };
   });
   context.mock.method(Session.prototype, "checkConnection", async function (this: Session) { return this.report !== undefined; });

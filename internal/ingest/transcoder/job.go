@@ -69,6 +69,8 @@ type job struct {
 	Rungs  []rung
 	// IsSparse is that of the inputFormat.
 	IsSparse, HasAudio bool
+	// IsHold asks only for the job's capacity. A node of an earlier release starts an ffmpeg, which gets no input.
+	IsHold bool
 }
 
 func (j *job) validate() error {

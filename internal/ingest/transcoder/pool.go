@@ -39,6 +39,8 @@ type Pool struct {
 
 	mutex        sync.Mutex
 	reservations []*reservation
+	// holds are the shares of streams that have no keyframe yet.
+	holds []*reservation
 }
 
 // reservation is one transcoder's share of a Pool, whose mutex guards it.
@@ -52,7 +54,7 @@ func (r *reservation) cores() float64 {
 	return max(r.usedCores, min(r.estimatedCores, usageHeadroom*r.usedCores))
 }
 
-// ReservedCores returns the cost of the running processes.
+// ReservedCores returns the cost of the running processes, and of those for which capacity is held.
 func (p *Pool) ReservedCores() float64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -66,24 +68,31 @@ func (p *Pool) IsIdle() bool {
 	return len(p.reservations) == 0
 }
 
+// sumCoresExcept counts a channel's holds only as far as they exceed its processes and each other.
 func (p *Pool) sumCoresExcept(channel string) (cores float64) {
+	channelCores := map[string]float64{}
 	for _, reserved := range p.reservations {
-		if reserved.channel != channel {
-			cores += reserved.cores()
-		}
+		channelCores[reserved.channel] += reserved.cores()
+	}
+	for _, held := range p.holds {
+		channelCores[held.channel] = max(channelCores[held.channel], held.estimatedCores)
+	}
+	delete(channelCores, channel)
+	for _, share := range channelCores {
+		cores += share
 	}
 	return cores
 }
 
 // reserve adds or resizes a reservation. Its channel's other one does not count, because only one can stay on the air.
 func (p *Pool) reserve(reserved *reservation, cores float64) error {
-	if _, err := exec.LookPath(p.Executable); err != nil {
-		return fmt.Errorf("ffmpeg is not installed: %w", err)
+	if err := p.checkExecutable(); err != nil {
+		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if spareCores := p.CapacityCores - p.sumCoresExcept(reserved.channel); cores > max(spareCores, reserved.estimatedCores) {
-		return fmt.Errorf("no spare CPU: the ladder needs %.2f cores, and %.2f of --transcode-cores are free", cores, max(spareCores, 0))
+	if err := p.checkCapacity(reserved.channel, cores); err != nil && cores > reserved.estimatedCores {
+		return err
 	}
 	if !slices.Contains(p.reservations, reserved) {
 		siblings := slices.DeleteFunc(slices.Clone(p.reservations), func(other *reservation) bool { return other.channel != reserved.channel })
@@ -93,6 +102,22 @@ func (p *Pool) reserve(reserved *reservation, cores float64) error {
 		p.reservations = append(p.reservations, reserved)
 	}
 	reserved.estimatedCores, reserved.usedCores = cores, cores
+	return nil
+}
+
+func (p *Pool) checkExecutable() error {
+	if _, err := exec.LookPath(p.Executable); err != nil {
+		return fmt.Errorf("ffmpeg is not installed: %w", err)
+	}
+	return nil
+}
+
+// checkCapacity returns an error unless cores are spare, or held for channel. The caller holds the mutex.
+func (p *Pool) checkCapacity(channel string, cores float64) error {
+	isHeld := slices.ContainsFunc(p.holds, func(held *reservation) bool { return held.channel == channel && held.estimatedCores >= cores })
+	if spareCores := p.CapacityCores - p.sumCoresExcept(channel); cores > spareCores && !isHeld {
+		return fmt.Errorf("no spare CPU: the ladder needs %.2f cores, and %.2f of --transcode-cores are free", cores, max(spareCores, 0))
+	}
 	return nil
 }
 

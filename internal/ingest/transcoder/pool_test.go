@@ -51,3 +51,27 @@ func TestJobWithoutCapacityKeepsItsLowestRungs(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, placed.problem, "the ladder ends at 720p: no spare CPU")
 }
+
+func TestHeldCapacityBelongsToItsChannel(t *testing.T) {
+	pool, other := newTestPool(), &reservation{channel: "other"}
+	require.NoError(t, pool.reserve(other, 2.7))
+	var releases []func()
+	for range maxChannelTranscoderCount + 1 {
+		release, err := HoldCapacity(t.Context(), Config{Pool: pool, Channel: "shop"}, 1280, 720)
+		require.NoError(t, err, "an abandoned offer blocks the next one")
+		releases = append(releases, release)
+	}
+	require.InDelta(t, 2.93, pool.ReservedCores(), 0.01)
+	_, err := HoldCapacity(t.Context(), Config{Pool: pool, Channel: "third"}, 1280, 720)
+	require.ErrorContains(t, err, "no spare CPU")
+
+	pool.recordUsage(other, 3)
+	source, reserved := sourceFormat{PictureFormat: bitstream.PictureFormat{Width: 1280, Height: 720, PixelAspectRatio: 1}}, &reservation{channel: "shop"}
+	_, err = pool.placeJob(t.Context(), job{Channel: "shop", Source: source, Rungs: fitLadder(DefaultLadder, source.displaySize())}, reserved, true)
+	require.NoError(t, err)
+	pool.release(reserved)
+	for _, release := range releases {
+		release()
+	}
+	require.InDelta(t, 3, pool.ReservedCores(), 0)
+}

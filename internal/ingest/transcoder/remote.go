@@ -52,6 +52,9 @@ func (p *Pool) serveJob(conn *wire.Conn) error {
 	} else if err := cmp.Or(json.Unmarshal(request.Body, &work), work.validate()); err != nil {
 		return err
 	}
+	if work.IsHold {
+		return p.serveHold(conn, &work)
+	}
 	reserved := &reservation{channel: work.Channel}
 	defer p.release(reserved)
 	run, err := p.newLocalRunner(&work, reserved)

@@ -1,0 +1,39 @@
+//go:build e2e
+
+package e2e
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// offerStatusScript records the statuses of the page's offers to one address, and fails them while offerStatuses is undefined.
+const offerStatusScript = `{
+	const fetchDirectly = fetch;
+	globalThis.offerStatuses = undefined;
+	globalThis.fetch = async (url, options) => {
+		if (options?.method !== "POST" || !String(url).includes(%q)) return fetchDirectly(url, options);
+		if (offerStatuses === undefined) throw new TypeError("Failed to fetch");
+		const response = await fetchDirectly(url, options);
+		offerStatuses.push(response.status);
+		return response;
+	};
+}`
+
+func TestHostPageStaysOnADrainingNodeWhileTheOtherIsFull(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, configureIngestNodes(nil, []string{"--transcode-cores=0.001"}))
+	current := recordHostedChannel(t, cluster, "shop")
+	page := openHostPage(t, current.formatHostURL())
+	require.NoError(t, page.Evaluate(t.Context(), fmt.Sprintf(offerStatusScript, cluster.FindNode("ingest-2").IngestAddress), nil))
+	goLiveOnPage(t, page)
+	require.NoError(t, page.Evaluate(t.Context(), "offerStatuses = []", nil))
+	require.NoError(t, cluster.FindNode("ingest-1").Signal(syscall.SIGTERM))
+	waitForScript(t, page, "offerStatuses.length >= 2")
+	require.Equal(t, []int{503, 503}, evaluateScript[[]int](t, page, "offerStatuses.slice(0, 2)"))
+	waitUntil(t, "a part with media", func() bool { return !current.waitForParts(t, 1)[0].IsGap })
+	require.Equal(t, "ingest-1", current.findIngestNode(t).Name)
+}
