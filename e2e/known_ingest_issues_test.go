@@ -58,10 +58,13 @@ func TestKnownIssuePausedVideoThatPassesThroughCannotBeJoined(t *testing.T) {
 func TestKnownIssuePauseWithholdsReorderedH265Pictures(t *testing.T) {
 	t.Parallel()
 	var violation error
-	parts := recordStoppedVideo(t, " -c:v libx265 -preset ultrafast -x265-params log-level=0:pools=1", "srt", false)[:25]
-	// A held picture starts with its own PPS.
-	if count := countMatchingPictures(parts, func(frame media.Frame) bool { return avc.UnitType(frame.Data[avc.LengthSize:]) != h264.NALUTypePPS }); count < 60 {
-		violation = fmt.Errorf("%d of 60 pictures were published 3 s into the pause", count)
+	parts := recordStoppedVideo(t, " -c:v libx265 -preset ultrafast -x265-params log-level=0:pools=1", "srt", false)[20:]
+	// A held picture is a keyframe, or starts with its own PPS.
+	isFromHost := func(frame media.Frame) bool {
+		return !frame.IsKeyframe && avc.UnitType(frame.Data[avc.LengthSize:]) != h264.NALUTypePPS
+	}
+	if count := countMatchingPictures(parts, isFromHost); count > 0 {
+		violation = fmt.Errorf("%d pictures were published over 2 s into the pause", count)
 	}
 	expectKnownIssue(t, "MEDIA-8", violation)
 }

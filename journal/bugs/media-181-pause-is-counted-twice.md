@@ -14,6 +14,9 @@ offset of over 10 s for a jump, even if it had held the picture for that long.
 orders later ones after those that it has output. The transcoder withholds such pictures. The four runs now lose nothing. At first it did so only while the track was shifted
 forward, and an independent test found that a step of 5 s in the encoder's clock still lost 150 to 179 pictures (`TestStepOfAnEncodersClockIsRemovedFromPresentationTimes`).
 
+With 16 B-frames, a step of 0.33 to 0.45 s then still lost 14 to 22 pictures. The group's first picture was released as the decode times came closer to it, before they had jumped.
+It now waits for the length of a group, and those runs lose nothing (`TestStepThatIsShorterThanAGroupOfBFramesIsRemoved`). A step that hides within a much shorter group than the encoder's longest is not detected, and is a marked loss.
+
 **Failed attempt.** Withholding them in the normalizer, for both stages. At 2 frames/s that took ordinary composition offsets for pauses, and lost the last pictures of
 21 of 12,000 runs. With a threshold in frame intervals it missed short pauses, and the muxer's correction of those conflicted with it in 16 runs.
 

@@ -17,14 +17,22 @@ new process and a replay from the host's last keyframe, which a browser sends on
 therefore give up the decoder: they keep only the last picture, and a new process replays from the keyframe when video resumes. That happens after 4 s of pause,
 because a transcoder may start only one process in 4 s, and only within 300 pictures of a keyframe. The still also lets viewers join.
 
+**A shorter wait.** The limit on starts needs only 4 s between two such pauses, and not within one. The fillers now start after 1.2 s if the replay has at most 130 megapixels,
+an estimated 0.9 s of one core. Long-term references take the same path, since a decoder that is given up need not keep them. x265 has none, so the test sets their flag in a stream of IDR pictures.
+
+**Why a wait remains.** An H.265 decoder with reordering always keeps its newest pictures. If those are fillers, the host's next pictures repeat their order counts, and an end of sequence
+or a new SPS removes the references too. So each flush costs a restart, which delays the audio, and a long replay is skipped as a backlog and so loses pictures. Doing that for a pause of 200 ms would be
+worse than holding a picture that is 0.1 s older. In any codec, a flush before the newest picture's B-frames have arrived loses those, so that case keeps its 4 s.
+
 **A pause without audio.** A first one is a marked loss or is not held. For 10 s after any pause the muxer holds a silence, so a timer then sends the fillers
 after 200 ms. Doing so for every silence would add a keyframe to each stall of an uplink.
 
-**Still open.** The first 4 s of a pause in H.265 with B-frames (`TestKnownIssuePauseWithholdsReorderedH265Pictures`), H.265 with long-term references, and a
+**Still open.** The first 1.2 to 4 s of a pause in H.265 with B-frames (`TestKnownIssuePauseWithholdsReorderedH265Pictures`), H.265 over 300 pictures after its keyframe, and a
 pause of under 2.8 s in a recording with B-frames.
 
 **Cost.** One more keyframe after each pause. If a live encoder pauses for over 4 s before it has sent the B-frames of its newest picture, those are lost, behind a
 discontinuity. SRT has one frame less delay.
 
-**Tests.** `TestPauseRepeatsTheHostsLastPictureAsAKeyframe` in `e2e/transcoder`, with three versions of ffmpeg, `TestRepeatedPauseWithoutAudioOutputsTheHostsLastPicture` beside it, and
+**Tests.** `TestPauseRepeatsTheHostsLastPictureAsAKeyframe` in `e2e/transcoder`, with three versions of ffmpeg, `TestRepeatedPauseWithoutAudioOutputsTheHostsLastPicture` and `TestShortPauseOfH265OutputsTheHostsLastPicture` beside it, and
 `TestLastPictureBeforeAPauseIsReturnedDuringIt` in `internal/ingest/srt`.
+The expected failure first required all 60 pictures, of which its host sends only 49 before the pause, so no fix could have passed it. It now counts the pictures that are published late.

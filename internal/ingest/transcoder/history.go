@@ -74,6 +74,8 @@ type history struct {
 	size     int
 	recovery recovery
 	pause    pause
+	// fillerTime is when the newest filler was built.
+	fillerTime time.Time
 	// recentPictures holds the newest maxHeldCount pictures, without their data.
 	recentPictures []inputFrame
 	// reorderDelay is the composition offset of the first picture, in ticks.

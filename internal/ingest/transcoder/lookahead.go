@@ -56,7 +56,10 @@ func (q *lookaheadQueue) takeDueFrames(frame declaredFrame, now time.Time) []dec
 	q.forwardShift, frame.interval = max(q.forwardShift+int64(frame.ShiftChange), 0), q.interval
 	q.frames, q.size = append(q.frames, frame), q.size+len(frame.Data)
 	isEarly := func(waiting declaredFrame) bool {
-		return q.isPresentedAfter(&waiting, q.maxOffset+media.DurationToTicks(flushDelay)+2*max(q.interval, 0))
+		threshold := q.maxOffset + media.DurationToTicks(flushDelay) + 2*max(q.interval, 0)
+		// The decode times jump up to a whole group later, which can last longer than the jump.
+		mayAwaitJump := q.decodeTime-waiting.DecodeTime <= q.maxOffset && int64(waiting.CompositionOffset) > threshold
+		return q.isPresentedAfter(&waiting, threshold) || mayAwaitJump && q.isPresentedAfter(&waiting, 0)
 	}
 	if q.maxOffset > 0 && len(q.frames) < maxWithheldCount && q.size < media.MaxFrameSize && slices.ContainsFunc(q.frames, isEarly) {
 		q.frames[len(q.frames)-1].declared.Video = slices.Clone(frame.declared.Video)

@@ -36,3 +36,29 @@ func checkJumpIsRemoved(t *testing.T, forwardShift, jump int32) {
 	}
 	require.Equal(t, []int64{1, 2, 5, 3, 4, 6}, presentationIndexes)
 }
+
+func TestStepThatIsShorterThanAGroupOfBFramesIsRemoved(t *testing.T) {
+	const groupSize, step = 17, media.Timescale * 2 / 5
+	indexes := []int{0}
+	for start := 1; start < 4*groupSize; start += groupSize {
+		for position := range groupSize {
+			indexes = append(indexes, start+(position+groupSize-1)%groupSize)
+		}
+	}
+	for stepIndex := groupSize + 1; stepIndex <= 2*groupSize; stepIndex++ {
+		var queue lookaheadQueue
+		var outputIndexes []int
+		for position, index := range indexes {
+			frame := media.Frame{DecodeTime: int64(position-1) * frameTicks, CompositionOffset: int32(index-position+1) * frameTicks, CaptureTime: startTime}
+			if position-1 == stepIndex {
+				frame.ShiftChange = -step
+			} else if position-1 < stepIndex && index >= stepIndex {
+				frame.CompositionOffset += step
+			}
+			for _, due := range queue.takeDueFrames(declaredFrame{Frame: frame}, startTime.Add(media.TicksToDuration(frame.DecodeTime))) {
+				outputIndexes = append(outputIndexes, int(due.DecodeTime+int64(due.CompositionOffset))/frameTicks)
+			}
+		}
+		require.Equal(t, indexes, outputIndexes, "step at picture %d", stepIndex)
+	}
+}

@@ -11,10 +11,12 @@ import (
 const (
 	// Video has paused when audio has continued for flushDelay without a picture. stillDelay applies instead if pictures are
 	// often that far apart, and reorderTimeout if the B-frames before the newest one are outstanding, because those are then lost.
-	// It also applies if fillers need a new process afterwards, and keeps those within startRate.
+	// Fillers that need a new process afterwards wait for stillDelay if canRestartEarly, and otherwise for reorderTimeout.
 	flushDelay     = 200 * time.Millisecond
 	stillDelay     = 1200 * time.Millisecond
 	reorderTimeout = 4 * time.Second
+	// A new process decodes maxEarlyReplayMegapixels well within staleAge. That is 2 s of 1080p.
+	maxEarlyReplayMegapixels = 130
 	// For silentPauseWindow after a pause, the muxer takes a silence of both tracks for another. It then gets fillers too.
 	silentPauseWindow = 10 * time.Second
 	// A pause gets at most maxFillerCount fillers, whose times are fillerInterval apart.
@@ -59,7 +61,7 @@ func (h *history) buildFiller(audio *inputFrame) *inputFrame {
 		p.isFlushed = true
 		return nil
 	}
-	p.fillerCount++
+	p.fillerCount, h.fillerTime = p.fillerCount+1, audio.arrivalTime
 	return filler
 }
 
@@ -93,18 +95,24 @@ func (h *history) detectPause(audio *inputFrame) bool {
 			next = picture
 		}
 	}
-	delay, needsRestart := max(flushDelay, 3*media.TicksToDuration(h.meanInterval)), h.pictures.hevcHistory.HasReordering()
+	delay, needsRestart := max(flushDelay, 3*media.TicksToDuration(h.meanInterval)), h.pictures.hevcHistory.NeedsNewDecoder()
 	if needsRestart && (next.time > 0 || !h.canReplay(maxOptionalReplayCount)) {
 		return false
 	}
-	if needsRestart || next.time == 0 && last.time*ticksPerMillisecond > h.decodeTime+h.reorderDelay+h.meanInterval/2 {
+	if needsRestart && !h.canRestartEarly(audio.arrivalTime) || next.time == 0 && last.time*ticksPerMillisecond > h.decodeTime+h.reorderDelay+h.meanInterval/2 {
 		delay = reorderTimeout
-	} else if h.format.isSparse {
+	} else if h.format.isSparse || needsRestart {
 		delay = stillDelay
 	}
 	h.pause.last, h.pause.isExact = last, next.time == 0 && last.isReference
 	return last.time > 0 && !last.isDamaged && min(elapsed, media.TicksToDuration(audio.sourceTime-last.sourceTime)) >= delay &&
 		(next.time == 0 || next.time-last.time > fillerSpan)
+}
+
+// canRestartEarly reports whether a new process after a short pause would lose no picture, and stay within startRate.
+func (h *history) canRestartEarly(now time.Time) bool {
+	maxCount := min(maxEarlyReplayMegapixels/h.pictures.source.codedSize().megapixels(), maxOptionalReplayCount)
+	return !h.format.isSparse && now.Sub(h.fillerTime).Seconds() >= 1/startRate && h.canReplay(int(maxCount))
 }
 
 // takeStill returns the still as the picture that would have arrived with the audio of audioTime, if a keyframe is due.

@@ -84,7 +84,7 @@ func (p *process) addFrame(frame *inputFrame) {
 func (p *process) queueFiller(filler *inputFrame) {
 	if filler != nil {
 		p.queueFrame(filler)
-		p.isDecoderInvalid = p.transcoder.history.pictures.hevcHistory.HasReordering()
+		p.isDecoderInvalid = p.transcoder.history.pictures.hevcHistory.NeedsNewDecoder()
 	}
 }
 

@@ -33,6 +33,11 @@ func (h *HEVCHistory) HasReordering() bool {
 	return count > 0 && h.sps.MaxNumReorderPics[count-1] > 0
 }
 
+// NeedsNewDecoder reports that skip pictures leave a decoder unusable, because of reordering or because they keep no long-term references.
+func (h *HEVCHistory) NeedsNewDecoder() bool {
+	return h.HasReordering() || h.sps.LongTermRefPicsPresentFlag
+}
+
 // AddUnit takes the stream's next NAL unit, which is not empty.
 func (h *HEVCHistory) AddUnit(unit []byte) {
 	switch unitType := readHEVCUnitType(unit); {
@@ -44,7 +49,7 @@ func (h *HEVCHistory) AddUnit(unit []byte) {
 	case unitType == h265.NALUType_PPS_NUT:
 		_ = h.pps.Unmarshal(unit) // A decoder cannot use a malformed one either.
 	case ClassifyUnit(media.VideoH265, unit) >= UnitSlice && startsPicture(media.VideoH265, unit):
-		if h.distances = h.parseSliceHeader(unit); h.distances != nil && h.HasReordering() {
+		if h.distances = h.parseSliceHeader(unit); h.distances != nil && h.NeedsNewDecoder() {
 			mask := 1<<(h.sps.Log2MaxPicOrderCntLsbMinus4+4) - 1
 			if unitType >= h265.NALUType_BLA_W_LP || (h.orderCount-h.lastOrderCount)&mask <= mask/2 {
 				h.lastOrderCount = h.orderCount
@@ -54,13 +59,11 @@ func (h *HEVCHistory) AddUnit(unit []byte) {
 	}
 }
 
-// parseSliceHeader reads up to the reference picture set (ITU-T H.265 section 7.3.6.1). It returns nil for a stream that
-// has long-term references.
+// parseSliceHeader reads up to the short-term reference picture set (ITU-T H.265 section 7.3.6.1).
 func (h *HEVCHistory) parseSliceHeader(unit []byte) (distances []int) {
 	const maxHeaderSize, maxOrderCountExponent = 64, 12
 	sps, unitType := &h.sps, readHEVCUnitType(unit)
-	if len(sps.MaxNumReorderPics) == 0 || sps.LongTermRefPicsPresentFlag ||
-		sps.SeparateColourPlaneFlag || sps.Log2MaxPicOrderCntLsbMinus4 > maxOrderCountExponent {
+	if len(sps.MaxNumReorderPics) == 0 || sps.SeparateColourPlaneFlag || sps.Log2MaxPicOrderCntLsbMinus4 > maxOrderCountExponent {
 		return nil
 	}
 	data, position, hasFailed := h264.EmulationPreventionRemove(unit[2:min(len(unit), maxHeaderSize)]), 1, false
@@ -116,7 +119,7 @@ func (h *HEVCHistory) parseSliceHeader(unit []byte) (distances []int) {
 }
 
 // BuildSkipPicture returns an access unit that shows the newest picture again and keeps all references, or nil. It is only
-// for ffmpeg's decoder, which needs no end of the slice. With reordering, it shows and keeps only the picture that is presented last.
+// for ffmpeg's decoder, which needs no end of the slice. With NeedsNewDecoder, it shows and keeps only the picture that is presented last.
 func (h *HEVCHistory) BuildSkipPicture() []byte {
 	const sliceTypeP, oneMergeCandidate, quantizerDelta = 1, 4, 25
 	if h.distances == nil {
@@ -125,7 +128,7 @@ func (h *HEVCHistory) BuildSkipPicture() []byte {
 	// The order count must differ from those of the previous skip picture and of the stream's next picture.
 	h.skipCount++
 	sps, orderCount, offset := &h.sps, h.orderCount, 5+2*(h.skipCount%2)
-	if h.HasReordering() {
+	if h.NeedsNewDecoder() {
 		orderCount, offset = h.lastOrderCount, h.skipCount
 	}
 	writer := &avc.BitWriter{Buffer: []byte{byte(h265.NALUType_TRAIL_N) << 1, 1}}
@@ -146,6 +149,9 @@ func (h *HEVCHistory) BuildSkipPicture() []byte {
 	for index, distance := range h.distances[1:] {
 		writer.WriteUnsigned(max(distance-h.distances[index]-1, 0) & 0x7fff)
 		writer.WriteBits(0, 1)
+	}
+	if sps.LongTermRefPicsPresentFlag {
+		writer.WriteUnsigned(0) // num_long_term_pics. h265.SPS refuses sets that would need num_long_term_sps.
 	}
 	// There is no temporal prediction, no sample adaptive offset, and no override of the number of references.
 	writeZeroFlags(sps.TemporalMvpEnabledFlag, sps.SampleAdaptiveOffsetEnabledFlag, sps.SampleAdaptiveOffsetEnabledFlag && sps.ChromaFormatIdc != 0, true)
