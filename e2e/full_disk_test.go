@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -73,4 +75,40 @@ func TestFullDisksKeepListedPartsAndTheChannelResumes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestListedSegmentsAreServedWithOneUsableDisk(t *testing.T) {
+	skipUnlessRoot(t)
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3},
+		ConfigureNode: func(node *launcher.NodeConfig) {
+			if node.Name == "origin-1" {
+				mountPath := t.TempDir()
+				runDiskCommand(t, "mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", mountPath)
+				t.Cleanup(func() { runDiskCommand(t, "umount", "--lazy", mountPath) })
+				node.DataDirectory = mountPath
+				require.NoError(t, os.WriteFile(filepath.Join(mountPath, "other"), make([]byte, 1<<20), 0o600))
+			}
+		},
+	})
+	startHost(t, cluster, "shop")
+	channelURL := cluster.FindNode("edge-1").URL + "/live/shop/"
+	var segmentURI string
+	var storeNames []string
+	waitUntil(t, "three segments on the two other origins", func() bool {
+		_, body := fetchURL(t, channelURL+"240p.m3u8")
+		segments := regexp.MustCompile(`(?m)^#EXTINF.*\n([^#].*)`).FindAllStringSubmatch(body, -1)
+		if storeNames = readChannel(t, cluster, "shop").Stores; len(segments) < 3 {
+			return false
+		}
+		segmentURI = segments[len(segments)-3][1]
+		return len(storeNames) == 2 && !slices.Contains(storeNames, "origin-1")
+	})
+	survivor := cluster.FindNode(storeNames[1])
+	require.NoError(t, survivor.Signal(syscall.SIGSTOP))
+	time.Sleep(250 * time.Millisecond) // The survivor gets a record, and never learns whether it was committed.
+	cluster.FindNode(storeNames[0]).Kill()
+	require.NoError(t, survivor.Signal(syscall.SIGCONT))
+	waitForAnswer(t, cluster.FindNode("edge-2").URL+"/live/shop/"+segmentURI, http.StatusOK, "")
 }

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -88,34 +87,17 @@ func TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge(t *testing.T) {
 	expectKnownIssue(t, "HANG-80", describeViolation(sequences[0] == "", "the new edge has no playlist"))
 }
 
-func TestKnownIssueChannelServesNothingWithOneUsableDisk(t *testing.T) {
-	skipUnlessRoot(t)
+func TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, launcher.Config{
-		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3},
-		ConfigureNode: func(node *launcher.NodeConfig) {
-			if node.Name == "origin-1" {
-				mountPath := t.TempDir()
-				runDiskCommand(t, "mount", "-t", "tmpfs", "-o", "size=1m", "tmpfs", mountPath)
-				t.Cleanup(func() { runDiskCommand(t, "umount", "--lazy", mountPath) })
-				node.DataDirectory = mountPath
-				require.NoError(t, os.WriteFile(filepath.Join(mountPath, "other"), make([]byte, 1<<20), 0o600))
-			}
-		},
-	})
-	startHost(t, cluster, "shop")
-	channelURL := cluster.FindNode("edge-1").URL + "/live/shop/"
-	waitUntil(t, "the playlist", func() bool { return checkPlaylistIsServed(t, cluster) == nil })
-	time.Sleep(4 * time.Second) // The full disk is dropped.
-	segments := fetchMediaPlaylist(t, channelURL+"240p.m3u8").Segments
-	storeNames := readChannel(t, cluster, "shop").Stores
-	survivor := cluster.FindNode(storeNames[1])
-	require.NoError(t, survivor.Signal(syscall.SIGSTOP))
-	time.Sleep(250 * time.Millisecond) // The survivor gets a record, and never learns whether it was committed.
-	cluster.FindNode(storeNames[0]).Kill()
-	require.NoError(t, survivor.Signal(syscall.SIGCONT))
-	time.Sleep(6 * time.Second)
-	statusCode, _ := fetchURL(t, cluster.FindNode("edge-2").URL+"/live/shop/"+segments[len(segments)-1].URI)
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 2}})
+	startChannel(t, cluster, "shop")
+	segments := fetchMediaPlaylist(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8").Segments
+	cluster.FindNode(readChannel(t, cluster, "shop").Writer).Kill()
+	edge := cluster.FindNode("edge-2")
+	edge.Kill()
+	require.NoError(t, edge.Start())
+	require.NoError(t, edge.WaitUntilHealthy(t.Context()))
+	statusCode, _ := fetchURL(t, edge.URL+"/live/shop/"+segments[0].URI)
 	expectKnownIssue(t, "HANG-162", describeViolation(statusCode != http.StatusOK, "a listed segment has status %d", statusCode))
 }
 

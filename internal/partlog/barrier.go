@@ -54,7 +54,7 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 
 func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
-	if !w.canAnswerBarriers() || len(w.barriers) == maxBarrierCount {
+	if !w.canAnswerBarriers() && !w.hasOnlyHistory() || len(w.barriers) == maxBarrierCount {
 		reply(Confirmation{Status: BarrierUnavailable})
 		return
 	}
@@ -69,6 +69,22 @@ func (w *Writer) findNewestServed() *media.Header { return cmp.Or(w.lastCommitte
 func (w *Writer) canAnswerBarriers() bool {
 	awaitsFirstCommit := w.lastCommitted == nil && (w.lastAppended != nil || len(w.channel.state.Ladder) > 0)
 	return w.findNewestServed() != nil && (!awaitsFirstCommit || !w.isNewestServedUnlisted())
+}
+
+// hasOnlyHistory reports whether full disks may delay the first commit of a timeline that follows a lost one indefinitely.
+func (w *Writer) hasOnlyHistory() bool {
+	return w.findNewestServed() == nil && len(w.channel.state.History) > 0 && w.node.areDisksFull()
+}
+
+// buildConfirmation returns the result of a barrier whose round is confirmed.
+func (w *Writer) buildConfirmation() Confirmation {
+	result := Confirmation{ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence}
+	if newest := w.findNewestServed(); newest != nil {
+		result.Status, result.Position, result.IsUnlisted = BarrierConfirmed, newest.Position, w.isNewestServedUnlisted()
+	} else {
+		result.Status, result.HasOnlyHistory = BarrierUnavailable, true
+	}
+	return result
 }
 
 func (w *Writer) isNewestServedUnlisted() bool {
@@ -101,10 +117,7 @@ func (w *Writer) answerBarriers() {
 	}
 	count := 0
 	for ; count < len(w.barriers) && w.barriers[count].round <= confirmedRound; count++ {
-		w.barriers[count].reply(Confirmation{
-			Status: BarrierConfirmed, Position: w.findNewestServed().Position, IsUnlisted: w.isNewestServedUnlisted(),
-			ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
-		})
+		w.barriers[count].reply(w.buildConfirmation())
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
 	if len(w.barriers) > 0 && confirmedRound == w.round {

@@ -23,7 +23,10 @@ type Confirmation struct {
 	Position media.Position
 	// IsUnlisted reports that Position is the end of a broadcast whose playlists must no longer be served.
 	IsUnlisted bool
-	// ChannelID and ChannelFirstSequence are those of the State, if Status is BarrierConfirmed. A node of an earlier
+	// HasOnlyHistory reports, with BarrierUnavailable, that the origin has proved to be the writer but has no Position. It
+	// serves the records of lost timelines, which justify no playlist.
+	HasOnlyHistory bool
+	// ChannelID and ChannelFirstSequence are those of the State, with BarrierConfirmed or HasOnlyHistory. A node of an earlier
 	// release leaves them at 0.
 	ChannelID, ChannelFirstSequence uint64
 	// Writer is a node name, if Status is BarrierMoved. The tree also sets it with BarrierConfirmed, to tell an edge

@@ -1,4 +1,4 @@
-# HANG-162: With one usable disk, a channel that loses its writer serves nothing (open)
+# HANG-162: With one usable disk, a channel that loses its writer serves nothing
 
 **Found by** an independent test of full disks.
 
@@ -7,13 +7,18 @@
 **Cause.** The survivor cannot tell whether its last record was committed, and cannot copy it, so it starts a new timeline. That passes no barrier before its first commit, and
 edges subscribe only where a barrier has passed. Its first gap fits on no second disk, because an origin reserves space only for the channels that it stores.
 
-**Options.** None was built.
+**Fix.** While the disks are full, such a writer runs its barriers all the same, and marks the unavailable result with `HasOnlyHistory`. Relays and edges then subscribe, and confirm no playlist.
+The barrier keeps a writer that is cut off from holding them, and no failover with space on the disks changes.
 
 | Option | Why not |
 |---|---|
 | Continue the timeline with that record. | A playlist could list a part that has one copy. |
 | Continue it without. | A playlist could lose a part that viewers have seen. |
 | Every origin keeps a minimal reserve. | A disk that is full at the node's start gets none. |
-| Edges subscribe without a barrier, for parts only. | It should work, but changes the choice of parents in every failover. |
+| Edges subscribe without a barrier, for parts only. | It changes the choice of parents in every failover. |
 
-**Test.** `TestKnownIssueChannelServesNothingWithOneUsableDisk` is expected to fail.
+**Cost.** An optional field in the barrier result.
+
+**Still open.** Without a second origin that can be a member, no takeover completes, and edges reach records only through a writer (`TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost`).
+
+**Tests.** `TestListedSegmentsAreServedWithOneUsableDisk` and `TestWriterWithOnlyHistoryServesRecordsAndConfirmsNoPlaylist`.

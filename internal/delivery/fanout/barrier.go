@@ -113,7 +113,9 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	confirmation := result.confirmation
 	switch confirmation.Status {
 	case partlog.BarrierUnavailable:
-		return
+		if !confirmation.HasOnlyHistory {
+			return
+		}
 	case partlog.BarrierMoved:
 		t.handleMoved(now, state, sender, result)
 		return
@@ -121,7 +123,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	state.answerBarrierWaiters(result.barrierStart, confirmation)
 	if result.barrierStart >= state.resultStart {
 		state.resultStart = result.barrierStart
-		state.isBroadcasting = confirmation.Status == partlog.BarrierConfirmed
+		state.isBroadcasting = confirmation.Status != partlog.BarrierAbsent
 		state.id, state.firstSequence = confirmation.ChannelID, confirmation.ChannelFirstSequence
 		if confirmation.IsUnlisted {
 			state.unlistedEnd = confirmation.Position
@@ -130,7 +132,12 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 			t.discardWindow(state)
 			state.notifyWatchers()
 		}
-		t.applyResult(state, checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent})
+		if passed := (checkpoint{result.barrierStart, confirmation.Position, sender == state.route.parent}); confirmation.HasOnlyHistory {
+			state.route.recordHealth(passed)
+			t.subscribeUpstream(state)
+		} else {
+			t.applyResult(state, passed)
+		}
 	}
 	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, now}, result.barrierStart)
 }

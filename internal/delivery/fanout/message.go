@@ -126,6 +126,7 @@ func (m *message) encode() [][]byte {
 		encoder.Uint(m.confirmation.ChannelFirstSequence)
 		media.Position{}.Encode(encoder) // Reserved.
 		encoder.Bool(m.confirmation.IsUnlisted)
+		encoder.Bool(m.confirmation.HasOnlyHistory)
 	}
 	return [][]byte{encoder.Buffer}
 }
@@ -180,6 +181,7 @@ func decodeMessage(received wire.Message) (message, error) {
 			media.DecodePosition(decoder) // Reserved.
 		}
 		decoded.confirmation.IsUnlisted = decoder.HasMore() && decoder.Bool()
+		decoded.confirmation.HasOnlyHistory = decoder.HasMore() && decoder.Bool()
 	default:
 		decoder.Fail("unknown fan-out message type %d", received.Type)
 	}

@@ -46,7 +46,7 @@ type simulator struct {
 	// writer is nil during a takeover. Other origins keep referring children to the last one.
 	writer                          *simulatedNode
 	writerName                      string
-	isAbsent                        bool
+	isAbsent, hasOnlyHistory        bool
 	channelID, channelFirstSequence uint64
 
 	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
@@ -162,6 +162,8 @@ func (s *simulator) confirm(origin *simulatedNode) partlog.Confirmation {
 	switch {
 	case s.isAbsent:
 		return partlog.Confirmation{Status: partlog.BarrierAbsent}
+	case origin == s.writer && s.hasOnlyHistory:
+		return partlog.Confirmation{HasOnlyHistory: true, ChannelID: s.channelID}
 	case origin == s.writer:
 		return partlog.Confirmation{
 			Status: partlog.BarrierConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position,
