@@ -101,16 +101,13 @@ type acquisition struct {
 // done may run before Acquire returns, and must not call the Node.
 func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c := n.channel(request.Channel)
-	if request.ConnectionAge > 0 {
-		request.NextEndSequence = max(request.NextEndSequence, c.findEndBefore(n.readClock()-request.ConnectionAge)+1)
-	}
 	c.acquisitions = append(c.acquisitions, acquisition{request, n.readClock(), done})
 	c.activate()
 	c.watchState()
 	c.advance()
 }
 
-// findEndBefore returns State.EndSequence if this node had observed it at openedAt, and otherwise 0.
+// findEndBefore returns State.EndSequence if that end is known to precede openedAt, and otherwise 0.
 func (c *channel) findEndBefore(openedAt time.Duration) uint64 {
 	if c.endObservedAt < openedAt {
 		return c.state.EndSequence
@@ -119,6 +116,11 @@ func (c *channel) findEndBefore(openedAt time.Duration) uint64 {
 }
 
 func (c *channel) answerAcquisitions() {
+	for index := range c.acquisitions {
+		if request := &c.acquisitions[index]; request.ConnectionAge > 0 {
+			request.NextEndSequence = max(request.NextEndSequence, c.findEndBefore(request.arrivedAt-request.ConnectionAge)+1)
+		}
+	}
 	c.acquisitions = slices.DeleteFunc(c.acquisitions, c.tryToAnswer)
 	if len(c.acquisitions) == 0 || c.takeover != nil || c.isReleasing {
 		return

@@ -33,6 +33,24 @@ func TestAgeOfAConnectionOrdersItWithAnEnd(t *testing.T) {
 	require.NoError(t, c.node(1).acquire(request))
 }
 
+func TestRestartedOriginKnowsThatAnUnlistedEndPrecedesARecentConnection(t *testing.T) {
+	t.Parallel()
+	c, w := endAfterTimeout(t)
+	c.runFor(media.Retention)
+	w.MarkUnlisted()
+	c.runFor(time.Second)
+	w.Release()
+	c.runFor(time.Second)
+	c.node(1).isDown = true
+	c.startStoppedNodes()
+	c.runFor(time.Second)
+	request := buildRequest(0)
+	request.ConnectionAge = 30 * time.Second
+	require.ErrorIs(t, c.node(2).acquire(request), ErrEnded)
+	request.ConnectionAge = 5 * time.Second
+	require.NoError(t, c.node(1).acquire(request))
+}
+
 func TestWriterDoesNotRestoreAClearedTimeout(t *testing.T) {
 	t.Parallel()
 	c, w := endAfterTimeout(t)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"vaselka/internal/media"
 )
 
 // ErrSuperseded is wrapped by the reason of a writer that stopped because a takeover replaced it.
@@ -29,7 +31,7 @@ type channel struct {
 	// writerSeenAt is the time of the last evidence that the state's writer is running.
 	writerSeenAt time.Duration
 	referredAt   time.Duration
-	// endObservedAt is when this node first observed the state's EndSequence.
+	// endObservedAt is when this node first observed the state's EndSequence, or an earlier time that the end is known to precede.
 	endObservedAt time.Duration
 	// revokedGeneration is the highest generation for which this node, as an arbiter, grants no lease.
 	revokedGeneration uint64
@@ -125,6 +127,9 @@ func (c *channel) observeState(state State, revision int64) {
 	c.state, c.revision = state, revision
 	if state.EndSequence != previous.EndSequence {
 		c.endObservedAt = c.node.readClock()
+	}
+	if state.IsUnlisted { // The writer's clock has measured media.Retention since the end.
+		c.endObservedAt = min(c.endObservedAt, c.node.readClock()-media.Retention*3/4)
 	}
 	c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
 	c.node.addLoad(state.Members, 1, c.isNamedAsWriter())

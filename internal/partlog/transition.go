@@ -162,7 +162,7 @@ func (s State) release(last *media.Header) State {
 	if last != nil {
 		released.SequenceLimit, released.DiscontinuityLimit = last.Sequence, last.DiscontinuityCount
 	}
-	released.EndSequence = s.recordCommit(last).EndSequence
+	released.EndSequence, released.IsUnlisted = s.recordCommit(last).EndSequence, s.IsUnlisted
 	return released
 }
 
