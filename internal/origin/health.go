@@ -15,7 +15,7 @@ const healthWindow = 2 * time.Second
 // commits). The broadcast's goroutine writes them, and the status report reads them.
 type health struct {
 	mutex                 sync.Mutex
-	hasEncoder            bool
+	hasEncoder, hasFrames bool
 	lastFrameTime         time.Time
 	current               ingestWindow
 	previous              ingestWindow
@@ -40,6 +40,10 @@ func (h *health) setHasEncoder(hasEncoder bool) {
 func (h *health) recordFrames(byteCount int, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if !h.hasFrames { // The cluster may have refused the encoder until now.
+		h.hasFrames, h.lastFrameTime = true, now
+		return
+	}
 	interval := now.Sub(h.lastFrameTime)
 	h.lastFrameTime = now
 	h.current.duration += interval

@@ -8,6 +8,8 @@
 
 **Fix.** While fewer than two of a channel's stores have a working disk, the disk also explains an apparent fault of the host.
 
-**Cost.** None. For about 2 s after the disks have space again, the outage still counts as an interval between the host's frames.
+For about 2 s after the disks had space again, the outage still counted as an interval between the host's frames. The time before a writer's first frame no longer does.
 
-**Test.** `TestHealthNamesTheDisksThatRefuseAnEncoder`.
+**Cost.** None.
+
+**Tests.** `TestHealthNamesTheDisksThatRefuseAnEncoder` and `TestTimeBeforeAWritersFirstFrameIsNoFrameInterval`.
