@@ -16,6 +16,9 @@ import (
 // clockOffset is added to the uptime, so that the zero value of a timestamp is older than every timeout.
 const clockOffset = time.Hour
 
+// maxPauseCount is the number of its own pauses through which a node extends a timeout. It has handled its input after each.
+const maxPauseCount = 16
+
 // Config holds the dependencies of a Node.
 type Config struct {
 	Self topology.Node
@@ -61,6 +64,8 @@ type Node struct {
 	stateConfirmedAt time.Duration
 	// resumedAt is the end of the last pause. Silence before it says nothing about other nodes.
 	resumedAt time.Duration
+	// pauseEndTimes is newest first.
+	pauseEndTimes [maxPauseCount]time.Duration
 	// commonDelay is twice the median of the peers' high round trips, or twice the longest delay of an overload.
 	commonDelay time.Duration
 	overload    overload
@@ -97,7 +102,8 @@ func NewNode(config Config) *Node {
 func (n *Node) Tick() {
 	now := n.readClock()
 	if now-n.tickedAt > delayLimit {
-		n.resumedAt = now
+		copy(n.pauseEndTimes[1:], n.pauseEndTimes[:])
+		n.resumedAt, n.pauseEndTimes[0] = now, now
 	}
 	n.tickedAt = now
 	if now-n.pingedAt >= pingInterval {
@@ -185,11 +191,14 @@ func (n *Node) areStatesFresh() bool { return n.readClock()-n.stateConfirmedAt <
 func (n *Node) readClock() time.Duration { return n.environment.Uptime() + clockOffset }
 
 // measureSilence returns the part of the time since an event that is evidence of a fault. It excludes this node's own
-// pauses, and the delay that all peers have in common.
+// pauses, up to maxPauseCount of them, and the delay that all peers have in common.
 func (n *Node) measureSilence(since time.Duration) time.Duration {
 	now := n.readClock()
 	if now-n.tickedAt > delayLimit { // What was queued during a pause can be handled before the next tick.
 		n.resumedAt = now
+	}
+	if oldest := n.pauseEndTimes[maxPauseCount-1]; since < oldest {
+		return now - oldest - n.commonDelay
 	}
 	return now - max(since, n.resumedAt) - n.commonDelay
 }

@@ -106,3 +106,20 @@ func TestUniformSlownessCausesFewTakeoversAndPasses(t *testing.T) {
 		})
 	}
 }
+
+func TestRecurringPausesDoNotPostponeATakeoverForever(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		members, timeline, endTime := c.listMembers(), c.state.Timeline, w.now+time.Minute
+		members[0].kill(false)
+		members[1].kill(false)
+		for _, h := range w.hosts {
+			if h.process != nil {
+				h.process.throttle(time.Second, endTime)
+			}
+		}
+		for w.now < endTime && c.state.Timeline == timeline {
+			w.runUntil(w.now + time.Second)
+		}
+		w.require(c.state.Timeline != timeline, "no timeline follows the lost one")
+	})
+}
