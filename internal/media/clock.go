@@ -59,6 +59,9 @@ type CaptureClock struct {
 	isSkewUnknown bool
 	// minSkew is the value down to which early arrivals correct skew. Beyond it they lower the offset, as on the first node.
 	minSkew time.Duration
+	// maxSkew is the argument of LimitSkew.
+	maxSkew    time.Duration
+	hasMaxSkew bool
 	// driftAllowance is how early a frame may arrive because of drift alone.
 	driftAllowance time.Duration
 }
@@ -81,7 +84,8 @@ func (c *CaptureClock) Observe(timestamp int64, encoderTime, arrivalTime time.Ti
 			c.isMeasurementFinal = true
 		}
 	}
-	delay -= c.updateSkew(delay, max(elapsed, 0))
+	skewChange := c.updateSkew(delay, max(elapsed, 0))
+	delay, elapsed = delay-skewChange, elapsed-max(skewChange, 0)
 	drift := max(elapsed, 0) / driftDivisor
 	if delay > maxClockError {
 		drift = max(elapsed, 0) / queuedDriftDivisor
@@ -110,6 +114,9 @@ func (c *CaptureClock) isTimestampJump(jump, delay time.Duration) bool {
 	return isOnTime || followsPause || c.isSkewUnknown && (delay-jump).Abs() < delay.Abs()
 }
 
+// LimitSkew tells a decoded clock that this node's is at most maxSkew ahead of the dates. Any further delay of its first frame is a queue.
+func (c *CaptureClock) LimitSkew(maxSkew time.Duration) { c.maxSkew, c.hasMaxSkew = maxSkew, true }
+
 // updateSkew returns the share of a frame's delay that is due to this node's clock. A new connection has no longer
 // queue than the previous one had. If its first frame was queued all the same, earlier arrivals take the excess back.
 func (c *CaptureClock) updateSkew(delay, elapsed time.Duration) (change time.Duration) {
@@ -117,7 +124,10 @@ func (c *CaptureClock) updateSkew(delay, elapsed time.Duration) (change time.Dur
 	case c.isSkewUnknown:
 		// An early frame needs no skew if the measured source delay may have included a queue of that length.
 		if isExplained := delay < 0 && c.isMeasured && !c.isMeasurementFinal && c.measuredDelay+delay >= minPlausibleDelay; !isExplained {
-			change = delay - min(max(delay, 0), c.queueDelay)
+			change = (delay - min(max(delay, 0), c.queueDelay)).Truncate(time.Millisecond)
+		}
+		if c.hasMaxSkew {
+			change = min(change, c.maxSkew)
 		}
 		// Wall clocks usually agree, so only one that is evidently behind is taken to be further behind.
 		if c.isSkewUnknown = false; change < -maxClockError {
@@ -128,7 +138,6 @@ func (c *CaptureClock) updateSkew(delay, elapsed time.Duration) (change time.Dur
 		allowance := min(c.driftAllowance+2*elapsed/driftDivisor, maxClockError/4) + min(delay, 0)
 		change, c.driftAllowance = max(min(allowance, 0), c.minSkew-c.skew), max(allowance, 0)
 	}
-	change = change.Truncate(time.Millisecond)
 	c.skew += change
 	return change
 }

@@ -70,3 +70,20 @@ func TestFastTimestampsAfterATakeoverAreNotTakenForSkew(t *testing.T) {
 		require.WithinDuration(t, captureTime.Add(media.AssumedSourceDelay), clock.CalculateDueTime(clock.Timestamp()), 50*time.Millisecond)
 	}
 }
+
+func TestQueueThatDrainsSlowlyAfterATakeoverDoesNotShiftTheDates(t *testing.T) {
+	var clock media.CaptureClock
+	const frameInterval, takeoverAt = 20 * time.Millisecond, 5 * time.Second
+	for elapsed := time.Duration(0); elapsed < time.Minute; elapsed += frameInterval {
+		var queueDelay time.Duration
+		if elapsed == takeoverAt {
+			transferClock(t, &clock)
+		}
+		if elapsed >= takeoverAt {
+			queueDelay = max(900*time.Millisecond-(elapsed-takeoverAt)/40, 0)
+		}
+		dueTime := time.Unix(1_800_000_000, 0).Add(elapsed)
+		clock.Observe(media.DurationToTicks(elapsed), dueTime.Add(-media.AssumedSourceDelay), dueTime.Add(queueDelay))
+		require.WithinDuration(t, dueTime, clock.CalculateDueTime(clock.Timestamp()), 200*time.Millisecond)
+	}
+}

@@ -54,3 +54,35 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 		})
 	}
 }
+
+func TestSuccessorThatHasMeasuredItsSkewTakesNoQueueForIt(t *testing.T) {
+	const queueDelay, tolerance = 1800 * time.Millisecond, 10 * time.Millisecond
+	for _, skew := range []time.Duration{0, 90 * time.Second, -90 * time.Second} {
+		first, err := packager.New(packager.Config{Clocks: packager.WriterClocks{NodeName: "first"}}, epoch)
+		require.NoError(t, err)
+		host := &movingHost{t: t, now: epoch, packager: first}
+		host.startSession(0)
+		publishNatively := func() {
+			for range 10 {
+				frames, now := []media.Frame{{
+					DecodeTime: int64(host.nextEntry) * partTargetTicks, Duration: partTargetTicks, IsKeyframe: true, Data: []byte{1},
+					CaptureTime: host.now.Add(-uplinkDelay),
+				}}, host.now.Add(host.writerSkew+host.transitDelay)
+				host.packager.RecordBatch(frames, 0, now)
+				require.NoError(t, host.packager.AddFrame(host.nextEntry, &frames[0], 0, now))
+				for _, output := range host.packager.TakeOutputs() {
+					host.last = &output.Record.Header
+				}
+				host.now, host.nextEntry = host.now.Add(media.PartTarget), host.nextEntry+1
+			}
+		}
+		publishNatively()
+		host.writerSkew, host.transitDelay = skew, queueDelay
+		clocks := packager.WriterClocks{Offsets: map[string]time.Duration{"first": -skew}}
+		host.packager, err = packager.New(packager.Config{Last: host.last, Clocks: clocks}, host.now.Add(skew))
+		require.NoError(t, err)
+		publishNatively()
+		require.InDelta(t, uplinkDelay+queueDelay, host.last.SourceDelay, float64(tolerance), "skew %v", skew)
+		require.WithinDuration(t, host.now, host.packager.ConvertToDate(host.now.Add(skew)), tolerance, "skew %v", skew)
+	}
+}

@@ -110,6 +110,9 @@ func New(config Config, now time.Time) (*Packager, error) {
 			return nil, fmt.Errorf("resume after record %v: %w", config.Last.Position, err)
 		}
 		p.session.isInherited, p.session.dateOffset = p.session.hasStarted, p.estimateDateOffset()
+		if measured := p.findMeasuredOffsets(); measured.isKnown && p.session.isInherited {
+			p.session.clock.LimitSkew(p.session.shift - measured.lower)
+		}
 	} else if len(config.InheritedCues) > 0 { // The lost timeline may have restated any attribute.
 		p.restatements.addMask(math.MaxUint64, now)
 	}
