@@ -21,18 +21,21 @@ func (f diskFile) FindFirstHole() (int64, error) { return f.Seek(0, unix.SEEK_HO
 // allocateRange first compares size with the free space, because a failing allocation takes all of it from other programs.
 func allocateRange(file *os.File, offset, size int64) error {
 	var usage unix.Statfs_t
-	if unix.Fstatfs(int(file.Fd()), &usage) == nil && usage.Blocks > 0 {
-		blockCount := usage.Bavail
-		if os.Geteuid() == 0 {
-			blockCount = usage.Bfree
-		}
-		if blockCount*uint64(usage.Bsize) < uint64(size) {
-			return unix.ENOSPC
-		}
+	if unix.Fstatfs(int(file.Fd()), &usage) == nil && !hasFreeSpace(&usage, size, os.Geteuid() == 0) {
+		return unix.ENOSPC
 	}
 	for {
 		if err := unix.Fallocate(int(file.Fd()), 0, offset, size); err != unix.EINTR {
 			return err
 		}
 	}
+}
+
+// hasFreeSpace is true for a file system that reports no size. Only root may use the reserved blocks.
+func hasFreeSpace(usage *unix.Statfs_t, size int64, isRoot bool) bool {
+	blockCount := usage.Bavail
+	if isRoot {
+		blockCount = usage.Bfree
+	}
+	return usage.Blocks == 0 || blockCount*uint64(usage.Bsize) >= uint64(size)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -122,4 +123,31 @@ func TestRestartedStoreGivesNoChannelsReserveToMedia(t *testing.T) {
 	require.NoError(t, openStore(t, fileSystem).WriteBatch([]partlog.Entry{buildEntry(0), buildOtherEntry(0, 10)}, 0))
 	fileSystem.Capacity = fileSystem.MeasureSize()
 	require.True(t, store.IsDiskFull(openStore(t, fileSystem).WriteBatch(buildEntries(1, 2), 0)))
+}
+
+// inodeLimitedFileSystem has space, but can create only freeInodeCount more files.
+type inodeLimitedFileSystem struct {
+	store.FileSystem
+	freeInodeCount int
+}
+
+func (f *inodeLimitedFileSystem) Create(name string) (store.File, error) {
+	if f.freeInodeCount == 0 {
+		return nil, syscall.ENOSPC
+	}
+	f.freeInodeCount--
+	return f.FileSystem.Create(name)
+}
+
+func TestDiskWithoutInodesContinuesItsFile(t *testing.T) {
+	fileSystem := &inodeLimitedFileSystem{storetest.NewFileSystem(), 1}
+	s := openStore(t, fileSystem)
+	for index := range uint64(4) {
+		if index == 3 {
+			fileSystem.freeInodeCount = 1
+		}
+		require.NoError(t, s.WriteBatch(buildEntries(index, index+1), time.Duration(index)*time.Minute))
+	}
+	require.Zero(t, fileSystem.freeInodeCount)
+	require.Equal(t, []uint64{0, 1, 2, 3}, listReadableIndexes(t, openStore(t, fileSystem)))
 }

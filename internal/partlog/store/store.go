@@ -138,10 +138,12 @@ func (s *Store) WriteBatch(entries []partlog.Entry, now time.Duration) error {
 func (s *Store) appendBatch(entries []partlog.Entry, now time.Duration) error {
 	// Failed writes must not age the existing files, which Open would then delete.
 	nextNumber := s.nextNumber
-	if s.active == nil || now-s.active.createdAt >= FileInterval {
+	if previous := s.active; previous == nil || now-previous.createdAt >= FileInterval {
 		if err := s.startFile(now); err != nil {
-			s.nextNumber = nextNumber
-			return err
+			if s.nextNumber = nextNumber; previous == nil || !IsDiskFull(err) {
+				return err
+			}
+			s.active = previous // The disk may lack only inodes.
 		}
 	}
 	file, syncedSize := s.active, s.active.size
