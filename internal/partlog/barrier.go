@@ -54,6 +54,10 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 
 func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
+	if w.lacksQuorumAndSuccessor() {
+		reply(Confirmation{Status: BarrierUnavailable, HasOnlyHistory: true, ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence})
+		return
+	}
 	if !w.canAnswerBarriers() && !w.hasOnlyHistory() || len(w.barriers) == maxBarrierCount {
 		reply(Confirmation{Status: BarrierUnavailable})
 		return
@@ -74,6 +78,12 @@ func (w *Writer) canAnswerBarriers() bool {
 // hasOnlyHistory reports whether full disks may delay the first commit of a timeline that follows a lost one indefinitely.
 func (w *Writer) hasOnlyHistory() bool {
 	return w.findNewestServed() == nil && len(w.channel.state.History) > 0 && w.node.areDisksFull()
+}
+
+// lacksQuorumAndSuccessor reports whether the other stores have been lost for longer than a failover takes, and etcd has just
+// shown that there is no other writer.
+func (w *Writer) lacksQuorumAndSuccessor() bool {
+	return w.node.measureSilence(w.confirmedAt) > ProgressTimeout && w.node.readClock()-w.channel.confirmationTime() < failureTimeout
 }
 
 // buildConfirmation returns the result of a barrier whose round is confirmed.

@@ -23,8 +23,8 @@ type Confirmation struct {
 	Position media.Position
 	// IsUnlisted reports that Position is the end of a broadcast whose playlists must no longer be served.
 	IsUnlisted bool
-	// HasOnlyHistory reports, with BarrierUnavailable, that the origin has proved to be the writer but has no Position. It
-	// serves the records of lost timelines, which justify no playlist.
+	// HasOnlyHistory reports, with BarrierUnavailable, that the origin is still the writer but cannot confirm a Position. It
+	// serves the committed records that it has, which justify no playlist.
 	HasOnlyHistory bool
 	// ChannelID and ChannelFirstSequence are those of the State, with BarrierConfirmed or HasOnlyHistory. A node of an earlier
 	// release leaves them at 0.

@@ -79,6 +79,9 @@ func (w *Writer) probeForLoss() {
 func (w *Writer) sendToFollower(f *follower, message *Message) {
 	message.Key, message.TargetBootID = w.key, f.BootID
 	message.FirstIndex, message.CommittedCount = w.firstIndex, w.committedCount
+	if w.node.measureSilence(max(w.confirmedAt, w.node.answeredPingAt)) > suspicionTimeout {
+		message.Index = 1
+	}
 	w.node.send(f.Name, message)
 }
 

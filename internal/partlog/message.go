@@ -28,7 +28,7 @@ const (
 	TypeProbe
 	// TypeLossProbe is a TypeProbe with no round or Status. It follows the records on their lane, so it shows whether any were lost.
 	TypeLossProbe
-	// TypeAcknowledge answers these three: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
+	// TypeAcknowledge answers these three, whose Index is 1 if the writer receives nothing from its peers: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
 	// Its Index identifies the replica, and is 0 from earlier releases.
 	TypeAcknowledge
 

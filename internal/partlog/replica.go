@@ -59,7 +59,7 @@ func (c *channel) admitWriterRequest(request *Message) *replica {
 		c.node.reply(request, &Message{Type: TypeAcknowledge, Status: status})
 		return nil
 	}
-	if !c.state.IsClosing { // A writer that stays in a closing generation cannot commit, although it runs.
+	if !c.state.IsClosing && request.Index == 0 { // A writer that stays in a closing generation, or receives nothing, cannot commit, although it runs.
 		c.writerSeenAt = c.node.readClock()
 	}
 	r.committedCount = max(r.committedCount, request.CommittedCount)

@@ -17,8 +17,11 @@ The barrier keeps a writer that is cut off from holding them, and no failover wi
 | Every origin keeps a minimal reserve. | A disk that is full at the node's start gets none. |
 | Edges subscribe without a barrier, for parts only. | It changes the choice of parents in every failover. |
 
+An independent test of the core found the same symptom in a cluster of two origins whose writer survived. A writer that has lacked a quorum for 2 s now gives that result too, while etcd shows that it has no successor
+(`TestWriterWithoutOtherStoresServesItsRecordsOnlyWhileEtcdNamesIt`).
+
 **Cost.** An optional field in the barrier result.
 
-**Still open.** Without a second origin that can be a member, no takeover completes, and edges reach records only through a writer (`TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost`).
+**Still open.** If the writer is lost and no second origin can be a member, no takeover completes, and edges reach records only through a writer (`TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost`).
 
 **Tests.** `TestListedSegmentsAreServedWithOneUsableDisk` and `TestWriterWithOnlyHistoryServesRecordsAndConfirmsNoPlaylist`.

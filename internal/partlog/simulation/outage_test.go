@@ -112,3 +112,35 @@ func (c *channel) requireTimelyCommitsAfter(delay time.Duration) {
 		w.runUntilTrue(time.Second, "the next commit", func() bool { return c.newest != previous })
 	}
 }
+
+func TestWriterThatReceivesNothingIsReplacedWithoutAnEncoder(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		c.isWorkloadPaused = true
+		writer := c.listMembers()[0]
+		for _, h := range w.hosts {
+			w.blockLink(h, writer, time.Hour)
+		}
+		w.runUntil(w.now + 3*time.Second)
+		w.require(c.state.WriterName() != writer.identity.Name, "the writer was not replaced")
+	})
+}
+
+func TestWriterWithoutOtherStoresServesItsRecordsOnlyWhileEtcdNamesIt(t *testing.T) {
+	forEachSettledWorld(t, func(w *world, c *channel) {
+		c.isWorkloadPaused = true
+		writer := c.listMembers()[0]
+		for _, h := range w.hosts {
+			if h != writer {
+				h.kill(false)
+			}
+		}
+		for _, hasEtcd := range []bool{true, false} {
+			w.runUntil(w.now + 3*time.Second)
+			var result partlog.Confirmation
+			writer.process.node.Confirm(c.name, func(confirmation partlog.Confirmation) { result = confirmation })
+			w.runUntil(w.now + time.Second)
+			w.require(result.Status == partlog.BarrierUnavailable && result.HasOnlyHistory == hasEtcd, "the barrier returned %+v", result)
+			w.blockEtcd(w.hosts, time.Hour)
+		}
+	})
+}
