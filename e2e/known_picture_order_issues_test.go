@@ -29,3 +29,11 @@ func TestKnownIssuePauseOfALadderWithBFramesListsAGap(t *testing.T) {
 	hasGap := slices.ContainsFunc(current.waitForParts(t, 50), func(part recordedPart) bool { return part.IsGap })
 	expectKnownIssue(t, "MEDIA-180", describeViolation(hasGap, "a part of one rung is a gap"))
 }
+
+func TestKnownIssueHeldPictureIsTheNextKeyframe(t *testing.T) {
+	t.Parallel()
+	movie := pipeThroughFFmpeg(t, "-f lavfi -i testsrc2=size=160x96:rate=1:duration=12 -c:v libx264 -g 4 -b_strategy 0 -f mp4 -movflags empty_moov+frag_keyframe -", nil)
+	decoded := pipeThroughFFmpeg(t, "-i - -vf setpts=N/TB -fps_mode passthrough -f framecrc -", normalizeMovie(t, movie, false))
+	isInOrder := slices.Equal(listPictureChecksums(t, movie), slices.Compact(pictureChecksumPattern.FindAllString(string(decoded), -1)))
+	expectKnownIssue(t, "MEDIA-230", describeViolation(!isInOrder, "a keyframe is shown before an earlier picture"))
+}

@@ -117,3 +117,24 @@ func TestSkipPicturesChangeNoOtherPicture(t *testing.T) {
 		})
 	}
 }
+
+// Each run of equal decoded pictures must be the encoder's next one.
+func TestHeldPicturesKeepTheOrderOfBFrames(t *testing.T) {
+	t.Parallel()
+	for _, selection := range []string{`not(mod(n\,15)) -g 4`, `not(mod(n\,8)) -g 9`, `lt(mod(n\,25)\,12) -g 13`} {
+		for _, options := range []string{"-bf 2 -b-pyramid none", "-bf 3", "-preset veryfast -b-pyramid strict", "-bf 6 -coder cavlc -slices 2", "-bf 3 -b-pyramid none -flags +ildct -weightp 0"} {
+			movie := pipeThroughFFmpeg(t, `-f lavfi -i testsrc2=size=160x96:rate=30:duration=12 -fps_mode vfr -vf select=lt(n\,50)+`+selection+
+				" -c:v libx264 -threads 1 -b_strategy 0 -sc_threshold 0 "+options+" -f mp4 -movflags empty_moov+frag_keyframe -", nil)
+			require.Equal(t, listPictureChecksums(t, movie), slices.Compact(listPictureChecksums(t, normalizeMovie(t, movie, false))), "%s %s", selection, options)
+		}
+	}
+}
+
+func TestHeldPicturesCopyNoRemovedReference(t *testing.T) {
+	t.Parallel()
+	for _, options := range []string{"-preset veryfast", "-preset veryfast -b-pyramid strict", "-refs 6 -weightp 2"} {
+		movie := pipeThroughFFmpeg(t, `-f lavfi -i testsrc2=size=160x96:rate=30:duration=20 -fps_mode vfr -vf fade=in:0:300,select=lt(sin(t*4+t*t/9)\,0.5)*gt(n\,20)`+
+			" -c:v libx264 -threads 1 -b_strategy 0 -sc_threshold 0 -g 30 "+options+" -f mp4 -movflags empty_moov+default_base_moof -frag_duration 200000 -", nil)
+		require.Subset(t, listPictureChecksums(t, normalizeMovie(t, movie, false)), listPictureChecksums(t, pipeThroughFFmpeg(t, "-v error -i - -c copy -f h264 -", movie)), options)
+	}
+}

@@ -37,7 +37,7 @@ func (t *videoTrack) findSharedTime(inputTime, ownTime int64) (sharedTime int64,
 // linkRungs sets each track's otherRungs and decodeShift for a new session. The transcoder's rungs always have equal times.
 func (m *Muxer) linkRungs() {
 	for _, track := range m.video {
-		track.otherRungs, track.decodeShift = nil, 0
+		track.otherRungs, track.decodeShift, track.isOnlyRung = nil, 0, len(m.video) == 1
 	}
 	for _, current := range m.session.rungs {
 		current.track.decodeShift = int64(current.decodeShift)

@@ -6,6 +6,8 @@
 //	assembler  one access unit per frame, with the parameter sets that it uses
 //	video      frames that each start where the previous one ended, and fit in a part
 //	order      late B-frames in the host's order, or omitted before a mark
+//	repeat     held pictures that a skip picture cannot show
+//	ladder     equal pauses on all rungs
 //	audio      times that follow the count of samples
 //	probe      bitrates and the keyframe interval, before the first session
 //	output     interleaved tracks, and a new session for each change of format

@@ -54,6 +54,11 @@ func (o *presentationOrder) findTime(orderCount, minTime int64) (_ int64, isInOr
 	return minTime, minTime <= maxTime
 }
 
+func (o *presentationOrder) isTooEarly(orderCount, presentationTime int64) bool {
+	earliestTime, _ := o.findTime(orderCount, presentationTime)
+	return presentationTime < earliestTime
+}
+
 func (o *presentationOrder) addPicture(added presentedPicture) {
 	o.pictures = append(slices.Delete(o.pictures, 0, max(len(o.pictures)-2*maxReorderCount, 0)), added)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/ingest/muxer"
@@ -46,7 +47,11 @@ func (m *message) isBetween(start, end float64) bool {
 	return m.captureTime >= int64(start*second) && m.captureTime < int64(end*second)
 }
 
+// readIdentity returns nothing for a held picture, which starts with its own PPS.
 func readIdentity(data []byte) string {
+	if len(data) > avc.LengthSize && avc.UnitType(data[avc.LengthSize:]) == h264.NALUTypePPS {
+		return ""
+	}
 	_, identity, _ := bytes.Cut(data, []byte(identityMarker))
 	return string(identity)
 }

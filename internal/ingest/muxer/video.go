@@ -48,6 +48,11 @@ type videoTrack struct {
 	// groupStart is the newest picture, with its original times, if all B-frames that are presented before it are outstanding.
 	// It is withheld in a pause, and pending otherwise.
 	groupStart *orderedPicture
+	// repeatable holds the pictures since the newest reference. repeatCount counts their repetitions.
+	repeatable  []picture
+	repeatCount int
+	// isOnlyRung reports that a session has started, and has no other track whose keyframes must have the same decode times.
+	isOnlyRung bool
 	// hasOmission reports an omitted picture that no other has followed yet, and lacksReference an omitted reference since the newest keyframe.
 	hasOmission, lacksReference bool
 	// isMarkDue reports that the next keyframe that is output must mark an omission in any track.
@@ -170,6 +175,9 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	if t.isLost {
 		t.order.pictures, t.hasOmission = nil, false
 	}
+	if added.IsKeyframe && t.isOnlyRung && t.history.HasBSlices() {
+		t.delayKeyframe(&added)
+	}
 
 	earliestTime := t.endTime
 	if t.pending.Data != nil {
@@ -195,6 +203,10 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
 	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
 	orderCount := t.order.unwrapCount(&added.slice)
+	if excess := int64(added.Duration) - t.interval; excess > 0 && excess < maxHoldDuration && t.order.isTooEarly(orderCount, presentationTime) {
+		// ffmpeg's MP4 muxer moves a fragment's first picture to the start of a pause before it, and adds the pause to its duration.
+		presentationTime += excess
+	}
 	minOffset := t.calculateMinOffset(orderCount)
 	if minOffset > int64(t.minCompositionOffset) || startTime > t.compressTime(added.DecodeTime) {
 		presentationTime = max(presentationTime, startTime+minOffset)
@@ -274,6 +286,7 @@ func (t *videoTrack) completePicture(duration int64) {
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
 	t.maxStep, t.pending.Data = 2*int64(t.pending.Duration), t.history.RenumberPicture(t.pending.Data)
 	t.queueFrame(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
+	t.recordRepeatable(&t.pending)
 	t.endTime, t.pending, t.groupStart = t.endTime+int64(t.pending.Duration), picture{}, nil
 }
 
@@ -304,7 +317,7 @@ func (t *videoTrack) holdPicture(endTime int64) {
 		if remaining < max(min(t.maxStep, maxFrameDuration), int64(frame.Duration)+minFrameDuration) {
 			frame.Duration = uint32(remaining)
 		}
-		if frame.Data = t.history.BuildSkipPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
+		if frame.Data = t.buildHeldPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
 			return
 		}
 		t.queueFrame(queuedFrame{Frame: frame})

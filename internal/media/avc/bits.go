@@ -71,7 +71,7 @@ func (w *BitWriter) Finish() []byte {
 }
 
 // maxHeaderSize exceeds the size of the leading fields that this package reads from a PPS or a slice.
-const maxHeaderSize = 32
+const maxHeaderSize = 256
 
 // bitReader reads the leading fields of a NAL unit, and records whether any was malformed.
 type bitReader struct {

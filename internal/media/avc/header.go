@@ -28,6 +28,7 @@ type PPS struct {
 	Unit []byte
 
 	id, sequenceID int
+	syntax         sliceSyntax
 }
 
 // ParameterSets holds the newest parameter set of each ID, as a decoder does.
@@ -63,7 +64,7 @@ func (p *ParameterSets) addPPS(unit []byte) error {
 	if reader.hasFailed || pps.id >= len(p.pictures) || pps.sequenceID >= len(p.sequences) {
 		return fmt.Errorf("H.264 PPS %.32x is malformed", unit)
 	}
-	p.pictures[pps.id] = pps
+	pps.syntax, p.pictures[pps.id] = reader.readSliceSyntax(), pps
 	return nil
 }
 
@@ -75,10 +76,12 @@ type Slice struct {
 	StartsPicture bool
 	IsIDR         bool
 
-	isReference, isBSlice bool
-	frameNumber           int
+	isReference, isBSlice, isField bool
+	frameNumber                    int
 	// orderCount is pic_order_cnt_lsb.
 	orderCount int
+	// removedDistances is the result of readRemovals.
+	removedDistances []int
 }
 
 // MeasureOrderDistance returns the slice's picture order count less that of reference, the newest reference picture before it
@@ -102,7 +105,8 @@ func (s *Slice) IsBSlice() bool { return s.isBSlice }
 func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {
 	reader := newBitReader(unit)
 	slice := Slice{StartsPicture: reader.readUnsigned() == 0, IsIDR: UnitType(unit) == h264.NALUTypeIDR, isReference: unit[0]>>5&3 != 0}
-	slice.isBSlice = reader.readUnsigned()%5 == 1
+	sliceType := reader.readUnsigned() % 5
+	slice.isBSlice = sliceType == sliceTypeB
 	id := reader.readUnsigned()
 	if id >= len(p.pictures) || p.pictures[id] == nil || p.sequences[p.pictures[id].sequenceID] == nil {
 		return Slice{}, fmt.Errorf("H.264 slice refers to PPS %d, but that or its SPS was not sent", id)
@@ -113,7 +117,7 @@ func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {
 		reader.readBits(2) // colour_plane_id
 	}
 	slice.frameNumber = reader.readBits(slice.SPS.frameNumberBitCount())
-	if isField := !slice.SPS.FrameMbsOnlyFlag && reader.readFlag(); isField {
+	if slice.isField = !slice.SPS.FrameMbsOnlyFlag && reader.readFlag(); slice.isField {
 		reader.readFlag() // bottom_field_flag
 	}
 	if slice.IsIDR {
@@ -124,6 +128,9 @@ func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {
 	}
 	if reader.hasFailed {
 		return Slice{}, errors.New("H.264 slice header is truncated")
+	}
+	if slice.isReference && !slice.IsIDR && !slice.isField {
+		slice.removedDistances = reader.readRemovals(&slice, sliceType)
 	}
 	return slice, nil
 }

@@ -34,13 +34,18 @@ func renumberSlice(unit []byte, sps *SPS, frameCount int) []byte {
 		reader.addToField(sps.orderCountBitCount(), 2*frameCount)
 	}
 	writer := BitWriter{Buffer: append(make([]byte, 0, len(unit)+1), unit[0])}
-	for _, value := range reader.data {
-		writer.WriteBits(uint64(value), 8)
+	return writer.finishWith(reader.data)
+}
+
+// finishWith writes the rest of a unit, which includes its trailing bits, and returns Buffer.
+func (w *BitWriter) finishWith(data []byte) []byte {
+	for _, value := range data {
+		w.WriteBits(uint64(value), 8)
 	}
-	if writer.zeroByteCount == 2 {
-		return append(writer.Buffer, 3) // The unit ends with a cabac_zero_word (section 7.4.1).
+	if w.zeroByteCount == 2 {
+		return append(w.Buffer, 3) // The unit ends with a cabac_zero_word (section 7.4.1).
 	}
-	return writer.Buffer
+	return w.Buffer
 }
 
 // addToField reads a field, and overwrites it with the low bits of its sum with amount.

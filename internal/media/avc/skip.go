@@ -19,7 +19,8 @@ type History struct {
 	// MayRenumber allows RenumberPicture to change the stream's own bytes, which lets skip pictures have distinct order counts.
 	MayRenumber bool
 
-	pictures []timedPicture
+	// previousPictures is the value of pictures before the newest Add.
+	pictures, previousPictures []timedPicture
 	// skipPictureSetID is the PPS ID of the newest skip picture.
 	skipPictureSetID int
 	// replacementCount counts the skip pictures that are references.
@@ -29,16 +30,20 @@ type History struct {
 
 // Add appends a picture, given its first slice.
 func (h *History) Add(slice Slice, presentationTime int64) {
+	h.previousPictures = append(h.previousPictures[:0], h.pictures...)
 	if h.hasBSlices = h.hasBSlices || slice.isBSlice; slice.IsIDR {
 		h.pictures, h.replacementCount = h.pictures[:0], 0
 	} else if len(h.pictures) == historyLength {
 		h.pictures = slices.Delete(h.pictures, 0, 1)
 	}
+	if slice.isReference {
+		h.markReferences(&slice)
+	}
 	h.pictures = append(h.pictures, timedPicture{slice, presentationTime})
 }
 
-// RemoveNewest undoes the Add of a picture that is not an IDR picture.
-func (h *History) RemoveNewest() { h.pictures = h.pictures[:len(h.pictures)-1] }
+// RemoveNewest undoes the newest Add, unless that was of an IDR picture.
+func (h *History) RemoveNewest() { h.pictures = append(h.pictures[:0], h.previousPictures...) }
 
 // HasBSlices reports whether the stream has ever had one.
 func (h *History) HasBSlices() bool { return h.hasBSlices }
@@ -56,7 +61,7 @@ func (h *History) BuildSkipPicture(presentationTime int64) []byte {
 		if picture.presentationTime <= presentationTime && picture.presentationTime > displayed.presentationTime {
 			displayed = picture
 		}
-		if picture.isReference && len(references) < max(int(picture.SPS.MaxNumRefFrames), 1) {
+		if picture.isReference {
 			references = append(references, picture)
 		}
 	}
