@@ -183,7 +183,7 @@ func (b *broadcast) deadline() time.Time {
 	case len(b.uncommitted) > 0 || b.releaseTime.IsZero():
 		return time.Time{}
 	case !b.packager.HasStarted() && b.session.conn == nil:
-		// An encoder that was refused as busy gets the time to retry. One of an earlier release would take the release for an end.
+		// An encoder that was refused as busy gets the time to retry. An origin of an earlier release would take the release for an end.
 		return b.startTime.Add(max(b.session.activityTime.Add(sessionTimeout).Sub(b.startTime), 0) + packager.LossTimeout)
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		return b.releaseTime
@@ -200,6 +200,9 @@ func (b *broadcast) handleTimer() {
 		// An edge may have listed a part for the first time just now.
 		b.isUnlisted, b.releaseTime = true, now.Add(b.retention)
 		b.writer.MarkUnlisted()
+	case !b.packager.HasStarted() && b.session.conn == nil:
+		b.writer.MarkCanceled()
+		b.releaseWriter()
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()

@@ -147,6 +147,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 		Channel: name, ChannelID: channel.Value.ID, ChannelRevision: channel.Revision, ContinuesBroadcast: encoder.Hello.ContinuesBroadcast,
 		BroadcastID: encoder.Hello.BroadcastID, NextEndSequence: encoder.Hello.NextEndSequence, ConnectionAge: encoder.MeasureConnectionAge(),
 		MayFollowTimeout: encoder.MeasureConnectionAge() < s.config.IdleTimeout, StreamKeyIDs: keyIDs, IsEndRequest: encoder.Hello.IsEndRequest,
+		IsWaiting: isWaitingEncoder(&encoder.Hello),
 	})
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
@@ -170,6 +171,11 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 		return errBroadcastStopped
 	}
 	return broadcast.serveEncoder(encoder)
+}
+
+// isWaitingEncoder reports whether hello shows that no writer has accepted its encoder. One without an EncoderID cannot show that.
+func isWaitingEncoder(hello *native.Hello) bool {
+	return hello.EncoderID != 0 && hello.BroadcastID == 0 && hello.CommittedSequence == 0 && !hello.IsEndRequest
 }
 
 // RecordRefusal logs and counts the refusal of an encoder.

@@ -126,9 +126,7 @@ func (b *broadcast) checkAdmission(hello *native.Hello, isResumed bool, now time
 	case b.session.attempt == 0:
 		return errEncoderExpected
 	default:
-		refusal := native.NewRefusal(native.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
-		refusal.IsBroadcastEmpty = !b.packager.HasStarted()
-		return refusal
+		return native.NewRefusal(native.ReasonBusy, "another encoder is publishing to channel %q", hello.Channel)
 	}
 	return nil
 }

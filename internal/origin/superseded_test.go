@@ -1,7 +1,6 @@
 package origin_test
 
 import (
-	"bytes"
 	"context"
 	"net"
 	"sync/atomic"
@@ -159,13 +158,8 @@ func TestWaitingEncoderFollowsOneThatFailsBeforeItsFirstKeyframe(t *testing.T) {
 	for ticks, startTime := time.Tick(100*time.Millisecond), time.Now(); time.Since(startTime) < packager.LossTimeout; <-ticks {
 		require.NoError(t, first.WriteFrames(first.session.BuildFrame(0, 1)))
 	}
-	var hasBusyRefusal atomic.Bool
-	channel.dial = func(ctx context.Context, address string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return busyDetectingConn{socket, &hasBusyRefusal}, err
-	}
 	second := channel.startHost(0)
-	waitUntil(t, func() bool { return hasBusyRefusal.Load() || second.Statistics().ConnectionCount > 0 })
+	waitUntil(t, func() bool { return second.GetIdentity().ContinuesBroadcast || second.Statistics().ConnectionCount > 0 })
 	first.Abort()
 	require.NoError(t, second.WaitUntilAccepted(t.Context()))
 }
@@ -180,34 +174,21 @@ func TestWaitingEncoderStartsAfterTheReleaseOfABroadcastWithoutARecord(t *testin
 		}
 	})
 	require.NoError(t, first.WaitUntilAccepted(t.Context()))
-	var hasBusyRefusal, isReleased atomic.Bool
+	var isReleased atomic.Bool
+	var waiting atomic.Pointer[host]
 	channel.dial = func(ctx context.Context, address string) (net.Conn, error) {
-		if hasBusyRefusal.Load() && !isReleased.Load() {
+		if second := waiting.Load(); second == nil || second.GetIdentity().ContinuesBroadcast && !isReleased.Load() {
 			return nil, net.ErrClosed
 		}
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return busyDetectingConn{socket, &hasBusyRefusal}, err
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}
 	second := channel.startHost(0)
-	waitUntil(t, func() bool { return hasBusyRefusal.Load() || second.Statistics().ConnectionCount > 0 })
+	waiting.Store(second)
+	waitUntil(t, func() bool { return second.GetIdentity().ContinuesBroadcast || second.Statistics().ConnectionCount > 0 })
 	first.Abort()
 	waitUntil(t, func() bool { return !channel.readState().HasWriter() || second.Statistics().ConnectionCount > 0 })
 	isReleased.Store(true)
 	require.NoError(t, second.WaitUntilAccepted(t.Context()))
-}
-
-// busyDetectingConn sets hasBusyRefusal when it receives a refusal with native.ReasonBusy.
-type busyDetectingConn struct {
-	net.Conn
-	hasBusyRefusal *atomic.Bool
-}
-
-func (c busyDetectingConn) Read(buffer []byte) (int, error) {
-	size, err := c.Conn.Read(buffer)
-	if bytes.Contains(buffer[:size], []byte(native.ReasonBusy)) {
-		c.hasBusyRefusal.Store(true)
-	}
-	return size, err
 }
 
 func TestEndRequestCreatesNoState(t *testing.T) {

@@ -70,6 +70,8 @@ type AcquireRequest struct {
 	StreamKeyIDs []string
 	// IsEndRequest keeps ContinuesBroadcast from starting a broadcast after a restore.
 	IsEndRequest bool
+	// IsWaiting reports that the encoder has only waited for another one's broadcast. It may start the next if that was canceled.
+	IsWaiting bool
 }
 
 // isEndedIn reports whether the request continues a broadcast that state shows to be over. After a restore, etcd knows
@@ -80,7 +82,7 @@ func (r AcquireRequest) isEndedIn(state State) bool {
 		return true
 	}
 	isSame := r.BroadcastID == 0 || r.BroadcastID == state.BroadcastID() || state.IsFirstBroadcast
-	isContinued := isOpen && isSame
+	isContinued := isOpen && isSame || r.IsWaiting && state.IsCanceled
 	return r.ContinuesBroadcast && !isContinued && (r.IsEndRequest || state.mayFollowBroadcast())
 }
 

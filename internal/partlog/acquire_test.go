@@ -51,6 +51,23 @@ func TestRestartedOriginKnowsThatAnUnlistedEndPrecedesARecentConnection(t *testi
 	require.NoError(t, c.node(1).acquire(request))
 }
 
+func TestWaitingEncoderFollowsOnlyACanceledBroadcast(t *testing.T) {
+	t.Parallel()
+	c, request := startLargeCluster(t, 3, 1), buildRequest(0)
+	w := c.node(0).channel(request.Channel).writer
+	w.MarkCanceled()
+	w.Release()
+	c.runFor(time.Second)
+	request.ContinuesBroadcast = true
+	require.ErrorIs(t, c.node(0).acquire(request), ErrEnded)
+	request.IsWaiting = true
+	require.NoError(t, c.node(0).acquire(request))
+
+	c.node(0).channel(request.Channel).writer.Release()
+	c.runFor(time.Second)
+	require.ErrorIs(t, c.node(0).acquire(request), ErrEnded)
+}
+
 func TestWriterDoesNotRestoreAClearedTimeout(t *testing.T) {
 	t.Parallel()
 	c, w := endAfterTimeout(t)

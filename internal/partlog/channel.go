@@ -45,6 +45,8 @@ type channel struct {
 	// finalReport is set once this node, as the writer of the state's generation, has stopped committing in it.
 	finalReport *report
 	isReleasing bool
+	// isCanceled is the State.IsCanceled of that release.
+	isCanceled bool
 }
 
 func (c *channel) activate() {
@@ -177,15 +179,20 @@ func (c *channel) advance() {
 	c.answerAcquisitions()
 	switch {
 	case c.isReleasing && c.finalReport.last == nil && c.state.Predecessor != nil:
-		c.propose(c.state.revertTimeline())
+		c.proposeRelease(c.state.revertTimeline())
 	case c.isReleasing:
-		c.propose(c.state.release(c.finalReport.last))
+		c.proposeRelease(c.state.release(c.finalReport.last))
 	case c.takeover != nil:
 		c.takeover.advance()
 	case c.writer != nil:
 		c.writer.updateState()
 		c.writer.expireIncompleteStores()
 	}
+}
+
+func (c *channel) proposeRelease(released State) {
+	released.IsCanceled = c.isCanceled
+	c.propose(released)
 }
 
 func (c *channel) canPropose() bool {

@@ -61,6 +61,8 @@ type State struct {
 	IsUnlisted bool `json:"unlisted,omitempty"`
 	// IsTimedOut reports that the last broadcast ended by the idle timeout, and that no operator has ended it since.
 	IsTimedOut bool `json:"timed_out,omitempty"`
+	// IsCanceled reports that the last broadcast lost its encoder before its first record, and that nobody ended it.
+	IsCanceled bool `json:"canceled,omitempty"`
 	// EndSequence is the media sequence number of the newest end of any broadcast, or 0.
 	EndSequence uint64 `json:"end_sequence,omitempty"`
 	// EndHeader is the encoded header of the end, so that the end outlasts the loss of the stores.

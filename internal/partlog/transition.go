@@ -123,7 +123,7 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 	s.FirstDiscontinuityCount, s.DiscontinuityLimit = firstDiscontinuityCount, 0
 	s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)
 	s.FirstIndex, s.PreviousHeader, s.EndHeader = 0, nil, nil
-	s.IsEnded, s.IsUnlisted, s.IsTimedOut, s.IsRestored = false, false, false, false
+	s.IsEnded, s.IsUnlisted, s.IsTimedOut, s.IsCanceled, s.IsRestored = false, false, false, false, false
 	return s
 }
 

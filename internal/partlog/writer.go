@@ -78,6 +78,7 @@ type Writer struct {
 	newestStreamKeyID string
 	newestSource      media.Source
 	isTimedOut        bool
+	isCanceled        bool
 	isUnlisted        bool
 	lastCommitted     *media.Header
 	lastAppended      *media.Header
@@ -184,6 +185,9 @@ func (w *Writer) SetSource(source media.Source) { w.newestSource = source }
 // MarkTimedOut sets the State.IsTimedOut of the timeline's end.
 func (w *Writer) MarkTimedOut() { w.isTimedOut = true }
 
+// MarkCanceled sets the State.IsCanceled of the release.
+func (w *Writer) MarkCanceled() { w.isCanceled = true }
+
 // MarkUnlisted ends the playlists of a timeline whose end is committed.
 func (w *Writer) MarkUnlisted() { w.isUnlisted = w.isEndCommitted() }
 
@@ -195,7 +199,7 @@ func (w *Writer) Release() {
 	}
 	c := w.channel
 	w.stop(ErrReleased)
-	c.isReleasing, c.takeover = true, nil
+	c.isReleasing, c.isCanceled, c.takeover = true, w.isCanceled, nil
 	c.advance()
 }
 

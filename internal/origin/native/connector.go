@@ -75,9 +75,7 @@ func (c *connector) run(ctx context.Context) error {
 				c.nextAddress.Store(new(address))
 			}
 		case reason == ReasonBusy && time.Since(c.busySince) <= encoderSilenceTimeout: // After that, the other session has proved to be alive.
-			if !GetRefusal(err).IsBroadcastEmpty {
-				c.publisher.joinCurrentBroadcast()
-			}
+			c.publisher.joinCurrentBroadcast()
 			c.nextAddress.Store(new(address))
 		default:
 			return err

@@ -31,8 +31,6 @@ const (
 type Refusal struct {
 	Reason  Reason
 	Message string
-	// IsBroadcastEmpty reports, with ReasonBusy, that the other encoder's broadcast has no record, and may be released without an end.
-	IsBroadcastEmpty bool
 }
 
 // NewRefusal returns a Refusal with a formatted message.
@@ -54,9 +52,6 @@ func (r *Refusal) marshal() []byte {
 	var encoder codec.Encoder
 	encoder.Text(string(r.Reason))
 	encoder.Text(r.Message)
-	if r.IsBroadcastEmpty {
-		encoder.Bool(true)
-	}
 	return encoder.Buffer
 }
 
@@ -64,7 +59,6 @@ func (r *Refusal) marshal() []byte {
 func unmarshalRefusal(body []byte) error {
 	decoder := codec.NewDecoder(body)
 	refusal := &Refusal{Reason: Reason(decoder.Text()), Message: decoder.Text()}
-	refusal.IsBroadcastEmpty = decoder.HasMore() && decoder.Bool()
 	if err := decoder.Err(); err != nil {
 		return err
 	}

@@ -91,6 +91,9 @@ func (w *Writer) SetSource(source media.Source) { w.service.post(func() { w.log.
 // MarkTimedOut records that the end which is appended next is due to the idle timeout.
 func (w *Writer) MarkTimedOut() { w.service.post(w.log.MarkTimedOut) }
 
+// MarkCanceled records that the Release which follows is due to the loss of the encoder before the first record.
+func (w *Writer) MarkCanceled() { w.service.post(w.log.MarkCanceled) }
+
 // MarkUnlisted ends the playlists of a timeline whose end is committed. Its records stay retrievable until Release.
 func (w *Writer) MarkUnlisted() { w.service.post(w.log.MarkUnlisted) }
 
