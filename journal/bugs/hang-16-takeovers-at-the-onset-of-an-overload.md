@@ -13,4 +13,6 @@ six origins and 20 s of such stops, one run each:
 **Why it has no fix.** A writer that is paused must be replaced within 800 ms, so its encoder leaves after a silence of 300 ms. The first stop of an overload gives that encoder and the stores the very same
 silence. Only further stops tell the two apart, and from then on no writer changes.
 
+**Failed attempt.** With a silence timeout of 1.2 s, the expected failure still had 3 takeovers instead of 20 (one run each), and that timeout alone exceeds the 800 ms.
+
 **Test.** `TestKnownIssueCPUShortageCausesTakeovers` is expected to fail. `TestUniformSlownessCausesFewTakeoversAndPasses` bounds the later takeovers.

@@ -14,6 +14,9 @@
 **Not fixed.** A store that *restarts* during the outage still cannot resume the channel. It may have been sealed, and a new timeline may be running beyond a partition. A seal
 on the disk would not help, because a node may return with an old or empty one.
 
+**Failed attempt.** The restarted store's answer renewed the lease. 6,000 random seeds passed. A simulation that cut the writer off from etcd and from the next writer, but not from that store, then confirmed
+a position of the old timeline after the new one had committed, which breaks P3.
+
 **Cost.** A writer raises its limit every 800 segments instead of 1,800. An abandoned timeline skips up to 4,800 numbers instead of 3,600. A writer that is cut off keeps its window in memory until it learns of its successor.
 
 **Tests.** `TestChannelResumesWithoutEtcdWhenItsStoreReturns`, `TestMemberThatHasForgottenItsSealRenewsNoLease` and `TestSequenceLimitLastsForThirtyMinutesOfShortSegments`.

@@ -37,3 +37,6 @@ target of 400. It was 490 ms with the copies switched off, and 352 ms before thi
 
 **Tests.** `TestWindowHasTwoCopiesAfterEachDrain` and `TestReplacementOfALostStoreReceivesTheWindow` in the simulation, whose every seed now also checks
 that an unmarked member has the playlist's records. `TestEndedChannelIsUnderReplicatedWhileAStoreLacksTheWindow` covers the metric.
+
+**A changed test.** `TestWriteToARecycledFileFlushesTheDisk` needs an expired file. Age alone no longer expires one, so it now starts the retention and sets the store's clock to 60 s instead of 22 s.
+Its writes, and its check of one flush per batch, are the same.

@@ -20,8 +20,17 @@ that nothing was lost (`TestRestoreOfADeletedChannelIntoItsOwnClusterAddsNoMargi
 
 **Why the repeated recovery has no fix.** On empty disks, the second recovery knows only its backup and the clock, and must start above the first whatever that one's backup was. So the
 first one's start must be bounded by a function of the clock alone. Below 2^31 for ten years, that function rises by under 7 a second on average, or 4,000 in ten minutes, which is less than
-one abandoned timeline takes. Either this case or the repetition with the same backup can therefore fall. Rounding a backup's time down to a month was considered on paper: it covers most
-pairs of backups, but makes the same backup's margin grow five times more slowly. Repeat a recovery with the same backup.
+one abandoned timeline takes. Either this case or the repetition with the same backup can therefore fall. Repeat a recovery with the same backup.
+
+Two other margins were tried in a model of the formula, with 100,000 random dates for each cell. The first backup is one to two days old, and the newer one a day younger. The table has the share of second recoveries whose numbers fall.
+
+| Margin | Same backup after 10 minutes, 1 lost timeline | The same, 5 lost timelines | Newer backup after 10 minutes | Newer backup after a day |
+|---|--:|--:|--:|--:|
+| The present one | 0 | 0 | 100% | 100% |
+| The backup's time rounded down to 30 days | 0 | 91% | 3.4% | 3.4% |
+| 6 numbers per second of the clock | 100% | 100% | 100% | 0 |
+
+Each breaks a case that works, as the argument predicts, so neither was kept.
 
 ## Discontinuity numbers
 

@@ -20,4 +20,7 @@ but the survivor does not know its last value. This follows from the code, and w
 **Lost arbiters.** A writer that has lost etcd and a store, and a takeover that reaches one store, may be the two sides of one partition, and P3 lets only one of them serve. If the writer plays for 6 s,
 the takeover must wait for longer than that, so a target of 3 s cannot hold too. Arbiters tell the two which rule applies, and no rule can if half of them are lost. See [fencing.md](../fencing.md).
 
+**Failed attempts**, in the simulation. With a wait of 2.5 s instead of 7.5 s, a writer that was cut off together with its arbiters confirmed a stale position. With a lease of 2 s, which makes that wait safe,
+a channel stopped for 2.3 s in a 4 s outage of etcd and one store, through which it must play.
+
 **Test.** `TestKnownIssueNewTimelineIsLateWithoutArbiters` is expected to fail.

@@ -13,3 +13,4 @@ From the next broadcast's first record until its commit, barriers are unavailabl
 **Cost.** An ended show counts towards its origins' capacity for 34 s instead of 17, and its key is deleted 17 s later.
 
 **Tests.** `TestEndedShowServesItsPartsAfterItsPlaylists` and `TestEndedWindowOutlastsALateListing`.
+With the binary of `6944209`, the first gets 404 for a segment 15 s after its first listing.

@@ -11,6 +11,6 @@
 **Failed attempt.** At first, every step of over 1 s postponed all ended cues by its length. An independent test saw cues return that had left the playlists, so the Go player
 reported their sell-out twice. On a slow uplink, repeated steps kept ended cues for 36 s.
 
-**Cost.** Such cues count towards the playlist's 16 KiB for up to 8 s after a stall.
+**Cost.** Such cues count towards the playlist's 16 KiB for up to 8 s after a stall. Once the cue has left the playlists, a repeated end gets the documented 404.
 
 **Tests.** `TestSellOutDuringALongStallIsListedAfterIt` and `TestStepOfTheDatesPostponesOnlyARecentEndAndOnlyOnce`.
