@@ -23,6 +23,11 @@ The limit is 3 s, and `bench` fails as `check` does. A run that only misses a ti
 from a violation. A recovery ends after 3 s without an outage, but not before its target; a later outage is timed from its own start. Faults name their uplink's channel: silence is
 allowed only on that channel and until 5 s after the fault, and a trace explains only its own channel's losses. The stall rate is 0.95.
 
+One rule is looser than in `87da2dd`: a channel whose host replays a trace may end a run in an outage of 30 s, where other channels have 2 s. Unlike a
+fault, a trace lasts until the end of the run, and has outages of its own. A channel that stops in those last 30 s therefore goes unnoticed.
+
+`soak.yaml` has more load than in `87da2dd`: a transcoded host, and two hosts with drifting clocks, whose set-up shortens the churn by 15 s. Its seed is the same.
+
 The memory test needed no change: with both evictions of `fanout/memory.go` switched off, it fails.
 
 ## Failed attempt
