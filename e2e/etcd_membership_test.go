@@ -3,7 +3,10 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,8 +14,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
 
 	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
@@ -150,6 +159,48 @@ func TestInterruptedJoinDoesNotBlockAnotherControlNode(t *testing.T) {
 	require.NoError(t, returning[1].WaitUntilHealthy(t.Context()))
 }
 
+func TestKilledLearnerBlocksNoJoinAndRejoins(t *testing.T) {
+	t.Parallel()
+	for name, hasCaughtUp := range map[string]bool{"empty WAL": false, "caught up": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+			_, returning := recoverOnOneControlNode(t, cluster)
+			writeLearnerData(t, cluster, returning[0], hasCaughtUp)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*waitTimeout)
+			defer cancel()
+			restartWithEmptyDisks(t, returning[1])
+			require.NoError(t, returning[1].WaitUntilHealthy(ctx))
+			require.NoError(t, returning[0].Start())
+			require.NoError(t, returning[0].WaitUntilHealthy(ctx))
+		})
+	}
+}
+
+// writeLearnerData gives a stopped node the data of a learner that was killed just after it created its WAL, or just before its promotion.
+func writeLearnerData(t *testing.T, cluster *launcher.Cluster, node *launcher.Node, hasCaughtUp bool) {
+	status, err := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl)).ReadMemberStatus(t.Context())
+	require.NoError(t, err)
+	identity, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(interruptJoin(t, cluster, node)), ClusterID: &status.Header.ClusterId})
+	require.NoError(t, err)
+	directory := filepath.Join(node.DataDirectory, "etcd")
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	log, err := wal.Create(zap.NewNop(), filepath.Join(directory, "member", "wal"), identity)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	if hasCaughtUp {
+		server, err := etcdserver.Start(etcdserver.Config{
+			Name: node.Name, DataDirectory: directory, ClientListen: node.Address("etcd"), RaftListen: node.Address("raft"),
+			Members:     map[string]string{node.Name: node.Address("raft")},
+			Certificate: pki.GetRoleFiles(filepath.Dir(cluster.AuthorityPath), topology.RoleControl), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		<-server.Server.ReadyNotify()
+		server.Close()
+	}
+	markAsOriginal(t, node.DataDirectory)
+}
+
 func TestControlNodeThatRunsWithAFullEtcdIsNotRemoved(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{
@@ -177,14 +228,15 @@ func fillEtcd(t *testing.T, cluster *launcher.Cluster) {
 }
 
 // interruptJoin makes the request of a joining node that is killed before its member starts.
-func interruptJoin(t *testing.T, cluster *launcher.Cluster, joining *launcher.Node) {
+func interruptJoin(t *testing.T, cluster *launcher.Cluster, joining *launcher.Node) (memberID uint64) {
 	raftURLs := map[string]string{}
 	for _, node := range cluster.Nodes {
 		raftURLs[node.Name] = "https://" + node.Address("raft")
 	}
 	client := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl))
-	_, err := client.ReplaceMember(t.Context(), joining.Name, raftURLs)
+	members, err := client.ReplaceMember(t.Context(), joining.Name, raftURLs)
 	require.NoError(t, err)
+	return members[slices.IndexFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == "" })].ID
 }
 
 func createWitnessedChannel(t *testing.T, cluster *launcher.Cluster, origin *launcher.Node) {

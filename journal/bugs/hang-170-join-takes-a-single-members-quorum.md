@@ -13,10 +13,13 @@ quorum without it, and etcd allows only one learner at a time.
 An independent test of that fix found that a learner which never started blocked all other joins. A node that it has blocked for 5 s removes it.
 Raising etcd's limit was rejected: each member applies its own, and earlier releases have the default.
 
-**Still open** (`TestKnownIssueKilledLearnerDoesNotRejoin`). A learner that is killed within about 20 ms of creating its WAL is removed too, and on its return it is
-neither healthy nor exits (3 of 3 runs), probably because it knows no peer that could tell it. One that was killed 20 ms later still blocked a third node.
-The removal stays, because the case that it fixes blocks all joins. Untried: treat a WAL without entries as no data.
+That removal had two gaps. A learner that was killed just after creating its WAL was removed too, and on its return was neither healthy nor
+exited, because it knew no peer that could tell it. One that was killed just before its promotion was not removed, and blocked a third node.
+Any learner that does not run is now removed. A member whose data gives it no vote asks its cluster's quorum whether it is still listed, and otherwise
+archives its data and joins again. Treating a WAL without entries as no data was rejected: it covers only the first gap, and a voter with
+such a WAL would wait for a quorum that needs it.
 
 **Cost.** A second joining node waits until the first has its vote.
 
-**Tests.** `TestInterruptedJoinLeavesASingleControlNodeItsQuorum` and `TestInterruptedJoinDoesNotBlockAnotherControlNode` in `e2e`.
+**Tests.** `TestInterruptedJoinLeavesASingleControlNodeItsQuorum`, `TestInterruptedJoinDoesNotBlockAnotherControlNode` and
+`TestKilledLearnerBlocksNoJoinAndRejoins` in `e2e`.

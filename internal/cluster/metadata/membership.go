@@ -59,12 +59,12 @@ func (c *Client) PromoteMember(ctx context.Context, id uint64) error {
 	return err
 }
 
-// RemoveUnstartedLearner removes a learner that has never run, unless isRunning accepts its Raft URL. etcd allows only one
-// learner, and such a one has no name for RemoveMember.
-func (c *Client) RemoveUnstartedLearner(ctx context.Context, isRunning func(raftURL string) bool) error {
+// RemoveStoppedLearner removes a learner, unless isRunning accepts its Raft URL. etcd allows only one learner, which may
+// have no name for RemoveMember.
+func (c *Client) RemoveStoppedLearner(ctx context.Context, isRunning func(raftURL string) bool) error {
 	members, err := c.listMembers(ctx)
 	for _, existing := range members {
-		if existing.IsLearner && len(existing.ClientURLs) == 0 && !slices.ContainsFunc(existing.PeerURLs, isRunning) {
+		if existing.IsLearner && !slices.ContainsFunc(existing.PeerURLs, isRunning) {
 			return c.removeMemberByID(ctx, existing.ID)
 		}
 	}
@@ -85,11 +85,23 @@ func (c *Client) RemoveMember(ctx context.Context, name string, isRunning func(r
 	return true, c.removeMemberByID(ctx, members[index].ID)
 }
 
+// IsMemberAbsent is false unless a quorum of the cluster clusterID answers that it has no member memberID.
+func (c *Client) IsMemberAbsent(ctx context.Context, clusterID, memberID uint64) bool {
+	list, err := c.readMemberList(ctx)
+	return err == nil && list.Header.GetClusterId() == clusterID &&
+		!slices.ContainsFunc(list.Members, func(existing *etcdserverpb.Member) bool { return existing.ID == memberID })
+}
+
 func (c *Client) listMembers(ctx context.Context) ([]*etcdserverpb.Member, error) {
+	list, err := c.readMemberList(ctx)
+	return list.GetMembers(), err
+}
+
+func (c *Client) readMemberList(ctx context.Context) (*etcdserverpb.MemberListResponse, error) {
 	list, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberListResponse, error) {
 		return member.MemberList(ctx, &etcdserverpb.MemberListRequest{Linearizable: true})
 	})
-	return list.GetMembers(), err
+	return list, err
 }
 
 func (c *Client) removeMemberByID(ctx context.Context, id uint64) error {

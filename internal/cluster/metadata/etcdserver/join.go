@@ -190,7 +190,7 @@ func (m *waitingMember) tryPreparation(ctx context.Context) (config Config, err 
 	if errors.Is(err, rpctypes.ErrGRPCTooManyLearners) {
 		if m.blockedAt = cmp.Or(m.blockedAt, time.Now()); time.Since(m.blockedAt) > learnerStartTimeout {
 			m.blockedAt = time.Time{}
-			err = errors.Join(err, m.client.RemoveUnstartedLearner(ctx, func(raftURL string) bool { return isMemberRunning(ctx, raftURL, m.tlsConfig) }))
+			err = errors.Join(err, m.client.RemoveStoppedLearner(ctx, func(raftURL string) bool { return isMemberRunning(ctx, raftURL, m.tlsConfig) }))
 		}
 	}
 	if err != nil {

@@ -2,6 +2,7 @@
 package etcdserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -69,7 +70,21 @@ type Config struct {
 
 // Run runs the member until ctx ends or the member fails. client must know the addresses of the other members.
 // It closes joined when the member has caught up with a quorum, and votes.
-func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) (err error) {
+func Run(ctx context.Context, config Config, client *metadata.Client, joined chan<- struct{}) error {
+	markJoined := sync.OnceFunc(func() { close(joined) })
+	for {
+		err := runMember(ctx, config, client, markJoined)
+		if !errors.Is(err, errJoinCanceled) {
+			return err
+		}
+		config.Logger.Warn("joining the etcd cluster again", "error", err)
+		if err := archiveCopy(config.DataDirectory); err != nil {
+			return err
+		}
+	}
+}
+
+func runMember(ctx context.Context, config Config, client *metadata.Client, markJoined func()) (err error) {
 	// Otherwise Close waits 6 s for watches, which never end. Clients repeat their requests at another member.
 	config.onServe = func(server *grpc.Server) { context.AfterFunc(ctx, server.Stop) }
 	config.faults = make(raftFaultHook, 1)
@@ -123,10 +138,10 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 	var markerTask sync.WaitGroup
 	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
 	replaced := make(chan error, 1)
-	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, config, tlsConfig) })
+	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, client, config, tlsConfig) })
 	go func() {
 		if waitUntilVoting(monitorContext, server, client, config.Logger) {
-			close(joined)
+			markJoined()
 		}
 	}()
 	for {
@@ -151,10 +166,11 @@ func Run(ctx context.Context, config Config, client *metadata.Client, joined cha
 			return nil
 		case err := <-server.Err():
 			if ctx.Err() == nil {
-				return fmt.Errorf("etcd failed: %w", err)
+				return cmp.Or(checkUnfinishedJoin(ctx, server.Server, client), fmt.Errorf("etcd failed: %w", err))
 			}
 		case <-server.Server.StopNotify():
-			return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
+			return cmp.Or(checkUnfinishedJoin(ctx, server.Server, client),
+				fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory))
 		}
 	}
 }
@@ -186,11 +202,14 @@ func stopMember(server *embed.Etcd) {
 	server.Close()
 }
 
-// waitForReplacement returns the first error of checkReplacement, or nil when ctx ends.
-func waitForReplacement(ctx context.Context, server *embed.Etcd, config Config, tlsConfig *tls.Config) error {
+// waitForReplacement returns the first error of checkReplacement or checkUnfinishedJoin, or nil when ctx ends.
+func waitForReplacement(ctx context.Context, server *embed.Etcd, client *metadata.Client, config Config, tlsConfig *tls.Config) error {
 	addressLog := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		if err := checkReplacement(ctx, server.Server, config, tlsConfig); err != nil || !wait.Sleep(ctx, surveyTimeout) {
+			return err
+		}
+		if err := checkUnfinishedJoin(ctx, server.Server, client); err != nil {
 			return err
 		}
 		config.OnLeaderCheck(server.Server.Leader() != 0)
