@@ -12,6 +12,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -95,6 +96,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 	}
 	client := &Client{secret: processSecret(GenerateSecret()), probePhase: rand.N(probeInterval).Truncate(minProbeInterval), logger: logger}
 	client.recorder.changed, client.historyChanged = make(chan struct{}, 1), make(chan struct{}, 1)
+	client.recorder.addresses = strings.Join(addresses, " ")
 	client.httpTransport = &http.Transport{TLSClientConfig: tlsConfig}
 	// In a random order, the clients of a lost member spread over all others.
 	for _, index := range rand.Perm(len(addresses)) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,13 @@ func parseHistoryTime(historyID string) int64 {
 	_, text, _ := strings.Cut(historyID, "-")
 	nanoseconds, _ := strconv.ParseInt(text, 10, 64)
 	return nanoseconds
+}
+
+// isFromOtherCluster reports whether a witness was made with none of the client's addresses. The node has then been moved on
+// purpose, and the ages of the two histories mean nothing.
+func (c *Client) isFromOtherCluster(witness Witness) bool {
+	addresses := strings.Fields(witness.Addresses)
+	return len(addresses) > 0 && !slices.ContainsFunc(c.members, func(member *member) bool { return slices.Contains(addresses, member.address) })
 }
 
 // compareWithFirstHistory takes the history ID of each successful probe.

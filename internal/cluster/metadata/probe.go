@@ -51,6 +51,7 @@ func (c *Client) runProbe(ctx context.Context, isBrief bool) (probe, error) {
 // readHistory compares etcd with the client's Witness. After a rollback it also shows that to each member.
 func (c *Client) readHistory(ctx context.Context, isBrief bool) (historyState, *member, error) {
 	witness, previous := c.GetWitness(), c.rollback.Load()
+	witness.IsPopulated = witness.IsPopulated && !c.isFromOtherCluster(witness)
 	if previous != nil {
 		ctx = attachWitness(ctx, witness)
 	} else if isBrief {

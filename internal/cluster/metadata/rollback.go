@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	grpcmetadata "google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 )
 
@@ -33,6 +34,12 @@ func newRollbackError(loss string) rollbackError {
 }
 
 func (e rollbackError) Error() string { return string(e) }
+
+// Is ignores the reporter's address, which a member appends.
+func (e rollbackError) Is(target error) bool {
+	cause, isRollback := target.(rollbackError)
+	return isRollback && strings.HasPrefix(string(e), string(cause))
+}
 
 func (e rollbackError) GRPCStatus() *status.Status { return status.New(codes.DataLoss, string(e)) }
 
@@ -205,6 +212,9 @@ func (g *RollbackGuard) CheckWitness(ctx context.Context, store etcdserverpb.KVS
 	}
 	_, err := witness.readHistory(ctx, store)
 	if rollback := parseRollbackError(err); rollback != nil {
+		if reporter, isKnown := peer.FromContext(ctx); isKnown {
+			*rollback += rollbackError(fmt.Sprintf(" (reported by the origin or control node at %s)", reporter.Addr))
+		}
 		g.refusal.Store(&rollbackRefusal{err: *rollback, reportedAt: time.Now()})
 	}
 }

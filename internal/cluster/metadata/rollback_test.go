@@ -134,6 +134,27 @@ func TestClientRefusesThePredecessorOfAPopulatedEtcd(t *testing.T) {
 	}
 }
 
+func TestWitnessOfAYoungerClusterCountsOnlyAtItsAddresses(t *testing.T) {
+	t.Parallel()
+	path, older := filepath.Join(t.TempDir(), "witness"), metadatatest.StartEtcd(t)
+	require.NoError(t, metadata.NewChannels(older.NewClient(t)).MarkPopulated(t.Context()))
+	younger := metadatatest.StartEtcdWithCertificate(t, older.Certificate)
+	client := younger.NewClient(t)
+	for range 2 { // The second call probes the populated etcd.
+		require.NoError(t, metadata.NewChannels(client).MarkPopulated(t.Context()))
+	}
+	metadatatest.RunInBackground(t, func(ctx context.Context) { client.SaveWitness(ctx, path) })()
+	younger.Stop()
+	for _, addresses := range [][]string{{older.Address}, {older.Address, younger.Address}} {
+		moved, err := metadata.NewClient(addresses, older.TLSConfig, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		t.Cleanup(moved.Close)
+		moved.LoadWitness(path)
+		err = metadata.NewChannels(moved).MarkPopulated(t.Context())
+		assert.Equal(t, slices.Contains(addresses, younger.Address), err != nil, err)
+	}
+}
+
 func TestAnswerOfThePreviousEtcdIsRefusedBeforeTheNextProbe(t *testing.T) {
 	t.Parallel()
 	previous, _ := startHistory(t, "previous")

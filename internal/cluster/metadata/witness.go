@@ -32,6 +32,8 @@ type Witness struct {
 	Revision  int64  `json:"revision"`
 	// IsPopulated reports that the history has had a channel or a restore, so that no earlier one may replace it.
 	IsPopulated bool `json:"populated,omitempty"`
+	// Addresses are those of etcd's members in the client that last reached this history, separated by spaces.
+	Addresses string `json:"addresses,omitempty"`
 	// A rolled-back etcd soon reuses the lost revision numbers, but not for the same changes. Write is the newest write,
 	// and Deletion the newest deletion that no lease has caused.
 	Write    witnessedChange `json:"write,omitzero"`
@@ -71,6 +73,8 @@ func (w Witness) listChanges() (changes []witnessedChange) {
 type witnessRecorder struct {
 	mutex   sync.Mutex
 	witness Witness
+	// addresses is the client's own value of Witness.Addresses.
+	addresses string
 	// changed has a capacity of one.
 	changed chan struct{}
 }
@@ -89,6 +93,7 @@ func (r *witnessRecorder) enterHistory(historyID string, revision int64, isPopul
 	if historyID != r.witness.HistoryID {
 		r.witness = Witness{HistoryID: historyID}
 	}
+	r.witness.Addresses = r.addresses
 	if isPopulated && !r.witness.IsPopulated {
 		r.witness.IsPopulated = true
 		signal(r.changed)
