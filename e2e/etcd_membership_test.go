@@ -129,6 +129,17 @@ func TestRestartedOriginRefusesAnEmptyEtcd(t *testing.T) {
 	require.NoError(t, origin.WaitUntilHealthy(t.Context()))
 }
 
+func TestLocalClusterStartsWithoutTheDataOfItsControlNodes(t *testing.T) {
+	t.Parallel()
+	config := launcher.Config{NodeCounts: buildControlOnlyCounts(1), DataDirectory: t.TempDir()}
+	config.NodeCounts[topology.RoleOrigin] = 1
+	cluster := startCluster(t, config)
+	createWitnessedChannel(t, cluster, cluster.ListNodes(topology.RoleOrigin)[0])
+	cluster.Stop()
+	require.NoError(t, os.RemoveAll(cluster.ListNodes(topology.RoleControl)[0].DataDirectory))
+	startCluster(t, config)
+}
+
 func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})

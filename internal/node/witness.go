@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -12,12 +11,9 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-// witnessFilePrefix precedes the role in the file's name. Roles can share a directory, but may not read the same keys.
-const witnessFilePrefix = "etcd-witness-"
-
 // addWitness keeps the newest state of etcd that the node has seen across its restarts, and adds it to its reports.
 func (n *Node) addWitness() {
-	path := filepath.Join(n.config.dataDirectory, witnessFilePrefix+string(n.self.Role))
+	path := metadata.GetWitnessPath(n.config.dataDirectory, n.self.Role)
 	n.etcd.LoadWitness(path)
 	n.addTask(func(ctx context.Context) { n.etcd.SaveWitness(ctx, path) })
 	n.statusSources = append(n.statusSources, witnessSource{n.etcd})

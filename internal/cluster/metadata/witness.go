@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/wait"
 )
 
@@ -133,6 +134,11 @@ func (r *witnessRecorder) advanceRevision(revision int64) {
 		r.witness.Revision = revision
 		signal(r.changed)
 	}
+}
+
+// GetWitnessPath returns the file of a role's Witness. Roles can share a directory, but may not read the same keys.
+func GetWitnessPath(dataDirectory string, role topology.Role) string {
+	return filepath.Join(dataDirectory, "etcd-witness-"+string(role))
 }
 
 // LoadWitness continues from the file of SaveWitness. It must precede the client's first request. A missing or

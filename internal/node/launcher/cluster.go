@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -91,12 +92,31 @@ func (c *Cluster) prepare(config Config) (err error) {
 		node.IngestAddress = node.addresses["ingest"]
 		node.Command = slices.Concat(node.CommandPrefix, []string{executable}, c.buildArguments(node), node.ExtraArguments)
 	}
+	if err := c.discardOrphanedWitnesses(); err != nil {
+		return err
+	}
 	c.Admin = c.newAdminClient()
 	c.AdminURL = c.Admin.URLs[0]
 	if routers := c.ListNodes(topology.RoleRouter); len(routers) > 0 {
 		c.PlaybackURL, c.PlaybackTLSURL = routers[0].URL, routers[0].TLSURL
 	}
 	return nil
+}
+
+// discardOrphanedWitnesses lets origins start if the data of every control node has been deleted. They would wait for a
+// restore or a channel, which the caller can add only after Start.
+func (c *Cluster) discardOrphanedWitnesses() (err error) {
+	mayHaveData := func(control *Node) bool {
+		_, err := os.Stat(filepath.Join(control.DataDirectory, "etcd", "member"))
+		return !errors.Is(err, os.ErrNotExist)
+	}
+	if c.sharedControls != nil || slices.ContainsFunc(c.ListNodes(topology.RoleControl), mayHaveData) {
+		return nil
+	}
+	for _, origin := range c.ListNodes(topology.RoleOrigin) {
+		err = errors.Join(err, os.RemoveAll(metadata.GetWitnessPath(origin.DataDirectory, origin.Role)))
+	}
+	return err
 }
 
 func (c *Cluster) newAdminClient() *admin.Client {
