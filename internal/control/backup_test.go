@@ -165,3 +165,12 @@ func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
 	_, err = recovered.client.RestoreBackup(t.Context(), backup)
 	require.ErrorContains(t, err, `node_roles has "a/b"`)
 }
+
+func TestEndAfterARestoreWaitsForHostsThatResume(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{"shop": {ID: 1}}})
+	require.NoError(t, err)
+	waitUntil(t, func() bool { return f.client.EndBroadcast(t.Context(), "shop") == nil })
+	assert.True(t, f.Channels.GetClient().IsPopulated(), "the end has succeeded while hosts are told to retry")
+}
