@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"regexp"
 	"slices"
+	"strconv"
 	"testing"
 
 	"vaselka/internal/media"
@@ -33,7 +35,11 @@ func TestKnownIssuePauseOfALadderWithBFramesListsAGap(t *testing.T) {
 func TestKnownIssueHeldPictureIsTheNextKeyframe(t *testing.T) {
 	t.Parallel()
 	movie := pipeThroughFFmpeg(t, "-f lavfi -i testsrc2=size=160x96:rate=1:duration=12 -c:v libx264 -g 4 -b_strategy 0 -f mp4 -movflags empty_moov+frag_keyframe -", nil)
-	decoded := pipeThroughFFmpeg(t, "-i - -vf setpts=N/TB -fps_mode passthrough -f framecrc -", normalizeMovie(t, movie, false))
-	isInOrder := slices.Equal(listPictureChecksums(t, movie), slices.Compact(pictureChecksumPattern.FindAllString(string(decoded), -1)))
-	expectKnownIssue(t, "MEDIA-230", describeViolation(!isInOrder, "a keyframe is shown before an earlier picture"))
+	report := pipeThroughFFmpeg(t, "-v fatal -i - -vf metadata=add:key=name:value=1,metadata=print:file=- -f null -", normalizeMovie(t, movie, false))
+	var times []int
+	for _, match := range regexp.MustCompile(`pts:(\d+)`).FindAllSubmatch(report, -1) {
+		value, _ := strconv.Atoi(string(match[1]))
+		times = append(times, value)
+	}
+	expectKnownIssue(t, "MEDIA-230", describeViolation(!slices.IsSorted(times), "a copy of a keyframe is presented before an earlier picture"))
 }
