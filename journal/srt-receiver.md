@@ -94,7 +94,7 @@ One goroutine read the port's only socket, and also answered handshakes. To see 
 
 The kernel drops packets of a full socket whoever sent them, so more readers would only have raised the rate that is needed. Several unconnected sockets were not
 built either, because the flood would still hit the hosts that share its hash. The listener sets `SO_REUSEPORT` only after it is bound, so a second node on the same
-port still fails to start. Handshakes remain in one queue, since nothing tells a new host from a flood before its key arrives.
+port still fails to start. Sources that flood the remaining queue [get their own](bugs/security-10-budgets-of-one-client.md#a-flood-of-the-srt-port).
 
 ## MPEG-TS
 

@@ -50,3 +50,23 @@ opens more connections, and everyone must then be on the lowest rung.
 
 **Still open.** `TestKnownIssueConnectionsOfOneClientTakeAllCapacity` shows it. A client that requests every rung must get it, because P1 promises each listed name,
 and a cache makes the same requests. That costs an edge at most one copy of each channel that fits into its memory.
+
+## A flood of the SRT port
+
+**Cause.** All handshakes shared one socket, whose queue the kernel cuts whoever filled it.
+
+**Fix.** Above about 5,000 datagrams a second, the sender of every 256th gets a socket that is connected to its address. That socket's reader does the same for ports, and a flooding port is answered 100 times a second.
+Nobody is blocked, so selecting a real host costs it nothing. The table counts how many of 10 ffmpeg hosts connected during 280,000 to 540,000 handshakes a second, on loopback with three cores in all, and a limit of 128 sockets of each kind.
+
+| Flood | Before, two runs | After |
+|---|---|---|
+| One other address, with 1 and 500 ports | 6, 9; 9, 6 | 10; 10 |
+| The hosts' address, with 1 and 32 ports | 10, 10; 9, 5 | 10; 10 |
+| 50 addresses, with 1 and 10 ports each | 8, 10; 5, 6 | 10; 10 |
+| The hosts' address with 500 ports; 500 addresses | 10, 8; 7, 8 | 7; 5 |
+
+**Cost.** A flood can take a second core. The kernel searches these sockets for each datagram, which slowed the last row's senders by up to a third, so the limit is 64.
+
+**Still open.** The last row. Forged addresses cannot be told from new hosts at all, because a first handshake has no key, and only its answer tests the address.
+
+**Tests.** `TestOnlyAFloodIsSampled` and `TestFloodingPortDoesNotDisplaceAnotherPortOfItsAddress` in `internal/ingest/srt`.

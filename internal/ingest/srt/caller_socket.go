@@ -3,6 +3,7 @@ package srt
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"syscall"
 
 	"golang.org/x/net/ipv4"
@@ -22,19 +23,11 @@ func sharePort(_, _ string, socket syscall.RawConn) error {
 // openCallerSocket connects a socket on the listener's port to the caller, until the connection is closed. The kernel then
 // queues the caller's packets separately, so that no other sender can displace them. See journal/srt-receiver.md.
 func (c *Conn) openCallerSocket() error {
-	localAddress := *c.listener.socket.LocalAddr().(*net.UDPAddr)
-	var message4 ipv4.ControlMessage
-	var message6 ipv6.ControlMessage
-	if message6.Parse(c.peer.controlMessage) == nil && message6.Dst != nil {
-		localAddress.IP = message6.Dst
-	} else if message4.Parse(c.peer.controlMessage) == nil && message4.Dst != nil {
-		localAddress.IP = message4.Dst
-	}
-	conn, err := (&net.Dialer{LocalAddr: &localAddress, Control: sharePort}).Dial("udp", c.peer.address.String())
+	c.listener.floodingPorts.closeSocket(c.peer.address)
+	socket, err := c.peer.connectSocket(c.peer.address)
 	if err != nil {
 		return err
 	}
-	socket := conn.(*net.UDPConn)
 	_ = socket.SetReadBuffer(callerBufferSize) // The kernel may cap it.
 	go func() {
 		<-c.closed
@@ -55,4 +48,21 @@ func (c *Conn) readCallerSocket(socket *net.UDPConn) {
 			c.listener.handleDatagram(datagram[:size], c.peer)
 		}
 	}
+}
+
+// connectSocket returns a socket at the peer's local address that receives the datagrams of source.
+func (p *peer) connectSocket(source netip.AddrPort) (*net.UDPConn, error) {
+	localAddress := *p.socket.LocalAddr().(*net.UDPAddr)
+	var message4 ipv4.ControlMessage
+	var message6 ipv6.ControlMessage
+	if message6.Parse(p.controlMessage) == nil && message6.Dst != nil {
+		localAddress.IP = message6.Dst
+	} else if message4.Parse(p.controlMessage) == nil && message4.Dst != nil {
+		localAddress.IP = message4.Dst
+	}
+	conn, err := (&net.Dialer{LocalAddr: &localAddress, Control: sharePort}).Dial("udp", source.String())
+	if err != nil {
+		return nil, err
+	}
+	return conn.(*net.UDPConn), nil
 }

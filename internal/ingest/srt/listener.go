@@ -38,6 +38,10 @@ type Listener struct {
 	// conns has a *Conn for each connID.
 	conns        sync.Map
 	handleCaller func(*Conn)
+
+	floodingAddresses, floodingPorts floodSockets
+	// floodMutex limits the readers of those sockets to about one core together.
+	floodMutex sync.Mutex
 }
 
 type connID struct {
@@ -73,25 +77,32 @@ func Listen(address string, minLatency time.Duration) (*Listener, error) {
 func (l *Listener) Interrupt() { _ = l.socket.SetReadDeadline(time.Now()) }
 
 // Close closes the socket.
-func (l *Listener) Close() { _ = l.socket.Close() }
+func (l *Listener) Close() {
+	l.floodingAddresses.closeAll()
+	l.floodingPorts.closeAll()
+	_ = l.socket.Close()
+}
 
 // Serve receives packets until the listener is interrupted or closed. It calls handleCaller, concurrently, for each caller,
 // which must be accepted or rejected, and closed. handleCaller must not block.
 func (l *Listener) Serve(handleCaller func(*Conn)) {
 	l.handleCaller = handleCaller
 	datagram, controlMessage := make([]byte, maxDatagramSize), ipv6.NewControlMessage(ipv6.FlagDst)
-	for {
+	for sampler := new(floodSampler); ; {
 		size, controlSize, _, address, err := l.socket.ReadMsgUDPAddrPort(datagram, controlMessage)
 		if err != nil {
 			return
 		}
-		l.handleDatagram(datagram[:size], peer{socket: l.socket, address: address, controlMessage: controlMessage[:controlSize]})
+		sender := peer{socket: l.socket, address: address, controlMessage: controlMessage[:controlSize]}
+		if !l.handleDatagram(datagram[:size], sender) && sampler.sampleDatagram() {
+			l.isolateSender(sender, false)
+		}
 	}
 }
 
-func (l *Listener) handleDatagram(datagram []byte, sender peer) {
+func (l *Listener) handleDatagram(datagram []byte, sender peer) (isConnected bool) {
 	if len(datagram) < headerSize {
-		return
+		return false
 	}
 	received, _ := packet.NewPacketFromData(nil, datagram) // Only a short header fails.
 	if header := received.Header(); header.IsControlPacket && header.ControlType == packet.CTRLTYPE_HANDSHAKE {
@@ -101,7 +112,9 @@ func (l *Listener) handleDatagram(datagram []byte, sender peer) {
 		case conn.(*Conn).received <- received:
 		default: // The connection requests it again.
 		}
+		return true
 	}
+	return false
 }
 
 // peer is the destination of control packets.
