@@ -74,6 +74,8 @@ type history struct {
 	size     int
 	recovery recovery
 	pause    pause
+	// batchDuration is the declared duration of the newest read's frames, in ticks. The next read is due that much later.
+	batchDuration int64
 	// fillerTime is when the newest filler was built.
 	fillerTime time.Time
 	// recentPictures holds the newest maxHeldCount pictures, without their data.

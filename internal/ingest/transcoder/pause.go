@@ -65,6 +65,21 @@ func (h *history) buildFiller(audio *inputFrame) *inputFrame {
 	return filler
 }
 
+// recordBatch takes the frames of one read, such as an MP4 fragment.
+func (h *history) recordBatch(frames []media.Frame) {
+	var videoDuration, audioDuration int64
+	for index := range frames {
+		if frames[index].Track == media.AudioTrack {
+			audioDuration += int64(frames[index].Duration)
+		} else {
+			videoDuration += int64(frames[index].Duration)
+		}
+	}
+	if len(frames) > 0 {
+		h.batchDuration = max(videoDuration, audioDuration)
+	}
+}
+
 // buildSilenceFiller returns the filler for a time since the newest picture in which no frame has arrived, or nil.
 // isFinal reports that no later one will be needed.
 func (h *history) buildSilenceFiller(now time.Time) (filler *inputFrame, isFinal bool) {
@@ -72,7 +87,7 @@ func (h *history) buildSilenceFiller(now time.Time) (filler *inputFrame, isFinal
 		return nil, true
 	}
 	newest := &h.recentPictures[len(h.recentPictures)-1]
-	elapsed := now.Sub(newest.arrivalTime)
+	elapsed := now.Sub(newest.arrivalTime) - min(media.TicksToDuration(h.batchDuration), stillDelay)
 	if h.pause.startTime.IsZero() {
 		h.pause.startTime = newest.arrivalTime
 	}

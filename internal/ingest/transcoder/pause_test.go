@@ -2,6 +2,7 @@ package transcoder
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,4 +20,15 @@ func TestStillDoesNotOvertakeVideoThatArrivesAfterItsAudio(t *testing.T) {
 	still := host.takeStill(lastPictureTime + audioLead + pauseDuration)
 	require.Len(t, still, 1)
 	require.Less(t, still[0].DecodeTime, int64(lastPictureTime+pauseDuration))
+}
+
+func TestIntervalBetweenFragmentsIsNoSilence(t *testing.T) {
+	var host testHost
+	host.addPictures(10, 0)
+	host.addPictures(30, media.Timescale)
+	host.recordBatch([]media.Frame{{Duration: media.Timescale / 2}, {Duration: media.Timescale / 2}})
+	filler, _ := host.buildSilenceFiller(host.now().Add(time.Second))
+	require.Nil(t, filler)
+	filler, _ = host.buildSilenceFiller(host.now().Add(time.Second + flushDelay))
+	require.NotNil(t, filler)
 }

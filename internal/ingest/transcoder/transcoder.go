@@ -101,6 +101,7 @@ func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStart
 		t.cancel(err)
 		return false, err
 	}
+	t.history.recordBatch(frames)
 	for _, frame := range frames {
 		t.addFrames(t.lookahead.takeDueFrames(declaredFrame{Frame: frame, declared: declared}, time.Now()))
 	}

@@ -1,0 +1,14 @@
+# MEDIA-232: The transcoder takes the interval between MP4 fragments for a pause
+
+**Found by** an independent test of clients.
+
+**How it showed.** An MP4 upload with B-frames and a variable frame rate lost 5 of 460 pictures, behind three discontinuities.
+
+**Cause.** For 10 s after a pause, a silence of 200 ms [flushes the decoder](media-8-pause-holds-earlier-picture.md). Fragments are that far apart, and the next one's B-frames were then too late.
+
+**Fix.** The silence starts when the next read is due, according to the durations that the last one declared. Those three discontinuities are gone.
+One other remains in that run, after a picture to which ffmpeg's muxer gave [a wrong time](media-231-held-picture-copies-a-removed-reference.md).
+
+**Cost.** After an upload's last fragment before a silent pause, its last pictures are output later by that fragment's duration.
+
+**Test.** `TestIntervalBetweenFragmentsIsNoSilence` in `internal/ingest/transcoder`.
