@@ -2,7 +2,7 @@
 
 ## Problem
 
-etcd's traffic must follow nodes and channels, never viewers or parts. `BenchmarkControlPlane` runs three real control
+etcd's traffic must follow nodes and channels, never viewers or parts. The first version of `BenchmarkControlPlane` ran three real control
 nodes against up to 1,000 nodes in one process. Each has its own connections, lease, watches and status port, and no media.
 Its first run did not finish: with 500 nodes up and 500 more starting, leases expired, every expiry and every new
 registration went to every node, and that delayed further renewals.
@@ -80,7 +80,9 @@ a probe already in flight would take its older revision for a restored etcd.
 
 On 90 machines, takeovers took seconds once the control machines ran out of CPU time, and 250 machines would have needed about
 11 cores per member ([zone loss](zone-loss.md#what-grows-with-the-cluster)). `BenchmarkControlPlane` now has the nodes and watches
-of a peak run, its 2,000 channels, and its zone loss with etcd's leader. Its first run at that size, on a busy machine, showed three
+of a peak run, its 2,000 channels, and its zone loss with etcd's leader. That replaced its workload in commit 216c139, so its figures
+cannot be compared with those above. It has five control nodes instead of three, and 1,750 nodes instead of 1,000, but half the channels, 8 channels in a
+status report instead of 40, and no restart of each control node. It still requires that no running node leaves a directory. Its first run at that size, on a busy machine, showed three
 separate problems:
 
 - The idle cluster sent 92,000 packets a second. In the profile of a member, the Go scheduler's sleeps and wake-ups had 21%, and
