@@ -101,8 +101,10 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)
 	result := admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}
 	for name, channel := range backup.Channels {
-		if err == nil && !channel.Settings.IsPublic {
-			err = a.checkPlaybackKeys(name)
+		if err == nil && !channel.Settings.IsPublic && a.TokenKeys != nil {
+			if err = a.waitForRegistrations(request.Context()); err == nil {
+				err = a.checkPlaybackKeys(name)
+			}
 			result.IsPending = err != nil
 			break
 		}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/token"
 )
 
 func TestOlderBackupRevivesNoTokenAfterARecovery(t *testing.T) {
@@ -173,4 +175,15 @@ func TestEndAfterARestoreWaitsForHostsThatResume(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return f.client.EndBroadcast(t.Context(), "shop") == nil })
 	assert.True(t, f.Channels.GetClient().IsPopulated(), "the end has succeeded while hosts are told to retry")
+}
+
+func TestRestoreOfAPrivateChannelWaitsForEdgesThatRegisterAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	var err error
+	f.TokenKeys, err = token.ParseKeys(strings.Repeat("k", token.MinKeySize))
+	require.NoError(t, err)
+	result, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{"shop": {ID: 1}}})
+	require.Equal(t, 1, result.RestoredCount, err)
+	assert.True(t, result.IsPending || f.Channels.GetClient().IsPopulated(), "the restore has succeeded before edges could register")
 }

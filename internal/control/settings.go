@@ -42,11 +42,21 @@ func (a *API) updateSettings(request *http.Request, patch admin.SettingsPatch) (
 	return channel, err
 }
 
-func (a *API) waitForRoutersAndEdges(ctx context.Context, revision int64) error {
+// waitForRegistrations gives the nodes that have run through a recovery time to register. Its only error is a pending one.
+func (a *API) waitForRegistrations(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	if err := a.Channels.WaitUntilSettled(ctx); err != nil {
 		return newPendingError("the change is recorded, but nodes may not have registered since the restore: %v", err)
+	}
+	return nil
+}
+
+func (a *API) waitForRoutersAndEdges(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := a.waitForRegistrations(ctx); err != nil {
+		return err
 	}
 	return a.waitForCaches(ctx, revision, topology.RoleRouter, topology.RoleEdge)
 }

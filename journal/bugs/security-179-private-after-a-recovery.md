@@ -9,6 +9,7 @@
 **Fix.** A backup names the control nodes, edges and routers of the roster, and a restore in another etcd adds them before the channels. The revocation of an
 admin token had the same fault. A restore that creates no channel adds no node, so repeating it does not undo `node remove`.
 For the nodes that the backup lacks, the change waits until 3 to 4 s after the restore. A control node that starts later cannot tell the restore's age, and waits from its own start.
+A test of the operator's tools found that the restore of a private channel missed an edge without playback keys in the same way. With such keys, it now waits as long.
 
 **What has no fix.** A node started after the backup, was not stopped as the procedure requires, and stays cut off. No data of the new cluster names it.
 It could only stop serving by itself, which would end shows in every outage of etcd.
@@ -16,5 +17,6 @@ It could only stop serving by itself, which would end shows in every outage of e
 **Cost.** Nodes that left after the backup, or belong to another cluster, keep such changes pending until they are removed. That had ruled this fix out at
 first, but the answer names the node, and a wrong success is worse. In a restored cluster, the request is slow in a control node's first 3 s.
 
-**Tests.** `TestPrivateWaitsForAnEdgeThatMissedARecovery` in `e2e`, `TestChangesAfterARestoreWaitForTheNodesOfTheBackup` and
+**Tests.** `TestPrivateWaitsForAnEdgeThatMissedARecovery` in `e2e`, `TestChangesAfterARestoreWaitForTheNodesOfTheBackup`,
+`TestRestoreOfAPrivateChannelWaitsForEdgesThatRegisterAgain` and
 `TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain` in `internal/control`, `TestClientThatStartsAfterARestoreWaitsForRegistrations`, and the expected failure `SECURITY-179`.
