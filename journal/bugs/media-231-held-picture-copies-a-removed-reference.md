@@ -10,4 +10,7 @@ after a pause a time that is too early by the pause. Ordering that picture moved
 
 **Fix.** The muxer reads the removals from each slice header. A picture that is out of order, and whose duration includes a pause, is presented that much later. None of the 18 encodings now has an error, over MP4 or RTMP.
 
+**Regression.** The first version compared output times. An independent test found that a delayed keyframe then hid the early picture, and its B-frames took 42 pictures with them.
+The input's times now decide (`TestEarlyFirstPictureOfAFragmentLosesNothing`).
+
 **Tests.** `TestHeldPicturesCopyNoRemovedReference`, and the strict pyramid of `TestHeldPicturesKeepTheOrderOfBFrames`, in `e2e`.

@@ -23,7 +23,8 @@ type presentationOrder struct {
 	referenceCount, maxCount int64
 }
 
-type presentedPicture struct{ orderCount, presentationTime int64 }
+// presentedPicture has a picture's presentation times in the output and in the input.
+type presentedPicture struct{ orderCount, presentationTime, inputTime int64 }
 
 // unwrapCount takes the first slice of each picture, and returns an order count that rises across wraps and IDR pictures.
 func (o *presentationOrder) unwrapCount(slice *avc.Slice) int64 {
@@ -54,9 +55,10 @@ func (o *presentationOrder) findTime(orderCount, minTime int64) (_ int64, isInOr
 	return minTime, minTime <= maxTime
 }
 
-func (o *presentationOrder) isTooEarly(orderCount, presentationTime int64) bool {
-	earliestTime, _ := o.findTime(orderCount, presentationTime)
-	return presentationTime < earliestTime
+func (o *presentationOrder) isTooEarly(orderCount, inputTime int64) bool {
+	return slices.ContainsFunc(o.pictures, func(other presentedPicture) bool {
+		return other.orderCount < orderCount && other.inputTime >= inputTime
+	})
 }
 
 func (o *presentationOrder) addPicture(added presentedPicture) {
@@ -106,7 +108,7 @@ func (t *videoTrack) setPending(added picture, orderCount, presentationTime int6
 		t.lacksReference, t.hasOmission, t.isHolding = t.lacksReference || added.slice.IsReference(), true, true
 		return
 	}
-	t.order.addPicture(presentedPicture{orderCount, presentationTime})
+	t.order.addPicture(presentedPicture{orderCount, presentationTime, added.DecodeTime + int64(added.CompositionOffset)})
 	t.history.Add(added.slice, presentationTime)
 	added.DecodeTime, added.CompositionOffset = t.endTime, int32(presentationTime-t.endTime)
 	added.FollowsLoss = t.isLost

@@ -218,3 +218,18 @@ func TestStepOfAnEncodersClockAtALowFrameRateKeepsDates(t *testing.T) {
 		m.CompositionOffset = int32(addStep(m.captureTime) - m.DecodeTime)
 	}), 2)
 }
+
+// ffmpeg's MP4 muxer gives the first picture after a pause of the decode times both of its times too early by the pause.
+func TestEarlyFirstPictureOfAFragmentLosesNothing(t *testing.T) {
+	t.Parallel()
+	runAtEachPicture(t, "0.4 s", func(t *testing.T, start float64) {
+		messages := buildPause(bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, start+0.5, 0.4)
+		var nextTime int64 = second
+		_, omittedCount := checkPictureOrder(t, editMessages(messages, sendAsFragments(second/5), applyToVideo(func(m *message) {
+			pause := max(m.DecodeTime-nextTime, 0)
+			nextTime = m.DecodeTime + frameDuration
+			m.DecodeTime, m.Duration = m.DecodeTime-pause, m.Duration+uint32(pause)
+		})))
+		require.Zero(t, omittedCount)
+	})
+}

@@ -175,6 +175,11 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	if t.isLost {
 		t.order.pictures, t.hasOmission = nil, false
 	}
+	orderCount := t.order.unwrapCount(&added.slice)
+	if excess := int64(added.Duration) - t.interval; excess > 0 && excess < maxHoldDuration && t.order.isTooEarly(orderCount, added.DecodeTime+int64(added.CompositionOffset)) {
+		// ffmpeg's MP4 muxer moves a fragment's first picture to the start of a pause before it, and adds the pause to its duration.
+		added.CompositionOffset += int32(excess)
+	}
 	if added.IsKeyframe && t.isOnlyRung && t.history.HasBSlices() {
 		t.delayKeyframe(&added)
 	}
@@ -202,11 +207,6 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	startTime := max(t.compressTime(added.DecodeTime), earliestTime)
 	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
 	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
-	orderCount := t.order.unwrapCount(&added.slice)
-	if excess := int64(added.Duration) - t.interval; excess > 0 && excess < maxHoldDuration && t.order.isTooEarly(orderCount, presentationTime) {
-		// ffmpeg's MP4 muxer moves a fragment's first picture to the start of a pause before it, and adds the pause to its duration.
-		presentationTime += excess
-	}
 	minOffset := t.calculateMinOffset(orderCount)
 	if minOffset > int64(t.minCompositionOffset) || startTime > t.compressTime(added.DecodeTime) {
 		presentationTime = max(presentationTime, startTime+minOffset)
@@ -227,7 +227,7 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 		t.endTime = startTime
 	}
 	frameInterval := t.compressTime(added.DecodeTime+t.interval) - t.compressTime(added.DecodeTime)
-	startsGroup := t.history.HasBSlices() && !added.IsKeyframe && t.order.isGroupStart(presentedPicture{orderCount, presentationTime}, frameInterval)
+	startsGroup := t.history.HasBSlices() && !added.IsKeyframe && t.order.isGroupStart(presentedPicture{orderCount: orderCount, presentationTime: presentationTime}, frameInterval)
 	if t.setPending(added, orderCount, presentationTime); startsGroup && t.pending.Data != nil {
 		t.groupStart = &orderedPicture{added, orderCount}
 	}
