@@ -85,19 +85,3 @@ func TestKnownIssuePauseOfTheWholeClusterDisconnectsHosts(t *testing.T) {
 	}
 	expectKnownIssue(t, "HANG-18", violation)
 }
-
-func TestKnownIssueWebKitIgnoresTheRotationOfVideoThatPassesThrough(t *testing.T) {
-	t.Parallel()
-	cluster, path := startCluster(t, configureIngestNodes([]string{"--transcode-cores=0"})), filepath.Join(t.TempDir(), "source.mp4")
-	pipeThroughFFmpeg(t, "-v error -f lavfi -i testsrc2=size=128x72:rate=30:duration=60 -c:v libx264 -preset ultrafast -g 30 "+path, nil)
-	page, err := browserStarters["WebKit"](t.Context())
-	require.NoError(t, err)
-	t.Cleanup(page.Close)
-	current := recordChannel(t, cluster, "shop", "72p")
-	startFFmpeg(t, "-re -i "+path+" -c copy -metadata:s:v rotate=90"+current.formatOutput("mp4", "ingest-1"))
-	current.waitForParts(t, 1)
-	require.NoError(t, page.Navigate(t.Context(), cluster.PlaybackURL+"/watch/shop"))
-	waitForScript(t, page, `globalThis.playback?.state === "live"`)
-	isSideways := evaluateScript[bool](t, page, "video.videoWidth > video.videoHeight")
-	expectKnownIssue(t, "MEDIA-153", describeViolation(isSideways, "the picture is not rotated"))
-}

@@ -15,8 +15,9 @@ without these fields, because a writer or forwarder of an earlier release drops 
 while the host returned with another rotation saw the old one. The browser player now starts a new source then, as it does for added audio. Firefox also ignores
 a `pasp` box that contradicts the SPS. Correcting that would change the host's own bytes.
 
-**Still open.** WebKitGTK, which the tests run without its GL sink, ignored the matrix in 40 of 40 loads: `TestKnownIssueWebKitIgnoresTheRotationOfVideoThatPassesThrough`.
-Rotating the element in the page was not tried.
+**WebKitGTK** ignored the matrix in 40 of 40 loads, and does so with its GL sink too. The player there removes the matrix and rotates the element, which stays right
+if a later version honors the matrix. Screenshots of all four rotations then matched Chromium's (`TestWebKitShowsRotatedVideoUpright`). The port is
+recognized by its platform, because the element's size reveals nothing about a half turn or a square picture. Safari has not been tried.
 
 **Cost.** Two bytes per rung in each record. A session that an origin of an earlier release has written stays without them.
 

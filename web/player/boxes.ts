@@ -2,6 +2,9 @@
 
 const boxHeaderSize = 8;
 const timescale = 90000;
+/** A tkhd box ends with the matrix and the size, and the matrix starts with the rotation's cosine and sine. */
+const matrixOffsetFromEnd = 44;
+const identityMatrix = [1 << 16, 0, 0, 0, 1 << 16, 0, 0, 0, 1 << 30];
 
 /** Returns the bodies of the boxes at path, a list of nested types. */
 function findBoxes(parent: ArrayBufferView, ...path: string[]): DataView[] {
@@ -27,9 +30,27 @@ export function countTracks(initSection: Uint8Array): number {
 
 /** Identifies what browsers read only from a source's first init section: the tracks, and their rotations. */
 export function readTrackLayout(initSection: Uint8Array): string {
-  // A tkhd box ends with the matrix and the size, and the matrix starts with the rotation's cosine and sine.
-  const readRotation = (header: DataView) => header.getBigUint64(header.byteLength - 44);
+  const readRotation = (header: DataView) => header.getBigUint64(header.byteLength - matrixOffsetFromEnd);
   return findBoxes(initSection, "moov", "trak").map((track) => `[${findBoxes(track, "tkhd").map(readRotation).join()}]`).join();
+}
+
+function findVideoMatrix(initSection: Uint8Array): DataView {
+  const [header] = findBoxes(initSection, "moov", "trak", "tkhd");
+  return new DataView(header.buffer, header.byteOffset + header.byteLength - matrixOffsetFromEnd);
+}
+
+/** Returns the video's clockwise rotation. */
+export function readRotationDegrees(initSection: Uint8Array): number {
+  const matrix = findVideoMatrix(initSection);
+  return Math.round(180 / Math.PI * Math.atan2(matrix.getInt32(4), matrix.getInt32(0)));
+}
+
+/** Returns a copy of initSection whose video is not rotated. */
+export function removeRotation(initSection: Uint8Array): Uint8Array<ArrayBuffer> {
+  const copy = initSection.slice();
+  const matrix = findVideoMatrix(copy);
+  identityMatrix.forEach((value, index) => matrix.setInt32(4 * index, value));
+  return copy;
 }
 
 /** In seconds. */

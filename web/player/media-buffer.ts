@@ -1,8 +1,9 @@
 // Appends parts to a media element, and maps between their positions, their dates and the element's time. That time has
 // no holes: after skipped or lost media, a part starts where the previous one ends, so the element needs no seek.
 
-import { countTracks, readAudioTiming, readTiming, readTrackLayout } from "./boxes.js";
+import { countTracks, readAudioTiming, readRotationDegrees, readTiming, readTrackLayout, removeRotation } from "./boxes.js";
 import type { DecodedPart, Rung } from "./core/index.js";
+import type { Rotator } from "./rotator.js";
 import { SourceWriter } from "./source-writer.js";
 
 type Position = Pick<DecodedPart, "sequence" | "partIndex">;
@@ -46,6 +47,7 @@ function comparePositions(a: Position, b: Position): number {
 export class MediaBuffer {
   #video;
   #observer;
+  #rotator;
   #writer?: SourceWriter;
   /** The element's time minus the decode time, in the newest segment. */
   #offsetSeconds = 0;
@@ -56,7 +58,9 @@ export class MediaBuffer {
   /** The start of the newest segment on another rung. It is appended only once it extends the buffer. */
   #repeatedData: Uint8Array<ArrayBuffer>[] = [];
 
-  constructor(video: HTMLVideoElement, observer: BufferObserver) {
+  /** With a rotator, the browser gets the video without its rotation. */
+  constructor(video: HTMLVideoElement, observer: BufferObserver, rotator?: Rotator) {
+    this.#rotator = rotator;
     this.#video = video;
     this.#observer = observer;
   }
@@ -69,6 +73,7 @@ export class MediaBuffer {
   /** Forgets all media. The next part attaches a new source. */
   clear(): void {
     this.#formats.clear();
+    this.#rotator?.setRotation(0);
     [this.#parts, this.#writer] = [[], undefined];
   }
 
@@ -93,6 +98,7 @@ export class MediaBuffer {
     if (!this.#writer || format.trackLayout !== last?.format.trackLayout) {
       [this.#writer, this.#parts, last] = [new SourceWriter(this.#video, format.codecs, this.#observer.handleUpdate), [], undefined];
       this.#observer.handleNewSource();
+      this.#rotator?.setRotation(readRotationDegrees(format.initSection));
     }
     const offsetSeconds = (last?.endTime ?? firstTimeSeconds) - decodeTime;
     const audio = readAudioTiming(data);
@@ -103,11 +109,11 @@ export class MediaBuffer {
       const audioHoleSeconds = audio && last?.audioEndTime ? audio.decodeTime + offsetSeconds - last.audioEndTime : 0;
       if (audioHoleSeconds > firstTimeSeconds && audioHoleSeconds < maxAudioHoleSeconds) overlapSeconds = audioHoleSeconds;
       const mayAudioJump = audio ? Math.abs(audioHoleSeconds - overlapSeconds) > firstTimeSeconds : last?.audioEndTime !== undefined;
-      if (last && mayAudioJump && part.isIndependent) this.#writer.resetParser(last.format.initSection);
+      if (last && mayAudioJump && part.isIndependent) this.#writer.resetParser(this.#prepareInitSection(last.format));
       this.#offsetSeconds = offsetSeconds - overlapSeconds;
       this.#writer.setTimestampOffset(this.#offsetSeconds);
     }
-    if (format !== last?.format) this.#writer.appendData(format.initSection);
+    if (format !== last?.format) this.#writer.appendData(this.#prepareInitSection(format));
     if (format !== last?.format && part.sequence === last?.sequence) this.#replaceSegment(this.#writer, part.sequence, format, data);
     else this.#writer.appendData(data);
     const time = decodeTime + this.#offsetSeconds;
@@ -130,6 +136,10 @@ export class MediaBuffer {
   findDisplayedPart(): BufferedPart | undefined {
     const { currentTime } = this.#video;
     return this.#parts.findLast((part) => part.time <= currentTime + firstTimeSeconds);
+  }
+
+  #prepareInitSection({ initSection }: Format): Uint8Array<ArrayBuffer> {
+    return this.#rotator ? removeRotation(initSection) : initSection;
   }
 
   #replaceSegment(writer: SourceWriter, sequence: number, format: Format, newData: Uint8Array<ArrayBuffer>): void {

@@ -5,6 +5,7 @@ import { ElementController } from "./element-controller.js";
 import { FetchDriver } from "./fetch-driver.js";
 import { MediaBuffer } from "./media-buffer.js";
 import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
+import { ignoresRotation, Rotator } from "./rotator.js";
 import { ManagedMediaSource } from "./source-writer.js";
 
 export class SourcePlayback implements Playback {
@@ -24,7 +25,7 @@ export class SourcePlayback implements Playback {
       handleNewSource: () => this.#controller.handleNewSource(),
       handleReplacement: (time) => this.#controller.handleReplacement(time),
       handleUpdate: () => this.#followPlayhead(),
-    });
+    }, ignoresRotation ? new Rotator(video, signal) : undefined);
     const driver = new FetchDriver(this.#buffer, observer);
     this.#core = driver.core = new Core(driver, { getTime: () => performance.now(), getRandom: Math.random });
     const observeNextFrame = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => {
