@@ -70,6 +70,12 @@ export function readAudioTiming(part: Uint8Array): Timing | undefined {
   return track && readTrackTiming(track);
 }
 
+/** Returns the seconds by which B-frames delay the presentation of a part's first picture. */
+export function readCompositionOffset(part: Uint8Array): number {
+  const [run] = findBoxes(part, "moof", "traf", "trun");
+  return measureFields(run, 0x800) && run.getInt32(8 + measureFields(run, 0x705)) / timescale;
+}
+
 function readTrackTiming(track: DataView): Timing {
   const [[time], [run]] = [findBoxes(track, "tfdt"), findBoxes(track, "trun")];
   // The packager writes a duration for each sample, which is the first field of its entry.

@@ -1,7 +1,7 @@
 // Appends parts to a media element, and maps between their positions, their dates and the element's time. That time has
 // no holes: after skipped or lost media, a part starts where the previous one ends, so the element needs no seek.
 
-import { countTracks, readAudioTiming, readRotationDegrees, readTiming, readTrackLayout, removeRotation } from "./boxes.js";
+import { countTracks, readAudioTiming, readCompositionOffset, readRotationDegrees, readTiming, readTrackLayout, removeRotation } from "./boxes.js";
 import type { DecodedPart, Rung } from "./core/index.js";
 import type { Rotator } from "./rotator.js";
 import { SourceWriter } from "./source-writer.js";
@@ -21,6 +21,8 @@ export interface BufferedPart extends DecodedPart {
   /** The element's time at the first frame, and after the last, in seconds. */
   time: number;
   endTime: number;
+  /** The element's time until which B-frames of earlier parts are on the screen. After a skip, their dates are much older. */
+  displayTime: number;
   /** The element's time after the last audio sample of this or an earlier part. */
   audioEndTime?: number;
 }
@@ -37,6 +39,8 @@ export interface BufferObserver {
 const firstTimeSeconds = 0.001;
 /** A longer hole in the audio splits the buffered range, and the seek across it restores synchronization. */
 const maxAudioHoleSeconds = 0.1;
+/** In steady playback, the dates of the element's time and of a recently presented frame differ by less. */
+const maxDateDifferenceMs = 400;
 const backBufferSeconds = 10;
 const defaultAudioCodec = "mp4a.40.2";
 
@@ -119,7 +123,8 @@ export class MediaBuffer {
     const time = decodeTime + this.#offsetSeconds;
     if (overlapSeconds > 0) this.#writer.runAfterAppends(() => this.#observer.handleReplacement(time));
     const audioEndTime = audio ? audio.decodeTime + audio.duration + this.#offsetSeconds : last?.audioEndTime;
-    this.#parts.push({ ...part, format, time, endTime: time + duration, audioEndTime });
+    const displayTime = time + (last && part.isIndependent ? readCompositionOffset(data) : 0);
+    this.#parts.push({ ...part, format, time, endTime: time + duration, displayTime, audioEndTime });
     this.#trimBackBuffer(this.#writer);
     queueMicrotask(this.#observer.handleUpdate);
   }
@@ -133,9 +138,16 @@ export class MediaBuffer {
     return this.#parts.findLast((part) => comparePositions(part, position) === 0);
   }
 
-  findDisplayedPart(): BufferedPart | undefined {
-    const { currentTime } = this.#video;
-    return this.#parts.findLast((part) => part.time <= currentTime + firstTimeSeconds);
+  /**
+   * presentedTime is that of a frame that the browser has just presented. It is coarser than the element's time, but that is
+   * ahead of the picture in a seek, and can be on the wrong side of a skip.
+   */
+  findDisplayedFrame(presentedTime = this.#video.currentTime): { rung: Rung; date: number } | undefined {
+    const [current, presented] = [this.#video.currentTime, presentedTime].map((time) => {
+      const part = this.#parts.findLast((part) => part.displayTime <= time + firstTimeSeconds);
+      return part && { rung: part.format.rung, date: part.date + 1000 * (time - part.time) };
+    });
+    return current && presented && Math.abs(current.date - presented.date) > maxDateDifferenceMs ? presented : current;
   }
 
   #prepareInitSection({ initSection }: Format): Uint8Array<ArrayBuffer> {

@@ -8,6 +8,9 @@ import type { Playback, PlaybackObserver, PlaybackStatus } from "./playback.js";
 import { ignoresRotation, Rotator } from "./rotator.js";
 import { ManagedMediaSource } from "./source-writer.js";
 
+/** A browser reports no frames of a hidden element, so an older report says nothing about the picture. */
+const maxFrameAgeMs = 250;
+
 export class SourcePlayback implements Playback {
   readonly progressTimeoutMs = 5000;
 
@@ -15,6 +18,7 @@ export class SourcePlayback implements Playback {
   #core;
   #buffer;
   #controller;
+  #presentedFrame?: { mediaTime: number; time: number };
 
   /** signal ends the observation of video. */
   constructor(video: HTMLVideoElement, observer: PlaybackObserver, signal: AbortSignal) {
@@ -22,7 +26,10 @@ export class SourcePlayback implements Playback {
     // Only WebKit has a ManagedMediaSource.
     this.#controller = new ElementController(video, () => performance.now() / 1000, ManagedMediaSource !== undefined);
     this.#buffer = new MediaBuffer(video, {
-      handleNewSource: () => this.#controller.handleNewSource(),
+      handleNewSource: () => {
+        this.#presentedFrame = undefined;
+        this.#controller.handleNewSource();
+      },
       handleReplacement: (time) => this.#controller.handleReplacement(time),
       handleUpdate: () => this.#followPlayhead(),
     }, ignoresRotation ? new Rotator(video, signal) : undefined);
@@ -30,7 +37,10 @@ export class SourcePlayback implements Playback {
     this.#core = driver.core = new Core(driver, { getTime: () => performance.now(), getRandom: Math.random });
     const observeNextFrame = () => video.requestVideoFrameCallback?.((_, { mediaTime }) => {
       if (signal.aborted) return;
-      if (video.readyState > video.HAVE_NOTHING) this.#controller.handleFrame(mediaTime);
+      if (video.readyState > video.HAVE_NOTHING) {
+        this.#presentedFrame = { mediaTime, time: performance.now() };
+        this.#controller.handleFrame(mediaTime);
+      }
       observeNextFrame();
     });
     observeNextFrame();
@@ -58,6 +68,8 @@ export class SourcePlayback implements Playback {
 
   update(): number {
     const core = this.#core;
+    const frame = this.#getRecentFrame();
+    if (frame && this.#video.seeking) frame.time = performance.now();
     core.settings.displayDelayMs = 1000 * this.#controller.displayDelaySeconds;
     core.settings.resumeBufferMs = 1000 * this.#controller.resumeBufferSeconds;
     if (core.getWakeDelay() <= 0) core.handleTimer();
@@ -66,11 +78,16 @@ export class SourcePlayback implements Playback {
   }
 
   getStatus(): PlaybackStatus {
-    const [status, part] = [this.#core.getStatus(), this.#buffer.findDisplayedPart()];
+    const [status, frame] = [this.#core.getStatus(), this.#buffer.findDisplayedFrame(this.#getRecentFrame()?.mediaTime)];
     return {
       ...status, hasEnded: status.state === "ended", hasMedia: this.#controller.hasMedia, error: this.#video.error ?? this.#buffer.error,
-      rung: part?.format.rung, frameDate: part && part.date + 1000 * (this.#video.currentTime - part.time),
+      rung: frame?.rung, frameDate: frame?.date,
     };
+  }
+
+  #getRecentFrame() {
+    const frame = this.#presentedFrame;
+    return frame && performance.now() - frame.time < maxFrameAgeMs ? frame : undefined;
   }
 
   #followPlayhead(): void {

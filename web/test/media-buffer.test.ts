@@ -96,3 +96,20 @@ for (const [name, parts, expectedOperations] of audioJumpCases) {
     assert.equal(operations.join(" "), expectedOperations);
   });
 }
+
+test("the date around a skip is that of the picture on the screen", async (context) => {
+  const video = { currentTime: 0 };
+  const buffer = await createBuffer(context, video, {});
+  for (const sequence of [0, 3]) {
+    // The part lasts 200 ms, and B-frames delay its presentation by 100 ms.
+    const track = buildBox("traf", buildBox("tfdt", 1 << 24, 0, 90000 * sequence), buildBox("trun", 0xf01, 1, 0, 18000, 1, 2, 9000));
+    const part = { sequence, partIndex: 0, date: 1000 * sequence, durationMs: 200, discontinuityCount: 0, isIndependent: true };
+    buffer.addPart(rung, part, new Uint8Array(buildBox("moof", track)));
+  }
+  for (const [currentTime, presentedTime, expectedDate] of [
+    [0.001, undefined, 0], [0.251, undefined, 250], [0.301, undefined, 3100], [0.321, 0.301, 3120], [0.321, 0.251, 250], [0.251, 0.301, 3100],
+  ] as const) {
+    video.currentTime = currentTime;
+    assert.equal(Math.round(buffer.findDisplayedFrame(presentedTime)!.date), expectedDate, `at ${currentTime}, having presented ${presentedTime}`);
+  }
+});
