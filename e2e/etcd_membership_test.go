@@ -188,6 +188,27 @@ func TestKilledLearnerBlocksNoJoinAndRejoins(t *testing.T) {
 	}
 }
 
+func TestRunningLearnerNoticesItsRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(3)})
+	recovered, returning := recoverOnOneControlNode(t, cluster)
+	learner := returning[0]
+	writeLearnerData(t, cluster, learner, true)
+	// It cannot ask for its promotion until the third node runs.
+	learner.Command = append(slices.DeleteFunc(learner.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") }),
+		"--etcd="+returning[1].Address("etcd"))
+	require.NoError(t, learner.Start())
+	waitForLogText(t, learner, "this etcd member has no vote yet")
+	client := newEtcdClient(t, &launcher.Cluster{Nodes: []*launcher.Node{recovered}}, loadRoleCertificate(t, cluster, topology.RoleControl))
+	waitUntil(t, "the removal", func() bool {
+		return client.RemoveStoppedLearner(t.Context(), func(string) bool { return false }) == nil
+	})
+	restartWithEmptyDisks(t, returning[1])
+	ctx, cancel := context.WithTimeout(t.Context(), 3*waitTimeout)
+	defer cancel()
+	require.NoError(t, learner.WaitUntilHealthy(ctx))
+}
+
 // writeLearnerData gives a stopped node the data of a learner that was killed just after it created its WAL, or just before its promotion.
 func writeLearnerData(t *testing.T, cluster *launcher.Cluster, node *launcher.Node, hasCaughtUp bool) {
 	status, err := newEtcdClient(t, cluster, loadRoleCertificate(t, cluster, topology.RoleControl)).ReadMemberStatus(t.Context())

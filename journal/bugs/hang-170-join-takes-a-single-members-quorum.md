@@ -18,6 +18,8 @@ exited, because it knew no peer that could tell it. One that was killed just bef
 Any learner that does not run is now removed. A member whose data gives it no vote asks its cluster's quorum whether it is still listed, and otherwise
 archives its data and joins again. Treating a WAL without entries as no data was rejected: it covers only the first gap, and a voter with
 such a WAL would wait for a quorum that needs it.
+The first version read the vote from the current data. An independent test paused a learner, which applied its own removal when it resumed, and then
+exited at every start. A member now remembers whether it has had a vote (`TestRunningLearnerNoticesItsRemoval`). A removed voter's error now always names the remedy.
 
 **Cost.** A second joining node waits until the first has its vote.
 

@@ -60,7 +60,7 @@ func waitUntilVoting(ctx context.Context, server *embed.Etcd, client *metadata.C
 	}
 	failureLog := rate.Sometimes{Interval: 10 * time.Second}
 	for id := server.Server.MemberID(); ; {
-		if own := server.Server.Cluster().Member(id); own != nil && !own.IsLearner {
+		if isVoter(server.Server) {
 			return true
 		}
 		if err := client.PromoteMember(ctx, uint64(id)); err != nil {

@@ -2,7 +2,6 @@
 package etcdserver
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -124,13 +123,15 @@ func runMember(ctx context.Context, config Config, client *metadata.Client, mark
 		<-server.Server.StoppingNotify()
 		stopMonitor()
 	}()
-	if hadData && server.Config().ClusterState != embed.ClusterStateFlagExisting {
+	isJoining := server.Config().ClusterState == embed.ClusterStateFlagExisting
+	if hadData && !isJoining {
 		admission := newPeerAdmission(server.Server, initialLeader, tlsConfig, config.Logger)
 		server.Server.GoAttach(func() { admission.run(monitorContext) })
 		if initialLeader == 0 {
 			server.Server.GoAttach(func() { startEpoch(monitorContext, server) })
 		}
 	}
+	join := newJoinMonitor(server.Server, client, isJoining)
 	if err := writeMarker(config.DataDirectory); err != nil {
 		return fmt.Errorf("mark %s as the original: %w", config.DataDirectory, err)
 	}
@@ -138,9 +139,10 @@ func runMember(ctx context.Context, config Config, client *metadata.Client, mark
 	var markerTask sync.WaitGroup
 	markerTask.Go(func() { renewMarker(monitorContext, config.DataDirectory) })
 	replaced := make(chan error, 1)
-	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, client, config, tlsConfig) })
+	server.Server.GoAttach(func() { replaced <- waitForReplacement(monitorContext, server, join, config, tlsConfig) })
 	go func() {
 		if waitUntilVoting(monitorContext, server, client, config.Logger) {
+			join.mayHaveVoted.Store(true)
 			markJoined()
 		}
 	}()
@@ -165,12 +167,17 @@ func runMember(ctx context.Context, config Config, client *metadata.Client, mark
 		case <-ctx.Done():
 			return nil
 		case err := <-server.Err():
-			if ctx.Err() == nil {
-				return cmp.Or(checkUnfinishedJoin(ctx, server.Server, client), fmt.Errorf("etcd failed: %w", err))
+			select {
+			case <-ctx.Done():
+			case <-server.Server.StoppingNotify(): // The error says only that, and StopNotify follows.
+			default:
+				return fmt.Errorf("etcd failed: %w", err)
 			}
 		case <-server.Server.StopNotify():
-			return cmp.Or(checkUnfinishedJoin(ctx, server.Server, client),
-				fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory))
+			if !join.mayHaveVoted.Load() {
+				return errJoinCanceled
+			}
+			return fmt.Errorf("the etcd member was removed from its cluster; delete %s to join again", config.DataDirectory)
 		}
 	}
 }
@@ -202,14 +209,14 @@ func stopMember(server *embed.Etcd) {
 	server.Close()
 }
 
-// waitForReplacement returns the first error of checkReplacement or checkUnfinishedJoin, or nil when ctx ends.
-func waitForReplacement(ctx context.Context, server *embed.Etcd, client *metadata.Client, config Config, tlsConfig *tls.Config) error {
+// waitForReplacement returns the first error of checkReplacement or checkJoin, or nil when ctx ends.
+func waitForReplacement(ctx context.Context, server *embed.Etcd, join *joinMonitor, config Config, tlsConfig *tls.Config) error {
 	addressLog := rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		if err := checkReplacement(ctx, server.Server, config, tlsConfig); err != nil || !wait.Sleep(ctx, surveyTimeout) {
 			return err
 		}
-		if err := checkUnfinishedJoin(ctx, server.Server, client); err != nil {
+		if err := join.checkJoin(ctx); err != nil {
 			return err
 		}
 		config.OnLeaderCheck(server.Server.Leader() != 0)
