@@ -113,10 +113,12 @@ keeps its epoch and revision. An etcd that was in another epoch at that revision
 | A key of its own for the epochs | Each probe would read one more, which the users of an external etcd may not be permitted. |
 
 **Limits.** A witness from before the listed epochs, or about five restarts of all members, is accepted. An external etcd has no epochs, so there
-the check still ends with its compaction. Neither does a full etcd get one.
+the check still ends with its compaction. Neither does a full etcd get one. Two diverged members that both start without a quorum cannot read each other's epochs,
+and merge or panic; the witness then still refuses all clients. The embedded etcd takes no further handler on its Raft port, which could serve them.
 
 **Cost.** One write for each such start, and up to 0.8 KB in each probe's answer. A member that starts after missing a compaction waits 3 s for
-a peer that has restarted meanwhile, because its client port, which that peer asks, does not answer yet.
+a peer that has restarted meanwhile, because its client port, which that peer asks, does not answer yet. An independent test found that this delayed a quorum too,
+which returned in 4.6 s instead of 1.1 to 2.1 s. A member without a leader now waits 0.3 to 1 s (`TestQuorumWaitsBrieflyForTheEpochsOfAStartingPeer`).
 
 **Tests.** `TestWitnessDetectsAForkAfterACompaction` in `internal/cluster/metadata`, and `TestQuorumOfOldDataIsRefusedAfterItsCompaction` in `e2e`.
 Its first version passed without the fix: the snapshots had no channel, which is refused by another rule.

@@ -132,8 +132,7 @@ func (a *peerAdmission) run(ctx context.Context) {
 				if provisional.isProvisional = true; previous.relation != peerDiverged {
 					comparisons <- provisional
 				}
-				// A starting peer serves no client before it has a quorum, but it has checked its own witness.
-				if hasDiverged, err := a.compareEpochs(ctx, result.id); hasDiverged || err != nil && previous.relation == peerDiverged {
+				if hasDiverged, err := a.compareEpochs(ctx, result.id, calculateEpochTimeout(result, a.server.Leader())); hasDiverged || err != nil && previous.relation == peerDiverged {
 					result.relation = peerDiverged
 				}
 			}
@@ -207,8 +206,20 @@ func (a *peerAdmission) comparePeer(ctx context.Context, id types.ID) peerCompar
 	return result
 }
 
+// calculateEpochTimeout bounds the wait for a starting peer, which serves no client before it has a quorum. Without a
+// leader the quorum may need that peer, so it gets only a multiple of the time in which it has just answered.
+func calculateEpochTimeout(peer peerComparison, leader types.ID) time.Duration {
+	const maxTimeout = 3 * time.Second
+	if leader != 0 {
+		return maxTimeout
+	}
+	return min(max(firstComparisonTimeout, comparisonDelayFactor*peer.hashDuration), surveyTimeout)
+}
+
 // compareEpochs asks the peer's client port, because its Raft port serves no keys.
-func (a *peerAdmission) compareEpochs(ctx context.Context, id types.ID) (hasDiverged bool, _ error) {
+func (a *peerAdmission) compareEpochs(ctx context.Context, id types.ID, timeout time.Duration) (hasDiverged bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	member := a.server.Cluster().Member(id)
 	if member == nil {
 		return false, fmt.Errorf("etcd has no member %s", id)

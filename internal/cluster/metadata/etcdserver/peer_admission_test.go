@@ -2,6 +2,7 @@ package etcdserver
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"go.etcd.io/etcd/client/pkg/v3/types"
@@ -37,4 +38,9 @@ func TestPeerThatIsAheadStaysAdmittedAfterTheElection(t *testing.T) {
 func TestNoQuorumFormsWhileTheEpochsOfAPeerThatIsAheadAreCompared(t *testing.T) {
 	peers := []peerComparison{{id: 1, relation: peerContained}, {id: 2, relation: peerAhead, isProvisional: true}}
 	assert.Empty(t, selectPeers(peers, 0))
+}
+
+func TestQuorumWaitsBrieflyForTheEpochsOfAStartingPeer(t *testing.T) {
+	assert.Equal(t, 300*time.Millisecond, calculateEpochTimeout(peerComparison{hashDuration: 5 * time.Millisecond}, 0))
+	assert.Equal(t, time.Second, calculateEpochTimeout(peerComparison{hashDuration: time.Second}, 0))
 }
