@@ -203,11 +203,11 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 	if err := authorize(); err != nil {
 		return nil, err
 	}
-	// A client takes a 404 to mean that a deletion or revocation is certain, which a restore would undo. After any other
-	// 404, it may create the cluster's first channel.
+	// A client takes a 404 to mean that a deletion or revocation is certain, which a restore would undo, and gives up a cue.
+	// After any other 404, it may create the cluster's first channel.
 	var populationErr error
 	isRemoval := request.Method == http.MethodDelete || strings.HasSuffix(request.URL.Path, "/end")
-	if isRemoval && request.PathValue("name") != "" && !strings.HasPrefix(request.URL.Path, "/v1/nodes/") {
+	if (isRemoval || strings.Contains(route.pattern, "/cues")) && request.PathValue("name") != "" && !strings.HasPrefix(request.URL.Path, "/v1/nodes/") {
 		populationErr = a.Channels.CheckPopulated(request.Context())
 	}
 	result, err := route.handle(request, authorize)

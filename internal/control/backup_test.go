@@ -65,7 +65,7 @@ func TestClusterThatAwaitsItsRestoreConfirmsNoAbsence(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	assertStatuses := func(absent, backup, unknownToken int) {
-		for _, pattern := range []string{"DELETE /v1/channels/a", "DELETE /v1/channels/a/keys/1", "POST /v1/channels/a/end", "DELETE /v1/admin-tokens/a"} {
+		for _, pattern := range []string{"DELETE /v1/channels/a", "DELETE /v1/channels/a/keys/1", "POST /v1/channels/a/end", "DELETE /v1/admin-tokens/a", "GET /v1/channels/a/cues"} {
 			assert.Equal(t, absent, f.sendRequest(pattern, "Bearer "+testToken, "").Code, pattern)
 		}
 		assert.Equal(t, backup, f.sendRequest("GET /v1/backup", "Bearer "+testToken, "").Code)

@@ -8,6 +8,7 @@
 
 **Fix.** An end of a channel without a state waits for the 3 to 4 s in which shows resume after a restore, as [a change to private](security-179-private-after-a-recovery.md) does.
 A host that resumes later, because its origins start later, begins a new broadcast like any host that connects after an end.
+Before the restore, cue requests got 404, and now get 503 (`TestClusterThatAwaitsItsRestoreConfirmsNoAbsence`).
 
 **Cost.** That wait, which also applies in the first 3 s of a control node of a restored cluster.
 
