@@ -21,6 +21,11 @@ such a WAL would wait for a quorum that needs it.
 The first version read the vote from the current data. An independent test paused a learner, which applied its own removal when it resumed, and then
 exited at every start. A member now remembers whether it has had a vote (`TestRunningLearnerNoticesItsRemoval`). A removed voter's error now always names the remedy.
 
+**Still open.** After a restart of all, a member can lose its first proposal, which etcd repeats after 6 s. It did not show in 25 further restarts. By reading,
+etcd's filter drops a peer's streams but not its HTTP messages, so a member can learn of a leader to which it may not yet send.
+Two members that start from snapshots under a running leader both mark their data as outdated, and then need a quorum to be replaced (2 of 2 runs of an independent
+test). That is the loss of two members' data: under their old IDs they could vote twice.
+
 **Cost.** A second joining node waits until the first has its vote.
 
 **Tests.** `TestInterruptedJoinLeavesASingleControlNodeItsQuorum`, `TestInterruptedJoinDoesNotBlockAnotherControlNode` and

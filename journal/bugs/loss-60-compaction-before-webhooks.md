@@ -36,6 +36,9 @@ Copies stop at half of the quota, and if etcd hides its size. The later events o
 test with a quota of 3 MB showed that they then held etcd at that limit, so encoders' deals were dropped, and that they filled an etcd which hid its size (`TestCopiesStopBeforeEtcdRefusesCues`).
 In one rerun each with etcd 3.6 and 3.7, 147 of about 165 deals per channel were listed instead of 72, and 18 to 25 of those had no webhook.
 
+The limit can be moved, but not removed: an outage of any length produces more events than a quota holds. Origins would then have to refuse starts and ends, which
+would stop shows for the sake of their webhooks. A queue on the origins' disks would be larger, but needs replication and a protocol of its own, and was not tried.
+
 ## Tests
 
 `TestWebhooksOutlastTheCompactionOfAnExternalEtcd`, `TestDefragmentFreesAQuotaThatFilledSinceTheWebhookCursor`,

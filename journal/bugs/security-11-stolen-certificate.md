@@ -21,6 +21,10 @@ Not fixed, and no attempt was made beyond this analysis.
 | ffmpeg before Linux 5.13 | Landlock does not exist there. The alternatives need privileges or user namespaces, which the units do not grant. |
 | A node that is cut off | No message reaches it. It could only refuse everybody after a timeout, which ends the promise that shows outlast an outage of etcd. The API reports the change as pending. |
 
+Three ways to bind a registration to today's certificates were examined, and not built. All nodes of a role share one key, whose certificate names no node or address.
+Pinning each name to its first key therefore tells no two nodes apart. Requiring the registered address to be the connection's source breaks nodes behind NAT, and
+the thief registers his own. Accepting only the roster's names would end the promise that a node is added by starting it.
+
 The manual now says how to [replace the CA](../../docs/deployment.md#replace-the-ca). In one run, a show played after each of its three rolling restarts.
 
 ## Cost
