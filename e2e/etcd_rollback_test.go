@@ -147,6 +147,7 @@ func restoreTwoOfThreeSnapshots(t *testing.T) *launcher.Cluster {
 		return err == nil && readWitnessFile(t, cluster.Nodes[2]).Epoch.Revision >= entry.Revision
 	})
 	restoreData(t, true, cluster.Nodes[:2]...)
+	waitUntil(t, "a follower, even after a further election", func() bool { return fetchNodeMetrics(t, cluster.Nodes[2])["etcd_server_is_leader"] == 0 })
 	return cluster
 }
 

@@ -112,6 +112,10 @@ keeps its epoch and revision. An etcd that was in another epoch at that revision
 | Refusing whatever cannot be compared | That includes every node that was off for ten minutes. |
 | A key of its own for the epochs | Each probe would read one more, which the users of an external etcd may not be permitted. |
 
+In 1 of 20 runs on overloaded cores, the paused member had been the leader, was admitted, and panicked. Four directed runs did not repeat that. By reading, its first
+heartbeat needs no stream and passes etcd's filter, and a leader was admitted without a comparison. It now needs one (`TestSelectPeers`). The other possible cause remains: a
+leader that has not yet noticed the loss of its quorum when a member starts is admitted at once.
+
 **Limits.** A witness from before the listed epochs, or about five restarts of all members, is accepted. An external etcd has no epochs, so there
 the check still ends with its compaction. Neither does a full etcd get one. Two diverged members that both start without a quorum cannot read each other's epochs,
 and merge or panic; the witness then still refuses all clients. The embedded etcd takes no further handler on its Raft port, which could serve them.

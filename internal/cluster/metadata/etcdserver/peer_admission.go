@@ -67,7 +67,9 @@ func selectPeers(peers []peerComparison, leader types.ID) (selected []types.ID) 
 		return cmp.Or(cmp.Compare(b.relation, a.relation), cmp.Compare(b.revision, a.revision))
 	}) {
 		isNeededForQuorum := len(selected) < (len(peers)+1)/2
-		if peer.relation == peerAhead && (leader == 0 || peer.isAdmitted) || peer.id == leader && peer.relation != peerDiverged ||
+		// etcd's filter passes the messages that a peer sends without a stream, so a resumed leader is known before its comparison.
+		isVerifiedLeader := peer.id == leader && peer.relation != peerDiverged && (peer.relation != peerUnreachable || peer.isAdmitted)
+		if peer.relation == peerAhead && (leader == 0 || peer.isAdmitted) || isVerifiedLeader ||
 			peer.relation == peerContained && (leader != 0 || !isBehind || isNeededForQuorum) {
 			selected = append(selected, peer.id)
 		}

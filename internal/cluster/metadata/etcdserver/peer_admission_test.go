@@ -20,6 +20,7 @@ func TestSelectPeers(t *testing.T) {
 		"no quorum of five without the peer that is ahead":  {[]peerRelation{peerContained, peerContained, peerContained, peerAhead}, 0, []types.ID{1, 4}},
 		"a leader that may lack the peer's entries":         {[]peerRelation{peerContained, peerAhead}, 1, []types.ID{1}},
 		"a leader that is ahead":                            {[]peerRelation{peerContained, peerAhead}, 2, []types.ID{1, 2}},
+		"a leader that has not been compared":               {[]peerRelation{peerContained, peerUnreachable}, 2, []types.ID{1}},
 		"diverged data":                                     {[]peerRelation{peerContained, peerDiverged}, 0, []types.ID{1}},
 	} {
 		var peers []peerComparison
