@@ -53,6 +53,24 @@ func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
 	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
 }
 
+func TestKnownIssueRepeatedRecoveryDoesNotCoverALostTimeline(t *testing.T) {
+	t.Parallel()
+	const lostTimelineIncrement = 4800
+	original := admin.Backup{Version: 3, CreatedAt: time.Now().Add(-24 * time.Hour)}
+	var limits []uint64
+	for range 2 {
+		cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(1)})
+		_, err := cluster.Admin.RestoreBackup(t.Context(), original)
+		require.NoError(t, err)
+		backup, err := cluster.Admin.Backup(t.Context())
+		require.NoError(t, err)
+		limits = append(limits, backup.DiscontinuityLimit)
+		original.CreatedAt = original.CreatedAt.Add(-time.Hour) // The backup is an hour older at the second recovery.
+	}
+	expectKnownIssue(t, "MEDIA-5", describeViolation(limits[1] <= limits[0]+lostTimelineIncrement,
+		"the two recoveries start at the discontinuity numbers %v", limits))
+}
+
 func TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 6}})

@@ -36,6 +36,18 @@ Each breaks a case that works, as the argument predicts, so neither was kept.
 
 Reclaiming one log of an earlier release, whose numbers are in the millions, restarted the floor of all channels at 0. The floor now ignores such a log (`TestNumberOfAnEarlierReleaseDoesNotLowerTheFloor`).
 
-Two falls remain. Numbers that hls.js needs to stay bounded cannot rise for ever, so they restart above 500,000, and so does the channel that had an earlier release's. A restore used to start at about 42,000, which was
+Three falls remain. Numbers that hls.js needs to stay bounded cannot rise for ever, so they restart above 500,000, and so does the channel that had an earlier release's. A restore used to start at about 42,000, which was
 too low for a cluster that had ever lost nine timelines in succession. Backups now have `discontinuity_limit`, to which that margin is added, so only nine losses since the backup exceed it
 (`TestSequenceLimitSurvivesReclamationAndRestore`).
+
+The third is a regression from the fix of HANG-22, found by `scenarios/faults/new-timeline.yaml`, which passes on `87da2dd` and now reports it (one run each). It recovers twice from one backup, and
+loses timelines in between. Each loss adds 4,800, but the second recovery started only about 45 higher, so three channels fell from 47,445 or 52,245 to 42,690.
+These options were rejected by calculation, and none was built:
+
+| Option | Why not |
+|---|---|
+| Undo the fix of HANG-22. | hls.js then plays no broadcast but a channel's first, which is worse. |
+| A margin that grows with the logarithm of the backup's age, and reaches 444,000 at 30 days | It covers one loss only if the age grows by 17% between the recoveries. |
+| Reserve 16 discontinuities in etcd instead of 4,800. | Without etcd, a channel would stop after that many. |
+
+`TestKnownIssueRepeatedRecoveryDoesNotCoverALostTimeline` shows it.
