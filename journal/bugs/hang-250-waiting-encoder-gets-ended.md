@@ -7,7 +7,8 @@
 **Cause.** `busy` binds an encoder to the open broadcast, so that it does not start the next one. A broadcast without a record is released 2.5 s after its last frame, and a
 retry that came later took the release for an end.
 
-**Fix.** Such a release marks the state as canceled, and an encoder that no writer has accepted may then start a broadcast.
+**Fix.** Such a release marks the state as canceled, and an encoder that no writer has accepted may then start a broadcast. An operator's end clears the mark, which an independent test found missing
+(`TestOperatorsEndClearsACancellation`).
 
 **Failed attempt.** At first, the refusal by a broadcast without a record bound nobody. An independent test of that change ended such a broadcast with `channel end`, and the waiting encoder went on the air.
 

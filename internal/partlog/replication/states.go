@@ -129,11 +129,11 @@ func (s *Service) recordExit(ctx context.Context, channelName string) {
 	}
 }
 
-// ClearTimeout turns an end by the idle timeout into one on request, after which no earlier session starts a broadcast.
+// ClearTimeout turns an end by the idle timeout, or a cancellation, into an end on request, after which no earlier session starts a broadcast.
 func ClearTimeout(ctx context.Context, states *States, entry metadata.Entry[partlog.State]) error {
 	_, err := modifyState(ctx, states, entry, func(state partlog.State) (partlog.State, bool) {
-		isChanged := state.IsTimedOut
-		state.IsTimedOut = false
+		isChanged := state.IsTimedOut || state.IsCanceled
+		state.IsTimedOut, state.IsCanceled = false, false
 		return state, isChanged
 	})
 	return err
