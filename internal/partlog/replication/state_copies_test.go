@@ -28,13 +28,19 @@ func TestCopiesStopBeforeEtcdRefusesCues(t *testing.T) {
 		require.NoError(t, err)
 		return keys[len(keys)-1].Revision == current.Revision
 	}
-	for usedSize := int64(0); usedSize < quota*52/100; {
-		require.True(t, writeEvent(quota/256))
+	// etcd's use can fall again, when it frees pages.
+	selectEventSize := func() int {
 		status, err := client.ReadMemberStatus(t.Context())
 		require.NoError(t, err)
-		usedSize = status.DbSizeInUse
+		if status.DbSizeInUse < quota*52/100 {
+			return quota / 256
+		}
+		return 0
 	}
-	for deadline := time.Now().Add(10 * time.Second); writeEvent(0); time.Sleep(100 * time.Millisecond) {
+	for size := selectEventSize(); size > 0; size = selectEventSize() {
+		require.True(t, writeEvent(size))
+	}
+	for deadline := time.Now().Add(10 * time.Second); writeEvent(selectEventSize()); time.Sleep(100 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "states are copied above half of the quota")
 		copier.monitorSpace()
 	}
