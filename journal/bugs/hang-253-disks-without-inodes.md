@@ -6,8 +6,11 @@
 
 **Cause.** Every 2 s a store starts a file, and a failure refused the batch. The reserve holds blocks, and no inode.
 
-**Fix.** A store that lacks the space to start a file continues its current one. An origin that has no current file still needs an inode.
+**Fix.** A store that lacks the space to start a file writes gaps and ends to its current one, and counts as full until it can create one. An origin that has no current file still needs an inode.
 
-**Cost.** That file is larger, and expires later.
+**Failed attempt.** At first that file took media too. An independent test of the change saw a store's only file grow until the disk was full, and video resumed 21 s after the fault. With a limit of 40 s
+on that, it resumed after 30 s.
 
-**Test.** `TestDiskWithoutInodesContinuesItsFile`.
+**Cost.** None measured.
+
+**Test.** `TestDiskWithoutInodesStoresOnlyGapsInItsCurrentFile`.

@@ -67,9 +67,24 @@ func (s *Store) restoreReserve() error {
 		if err := s.fileSystem.ReserveSpace(reserveSize + 2*fileSize); err != nil {
 			return err
 		}
+		if err := s.checkFileCreation(); err != nil {
+			return err
+		}
 		s.refusedSize.Store(0)
 	}
 	return s.fileSystem.ReserveSpace(reserveSize)
+}
+
+// checkFileCreation returns an error if the disk has no inode for the next file.
+func (s *Store) checkFileCreation() error {
+	name := formatFileName(s.nextNumber)
+	handle, err := s.fileSystem.Create(name)
+	if err == nil {
+		return s.removeFile(&logFile{File: handle, name: name})
+	} else if IsDiskFull(err) {
+		return err
+	}
+	return nil // The next write reports any other error.
 }
 
 // updateReserve forgets the channels that have no records, and checks whether a full disk has space again.

@@ -139,15 +139,23 @@ func (f *inodeLimitedFileSystem) Create(name string) (store.File, error) {
 	return f.FileSystem.Create(name)
 }
 
-func TestDiskWithoutInodesContinuesItsFile(t *testing.T) {
+func (f *inodeLimitedFileSystem) Remove(name string) error {
+	f.freeInodeCount++
+	return f.FileSystem.Remove(name)
+}
+
+func TestDiskWithoutInodesStoresOnlyGapsInItsCurrentFile(t *testing.T) {
 	fileSystem := &inodeLimitedFileSystem{storetest.NewFileSystem(), 1}
 	s := openStore(t, fileSystem)
-	for index := range uint64(4) {
-		if index == 3 {
-			fileSystem.freeInodeCount = 1
-		}
-		require.NoError(t, s.WriteBatch(buildEntries(index, index+1), time.Duration(index)*time.Minute))
-	}
-	require.Zero(t, fileSystem.freeInodeCount)
-	require.Equal(t, []uint64{0, 1, 2, 3}, listReadableIndexes(t, openStore(t, fileSystem)))
+	require.NoError(t, s.WriteBatch(buildEntries(0, 1), 0))
+	require.True(t, store.IsDiskFull(s.WriteBatch(buildEntries(1, 2), store.FileInterval)))
+	expireFiles(t, s, store.FileInterval, 0)
+	require.True(t, s.IsFull())
+	gap := buildOtherEntry(0, 0)
+	require.NoError(t, s.WriteBatch([]partlog.Entry{gap}, time.Minute))
+	fileSystem.freeInodeCount = 1
+	require.NoError(t, s.WriteBatch(buildEntries(1, 2), time.Minute))
+	s = openStore(t, fileSystem)
+	require.Equal(t, []uint64{0, 1}, listReadableIndexes(t, s))
+	require.Len(t, s.ListEntries(gap.Key), 1)
 }

@@ -143,7 +143,10 @@ func (s *Store) appendBatch(entries []partlog.Entry, now time.Duration) error {
 			if s.nextNumber = nextNumber; previous == nil || !IsDiskFull(err) {
 				return err
 			}
-			s.active = previous // The disk may lack only inodes.
+			s.active = previous // The disk may lack only inodes. Media would make the file grow without bound.
+			if slices.ContainsFunc(entries, HasPayload) {
+				return err
+			}
 		}
 	}
 	file, syncedSize := s.active, s.active.size
