@@ -21,3 +21,6 @@ viewers [behind one address](security-10-budgets-of-one-client.md#one-address-fi
 |---|---|
 | Require stalls from several addresses, or omit the largest | All viewers behind a cache have one address, so their stalls would never page |
 | Take the reports as at least 1,000 for each edge | It hides real stalls of a small audience on many edges, and three connections to one edge still page |
+| Share each address's limit among the edges | It stops a client that only reports, but that client can request the lowest rung's media too |
+
+A client with three connections sends the same bytes from the same address as three stalling viewers behind a NAT, so no rule can count them differently without an identity for each viewer.

@@ -16,4 +16,6 @@ behind cannot load the last parts.
 | Let a deletion end the show first, and stay pending for the window | A takedown would take 17 s instead of 2 s |
 | Players report an end after `no-such-channel` | A router also gives that answer during a restore, after which the show continues |
 
+No server can keep both promises for a viewer whose outage lasts from the deletion until 2 s after it: every answer that it can get must be 404.
+
 `TestKnownIssueDeletedChannelHasNoEndedPlaylist` shows it.

@@ -45,6 +45,8 @@ export class Publisher extends EventTarget {
   /** Keeps an automatic reconnection from reopening a show that has been ended meanwhile, and from joining the next one. */
   #continuation: Continuation = {};
   #pendingEnd?: Promise<void>;
+  /** The outcome of the newest end, until that is known. */
+  #unconfirmedEnd?: Promise<Error | undefined>;
   #lifetime = new AbortController();
   /** A session that has become silent is kept until its successor is connected, because most outages end first. */
   #session?: Session;
@@ -96,12 +98,14 @@ export class Publisher extends EventTarget {
   async stop({ keepsBroadcast = false } = {}): Promise<void> {
     if (!["connecting", "live", "reconnecting"].includes(this.#state)) return this.#pendingEnd;
     const session = this.#releaseSession();
-    if (keepsBroadcast) {
+    if (keepsBroadcast && !this.#unconfirmedEnd) {
       session?.close();
       return this.#setState("ended");
     }
     const { signal } = this.#lifetime = new AbortController();
-    this.#pendingEnd = this.#endBroadcast(session).then((error) => {
+    const end = this.#unconfirmedEnd = keepsBroadcast && this.#unconfirmedEnd || this.#endBroadcast(session);
+    this.#pendingEnd = end.then((error) => {
+      if (this.#unconfirmedEnd === end) this.#unconfirmedEnd = undefined;
       if (!signal.aborted) this.#setState(error ? "refused" : "ended", error);
     });
     this.#setState("ending");

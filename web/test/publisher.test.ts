@@ -74,3 +74,14 @@ test("start waits for the ends of all earlier calls of stop", async (context) =>
   }
   assert.deepEqual([publisher.state, cluster.offers.length], ["live", 2]);
 });
+
+test("a stop that keeps the broadcast reports no end while an earlier one is unconfirmed", async (context) => {
+  const { publisher, cluster, answerEnd } = await startPublisher(context);
+  void publisher.stop();
+  publisher.start(new MediaStream());
+  void publisher.stop({ keepsBroadcast: true });
+  await answerEnd(false);
+  assert.equal(publisher.state, "ending");
+  await answerEnd(true);
+  assert.deepEqual([publisher.state, cluster.offers.length, cluster.pendingEnds.length], ["ended", 1, 0]);
+});
