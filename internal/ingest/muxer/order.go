@@ -65,14 +65,20 @@ func (o *presentationOrder) addPicture(added presentedPicture) {
 	o.pictures = append(slices.Delete(o.pictures, 0, max(len(o.pictures)-2*maxReorderCount, 0)), added)
 }
 
-// calculateMinOffset returns the lowest composition offset that leaves time to decode the B-frames before a picture with orderCount.
-func (t *videoTrack) calculateMinOffset(orderCount int64) int64 {
-	missingCount := int64(min(len(t.order.pictures), maxReorderCount))
-	for _, other := range t.order.pictures {
+// countMissingBefore returns the number of B-frames that can be outstanding before a picture with orderCount.
+func (o *presentationOrder) countMissingBefore(orderCount int64) int64 {
+	missingCount := int64(min(len(o.pictures), maxReorderCount))
+	for _, other := range o.pictures {
 		if other.orderCount < orderCount {
 			missingCount = min(missingCount, (orderCount-other.orderCount-1)/2)
 		}
 	}
+	return missingCount
+}
+
+// calculateMinOffset returns the lowest composition offset that leaves time to decode the B-frames before a picture with orderCount.
+func (t *videoTrack) calculateMinOffset(orderCount int64) int64 {
+	missingCount := t.order.countMissingBefore(orderCount)
 	if missingCount == 0 || !t.history.HasBSlices() {
 		return int64(t.minCompositionOffset)
 	}

@@ -233,3 +233,17 @@ func TestEarlyFirstPictureOfAFragmentLosesNothing(t *testing.T) {
 		require.Zero(t, omittedCount)
 	})
 }
+
+func TestPauseOfARecordingShortensNoPicture(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []float64{0, 0.25} { // The second pause ends just before a keyframe.
+		runAtEachPicture(t, fmt.Sprint(offset), func(t *testing.T, start float64) {
+			p, _ := checkPictureOrder(t, buildPause(bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, start+offset, 0.6))
+			for _, frame := range p.pictures {
+				if identity := readIdentity(frame.Data); identity != "" {
+					require.GreaterOrEqual(t, int(frame.Duration), frameDuration, identity)
+				}
+			}
+		})
+	}
+}

@@ -53,8 +53,13 @@ func (t *videoTrack) delayKeyframe(keyframe *picture) {
 	slices.Sort(times)
 	for index := len(times) - 1; index > 0; index-- {
 		if times[index]-times[index-1] > maxFrameDuration {
-			keyframe.CompositionOffset -= int32(times[index] - keyframe.DecodeTime)
-			keyframe.DecodeTime, keyframe.Duration = times[index], 0
+			// The next picture is decoded when the pause ends. If another pause follows, the last picture is first held for skipDuration.
+			decodeTime := times[index] - min(t.interval, skipDuration)
+			if last := times[len(times)-1]; keyframe.DecodeTime+int64(keyframe.CompositionOffset)-last > maxFrameDuration {
+				decodeTime = last + skipDuration
+			}
+			keyframe.CompositionOffset -= int32(decodeTime - keyframe.DecodeTime)
+			keyframe.DecodeTime, keyframe.Duration = decodeTime, 0
 			return
 		}
 	}

@@ -228,6 +228,8 @@ func (t *videoTrack) addPicture(added picture, now int64) {
 	}
 	frameInterval := t.compressTime(added.DecodeTime+t.interval) - t.compressTime(added.DecodeTime)
 	startsGroup := t.history.HasBSlices() && !added.IsKeyframe && t.order.isGroupStart(presentedPicture{orderCount: orderCount, presentationTime: presentationTime}, frameInterval)
+	// A recording sends a picture from after a pause before it. Its B-frames are not late, and withholding it stalls WebKit.
+	startsGroup = startsGroup && presentationTime-startTime <= (t.order.countMissingBefore(orderCount)+maxJumpLead)*frameInterval+maxFrameDuration
 	if t.setPending(added, orderCount, presentationTime); startsGroup && t.pending.Data != nil {
 		t.groupStart = &orderedPicture{added, orderCount}
 	}
