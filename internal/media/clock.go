@@ -110,7 +110,8 @@ func (c *CaptureClock) measureStep(timestamp int64) time.Duration {
 // isTimestampJump reports whether a frame's delay shows that its timestamps, and not the encoder's clock, account for
 // jump, by which that clock has gained on them.
 func (c *CaptureClock) isTimestampJump(jump, delay time.Duration) bool {
-	isOnTime, followsPause := (delay-jump).Abs() <= maxClockError/2, jump > 0 && delay-c.queueDelay >= jump
+	// A queue can shrink during a pause, so the delay need not rise by all of jump. A step of the clock would not raise it at all.
+	isOnTime, followsPause := (delay-jump).Abs() <= maxClockError/2, jump > 0 && delay >= jump && delay-c.queueDelay > jump/2
 	return isOnTime || followsPause || c.isSkewUnknown && (delay-jump).Abs() < delay.Abs()
 }
 
