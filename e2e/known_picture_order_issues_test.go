@@ -43,3 +43,9 @@ func TestKnownIssueHeldPictureIsTheNextKeyframe(t *testing.T) {
 	}
 	expectKnownIssue(t, "MEDIA-230", describeViolation(!slices.IsSorted(times), "a copy of a keyframe is presented before an earlier picture"))
 }
+
+func TestKnownIssueEarlyPictureOfAnUploadLosesTranscodedVideo(t *testing.T) {
+	t.Parallel()
+	current, _ := publishRecording(t, `:duration=30,select=lt(mod(n\,29)\,19) -f lavfi -i sine=duration=30 -c:a aac -c:v libx264 -b_strategy 0`, "mp4", false)
+	expectKnownIssue(t, "MEDIA-232", findLoss(current.waitForParts(t, 25)))
+}

@@ -31,7 +31,8 @@ The next table counts the gaps in 75 parts of one rung on the real system, for a
 | 0 and 8, at 10 frames/s | 63, 47 | 63, 47 | 63, 0 |
 
 **Still open.** A group that lasts over 600 ms and spans a pause keeps its rung too far behind: `TestKnownIssuePauseOfALadderWithBFramesListsAGap`. Waiting for it would delay all rungs' parts.
-A keyframe among the first few late pictures can also differ between the rungs.
+A keyframe among the first few late pictures can also differ between the rungs. An independent test found gaps without B-frames too, as before the fixes, in ladders of 2 and 2, or 3 and 5 frames/s. Their cause was not traced.
+It also found one new case of gaps, where a single rung paused for 0.37 s.
 
 **Cost.** If a rung does not resume, the others wait up to 300 ms longer for it. Without audio, that wait gave 8 of the runs a gap on all rungs instead of one, at 15 frames/s or fewer.
 

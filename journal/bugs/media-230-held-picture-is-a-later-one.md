@@ -12,8 +12,8 @@ A keyframe is decoded up to 700 ms later if a pause lies between the pictures be
 
 **Failed attempt.** Without that limit, the output ran so far ahead that 7 of 15,000 seeded runs listed gaps.
 
-**Regressions.** An independent test found that the picture before a delayed keyframe lasted only 6 ms at 4 frames/s. It now gets 100 ms. WebKitGTK also stalled for 1 s at a recording's pause,
-because [MEDIA-6's fix](media-6-lost-video-is-unmarked.md) withheld a picture from after that pause. Such a picture is no longer withheld (`TestPauseOfARecordingShortensNoPicture`).
+**Regressions.** An independent test found that the picture before a delayed keyframe lasted only 6 ms at 4 frames/s. It now gets 100 ms (`TestPictureBeforeADelayedKeyframeIsVisible`). WebKitGTK also stalled for 1 s at a recording's pause,
+because [MEDIA-6's fix](media-6-lost-video-is-unmarked.md) withheld a picture from after that pause. Such a picture is no longer withheld (`TestPauseOfARecordingWithholdsNoPicture`).
 
 **Still open.** A keyframe keeps its time in a ladder, whose rungs must agree on it, and during the probe, which measures the keyframe interval. It can then be shown before the previous picture, as it can
 after a longer pause (`TestKnownIssueHeldPictureIsTheNextKeyframe`). So can the reference after a B-frame of over 64 KiB, whose copies would need over 5 Mbit/s.

@@ -8,6 +8,7 @@
 
 **Fix.** The silence starts when the next read is due, according to the durations that the last one declared. Those three discontinuities are gone.
 One other remains in that run, after a picture to which ffmpeg's muxer gave [a wrong time](media-231-held-picture-copies-a-removed-reference.md).
+That stays open, because the transcoder does not compare order counts: `TestKnownIssueEarlyPictureOfAnUploadLosesTranscodedVideo`.
 
 **Cost.** After an upload's last fragment before a silent pause, its last pictures are output later by that fragment's duration.
 

@@ -234,16 +234,25 @@ func TestEarlyFirstPictureOfAFragmentLosesNothing(t *testing.T) {
 	})
 }
 
-func TestPauseOfARecordingShortensNoPicture(t *testing.T) {
+func TestPauseOfARecordingWithholdsNoPicture(t *testing.T) {
 	t.Parallel()
-	for _, offset := range []float64{0, 0.25} { // The second pause ends just before a keyframe.
-		runAtEachPicture(t, fmt.Sprint(offset), func(t *testing.T, start float64) {
-			p, _ := checkPictureOrder(t, buildPause(bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, start+offset, 0.6))
-			for _, frame := range p.pictures {
-				if identity := readIdentity(frame.Data); identity != "" {
-					require.GreaterOrEqual(t, int(frame.Duration), frameDuration, identity)
-				}
-			}
-		})
-	}
+	runAtEachPicture(t, "0.6 s", func(t *testing.T, start float64) {
+		start += 0.1
+		p, _ := checkPictureOrder(t, buildPause(bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, start, 0.6))
+		for _, frame := range p.pictures {
+			elapsed := frame.DecodeTime - int64(start*second)
+			require.False(t, readIdentity(frame.Data) != "" && elapsed > 150*millisecond && elapsed < 550*millisecond, readIdentity(frame.Data))
+		}
+	})
+}
+
+func TestPictureBeforeADelayedKeyframeIsVisible(t *testing.T) {
+	t.Parallel()
+	messages := editMessages(buildMessages(1, 9*second), keepOneFramePer(second/3))
+	p, _ := checkPictureOrder(t, bFrameEncoder{bFrameCounts: []int{3}}.encodeMessages(messages))
+	getTime := func(frame media.Frame) int64 { return frame.DecodeTime + int64(frame.CompositionOffset) }
+	slices.SortFunc(p.pictures, func(a, b media.Frame) int { return cmp.Compare(getTime(a), getTime(b)) })
+	index := slices.IndexFunc(p.pictures, func(frame media.Frame) bool { return readIdentity(frame.Data) == fmt.Sprint(0, 6*second-second/3) })
+	keyframeIndex := index + slices.IndexFunc(p.pictures[index:], func(frame media.Frame) bool { return frame.IsKeyframe })
+	require.GreaterOrEqual(t, p.pictures[keyframeIndex].DecodeTime-getTime(p.pictures[index]), int64(100*millisecond))
 }
