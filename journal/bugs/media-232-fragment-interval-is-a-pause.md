@@ -10,6 +10,9 @@
 One other remains in that run, after a picture to which ffmpeg's muxer gave [a wrong time](media-231-held-picture-copies-a-removed-reference.md).
 That stays open, because the transcoder does not compare order counts: `TestKnownIssueEarlyPictureOfAnUploadLosesTranscodedVideo`.
 
-**Cost.** After an upload's last fragment before a silent pause, its last pictures are output later by that fragment's duration.
+A later independent test found that such times also lose single pictures without a mark: 6 in five uploads, and 4 of those before this fix. No correction was tried. Without order counts,
+such a picture looks like one that a pause follows.
+
+**Cost.** Two of those uploads lose 1 picture instead of 9 and 8. The first one loses 20 instead of 13, because its remaining marked loss lasts longer. After an upload's last fragment before a silent pause, its last pictures are output later by that fragment's duration.
 
 **Test.** `TestIntervalBetweenFragmentsIsNoSilence` in `internal/ingest/transcoder`.
