@@ -21,7 +21,8 @@ On loopback, all of 18 joins then played without a freeze. WebKit's client is no
 
 An independent test of the fix found that 2 of 6 joins still fail once with a round trip of 200 ms. The client requests its own playlist some round trips
 after the page, and a segment can end meanwhile. Attaching only early in a segment would narrow
-that interval without closing it, and was not tried.
+that interval without closing it, and was not tried. The page now attaches the stream again at the next keyframe, up to twice for each load, before it reports an error.
+Limiting that to an element without data failed: Chromium reports `HAVE_ENOUGH_DATA` before this error. The join still takes up to a keyframe interval longer.
 
 The first version attached the lowest rung of any ladder. That kept 4 of 7 viewers who joined a transcoded channel after a still at 240p.
 A ladder therefore gets the multivariant playlist, and can still freeze (`TestKnownIssueNativeClientChangesRungsWithoutAKeyframe`).

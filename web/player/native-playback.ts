@@ -14,6 +14,8 @@ const maxDriftRatio = 0.002;
 const requestTimeoutMs = 3000;
 /** Chromium's client fails on a live playlist with fewer complete segments. It starts that many from the end. */
 const minSegmentCount = 3;
+/** That client requests its playlist later than the page, when that segment may be one without a keyframe. */
+const maxStartRetryCount = 2;
 /** After the playlist's end, a picture that has stood still for this long is the last. A client need not send `ended`. */
 const endTimeoutMs = 2000;
 
@@ -46,6 +48,9 @@ export class NativePlayback implements Playback {
   #trackLayouts = new Map<string, string>();
   /** The element's error, once a playlist that was requested after it has shown no change of tracks. */
   #error: MediaError | null = null;
+  /** The source started just before a segment without a keyframe. */
+  #mayMissKeyframe = false;
+  #startRetryCount = 0;
   /** The element's time, and when that last changed. */
   #progress = { mediaTime: 0, time: 0 };
 
@@ -56,6 +61,7 @@ export class NativePlayback implements Playback {
 
   load(url: string): void {
     this.stop();
+    this.#startRetryCount = 0;
     [this.#url, this.#playlistURL, this.#requestTime, this.#liveDateOffsetMs] = [url, "", -Infinity, -Infinity];
   }
 
@@ -96,6 +102,7 @@ export class NativePlayback implements Playback {
     this.#request?.abort();
     const { signal } = (this.#request = new AbortController());
     const { error } = this.#video;
+    if (error && this.#isAttached && this.#mayMissKeyframe && this.#startRetryCount++ < maxStartRetryCount) this.#isAttached = false;
     this.#requestTime = performance.now();
     try {
       this.#playlistURL ||= await this.#findPlaylistURL(signal);
@@ -131,6 +138,7 @@ export class NativePlayback implements Playback {
     const url = this.#selectSourceURL(segmentStarts);
     if (this.#isAttached || otherLayouts.length > 0 || !url) return;
     [this.#video.src, this.#isAttached, this.#attachedTrackLayout] = [url, true, trackLayout];
+    this.#mayMissKeyframe = !this.#video.getStartDate && segmentStarts[1] === "dependent";
   }
 
   /**

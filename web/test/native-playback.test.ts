@@ -38,3 +38,23 @@ for (const [segmentStarts, isWebKit, expectedSource, extraVariant = ""] of [
     assert.equal(video.src, expectedSource);
   });
 }
+
+test("a start that can have missed its keyframe is repeated twice before its error counts", async (context) => {
+  let [timeMs, startCount] = [0, 0];
+  const video = {
+    currentTime: 0, seekable: { length: 0 }, error: null as Error | null,
+    set src(_: string) { [this.error, startCount] = [null, startCount + 1]; },
+  };
+  const fetchPlaylist = async (url: string) =>
+    ({ ok: true, url, text: async () => (url === routerURL ? multivariant : renderPlaylist(["keyframe", "dependent", "dependent"])) }) as Response;
+  context.mock.method(globalThis, "fetch", async () => ({ ok: true, arrayBuffer: async () => new ArrayBuffer(0) }));
+  context.mock.method(performance, "now", () => timeMs);
+  const playback = new NativePlayback(video as unknown as HTMLVideoElement, { fetchPlaylist, handleDelivery() {} });
+  playback.load(routerURL);
+  for (; timeMs < 5000 && !playback.getStatus().error; timeMs += 500) {
+    playback.update();
+    await setImmediate();
+    video.error = new Error("DEMUXER_ERROR_COULD_NOT_PARSE");
+  }
+  assert.deepEqual([startCount, playback.getStatus().error], [3, video.error]);
+});
