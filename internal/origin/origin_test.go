@@ -263,11 +263,12 @@ func testReport(t *testing.T, channel *channel) {
 		return report.HasEncoder && report.CommitDelaySeconds > 0 && math.Abs(float64(report.IngestBitrate)/300_000-1) < 0.2
 	})
 
+	earlierGapCount := report.GapCount + 1 // One more may await its commit.
 	host.Abort()
 	require.ErrorIs(t, host.Err(), native.ErrClosed)
 	waitUntil(t, func() bool {
 		report = getWriterReport()
-		return report.GapCount > 0 && report.FrameAgeSeconds > 1
+		return report.GapCount > earlierGapCount
 	})
 	require.False(t, report.HasEncoder)
 	require.Greater(t, report.LongestFrameIntervalSeconds, 1.0)

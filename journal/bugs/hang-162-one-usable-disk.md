@@ -25,3 +25,4 @@ An independent test of the core found the same symptom in a cluster of two origi
 **Still open.** If the writer is lost and no second origin can be a member, no takeover completes, and edges reach records only through a writer (`TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost`).
 
 **Tests.** `TestListedSegmentsAreServedWithOneUsableDisk` and `TestWriterWithOnlyHistoryServesRecordsAndConfirmsNoPlaylist`.
+The first requests the third-newest segment, where its expected failure requested the newest. A survivor that has not learned of the newest part's commit has one copy, and cannot serve it until a second disk has space.

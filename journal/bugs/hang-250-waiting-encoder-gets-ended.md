@@ -25,3 +25,8 @@ retry that came later took the release for an end.
 | `requireEndWithoutGap` | A host that was silent for 1.5 s before the end rightly got a gap. | It rejects every gap that became due after the host's refusal. |
 | `testReport` | It read the first node's report after the writer had changed. | It reads the current writer's. |
 | All that stop a node | Another test's cluster could reuse the port, and refused the host with `unknown_channel`. | No port is used twice. |
+
+`requireEndWithoutGap` accepts a gap between the revocation and the refusal, because a slow machine can hold the host's frames back in that time too. A broadcast that only timed out still fails on the refusal's reason.
+
+On a machine that silences the first encoder for 1 s, the second is rightly accepted without waiting, and the two tests of a waiting encoder then pass without reaching their case.
+`TestWaitingEncoderFollowsOnlyACanceledBroadcast` checks the rule in virtual time.
