@@ -156,13 +156,18 @@ func (a *API) restoreSequenceLimit(ctx context.Context, backup admin.Backup) err
 	if err != nil {
 		return err
 	}
-	hasChannel := slices.ContainsFunc(a.Channels.ListCached(), func(entry metadata.Entry[metadata.Channel]) bool {
-		return entry.Value.ID == backup.Channels[entry.Key].ID
-	})
-	if (hasChannel || backup.HistoryID == a.Channels.GetHistoryID() && backup.HistoryID != "") && partlog.CanSequenceLimitFollow(limit, backup.SequenceLimit) {
+	if a.continuesBackup(backup) && partlog.CanSequenceLimitFollow(limit, backup.SequenceLimit) {
 		return nil
 	}
 	return replication.RestoreSequenceLimit(ctx, a.States, backup.SequenceLimit, backup.DiscontinuityLimit, estimateBackupTime(backup))
+}
+
+// continuesBackup reports whether the cluster has the backup's etcd or one of its channels, so that its restore is no recovery.
+func (a *API) continuesBackup(backup admin.Backup) bool {
+	hasChannel := slices.ContainsFunc(a.Channels.ListCached(), func(entry metadata.Entry[metadata.Channel]) bool {
+		return entry.Value.ID == backup.Channels[entry.Key].ID
+	})
+	return hasChannel || backup.HistoryID == a.Channels.GetHistoryID() && backup.HistoryID != ""
 }
 
 // estimateBackupTime returns the latest time that a backup mentions, or the present if it mentions none.

@@ -2,9 +2,7 @@ package control
 
 import (
 	"context"
-	"maps"
 	"net/http"
-	"slices"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
@@ -37,11 +35,9 @@ func validateNodeRoles(roles map[string]topology.Role) error {
 	return nil
 }
 
-// restoreRoster must precede the restore of the channels. It applies only to a backup of another etcd that has a missing
-// channel, so that a repeated restore does not undo "node remove".
+// restoreRoster must precede the restore of the channels. It applies only to a recovery, so that a later restore does not undo "node remove".
 func (a *API) restoreRoster(ctx context.Context, backup admin.Backup) error {
-	isMissing := func(name string) bool { return !a.Channels.Cached(name).Exists() }
-	if backup.HistoryID == a.Channels.GetHistoryID() || !slices.ContainsFunc(slices.Collect(maps.Keys(backup.Channels)), isMissing) {
+	if len(backup.Channels) == 0 || a.continuesBackup(backup) {
 		return nil
 	}
 	return metadata.RestoreRoster(ctx, a.Roster, backup.NodeRoles)

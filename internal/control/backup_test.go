@@ -161,6 +161,7 @@ func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
 	assert.Equal(t, []string{"control-1", "edge-1"}, restoreAndListNodes())
 	require.True(t, admin.IsPending(recovered.client.RevokeScopedToken(t.Context(), "read")))
 	require.NoError(t, recovered.client.RemoveNode(t.Context(), "edge-1"))
+	backup.Channels["deleted"] = metadata.Channel{ID: 7}
 	assert.Equal(t, []string{"control-1"}, restoreAndListNodes())
 
 	backup.NodeRoles["a/b"] = topology.RoleEdge

@@ -7,7 +7,7 @@
 **Cause.** A change waits for the nodes of the roster, which the new etcd lacks until they register again.
 
 **Fix.** A backup names the control nodes, edges and routers of the roster, and a restore in another etcd adds them before the channels. The revocation of an
-admin token had the same fault. A restore that creates no channel adds no node, so repeating it does not undo `node remove`.
+admin token had the same fault. A cluster that has one of the backup's channels gets no node, so a later restore does not undo `node remove`.
 For the nodes that the backup lacks, the change waits until 3 to 4 s after the restore. A control node that starts later cannot tell the restore's age, and waits from its own start.
 A test of the operator's tools found that the restore of a private channel missed an edge without playback keys in the same way. With such keys, it now waits as long.
 
