@@ -117,7 +117,8 @@ heartbeat needs no stream and passes etcd's filter, and a leader was admitted wi
 leader that has not yet noticed the loss of its quorum when a member starts is admitted at once.
 
 **Limits.** A witness from before the listed epochs, or about five restarts of all members, is accepted. An external etcd has no epochs, so there
-the check still ends with its compaction. Neither does a full etcd get one. Two diverged members that both start without a quorum cannot read each other's epochs,
+the check still ends with its compaction. A full etcd at first got none, which an independent test turned into a loss; it now gets it within 0.1 s of having space
+(`TestFullEtcdStartsItsEpochOnceItHasSpace`). Two diverged members that both start without a quorum cannot read each other's epochs,
 and merge or panic; the witness then still refuses all clients. The embedded etcd takes no further handler on its Raft port, which could serve them.
 
 **Cost.** One write for each such start, and up to 0.8 KB in each probe's answer. A member that starts after missing a compaction waits 3 s for

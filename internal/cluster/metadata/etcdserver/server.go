@@ -19,7 +19,6 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/embed"
-	etcderrors "go.etcd.io/etcd/server/v3/etcdserver/errors"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
@@ -190,10 +189,11 @@ func findLeader(ctx context.Context, client *metadata.Client) types.ID {
 	return types.ID(status.GetLeader())
 }
 
-// startEpoch repeats metadata.StartEpoch until it succeeds, etcd is full, or ctx ends.
+// startEpoch repeats metadata.StartEpoch until it succeeds or ctx ends.
 func startEpoch(ctx context.Context, server *embed.Etcd) {
 	for {
-		if err := metadata.StartEpoch(ctx, server.Server); err == nil || errors.Is(err, etcderrors.ErrNoSpace) || !wait.Sleep(ctx, joinRetryDelay) {
+		isFull := len(server.Server.Alarms()) > 0 // A refused proposal would still grow the log.
+		if !isFull && metadata.StartEpoch(ctx, server.Server) == nil || !wait.Sleep(ctx, joinRetryDelay) {
 			return
 		}
 	}

@@ -1,0 +1,3 @@
+package etcdserver
+
+var StartEpoch = startEpoch
