@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -34,6 +35,11 @@ func TestHostPageStaysOnADrainingNodeWhileTheOtherIsFull(t *testing.T) {
 	require.NoError(t, cluster.FindNode("ingest-1").Signal(syscall.SIGTERM))
 	waitForScript(t, page, "offerStatuses.length >= 2")
 	require.Equal(t, []int{503, 503}, evaluateScript[[]int](t, page, "offerStatuses.slice(0, 2)"))
+	select {
+	case <-cluster.FindNode("ingest-1").Exited():
+		t.Fatal("the page left ingest-1, although ingest-2 has no transcoding capacity")
+	case <-time.After(20 * time.Second):
+	}
 	waitUntil(t, "a part with media", func() bool { return !current.waitForParts(t, 1)[0].IsGap })
 	require.Equal(t, "ingest-1", current.findIngestNode(t).Name)
 }

@@ -19,6 +19,9 @@ once, and not among its two transcoders, so an abandoned offer blocks no later o
 A draining node listens again for one connection when a session sends media and has stopped polling its report. Keeping the port open was rejected: ffmpeg tries
 its next address only after a refused connection.
 
+**Follow-up.** An independent test of the fix found that a peer of an earlier release counts each hold as a transcoder, so one lost answer kept the page out for 31 s.
+Such a peer is now only asked for capacity, and holds none (`TestHoldKeepsNoTranscoderOnAPeerOfAnEarlierRelease`).
+
 **Cost.** An abandoned offer holds 0.2 cores for 30 s at 720p. A new host that connects while the port is open again gets `unavailable`.
 A full node of an earlier release ignores the size, and still accepts the offer.
 

@@ -52,14 +52,14 @@ func (p *Pool) holdJob(work *job) (release func(), _ error) {
 	}, nil
 }
 
-// serveHold holds capacity for another node, until that closes conn.
+// serveHold holds capacity for another node, until that closes conn. Only this acceptance has a body.
 func (p *Pool) serveHold(conn *wire.Conn, work *job) error {
 	release, err := p.holdJob(work)
 	if err != nil {
 		return err
 	}
 	defer release()
-	_ = conn.Send(messageAcceptance) // Receive reports a failure.
+	_ = conn.Send(messageAcceptance, []byte("held")) // Receive reports a failure.
 	_, err = conn.Receive()
 	return err
 }

@@ -94,6 +94,8 @@ func (p *Pool) newRemoteRunner(ctx context.Context, work *job, address string) (
 	if response, err := conn.Receive(); err != nil || response.Type != messageAcceptance {
 		conn.Close()
 		return nil, cmp.Or(err, fmt.Errorf("%.300s", response.Body))
+	} else if work.IsHold && len(response.Body) == 0 {
+		conn.Close() // A node of an earlier release would count the hold among the channel's transcoders.
 	}
 	return remoteProcess{conn, len(work.Rungs)}.run, nil
 }
