@@ -183,10 +183,13 @@ func TestRestartedControlNodesElectNoLeaderWhileAPeerIsAhead(t *testing.T) {
 	peer := &httptest.Server{Listener: listener, Config: &http.Server{Handler: mux, ErrorLog: log.New(io.Discard, "", 0)}}
 	peer.Start()
 	defer peer.Close()
-	for _, node := range cluster.Nodes[:2] {
-		require.NoError(t, node.Start())
-		waitUntil(t, "a completed comparison", func() bool { return requestCount.Load() > 2 })
-	}
+	require.NoError(t, cluster.Nodes[0].Start())
+	waitUntil(t, "a completed comparison", func() bool { return requestCount.Load() > 2 })
+	require.NoError(t, cluster.Nodes[1].Start())
+	waitUntil(t, "the second member runs", func() bool {
+		metrics, _ := launcher.FetchBody(t.Context(), cluster.Admin.HTTPClient, cluster.Nodes[1].URL+"/metrics")
+		return strings.Contains(string(metrics), "\netcd_server_id{")
+	})
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	require.Error(t, cluster.Nodes[1].WaitUntilHealthy(ctx))
