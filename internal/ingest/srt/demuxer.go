@@ -247,10 +247,13 @@ func (d *Demuxer) handleData(data *astits.DemuxerData) error {
 	return nil
 }
 
+// completeEndedUnits completes audio first, because its duration can end a PES packet of video.
 func (d *Demuxer) completeEndedUnits(minEndCount int) (err error) {
-	for _, current := range d.streams {
-		if current.hasEnded(minEndCount) {
-			err = cmp.Or(err, d.completeUnit(current))
+	for _, isAudio := range []bool{true, false} {
+		for _, current := range d.streams {
+			if (current.track == media.AudioTrack) == isAudio && current.hasEnded(minEndCount) {
+				err = cmp.Or(err, d.completeUnit(current))
+			}
 		}
 	}
 	return err
