@@ -86,6 +86,12 @@ func (r AcquireRequest) isEndedIn(state State) bool {
 	return r.ContinuesBroadcast && !isContinued && (r.IsEndRequest || state.mayFollowBroadcast())
 }
 
+// isTimedOutIn reports whether the idle timeout has ended the request's own broadcast. An earlier one may have been ended by an operator.
+func (r AcquireRequest) isTimedOutIn(state State) bool {
+	broadcastID := state.findTimedOutBroadcastID()
+	return state.IsTimedOut && (r.BroadcastID == 0 || broadcastID == 0 || r.BroadcastID == broadcastID)
+}
+
 // precedesEndOf reports whether the host connected before the newest end that state has.
 func (r AcquireRequest) precedesEndOf(state State) bool {
 	isRevoked := state.StreamKeyID != "" && !slices.Contains(r.StreamKeyIDs, state.StreamKeyID)
@@ -168,7 +174,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable:
 		request.done(w, nil)
-	case isEnded && isConfirmed && c.state.IsTimedOut:
+	case isEnded && isConfirmed && request.isTimedOutIn(c.state):
 		request.done(nil, ErrTimedOut)
 	case isEnded && isConfirmed:
 		request.done(nil, ErrEnded)

@@ -12,13 +12,17 @@ import (
 // endAfterTimeout commits the end of the first origin's channel.
 func endAfterTimeout(t *testing.T) (*largeCluster, *Writer) {
 	c := startLargeCluster(t, 3, 1)
+	return c, commitEndAfterTimeout(t, c)
+}
+
+func commitEndAfterTimeout(t *testing.T, c *largeCluster) *Writer {
 	w := c.node(0).channel(buildRequest(0).Channel).writer
 	end := &media.Header{Position: media.Position{Sequence: w.FirstSequence}, Kind: media.KindEnd}
 	w.lastAppended, w.lastCommitted = end, end
 	w.MarkTimedOut()
 	c.runFor(5 * time.Second)
 	require.True(t, c.states[w.Channel].IsTimedOut)
-	return c, w
+	return w
 }
 
 func TestAgeOfAConnectionOrdersItWithAnEnd(t *testing.T) {
@@ -66,6 +70,31 @@ func TestWaitingEncoderFollowsOnlyACanceledBroadcast(t *testing.T) {
 	c.node(0).channel(request.Channel).writer.Release()
 	c.runFor(time.Second)
 	require.ErrorIs(t, c.node(0).acquire(request), ErrEnded)
+}
+
+func TestTimeoutIsReportedOnlyToSessionsOfItsBroadcast(t *testing.T) {
+	t.Parallel()
+	c, first := endAfterTimeout(t)
+	acquire := func(broadcastID media.TimelineID) error {
+		request := buildRequest(0)
+		request.ContinuesBroadcast, request.BroadcastID = true, broadcastID
+		return c.node(0).acquire(request)
+	}
+	first.Release()
+	c.runFor(time.Second)
+	require.Equal(t, ErrTimedOut, acquire(first.Timeline+1), "the first broadcast may continue one from before a restore")
+
+	require.NoError(t, c.node(0).acquire(buildRequest(0)))
+	second := commitEndAfterTimeout(t, c)
+	for _, isReleased := range []bool{false, true} {
+		if isReleased {
+			second.Release()
+			c.runFor(time.Second)
+		}
+		require.Equal(t, ErrEnded, acquire(first.Timeline), "isReleased: %v", isReleased)
+		require.Equal(t, ErrTimedOut, acquire(second.Timeline), "isReleased: %v", isReleased)
+		require.Equal(t, ErrTimedOut, acquire(0), "isReleased: %v", isReleased)
+	}
 }
 
 func TestWriterDoesNotRestoreAClearedTimeout(t *testing.T) {

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -61,6 +62,8 @@ type State struct {
 	IsUnlisted bool `json:"unlisted,omitempty"`
 	// IsTimedOut reports that the last broadcast ended by the idle timeout, and that no operator has ended it since.
 	IsTimedOut bool `json:"timed_out,omitempty"`
+	// TimedOutBroadcastID is the result of findTimedOutBroadcastID before the release.
+	TimedOutBroadcastID media.TimelineID `json:"timed_out_broadcast_id,omitempty,string"`
 	// IsCanceled reports that the last broadcast lost its encoder before its first record, and that nobody ended it.
 	IsCanceled bool `json:"canceled,omitempty"`
 	// EndSequence is the media sequence number of the newest end of any broadcast, or 0.
@@ -125,6 +128,15 @@ func (s State) isProvenEmpty() bool {
 // mayFollowBroadcast reports whether the channel can have had a broadcast since etcd was created. The first state of a
 // name has generation 1, unless it continues the numbers of deleted states.
 func (s State) mayFollowBroadcast() bool { return s.ChannelID != 0 || s.Generation > 1 }
+
+// findTimedOutBroadcastID returns the broadcast that IsTimedOut describes. It returns 0 if that may continue a broadcast
+// from before a restore, or if an earlier release has released it.
+func (s State) findTimedOutBroadcastID() media.TimelineID {
+	if !s.IsTimedOut || s.IsFirstBroadcast {
+		return 0
+	}
+	return cmp.Or(s.BroadcastID(), s.TimedOutBroadcastID)
+}
 
 // WriterName returns the name of the writer's node, or "" if there is none.
 func (s State) WriterName() string {

@@ -122,7 +122,7 @@ func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTi
 	s.FirstSequence, s.RestoredSequenceLimit = firstSequence, 0
 	s.FirstDiscontinuityCount, s.DiscontinuityLimit = firstDiscontinuityCount, 0
 	s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)
-	s.FirstIndex, s.PreviousHeader, s.EndHeader = 0, nil, nil
+	s.FirstIndex, s.PreviousHeader, s.EndHeader, s.TimedOutBroadcastID = 0, nil, nil, 0
 	s.IsEnded, s.IsUnlisted, s.IsTimedOut, s.IsCanceled, s.IsRestored = false, false, false, false, false
 	return s
 }
@@ -162,6 +162,7 @@ func (s State) release(last *media.Header) State {
 	if last != nil {
 		released.SequenceLimit, released.DiscontinuityLimit = last.Sequence, last.DiscontinuityCount
 	}
+	released.TimedOutBroadcastID = s.findTimedOutBroadcastID()
 	released.EndSequence, released.IsUnlisted = s.recordCommit(last).EndSequence, s.IsUnlisted
 	return released
 }
