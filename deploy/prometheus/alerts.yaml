@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach etcd, so it is not registered and gets no new work."
 
+      - alert: VaselkaIngestNodeIsolated
+        expr: vaselka_ingest_isolated == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is cut off from the origins, so it refuses hosts."
+
       - alert: VaselkaEtcdMemberHasNoLeader
         expr: etcd_server_has_leader{job="vaselka"} == 0 and on () avg(vaselka_etcd_current) >= 0.5
         for: 1m

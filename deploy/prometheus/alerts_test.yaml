@@ -16,6 +16,17 @@ tests:
         exp_samples:
           - { value: 1, labels: 'ALERTS{alertname="VaselkaNodeCutOffFromEtcd",alertstate="firing",instance="e1",severity="warning"}' }
 
+  - name: an ingest node that is cut off from the origins is reported
+    interval: 1m
+    input_series:
+      - { series: 'vaselka_ingest_isolated{instance="i1"}', values: 1x5 }
+      - { series: 'vaselka_ingest_isolated{instance="i2"}', values: 0x5 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 5m
+        exp_samples:
+          - { value: 1, labels: 'ALERTS{alertname="VaselkaIngestNodeIsolated",alertstate="firing",instance="i1",severity="warning"}' }
+
   - name: a member without a leader is reported while the others have a quorum
     interval: 1m
     input_series:

@@ -33,6 +33,8 @@ type channelEvidence struct {
 	missingRole topology.Role
 	// stoppedHostNode names the node whose stop disconnected the host.
 	stoppedHostNode string
+	// isHostNodeIsolated means that stoppedHostNode runs, but reaches no origin.
+	isHostNodeIsolated bool
 }
 
 func newHealth(state admin.HealthState, format string, arguments ...any) admin.Health {
@@ -61,6 +63,8 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 		return newHealth(admin.HealthCluster, "commits on %s take %.1f s", writerName, writer.CommitDelaySeconds)
 	case evidence.missingRole != "":
 		return newHealth(admin.HealthCluster, "no %s is up", evidence.missingRole)
+	case evidence.isHostNodeIsolated && !isReceivingFrames(writer):
+		return newHealth(admin.HealthCluster, "the host lost its connection when %s was cut off from the origins", evidence.stoppedHostNode)
 	case evidence.stoppedHostNode != "" && !isReceivingFrames(writer):
 		return newHealth(admin.HealthCluster, "the host lost its connection when %s stopped", evidence.stoppedHostNode)
 	case !writer.HasEncoder:

@@ -71,6 +71,7 @@ func (a *API) attributeToDisk(health admin.Health, storeNames []string) admin.He
 
 func (a *API) diagnoseHealth(name string, state partlog.State, tree []admin.TreeNode) admin.Health {
 	evidence := channelEvidence{state: state, tree: tree, stoppedHostNode: a.findStoppedHostNode(name)}
+	evidence.isHostNodeIsolated = a.isIsolated(evidence.stoppedHostNode)
 	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge} {
 		if state.IsLive() && !a.hasNodeUp(role) {
 			evidence.missingRole = role

@@ -88,6 +88,11 @@ func TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst(t *testing.T) {
 		{"its node stays down", nil, false, admin.HealthCluster},
 		{"a native encoder connects to the writer", nil, true, admin.HealthOK},
 		{"that encoder leaves", nil, false, admin.HealthHost},
+		{"a node without the host is cut off", &status.Report{IsIsolated: true}, false, admin.HealthHost},
+		{"the host connects after the partition", withHost, true, admin.HealthOK},
+		{"its node is cut off from the origins", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
+		{"its node stays cut off", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
+		{"the host moves to the writer", &status.Report{IsIsolated: true}, true, admin.HealthOK},
 	} {
 		f.reports["ingest"] = step.ingestReport
 		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: step.hasEncoder}}}}

@@ -12,7 +12,7 @@ import (
 // maxReportSkew bounds the time for which a writer's report shows frames of a connection that has ended.
 const maxReportSkew = 3 * time.Second
 
-// hostConnection names the process that ends a host's connection, or did so until that process failed or drained. A
+// hostConnection names the process that ends a host's connection, or did so until that process failed, drained or was cut off. A
 // writer cannot tell such a failure from a host that has left.
 type hostConnection struct {
 	node       topology.Node
@@ -54,12 +54,18 @@ func (a *API) updateHostConnections(now time.Time) {
 // hasHostLeft reports whether an ingest node has outlasted the channel's connection. An origin closes it when it drains.
 func (a *API) hasHostLeft(channelName string, node topology.Node) bool {
 	report := a.GetReport(node.Name)
-	return node.Role == topology.RoleIngest && report != nil && report.BootID == node.BootID && report.Channels[channelName].Ingest == nil
+	return node.Role == topology.RoleIngest && report != nil && report.BootID == node.BootID && !report.IsIsolated && report.Channels[channelName].Ingest == nil
 }
 
+// hasStopped reports whether the process has stopped serving hosts.
 func (a *API) hasStopped(node topology.Node) bool {
 	current, isListed := a.Directory.FindNode(node.Name)
-	return !isListed || current.BootID != node.BootID || a.GetReport(node.Name) == nil
+	return !isListed || current.BootID != node.BootID || a.GetReport(node.Name) == nil || a.isIsolated(node.Name)
+}
+
+func (a *API) isIsolated(nodeName string) bool {
+	report := a.GetReport(nodeName)
+	return report != nil && report.IsIsolated
 }
 
 // findStoppedHostNode returns the name of the node whose stop disconnected the channel's host, or "".

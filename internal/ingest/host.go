@@ -190,4 +190,6 @@ func (s *Server) FillReport(report *status.Report) {
 	for _, h := range selected {
 		report.UpdateChannel(h.encoder.channel, func(channel *status.Channel) { channel.Ingest = h.buildReport() })
 	}
+	// This follows the hosts, so that a report without a disconnected host has the cause.
+	report.IsIsolated = s.isolation.isIsolated.Load()
 }

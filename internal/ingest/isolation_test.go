@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 )
 
@@ -69,6 +70,16 @@ func TestOnlyANodeThatIsCutOffIsIsolated(t *testing.T) {
 				require.Equal(t, test.isIsolated, len(changes) > 0)
 			})
 		})
+	}
+}
+
+func TestReportShowsIsolation(t *testing.T) {
+	for _, isIsolated := range []bool{false, true} {
+		var server Server
+		var report status.Report
+		server.isolation.isIsolated.Store(isIsolated)
+		server.FillReport(&report)
+		require.Equal(t, isIsolated, report.IsIsolated)
 	}
 }
 

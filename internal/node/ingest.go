@@ -80,6 +80,12 @@ func (r *ingestRole) setUp(node *Node) error {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_hosts", Help: "Authenticated encoder connections."},
 		func() float64 { return float64(server.HostCount()) })
 	node.isIsolated = func() bool { return server.CheckIsolation() != nil }
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "vaselka_ingest_isolated", Help: "1 while the node is cut off from the origins, and refuses hosts."}, func() float64 {
+		if node.isIsolated() {
+			return 1
+		}
+		return 0
+	})
 	node.addTask(func(ctx context.Context) { server.MonitorIsolation(ctx, node.etcd.IsRenewingLease) })
 	node.localDrainSteps = append(node.localDrainSteps, func(ctx context.Context) {
 		server.StartDrain()

@@ -15,6 +15,8 @@ type Report struct {
 	ViewerCapacity int `json:"viewer_capacity,omitempty"`
 	// IsMemoryFull reports that an edge refuses the channels that it does not carry yet.
 	IsMemoryFull bool `json:"memory_full,omitempty"`
+	// IsIsolated reports that an ingest node is cut off from the origins, and so disconnects and refuses hosts.
+	IsIsolated bool `json:"isolated,omitempty"`
 	// DiskFault completes "the disk ..." if an origin's last write failed, or does not return.
 	DiskFault string `json:"disk_fault,omitempty"`
 	// BootID is that of the reporting process, which may not have registered yet.
