@@ -26,6 +26,7 @@ import (
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/memnet"
 )
 
 const testToken = "admin-token-for-tests"
@@ -47,7 +48,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{etcd: metadatatest.StartEtcd(t), reports: map[string]*status.Report{}}
+	f := &fixture{etcd: metadatatest.StartEtcdInMemory(t), reports: map[string]*status.Report{}}
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
@@ -60,10 +61,14 @@ func newFixture(t *testing.T) *fixture {
 	for _, run := range []func(context.Context){f.Directory.Run, f.Roster.Run, f.Channels.Run, f.States.Run, f.ScopedTokens.Run, f.UsedCueIDs.Run} {
 		metadatatest.RunInBackground(t, run)
 	}
-	server := httptest.NewServer(f.API)
-	t.Cleanup(server.Close)
-	f.client = admin.NewClient(testToken, server.URL)
+	f.client = newAdminClient(memnet.StartHTTPServer(t, f.API).URL)
 	return f
+}
+
+func newAdminClient(urls ...string) *admin.Client {
+	client := admin.NewClient(testToken, urls...)
+	memnet.AttachHTTPClient(client.HTTPClient)
+	return client
 }
 
 func (f *fixture) SendCueRequest(ctx context.Context, _ topology.Node, request origin.CueRequest) (answer origin.CueAnswer, err error) {
@@ -142,206 +147,224 @@ func assertStatus(t *testing.T, expected int, err error) {
 
 func TestEveryRouteRequiresTheToken(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	for _, route := range f.listRoutes() {
-		for _, authorization := range []string{"", "Bearer ", "Bearer " + testToken + "x", "Basic " + testToken, testToken} {
-			assert.Equal(t, http.StatusUnauthorized, f.sendRequest(route.pattern, authorization, "").Code, "%s with %q", route.pattern, authorization)
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		for _, route := range f.listRoutes() {
+			for _, authorization := range []string{"", "Bearer ", "Bearer " + testToken + "x", "Basic " + testToken, testToken} {
+				assert.Equal(t, http.StatusUnauthorized, f.sendRequest(route.pattern, authorization, "").Code, "%s with %q", route.pattern, authorization)
+			}
 		}
-	}
-	assert.Equal(t, http.StatusOK, f.sendRequest("GET /v1/nodes", "bearer "+testToken, "").Code)
+		assert.Equal(t, http.StatusOK, f.sendRequest("GET /v1/nodes", "bearer "+testToken, "").Code)
+	})
 }
 
 func TestBadRequestsGetJSONErrorsThatNameTheCause(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	require.NoError(t, f.Channels.MarkPopulated(t.Context()))
-	for _, test := range []struct {
-		pattern, body string
-		statusCode    int
-		message       string
-	}{
-		{"POST /v1/channels", `{"name":"../x"}`, 400, `channel name "../x"`},
-		{"POST /v1/channels", ``, 400, `channel name ""`},
-		{"POST /v1/channels", `{"title":"a"}`, 400, `unknown field "title"`},
-		{"POST /v1/channels", `{"name":7}`, 400, `name has a JSON number, expected a string`},
-		{"POST /v1/channels", `["a"]`, 400, `the top level has a JSON array, expected an object`},
-		{"POST /v1/channels/a/cues", `{"id":"x","title":"a"}`, 400, `unknown field "title"; the top-level fields are ["id" "start_date" "attributes"]`},
-		{"POST /v1/channels/a/cues", `{"id":"x","start_date":"18:15"}`, 400, `start_date is "18:15", expected an RFC 3339 date`},
-		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":30}}`, 400, `attributes has a JSON number, expected a string`},
-		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":"-5"}}`, 400, `duration is "-5"`},
-		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"end_reason":"a"}}`, 400, `"END-REASON" is reserved`},
-		{"PATCH /v1/channels/a/cues/x", `{"attributes":{"duration":"soon"}}`, 400, `duration is "soon"`},
-		{"DELETE /v1/channels/a/cues/x?reason=late", ``, 400, `reason is "late"`},
-		{"POST /v1/channels", `{"name":"a"} {}`, 400, `data after`},
-		{"POST /v1/channels", `{"name":"a"}}`, 400, `data after`},
-		{"POST /v1/channels", `{"name":"a"}] x`, 400, `data after`},
-		{"POST /v1/channels", "\uFEFF" + `{"name":"A"}` + "\r\n", 400, `channel name "A"`},
-		{"GET /v1/channels?limit=0", ``, 400, `limit is "0"`},
-		{"GET /v1/channels?live=maybe", ``, 400, `live is "maybe"`},
-		{"GET /v1/channels?page=2", ``, 400, `"page" is unknown`},
-		{"PATCH /v1/channels/a", `{"public":false}`, 409, `--playback-key-file`},
-		{"POST /v1/admin-tokens", `{"name":"a","scopes":["cue"]}`, 400, `scopes is ["cue"]`},
-		{"POST /v1/channels", `{"name":"a","stream_key":"short"}`, 400, `stream_key has 5 characters`},
-		{"POST /v1/channels", `{"name":"` + strings.Repeat("a", maxRequestSize) + `"}`, 413, `more than 65536 bytes`},
-		{"GET /v1/channels/a", ``, 404, `channel "a" does not exist`},
-		{"DELETE /v1/channels/a", ``, 404, `channel "a" does not exist`},
-		{"POST /v1/channels/a/keys", ``, 404, `channel "a" does not exist`},
-		{"POST /v1/channels/a/end", ``, 404, `channel "a" does not exist`},
-		{"POST /v1/channels/a/cues", `{}`, 400, `cue ID has 0 bytes`},
-		{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"a\"b":""}}`, 400, `attribute name "A\"B"`},
-		{"POST /v1/channels/a/tokens", `{"lifetime_seconds":-1}`, 400, `lifetime_seconds is -1`},
-		{"POST /v1/channels/a/tokens", ``, 409, `--playback-key-file`},
-		{"POST /v1/restore", `{"version":4}`, 400, `version 4`},
-		{"POST /v1/restore", `{"version":1,"channels":{"a":{"id":"1"},"b":{"id":"2","stream_keys":[{"sha256":"ab"}]}}}`, 400, `sha256 "ab"`},
-		{"PUT /v1/channels", ``, 405, `expected GET, POST`},
-		{"GET /v1/channel", ``, 404, `path "/v1/channel"`},
-	} {
-		response := f.sendRequest(test.pattern, "Bearer "+testToken, test.body)
-		var refusal admin.Error
-		require.NoError(t, json.Unmarshal(response.Body.Bytes(), &refusal), test.pattern)
-		assert.Equal(t, test.statusCode, response.Code, test.message)
-		assert.Contains(t, refusal.Message, test.message)
-	}
-	assert.JSONEq(t, `{"channels":[]}`, f.sendRequest("GET /v1/channels", "Bearer "+testToken, "").Body.String(), "refusals change nothing")
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		require.NoError(t, f.Channels.MarkPopulated(t.Context()))
+		for _, test := range []struct {
+			pattern, body string
+			statusCode    int
+			message       string
+		}{
+			{"POST /v1/channels", `{"name":"../x"}`, 400, `channel name "../x"`},
+			{"POST /v1/channels", ``, 400, `channel name ""`},
+			{"POST /v1/channels", `{"title":"a"}`, 400, `unknown field "title"`},
+			{"POST /v1/channels", `{"name":7}`, 400, `name has a JSON number, expected a string`},
+			{"POST /v1/channels", `["a"]`, 400, `the top level has a JSON array, expected an object`},
+			{"POST /v1/channels/a/cues", `{"id":"x","title":"a"}`, 400, `unknown field "title"; the top-level fields are ["id" "start_date" "attributes"]`},
+			{"POST /v1/channels/a/cues", `{"id":"x","start_date":"18:15"}`, 400, `start_date is "18:15", expected an RFC 3339 date`},
+			{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":30}}`, 400, `attributes has a JSON number, expected a string`},
+			{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"duration":"-5"}}`, 400, `duration is "-5"`},
+			{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"end_reason":"a"}}`, 400, `"END-REASON" is reserved`},
+			{"PATCH /v1/channels/a/cues/x", `{"attributes":{"duration":"soon"}}`, 400, `duration is "soon"`},
+			{"DELETE /v1/channels/a/cues/x?reason=late", ``, 400, `reason is "late"`},
+			{"POST /v1/channels", `{"name":"a"} {}`, 400, `data after`},
+			{"POST /v1/channels", `{"name":"a"}}`, 400, `data after`},
+			{"POST /v1/channels", `{"name":"a"}] x`, 400, `data after`},
+			{"POST /v1/channels", "\uFEFF" + `{"name":"A"}` + "\r\n", 400, `channel name "A"`},
+			{"GET /v1/channels?limit=0", ``, 400, `limit is "0"`},
+			{"GET /v1/channels?live=maybe", ``, 400, `live is "maybe"`},
+			{"GET /v1/channels?page=2", ``, 400, `"page" is unknown`},
+			{"PATCH /v1/channels/a", `{"public":false}`, 409, `--playback-key-file`},
+			{"POST /v1/admin-tokens", `{"name":"a","scopes":["cue"]}`, 400, `scopes is ["cue"]`},
+			{"POST /v1/channels", `{"name":"a","stream_key":"short"}`, 400, `stream_key has 5 characters`},
+			{"POST /v1/channels", `{"name":"` + strings.Repeat("a", maxRequestSize) + `"}`, 413, `more than 65536 bytes`},
+			{"GET /v1/channels/a", ``, 404, `channel "a" does not exist`},
+			{"DELETE /v1/channels/a", ``, 404, `channel "a" does not exist`},
+			{"POST /v1/channels/a/keys", ``, 404, `channel "a" does not exist`},
+			{"POST /v1/channels/a/end", ``, 404, `channel "a" does not exist`},
+			{"POST /v1/channels/a/cues", `{}`, 400, `cue ID has 0 bytes`},
+			{"POST /v1/channels/a/cues", `{"id":"x","attributes":{"a\"b":""}}`, 400, `attribute name "A\"B"`},
+			{"POST /v1/channels/a/tokens", `{"lifetime_seconds":-1}`, 400, `lifetime_seconds is -1`},
+			{"POST /v1/channels/a/tokens", ``, 409, `--playback-key-file`},
+			{"POST /v1/restore", `{"version":4}`, 400, `version 4`},
+			{"POST /v1/restore", `{"version":1,"channels":{"a":{"id":"1"},"b":{"id":"2","stream_keys":[{"sha256":"ab"}]}}}`, 400, `sha256 "ab"`},
+			{"PUT /v1/channels", ``, 405, `expected GET, POST`},
+			{"GET /v1/channel", ``, 404, `path "/v1/channel"`},
+		} {
+			response := f.sendRequest(test.pattern, "Bearer "+testToken, test.body)
+			var refusal admin.Error
+			require.NoError(t, json.Unmarshal(response.Body.Bytes(), &refusal), test.pattern)
+			assert.Equal(t, test.statusCode, response.Code, test.message)
+			assert.Contains(t, refusal.Message, test.message)
+		}
+		assert.JSONEq(t, `{"channels":[]}`, f.sendRequest("GET /v1/channels", "Bearer "+testToken, "").Body.String(), "refusals change nothing")
+	})
 }
 
 func TestStreamKeyLifecycle(t *testing.T) {
 	t.Parallel()
-	f, ctx := newFixture(t), t.Context()
-	isAccepted := func(key admin.IssuedKey) bool {
-		entry, err := f.Channels.Get(ctx, "shop")
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newFixture(t), t.Context()
+		isAccepted := func(key admin.IssuedKey) bool {
+			entry, err := f.Channels.Get(ctx, "shop")
+			require.NoError(t, err)
+			return entry.Value.AcceptsStreamKey(key.StreamKey)
+		}
+		first, err := f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop"})
 		require.NoError(t, err)
-		return entry.Value.AcceptsStreamKey(key.StreamKey)
-	}
-	first, err := f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop"})
-	require.NoError(t, err)
-	_, err = f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop"})
-	assertStatus(t, http.StatusConflict, err)
-	second, err := f.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{StreamKey: "a-key-from-elsewhere"})
-	require.NoError(t, err)
-	assert.Equal(t, []bool{true, true}, []bool{isAccepted(first), isAccepted(second)})
+		_, err = f.client.CreateChannel(ctx, admin.CreateChannelRequest{Name: "shop"})
+		assertStatus(t, http.StatusConflict, err)
+		second, err := f.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{StreamKey: "a-key-from-elsewhere"})
+		require.NoError(t, err)
+		assert.Equal(t, []bool{true, true}, []bool{isAccepted(first), isAccepted(second)})
 
-	require.NoError(t, f.client.RevokeKey(ctx, "shop", first.KeyID))
-	assertStatus(t, http.StatusNotFound, f.client.RevokeKey(ctx, "shop", first.KeyID))
-	assert.Equal(t, []bool{false, true}, []bool{isAccepted(first), isAccepted(second)})
+		require.NoError(t, f.client.RevokeKey(ctx, "shop", first.KeyID))
+		assertStatus(t, http.StatusNotFound, f.client.RevokeKey(ctx, "shop", first.KeyID))
+		assert.Equal(t, []bool{false, true}, []bool{isAccepted(first), isAccepted(second)})
 
-	third, err := f.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{RevokesOthers: true})
-	require.NoError(t, err)
-	assert.Equal(t, []bool{false, true}, []bool{isAccepted(second), isAccepted(third)})
-	for _, pattern := range []string{"GET /v1/channels", "GET /v1/channels/shop", "GET /v1/backup"} {
-		assert.NotContains(t, f.sendRequest(pattern, "Bearer "+testToken, "").Body.String(), third.StreamKey)
-	}
-	require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
-	assert.False(t, isAccepted(third))
+		third, err := f.client.CreateKey(ctx, "shop", admin.CreateKeyRequest{RevokesOthers: true})
+		require.NoError(t, err)
+		assert.Equal(t, []bool{false, true}, []bool{isAccepted(second), isAccepted(third)})
+		for _, pattern := range []string{"GET /v1/channels", "GET /v1/channels/shop", "GET /v1/backup"} {
+			assert.NotContains(t, f.sendRequest(pattern, "Bearer "+testToken, "").Body.String(), third.StreamKey)
+		}
+		require.NoError(t, f.client.DeleteChannel(ctx, "shop"))
+		assert.False(t, isAccepted(third))
+	})
 }
 
 func TestRestoreCreatesOnlyMissingChannels(t *testing.T) {
 	t.Parallel()
-	source, target, ctx := newFixture(t), newFixture(t), t.Context()
-	keys := map[string]admin.IssuedKey{}
-	for _, name := range []string{"a", "b"} {
-		keys[name], _ = source.client.ProvisionChannel(ctx, name, "")
-	}
-	backup, err := source.client.Backup(ctx)
-	require.NoError(t, err)
-	keys["b"], _ = target.client.ProvisionChannel(ctx, "b", "")
+	memnet.RunTest(t, func(t *testing.T) {
+		source, target, ctx := newFixture(t), newFixture(t), t.Context()
+		keys := map[string]admin.IssuedKey{}
+		for _, name := range []string{"a", "b"} {
+			keys[name], _ = source.client.ProvisionChannel(ctx, name, "")
+		}
+		backup, err := source.client.Backup(ctx)
+		require.NoError(t, err)
+		keys["b"], _ = target.client.ProvisionChannel(ctx, "b", "")
 
-	result, err := target.client.RestoreBackup(ctx, backup)
-	require.NoError(t, err)
-	assert.Equal(t, admin.RestoreResult{RestoredCount: 1, ExistingNames: []string{"b"}}, result)
-	for name, key := range keys {
-		_, err := target.Channels.Authenticate(ctx, name, key.StreamKey)
-		assert.NoError(t, err, name)
-	}
+		result, err := target.client.RestoreBackup(ctx, backup)
+		require.NoError(t, err)
+		assert.Equal(t, admin.RestoreResult{RestoredCount: 1, ExistingNames: []string{"b"}}, result)
+		for name, key := range keys {
+			_, err := target.Channels.Authenticate(ctx, name, key.StreamKey)
+			assert.NoError(t, err, name)
+		}
+	})
 }
 
 func TestCueIsRetriedUntilAWriterAnswers(t *testing.T) {
 	t.Parallel()
-	f, ctx := newFixture(t), t.Context()
-	f.startBroadcast(t)
-	f.writerErrors = []error{errors.New("connection reset"), errors.New("sealed")}
-	createCue := func(attributes admin.CueAttributes) error {
-		_, err := f.client.CreateCue(ctx, "shop", admin.CreateCueRequest{ID: "deal", StartDate: "2027-01-07t18:15:00+01:00", Attributes: attributes})
-		return err
-	}
-	require.NoError(t, createCue(admin.CueAttributes{"Title": "Shirt", "old_price": "9", "duration": "2m"}))
-	expected := []media.CueAttribute{{Name: "DURATION", Value: "120"}, {Name: "OLD-PRICE", Value: "9"}, {Name: "TITLE", Value: "Shirt"}}
-	assert.Equal(t, media.Cue{ID: "deal", StartDate: time.Date(2027, 1, 7, 17, 15, 0, 0, time.UTC), Attributes: expected}, f.cues[0])
+	memnet.RunTest(t, func(t *testing.T) {
+		f, ctx := newFixture(t), t.Context()
+		f.startBroadcast(t)
+		f.writerErrors = []error{errors.New("connection reset"), errors.New("sealed")}
+		createCue := func(attributes admin.CueAttributes) error {
+			_, err := f.client.CreateCue(ctx, "shop", admin.CreateCueRequest{ID: "deal", StartDate: "2027-01-07t18:15:00+01:00", Attributes: attributes})
+			return err
+		}
+		require.NoError(t, createCue(admin.CueAttributes{"Title": "Shirt", "old_price": "9", "duration": "2m"}))
+		expected := []media.CueAttribute{{Name: "DURATION", Value: "120"}, {Name: "OLD-PRICE", Value: "9"}, {Name: "TITLE", Value: "Shirt"}}
+		assert.Equal(t, media.Cue{ID: "deal", StartDate: time.Date(2027, 1, 7, 17, 15, 0, 0, time.UTC), Attributes: expected}, f.cues[0])
 
-	f.writerErrors = []error{packager.ErrTooManyCues}
-	assertStatus(t, http.StatusTooManyRequests, createCue(nil))
-	f.writeState(t, partlog.State{})
-	assertStatus(t, http.StatusConflict, createCue(nil))
-	assert.NoError(t, f.client.EndBroadcast(ctx, "shop"), "ending an offline channel is not an error")
+		f.writerErrors = []error{packager.ErrTooManyCues}
+		assertStatus(t, http.StatusTooManyRequests, createCue(nil))
+		f.writeState(t, partlog.State{})
+		assertStatus(t, http.StatusConflict, createCue(nil))
+		assert.NoError(t, f.client.EndBroadcast(ctx, "shop"), "ending an offline channel is not an error")
+	})
 }
 
 func TestChannelIsDescribedFromReportsAndDuringAnEtcdOutage(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startBroadcast(t)
-	f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: true}}}}
-	f.registerNode(t, "router-1", topology.RoleRouter)
-	f.reports["router-1"] = &status.Report{}
-	for _, name := range []string{"edge-1", "edge-2"} {
-		f.registerNode(t, name, topology.RoleEdge)
-		f.reports[name] = &status.Report{Channels: map[string]status.Channel{"shop": {ViewerCount: 20}, "other": {ViewerCount: 1}}}
-	}
-	assert.NoError(t, testutil.CollectAndCompare(clusterCollector{f.API}, strings.NewReader(`
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: true}}}}
+		f.registerNode(t, "router-1", topology.RoleRouter)
+		f.reports["router-1"] = &status.Report{}
+		for _, name := range []string{"edge-1", "edge-2"} {
+			f.registerNode(t, name, topology.RoleEdge)
+			f.reports[name] = &status.Report{Channels: map[string]status.Channel{"shop": {ViewerCount: 20}, "other": {ViewerCount: 1}}}
+		}
+		assert.NoError(t, testutil.CollectAndCompare(clusterCollector{f.API}, strings.NewReader(`
 # HELP vaselka_cluster_under_replicated_channels Channels with a store that lacks a part of the window, and live ones with fewer than three running stores, or in fewer zones than they could be.
 # TYPE vaselka_cluster_under_replicated_channels gauge
 vaselka_cluster_under_replicated_channels 1
 `), "vaselka_cluster_under_replicated_channels"))
 
-	f.etcd.Stop()
-	channel, err := f.client.Channel(t.Context(), "shop")
-	require.NoError(t, err)
-	assert.Equal(t, "origin-1", channel.Writer)
-	assert.Equal(t, []string{"origin-1", "origin-2"}, channel.Stores)
-	assert.Equal(t, 40, channel.ViewerCount)
-	assert.Equal(t, admin.HealthOK, channel.Health.State)
-	assert.Len(t, channel.Tree, 3)
-	_, err = f.client.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "new"})
-	assertStatus(t, http.StatusServiceUnavailable, err)
+		f.etcd.Stop()
+		channel, err := f.client.Channel(t.Context(), "shop")
+		require.NoError(t, err)
+		assert.Equal(t, "origin-1", channel.Writer)
+		assert.Equal(t, []string{"origin-1", "origin-2"}, channel.Stores)
+		assert.Equal(t, 40, channel.ViewerCount)
+		assert.Equal(t, admin.HealthOK, channel.Health.State)
+		assert.Len(t, channel.Tree, 3)
+		_, err = f.client.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "new"})
+		assertStatus(t, http.StatusServiceUnavailable, err)
+	})
 }
 
 func TestChannelWithTwoStoresInOneZoneIsUnderReplicated(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	var state partlog.State
-	for _, name := range []string{"a1", "a2", "b1"} {
-		node := topology.Node{Name: name, Role: topology.RoleOrigin, Zone: name[:1], BootID: 1}
-		metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), node).Run)
-		f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name, BootID: node.BootID})
-	}
-	waitUntil(t, func() bool { return !f.isUnderReplicated(state, 2) })
-	assert.True(t, f.isUnderReplicated(state, 3))
-	delete(f.reports, "a2")
-	assert.True(t, f.isUnderReplicated(state, 2))
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		var state partlog.State
+		for _, name := range []string{"a1", "a2", "b1"} {
+			node := topology.Node{Name: name, Role: topology.RoleOrigin, Zone: name[:1], BootID: 1}
+			metadatatest.RunInBackground(t, metadata.NewRegistration(f.etcd.NewClient(t), node).Run)
+			f.reports[name], state.Members = new(status.Report), append(state.Members, partlog.Member{Name: name, BootID: node.BootID})
+		}
+		waitUntil(t, func() bool { return !f.isUnderReplicated(state, 2) })
+		assert.True(t, f.isUnderReplicated(state, 3))
+		delete(f.reports, "a2")
+		assert.True(t, f.isUnderReplicated(state, 2))
+	})
 }
 
 func TestOnlyAnUnregisteredStoreCanBeRemoved(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startBroadcast(t)
-	assertStatus(t, http.StatusConflict, f.client.RemoveNode(t.Context(), "origin-1"))
-	assertStatus(t, http.StatusNotFound, f.client.RemoveNode(t.Context(), "origin-9"))
-	require.NoError(t, f.client.RemoveNode(t.Context(), "origin-2"))
-	waitUntil(t, func() bool { return f.States.Cached("shop").Value.Members[1].IsRemoved })
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		assertStatus(t, http.StatusConflict, f.client.RemoveNode(t.Context(), "origin-1"))
+		assertStatus(t, http.StatusNotFound, f.client.RemoveNode(t.Context(), "origin-9"))
+		require.NoError(t, f.client.RemoveNode(t.Context(), "origin-2"))
+		waitUntil(t, func() bool { return f.States.Cached("shop").Value.Members[1].IsRemoved })
+	})
 }
 
 func TestIssuedTokenPlaysOnlyItsChannelUntilItExpires(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startBroadcast(t)
-	var err error
-	f.TokenKeys, err = token.ParseKeys(strings.Repeat("k", token.MinKeySize))
-	require.NoError(t, err)
-	issued, err := f.client.CreateToken(t.Context(), "shop", admin.TokenRequest{LifetimeSeconds: 600})
-	require.NoError(t, err)
-	_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now())
-	assert.NoError(t, err)
-	_, err = f.TokenKeys.Verify(issued.Token, "other", time.Now())
-	assert.Error(t, err)
-	_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now().Add(601*time.Second))
-	assert.Error(t, err)
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		var err error
+		f.TokenKeys, err = token.ParseKeys(strings.Repeat("k", token.MinKeySize))
+		require.NoError(t, err)
+		issued, err := f.client.CreateToken(t.Context(), "shop", admin.TokenRequest{LifetimeSeconds: 600})
+		require.NoError(t, err)
+		_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now())
+		assert.NoError(t, err)
+		_, err = f.TokenKeys.Verify(issued.Token, "other", time.Now())
+		assert.Error(t, err)
+		_, err = f.TokenKeys.Verify(issued.Token, "shop", time.Now().Add(601*time.Second))
+		assert.Error(t, err)
+	})
 }

@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/packager"
 	"vaselka/internal/partlog"
+	"vaselka/internal/transport/memnet"
 )
 
 // cueWriter answers the requests for cues in place of a fixture.
@@ -55,111 +56,123 @@ func TestRefusalIsFinalOnlyOnceEtcdHasItsCause(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f, state := newCueFixture(t, func(origin.CueRequest) (origin.CueAnswer, error) {
-				return origin.CueAnswer{Timeline: 7, EventPosition: position}, test.refusal
+			memnet.RunTest(t, func(t *testing.T) {
+				f, state := newCueFixture(t, func(origin.CueRequest) (origin.CueAnswer, error) {
+					return origin.CueAnswer{Timeline: 7, EventPosition: position}, test.refusal
+				})
+				require.Equal(t, test.statusCodes[0], f.sendRequest("DELETE /v1/channels/shop/cues/deal", "Bearer "+testToken, "").Code)
+				test.recordCause(&state)
+				f.writeState(t, state)
+				assertStatus(t, test.statusCodes[1], f.client.EndCue(t.Context(), "shop", "deal", media.CueSoldOut))
 			})
-			require.Equal(t, test.statusCodes[0], f.sendRequest("DELETE /v1/channels/shop/cues/deal", "Bearer "+testToken, "").Code)
-			test.recordCause(&state)
-			f.writeState(t, state)
-			assertStatus(t, test.statusCodes[1], f.client.EndCue(t.Context(), "shop", "deal", media.CueSoldOut))
 		})
 	}
 }
 
 func TestRepeatedCommandNamesItsRequestChannelAndBroadcast(t *testing.T) {
 	t.Parallel()
-	var requests []origin.CueRequest
-	var requestIDs []uint64
-	f, state := newCueFixture(t, func(request origin.CueRequest) (origin.CueAnswer, error) {
-		if requests, requestIDs = append(requests, request), append(requestIDs, request.Command.RequestID); len(requests) == 1 {
-			return origin.CueAnswer{}, errors.New("the reply was lost")
+	memnet.RunTest(t, func(t *testing.T) {
+		var requests []origin.CueRequest
+		var requestIDs []uint64
+		f, state := newCueFixture(t, func(request origin.CueRequest) (origin.CueAnswer, error) {
+			if requests, requestIDs = append(requests, request), append(requestIDs, request.Command.RequestID); len(requests) == 1 {
+				return origin.CueAnswer{}, errors.New("the reply was lost")
+			}
+			return acceptCue(request)
+		})
+		f.CueLimits = append(f.CueLimits, func(channelName string) error { return errors.New(channelName + " is full") })
+		for range 2 {
+			_, err := f.client.UpdateCue(t.Context(), "shop", "deal", admin.CueAttributes{"price": "15"})
+			require.NoError(t, err)
 		}
-		return acceptCue(request)
+		assert.Equal(t, requestIDs[0], requestIDs[1])
+		assert.NotEqual(t, requestIDs[0], requestIDs[2])
+		assert.Equal(t, []any{state.ChannelID, state.Timeline, "shop is full"}, []any{requests[1].ChannelID, requests[1].BroadcastID, requests[1].ExceededLimit})
 	})
-	f.CueLimits = append(f.CueLimits, func(channelName string) error { return errors.New(channelName + " is full") })
-	for range 2 {
-		_, err := f.client.UpdateCue(t.Context(), "shop", "deal", admin.CueAttributes{"price": "15"})
-		require.NoError(t, err)
-	}
-	assert.Equal(t, requestIDs[0], requestIDs[1])
-	assert.NotEqual(t, requestIDs[0], requestIDs[2])
-	assert.Equal(t, []any{state.ChannelID, state.Timeline, "shop is full"}, []any{requests[1].ChannelID, requests[1].BroadcastID, requests[1].ExceededLimit})
 }
 
 func TestCueIDIsUsedUntilItsBroadcastEnds(t *testing.T) {
 	t.Parallel()
-	var isIDUsed bool
-	f, state := newCueFixture(t, func(request origin.CueRequest) (origin.CueAnswer, error) {
-		isIDUsed = request.Command.IsIDUsed
-		return acceptCue(request)
+	memnet.RunTest(t, func(t *testing.T) {
+		var isIDUsed bool
+		f, state := newCueFixture(t, func(request origin.CueRequest) (origin.CueAnswer, error) {
+			isIDUsed = request.Command.IsIDUsed
+			return acceptCue(request)
+		})
+		startCue := func(expectedKeyCount int) bool {
+			_, err := f.client.CreateCue(t.Context(), "shop", admin.CreateCueRequest{ID: "a/b"})
+			require.NoError(t, err)
+			waitUntil(t, func() bool { return len(f.UsedCueIDs.ListCached()) == expectedKeyCount })
+			require.NoError(t, f.deleteEndedCueIDs(t.Context()))
+			return isIDUsed
+		}
+		require.False(t, startCue(1))
+		state.Timeline, state.FirstTimeline = 8, 7
+		f.writeState(t, state)
+		require.True(t, startCue(1))
+		state.FirstTimeline = 0
+		f.writeState(t, state)
+		require.False(t, startCue(2))
+		waitUntil(t, func() bool { return len(f.UsedCueIDs.ListCached()) == 1 })
 	})
-	startCue := func(expectedKeyCount int) bool {
-		_, err := f.client.CreateCue(t.Context(), "shop", admin.CreateCueRequest{ID: "a/b"})
-		require.NoError(t, err)
-		waitUntil(t, func() bool { return len(f.UsedCueIDs.ListCached()) == expectedKeyCount })
-		require.NoError(t, f.deleteEndedCueIDs(t.Context()))
-		return isIDUsed
-	}
-	require.False(t, startCue(1))
-	state.Timeline, state.FirstTimeline = 8, 7
-	f.writeState(t, state)
-	require.True(t, startCue(1))
-	state.FirstTimeline = 0
-	f.writeState(t, state)
-	require.False(t, startCue(2))
-	waitUntil(t, func() bool { return len(f.UsedCueIDs.ListCached()) == 1 })
 }
 
 func TestCueRequestsKeepTheirTextOrAreRefused(t *testing.T) {
 	t.Parallel()
-	f, _ := newCueFixture(t, acceptCue)
-	for _, test := range []struct {
-		pattern, body string
-		statusCode    int
-		expected      string
-	}{
-		{"POST /v1/channels/shop/cues", `{"id":"a","attributes":{"large":"3","x_large":"0"}}`, 201, `{"large":"3","x_large":"0"}`},
-		{"POST /v1/channels/shop/cues", `{"id":"a","attributes":{"title":"Caf` + "\xe9" + `"}}`, 400, "invalid UTF-8"},
-		{"POST /v1/channels/shop/cues", `{"id":"a","start_date":"9999-12-31T23:59:59-01:00"}`, 400, "start_date is"},
-		{"PATCH /v1/channels/shop/cues/a", `{"attributes":{"duration":""}}`, 200, `"id":"a"`},
-		{"PATCH /v1/channels/shop/cues/%2F", `{}`, 200, `"id":"/"`},
-		{"DELETE /v1/channels/shop/cues/%2F", ``, 204, ``},
-	} {
-		response := f.sendRequest(test.pattern, "Bearer "+testToken, test.body)
-		assert.Equal(t, test.statusCode, response.Code, "%s %s", test.pattern, test.body)
-		assert.Contains(t, response.Body.String(), test.expected)
-	}
-	_, err := f.client.UpdateCue(t.Context(), "shop", "a", admin.CueAttributes{"title": "Caf\xe9"})
-	assert.ErrorContains(t, err, "expected UTF-8")
+	memnet.RunTest(t, func(t *testing.T) {
+		f, _ := newCueFixture(t, acceptCue)
+		for _, test := range []struct {
+			pattern, body string
+			statusCode    int
+			expected      string
+		}{
+			{"POST /v1/channels/shop/cues", `{"id":"a","attributes":{"large":"3","x_large":"0"}}`, 201, `{"large":"3","x_large":"0"}`},
+			{"POST /v1/channels/shop/cues", `{"id":"a","attributes":{"title":"Caf` + "\xe9" + `"}}`, 400, "invalid UTF-8"},
+			{"POST /v1/channels/shop/cues", `{"id":"a","start_date":"9999-12-31T23:59:59-01:00"}`, 400, "start_date is"},
+			{"PATCH /v1/channels/shop/cues/a", `{"attributes":{"duration":""}}`, 200, `"id":"a"`},
+			{"PATCH /v1/channels/shop/cues/%2F", `{}`, 200, `"id":"/"`},
+			{"DELETE /v1/channels/shop/cues/%2F", ``, 204, ``},
+		} {
+			response := f.sendRequest(test.pattern, "Bearer "+testToken, test.body)
+			assert.Equal(t, test.statusCode, response.Code, "%s %s", test.pattern, test.body)
+			assert.Contains(t, response.Body.String(), test.expected)
+		}
+		_, err := f.client.UpdateCue(t.Context(), "shop", "a", admin.CueAttributes{"title": "Caf\xe9"})
+		assert.ErrorContains(t, err, "expected UTF-8")
+	})
 }
 
 func TestStaleCacheDoesNotDenyALiveBroadcast(t *testing.T) {
 	t.Parallel()
-	for _, firstErr := range []error{origin.ErrNotSent, origin.ErrNotLive} {
-		f, state := newCueFixture(t, nil)
-		f.Writers = cueWriter{f, func(request origin.CueRequest) (origin.CueAnswer, error) {
-			if state.Timeline == 7 {
-				state.Timeline = 8
-				f.writeState(t, state)
-				return origin.CueAnswer{}, firstErr
-			}
-			if request.BroadcastID == 7 {
-				return origin.CueAnswer{}, origin.ErrNotLive
-			}
-			return acceptCue(request)
-		}}
-		assert.Equal(t, http.StatusNoContent, f.sendRequest("DELETE /v1/channels/shop/cues/deal", "Bearer "+testToken, "").Code, firstErr)
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		for _, firstErr := range []error{origin.ErrNotSent, origin.ErrNotLive} {
+			f, state := newCueFixture(t, nil)
+			f.Writers = cueWriter{f, func(request origin.CueRequest) (origin.CueAnswer, error) {
+				if state.Timeline == 7 {
+					state.Timeline = 8
+					f.writeState(t, state)
+					return origin.CueAnswer{}, firstErr
+				}
+				if request.BroadcastID == 7 {
+					return origin.CueAnswer{}, origin.ErrNotLive
+				}
+				return acceptCue(request)
+			}}
+			assert.Equal(t, http.StatusNoContent, f.sendRequest("DELETE /v1/channels/shop/cues/deal", "Bearer "+testToken, "").Code, firstErr)
+		}
+	})
 }
 
 func TestLimitIsFinalOnlyIfNoEarlierAttemptMayTakeEffect(t *testing.T) {
 	t.Parallel()
-	for firstErr, statusCode := range map[error]int{origin.ErrNotSent: 429, errors.New("the reply was lost"): 503} {
-		nextErr := firstErr
-		f, _ := newCueFixture(t, func(origin.CueRequest) (_ origin.CueAnswer, err error) {
-			err, nextErr = nextErr, packager.ErrTooManyCues
-			return origin.CueAnswer{}, err
-		})
-		assert.Equal(t, statusCode, f.sendRequest("POST /v1/channels/shop/cues", "Bearer "+testToken, `{"id":"deal"}`).Code, firstErr)
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		for firstErr, statusCode := range map[error]int{origin.ErrNotSent: 429, errors.New("the reply was lost"): 503} {
+			nextErr := firstErr
+			f, _ := newCueFixture(t, func(origin.CueRequest) (_ origin.CueAnswer, err error) {
+				err, nextErr = nextErr, packager.ErrTooManyCues
+				return origin.CueAnswer{}, err
+			})
+			assert.Equal(t, statusCode, f.sendRequest("POST /v1/channels/shop/cues", "Bearer "+testToken, `{"id":"deal"}`).Code, firstErr)
+		}
+	})
 }

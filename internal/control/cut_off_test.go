@@ -7,20 +7,22 @@ import (
 
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/control/admin"
+	"vaselka/internal/transport/memnet"
 )
 
 func TestClientPrefersAControlNodeThatReachesAnOrigin(t *testing.T) {
 	t.Parallel()
-	cutOff, connected := newFixture(t), newFixture(t)
-	connected.reports["origin-1"] = &status.Report{}
-	for _, f := range []*fixture{cutOff, connected} {
-		f.registerNode(t, "origin-1", topology.RoleOrigin)
-	}
-	waitUntil(t, func() bool { // The probes have a timeout, which a busy machine can exceed.
-		client := admin.NewClient(testToken, cutOff.client.URLs[0], connected.client.URLs[0])
-		client.PreferAvailableNode(t.Context())
-		require.Len(t, client.URLs, 2)
-		return client.URLs[0] == connected.client.URLs[0]
+	memnet.RunTest(t, func(t *testing.T) {
+		cutOff, connected := newFixture(t), newFixture(t)
+		connected.reports["origin-1"] = &status.Report{}
+		for _, f := range []*fixture{cutOff, connected} {
+			f.registerNode(t, "origin-1", topology.RoleOrigin)
+		}
+		waitUntil(t, func() bool {
+			client := newAdminClient(cutOff.client.URLs[0], connected.client.URLs[0])
+			client.PreferAvailableNode(t.Context())
+			require.Len(t, client.URLs, 2)
+			return client.URLs[0] == connected.client.URLs[0]
+		})
 	})
 }

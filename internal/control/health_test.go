@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/partlog"
+	"vaselka/internal/transport/memnet"
 )
 
 func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
@@ -67,65 +68,71 @@ func TestDescribeAudienceProblem(t *testing.T) {
 
 func TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst(t *testing.T) {
 	t.Parallel()
-	f, now := newFixture(t), time.Now()
-	f.startBroadcast(t)
-	for _, role := range []topology.Role{topology.RoleIngest, topology.RoleEdge, topology.RoleRouter} {
-		f.registerNode(t, string(role), role)
-		f.reports[string(role)] = &status.Report{}
-	}
-	withHost := &status.Report{Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{}}}}
-	for _, step := range []struct {
-		description  string
-		ingestReport *status.Report
-		hasEncoder   bool
-		expected     admin.HealthState
-	}{
-		{"the host connects", withHost, true, admin.HealthOK},
-		{"the host leaves", &status.Report{}, false, admin.HealthHost},
-		{"its former node fails", nil, false, admin.HealthHost},
-		{"the host returns", withHost, true, admin.HealthOK},
-		{"its node fails", nil, false, admin.HealthCluster},
-		{"its node stays down", nil, false, admin.HealthCluster},
-		{"a native encoder connects to the writer", nil, true, admin.HealthOK},
-		{"that encoder leaves", nil, false, admin.HealthHost},
-		{"a node without the host is cut off", &status.Report{IsIsolated: true}, false, admin.HealthHost},
-		{"the host connects after the partition", withHost, true, admin.HealthOK},
-		{"its node is cut off from the origins", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
-		{"its node stays cut off", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
-		{"the host moves to the writer", &status.Report{IsIsolated: true}, true, admin.HealthOK},
-	} {
-		f.reports["ingest"] = step.ingestReport
-		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: step.hasEncoder}}}}
-		now = now.Add(2 * maxReportSkew)
-		f.updateHostConnections(now)
-		channel, err := f.client.Channel(t.Context(), "shop")
-		require.NoError(t, err)
-		assert.Equal(t, step.expected, channel.Health.State, step.description)
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		f, now := newFixture(t), time.Now()
+		f.startBroadcast(t)
+		for _, role := range []topology.Role{topology.RoleIngest, topology.RoleEdge, topology.RoleRouter} {
+			f.registerNode(t, string(role), role)
+			f.reports[string(role)] = &status.Report{}
+		}
+		withHost := &status.Report{Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{}}}}
+		for _, step := range []struct {
+			description  string
+			ingestReport *status.Report
+			hasEncoder   bool
+			expected     admin.HealthState
+		}{
+			{"the host connects", withHost, true, admin.HealthOK},
+			{"the host leaves", &status.Report{}, false, admin.HealthHost},
+			{"its former node fails", nil, false, admin.HealthHost},
+			{"the host returns", withHost, true, admin.HealthOK},
+			{"its node fails", nil, false, admin.HealthCluster},
+			{"its node stays down", nil, false, admin.HealthCluster},
+			{"a native encoder connects to the writer", nil, true, admin.HealthOK},
+			{"that encoder leaves", nil, false, admin.HealthHost},
+			{"a node without the host is cut off", &status.Report{IsIsolated: true}, false, admin.HealthHost},
+			{"the host connects after the partition", withHost, true, admin.HealthOK},
+			{"its node is cut off from the origins", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
+			{"its node stays cut off", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
+			{"the host moves to the writer", &status.Report{IsIsolated: true}, true, admin.HealthOK},
+		} {
+			f.reports["ingest"] = step.ingestReport
+			f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: step.hasEncoder}}}}
+			now = now.Add(2 * maxReportSkew)
+			f.updateHostConnections(now)
+			channel, err := f.client.Channel(t.Context(), "shop")
+			require.NoError(t, err)
+			assert.Equal(t, step.expected, channel.Health.State, step.description)
+		}
+	})
 }
 
 func TestHealthNamesAFullDisk(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startBroadcast(t)
-	f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{CommitDelaySeconds: 6.4}}}}
-	f.reports["origin-2"] = &status.Report{DiskFault: "is full"}
-	channel, err := f.client.Channel(t.Context(), "shop")
-	require.NoError(t, err)
-	require.Equal(t, "the disk of origin-2 is full", channel.Health.Reason)
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{CommitDelaySeconds: 6.4}}}}
+		f.reports["origin-2"] = &status.Report{DiskFault: "is full"}
+		channel, err := f.client.Channel(t.Context(), "shop")
+		require.NoError(t, err)
+		require.Equal(t, "the disk of origin-2 is full", channel.Health.Reason)
+	})
 }
 
 func TestHealthNamesTheDisksThatRefuseAnEncoder(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startBroadcast(t)
-	for _, role := range []topology.Role{topology.RoleEdge, topology.RoleRouter} {
-		f.registerNode(t, string(role), role)
-		f.reports[string(role)] = &status.Report{}
-	}
-	f.reports["origin-1"] = &status.Report{DiskFault: "is full", Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{}}}}
-	f.reports["origin-2"] = &status.Report{DiskFault: "is full"}
-	channel, err := f.client.Channel(t.Context(), "shop")
-	require.NoError(t, err)
-	require.Equal(t, admin.Health{State: admin.HealthCluster, Reason: "the disk of origin-1 is full"}, channel.Health)
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		for _, role := range []topology.Role{topology.RoleEdge, topology.RoleRouter} {
+			f.registerNode(t, string(role), role)
+			f.reports[string(role)] = &status.Report{}
+		}
+		f.reports["origin-1"] = &status.Report{DiskFault: "is full", Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{}}}}
+		f.reports["origin-2"] = &status.Report{DiskFault: "is full"}
+		channel, err := f.client.Channel(t.Context(), "shop")
+		require.NoError(t, err)
+		require.Equal(t, admin.Health{State: admin.HealthCluster, Reason: "the disk of origin-1 is full"}, channel.Health)
+	})
 }

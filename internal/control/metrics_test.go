@@ -10,60 +10,65 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/partlog"
+	"vaselka/internal/transport/memnet"
 )
 
 func TestEndedChannelIsUnderReplicatedWhileAStoreLacksTheWindow(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	f.startBroadcast(t)
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(clusterCollector{f.API})
-	readChannelCount := func() (count float64) {
-		families, err := registry.Gather()
-		require.NoError(t, err)
-		for _, family := range families {
-			if strings.HasSuffix(family.GetName(), "_under_replicated_channels") {
-				count = family.GetMetric()[0].GetGauge().GetValue()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.startBroadcast(t)
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(clusterCollector{f.API})
+		readChannelCount := func() (count float64) {
+			families, err := registry.Gather()
+			require.NoError(t, err)
+			for _, family := range families {
+				if strings.HasSuffix(family.GetName(), "_under_replicated_channels") {
+					count = family.GetMetric()[0].GetGauge().GetValue()
+				}
 			}
+			return count
 		}
-		return count
-	}
-	state := partlog.State{
-		ChannelID: f.Channels.Cached("shop").Value.ID, Members: []partlog.Member{{Name: "origin-1"}, {Name: "origin-2"}}, IsEnded: true,
-	}
-	f.writeState(t, state)
-	waitUntil(t, func() bool { return readChannelCount() == 0 })
-	state.IncompleteStores = []string{"origin-2"}
-	f.writeState(t, state)
-	waitUntil(t, func() bool { return readChannelCount() == 1 })
+		state := partlog.State{
+			ChannelID: f.Channels.Cached("shop").Value.ID, Members: []partlog.Member{{Name: "origin-1"}, {Name: "origin-2"}}, IsEnded: true,
+		}
+		f.writeState(t, state)
+		waitUntil(t, func() bool { return readChannelCount() == 0 })
+		state.IncompleteStores = []string{"origin-2"}
+		f.writeState(t, state)
+		waitUntil(t, func() bool { return readChannelCount() == 1 })
+	})
 }
 
 func TestViewersOfALateHostRaiseNoAlert(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t)
-	writer := &status.Writer{HasEncoder: true}
-	audience := status.Audience{TimedViewerCount: 100, OnTimeViewerCount: 50, PlayerReportCount: 2000, PlayerStallCount: 200}
-	f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: writer}}}
-	f.reports["edge-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Audience: audience}}}
-	f.reports["router-1"] = &status.Report{}
-	f.registerNode(t, "edge-1", topology.RoleEdge)
-	f.registerNode(t, "router-1", topology.RoleRouter)
-	f.startBroadcast(t)
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(clusterCollector{f.API})
-	readRatios := func() map[string]float64 {
-		families, err := registry.Gather()
-		require.NoError(t, err)
-		ratios := map[string]float64{}
-		for _, family := range families {
-			if strings.HasSuffix(family.GetName(), "_ratio") {
-				ratios[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+	memnet.RunTest(t, func(t *testing.T) {
+		f := newFixture(t)
+		writer := &status.Writer{HasEncoder: true}
+		audience := status.Audience{TimedViewerCount: 100, OnTimeViewerCount: 50, PlayerReportCount: 2000, PlayerStallCount: 200}
+		f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: writer}}}
+		f.reports["edge-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Audience: audience}}}
+		f.reports["router-1"] = &status.Report{}
+		f.registerNode(t, "edge-1", topology.RoleEdge)
+		f.registerNode(t, "router-1", topology.RoleRouter)
+		f.startBroadcast(t)
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(clusterCollector{f.API})
+		readRatios := func() map[string]float64 {
+			families, err := registry.Gather()
+			require.NoError(t, err)
+			ratios := map[string]float64{}
+			for _, family := range families {
+				if strings.HasSuffix(family.GetName(), "_ratio") {
+					ratios[family.GetName()] = family.GetMetric()[0].GetGauge().GetValue()
+				}
 			}
+			return ratios
 		}
-		return ratios
-	}
-	require.NoError(t, f.Directory.WaitUntilConfirmed(t.Context()))
-	require.Equal(t, map[string]float64{"vaselka_cluster_deal_reach_ratio": 0.5, "vaselka_cluster_stall_report_ratio": 0.1}, readRatios())
-	writer.SourceDelaySeconds = 5
-	require.Equal(t, map[string]float64{"vaselka_cluster_deal_reach_ratio": 1, "vaselka_cluster_stall_report_ratio": 0}, readRatios())
+		require.NoError(t, f.Directory.WaitUntilConfirmed(t.Context()))
+		require.Equal(t, map[string]float64{"vaselka_cluster_deal_reach_ratio": 0.5, "vaselka_cluster_stall_report_ratio": 0.1}, readRatios())
+		writer.SourceDelaySeconds = 5
+		require.Equal(t, map[string]float64{"vaselka_cluster_deal_reach_ratio": 1, "vaselka_cluster_stall_report_ratio": 0}, readRatios())
+	})
 }

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -20,6 +19,7 @@ import (
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
+	"vaselka/internal/transport/memnet"
 )
 
 func buildLiveState(timeline media.TimelineID, writerName string) partlog.State {
@@ -108,54 +108,55 @@ func TestOutboxRecordsAbsencesAndCuesOnce(t *testing.T) {
 
 func TestWebhooksSurviveOutagesOfReceiverAndSender(t *testing.T) {
 	t.Parallel()
-	const secret = "webhook-secret-for-tests"
-	var isAvailable atomic.Bool
-	var failureCount atomic.Int32
-	events := make(chan admin.Event, 8)
-	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if !isAvailable.Load() {
-			failureCount.Add(1)
-			http.Redirect(writer, request, "/login", http.StatusFound)
-			return
+	memnet.RunTest(t, func(t *testing.T) {
+		const secret = "webhook-secret-for-tests"
+		var isAvailable atomic.Bool
+		var failureCount atomic.Int32
+		events := make(chan admin.Event, 8)
+		receiver := memnet.StartHTTPServer(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if !isAvailable.Load() {
+				failureCount.Add(1)
+				http.Redirect(writer, request, "/login", http.StatusFound)
+				return
+			}
+			body, _ := io.ReadAll(request.Body)
+			signature := hmac.New(sha256.New, []byte(secret))
+			signature.Write(body)
+			assert.Equal(t, "sha256="+hex.EncodeToString(signature.Sum(nil)), request.Header.Get("Vaselka-Signature"))
+			var event admin.Event
+			assert.NoError(t, json.Unmarshal(body, &event))
+			events <- event
+		}))
+
+		f := newFixture(t)
+		f.registerNode(t, "control-1", topology.RoleControl)
+		config := WebhookConfig{
+			URL: receiver.URL, Secret: secret, SelfName: "control-1", Directory: f.Directory, States: f.States, Etcd: f.etcd.NewClient(t), Logger: f.Logger,
 		}
-		body, _ := io.ReadAll(request.Body)
-		signature := hmac.New(sha256.New, []byte(secret))
-		signature.Write(body)
-		assert.Equal(t, "sha256="+hex.EncodeToString(signature.Sum(nil)), request.Header.Get("Vaselka-Signature"))
-		var event admin.Event
-		assert.NoError(t, json.Unmarshal(body, &event))
-		events <- event
-	}))
-	t.Cleanup(receiver.Close)
+		stopSender := metadatatest.RunInBackground(t, newSenderInMemory(config).Run)
+		f.writeState(t, buildLiveState(1, "origin-1"))
+		waitUntil(t, func() bool { return failureCount.Load() >= 2 })
+		stopSender()
 
-	f := newFixture(t)
-	f.registerNode(t, "control-1", topology.RoleControl)
-	config := WebhookConfig{
-		URL: receiver.URL, Secret: secret, SelfName: "control-1", Directory: f.Directory, States: f.States, Etcd: f.etcd.NewClient(t), Logger: f.Logger,
-	}
-	stopSender := metadatatest.RunInBackground(t, NewWebhookSender(config).Run)
-	f.writeState(t, buildLiveState(1, "origin-1"))
-	waitUntil(t, func() bool { return failureCount.Load() >= 2 })
-	stopSender()
-
-	f.writeState(t, partlog.State{Timeline: 1})
-	isAvailable.Store(true)
-	successor := NewWebhookSender(config)
-	metadatatest.RunInBackground(t, successor.Run)
-	waitUntil(t, func() bool { return len(events) >= 2 }) // The release of the state ends the broadcast, before its deletion.
-	_, err := f.States.CompareAndDelete(t.Context(), "shop", f.States.Cached("shop").Revision)
-	assert.NoError(t, err)
-	waitUntil(t, func() bool {
-		outbox, outboxErr := successor.outboxes.Get(t.Context(), "shop")
-		batches, err := successor.batches.List(t.Context())
-		return outboxErr == nil && err == nil && !outbox.Exists() && len(batches) == 0
+		f.writeState(t, partlog.State{Timeline: 1})
+		isAvailable.Store(true)
+		successor := newSenderInMemory(config)
+		metadatatest.RunInBackground(t, successor.Run)
+		waitUntil(t, func() bool { return len(events) >= 2 }) // The release of the state ends the broadcast, before its deletion.
+		_, err := f.States.CompareAndDelete(t.Context(), "shop", f.States.Cached("shop").Revision)
+		assert.NoError(t, err)
+		waitUntil(t, func() bool {
+			outbox, outboxErr := successor.outboxes.Get(t.Context(), "shop")
+			batches, err := successor.batches.List(t.Context())
+			return outboxErr == nil && err == nil && !outbox.Exists() && len(batches) == 0
+		})
+		if assert.Len(t, events, 2) {
+			started, ended := <-events, <-events
+			assert.Equal(t, []string{admin.EventStarted, admin.EventEnded}, []string{started.Type, ended.Type})
+			assert.Equal(t, "shop", started.ChannelName)
+			assert.Equal(t, started.BroadcastID, ended.BroadcastID)
+		}
 	})
-	if assert.Len(t, events, 2) {
-		started, ended := <-events, <-events
-		assert.Equal(t, []string{admin.EventStarted, admin.EventEnded}, []string{started.Type, ended.Type})
-		assert.Equal(t, "shop", started.ChannelName)
-		assert.Equal(t, started.BroadcastID, ended.BroadcastID)
-	}
 }
 
 func TestStartThatIsRecordedLateHasItsOwnTime(t *testing.T) {

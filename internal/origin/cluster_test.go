@@ -24,6 +24,7 @@ import (
 	"vaselka/internal/origin/native"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wire"
 )
 
@@ -33,7 +34,7 @@ const (
 	idleTimeout  = 3 * time.Second
 )
 
-// cluster is four origins in one process, with real sockets, files and etcd. It is the sink of all of them.
+// cluster is four origins within memnet.RunTest, with real files and etcd. It is the sink of all of them.
 type cluster struct {
 	etcd        *metadatatest.Etcd
 	channels    *metadata.Channels
@@ -57,7 +58,7 @@ type node struct {
 func startCluster(t *testing.T) *cluster { return startClusterWithIdleTimeout(t, time.Hour) }
 
 func startClusterWithIdleTimeout(t *testing.T, timeout time.Duration) *cluster {
-	return startClusterOnEtcd(t, timeout, metadatatest.StartEtcd(t))
+	return startClusterOnEtcd(t, timeout, metadatatest.StartEtcdInMemory(t))
 }
 
 func startClusterOnEtcd(t *testing.T, timeout time.Duration, etcd *metadatatest.Etcd) *cluster {
@@ -75,22 +76,8 @@ func startClusterOnEtcd(t *testing.T, timeout time.Duration, etcd *metadatatest.
 	return c
 }
 
-// usedAddresses keeps a host that dials a stopped node from reaching another test's cluster, whose refusal would be final.
-var usedAddresses sync.Map
-
-func listen(t *testing.T) net.Listener {
-	for {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		if _, isUsed := usedAddresses.LoadOrStore(listener.Addr().String(), true); !isUsed {
-			return listener
-		}
-		require.NoError(t, listener.Close())
-	}
-}
-
 func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
-	peerListener, ingestListener := listen(t), listen(t)
+	peerListener, ingestListener := memnet.Listen(t), memnet.Listen(t)
 	n := &node{Node: topology.Node{
 		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name,
 		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(), HeaderVersion: media.HeaderFormatVersion,
@@ -100,7 +87,7 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 	var err error
 	n.logs, err = replication.New(replication.Config{
 		Self: n.Node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
-		TLSConfig: c.etcd.TLSConfig, DataDirectory: t.TempDir(), Logger: logger,
+		TLSConfig: c.etcd.TLSConfig, DataDirectory: t.TempDir(), ReadBootTime: memnet.ReadBootTime, Logger: logger,
 	})
 	require.NoError(t, err)
 	n.service = origin.New(origin.Config{
@@ -157,13 +144,13 @@ type channel struct {
 	cluster   *cluster
 	name      string
 	streamKey string
-	// dial is nil, or the dialer of the channel's hosts.
+	// dial is the dialer of the channel's hosts.
 	dial     func(context.Context, string) (net.Conn, error)
 	identity native.Identity
 }
 
 func (c *cluster) createChannel(t *testing.T) *channel {
-	created := &channel{t: t, cluster: c, name: fmt.Sprintf("channel-%x", rand.Uint64())}
+	created := &channel{t: t, cluster: c, name: fmt.Sprintf("channel-%x", rand.Uint64()), dial: memnet.Dial}
 	created.recreate()
 	return created
 }

@@ -17,6 +17,7 @@ import (
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
 	"vaselka/internal/origin/packager"
+	"vaselka/internal/transport/memnet"
 )
 
 // requireUnbroken checks that the log holds exactly the first frameCount frames, with no loss marked.
@@ -43,25 +44,26 @@ func TestWriterChangeLosesNoFrame(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := startCluster(t)
-			channel := cluster.createChannel(t)
-			host := channel.startHost(0)
-			host.writeFrames(15)
-			require.NoError(t, host.WriteCue(media.Cue{ID: "deal"}, 16*3000))
-			waitUntil(t, func() bool { return len(channel.listRecords()) == 2 })
-			removeWriter(t, cluster.nodes[0])
-			host.writeFrames(25)
-			require.NoError(t, host.End(t.Context()))
-			channel.waitForKind(media.KindEnd)
-			requireUnbroken(t, channel, 40)
-			require.Len(t, channel.listRecords()[2].Cues, 1)
+			memnet.RunTest(t, func(t *testing.T) {
+				cluster := startCluster(t)
+				channel := cluster.createChannel(t)
+				host := channel.startHost(0)
+				host.writeFrames(15)
+				require.NoError(t, host.WriteCue(media.Cue{ID: "deal"}, 16*3000))
+				waitUntil(t, func() bool { return len(channel.listRecords()) == 2 })
+				removeWriter(t, cluster.nodes[0])
+				host.writeFrames(25)
+				require.NoError(t, host.End(t.Context()))
+				channel.waitForKind(media.KindEnd)
+				requireUnbroken(t, channel, 40)
+				require.Len(t, channel.listRecords()[2].Cues, 1)
+			})
 		})
 	}
 }
 
 func TestBroadcasts(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithIdleTimeout(t, idleTimeout)
 	for name, test := range map[string]func(*testing.T, *channel){
 		"wrong key and unknown channel are refused":   testAuthentication,
 		"second encoder is refused":                   testSecondEncoder,
@@ -77,7 +79,9 @@ func TestBroadcasts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			test(t, cluster.createChannel(t))
+			memnet.RunTest(t, func(t *testing.T) {
+				test(t, startClusterWithIdleTimeout(t, idleTimeout).createChannel(t))
+			})
 		})
 	}
 }
@@ -222,11 +226,11 @@ func testUnpacedEncoder(t *testing.T, channel *channel) {
 
 // testRepeatedReplay resets the connection of a host whose frames stay unacknowledged, because none is a keyframe.
 func testRepeatedReplay(t *testing.T, channel *channel) {
-	var newestSocket atomic.Pointer[net.TCPConn]
+	var newestSocket atomic.Pointer[memnet.Conn]
 	channel.dial = func(ctx context.Context, _ string) (net.Conn, error) {
-		socket, err := new(net.Dialer).DialContext(ctx, "tcp", channel.cluster.nodes[0].IngestAddress)
+		socket, err := memnet.Dial(ctx, channel.cluster.nodes[0].IngestAddress)
 		if err == nil {
-			newestSocket.Store(socket.(*net.TCPConn))
+			newestSocket.Store(socket.(*memnet.Conn))
 		}
 		return socket, err
 	}

@@ -90,7 +90,7 @@ type member struct {
 }
 
 // NewClient returns a client of the members at the given host:port addresses. It connects on first use.
-func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (*Client, error) {
+func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger, options ...grpc.DialOption) (*Client, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("the list of etcd addresses is empty")
 	}
@@ -101,7 +101,7 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 	// In a random order, the clients of a lost member spread over all others.
 	for _, index := range rand.Perm(len(addresses)) {
 		address := addresses[index]
-		connection, err := grpc.NewClient("passthrough:///"+address,
+		connection, err := grpc.NewClient("passthrough:///"+address, append([]grpc.DialOption{
 			grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)),
 			grpc.WithPerRPCCredentials(client.secret),
 			grpc.WithNoProxy(),
@@ -112,7 +112,8 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger) (
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 				MinConnectTimeout: requestTimeout,
-			}))
+			}),
+		}, options...)...)
 		if err != nil {
 			client.Close()
 			return nil, fmt.Errorf("etcd address %q: %w", address, err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 
 	"vaselka/internal/cluster/pki/pkitest"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wire"
 )
 
@@ -34,8 +34,7 @@ func (d *testDirectory) ListNodes(topology.Role) []topology.Node {
 
 // startEdge replaces the directory's only node with a new process that reports viewerCount.
 func (d *testDirectory) startEdge(t *testing.T, tlsConfig *tls.Config, viewerCount int) (stop func()) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := memnet.Listen(t)
 	server := wire.NewServer(tlsConfig, slog.New(slog.DiscardHandler))
 	var reportNumber int64
 	service := NewService(server,
@@ -59,32 +58,36 @@ func (d *testDirectory) startEdge(t *testing.T, tlsConfig *tls.Config, viewerCou
 }
 
 func TestCollectorFollowsANodeThroughRestartAndExit(t *testing.T) {
-	tlsConfig := pkitest.NewNodeConfig(t)
-	directory := new(testDirectory)
-	collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, tlsConfig)
-	go collector.Run(t.Context())
+	memnet.RunTest(t, func(t *testing.T) {
+		tlsConfig := pkitest.NewNodeConfig(t)
+		directory := new(testDirectory)
+		collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, tlsConfig)
+		go collector.Run(t.Context())
 
-	var stop func()
-	for _, viewerCount := range []int{10, 20} {
-		stop = directory.startEdge(t, tlsConfig, viewerCount)
-		require.Eventually(t, func() bool {
-			report := collector.Report("edge-1")
-			return report != nil && report.Channels["shop"] == Channel{ViewerCount: viewerCount, Parent: "relay-1"}
-		}, 20*time.Second, 5*time.Millisecond)
-	}
-	stop()
-	require.Eventually(t, func() bool { return collector.Report("edge-1") == nil }, 20*time.Second, 5*time.Millisecond)
+		var stop func()
+		for _, viewerCount := range []int{10, 20} {
+			stop = directory.startEdge(t, tlsConfig, viewerCount)
+			require.Eventually(t, func() bool {
+				report := collector.Report("edge-1")
+				return report != nil && report.Channels["shop"] == Channel{ViewerCount: viewerCount, Parent: "relay-1"}
+			}, 20*time.Second, 5*time.Millisecond)
+		}
+		stop()
+		require.Eventually(t, func() bool { return collector.Report("edge-1") == nil }, 20*time.Second, 5*time.Millisecond)
+	})
 }
 
 func TestRateLimitedCollectorOfManyNodesSkipsReports(t *testing.T) {
-	tlsConfig, directory := pkitest.NewNodeConfig(t), new(testDirectory)
-	directory.startEdge(t, tlsConfig, 10)
-	nodes := append(directory.ListNodes(topology.RoleEdge), topology.Node{Name: "without-address"})
-	collector, numbers := NewCollector(func() []topology.Node { return nodes }, tlsConfig), make(chan int64, 100)
-	collector.FullRateNodeCount, collector.onReport = 1, func(report *Report) { numbers <- report.CacheRevision }
-	go collector.Run(t.Context())
-	for previous, current := <-numbers, <-numbers; current != previous+2; previous, current = current, <-numbers {
-		require.Equal(t, previous+1, current)
-		require.Less(t, current, int64(40), "no report was skipped")
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		tlsConfig, directory := pkitest.NewNodeConfig(t), new(testDirectory)
+		directory.startEdge(t, tlsConfig, 10)
+		nodes := append(directory.ListNodes(topology.RoleEdge), topology.Node{Name: "without-address"})
+		collector, numbers := NewCollector(func() []topology.Node { return nodes }, tlsConfig), make(chan int64, 100)
+		collector.FullRateNodeCount, collector.onReport = 1, func(report *Report) { numbers <- report.CacheRevision }
+		go collector.Run(t.Context())
+		for previous, current := <-numbers, <-numbers; current != previous+2; previous, current = current, <-numbers {
+			require.Equal(t, previous+1, current)
+			require.Less(t, current, int64(40), "no report was skipped")
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -18,6 +17,7 @@ import (
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
+	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wire"
 )
 
@@ -39,15 +39,8 @@ type fakeOrigin struct {
 	writer *fakeOrigin
 }
 
-func listen(t *testing.T) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	return listener
-}
-
 func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fakeOrigin {
-	listener, peerListener := listen(t), listen(t)
+	listener, peerListener := memnet.Listen(t), memnet.Listen(t)
 	origin := &fakeOrigin{
 		t: t, address: listener.Addr().String(), peerAddress: peerListener.Addr().String(),
 		tlsConfig: pkitest.NewNodeConfig(t), encoders: make(chan *native.EncoderConn),
@@ -129,6 +122,9 @@ func receiveInput(t *testing.T, conn *native.EncoderConn) native.Input {
 
 func startPublisher(t *testing.T, config native.PublisherConfig) *native.Publisher {
 	config.Channel, config.StreamKey, config.Format = "shop", streamKey, session.Format()
+	if config.Dial == nil {
+		config.Dial = memnet.Dial
+	}
 	publisher, err := native.NewPublisher(config)
 	require.NoError(t, err)
 	t.Cleanup(publisher.Abort)

@@ -20,6 +20,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/partlog/replication"
+	"vaselka/internal/transport/memnet"
 	"vaselka/internal/transport/wire"
 )
 
@@ -30,13 +31,15 @@ const (
 	channelID    = 7
 )
 
-// cluster is a set of origins in one process, with real sockets, files and etcd.
+// cluster is a set of origins in one process, with real files and etcd.
 type cluster struct {
-	t        testing.TB
-	etcd     *metadatatest.Etcd
-	states   *replication.States
-	channels *metadata.Channels
-	origins  []*origin
+	t            testing.TB
+	etcd         *metadatatest.Etcd
+	states       *replication.States
+	channels     *metadata.Channels
+	origins      []*origin
+	listen       func(testing.TB) net.Listener
+	readBootTime func() time.Duration
 }
 
 // origin is one run of a node. It is its service's Sink.
@@ -51,9 +54,24 @@ type origin struct {
 	records map[media.Position]*media.Record
 }
 
+// startCluster uses real sockets and the real clock.
 func startCluster(t testing.TB, count int) *cluster {
-	c := &cluster{t: t, etcd: metadatatest.StartEtcd(t)}
-	client := c.etcd.NewClient(t)
+	return (&cluster{t: t, etcd: metadatatest.StartEtcd(t), listen: listenOnLoopback}).startOrigins(count)
+}
+
+// startClusterInMemory must be called within memnet.RunTest.
+func startClusterInMemory(t *testing.T, count int) *cluster {
+	return (&cluster{t: t, etcd: metadatatest.StartEtcdInMemory(t), listen: memnet.Listen, readBootTime: memnet.ReadBootTime}).startOrigins(count)
+}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+func (c *cluster) startOrigins(count int) *cluster {
+	client := c.etcd.NewClient(c.t)
 	c.states, c.channels = replication.NewStates(client), metadata.NewChannels(client)
 	for range count {
 		c.addOrigin()
@@ -65,7 +83,7 @@ func (c *cluster) addOrigin() {
 	index := len(c.origins)
 	name := fmt.Sprintf("origin-%d", index)
 	node := topology.Node{
-		Name: name, Role: topology.RoleOrigin, Machine: name, Zone: fmt.Sprintf("zone-%d", index%3), PeerAddress: "127.0.0.1:0",
+		Name: name, Role: topology.RoleOrigin, Machine: name, Zone: fmt.Sprintf("zone-%d", index%3),
 	}
 	c.origins = append(c.origins, c.startOrigin(node, c.t.TempDir()))
 }
@@ -73,19 +91,17 @@ func (c *cluster) addOrigin() {
 func (c *cluster) restartOrigin(index int) {
 	previous := c.origins[index]
 	previous.stop()
-	previous.node.PeerAddress = "127.0.0.1:0"
 	c.origins[index] = c.startOrigin(previous.node, previous.dataDirectory)
 }
 
 func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin {
-	listener, err := net.Listen("tcp", node.PeerAddress)
-	require.NoError(c.t, err)
+	listener := c.listen(c.t)
 	node.PeerAddress, node.BootID = listener.Addr().String(), rand.Uint64()
 	client, logger := c.etcd.NewClient(c.t), slog.New(slog.DiscardHandler)
 	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)
 	service, err := replication.New(replication.Config{
 		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
-		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
+		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger, ReadBootTime: c.readBootTime,
 	})
 	require.NoError(c.t, err)
 	o := &origin{channels: channels,

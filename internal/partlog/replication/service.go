@@ -50,6 +50,8 @@ type Config struct {
 	Capacity   int
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// ReadBootTime is the clock that includes suspensions. The default is suspension.ReadBootTime.
+	ReadBootTime func() time.Duration
 }
 
 // Sink receives the committed records of the channels that this node writes. A fanout.Node is one.
@@ -90,9 +92,12 @@ type Service struct {
 
 // New opens the store. Run must follow, and closes it.
 func New(config Config) (*Service, error) {
+	if config.ReadBootTime == nil {
+		config.ReadBootTime = suspension.ReadBootTime
+	}
 	s := &Service{
 		config:           config,
-		clock:            newClock(suspension.ReadBootTime),
+		clock:            newClock(config.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
 		copier:           newStateCopier(config),
 		tasks:            make(chan func(), maxTaskCount),

@@ -13,6 +13,9 @@ import (
 // that a new attempt, not a long backoff, follows the end of a partition.
 const connectTimeout = 2 * time.Second
 
+// DialSocket opens every outgoing connection. Only package memnet replaces it, in tests.
+var DialSocket = new(net.Dialer).DialContext
+
 // Dial connects to a service and completes the TLS handshake.
 func Dial(ctx context.Context, address, service string, config *tls.Config, options Options) (*Conn, error) {
 	transport, err := dialTransport(ctx, address, service, config)
@@ -41,7 +44,7 @@ func Connect(address, service string, config *tls.Config, options Options) *Conn
 }
 
 func dialTransport(ctx context.Context, address, service string, config *tls.Config) (*transport, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := DialSocket(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to service %q: %w", service, err)
 	}

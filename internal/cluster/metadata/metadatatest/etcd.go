@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/server/v3/embed"
+	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/etcdserver"
@@ -25,6 +26,8 @@ type Etcd struct {
 	// Certificate is the node certificate of the member and its clients, and TLSConfig is its loaded form.
 	Certificate pki.Files
 	TLSConfig   *tls.Config
+
+	dialOptions []grpc.DialOption
 }
 
 // StartEtcd starts a member on a free loopback port and waits until it serves requests.
@@ -36,7 +39,7 @@ func StartEtcd(t testing.TB) *Etcd {
 // StartEtcdWithQuota is StartEtcd with a quota in bytes, where 0 is the default.
 func StartEtcdWithQuota(t testing.TB, quotaBytes int64) *Etcd {
 	t.Helper()
-	return StartConfiguredEtcd(t, func(config *etcdserver.Config) { config.QuotaBytes = quotaBytes })
+	return StartConfiguredEtcd(t, WithQuota(quotaBytes))
 }
 
 // StartEtcdWithCertificate is StartEtcd for a member that the clients of another one trust.
@@ -48,16 +51,7 @@ func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
 // StartConfiguredEtcd is StartEtcd with the changes that configure makes.
 func StartConfiguredEtcd(t testing.TB, configure func(*etcdserver.Config)) *Etcd {
 	t.Helper()
-	directory := t.TempDir()
-	require.NoError(t, pki.WriteDirectory(directory, nil))
-	const anyPort = etcdserver.AnyLoopbackPort
-	config := etcdserver.Config{
-		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
-		Certificate: pki.GetRoleFiles(directory, topology.RoleControl), Logger: slog.New(slog.DiscardHandler),
-	}
-	configure(&config)
-	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
-	require.NoError(t, err)
+	config, tlsConfig := buildConfig(t, configure)
 	server, err := etcdserver.Start(config)
 	require.NoError(t, err)
 	stop := sync.OnceFunc(server.Close)
@@ -66,10 +60,26 @@ func StartConfiguredEtcd(t testing.TB, configure func(*etcdserver.Config)) *Etcd
 	return &Etcd{Server: server, Stop: stop, Address: server.Clients[0].Addr().String(), Certificate: config.Certificate, TLSConfig: tlsConfig}
 }
 
+func buildConfig(t testing.TB, changes ...func(*etcdserver.Config)) (etcdserver.Config, *tls.Config) {
+	directory := t.TempDir()
+	require.NoError(t, pki.WriteDirectory(directory, nil))
+	const anyPort = etcdserver.AnyLoopbackPort
+	config := etcdserver.Config{
+		Name: "test", DataDirectory: t.TempDir(), Members: map[string]string{"test": anyPort}, ClientListen: anyPort, RaftListen: anyPort,
+		Certificate: pki.GetRoleFiles(directory, topology.RoleControl), Logger: slog.New(slog.DiscardHandler),
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	tlsConfig, err := pki.LoadNodeConfig(config.Certificate)
+	require.NoError(t, err)
+	return config, tlsConfig
+}
+
 // NewClient returns a client of the member, which is closed when the test ends.
 func (e *Etcd) NewClient(t testing.TB) *metadata.Client {
 	t.Helper()
-	client, err := metadata.NewClient([]string{e.Address}, e.TLSConfig, slog.New(slog.DiscardHandler))
+	client, err := metadata.NewClient([]string{e.Address}, e.TLSConfig, slog.New(slog.DiscardHandler), e.dialOptions...)
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client
