@@ -78,7 +78,12 @@ type historyState struct {
 
 func (w Witness) askMembers(ctx context.Context, client *Client) (historyState, *member, error) {
 	return callMembers(ctx, client, func(ctx context.Context, member *member) (historyState, error) {
+		hadSeenPopulated := client.hasSeenPopulated.Load()
 		history, err := w.readHistory(ctx, remoteReader{member})
+		if err == nil && !hadSeenPopulated && client.refuseEmptyHistory(history.entry) != nil {
+			// The answer may be older than that of the concurrent probe which has found etcd populated.
+			history, err = w.readHistory(ctx, remoteReader{member})
+		}
 		if err == nil {
 			err = client.refuseEmptyHistory(history.entry)
 		}
