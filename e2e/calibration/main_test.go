@@ -17,9 +17,11 @@ import (
 	"vaselka/internal/lab/network/trace"
 )
 
+const defaultDuration = 20 * time.Second
+
 var (
 	traceDirectory = flag.String("traces", "", "directory of trace sets (default: synthetic traces)")
-	duration       = flag.Duration("duration", 20*time.Second, "time that each trace is replayed for")
+	duration       = flag.Duration("duration", defaultDuration, "time that each trace is replayed for")
 )
 
 func TestMain(m *testing.M) {

@@ -27,6 +27,8 @@ const (
 	// A client that has maxOutstandingCount requests unanswered skips the next one.
 	maxOutstandingCount = 6
 	timelyLimit         = 2 * time.Second
+	// maxSchedulingDelay is the limit of measureSchedulingDelay for a valid run. An idle machine has about 30 µs.
+	maxSchedulingDelay = 250 * time.Microsecond
 )
 
 // client requests a part every 200 ms, at 60% of its trace's capped mean capacity. It has no I/O.
@@ -92,26 +94,44 @@ func runOnModel(clients []*client, algorithm shaper.CongestionControl) {
 	}
 }
 
-func runOnKernel(t *testing.T, clients []*client, algorithm shaper.CongestionControl) {
+// measureSchedulingDelay returns the mean time for which an event at a random instant has waited for this process, once ctx ends.
+func measureSchedulingDelay(ctx context.Context) time.Duration {
+	const interval = 2 * time.Millisecond
+	startTime, squareSum := time.Now(), 0.0
+	for previousTime := startTime; ctx.Err() == nil; {
+		time.Sleep(interval)
+		now := time.Now()
+		delaySeconds := (now.Sub(previousTime) - interval).Seconds()
+		previousTime, squareSum = now, squareSum+delaySeconds*delaySeconds
+	}
+	return time.Duration(squareSum / 2 / time.Since(startTime).Seconds() * float64(time.Second))
+}
+
+// runOnKernel reports whether the response times are the kernel's alone, and include no wait for a core.
+func runOnKernel(t *testing.T, clients []*client, algorithm shaper.CongestionControl) (isValid bool) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	go serveParts(listener)
 	startTime := time.Now().Add(time.Second)
-	network, err := tun.Open(tun.Config{StartTime: startTime, DeviceCount: 2, CongestionControl: algorithm})
-	require.NoError(t, err)
 	ctx, cancel := context.WithDeadline(t.Context(), startTime.Add(*duration))
 	defer cancel()
 	var tasks sync.WaitGroup
+	var schedulingDelay time.Duration
+	tasks.Go(func() { schedulingDelay = measureSchedulingDelay(ctx) })
+	network, err := tun.Open(tun.Config{StartTime: startTime, DeviceCount: 2, CongestionControl: algorithm})
+	require.NoError(t, err)
 	for _, c := range clients {
 		address, err := network.Attach(c.path).Translate(netip.MustParseAddrPort(listener.Addr().String()))
 		require.NoError(t, err)
 		tasks.Go(func() { c.runOnSocket(ctx, address, startTime) })
 	}
+	hasStartedInTime := time.Now().Before(startTime)
 	tasks.Wait()
 	statistics, err := network.Close()
 	require.NoError(t, err)
-	t.Logf("%+v", statistics)
+	t.Logf("%+v, mean scheduling delay %v", statistics, schedulingDelay)
+	return hasStartedInTime && schedulingDelay <= maxSchedulingDelay && 100*statistics.LatePacketCount <= statistics.PacketCount
 }
 
 func serveParts(listener net.Listener) {
@@ -198,18 +218,48 @@ func createClients(sets []trace.Set) (clients []*client) {
 	return clients
 }
 
+func assertAgreement(t *testing.T, timelyShare, medianMilliseconds float64, actual summary, setName string) {
+	t.Helper()
+	assert.InDelta(t, timelyShare, actual.timelyShare, 0.03, setName)
+	assert.InEpsilon(t, medianMilliseconds, actual.milliseconds[1], 0.25, setName)
+}
+
+// The expected figures are the medians of eight runs of TestTCPModelAgreesWithKernel, which logs them.
+func TestTCPModelAgreesWithRecordedKernel(t *testing.T) {
+	if *duration != defaultDuration {
+		t.Skipf("the figures were recorded with -duration %v", defaultDuration)
+	}
+	sets := trace.GenerateSets(1, 16, defaultDuration)
+	for algorithm, recorded := range map[shaper.CongestionControl]map[string]struct{ timelyShare, medianMilliseconds float64 }{
+		shaper.CongestionControlBBR:   {"synthetic-3g": {0.9260, 253}, "synthetic-4g": {0.9793, 121}, "synthetic-5g": {0.9965, 56.5}},
+		shaper.CongestionControlCUBIC: {"synthetic-3g": {0.9288, 253.5}, "synthetic-4g": {0.9762, 123}, "synthetic-5g": {0.9943, 49.5}},
+	} {
+		t.Run(string(algorithm), func(t *testing.T) {
+			clients := createClients(sets)
+			runOnModel(clients, algorithm)
+			for _, set := range sets {
+				assertAgreement(t, recorded[set.Name].timelyShare, recorded[set.Name].medianMilliseconds, summarize(clients, set.Name), set.Name)
+			}
+		})
+	}
+}
+
 func TestTCPModelAgreesWithKernel(t *testing.T) {
 	sets := loadSets(t)
 	for _, algorithm := range []shaper.CongestionControl{shaper.CongestionControlBBR, shaper.CongestionControlCUBIC} {
 		t.Run(string(algorithm), func(t *testing.T) {
 			onKernel, onModel := createClients(sets), createClients(sets)
-			runOnKernel(t, onKernel, algorithm)
+			isValid := runOnKernel(t, onKernel, algorithm)
 			runOnModel(onModel, algorithm)
 			for _, set := range sets {
 				expected, actual := summarize(onKernel, set.Name), summarize(onModel, set.Name)
 				t.Logf("%15s  kernel: %v  model: %v", set.Name, expected, actual)
-				assert.InDelta(t, expected.timelyShare, actual.timelyShare, 0.03, set.Name)
-				assert.InEpsilon(t, expected.milliseconds[1], actual.milliseconds[1], 0.25, set.Name)
+				if !isValid {
+					// A machine that lacks CPU explains responses that are later than the model's, but no earlier ones.
+					expected.timelyShare = max(expected.timelyShare, actual.timelyShare)
+					expected.milliseconds[1] = min(expected.milliseconds[1], actual.milliseconds[1])
+				}
+				assertAgreement(t, expected.timelyShare, expected.milliseconds[1], actual, set.Name)
 			}
 		})
 	}

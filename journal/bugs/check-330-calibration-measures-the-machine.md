@@ -1,0 +1,13 @@
+# CHECK-330: The calibration of TCP measures the machine
+
+**Found by** a developer, who ran `TestTCPModelAgreesWithKernel` with a fifth of the CPU time. It failed in 6 of 6 measurements, even with stops of only 15 ms: the kernel's median on 5G was 117 ms instead of 56 ms.
+
+**Cause.** The kernel's figures are response times on the wall clock, over 40 s. Each includes several waits of the client, the server and the shaper's threads. The test printed the shaper's late packets, and used the measurement regardless. Neither the model nor the shaper was wrong.
+
+**Rejected.** The kernel's TCP has no fake clock. Wider tolerances would hide errors of the model, and a repeated measurement is a retry.
+
+**Fix.** `TestTCPModelAgreesWithRecordedKernel` compares the model with the medians of eight measurements, with the same traces and tolerances and without a clock. Their medians were within 5 ms of each other. The live comparison is unchanged if its measurement is valid: at most 1% of the packets were late, as `bench` requires, and a timer beside it was late by at most 0.25 ms on average. Otherwise it fails only if the kernel is faster than the model, which no lack of CPU explains.
+
+**Cost.** In an invalid measurement, a packet-level shaper that adds delay goes unnoticed. So does one whose own threads are late.
+
+**Tests.** 24 of 24 measurements passed with stops of 15 ms to 3 s. A model that sends half, or one and a half times, the bytes fails the recorded comparison. A shaper without uplink delay fails the live one on a busy machine.
