@@ -8,9 +8,11 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/lab/check/checker"
@@ -20,6 +22,7 @@ import (
 	"vaselka/internal/lab/load/livetest"
 	"vaselka/internal/lab/load/viewer"
 	"vaselka/internal/media"
+	"vaselka/internal/transport/wait"
 )
 
 func newConfig(t *testing.T, baseURL, scenarioText string) Config {
@@ -31,6 +34,53 @@ func newConfig(t *testing.T, baseURL, scenarioText string) Config {
 		Scenario: description, Population: population, Shard: scenario.OnlyShard, StartTime: time.Now(),
 		PlaybackURLs: []string{baseURL}, WorkerCount: 2, Progress: io.Discard,
 	}
+}
+
+// runState is the sum of the workers' counters during a run.
+type runState struct {
+	// startedCount counts the players, including probes, that have displayed a frame.
+	startedCount, invalidBodyCount, deliveryDelayCount int
+	discardedPartCount                                 int64
+}
+
+func (s *runState) addWorker(w *worker) {
+	s.invalidBodyCount += w.network.traffic.InvalidBodies.Count()
+	s.deliveryDelayCount += len(w.result.DeliveryDelays)
+	s.discardedPartCount += w.network.traffic.DiscardedPartCount
+	for _, current := range w.slots {
+		if current.running != nil {
+			if current.running.catchUp(); current.running.GetStatus().Latency != 0 {
+				s.startedCount++
+			}
+		}
+	}
+}
+
+// runViewersUntil ends the run once minDuration has passed and isComplete holds. The scenario's duration only
+// guards against hanging.
+func runViewersUntil(t *testing.T, config Config, minDuration time.Duration, isComplete func(runState) bool) *Result {
+	const pollInterval = 100 * time.Millisecond
+	workers, err := createWorkers(&config)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), config.Scenario.Duration)
+	go func() {
+		defer cancel()
+		wait.SleepUntil(ctx, config.StartTime.Add(minDuration))
+		for wait.Sleep(ctx, pollInterval) {
+			var state runState
+			for _, w := range workers {
+				if done := make(chan struct{}); w.network.loop.Post(func() { state.addWorker(w); close(done) }) {
+					<-done
+				}
+			}
+			if isComplete(state) {
+				return
+			}
+		}
+	}()
+	require.NoError(t, runWorkers(ctx, &config, workers))
+	require.ErrorIs(t, ctx.Err(), context.Canceled, "the run was incomplete after %v", config.Scenario.Duration)
+	return mergeResults(workers)
 }
 
 // corruptParts flips one bit in every rung's part, and leaves the record consistent.
@@ -48,7 +98,7 @@ func TestViewersPlayAndLeaveAHistory(t *testing.T) {
 		t.Run(protocol, func(t *testing.T) {
 			t.Parallel()
 			config := newConfig(t, livetest.StartEdge(t, nil), "protocol: "+protocol+`
-duration: 5s
+duration: 1m
 probes: 1
 traces: {steady: {min_mbps: 2, max_mbps: 2, min_rtt: 40ms, max_rtt: 40ms}}
 audiences: [{viewers: 6, ramp: 200ms}]`)
@@ -56,8 +106,7 @@ audiences: [{viewers: 6, ramp: 200ms}]`)
 			var err error
 			config.Recorder, err = history.NewRecorder(directory, "viewers")
 			require.NoError(t, err)
-			result, err := Run(t.Context(), config)
-			require.NoError(t, err)
+			result := runViewersUntil(t, config, 5*time.Second, func(state runState) bool { return state.startedCount == 7 && state.deliveryDelayCount > 0 })
 			require.NoError(t, config.Recorder.Close())
 
 			built := report.Build(result.Viewers, nil)
@@ -79,9 +128,8 @@ audiences: [{viewers: 6, ramp: 200ms}]`)
 
 func TestCorruptMediaIsReportedAndNeverDisplayed(t *testing.T) {
 	t.Parallel()
-	config := newConfig(t, livetest.StartEdge(t, corruptParts), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 2}]}")
-	result, err := Run(t.Context(), config)
-	require.NoError(t, err)
+	config := newConfig(t, livetest.StartEdge(t, corruptParts), "{duration: 1m, shaper: none, probes: 0, audiences: [{viewers: 2}]}")
+	result := runViewersUntil(t, config, 3*time.Second, func(state runState) bool { return state.invalidBodyCount >= 2 })
 	require.Contains(t, strings.Join(slices.Collect(maps.Keys(result.Traffic.InvalidBodies)), "\n"), "differs from")
 	require.Equal(t, 2, report.Build(result.Viewers, nil).NeverStartedCount)
 }
@@ -90,12 +138,13 @@ func TestRepeatedPartsAreDiscardedOnlyOnRequest(t *testing.T) {
 	t.Parallel()
 	for share, isDiscarded := range map[string]bool{"1": false, "0": true} {
 		config := newConfig(t, livetest.StartEdge(t, nil), "verified_share: "+share+`
-duration: 4s
+duration: 1m
 probes: 0
 traces: {steady: {min_mbps: 5, max_mbps: 5, min_rtt: 40ms, max_rtt: 40ms}}
 audiences: [{viewers: 6}]`)
-		result, err := Run(t.Context(), config)
-		require.NoError(t, err)
+		result := runViewersUntil(t, config, 4*time.Second, func(state runState) bool {
+			return state.startedCount == 6 && (!isDiscarded || state.discardedPartCount > 0)
+		})
 		require.Equal(t, isDiscarded, result.Traffic.DiscardedPartCount > 0)
 		require.Less(t, result.Traffic.DiscardedPartCount, result.Traffic.PartCount)
 		require.Empty(t, result.Traffic.InvalidBodies)
@@ -134,10 +183,9 @@ func TestViewersOfADeadServerCountAsMisses(t *testing.T) {
 
 func TestViewersMoveOnFromADeadRouter(t *testing.T) {
 	t.Parallel()
-	config := newConfig(t, livetest.StartEdge(t, nil), "{duration: 3s, shaper: none, probes: 0, audiences: [{viewers: 8}]}")
+	config := newConfig(t, livetest.StartEdge(t, nil), "{duration: 1m, shaper: none, probes: 0, audiences: [{viewers: 8}]}")
 	config.PlaybackURLs = append(config.PlaybackURLs, reserveRefusingURL(t))
-	result, err := Run(t.Context(), config)
-	require.NoError(t, err)
+	result := runViewersUntil(t, config, 3*time.Second, func(state runState) bool { return state.startedCount == 8 })
 	require.Positive(t, result.Traffic.Failures.Count())
 	require.Zero(t, report.Build(result.Viewers, nil).NeverStartedCount)
 }
@@ -159,22 +207,41 @@ func TestOverloadedLoopPostponesOnlyRacingAttempts(t *testing.T) {
 	require.NoError(t, w.network.loop.Run())
 }
 
+// playbackOutput collects the lines of Play, and calls cancel at the first one that names a part.
+type playbackOutput struct {
+	text   string
+	cancel context.CancelFunc
+}
+
+func (o *playbackOutput) Write(line []byte) (int, error) {
+	if o.text += string(line); strings.Contains(o.text, " part ") {
+		o.cancel()
+	}
+	return len(line), nil
+}
+
 func TestPlay(t *testing.T) {
 	t.Parallel()
 	play := func(url string, verifiesMedia bool) (string, error) {
-		var output strings.Builder
-		err := Play(t.Context(), PlayConfig{
-			URL: url, Duration: 3 * time.Second, UsesHTTP2: true, VerifiesMedia: verifiesMedia, Output: &output,
-		})
-		return output.String(), err
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		output := playbackOutput{cancel: cancel}
+		err := Play(ctx, PlayConfig{URL: url, UsesHTTP2: true, VerifiesMedia: verifiesMedia, Output: &output})
+		return output.text, err
 	}
 	baseURL := livetest.StartEdge(t, corruptParts)
+	// These two end at playStartTimeout.
+	var failingPlayers sync.WaitGroup
+	defer failingPlayers.Wait()
+	failingPlayers.Go(func() {
+		_, err := play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", true)
+		assert.ErrorContains(t, err, "responses are invalid")
+	})
+	failingPlayers.Go(func() {
+		_, err := play(baseURL+"/other/index.m3u8", false)
+		assert.ErrorContains(t, err, "status 404")
+	})
 	output, err := play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", false)
 	require.NoError(t, err)
 	require.Regexp(t, `part \d+\.\d .* latency \d\.\d\d s`, output)
-
-	_, err = play(baseURL+"/live/"+livetest.ReadyChannel+"/index.m3u8", true)
-	require.ErrorContains(t, err, "responses are invalid")
-	_, err = play(baseURL+"/other/index.m3u8", false)
-	require.ErrorContains(t, err, "status 404")
 }
