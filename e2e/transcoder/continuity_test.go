@@ -144,7 +144,7 @@ func (s *counterStream) checkPictures(pictures []media.Frame, getExpectedIndex f
 
 func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 	t.Parallel()
-	const lastIndex, resumeIndex = 40, 270
+	const lastIndex, resumeIndex, finalIndex = 40, 270, 288
 	audio := demultiplex(t, runFFmpeg(t, nil, "-f lavfi -i sine=duration=10 -c:a aac -muxdelay 0 -f mpegts"))
 	for name, options := range map[string]string{
 		"H.264": x264Options + " -qp 10", "three references": " -c:v libx264 -bf 0 -qp 10", "B-frames": " -c:v libx264 -b_strategy 0 -qp 10",
@@ -170,12 +170,17 @@ func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 			}
 			stream.finish()
 			stillCount := len(stream.pictures) - 60
+			// The audio outlasts the video, which is a second pause if it also takes 200 ms on the wall clock.
+			if final := stream.pictures[len(stream.pictures)-1]; stream.getPictureIndex(final) > finalIndex {
+				require.True(t, bitstream.InspectFrame(media.VideoH264, final.Data).IsRandomAccess)
+				stillCount--
+			}
 			require.GreaterOrEqual(t, stillCount, 2)
 			require.False(t, slices.ContainsFunc(stream.pictures, func(picture media.Frame) bool { return picture.FollowsLoss }))
 			for _, picture := range stream.pictures[lastIndex+1:][:stillCount+1] {
 				require.True(t, bitstream.InspectFrame(media.VideoH264, picture.Data).IsRandomAccess)
 			}
-			stream.checkPictures(stream.pictures, func(index int64) int64 { return min(index, lastIndex) + max(index-resumeIndex+1, 0) })
+			stream.checkPictures(stream.pictures, func(index int64) int64 { return min(index, lastIndex) + max(min(index, finalIndex)-resumeIndex+1, 0) })
 		})
 	}
 }

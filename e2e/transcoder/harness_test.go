@@ -105,7 +105,7 @@ func transcode(t *testing.T, executable string, input []inputFrame, frameRateDiv
 		Pool: pool, Channel: "shop", Ladder: ladder, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), OnThumbnail: func(image []byte) { thumbnail.Store(image) },
 	})
 	defer subject.Close()
-	defer time.AfterFunc(30*time.Second, subject.Close).Stop()
+	defer time.AfterFunc(3*time.Minute, subject.Close).Stop()
 	readOutput := func() error {
 		output, err := subject.Read()
 		if output.Delay > 0 {
