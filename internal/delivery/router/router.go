@@ -57,6 +57,8 @@ type Config struct {
 	WorkerCount int
 	Logger      *slog.Logger
 	Registerer  prometheus.Registerer
+	// handshakeWaitLimit is httpserver.Options.HandshakeWaitLimit.
+	handshakeWaitLimit time.Duration
 }
 
 // Router is the HTTP server of /live/{channel}/index.m3u8 and thumbnail.jpg.
@@ -95,7 +97,8 @@ func New(config Config) (router *Router, err error) {
 		Logger:      config.Logger,
 		Registerer:  config.Registerer,
 		// A router holds no request with a deadline.
-		TickInterval: 10 * httpserver.TickInterval,
+		TickInterval:       10 * httpserver.TickInterval,
+		HandshakeWaitLimit: config.handshakeWaitLimit,
 	})
 	return router, err
 }

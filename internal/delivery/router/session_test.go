@@ -29,6 +29,7 @@ type testResponse struct {
 func startRouter(t *testing.T, config Config) func(method, target string) testResponse {
 	certificates := httptest.NewTLSServer(nil)
 	certificates.Close()
+	config.handshakeWaitLimit = time.Hour // A stall of the test process must not reset a handshake.
 	router, err := New(config)
 	require.NoError(t, err)
 	t.Cleanup(router.Close)

@@ -81,8 +81,9 @@ func New() (*Loop, error) {
 	}
 	now := time.Now()
 	return &Loop{
-		poller: poller, taskLimit: math.MaxInt, readSize: defaultReadSize, scheduler: scheduler{burstNumber: 1, budget: DefaultBudget},
-		now: now, lastPoll: now, earliestArrival: now,
+		poller: poller, taskLimit: math.MaxInt, readSize: defaultReadSize,
+		scheduler: scheduler{burstNumber: 1, budget: DefaultBudget, handshakeWaitLimit: maxHandshakeWait},
+		now:       now, lastPoll: now, earliestArrival: now,
 	}, nil
 }
 

@@ -46,6 +46,7 @@ func (h *recordingHandler) HandleData(data []byte) int {
 func startLoop(t *testing.T) *Loop {
 	loop, err := New()
 	require.NoError(t, err)
+	loop.SetHandshakeWaitLimit(time.Hour) // A stall of the test process must not reset a handshake.
 	result := make(chan error)
 	go func() { result <- loop.Run() }()
 	t.Cleanup(func() {

@@ -1,6 +1,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -60,9 +61,10 @@ type scheduler struct {
 	// burstNumber identifies the current or next one, and is never 0.
 	burstNumber uint64
 
-	budget         time.Duration
-	pacer          *Pacer
-	isAheadOfQueue bool
+	budget             time.Duration
+	handshakeWaitLimit time.Duration
+	pacer              *Pacer
+	isAheadOfQueue     bool
 	// virtualTimes holds each class's running time divided by its weight. virtualNow is that of the running class.
 	virtualTimes [classCount]time.Duration
 	virtualNow   time.Duration
@@ -70,6 +72,11 @@ type scheduler struct {
 
 // SetBudget changes the time in which the loop aims to answer a request, also for the work that is waiting.
 func (l *Loop) SetBudget(budget time.Duration) { l.budget = budget }
+
+// SetHandshakeWaitLimit replaces maxHandshakeWait, unless limit is zero. It must be called before Run.
+func (l *Loop) SetHandshakeWaitLimit(limit time.Duration) {
+	l.handshakeWaitLimit = cmp.Or(limit, maxHandshakeWait)
+}
 
 // IsAheadOfQueue reports that the handler is being called ahead of the scheduled writes, to meet a deadline or while
 // they wait for the pacer. It should then write only what it has announced with ScheduleAnswer, and schedule the rest.
@@ -89,7 +96,7 @@ func (l *Loop) CanAddMedia() bool {
 
 // HandshakeBacklog returns the wait of the oldest TLS handshake, as a share of the wait after which it is reset.
 func (l *Loop) HandshakeBacklog() float64 {
-	return min(l.queueDelay(&l.handshakes).Seconds()/maxHandshakeWait.Seconds(), 1)
+	return min(l.queueDelay(&l.handshakes).Seconds()/l.handshakeWaitLimit.Seconds(), 1)
 }
 
 func (l *Loop) queueDelay(waiting *queue[queuedConn]) time.Duration {

@@ -118,7 +118,7 @@ func (l *Loop) runAccepts() {
 
 func (l *Loop) runHandshake() {
 	next := l.handshakes.pop()
-	if next.conn.tls.isServer && l.now.Sub(next.start) > maxHandshakeWait {
+	if next.conn.tls.isServer && l.now.Sub(next.start) > l.handshakeWaitLimit {
 		next.conn.reset(ErrHandshakeBacklog)
 	}
 	next.conn.advanceHandshake()

@@ -17,7 +17,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const testTimeout = 10 * time.Second
+const (
+	testTimeout = 10 * time.Second
+	// clientTimeout only ends a request that hangs.
+	clientTimeout = time.Minute
+)
 
 var (
 	testFields = []Field{{"Content-Type", "video/mp4"}}
@@ -45,9 +49,17 @@ type testServer struct {
 	worker       Worker
 	held         chan Stream
 	sessionCount atomic.Int64
+	// openedSessionCount includes the sessions that have closed.
+	openedSessionCount atomic.Int64
 }
 
+// startServer starts a server that resets no TLS handshake after a stall of the test process.
 func startServer(t testing.TB, isLoop bool, options Options) *testServer {
+	options.HandshakeWaitLimit = time.Hour
+	return startServerWithExactOptions(t, isLoop, options)
+}
+
+func startServerWithExactOptions(t testing.TB, isLoop bool, options Options) *testServer {
 	s := &testServer{t: t, held: make(chan Stream, 1000)}
 	options.NewHandler = func(worker Worker) Handler {
 		s.worker = worker
@@ -79,6 +91,7 @@ func (s *testServer) Tick(time.Time) {}
 
 func (s *testServer) OpenSession(Connection) Session {
 	s.sessionCount.Add(1)
+	s.openedSessionCount.Add(1)
 	return testSession{s}
 }
 
@@ -186,7 +199,7 @@ func (s *testServer) newClient(kind transport) *testClient {
 	transport.Protocols.SetHTTP2(kind.isHTTP2)
 	transport.Protocols.SetUnencryptedHTTP2(kind.isHTTP2)
 	s.t.Cleanup(transport.CloseIdleConnections)
-	client := &testClient{Client: http.Client{Transport: transport, Timeout: testTimeout}, baseURL: "http://" + s.address}
+	client := &testClient{Client: http.Client{Transport: transport, Timeout: clientTimeout}, baseURL: "http://" + s.address}
 	if kind.isTLS {
 		client.baseURL = "https://" + s.tlsAddress
 	}

@@ -53,6 +53,7 @@ func newLoopWorker(loop *eventloop.Loop, server *LoopServer) *loopWorker {
 	}
 	loop.SetPacer(w.pacer)
 	loop.SetReadSize(turnInputSize)
+	loop.SetHandshakeWaitLimit(w.options.HandshakeWaitLimit)
 	w.fields.request = &w.request
 	w.handler = w.options.NewHandler(w)
 	w.updateDate(loop.Now())

@@ -43,6 +43,9 @@ type Options struct {
 	// ServedIdleTimeout replaces IdleTimeout on the event loop after Connection.ShortenIdleTimeout, except after
 	// a 503. A refused client keeps its connection, so that its retry costs no handshake.
 	ServedIdleTimeout time.Duration
+	// HandshakeWaitLimit replaces the 600 ms for which a TLS handshake may wait for the event loop. Tests raise it, so
+	// that a stall of their process resets no connection.
+	HandshakeWaitLimit time.Duration
 	// TickInterval replaces the default period of Handler.Tick, which costs an idle worker 1% of a core.
 	TickInterval time.Duration
 	// MaxRetainedSize bounds the bytes that only unanswered requests keep alive. The default is an eighth

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -234,6 +235,22 @@ func TestStalledTLSHandshakeTimesOut(t *testing.T) {
 	require.NoError(t, err)
 	server.waitForClose(closeReadTimeout)
 	server.waitUntil(func() bool { return server.sessionCount.Load() == 0 })
+}
+
+func TestHandshakeIsResetAfterTheDefaultWaitLimit(t *testing.T) {
+	server := startServerWithExactOptions(t, true, Options{})
+	server.address = server.tlsAddress
+	server.dial()
+	server.waitUntil(func() bool { return server.openedSessionCount.Load() > 0 }) // The listener is registered.
+	var conn net.Conn
+	server.run(func() {
+		conn = server.dial()
+		_, _ = conn.Write([]byte{0x16, 3, 1, 2, 0, 1})
+		time.Sleep(601 * time.Millisecond)
+	})
+	_, err := conn.Read(make([]byte, 1))
+	require.ErrorIs(t, err, syscall.ECONNRESET)
+	server.waitForClose(closeHandshakeBacklog)
 }
 
 func TestUnknownCongestionControlIsReported(t *testing.T) {
