@@ -18,19 +18,15 @@ import (
 	"vaselka/internal/transport/httpserver"
 )
 
-// startEdge serves a channel that ends with part 107.1, and confirms it until the test ends.
-func startEdge(t *testing.T, config Config) (baseURL string) {
+// startEdge serves a channel that ends with part 107.1, and whose confirmation outlasts the test.
+func startEdge(t *testing.T, createEdge func(Config) (*Edge, error), config Config) (baseURL string) {
 	log := mediatest.NewLog(testTimeline, 100)
 	log.AppendParts(37)
 	setBitrates(log.Records, 300e3, 1400e3)
 	watcher := &fakeWatcher{callbacks: map[string]func(fanout.View){}, view: fanout.View{Window: slices.Clone(log.Records)}}
-	go func() {
-		for ticks := time.Tick(10 * time.Millisecond); t.Context().Err() == nil; <-ticks {
-			watcher.update(func(view *fanout.View) { view.ConfirmedAt = time.Now() })
-		}
-	}()
+	watcher.view.ConfirmedAt = time.Now().Add(time.Hour)
 	config.Watcher, config.WorkerCount = watcher, 2
-	edge, err := New(config)
+	edge, err := createEdge(config)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -42,8 +38,39 @@ func startEdge(t *testing.T, config Config) (baseURL string) {
 		require.NoError(t, <-result)
 		require.Empty(t, watcher.callbacks)
 	})
-	return "http://" + listener.Addr().String()
+	baseURL = "http://" + listener.Addr().String()
+	// The first request starts the subscription, and its hold may end before the first view arrives.
+	fetch(t, http.MethodGet, baseURL+playlistPath)
+	require.Eventually(t, func() bool {
+		watcher.mutex.Lock()
+		defer watcher.mutex.Unlock()
+		return len(watcher.callbacks) > 0
+	}, time.Minute, time.Millisecond)
+	return baseURL
 }
+
+// newEdgeWithoutLoadDetection is New for an edge whose answers do not depend on stalls or on processor usage.
+func newEdgeWithoutLoadDetection(config Config) (edge *Edge, err error) {
+	edge = newEdge(config, config.WorkerCount)
+	edge.Server, err = httpserver.NewServer(config.Server, httpserver.Options{
+		WorkerCount: config.WorkerCount,
+		NewHandler: func(worker httpserver.Worker) httpserver.Handler {
+			return shardWithoutStalls{newShard(edge, workerWithoutUsage{worker})}
+		},
+	})
+	return edge, err
+}
+
+type shardWithoutStalls struct{ *shard }
+
+func (s shardWithoutStalls) Tick(now time.Time) {
+	s.stalls.lastTick = now
+	s.shard.Tick(now)
+}
+
+type workerWithoutUsage struct{ httpserver.Worker }
+
+func (workerWithoutUsage) Usage() httpserver.Usage { return httpserver.Usage{} }
 
 func fetch(t *testing.T, method, url string) (response http.Response, body string) {
 	request, err := http.NewRequest(method, url, nil)
@@ -59,7 +86,7 @@ func fetch(t *testing.T, method, url string) (response http.Response, body strin
 func TestHeadersOnBothServers(t *testing.T) {
 	for _, server := range []string{httpserver.KindStandard, httpserver.KindEventLoop} {
 		t.Run(server, func(t *testing.T) {
-			baseURL := startEdge(t, Config{Server: server, Endpoints: httpserver.Endpoints{
+			baseURL := startEdge(t, newEdgeWithoutLoadDetection, Config{Server: server, Endpoints: httpserver.Endpoints{
 				"/healthz": func(_ *httpserver.Request, respond func(*httpserver.Response)) {
 					respond(httpserver.NewResponse(http.StatusOK, nil, []byte("ok")))
 				},
@@ -104,7 +131,7 @@ func TestHeadersOnBothServers(t *testing.T) {
 }
 
 func TestCeilingIsACMSDField(t *testing.T) {
-	baseURL := startEdge(t, Config{Name: "edge-1", MaxEgressMbps: 1, MaxViewerCount: 10})
+	baseURL := startEdge(t, New, Config{Name: "edge-1", MaxEgressMbps: 1, MaxViewerCount: 10})
 	require.Eventually(t, func() bool {
 		fetch(t, http.MethodGet, baseURL+mediaPath+"106.1.m4s")
 		response, _ := fetch(t, http.MethodGet, baseURL+playlistPath+"?_HLS_msn=106")

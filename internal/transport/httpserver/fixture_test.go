@@ -3,6 +3,7 @@ package httpserver
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -150,6 +151,18 @@ func (s *testServer) dial() net.Conn {
 	require.NoError(s.t, err)
 	require.NoError(s.t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	s.t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
+// dialAndWrite blocks the worker meanwhile, so that a short timeout cannot close the connection before the write.
+func (s *testServer) dialAndWrite(input string) net.Conn {
+	blocked, done := make(chan struct{}), make(chan struct{})
+	defer close(done)
+	s.worker.Post(func() { close(blocked); <-done })
+	<-blocked
+	conn := s.dial()
+	_, err := io.WriteString(conn, input)
+	require.NoError(s.t, err)
 	return conn
 }
 

@@ -2,6 +2,7 @@ package httpserver
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"net"
 	"net/http"
@@ -34,6 +35,7 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 	var streams []Stream
 	for range connectionCount {
 		conn := server.dial()
+		require.NoError(t, conn.SetDeadline(time.Now().Add(clientTimeout)))
 		_, err := io.WriteString(conn, "GET /hold HTTP/1.1\r\nHost: a\r\n\r\n")
 		require.NoError(t, err)
 		conns, streams = append(conns, conn), append(streams, <-server.held)
@@ -42,9 +44,20 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 	const highIndex = connectionCount - 1
 	priorities := map[int]Priority{highIndex: PriorityHigh}
 	var order []int
+	// The burst waits for the client, whose speed then does not affect the order.
+	requestSent, markRequestSent := context.WithCancel(t.Context())
+	answerRead, markAnswerRead := context.WithCancel(t.Context())
 	server.run(func() {
 		for index, stream := range streams {
-			stream.Respond(slowSource{index, &order}, priorities[index])
+			stream.Respond(sourceFunc(func() {
+				switch index {
+				case 1:
+					<-requestSent.Done()
+				case highIndex - 1:
+					<-answerRead.Done()
+				}
+				slowSource{index, &order}.Response()
+			}), priorities[index])
 		}
 	})
 	readResponse := func(conn net.Conn) {
@@ -56,10 +69,9 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 	readResponse(conns[0])
 	_, err := io.WriteString(conns[0], "GET /playlist HTTP/1.1\r\nHost: a\r\n\r\n")
 	require.NoError(t, err)
-	readResponse(conns[0])
-	var writeCount int
-	server.run(func() { writeCount = len(order) })
-	require.Less(t, writeCount, connectionCount)
+	markRequestSent()
+	readResponse(conns[0]) // This times out unless the answer precedes the burst's last write.
+	markAnswerRead()
 
 	for _, conn := range conns[1:] {
 		readResponse(conn)
@@ -70,31 +82,50 @@ func TestOverloadedWorkerPromotesPlaylistsAndKeepsReading(t *testing.T) {
 
 func TestOldRequestsAreAnsweredBeforeAnyMedia(t *testing.T) {
 	requirePlaylistsBeforeMedia(t, func(server *testServer) {
-		server.run(func() {
-			for _, c := range server.worker.(*loopWorker).connections {
-				c.streams[0].start = c.streams[0].start.Add(-eventloop.DefaultBudget * 5 / 6)
-			}
-		})
+		server.worker.SetBudget(eventloop.DefaultBudget)
+		for _, c := range server.worker.(*loopWorker).connections {
+			c.streams[0].start = c.streams[0].start.Add(-eventloop.DefaultBudget * 5 / 6)
+		}
 	})
 }
 
 func TestShorterBudgetAppliesToHeldRequests(t *testing.T) {
-	requirePlaylistsBeforeMedia(t, func(server *testServer) { server.run(func() { server.worker.SetBudget(time.Microsecond) }) })
+	requirePlaylistsBeforeMedia(t, func(server *testServer) { server.worker.SetBudget(time.Microsecond) })
 }
 
-// requirePlaylistsBeforeMedia calls prepare while the requests are held.
+// startServerWithoutDueWork starts a server in which nothing is due until the test sets a budget. After a stall, the
+// test's first requests would otherwise use up the fair share of due work, and media would get the next turn.
+func startServerWithoutDueWork(t *testing.T) *testServer {
+	server := startServer(t, true, Options{})
+	server.run(func() { server.worker.SetBudget(time.Hour) })
+	return server
+}
+
+// runWhenIdle calls task on the worker, once no socket event is queued there.
+func (s *testServer) runWhenIdle(task func()) {
+	s.waitUntil(func() (isIdle bool) {
+		s.run(func() {
+			if isIdle = s.worker.(*loopWorker).loop.Delay() == 0; isIdle {
+				task()
+			}
+		})
+		return isIdle
+	})
+}
+
+// requirePlaylistsBeforeMedia calls prepare on the worker while the requests are held.
 func requirePlaylistsBeforeMedia(t *testing.T, prepare func(*testServer)) {
 	const connectionCount = 5
-	server := startServer(t, true, Options{})
+	server := startServerWithoutDueWork(t)
 	var playlists, parts []Stream
 	for range connectionCount {
 		_, err := io.WriteString(server.dial(), strings.Repeat("GET /hold HTTP/1.1\r\nHost: a\r\n\r\n", 2))
 		require.NoError(t, err)
 		playlists, parts = append(playlists, <-server.held), append(parts, <-server.held)
 	}
-	prepare(server)
 	var order []int
-	server.run(func() {
+	server.runWhenIdle(func() {
+		prepare(server)
 		for index := range connectionCount {
 			parts[index].Respond(slowSource{connectionCount + index, &order}, PriorityNormal)
 			playlists[index].Respond(slowSource{index, &order}, PriorityHigh)
@@ -117,14 +148,15 @@ func (f sourceFunc) Response() *Response {
 
 func TestDueAnswerTakesOnlyASmallPartAlong(t *testing.T) {
 	for partSize, expectedSize := range map[int]int64{10_000: 10_000, 100_000: 0} {
-		server := startServer(t, true, Options{})
+		server := startServerWithoutDueWork(t)
 		_, err := io.WriteString(server.dial(), strings.Repeat("GET /hold HTTP/1.1\r\nHost: a\r\n\r\n", 2))
 		require.NoError(t, err)
 		playlist, part := <-server.held, <-server.held
 		_, err = io.WriteString(server.dial(), "GET /hold HTTP/1.1\r\nHost: a\r\n\r\n")
 		require.NoError(t, err)
 		otherPlaylist, sentSizes := <-server.held, make(chan int64, 1)
-		server.run(func() {
+		server.runWhenIdle(func() {
+			server.worker.SetBudget(eventloop.DefaultBudget)
 			first := playlist.(*stream).connection
 			playlist.(*stream).start, otherPlaylist.(*stream).start = time.Now().Add(-2*time.Second), time.Now().Add(-time.Second)
 			playlist.Respond(NewResponse(http.StatusOK, nil), PriorityHigh)

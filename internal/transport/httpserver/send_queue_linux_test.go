@@ -44,14 +44,18 @@ func (l *slowLink) startDownload(target string) io.ReadCloser {
 	return response.Body
 }
 
-// answerRequest returns the size of the untransmitted output that precedes the answer.
-func (l *slowLink) answerRequest() (precedingSize int) {
+func (l *slowLink) holdRequest() Stream {
 	go func() {
 		if response, err := l.client.Get(l.client.baseURL + "/hold"); err == nil {
 			_ = response.Body.Close()
 		}
 	}()
-	stream := <-l.held
+	return <-l.held
+}
+
+// answerRequest returns the size of the untransmitted output that precedes the answer.
+func (l *slowLink) answerRequest() (precedingSize int) {
+	stream := l.holdRequest()
 	l.run(func() {
 		precedingSize = l.connection.conn.BacklogSize() + l.connection.readSendQueue().unsentSize
 		stream.MarkBounded()
@@ -86,7 +90,7 @@ func TestAnswerThatAStalledLinkBlocksIsCountedSeparately(t *testing.T) {
 		link.run(func() { isQueued = link.connection.readSendQueue().unsentSize > 0 })
 		return isQueued
 	})
-	link.answerRequest()
+	link.respondWithinBound(link.holdRequest())
 	metrics := link.connection.worker.metrics
 	link.waitUntil(func() bool { return testutil.ToFloat64(metrics.blockedAnswers) == 1 })
 	require.Zero(t, testutil.ToFloat64(metrics.lateAnswers))

@@ -38,10 +38,11 @@ func (c *testClient) observe(ctx context.Context, method, target string, header 
 		return observation{}, err
 	}
 	defer response.Body.Close()
-	data, err := io.ReadAll(response.Body)
+	bodyHash := sha256.New()
+	_, err = io.Copy(bodyHash, response.Body)
 	_, dateError := http.ParseTime(response.Header.Get("Date"))
 	response.Header.Del("Date")
-	return observation{response.Proto, response.StatusCode, response.Header, dateError == nil, sha256.Sum256(data)}, err
+	return observation{response.Proto, response.StatusCode, response.Header, dateError == nil, [sha256.Size]byte(bodyHash.Sum(nil))}, err
 }
 
 func (c *testClient) get(ctx context.Context, target string) (observation, error) {
@@ -82,7 +83,12 @@ func TestLoopServerMatchesStandardServer(t *testing.T) {
 }
 
 func TestConcurrentResponsesArriveIntact(t *testing.T) {
-	forEachServerAndTransport(t, func(t *testing.T, _ *testServer, client *testClient) {
+	forEachServerAndTransport(t, func(t *testing.T, server *testServer, client *testClient) {
+		if _, isStandard := server.Server.(*StandardServer); isStandard {
+			// net/http allows 2 s for the first SETTINGS frame, so the HTTP/2 connection opens before the load.
+			_, err := client.get(t.Context(), "/empty")
+			require.NoError(t, err)
+		}
 		var group errgroup.Group
 		group.SetLimit(20)
 		for index := range 100 {
@@ -171,9 +177,7 @@ func TestSilentAndSlowConnectionsTimeOut(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := startServer(t, true, test.options)
-			conn := server.dial()
-			_, err := io.WriteString(conn, test.input)
-			require.NoError(t, err)
+			conn := server.dialAndWrite(test.input)
 			server.waitForClose(test.expected)
 			size, err := io.Copy(io.Discard, conn)
 			require.Less(t, size, int64(16_000_000))
@@ -228,11 +232,12 @@ func TestShortIdleTimeoutAppliesOnlyOnRequest(t *testing.T) {
 	require.ElementsMatch(t, []string{"HTTP/1.1", "refused", "not requested"}, openNames)
 }
 
+const partialClientHello = "\x16\x03\x01\x02\x00\x01"
+
 func TestStalledTLSHandshakeTimesOut(t *testing.T) {
 	server := startServer(t, true, Options{ReadTimeout: 50 * time.Millisecond})
 	server.address = server.tlsAddress
-	_, err := server.dial().Write([]byte{0x16, 3, 1, 2, 0, 1})
-	require.NoError(t, err)
+	server.dialAndWrite(partialClientHello)
 	server.waitForClose(closeReadTimeout)
 	server.waitUntil(func() bool { return server.sessionCount.Load() == 0 })
 }
@@ -245,7 +250,7 @@ func TestHandshakeIsResetAfterTheDefaultWaitLimit(t *testing.T) {
 	var conn net.Conn
 	server.run(func() {
 		conn = server.dial()
-		_, _ = conn.Write([]byte{0x16, 3, 1, 2, 0, 1})
+		_, _ = io.WriteString(conn, partialClientHello)
 		time.Sleep(601 * time.Millisecond)
 	})
 	_, err := conn.Read(make([]byte, 1))

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"io"
 	"math"
+	"net/http"
 	"testing"
 	"time"
 
@@ -29,6 +30,29 @@ func TestPacerLimitsMediaAndLetsAnswersOvertakeIt(t *testing.T) {
 	fetch("/playlist?1000")
 }
 
+// respondWithinBound answers held as a bounded request whose time starts only after the answer's write, so that a
+// stall of the test process cannot make the write late.
+func (s *testServer) respondWithinBound(held Stream) {
+	answers, postponedStart := &s.worker.(*loopWorker).answers, time.Now().Add(time.Hour)
+	s.run(func() {
+		held.(*stream).start = postponedStart
+		held.MarkBounded()
+		held.Respond(NewResponse(http.StatusOK, nil), PriorityHigh)
+	})
+	s.waitUntil(func() (isWritten bool) {
+		s.run(func() {
+			for _, timedAnswers := range [][]timedAnswer{answers.written, answers.queued} {
+				for index := range timedAnswers {
+					if answer := &timedAnswers[index]; answer.start == postponedStart.Sub(timingEpoch) {
+						answer.start, isWritten = time.Since(timingEpoch), true
+					}
+				}
+			}
+		})
+		return isWritten
+	})
+}
+
 func TestUnacknowledgedAnswerIsLateOnlyOnACongestedLink(t *testing.T) {
 	for isCongested, expected := range map[bool]float64{false: 0, true: 1} {
 		server := startServer(t, true, Options{Socket: SocketOptions{SendBufferSize: 200 << 10}})
@@ -43,10 +67,7 @@ func TestUnacknowledgedAnswerIsLateOnlyOnACongestedLink(t *testing.T) {
 				server.run(func() { isWritten = worker.streamCount == 1 })
 				return isWritten
 			})
-			server.run(func() {
-				stream.MarkBounded()
-				stream.Respond(NewResponse(200, nil), PriorityHigh)
-			})
+			server.respondWithinBound(stream)
 		}
 		server.waitUntil(func() (isChecked bool) {
 			server.run(func() { isChecked = worker.streamCount == 0 && len(worker.answers.written) == 0 })
