@@ -7,3 +7,5 @@
 **Fix.** The test requires such a still to be a keyframe that shows the host's final picture, and counts the others as before. The harness's guard against hanging is 3 minutes instead of 30 s.
 
 **Tests.** 36 of 36 cases passed under the same conditions, 22 of them with the second still. The test fails if the transcoder outputs no stills, or resumes without a keyframe.
+
+**Limit.** These tests still need ffmpeg to start within about 3 s, because of the transcoder's `progressTimeout`. With 16 cases at once on three busy cores, and a fifth of their time, five cases failed in two runs of the package.
