@@ -18,7 +18,7 @@ var ErrMemberIsRunning = errors.New("the etcd member is running")
 // after an error. It refuses while the cluster has another member that configuredURLs lacks, whose vote would stay
 // behind. configuredURLs maps names to Raft URLs.
 //
-// A single voter would have no quorum until a second one runs, so it gets a learner, which needs PromoteMember.
+// A vote that raises the quorum would count as a failed member until it runs, so an odd number of voters gets a learner, which needs PromoteMember.
 func (c *Client) ReplaceMember(ctx context.Context, name string, configuredURLs map[string]string) ([]*etcdserverpb.Member, error) {
 	raftURL := configuredURLs[name]
 	members, err := c.listMembers(ctx)
@@ -46,7 +46,7 @@ func (c *Client) ReplaceMember(ctx context.Context, name string, configuredURLs 
 		}
 	}
 	added, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.MemberAddResponse, error) {
-		return member.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: []string{raftURL}, IsLearner: voterCount == 1})
+		return member.MemberAdd(ctx, &etcdserverpb.MemberAddRequest{PeerURLs: []string{raftURL}, IsLearner: voterCount%2 == 1})
 	})
 	return added.GetMembers(), err
 }
