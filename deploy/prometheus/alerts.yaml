@@ -84,13 +84,13 @@ groups:
         annotations:
           summary: *quota
 
-      # During an upgrade, control nodes refuse the etcd keys that only the newer origins know.
+      # During an upgrade, control nodes refuse the etcd keys that only the newer origins, relays and edges know.
       - alert: VaselkaAccessDenied
         expr: >-
           increase(vaselka_access_denials_total[10m]) > 0
           unless on (instance) (
             last_over_time(vaselka_node_info{role="control"}[10m])
-            and on () count(count by (version) (last_over_time(vaselka_node_info{role=~"control|origin"}[11m]))) > 1
+            and on () count(count by (version) (last_over_time(vaselka_node_info{role=~"control|origin|relay|edge"}[11m]))) > 1
           )
         labels: { severity: warning }
         annotations:
