@@ -155,7 +155,7 @@ func (b *broadcast) run() {
 		case <-b.authorizationChecks:
 			b.checkAuthorization()
 		case <-b.writer.Stalled():
-			b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
+			b.handleStall(b.time())
 		case <-b.writer.Done():
 			b.refuseEncoder(native.GetRefusal(errBroadcastStopped))
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
@@ -219,6 +219,14 @@ func (b *broadcast) handleTimer() {
 			}
 			b.refuseEncoder(refusal)
 		}
+	}
+}
+
+// handleStall runs repeatedly while the writer cannot commit. No encoder can connect in that time, so it is not the host's absence.
+func (b *broadcast) handleStall(now time.Time) {
+	b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
+	if !b.packager.IsLossMarked() {
+		b.packager.RestartLossTimeout(now)
 	}
 }
 
