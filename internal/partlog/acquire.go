@@ -187,6 +187,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 	case isEnded: // The observed state may predate the request's broadcast.
 		c.node.environment.RequestStateConfirmation()
 		return false
+	case c.node.isNewlyPartitioned(): // It can neither forward nor take over, and the encoder's next origin may reach a working writer.
+		request.done(nil, fmt.Errorf("%w: origin %q reaches no other origin", ErrUnavailable, c.node.self.Name))
 	default:
 		return false
 	}

@@ -51,6 +51,13 @@ func (n *Node) isSuspected(p *peer) bool {
 	return p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > suspicionTimeout
 }
 
+// isNewlyPartitioned reports whether all monitored peers are suspected, and one has become silent within ProgressTimeout without
+// closing its connection. For that long, the states count as fresh even if etcd is unreachable too.
+func (n *Node) isNewlyPartitioned() bool {
+	return !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.isMonitored && !n.isSuspected(p) }) && !n.isOverloaded() &&
+		slices.ContainsFunc(n.peers, func(p *peer) bool { return !p.isDisconnected && n.readClock()-p.answeredAt < ProgressTimeout })
+}
+
 // SetOrigins passes the registered origins.
 func (n *Node) SetOrigins(origins []topology.Node) {
 	for _, p := range n.peers {
