@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"net/http"
 	"slices"
 	"syscall"
 	"testing"
@@ -42,4 +43,24 @@ func TestKnownIssueEncoderThatWaitsForASilentOriginCountsAsAway(t *testing.T) {
 		isAway = err == nil && channel.State == admin.BroadcastAway
 	}
 	expectKnownIssue(t, "STATE-261", describeViolation(isAway, "the channel is away, although its host never stopped"))
+}
+
+func TestKnownIssueDrainOfAWriterDelaysAPart(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 4}})
+	startChannel(t, cluster, "shop")
+	waitUntil(t, "three stores", func() bool { return len(readChannel(t, cluster, "shop").Stores) == 3 })
+	writer := cluster.FindNode(readChannel(t, cluster, "shop").Writer)
+	drainTimer := time.AfterFunc(time.Second, func() { _ = writer.Signal(syscall.SIGTERM) })
+	defer drainTimer.Stop()
+	previous, changeTime, longestInterval := "", time.Now(), time.Duration(0)
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		statusCode, playlist := fetchURL(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8")
+		longestInterval = max(longestInterval, time.Since(changeTime))
+		if statusCode == http.StatusOK && playlist != previous {
+			previous, changeTime = playlist, time.Now()
+		}
+	}
+	writer.Kill()
+	expectKnownIssue(t, "PROMISE-264", describeViolation(longestInterval > 400*time.Millisecond, "parts were %v apart, expected at most 400ms", longestInterval))
 }

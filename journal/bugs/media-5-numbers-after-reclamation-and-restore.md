@@ -42,12 +42,15 @@ too low for a cluster that had ever lost nine timelines in succession. Backups n
 
 The third is a regression from the fix of HANG-22, found by `scenarios/faults/new-timeline.yaml`, which passes on `87da2dd` and now reports it (one run each). It recovers twice from one backup, and
 loses timelines in between. Each loss adds 4,800, but the second recovery started only about 45 higher, so three channels fell from 47,445 or 52,245 to 42,690.
-These options were rejected by calculation, and none was built:
+These options were rejected, and only the last was built:
 
 | Option | Why not |
 |---|---|
 | Undo the fix of HANG-22. | hls.js then plays no broadcast but a channel's first, which is worse. |
 | A margin that grows with the logarithm of the backup's age, and reaches 444,000 at 30 days | It covers one loss only if the age grows by 17% between the recoveries. |
-| Reserve 16 discontinuities in etcd instead of 4,800. | Without etcd, a channel would stop after that many. |
+| Keep the highest number on the origins' disks. | The documented recovery empties them. |
+| Reserve 16 discontinuities in etcd instead of 4,800, and send no record beyond them. | The scenario passed with it. But without etcd, a channel stopped at its encoder's 17th restart, whereas the present code played through all 22. A host with a lossy uplink meets that in one outage of etcd, which is likelier than two recoveries. |
+
+No margin can fix it while a loss adds 4,800. A recovery knows only its backup and the clock, and 500,000 has room for 104 such steps over all ages of a backup.
 
 `TestKnownIssueRepeatedRecoveryDoesNotCoverALostTimeline` shows it.
