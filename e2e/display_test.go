@@ -16,7 +16,7 @@ import (
 func TestVideoThatPassesThroughKeepsItsRotationAndPixelAspectRatio(t *testing.T) {
 	t.Parallel()
 	cluster, path := startCluster(t, configureIngestNodes(nil)), filepath.Join(t.TempDir(), "source.mp4")
-	pipeThroughFFmpeg(t, "-v error -f lavfi -i testsrc2=size=128x72:rate=30:duration=30 -c:v libx264 -preset ultrafast -g 30 "+path, nil)
+	pipeThroughFFmpeg(t, "-v error -f lavfi -i testsrc2=size=128x72:rate=30:duration=180 -c:v libx264 -preset ultrafast -g 30 "+path, nil)
 	page := openPage(t, "about:blank")
 	for name, test := range map[string]struct {
 		options, protocol, expected string

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/lab/load/browser"
 	"vaselka/internal/node/launcher"
 )
 
@@ -52,7 +53,9 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 			startFFmpeg(t, arguments+output+channel.ingestPath)
 			channel.waitForSegments(t, "144p", 2)
 			page := openRecipePage(t, cluster, name)
-			waitForScript(t, page, `(({played}) => played.length > 0 && played.end(played.length - 1) - played.start(played.length - 1) > 7)(`+video+`)`)
+			// With stills, this takes up to 13 s on idle cores.
+			require.NoError(t, browser.WaitUntil(t.Context(), page,
+				`(({played}) => played.length > 0 && played.end(played.length - 1) - played.start(played.length - 1) > 7)(`+video+`)`, 2*waitTimeout))
 			assert.True(t, evaluateScript[bool](t, page, video+".error === null"))
 			body := channel.waitForSegments(t, "144p", 2)
 			assert.NotContains(t, body, "GAP")

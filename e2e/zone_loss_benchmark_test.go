@@ -180,9 +180,13 @@ func (f *logFleet) startOrigin(index int) {
 // divideControls returns two control nodes, and a cluster of the others.
 func divideControls(b testing.TB, cluster *launcher.Cluster, includesLeader bool) ([]*launcher.Node, *launcher.Cluster) {
 	controls := slices.Clone(cluster.Nodes)
-	leaderIndex := slices.IndexFunc(controls, func(control *launcher.Node) bool {
-		_, metrics := fetchURL(b, control.URL+"/metrics")
-		return strings.Contains(metrics, "\netcd_server_is_leader 1")
+	var leaderIndex int
+	waitUntil(b, "etcd's leader", func() bool {
+		leaderIndex = slices.IndexFunc(controls, func(control *launcher.Node) bool {
+			_, metrics := fetchURL(b, control.URL+"/metrics")
+			return strings.Contains(metrics, "\netcd_server_is_leader 1")
+		})
+		return leaderIndex >= 0
 	})
 	targetIndex := len(controls) - 1
 	if includesLeader {
