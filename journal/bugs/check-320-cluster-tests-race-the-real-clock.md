@@ -18,5 +18,18 @@ No assertion, timeout or workload changed. Each case of `TestBroadcasts` now has
   (`bubble.timers.raceCtx` in `runtime/time.go`). `memnet.RunTest` sets `GOMAXPROCS` to 1.
 - `TestCopiesStopBeforeEtcdRefusesCues` did not end without latency. It had never failed, and keeps the real clock.
 
+**Check.** No run failed afterwards:
+
+| Package | Slowed, race detector | Race detector | Neither |
+|---|---|---|---|
+| `origin` | 15 | 22 | 42 |
+| `partlog/replication` | 10 | 30 | 58 |
+| `control` | 10 | 30 | 23 |
+| `origin/native`, `control/admin`, `cluster/status` | 10 | 150 | |
+
+Of 32 random mutations that each disable one condition of the product, the tests detect 20. The previous tests detect none of the other 12 either.
+With stops of up to 1.5 s, `TestUpdateWithALostResponseIsAppliedOnce` exceeded a request's 3 s in 1 of 6 runs. On the fake clock, it and its sibling passed 10 of 10.
+The other tests of `cluster/metadata`, and those of `cluster/access` and `node`, keep real sockets, so a stall of about 3 s can fail them.
+
 **Cost.** These tests no longer use TCP or run goroutines simultaneously, which the tests in `e2e` do. The product has three hooks for them:
 `wire.DialSocket`, the options of `metadata.NewClient`, and `replication.Config.ReadBootTime`. Without the race detector, `internal/origin` takes 10 s instead of 95.

@@ -1,6 +1,7 @@
 # CHECK-321: A late probe makes a node refuse etcd after the cluster's first channel
 
 **Found by** a developer, who slowed the unit tests with `SIGSTOP`. `TestHealthNamesAFullDisk` failed in 1 of 4 runs of its package.
+On busy cores without stops, `TestRestoreOfADeletedChannelIntoItsOwnClusterAddsNoMargin` failed in the same way in 1 of 210 runs.
 
 **Symptom.** A write failed with "etcd is refused until it has a restore or a channel, because it is a new cluster".
 
