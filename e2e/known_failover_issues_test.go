@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -63,4 +65,17 @@ func TestKnownIssueDrainOfAWriterDelaysAPart(t *testing.T) {
 	}
 	writer.Kill()
 	expectKnownIssue(t, "PROMISE-264", describeViolation(longestInterval > 400*time.Millisecond, "parts were %v apart, expected at most 400ms", longestInterval))
+}
+
+func TestKnownIssueSRTHostMissesARestartOfItsNode(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleIngest: 1}})
+	node, key := cluster.FindNode("ingest-1"), strings.TrimSpace(runChannelCommand(t, cluster, "create", "shop"))
+	host := startFFmpeg(t, fmt.Sprintf("%s -f mpegts srt://%s?streamid=%s", smallHostArguments, node.IngestAddress, key))
+	waitUntilPlaying(t, cluster, "shop")
+	node.Kill()
+	require.NoError(t, node.Start())
+	require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	time.Sleep(3 * time.Second)
+	expectKnownIssue(t, "PROMISE-263", describeViolation(!host.hasExited(), "the host still uses its old connection 3 s after the node's return"))
 }

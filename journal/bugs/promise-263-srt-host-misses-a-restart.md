@@ -1,4 +1,4 @@
-# PROMISE-263: An SRT host does not notice that its ingest node has restarted
+# PROMISE-263: An SRT host does not notice that its ingest node has restarted (open)
 
 **Found by** a run of `scenarios/faults/sold-out.yaml`.
 
@@ -6,16 +6,10 @@
 
 **Cause.** The new process ignored the packets of the old connection, so libsrt sent into it until its timeout of 5 s. An RTMP host gets a reset from the kernel.
 
-**Fix.** The listener answers data or a keepalive of an unknown connection with a shutdown. That needs the caller's socket ID, which the packet lacks. The local ID already followed from it, and now
-does so reversibly for libsrt's 30 bits. An answer is never larger than its packet, and there are at most 1,000 a second.
+**Failed attempt.** The listener answered the packets of an unknown connection with a shutdown. After an outage of 1 s, ffmpeg then exited in 1.2 s instead of 5.2, and the scenario
+recovered in 2.8 s (one run). An independent test of that fix ended a running show by changing its host's source address for 0.3 s, which otherwise loses nothing. A balancer that sends
+one packet to another node would do the same, and that node cannot know that the connection exists. Ending a show is worse than a late return, so the fix was undone.
 
-| The node is down for | 0.3 s | 1 s | 2.2 s |
-|---|--:|--:|--:|
-| ffmpeg exits after, before the fix | 5.1 s | 5.2 s | 5.1 s |
-| With the fix | 0.4 s | 1.2 s | 2.3 s |
+**Untried.** Storing the connections on disk, so that only a restarted node closes its own.
 
-The scenario then recovered in 2.8 s, in one run on three cores of a busy machine.
-
-**Cost.** A balancer that sends one packet of a connection to another node now ends that connection, as with TCP. A caller with a larger socket ID still waits for its own timeout.
-
-**Test.** `TestCallerOfAnUnknownConnectionGetsAShutdown`.
+**Test.** `TestKnownIssueSRTHostMissesARestartOfItsNode`.

@@ -6,7 +6,7 @@
 
 | Further runs, on three cores of a busy machine | Longest interval |
 |---|---|
-| The same code, with the fixes of STATE-260 and PROMISE-263 | 380 ms |
+| The same code, with STATE-260's fix and PROMISE-263's attempt | 380 ms |
 | `87da2dd` | 892 ms, but the run is invalid: the load generator's p99 timer delay was 79 ms |
 
 **Not fixed.** The cause is unknown, and so is whether it is a regression. Slow syncs of the shared disk were suspected, but a probe saw none over 100 ms during the drains that took 380 ms.

@@ -17,8 +17,7 @@ const (
 	// protocolVersion is 1.4.1, and inductionMagic identifies SRT in the answer to an induction.
 	protocolVersion = 0x010401
 	inductionMagic  = 0x4a17
-	// maxSocketID is libsrt's highest socket ID. The next bit marks a group.
-	maxSocketID = 1<<30 - 1
+	maxSocketID     = 1 << 29
 )
 
 // A rejection has rejectionOffset plus its reason as the handshake type.
@@ -39,7 +38,7 @@ func (l *Listener) handleHandshake(received packet.Packet, caller peer) {
 		return
 	}
 	caller.socketID, caller.startTime = request.SRTSocketId, time.Now()
-	// The local socket ID follows from the caller's, so that a repeated conclusion finds its connection. resetCaller inverts it.
+	// The local socket ID follows from the caller's, so that a repeated conclusion finds its connection.
 	id := connID{caller.address, request.SRTSocketId%maxSocketID + 1}
 	switch existing, isRepeated := l.conns.Load(id); {
 	case request.ExtensionField == inductionMagic:

@@ -18,7 +18,6 @@ import (
 	"github.com/datarhei/gosrt/packet"
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -29,9 +28,6 @@ const (
 	maxDatagramSize  = 1500
 	socketBufferSize = 16 << 20
 	callerBufferSize = 2 << 20
-
-	shutdownSize       = headerSize + 4
-	maxResetsPerSecond = 1000
 )
 
 // Listener is the UDP socket that receives handshakes, and sends for all connections.
@@ -42,7 +38,6 @@ type Listener struct {
 	// conns has a *Conn for each connID.
 	conns        sync.Map
 	handleCaller func(*Conn)
-	resetLimiter *rate.Limiter
 
 	floodingAddresses, floodingPorts floodSockets
 	// floodMutex limits the readers of those sockets to about one core together.
@@ -64,7 +59,7 @@ func Listen(address string, minLatency time.Duration) (*Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Listener{socket: socket.(*net.UDPConn), minLatency: minLatency, cookies: cookies, resetLimiter: rate.NewLimiter(maxResetsPerSecond, maxResetsPerSecond)}
+	l := &Listener{socket: socket.(*net.UDPConn), minLatency: minLatency, cookies: cookies}
 	// The kernel may cap the buffer, and only the option of the socket's own address family applies.
 	_ = l.socket.SetReadBuffer(socketBufferSize)
 	if ipv6.NewPacketConn(socket).SetControlMessage(ipv6.FlagDst, true) != nil {
@@ -112,9 +107,7 @@ func (l *Listener) handleDatagram(datagram []byte, sender peer) (isConnected boo
 	received, _ := packet.NewPacketFromData(nil, datagram) // Only a short header fails.
 	if header := received.Header(); header.IsControlPacket && header.ControlType == packet.CTRLTYPE_HANDSHAKE {
 		l.handleHandshake(received, sender)
-	} else if conn, isKnown := l.conns.Load(connID{sender.address, header.DestinationSocketId}); !isKnown {
-		l.resetCaller(header, len(datagram), sender)
-	} else if conn.(*Conn).response.Load() != nil {
+	} else if conn, isKnown := l.conns.Load(connID{sender.address, header.DestinationSocketId}); isKnown && conn.(*Conn).response.Load() != nil {
 		select {
 		case conn.(*Conn).received <- received:
 		default: // The connection requests it again.
@@ -122,17 +115,6 @@ func (l *Listener) handleDatagram(datagram []byte, sender peer) (isConnected boo
 		return true
 	}
 	return false
-}
-
-// resetCaller answers data or a keepalive of an unknown connection with a shutdown, as TCP does with a reset. After a restart of
-// this node, libsrt would otherwise wait for its timeout of 5 s. The answer is never larger than the packet, and is never answered.
-func (l *Listener) resetCaller(header *packet.PacketHeader, datagramSize int, caller peer) {
-	isDataOrKeepalive := !header.IsControlPacket || header.ControlType == packet.CTRLTYPE_KEEPALIVE
-	isLocalID := header.DestinationSocketId > 1 && header.DestinationSocketId <= maxSocketID
-	if isDataOrKeepalive && isLocalID && datagramSize >= shutdownSize && l.resetLimiter.Allow() {
-		caller.socketID, caller.startTime = header.DestinationSocketId-1, time.Now()
-		caller.sendControl(packet.PacketHeader{ControlType: packet.CTRLTYPE_SHUTDOWN}, &packet.CIFShutdown{})
-	}
 }
 
 // peer is the destination of control packets.
