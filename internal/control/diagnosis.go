@@ -33,7 +33,7 @@ type channelEvidence struct {
 	missingRole topology.Role
 	// stoppedHostNode names the node whose stop disconnected the host.
 	stoppedHostNode string
-	// isHostNodeIsolated means that stoppedHostNode runs, but reaches no origin.
+	// isHostNodeIsolated means that stoppedHostNode kept running, but reached no origin.
 	isHostNodeIsolated bool
 }
 

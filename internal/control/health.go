@@ -70,8 +70,8 @@ func (a *API) attributeToDisk(health admin.Health, storeNames []string) admin.He
 }
 
 func (a *API) diagnoseHealth(name string, state partlog.State, tree []admin.TreeNode) admin.Health {
-	evidence := channelEvidence{state: state, tree: tree, stoppedHostNode: a.findStoppedHostNode(name)}
-	evidence.isHostNodeIsolated = a.isIsolated(evidence.stoppedHostNode)
+	evidence := channelEvidence{state: state, tree: tree}
+	evidence.stoppedHostNode, evidence.isHostNodeIsolated = a.findStoppedHostNode(name)
 	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge} {
 		if state.IsLive() && !a.hasNodeUp(role) {
 			evidence.missingRole = role

@@ -94,6 +94,10 @@ func TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst(t *testing.T) {
 			{"the host connects after the partition", withHost, true, admin.HealthOK},
 			{"its node is cut off from the origins", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
 			{"its node stays cut off", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
+			{"the partition ends", &status.Report{}, false, admin.HealthCluster},
+			{"the host returns to that node", withHost, true, admin.HealthOK},
+			{"the host leaves that node", &status.Report{}, false, admin.HealthHost},
+			{"the host connects once more", withHost, true, admin.HealthOK},
 			{"the host moves to the writer", &status.Report{IsIsolated: true}, true, admin.HealthOK},
 		} {
 			f.reports["ingest"] = step.ingestReport

@@ -17,6 +17,8 @@ const maxReportSkew = 3 * time.Second
 type hostConnection struct {
 	node       topology.Node
 	reportedAt time.Time
+	// wasIsolated means that node has been cut off from the origins since reportedAt.
+	wasIsolated bool
 }
 
 // TrackHosts follows the hosts' connections until ctx ends.
@@ -32,7 +34,7 @@ func (a *API) updateHostConnections(now time.Time) {
 	for node, report := range a.listReports(topology.RoleIngest, topology.RoleOrigin) {
 		for name, channel := range report.Channels {
 			if channel.Ingest != nil {
-				a.hostConnections.Store(name, hostConnection{node, now})
+				a.hostConnections.Store(name, hostConnection{node: node, reportedAt: now})
 			}
 			hasFrames[name] = hasFrames[name] || channel.Writer != nil && isReceivingFrames(channel.Writer)
 		}
@@ -44,8 +46,12 @@ func (a *API) updateHostConnections(now time.Time) {
 	}
 	for key, value := range a.hostConnections.Range {
 		name, connection := key.(string), value.(hostConnection)
-		isExplained := hasFrames[name] || !a.hasStopped(connection.node) || !a.States.Cached(name).Value.IsLive()
-		if isExplained && now.Sub(connection.reportedAt) > maxReportSkew || a.hasHostLeft(name, connection.node) {
+		if report := a.GetReport(connection.node.Name); report != nil && report.BootID == connection.node.BootID && report.IsIsolated {
+			connection.wasIsolated = true
+			a.hostConnections.Store(name, connection)
+		}
+		isExplained := hasFrames[name] || !a.hasNodeFailed(connection) || !a.States.Cached(name).Value.IsLive()
+		if isExplained && now.Sub(connection.reportedAt) > maxReportSkew || !connection.wasIsolated && a.hasHostLeft(name, connection.node) {
 			a.hostConnections.Delete(name)
 		}
 	}
@@ -54,33 +60,31 @@ func (a *API) updateHostConnections(now time.Time) {
 // hasHostLeft reports whether an ingest node has outlasted the channel's connection. An origin closes it when it drains.
 func (a *API) hasHostLeft(channelName string, node topology.Node) bool {
 	report := a.GetReport(node.Name)
-	return node.Role == topology.RoleIngest && report != nil && report.BootID == node.BootID && !report.IsIsolated && report.Channels[channelName].Ingest == nil
+	return node.Role == topology.RoleIngest && report != nil && report.BootID == node.BootID && report.Channels[channelName].Ingest == nil
 }
 
-// hasStopped reports whether the process has stopped serving hosts.
 func (a *API) hasStopped(node topology.Node) bool {
 	current, isListed := a.Directory.FindNode(node.Name)
-	return !isListed || current.BootID != node.BootID || a.GetReport(node.Name) == nil || a.isIsolated(node.Name)
+	return !isListed || current.BootID != node.BootID || a.GetReport(node.Name) == nil
 }
 
-func (a *API) isIsolated(nodeName string) bool {
-	report := a.GetReport(nodeName)
-	return report != nil && report.IsIsolated
+func (a *API) hasNodeFailed(connection hostConnection) bool {
+	return connection.wasIsolated || a.hasStopped(connection.node)
 }
 
-// findStoppedHostNode returns the name of the node whose stop disconnected the channel's host, or "".
-func (a *API) findStoppedHostNode(channelName string) string {
-	if value, isFound := a.hostConnections.Load(channelName); isFound && a.hasStopped(value.(hostConnection).node) {
-		return value.(hostConnection).node.Name
+// findStoppedHostNode returns the name of the node whose stop or isolation disconnected the channel's host, or "".
+func (a *API) findStoppedHostNode(channelName string) (nodeName string, wasIsolated bool) {
+	if value, isFound := a.hostConnections.Load(channelName); isFound && a.hasNodeFailed(value.(hostConnection)) {
+		return value.(hostConnection).node.Name, value.(hostConnection).wasIsolated
 	}
-	return ""
+	return "", false
 }
 
 // FillReport implements status.Source. A control node that starts after a host's node has stopped learns of it this way.
 func (a *API) FillReport(report *status.Report) {
 	report.StoppedHostNodes = map[string]status.Process{}
 	for name, value := range a.hostConnections.Range {
-		if node := value.(hostConnection).node; a.hasStopped(node) {
+		if node := value.(hostConnection).node; a.hasNodeFailed(value.(hostConnection)) {
 			report.StoppedHostNodes[name.(string)] = status.Process{NodeName: node.Name, BootID: node.BootID}
 		}
 	}

@@ -9,6 +9,9 @@
 **Fix.** The status report has the optional field `isolated`, and such a node counts as the cause, like one that stopped. The gauge `vaselka_ingest_isolated` raises a warning,
 also without a host. In the same case health is now `host` in 3 of 150 samples, since the node takes 3 s to detect its isolation, and both alerts fire.
 
+The first version blamed the host again once the partition had ended, as an independent test of the fix found. A control node now remembers the isolation until the host returns.
+One that starts after the partition has ended does not learn of it.
+
 **Cost.** None.
 
 **Tests.** `TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst` in `internal/control`, `TestReportShowsIsolation` in `internal/ingest`, and `deploy/prometheus/alerts_test.yaml`.
