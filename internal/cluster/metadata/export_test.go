@@ -30,3 +30,5 @@ func (c *Client) SetTransactionHook(hook TransactionHook) {
 }
 
 var ValidateVersion = validateVersion
+
+var ReadSpaceStatus = (*SpaceMonitor).readStatus

@@ -46,12 +46,17 @@ func (m *SpaceMonitor) RequestRead() {
 func (m *SpaceMonitor) readStatus(ctx context.Context) {
 	status, err := m.Client.ReadMemberStatus(ctx)
 	isDenied := grpcstatus.Code(err) == codes.PermissionDenied // etcd 3.6 tells only root its status.
+	isDeniedByControlNodes := IsDeniedByControlNodes(err)
 	if isDenied {
 		status, err = m.Client.readSizeMetrics(ctx)
 	}
 	if err == nil {
 		m.reading.Store(&spaceReading{status, time.Now()})
 	} else if isDenied && !m.hasLoggedDenial.Swap(true) {
+		if isDeniedByControlNodes {
+			m.Client.logger.Warn("control nodes of an earlier release deny this role etcd's status, so cues can fill its quota until they are upgraded")
+			return
+		}
 		m.Client.logger.Error("etcd denies this user its status, and its client port has no /metrics, so cues can fill its quota; use etcd 3.7", "error", err)
 	}
 }
