@@ -45,12 +45,15 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
 		addFinding(input.LossCount > 0 && input.LossAgeSeconds < maxLossAgeSeconds, admin.HealthHost,
 			"the uplink has lost video, which resumes only at a keyframe")
+		addFinding(input.UndecodableShare > maxDroppedShare, admin.HealthHost,
+			"%.0f%% of the host's frames cannot be decoded", 100*input.UndecodableShare)
+		addFinding(input.IsFormatUnsupported, admin.HealthHost, "on %s, %s", node.Name, input.Problem)
 		transcoderNode := cmp.Or(input.TranscoderNode, node.Name)
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
 			"the transcoder on %s is %.1f s behind", transcoderNode, input.TranscoderDelaySeconds)
 		addFinding(input.TranscoderDroppedShare > maxDroppedShare, admin.HealthCluster,
 			"the transcoder on %s drops %.0f%% of the frames", transcoderNode, 100*input.TranscoderDroppedShare)
-		addFinding(input.Problem != "", admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
+		addFinding(input.Problem != "" && !input.IsFormatUnsupported, admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
 		addFinding(input.SRTLatencySeconds > maxSRTLatencySeconds, admin.HealthHost,
 			"the SRT latency is %.1f s, so one lost packet can make every viewer that late", input.SRTLatencySeconds)
 		hasLongInterval := input.KeyframeIntervalSeconds > maxKeyframeIntervalSeconds && input.Protocol != "whip" // Its keyframes come on request.

@@ -15,6 +15,7 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/ingest/rtmp"
+	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 )
@@ -160,6 +161,7 @@ func (h *host) recordPassThrough(cause error) {
 	defer h.mutex.Unlock()
 	if h.report = (status.Ingest{}); !errors.Is(cause, errOwnLadder) {
 		h.report.Problem = "the stream is passed through: " + cause.Error()
+		h.report.IsFormatUnsupported = transcoder.IsCausedByFormat(cause)
 	}
 }
 

@@ -21,6 +21,8 @@ type keyframeRequester interface{ RequestKeyframe() }
 // transcodingError is a reason to pass a stream through.
 type transcodingError struct{ error }
 
+func (e transcodingError) Unwrap() error { return e.error }
+
 var errOwnLadder = transcodingError{errors.New("the host sends its own ladder")}
 
 // publishHostThumbnail attributes image to the channel that accepts the host's key, and not to a successor of that name.
@@ -123,8 +125,14 @@ func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
 	}
 	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
-		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.OwnDelay.Seconds()
-		t.report.TranscoderNode, t.report.TranscoderDroppedShare, t.report.Problem = output.PeerName, output.DroppedShare, output.Problem
+		t.recordPicture(&output)
 	}
 	return output.Frames, nil
+}
+
+// recordPicture reports the transcoder's state as of output. The caller holds the mutex.
+func (t *transcodedSource) recordPicture(output *transcoder.Output) {
+	t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.OwnDelay.Seconds()
+	t.report.TranscoderNode, t.report.Problem = output.PeerName, output.Problem
+	t.report.TranscoderDroppedShare, t.report.UndecodableShare = output.DroppedShare, output.UndecodableShare
 }

@@ -53,10 +53,10 @@ func (f *sourceFormat) needsColorConversion() bool {
 
 func (f *sourceFormat) validate() error {
 	if size := f.codedSize(); size.shortSide() < minShortSide || size.megapixels() > maxPixelCount/1e6 {
-		return fmt.Errorf("the picture is %dx%d, expected sides of at least %d and at most %d pixels", f.Width, f.Height, minShortSide, maxPixelCount)
+		return formatError{fmt.Errorf("the picture is %dx%d, expected sides of at least %d and at most %d pixels", f.Width, f.Height, minShortSide, maxPixelCount)}
 	}
 	if f.PixelAspectRatio < 1./maxPixelAspectRatio || f.PixelAspectRatio > maxPixelAspectRatio {
-		return fmt.Errorf("the pixel aspect ratio is %g, expected 1/%d to %[2]d", f.PixelAspectRatio, maxPixelAspectRatio)
+		return formatError{fmt.Errorf("the pixel aspect ratio is %g, expected 1/%d to %[2]d", f.PixelAspectRatio, maxPixelAspectRatio)}
 	}
 	return nil
 }

@@ -41,6 +41,15 @@ var (
 	errBehind        = errors.New("ffmpeg outputs no pictures, or cannot decode in real time")
 )
 
+// formatError reports a source that no node transcodes.
+type formatError struct{ error }
+
+// IsCausedByFormat reports whether transcoding has failed with err because of the format of the host's stream, or its changes.
+func IsCausedByFormat(err error) bool {
+	_, isUnsupported := errors.AsType[formatError](err)
+	return isUnsupported || errors.Is(err, errFormatChanged)
+}
+
 // Config describes one Transcoder.
 type Config struct {
 	Pool    *Pool
