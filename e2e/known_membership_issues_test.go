@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"vaselka/internal/node/launcher"
 )
 
@@ -49,4 +51,14 @@ func TestKnownIssueTwoSnapshotsUnderALeaderLeaveNoQuorum(t *testing.T) {
 		cancel()
 	}
 	expectKnownIssue(t, "HANG-170", err)
+}
+
+func TestKnownIssueOneOfTwoControlNodesCannotBeRetired(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, launcher.Config{NodeCounts: buildControlOnlyCounts(2)})
+	retired := cluster.Nodes[1]
+	require.NoError(t, retired.Drain(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	expectKnownIssue(t, "HANG-293", cluster.Admin.RemoveNode(ctx, retired.Name))
 }
