@@ -108,30 +108,36 @@ func measureSchedulingDelay(ctx context.Context) time.Duration {
 }
 
 // runOnKernel reports whether the response times are the kernel's alone, and include no wait for a core.
+// Only a plain timer decides that, because the shaper and its statistics are under test.
 func runOnKernel(t *testing.T, clients []*client, algorithm shaper.CongestionControl) (isValid bool) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
 	go serveParts(listener)
+	openTime := time.Now()
+	network, err := tun.Open(tun.Config{StartTime: openTime, DeviceCount: 2, CongestionControl: algorithm})
+	require.NoError(t, err)
 	startTime := time.Now().Add(time.Second)
 	ctx, cancel := context.WithDeadline(t.Context(), startTime.Add(*duration))
 	defer cancel()
 	var tasks sync.WaitGroup
 	var schedulingDelay time.Duration
 	tasks.Go(func() { schedulingDelay = measureSchedulingDelay(ctx) })
-	network, err := tun.Open(tun.Config{StartTime: startTime, DeviceCount: 2, CongestionControl: algorithm})
-	require.NoError(t, err)
 	for _, c := range clients {
-		address, err := network.Attach(c.path).Translate(netip.MustParseAddrPort(listener.Addr().String()))
+		path := c.path
+		path.StartTime += startTime.Sub(openTime)
+		address, err := network.Attach(path).Translate(netip.MustParseAddrPort(listener.Addr().String()))
 		require.NoError(t, err)
 		tasks.Go(func() { c.runOnSocket(ctx, address, startTime) })
 	}
-	hasStartedInTime := time.Now().Before(startTime)
 	tasks.Wait()
 	statistics, err := network.Close()
 	require.NoError(t, err)
 	t.Logf("%+v, mean scheduling delay %v", statistics, schedulingDelay)
-	return hasStartedInTime && schedulingDelay <= maxSchedulingDelay && 100*statistics.LatePacketCount <= statistics.PacketCount
+	if isValid = schedulingDelay <= maxSchedulingDelay; !isValid {
+		t.Logf("INVALID MEASUREMENT: the mean scheduling delay exceeds %v, so only a kernel that is faster than the model fails", maxSchedulingDelay)
+	}
+	return isValid
 }
 
 func serveParts(listener net.Listener) {
