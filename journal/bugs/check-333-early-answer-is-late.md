@@ -4,6 +4,8 @@
 
 **Cause.** The test's server is to answer after 100 ms, and the wire time had to be under 1 s. A stop delayed the server, so 1.07 s was the right result.
 
-**Fix.** The server records when it answers, and the test subtracts its excess delay. The limit and the loop's stall are unchanged.
+**Fix.** The server records when it answers, and the test subtracts its excess delay, measured from the test's own clock reading before the request. The limit and the loop's stall are unchanged.
 
-**Tests.** 180 of 180 runs passed under the same conditions. The three early cases fail if `findWaitEnd` returns the loop's time.
+**Failed attempt.** The first fix measured that delay from the reported `packetTime`. A review showed that any error of that value then cancels out.
+
+**Tests.** 180 of 180 runs passed under the same conditions. The three early cases fail if `findWaitEnd` returns the loop's time, or if `packetTime` is 5 s early.

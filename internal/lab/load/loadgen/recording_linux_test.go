@@ -21,6 +21,7 @@ type timedExchange struct {
 	network             network
 	conn                httpclient.Conn
 	afterSend           func()
+	connectTime         time.Time
 	packetTime, waitEnd time.Time
 }
 
@@ -39,6 +40,7 @@ func (e *timedExchange) HandleDisconnected(error) { e.network.loop.Stop() }
 func (e *timedExchange) HandleEnd(error)          { e.finish(true) }
 
 func (e *timedExchange) HandleConnected() {
+	e.connectTime = time.Now()
 	e.conn.SendLater([]byte("/playlist"), e)
 	e.conn.Send([]byte("/part"), new(ignoredResponse))
 }
@@ -111,7 +113,7 @@ func TestWireTimeCountsTheServersDelayAndNotTheLoops(t *testing.T) {
 			require.NotZero(t, e.waitEnd)
 			wireTime := e.waitEnd.Sub(e.packetTime)
 			if answered := answerTime.Load(); answered != nil && !test.isLate {
-				wireTime -= answered.Sub(e.packetTime) - test.playlistDelay // On a slow machine, the server really is later.
+				wireTime -= answered.Sub(e.connectTime) - test.playlistDelay // On a slow machine, the server really is later.
 			}
 			require.Equal(t, test.isLate, wireTime > late/2, "the wire time is %v", wireTime)
 		})
