@@ -161,7 +161,11 @@ func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 		slices.SortStableFunc(input, func(a, b inputFrame) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
 			stream := startCounterStream(t, executable)
+			var finalWriteTime time.Time
 			for _, frame := range input {
+				if frame.Track == 0 {
+					finalWriteTime = time.Now()
+				}
 				timeout := stream.selectTimeout(frame)
 				if frame.DecodeTime > lastIndex*3000 && len(stream.pictures) <= lastIndex+2 {
 					timeout = 20 * time.Millisecond
@@ -169,9 +173,10 @@ func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 				stream.writeFrame(inputFrame{frame.Frame, format}, timeout)
 			}
 			stream.finish()
-			stillCount := len(stream.pictures) - 60
+			stillCount, maxPauseDuration := len(stream.pictures)-60, time.Since(finalWriteTime)
 			// The audio outlasts the video, which is a second pause if it also takes 200 ms on the wall clock.
 			if final := stream.pictures[len(stream.pictures)-1]; stream.getPictureIndex(final) > finalIndex {
+				require.GreaterOrEqual(t, maxPauseDuration, 200*time.Millisecond, "a still follows the final picture without a pause")
 				require.True(t, bitstream.InspectFrame(media.VideoH264, final.Data).IsRandomAccess)
 				stillCount--
 			}

@@ -32,3 +32,21 @@ func TestIntervalBetweenFragmentsIsNoSilence(t *testing.T) {
 	filler, _ = host.buildSilenceFiller(host.now().Add(time.Second + flushDelay))
 	require.NotNil(t, filler)
 }
+
+func TestPauseNeedsTheFlushDelayInBothArrivalTimeAndMediaTime(t *testing.T) {
+	for _, test := range []struct {
+		arrivalDelay, mediaDelay time.Duration
+		isPause                  bool
+	}{
+		{0, time.Second, false},
+		{199 * time.Millisecond, time.Second, false},
+		{time.Second, 199 * time.Millisecond, false},
+		{200 * time.Millisecond, 200 * time.Millisecond, true},
+	} {
+		var host testHost
+		host.addPictures(10, 0)
+		host.pause.startTime = host.now()
+		audio := inputFrame{arrivalTime: host.now().Add(test.arrivalDelay), sourceTime: host.pictures[9].sourceTime + media.DurationToTicks(test.mediaDelay)}
+		require.Equal(t, test.isPause, host.detectPause(&audio), "arrival delay %v, media delay %v", test.arrivalDelay, test.mediaDelay)
+	}
+}
