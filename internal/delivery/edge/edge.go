@@ -93,6 +93,11 @@ type Edge struct {
 
 // New returns an edge whose workers are running. Serve adds a listener to it, and Close stops it.
 func New(config Config) (*Edge, error) {
+	return newWithHandler(config, func(edge *Edge, worker httpserver.Worker) httpserver.Handler { return newShard(edge, worker) })
+}
+
+// newWithHandler calls newHandler for each worker. Tests use it to wrap the shards.
+func newWithHandler(config Config, newHandler func(*Edge, httpserver.Worker) httpserver.Handler) (*Edge, error) {
 	workerCount := cmp.Or(config.WorkerCount, httpserver.CoreCount)
 	if workerCount < 0 || config.MaxViewerCount < 0 {
 		return nil, fmt.Errorf("worker count is %d and viewer limit is %d, expected no negative value",
@@ -100,7 +105,7 @@ func New(config Config) (*Edge, error) {
 	}
 	edge := newEdge(config, workerCount)
 	options := httpserver.Options{
-		NewHandler:        func(worker httpserver.Worker) httpserver.Handler { return newShard(edge, worker) },
+		NewHandler:        func(worker httpserver.Worker) httpserver.Handler { return newHandler(edge, worker) },
 		WorkerCount:       workerCount,
 		Socket:            config.Socket,
 		Logger:            config.Logger,

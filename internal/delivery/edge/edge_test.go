@@ -50,15 +50,10 @@ func startEdge(t *testing.T, createEdge func(Config) (*Edge, error), config Conf
 }
 
 // newEdgeWithoutLoadDetection is New for an edge whose answers do not depend on stalls or on processor usage.
-func newEdgeWithoutLoadDetection(config Config) (edge *Edge, err error) {
-	edge = newEdge(config, config.WorkerCount)
-	edge.Server, err = httpserver.NewServer(config.Server, httpserver.Options{
-		WorkerCount: config.WorkerCount,
-		NewHandler: func(worker httpserver.Worker) httpserver.Handler {
-			return shardWithoutStalls{newShard(edge, workerWithoutUsage{worker})}
-		},
+func newEdgeWithoutLoadDetection(config Config) (*Edge, error) {
+	return newWithHandler(config, func(edge *Edge, worker httpserver.Worker) httpserver.Handler {
+		return shardWithoutStalls{newShard(edge, workerWithoutUsage{worker})}
 	})
-	return edge, err
 }
 
 type shardWithoutStalls struct{ *shard }
