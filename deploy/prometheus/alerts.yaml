@@ -92,6 +92,7 @@ groups:
             last_over_time(vaselka_node_info{role="control"}[10m])
             and on () count(count by (version) (last_over_time(vaselka_node_info{role=~"control|origin|relay|edge"}[11m]))) > 1
           )
+        for: 2m
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} refused what a peer's certificate does not permit. Its log has the request."

@@ -140,10 +140,13 @@ tests:
   - name: an upgrade that has reached only the edges explains the denials of a control node
     interval: 1m
     input_series:
-      - { series: 'vaselka_node_info{instance="e1",role="edge",version="new"}', values: 1x8 }
+      - { series: 'vaselka_node_info{instance="e1",role="edge",version="new"}', values: _x2 1x6 }
       - { series: 'vaselka_node_info{instance="c1",role="control",version="old"}', values: 1x8 }
       - { series: 'vaselka_access_denials_total{instance="c1"}', values: 0+5x8 }
     promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 1m
+        exp_samples: []
       - expr: ALERTS
         eval_time: 8m
         exp_samples: []
