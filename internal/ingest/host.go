@@ -121,6 +121,7 @@ func (h *host) readSource() ([]media.Frame, error) {
 		// On an uplink that is slow from the start, no frame arrives without delay, not even the first.
 		arrivalTime = h.getSendTime()
 	}
+	arrivalTime = cmp.Or(h.opening.dueTime, arrivalTime)
 	// Adding monotonic time keeps a step of the wall clock out of the dates.
 	now := h.startTime.Add(arrivalTime.Sub(h.startTime))
 	h.meter.addFrames(frames, now)

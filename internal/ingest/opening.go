@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
@@ -16,6 +17,8 @@ const (
 	// A backlog has drained once the stream has gained less than minBacklogGain on real time for backlogQuietPeriod.
 	minBacklogGain     = 100 * time.Millisecond
 	backlogQuietPeriod = 500 * time.Millisecond
+	// minVideoPause is the duration of audio without a picture, in ticks, that counts as a pause of the video.
+	minVideoPause = media.Timescale / 2
 )
 
 var errAbandoned = native.NewRefusal(native.ReasonUnavailable, "the stream ended while the ingest node was paused")
@@ -27,6 +30,9 @@ type opening struct {
 	pauses   *pauseMonitor
 	// nextEndSequence delivers the connection's native.Identity.NextEndSequence, and is then closed.
 	nextEndSequence chan uint64
+	// pendingReads is the rest of a backlog. dueTime is that of the newest read, or zero if that has its true arrival time.
+	pendingReads []backlogRead
+	dueTime      time.Time
 }
 
 // startOpening starts to find out which end of the channel's broadcasts preceded the connection. Without an answer, the
@@ -64,6 +70,9 @@ func (s *Server) readNextEndSequence(ctx context.Context, channel string, revisi
 // after a pause it says nothing about their age. The backlog is then read to its end, and only its last keyframe interval kept.
 func (h *host) readLiveFrames() ([]media.Frame, error) {
 	o := &h.opening
+	if o.dueTime = (time.Time{}); len(o.pendingReads) > 0 {
+		return o.takePendingRead(), nil
+	}
 	frames, err := h.source.ReadFrames()
 	if err != nil || o.pauses == nil || h.normalizer.HasStarted() {
 		return frames, err
@@ -78,17 +87,36 @@ func (h *host) readLiveFrames() ([]media.Frame, error) {
 		}
 	}
 	o.liveTime = time.Now()
-	return backlog.frames, nil
+	o.pendingReads = backlog.listReads(o.liveTime)
+	return o.takePendingRead(), nil
+}
+
+func (o *opening) takePendingRead() []media.Frame {
+	read := o.pendingReads[0]
+	o.pendingReads[0] = backlogRead{}
+	o.pendingReads, o.dueTime = o.pendingReads[1:], read.dueTime
+	return read.frames
 }
 
 // pauseBacklog finds the end of the frames that arrive faster than real time. It has no I/O and no clock.
 type pauseBacklog struct {
-	// frames starts with the read that had the newest keyframe, whose decode time is keyframeTime.
-	frames       []media.Frame
+	// reads starts with the one that had the newest keyframe, whose decode time is keyframeTime.
+	reads        []backlogRead
 	size         int
 	keyframeTime int64
-	// originTime is the arrival time less the decode time, as of gainTime.
-	originTime, gainTime time.Time
+	// A track's origin time is its arrival time less its decode time, as of its last gain. gainTime is that of either track.
+	videoOriginTime, audioOriginTime, gainTime time.Time
+	// audioTime is the newest audio timestamp, and audioDuration the sum of its steps without jumps.
+	audioTime, audioDuration int64
+}
+
+type backlogRead struct {
+	frames             []media.Frame
+	hasAudio, hasVideo bool
+	// audioDuration is that of the backlog up to the end of this read.
+	audioDuration int64
+	// dueTime is zero, or the latest time at which the read would have arrived without a backlog.
+	dueTime time.Time
 }
 
 func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained bool) {
@@ -96,20 +124,62 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 		return frame.Track != media.AudioTrack && frame.IsKeyframe && media.TicksToDuration(frame.DecodeTime-b.keyframeTime).Abs() > media.PartTarget
 	}
 	if index := slices.IndexFunc(frames, isNewKeyframe); index >= 0 {
-		b.frames, b.size, b.keyframeTime = nil, 0, frames[index].DecodeTime
+		b.reads, b.size, b.keyframeTime = nil, 0, frames[index].DecodeTime
 	} else if b.size > maxLeadInSize {
-		b.frames, b.size = nil, 0
+		b.reads, b.size = nil, 0
 	}
+	var read backlogRead
 	for _, frame := range frames {
 		frame.Data = slices.Clone(frame.Data) // The slice would keep a whole read alive.
-		b.frames, b.size = append(b.frames, frame), b.size+max(len(frame.Data), frameOverhead)
-		if originTime := now.Add(-media.TicksToDuration(frame.DecodeTime)); frame.Track == 0 &&
-			(b.originTime.IsZero() || b.originTime.Sub(originTime) > minBacklogGain) {
-			b.originTime, b.gainTime = originTime, now
+		read.frames, b.size = append(read.frames, frame), b.size+max(len(frame.Data), frameOverhead)
+		read.hasVideo = read.hasVideo || frame.Track != media.AudioTrack
+		switch frame.Track {
+		case 0:
+			b.recordGain(&b.videoOriginTime, frame.DecodeTime, now)
+		case media.AudioTrack:
+			b.recordGain(&b.audioOriginTime, frame.DecodeTime, now)
+			if step := frame.DecodeTime - b.audioTime; step >= -normalizer.MaxJitter && step <= normalizer.MaxJitter {
+				b.audioDuration += step
+			}
+			b.audioTime, read.hasAudio = frame.DecodeTime, true
 		}
+	}
+	if read.audioDuration = b.audioDuration; len(frames) > 0 {
+		b.reads = append(b.reads, read)
 	}
 	if b.gainTime.IsZero() {
 		b.gainTime = now
 	}
 	return now.Sub(b.gainTime) >= backlogQuietPeriod
+}
+
+func (b *pauseBacklog) recordGain(trackOriginTime *time.Time, decodeTime int64, now time.Time) {
+	if originTime := now.Add(-media.TicksToDuration(decodeTime)); trackOriginTime.IsZero() || trackOriginTime.Sub(originTime) > minBacklogGain {
+		*trackOriginTime, b.gainTime = originTime, now
+	}
+}
+
+// listReads returns the backlog as one read, unless its video pauses. The normalizer would take a pause in which no time
+// passes for a jump of the timestamps, so the reads then stay separate, and the audio that followed each gives its dueTime.
+func (b *pauseBacklog) listReads(now time.Time) []backlogRead {
+	var age int64
+	hasVideoPause, nextPictureTime := false, b.audioDuration
+	for index, read := range slices.Backward(b.reads) {
+		if read.hasAudio {
+			// Audio may arrive in bursts. Later pictures correct a date that is too recent at once, but not one that is too old.
+			age = max(age, b.audioDuration-read.audioDuration-normalizer.MaxJitter)
+		}
+		if read.hasVideo {
+			hasVideoPause, nextPictureTime = hasVideoPause || nextPictureTime-read.audioDuration > minVideoPause, read.audioDuration
+		}
+		b.reads[index].dueTime = now.Add(-media.TicksToDuration(age))
+	}
+	if hasVideoPause {
+		return b.reads
+	}
+	var frames []media.Frame
+	for _, read := range b.reads {
+		frames = append(frames, read.frames...)
+	}
+	return []backlogRead{{frames: frames}}
 }

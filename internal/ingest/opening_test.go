@@ -1,14 +1,19 @@
 package ingest
 
 import (
+	"encoding/binary"
 	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
 )
 
 // bufferedSource has captured ten frames a second since startTime, with a keyframe each second.
@@ -48,5 +53,80 @@ func TestFramesThatWaitedInAPauseDoNotStartAStream(t *testing.T) {
 
 		_, err = readAfterPause(20*time.Second, 50)
 		require.ErrorIs(t, err, errAbandoned)
+	})
+}
+
+// scheduledSource returns one frame in each read, at its CaptureTime.
+type scheduledSource struct{ frames []media.Frame }
+
+func (*scheduledSource) Format() media.Format {
+	return media.Format{Video: make([]media.VideoTrack, 1), AudioConfig: []byte{0x11, 0x90}}
+}
+
+func (s *scheduledSource) ReadFrames() ([]media.Frame, error) {
+	if len(s.frames) == 0 {
+		return nil, io.EOF
+	}
+	frame := s.frames[0]
+	time.Sleep(time.Until(frame.CaptureTime))
+	s.frames, frame.CaptureTime = s.frames[1:], time.Time{}
+	return []media.Frame{frame}, nil
+}
+
+// addFrame ends the frame's data with its elapsed time since the stream's start.
+func (s *scheduledSource) addFrame(track int, header string, elapsed time.Duration, arrivalTime time.Time) {
+	data := avc.AppendUnits(nil, binary.BigEndian.AppendUint64([]byte(header), uint64(elapsed)))
+	s.frames = append(s.frames, media.Frame{Track: track, DecodeTime: media.DurationToTicks(elapsed), IsKeyframe: header[0] == 0x65, Data: data, CaptureTime: arrivalTime})
+}
+
+func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
+	const pictureInterval, audioInterval, streamDuration = 40 * time.Millisecond, 1024 * time.Second / 48000, 36 * time.Second
+	rapid.Check(t, func(t *rapid.T) {
+		drawDuration := func(name string, minCount, maxCount int) time.Duration {
+			return time.Duration(rapid.IntRange(minCount, maxCount).Draw(t, name)) * pictureInterval
+		}
+		nodePause, keyframeInterval := drawDuration("nodePause", 25, 425), drawDuration("keyframeInterval", 25, 200)
+		pauseStart, pauseDuration := drawDuration("pauseStart", 1, 100), drawDuration("pauseDuration", 0, 500)
+		speed := time.Duration(rapid.SampledFrom([]int{3, 30, 1000}).Draw(t, "speed"))
+		audioPacketDuration := time.Duration(rapid.IntRange(1, 8).Draw(t, "audioPacketFrameCount")) * audioInterval
+		rapid.SyncTest(t, func(t *rapid.T) {
+			startTime, source := time.Now(), &scheduledSource{}
+			calculateArrivalTime := func(elapsed time.Duration) time.Time { return startTime.Add(max(elapsed, nodePause+elapsed/speed)) }
+			for videoTime := time.Duration(0); videoTime+pauseDuration < streamDuration; videoTime += pictureInterval {
+				header, elapsed := "\x41\x9a", videoTime
+				if videoTime%keyframeInterval == 0 {
+					header = "\x65\x88"
+				}
+				if videoTime >= pauseStart {
+					elapsed += pauseDuration
+				}
+				source.addFrame(0, header, elapsed, calculateArrivalTime(elapsed))
+			}
+			for elapsed := time.Duration(0); elapsed < streamDuration; elapsed += audioInterval {
+				source.addFrame(media.AudioTrack, "audio", elapsed, calculateArrivalTime(elapsed.Truncate(audioPacketDuration)+audioPacketDuration))
+			}
+			slices.SortStableFunc(source.frames, func(a, b media.Frame) int { return a.CaptureTime.Compare(b.CaptureTime) })
+			h := &host{
+				source: source, startTime: startTime.Add(nodePause), opening: opening{liveTime: startTime, pauses: &pauseMonitor{sampleTime: startTime}},
+				getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
+			}
+			time.Sleep(nodePause)
+			var shifts, audioTimes, dateErrors []time.Duration
+			for frames, err := h.readSource(); err == nil; frames, err = h.readSource() {
+				for _, frame := range frames {
+					elapsed := time.Duration(binary.BigEndian.Uint64(frame.Data[len(frame.Data)-8:]))
+					if shifts = append(shifts, media.TicksToDuration(frame.DecodeTime)-elapsed); frame.Track == media.AudioTrack {
+						audioTimes = append(audioTimes, elapsed)
+					} else {
+						dateErrors = append(dateErrors, frame.CaptureTime.Sub(startTime)+media.AssumedSourceDelay-elapsed)
+					}
+				}
+			}
+			require.Less(t, slices.Max(shifts)-slices.Min(shifts), time.Millisecond, "range of the timestamps' shifts")
+			require.Equal(t, int((streamDuration-audioTimes[0])/audioInterval)+1, len(audioTimes), "count of audio frames")
+			require.LessOrEqual(t, slices.Max(dateErrors), 500*time.Millisecond+audioPacketDuration, "largest error of a date")
+			require.Greater(t, slices.Min(dateErrors), -time.Millisecond, "a date is too old")
+			require.Less(t, dateErrors[len(dateErrors)-1], time.Millisecond, "error of the last date")
+		})
 	})
 }

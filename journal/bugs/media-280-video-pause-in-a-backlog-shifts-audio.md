@@ -1,0 +1,23 @@
+# MEDIA-280: A video pause in the backlog of a paused node leaves audio out of sync
+
+**Found by** an independent test of clients' requests under faults.
+
+**How it showed.** A host connected to a paused ingest node, and its video paused for 3 to 7 s soon after a keyframe. Audio then trailed video by 0.35 to 1 s
+for the rest of the connection, in 4 of 9 cases, and 2.5 s of audio were missing without a mark. 6944209 has it too.
+
+**Cause.** The node watched only video for the [backlog's end](media-2-connection-at-paused-node.md), so a pause looked like that end. It also gave the normalizer the
+rest of the backlog as one read, which made the newest picture current however old it was. Audio was then further ahead of that picture than any encoder's lookahead.
+The normalizer took this for a jump of the timestamps, and the resumed video for another of a different size.
+
+**Fix.** Both tracks must have stopped gaining on real time. If the kept frames have 500 ms of audio without a picture, the normalizer gets their reads one by one,
+each with the arrival time that the audio after it implies. Any other backlog is still one read.
+
+**Failed attempt.** Without 200 ms of slack in those times, audio that arrives in bursts dated pictures 56 ms too old, which decays by only 2 ms a second.
+
+**Rejected.** Discarding the frames before the pause would keep a host with a still picture off the air until its video moves.
+
+**Cost.** Such a stream starts when its backlog has really ended, which was up to 2.6 s later at three times real time.
+
+**Limit.** The pictures before a pause can be dated too recent by 0.5 s and one burst of audio. Without audio nothing measures a pause, and one of over 1.5 s in the backlog is removed as a jump.
+
+**Test.** `TestVideoPauseInABacklogKeepsTheTimesOfBothTracks` failed at its fifth case without the fix, and passed 20,000 with it.
