@@ -62,6 +62,33 @@ func TestWriterChangeLosesNoFrame(t *testing.T) {
 	}
 }
 
+func TestWriterWithoutStoresDisconnectsItsEncoderAndMarksNoLoss(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		channel := cluster.createChannel(t)
+		host := channel.startHost(0)
+		host.writeFrames(15)
+		waitUntil(t, func() bool { return len(channel.listRecords()) == 2 })
+
+		// No record awaits its commit, so only the writer's stall signal postpones the loss timeout.
+		for _, store := range cluster.nodes[1:] {
+			store.stop()
+		}
+		waitUntil(t, func() bool { return host.Statistics().Address == "" })
+		getCommitDelaySeconds := func() float64 {
+			var report status.Report
+			cluster.nodes[0].service.FillReport(&report)
+			require.NotNil(t, report.Channels[channel.name].Writer)
+			return report.Channels[channel.name].Writer.CommitDelaySeconds
+		}
+		expectedSeconds := getCommitDelaySeconds()
+		time.Sleep(2 * packager.LossTimeout)
+		require.InDelta(t, expectedSeconds, getCommitDelaySeconds(), 0, "a gap awaits its commit")
+		require.Len(t, channel.listRecords(), 2)
+	})
+}
+
 func TestBroadcasts(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]func(*testing.T, *channel){

@@ -13,7 +13,8 @@ the events before the fix, and none after it.
 
 **Cost.** A host that does leave during a stall is reported 1.5 s after the stall's end, as after a takeover.
 
-**Test.** `TestStallOfTheWriterIsNoAbsenceOfTheHost`.
+**Tests.** `TestStallOfTheWriterIsNoAbsenceOfTheHost` calls the handler. `TestWriterWithoutStoresDisconnectsItsEncoderAndMarksNoLoss` runs a cluster on a fake clock,
+and fails if the loop ignores the signal or only disconnects the encoder.
 
 ## Not fixed: STATE-261
 
@@ -24,3 +25,6 @@ A build that did not double the timeout if any origin had answered since the pre
 a working one with a round trip of over 300 ms would never connect, which is worse. A longer wait at the writer would exceed the 3 s in which playlists must move again. A fix needs concurrent attempts.
 
 `TestKnownIssueEncoderThatWaitsForASilentOriginCountsAsAway` shows it.
+
+A gap also occurs without a silent origin, for a cause that is not known. In a cluster on a fake clock, all three other origins were stopped, and restarted with empty disks 1.5 s after
+the writer had disconnected its encoder. In 6 of 1,331 runs, the log then had a gap instead of the frames that the encoder wrote on reconnecting. The cluster test above therefore ends before the restart.
