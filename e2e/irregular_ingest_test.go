@@ -4,10 +4,12 @@ package e2e
 
 import (
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -27,6 +29,27 @@ func countDiscontinuities(t *testing.T, playlist string) int {
 	return count + strings.Count(playlist, "#EXT-X-DISCONTINUITY\n")
 }
 
+// startStillsWithLateAudio sends a movie whose seconds 1 to 5 of every 5 are a still, with the timing of a live ffmpeg 5: the
+// audio of a still follows it in one burst. ffmpeg encodes that burst first, which on a slow machine delays the next pictures.
+func startStillsWithLateAudio(t *testing.T, channel ingestChannel, movie []byte) {
+	const period, motionDuration = 5 * time.Second, time.Second
+	target, err := url.Parse("rtmp" + channel.ingestPath)
+	require.NoError(t, err)
+	var sender sync.WaitGroup
+	t.Cleanup(sender.Wait)
+	sender.Go(func() {
+		err := publishMovie(t, target, movie, func(timestamp time.Duration) time.Duration {
+			if timestamp%period < motionDuration {
+				return timestamp
+			}
+			return timestamp.Truncate(period) + period
+		})
+		if t.Context().Err() == nil {
+			assert.NoError(t, err)
+		}
+	})
+}
+
 func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 	t.Parallel()
 	const (
@@ -42,7 +65,7 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 	for name, arguments := range map[string]string{
 		"pauses-with-b-frames":   source + ` -vf select=lt(mod(n\,25)\,15) -g 15 -bf 2 -coder cabac -threads 1`,
 		"one-frame-per-second":   source + ` -vf select=not(mod(n\,30)) -g 2 -tune zerolatency`,
-		"stills-of-four-seconds": source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency`,
+		"stills-of-four-seconds": "",
 		"stills-without-audio":   source + ` -vf select=lt(mod(n\,150)\,30) -g 30 -tune zerolatency -an`,
 		"recorded-stills":        "-re -i " + stillsPath + " -c copy",
 	} {
@@ -50,7 +73,11 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 			t.Parallel()
 			channel := createIngestChannel(t, cluster, name)
 			startTime := time.Now()
-			startFFmpeg(t, arguments+output+channel.ingestPath)
+			if arguments == "" {
+				startStillsWithLateAudio(t, channel, stills)
+			} else {
+				startFFmpeg(t, arguments+output+channel.ingestPath)
+			}
 			channel.waitForSegments(t, "144p", 2)
 			page := openRecipePage(t, cluster, name)
 			// With stills, this takes up to 13 s on idle cores.

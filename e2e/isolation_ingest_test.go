@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -82,27 +83,38 @@ func TestIsolationAtIngestPorts(t *testing.T) {
 
 // publishWithEmptyMessages sends an FLV movie over RTMP in real time. Video messages without a picture follow each tag.
 func publishWithEmptyMessages(t *testing.T, address, streamKey string, movie []byte) {
-	const fileHeaderSize, tagHeaderSize, tagTrailerSize, chunkStreamID, typeVideo = 13, 11, 4, 6, 9
 	// These have no body, a truncated header, no configuration record, no frame, and a NAL unit of length 0.
 	emptyBodies := []string{"", "\x17", "\x17\x00\x00\x00\x00", "\x27\x01\x00\x00\x00", "\x27\x01\x00\x00\x00\x00\x00\x00\x00"}
-	client := &gortmplib.Client{URL: &url.URL{Scheme: "rtmp", Host: address, Path: "/app/" + streamKey}, Publish: true}
-	require.NoError(t, client.Initialize(t.Context()))
-	t.Cleanup(client.Close)
-	for tags, startTime := movie[fileHeaderSize:], time.Now(); len(tags) > 0; {
+	getSendTime := func(timestamp time.Duration) time.Duration { return timestamp }
+	require.NoError(t, publishMovie(t, &url.URL{Scheme: "rtmp", Host: address, Path: "/app/" + streamKey}, movie, getSendTime, emptyBodies...))
+}
+
+// publishMovie sends each tag of an FLV movie over RTMP, at the time since the handshake that getSendTime returns.
+// A video message for each of extraBodies follows each tag. The connection stays open until the test ends.
+func publishMovie(t *testing.T, target *url.URL, movie []byte, getSendTime func(timestamp time.Duration) time.Duration, extraBodies ...string) error {
+	const fileHeaderSize, tagHeaderSize, tagTrailerSize, chunkStreamID, typeVideo = 13, 11, 4, 6, 9
+	client := &gortmplib.Client{URL: target, Publish: true}
+	err := client.Initialize(t.Context())
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(t.Context(), client.Close)
+	for tags, startTime := movie[fileHeaderSize:], time.Now(); len(tags) > 0 && err == nil; {
 		size, timestamp := binary.BigEndian.Uint32(tags[1:])>>8, binary.BigEndian.Uint32(tags[4:])>>8
 		// The client has declared a chunk size of 64 KiB, so each message is one chunk of type 0.
 		sendMessage := func(messageType byte, body []byte) {
 			header := []byte{chunkStreamID, tags[4], tags[5], tags[6], 0, byte(len(body) >> 8), byte(len(body)), messageType, 1, 0, 0, 0}
-			_, err := client.NetConn().Write(slices.Concat(header, body))
-			require.NoError(t, err)
+			_, writeError := client.NetConn().Write(slices.Concat(header, body))
+			err = cmp.Or(err, writeError)
 		}
-		wait.Sleep(t.Context(), time.Duration(timestamp)*time.Millisecond-time.Since(startTime))
+		wait.Sleep(t.Context(), getSendTime(time.Duration(timestamp)*time.Millisecond)-time.Since(startTime))
 		sendMessage(tags[0], tags[tagHeaderSize:][:size])
-		for _, body := range emptyBodies {
+		for _, body := range extraBodies {
 			sendMessage(typeVideo, []byte(body))
 		}
 		tags = tags[tagHeaderSize+size+tagTrailerSize:]
 	}
+	return err
 }
 
 // sendMisplacedKey sends key in the channel's position with every protocol, and waits for the refusals.

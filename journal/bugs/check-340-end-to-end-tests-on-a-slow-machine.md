@@ -10,7 +10,7 @@
 
 The first still fails if held pictures are corrupt, and the second fails on 87da2dd.
 
-**Not fixed.** With the slowdown of 20 s, `stills-of-four-seconds` lists a gap in 5 of 30 runs. The assertion is unchanged, and the cause was not traced.
-With 20 s of stops in every 26 s, the stills fail in 7 of 12 runs. Both browser tests also time out when ten clusters with browsers share six cores.
+**Limits.** With the slowdown of 20 s, `stills-of-four-seconds` listed a gap in 5 of 30 runs, which [its sender caused](check-345-sender-of-stills-falls-behind.md).
+With that sender and 20 s of stops in every 26 s, the stills failed in 7 of 12 runs. Both browser tests also time out when ten clusters with browsers share six cores.
 
 **Cost.** None in the product.
