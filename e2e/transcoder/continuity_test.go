@@ -172,6 +172,10 @@ func TestPauseRepeatsTheHostsLastPictureAsAKeyframe(t *testing.T) {
 				}
 				stream.writeFrame(inputFrame{frame.Frame, format}, timeout)
 			}
+			// H.265 with B-frames resumes in a new process, which starts only if the old one exits before the input is closed.
+			for len(stream.pictures) == 0 || stream.getPictureIndex(stream.pictures[len(stream.pictures)-1]) <= resumeIndex {
+				require.True(t, stream.readPicture(30*time.Second), "the video does not resume")
+			}
 			stream.finish()
 			stillCount, maxPauseDuration := len(stream.pictures)-60, time.Since(finalWriteTime)
 			// The audio outlasts the video, which is a second pause if it also takes 200 ms on the wall clock.

@@ -8,4 +8,4 @@
 
 **Tests.** 36 of 36 cases passed under the same conditions, 22 of them with the second still. The test fails if the transcoder outputs no stills, resumes without a keyframe, or adds `flushDelay` to the elapsed time. `TestPauseNeedsTheFlushDelayInBothArrivalTimeAndMediaTime` detects the last of these without a clock.
 
-**Limit.** These tests still need ffmpeg to start within about 3 s, because of the transcoder's `progressTimeout`. With 16 cases at once on three busy cores, and a fifth of their time, five cases failed in two runs of the package. With three at once, on cores that other tests saturated, the B-frames case once had a marked loss. Its cause was not examined; a backlog of over 1.1 s is skipped by design.
+**Limit.** These tests still need ffmpeg to start within about 3 s, because of the transcoder's `progressTimeout`. With 16 cases at once on three busy cores, and a fifth of their time, five cases failed in two runs of the package. With three at once, on cores that other tests saturated, the B-frames case once had a marked loss. That was [a bug of the transcoder](media-346-stall-after-a-pause-loses-a-b-frame.md).

@@ -114,7 +114,8 @@ func (h *history) detectPause(audio *inputFrame) bool {
 	if needsRestart && (next.time > 0 || !h.canReplay(maxOptionalReplayCount)) {
 		return false
 	}
-	if needsRestart && !h.canRestartEarly(audio.arrivalTime) || next.time == 0 && last.time*ticksPerMillisecond > h.decodeTime+h.reorderDelay+h.meanInterval/2 {
+	awaitsBFrames := next.time == 0 && last.time*ticksPerMillisecond > h.decodeTime+h.reorderDelay+h.estimateFrameInterval()/2
+	if needsRestart && !h.canRestartEarly(audio.arrivalTime) || awaitsBFrames {
 		delay = reorderTimeout
 	} else if h.format.isSparse || needsRestart {
 		delay = stillDelay
@@ -122,6 +123,23 @@ func (h *history) detectPause(audio *inputFrame) bool {
 	h.pause.last, h.pause.isExact = last, next.time == 0 && last.isReference
 	return last.time > 0 && !last.isDamaged && min(elapsed, media.TicksToDuration(audio.sourceTime-last.sourceTime)) >= delay &&
 		(next.time == 0 || next.time-last.time > fillerSpan)
+}
+
+// estimateFrameInterval returns meanInterval, limited to the median interval of recentPictures. A pause raises the mean of
+// the next pictures to over twice their interval.
+func (h *history) estimateFrameInterval() int64 {
+	var times, intervals []int64
+	for index := range h.recentPictures {
+		times = append(times, h.recentPictures[index].sourceTime)
+	}
+	slices.Sort(times)
+	for index := 1; index < len(times); index++ {
+		intervals = append(intervals, times[index]-times[index-1])
+	}
+	if slices.Sort(intervals); len(intervals) == 0 {
+		return h.meanInterval
+	}
+	return min(h.meanInterval, intervals[len(intervals)/2])
 }
 
 // canRestartEarly reports whether a new process after a short pause would lose no picture, and stay within startRate.

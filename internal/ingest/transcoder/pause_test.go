@@ -50,3 +50,26 @@ func TestPauseNeedsTheFlushDelayInBothArrivalTimeAndMediaTime(t *testing.T) {
 		require.Equal(t, test.isPause, host.detectPause(&audio), "arrival delay %v, media delay %v", test.arrivalDelay, test.mediaDelay)
 	}
 }
+
+func TestStallAfterAPauseWaitsForOutstandingBFrames(t *testing.T) {
+	// The decode times jump over a pause at the picture with pauseIndex.
+	for pauseIndex := 21; pauseIndex < 25; pauseIndex++ {
+		var host testHost
+		host.addPicture(0, 2*frameTicks)
+		for index, shift := 1, int64(0); index < 37; index++ {
+			if index == pauseIndex {
+				shift = 2 * media.Timescale
+			}
+			// Each P-frame precedes a pyramid of three B-frames. The presentation times jump at picture 21.
+			offset := []int64{1, 5, 2, 0}[index%4] * frameTicks
+			if index >= 21 {
+				offset += 2*media.Timescale - shift
+			}
+			if host.addPicture(shift, int32(offset)); index >= pauseIndex {
+				host.pause.startTime = host.now()
+				audio := inputFrame{arrivalTime: host.now().Add(time.Second), sourceTime: int64(index)*frameTicks + shift + media.Timescale}
+				require.Equal(t, index%4 == 0, host.detectPause(&audio), "pause at picture %d, stall after picture %d", pauseIndex, index)
+			}
+		}
+	}
+}
