@@ -113,6 +113,8 @@ type pauseBacklog struct {
 type backlogRead struct {
 	frames             []media.Frame
 	hasAudio, hasVideo bool
+	// firstVideoTime and lastVideoTime are the decode times of its first and last picture, if hasVideo.
+	firstVideoTime, lastVideoTime int64
 	// audioDuration is that of the backlog up to the end of this read.
 	audioDuration int64
 	// dueTime is zero, or the latest time at which the read would have arrived without a backlog.
@@ -132,7 +134,12 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 	for _, frame := range frames {
 		frame.Data = slices.Clone(frame.Data) // The slice would keep a whole read alive.
 		read.frames, b.size = append(read.frames, frame), b.size+max(len(frame.Data), frameOverhead)
-		read.hasVideo = read.hasVideo || frame.Track != media.AudioTrack
+		if frame.Track != media.AudioTrack {
+			if !read.hasVideo {
+				read.firstVideoTime = frame.DecodeTime
+			}
+			read.hasVideo, read.lastVideoTime = true, frame.DecodeTime
+		}
 		switch frame.Track {
 		case 0:
 			b.recordGain(&b.videoOriginTime, frame.DecodeTime, now)
@@ -163,14 +170,16 @@ func (b *pauseBacklog) recordGain(trackOriginTime *time.Time, decodeTime int64, 
 // passes for a jump of the timestamps, so the reads then stay separate, and the audio that followed each gives its dueTime.
 func (b *pauseBacklog) listReads(now time.Time) []backlogRead {
 	var age int64
-	hasVideoPause, nextPictureTime := false, b.audioDuration
+	hasVideoPause, nextPictureTime, nextDecodeTime := false, b.audioDuration, b.audioTime
 	for index, read := range slices.Backward(b.reads) {
 		if read.hasAudio {
 			// Audio may arrive in bursts. Later pictures correct a date that is too recent at once, but not one that is too old.
 			age = max(age, b.audioDuration-read.audioDuration-normalizer.MaxJitter)
 		}
 		if read.hasVideo {
-			hasVideoPause, nextPictureTime = hasVideoPause || nextPictureTime-read.audioDuration > minVideoPause, read.audioDuration
+			// A burst of audio is no pause if the video's timestamps continue.
+			hasVideoPause = hasVideoPause || min(nextPictureTime-read.audioDuration, nextDecodeTime-read.lastVideoTime) > minVideoPause
+			nextPictureTime, nextDecodeTime = read.audioDuration, read.firstVideoTime
 		}
 		b.reads[index].dueTime = now.Add(-media.TicksToDuration(age))
 	}

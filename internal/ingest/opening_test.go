@@ -130,3 +130,19 @@ func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
 		})
 	})
 }
+
+func TestBurstOfAudioInABacklogIsNoVideoPause(t *testing.T) {
+	var backlog pauseBacklog
+	now := time.Unix(1, 0)
+	for second := range int64(3) {
+		for _, frame := range []media.Frame{{}, {Track: media.AudioTrack}} {
+			for index := range int64(10) {
+				frame.DecodeTime = (10*second + index) * media.Timescale / 10
+				backlog.addFrames([]media.Frame{frame}, now)
+			}
+		}
+	}
+	reads := backlog.listReads(now)
+	require.Len(t, reads[0].frames, 60)
+	require.Zero(t, reads[0].dueTime)
+}

@@ -9,7 +9,7 @@ for the rest of the connection, in 4 of 9 cases, and 2.5 s of audio were missing
 rest of the backlog as one read, which made the newest picture current however old it was. Audio was then further ahead of that picture than any encoder's lookahead.
 The normalizer took this for a jump of the timestamps, and the resumed video for another of a different size.
 
-**Fix.** Both tracks must have stopped gaining on real time. If the kept frames have 500 ms of audio without a picture, the normalizer gets their reads one by one,
+**Fix.** Both tracks must have stopped gaining on real time. If the kept frames have 500 ms of audio without a picture, and the video's timestamps skip as much, the normalizer gets their reads one by one,
 each with the arrival time that the audio after it implies. Any other backlog is still one read.
 
 **Failed attempt.** Without 200 ms of slack in those times, audio that arrives in bursts dated pictures 56 ms too old, which decays by only 2 ms a second.
@@ -21,3 +21,9 @@ each with the arrival time that the audio after it implies. Any other backlog is
 **Limit.** The pictures before a pause can be dated too recent by 0.5 s and one burst of audio. Without audio nothing measures a pause, and one of over 1.5 s in the backlog is removed as a jump.
 
 **Test.** `TestVideoPauseInABacklogKeepsTheTimesOfBothTracks` failed at its fifth case without the fix, and passed 20,000 with it.
+
+An independent test of the fix found two regressions:
+
+- A burst of audio counted as a pause, which dated the backlog about 1 s wrong. The condition on the video's timestamps brought that to at most 0.05 s (`TestBurstOfAudioInABacklogIsNoVideoPause`).
+- **Open:** a video pause of over 10 s in the backlog loses the video up to the next keyframe, with a mark (`TestKnownIssueLongVideoPauseInABacklogLosesPictures`). By the code, the muxer holds the picture
+  by the wall clock, and so stays behind. The fix was kept, because without it the audio of that case stays 1.9 s out of sync.
