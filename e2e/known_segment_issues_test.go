@@ -33,3 +33,12 @@ func TestKnownIssueLongVideoPauseInABacklogLosesPictures(t *testing.T) {
 	_, playlist := fetchURL(t, channel.playbackURL+"144p.m3u8")
 	expectKnownIssue(t, "MEDIA-280", describeViolation(strings.Contains(playlist, "GAP"), "the playlist has gaps, although the host has sent every frame"))
 }
+
+func TestKnownIssueSegmentOfOneFrameHasNoKeyframe(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, configureIngestNodes(nil))
+	channel := createIngestChannel(t, cluster, "shop")
+	startFFmpeg(t, "-re -f lavfi -i testsrc2=size=426x240:rate=12.5"+videoOptions+" -g 25 -f flv rtmp://"+cluster.FindNode("ingest-1").IngestAddress+"/shop/"+channel.StreamKey)
+	shortCount := strings.Count(channel.waitForSegments(t, "240p", 6), "#EXTINF:0.0")
+	expectKnownIssue(t, "MEDIA-281", describeViolation(shortCount > 0, "%d segments last under 0.1 s, expected none", shortCount))
+}

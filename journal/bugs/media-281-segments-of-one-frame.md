@@ -1,4 +1,4 @@
-# MEDIA-281: A transcoded stream has segments of one frame, without a keyframe
+# MEDIA-281: A transcoded stream has segments of one frame, without a keyframe (open)
 
 **Found by** an independent test of the clients.
 
@@ -7,12 +7,11 @@ hls.js froze for 1 s in some joins. 87da2dd has it too.
 
 **Cause.** The packager ends a segment when it is within half a frame of 1 s. The transcoder forced a keyframe only from 0.985 s, so a picture between the two times became a segment.
 
-**Fix.** ffmpeg's expression for keyframes follows the packager's rule. Its times are rounded to 2 ms, so it errs towards an earlier keyframe, at which the packager
-ends a segment too. The two cases then had 0 of 107 and 0 of 104 short segments.
+**Failed attempt.** With ffmpeg's keyframes following the packager's rule, the two cases had 0 of 107 and 0 of 104 short segments. But every segment then lasted under 1 s at 12.5 and 7.5 frames/s, which
+triggers MEDIA-282. In an independent test of that fix, Chromium's own client repeated 2 to 4 segments a minute without a fault, and none before. A repetition is worse than a short segment, so the fix was undone.
 
 **Rejected.** A smaller tolerance in the packager would make it mispredict the keyframes of streams that pass through with jitter.
 
-**Limit.** A host that passes through chooses its own keyframes. One that is later than the host's first interval still gives the documented segment without a keyframe.
-The rule is also unchanged after an interval of over 200 ms, where the muxer's held pictures can end the segment.
+**Untried.** Ending the segments of transcoded streams at the first picture from 1 s, in both ffmpeg and the packager. The packager would have to know which streams those are.
 
-**Test.** `TestEverySegmentStartsWithAKeyframeAtAnIrregularFrameRate`, with each version of ffmpeg.
+**Test.** `TestKnownIssueSegmentOfOneFrameHasNoKeyframe`.

@@ -11,10 +11,8 @@ const (
 	megapixelsPerThread = 1.1
 	maxThreadCount      = 4
 
-	// keyframeExpression selects the picture before which the packager's cutRule ends a segment: the first that is at most half of
-	// its interval short of 1 s, with 3 ms for rounded timestamps. The tolerance is at least 15 ms, and only that after an interval of
-	// over 200 ms, which the muxer fills with shorter frames. Variable 0 is the previous picture's time, and 1 the interval.
-	keyframeExpression = "expr:st(1,t-ld(0));st(0,t);isnan(prev_forced_t)+gte(t-prev_forced_t,min(0.985,0.997-lt(ld(1),0.203)*ld(1)/2))"
+	// keyframeExpression has a tolerance of under one frame at 60 frames/s, for rounded timestamps.
+	keyframeExpression = "expr:isnan(prev_forced_t)+gte(t-prev_forced_t,0.985)"
 )
 
 // The output pipes of ffmpeg. Each has one stream, so that no muxer delays a frame to interleave it.
