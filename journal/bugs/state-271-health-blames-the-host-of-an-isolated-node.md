@@ -10,7 +10,9 @@
 also without a host. In the same case health is now `host` in 3 of 150 samples, since the node takes 3 s to detect its isolation, and both alerts fire.
 
 The first version blamed the host again once the partition had ended, as an independent test of the fix found. A control node now remembers the isolation until the host returns.
-One that starts after the partition has ended does not learn of it.
+
+**Open.** A control node that starts after the partition has ended does not learn of it. One that is paused while the host returns and leaves keeps blaming the cluster, as it already did after a node's
+stop (`TestKnownIssuePausedControlNodeMissesTheReturnOfAHost`). A fix needs the writer to record why its last session ended, which was not tried.
 
 **Cost.** None.
 
