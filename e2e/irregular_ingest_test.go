@@ -80,9 +80,12 @@ func TestIrregularEncodersPlayInABrowser(t *testing.T) {
 			}
 			channel.waitForSegments(t, "144p", 2)
 			page := openRecipePage(t, cluster, name)
-			// With stills, this takes up to 13 s on idle cores.
+			timeout := waitTimeout
+			if strings.Contains(name, "stills") {
+				timeout *= 2 // They take up to 13 s on idle cores.
+			}
 			require.NoError(t, browser.WaitUntil(t.Context(), page,
-				`(({played}) => played.length > 0 && played.end(played.length - 1) - played.start(played.length - 1) > 7)(`+video+`)`, 2*waitTimeout))
+				`(({played}) => played.length > 0 && played.end(played.length - 1) - played.start(played.length - 1) > 7)(`+video+`)`, timeout))
 			assert.True(t, evaluateScript[bool](t, page, video+".error === null"))
 			body := channel.waitForSegments(t, "144p", 2)
 			assert.NotContains(t, body, "GAP")

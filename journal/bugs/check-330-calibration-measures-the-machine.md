@@ -8,6 +8,6 @@
 
 **Fix.** `TestTCPModelAgreesWithRecordedKernel` compares the model with the medians of eight measurements, with the same traces and tolerances and without a clock. Their medians were within 5 ms of each other. The live comparison is unchanged if its measurement is valid: a plain timer beside it was late by at most 0.25 ms on average. Its time starts after the devices have opened. An invalid measurement says so in CI's output, and fails only if the kernel is faster than the model, which no lack of CPU explains.
 
-**Cost.** In an invalid measurement, a packet-level shaper that adds delay goes unnoticed.
+**Cost.** In an invalid measurement, a packet-level shaper that adds delay goes unnoticed. A shaper that uses so much CPU time that it delays the timer invalidates its own measurement: a review showed that with 300 µs per packet on four cores.
 
 **Tests.** 24 of 24 measurements passed with stops of 15 ms to 3 s. A model that sends half, or one and a half times, the bytes fails the recorded comparison. A shaper without uplink delay fails the live one on a busy machine, and one that is 100 ms late fails it in a valid measurement.
