@@ -27,3 +27,5 @@ An independent test of the fix found two regressions:
 - A burst of audio counted as a pause, which dated the backlog about 1 s wrong. The condition on the video's timestamps brought that to at most 0.05 s (`TestBurstOfAudioInABacklogIsNoVideoPause`).
 - **Open:** a video pause of over 10 s in the backlog loses the video up to the next keyframe, with a mark (`TestKnownIssueLongVideoPauseInABacklogLosesPictures`). By the code, the muxer holds the picture
   by the wall clock, and so stays behind. The fix was kept, because without it the audio of that case stays 1.9 s out of sync.
+
+**Open:** that condition misses a pause if the video's timestamps stand still, or have another origin than the audio's. Audio then stays 1.5 s out of sync, as before the fix. This case has no test.

@@ -18,3 +18,5 @@ because a broken installation looks the same.
 
 **Tests.** `TestOnlyTheSheddersOmissionsCountAsDropped`, `TestReportTellsFaultsOfTheStreamFromThoseOfTheTranscoder` and
 `TestStreamThatCannotBeTranscodedIsAttributedToItsHost`.
+
+**Open.** An independent test of the fix found that health blames the host for stalls of 1.7 s in the node's ffmpeg, as it did before. The README lists that under STATE-271. It has no test, and no fix was tried.
