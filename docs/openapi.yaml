@@ -324,7 +324,6 @@ components:
             transcoder_delay_seconds: { type: number }
             transcoder_node: { type: string, description: "The node that runs ffmpeg, if it is not the host's" }
             transcoder_dropped_share: { type: number, description: Recent share of the pictures that the transcoder dropped }
-            undecodable_share: { type: number, description: Recent share of the host's pictures that could not be decoded }
             format_unsupported: { type: boolean, description: The format of the host's stream causes the problem }
             srt_latency_seconds: { type: number, description: The longest wait for a lost SRT packet }
             keyframe_interval_seconds: { type: number }

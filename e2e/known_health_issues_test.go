@@ -37,3 +37,14 @@ func TestKnownIssuePausedControlNodeMissesTheReturnOfAHost(t *testing.T) {
 	health := readHealth(control.Name)
 	expectKnownIssue(t, "STATE-271", describeViolation(health.State == admin.HealthCluster, "health says %q, although the host has left by itself", health.Reason))
 }
+
+func TestKnownIssueUndecodableFramesAreBlamedOnTheCluster(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, configureIngestNodes(nil))
+	channel := createIngestChannel(t, cluster, "shop")
+	startFFmpeg(t, "-re -f lavfi -i testsrc2=size=426x240:rate=30"+videoOptions+` -tune zerolatency -g 30 -bsf:v noise=drop=gt(n\,60)*eq(mod(n\,60)\,30) -f flv rtmp://`+
+		cluster.FindNode("ingest-1").IngestAddress+"/shop/"+channel.StreamKey)
+	time.Sleep(12 * time.Second)
+	health := readChannel(t, cluster, "shop").Health
+	expectKnownIssue(t, "STATE-291", describeViolation(health.State == admin.HealthCluster, "health says %q, although the host omits keyframes", health.Reason))
+}

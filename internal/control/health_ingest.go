@@ -45,8 +45,6 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
 		addFinding(input.LossCount > 0 && input.LossAgeSeconds < maxLossAgeSeconds, admin.HealthHost,
 			"the uplink has lost video, which resumes only at a keyframe")
-		addFinding(input.UndecodableShare > maxDroppedShare, admin.HealthHost,
-			"%.0f%% of the host's frames cannot be decoded", 100*input.UndecodableShare)
 		addFinding(input.IsFormatUnsupported, admin.HealthHost, "on %s, %s", node.Name, input.Problem)
 		transcoderNode := cmp.Or(input.TranscoderNode, node.Name)
 		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,

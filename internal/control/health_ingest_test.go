@@ -11,8 +11,6 @@ import (
 
 func TestStreamThatCannotBeTranscodedIsAttributedToItsHost(t *testing.T) {
 	for input, expected := range map[status.Ingest]admin.Health{
-		{UndecodableShare: 0.05}:                          {State: admin.HealthOK},
-		{UndecodableShare: 0.5}:                           {State: admin.HealthHost, Reason: "50% of the host's frames cannot be decoded"},
 		{TranscoderDroppedShare: 0.5}:                     {State: admin.HealthCluster, Reason: "the transcoder on ingest-1 drops 50% of the frames"},
 		{Problem: "too large", IsFormatUnsupported: true}: {State: admin.HealthHost, Reason: "on ingest-1, too large"},
 		{Problem: "no spare CPU"}:                         {State: admin.HealthCluster, Reason: "on ingest-1, no spare CPU"},

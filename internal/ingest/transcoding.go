@@ -125,14 +125,8 @@ func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
 	}
 	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
-		t.recordPicture(&output)
+		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.OwnDelay.Seconds()
+		t.report.TranscoderNode, t.report.TranscoderDroppedShare, t.report.Problem = output.PeerName, output.DroppedShare, output.Problem
 	}
 	return output.Frames, nil
-}
-
-// recordPicture reports the transcoder's state as of output. The caller holds the mutex.
-func (t *transcodedSource) recordPicture(output *transcoder.Output) {
-	t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.OwnDelay.Seconds()
-	t.report.TranscoderNode, t.report.Problem = output.PeerName, output.Problem
-	t.report.TranscoderDroppedShare, t.report.UndecodableShare = output.DroppedShare, output.UndecodableShare
 }

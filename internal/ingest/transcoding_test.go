@@ -12,8 +12,6 @@ import (
 
 func TestReportTellsFaultsOfTheStreamFromThoseOfTheTranscoder(t *testing.T) {
 	source := transcodedSource{host: new(host)}
-	source.recordPicture(&transcoder.Output{DroppedShare: 0.2, UndecodableShare: 0.3})
-	assert.Equal(t, status.Ingest{IsTranscoded: true, TranscoderDroppedShare: 0.2, UndecodableShare: 0.3}, source.report)
 
 	_, sizeError := transcoder.HoldCapacity(t.Context(), transcoder.Config{}, 4032, 3024)
 	source.recordPassThrough(transcodingError{sizeError})

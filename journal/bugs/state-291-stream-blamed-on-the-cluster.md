@@ -1,4 +1,4 @@
-# STATE-291: One host's stream is blamed on the cluster
+# STATE-291: One host's stream is blamed on the cluster (partly open)
 
 **Found by** an independent check of the operator's tools. `87da2dd` has it too.
 
@@ -8,15 +8,14 @@ after encoding, or sent pictures of 4032x3024.
 **Cause.** The transcoder counted every picture that ffmpeg did not output as dropped for lack of CPU. Health took every reason
 for passing a stream through for the cluster's.
 
-**Fix.** An omission counts as dropped only if the shedder has skipped since the previous output. Other omissions are reported
-as `undecodable_share`. A picture size or pixel aspect ratio outside the limits, or too many changes of format, set
-`format_unsupported`. Both give the health `host`, in 80 of 80 samples of each case. An ffmpeg that runs for a sixth of the
-time still gives `cluster`.
+**Fix.** A picture size or pixel aspect ratio outside the limits, or too many changes of format, set `format_unsupported`. That gives the health `host`, in 80 of 80 samples.
 
-**Cost.** Two optional fields of the status report. An ffmpeg that exits or outputs nothing still counts for the cluster,
+**Cost.** One optional field of the status report. An ffmpeg that exits or outputs nothing still counts for the cluster,
 because a broken installation looks the same.
 
-**Tests.** `TestOnlyTheSheddersOmissionsCountAsDropped`, `TestReportTellsFaultsOfTheStreamFromThoseOfTheTranscoder` and
-`TestStreamThatCannotBeTranscodedIsAttributedToItsHost`.
+**Tests.** `TestReportTellsFaultsOfTheStreamFromThoseOfTheTranscoder` and `TestStreamThatCannotBeTranscodedIsAttributedToItsHost`.
 
-**Open.** An independent test of the fix found that health blames the host for stalls of 1.7 s in the node's ffmpeg, as it did before. The README lists that under STATE-271. It has no test, and no fix was tried.
+**Failed attempt.** Pictures that ffmpeg omitted without a skip of the shedder were attributed to the host. That also blamed the host for a node's own encoder that drops frames, so
+`TestUnusualStreamsPlayBesideBystanders` failed. A missed page is worse than a false one, so it was undone. `TestKnownIssueUndecodableFramesAreBlamedOnTheCluster` shows the remainder.
+
+An independent test also found that health blames the host for stalls of 1.7 s in the node's ffmpeg, as it did before. That case has no test, and no fix was tried.

@@ -10,10 +10,8 @@ type Ingest struct {
 	TranscoderDelaySeconds float64 `json:"transcoder_delay_seconds,omitempty"`
 	// TranscoderNode names the node that runs ffmpeg, if that is another.
 	TranscoderNode string `json:"transcoder_node,omitempty"`
-	// TranscoderDroppedShare is the recent share of the pictures that the transcoder dropped for lack of CPU.
+	// TranscoderDroppedShare is the recent share of the pictures that the transcoder should have output and did not.
 	TranscoderDroppedShare float64 `json:"transcoder_dropped_share,omitempty"`
-	// UndecodableShare is the recent share of the host's pictures that ffmpeg could not decode.
-	UndecodableShare float64 `json:"undecodable_share,omitempty"`
 	// IsFormatUnsupported reports that the format of the host's stream causes Problem.
 	IsFormatUnsupported bool `json:"format_unsupported,omitempty"`
 

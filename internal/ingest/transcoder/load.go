@@ -13,28 +13,20 @@ type loadMeter struct {
 	lag time.Duration
 	// droppedShare is the recent share of the video's duration that was dropped because of lag.
 	droppedShare float64
-	// undecodableShare is the recent share of the video's duration that ffmpeg was given to encode, and did not output.
-	undecodableShare float64
 }
 
 // recordPicture takes an output picture's delay, its interval to the previous one, and the part of that interval whose
-// pictures the shedder omitted. It returns the delay without the wait behind a burst.
+// pictures were omitted. It returns the delay without the wait behind a burst.
 func (m *loadMeter) recordPicture(delay, interval, omittedDuration time.Duration, now time.Time) time.Duration {
-	const burstTolerance = 500 * time.Millisecond
+	const averagingDuration, burstTolerance = 2 * time.Second, 500 * time.Millisecond
 	if !m.outputTime.IsZero() {
 		lag := m.lag + now.Sub(m.outputTime) - interval
 		if lag < -burstTolerance {
 			omittedDuration = 0
 		}
 		m.lag = min(max(lag, 0), delay)
-		m.droppedShare = averageShare(m.droppedShare, interval, omittedDuration)
+		m.droppedShare += (omittedDuration.Seconds()/interval.Seconds() - m.droppedShare) * min(interval.Seconds()/averagingDuration.Seconds(), 1)
 	}
 	m.outputTime = now
 	return min(delay, m.lag+media.PartTarget)
-}
-
-// averageShare returns the moving average that follows share after an interval of which omittedDuration is missing.
-func averageShare(share float64, interval, omittedDuration time.Duration) float64 {
-	const averagingDuration = 2 * time.Second
-	return share + (omittedDuration.Seconds()/interval.Seconds()-share)*min(interval.Seconds()/averagingDuration.Seconds(), 1)
 }

@@ -20,8 +20,6 @@ type Output struct {
 	OwnDelay time.Duration
 	// DroppedShare is the recent share of the video's duration that was dropped because ffmpeg was slower than real time.
 	DroppedShare float64
-	// UndecodableShare is the recent share that ffmpeg was given to encode and did not output, as after a missing keyframe.
-	UndecodableShare float64
 	// PeerName names the node that runs ffmpeg, unless that is this one. Problem says why rungs are missing, if any are.
 	PeerName, Problem string
 }
@@ -114,7 +112,6 @@ func (c *collector) addVideo(rungIndex int, received packet) {
 
 func (c *collector) resolvePicture(input *history, outputTime int64, frames []media.Frame, output *Output) {
 	previousTime, load, now := input.videoOutputTime, &c.process.transcoder.load, time.Now()
-	previousSourceTime := input.outputSourceTime
 	source, followsLoss := input.resolveVideo(outputTime)
 	if source == nil {
 		input.resolveFiller(outputTime, frames)
@@ -128,14 +125,9 @@ func (c *collector) resolvePicture(input *history, outputTime int64, frames []me
 		frames[index].DecodeTime, frames[index].CaptureTime, frames[index].FollowsLoss = source.sourceTime, source.captureTime, followsLoss || c.needsKeyframe
 	}
 	output.Frames, output.Delay, c.needsKeyframe = frames, now.Sub(source.arrivalTime), false
-	interval, omittedDuration := time.Duration(source.time-previousTime)*time.Millisecond, time.Duration(input.omittedDuration)*time.Millisecond
-	var skippedDuration time.Duration
-	if previousSourceTime < input.skipEndTime { // skipStartTime may already be that of a later skip.
-		skippedDuration = omittedDuration
-	}
-	output.OwnDelay = load.recordPicture(output.Delay, interval, skippedDuration, now)
-	load.undecodableShare = averageShare(load.undecodableShare, interval, omittedDuration-skippedDuration)
-	output.DroppedShare, output.UndecodableShare = load.droppedShare, load.undecodableShare
+	output.OwnDelay = load.recordPicture(output.Delay,
+		time.Duration(source.time-previousTime)*time.Millisecond, time.Duration(input.omittedDuration)*time.Millisecond, now)
+	output.DroppedShare = load.droppedShare
 }
 
 // emit sends the Output that fill completes, unless it has no frames or its process is obsolete.
