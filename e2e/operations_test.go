@@ -28,6 +28,9 @@ func TestClusterPageOnAPhone(t *testing.T) {
 	waitForScript(t, page, `Boolean(globalThis.button = channels.querySelectorAll("button")[1])`)
 	assert.True(t, evaluateScript[bool](t, page, "button.scrollWidth <= button.clientWidth"), "the end of a long name is hidden")
 
+	// A node is listed as failed until its first report. That list is above the button, which moves when it disappears.
+	waitForScript(t, page, `document.getElementById("failures").hidden`)
+
 	// A poll changes the list while the mouse button is down.
 	position := evaluateScript[struct{ X, Y float64 }](t, page, `button.scrollIntoView({block: "end"}), button.getBoundingClientRect().toJSON()`)
 	sendMouseEvent := func(eventType string) {
