@@ -130,6 +130,9 @@ linters:
       require-specific: true
   exclusions:
     presets: [std-error-handling]
+    rules:
+      # Like the helpers in test files, these need a comment only where the name does not say enough.
+      - {path: ^e2e/harness/, linters: [revive], text: "^exported:"}
 formatters:
   enable: [gofmt, goimports]
   settings:

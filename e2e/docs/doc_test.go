@@ -1,0 +1,4 @@
+//go:build e2e
+
+// Package docs tests that the documentation agrees with the repository.
+package docs

@@ -1,0 +1,268 @@
+//go:build e2e
+
+package etcd
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/proto"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+// recoverOnOneControlNode kills the control nodes, and starts the first one empty and alone.
+func recoverOnOneControlNode(t *testing.T, cluster *launcher.Cluster) (recovered *launcher.Node, others []*launcher.Node) {
+	controls := cluster.ListNodes(topology.RoleControl)
+	for _, node := range controls {
+		node.Kill()
+	}
+	recovered = controls[0]
+	recovered.Command = slices.DeleteFunc(recovered.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd-members=") })
+	restartWithEmptyDisks(t, recovered)
+	require.NoError(t, recovered.WaitUntilHealthy(t.Context()))
+	return recovered, controls[1:]
+}
+
+func TestPreviousEtcdIsRefusedWhileTheRecoveredOneIsDown(t *testing.T) {
+	t.Parallel()
+	counts := harness.BuildControlOnlyCounts(3)
+	counts[topology.RoleOrigin] = 1
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
+	origin := cluster.ListNodes(topology.RoleOrigin)[0]
+	origin.Kill()
+	recovered, previous := recoverOnOneControlNode(t, cluster)
+	harness.StartAndWaitUntilHealthy(t, origin)
+	createWitnessedChannel(t, cluster, origin)
+	recovered.Kill()
+	for _, node := range previous {
+		require.NoError(t, node.Start())
+	}
+	for _, node := range previous {
+		waitForRefusal(t, cluster, node, cluster.AdminToken)
+	}
+	harness.StartAndWaitUntilHealthy(t, recovered)
+	for _, node := range previous {
+		waitForLogText(t, node, "other control nodes have been rebuilt")
+	}
+	_, err := admin.NewClient(cluster.AdminToken, recovered.URL).Channel(t.Context(), "confirmed")
+	require.NoError(t, err)
+}
+
+func TestOriginsThatRunThroughARecoveryExitAndResumeTheShow(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{})
+	harness.StartChannel(t, cluster, "shop")
+	backup, err := cluster.Admin.Backup(t.Context())
+	require.NoError(t, err)
+	recoverOnOneControlNode(t, cluster)
+	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	origins := cluster.ListNodes(topology.RoleOrigin)
+	for _, origin := range origins {
+		waitForLogText(t, origin, "the origin must be started again")
+		<-origin.Exited()
+	}
+	harness.StartAndWaitUntilHealthy(t, origins...)
+	harness.WaitUntil(t, "a broadcast that etcd has", func() bool { return harness.ReadChannel(t, cluster, "shop").IsLive })
+	harness.WaitUntilPlaying(t, cluster, "shop")
+}
+
+// recoverWithAPausedEdge restores the public channel "shop" while the cluster's only edge is paused.
+func recoverWithAPausedEdge(t *testing.T, isEdgeInBackup bool) *launcher.Cluster {
+	counts := harness.BuildControlOnlyCounts(1)
+	counts[topology.RoleEdge] = 1
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
+	harness.RunChannelCommand(t, cluster, "create", "shop")
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--public")
+	backup, err := cluster.Admin.Backup(t.Context())
+	require.NoError(t, err)
+	edge := cluster.ListNodes(topology.RoleEdge)[0]
+	if !isEdgeInBackup {
+		delete(backup.NodeRoles, edge.Name)
+	}
+	require.NoError(t, edge.Signal(syscall.SIGSTOP))
+	recoverOnOneControlNode(t, cluster)
+	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	return cluster
+}
+
+func makePrivate(t *testing.T, cluster *launcher.Cluster) error {
+	_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
+	return err
+}
+
+func TestPrivateWaitsForAnEdgeThatMissedARecovery(t *testing.T) {
+	t.Parallel()
+	require.ErrorIs(t, makePrivate(t, recoverWithAPausedEdge(t, true)), admin.ErrPending)
+}
+
+func TestRestartedOriginRefusesAnEmptyEtcd(t *testing.T) {
+	t.Parallel()
+	counts := harness.BuildControlOnlyCounts(1)
+	counts[topology.RoleOrigin] = 1
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
+	origin := cluster.ListNodes(topology.RoleOrigin)[0]
+	createWitnessedChannel(t, cluster, origin)
+	origin.Kill()
+	recoverOnOneControlNode(t, cluster)
+	require.NoError(t, origin.Start())
+	waitForLogText(t, origin, "this node has seen another's channels")
+	harness.RunChannelCommand(t, cluster, "create", "new")
+	require.NoError(t, origin.WaitUntilHealthy(t.Context()))
+}
+
+func TestLocalClusterStartsWithoutTheDataOfItsControlNodes(t *testing.T) {
+	t.Parallel()
+	config := launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1), DataDirectory: t.TempDir()}
+	config.NodeCounts[topology.RoleOrigin] = 1
+	cluster := harness.StartCluster(t, config)
+	createWitnessedChannel(t, cluster, cluster.ListNodes(topology.RoleOrigin)[0])
+	cluster.Stop()
+	require.NoError(t, os.RemoveAll(cluster.ListNodes(topology.RoleControl)[0].DataDirectory))
+	harness.StartCluster(t, config)
+}
+
+func TestInterruptedJoinLeavesASingleControlNodeItsQuorum(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)})
+	recovered, returning := recoverOnOneControlNode(t, cluster)
+
+	interruptJoin(t, cluster, returning[0])
+	_, err := admin.NewClient(cluster.AdminToken, recovered.URL).ProvisionChannel(t.Context(), "shop", "")
+	require.NoError(t, err)
+
+	restartWithEmptyDisks(t, returning...)
+	for _, node := range returning {
+		require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	}
+	recovered.Kill()
+	harness.WaitUntil(t, "the new members have a quorum", func() bool {
+		_, err := admin.NewClient(cluster.AdminToken, returning[0].URL).CreateKey(t.Context(), "shop", admin.CreateKeyRequest{})
+		return err == nil
+	})
+}
+
+func TestInterruptedJoinDoesNotBlockAnotherControlNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)})
+	_, returning := recoverOnOneControlNode(t, cluster)
+	interruptJoin(t, cluster, returning[0])
+	restartWithEmptyDisks(t, returning[1])
+	waitForLogText(t, returning[1], "joining the existing etcd cluster")
+	require.NoError(t, returning[1].WaitUntilHealthy(t.Context()))
+}
+
+func TestKilledLearnerBlocksNoJoinAndRejoins(t *testing.T) {
+	t.Parallel()
+	for name, hasCaughtUp := range map[string]bool{"empty WAL": false, "caught up": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)})
+			_, returning := recoverOnOneControlNode(t, cluster)
+			writeLearnerData(t, cluster, returning[0], hasCaughtUp)
+			ctx, cancel := context.WithTimeout(t.Context(), 3*harness.WaitTimeout)
+			defer cancel()
+			restartWithEmptyDisks(t, returning[1])
+			require.NoError(t, returning[1].WaitUntilHealthy(ctx))
+			require.NoError(t, returning[0].Start())
+			require.NoError(t, returning[0].WaitUntilHealthy(ctx))
+		})
+	}
+}
+
+func TestRunningLearnerNoticesItsRemoval(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)})
+	recovered, returning := recoverOnOneControlNode(t, cluster)
+	learner := returning[0]
+	writeLearnerData(t, cluster, learner, true)
+	// It cannot ask for its promotion until the third node runs.
+	learner.Command = append(slices.DeleteFunc(learner.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") }),
+		"--etcd="+returning[1].Address("etcd"))
+	require.NoError(t, learner.Start())
+	waitForLogText(t, learner, "this etcd member has no vote yet")
+	client := harness.NewEtcdClient(t, &launcher.Cluster{Nodes: []*launcher.Node{recovered}}, harness.LoadRoleCertificate(t, cluster, topology.RoleControl))
+	harness.WaitUntil(t, "the removal", func() bool {
+		return client.RemoveStoppedLearner(t.Context(), func(string) bool { return false }) == nil
+	})
+	restartWithEmptyDisks(t, returning[1])
+	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.WaitTimeout)
+	defer cancel()
+	require.NoError(t, learner.WaitUntilHealthy(ctx))
+}
+
+// writeLearnerData gives a stopped node the data of a learner that was killed just after it created its WAL, or just before its promotion.
+func writeLearnerData(t *testing.T, cluster *launcher.Cluster, node *launcher.Node, hasCaughtUp bool) {
+	status, err := harness.NewEtcdClient(t, cluster, harness.LoadRoleCertificate(t, cluster, topology.RoleControl)).ReadMemberStatus(t.Context())
+	require.NoError(t, err)
+	identity, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: new(interruptJoin(t, cluster, node)), ClusterID: &status.Header.ClusterId})
+	require.NoError(t, err)
+	directory := filepath.Join(node.DataDirectory, "etcd")
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
+	log, err := wal.Create(zap.NewNop(), filepath.Join(directory, "member", "wal"), identity)
+	require.NoError(t, err)
+	require.NoError(t, log.Close())
+	if hasCaughtUp {
+		server, err := etcdserver.Start(etcdserver.Config{
+			Name: node.Name, DataDirectory: directory, ClientListen: node.Address("etcd"), RaftListen: node.Address("raft"),
+			Members:     map[string]string{node.Name: node.Address("raft")},
+			Certificate: pki.GetRoleFiles(filepath.Dir(cluster.AuthorityPath), topology.RoleControl), Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		<-server.Server.ReadyNotify()
+		server.Close()
+	}
+	markAsOriginal(t, node.DataDirectory)
+}
+
+func TestControlNodeThatRunsWithAFullEtcdIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{
+		NodeCounts:    harness.BuildControlOnlyCounts(3),
+		ConfigureNode: func(node *launcher.NodeConfig) { node.Environment = []string{"VASELKA_ETCD_QUOTA_MIB=8"} },
+	})
+	harness.FillEtcd(t, cluster)
+	node := cluster.Nodes[2]
+	require.NoError(t, node.Drain(t.Context()))
+	harness.StartAndWaitUntilHealthy(t, node)
+	harness.WaitUntil(t, "the removal is refused without a registration", func() bool {
+		err := admin.NewClient(cluster.AdminToken, cluster.Nodes[0].URL).RemoveNode(t.Context(), node.Name)
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "is still running")
+	})
+}
+
+// interruptJoin makes the request of a joining node that is killed before its member starts.
+func interruptJoin(t *testing.T, cluster *launcher.Cluster, joining *launcher.Node) (memberID uint64) {
+	raftURLs := map[string]string{}
+	for _, node := range cluster.Nodes {
+		raftURLs[node.Name] = "https://" + node.Address("raft")
+	}
+	client := harness.NewEtcdClient(t, cluster, harness.LoadRoleCertificate(t, cluster, topology.RoleControl))
+	members, err := client.ReplaceMember(t.Context(), joining.Name, raftURLs)
+	require.NoError(t, err)
+	return members[slices.IndexFunc(members, func(member *etcdserverpb.Member) bool { return member.Name == "" })].ID
+}
+
+func createWitnessedChannel(t *testing.T, cluster *launcher.Cluster, origin *launcher.Node) {
+	harness.RunChannelCommand(t, cluster, "create", "confirmed")
+	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness-origin")
+	harness.WaitUntil(t, "the origin has seen the channel", func() bool { return strings.Contains(harness.ReadTextFile(t, witnessPath), "populated") })
+}

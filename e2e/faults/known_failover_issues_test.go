@@ -1,0 +1,82 @@
+//go:build e2e
+
+package faults
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+func TestKnownIssueEncoderThatWaitsForASilentOriginCountsAsAway(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3}})
+	host := harness.StartChannel(t, cluster, "shop")
+	var stores []*launcher.Node
+	harness.WaitUntil(t, "three stores", func() bool {
+		channel := harness.ReadChannel(t, cluster, "shop")
+		stores = slices.DeleteFunc(slices.Clone(cluster.ListNodes(topology.RoleOrigin)), func(node *launcher.Node) bool { return node.Name == channel.Writer })
+		return len(channel.Stores) == 3
+	})
+	forwarder, config := stores[0], host.Config()
+	config.NearbyAddresses = []string{forwarder.IngestAddress}
+	config.Addresses = []string{forwarder.IngestAddress, stores[1].IngestAddress}
+	host.RestartSession(config)
+	time.Sleep(3 * time.Second)
+
+	require.NoError(t, stores[1].Signal(syscall.SIGSTOP))
+	defer stores[1].Kill()
+	forwarder.Kill()
+	time.Sleep(3 * time.Second) // The encoder's timeout doubles up to 2.4 s.
+	require.NoError(t, forwarder.Start())
+	isAway := false
+	for deadline := time.Now().Add(3 * time.Second); !isAway && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		channel, err := cluster.Admin.Channel(t.Context(), "shop")
+		isAway = err == nil && channel.State == admin.BroadcastAway
+	}
+	harness.ExpectKnownIssue(t, "STATE-261", harness.DescribeViolation(isAway, "the channel is away, although its host never stopped"))
+}
+
+func TestKnownIssueDrainOfAWriterDelaysAPart(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 4}})
+	harness.StartChannel(t, cluster, "shop")
+	harness.WaitUntil(t, "three stores", func() bool { return len(harness.ReadChannel(t, cluster, "shop").Stores) == 3 })
+	writer := cluster.FindNode(harness.ReadChannel(t, cluster, "shop").Writer)
+	drainTimer := time.AfterFunc(time.Second, func() { _ = writer.Signal(syscall.SIGTERM) })
+	defer drainTimer.Stop()
+	previous, changeTime, longestInterval := "", time.Now(), time.Duration(0)
+	for deadline := time.Now().Add(3 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		statusCode, playlist := harness.FetchURL(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8")
+		longestInterval = max(longestInterval, time.Since(changeTime))
+		if statusCode == http.StatusOK && playlist != previous {
+			previous, changeTime = playlist, time.Now()
+		}
+	}
+	writer.Kill()
+	harness.ExpectKnownIssue(t, "PROMISE-264", harness.DescribeViolation(longestInterval > 400*time.Millisecond, "parts were %v apart, expected at most 400ms", longestInterval))
+}
+
+func TestKnownIssueSRTHostMissesARestartOfItsNode(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleIngest: 1}})
+	node, key := cluster.FindNode("ingest-1"), strings.TrimSpace(harness.RunChannelCommand(t, cluster, "create", "shop"))
+	host := harness.StartFFmpeg(t, fmt.Sprintf("%s -f mpegts srt://%s?streamid=%s", harness.SmallHostArguments, node.IngestAddress, key))
+	harness.WaitUntilPlaying(t, cluster, "shop")
+	node.Kill()
+	require.NoError(t, node.Start())
+	require.NoError(t, node.WaitUntilHealthy(t.Context()))
+	time.Sleep(3 * time.Second)
+	harness.ExpectKnownIssue(t, "PROMISE-263", harness.DescribeViolation(!host.HasExited(), "the host still uses its old connection 3 s after the node's return"))
+}

@@ -1,0 +1,137 @@
+//go:build e2e
+
+package ingest
+
+import (
+	"fmt"
+	"image/jpeg"
+	"net"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/lab/load/encoder"
+	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
+	"vaselka/internal/node/launcher"
+)
+
+var smallLadder = []media.RungTarget{{ShortSide: 72, Bitrate: 120_000}, {ShortSide: 144, Bitrate: 250_000}, {ShortSide: 720, Bitrate: 2_000_000}}
+
+func TestIngestRole(t *testing.T) {
+	t.Parallel()
+	// Their own locations keep the nodes that cannot transcode from using another.
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil, []string{"--ffmpeg=missing-ffmpeg", "--location=second"},
+		[]string{"--transcode-cores=0.001", "--location=third"}, []string{"--video-encoder=missing_encoder"}))
+	for _, test := range []struct {
+		name string
+		run  func(*testing.T, *launcher.Cluster)
+	}{{"transcoding", testTranscoding}, {"pass-through", testPassThrough}, {"faults", testHostOutlivesFaults}} {
+		t.Run(test.name, func(t *testing.T) { test.run(t, cluster) })
+	}
+}
+
+func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
+	const hevcOptions = " -c:v libx265 -x265-params log-level=0:pools=1"
+	var channels []*harness.RecordedChannel
+	for protocol, options := range map[string]string{
+		"rtmp": " -x264-params open-gop=1:keyint=45", "rtmps": " -bf 0 -x264-params intra-refresh=1:keyint=45", "srt": hevcOptions, "mp4": hevcOptions,
+	} {
+		current := harness.RecordChannel(t, cluster, protocol, "144p")
+		current.UpdateSettings(t, admin.SettingsPatch{Ladder: &smallLadder, SourceDelaySeconds: new(1.5)})
+		harness.StartFFmpeg(t, harness.PhoneArguments+options+current.FormatOutput(protocol, "ingest-1"))
+		channels = append(channels, current)
+	}
+	for _, current := range channels {
+		harness.WaitUntil(t, "parts of "+current.ChannelName, func() bool { return len(current.ListParts()) >= 25 })
+		require.NoError(t, harness.FindLoss(current.ListParts()), current.ChannelName)
+		for _, part := range current.ListParts() {
+			require.Equal(t, part.Position.Part == 0, part.IsIndependent, "%s: part %v", current.ChannelName, part.Position)
+		}
+		_, multivariant := harness.FetchURL(t, current.PlaybackURL+"index.m3u8")
+		assert.Regexp(t, `(?s)RESOLUTION=72x128.*RESOLUTION=144x256[^#]*$`, multivariant)
+		current.CheckDecoding(t, "72p", "1/30", true)
+
+		_, body := harness.FetchURL(t, current.PlaybackURL+"144p.m3u8")
+		playlist, err := hls.ParseMediaPlaylist([]byte(body))
+		require.NoError(t, err)
+		assert.Greater(t, playlist.SourceDelay, 1500*time.Millisecond, "the setting plus the transcoder's delay")
+		assert.False(t, playlist.IsSourceDelayMeasured)
+		_, input := current.FetchHealth(t)
+		assert.True(t, input.IsTranscoded)
+
+		_, body = harness.FetchURL(t, fmt.Sprintf("%s/live/%s/thumbnail.jpg", cluster.PlaybackURL, current.ChannelName))
+		thumbnail, err := jpeg.Decode(strings.NewReader(body))
+		require.NoError(t, err, "%.100q", body)
+		assert.Equal(t, 256, thumbnail.Bounds().Dy())
+	}
+}
+
+func testPassThrough(t *testing.T, cluster *launcher.Cluster) {
+	expectedReasons := map[*harness.RecordedChannel]string{}
+	for nodeName, reason := range map[string]string{
+		"ingest-1": "so viewers wait that long to join; frame reordering", "ingest-2": "ffmpeg is not installed",
+		"ingest-3": "no spare CPU", "ingest-4": "passed through: ffmpeg: exit status",
+	} {
+		current := harness.RecordChannel(t, cluster, nodeName, "144p")
+		current.UpdateSettings(t, admin.SettingsPatch{IsPassThrough: new(nodeName == "ingest-1")})
+		harness.StartFFmpeg(t, harness.PhoneArguments+" -g 90"+current.FormatOutput("rtmp", nodeName))
+		expectedReasons[current] = reason
+	}
+	ownLadder := harness.RecordChannel(t, cluster, "own-ladder", "36p")
+	harness.StartFFmpeg(t, strings.TrimSuffix(formatLadderArguments(2), harness.MP4Options)+ownLadder.FormatOutput("mp4", "ingest-1"))
+	proxied := harness.RecordChannel(t, cluster, "native", "240p")
+	nativeHost := encoder.NewHost(encoder.HostConfig{
+		Channel: "native", StreamKey: proxied.StreamKey, Addresses: []string{cluster.FindNode("ingest-1").IngestAddress},
+	})
+	go func() { _ = nativeHost.Run(t.Context()) }()
+
+	for current, expected := range expectedReasons {
+		harness.WaitUntil(t, fmt.Sprintf("the health reason %q", expected), func() bool {
+			health, input := current.FetchHealth(t)
+			return strings.Contains(health.Reason, expected) && !input.IsTranscoded && len(current.ListParts()) > 0
+		})
+	}
+	proxied.WaitForParts(t, 1)
+	ownLadder.WaitForParts(t, 1)
+	_, input := ownLadder.FetchHealth(t)
+	assert.False(t, input.IsTranscoded)
+	assert.Empty(t, input.Problem)
+}
+
+func testHostOutlivesFaults(t *testing.T, cluster *launcher.Cluster) {
+	current, ingestNode := harness.RecordChannel(t, cluster, "faults", "144p"), cluster.FindNode("ingest-1")
+	host := harness.StartFFmpeg(t, harness.PhoneArguments+current.FormatOutput("rtmp", ingestNode.Name))
+	current.WaitForParts(t, 10)
+	current.FindWriter(t).Kill()
+	current.WaitForParts(t, 10)
+	require.NoError(t, ingestNode.Signal(syscall.SIGTERM))
+	harness.WaitUntil(t, "the draining node to refuse new hosts", func() bool {
+		socket, err := net.Dial("tcp", ingestNode.IngestAddress)
+		return err != nil || socket.Close() != nil
+	})
+	current.WaitForParts(t, 5)
+	require.NoError(t, harness.FindLoss(current.ListParts()))
+
+	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
+		harness.SignalTranscoders(t, ingestNode, signal)
+		harness.WaitUntil(t, "a second without loss after the transcoder was "+signal.String(), func() bool {
+			return harness.FindLoss(current.WaitForParts(t, 7)) == nil
+		})
+	}
+	require.False(t, host.HasExited())
+
+	require.NoError(t, cluster.Admin.RevokeKey(t.Context(), current.ChannelName, current.KeyID))
+	harness.WaitUntil(t, "the exit of the revoked host", host.HasExited)
+	select {
+	case <-ingestNode.Exited():
+	case <-time.After(harness.WaitTimeout):
+		t.Fatal("the draining node did not exit after its last show")
+	}
+}

@@ -1,0 +1,126 @@
+//go:build e2e
+
+package storage
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+func TestKnownIssueRestartedStoreDoesNotResumeAChannelWithoutEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	harness.StartChannel(t, cluster, "shop")
+	store := cluster.FindNode(harness.ReadChannel(t, cluster, "shop").Stores[1])
+	cluster.FindNode("control-1").Kill()
+	store.Kill()
+	require.NoError(t, store.Start())
+	time.Sleep(8 * time.Second) // The writer's lease expires.
+	harness.ExpectKnownIssue(t, "HANG-9", harness.CheckPlaylistIsServed(t, cluster))
+}
+
+func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
+	t.Parallel()
+	var limits []uint64
+	for _, backupAge := range []time.Duration{48 * time.Hour, 24 * time.Hour} {
+		cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)})
+		_, err := cluster.Admin.RestoreBackup(t.Context(), admin.Backup{Version: 3, CreatedAt: time.Now().Add(-backupAge)})
+		require.NoError(t, err)
+		backup, err := cluster.Admin.Backup(t.Context())
+		require.NoError(t, err)
+		limits = append(limits, backup.SequenceLimit)
+	}
+	harness.ExpectKnownIssue(t, "MEDIA-5", harness.DescribeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
+}
+
+func TestKnownIssueRepeatedRecoveryDoesNotCoverALostTimeline(t *testing.T) {
+	t.Parallel()
+	const lostTimelineIncrement = 4800
+	original := admin.Backup{Version: 3, CreatedAt: time.Now().Add(-24 * time.Hour)}
+	var limits []uint64
+	for range 2 {
+		cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)})
+		_, err := cluster.Admin.RestoreBackup(t.Context(), original)
+		require.NoError(t, err)
+		backup, err := cluster.Admin.Backup(t.Context())
+		require.NoError(t, err)
+		limits = append(limits, backup.DiscontinuityLimit)
+		original.CreatedAt = original.CreatedAt.Add(-time.Hour) // The backup is an hour older at the second recovery.
+	}
+	harness.ExpectKnownIssue(t, "MEDIA-5", harness.DescribeViolation(limits[1] <= limits[0]+lostTimelineIncrement,
+		"the two recoveries start at the discontinuity numbers %v", limits))
+}
+
+func TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 6}})
+	harness.StartHost(t, cluster, "shop")
+	harness.WaitUntil(t, "three stores", func() bool { return len(harness.ReadChannel(t, cluster, "shop").Stores) == 3 })
+	time.Sleep(4 * time.Second)
+	require.NoError(t, harness.CheckPlaylistIsServed(t, cluster))
+	storeNames := harness.ReadChannel(t, cluster, "shop").Stores
+	for _, name := range storeNames {
+		paths, err := filepath.Glob(filepath.Join(cluster.FindNode(name).DataDirectory, "records", "*.log"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.Truncate(path, 0))
+		}
+	}
+	for _, name := range storeNames { // The writer goes first, because it has the records in memory.
+		cluster.FindNode(name).Kill()
+		harness.WaitUntil(t, "the next store", func() bool {
+			current := harness.ReadChannel(t, cluster, "shop").Stores
+			return len(current) == 3 && !slices.Contains(current, name)
+		})
+		require.NoError(t, harness.CheckPlaylistIsServed(t, cluster))
+	}
+	cluster.FindNode(harness.ReadChannel(t, cluster, "shop").Writer).Kill() // It has the headers of the lost records.
+	time.Sleep(3 * time.Second)
+	var sequences []string
+	for _, name := range []string{"edge-2", "edge-1"} {
+		_, body := harness.FetchURL(t, cluster.FindNode(name).URL+"/live/shop/240p.m3u8")
+		sequences = append(sequences, regexp.MustCompile(`MEDIA-SEQUENCE:\d+`).FindString(body))
+	}
+	require.False(t, sequences[1] != "" && sequences[1] < sequences[0], "two edges in turn list %v", sequences)
+	harness.ExpectKnownIssue(t, "HANG-80", harness.DescribeViolation(sequences[0] == "", "the new edge has no playlist"))
+}
+
+func TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 2}})
+	harness.StartChannel(t, cluster, "shop")
+	segments := harness.FetchMediaPlaylist(t, cluster.FindNode("edge-1").URL+"/live/shop/240p.m3u8").Segments
+	cluster.FindNode(harness.ReadChannel(t, cluster, "shop").Writer).Kill()
+	edge := cluster.FindNode("edge-2")
+	edge.Kill()
+	require.NoError(t, edge.Start())
+	require.NoError(t, edge.WaitUntilHealthy(t.Context()))
+	statusCode, _ := harness.FetchURL(t, edge.URL+"/live/shop/"+segments[0].URI)
+	harness.ExpectKnownIssue(t, "HANG-162", harness.DescribeViolation(statusCode != http.StatusOK, "a listed segment has status %d", statusCode))
+}
+
+func TestKnownIssueCompactionOfAHalfFullExternalEtcdLosesWebhooks(t *testing.T) {
+	t.Parallel()
+	const quotaBytes = 16 << 20
+	cluster := harness.StartWebhookCluster(t, quotaBytes)
+	for index := range byte(150) {
+		cluster.Etcd.Server.KV().Put([]byte{'f', index}, make([]byte, quotaBytes/256), 0)
+	}
+	time.Sleep(time.Second) // Origins read etcd's size.
+	cluster.CompactUnrecordedAbsence(t)
+	harness.WaitUntil(t, "the end", func() bool { return cluster.Admin.EndBroadcast(t.Context(), "shop") == nil })
+	eventTypes := cluster.WaitForNextEvent(t, admin.EventEnded)
+	harness.ExpectKnownIssue(t, "LOSS-60", harness.DescribeViolation(!slices.Contains(eventTypes, admin.EventHostAway), "the host's absence was not reported"))
+}

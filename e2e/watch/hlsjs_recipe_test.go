@@ -1,0 +1,118 @@
+//go:build e2e
+
+package watch
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/lab/load/browser"
+	"vaselka/internal/node/launcher"
+)
+
+func TestHLSJSRecipeLeavesAFailedEdge(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleEdge: 3}})
+	harness.StartChannel(t, cluster, "shop")
+	page := harness.OpenRecipePage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), "void (globalThis.firstSession = playback.hls)", nil))
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGSTOP, syscall.SIGKILL} {
+		waitForPlayback(t, page, 3)
+		host := harness.EvaluateScript[string](t, page, "playback.edgeHost")
+		var edge *launcher.Node
+		for _, node := range cluster.Nodes {
+			if node.URL == "http://"+host {
+				edge = node
+			}
+		}
+		stallCount, startedAt := harness.EvaluateScript[int](t, page, "playback.stallCount"), time.Now()
+		require.NoError(t, edge.Signal(signal))
+		harness.WaitForScript(t, page, fmt.Sprintf("playback.edgeHost !== %q", host))
+		switchDuration := time.Since(startedAt)
+		waitForPlayback(t, page, 2)
+		t.Logf("edge %v: a playlist from another after %v, %d stalls", signal, switchDuration, harness.EvaluateScript[int](t, page, "playback.stallCount")-stallCount)
+		edge.Kill()
+		require.NoError(t, edge.Start())
+	}
+	assert.True(t, harness.EvaluateScript[bool](t, page, "playback.hls === firstSession"), "the player keeps its buffer")
+}
+
+// An edge that is cut off from its parents answers 503, which a proxy in front of each edge imitates here.
+func TestHLSJSRecipeAndWatchPageLeaveAnEdgeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	var cluster atomic.Pointer[launcher.Cluster]
+	var cutOffHost atomic.Value
+	cluster.Store(harness.StartCluster(t, launcher.Config{ConfigureNode: func(node *launcher.NodeConfig) {
+		if node.Role != topology.RoleEdge {
+			return
+		}
+		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.Host == cutOffHost.Load() {
+				writer.Header().Set("Access-Control-Allow-Origin", "*")
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
+			target := &url.URL{Scheme: "http", Host: cluster.Load().FindNode(node.Name).Address("http")}
+			forwarder := httputil.NewSingleHostReverseProxy(target)
+			forwarder.ErrorLog = log.New(io.Discard, "", 0) // The page cancels requests.
+			forwarder.ServeHTTP(writer, request)
+		}))
+		t.Cleanup(proxy.Close)
+		node.ExtraArguments = []string{"--url=" + proxy.URL}
+	}}))
+	harness.StartChannel(t, cluster.Load(), "shop")
+	page := harness.OpenRecipePage(t, cluster.Load(), "shop")
+	waitForPlayback(t, page, 2)
+	host, startedAt := harness.EvaluateScript[string](t, page, "globalThis.firstSession = playback.hls, playback.edgeHost"), time.Now()
+	cutOffHost.Store(host)
+	harness.WaitForScript(t, page, fmt.Sprintf("playback.edgeHost !== %q", host))
+	t.Logf("a playlist from another edge after %v", time.Since(startedAt))
+	waitForPlayback(t, page, 2)
+	assert.True(t, harness.EvaluateScript[bool](t, page, "playback.hls === firstSession"), "the player keeps its buffer")
+
+	cutOffHost.Store("")
+	require.NoError(t, page.Navigate(t.Context(), cluster.Load().PlaybackURL+"/watch/shop"))
+	harness.WaitForLivePicture(t, page)
+	edgeURL := harness.EvaluateScript[string](t, page, "globalThis.firstSource = video.src, playback.getStatus().edge")
+	cutOffHost.Store(strings.TrimPrefix(edgeURL, "http://"))
+	harness.WaitForScript(t, page, fmt.Sprintf("playback.getStatus().edge !== %q", edgeURL))
+	harness.WaitForLivePicture(t, page)
+	assert.True(t, harness.EvaluateScript[bool](t, page, "video.src === firstSource"), "the watch page keeps its buffer")
+}
+
+// waitForPlayback waits until the page has played the given number of further seconds.
+func waitForPlayback(t *testing.T, page *browser.Browser, seconds int) {
+	t.Helper()
+	harness.WaitForScript(t, page, `playback.state === "live" && (globalThis.firstCaptureTime = playback.getCaptureTime())`)
+	harness.WaitForScript(t, page, fmt.Sprintf(`playback.state === "live" && playback.getCaptureTime() - firstCaptureTime > %d`, seconds*1000))
+}
+
+// hls.js sometimes omits endOfStream, which the page does here at every end.
+func TestHLSJSRecipeDetectsTheEndWithoutTheElement(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
+	channel := harness.CreateIngestChannel(t, cluster, "shop")
+	harness.StartFFmpeg(t, harness.FormatSilentArguments(30, 30)+" -f flv rtmp"+channel.IngestPath)
+	channel.WaitForSegments(t, "144p", 2)
+	page := harness.OpenRecipePage(t, cluster, "shop")
+	require.NoError(t, page.Evaluate(t.Context(), `MediaSource.prototype.endOfStream = () => {},
+		void playback.hls.on(Hls.Events.DESTROYING, () => (globalThis.finalState = playback.state))`, nil))
+	harness.RunChannelCommand(t, cluster, "end", "shop")
+	harness.WaitForScript(t, page, "globalThis.finalState")
+	assert.Equal(t, "offline", harness.EvaluateScript[string](t, page, "finalState"), "the state in which the session ended")
+}
