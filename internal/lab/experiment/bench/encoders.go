@@ -78,6 +78,7 @@ func (r *run) createHosts(ctx context.Context) ([]*encoder.Host, error) {
 			AnnouncementInterval: announcementInterval, Recorder: r.recorder, HasUplinkFaults: r.injector != nil,
 			HasAudio: r.scenario.Channels.HasAudio || r.scenario.HasBrowsers(), Link: r.attachUplink(index),
 		}
+		copy(config.LadderKbps[:], r.scenario.Channels.LadderKbps)
 		config.ExtraSourceDelay = r.scenario.Channels.SelectSourceDelay(r.scenario.Channels.ParseName(name)) - encoder.IngestDelay
 		config.OmitsCaptureTimes = r.scenario.Channels.SourceClock == scenario.SourceClockNone
 		config.Protocol = r.scenario.Channels.SelectProtocol(r.scenario.Channels.ParseName(name))

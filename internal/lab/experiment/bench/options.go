@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/node/launcher"
 )
 
@@ -77,11 +78,14 @@ type Endpoints struct {
 func (o *Options) isWholeRun() bool { return o.RunsEncoders && o.RunsViewers && o.Shard.Count == 1 }
 
 func (o *Options) validate(description *scenario.Scenario) error {
-	switch {
+	switch ladder := description.Channels.LadderKbps; {
 	case o.WorkerCount < 1:
 		return fmt.Errorf("--workers is %d, expected at least 1", o.WorkerCount)
-	case len(description.Channels.LadderKbps) > 0 || description.Channels.AudioKbps > 0:
-		return errors.New("channels.ladder_kbps and channels.audio_kbps need `vaselka simulate`: the synthetic encoder has one ladder")
+	case description.Channels.AudioKbps > 0:
+		return errors.New("channels.audio_kbps needs `vaselka simulate`: the synthetic encoder has one audio bitrate")
+	case len(ladder) > 0 && (len(ladder) != encoder.RungCount || ladder[0] < encoder.MinRungKbps || ladder[len(ladder)-1] > encoder.MaxRungKbps):
+		return fmt.Errorf("channels.ladder_kbps is %v, expected %d bitrates from %d to %d for the synthetic encoder",
+			ladder, encoder.RungCount, encoder.MinRungKbps, encoder.MaxRungKbps)
 	case o.SourcePrefix.Addr().Is6():
 		return fmt.Errorf("--source-prefix is %v, expected IPv4", o.SourcePrefix)
 	case !o.isWholeRun() && o.Existing == nil:

@@ -89,7 +89,7 @@ type Channels struct {
 	// SourceDelay is the range of the channels' true times from capture to ingest.
 	SourceDelay DurationRange `yaml:"source_delay"`
 	SourceClock SourceClock   `yaml:"source_clock"`
-	// LadderKbps replaces the video bitrates of the reference ladder in a simulation, and AudioKbps adds to each.
+	// LadderKbps replaces the video bitrates of the reference ladder. AudioKbps adds to each, in a simulation only.
 	LadderKbps []int `yaml:"ladder_kbps"`
 	AudioKbps  int   `yaml:"audio_kbps"`
 	// RTMPCount is the number of channels, the last ones, that ffmpeg publishes over RTMP. The SRTCount channels before

@@ -105,7 +105,8 @@ func (s *Session) encodeIdentity(rungIndex, index int) (identity [identitySize]b
 	order.PutUint64(identity[16:], uint64(s.StartTime.UnixMicro()))
 	order.PutUint16(identity[24:], uint16(s.FrameDuration))
 	order.PutUint16(identity[26:], uint16(s.KeyframeInterval))
-	order.PutUint32(identity[28:], uint32(s.AnnouncementInterval))
+	order.PutUint16(identity[28:], uint16(s.LadderKbps[rungIndex]))
+	order.PutUint16(identity[30:], uint16(s.AnnouncementInterval))
 	order.PutUint32(identity[32:], uint32(s.DriftPPM))
 	order.PutUint32(identity[36:], uint32(s.OmittedKeyframe))
 	order.PutUint32(identity[40:], uint32(index))
@@ -130,12 +131,13 @@ func decodeIdentity(data []byte) (session Session, rungIndex, index int, err err
 		StartTime:            time.UnixMicro(int64(order.Uint64(identity[16:]))),
 		FrameDuration:        int(order.Uint16(identity[24:])),
 		KeyframeInterval:     int(order.Uint16(identity[26:])),
-		AnnouncementInterval: int(order.Uint32(identity[28:])),
+		AnnouncementInterval: int(order.Uint16(identity[30:])),
 		DriftPPM:             int(int32(order.Uint32(identity[32:]))),
 		OmittedKeyframe:      int(order.Uint32(identity[36:])),
 	}
 	if rungIndex = int(identity[44]); rungIndex >= RungCount {
 		return Session{}, 0, 0, fmt.Errorf("identity names rung %d of %d", rungIndex, RungCount)
 	}
+	session.LadderKbps[rungIndex] = int(order.Uint16(identity[28:]))
 	return session, rungIndex, int(order.Uint32(identity[40:])), session.validate()
 }

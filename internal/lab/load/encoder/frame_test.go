@@ -50,6 +50,27 @@ func TestFramesHaveNominalBitrate(t *testing.T) {
 	}
 }
 
+func TestLadderKbpsSetsDeclaredAndActualBitrates(t *testing.T) {
+	session := newTestSession()
+	session.LadderKbps = [RungCount]int{MinRungKbps, 200, 0, 900, MaxRungKbps}
+	for rungIndex, expectedKbps := range []int{MinRungKbps, 200, 1400, 900, MaxRungKbps} {
+		require.Equal(t, 1000*expectedKbps, session.Format().Video[rungIndex].Rung.Bitrate)
+		const seconds = 60
+		byteCount := 0
+		for index := range seconds * DefaultFrameRate {
+			data := session.AppendFrameData(nil, rungIndex, index)
+			_, err := VerifyFrame(data)
+			require.NoError(t, err)
+			byteCount += len(data)
+		}
+		if kbps := 8 * byteCount / seconds / 1000; expectedKbps == MinRungKbps {
+			require.Less(t, kbps, 60, "only the picture and the identity remain")
+		} else {
+			require.InEpsilon(t, expectedKbps, kbps, 0.04)
+		}
+	}
+}
+
 func TestPartsAreIncompressible(t *testing.T) {
 	part := buildPart(t, newTestSession(), 2, 6, 6)
 	var compressed bytes.Buffer

@@ -45,6 +45,8 @@ type HostConfig struct {
 	NearbyAddresses []string
 	// FrameRate is in frames/s. The default is DefaultFrameRate.
 	FrameRate float64
+	// LadderKbps is that of each Session.
+	LadderKbps [RungCount]int
 	// HasAudio adds a tone to every rung, which costs 11 kbit/s with its sample tables.
 	HasAudio bool
 	// AnnouncementInterval is the time between deal announcements, or 0 for none.
@@ -209,7 +211,7 @@ func (h *Host) startSession(startTime time.Time) (HostConfig, Session, *uplink) 
 	h.session = NewSession(h.config.Channel, rand.Uint64()|1, time.UnixMicro(int64(captureTime)))
 	h.session.SetFrameRate(frameRate)
 	h.session.AnnouncementInterval = int(h.config.AnnouncementInterval.Seconds() * frameRate)
-	h.session.DriftPPM = h.config.DriftPPM
+	h.session.DriftPPM, h.session.LadderKbps = h.config.DriftPPM, h.config.LadderKbps
 	h.nextIndex, h.isRefusalExpected = 0, false
 	return h.config, h.session, h.uplink
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"math"
+	"slices"
 	"time"
 
 	"vaselka/internal/media"
@@ -51,6 +52,8 @@ type Session struct {
 	DriftPPM int
 	// OmittedKeyframe is the index of a keyframe that is encoded as a delta frame instead, or 0.
 	OmittedKeyframe int
+	// LadderKbps replaces the bitrates of the reference ladder, except where it is 0.
+	LadderKbps [RungCount]int
 }
 
 // NewSession returns a session of 30 frames/s with a keyframe every second.
@@ -110,6 +113,10 @@ func (s *Session) validate() error {
 			s.FrameDuration, MinFrameRate, MaxFrameRate)
 	case s.KeyframeInterval < 1:
 		return fmt.Errorf("keyframe interval is %d frames, expected at least 1", s.KeyframeInterval)
+	case s.AnnouncementInterval > math.MaxUint16:
+		return fmt.Errorf("announcement interval is %d frames, expected at most %d", s.AnnouncementInterval, math.MaxUint16)
+	case slices.Max(s.LadderKbps[:]) > MaxRungKbps:
+		return fmt.Errorf("ladder is %v kbit/s, expected at most %d on each rung", s.LadderKbps, MaxRungKbps)
 	case s.DriftPPM < -maxDriftPPM || s.DriftPPM > maxDriftPPM:
 		return fmt.Errorf("clock drift is %d ppm, expected at most %d in magnitude", s.DriftPPM, maxDriftPPM)
 	}
