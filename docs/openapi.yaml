@@ -427,7 +427,7 @@ components:
         url: { type: string }
         tls_url: { type: string }
         ingest_address: { type: string }
-        header_version: { type: integer, description: The newest record header that the node reads }
+        protocol_version: { type: integer, description: Nodes with different values refuse each other }
         draining: { type: boolean }
         state: { type: string, enum: [up, draining, unreachable, down] }
         reporting: { type: boolean, description: False if this control node receives no status from the node }

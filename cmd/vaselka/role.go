@@ -21,7 +21,7 @@ SIGTERM hands the node's work to other nodes before it exits.`,
 	flags := command.Flags()
 	flags.SortFlags = false
 	configPath := flags.String(config.FileFlagName, "", "YAML `file` whose keys are the names of these flags")
-	process := node.New(role, flags)
+	process := node.New(role, flags, node.TCPNetwork{})
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := applyEnvironment(command); err != nil {
 			return err

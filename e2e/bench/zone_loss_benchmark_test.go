@@ -159,7 +159,7 @@ func (f *logFleet) startOrigin(index int) {
 	directory, broadcasts := metadata.NewUpstreamDirectory(client), replication.NewBroadcasts(client)
 	service, err := replication.New(replication.Config{
 		Self: self, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts,
-		TLSConfig: f.tlsConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
+		Dialer: wire.Dialer{TLSConfig: f.tlsConfig}, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger,
 		Registerer: prometheus.WrapRegistererWith(prometheus.Labels{"process": fmt.Sprint(self.BootID)}, f.registry),
 	})
 	require.NoError(b, err)

@@ -28,8 +28,8 @@ func TestIsolationFromTheCertificatesOfPublicRoles(t *testing.T) {
 			for _, role := range []topology.Role{topology.RoleEdge, topology.RoleRelay, topology.RoleRouter, topology.RoleIngest} {
 				tlsConfig := harness.LoadRoleCertificate(t, cluster.Cluster, role)
 				requireEtcdDenials(t, cluster.Cluster, tlsConfig)
-				for _, service := range []string{"log/1", "broadcast/1", "cues/1", "ingest-forward/1", "status/1"} {
-					conn := wire.Connect(cluster.FindNode("origin-1").Address("peer"), service, tlsConfig, wire.Options{SilenceTimeout: harness.WaitTimeout})
+				for _, service := range []string{"log", "broadcast", "cues", "ingest-forward", "status"} {
+					conn := wire.Dialer{TLSConfig: tlsConfig}.Connect(cluster.FindNode("origin-1").Address("peer"), service, wire.Options{SilenceTimeout: harness.WaitTimeout})
 					_, err := conn.Receive()
 					require.ErrorContains(t, err, "remote error", "%s called %s", role, service)
 				}

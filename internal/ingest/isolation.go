@@ -52,7 +52,7 @@ type isolationMonitor struct {
 func (s *Server) MonitorIsolation(ctx context.Context, isOriginRunning func(context.Context, topology.Node) (bool, error)) {
 	s.isolation.listOrigins = func() []topology.Node { return s.listOrigins("") }
 	s.isolation.dialOrigin = func(ctx context.Context, origin topology.Node) error {
-		return native.ProbeOrigin(ctx, origin.PeerAddress, s.PeerTLSConfig)
+		return native.ProbeOrigin(ctx, origin.PeerAddress, s.PeerDialer)
 	}
 	s.isolation.isOriginRunning = isOriginRunning
 	s.isolation.run(ctx, func(isIsolated bool) {

@@ -59,7 +59,7 @@ func (s *Server) readNextEndSequence(ctx context.Context, channel string, revisi
 	defer cancel()
 	origins := s.listOrigins(channel)
 	for _, node := range origins[:min(len(origins), probedOriginCount)] {
-		if sequence, err := (origin.Client{TLSConfig: s.PeerTLSConfig}).ReadEndSequence(ctx, node, channel, revision); err == nil {
+		if sequence, err := (origin.Client{Dialer: s.PeerDialer}).ReadEndSequence(ctx, node, channel, revision); err == nil {
 			return sequence + 1
 		}
 	}

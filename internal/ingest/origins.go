@@ -42,5 +42,5 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 	}
 	// The encoder fails over by itself, so each of its attempts gets the next origin, and a drain can disconnect it.
 	target := origins[(hello.Attempt-1)%uint64(len(origins))]
-	return encoder.Proxy(s.drainContext, target.PeerAddress, s.PeerTLSConfig)
+	return encoder.Proxy(s.drainContext, target.PeerAddress, s.PeerDialer)
 }

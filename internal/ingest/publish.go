@@ -39,7 +39,7 @@ func (s *Server) buildPublisherConfig(encoder credentials) native.PublisherConfi
 		Channel:           encoder.channel,
 		StreamKey:         encoder.streamKey,
 		HasDates:          true,
-		TLSConfig:         s.PeerTLSConfig,
+		PeerDialer:        s.PeerDialer,
 		Logger:            s.Logger,
 		OnAcknowledgement: func(native.Acknowledgement) { s.isolation.hasContact.Store(true) },
 		ListOrigins:       func() []topology.Node { return s.listOrigins(encoder.channel) },

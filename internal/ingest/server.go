@@ -44,7 +44,7 @@ type Config struct {
 	IsTLSRequired bool
 	// MaxChannelBitrate limits what the connections of one channel send, in bit/s. Its default is that of origins.
 	MaxChannelBitrate int
-	PeerTLSConfig     *tls.Config
+	PeerDialer        wire.Dialer
 	Logger            *slog.Logger
 
 	// Transcoders is nil on a node that passes every stream through. Otherwise the two functions must be set.

@@ -12,7 +12,7 @@ import (
 
 func TestAddressesAsOperatorsTypeThem(t *testing.T) {
 	flags := pflag.NewFlagSet("control", pflag.ContinueOnError)
-	node := New(topology.RoleControl, flags)
+	node := New(topology.RoleControl, flags, TCPNetwork{})
 	require.NoError(t, flags.Parse([]string{
 		"--certificate-dir=certificates", "--host=fd00::1", "--url=http://HOST:8410/", "--etcd=a:1, HOST:2 ,c:3,", "--etcd-members=a = a:1, b=b:1",
 	}))

@@ -78,7 +78,7 @@ func (r *controlRole) setUp(node *Node) error {
 	reports.FullRateNodeCount = 300
 	api := control.NewAPI(control.Config{
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
-		Writers: origin.Client{TLSConfig: node.peerTLS}, GetReport: reports.Report,
+		Writers: origin.Client{Dialer: node.peerDialer}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Roster: roster, DefragmentEtcd: func(ctx context.Context) error { return node.etcd.Defragment(ctx, r.findCompactionLimit) },
 		GetRollbackError: node.etcd.GetRollbackError,

@@ -98,7 +98,7 @@ func (r *ingestRole) setUp(node *Node) error {
 
 func (r *ingestRole) setUpTranscoding(node *Node, config *ingest.Config, factory promauto.Factory) {
 	pool := &r.transcoders
-	pool.PeerTLSConfig, pool.ListPeers = node.peerTLS, func(channel string) []topology.Node {
+	pool.PeerDialer, pool.ListPeers = node.peerDialer, func(channel string) []topology.Node {
 		return slices.DeleteFunc(topology.RankNodes(channel, node.directory.ListNodes(topology.RoleIngest)), func(peer topology.Node) bool {
 			return peer.IsDraining || peer.Name == node.self.Name || peer.Location != node.self.Location
 		})
@@ -168,7 +168,7 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	if err != nil && (isTLSRequested || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err
 	}
-	config.Self, config.Directory, config.PeerTLSConfig = node.self, node.directory, node.peerTLS
+	config.Self, config.Directory, config.PeerDialer = node.self, node.directory, node.peerDialer
 	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.isTLSRequired, int(p.maxChannelMbps)*1e6, node.logger
 	config.GetRevision = node.directory.Revision
 	server := ingest.NewServer(config)

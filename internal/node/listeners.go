@@ -42,7 +42,7 @@ func (n *Node) listen(flagName, address string) (net.Listener, error) {
 	if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
 		return nil, fmt.Errorf("--%s is %q, expected host:port", flagName, address)
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := n.network.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("--%s: %w", flagName, err)
 	}

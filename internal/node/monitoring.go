@@ -33,7 +33,7 @@ func (n *Node) setUpMonitoring() {
 	})
 	factory.NewGauge(prometheus.GaugeOpts{
 		Name: "vaselka_node_certificate_expiry_timestamp_seconds", Help: "When the loaded node certificate, or an authority above it, expires.",
-	}).Set(float64(pki.FindExpiry(n.peerTLS).Unix()))
+	}).Set(float64(pki.FindExpiry(n.peerDialer.TLSConfig).Unix()))
 	factory.NewCounterFunc(prometheus.CounterOpts{
 		Name: "vaselka_node_dropped_log_lines_total", Help: "Log lines that were dropped because standard error was blocked.",
 	}, n.logWriter.countDroppedLines)

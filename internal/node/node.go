@@ -3,7 +3,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -16,13 +15,13 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/access"
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/media"
 	"vaselka/internal/transport/httpserver"
 	"vaselka/internal/transport/wait"
 	"vaselka/internal/transport/wire"
@@ -37,9 +36,10 @@ type role interface {
 
 // Node is one process of a cluster.
 type Node struct {
-	role   role
-	config commonConfig
-	flags  *pflag.FlagSet
+	role    role
+	config  commonConfig
+	flags   *pflag.FlagSet
+	network Network
 
 	// These are ready when role.setUp is called. ctx ends after the drain.
 	ctx        context.Context
@@ -48,7 +48,7 @@ type Node struct {
 	logWriter  logWriter
 	registry   *prometheus.Registry
 	authorizer *access.Authorizer
-	peerTLS    *tls.Config
+	peerDialer wire.Dialer
 	etcd       *metadata.Client
 	directory  *metadata.Directory
 	peerServer *wire.Server
@@ -81,8 +81,8 @@ type Node struct {
 }
 
 // New returns a node of the given role, whose settings it declares in flags.
-func New(name topology.Role, flags *pflag.FlagSet) *Node {
-	node := &Node{flags: flags, self: topology.Node{Role: name, HeaderVersion: media.HeaderFormatVersion}}
+func New(name topology.Role, flags *pflag.FlagSet, network Network) *Node {
+	node := &Node{flags: flags, network: network, self: topology.Node{Role: name, ProtocolVersion: wire.ProtocolVersion}}
 	node.role = map[topology.Role]role{
 		topology.RoleControl: new(controlRole),
 		topology.RoleIngest:  new(ingestRole),
@@ -144,7 +144,7 @@ func (n *Node) setUp(ctx context.Context) (err error) {
 	if n.authorizer, err = access.NewAuthorizer(config.certificateDirectory, n.self.Role, n.logger, n.registry); err != nil {
 		return fmt.Errorf("--certificate-dir: %w", err)
 	}
-	n.peerTLS = n.authorizer.NewClientConfig()
+	n.peerDialer = wire.Dialer{TLSConfig: n.authorizer.NewClientConfig(), DialSocket: n.network.Dial}
 	if err := n.connectToEtcd(); err != nil {
 		return err
 	}
@@ -167,7 +167,7 @@ func (n *Node) connectToEtcd() (err error) {
 			return fmt.Errorf("--etcd-certificate: %w", err)
 		}
 	}
-	if n.etcd, err = metadata.NewClient(config.etcdAddresses, tlsConfig, n.logger); err != nil {
+	if n.etcd, err = metadata.NewClient(config.etcdAddresses, tlsConfig, n.logger, grpc.WithContextDialer(n.network.Dial)); err != nil {
 		return fmt.Errorf("--etcd: %w", err)
 	}
 	n.self.BootID = n.etcd.BootID()
@@ -217,6 +217,9 @@ func (n *Node) runRegistered(ctx context.Context) {
 		if step(ctx) != nil {
 			return
 		}
+	}
+	if !n.waitForCompatibleCluster(ctx) {
+		return
 	}
 	registration := metadata.NewRegistration(n.etcd, n.self)
 	registrationContext, deregister := context.WithCancel(n.ctx)

@@ -21,7 +21,7 @@ import (
 // newTestNode returns a node of etcd's cluster that listens on free ports.
 func newTestNode(t *testing.T, etcd *metadatatest.Etcd, role topology.Role, arguments ...string) *Node {
 	flags := pflag.NewFlagSet(string(role), pflag.ContinueOnError)
-	node := New(role, flags)
+	node := New(role, flags, TCPNetwork{})
 	require.NoError(t, flags.Parse(append([]string{
 		"--certificate-dir=" + filepath.Dir(etcd.Certificate.Key), "--etcd=" + etcd.Address, "--data-dir=" + t.TempDir(),
 		"--name=test", "--peer-listen=HOST:0", "--http-listen=HOST:0", "--log-level=error",
@@ -76,7 +76,7 @@ func TestShippedConfigurationFilesAreValid(t *testing.T) {
 	require.NoError(t, err)
 	for _, role := range topology.ListRoles() {
 		flags := pflag.NewFlagSet(string(role), pflag.ContinueOnError)
-		node := New(role, flags)
+		node := New(role, flags, TCPNetwork{})
 		isKnown := func(name string) bool { return flags.Lookup(name) != nil }
 		require.NoError(t, config.ApplyEnvironment(flags, strings.Split(string(environment), "\n"), isKnown))
 		require.NoError(t, config.ApplyFile(flags, directory+string(role)+".yaml"))

@@ -46,7 +46,7 @@ func (r *originRole) setUp(node *Node) error {
 	node.addCache(channels)
 	node.addCache(broadcastTable)
 	logs, err := replication.New(replication.Config{
-		Self: node.self, Directory: node.directory, TLSConfig: node.peerTLS,
+		Self: node.self, Directory: node.directory, Dialer: node.peerDialer,
 		States: replication.NewStates(node.etcd), Broadcasts: broadcastTable, Channels: channels,
 		DataDirectory: node.config.dataDirectory, Capacity: r.storeCapacity, Logger: node.logger, Registerer: node.registry,
 	})
@@ -64,7 +64,7 @@ func (r *originRole) setUp(node *Node) error {
 	})
 	tree := node.addFanout(fanout.Config{Source: logs, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
-		Self: node.self, Directory: node.directory, Channels: channels, Etcd: node.etcd, Replication: logs, PeerTLSConfig: node.peerTLS,
+		Self: node.self, Directory: node.directory, Channels: channels, Etcd: node.etcd, Replication: logs, PeerDialer: node.peerDialer,
 		MaxChannelBitrate: int(r.port.maxChannelMbps) * 1e6,
 		IdleTimeout:       r.idleTimeout, Logger: node.logger, Registerer: node.registry,
 	})

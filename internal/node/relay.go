@@ -29,7 +29,7 @@ func (n *Node) addFanout(config fanout.Config) *fanout.Node {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(50)
 	}
-	config.Self, config.Directory, config.TLSConfig = n.self, n.directory, n.peerTLS
+	config.Self, config.Directory, config.Dialer = n.self, n.directory, n.peerDialer
 	config.MemoryBudget, config.Logger, config.Registerer = applyMemoryLimit(), n.logger, n.registry
 	roster := metadata.NewOriginRoster(n.etcd)
 	n.addTask(roster.Run)

@@ -63,7 +63,7 @@ func (r *routerRole) setUp(node *Node) error {
 	node.httpServer = server
 	node.statusSources = append(node.statusSources, server, &r.playbackKeys)
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
-	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerTLS, server.SetThumbnail)
+	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerDialer, server.SetThumbnail)
 	node.addTask(ingestReports.Run)
 	hosts := router.HostDirectory{Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeReport: reports.Report}
 	node.endpoints[router.HostPathPrefix] = hosts.WrapPage(node.endpoints[router.HostPathPrefix])
@@ -82,7 +82,7 @@ func (n *Node) addCatalog(tokenKeys *token.Keys) metadata.Catalog {
 
 // addCollector subscribes to the status reports of the nodes that listNodes returns.
 func (n *Node) addCollector(listNodes func() []topology.Node) *status.Collector {
-	collector := status.NewCollector(listNodes, n.peerTLS)
+	collector := status.NewCollector(listNodes, n.peerDialer)
 	n.addTask(collector.Run)
 	return collector
 }

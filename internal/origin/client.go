@@ -2,7 +2,6 @@ package origin
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 
@@ -18,7 +17,7 @@ var ErrNotSent = errors.New("the command was not sent")
 // Client sends commands to the writers of channels. Commands are idempotent: after an error for which IsRefusal is
 // false, the caller looks the writer up again and repeats the command.
 type Client struct {
-	TLSConfig *tls.Config
+	Dialer wire.Dialer
 }
 
 // EndBroadcast disconnects the channel's encoder, and returns once the end is committed. It ends no other broadcast.
@@ -63,7 +62,7 @@ func (c Client) dialAndExchange(
 ) (wire.Message, error) {
 	dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
 	defer cancel()
-	conn, err := wire.Dial(dialContext, writer.PeerAddress, service, c.TLSConfig, options)
+	conn, err := c.Dialer.Dial(dialContext, writer.PeerAddress, service, options)
 	if err != nil {
 		return wire.Message{}, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}

@@ -80,19 +80,19 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 	peerListener, ingestListener := memnet.Listen(t), memnet.Listen(t)
 	n := &node{Node: topology.Node{
 		Name: name, Role: topology.RoleOrigin, BootID: rand.Uint64(), Machine: name, Zone: name,
-		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(), HeaderVersion: media.HeaderFormatVersion,
+		PeerAddress: peerListener.Addr().String(), IngestAddress: ingestListener.Addr().String(),
 	}}
 	client, logger := c.etcd.NewClient(t), slog.New(slog.DiscardHandler)
 	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)
 	var err error
 	n.logs, err = replication.New(replication.Config{
 		Self: n.Node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
-		TLSConfig: c.etcd.TLSConfig, DataDirectory: t.TempDir(), ReadBootTime: memnet.ReadBootTime, Logger: logger,
+		Dialer: memnet.NewDialer(c.etcd.TLSConfig), DataDirectory: t.TempDir(), ReadBootTime: memnet.ReadBootTime, Logger: logger,
 	})
 	require.NoError(t, err)
 	n.service = origin.New(origin.Config{
 		Self: n.Node, Directory: directory, Channels: channels, Etcd: client, Replication: n.logs,
-		PeerTLSConfig: c.etcd.TLSConfig, IdleTimeout: c.idleTimeout, Logger: logger,
+		PeerDialer: memnet.NewDialer(c.etcd.TLSConfig), IdleTimeout: c.idleTimeout, Logger: logger,
 	})
 	server := wire.NewServer(c.etcd.TLSConfig, logger)
 	n.logs.RegisterServices(server)
@@ -106,7 +106,7 @@ func (c *cluster) startNode(t *testing.T, name string) *metadata.Directory {
 		tasks.Go(func() { server.Serve(ctx, peerListener) })
 		hosts := ingest.NewServer(ingest.Config{
 			Self: n.Node, Directory: directory, Channels: channels, Origin: n.service, RecordRefusal: n.service.RecordRefusal,
-			PeerTLSConfig: c.etcd.TLSConfig, Logger: logger,
+			PeerDialer: memnet.NewDialer(c.etcd.TLSConfig), Logger: logger,
 		})
 		tasks.Go(func() { hosts.Serve(ctx, ingestListener) })
 		n.logs.Run(ctx, c, n.service.StartBroadcast)

@@ -12,7 +12,7 @@ import (
 )
 
 // commandService carries one command of a Client and its reply per connection.
-const commandService = "broadcast/1"
+const commandService = "broadcast"
 
 const (
 	typeEndBroadcast     wire.MessageType = 2

@@ -19,7 +19,7 @@ import (
 
 // cueService carries one CueRequest and its cueReply per connection, as JSON.
 const (
-	cueService                      = "cues/1"
+	cueService                      = "cues"
 	typeCueMessage wire.MessageType = 1
 )
 

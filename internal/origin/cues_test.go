@@ -33,7 +33,7 @@ func startChannelWithCue(t *testing.T) (*channel, func(origin.CueRequest) (origi
 		request.Channel = channel.name
 		waitUntil(t, func() bool {
 			writer := channel.cluster.findNode(channel.readState().WriterName())
-			answer, err = origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}.SendCueRequest(t.Context(), writer.Node, request)
+			answer, err = origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}.SendCueRequest(t.Context(), writer.Node, request)
 			return err == nil || origin.IsRefusal(err)
 		})
 		return answer, err
@@ -77,7 +77,7 @@ func TestWriterThatMayHaveBeenReplacedListsNoCues(t *testing.T) {
 				other.stop()
 			}
 		}
-		cues, err := runCueCommand(t, origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}, writer.Node, channel.name, nil)
+		cues, err := runCueCommand(t, origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}, writer.Node, channel.name, nil)
 		require.True(t, err != nil && !origin.IsRefusal(err), "the writer returned %v and %v", cues, err)
 	})
 }
@@ -86,7 +86,7 @@ func TestEndOfAnotherBroadcastIsNotApplied(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		channel, sendRequest := startChannelWithCue(t)
-		state, client := channel.readState(), origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}
+		state, client := channel.readState(), origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}
 		require.Error(t, client.EndBroadcast(t.Context(), channel.cluster.findNode(state.WriterName()).Node, channel.name, state.BroadcastID()+1))
 		answer, err := sendRequest(origin.CueRequest{})
 		require.NoError(t, err)

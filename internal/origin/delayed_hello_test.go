@@ -52,7 +52,7 @@ func TestHelloThatIsInTransitDuringAnEndStartsNoBroadcast(t *testing.T) {
 		}))
 		publisher, err := native.NewPublisher(native.PublisherConfig{
 			Channel: channel.name, StreamKey: channel.streamKey, Format: first.session.Format(), OpenTime: time.Now(),
-			ListOrigins: func() []topology.Node { return []topology.Node{{Name: "proxy", PeerAddress: address}} }, TLSConfig: channel.cluster.etcd.TLSConfig,
+			ListOrigins: func() []topology.Node { return []topology.Node{{Name: "proxy", PeerAddress: address}} }, PeerDialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig),
 		})
 		require.NoError(t, err)
 		t.Cleanup(publisher.Abort)

@@ -28,7 +28,7 @@ func TestSilentHostDoesNotKeepANewTimelineEmpty(t *testing.T) {
 		channel.waitUntilReplicated()
 		state := channel.stopWriterAndStore()
 
-		client := origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}
+		client := origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}
 		var err error
 		waitUntil(t, func() bool {
 			writer := channel.cluster.findNode(channel.readState().WriterName())

@@ -10,7 +10,7 @@ import (
 
 // endSequenceService tells ingest nodes one number of a channel's log state, which they may not read in etcd.
 const (
-	endSequenceService                      = "end-sequence/1"
+	endSequenceService                      = "end-sequence"
 	typeEndSequenceMessage wire.MessageType = 1
 )
 

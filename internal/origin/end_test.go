@@ -274,7 +274,7 @@ func TestNewTimelineRefusesTheIDOfACueThatHasLeftThePlaylists(t *testing.T) {
 		})
 		state := channel.stopWriterAndStore()
 		channel.waitForRecord(func(record *media.Record) bool { return record.Timeline == state.Timeline })
-		client, writer := origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}, channel.cluster.findNode(state.WriterName())
+		client, writer := origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}, channel.cluster.findNode(state.WriterName())
 		_, err := runCueCommand(t, client, writer.Node, channel.name, &packager.CueCommand{Cue: media.Cue{ID: "sold-out"}})
 		require.ErrorContains(t, err, "has already ended")
 	})

@@ -5,7 +5,6 @@ package origin
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,8 +30,8 @@ type Config struct {
 	Channels  *metadata.Channels
 	Etcd      *metadata.Client
 	// Replication must be run with Service.StartBroadcast as its onWriter function.
-	Replication   *replication.Service
-	PeerTLSConfig *tls.Config
+	Replication *replication.Service
+	PeerDialer  wire.Dialer
 	// IdleTimeout is the time without media after which a broadcast ends. The default is packager.DefaultIdleTimeout.
 	IdleTimeout time.Duration
 	// MaxChannelBitrate limits the sum of a channel's rungs, in bit/s. The default is packager.DefaultMaxBitrate.
@@ -152,7 +151,7 @@ func (s *Service) routeEncoder(ctx context.Context, encoder *native.EncoderConn)
 	if remote, isRemote := errors.AsType[*replication.RemoteWriterError](err); isRemote && !encoder.IsForwarded {
 		s.metrics.forwardedCount.Inc()
 		defer s.metrics.forwardedCount.Dec()
-		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerTLSConfig)
+		return encoder.Forward(s.drainContext, remote.Node.PeerAddress, s.config.PeerDialer)
 	}
 	switch {
 	case errors.Is(err, partlog.ErrAtCapacity):

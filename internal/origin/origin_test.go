@@ -214,7 +214,7 @@ func testDeletion(t *testing.T, channel *channel) {
 }
 
 func testCommands(t *testing.T, channel *channel) {
-	client, writer := origin.Client{TLSConfig: channel.cluster.etcd.TLSConfig}, channel.cluster.nodes[0].Node
+	client, writer := origin.Client{Dialer: memnet.NewDialer(channel.cluster.etcd.TLSConfig)}, channel.cluster.nodes[0].Node
 	host := channel.startHost(0).publishInBackground()
 	channel.waitForKind(media.KindPart)
 	cue := media.Cue{ID: "deal", Attributes: []media.CueAttribute{{Name: "PRICE", Value: "9.99"}}}

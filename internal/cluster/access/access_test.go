@@ -175,14 +175,14 @@ func TestBothEndsOfAPeerConnectionApplyThePolicy(t *testing.T) {
 		service        string
 		isPermitted    bool
 	}{
-		{origin, origin, "log/1", true},
-		{edge, origin, "log/1", false},
-		{origin, edge, "log/1", false},
-		{edge, relay, "fanout-media/1", true},
-		{edge, edge, "fanout-media/1", false},
-		{router, origin, "fanout-media/1", false},
-		{ingest, origin, "fanout-media/1", false},
-		{edge, origin, "ingest/1", false},
+		{origin, origin, "log", true},
+		{edge, origin, "log", false},
+		{origin, edge, "log", false},
+		{edge, relay, "fanout-media", true},
+		{edge, edge, "fanout-media", false},
+		{router, origin, "fanout-media", false},
+		{ingest, origin, "fanout-media", false},
+		{edge, origin, "ingest", false},
 		{control, origin, "unlisted/1", false},
 	} {
 		buildState := func(peer topology.Role) tls.ConnectionState {
@@ -191,7 +191,7 @@ func TestBothEndsOfAPeerConnectionApplyThePolicy(t *testing.T) {
 		assert.Equal(t, test.isPermitted, authorizers[test.server].NewServerConfig().VerifyConnection(buildState(test.client)) == nil, "server of %v", test)
 		assert.Equal(t, test.isPermitted, authorizers[test.client].NewClientConfig().VerifyConnection(buildState(test.server)) == nil, "client of %v", test)
 	}
-	assert.ErrorContains(t, CheckServices(origin, []string{"log/1", "unlisted/1"}), `no entry for the service "unlisted/1"`)
+	assert.ErrorContains(t, CheckServices(origin, []string{"log", "unlisted/1"}), `no entry for the service "unlisted/1"`)
 }
 
 func TestCertificateOfAnotherRoleIsRefusedAtStart(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wire"
 )
 
 // Authorizer holds one node's certificate, and applies the policy to the node's connections.
@@ -72,7 +73,8 @@ func authorizeCall(client, server topology.Role, service string) error {
 func (a *Authorizer) newPeerConfig(authorize func(peer topology.Role, service string) error) *tls.Config {
 	config := a.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return a.authorizeCertificate(state.PeerCertificates[0], func(peer topology.Role) error { return authorize(peer, state.NegotiatedProtocol) })
+		service, _ := wire.ParseProtocolName(state.NegotiatedProtocol)
+		return a.authorizeCertificate(state.PeerCertificates[0], func(peer topology.Role) error { return authorize(peer, service) })
 	}
 	return config
 }

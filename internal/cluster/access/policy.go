@@ -28,27 +28,27 @@ var policy = map[topology.Role]struct {
 	calls services
 }{
 	control: {
-		calls: services{"status/1": topology.ListRoles(), "broadcast/1": {origin}, "cues/1": {origin}},
+		calls: services{"status": topology.ListRoles(), "broadcast": {origin}, "cues": {origin}},
 	},
 	ingest: {
 		metadata.Permissions{ReadTables: []string{"nodes", "channels"}},
-		services{"ingest/1": {origin}, "end-sequence/1": {origin}, "transcode/1": {ingest}},
+		services{"ingest": {origin}, "end-sequence": {origin}, "transcode": {ingest}},
 	},
 	origin: {
 		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs"}},
-		services{"ingest/1": {origin}, "ingest-forward/1": {origin}, "end-sequence/1": {origin}, "log/1": {origin}},
+		services{"ingest": {origin}, "ingest-forward": {origin}, "end-sequence": {origin}, "log": {origin}},
 	},
 	relay: {
 		metadata.Permissions{ReadTables: []string{"nodes", "roster/origin"}},
-		services{"fanout-media/1": {origin}, "fanout-barrier/1": {origin}},
+		services{"fanout-media": {origin}, "fanout-barrier": {origin}},
 	},
 	edge: {
 		metadata.Permissions{ReadTables: []string{"nodes/upstream", "roster/origin", "broadcasts", "catalog"}},
-		services{"fanout-media/1": {origin, relay}, "fanout-barrier/1": {origin, relay}},
+		services{"fanout-media": {origin, relay}, "fanout-barrier": {origin, relay}},
 	},
 	router: {
 		metadata.Permissions{ReadTables: []string{"nodes", "broadcasts", "catalog"}},
-		services{"status/1": {edge}, "thumbnails/1": {ingest}},
+		services{"status": {edge}, "thumbnails": {ingest}},
 	},
 }
 

@@ -104,6 +104,18 @@ func (d *Directory) FindNode(name string) (topology.Node, bool) {
 	return node, isListed
 }
 
+// ListRegisteredNodes returns the nodes whose leases have not expired, in no order.
+func (d *Directory) ListRegisteredNodes() (nodes []topology.Node) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for key, node := range d.nodes {
+		if _, isExpired := d.expiredNames[key]; !isExpired {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // ListNodes implements topology.Directory.
 func (d *Directory) ListNodes(role topology.Role) []topology.Node {
 	if lists := d.lists.Load(); lists != nil {

@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"sync"
 	"time"
@@ -25,7 +24,7 @@ type Collector struct {
 	FullRateNodeCount int
 
 	listNodes   func() []topology.Node
-	tlsConfig   *tls.Config
+	dialer      wire.Dialer
 	serviceName string
 	// onReport, if it is set, is called with every report.
 	onReport func(*Report)
@@ -48,8 +47,8 @@ type subscription struct {
 }
 
 // NewCollector returns a collector of the reports of the nodes that listNodes returns.
-func NewCollector(listNodes func() []topology.Node, tlsConfig *tls.Config) *Collector {
-	return &Collector{listNodes: listNodes, tlsConfig: tlsConfig, serviceName: serviceName, subscriptions: make(map[string]*subscription)}
+func NewCollector(listNodes func() []topology.Node, dialer wire.Dialer) *Collector {
+	return &Collector{listNodes: listNodes, dialer: dialer, serviceName: serviceName, subscriptions: make(map[string]*subscription)}
 }
 
 // Report returns the named node's newest report, which the caller must not modify. It returns nil if the
@@ -122,7 +121,7 @@ func (c *Collector) reconcileSubscriptions(nodes []topology.Node) {
 }
 
 func (s *subscription) raiseDivisor(divisor int) {
-	if divisor > s.divisor && s.getReport != nil && s.getReport() != nil && s.getReport().AcceptsDivisor {
+	if divisor > s.divisor && s.getReport != nil {
 		s.divisor = divisor
 		_ = s.conn.Send(typeDivisor, []byte{byte(divisor)}) // reconcileSubscriptions replaces a failed connection.
 	}
@@ -131,7 +130,7 @@ func (s *subscription) raiseDivisor(divisor int) {
 // subscribe opens a connection that outlives its last report. A late report is usually a sign of overload, which a TLS
 // handshake with every node would make worse.
 func (c *Collector) subscribe(node topology.Node) *subscription {
-	conn := wire.Connect(node.PeerAddress, c.serviceName, c.tlsConfig, wire.Options{SilenceTimeout: maxDivisor * maxReportAge})
+	conn := c.dialer.Connect(node.PeerAddress, c.serviceName, wire.Options{SilenceTimeout: maxDivisor * maxReportAge})
 	result := &subscription{bootID: node.BootID, conn: conn, divisor: 1, startedAt: time.Now(), decided: make(chan struct{})}
 	markDecided := sync.OnceFunc(func() { close(result.decided) })
 	go func() {

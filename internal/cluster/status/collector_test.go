@@ -61,7 +61,7 @@ func TestCollectorFollowsANodeThroughRestartAndExit(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		tlsConfig := pkitest.NewNodeConfig(t)
 		directory := new(testDirectory)
-		collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, tlsConfig)
+		collector := NewCollector(func() []topology.Node { return directory.ListNodes(topology.RoleEdge) }, memnet.NewDialer(tlsConfig))
 		go collector.Run(t.Context())
 
 		var stop func()
@@ -82,7 +82,7 @@ func TestRateLimitedCollectorOfManyNodesSkipsReports(t *testing.T) {
 		tlsConfig, directory := pkitest.NewNodeConfig(t), new(testDirectory)
 		directory.startEdge(t, tlsConfig, 10)
 		nodes := append(directory.ListNodes(topology.RoleEdge), topology.Node{Name: "without-address"})
-		collector, numbers := NewCollector(func() []topology.Node { return nodes }, tlsConfig), make(chan int64, 100)
+		collector, numbers := NewCollector(func() []topology.Node { return nodes }, memnet.NewDialer(tlsConfig)), make(chan int64, 100)
 		collector.FullRateNodeCount, collector.onReport = 1, func(report *Report) { numbers <- report.CacheRevision }
 		go collector.Run(t.Context())
 		for previous, current := <-numbers, <-numbers; current != previous+2; previous, current = current, <-numbers {

@@ -6,8 +6,6 @@ import "vaselka/internal/cluster/metadata"
 
 // Report is a snapshot of one node. Ages are measured on the reporting node's monotonic clock.
 type Report struct {
-	// AcceptsDivisor is false for a node of an earlier release, which drops a subscriber that sends any message.
-	AcceptsDivisor bool `json:"accepts_divisor,omitempty"`
 	// CPUCores is the process's CPU time per second since its previous report.
 	CPUCores float64 `json:"cpu_cores"`
 	// ViewerCount and ViewerCapacity are an edge's current viewers and the most that it serves at full bitrate.

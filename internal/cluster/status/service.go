@@ -12,10 +12,9 @@ import (
 )
 
 const (
-	serviceName                  = "status/1"
+	serviceName                  = "status"
 	typeReport  wire.MessageType = 1
 	// typeDivisor asks for only every nth report, where n is its one byte, and those with thumbnails.
-	// See Report.AcceptsDivisor.
 	typeDivisor wire.MessageType = 2
 	// ReportInterval separates a node's reports.
 	ReportInterval = 500 * time.Millisecond
@@ -74,7 +73,7 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ticker.C:
 		}
 		now, cpuTime := time.Now(), readCPUTime()
-		report := Report{AcceptsDivisor: true, CPUCores: float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))}
+		report := Report{CPUCores: float64(cpuTime-previousCPUTime) / float64(now.Sub(previousTime))}
 		previousTime, previousCPUTime = now, cpuTime
 		for _, source := range s.sources {
 			source.FillReport(&report)

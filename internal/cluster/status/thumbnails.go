@@ -1,7 +1,6 @@
 package status
 
 import (
-	"crypto/tls"
 	"sync"
 
 	"vaselka/internal/cluster/topology"
@@ -9,7 +8,7 @@ import (
 )
 
 // thumbnailServiceName carries reports with the fields that only routers need. Thumbnails are too large for every subscriber.
-const thumbnailServiceName = "thumbnails/1"
+const thumbnailServiceName = "thumbnails"
 
 // ThumbnailService sends an ingest node's thumbnails to its subscribers.
 type ThumbnailService struct {
@@ -50,8 +49,8 @@ func (s *ThumbnailService) FillReport(report *Report) {
 }
 
 // NewThumbnailCollector returns a collector that passes each thumbnail of the listed nodes to onThumbnail.
-func NewThumbnailCollector(listNodes func() []topology.Node, tlsConfig *tls.Config, onThumbnail func(channel string, channelID uint64, image []byte)) *Collector {
-	collector := NewCollector(listNodes, tlsConfig)
+func NewThumbnailCollector(listNodes func() []topology.Node, dialer wire.Dialer, onThumbnail func(channel string, channelID uint64, image []byte)) *Collector {
+	collector := NewCollector(listNodes, dialer)
 	// Every router subscribes to every ingest node.
 	collector.serviceName, collector.FullRateNodeCount = thumbnailServiceName, 50
 	collector.onReport = func(report *Report) {

@@ -44,8 +44,8 @@ type Node struct {
 	TLSURL string `json:"tls_url,omitempty"`
 	// IngestAddress is the host:port at which an ingest node or an origin accepts encoders.
 	IngestAddress string `json:"ingest_address,omitempty"`
-	// HeaderVersion is the newest version of the record header that the node reads. The first release does not state it.
-	HeaderVersion int `json:"header_version,omitempty"`
+	// ProtocolVersion is the node's wire.ProtocolVersion. Nodes of version 1 leave it at 0.
+	ProtocolVersion int `json:"protocol_version,omitempty"`
 	// IsDraining reports that the node is handing over its work and must receive no more.
 	IsDraining bool `json:"draining,omitempty"`
 }

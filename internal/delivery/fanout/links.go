@@ -38,7 +38,7 @@ func (l *parentLink) close() {
 func (n *Node) connect(target *parent) link {
 	node := target.node
 	connectService := func(service string) *wire.Conn {
-		conn := wire.Connect(node.PeerAddress, service, n.config.TLSConfig, linkOptions)
+		conn := n.config.Dialer.Connect(node.PeerAddress, service, linkOptions)
 		go func() {
 			err := n.receiveFromParent(conn, target)
 			n.config.Logger.Debug("parent connection closed", "parent", node.Name, "service", service, "error", err)

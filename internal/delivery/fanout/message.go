@@ -13,8 +13,8 @@ import (
 
 // A child has two connections to a parent, so that a barrier never waits behind media.
 const (
-	mediaService   = "fanout-media/1"
-	barrierService = "fanout-barrier/1"
+	mediaService   = "fanout-media"
+	barrierService = "fanout-barrier"
 )
 
 // Messages from a child to its parent.

@@ -3,7 +3,6 @@ package fanout
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -14,6 +13,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
+	"vaselka/internal/transport/wire"
 )
 
 // minAdvanceInterval bounds the rate of timer passes, so that the probes of many channels share messages.
@@ -28,7 +28,7 @@ type Config struct {
 	// the Directory, and keeps serving its channels. It is called only if the Directory lacks an origin that is needed,
 	// must not block, and may be nil.
 	ListRosterOrigins func() []topology.Node
-	TLSConfig         *tls.Config
+	Dialer            wire.Dialer
 	// Source answers barriers. Only an origin has one.
 	Source Source
 	// DirectEdgeLimit is the number of edges that an origin serves with one channel before relays take over.

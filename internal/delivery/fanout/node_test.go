@@ -52,7 +52,7 @@ func startNodes(t *testing.T, source Source, roleByName map[string]topology.Role
 	}
 	nodes, stopFunctions := map[string]*Node{}, map[string]func(){}
 	for _, name := range names {
-		config := Config{Self: registrations[name], Directory: directory, TLSConfig: tlsConfig}
+		config := Config{Self: registrations[name], Directory: directory, Dialer: wire.Dialer{TLSConfig: tlsConfig}}
 		if config.Self.Role == topology.RoleOrigin {
 			config.Source = source
 		}

@@ -27,7 +27,7 @@ func TestHoldKeepsNoTranscoderOnAPeerOfAnEarlierRelease(t *testing.T) {
 		_, _ = conn.Receive()
 	})
 	go peer.Serve(t.Context(), listener)
-	pool := &Pool{PeerTLSConfig: tlsConfig, ListPeers: func(string) []topology.Node { return []topology.Node{{PeerAddress: listener.Addr().String()}} }}
+	pool := &Pool{PeerDialer: wire.Dialer{TLSConfig: tlsConfig}, ListPeers: func(string) []topology.Node { return []topology.Node{{PeerAddress: listener.Addr().String()}} }}
 	// On a slow machine, an attempt can exceed the service's timeout.
 	require.Eventually(t, func() bool {
 		_, err := HoldCapacity(t.Context(), Config{Pool: pool, Channel: "shop"}, 1280, 720)

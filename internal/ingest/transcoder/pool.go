@@ -1,13 +1,13 @@
 package transcoder
 
 import (
-	"crypto/tls"
 	"fmt"
 	"os/exec"
 	"slices"
 	"sync"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/transport/wire"
 )
 
 // DefaultEncoder holds the ffmpeg options of a software encoder without lookahead or reordering.
@@ -34,8 +34,8 @@ type Pool struct {
 	// OnRestart is called each time that an ffmpeg process is replaced after a failure.
 	OnRestart func()
 	// ListPeers, if set, returns the other nodes that may run a channel's ffmpeg, in order of preference.
-	ListPeers     func(channel string) []topology.Node
-	PeerTLSConfig *tls.Config
+	ListPeers  func(channel string) []topology.Node
+	PeerDialer wire.Dialer
 
 	mutex        sync.Mutex
 	reservations []*reservation

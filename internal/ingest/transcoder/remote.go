@@ -15,7 +15,7 @@ import (
 )
 
 // serviceName is the peer service that runs one job's ffmpeg for a node without spare CPU.
-const serviceName = "transcode/1"
+const serviceName = "transcode"
 
 const (
 	// The client sends a job as JSON, then the bytes of ffmpeg's input, and then its end.
@@ -85,7 +85,7 @@ func (p *Pool) serveJob(conn *wire.Conn) error {
 func (p *Pool) newRemoteRunner(ctx context.Context, work *job, address string) (runner, error) {
 	ctx, cancel := context.WithTimeout(ctx, connOptions.SilenceTimeout)
 	defer cancel()
-	conn, err := wire.Dial(ctx, address, serviceName, p.PeerTLSConfig, connOptions)
+	conn, err := p.PeerDialer.Dial(ctx, address, serviceName, connOptions)
 	if err != nil {
 		return nil, err
 	}

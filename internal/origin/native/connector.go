@@ -189,7 +189,7 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 	if c.config.Dial != nil {
 		return c.config.Dial(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return wire.DialTCP(ctx, address)
 }
 
 func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
@@ -198,7 +198,7 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	options := encoderOptions
 	options.SilenceTimeout = c.retry.timeout
 	if c.config.ListOrigins != nil {
-		return wire.Dial(dialContext, address, adapterService, c.config.TLSConfig, options)
+		return c.config.PeerDialer.Dial(dialContext, address, adapterService, options)
 	}
 	socket, err := c.dialSocket(dialContext, address)
 	if err != nil {
@@ -222,8 +222,8 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 }
 
 // ProbeOrigin returns nil if the origin at peerAddress completes a handshake.
-func ProbeOrigin(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
-	conn, err := wire.Dial(ctx, peerAddress, adapterService, peerTLSConfig, encoderOptions)
+func ProbeOrigin(ctx context.Context, peerAddress string, dialer wire.Dialer) error {
+	conn, err := dialer.Dial(ctx, peerAddress, adapterService, encoderOptions)
 	if err == nil {
 		conn.Close()
 	}

@@ -2,7 +2,6 @@ package native
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"time"
 
@@ -112,21 +111,21 @@ func (c *EncoderConn) sendLastMessage(messageType wire.MessageType, body []byte)
 }
 
 // Forward passes the connection's messages to and from the writer at peerAddress, until either end fails.
-func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
-	return c.copyMessages(ctx, peerAddress, forwardService, peerTLSConfig)
+func (c *EncoderConn) Forward(ctx context.Context, peerAddress string, dialer wire.Dialer) error {
+	return c.copyMessages(ctx, peerAddress, forwardService, dialer)
 }
 
 // Proxy is Forward to an origin that need not be the writer, and may forward the connection once more.
-func (c *EncoderConn) Proxy(ctx context.Context, peerAddress string, peerTLSConfig *tls.Config) error {
-	return c.copyMessages(ctx, peerAddress, adapterService, peerTLSConfig)
+func (c *EncoderConn) Proxy(ctx context.Context, peerAddress string, dialer wire.Dialer) error {
+	return c.copyMessages(ctx, peerAddress, adapterService, dialer)
 }
 
-func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service string, peerTLSConfig *tls.Config) error {
+func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service string, dialer wire.Dialer) error {
 	dialContext, cancel := context.WithTimeout(ctx, c.Hello.silenceTimeout)
 	defer cancel()
 	options := encoderOptions
 	options.SilenceTimeout = c.Hello.silenceTimeout
-	writer, err := wire.Dial(dialContext, peerAddress, service, peerTLSConfig, options)
+	writer, err := dialer.Dial(dialContext, peerAddress, service, options)
 	if err != nil {
 		return fmt.Errorf("forward to the writer: %w", err)
 	}

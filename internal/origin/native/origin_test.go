@@ -48,7 +48,7 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 	logger := slog.New(slog.DiscardHandler)
 	server := ingest.NewServer(ingest.Config{
 		Self: topology.Node{PeerAddress: origin.peerAddress}, Directory: origin, Channels: origin, Origin: origin,
-		RecordRefusal: func(string, *native.Refusal) {}, TLSConfig: origin.tlsConfig, PeerTLSConfig: origin.tlsConfig, Logger: logger,
+		RecordRefusal: func(string, *native.Refusal) {}, TLSConfig: origin.tlsConfig, PeerDialer: memnet.NewDialer(origin.tlsConfig), Logger: logger,
 	})
 	for _, option := range options {
 		option(origin, server)
@@ -64,7 +64,7 @@ func startOrigin(t *testing.T, options ...func(*fakeOrigin, *ingest.Server)) *fa
 
 func (o *fakeOrigin) ServeEncoder(ctx context.Context, conn *native.EncoderConn) error {
 	if o.writer != nil {
-		return conn.Forward(ctx, o.writer.peerAddress, o.writer.tlsConfig)
+		return conn.Forward(ctx, o.writer.peerAddress, memnet.NewDialer(o.writer.tlsConfig))
 	}
 	select {
 	case o.encoders <- conn:

@@ -20,8 +20,8 @@ const preface = "VASELKA\x01"
 
 // The peer services on which an origin accepts sessions: from the adapters of any origin, and forwarded ones.
 const (
-	adapterService = "ingest/1"
-	forwardService = "ingest-forward/1"
+	adapterService = "ingest"
+	forwardService = "ingest-forward"
 )
 
 const (

@@ -43,8 +43,9 @@ type PublisherConfig struct {
 	OnAcknowledgement func(Acknowledgement)
 	Logger            *slog.Logger
 
-	// ListOrigins is set by the adapters, which reach origins through the peer service instead of Addresses.
+	// ListOrigins and PeerDialer are set by the adapters, which reach origins through the peer service instead of Addresses.
 	ListOrigins func() []topology.Node
+	PeerDialer  wire.Dialer
 	// HasDates is set by the adapters too. See Hello.HasDates.
 	HasDates bool
 

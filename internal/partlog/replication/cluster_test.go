@@ -39,6 +39,7 @@ type cluster struct {
 	channels     *metadata.Channels
 	origins      []*origin
 	listen       func(testing.TB) net.Listener
+	dial         func(context.Context, string) (net.Conn, error)
 	readBootTime func() time.Duration
 }
 
@@ -61,7 +62,7 @@ func startCluster(t testing.TB, count int) *cluster {
 
 // startClusterInMemory must be called within memnet.RunTest.
 func startClusterInMemory(t *testing.T, count int) *cluster {
-	return (&cluster{t: t, etcd: metadatatest.StartEtcdInMemory(t), listen: memnet.Listen, readBootTime: memnet.ReadBootTime}).startOrigins(count)
+	return (&cluster{t: t, etcd: metadatatest.StartEtcdInMemory(t), listen: memnet.Listen, dial: memnet.Dial, readBootTime: memnet.ReadBootTime}).startOrigins(count)
 }
 
 func listenOnLoopback(t testing.TB) net.Listener {
@@ -101,7 +102,7 @@ func (c *cluster) startOrigin(node topology.Node, dataDirectory string) *origin 
 	directory, broadcasts, channels := metadata.NewDirectory(client), replication.NewBroadcasts(client), metadata.NewChannels(client)
 	service, err := replication.New(replication.Config{
 		Self: node, Directory: directory, States: replication.NewStates(client), Broadcasts: broadcasts, Channels: channels,
-		TLSConfig: c.etcd.TLSConfig, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger, ReadBootTime: c.readBootTime,
+		Dialer: wire.Dialer{TLSConfig: c.etcd.TLSConfig, DialSocket: c.dial}, DataDirectory: dataDirectory, Capacity: 10_000, Logger: logger, ReadBootTime: c.readBootTime,
 	})
 	require.NoError(c.t, err)
 	o := &origin{channels: channels,

@@ -12,7 +12,7 @@ import (
 	"vaselka/internal/transport/wire"
 )
 
-const serviceName = "log/1"
+const serviceName = "log"
 
 // Messages flow from the dialler to the listener, and only heartbeats flow back. Their absence replaces a connection
 // after a partition, sooner than TCP's retransmission backoff would resume it.
@@ -111,7 +111,7 @@ func (s *Service) sendToPeer(links *peerLinks, message *partlog.Message) {
 
 func (s *Service) newLink(origin topology.Node, lane partlog.Lane) *wire.Link {
 	return &wire.Link{
-		Address: origin.PeerAddress, Service: serviceName, TLSConfig: s.config.TLSConfig, Options: dialOptions,
+		Address: origin.PeerAddress, Service: serviceName, Dialer: s.config.Dialer, Options: dialOptions,
 		OnMessage: func(wire.Message) {},
 		OnFailure: func(err error) {
 			s.metrics.linkFailures.Inc()

@@ -6,7 +6,6 @@ package replication
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -23,6 +22,7 @@ import (
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/suspension"
+	"vaselka/internal/transport/wire"
 )
 
 const (
@@ -42,7 +42,7 @@ type Config struct {
 	States     *States
 	Broadcasts *Broadcasts
 	Channels   *metadata.Channels
-	TLSConfig  *tls.Config
+	Dialer     wire.Dialer
 	// DataDirectory receives the subdirectory "records".
 	DataDirectory string
 	// Capacity is the number of channels from which this node is no longer chosen as a third store. It starts no

@@ -4,9 +4,9 @@ package memnet
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -33,17 +33,6 @@ var (
 	listeners sync.Map
 	startTime = time.Unix(1_800_000_000, 0)
 )
-
-func init() {
-	dialTCP := wire.DialSocket
-	wire.DialSocket = func(ctx context.Context, network, address string) (net.Conn, error) {
-		_, portText, _ := net.SplitHostPort(address)
-		if port, _ := strconv.Atoi(portText); port > maxTCPPort {
-			return Dial(ctx, address)
-		}
-		return dialTCP(ctx, network, address)
-	}
-}
 
 // RunTest is synctest.Test with a clock that starts at a realistic date, and keeps running after the test's cleanup.
 //
@@ -81,6 +70,11 @@ func Listen(t testing.TB) net.Listener {
 	listeners.Store(l.address.String(), l)
 	t.Cleanup(func() { _ = l.Close() })
 	return l
+}
+
+// NewDialer returns a dialer of the services on this network.
+func NewDialer(tlsConfig *tls.Config) wire.Dialer {
+	return wire.Dialer{TLSConfig: tlsConfig, DialSocket: Dial}
 }
 
 // Dial connects to the listener at address, without waiting for its Accept.

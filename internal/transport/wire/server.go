@@ -5,9 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"vaselka/internal/transport/tlsrecord"
 	"vaselka/internal/transport/wait"
@@ -29,6 +33,8 @@ type Server struct {
 	config   *tls.Config
 	logger   *slog.Logger
 	services map[string]service
+	// versionWarning limits the log lines about peers of another version, which retry several times a second.
+	versionWarning rate.Sometimes
 }
 
 // NewServer returns a server with no services. config decides whether clients need a certificate.
@@ -36,18 +42,34 @@ func NewServer(config *tls.Config, logger *slog.Logger) *Server {
 	config = config.Clone()
 	config.NextProtos = nil
 	config.DynamicRecordSizingDisabled = true
-	return &Server{config: config, logger: logger, services: map[string]service{}}
+	server := &Server{config: config, logger: logger, services: map[string]service{}, versionWarning: rate.Sometimes{Interval: 10 * time.Second}}
+	config.GetConfigForClient = server.logOtherVersion
+	return server
+}
+
+// logOtherVersion explains why the handshake of a client with another protocol version is about to fail.
+func (s *Server) logOtherVersion(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	for _, name := range hello.SupportedProtos {
+		service, version := ParseProtocolName(name)
+		if _, isKnown := s.services[service]; isKnown && version != ProtocolVersion {
+			s.versionWarning.Do(func() {
+				s.logger.Error("refused a node of an incompatible release; stop all nodes of the older release before starting any of the newer",
+					"remote_address", hello.Conn.RemoteAddr(), "service", service, "protocol_version", version, "expected_protocol_version", ProtocolVersion)
+			})
+		}
+	}
+	return nil, nil
 }
 
 // Handle registers a service, before Serve. The handler runs in its own goroutine and must return once Receive
 // fails. The connection is flushed and closed when it returns.
 func (s *Server) Handle(name string, options Options, handler func(*Conn)) {
 	s.services[name] = service{options: options, handler: handler}
-	s.config.NextProtos = append(s.config.NextProtos, name)
+	s.config.NextProtos = append(s.config.NextProtos, formatProtocolName(name))
 }
 
 // ListServices returns the names of the registered services.
-func (s *Server) ListServices() []string { return s.config.NextProtos }
+func (s *Server) ListServices() []string { return slices.Sorted(maps.Keys(s.services)) }
 
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when all handlers have returned.
@@ -83,7 +105,7 @@ func (s *Server) serveSocket(ctx context.Context, socket net.Conn) {
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	err := stream.HandshakeContext(handshakeContext)
 	cancel()
-	name := stream.ConnectionState().NegotiatedProtocol
+	name, _ := ParseProtocolName(stream.ConnectionState().NegotiatedProtocol)
 	service, isKnown := s.services[name]
 	if err != nil || !isKnown {
 		s.logger.Debug("connection refused", "remote_address", socket.RemoteAddr(), "service", name, "error", err)

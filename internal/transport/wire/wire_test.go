@@ -23,12 +23,12 @@ const (
 	typeQuit
 )
 
-// startEchoServer serves "echo/1", which returns each message and closes the connection after a typeQuit.
+// startEchoServer serves "echo", which returns each message and closes the connection after a typeQuit.
 func startEchoServer(t testing.TB, config *tls.Config) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := wire.NewServer(config, slog.Default())
-	server.Handle("echo/1", wire.Options{}, func(conn *wire.Conn) {
+	server.Handle("echo", wire.Options{}, func(conn *wire.Conn) {
 		for {
 			message, err := conn.Receive()
 			if err != nil || conn.Send(message.Type, message.Body) != nil || message.Type == typeQuit {
@@ -44,7 +44,7 @@ func startEchoServer(t testing.TB, config *tls.Config) (address string) {
 
 func TestMessagesArriveInOrderAndAreFlushedBeforeClose(t *testing.T) {
 	config := pkitest.NewNodeConfig(t)
-	conn := wire.Connect(startEchoServer(t, config), "echo/1", config, wire.Options{})
+	conn := wire.Dialer{TLSConfig: config}.Connect(startEchoServer(t, config), "echo", wire.Options{})
 	sizes := []int{0, 1, 16 << 10, 1 << 20, 3}
 	for index, size := range sizes {
 		require.NoError(t, conn.Send(typeEcho, []byte{byte(index)}, bytes.Repeat([]byte{byte(index)}, size)))
@@ -65,12 +65,12 @@ func TestMessagesArriveInOrderAndAreFlushedBeforeClose(t *testing.T) {
 func TestServerRefusesUnknownServicesAndForeignCertificates(t *testing.T) {
 	config := pkitest.NewNodeConfig(t)
 	address := startEchoServer(t, config)
-	_, err := wire.Dial(t.Context(), address, "other/1", config, wire.Options{})
+	_, err := wire.Dialer{TLSConfig: config}.Dial(t.Context(), address, "other", wire.Options{})
 	assert.ErrorContains(t, err, "no application protocol")
 
 	foreignConfig := pkitest.NewNodeConfig(t)
 	foreignConfig.RootCAs = config.RootCAs
-	conn := wire.Connect(address, "echo/1", foreignConfig, wire.Options{})
+	conn := wire.Dialer{TLSConfig: foreignConfig}.Connect(address, "echo", wire.Options{})
 	_ = conn.Send(typeEcho)
 	_, err = conn.Receive()
 	assert.Error(t, err)
@@ -80,7 +80,7 @@ func TestLinkRedialsAfterAFailure(t *testing.T) {
 	config := pkitest.NewNodeConfig(t)
 	messages, failures := make(chan wire.Message, 1), make(chan error, 1)
 	link := &wire.Link{
-		Address: startEchoServer(t, config), Service: "echo/1", TLSConfig: config,
+		Address: startEchoServer(t, config), Service: "echo", Dialer: wire.Dialer{TLSConfig: config},
 		OnMessage: func(message wire.Message) { messages <- message },
 		OnFailure: func(err error) { failures <- err },
 	}
@@ -157,7 +157,7 @@ func TestStalledReaderDoesNotTimeOutOnUnreadData(t *testing.T) {
 
 func BenchmarkRecordRoundTrip(b *testing.B) {
 	config := pkitest.NewNodeConfig(b)
-	conn := wire.Connect(startEchoServer(b, config), "echo/1", config, wire.Options{})
+	conn := wire.Dialer{TLSConfig: config}.Connect(startEchoServer(b, config), "echo", wire.Options{})
 	defer conn.Close()
 	record := make([]byte, 255_000)
 	b.SetBytes(2 * int64(len(record)))
