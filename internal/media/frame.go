@@ -71,8 +71,15 @@ type Frame struct {
 	CompositionOffset int32
 	Duration          uint32
 	IsKeyframe        bool
-	// FollowsLoss reports that video of this track was lost since the previous frame.
+	// FollowsLoss reports that media of this track was lost since the previous frame.
 	FollowsLoss bool
+	// The classifier of an ingest node sets the next three fields, which are never encoded.
+	// ContinuesGroup reports that a later picture in decode order may be presented before this or an earlier one.
+	ContinuesGroup bool
+	// IsPause reports a video frame without Data: the track's picture does not change up to DecodeTime.
+	IsPause bool
+	// IsLate reports a picture whose time a pause has already covered. It may be decoded, but not presented.
+	IsLate bool
 	// ShiftChange is what a normalizer adds to the track's times from this frame on, in ticks. It is positive if the video stayed behind
 	// its audio, and negative if the timestamps jumped ahead. It omits jumps back, and is never encoded.
 	ShiftChange int32
