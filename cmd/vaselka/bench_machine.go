@@ -40,7 +40,7 @@ func newBenchMachineCommand() *cobra.Command {
 	flags.IntVar(&options.ViewerCoreCount, "viewer-cores", 0, "cores for the viewers, which the nodes do not use (default: half)")
 	flags.DurationVar(&options.CalibrationDuration, "calibration", 10*time.Second, "duration of the run that sizes each machine's share of the viewers; 0 makes them equal")
 	flags.BoolVar(&options.CrossesNetwork, "cross-network", false, "let viewers and encoders use the nodes of all machines")
-	flags.StringArrayVar(&options.NodeFlags, "node-flag", nil, "a flag for the nodes of a role, such as edge:--workers=2; may be repeated")
+	flags.Var(&options.NodeFlags, "node-flag", nodeFlagUsage)
 	for _, name := range []string{"shard", "host", "control-hosts", "credentials", "data-dir", "output-dir"} {
 		_ = command.MarkFlagRequired(name) // It fails only for an unknown name.
 	}

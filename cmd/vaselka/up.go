@@ -2,13 +2,21 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
+	"vaselka/internal/cluster/topology"
 	"vaselka/internal/lab/experiment/demo"
+	"vaselka/internal/node/config"
+	"vaselka/internal/node/launcher"
 )
 
-const defaultDataDirectory = "vaselka-data"
+const (
+	defaultDataDirectory = "vaselka-data"
+	nodeFlagUsage        = "a flag for the nodes of a role, such as edge:--workers=2; may be repeated"
+)
 
 func newUpCommand() *cobra.Command {
 	var config demo.Config
@@ -18,9 +26,17 @@ func newUpCommand() *cobra.Command {
 		Long: `Run 3 control nodes, 2 ingest nodes, 4 origins, 2 relays, 2 edges, a router and synthetic channels on loopback.
 
 Once the channels play, <data-dir>/cluster.json lists the URLs, the admin token, and each node's process ID and
-command. A node that exits is not restarted.`,
+command. A node that exits is not restarted.
+
+A variable such as VASELKA_PLAYBACK_KEY_FILE applies to every role that has its flag. --node-flag overrides it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command); err != nil {
+				return err
+			}
+			if err := prependNodeVariables(command, &config.Cluster.NodeFlags); err != nil {
+				return err
+			}
 			if config.ChannelCount < 0 {
 				return fmt.Errorf("--channels is %d, expected at least 0", config.ChannelCount)
 			}
@@ -32,5 +48,34 @@ command. A node that exits is not restarted.`,
 	flags.StringVar(&config.Cluster.DataDirectory, "data-dir", defaultDataDirectory, "`directory` for certificates, logs and the nodes' data")
 	flags.IntVar(&config.Cluster.BasePort, "base-port", 8400, "first of 46 consecutive `port`s; 0 picks a free range")
 	flags.IntVar(&config.ChannelCount, "channels", 2, "`number` of synthetic channels, named demo-1 to demo-N")
+	flags.Var(&config.Cluster.NodeFlags, "node-flag", nodeFlagUsage)
 	return command
+}
+
+// prependNodeVariables turns the VASELKA_* variables of nodes into flags that precede nodeFlags, so that the commands in
+// cluster.json have them too. It warns of those that the launcher decides itself.
+func prependNodeVariables(command *cobra.Command, nodeFlags *launcher.NodeFlags) error {
+	merged := launcher.NodeFlags{}
+	for variable := range config.ListVariables(os.Environ()) {
+		roles := slices.DeleteFunc(topology.ListRoles(), func(role topology.Role) bool {
+			return newRoleCommand(role, "").Flag(variable.FlagName) == nil
+		})
+		if len(roles) == 0 || command.Flag(variable.FlagName) != nil {
+			continue
+		}
+		if launcher.IsManagedFlag(variable.FlagName) {
+			command.PrintErrf("vaselka: %s is ignored, because up decides --%s for its nodes\n", variable.Name, variable.FlagName)
+			continue
+		}
+		for _, role := range roles {
+			if err := merged.Set(fmt.Sprintf("%s:--%s=%s", role, variable.FlagName, variable.Value)); err != nil {
+				return fmt.Errorf("environment variable %s: %w", variable.Name, err)
+			}
+		}
+	}
+	for role, arguments := range *nodeFlags {
+		merged[role] = append(merged[role], arguments...)
+	}
+	*nodeFlags = merged
+	return nil
 }

@@ -7,11 +7,14 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -37,8 +40,9 @@ type upRun struct {
 }
 
 // startUp runs `vaselka up` outside the checkout, with the default data directory under workingDirectory.
-func startUp(t *testing.T, executable, workingDirectory string) *upRun {
-	run := &upRun{command: exec.Command(executable, "up", "--base-port=0", "--channels=2"), outputPath: filepath.Join(t.TempDir(), "output")}
+func startUp(t *testing.T, executable, workingDirectory string, arguments ...string) *upRun {
+	arguments = append([]string{"up", "--base-port=0", "--channels=2"}, arguments...)
+	run := &upRun{command: exec.Command(executable, arguments...), outputPath: filepath.Join(t.TempDir(), "output")}
 	output, err := os.Create(run.outputPath)
 	require.NoError(t, err)
 	defer output.Close()
@@ -110,6 +114,20 @@ func TestUp(t *testing.T) {
 			harness.WaitUntil(t, node.Name+" to exit with its killed parent", func() bool { return !isAnswering(node.URL) })
 		}
 	}
+}
+
+func TestUpTurnsOnTokensAndWebhooks(t *testing.T) {
+	var eventCount atomic.Int64
+	receiver := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { eventCount.Add(1) }))
+	t.Cleanup(receiver.Close)
+	t.Setenv("VASELKA_PLAYBACK_KEY_FILE", harness.WriteTemporaryFile(t, "keys", strings.Repeat("k", 32)))
+	run := startUp(t, harness.ExecutablePath, t.TempDir(), "--node-flag", "control:--webhook-url="+receiver.URL)
+
+	statusCode, _ := harness.FetchURL(t, run.PlaybackURL+"/live/demo-1/index.m3u8")
+	assert.Equal(t, http.StatusForbidden, statusCode)
+	statusCode, _ = harness.FetchURL(t, regexp.MustCompile(`http\S+index\.m3u8`).FindString(run.readOutput()))
+	assert.Equal(t, http.StatusOK, statusCode)
+	harness.WaitUntil(t, "a webhook", func() bool { return eventCount.Load() > 0 })
 }
 
 func TestUpNamesABusyPort(t *testing.T) {

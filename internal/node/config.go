@@ -32,6 +32,7 @@ type commonConfig struct {
 	httpsListen, tlsURL           string
 	tlsCertificate, tlsKey        string
 	metricsListen, pprofListen    string
+	allowsPublicMetrics           bool
 	logLevel                      slog.Level
 	logFormat                     string
 	drainDelay, drainTimeout      time.Duration
@@ -87,6 +88,7 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.tlsCertificate, "tls-certificate", "", "certificate chain `file` for clients, reloaded on change (default: <certificate-dir>/server.crt)")
 	flags.StringVar(&c.tlsKey, "tls-key", "", "private key `file` of --tls-certificate (default: <certificate-dir>/server.key)")
 	flags.StringVar(&c.metricsListen, "metrics-listen", "", "`host:port` that serves /metrics instead of the HTTP listeners, to keep it private")
+	flags.BoolVar(&c.allowsPublicMetrics, "allow-public-metrics", false, "serve /metrics, which has no authentication, on HTTP listeners that are reachable outside loopback")
 	flags.StringVar(&c.pprofListen, "pprof-listen", "", "`host:port` that serves /debug/pprof/, without authentication")
 	flags.TextVar(&c.logLevel, "log-level", slog.LevelInfo, "lowest `level` to log: debug, info, warn or error")
 	flags.StringVar(&c.logFormat, "log-format", "json", "`format` of the log on standard error: json or text")

@@ -38,6 +38,7 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	if config.TokenKeys, err = r.playbackKeys.load(); err != nil {
 		return err
 	}
+	node.self.URL, node.self.TLSURL = omitLoopbackURL(node.self.URL, node.self.TLSURL), omitLoopbackURL(node.self.TLSURL, node.self.URL)
 	broadcasts := replication.NewBroadcasts(node.etcd)
 	broadcasts.OmitsValues = true
 	node.addCache(broadcasts)

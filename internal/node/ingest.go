@@ -20,6 +20,7 @@ import (
 	"vaselka/internal/ingest"
 	"vaselka/internal/ingest/srt"
 	"vaselka/internal/ingest/transcoder"
+	"vaselka/internal/ingest/transcoder/sandbox"
 	"vaselka/internal/node/config"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/packager"
@@ -42,7 +43,7 @@ func (r *ingestRole) addFlags(flags *pflag.FlagSet) {
 	drainTimeout.DefValue, drainTimeout.Usage = ingestDrainTimeout.String(), "longest time to wait for shows to end after SIGTERM"
 	_ = drainTimeout.Value.Set(drainTimeout.DefValue) // It is a valid duration.
 	r.port.addFlags(flags, topology.RoleIngest)
-	flags.StringVar(&r.srtListen, "srt-listen", "", "UDP `host:port` for SRT encoders (default: --ingest-listen, unless TLS is required and there is no passphrase)")
+	flags.StringVar(&r.srtListen, "srt-listen", "", "UDP `host:port` for SRT encoders (default: --ingest-listen, if that accepts cleartext or there is a passphrase)")
 	flags.StringVar(&r.srtPassphrasePath, "srt-passphrase-file", "", "`file` with the passphrase that SRT encoders must encrypt with")
 	flags.DurationVar(&r.srtLatency, "srt-latency", srt.DefaultLatency, "least time that SRT has to retransmit a packet")
 	r.whip.addFlags(flags)
@@ -57,6 +58,9 @@ func (r *ingestRole) setUp(node *Node) error {
 		return fmt.Errorf("--transcode-cores is %v and --srt-latency is %v, expected at least 0, and above 0 up to 1m", r.transcoders.CapacityCores, r.srtLatency)
 	}
 	if err := r.port.advertiseAddress(node); err != nil {
+		return err
+	}
+	if err := r.checkConfinement(node.config.peerListen, sandbox.IsAvailable()); err != nil {
 		return err
 	}
 	channels := metadata.NewChannels(node.etcd)
@@ -96,6 +100,17 @@ func (r *ingestRole) setUp(node *Node) error {
 	return r.setUpSRT(node, server)
 }
 
+// checkConfinement fails if ffmpeg would decode streams from outside loopback with access to the node's keys, unless the
+// operator has turned its confinement off. Other ingest nodes send streams to peerListen.
+func (r *ingestRole) checkConfinement(peerListen string, isSandboxAvailable bool) error {
+	if isSandboxAvailable || !r.transcoders.IsConfined || r.transcoders.CapacityCores == 0 ||
+		areLoopbackAddresses(r.port.listen, r.port.address, r.srtListen, r.whip.listen, peerListen) {
+		return nil
+	}
+	return errors.New("ffmpeg cannot be confined, because this system has no Landlock (Linux 5.13); " +
+		"outside loopback, set --confine-ffmpeg=false to run it with access to the node's keys, or --transcode-cores=0")
+}
+
 func (r *ingestRole) setUpTranscoding(node *Node, config *ingest.Config, factory promauto.Factory) {
 	pool := &r.transcoders
 	pool.PeerDialer, pool.ListPeers = node.peerDialer, func(channel string) []topology.Node {
@@ -124,10 +139,15 @@ func (r *ingestRole) setUpSRT(node *Node, server *ingest.Server) (err error) {
 		if passphrase, err = config.ReadSecret(r.srtPassphrasePath); err != nil {
 			return fmt.Errorf("--srt-passphrase-file: %w", err)
 		}
-	} else if r.srtListen == "" && r.port.isTLSRequired {
+	} else if r.srtListen == "" && r.port.requiresTLS() {
 		return nil
 	}
-	listener, err := srt.Listen(cmp.Or(r.srtListen, r.port.listen), r.srtLatency)
+	address := cmp.Or(r.srtListen, r.port.listen)
+	if !r.port.allowsCleartext && !areLoopbackAddresses(address) {
+		return fmt.Errorf("SRT on %q needs --allow-cleartext-ingest, because it sends stream keys in cleartext even with a passphrase; "+
+			"--require-ingest-tls keeps the other protocols on TLS", address)
+	}
+	listener, err := srt.Listen(address, r.srtLatency)
 	if err != nil {
 		return fmt.Errorf("--srt-listen: %w", err)
 	}
@@ -147,14 +167,21 @@ const disabledAddress = "off"
 type ingestPort struct {
 	listen, address string
 	isTLSRequired   bool
+	allowsCleartext bool
 	maxChannelMbps  uint16
 }
 
 func (p *ingestPort) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&p.listen, "ingest-listen", formatDefaultAddress(role, 2), "`host:port` for encoders: native protocol, RTMP and HTTP PUT, each with or without TLS; on an origin it may be "+disabledAddress)
 	flags.StringVar(&p.address, "ingest-address", "", "`host:port` at which encoders reach --ingest-listen (default: the same)")
-	flags.BoolVar(&p.isTLSRequired, "require-ingest-tls", false, "refuse encoders that connect without TLS")
+	flags.BoolVar(&p.isTLSRequired, "require-ingest-tls", false, "refuse encoders that connect without TLS, also on loopback or with --allow-cleartext-ingest")
+	flags.BoolVar(&p.allowsCleartext, "allow-cleartext-ingest", false, "accept stream keys in cleartext outside loopback: from encoders without TLS, and over SRT")
 	flags.Uint16Var(&p.maxChannelMbps, "max-channel-mbps", packager.DefaultMaxBitrate/1e6, "limit on what a channel's host sends, and on the sum of its rungs, in Mbit/s")
+}
+
+// requiresTLS reports whether the port refuses cleartext connections.
+func (p *ingestPort) requiresTLS() bool {
+	return p.isTLSRequired || !p.allowsCleartext && !areLoopbackAddresses(p.listen)
 }
 
 // addServer runs the port's server. It fills in the fields of config that both roles share.
@@ -167,9 +194,11 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	isTLSRequested := p.isTLSRequired || node.config.tlsCertificate != ""
 	if err != nil && (isTLSRequested || !errors.Is(err, fs.ErrNotExist)) {
 		return nil, err
+	} else if err != nil && p.requiresTLS() {
+		return nil, fmt.Errorf("--ingest-listen is %q, which is outside loopback and so needs a certificate or --allow-cleartext-ingest: %w", p.listen, err)
 	}
 	config.Self, config.Directory, config.PeerDialer = node.self, node.directory, node.peerDialer
-	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.isTLSRequired, int(p.maxChannelMbps)*1e6, node.logger
+	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.requiresTLS(), int(p.maxChannelMbps)*1e6, node.logger
 	config.GetRevision = node.directory.Revision
 	server := ingest.NewServer(config)
 	node.statusSources = append(node.statusSources, server)

@@ -41,8 +41,12 @@ func (n *Node) setUpMonitoring() {
 	n.scraper = newScraper()
 	n.addTask(func(ctx context.Context) { n.scraper.run(ctx, n.metrics) })
 	n.endpoints = httpserver.Endpoints{"/healthz": n.serveHealth, "/livez": serveLiveness}
-	if n.config.metricsListen == "" {
+	switch {
+	case n.config.metricsListen != "":
+	case n.config.mayServeMetrics():
 		n.endpoints["/metrics"] = n.scraper.serve
+	default:
+		n.endpoints["/metrics"] = func(_ *httpserver.Request, respond func(*httpserver.Response)) { respond(privateMetricsResponse) }
 	}
 	n.mux = newMux(n.endpoints)
 }
@@ -61,6 +65,8 @@ var (
 	isolatedResponse   = frontend.NewError(http.StatusServiceUnavailable, "isolated: an ingest node reaches no origin, or an etcd member no leader")
 	rolledBackResponse = frontend.NewError(http.StatusServiceUnavailable, "rolled back: control nodes have started from old data")
 	healthyResponse    = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField}, []byte("ok\n"))
+
+	privateMetricsResponse = frontend.NewError(http.StatusNotFound, "outside loopback, /metrics needs --metrics-listen or --allow-public-metrics")
 )
 
 // serveHealth ignores etcd once the node is ready. Otherwise an etcd outage, which playback survives, would make a

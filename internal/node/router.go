@@ -43,7 +43,8 @@ func (r *routerRole) setUp(node *Node) error {
 	addWatchPage(node.endpoints)
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
-		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
+		IsBehindTLSProxy: node.config.isBehindTLSProxy(),
+		Location:         node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		FindReport: func(nodeName string) (status.Report, bool) {
 			if report := reports.Report(nodeName); report != nil {
 				return *report, true
@@ -65,7 +66,9 @@ func (r *routerRole) setUp(node *Node) error {
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
 	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerDialer, server.SetThumbnail)
 	node.addTask(ingestReports.Run)
-	hosts := router.HostDirectory{Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeReport: reports.Report}
+	hosts := router.HostDirectory{
+		Directory: node.directory, FindIngestReport: ingestReports.Report, FindEdgeReport: reports.Report, IsBehindTLSProxy: node.config.isBehindTLSProxy(),
+	}
 	node.endpoints[router.HostPathPrefix] = hosts.WrapPage(node.endpoints[router.HostPathPrefix])
 	return nil
 }

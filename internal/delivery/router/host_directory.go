@@ -26,6 +26,8 @@ type HostDirectory struct {
 	Directory topology.Directory
 	// These return a node's newest report, or nil if the node has stopped reporting.
 	FindIngestReport, FindEdgeReport func(nodeName string) *status.Report
+	// IsBehindTLSProxy is that of Config.
+	IsBehindTLSProxy bool
 }
 
 type hostDirectoryBody struct {
@@ -47,7 +49,8 @@ func (d HostDirectory) WrapPage(page httpserver.Endpoint) httpserver.Endpoint {
 		}
 		query, _ := url.ParseQuery(request.Query)  // A malformed parameter is absent.
 		body, _ := json.Marshal(hostDirectoryBody{ // Its fields always encode.
-			WHIPURLs: d.listWHIPURLs(channel, request.IsTLS), ViewerCount: d.countViewers(channel, query.Get("audience_token")),
+			WHIPURLs:    d.listWHIPURLs(channel, isClientOnTLS(request, d.IsBehindTLSProxy)),
+			ViewerCount: d.countViewers(channel, query.Get("audience_token")),
 		})
 		respond(hostDirectoryHead.NewResponse(body))
 	}

@@ -40,8 +40,9 @@ func (s *session) servePageWithPreconnect(stream httpserver.Stream, request *htt
 	if len(s.assignment.edges) == 0 {
 		return false
 	}
+	edgeURL := selectEdgeURL(s.assignment.edges[0], isClientOnTLS(request, config.IsBehindTLSProxy))
 	// A request without credentials, as the player's are, uses only a connection that was opened with crossorigin.
-	link := httpserver.Field{Name: "Link", Value: "<" + selectEdgeURL(s.assignment.edges[0], request.IsTLS) + ">; rel=preconnect; crossorigin"}
+	link := httpserver.Field{Name: "Link", Value: "<" + edgeURL + ">; rel=preconnect; crossorigin"}
 	httpserver.Endpoint(func(request *httpserver.Request, respond func(*httpserver.Response)) {
 		servePage(request, func(page *httpserver.Response) { respond(page.WithEarlyField(link)) })
 	}).ServeStream(stream, request, s.Worker)

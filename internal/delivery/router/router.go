@@ -49,6 +49,8 @@ type Config struct {
 	SteeringTTL time.Duration
 	// TokenKeys, if set, makes private channels require a playback token, which the edges' URLs then carry.
 	TokenKeys *token.Keys
+	// IsBehindTLSProxy reports that clients use TLS even if their requests arrive in cleartext.
+	IsBehindTLSProxy bool
 	// Endpoints serves the other paths, such as /healthz and the watch page.
 	Endpoints httpserver.Endpoints
 	// WatchPathPrefix is the key of the watch page in Endpoints, which precedes the channel name in its path.
@@ -108,6 +110,12 @@ func (r *Router) selectEdges(channel, requestedLocation string) []topology.Node 
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.selector.selectEdges(time.Now(), channel, r.resolveLocation(requestedLocation))
+}
+
+// isClientOnTLS reports whether the client has used TLS, to this router or to a proxy before it. The proxy's header field
+// needs no authentication: a false one only gives its sender the TLS URLs.
+func isClientOnTLS(request *httpserver.Request, isBehindTLSProxy bool) bool {
+	return request.IsTLS || request.IsForwardedTLS || isBehindTLSProxy
 }
 
 func (r *Router) resolveLocation(requested string) string {

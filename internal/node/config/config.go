@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"regexp"
 	"strings"
@@ -23,23 +24,33 @@ const FileFlagName = "config"
 // ApplyEnvironment sets each flag that is still unset from its variable in environment, which has the form of
 // os.Environ. A variable for which isKnownFlag is false is an error: a misspelled one would silently have no effect.
 func ApplyEnvironment(flags *pflag.FlagSet, environment []string, isKnownFlag func(name string) bool) error {
-	for _, assignment := range environment {
-		variable, value, _ := strings.Cut(assignment, "=")
-		suffix, hasPrefix := strings.CutPrefix(variable, VariablePrefix)
-		if !hasPrefix || serviceLinkPattern.MatchString(assignment) {
-			continue
+	for variable := range ListVariables(environment) {
+		if !isKnownFlag(variable.FlagName) {
+			return fmt.Errorf("unknown environment variable %s: no command has a flag --%s", variable.Name, variable.FlagName)
 		}
-		name := normalizeName(suffix)
-		if !isKnownFlag(name) {
-			return fmt.Errorf("unknown environment variable %s: no command has a flag --%s", variable, name)
-		}
-		if flag := flags.Lookup(name); flag != nil && !flag.Changed {
-			if err := flags.Set(name, value); err != nil {
-				return fmt.Errorf("environment variable %s: %w", variable, err)
+		if flag := flags.Lookup(variable.FlagName); flag != nil && !flag.Changed {
+			if err := flags.Set(variable.FlagName, variable.Value); err != nil {
+				return fmt.Errorf("environment variable %s: %w", variable.Name, err)
 			}
 		}
 	}
 	return nil
+}
+
+// Variable is an environment variable that sets a flag.
+type Variable struct{ Name, FlagName, Value string }
+
+// ListVariables returns the variables of environment, which has the form of os.Environ, that set flags.
+func ListVariables(environment []string) iter.Seq[Variable] {
+	return func(yield func(Variable) bool) {
+		for _, assignment := range environment {
+			name, value, _ := strings.Cut(assignment, "=")
+			suffix, hasPrefix := strings.CutPrefix(name, VariablePrefix)
+			if hasPrefix && !serviceLinkPattern.MatchString(assignment) && !yield(Variable{name, normalizeName(suffix), value}) {
+				return
+			}
+		}
+	}
 }
 
 // serviceLinkPattern matches the variables that Kubernetes sets for each Service, whose name may start with "vaselka".

@@ -90,7 +90,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 			node.TLSURL = "https://" + address
 		}
 		node.IngestAddress = node.addresses["ingest"]
-		node.Command = slices.Concat(node.CommandPrefix, []string{executable}, c.buildArguments(node), node.ExtraArguments)
+		node.Command = slices.Concat(node.CommandPrefix, []string{executable}, c.buildArguments(node), node.ExtraArguments, config.NodeFlags[node.Role])
 	}
 	if err := c.discardOrphanedWitnesses(); err != nil {
 		return err

@@ -25,6 +25,8 @@ type Config struct {
 	NodeCounts map[topology.Role]int
 	// ConfigureNode may change each node's defaults before any node starts.
 	ConfigureNode func(*NodeConfig)
+	// NodeFlags follow a node's ExtraArguments, and so override them.
+	NodeFlags NodeFlags
 
 	// Host is the address of this machine's nodes, and NamePrefix starts their names.
 	Host, NamePrefix string

@@ -1,6 +1,7 @@
 package launcher
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -19,7 +20,8 @@ func FetchBody(ctx context.Context, client *http.Client, url string) ([]byte, er
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", url, response.Status)
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, 256)) // The status is reported in any case.
+		return nil, fmt.Errorf("GET %s: %s: %s", url, response.Status, bytes.TrimSpace(reason))
 	}
 	return io.ReadAll(response.Body)
 }

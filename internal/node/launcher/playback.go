@@ -7,6 +7,7 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/wait"
 )
@@ -42,6 +43,11 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 		return fmt.Errorf("health is %q %s", channel.Health.State, channel.Health.Reason)
 	}
 	path := hls.PathPrefix + channelName + "/"
+	if playbackToken, err := c.IssueTokenIfRequired(ctx, channelName); err != nil {
+		return err
+	} else if playbackToken != "" {
+		path = token.FormatPathPrefix(playbackToken) + path
+	}
 	for _, node := range c.Nodes {
 		switch node.Role {
 		case topology.RoleRouter:
@@ -54,6 +60,16 @@ func (c *Cluster) checkPlayback(ctx context.Context, channelName string) error {
 		}
 	}
 	return nil
+}
+
+// IssueTokenIfRequired returns a playback token for the channel, or "" if it plays without one.
+func (c *Cluster) IssueTokenIfRequired(ctx context.Context, channelName string) (string, error) {
+	channel, err := c.Admin.Channel(ctx, channelName)
+	if err != nil || !channel.RequiresToken {
+		return "", err
+	}
+	issued, err := c.Admin.CreateToken(ctx, channelName, admin.TokenRequest{})
+	return issued.Token, err
 }
 
 func checkMediaPlaylist(ctx context.Context, url string) error {

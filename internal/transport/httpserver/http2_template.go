@@ -82,6 +82,7 @@ type requestTemplate struct {
 	// sizeWithoutPath is the header list size less the length of the path's value.
 	sizeWithoutPath                                 int
 	method, acceptEncoding, ranges, cmcd, userAgent string
+	isForwardedTLS                                  bool
 }
 
 // pathCache maps Huffman-coded paths to their text. A path replaces any other with the same index.
@@ -123,6 +124,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		fields.isMalformed = !fields.addPseudoField(hpack.HeaderField{Name: ":path", Value: text})
 		request.Method, request.AcceptEncoding = template.method, template.acceptEncoding
 		request.Range, request.CMCD, request.UserAgent = template.ranges, template.cmcd, template.userAgent
+		request.IsForwardedTLS = template.isForwardedTLS
 		return err
 	}
 	*template = requestTemplate{}
@@ -135,7 +137,7 @@ func (d *headerDecoder) decodeBlock(block []byte, fields *fieldCollector, paths 
 		}
 	}
 	if isSplit && fields.isValid() && fields.size <= maxHeadSize && request.IfNoneMatch == "" && request.contentLengths == nil {
-		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent}
+		*template = requestTemplate{shape, fields.size - fields.pathSize, request.Method, request.AcceptEncoding, request.Range, request.CMCD, request.UserAgent, request.IsForwardedTLS}
 	}
 	return d.decoder.Close()
 }

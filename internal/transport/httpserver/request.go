@@ -1,11 +1,15 @@
 package httpserver
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 )
+
+// forwardedTLSPattern matches a Forwarded field (RFC 7239) whose first element, which describes the client, names https.
+var forwardedTLSPattern = regexp.MustCompile(`(?i)^([^,]*;)?\s*proto="?https\b`)
 
 // Request holds what a handler needs of a request. Request bodies are discarded.
 type Request struct {
@@ -20,6 +24,8 @@ type Request struct {
 	IfNoneMatch    string
 	UserAgent      string
 	IsTLS, IsHTTP2 bool
+	// IsForwardedTLS means that X-Forwarded-Proto or Forwarded names https. Any client can send those.
+	IsForwardedTLS bool
 	// IsHTTP10 means that the client cannot tell the end of a streamed body from a failure of the server.
 	IsHTTP10 bool
 	// The request reached this machine between EarliestArrival and LatestArrival.
@@ -61,6 +67,10 @@ func (r *Request) addField(name, value string) {
 		r.IfNoneMatch = joinValues(&r.joined.ifNoneMatch, r.IfNoneMatch, value)
 	case "user-agent":
 		r.UserAgent = value
+	case "x-forwarded-proto":
+		r.IsForwardedTLS = r.IsForwardedTLS || strings.HasPrefix(strings.ToLower(value), "https")
+	case "forwarded":
+		r.IsForwardedTLS = r.IsForwardedTLS || forwardedTLSPattern.MatchString(value)
 	case "range":
 		r.Range = joinValues(&r.joined.ranges, r.Range, value)
 	case "cmcd-object", "cmcd-request", "cmcd-session", "cmcd-status":

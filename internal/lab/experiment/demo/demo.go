@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vaselka/internal/cluster/topology"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/node/launcher"
@@ -81,11 +82,17 @@ func runCluster(ctx context.Context, config Config) error {
 	if err := starts.Wait(); err != nil {
 		return err
 	}
+	var playbackToken string
+	if config.ChannelCount > 0 {
+		if playbackToken, err = cluster.IssueTokenIfRequired(ctx, "demo-1"); err != nil {
+			return err
+		}
+	}
 	descriptionPath, err := cluster.WriteDescription()
 	if err != nil {
 		return err
 	}
-	printSummary(config, cluster, descriptionPath)
+	printSummary(config, cluster, descriptionPath, playbackToken)
 	for _, node := range cluster.Nodes {
 		tasks.Go(func() {
 			select {
@@ -111,12 +118,16 @@ func NewHost(ctx context.Context, cluster *launcher.Cluster, channel string, sta
 	}), nil
 }
 
-func printSummary(config Config, cluster *launcher.Cluster, descriptionPath string) {
+func printSummary(config Config, cluster *launcher.Cluster, descriptionPath, playbackToken string) {
 	fmt.Fprintf(config.Output, "Vaselka Live is running: %d nodes, %d synthetic channels. Ctrl-C stops it.\n\n", len(cluster.Nodes), config.ChannelCount)
 	table := tabwriter.NewWriter(config.Output, 0, 0, 2, ' ', 0)
 	if config.ChannelCount > 0 {
-		fmt.Fprintf(table, "  Watch page\t%s/watch/demo-1\n", cluster.PlaybackURL)
-		fmt.Fprintf(table, "  Playlist\t%s/live/demo-1/index.m3u8\n", cluster.PlaybackURL)
+		var query, pathPrefix string
+		if playbackToken != "" {
+			query, pathPrefix = "?token="+playbackToken, token.FormatPathPrefix(playbackToken)
+		}
+		fmt.Fprintf(table, "  Watch page\t%s/watch/demo-1%s\n", cluster.PlaybackURL, query)
+		fmt.Fprintf(table, "  Playlist\t%s%s/live/demo-1/index.m3u8\n", cluster.PlaybackURL, pathPrefix)
 	}
 	fmt.Fprintf(table, "  Host page\t%s/host/NAME#key=KEY, from `vaselka channel create NAME --host-link`\n", cluster.PlaybackURL)
 	fmt.Fprintf(table, "  Cluster page\t%s/#token=%s\n", cluster.AdminURL, cluster.AdminToken)

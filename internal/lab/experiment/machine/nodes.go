@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,7 +33,7 @@ func (m *machine) startNodes(ctx context.Context) (err error) {
 			topology.RoleRouter: 1, topology.RoleOrigin: 1, topology.RoleRelay: 1, topology.RoleEdge: zoneCount,
 			topology.RoleIngest: min(1, m.scenario.Cluster.IngestCount),
 		},
-		Host: m.Host, NamePrefix: m.machineName() + "-", ConfigureNode: m.configureNode,
+		Host: m.Host, NamePrefix: m.machineName() + "-", ConfigureNode: m.configureNode, NodeFlags: m.NodeFlags,
 	}
 	if m.isControl() {
 		for role := range config.NodeCounts {
@@ -53,10 +52,10 @@ func (m *machine) configureNode(node *launcher.NodeConfig) {
 	case topology.RoleRouter:
 		node.ExtraArguments = []string{"--workers=1"}
 	}
-	for _, text := range m.NodeFlags {
-		if flag, isOfRole := strings.CutPrefix(text, string(node.Role)+":"); isOfRole {
-			node.ExtraArguments = append(node.ExtraArguments, flag)
-		}
+	// The benchmark's synthetic encoders and its scraper use cleartext between the machines of a private network.
+	node.ExtraArguments = append(node.ExtraArguments, "--allow-public-metrics")
+	if node.Role == topology.RoleOrigin || node.Role == topology.RoleIngest {
+		node.ExtraArguments = append(node.ExtraArguments, "--allow-cleartext-ingest")
 	}
 	if node.Role == topology.RoleControl {
 		return

@@ -8,11 +8,11 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"vaselka/internal/lab/experiment/affinity"
 	"vaselka/internal/lab/experiment/scenario"
+	"vaselka/internal/node/launcher"
 )
 
 // minDividedCoreCount leaves the nodes two cores. One cannot carry them.
@@ -40,8 +40,8 @@ type Options struct {
 	CalibrationDuration time.Duration
 	// CrossesNetwork makes viewers and encoders use the nodes of all machines, and not only those of their own.
 	CrossesNetwork bool
-	// NodeFlags are further flags of nodes, each in the form ROLE:FLAG.
-	NodeFlags []string
+	// NodeFlags are further flags of nodes.
+	NodeFlags launcher.NodeFlags
 	Progress  io.Writer
 }
 
@@ -85,11 +85,6 @@ func (o *Options) validate(description *scenario.Scenario) error {
 	}
 	if o.Shard.Count < zoneCount {
 		return fmt.Errorf("--shard is %v, expected at least %d machines, one per zone", o.Shard, zoneCount)
-	}
-	for _, text := range o.NodeFlags {
-		if !strings.Contains(text, ":--") {
-			return fmt.Errorf("--node-flag is %q, expected ROLE:FLAG, such as edge:--workers=2", text)
-		}
 	}
 	for index, fault := range description.Faults {
 		if fault.Action != scenario.ActionKill || fault.Disk != scenario.DiskEmpty || fault.RepeatCount > 1 ||

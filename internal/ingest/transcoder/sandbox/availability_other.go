@@ -1,0 +1,6 @@
+//go:build !linux
+
+package sandbox
+
+// IsAvailable reports whether Start can deny a program the node's files.
+func IsAvailable() bool { return false }
