@@ -270,7 +270,7 @@ components:
         health:
           type: object
           properties:
-            state: { type: string, enum: [offline, ok, host, cluster, network] }
+            state: { type: string, enum: [offline, ok, host, cluster, network, unknown] }
             reason: { type: string }
         tree: { type: array, items: { $ref: "#/components/schemas/TreeNode" } }
         pending: { type: boolean, description: "The channel has been made private, but some node may still serve it without a token" }
@@ -323,7 +323,9 @@ components:
             problem: { type: string, description: Why the channel does not get its ladder }
             transcoder_delay_seconds: { type: number }
             transcoder_node: { type: string, description: "The node that runs ffmpeg, if it is not the host's" }
-            transcoder_dropped_share: { type: number, description: Recent share of the pictures that the transcoder dropped }
+            transcoder_dropped_share: { type: number, description: Recent share of the decodable pictures that the transcoder dropped }
+            undecodable_share: { type: number, description: Recent share of the host's pictures that cannot be decoded }
+            repair_problem: { type: string, description: Why a stream that is passed through has lost video }
             format_unsupported: { type: boolean, description: The format of the host's stream causes the problem }
             srt_latency_seconds: { type: number, description: The longest wait for a lost SRT packet }
             keyframe_interval_seconds: { type: number }
@@ -331,6 +333,10 @@ components:
             lookahead_seconds: { type: number, description: "Video that the encoder holds, if it declares that" }
             uplink_delay_seconds: { type: number, description: Time for which the newest frame was queued }
             frame_age_seconds: { type: number, description: Time since the newest frame arrived }
+            picture_age_seconds: { type: number, description: Time since the newest usable picture arrived }
+            longest_input_interval_seconds: { type: number, description: Longest recent time between two such pictures }
+            longest_output_interval_seconds: { type: number, description: Longest recent time between two frames for the writer }
+            was_suspended: { type: boolean, description: The node's process did not run for a part of that time }
             loss_count: { type: integer, description: Losses of video that the transport has reported }
             loss_age_seconds: { type: number, description: Time since video last waited for a keyframe after a loss }
             source_delay_seconds: { type: number, description: "From capture to the writer, for a frame that is not queued" }

@@ -69,14 +69,8 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 		return newHealth(admin.HealthCluster, "the host lost its connection when %s stopped", evidence.stoppedHostNode)
 	case !writer.HasEncoder:
 		return newHealth(admin.HealthHost, "the encoder is not connected")
-	case health.State != admin.HealthOK && writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds && isHostSending(tree, writer):
-		return health // It explains why the writer's frames are irregular.
-	case health.State == admin.HealthHost && writer.FrameAgeSeconds > maxFrameAgeSeconds:
-		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s; before that, %s", writer.FrameAgeSeconds, health.Reason)
-	case writer.FrameAgeSeconds > maxFrameAgeSeconds:
-		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s", writer.FrameAgeSeconds)
-	case writer.LongestFrameIntervalSeconds > maxFrameAgeSeconds:
-		return newHealth(admin.HealthHost, "the encoder's frames arrive in bursts, up to %.1f s apart", writer.LongestFrameIntervalSeconds)
+	case max(writer.FrameAgeSeconds, writer.LongestFrameIntervalSeconds) > maxFrameAgeSeconds:
+		return diagnoseIrregularFrames(tree, writer, health)
 	}
 	if name := findStaleNode(tree); name != "" {
 		return newHealth(admin.HealthCluster, "%s cannot confirm that it has the newest part", name)
@@ -85,6 +79,23 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 		return newHealth(admin.HealthNetwork, "parts are committed on time, but %s", problem)
 	}
 	return health
+}
+
+// diagnoseIrregularFrames takes the result of diagnoseIngest.
+func diagnoseIrregularFrames(tree []admin.TreeNode, writer *status.Writer, ingestHealth admin.Health) admin.Health {
+	switch attributed := attributeFrameInterval(tree, writer); {
+	case attributed.State == admin.HealthCluster:
+		return attributed
+	case ingestHealth.State != admin.HealthOK && isHostSending(tree, writer):
+		return ingestHealth
+	case attributed.State != admin.HealthHost:
+		return attributed
+	case writer.FrameAgeSeconds <= maxFrameAgeSeconds:
+		return newHealth(admin.HealthHost, "the encoder's frames arrive in bursts, up to %.1f s apart", writer.LongestFrameIntervalSeconds)
+	case ingestHealth.State == admin.HealthHost:
+		return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s; before that, %s", writer.FrameAgeSeconds, ingestHealth.Reason)
+	}
+	return newHealth(admin.HealthHost, "the encoder has sent no frame for %.1f s", writer.FrameAgeSeconds)
 }
 
 // findStaleNode returns the first stale node on the path to a stale edge, or "". Only the barriers of its edges keep a

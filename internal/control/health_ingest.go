@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 
 	"vaselka/internal/cluster/status"
@@ -23,6 +24,10 @@ const (
 	maxSRTLatencySeconds = 1.5
 	// maxLossAgeSeconds is the time for which a loss is reported.
 	maxLossAgeSeconds = 3
+	// maxPictureAgeSeconds exceeds the stills of a slide show, which the cluster holds.
+	maxPictureAgeSeconds = 3
+	// maxReportSkewSeconds bounds the difference between the ages of two nodes' reports.
+	maxReportSkewSeconds = 1.25
 )
 
 // diagnoseIngest names every finding about a host's stream. The state is that of the first, and stays HealthOK for
@@ -41,15 +46,21 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 		if input == nil {
 			continue
 		}
+		addFinding(input.WasSuspended, admin.HealthCluster, "%s was suspended", node.Name)
+		addFinding(input.PictureAgeSeconds > maxPictureAgeSeconds && input.FrameAgeSeconds < packager.LossTimeout.Seconds() && !isAwaitingKeyframe(input),
+			admin.HealthHost, "the encoder has sent audio, but no picture for %.1f s", input.PictureAgeSeconds)
 		addFinding(input.UplinkDelaySeconds > maxQueueSeconds, admin.HealthHost,
 			"slow uplink or overloaded encoder: frames arrive %.1f s late", input.UplinkDelaySeconds)
-		addFinding(input.LossCount > 0 && input.LossAgeSeconds < maxLossAgeSeconds, admin.HealthHost,
-			"the uplink has lost video, which resumes only at a keyframe")
+		addFinding(isAwaitingKeyframe(input), admin.HealthHost, "the uplink has lost video, which resumes only at a keyframe")
+		addFinding(input.UndecodableShare > maxDroppedShare, admin.HealthHost,
+			"%.0f%% of the encoder's frames cannot be decoded", 100*input.UndecodableShare)
+		addFinding(input.RepairProblem != "", admin.HealthHost, "%s", input.RepairProblem)
 		addFinding(input.IsFormatUnsupported, admin.HealthHost, "on %s, %s", node.Name, input.Problem)
-		transcoderNode := cmp.Or(input.TranscoderNode, node.Name)
-		addFinding(input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
+		// A decoder that reorders holds its newest pictures until more arrive.
+		transcoderNode, hasPictures := cmp.Or(input.TranscoderNode, node.Name), input.PictureAgeSeconds <= maxFrameAgeSeconds
+		addFinding(hasPictures && input.TranscoderDelaySeconds > maxQueueSeconds, admin.HealthCluster,
 			"the transcoder on %s is %.1f s behind", transcoderNode, input.TranscoderDelaySeconds)
-		addFinding(input.TranscoderDroppedShare > maxDroppedShare, admin.HealthCluster,
+		addFinding(hasPictures && input.TranscoderDroppedShare > maxDroppedShare, admin.HealthCluster,
 			"the transcoder on %s drops %.0f%% of the frames", transcoderNode, 100*input.TranscoderDroppedShare)
 		addFinding(input.Problem != "" && !input.IsFormatUnsupported, admin.HealthCluster, "on %s, %s", node.Name, input.Problem)
 		addFinding(input.SRTLatencySeconds > maxSRTLatencySeconds, admin.HealthHost,
@@ -67,6 +78,30 @@ func diagnoseIngest(tree []admin.TreeNode, writer *status.Writer) admin.Health {
 		"slow uplink or encoder: frames arrive %.1f s after their capture", writer.SourceDelaySeconds)
 	health.Reason = strings.Join(reasons, "; ")
 	return health
+}
+
+func isAwaitingKeyframe(input *status.Ingest) bool {
+	return input.LossCount > 0 && input.LossAgeSeconds < maxLossAgeSeconds
+}
+
+// attributeFrameInterval names the stage behind the host's node whose own measurement has most of the writer's longest
+// frame interval. It returns HealthHost without a reason if the frames were already that irregular on their arrival.
+func attributeFrameInterval(tree []admin.TreeNode, writer *status.Writer) admin.Health {
+	index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.Ingest != nil })
+	if index < 0 {
+		return admin.Health{State: admin.HealthHost} // A native encoder's frames pass no stage that holds them.
+	}
+	nodeName, input, intervalSeconds := tree[index].Name, tree[index].Ingest, writer.LongestFrameIntervalSeconds
+	isOutputIrregular := input.LongestOutputIntervalSeconds >= intervalSeconds/2
+	switch {
+	case input.LongestInputIntervalSeconds >= intervalSeconds/2, isOutputIrregular && (!input.IsTranscoded || input.UndecodableShare > maxDroppedShare):
+		return admin.Health{State: admin.HealthHost}
+	case isOutputIrregular:
+		return newHealth(admin.HealthCluster, "the transcoder on %s has stalled for %.1f s", cmp.Or(input.TranscoderNode, nodeName), input.LongestOutputIntervalSeconds)
+	case intervalSeconds > input.LongestOutputIntervalSeconds+maxReportSkewSeconds:
+		return newHealth(admin.HealthCluster, "frames leave %s on time, but reach the writer up to %.1f s apart", nodeName, intervalSeconds)
+	}
+	return newHealth(admin.HealthUnknown, "frames reach the writer up to %.1f s apart, and %s has reported no such interval", intervalSeconds, nodeName)
 }
 
 // isHostSending reports whether frames still reach the node that ends the host's connection, however slowly.

@@ -23,6 +23,9 @@ func TestHealthTellsALateHostFromASilentOne(t *testing.T) {
 		"frames arrive 4.0 s after their capture": {Writer: &status.Writer{SourceDelaySeconds: 4}},
 	} {
 		channel.Writer.HasEncoder, channel.Writer.LongestFrameIntervalSeconds = true, channel.Writer.FrameAgeSeconds
+		if channel.Ingest != nil {
+			channel.Ingest.LongestInputIntervalSeconds = channel.Writer.FrameAgeSeconds
+		}
 		health := diagnoseChannel(channelEvidence{state: buildLiveState(1, "origin-1"), tree: []admin.TreeNode{{Name: "origin-1", Channel: channel}}})
 		assert.Equal(t, admin.HealthHost, health.State)
 		assert.Contains(t, health.Reason, expected)

@@ -11,7 +11,7 @@ import (
 
 var (
 	channelsDescription = prometheus.NewDesc("vaselka_cluster_channels",
-		"Channels by health: offline, ok, host, cluster or network.", []string{"health"}, nil)
+		"Channels by health: offline, ok, host, cluster, network or unknown.", []string{"health"}, nil)
 	underReplicatedDescription = prometheus.NewDesc("vaselka_cluster_under_replicated_channels",
 		"Channels with a store that lacks a part of the window, and live ones with fewer than three running stores, or in fewer zones than they could be.", nil, nil)
 	nodesDescription = prometheus.NewDesc("vaselka_cluster_nodes",
@@ -51,7 +51,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 	}
 	channelCounts := map[admin.HealthState]float64{
-		admin.HealthOffline: 0, admin.HealthOK: 0, admin.HealthHost: 0, admin.HealthCluster: 0, admin.HealthNetwork: 0,
+		admin.HealthOffline: 0, admin.HealthOK: 0, admin.HealthHost: 0, admin.HealthCluster: 0, admin.HealthNetwork: 0, admin.HealthUnknown: 0,
 	}
 	underReplicatedCount, originZones := 0.0, map[string]bool{}
 	for _, node := range c.api.Directory.ListNodes(topology.RoleOrigin) {

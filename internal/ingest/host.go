@@ -48,13 +48,16 @@ type host struct {
 	releaseHold func()
 	// openTime is when the host connected, if that may be long before publishHost.
 	openTime time.Time
-	opening  opening
+	backlog  backlogReader
+	// nextEndSequence is the result of startEndSequenceRead.
+	nextEndSequence <-chan uint64
 	// identity is that of the connection's next session.
 	identity native.Identity
 
 	mutex      sync.Mutex
 	meter      meter
 	normalizer normalizer.Normalizer
+	intervals  frameIntervals
 	// lateSince is when frames began to exceed reconnectDelay, or zero.
 	lateSince time.Time
 	// encodesLive reports that the encoder's lookahead delays the stream, which it does not for a recording.
@@ -68,7 +71,8 @@ func (s *Server) publishHost(ctx context.Context, h *host) error {
 	h.getSettings = func() metadata.ChannelSettings { return s.Channels.Cached(h.encoder.channel).Value.Settings }
 	h.startTime = time.Now()
 	h.openTime = cmp.Or(h.openTime, h.startTime)
-	h.opening = s.startOpening(ctx, h.encoder.channel, h.openTime)
+	h.backlog = backlogReader{liveTime: h.openTime, pauses: &s.pauses}
+	h.nextEndSequence = s.startEndSequenceRead(ctx, h.encoder.channel, h.openTime)
 	if h.requestReconnect != nil {
 		defer context.AfterFunc(s.drainContext, h.requestReconnect)()
 	}
@@ -121,11 +125,12 @@ func (h *host) readSource() ([]media.Frame, error) {
 		// On an uplink that is slow from the start, no frame arrives without delay, not even the first.
 		arrivalTime = h.getSendTime()
 	}
-	arrivalTime = cmp.Or(h.opening.dueTime, arrivalTime)
+	arrivalTime = cmp.Or(h.backlog.dueTime, arrivalTime)
 	// Adding monotonic time keeps a step of the wall clock out of the dates.
 	now := h.startTime.Add(arrivalTime.Sub(h.startTime))
 	h.meter.addFrames(frames, now)
 	frames, err = h.normalizer.Add(new(h.source.Format()), frames, h.calculateDeclaredDelay(), now)
+	h.intervals.recordInput(frames)
 	h.requestReconnectIfLate(now)
 	return frames, err
 }
@@ -178,6 +183,7 @@ func (h *host) buildReport() *status.Ingest {
 	}
 	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.normalizer.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
 	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
+	h.intervals.fillReport(&report, h.backlog.pauses)
 	return &report
 }
 

@@ -134,6 +134,7 @@ func (p *publishedStream) publishResult(ctx context.Context, operation func(now 
 		} else if p.err == nil {
 			newest := &output.Frames[len(output.Frames)-1]
 			p.publisher.SetSourceDelay(media.SourceDelay{Duration: time.Since(newest.CaptureTime), IsMeasured: p.host.isSourceDelayMeasured()})
+			p.host.intervals.recordOutput()
 			p.err = p.publisher.WriteFrames(output.Frames...)
 		}
 	}
@@ -146,7 +147,7 @@ func (p *publishedStream) startSession(ctx context.Context, format media.Format)
 	}
 	p.config.Logger.Info("encoder probed", "channel", p.config.Channel, "ladder", format.Ladder(), "keyframe_interval", format.KeyframeInterval)
 	p.config.Format, p.config.Identity, p.config.OpenTime = format, p.host.identity, p.host.openTime
-	p.config.NextEndSequence = cmp.Or(p.config.NextEndSequence, <-p.host.opening.nextEndSequence)
+	p.config.NextEndSequence = cmp.Or(p.config.NextEndSequence, <-p.host.nextEndSequence)
 	p.publisher, err = native.NewPublisher(p.config)
 	return err
 }

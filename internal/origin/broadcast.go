@@ -226,6 +226,7 @@ func (b *broadcast) handleTimer() {
 func (b *broadcast) handleStall(now time.Time) {
 	b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
 	if !b.packager.IsLossMarked() {
+		b.health.restartIntervals(now)
 		b.packager.RestartLossTimeout(now)
 	}
 }

@@ -19,6 +19,7 @@ type health struct {
 	lastFrameTime         time.Time
 	current               ingestWindow
 	previous              ingestWindow
+	intervals             status.IntervalMeter
 	lastCommitDelay       time.Duration
 	oldestUncommittedTime time.Time
 	gapCount              int
@@ -26,9 +27,8 @@ type health struct {
 }
 
 type ingestWindow struct {
-	duration        time.Duration
-	byteCount       int
-	longestInterval time.Duration
+	duration  time.Duration
+	byteCount int
 }
 
 func (h *health) setHasEncoder(hasEncoder bool) {
@@ -37,9 +37,17 @@ func (h *health) setHasEncoder(hasEncoder bool) {
 	h.hasEncoder = hasEncoder
 }
 
+// restartIntervals omits the time without an encoder, whose cause is recorded separately.
+func (h *health) restartIntervals(now time.Time) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hasFrames, h.lastFrameTime, h.intervals = false, now, status.IntervalMeter{}
+}
+
 func (h *health) recordFrames(byteCount int, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	h.intervals.RecordEvent(now, healthWindow)
 	if !h.hasFrames { // The cluster may have refused the encoder until now.
 		h.hasFrames, h.lastFrameTime = true, now
 		return
@@ -48,7 +56,6 @@ func (h *health) recordFrames(byteCount int, now time.Time) {
 	h.lastFrameTime = now
 	h.current.duration += interval
 	h.current.byteCount += byteCount
-	h.current.longestInterval = max(h.current.longestInterval, interval)
 	if h.current.duration >= healthWindow {
 		h.previous, h.current = h.current, ingestWindow{}
 	}
@@ -80,7 +87,7 @@ func (h *health) buildReport(now time.Time) *status.Writer {
 	report := &status.Writer{
 		HasEncoder:                  h.hasEncoder,
 		FrameAgeSeconds:             frameAge.Seconds(),
-		LongestFrameIntervalSeconds: max(h.previous.longestInterval, h.current.longestInterval, frameAge).Seconds(),
+		LongestFrameIntervalSeconds: max(h.intervals.MeasureLongest(now), frameAge).Seconds(),
 		CommitDelaySeconds:          commitDelay.Seconds(),
 		SourceDelaySeconds:          h.sourceDelay.Seconds(),
 		GapCount:                    h.gapCount,

@@ -83,6 +83,7 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 		}
 		b.refuseEncoder(errReplaced)
 		b.session = encoderSession{activityTime: now}
+		b.health.restartIntervals(now)
 	}
 	b.session.conn, b.session.attempt = conn, hello.Attempt
 	b.recordStreamKey(hello.StreamKey)

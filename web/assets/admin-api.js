@@ -1,6 +1,6 @@
 // The client of the admin API, whose messages docs/openapi.yaml describes.
 
-/** @typedef {{state: "offline" | "ok" | "host" | "cluster" | "network", reason?: string}} Health */
+/** @typedef {{state: "offline" | "ok" | "host" | "cluster" | "network" | "unknown", reason?: string}} Health */
 /** @typedef {{has_encoder: boolean, ingest_bitrate: number, commit_delay_seconds: number, gap_count: number}} Writer */
 /** @typedef {{protocol: string, transcoded: boolean, source_delay_seconds: number, source_delay_measured: boolean}} Ingest */
 /** @typedef {{name: string, role: string, parent?: string, viewer_count?: number, stale?: boolean, writer?: Writer, ingest?: Ingest}} TreeNode */

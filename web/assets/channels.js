@@ -6,7 +6,7 @@ import { createElement, formatCount, setText, updateChildren } from "./dom.js";
 
 const maxRowCount = 200;
 /** In the order in which channels are listed. */
-export const healthLabels = { cluster: "Cluster", host: "Host", network: "Network", ok: "Healthy", offline: "Offline" };
+export const healthLabels = { cluster: "Cluster", unknown: "Unknown", host: "Host", network: "Network", ok: "Healthy", offline: "Offline" };
 const healthOrder = Object.keys(healthLabels);
 
 /** @type {(a: Channel, b: Channel) => number} */

@@ -10,8 +10,12 @@ type Ingest struct {
 	TranscoderDelaySeconds float64 `json:"transcoder_delay_seconds,omitempty"`
 	// TranscoderNode names the node that runs ffmpeg, if that is another.
 	TranscoderNode string `json:"transcoder_node,omitempty"`
-	// TranscoderDroppedShare is the recent share of the pictures that the transcoder should have output and did not.
+	// TranscoderDroppedShare is the recent share of the decodable pictures that the transcoder should have output and did not.
 	TranscoderDroppedShare float64 `json:"transcoder_dropped_share,omitempty"`
+	// UndecodableShare is the recent share of the host's pictures that are damaged, or refer to a missing one.
+	UndecodableShare float64 `json:"undecodable_share,omitempty"`
+	// RepairProblem says why a stream that is passed through has lost video that transcoding would have kept.
+	RepairProblem string `json:"repair_problem,omitempty"`
 	// IsFormatUnsupported reports that the format of the host's stream causes Problem.
 	IsFormatUnsupported bool `json:"format_unsupported,omitempty"`
 
@@ -25,6 +29,13 @@ type Ingest struct {
 	SRTLatencySeconds float64 `json:"srt_latency_seconds,omitempty"`
 	// FrameAgeSeconds is the time since the newest frame arrived.
 	FrameAgeSeconds float64 `json:"frame_age_seconds"`
+	// PictureAgeSeconds is the time since the host's newest usable picture arrived.
+	PictureAgeSeconds float64 `json:"picture_age_seconds"`
+	// These are the longest recent times between two such pictures, and between two frames that the node sent to the writer.
+	LongestInputIntervalSeconds  float64 `json:"longest_input_interval_seconds"`
+	LongestOutputIntervalSeconds float64 `json:"longest_output_interval_seconds"`
+	// WasSuspended reports that the node's process did not run for a part of the time that those two cover.
+	WasSuspended bool `json:"was_suspended,omitempty"`
 	// LossCount counts the losses of video that the transport has reported. LossAgeSeconds is the time since video last
 	// waited for a keyframe after one.
 	LossCount      int     `json:"loss_count"`

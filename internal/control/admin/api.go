@@ -66,6 +66,8 @@ const (
 	HealthHost    HealthState = "host"
 	HealthCluster HealthState = "cluster"
 	HealthNetwork HealthState = "network"
+	// HealthUnknown means that the channel has a problem, and that no node has recorded its cause.
+	HealthUnknown HealthState = "unknown"
 )
 
 // TreeNode is one node of a channel's fan-out tree.

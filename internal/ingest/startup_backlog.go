@@ -1,19 +1,15 @@
 package ingest
 
 import (
-	"context"
 	"slices"
 	"time"
 
 	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
-	"vaselka/internal/origin"
 	"vaselka/internal/origin/native"
 )
 
 const (
-	// stateReadTimeout bounds the delay of a host's first session while etcd or the origins are unreachable.
-	stateReadTimeout = time.Second
 	// A backlog has drained once the stream has gained less than minBacklogGain on real time for backlogQuietPeriod.
 	minBacklogGain     = 100 * time.Millisecond
 	backlogQuietPeriod = 500 * time.Millisecond
@@ -23,61 +19,28 @@ const (
 
 var errAbandoned = native.NewRefusal(native.ReasonUnavailable, "the stream ended while the ingest node was paused")
 
-// opening relates a host's connection to the time at which it was opened, which may be long before the node reads it.
-type opening struct {
+// backlogReader discards the frames that a new connection has buffered while the node was paused.
+type backlogReader struct {
 	// liveTime is the last time at which the connection is known to have had no backlog.
 	liveTime time.Time
 	pauses   *pauseMonitor
-	// nextEndSequence delivers the connection's native.Identity.NextEndSequence, and is then closed.
-	nextEndSequence chan uint64
 	// pendingReads is the rest of a backlog. dueTime is that of the newest read, or zero if that has its true arrival time.
 	pendingReads []backlogRead
 	dueTime      time.Time
 }
 
-// startOpening starts to find out which end of the channel's broadcasts preceded the connection. Without an answer, the
-// origin decides from the connection's age alone.
-func (s *Server) startOpening(ctx context.Context, channel string, openTime time.Time) opening {
-	o := opening{liveTime: openTime, pauses: &s.pauses, nextEndSequence: make(chan uint64, 1)}
-	go func() {
-		defer close(o.nextEndSequence)
-		sequence := s.readNextEndSequence(ctx, channel, 0)
-		if pause, isFound := s.pauses.findPause(openTime); isFound {
-			// Only the state from before the pause precedes the connection.
-			if sequence = 0; pause.revision != 0 {
-				sequence = s.readNextEndSequence(ctx, channel, pause.revision)
-			}
-		}
-		o.nextEndSequence <- sequence
-	}()
-	return o
-}
-
-// readNextEndSequence returns 0 if no origin answers.
-func (s *Server) readNextEndSequence(ctx context.Context, channel string, revision int64) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, stateReadTimeout)
-	defer cancel()
-	origins := s.listOrigins(channel)
-	for _, node := range origins[:min(len(origins), probedOriginCount)] {
-		if sequence, err := (origin.Client{Dialer: s.PeerDialer}).ReadEndSequence(ctx, node, channel, revision); err == nil {
-			return sequence + 1
-		}
-	}
-	return 0
-}
-
 // readLiveFrames returns the source's next frames. The arrival of the first ones decides the stream's dates, and
 // after a pause it says nothing about their age. The backlog is then read to its end, and only its last keyframe interval kept.
 func (h *host) readLiveFrames() ([]media.Frame, error) {
-	o := &h.opening
-	if o.dueTime = (time.Time{}); len(o.pendingReads) > 0 {
-		return o.takePendingRead(), nil
+	reader := &h.backlog
+	if reader.dueTime = (time.Time{}); len(reader.pendingReads) > 0 {
+		return reader.takePendingRead(), nil
 	}
 	frames, err := h.source.ReadFrames()
-	if err != nil || o.pauses == nil || h.normalizer.HasStarted() {
+	if err != nil || reader.pauses == nil || h.normalizer.HasStarted() {
 		return frames, err
 	}
-	if _, isFound := o.pauses.findPause(o.liveTime); !isFound {
+	if _, isFound := reader.pauses.findPause(reader.liveTime); !isFound {
 		return frames, nil
 	}
 	var backlog pauseBacklog
@@ -86,15 +49,15 @@ func (h *host) readLiveFrames() ([]media.Frame, error) {
 			return nil, errAbandoned
 		}
 	}
-	o.liveTime = time.Now()
-	o.pendingReads = backlog.listReads(o.liveTime)
-	return o.takePendingRead(), nil
+	reader.liveTime = time.Now()
+	reader.pendingReads = backlog.listReads(reader.liveTime)
+	return reader.takePendingRead(), nil
 }
 
-func (o *opening) takePendingRead() []media.Frame {
-	read := o.pendingReads[0]
-	o.pendingReads[0] = backlogRead{}
-	o.pendingReads, o.dueTime = o.pendingReads[1:], read.dueTime
+func (r *backlogReader) takePendingRead() []media.Frame {
+	read := r.pendingReads[0]
+	r.pendingReads[0] = backlogRead{}
+	r.pendingReads, r.dueTime = r.pendingReads[1:], read.dueTime
 	return read.frames
 }
 

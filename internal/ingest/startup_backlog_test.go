@@ -38,7 +38,7 @@ func TestFramesThatWaitedInAPauseDoNotStartAStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		readAfterPause := func(duration time.Duration, frameCount int) ([]media.Frame, error) {
 			now := time.Now()
-			h := &host{source: &bufferedSource{startTime: now, frameCount: frameCount}, opening: opening{liveTime: now, pauses: &pauseMonitor{sampleTime: now}}}
+			h := &host{source: &bufferedSource{startTime: now, frameCount: frameCount}, backlog: backlogReader{liveTime: now, pauses: &pauseMonitor{sampleTime: now}}}
 			time.Sleep(duration)
 			return h.readLiveFrames()
 		}
@@ -107,7 +107,7 @@ func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
 			}
 			slices.SortStableFunc(source.frames, func(a, b media.Frame) int { return a.CaptureTime.Compare(b.CaptureTime) })
 			h := &host{
-				source: source, startTime: startTime.Add(nodePause), opening: opening{liveTime: startTime, pauses: &pauseMonitor{sampleTime: startTime}},
+				source: source, startTime: startTime.Add(nodePause), backlog: backlogReader{liveTime: startTime, pauses: &pauseMonitor{sampleTime: startTime}},
 				getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
 			}
 			time.Sleep(nodePause)
