@@ -50,6 +50,8 @@ func (a *API) readState(ctx context.Context, channelName string) (stateEntry, er
 }
 
 func (a *API) endBroadcast(request *http.Request) error {
+	request, cancel := withResponseDeadline(request)
+	defer cancel()
 	channel, err := a.findChannel(request)
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -19,7 +20,9 @@ import (
 const (
 	// confirmationTimeout outlasts a takeover, so that a request made during one reaches the new writer.
 	confirmationTimeout = 5 * time.Second
-	retryDelay          = 50 * time.Millisecond
+	// responseMargin is the part of confirmationTimeout that is left for the response.
+	responseMargin = 100 * time.Millisecond
+	retryDelay     = 50 * time.Millisecond
 )
 
 func newPendingError(format string, arguments ...any) error {
@@ -28,23 +31,32 @@ func newPendingError(format string, arguments ...any) error {
 	return pending
 }
 
+// withResponseDeadline bounds all steps of a request together, so that it is answered within confirmationTimeout.
+func withResponseDeadline(request *http.Request) (*http.Request, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout-responseMargin)
+	return request.WithContext(ctx), cancel
+}
+
 // stateCondition reports whether a log state in etcd includes a change that its writer has committed.
 type stateCondition func(stateEntry) bool
 
 // repeatUntilRecorded repeats an idempotent command until it is refused, or etcd satisfies the condition that it returns,
-// which may be nil. A commit alone is not enough: a new timeline continues from what etcd has.
+// which may be nil. A commit alone is not enough: a new timeline continues from what etcd has. A command
+// that a writer has accepted without a commit is pending too, if sendCommand returns that origin.ErrUncommitted.
 func (a *API) repeatUntilRecorded(ctx context.Context, channelName string, sendCommand func(context.Context) (stateCondition, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
-	for isCommitted := false; ; {
+	for isCommitted, isAccepted := false, false; ; {
 		isRecorded, err := sendCommand(ctx)
 		if origin.IsRefusal(err) || err == nil && (isRecorded == nil || a.waitForState(ctx, channelName, isRecorded)) {
 			return err
 		}
-		isCommitted = isCommitted || err == nil
+		isCommitted, isAccepted = isCommitted || err == nil, isAccepted || errors.Is(err, origin.ErrUncommitted)
 		switch isExpired := !wait.Sleep(ctx, retryDelay); {
 		case isCommitted && (isExpired || !a.States.IsCurrent()):
 			return newPendingError("viewers get the change, but etcd has not recorded it, so the loss of two stores would undo it; repeat the request")
+		case isAccepted && (isExpired || !a.States.IsCurrent()):
+			return newPendingError("the channel's writer has accepted the change, but cannot commit it, and another writer may replace it; repeat the request")
 		case isExpired:
 			return fmt.Errorf("no writer of channel %q answered within %v: %w", channelName, confirmationTimeout, err)
 		}

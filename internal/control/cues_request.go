@@ -30,12 +30,13 @@ type cueExchange struct {
 // unless that has ended and left the playlists.
 func (a *API) sendCueRequest(request *http.Request, command *packager.CueCommand) ([]media.Cue, error) {
 	exchange := &cueExchange{API: a, arrivalTime: time.Now()}
+	request, cancel := withResponseDeadline(request)
+	defer cancel()
 	channel, err := a.findChannel(request)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout)
-	defer cancel()
+	ctx := request.Context()
 	exchange.request = origin.CueRequest{Channel: channel.Key, ChannelID: channel.Value.ID, Command: command}
 	if command != nil {
 		command.KnownRevision = exchange.findKnownRevision()
@@ -97,6 +98,9 @@ func (e *cueExchange) send(ctx context.Context) (_ stateCondition, err error) {
 		command.IsIDUsed = e.UsedCueIDs.Cached(e.formatCueKey(entry.Value.BroadcastID())).Exists()
 	}
 	answer, err := e.Writers.SendCueRequest(ctx, writer, e.request)
+	if errors.Is(err, origin.ErrUncommitted) && (e.request.Command == nil || e.request.Command.Action != packager.CueEnd) {
+		err = errors.New(err.Error()) // Any other answer, pending or not, needs the cues of the committed record.
+	}
 	switch {
 	case e.request.Command == nil:
 		e.cues = answer.Cues

@@ -44,6 +44,8 @@ func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandTy
 		return nil
 	case reply.Type == typeNotLive:
 		return ErrNotLive
+	case reply.Type == typeUncommitted:
+		return ErrUncommitted
 	default:
 		return errors.New(string(reply.Body))
 	}

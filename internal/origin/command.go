@@ -20,6 +20,7 @@ const (
 	// The replies. Only the last has a body, which is an error message.
 	typeCommitted   wire.MessageType = 3
 	typeNotLive     wire.MessageType = 4
+	typeUncommitted wire.MessageType = 5
 	typeUnavailable wire.MessageType = 6
 )
 
@@ -38,8 +39,8 @@ var commandOptions = wire.Options{
 var (
 	// ErrNotLive is returned for a command to a channel that has no broadcast in progress.
 	ErrNotLive = errors.New("channel is not live")
-
-	errCommandTimeout = errors.New("no record was committed in time")
+	// ErrUncommitted is returned for a command that the writer has accepted, and will apply if it commits again.
+	ErrUncommitted = errors.New("the writer has committed no record in time")
 )
 
 func (s *Service) serveCommand(conn *wire.Conn) {
@@ -53,6 +54,8 @@ func (s *Service) serveCommand(conn *wire.Conn) {
 		_ = conn.Send(typeCommitted)
 	case errors.Is(err, ErrNotLive):
 		_ = conn.Send(typeNotLive)
+	case errors.Is(err, ErrUncommitted):
+		_ = conn.Send(typeUncommitted)
 	default:
 		_ = conn.Send(typeUnavailable, []byte(err.Error()))
 	}
@@ -109,6 +112,6 @@ func (b *broadcast) callAndWait(start func() error, isDone func() bool) error {
 	case <-b.writer.Done():
 		return errBroadcastStopped
 	case <-time.After(commandTimeout):
-		return errCommandTimeout
+		return ErrUncommitted
 	}
 }

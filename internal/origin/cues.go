@@ -76,13 +76,14 @@ type cueReply struct {
 type cueError struct {
 	Message string `json:"message"`
 	// CauseIndex is -1 for a temporary error.
-	CauseIndex int `json:"cause_index"`
+	CauseIndex    int  `json:"cause_index"`
+	IsUncommitted bool `json:"uncommitted,omitempty"`
 }
 
 func (e *cueError) Error() string { return e.Message }
 
 func (e *cueError) Is(target error) bool {
-	return e.CauseIndex >= 0 && e.CauseIndex == slices.Index(refusalCauses, target)
+	return e.IsUncommitted && errors.Is(target, ErrUncommitted) || e.CauseIndex >= 0 && e.CauseIndex == slices.Index(refusalCauses, target)
 }
 
 func findRefusalCause(err error) int {
@@ -123,7 +124,7 @@ func (s *Service) serveCueRequest(conn *wire.Conn) {
 	}
 	var reply cueReply
 	if reply.CueAnswer, err = s.runCueRequest(message.Body); err != nil {
-		reply.Error = &cueError{Message: err.Error(), CauseIndex: findRefusalCause(err)}
+		reply.Error = &cueError{Message: err.Error(), CauseIndex: findRefusalCause(err), IsUncommitted: errors.Is(err, ErrUncommitted)}
 	}
 	// The client repeats a request that gets no valid reply, so failures need no handling.
 	body, _ := json.Marshal(reply)
