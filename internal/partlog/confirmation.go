@@ -29,6 +29,9 @@ type Confirmation struct {
 	// ChannelID and ChannelFirstSequence are those of the State, with BarrierConfirmed or HasOnlyHistory. A node of an earlier
 	// release leaves them at 0.
 	ChannelID, ChannelFirstSequence uint64
+	// RequiresToken and IsDeleted are what the writer's cache of channels says of ChannelID. The privacy of a deleted
+	// channel is unknown.
+	RequiresToken, IsDeleted bool
 	// Writer is a node name, if Status is BarrierMoved. The tree also sets it with BarrierConfirmed, to tell an edge
 	// that the writer has room for a direct subscription.
 	Writer string

@@ -125,6 +125,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		state.resultStart = result.barrierStart
 		state.isBroadcasting = confirmation.Status != partlog.BarrierAbsent
 		state.id, state.firstSequence = confirmation.ChannelID, confirmation.ChannelFirstSequence
+		isAccessChanged := state.updateAccess(confirmation)
 		if confirmation.IsUnlisted {
 			state.unlistedEnd = confirmation.Position
 		}
@@ -138,8 +139,20 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 		} else {
 			t.applyResult(state, passed)
 		}
+		if isAccessChanged { // Only now has the window lost the records to which the new access does not apply.
+			state.notifyWatchers()
+		}
 	}
 	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, now}, result.barrierStart)
+}
+
+// updateAccess applies what a barrier says of the channel's privacy. A writer that has only history may have been replaced,
+// so it cannot lift a restriction.
+func (c *channel) updateAccess(confirmation partlog.Confirmation) (isChanged bool) {
+	requiresToken := confirmation.RequiresToken || confirmation.HasOnlyHistory && c.requiresToken
+	isChanged = requiresToken != c.requiresToken || confirmation.IsDeleted != c.isDeleted
+	c.requiresToken, c.isDeleted = requiresToken, confirmation.IsDeleted
+	return isChanged
 }
 
 // applyResult updates a channel with the newest barrier that passed, from whichever parent.

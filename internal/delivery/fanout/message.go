@@ -127,6 +127,8 @@ func (m *message) encode() [][]byte {
 		media.Position{}.Encode(encoder) // Reserved.
 		encoder.Bool(m.confirmation.IsUnlisted)
 		encoder.Bool(m.confirmation.HasOnlyHistory)
+		encoder.Bool(m.confirmation.RequiresToken)
+		encoder.Bool(m.confirmation.IsDeleted)
 	}
 	return [][]byte{encoder.Buffer}
 }
@@ -182,6 +184,7 @@ func decodeMessage(received wire.Message) (message, error) {
 		}
 		decoded.confirmation.IsUnlisted = decoder.HasMore() && decoder.Bool()
 		decoded.confirmation.HasOnlyHistory = decoder.HasMore() && decoder.Bool()
+		decoded.confirmation.RequiresToken, decoded.confirmation.IsDeleted = decoder.Bool(), decoder.Bool()
 	default:
 		decoder.Fail("unknown fan-out message type %d", received.Type)
 	}

@@ -48,6 +48,7 @@ type simulator struct {
 	writerName                      string
 	isAbsent, hasOnlyHistory        bool
 	channelID, channelFirstSequence uint64
+	requiresToken, isDeleted        bool
 
 	// handshakeDuration delays the first message of a connection. recordSendDuration is the time for which a record
 	// occupies its sender's link, which all of that node's messages share.
@@ -167,7 +168,7 @@ func (s *simulator) confirm(origin *simulatedNode) partlog.Confirmation {
 	case origin == s.writer:
 		return partlog.Confirmation{
 			Status: partlog.BarrierConfirmed, Position: s.log.Records[len(s.log.Records)-1].Position,
-			ChannelID: s.channelID, ChannelFirstSequence: s.channelFirstSequence,
+			ChannelID: s.channelID, ChannelFirstSequence: s.channelFirstSequence, RequiresToken: s.requiresToken, IsDeleted: s.isDeleted,
 		}
 	case origin.tree.self.Name == s.writerName:
 		return partlog.Confirmation{Status: partlog.BarrierUnavailable}

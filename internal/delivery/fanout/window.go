@@ -19,6 +19,8 @@ type View struct {
 	IsAbsent bool
 	// IsUnlisted reports that Window ends a broadcast which has only media left, and no playlists.
 	IsUnlisted bool
+	// RequiresToken and IsDeleted are those of a partlog.Confirmation that is no older than ConfirmedAt.
+	RequiresToken, IsDeleted bool
 
 	requestRungs func(rungs media.RungSet, start media.Position)
 	// FetchPayload makes an edge fetch rungs of the one record at position. It is nil in the zero View.
