@@ -149,3 +149,20 @@ new one had been silent for a second, and published five frames that were 8.8 s 
 | **A hello says that its session has committed frames** | Chosen. The log holds only the newest session, so any other one there is later. No node keeps any state for it. |
 
 A session that has committed nothing cannot be told from a new one. A pause in about its first second can therefore still reorder its frames.
+
+## Silent origins leave the rotation
+
+Attempts were serial, and each timeout doubled the next. A writer that recovered while its encoder waited 2.4 s for a paused origin marked the host as away after 1.5 s (STATE-261).
+
+| Option | Result |
+|---|---|
+| No doubling while any origin answers | An encoder between a near origin that refuses it and a working one with a round trip of over 300 ms never connects. |
+| Concurrent attempts | Not built. Each hello can start a takeover, and they would compete. |
+| **A silent address is skipped while a probe without a hello waits for it** | Chosen. Only a slow probe doubles the timeout. |
+
+In virtual time, with one paused and two partitioned origins, the encoder reached the recovered origin after 3.2 s before, and within 0.6 s for each of 48 outages after
+(`TestSilentOriginsDoNotDelayTheReturnToARecoveredOne`). The cost is one more handshake for each attempt that times out; while all origins are silent, probes replace the attempts.
+
+The same symptom had a second cause, which showed in 3 of about 1,000 runs of a cluster in virtual time: the backoff of up to 450 ms followed every attempt, also a refused
+connection. With three stopped origins, a round took up to 1.8 s. An attempt that opens no connection is now followed by a delay only once per round
+(`TestStoppedOriginsDoNotDelayTheReturnToARecoveredOne`).

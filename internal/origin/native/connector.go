@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -36,6 +35,10 @@ type connector struct {
 
 	attempt uint64
 	retry   retryPolicy
+	silent  silentOrigins
+	// hasConnected reports that the newest attempt opened a connection. undelayedCount counts the attempts since the last backoff.
+	hasConnected   bool
+	undelayedCount int
 	// pendingCount counts the attempts since the last accepted connection that ended with ReasonPending.
 	pendingCount int
 	// silentWriter is the address of the last connection's writer, if this node or a forwarder timed out on it.
@@ -51,9 +54,11 @@ type connector struct {
 // run connects until the session is over, and returns the reason.
 func (c *connector) run(ctx context.Context) error {
 	c.forwardedDurations = backoff.ExponentialBackOff{InitialInterval: minForwardedDuration, MaxInterval: time.Minute, Multiplier: 2}
+	c.silent.probe = c.probeAddress
+	defer c.silent.clear()
 	var address string
 	for {
-		address = c.selectAddress(address)
+		address = c.selectAddress(ctx, address)
 		err := c.runConnection(ctx, address)
 		reason := GetRefusal(err).Reason
 		if reason != ReasonBusy {
@@ -83,7 +88,12 @@ func (c *connector) run(ctx context.Context) error {
 		if c.retry.failureCount == 0 {
 			c.config.Logger.Info("ingest connection failed", "address", address, "attempt", c.attempt, "error", err)
 		}
-		wait.Sleep(ctx, c.retry.recordFailure())
+		// The backoff relieves origins that answer. One that is down must not postpone the attempt at the next.
+		delay := c.retry.recordFailure()
+		if c.undelayedCount++; c.hasConnected || c.undelayedCount >= len(c.listAddresses()) {
+			c.undelayedCount = 0
+			wait.Sleep(ctx, delay)
+		}
 	}
 }
 
@@ -115,23 +125,28 @@ func (c *connector) findDirectAddress(ingestAddress string) (address string, isF
 	return "", false
 }
 
-// selectAddress returns the address that follows the previous one.
-func (c *connector) selectAddress(previous string) string {
+// selectAddress returns the first address after the previous one that is not silent. It waits while there is none.
+func (c *connector) selectAddress(ctx context.Context, previous string) string {
 	if address := c.nextAddress.Swap(nil); address != nil {
 		return *address
 	}
-	addresses := c.listAddresses()
-	if len(addresses) == 0 {
-		return previous
+	for addresses := c.listAddresses(); len(addresses) > 0 && ctx.Err() == nil; addresses = c.listAddresses() {
+		c.retry.recordProbeDuration(c.silent.takeAnswers(ctx, addresses))
+		for offset := range addresses {
+			if address := addresses[(slices.Index(addresses, previous)+1+offset)%len(addresses)]; !c.silent.contains(address) {
+				return address
+			}
+		}
 	}
-	return addresses[(slices.Index(addresses, previous)+1)%len(addresses)]
+	return previous
 }
 
 func (c *connector) runConnection(ctx context.Context, address string) error {
+	sessionContext := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn, err := c.connect(ctx, address)
-	if err == nil {
+	if c.hasConnected = err == nil; c.hasConnected {
 		defer conn.Close()
 		context.AfterFunc(ctx, conn.Close)
 		var acceptance Acceptance
@@ -139,13 +154,14 @@ func (c *connector) runConnection(ctx context.Context, address string) error {
 			return c.runAcceptedConnection(ctx, conn, address, acceptance)
 		}
 	}
-	if errors.Is(err, os.ErrDeadlineExceeded) || errors.Is(err, context.DeadlineExceeded) {
-		c.retry.recordAttemptTimeout()
+	if isTimeout(err) {
+		c.silent.add(sessionContext, address, c.retry.timeout)
 	}
 	return err
 }
 
 func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, address string, acceptance Acceptance) error {
+	c.silent.clear()
 	// The timeout was false if the same writer answers. A needless takeover hides that, but not that timeouts recur.
 	if c.silentWriter != "" && (c.silentWriter == acceptance.WriterAddress || c.retry.isOverloaded()) {
 		c.retry.recordSilence(c.retry.timeout)
@@ -162,12 +178,11 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 	}
 	err := conn.ReceiveAll(func(message wire.Message) error { return c.handleMessage(conn, message) })
 	c.silentWriter, c.busySince, c.pendingCount = "", time.Time{}, 0
-	isTimeout := errors.Is(err, os.ErrDeadlineExceeded)
-	if isTimeout || (acceptance.isForwarded && errors.Is(err, io.EOF)) {
+	if isTimeout(err) || (acceptance.isForwarded && errors.Is(err, io.EOF)) {
 		c.silentWriter = acceptance.WriterAddress
 	}
 	c.retry.recordDisconnection(c.silentWriter != "")
-	if acceptance.isForwarded && !isTimeout {
+	if acceptance.isForwarded && !isTimeout(err) {
 		// The forwarder is alive and can take over, whereas the next address might be the failed writer's.
 		c.nextAddress.CompareAndSwap(nil, &address)
 	}
@@ -200,7 +215,33 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 	if c.config.ListOrigins != nil {
 		return c.config.PeerDialer.Dial(dialContext, address, adapterService, options)
 	}
-	socket, err := c.dialSocket(dialContext, address)
+	socket, err := c.dialPublicPort(dialContext, address, c.retry.timeout)
+	if err != nil {
+		return nil, err
+	}
+	_ = socket.SetDeadline(time.Time{})
+	return wire.NewConn(socket, options), nil
+}
+
+// probeAddress implements silentOrigins.probe. The kernel of a paused origin accepts connections, so that proves nothing.
+func (c *connector) probeAddress(ctx context.Context, address string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	if c.config.ListOrigins != nil {
+		return ProbeOrigin(ctx, address, c.config.PeerDialer)
+	}
+	socket, err := c.dialPublicPort(ctx, address, timeout)
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	_, err = socket.Read(make([]byte, 1)) // The first heartbeat.
+	return err
+}
+
+// dialPublicPort sends the preface, and returns a socket whose deadline is timeout after its connection.
+func (c *connector) dialPublicPort(ctx context.Context, address string, timeout time.Duration) (net.Conn, error) {
+	socket, err := c.dialSocket(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -212,13 +253,12 @@ func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, er
 		socket = wire.NewTLSClient(socket, getClientTLSConfig(c.config.TLSConfig, address))
 	}
 	// The write runs the TLS handshake, which a paused origin does not answer.
-	_ = socket.SetDeadline(time.Now().Add(options.SilenceTimeout)) // The write reports a closed socket.
+	_ = socket.SetDeadline(time.Now().Add(timeout)) // The write reports a closed socket.
 	if _, err := io.WriteString(socket, preface); err != nil {
 		_ = socket.Close()
 		return nil, describeHandshakeError(address, err)
 	}
-	_ = socket.SetDeadline(time.Time{})
-	return wire.NewConn(socket, options), nil
+	return socket, nil
 }
 
 // ProbeOrigin returns nil if the origin at peerAddress completes a handshake.

@@ -76,10 +76,10 @@ func (r *retryPolicy) recordSilence(silence time.Duration) {
 	r.longestSilence = max(r.longestSilence, silence)
 }
 
-// recordAttemptTimeout doubles the timeout until the next sample, because the round trip may have grown. The first attempt
-// after a connection is exempt: it may have reached the origin that failed.
-func (r *retryPolicy) recordAttemptTimeout() {
-	if r.failureCount != 1 {
+// recordProbeDuration raises the timeout until the next sample, if an origin that seemed silent is only slow. It at most
+// doubles, because that origin may have been paused.
+func (r *retryPolicy) recordProbeDuration(duration time.Duration) {
+	if duration > r.timeout/2 {
 		r.timeout = min(2*r.timeout, maxSilenceTimeout)
 	}
 }

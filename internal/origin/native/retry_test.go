@@ -53,12 +53,12 @@ func TestMostlyLongSilencesRaiseTheTimeoutToItsMaximum(t *testing.T) {
 	}
 }
 
-func TestAttemptTimeoutsDoubleUntilTheNextSample(t *testing.T) {
+func TestSlowProbesDoubleTheTimeoutUntilTheNextSample(t *testing.T) {
 	retry := newRetryPolicy()
+	retry.recordProbeDuration(writerHeartbeatInterval)
 	for _, factor := range []time.Duration{1, 2, 4, 8, 8} {
-		retry.recordFailure()
-		retry.recordAttemptTimeout()
 		require.Equal(t, factor*minSilenceTimeout, retry.timeout)
+		retry.recordProbeDuration(maxSilenceTimeout)
 	}
 	recordSilenceAndHeartbeats(&retry, 0, time.Second)
 	require.Equal(t, minSilenceTimeout, retry.timeout)

@@ -1,0 +1,41 @@
+package origin_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
+	"vaselka/internal/transport/memnet"
+)
+
+func TestRunningHostHasNoGapAfterItsWriterRecovers(t *testing.T) {
+	t.Parallel()
+	for outage := 1200 * time.Millisecond; outage < 3*time.Second; outage += 300 * time.Millisecond {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			t.Parallel()
+			memnet.RunTest(t, func(t *testing.T) {
+				cluster := startCluster(t)
+				channel := cluster.createChannel(t)
+				host := channel.startHost(0).publishInBackground()
+				waitUntil(t, func() bool { return len(channel.listRecords()) >= 2 })
+				stores := cluster.nodes[1:]
+				for _, store := range stores {
+					store.stop()
+				}
+				waitUntil(t, func() bool { return host.Statistics().Address == "" })
+				time.Sleep(outage)
+				recordCount := len(channel.listRecords())
+				for _, store := range stores {
+					cluster.startNode(t, store.Name)
+				}
+				waitUntil(t, func() bool { return len(channel.listRecords()) >= recordCount+20 })
+				for _, record := range channel.listRecords() {
+					require.Equal(t, media.KindPart, record.Kind, "record %v", record.Position)
+				}
+			})
+		})
+	}
+}
