@@ -221,7 +221,7 @@ func TestQuorumOfOldDataIsRefusedAfterItsCompaction(t *testing.T) {
 					return err == nil
 				})
 			}
-			harness.WaitUntil(t, "the compaction", func() bool { return client.Defragment(t.Context(), nil) == nil })
+			harness.WaitUntil(t, "the compaction", func() bool { return client.Defragment(t.Context()) == nil })
 			if isPaused {
 				require.NoError(t, current.Signal(syscall.SIGCONT))
 			} else {

@@ -58,8 +58,8 @@ var injectedBugs = []injectedBug{{
 	promise: checker.P2, rule: "number changed meaning",
 }, {
 	name: "renumber",
-	edits: []sourceEdit{{"internal/partlog/transition.go", "s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)",
-		"if BUG { s.FirstSequence, s.ChannelFirstSequence, s.History = 1000, 0, nil }; s.SequenceLimit = max(s.SequenceLimit, s.FirstSequence+sequenceReserve)"}},
+	edits: []sourceEdit{{"internal/partlog/transition.go", "next.FirstIndex, next.PreviousHeader = 0, nil",
+		"if BUG { next.FirstSequence, next.ChannelFirstSequence, next.History = 1000, 0, nil }; next.FirstIndex, next.PreviousHeader = 0, nil"}},
 	fault:   "{action: kill, targets: [writer, store, relay, edge]}",
 	promise: checker.P2, rule: "playlist went backwards",
 }, {

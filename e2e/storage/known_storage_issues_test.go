@@ -110,17 +110,3 @@ func TestKnownIssueLastOriginServesNothingAfterItsWriterIsLost(t *testing.T) {
 	statusCode, _ := harness.FetchURL(t, edge.URL+"/live/shop/"+segments[0].URI)
 	harness.ExpectKnownIssue(t, "HANG-162", harness.DescribeViolation(statusCode != http.StatusOK, "a listed segment has status %d", statusCode))
 }
-
-func TestKnownIssueCompactionOfAHalfFullExternalEtcdLosesWebhooks(t *testing.T) {
-	t.Parallel()
-	const quotaBytes = 16 << 20
-	cluster := harness.StartWebhookCluster(t, quotaBytes)
-	for index := range byte(150) {
-		cluster.Etcd.Server.KV().Put([]byte{'f', index}, make([]byte, quotaBytes/256), 0)
-	}
-	time.Sleep(time.Second) // Origins read etcd's size.
-	cluster.CompactUnrecordedAbsence(t)
-	harness.WaitUntil(t, "the end", func() bool { return cluster.Admin.EndBroadcast(t.Context(), "shop") == nil })
-	eventTypes := cluster.WaitForNextEvent(t, admin.EventEnded)
-	harness.ExpectKnownIssue(t, "LOSS-60", harness.DescribeViolation(!slices.Contains(eventTypes, admin.EventHostAway), "the host's absence was not reported"))
-}

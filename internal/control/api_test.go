@@ -52,7 +52,7 @@ func newFixture(t *testing.T) *fixture {
 	etcd := f.etcd.NewClient(t)
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
-		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: func(ctx context.Context) error { return etcd.Defragment(ctx, nil) },
+		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: etcd.Defragment,
 		GetRollbackError: etcd.GetRollbackError,
 		Writers:          f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
@@ -78,11 +78,11 @@ func (f *fixture) SendCueRequest(ctx context.Context, _ topology.Node, request o
 	}
 	f.cues = append(f.cues, request.Command.Cue)
 	answer = origin.CueAnswer{Cues: []media.Cue{request.Command.Cue}, EventPosition: media.Position{Sequence: uint64(len(f.cues))}}
-	return answer, f.recordCommit(ctx, func(state *partlog.State) { state.Events = []media.Event{{Position: answer.EventPosition}} })
+	return answer, f.recordCommit(ctx, func(state *partlog.State) { state.EventPosition = answer.EventPosition })
 }
 
 func (f *fixture) EndBroadcast(ctx context.Context, _ topology.Node, _ string, _ media.TimelineID) error {
-	return f.recordCommit(ctx, func(state *partlog.State) { state.Timeline++ }) // The host has reconnected at once.
+	return f.recordCommit(ctx, func(state *partlog.State) { state.ID++ }) // The host has reconnected at once.
 }
 
 func (f *fixture) recordCommit(ctx context.Context, change func(*partlog.State)) error {
@@ -126,7 +126,11 @@ func (f *fixture) startBroadcast(t *testing.T) {
 	require.NoError(t, err)
 	waitUntil(t, func() bool { return f.Channels.Cached("shop").Exists() })
 	members := []partlog.Member{{Name: "origin-1"}, {Name: "origin-2", BootID: 2}}
-	f.writeState(t, partlog.State{ChannelID: f.Channels.Cached("shop").Value.ID, Members: members, Ladder: testLadder})
+	f.writeState(t, partlog.State{
+		ChannelID:  f.Channels.Cached("shop").Value.ID,
+		Membership: partlog.Membership{Members: members},
+		Broadcast:  partlog.Broadcast{Ladder: testLadder, Phase: partlog.PhaseLive},
+	})
 }
 
 func (f *fixture) sendRequest(pattern, authorization, body string) *httptest.ResponseRecorder {

@@ -34,7 +34,7 @@ func newCueFixture(t *testing.T, answerRequest func(origin.CueRequest) (origin.C
 	f.Writers = cueWriter{f, answerRequest}
 	f.startBroadcast(t)
 	state := f.States.Cached("shop").Value
-	state.Timeline = 7
+	state.Timeline, state.ID = 7, 7
 	f.writeState(t, state)
 	return f, state
 }
@@ -51,8 +51,8 @@ func TestRefusalIsFinalOnlyOnceEtcdHasItsCause(t *testing.T) {
 		recordCause func(*partlog.State)
 		statusCodes [2]int
 	}{
-		"ended cue":       {packager.ErrCueNotRunning, func(state *partlog.State) { state.Events = []media.Event{{Position: position}} }, [2]int{202, 404}},
-		"ended broadcast": {origin.ErrNotLive, func(state *partlog.State) { state.IsEnded = true }, [2]int{503, 409}},
+		"ended cue":       {packager.ErrCueNotRunning, func(state *partlog.State) { state.EventPosition = position }, [2]int{202, 404}},
+		"ended broadcast": {origin.ErrNotLive, func(state *partlog.State) { state.Phase = partlog.PhaseEnded }, [2]int{503, 409}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -107,10 +107,10 @@ func TestCueIDIsUsedUntilItsBroadcastEnds(t *testing.T) {
 			return isIDUsed
 		}
 		require.False(t, startCue(1))
-		state.Timeline, state.FirstTimeline = 8, 7
+		state.Timeline = 8
 		f.writeState(t, state)
 		require.True(t, startCue(1))
-		state.FirstTimeline = 0
+		state.ID = 8
 		f.writeState(t, state)
 		require.False(t, startCue(2))
 		waitUntil(t, func() bool { return len(f.UsedCueIDs.ListCached()) == 1 })
@@ -149,7 +149,7 @@ func TestStaleCacheDoesNotDenyALiveBroadcast(t *testing.T) {
 			f, state := newCueFixture(t, nil)
 			f.Writers = cueWriter{f, func(request origin.CueRequest) (origin.CueAnswer, error) {
 				if state.Timeline == 7 {
-					state.Timeline = 8
+					state.Timeline, state.ID = 8, 8
 					f.writeState(t, state)
 					return origin.CueAnswer{}, firstErr
 				}

@@ -53,13 +53,7 @@ func (a *API) copyRecentCueIDs(ctx context.Context) error {
 		return metadata.ErrUnavailable
 	}
 	for _, entry := range a.States.ListCached() {
-		state := entry.Value
-		ids := slices.Clone(state.RecentCueIDs)
-		for _, event := range state.Events { // After an outage of etcd, one write can have more cues than RecentCueIDs holds.
-			if event.Cue.ID != "" && event.BroadcastID == state.BroadcastID() {
-				ids = append(ids, event.Cue.ID)
-			}
-		}
+		state, ids := entry.Value, entry.Value.RecentCueIDs
 		for index := 0; index < len(ids) && state.IsOpen(); index++ {
 			if err := a.recordCueID(ctx, origin.FormatCueKey(entry.Key, state.BroadcastID(), ids[index])); err != nil {
 				return err

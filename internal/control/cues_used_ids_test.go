@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"vaselka/internal/cluster/metadata/metadatatest"
-	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
@@ -15,9 +14,7 @@ func TestIDsOfEncodersCuesAreRecorded(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		metadatatest.RunInBackground(t, f.ReclaimCueIDs)
-		f.writeState(t, partlog.State{Timeline: 7, Members: []partlog.Member{{Name: "origin-1"}}, Summary: partlog.Summary{
-			RecentCueIDs: []string{"new"}, Events: []media.Event{{BroadcastID: 7, Cue: media.Cue{ID: "old"}}},
-		}})
+		f.writeState(t, partlog.State{Broadcast: partlog.Broadcast{Phase: partlog.PhaseLive, ID: 7, RecentCueIDs: []string{"old", "new"}}})
 		for _, id := range []string{"new", "old"} {
 			waitUntil(t, func() bool { return f.UsedCueIDs.Cached(origin.FormatCueKey("shop", 7, id)).Exists() })
 		}

@@ -15,7 +15,10 @@ import (
 )
 
 func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
-	state := partlog.State{Members: []partlog.Member{{Name: "origin-1"}}, Ladder: testLadder}
+	state := partlog.State{
+		Membership: partlog.Membership{Members: []partlog.Member{{Name: "origin-1"}}},
+		Broadcast:  partlog.Broadcast{Ladder: testLadder, Phase: partlog.PhaseLive},
+	}
 	healthy := &status.Writer{HasEncoder: true, FrameAgeSeconds: 0.2, CommitDelaySeconds: 0.01}
 	stalling := status.Channel{Audience: status.Audience{PlayerReportCount: 1000, PlayerStallCount: 200}}
 	for name, test := range map[string]struct {
@@ -43,7 +46,7 @@ func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
 	}
 	assert.Contains(t, diagnoseChannel(channelEvidence{state: state, tree: tree}).Reason, "relay-1")
 	assert.Equal(t, admin.HealthOK, diagnoseChannel(channelEvidence{state: state, tree: tree[:2]}).State, "the last viewer has left")
-	state.IsEnded = true
+	state.Phase = partlog.PhaseEnded
 	assert.Equal(t, admin.HealthOffline, diagnoseChannel(channelEvidence{state: state}).State)
 }
 

@@ -1,9 +1,7 @@
 package control
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 
@@ -30,18 +28,4 @@ func TestHealthTellsALateHostFromASilentOne(t *testing.T) {
 		assert.Equal(t, admin.HealthHost, health.State)
 		assert.Contains(t, health.Reason, expected)
 	}
-}
-
-func TestOutboxSaysHowLateTheHostIs(t *testing.T) {
-	var outbox Outbox
-	state := buildLiveState(1, "origin-1")
-	for index, delay := range []time.Duration{0, 2100 * time.Millisecond, 2100 * time.Millisecond, 5 * time.Second, 0} {
-		state.LateSourceDelay = delay
-		outbox = outbox.recordState(stateEntry{Value: state, Revision: int64(index + 1)}, time.Time{})
-	}
-	var events []string
-	for _, event := range outbox.Pending {
-		events = append(events, fmt.Sprint(event.Type, " ", event.SourceDelaySeconds))
-	}
-	assert.Equal(t, []string{"broadcast.started 0", "broadcast.late 2.1", "broadcast.late 5", "broadcast.on_time 0"}, events)
 }

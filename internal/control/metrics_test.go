@@ -31,7 +31,9 @@ func TestEndedChannelIsUnderReplicatedWhileAStoreLacksTheWindow(t *testing.T) {
 			return count
 		}
 		state := partlog.State{
-			ChannelID: f.Channels.Cached("shop").Value.ID, Members: []partlog.Member{{Name: "origin-1"}, {Name: "origin-2"}}, IsEnded: true,
+			ChannelID:  f.Channels.Cached("shop").Value.ID,
+			Membership: partlog.Membership{Members: []partlog.Member{{Name: "origin-1"}, {Name: "origin-2"}}},
+			Broadcast:  partlog.Broadcast{Phase: partlog.PhaseEnded},
 		}
 		f.writeState(t, state)
 		waitUntil(t, func() bool { return readChannelCount() == 0 })

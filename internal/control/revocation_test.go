@@ -113,8 +113,12 @@ func TestSequenceLimitSurvivesReclamationAndRestore(t *testing.T) {
 	memnet.RunTest(t, func(t *testing.T) {
 		const limit = math.MaxInt32 / 2 // Decades ahead of the clock.
 		f := newFixture(t)
-		f.writeState(t, partlog.State{ChannelID: 1, SequenceLimit: limit, DiscontinuityLimit: 12, Generation: 7})
-		_, _, err := f.States.CompareAndSwap(t.Context(), "live", 0, partlog.State{Members: []partlog.Member{{Name: "origin-1"}}})
+		f.writeState(t, partlog.State{
+			ChannelID:  1,
+			Membership: partlog.Membership{Generation: 7},
+			Numbering:  partlog.Numbering{SequenceLimit: limit, DiscontinuityLimit: 12},
+		})
+		_, _, err := f.States.CompareAndSwap(t.Context(), "live", 0, partlog.State{Membership: partlog.Membership{Members: []partlog.Member{{Name: "origin-1"}}}})
 		require.NoError(t, err)
 		metadatatest.RunInBackground(t, func(ctx context.Context) { replication.ReclaimStates(ctx, f.States, 10*time.Millisecond) })
 		waitUntil(t, func() bool { return !f.States.Cached("shop").Exists() })

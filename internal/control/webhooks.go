@@ -27,39 +27,39 @@ import (
 const (
 	electionCheckInterval = 100 * time.Millisecond
 	webhookTimeout        = 5 * time.Second
-	batchTableName        = "webhook-events"
 )
 
-// WebhookConfig holds the settings and dependencies of a WebhookSender. The caller runs Directory and States.
+// WebhookConfig holds the settings and dependencies of a WebhookSender. The caller runs Directory, Roster and States.
 type WebhookConfig struct {
+	// URL is empty on a node that sends no webhooks.
 	URL string
 	// Secret signs each body. It may be empty.
 	Secret     string
 	SelfName   string
 	Directory  topology.Directory
+	Roster     *metadata.Table[topology.Node]
 	States     *replication.States
 	Etcd       *metadata.Client
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
-	// IsEtcdExternal reports that etcd is compacted without regard to the cursor.
-	IsEtcdExternal bool
+	// CheckEtcdSpace returns an error while etcd is nearly full.
+	CheckEtcdSpace func() error
 }
 
-// WebhookSender reports the events of each broadcast at least once, in order for each channel. An event is queued in etcd
-// before it is sent, so it survives an outage of the receiver or of the sender. No channel waits for another's events.
+// WebhookSender delivers the events of etcd's outbox at least once, in order for each channel, and then deletes them. No channel
+// waits for another's events.
 type WebhookSender struct {
 	WebhookConfig
 	client       *http.Client
 	outcomeCount *prometheus.CounterVec
 	failureLog   rate.Sometimes
 	standbyDelay time.Duration
+	// isDeclared reports that declareSender has succeeded.
+	isDeclared bool
 
-	copies   *replication.StateCopies
-	cursors  *metadata.Table[int64]
-	outboxes *metadata.Table[Outbox]
-	// batches holds the undelivered events. A key is a channel's name and a rising number, and is written only once.
-	batches *metadata.Table[[]admin.Event]
-	// batchKeys caches that table without its values.
+	senders *metadata.Table[map[string]bool]
+	batches *metadata.Table[storedBatch]
+	// batchKeys caches batches without its values.
 	batchKeys *metadata.Table[struct{}]
 
 	mutex sync.Mutex
@@ -82,11 +82,9 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 		}, []string{"outcome"}),
 		failureLog:   rate.Sometimes{Interval: time.Second},
 		standbyDelay: standbyDelay,
-		copies:       replication.NewStateCopies(config.Etcd),
-		cursors:      metadata.NewTable[int64](config.Etcd, "webhook-cursors"),
-		outboxes:     metadata.NewTable[Outbox](config.Etcd, "webhooks"),
-		batches:      metadata.NewTable[[]admin.Event](config.Etcd, batchTableName),
-		batchKeys:    metadata.NewTable[struct{}](config.Etcd, batchTableName),
+		senders:      metadata.NewTable[map[string]bool](config.Etcd, "webhook-settings"),
+		batches:      metadata.NewTable[storedBatch](config.Etcd, replication.OutboxTableName),
+		batchKeys:    metadata.NewTable[struct{}](config.Etcd, replication.OutboxTableName),
 		queues:       map[string][]string{},
 	}
 	sender.batchKeys.OmitsValues = true
@@ -97,25 +95,37 @@ func NewWebhookSender(config WebhookConfig) *WebhookSender {
 	return sender
 }
 
-// Run records and sends events until ctx ends.
+// Run sends events until ctx ends.
 func (s *WebhookSender) Run(ctx context.Context) {
+	for err := s.prepareOutbox(ctx); err != nil; err = s.prepareOutbox(ctx) {
+		if s.Logger.Debug("webhooks wait for etcd", "error", err); !wait.Sleep(ctx, electionCheckInterval) {
+			return
+		}
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	s.batchKeys.Subscribe(func(change metadata.Change[struct{}]) {
-		if channelName, isNew := s.updateQueue(change.Current.Key, change.Current.Exists()); isNew {
+		if channelName, isNew := s.updateQueue(change.Current.Key, change.Current.Exists()); isNew && s.URL != "" {
 			tasks.Go(func() { s.deliverQueue(ctx, channelName) })
 		}
 	})
 	tasks.Go(func() { s.batchKeys.Run(ctx) })
-	tasks.Go(func() { s.reclaimCopies(ctx) })
-	for wait.Sleep(ctx, electionCheckInterval) {
-		if !s.isElected() || !s.States.IsCurrent() {
+	for wait.Sleep(ctx, limitCheckInterval) {
+		if s.isDeclared = s.isDeclared || s.declareSender(ctx) == nil; !s.isElected() || !s.batchKeys.IsCurrent() {
 			continue
 		}
-		if err := s.recordEvents(ctx); ctx.Err() == nil && !errors.Is(err, errRecorderReplaced) {
-			s.failureLog.Do(func() { s.Logger.Warn("the recording of webhook events will be resumed", "error", err) })
+		if err := errors.Join(s.discardWithoutReceiver(ctx), s.updateFullMarks(ctx)); err != nil && ctx.Err() == nil {
+			s.failureLog.Do(func() { s.Logger.Warn("the limits of the webhook outbox were not applied", "error", err) })
 		}
 	}
+}
+
+func (s *WebhookSender) prepareOutbox(ctx context.Context) error {
+	// A full etcd refuses the declaration, which is then repeated, and only deliveries free its space.
+	if s.isDeclared = s.declareSender(ctx) == nil; s.URL == "" {
+		return nil
+	}
+	return s.migrateEvents(ctx)
 }
 
 // isElected picks the first control node of the directory. Two nodes may briefly disagree, which repeats an event

@@ -16,21 +16,7 @@ const (
 	// standbyDelay is how long a batch must have been first in its queue before a node that is not elected sends it. The
 	// elected node may be unable to reach the receiver.
 	standbyDelay = 2 * webhookTimeout
-	// Changes of cues are refused from these numbers of undelivered batches. Most batches hold one event.
-	maxChannelBatchCount = 10_000
-	maxClusterBatchCount = 200_000
 )
-
-// CheckBacklog returns an error if the channel's or the cluster's queue is full. Events that cannot be refused still enter it.
-func (s *WebhookSender) CheckBacklog(channelName string) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if count := len(s.queues[channelName]); count >= maxChannelBatchCount || s.batchCount >= maxClusterBatchCount {
-		return fmt.Errorf("the webhook receiver has not accepted %d changes of the channel and %d of the cluster, limits %d and %d",
-			count, s.batchCount, maxChannelBatchCount, maxClusterBatchCount)
-	}
-	return nil
-}
 
 // updateQueue adds or removes the key of a batch, and reports whether its channel's queue is new.
 func (s *WebhookSender) updateQueue(key string, isQueued bool) (channelName string, isNew bool) {
@@ -43,6 +29,9 @@ func (s *WebhookSender) updateQueue(key string, isQueued bool) (channelName stri
 		s.queues[channelName], s.batchCount = slices.Insert(keys, index, key), s.batchCount+1
 	case !isQueued && isListed:
 		s.queues[channelName], s.batchCount = slices.Delete(keys, index, index+1), s.batchCount-1
+		if s.URL == "" && len(keys) == 1 { // No deliverQueue will close it.
+			delete(s.queues, channelName)
+		}
 	}
 	return channelName, isQueued && !hasQueue
 }
@@ -93,8 +82,8 @@ func (s *WebhookSender) deliverBatch(ctx context.Context, key string, deliveredC
 	if err != nil {
 		return false, err
 	}
-	for ; *deliveredCount < len(entry.Value) && s.batchKeys.Cached(key).Exists(); *deliveredCount++ {
-		event := entry.Value[*deliveredCount]
+	for events := entry.Value.listWebhooks(key); *deliveredCount < len(events) && s.batchKeys.Cached(key).Exists(); *deliveredCount++ {
+		event := events[*deliveredCount]
 		if err := s.postEvent(ctx, event); err != nil {
 			s.outcomeCount.WithLabelValues("failed").Inc()
 			return false, fmt.Errorf("event %s: %w", event.ID, err)

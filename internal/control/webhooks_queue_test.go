@@ -2,21 +2,24 @@ package control
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
 	"vaselka/internal/media"
 	"vaselka/internal/partlog"
+	"vaselka/internal/partlog/replication"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -61,7 +64,8 @@ func newSenderInMemory(config WebhookConfig) *WebhookSender {
 // newSender returns a sender whose requests have its node's name as their path.
 func (f *webhookFixture) newSender(t *testing.T, nodeName string) *WebhookSender {
 	return newSenderInMemory(WebhookConfig{
-		URL: f.receiverURL + "/" + nodeName, SelfName: nodeName, Directory: f.Directory, States: f.States, Etcd: f.etcd.NewClient(t), Logger: f.Logger,
+		URL: f.receiverURL + "/" + nodeName, SelfName: nodeName, Directory: f.Directory, Roster: f.Roster, States: f.States,
+		Etcd: f.etcd.NewClient(t), CheckEtcdSpace: func() error { return nil }, Logger: f.Logger,
 	})
 }
 
@@ -84,52 +88,45 @@ func listEventTypes(events []admin.Event) (types []string) {
 	return types
 }
 
-// buildAbsenceState returns the state after a host has left or returned for the given number of times.
-func buildAbsenceState(changeCount uint64) partlog.State {
-	state := buildLiveState(1, "origin-1")
-	state.Events = []media.Event{{Type: media.EventHostReturned, BroadcastID: 1, Position: media.Position{Sequence: changeCount}}}
-	if state.IsHostAway = changeCount%2 == 1; state.IsHostAway {
-		state.Events[0].Type = media.EventHostAway
+// addEvent writes a channel's log state with an event, as an origin does.
+func (f *webhookFixture) addEvent(t *testing.T, channelName, eventType string) {
+	entry, err := f.States.Get(t.Context(), channelName)
+	require.NoError(t, err)
+	event := media.Event{Type: eventType, BroadcastID: 1, Position: media.Position{Sequence: uint64(entry.Revision)}}
+	writes, err := replication.BuildOutboxWrites(f.States, partlog.StateSwap{Channel: channelName, Revision: entry.Revision, Events: []media.Event{event}})
+	require.NoError(t, err)
+	entry.Value.Phase = partlog.PhaseLive
+	_, isSwapped, err := f.States.CompareAndSwap(t.Context(), channelName, entry.Revision, entry.Value, writes...)
+	require.True(t, isSwapped, err)
+}
+
+// addAbsences returns the types of the events of a host that leaves and returns count times.
+func (f *webhookFixture) addAbsences(t *testing.T, count int) (types []string) {
+	types = slices.Repeat([]string{media.EventHostAway, media.EventHostReturned}, count)
+	for _, eventType := range types {
+		f.addEvent(t, "shop", eventType)
 	}
-	return state
+	return types
 }
 
-func TestSuccessorRecordsTheStatesThatCameAndWentWithoutASender(t *testing.T) {
+func (f *webhookFixture) countBatches(t *testing.T) int {
+	batches, err := metadata.NewTable[storedBatch](f.States.GetClient(), replication.OutboxTableName).List(t.Context())
+	require.NoError(t, err)
+	return len(batches)
+}
+
+func TestEventsOutlastTheirStateAndACompactionWithoutASender(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		f := newWebhookFixture(t, acceptEveryEvent)
-		stopSender := metadatatest.RunInBackground(t, f.newSender(t, "control-1").Run)
-		f.writeState(t, buildLiveState(1, "origin-1"))
-		f.waitForEvents(t, 1)
-		stopSender()
-		for _, state := range []partlog.State{buildAbsenceState(1), buildAbsenceState(2), buildLiveState(2, "origin-1"), buildLiveState(3, "origin-1")} {
-			f.writeState(t, state)
-		}
-		metadatatest.RunInBackground(t, f.newSender(t, "control-1").Run)
-		require.Equal(t, []string{
-			admin.EventStarted, admin.EventHostAway, admin.EventHostReturned, admin.EventEnded, admin.EventStarted, admin.EventEnded, admin.EventStarted,
-		}, f.waitForEvents(t, 7))
-	})
-}
-
-func TestRecorderContinuesFromTheOldestRevisionAfterACompaction(t *testing.T) {
-	t.Parallel()
-	memnet.RunTest(t, func(t *testing.T) {
-		f := newWebhookFixture(t, acceptEveryEvent)
-		sender := f.newSender(t, "control-1")
-		stopSender := metadatatest.RunInBackground(t, sender.Run)
-		f.writeState(t, buildLiveState(1, "origin-1"))
-		f.waitForEvents(t, 1)
-		waitUntil(t, func() bool {
-			cursor, _ := sender.cursors.Get(t.Context(), cursorKey)
-			return cursor.Value > 0
-		})
-		stopSender()
-		f.writeState(t, buildAbsenceState(1))
+		expected := f.addAbsences(t, 3)
+		entry, err := f.States.Get(t.Context(), "shop")
+		require.NoError(t, err)
+		_, err = f.States.CompareAndDelete(t.Context(), "shop", entry.Revision)
+		require.NoError(t, err)
 		require.NoError(t, f.DefragmentEtcd(t.Context()))
-		f.writeState(t, buildAbsenceState(2))
 		metadatatest.RunInBackground(t, f.newSender(t, "control-1").Run)
-		require.Equal(t, []string{admin.EventStarted, admin.EventHostAway, admin.EventHostReturned}, f.waitForEvents(t, 3))
+		require.Equal(t, expected, f.waitForEvents(t, len(expected)))
 	})
 }
 
@@ -139,14 +136,7 @@ func TestAnotherNodeDeliversAllThatTheElectedOneCannot(t *testing.T) {
 		f := newWebhookFixture(t, func(request *http.Request, _ admin.Event) bool { return request.URL.Path != "/control-1" })
 		elected := f.newSender(t, "control-1")
 		metadatatest.RunInBackground(t, elected.Run)
-		f.writeState(t, buildLiveState(1, "origin-1"))
-		waitUntil(t, func() bool { return len(elected.batchKeys.ListCached()) == 1 })
-		expected := []string{admin.EventStarted}
-		for index := range uint64(100) {
-			state := buildAbsenceState(index + 1)
-			f.writeState(t, state)
-			expected = append(expected, state.Events[0].Type)
-		}
+		expected := f.addAbsences(t, 50)
 		standby := f.newSender(t, "control-2")
 		standby.standbyDelay = time.Second
 		metadatatest.RunInBackground(t, standby.Run)
@@ -167,51 +157,15 @@ func TestNoChannelWaitsForTheEventsOfAnother(t *testing.T) {
 			return event.ChannelName == "shop"
 		})
 		for index := range slowCount {
-			_, _, err := f.States.CompareAndSwap(t.Context(), fmt.Sprint("slow-", index), 0, buildLiveState(2, "origin-1"))
-			require.NoError(t, err)
+			f.addEvent(t, fmt.Sprint("slow-", index), media.EventStarted)
 		}
 		sender := f.newSender(t, "control-1")
 		sender.client.Timeout = time.Hour
 		metadatatest.RunInBackground(t, sender.Run)
 		waitUntil(t, func() bool { return len(arrivals) == slowCount })
-		f.writeState(t, buildLiveState(1, "origin-1"))
+		f.addEvent(t, "shop", media.EventStarted)
 		require.Equal(t, []string{admin.EventStarted}, f.waitForEvents(t, 1))
 	})
-}
-
-func TestOutboxOfAnEarlierReleaseIsDeliveredAndContinued(t *testing.T) {
-	t.Parallel()
-	memnet.RunTest(t, func(t *testing.T) {
-		f := newWebhookFixture(t, acceptEveryEvent)
-		state := buildLiveState(2, "origin-1")
-		state.Events = []media.Event{{Type: media.EventEnded, BroadcastID: 1, Position: media.Position{Sequence: 1}}}
-		f.writeState(t, state)
-		_, _, err := f.States.CompareAndSwap(t.Context(), "delivered", 0, partlog.State{Summary: state.Summary})
-		require.NoError(t, err)
-		sender := f.newSender(t, "control-1")
-		stored := Outbox{StateRevision: 1, BroadcastID: "0000000000000002", IsLive: true, Pending: []admin.Event{{ID: "stored", Type: admin.EventCueStarted}}}
-		_, _, err = sender.outboxes.CompareAndSwap(t.Context(), "shop", 0, stored)
-		require.NoError(t, err)
-		metadatatest.RunInBackground(t, sender.Run)
-		state.IsHostAway = true
-		f.writeState(t, state)
-		require.Equal(t, []string{admin.EventCueStarted, admin.EventHostAway}, f.waitForEvents(t, 2))
-	})
-}
-
-func TestOutboxRecordsABroadcastThatEtcdLearnsOfAfterItsEnd(t *testing.T) {
-	deal := media.Cue{ID: "deal", Revision: 1}
-	released := partlog.State{Summary: partlog.Summary{Events: []media.Event{
-		{Type: media.EventCueStarted, BroadcastID: 1, Position: media.Position{Sequence: 1}, Cue: deal},
-		{Type: media.EventEnded, BroadcastID: 1, Position: media.Position{Sequence: 2}},
-	}}}
-	successor, reinstated := buildLiveState(2, "origin-1"), buildEndedState(1)
-	successor.Summary, reinstated.Summary = released.Summary, released.Summary
-	var outbox Outbox
-	for index, state := range []partlog.State{released, successor, reinstated} {
-		outbox = outbox.recordState(stateEntry{Value: state, Revision: int64(index + 1)}, time.Now())
-	}
-	assert.Equal(t, []string{admin.EventStarted, admin.EventCueStarted, admin.EventEnded, admin.EventStarted, admin.EventEnded}, listEventTypes(outbox.Pending))
 }
 
 func TestFullQueueRefusesOnlyItsOwnChannel(t *testing.T) {
@@ -226,30 +180,48 @@ func TestFullQueueRefusesOnlyItsOwnChannel(t *testing.T) {
 	require.NoError(t, sender.CheckBacklog("shop"))
 }
 
-func TestCompactionLimitPassesTheCursorUpToTheFirstUnrecordedEvent(t *testing.T) {
+func TestBacklogInAFullEtcdMarksItsChannelUntilItIsDelivered(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		var isAvailable atomic.Bool
+		f := newWebhookFixture(t, func(*http.Request, admin.Event) bool { return isAvailable.Load() })
+		expected := f.addAbsences(t, minBacklogBatchCount/2)
+		f.addEvent(t, "other", media.EventStarted)
+		sender := f.newSender(t, "control-1")
+		sender.CheckEtcdSpace = func() error { return errors.New("etcd is full") }
+		metadatatest.RunInBackground(t, sender.Run)
+		waitUntil(t, func() bool { return f.States.Cached("shop").Value.IsOutboxFull })
+		require.False(t, f.States.Cached("other").Value.IsOutboxFull)
+		isAvailable.Store(true)
+		require.Len(t, f.waitForEvents(t, len(expected)+1), len(expected)+1)
+		waitUntil(t, func() bool { return !f.States.Cached("shop").Value.IsOutboxFull })
+	})
+}
+
+func TestEventsAreDiscardedOnlyIfNoControlNodeHasAURL(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		f := newWebhookFixture(t, acceptEveryEvent)
-		sender := f.newSender(t, "control-1")
-		stopSender := metadatatest.RunInBackground(t, sender.Run)
-		f.writeState(t, buildLiveState(1, "origin-1"))
-		f.waitForEvents(t, 1)
-		stopSender()
-		f.writeState(t, buildLiveState(1, "origin-2"))
-		takeoverRevision := f.States.Cached("shop").Revision
-		other, _, err := f.UsedCueIDs.CompareAndSwap(t.Context(), "other", 0, struct{}{})
-		require.NoError(t, err)
-		limit, err := sender.FindCompactionLimit(t.Context())
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, limit, other.Revision)
-
-		for changeCount := range uint64(3) {
-			f.writeState(t, buildAbsenceState(changeCount+1))
+		newSenderWithoutURL := func(nodeName string) *WebhookSender {
+			sender := f.newSender(t, nodeName)
+			sender.URL = ""
+			return sender
 		}
-		require.NoError(t, sender.Etcd.Defragment(t.Context(), sender.FindCompactionLimit))
-		_, err = f.States.GetAtRevision(t.Context(), "shop", takeoverRevision-1)
-		require.ErrorContains(t, err, "compacted")
-		metadatatest.RunInBackground(t, f.newSender(t, "control-1").Run)
-		require.Equal(t, []string{admin.EventStarted, admin.EventHostAway, admin.EventHostReturned, admin.EventHostAway}, f.waitForEvents(t, 4))
+		requireKept := func(reason string) {
+			time.Sleep(3 * limitCheckInterval)
+			require.Equal(t, 2, f.countBatches(t), reason)
+		}
+		f.addAbsences(t, 1)
+		f.registerNode(t, "control-2", topology.RoleControl)
+		metadatatest.RunInBackground(t, newSenderWithoutURL("control-1").Run)
+		requireKept("control-2 has not declared itself")
+
+		require.NoError(t, metadata.RestoreRoster(t.Context(), f.Roster, map[string]topology.Role{"control-3": topology.RoleControl}))
+		require.NoError(t, f.newSender(t, "control-3").declareSender(t.Context()))
+		require.NoError(t, newSenderWithoutURL("control-2").declareSender(t.Context()))
+		requireKept("control-3 has a URL, and is down")
+
+		require.NoError(t, newSenderWithoutURL("control-3").declareSender(t.Context()))
+		waitUntil(t, func() bool { return f.countBatches(t) == 0 })
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 // The values of Event.Type, which are those of webhooks.
 const (
+	EventStarted      = "broadcast.started"
 	EventEnded        = "broadcast.ended"
 	EventHostAway     = "broadcast.away"
 	EventHostReturned = "broadcast.resumed"
@@ -21,13 +22,18 @@ const (
 type Event struct {
 	Type        string     `json:"type"`
 	BroadcastID TimelineID `json:"broadcast_id,string"`
-	// Position is that of the record that made the change.
+	// Position is that of the record that made the change, if a record did.
 	Position Position  `json:"position"`
 	Time     time.Time `json:"time"`
 	// Cue is the revision that started or ended, in the events of a cue.
 	Cue Cue `json:"cue,omitzero"`
 	// SourceDelay is set in EventHostLate.
 	SourceDelay time.Duration `json:"source_delay,omitempty"`
+}
+
+// IsHostChange reports whether the event is about the host's presence or delay.
+func (e Event) IsHostChange() bool {
+	return e.Type == EventHostAway || e.Type == EventHostReturned || e.Type == EventHostLate || e.Type == EventHostOnTime
 }
 
 // SelectEventsAfter returns the suffix of events, which are in log order, whose records follow position.

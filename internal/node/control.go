@@ -32,8 +32,6 @@ type controlRole struct {
 	etcdQuotaMiB      uint16
 	etcdMembers       []string
 	playbackKeys      playbackKeyFile
-	// readWebhookCursor and findCompactionLimit are nil without webhooks.
-	readWebhookCursor, findCompactionLimit metadata.CursorReader
 }
 
 func (r *controlRole) addFlags(flags *pflag.FlagSet) {
@@ -80,7 +78,7 @@ func (r *controlRole) setUp(node *Node) error {
 		AdminToken: adminToken, ScopedTokens: scopedTokens, Directory: node.directory, Channels: channels, States: states,
 		Writers: origin.Client{Dialer: node.peerDialer}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
-		Roster: roster, DefragmentEtcd: func(ctx context.Context) error { return node.etcd.Defragment(ctx, r.findCompactionLimit) },
+		Roster: roster, DefragmentEtcd: node.etcd.Defragment,
 		GetRollbackError: node.etcd.GetRollbackError,
 		TokenKeys:        tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
@@ -98,31 +96,24 @@ func (r *controlRole) setUp(node *Node) error {
 	}
 	node.mux.Handle("/v1/", api)
 	web.RegisterClusterPage(node.mux)
-	return errors.Join(r.setUpWebhooks(node, api), r.setUpEtcd(node, api))
+	return errors.Join(r.setUpWebhooks(node, api, etcdSpace), r.setUpEtcd(node, api))
 }
 
-func (r *controlRole) setUpWebhooks(node *Node, api *control.API) (err error) {
-	if r.webhookURL == "" {
-		if r.isEtcdExternal {
-			node.addTask(func(ctx context.Context) { control.DiscardStateCopies(ctx, node.etcd) })
-		}
-		return nil
-	}
-	if _, isValid := parseHTTPURL(r.webhookURL); !isValid {
+func (r *controlRole) setUpWebhooks(node *Node, api *control.API, etcdSpace *metadata.SpaceMonitor) (err error) {
+	if _, isValid := parseHTTPURL(r.webhookURL); !isValid && r.webhookURL != "" {
 		return fmt.Errorf("--webhook-url is %q, expected an http or https URL", r.webhookURL)
 	}
 	var secret string
-	if r.webhookSecretPath != "" {
+	if r.webhookURL != "" && r.webhookSecretPath != "" {
 		if secret, err = config.ReadSecret(r.webhookSecretPath); err != nil {
 			return fmt.Errorf("--webhook-secret-file: %w", err)
 		}
 	}
 	sender := control.NewWebhookSender(control.WebhookConfig{
 		URL: r.webhookURL, Secret: secret, SelfName: node.self.Name, Directory: node.directory,
-		States: api.States, Etcd: node.etcd, IsEtcdExternal: r.isEtcdExternal, Logger: node.logger, Registerer: node.registry,
+		Roster: api.Roster, States: api.States, Etcd: node.etcd, CheckEtcdSpace: etcdSpace.CheckSpace, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(sender.Run)
-	r.readWebhookCursor, r.findCompactionLimit = sender.ReadCursor, sender.FindCompactionLimit
 	api.CueLimits = append(api.CueLimits, sender.CheckBacklog)
 	return nil
 }
@@ -141,14 +132,10 @@ func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
 		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(api.ListRunningNodes), Logger: node.logger,
-		IsCompactedByClients: true,
 	}
 	api.RemoveEtcdMember = func(ctx context.Context, name string) (bool, error) {
 		return etcdserver.RemoveStoppedMember(ctx, node.etcd, config.Certificate, name)
 	}
-	node.addTask(func(ctx context.Context) {
-		node.etcd.RunCompactor(ctx, metadata.CompactionInterval, r.readWebhookCursor)
-	})
 	// The directory stays current for up to 3 s after a loss of the quorum, which must not fail every control node's health.
 	const maxLeaderlessCheckCount = 3
 	var leaderlessCheckCount atomic.Int64

@@ -58,7 +58,7 @@ func TestHelloThatIsInTransitDuringAnEndStartsNoBroadcast(t *testing.T) {
 		t.Cleanup(publisher.Abort)
 		<-held
 		require.NoError(t, first.End(t.Context()))
-		waitUntil(t, func() bool { return channel.readState().IsEnded })
+		waitUntil(t, func() bool { return channel.readState().IsEnded() })
 		time.Sleep(100 * time.Millisecond) // This exceeds the age in the hello.
 		close(released)
 		require.ErrorContains(t, publisher.WaitUntilAccepted(t.Context()), "has ended")

@@ -55,7 +55,7 @@ func TestLossOfEveryRecordIsMarked(t *testing.T) {
 		host := channel.startHost(0)
 		require.NoError(t, host.WaitUntilAccepted(t.Context()))
 		_, err := channel.cluster.states.Update(t.Context(), channel.name, func(entry metadata.Entry[partlog.State]) (partlog.State, error) {
-			entry.Value.Ladder = new(host.session.Format()).Ladder()
+			entry.Value.Phase, entry.Value.Ladder = partlog.PhaseLive, new(host.session.Format()).Ladder()
 			return entry.Value, nil
 		})
 		require.NoError(t, err)

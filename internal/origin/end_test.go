@@ -81,7 +81,7 @@ func startEndedChannel(t *testing.T) (*channel, partlog.State) {
 	waitUntil(t, func() bool { return len(channel.readState().Members) == 3 })
 	host.writeFrames(12)
 	require.NoError(t, host.End(t.Context()))
-	waitUntil(t, func() bool { return channel.readState().IsEnded })
+	waitUntil(t, func() bool { return channel.readState().IsEnded() })
 	return channel, channel.readState()
 }
 
@@ -110,7 +110,7 @@ func TestEndOutlastsItsStoresAndAReturningSession(t *testing.T) {
 		channel.identity.ContinuesBroadcast = true
 		channel.startHost(0).publishInBackground().waitForRefusal(native.ReasonEnded)
 		state := channel.readState()
-		require.Equal(t, []any{ended.Timeline, true}, []any{state.Timeline, state.IsEnded})
+		require.Equal(t, []any{ended.Timeline, true}, []any{state.Timeline, state.IsEnded()})
 	})
 }
 
@@ -168,7 +168,7 @@ func (c *channel) runBarrier() partlog.Confirmation {
 
 // buildEndConfirmation returns the result of a barrier for the channel's only broadcast with records.
 func (c *channel) buildEndConfirmation(ended partlog.State) partlog.Confirmation {
-	if require.Positive(c.t, ended.ChannelFirstSequence); ended.IsFirstBroadcast && ended.FirstTimeline == 0 {
+	if require.Positive(c.t, ended.ChannelFirstSequence); ended.IsFirstBroadcast && ended.BroadcastID() == ended.Timeline {
 		require.Equal(c.t, ended.FirstSequence, ended.ChannelFirstSequence)
 	} else { // On a busy machine, an earlier timeline can end without a record.
 		require.Greater(c.t, ended.FirstSequence, ended.ChannelFirstSequence)
@@ -193,7 +193,7 @@ func TestBroadcastWithoutARecordKeepsThePreviousWindow(t *testing.T) {
 			stopHost(host)
 			waitUntil(t, func() bool { return !channel.readState().IsOpen() })
 			state := channel.readState()
-			require.Equal(t, []any{ended.BroadcastID(), ended.Ladder, true}, []any{state.BroadcastID(), state.Ladder, state.IsEnded})
+			require.Equal(t, []any{ended.BroadcastID(), ended.Ladder, true}, []any{state.BroadcastID(), state.Ladder, state.IsEnded()})
 			waitUntil(t, func() bool { return channel.runBarrier() == expected })
 		}
 	})
@@ -224,7 +224,7 @@ func TestLossOfABroadcastBeforeItsFirstCommitIsMarkedAfterThePreviousWindow(t *t
 		require.NoError(t, host.WaitUntilAccepted(t.Context()))
 		waitUntil(t, func() bool { return len(channel.readState().Members) == 3 })
 		_, err := channel.cluster.states.Update(t.Context(), channel.name, func(entry metadata.Entry[partlog.State]) (partlog.State, error) {
-			entry.Value.Ladder = ended.Ladder
+			entry.Value.Phase, entry.Value.Ladder = partlog.PhaseLive, ended.Ladder
 			return entry.Value, nil
 		})
 		require.NoError(t, err)
@@ -246,7 +246,7 @@ func TestEndedWindowOutlastsALateListing(t *testing.T) {
 		channel.waitForKind(media.KindPart)
 		endTime := time.Now()
 		require.NoError(t, host.End(t.Context()))
-		require.Eventually(t, func() bool { return channel.readState().IsUnlisted }, media.Retention+waitTimeout, 10*pollInterval)
+		require.Eventually(t, func() bool { return channel.readState().Phase == partlog.PhaseUnlisted }, media.Retention+waitTimeout, 10*pollInterval)
 		require.Greater(t, time.Since(endTime), media.Retention+listingDelay)
 		waitUntil(t, func() bool { return channel.runBarrier().IsUnlisted })
 		require.Eventually(t, func() bool { return !channel.readState().HasWriter() }, media.Retention+waitTimeout, 10*pollInterval)
@@ -296,6 +296,6 @@ func TestHostEndsAShowWhoseNewTimelineIsEmpty(t *testing.T) {
 		waitUntil(t, func() bool { return host.Statistics().ConnectionCount > connectionCount })
 		require.NoError(t, host.End(t.Context()))
 		waitUntil(t, func() bool { return !channel.readState().IsOpen() })
-		require.True(t, channel.readState().IsEnded, "released without an end, and without the lost timeline's window")
+		require.True(t, channel.readState().IsEnded(), "released without an end, and without the lost timeline's window")
 	})
 }

@@ -65,7 +65,7 @@ func TestEncoderOfAnEndedBroadcastNeitherJoinsNorEndsTheNext(t *testing.T) {
 		channel := startCluster(t).createChannel(t)
 		ended := channel.publishAndDisconnect()
 		require.NoError(t, channel.endBroadcast(native.Identity{}))
-		require.True(t, channel.readState().IsEnded)
+		require.True(t, channel.readState().IsEnded())
 		channel.publishAndDisconnect()
 
 		channel.identity = ended
@@ -102,7 +102,7 @@ func TestSuccessorTakesTheStreamKeyFromTheLog(t *testing.T) {
 		writer.stop()
 		waitUntil(t, func() bool {
 			state := channel.readState()
-			return state.IsEnded || state.WriterName() != writer.Name && state.StreamKeyID == metadata.NewStreamKey(channel.streamKey).ID()
+			return state.IsEnded() || state.WriterName() != writer.Name && state.StreamKeyID == metadata.NewStreamKey(channel.streamKey).ID()
 		})
 		require.True(t, channel.readState().IsOpen())
 	})
@@ -146,7 +146,7 @@ func TestNewTimelineLearnsAnEncoderThatEtcdHasMissed(t *testing.T) {
 		require.NoError(t, err)
 		waitUntil(t, func() bool {
 			state := channel.readState()
-			return state.IsEnded || state.StreamKeyID == metadata.NewStreamKey(channel.streamKey).ID()
+			return state.IsEnded() || state.StreamKeyID == metadata.NewStreamKey(channel.streamKey).ID()
 		})
 		channel.identity = superseded
 		channel.startHost(0).publishInBackground().waitForRefusal(native.ReasonBusy)
@@ -160,7 +160,7 @@ func TestHostWithANewKeyFollowsTheEndOfTheRevokedOne(t *testing.T) {
 		channel.publishAndDisconnect()
 		channel.streamKey, channel.identity.NextEndSequence = "new", 1
 		channel.update(func(value *metadata.Channel) { value.StreamKeys = []metadata.StreamKey{metadata.NewStreamKey("new")} })
-		waitUntil(t, func() bool { return channel.readState().IsEnded })
+		waitUntil(t, func() bool { return channel.readState().IsEnded() })
 		channel.publishAndDisconnect()
 	})
 }

@@ -82,20 +82,20 @@ func (r AcquireRequest) isEndedIn(state State) bool {
 		return true
 	}
 	isSame := r.BroadcastID == 0 || r.BroadcastID == state.BroadcastID() || state.IsFirstBroadcast
-	isContinued := isOpen && isSame || r.IsWaiting && state.IsCanceled
+	isContinued := isOpen && isSame || r.IsWaiting && state.EndReason == EndCanceled
 	return r.ContinuesBroadcast && !isContinued && (r.IsEndRequest || state.mayFollowBroadcast())
 }
 
 // isTimedOutIn reports whether the idle timeout has ended the request's own broadcast. An earlier one may have been ended by an operator.
 func (r AcquireRequest) isTimedOutIn(state State) bool {
-	broadcastID := state.findTimedOutBroadcastID()
-	return state.IsTimedOut && (r.BroadcastID == 0 || broadcastID == 0 || r.BroadcastID == broadcastID)
+	isSame := r.BroadcastID == 0 || state.BroadcastID() == 0 || state.IsFirstBroadcast || r.BroadcastID == state.BroadcastID()
+	return state.EndReason == EndTimedOut && isSame
 }
 
 // precedesEndOf reports whether the host connected before the newest end that state has.
 func (r AcquireRequest) precedesEndOf(state State) bool {
 	isRevoked := state.StreamKeyID != "" && !slices.Contains(r.StreamKeyIDs, state.StreamKeyID)
-	return r.NextEndSequence != 0 && !isRevoked && r.NextEndSequence <= state.EndSequence && (!r.MayFollowTimeout || !state.IsTimedOut)
+	return r.NextEndSequence != 0 && !isRevoked && r.NextEndSequence <= state.EndSequence && (!r.MayFollowTimeout || state.EndReason != EndTimedOut)
 }
 
 type acquisition struct {
@@ -138,7 +138,7 @@ func (c *channel) answerAcquisitions() {
 		return
 	}
 	// A new timeline waits until the writer has recorded the end of the old one in etcd.
-	if w, request := c.writer, c.findRequest(c.state); request != nil && (w == nil || w.ChannelID != request.ChannelID || c.state.IsEnded) {
+	if w, request := c.writer, c.findRequest(c.state); request != nil && (w == nil || w.ChannelID != request.ChannelID || c.state.IsEnded()) {
 		c.startTakeover(CauseEncoder)
 	}
 }

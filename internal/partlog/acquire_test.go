@@ -19,9 +19,9 @@ func commitEndAfterTimeout(t *testing.T, c *largeCluster) *Writer {
 	w := c.node(0).channel(buildRequest(0).Channel).writer
 	end := &media.Header{Position: media.Position{Sequence: w.FirstSequence}, Kind: media.KindEnd}
 	w.lastAppended, w.lastCommitted = end, end
-	w.MarkTimedOut()
+	w.SetEndReason(EndTimedOut)
 	c.runFor(5 * time.Second)
-	require.True(t, c.states[w.Channel].IsTimedOut)
+	require.Equal(t, EndTimedOut, c.states[w.Channel].EndReason)
 	return w
 }
 
@@ -59,7 +59,7 @@ func TestWaitingEncoderFollowsOnlyACanceledBroadcast(t *testing.T) {
 	t.Parallel()
 	c, request := startLargeCluster(t, 3, 1), buildRequest(0)
 	w := c.node(0).channel(request.Channel).writer
-	w.MarkCanceled()
+	w.SetEndReason(EndCanceled)
 	w.Release()
 	c.runFor(time.Second)
 	request.ContinuesBroadcast = true
@@ -100,13 +100,12 @@ func TestTimeoutIsReportedOnlyToSessionsOfItsBroadcast(t *testing.T) {
 func TestWriterDoesNotRestoreAClearedTimeout(t *testing.T) {
 	t.Parallel()
 	c, w := endAfterTimeout(t)
-	state := c.states[w.Channel]
-	state.IsTimedOut = false
+	state, _ := c.states[w.Channel].ConfirmEnd()
 	c.node(1).applySwap(w.Channel, c.revisions[w.Channel], state, func(State, int64, error) {})
 	w.SetStreamKeyID("key")
 	c.runFor(time.Second)
 	require.Equal(t, "key", c.states[w.Channel].StreamKeyID)
-	require.False(t, c.states[w.Channel].IsTimedOut)
+	require.Equal(t, EndRequested, c.states[w.Channel].EndReason)
 }
 
 func TestSuccessorKnowsTheClockOfTheDeadWriter(t *testing.T) {

@@ -71,7 +71,7 @@ func (w *Writer) findNewestServed() *media.Header { return cmp.Or(w.lastCommitte
 
 // canAnswerBarriers is false between an unlisted broadcast and the next one's first commit, if etcd may already call that one live.
 func (w *Writer) canAnswerBarriers() bool {
-	awaitsFirstCommit := w.lastCommitted == nil && (w.lastAppended != nil || len(w.channel.state.Ladder) > 0)
+	awaitsFirstCommit := w.lastCommitted == nil && (w.lastAppended != nil || w.channel.state.IsLive())
 	return w.findNewestServed() != nil && (!awaitsFirstCommit || !w.isNewestServedUnlisted())
 }
 
@@ -99,7 +99,7 @@ func (w *Writer) buildConfirmation() Confirmation {
 
 func (w *Writer) isNewestServedUnlisted() bool {
 	if predecessor := w.channel.state.Predecessor; w.lastCommitted == nil && predecessor != nil {
-		return predecessor.IsUnlisted
+		return predecessor.Phase == PhaseUnlisted
 	}
 	return w.isUnlisted
 }

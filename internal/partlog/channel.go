@@ -45,8 +45,8 @@ type channel struct {
 	// finalReport is set once this node, as the writer of the state's generation, has stopped committing in it.
 	finalReport *report
 	isReleasing bool
-	// isCanceled is the State.IsCanceled of that release.
-	isCanceled bool
+	// releaseReason is the EndReason of that release, if the broadcast is open.
+	releaseReason EndReason
 }
 
 func (c *channel) activate() {
@@ -130,7 +130,7 @@ func (c *channel) observeState(state State, revision int64) {
 	if state.EndSequence != previous.EndSequence {
 		c.endObservedAt = c.node.readClock()
 	}
-	if state.IsUnlisted { // The writer's clock has measured media.Retention since the end.
+	if state.Phase == PhaseUnlisted || state.Phase == PhaseExpired { // The writer's clock has measured media.Retention since the end.
 		c.endObservedAt = min(c.endObservedAt, c.node.readClock()-media.Retention*3/4)
 	}
 	c.node.addLoad(previous.Members, -1, c.isNamedAsWriter())
@@ -179,20 +179,15 @@ func (c *channel) advance() {
 	c.answerAcquisitions()
 	switch {
 	case c.isReleasing && c.finalReport.last == nil && c.state.Predecessor != nil:
-		c.proposeRelease(c.state.revertTimeline())
+		c.propose(c.state.revertTimeline(c.releaseReason))
 	case c.isReleasing:
-		c.proposeRelease(c.state.release(c.finalReport.last))
+		c.propose(c.state.release(c.finalReport.last, c.releaseReason))
 	case c.takeover != nil:
 		c.takeover.advance()
 	case c.writer != nil:
 		c.writer.updateState()
 		c.writer.expireIncompleteStores()
 	}
-}
-
-func (c *channel) proposeRelease(released State) {
-	released.IsCanceled = c.isCanceled
-	c.propose(released)
 }
 
 func (c *channel) canPropose() bool {
@@ -209,7 +204,8 @@ func (c *channel) propose(state State) {
 	if state.Generation > max(c.state.Generation, c.proposedGeneration) {
 		c.proposedGeneration, c.proposedAt = state.Generation, startedAt
 	}
-	swap := StateSwap{Channel: c.name, Revision: c.revision, Previous: c.state, Next: state, ChannelRevision: c.findOldestChannelRevision()}
+	swap := StateSwap{Channel: c.name, Revision: c.revision, Previous: c.state, ChannelRevision: c.findOldestChannelRevision()}
+	swap.Next, swap.Events = state.takeEvents(c.node.environment.WallTime())
 	c.node.environment.SwapState(swap, func(current State, revision int64, err error) {
 		c.isSwapping = false
 		if now := c.node.readClock(); now-startedAt > probeInterval {

@@ -37,6 +37,8 @@ type StateSwap struct {
 	Channel        string
 	Revision       int64
 	Previous, Next State
+	// Events are those of the change. The same transaction adds them to the outbox.
+	Events []media.Event
 	// ChannelRevision, unless it is 0, is the revision that the channel's configuration must have.
 	ChannelRevision int64
 }

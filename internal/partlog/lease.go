@@ -138,7 +138,7 @@ func (n *Node) selectArbiters(members []Member, previous State) []string {
 	}
 	names := n.listArbiterCandidates(members)
 	if len(names) == 0 {
-		isMember := func(name string) bool { return State{Members: members}.findMember(name) >= 0 }
+		isMember := func(name string) bool { return Membership{Members: members}.findMember(name) >= 0 }
 		names = slices.DeleteFunc(slices.Concat(previous.ListStoreNames(), previous.Arbiters), isMember)
 	}
 	return names[:min(len(names), maxArbiterCount)]

@@ -51,7 +51,7 @@ func place(n *Node, channelName string) []Member {
 	return n.channel(channelName).placeMembers(func(Member) Health { return HealthGood })
 }
 
-func listNames(members []Member) []string { return State{Members: members}.ListStoreNames() }
+func listNames(members []Member) []string { return Membership{Members: members}.ListStoreNames() }
 
 func TestPlacementSpreadsZonesAndBalancesLoad(t *testing.T) {
 	// Loads become visible only after each round, in which every node places one channel at the same instant.

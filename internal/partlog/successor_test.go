@@ -10,17 +10,17 @@ import (
 )
 
 func TestSuccessorOfADeletedChannelHasAHigherDiscontinuityCount(t *testing.T) {
-	released := State{ChannelID: 1, DiscontinuityLimit: 2}
+	released := State{ChannelID: 1, Numbering: Numbering{DiscontinuityLimit: 2}}
 	assert.Greater(t, released.startTimeline(2, 1, time.Unix(1_800_000_000, 0)).FirstDiscontinuityCount, released.DiscontinuityLimit)
 }
 
 func TestUnlistedPredecessorIsNotServedOnceTheNextBroadcastMayBeLive(t *testing.T) {
-	state := State{Predecessor: &State{IsUnlisted: true}}
+	state := State{Predecessor: &State{Broadcast: Broadcast{Phase: PhaseUnlisted}}}
 	writer := &Writer{channel: &channel{state: state}, predecessorEnd: &media.Header{Kind: media.KindEnd}}
 	assert.True(t, writer.canAnswerBarriers())
 	writer.lastAppended = &media.Header{}
 	assert.False(t, writer.canAnswerBarriers())
-	writer.lastAppended, writer.channel.state.Ladder = nil, make(media.Ladder, 1)
+	writer.lastAppended, writer.channel.state.Phase = nil, PhaseLive
 	assert.False(t, writer.canAnswerBarriers(), "after a takeover")
 	writer.lastCommitted = &media.Header{}
 	assert.True(t, writer.canAnswerBarriers())

@@ -258,7 +258,7 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 	}
 	channelID := closed.ChannelID
 	if request := c.findRequest(closed); request != nil {
-		channelID, needsTimeline = request.ChannelID, needsTimeline || closed.IsEnded || request.ChannelID != closed.ChannelID
+		channelID, needsTimeline = request.ChannelID, needsTimeline || closed.IsEnded() || request.ChannelID != closed.ChannelID
 	}
 	if needsTimeline {
 		timeline := media.TimelineID(t.node.config.Random.Uint64())

@@ -13,7 +13,7 @@ func TestTimelineStartsAboveTheLimitAndTheClock(t *testing.T) {
 	const day = 24 * 3600
 	wallTime := sequenceEpoch.Add(day * time.Second)
 	require.EqualValues(t, day, State{}.startTimeline(1, 2, wallTime).FirstSequence)
-	require.EqualValues(t, 2*day+1, State{SequenceLimit: 2 * day}.startTimeline(1, 2, wallTime).FirstSequence)
+	require.EqualValues(t, 2*day+1, State{Numbering: Numbering{SequenceLimit: 2 * day}}.startTimeline(1, 2, wallTime).FirstSequence)
 	require.EqualValues(t, 1, State{}.startTimeline(1, 2, time.Unix(0, 0)).FirstSequence)
 }
 
@@ -51,7 +51,7 @@ func TestDiscontinuityCountsRiseAndStaySmall(t *testing.T) {
 			DiscontinuityCount: state.FirstDiscontinuityCount + discontinuityCount,
 		}
 	}
-	first := startTimeline(State{Generation: 1})
+	first := startTimeline(State{Membership: Membership{Generation: 1}})
 	end := buildHeader(first, media.KindEnd, 100, 7)
 	old := first
 	old.FirstDiscontinuityCount = old.FirstSequence - 1
@@ -65,13 +65,13 @@ func TestDiscontinuityCountsRiseAndStaySmall(t *testing.T) {
 		expectedCount uint64
 		followsLoss   bool
 	}{
-		"first":                   {State{Generation: 1}, 0, false},
+		"first":                   {State{Membership: Membership{Generation: 1}}, 0, false},
 		"ended":                   {first.closeAt(end, nil), 8, false},
-		"released":                {first.release(end), 8, false},
+		"released":                {first.release(end, ""), 8, false},
 		"lost":                    {abandonTimeline(first.recordCommit(buildHeader(first, media.KindGap, 100, 7))), 7 + sequenceReserve - 100 + 2, true},
 		"lost without a limit":    {abandonTimeline(first), sequenceReserve + 1, true},
 		"lost in an old release":  {abandonTimeline(old), old.SequenceLimit + 1, true},
-		"restored":                {State{IsRestored: true, SequenceLimit: 42_000_000}, 42_000, false},
+		"restored":                {State{Numbering: Numbering{IsRestored: true, SequenceLimit: 42_000_000}}, 42_000, false},
 		"ended in an old release": {first.closeAt(buildHeader(first, media.KindEnd, 100, first.FirstSequence), nil), 0, false},
 	} {
 		next := startTimeline(test.previous)
@@ -83,5 +83,5 @@ func TestDiscontinuityCountsRiseAndStaySmall(t *testing.T) {
 func TestRestoredLimitOutlastsTheBroadcastThatWasRunning(t *testing.T) {
 	state := State{}.startTimeline(1, 2, sequenceEpoch)
 	state.RestoredSequenceLimit = 42_000_000
-	require.EqualValues(t, 42_000_001, state.release(nil).startTimeline(1, 3, sequenceEpoch).FirstSequence)
+	require.EqualValues(t, 42_000_001, state.release(nil, "").startTimeline(1, 3, sequenceEpoch).FirstSequence)
 }

@@ -36,11 +36,11 @@ type WriterInfo struct {
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
 	// It has no InitSections.
 	Last *media.Header
-	// WasUnlisted is the state's IsUnlisted when the writer started.
-	WasUnlisted bool
-	// Summary and Ladder are the state's when the writer started.
-	Summary
-	Ladder media.Ladder
+	// WasUnlisted reports that the state had PhaseUnlisted when the writer started, and FirstTimeline is its Broadcast.ID.
+	WasUnlisted   bool
+	FirstTimeline media.TimelineID
+	// Broadcast is the state's when the writer started.
+	Broadcast
 	// ClockOffsets holds, by name, how far the wall clocks of origins were ahead of this node's, as far as it had measured them.
 	ClockOffsets map[string]time.Duration
 }
@@ -77,8 +77,7 @@ type Writer struct {
 	isWaiting         bool
 	newestStreamKeyID string
 	newestSource      media.Source
-	isTimedOut        bool
-	isCanceled        bool
+	endReason         EndReason
 	isUnlisted        bool
 	lastCommitted     *media.Header
 	lastAppended      *media.Header
@@ -105,13 +104,14 @@ func (c *channel) startWriter() {
 		WriterInfo: WriterInfo{
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
 			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(),
-			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Ladder: state.Ladder, Summary: state.Summary, WasUnlisted: state.IsUnlisted,
+			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Broadcast: state.Broadcast,
+			WasUnlisted: state.Phase == PhaseUnlisted, FirstTimeline: state.BroadcastID(),
 		},
-		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.IsUnlisted,
+		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.Phase == PhaseUnlisted,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,
 		barrierState: barrierState{confirmedAt: now, referralsIgnoredUntil: now + ProgressTimeout},
 	}
-	c.writer.events = newEventTracker(state.Summary, last)
+	c.writer.events = newEventTracker(state.Broadcast, last)
 	if state.Predecessor != nil {
 		c.writer.predecessorEnd = decodeHeader(state.Predecessor.EndHeader)
 	}
@@ -182,11 +182,8 @@ func (w *Writer) SetStreamKeyID(id string) { w.newestStreamKeyID = id }
 // SetSource changes the state's Source.
 func (w *Writer) SetSource(source media.Source) { w.newestSource = source }
 
-// MarkTimedOut sets the State.IsTimedOut of the timeline's end.
-func (w *Writer) MarkTimedOut() { w.isTimedOut = true }
-
-// MarkCanceled sets the State.IsCanceled of the release.
-func (w *Writer) MarkCanceled() { w.isCanceled = true }
+// SetEndReason gives the reason for the end that is appended next, or for a Release without one.
+func (w *Writer) SetEndReason(reason EndReason) { w.endReason = reason }
 
 // MarkUnlisted ends the playlists of a timeline whose end is committed.
 func (w *Writer) MarkUnlisted() { w.isUnlisted = w.isEndCommitted() }
@@ -199,7 +196,7 @@ func (w *Writer) Release() {
 	}
 	c := w.channel
 	w.stop(ErrReleased)
-	c.isReleasing, c.isCanceled, c.takeover = true, w.isCanceled, nil
+	c.isReleasing, c.releaseReason, c.takeover = true, w.endReason, nil
 	c.advance()
 }
 
@@ -270,14 +267,19 @@ func (w *Writer) updateState() {
 		return
 	}
 	isLimitNear := last.Sequence+minSequenceReserve > state.SequenceLimit
-	isCurrent := state.IsEnded == w.isEndCommitted() && state.StreamKeyID == w.newestStreamKeyID && slices.Equal(state.Ladder, last.Ladder)
-	if !isLimitNear && isCurrent && state.IsUnlisted == w.isUnlisted && state.Source == w.newestSource && !state.isBehind(w.lastCommitted) {
+	isCurrent := state.IsEnded() == w.isEndCommitted() && state.StreamKeyID == w.newestStreamKeyID && slices.Equal(state.Ladder, last.Ladder)
+	if !isLimitNear && isCurrent && (state.Phase == PhaseUnlisted) == w.isUnlisted && state.Source == w.newestSource && !state.hasUnrecordedEvents(w.lastCommitted) {
 		return
 	}
 	state.SequenceLimit = max(state.SequenceLimit, last.Sequence+sequenceReserve)
-	state.Ladder, state.IsTimedOut = last.Ladder, state.IsTimedOut || w.isTimedOut && w.isEndCommitted() && !state.IsEnded
-	state.StreamKeyID, state.Source, state.IsUnlisted = w.newestStreamKeyID, w.newestSource, w.isUnlisted
-	w.channel.propose(state.recordCommit(w.lastCommitted))
+	next := state.changeBroadcast(inputDescribed{last.Ladder, w.newestSource, w.newestStreamKeyID}).recordCommit(w.lastCommitted)
+	if !state.IsEnded() { // An operator may have replaced the reason of a recorded end.
+		next = next.changeBroadcast(endExplained{w.endReason})
+	}
+	if w.isUnlisted {
+		next = next.changeBroadcast(playlistsUnlisted{})
+	}
+	w.channel.propose(next)
 }
 
 // isStalled reports whether another origin would be a better writer. One that can replace its stores gets longer,

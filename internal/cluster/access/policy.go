@@ -35,7 +35,7 @@ var policy = map[topology.Role]struct {
 		services{"ingest": {origin}, "end-sequence": {origin}, "transcode": {ingest}},
 	},
 	origin: {
-		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs"}},
+		metadata.Permissions{ReadTables: []string{"nodes/upstream", "channels", "floors", "cue-ids"}, WriteTables: []string{"broadcasts", "logs", "webhook-events"}},
 		services{"ingest": {origin}, "ingest-forward": {origin}, "end-sequence": {origin}, "log": {origin}},
 	},
 	relay: {

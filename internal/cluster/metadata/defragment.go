@@ -11,7 +11,7 @@ import (
 
 // Defragment discards etcd's history, shrinks each member's file, and clears the alarm with which a full etcd refuses
 // writes. A member answers nothing while its file is rewritten, so all must be up, and they take turns.
-func (c *Client) Defragment(ctx context.Context, readCursor CursorReader) error {
+func (c *Client) Defragment(ctx context.Context) error {
 	var revision int64
 	for _, member := range c.members {
 		readContext, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -20,10 +20,6 @@ func (c *Client) Defragment(ctx context.Context, readCursor CursorReader) error 
 			return fmt.Errorf("the etcd member %s must be up: %w", member.address, err)
 		}
 		revision = response.Header.Revision
-	}
-	revision, err := readCursor.limitCompaction(ctx, revision)
-	if err != nil {
-		return err
 	}
 	for _, member := range c.members {
 		// Only the first compaction takes effect. Each returns when that member has deleted the history.

@@ -40,7 +40,7 @@ func checkSpaceMonitor(t *testing.T, client *metadata.Client) {
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool { return monitor.CheckSpace() != nil }, 20*time.Second, 10*time.Millisecond)
-	require.NoError(t, client.Defragment(t.Context(), nil))
+	require.NoError(t, client.Defragment(t.Context()))
 	require.Eventually(t, func() bool { return monitor.CheckSpace() == nil }, 20*time.Second, 10*time.Millisecond)
 }
 

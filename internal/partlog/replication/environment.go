@@ -69,8 +69,12 @@ func (e environment) commitSwap(swap partlog.StateSwap) (current metadata.Entry[
 	if swap.ChannelRevision != 0 && swap.ChannelRevision != cachedRevision {
 		return current, partlog.ErrStaleChannel
 	}
-	clauses = append(clauses, e.config.Channels.BuildCondition(swap.Channel, cachedRevision))
-	current, isSwapped, err := e.copier.swapState(ctx, swap, clauses)
+	outboxWrites, err := BuildOutboxWrites(e.config.States, swap)
+	if err != nil {
+		return current, err
+	}
+	clauses = append(append(clauses, outboxWrites...), e.config.Channels.BuildCondition(swap.Channel, cachedRevision))
+	current, isSwapped, err := e.config.States.CompareAndSwap(ctx, swap.Channel, swap.Revision, swap.Next, clauses...)
 	if err == nil && !isSwapped && current.Revision == swap.Revision {
 		err = partlog.ErrStaleChannel
 	}

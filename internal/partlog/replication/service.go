@@ -67,7 +67,6 @@ type Service struct {
 	clock         *clock
 	metrics       *metrics
 	disk          *disk
-	copier        *stateCopier
 	tasks         chan func()
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
@@ -99,7 +98,6 @@ func New(config Config) (*Service, error) {
 		config:           config,
 		clock:            newClock(config.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
-		copier:           newStateCopier(config),
 		tasks:            make(chan func(), maxTaskCount),
 		stopped:          make(chan struct{}),
 		stateChanges:     map[string]metadata.Entry[partlog.State]{},
@@ -186,7 +184,6 @@ func (s *Service) tick() {
 	}
 	s.node.Tick()
 	s.disk.reportBlockedWrite()
-	s.copier.monitorSpace()
 	s.metrics.setChannelCounts(s.node.CountChannels())
 }
 

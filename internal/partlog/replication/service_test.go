@@ -190,7 +190,7 @@ func TestEncoderAfterTheEndStartsANewTimeline(t *testing.T) {
 		require.NotEqual(t, first.Timeline, second.Timeline)
 
 		second.Release()
-		c.waitForState(func(state partlog.State) bool { return state.Timeline == first.Timeline && state.IsEnded })
+		c.waitForState(func(state partlog.State) bool { return state.Timeline == first.Timeline && state.IsEnded() })
 
 		third := c.acquire(0, channel)
 		require.Greater(t, third.FirstSequence, end.Sequence)

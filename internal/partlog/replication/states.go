@@ -27,7 +27,7 @@ func NewStates(client *metadata.Client) *States {
 type Broadcast struct {
 	// Ladder is empty until the broadcast has a record, and once it IsUnlisted.
 	Ladder media.Ladder `json:"ladder,omitempty"`
-	// IsUnlisted is that of the state.
+	// IsUnlisted reports that the state has partlog.PhaseUnlisted.
 	IsUnlisted bool `json:"unlisted,omitempty"`
 }
 
@@ -66,11 +66,11 @@ func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, 
 	switch {
 	case !next.HasWriter():
 		return []metadata.Clause{broadcasts.BuildDeletion(channelName)}, nil
-	case previous.HasWriter() && previous.IsUnlisted == next.IsUnlisted && slices.Equal(previous.Ladder, next.Ladder):
+	case previous.HasWriter() && (previous.Phase == partlog.PhaseUnlisted) == (next.Phase == partlog.PhaseUnlisted) && slices.Equal(previous.Ladder, next.Ladder):
 		return nil, nil
 	}
 	value := Broadcast{Ladder: next.Ladder}
-	if next.IsUnlisted {
+	if next.Phase == partlog.PhaseUnlisted {
 		value = Broadcast{IsUnlisted: true}
 	}
 	write, err := broadcasts.BuildPut(channelName, value)
@@ -131,10 +131,6 @@ func (s *Service) recordExit(ctx context.Context, channelName string) {
 
 // ClearTimeout turns an end by the idle timeout, or a cancellation, into an end on request, after which no earlier session starts a broadcast.
 func ClearTimeout(ctx context.Context, states *States, entry metadata.Entry[partlog.State]) error {
-	_, err := modifyState(ctx, states, entry, func(state partlog.State) (partlog.State, bool) {
-		isChanged := state.IsTimedOut || state.IsCanceled
-		state.IsTimedOut, state.IsCanceled = false, false
-		return state, isChanged
-	})
+	_, err := modifyState(ctx, states, entry, partlog.State.ConfirmEnd)
 	return err
 }

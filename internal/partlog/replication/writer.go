@@ -88,11 +88,16 @@ func (w *Writer) SetStreamKeyID(id string) { w.service.post(func() { w.log.SetSt
 // SetSource records the source of the parts that are appended next, for the broadcast's later timelines.
 func (w *Writer) SetSource(source media.Source) { w.service.post(func() { w.log.SetSource(source) }) }
 
+// SetEndReason records the reason for the end that is appended next, or for a Release without one.
+func (w *Writer) SetEndReason(reason partlog.EndReason) {
+	w.service.post(func() { w.log.SetEndReason(reason) })
+}
+
 // MarkTimedOut records that the end which is appended next is due to the idle timeout.
-func (w *Writer) MarkTimedOut() { w.service.post(w.log.MarkTimedOut) }
+func (w *Writer) MarkTimedOut() { w.SetEndReason(partlog.EndTimedOut) }
 
 // MarkCanceled records that the Release which follows is due to the loss of the encoder before the first record.
-func (w *Writer) MarkCanceled() { w.service.post(w.log.MarkCanceled) }
+func (w *Writer) MarkCanceled() { w.SetEndReason(partlog.EndCanceled) }
 
 // MarkUnlisted ends the playlists of a timeline whose end is committed. Its records stay retrievable until Release.
 func (w *Writer) MarkUnlisted() { w.service.post(w.log.MarkUnlisted) }

@@ -29,8 +29,7 @@ type channel struct {
 	keyRevision int64
 	// endedState is the last state of the ended timeline that the current one directly follows, or zero.
 	endedState partlog.State
-	// hasOlderWriter reports that a test has made the state look as if an earlier release had started the timeline.
-	hasOlderWriter bool
+	outbox
 
 	isEncoderIdle    bool
 	isWorkloadPaused bool
@@ -66,7 +65,7 @@ type timeline struct {
 
 func newChannel(w *world, name string) *channel {
 	return &channel{
-		world: w, name: name, id: 1, keyRevision: 1, timelines: map[media.TimelineID]*timeline{},
+		world: w, name: name, id: 1, keyRevision: 1, timelines: map[media.TimelineID]*timeline{}, outbox: newOutbox(),
 		isEncoderIdle: w.drawEvent(0.3), skipsSequences: w.drawEvent(0.15),
 	}
 }
@@ -119,7 +118,7 @@ func (c *channel) checkServedRecord(record *media.Record, channelID uint64) *rec
 func (c *channel) checkTransition(next partlog.State) {
 	w, previous := c.world, c.state
 	w.require(next.Generation >= previous.Generation, "the generation decreased")
-	w.require(next.SequenceLimit >= previous.SequenceLimit || next.IsEnded || !next.HasWriter(), "the limit of an open timeline decreased")
+	w.require(next.SequenceLimit >= previous.SequenceLimit || next.IsEnded() || !next.HasWriter(), "the limit of an open timeline decreased")
 	w.require(c.newest == nil || c.newest.Sequence <= next.SequenceLimit, "increasing positions: the limit fell below a committed record")
 	w.require(next.ChannelID >= previous.ChannelID, "a deleted channel replaced its successor")
 	machines := map[string]bool{}
@@ -184,7 +183,7 @@ func (c *channel) checkNewGeneration(next partlog.State) {
 	if next.FirstIndex > committedCount {
 		c.world.outcomes["takeover that commits copies"]++
 	}
-	c.world.require(next.IsEnded || !c.state.IsEnded, "lasting changes: an ended timeline continues")
+	c.world.require(next.IsEnded() || !c.state.IsEnded(), "lasting changes: an ended timeline continues")
 	if next.FirstIndex > 0 {
 		last := media.DecodeHeader(codec.NewDecoder(next.PreviousHeader))
 		c.world.require(last.Index+1 == next.FirstIndex, "the previous header has index %d", last.Index)
@@ -199,7 +198,7 @@ func (c *channel) isEmptyAfterEnd() bool {
 func (c *channel) checkRevertedTimeline(next partlog.State) {
 	c.world.outcomes["reverted timeline"]++
 	c.world.require(c.isEmptyAfterEnd(), "no loss: a timeline with a committed record was reverted")
-	c.world.require(next.IsEnded && next.BroadcastID() == c.endedState.BroadcastID(), "lasting changes: a revert changed the ended broadcast")
+	c.world.require(next.IsEnded() && next.BroadcastID() == c.endedState.BroadcastID(), "lasting changes: a revert changed the ended broadcast")
 	c.checkNewGeneration(next)
 	c.endedState = partlog.State{}
 }
@@ -217,7 +216,7 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 		c.openSince = w.now
 	}
 	w.require(next.IsOpen() && c.timelines[next.Timeline] == nil, "timeline %v is not new, or starts as ended", next.Timeline)
-	w.require(!c.isEmptyAfterEnd() || c.hasOlderWriter || len(previous.Ladder) > 0 || next.ChannelID != previous.ChannelID,
+	w.require(!c.isEmptyAfterEnd() || len(previous.Ladder) > 0 || next.ChannelID != previous.ChannelID,
 		"no loss: a broadcast without a record was abandoned with the previous one's window")
 	if c.endedState = (partlog.State{}); previous.HasWriter() && next.ChannelID == previous.ChannelID && next.BroadcastID() != previous.BroadcastID() {
 		c.endedState = previous

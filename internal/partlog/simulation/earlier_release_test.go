@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vaselka/internal/media"
+	"vaselka/internal/partlog"
 )
 
 // endBroadcast commits an end, and leaves the channel without an encoder and its writer without a release.
@@ -19,7 +20,7 @@ func (c *channel) endBroadcast() {
 	b.last = b.buildRecord()
 	b.last.Kind, b.last.Position, b.last.Payload, b.last.Parts = media.KindEnd, media.Position{Sequence: b.last.Sequence + 1}, nil, nil
 	b.writer.Append(b.last.Record)
-	w.runUntilTrue(recoveryTimeout, "the end", func() bool { return c.state.IsEnded })
+	w.runUntilTrue(recoveryTimeout, "the end", func() bool { return c.state.IsEnded() })
 }
 
 // restartAllNodes returns after a takeover of the channel.
@@ -39,7 +40,7 @@ func TestEndWithoutItsHeaderInEtcdIsFoundOnTheDisks(t *testing.T) {
 		ended.EndHeader = nil
 		w.writeState(c, ended)
 		c.restartAllNodes()
-		w.require(c.state.Timeline == ended.Timeline && c.state.IsEnded && c.state.FirstIndex == c.newest.Index+1, "the state is %+v", c.state)
+		w.require(c.state.Timeline == ended.Timeline && c.state.IsEnded() && c.state.FirstIndex == c.newest.Index+1, "the state is %+v", c.state)
 	})
 }
 
@@ -50,7 +51,7 @@ func TestTimelineOfAWriterThatDoesNotAwaitTheLadderIsNotContinuedAsEmpty(t *test
 		c.acquire(c.listMembers()[0], 0, true)
 		w.runUntilTrue(recoveryTimeout, "the next broadcast", func() bool { return c.state.IsOpen() })
 		started := c.state
-		started.AwaitsLadder, c.hasOlderWriter = false, true
+		started.Predecessor, c.endedState = nil, partlog.State{} // The migration of such a state drops its predecessor.
 		w.writeState(c, started)
 		c.restartAllNodes()
 		w.require(c.state.Timeline != started.Timeline, "a timeline that may have records continues at index 0")

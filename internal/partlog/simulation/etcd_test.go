@@ -43,7 +43,9 @@ func (p *process) SwapState(swap partlog.StateSwap, done func(partlog.State, int
 		if isSwapped = c.revision == swap.Revision && !isStale(); isSwapped {
 			c.checkAuthorization(swap.Next, requests)
 			w.require(reflect.DeepEqual(swap.Previous, c.state), "a swap named another previous state than its revision has")
+			c.addEvents(swap.Next, swap.Events)
 			w.writeState(c, swap.Next)
+			c.checkReportedCues()
 			w.injectFaultAfterSwap(p.host)
 		}
 		return isSwapped

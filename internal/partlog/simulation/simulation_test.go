@@ -78,6 +78,7 @@ var requiredOutcomes = []string{
 	"abandoned timeline", "abandoned timeline whose writer still runs", "released timeline", "reverted timeline", "recreated channel",
 	"raised sequence limit", "swap applied after its timeout", "confirmed barrier", "history check", "damaged file",
 	"ended watch", "proven absence", "dropped member", "required store", "swap for a revoked key", "session of an ended broadcast",
+	"event: broadcast.ended", "event: broadcast.away", "event: cue.updated", "coalesced event",
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {

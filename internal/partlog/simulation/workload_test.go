@@ -143,6 +143,7 @@ func (b *broadcast) buildRecord() *recordFacts {
 		record.EndsSegment, record.Payload = record.Part == 4, id
 		record.Parts = []media.RungPart{{Size: len(id), Checksum: media.Checksum(id)}}
 	}
+	c.setCues(record)
 	c.records = append(c.records, &recordFacts{Record: record, previous: b.last, createdAt: w.now})
 	return c.records[len(c.records)-1]
 }

@@ -20,11 +20,13 @@ const (
 
 // world is one run: a cluster, its workload, its faults and the virtual clock.
 type world struct {
-	random   *rand.Rand
-	now      time.Duration
-	events   []event
-	nextRank uint64
-	outcomes map[string]int
+	// contentRandom decides what records carry, so that it does not change which faults a seed has.
+	contentRandom *rand.Rand
+	random        *rand.Rand
+	now           time.Duration
+	events        []event
+	nextRank      uint64
+	outcomes      map[string]int
 
 	hosts    []*host
 	network  network
@@ -54,6 +56,7 @@ func (e *event) isBefore(other *event) bool {
 
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)), outcomes: map[string]int{}}
+	w.contentRandom = rand.New(rand.NewPCG(seed, 1))
 	w.latency = choose(w, []time.Duration{time.Millisecond, 4 * time.Millisecond, 15 * time.Millisecond})
 	w.locatorCount = choose(w, []int{1, 1, 2, maxHostCount})
 	w.faultsEndedAt = w.drawDuration(time.Second, 5*time.Second)
@@ -86,6 +89,7 @@ func (w *world) run() {
 	}
 	for _, c := range w.channels {
 		c.startWorkload()
+		c.startEventWorkload()
 	}
 	w.scheduleFaults()
 	w.runUntil(w.faultsEndedAt)

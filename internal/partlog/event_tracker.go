@@ -21,9 +21,9 @@ type eventTracker struct {
 	lateSourceDelay time.Duration
 }
 
-// newEventTracker continues after last, which is nil for an empty timeline, and whose events summary includes.
-func newEventTracker(summary Summary, last *media.Header) eventTracker {
-	tracker := eventTracker{cues: summary.Cues, isHostAway: summary.IsHostAway, lateSourceDelay: summary.LateSourceDelay}
+// newEventTracker continues after last, which is nil for an empty timeline, and whose events broadcast includes.
+func newEventTracker(broadcast Broadcast, last *media.Header) eventTracker {
+	tracker := eventTracker{cues: broadcast.Cues, isHostAway: broadcast.IsHostAway, lateSourceDelay: broadcast.LateSourceDelay}
 	if last != nil {
 		tracker.cues = last.Cues
 	}
@@ -32,9 +32,9 @@ func newEventTracker(summary Summary, last *media.Header) eventTracker {
 
 // setEvents sets the Events of the next record. state is the newest that the node has observed.
 func (t *eventTracker) setEvents(header *media.Header, state *State, readWallTime func() time.Time) {
-	events := slices.Clip(media.SelectEventsAfter(t.unrecorded, state.GetEventPosition()))
+	events := slices.Clip(media.SelectEventsAfter(t.unrecorded, state.EventPosition))
 	for _, event := range t.takeChanges(header, len(events) < maxUnrecordedEventCount) {
-		event.BroadcastID, event.Position, event.Time = state.BroadcastID(), header.Position, readWallTime().UTC().Truncate(time.Microsecond)
+		event.BroadcastID, event.Position, event.Time = state.BroadcastID(), header.Position, truncateEventTime(readWallTime())
 		events = append(events, event)
 	}
 	if len(events) == 0 {

@@ -1,0 +1,85 @@
+package partlog
+
+import (
+	"math"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+const (
+	// sequenceReserve is how far ahead of the writer the sequence limit is set.
+	sequenceReserve = 4800
+	// minSequenceReserve is the distance at which the limit is raised: 33 minutes of the shortest segments, 0.5 s.
+	minSequenceReserve = 4000
+)
+
+// sequenceEpoch is the origin of the lower bound on a timeline's first sequence number. If etcd's data is lost, the
+// bound keeps numbers increasing unless recent timelines have taken them ahead of it. It stays under 2^31 until 2094.
+var sequenceEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Numbering holds the media and discontinuity sequence numbers of a channel's timeline, and their bounds.
+type Numbering struct {
+	Timeline media.TimelineID `json:"timeline,string"`
+	// ChannelFirstSequence exceeds the media sequence numbers of all deleted channels of the name, unless it is 0.
+	ChannelFirstSequence uint64 `json:"channel_first_sequence,omitempty"`
+	// FirstSequence is the media sequence number at which the timeline starts.
+	FirstSequence uint64 `json:"first_sequence"`
+	// FirstDiscontinuityCount is the discontinuity sequence number at which the timeline starts.
+	FirstDiscontinuityCount uint64 `json:"first_discontinuity_count,omitempty"`
+	// IsRestored reports that viewers may have seen timelines of which etcd has lost the record.
+	IsRestored bool `json:"restored,omitempty"`
+	// SequenceLimit is the highest media sequence number that a writer may send to a store.
+	SequenceLimit uint64 `json:"sequence_limit"`
+	// RestoredSequenceLimit is the floor of a restore that has followed the creation of this state, or 0. The next timeline starts above it.
+	RestoredSequenceLimit uint64 `json:"restored_sequence_limit,omitempty"`
+	// DiscontinuityLimit is the highest discontinuity sequence number that is possible up to SequenceLimit. A timeline may lack it.
+	DiscontinuityLimit uint64 `json:"discontinuity_limit,omitempty"`
+}
+
+// startNumbering returns the numbers of the next timeline of the given channel, which are above all earlier ones.
+func (s State) startNumbering(channelID uint64, timeline media.TimelineID, wallTime time.Time) Numbering {
+	highestSequence := s.SequenceLimit
+	if last := s.decodePreviousHeader(); isEnd(last) {
+		highestSequence = last.Sequence
+	}
+	next := Numbering{Timeline: timeline, ChannelFirstSequence: s.ChannelFirstSequence}
+	next.FirstSequence = max(highestSequence+1, s.RestoredSequenceLimit+1, countSecondsSinceEpoch(wallTime))
+	next.FirstDiscontinuityCount = s.selectFirstDiscontinuityCount(channelID, next.FirstSequence)
+	if channelID != s.ChannelID && !s.IsRestored { // A restored channel may continue the windows from before the restore.
+		next.ChannelFirstSequence = next.FirstSequence
+	}
+	next.SequenceLimit = max(s.SequenceLimit, next.FirstSequence+sequenceReserve)
+	return next
+}
+
+// releaseNumbers returns the numbers between broadcasts. last is the last committed record, or nil. The reserve is given
+// back, so that sequence numbers do not outrun the clock.
+func (n Numbering) releaseNumbers(last *media.Header) Numbering {
+	released := Numbering{
+		ChannelFirstSequence: n.ChannelFirstSequence, RestoredSequenceLimit: n.RestoredSequenceLimit,
+		SequenceLimit: n.FirstSequence, DiscontinuityLimit: n.FirstDiscontinuityCount,
+	}
+	if last != nil {
+		released.SequenceLimit, released.DiscontinuityLimit = last.Sequence, last.DiscontinuityCount
+	}
+	return released
+}
+
+func countSecondsSinceEpoch(wallTime time.Time) uint64 {
+	return uint64(max(wallTime.Sub(sequenceEpoch), 0) / time.Second)
+}
+
+// CanSequenceLimitFollow reports whether a cluster that had the limit earlier can have the limit later without a loss. The end of
+// a broadcast gives its reserve back.
+func CanSequenceLimitFollow(later, earlier uint64) bool { return later+sequenceReserve >= earlier }
+
+// EstimateSequenceLimit returns a bound on the sequence numbers of a cluster whose highest limit was backupLimit at
+// backupTime. The fixed margin covers 115 days of segments or 2,000 abandoned timelines, whatever the clocks say. The
+// second one grows with the backup's age, so that a repeated restore starts above what followed the previous one. It
+// grows as a square root, because some players need numbers below 2^31.
+func EstimateSequenceLimit(backupLimit uint64, backupTime, now time.Time) uint64 {
+	const fixedMargin, ageFactor = 10_000_000, 50_000
+	ageSeconds := max(now.Sub(backupTime).Seconds(), 0)
+	return max(backupLimit+uint64(ageSeconds), countSecondsSinceEpoch(now)) + fixedMargin + uint64(ageFactor*math.Sqrt(ageSeconds))
+}

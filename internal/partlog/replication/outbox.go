@@ -1,0 +1,40 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/media"
+	"vaselka/internal/partlog"
+)
+
+// OutboxTableName names the etcd table of undelivered events. A key is a channel's name, a slash and a suffix that orders the
+// channel's batches. Each is written once, and deleted when its events have been delivered.
+const OutboxTableName = "webhook-events"
+
+// EventBatch holds the events of one change of a log state.
+type EventBatch struct {
+	Events []media.Event `json:"events"`
+}
+
+// BuildOutboxWrites returns the write, if any, that adds a swap's events to the outbox. It belongs in the swap's transaction.
+func BuildOutboxWrites(states *States, swap partlog.StateSwap) ([]metadata.Clause, error) {
+	if len(swap.Events) == 0 {
+		return nil, nil
+	}
+	// Only one swap replaces a revision. The letter orders the key after those of earlier releases and of their migration.
+	key := fmt.Sprintf("%s/r%019d", swap.Channel, swap.Revision)
+	write, err := metadata.NewTable[EventBatch](states.GetClient(), OutboxTableName).BuildPut(key, EventBatch{swap.Events})
+	return []metadata.Clause{write}, err
+}
+
+// SetOutboxFull changes a state's IsOutboxFull.
+func SetOutboxFull(ctx context.Context, states *States, entry metadata.Entry[partlog.State], isFull bool) error {
+	_, err := modifyState(ctx, states, entry, func(state partlog.State) (partlog.State, bool) {
+		isChanged := state.IsOutboxFull != isFull
+		state.IsOutboxFull = isFull
+		return state, isChanged
+	})
+	return err
+}
