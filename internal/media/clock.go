@@ -1,7 +1,6 @@
 package media
 
 import (
-	"math"
 	"time"
 
 	"vaselka/internal/media/codec"
@@ -24,9 +23,6 @@ const (
 	// Drift is followed as it occurs, so a delay above maxClockError is a queue. Only the drift of a quartz oscillator is
 	// assumed while it lasts.
 	queuedDriftDivisor = 4000
-
-	// unstartedDelay is the encoded measuredDelay of a clock that has not started.
-	unstartedDelay = math.MinInt64
 )
 
 // SourceDelay is the time from the capture of a frame to its arrival.
@@ -178,39 +174,22 @@ func (c *CaptureClock) CalculateDueTime(timestamp int64) time.Time {
 // ConvertToDate converts a time on this node's clock to the clock that dates are on.
 func (c *CaptureClock) ConvertToDate(nodeTime time.Time) time.Time { return nodeTime.Add(-c.skew) }
 
-// Encode appends what another node needs to continue the clock. A release that knows no encoding of an unstarted one takes
-// timestamp 0 to be due at date.
-func (c *CaptureClock) Encode(encoder *codec.Encoder, date time.Time) {
-	if !c.HasStarted() {
-		c = &CaptureClock{dueTime: date, measuredDelay: unstartedDelay}
+// VisitFields defines the encoding of what another node needs to continue the clock. A decoded clock continues the dates,
+// whatever that node's wall clock reads.
+func (c *CaptureClock) VisitFields(f *codec.Fields) {
+	var dueNanoseconds int64
+	if c.HasStarted() {
+		dueNanoseconds = c.dueTime.UnixNano()
 	}
-	encoder.Int(c.timestamp)
-	encoder.Int(c.dueTime.UnixNano())
-	encoder.Int(int64(c.queueDelay))
-	encoder.Int(int64(c.measuredDelay))
-	encoder.Bool(c.isMeasured)
-}
-
-// DecodeCaptureClock returns a clock that continues the dates of another node, whatever this node's wall clock reads.
-func DecodeCaptureClock(decoder *codec.Decoder) CaptureClock {
-	clock := CaptureClock{
-		timestamp: decoder.Int(), dueTime: time.Unix(0, decoder.Int()), queueDelay: time.Duration(decoder.Int()),
-		measuredDelay: time.Duration(decoder.Int()), isMeasured: decoder.Bool(), isMeasurementFinal: true, isSkewUnknown: true,
+	codec.Int(f, 1, &c.timestamp)
+	codec.Int(f, 2, &dueNanoseconds)
+	codec.Int(f, 3, &c.queueDelay)
+	codec.Int(f, 4, &c.measuredDelay)
+	f.Bool(5, &c.isMeasured)
+	f.Date(6, &c.encoderTime)
+	f.Date(7, &c.measurementStartTime)
+	f.Bool(8, &c.isMeasurementFinal)
+	if f.IsDecoding() && dueNanoseconds != 0 {
+		c.dueTime, c.isSkewUnknown = time.Unix(0, dueNanoseconds), true
 	}
-	if clock.measuredDelay == unstartedDelay {
-		return CaptureClock{}
-	}
-	return clock
-}
-
-// EncodeMeasurement appends what another node needs to go on reading the encoder's clock. Earlier releases lack it.
-func (c *CaptureClock) EncodeMeasurement(encoder *codec.Encoder) {
-	encodeOptionalDate(encoder, c.encoderTime)
-	encodeOptionalDate(encoder, c.measurementStartTime)
-	encoder.Bool(c.isMeasurementFinal)
-}
-
-// DecodeMeasurement completes a result of DecodeCaptureClock.
-func (c *CaptureClock) DecodeMeasurement(decoder *codec.Decoder) {
-	c.encoderTime, c.measurementStartTime, c.isMeasurementFinal = decodeOptionalDate(decoder), decodeOptionalDate(decoder), decoder.Bool()
 }

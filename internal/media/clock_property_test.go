@@ -12,13 +12,10 @@ import (
 )
 
 func transferClock(t *testing.T, clock *media.CaptureClock) {
-	var encoder codec.Encoder
-	clock.Encode(&encoder, time.Time{})
-	clock.EncodeMeasurement(&encoder)
-	decoder := codec.NewDecoder(encoder.Buffer)
-	*clock = media.DecodeCaptureClock(decoder)
-	clock.DecodeMeasurement(decoder)
-	require.NoError(t, decoder.Err())
+	encoded := codec.Marshal(nil, clock.VisitFields)
+	*clock = media.CaptureClock{}
+	_, err := codec.Unmarshal(encoded, clock.VisitFields)
+	require.NoError(t, err)
 }
 
 // Each period starts with any combination of a takeover, a pause of the timestamps and a queue, which drains later.

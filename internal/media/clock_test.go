@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"vaselka/internal/media"
-	"vaselka/internal/media/codec"
 )
 
 // clockSample holds a frame's times as offsets from its true capture time.
@@ -72,9 +71,7 @@ func TestQueueThatOutlastsATakeoverChangesNoDate(t *testing.T) {
 				encoderTime = captureTime
 			}
 			if elapsed == 5*time.Second {
-				var encoder codec.Encoder
-				clock.Encode(&encoder, time.Time{})
-				clock = media.DecodeCaptureClock(codec.NewDecoder(encoder.Buffer))
+				transferClock(t, &clock)
 			}
 			if elapsed >= 5*time.Second {
 				arrivalTime = arrivalTime.Add(test.skew + min(queueDelay, max(30*time.Second-elapsed, 0)/4))

@@ -2,13 +2,10 @@ package media
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"vaselka/internal/media/codec"
 )
 
 const (
@@ -142,27 +139,4 @@ func AppendToCueHistory[ID comparable](history []ID, id ID) []ID {
 		return history
 	}
 	return append(slices.Clip(history[max(len(history)+1-CueHistoryLength, 0):]), id)
-}
-
-// encodeCueStates appends the fields that header version 2 adds to those of EncodeCue.
-func encodeCueStates(encoder *codec.Encoder, cues []Cue) {
-	for _, cue := range cues {
-		encoder.Count(cue.Revision)
-		encoder.Int(cue.Duration.Milliseconds())
-		encoder.Text(cue.EndReason)
-		if cue.EndReason != "" {
-			encoder.Int(cue.EndDate.UnixMicro())
-		}
-	}
-}
-
-func decodeCueStates(decoder *codec.Decoder, cues []Cue) {
-	for index := range cues {
-		cue := &cues[index]
-		cue.Revision = decoder.Count(math.MaxInt32)
-		cue.Duration = time.Duration(int32(decoder.Int())) * time.Millisecond
-		if cue.EndReason = decoder.Text(); cue.EndReason != "" {
-			cue.EndDate = time.UnixMicro(decoder.Int()).UTC()
-		}
-	}
 }

@@ -2,8 +2,6 @@ package media
 
 import (
 	"math"
-
-	"vaselka/internal/media/codec"
 )
 
 // MaxPixelAspectRatio and its inverse bound the ratios that an SPS can declare.
@@ -17,25 +15,6 @@ type Display struct {
 	PixelAspectRatio float64
 }
 
-// EncodeDisplays appends the Display of each video track. It is separate from Encode, because earlier releases ignore only
-// the fields at the end of a message.
-func (f *Format) EncodeDisplays(encoder *codec.Encoder) {
-	for index := range f.Video {
-		encoder.Count(f.Video[index].QuarterTurnCount)
-		encoder.Uint(math.Float64bits(f.Video[index].PixelAspectRatio))
-	}
-}
-
-// DecodeDisplays reads the result of EncodeDisplays, unless decoder is at its end.
-func (f *Format) DecodeDisplays(decoder *codec.Decoder) {
-	if !decoder.HasMore() {
-		return
-	}
-	for index := range f.Video {
-		count, ratio := decoder.Count(3), math.Float64frombits(decoder.Uint())
-		if isValid := ratio == 0 || ratio >= 1./MaxPixelAspectRatio && ratio <= MaxPixelAspectRatio; !isValid {
-			decoder.Fail("video track %d has the pixel aspect ratio %g, expected 0 or 1/%d to %[3]d", index, ratio, MaxPixelAspectRatio)
-		}
-		f.Video[index].Display = Display{QuarterTurnCount: count, PixelAspectRatio: ratio}
-	}
+func isValidPixelAspectRatio(ratio float64) bool {
+	return ratio == 0 || ratio >= 1./MaxPixelAspectRatio && ratio <= MaxPixelAspectRatio
 }

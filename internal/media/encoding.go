@@ -1,17 +1,16 @@
 package media
 
 import (
-	"bytes"
+	"fmt"
 	"math"
 	"time"
 
 	"vaselka/internal/media/codec"
 )
 
-// HeaderFormatVersion is the first field of an encoded header. Headers are stored on disk and in etcd, so a
-// decoder must keep accepting every released version. Version 2 appends the source delay, the cues' states and the
-// frame rates.
-const HeaderFormatVersion = 2
+// headerFormatVersion is the first byte of a stored header. Headers are stored on disk and in etcd, so DecodeHeader must keep
+// accepting every released version. A new field needs no new version.
+const headerFormatVersion = 3
 
 // frameRateScale gives an encoded frame rate the three decimals of FRAME-RATE.
 const frameRateScale = 1000
@@ -19,152 +18,164 @@ const frameRateScale = 1000
 // MaxPayloadSize bounds a record's payload. It is 200 ms of 1.3 Gbit/s.
 const MaxPayloadSize = 32 << 20
 
-// Encode appends the header's fields to encoder.
-func (h *Header) Encode(encoder *codec.Encoder) {
-	encoder.Uint(HeaderFormatVersion)
-	encoder.Uint(uint64(h.Timeline))
-	encoder.Uint(h.Index)
-	h.Position.Encode(encoder)
-	encoder.Uint(uint64(h.Kind))
-	encoder.Bool(h.EndsSegment)
-	encoder.Count(h.TargetDuration)
-	encoder.Int(h.MediaTime)
-	encoder.Int(h.Duration)
-	encoder.Int(h.CaptureDate.UnixMicro())
-	encoder.Uint(h.DiscontinuityCount)
-	codec.EncodeList(encoder, h.Ladder, EncodeRung)
-	encoder.Uint(h.InitID)
-	codec.EncodeList(encoder, h.InitSections, (*codec.Encoder).Bytes)
-	codec.EncodeList(encoder, h.Cues, EncodeCue)
-	encoder.Bytes(h.encodeExtendedState())
-	codec.EncodeList(encoder, h.Parts, encodeRungPart)
-	encoder.Int(h.SourceDelay.Microseconds())
-	encoder.Bool(h.IsSourceDelayMeasured)
-	encodeCueStates(encoder, h.Cues)
-	for _, rung := range h.Ladder {
-		encoder.Count(int(math.Round(rung.FrameRate * frameRateScale)))
+// VisitFields defines the header's encoding. A node of an earlier release stores and forwards the fields that are added here,
+// but drops those that are added to a nested message.
+func (h *Header) VisitFields(f *codec.Fields) {
+	codec.Uint(f, 1, &h.Timeline)
+	codec.Uint(f, 2, &h.Index)
+	f.Message(3, h.Position.VisitFields)
+	codec.Bounded(f, 4, &h.Kind, KindEnd)
+	f.Bool(5, &h.EndsSegment)
+	codec.Bounded(f, 6, &h.TargetDuration, math.MaxInt16)
+	codec.Int(f, 7, &h.MediaTime)
+	codec.Int(f, 8, &h.Duration)
+	f.Date(9, &h.CaptureDate)
+	visitDelay(f, 10, &h.SourceDelay)
+	codec.List(f, 11, &h.Ladder, (*Rung).VisitFields)
+	codec.List(f, 12, &h.Parts, (*RungPart).visitFields)
+	codec.Uint(f, 13, &h.InitID)
+	f.BytesList(14, &h.InitSections)
+	f.Bytes(15, &h.ResumeState)
+	f.Bool(16, &h.IsSourceDelayMeasured)
+	codec.Uint(f, 17, &h.DiscontinuityCount)
+	codec.List(f, 18, &h.Cues, (*Cue).VisitFields)
+	f.Date(19, &h.GapStartDate)
+	codec.List(f, 20, &h.Events, (*Event).visitFields)
+	f.Unknown(&h.unknownFields)
+	if f.IsDecoding() {
+		if err := h.checkPartCount(); err != nil {
+			f.Fail("%v", err)
+		}
 	}
 }
 
-// DecodeHeader reads a header. The result does not alias the decoder's input.
-func DecodeHeader(decoder *codec.Decoder) Header {
-	version := decoder.Uint()
-	if version < 1 || version > HeaderFormatVersion {
-		decoder.Fail("record header has format version %d, expected 1 to %d", version, HeaderFormatVersion)
+func (h *Header) checkPartCount() error {
+	if h.Kind == KindPart && len(h.Parts) != len(h.Ladder) {
+		return fmt.Errorf("record %v has %d parts for %d rungs", h.Position, len(h.Parts), len(h.Ladder))
 	}
-	header := Header{
-		Timeline:           TimelineID(decoder.Uint()),
-		Index:              decoder.Uint(),
-		Position:           DecodePosition(decoder),
-		Kind:               Kind(decoder.Count(int(KindEnd))),
-		EndsSegment:        decoder.Bool(),
-		TargetDuration:     decoder.Count(math.MaxInt16),
-		MediaTime:          decoder.Int(),
-		Duration:           decoder.Int(),
-		CaptureDate:        time.UnixMicro(decoder.Int()).UTC(),
-		DiscontinuityCount: decoder.Uint(),
-		Ladder:             codec.DecodeList(decoder, DecodeRung),
-		InitID:             decoder.Uint(),
-		InitSections:       codec.DecodeList(decoder, decodeOwnedBytes),
-		Cues:               codec.DecodeList(decoder, DecodeCue),
-		ResumeState:        decodeOwnedBytes(decoder),
-		Parts:              codec.DecodeList(decoder, decodeRungPart),
+	return nil
+}
+
+// EstimateEncodedSize returns a capacity that holds the encoding of most headers, with that of a message around it.
+func (h *Header) EstimateEncodedSize() int {
+	size := 192 + len(h.ResumeState) + 64*len(h.Ladder) + 128*(len(h.Cues)+len(h.Events))
+	for _, section := range h.InitSections {
+		size += len(section)
 	}
-	if version >= 2 {
-		header.SourceDelay = DecodeDelay(decoder)
-		header.IsSourceDelayMeasured = decoder.Bool()
-		decodeCueStates(decoder, header.Cues)
-		header.decodeExtension(decoder)
-		for index := range header.Ladder {
-			header.Ladder[index].FrameRate = float64(decoder.Count(math.MaxInt32)) / frameRateScale
-		}
-	}
-	if header.Kind == KindPart && len(header.Parts) != len(header.Ladder) {
-		decoder.Fail("record %v has %d parts for %d rungs", header.Position, len(header.Parts), len(header.Ladder))
+	return size
+}
+
+// Encode appends the header's stored form to encoder.
+func (h *Header) Encode(encoder *codec.Encoder) {
+	encoder.Buffer = codec.Marshal(append(encoder.Buffer, headerFormatVersion), h.VisitFields)
+}
+
+// DecodeHeader reads a stored header of any released version. The result does not alias the decoder's input.
+func DecodeHeader(decoder *codec.Decoder) (header Header) {
+	switch version := decoder.Uint(); version {
+	case 1, 2:
+		return decodePositionalHeader(decoder, version)
+	case headerFormatVersion:
+		decoder.Message(header.VisitFields)
+	default:
+		decoder.Fail("record header has format version %d, expected 1 to %d", version, headerFormatVersion)
 	}
 	return header
 }
 
-// DecodeDelay reads a number of microseconds, and limits it to the range from 0 to one hour.
-func DecodeDelay(decoder *codec.Decoder) time.Duration {
-	return time.Duration(min(max(decoder.Int(), 0), time.Hour.Microseconds())) * time.Microsecond
-}
-
-// MarshalHeader returns the encoded header. An encoded record is these bytes followed by the payload, so senders
-// pass the two slices separately and never copy the payload.
+// MarshalHeader returns the header's stored form. An encoded record is these bytes followed by the payload.
 func (h *Header) MarshalHeader() []byte {
-	encoder := codec.Encoder{Buffer: make([]byte, 0, 512)}
+	encoder := codec.Encoder{Buffer: make([]byte, 0, h.EstimateEncodedSize())}
 	h.Encode(&encoder)
 	return encoder.Buffer
 }
 
 // UnmarshalRecord decodes a header followed by its payload, and verifies the checksums. The payload aliases data.
-func UnmarshalRecord(data []byte) (*Record, error) { return UnmarshalPartialRecord(data, 0) }
-
-// Encode appends the position's fields to encoder.
-func (p Position) Encode(encoder *codec.Encoder) {
-	encoder.Uint(p.Sequence)
-	encoder.Count(p.Part)
+func UnmarshalRecord(data []byte) (*Record, error) {
+	decoder := codec.NewDecoder(data)
+	record := &Record{Header: DecodeHeader(decoder)}
+	if err := decoder.Err(); err != nil {
+		return nil, fmt.Errorf("decode record: %w", err)
+	}
+	if err := record.AttachPayload(decoder.Rest(), 0); err != nil {
+		return nil, err
+	}
+	return record, nil
 }
 
-// DecodePosition reads a position.
-func DecodePosition(decoder *codec.Decoder) Position {
-	return Position{Sequence: decoder.Uint(), Part: decoder.Count(math.MaxInt16)}
+// VisitFields defines the position's encoding.
+func (p *Position) VisitFields(f *codec.Fields) {
+	codec.Uint(f, 1, &p.Sequence)
+	codec.Bounded(f, 2, &p.Part, math.MaxInt16)
 }
 
-// EncodeRung appends a rung's fields to encoder.
-func EncodeRung(encoder *codec.Encoder, rung Rung) {
-	encoder.Text(rung.Name)
-	encoder.Count(rung.Width)
-	encoder.Count(rung.Height)
-	encoder.Count(rung.Bitrate)
-	encoder.Text(rung.Codecs)
-}
-
-// DecodeRung reads a rung.
-func DecodeRung(decoder *codec.Decoder) Rung {
-	return Rung{
-		Name:    decoder.Text(),
-		Width:   decoder.Count(math.MaxUint16),
-		Height:  decoder.Count(math.MaxUint16),
-		Bitrate: decoder.Count(math.MaxInt32),
-		Codecs:  decoder.Text(),
+// VisitFields defines the rung's encoding.
+func (r *Rung) VisitFields(f *codec.Fields) {
+	codec.Text(f, 1, &r.Name)
+	codec.Bounded(f, 2, &r.Width, math.MaxUint16)
+	codec.Bounded(f, 3, &r.Height, math.MaxUint16)
+	codec.Bounded(f, 4, &r.Bitrate, math.MaxInt32)
+	codec.Text(f, 5, &r.Codecs)
+	scaledFrameRate := int(math.Round(r.FrameRate * frameRateScale))
+	if codec.Bounded(f, 6, &scaledFrameRate, math.MaxInt32); f.IsDecoding() {
+		r.FrameRate = float64(scaledFrameRate) / frameRateScale
 	}
 }
 
-// EncodeCue appends a cue's fields to encoder.
-func EncodeCue(encoder *codec.Encoder, cue Cue) {
-	encoder.Text(cue.ID)
-	encoder.Int(cue.StartDate.UnixMicro())
-	codec.EncodeList(encoder, cue.Attributes, func(encoder *codec.Encoder, attribute CueAttribute) {
-		encoder.Text(attribute.Name)
-		encoder.Text(attribute.Value)
-	})
+func (p *RungPart) visitFields(f *codec.Fields) {
+	codec.Bounded(f, 1, &p.Size, MaxPayloadSize)
+	codec.Uint(f, 2, &p.Checksum)
+	f.Bool(3, &p.IsIndependent)
 }
 
-// DecodeCue reads a cue.
-func DecodeCue(decoder *codec.Decoder) Cue {
-	return Cue{
-		ID:        decoder.Text(),
-		StartDate: time.UnixMicro(decoder.Int()).UTC(),
-		Attributes: codec.DecodeList(decoder, func(decoder *codec.Decoder) CueAttribute {
-			return CueAttribute{Name: decoder.Text(), Value: decoder.Text()}
-		}),
+// VisitFields defines the cue's encoding.
+func (c *Cue) VisitFields(f *codec.Fields) {
+	codec.Text(f, 1, &c.ID)
+	codec.Bounded(f, 2, &c.Revision, math.MaxInt32)
+	f.Date(3, &c.StartDate)
+	f.Duration(4, &c.Duration, time.Millisecond)
+	f.Date(5, &c.EndDate)
+	codec.Text(f, 6, &c.EndReason)
+	codec.List(f, 7, &c.Attributes, (*CueAttribute).visitFields)
+	f.Date(8, &c.Tracking.EndRecordDate)
+	codec.Uint(f, 9, &c.Tracking.FirstAttributesHash)
+	f.UintList(10, &c.Tracking.RequestIDs)
+}
+
+func (a *CueAttribute) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &a.Name)
+	codec.Text(f, 2, &a.Value)
+}
+
+func (e *Event) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &e.Type)
+	codec.Uint(f, 2, &e.BroadcastID)
+	f.Message(3, e.Position.VisitFields)
+	f.Date(4, &e.Time)
+	f.Message(5, e.Cue.VisitFields)
+	visitDelay(f, 6, &e.SourceDelay)
+}
+
+// VisitFields defines the encoding of a format that an origin has accepted, which is H.264 and AAC.
+func (f *Format) VisitFields(fields *codec.Fields) {
+	codec.List(fields, 1, &f.Video, (*VideoTrack).visitFields)
+	fields.Bytes(2, &f.AudioConfig)
+	codec.Int(fields, 3, &f.KeyframeInterval)
+}
+
+func (t *VideoTrack) visitFields(f *codec.Fields) {
+	f.Message(1, t.Rung.VisitFields)
+	f.Bytes(2, &t.SPS)
+	f.Bytes(3, &t.PPS)
+	codec.Bounded(f, 4, &t.QuarterTurnCount, 3)
+	if f.Float(5, &t.PixelAspectRatio); f.IsDecoding() && !isValidPixelAspectRatio(t.PixelAspectRatio) {
+		f.Fail("pixel aspect ratio is %g, expected 0 or 1/%d to %[2]d", t.PixelAspectRatio, MaxPixelAspectRatio)
 	}
 }
 
-func encodeRungPart(encoder *codec.Encoder, part RungPart) {
-	encoder.Count(part.Size)
-	encoder.Uint(uint64(part.Checksum))
-	encoder.Bool(part.IsIndependent)
-}
-
-func decodeRungPart(decoder *codec.Decoder) RungPart {
-	return RungPart{
-		Size:          decoder.Count(MaxPayloadSize),
-		Checksum:      uint32(decoder.Uint()),
-		IsIndependent: decoder.Bool(),
+// visitDelay limits a decoded delay to the range from 0 to one hour.
+func visitDelay(f *codec.Fields, number int, delay *time.Duration) {
+	if f.Duration(number, delay, time.Microsecond); f.IsDecoding() {
+		*delay = min(max(*delay, 0), time.Hour)
 	}
 }
-
-func decodeOwnedBytes(decoder *codec.Decoder) []byte { return bytes.Clone(decoder.Bytes()) }

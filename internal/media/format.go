@@ -3,9 +3,6 @@ package media
 import (
 	"cmp"
 	"fmt"
-	"time"
-
-	"vaselka/internal/media/codec"
 )
 
 // Ladder returns the rungs of the video tracks.
@@ -37,28 +34,6 @@ func (f *Format) CheckCodecs() error {
 
 // IsAACMain reports whether an AudioSpecificConfig has object type 1, which ffmpeg decodes and browsers do not.
 func IsAACMain(config []byte) bool { return len(config) > 0 && config[0]>>3 == 1 }
-
-// Encode appends the format's fields to encoder.
-func (f *Format) Encode(encoder *codec.Encoder) {
-	codec.EncodeList(encoder, f.Video, func(encoder *codec.Encoder, track VideoTrack) {
-		EncodeRung(encoder, track.Rung)
-		encoder.Bytes(track.SPS)
-		encoder.Bytes(track.PPS)
-	})
-	encoder.Bytes(f.AudioConfig)
-	encoder.Int(int64(f.KeyframeInterval))
-}
-
-// DecodeFormat reads a format. The result does not alias the decoder's input.
-func DecodeFormat(decoder *codec.Decoder) Format {
-	return Format{
-		Video: codec.DecodeList(decoder, func(decoder *codec.Decoder) VideoTrack {
-			return VideoTrack{Rung: DecodeRung(decoder), SPS: decodeOwnedBytes(decoder), PPS: decodeOwnedBytes(decoder)}
-		}),
-		AudioConfig:      decodeOwnedBytes(decoder),
-		KeyframeInterval: time.Duration(decoder.Int()),
-	}
-}
 
 // codecNames maps the MP4 and Enhanced RTMP tags of codecs that hosts often choose to their common names.
 var codecNames = map[string]string{

@@ -13,7 +13,7 @@ type Rung struct {
 	Bitrate int `json:"bitrate"`
 	// Codecs is the RFC 6381 list for the CODECS attribute, such as "avc1.42c01f,mp4a.40.2".
 	Codecs string `json:"codecs"`
-	// FrameRate is the highest sustained number of frames per second, or 0 if it is unknown. Only headers encode it.
+	// FrameRate is the highest sustained number of frames per second, or 0 if it is unknown. The native protocol omits it.
 	FrameRate float64 `json:"frame_rate,omitempty"`
 }
 

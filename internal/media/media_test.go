@@ -59,10 +59,10 @@ func TestDamagedRecordIsRejected(t *testing.T) {
 	_, err := media.UnmarshalRecord(data)
 	assert.ErrorContains(t, err, "record 1000.0 rung 1 has checksum")
 
-	data[0] = 3
+	data[0] = 4
 	_, err = media.UnmarshalRecord(data)
 	assert.ErrorIs(t, err, codec.ErrMalformed)
-	assert.ErrorContains(t, err, "format version 3")
+	assert.ErrorContains(t, err, "format version 4")
 }
 
 func FuzzUnmarshalRecord(f *testing.F) {

@@ -1,10 +1,7 @@
 package media
 
 import (
-	"fmt"
 	"slices"
-
-	"vaselka/internal/media/codec"
 )
 
 // RungSet has one bit for each index of a ladder.
@@ -68,19 +65,10 @@ func (r *Record) MergePayload(other *Record) *Record {
 	return &Record{Header: r.Header, Payload: slices.Concat(parts...), OmittedRungs: missingRungs}
 }
 
-// UnmarshalPartialRecord is UnmarshalRecord for a header that is followed by the result of SelectPayload.
-func UnmarshalPartialRecord(data []byte, omittedRungs RungSet) (*Record, error) {
-	decoder := codec.NewDecoder(data)
-	record := &Record{Header: DecodeHeader(decoder)}
-	record.OmittedRungs = omittedRungs & record.nonEmptyRungs()
-	if payload := decoder.Rest(); len(payload) > 0 {
-		record.Payload = payload
+// AttachPayload completes a decoded header with the result of SelectPayload, which it aliases, and verifies the checksums.
+func (r *Record) AttachPayload(payload []byte, omittedRungs RungSet) error {
+	if r.OmittedRungs = omittedRungs & r.nonEmptyRungs(); len(payload) > 0 {
+		r.Payload = payload
 	}
-	if err := decoder.Err(); err != nil {
-		return nil, fmt.Errorf("decode record: %w", err)
-	}
-	if err := record.VerifyPayload(); err != nil {
-		return nil, err
-	}
-	return record, nil
+	return r.VerifyPayload()
 }

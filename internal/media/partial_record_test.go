@@ -21,9 +21,9 @@ func TestPartialCopiesMergeIntoTheSameParts(t *testing.T) {
 		merged, receivedRungs := &media.Record{Header: whole.Header}, media.RungSet(0)
 		for _, rungs := range rapid.SliceOfN(rapid.Byte(), 1, 4).Draw(t, "rungs") {
 			selected, omittedRungs := whole.SelectPayload(media.RungSet(rungs))
-			data := append(whole.MarshalHeader(), bytes.Join(selected, nil)...)
-			received, err := media.UnmarshalPartialRecord(bytes.Clone(data), omittedRungs)
-			require.NoError(t, err)
+			data := bytes.Join(selected, nil)
+			received := &media.Record{Header: whole.Header}
+			require.NoError(t, received.AttachPayload(bytes.Clone(data), omittedRungs))
 			merged, receivedRungs = merged.MergePayload(received), receivedRungs|media.RungSet(rungs)
 			for index, part := range parts {
 				isMissing := len(part) > 0 && !receivedRungs.Contains(index)
@@ -34,8 +34,7 @@ func TestPartialCopiesMergeIntoTheSameParts(t *testing.T) {
 			}
 			if received.Payload != nil {
 				data[len(data)-1]++
-				_, err = media.UnmarshalPartialRecord(data, omittedRungs)
-				require.ErrorContains(t, err, "checksum")
+				require.ErrorContains(t, (&media.Record{Header: whole.Header}).AttachPayload(data, omittedRungs), "checksum")
 			}
 		}
 	})

@@ -106,6 +106,9 @@ type Header struct {
 	ResumeState []byte
 	// Parts has one entry per rung in a KindPart record, and is empty otherwise.
 	Parts []RungPart
+
+	// unknownFields holds the encoded fields that a later release has added.
+	unknownFields []byte
 }
 
 // NextPosition returns the position that the following record has unless a loss ends the segment early.

@@ -22,22 +22,18 @@ type Client struct {
 
 // EndBroadcast disconnects the channel's encoder, and returns once the end is committed. It ends no other broadcast.
 func (c Client) EndBroadcast(ctx context.Context, writer topology.Node, channel string, broadcastID media.TimelineID) error {
-	var request codec.Encoder
-	request.Text(channel)
-	request.Uint(uint64(broadcastID))
-	return c.sendCommand(ctx, writer, typeEndBroadcast, request)
+	return c.sendCommand(ctx, writer, typeEndBroadcast, commandRequest{channel: channel, broadcastID: broadcastID})
 }
 
 // ApplyRevocations returns once the writer knows every earlier change of the channel: nil if the broadcast is still
 // authorized, and ErrNotLive if its end is committed.
 func (c Client) ApplyRevocations(ctx context.Context, writer topology.Node, channel string) error {
-	var request codec.Encoder
-	request.Text(channel)
-	return c.sendCommand(ctx, writer, typeApplyRevocations, request)
+	return c.sendCommand(ctx, writer, typeApplyRevocations, commandRequest{channel: channel})
 }
 
-func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandType wire.MessageType, request codec.Encoder) error {
-	switch reply, err := c.exchangeMessages(ctx, writer, commandService, commandOptions, wire.Message{Type: commandType, Body: request.Buffer}); {
+func (c Client) sendCommand(ctx context.Context, writer topology.Node, commandType wire.MessageType, request commandRequest) error {
+	message := wire.Message{Type: commandType, Body: codec.Marshal(nil, request.visitFields)}
+	switch reply, err := c.exchangeMessages(ctx, writer, commandService, commandOptions, message); {
 	case err != nil:
 		return err
 	case reply.Type == typeCommitted:

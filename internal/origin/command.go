@@ -43,6 +43,17 @@ var (
 	ErrUncommitted = errors.New("the writer has committed no record in time")
 )
 
+type commandRequest struct {
+	channel string
+	// broadcastID is set in typeEndBroadcast.
+	broadcastID media.TimelineID
+}
+
+func (r *commandRequest) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &r.channel)
+	codec.Uint(f, 2, &r.broadcastID)
+}
+
 func (s *Service) serveCommand(conn *wire.Conn) {
 	message, err := conn.Receive()
 	if err != nil {
@@ -63,9 +74,12 @@ func (s *Service) serveCommand(conn *wire.Conn) {
 }
 
 func (s *Service) runCommand(message wire.Message) error {
-	decoder := codec.NewDecoder(message.Body)
-	broadcast := s.findBroadcast(decoder.Text())
-	if broadcast == nil || decoder.HasMore() && media.TimelineID(decoder.Uint()) != broadcast.getBroadcastID() {
+	var request commandRequest
+	if _, err := codec.Unmarshal(message.Body, request.visitFields); err != nil {
+		return err
+	}
+	broadcast := s.findBroadcast(request.channel)
+	if broadcast == nil || message.Type == typeEndBroadcast && request.broadcastID != broadcast.getBroadcastID() {
 		return errBroadcastStopped
 	}
 	switch message.Type {

@@ -14,17 +14,29 @@ const (
 	typeEndSequenceMessage wire.MessageType = 1
 )
 
+// endSequenceQuery is the request and, with sequence, the reply.
+type endSequenceQuery struct {
+	channel  string
+	revision int64
+	sequence uint64
+}
+
+func (q *endSequenceQuery) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &q.channel)
+	codec.Int(f, 2, &q.revision)
+	codec.Uint(f, 3, &q.sequence)
+}
+
 // ReadEndSequence asks any origin for a channel's partlog.State.EndSequence at an etcd revision. Revision 0 is the present.
 func (c Client) ReadEndSequence(ctx context.Context, origin topology.Node, channel string, revision int64) (uint64, error) {
-	var request codec.Encoder
-	request.Text(channel)
-	request.Int(revision)
-	reply, err := c.exchangeMessages(ctx, origin, endSequenceService, commandOptions, wire.Message{Type: typeEndSequenceMessage, Body: request.Buffer})
+	query := endSequenceQuery{channel: channel, revision: revision}
+	reply, err := c.exchangeMessages(ctx, origin, endSequenceService, commandOptions, wire.Message{Type: typeEndSequenceMessage, Body: codec.Marshal(nil, query.visitFields)})
 	if err != nil {
 		return 0, err
 	}
-	decoder := codec.NewDecoder(reply.Body)
-	return decoder.Uint(), decoder.Err()
+	var answer endSequenceQuery
+	_, err = codec.Unmarshal(reply.Body, answer.visitFields)
+	return answer.sequence, err
 }
 
 // serveEndSequence closes the connection without a reply if etcd does not answer.
@@ -35,11 +47,12 @@ func (s *Service) serveEndSequence(conn *wire.Conn) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
-	request := codec.NewDecoder(message.Body)
-	if sequence, err := s.config.Replication.ReadEndSequence(ctx, request.Text(), request.Int()); err == nil {
-		var reply codec.Encoder
-		reply.Uint(sequence)
-		_ = conn.Send(typeEndSequenceMessage, reply.Buffer) // The client asks another origin after a failure.
-		_, _ = conn.Receive()                               // Closing first could reset the connection before the reply is read.
+	var query endSequenceQuery
+	if _, err := codec.Unmarshal(message.Body, query.visitFields); err != nil {
+		return
+	}
+	if query.sequence, err = s.config.Replication.ReadEndSequence(ctx, query.channel, query.revision); err == nil {
+		_ = conn.Send(typeEndSequenceMessage, codec.Marshal(nil, query.visitFields)) // The client asks another origin after a failure.
+		_, _ = conn.Receive()                                                        // Closing first could reset the connection before the reply is read.
 	}
 }

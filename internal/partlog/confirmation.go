@@ -1,6 +1,9 @@
 package partlog
 
-import "vaselka/internal/media"
+import (
+	"vaselka/internal/media"
+	"vaselka/internal/media/codec"
+)
 
 // BarrierStatus is the outcome of a read barrier.
 type BarrierStatus uint8
@@ -26,8 +29,7 @@ type Confirmation struct {
 	// HasOnlyHistory reports, with BarrierUnavailable, that the origin is still the writer but cannot confirm a Position. It
 	// serves the committed records that it has, which justify no playlist.
 	HasOnlyHistory bool
-	// ChannelID and ChannelFirstSequence are those of the State, with BarrierConfirmed or HasOnlyHistory. A node of an earlier
-	// release leaves them at 0.
+	// ChannelID and ChannelFirstSequence are those of the State, with BarrierConfirmed or HasOnlyHistory.
 	ChannelID, ChannelFirstSequence uint64
 	// RequiresToken and IsDeleted are what the writer's cache of channels says of ChannelID. The privacy of a deleted
 	// channel is unknown.
@@ -35,4 +37,17 @@ type Confirmation struct {
 	// Writer is a node name, if Status is BarrierMoved. The tree also sets it with BarrierConfirmed, to tell an edge
 	// that the writer has room for a direct subscription.
 	Writer string
+}
+
+// VisitFields defines the confirmation's encoding.
+func (c *Confirmation) VisitFields(f *codec.Fields) {
+	codec.Bounded(f, 1, &c.Status, BarrierAbsent)
+	f.Message(2, c.Position.VisitFields)
+	f.Bool(3, &c.IsUnlisted)
+	f.Bool(4, &c.HasOnlyHistory)
+	codec.Uint(f, 5, &c.ChannelID)
+	codec.Uint(f, 6, &c.ChannelFirstSequence)
+	codec.Text(f, 7, &c.Writer)
+	f.Bool(8, &c.RequiresToken)
+	f.Bool(9, &c.IsDeleted)
 }

@@ -1,6 +1,7 @@
 package partlog
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -16,7 +17,7 @@ type MessageType uint8
 // The types of message.
 const (
 	// TypePing asks for TypePong, which has Capacity and Load, and echoes Probe.SentAt. Neither has a Key.
-	// Its Status is StatusOK if the sender is eligible as a writer. Its Index is the Unix time in milliseconds, or 0 from earlier releases.
+	// Its Status is StatusOK if the sender is eligible as a writer. Its Index is the Unix time in milliseconds.
 	// Its FirstIndex is 1 if the sender's disk is full.
 	TypePing MessageType = iota + 1
 	TypePong
@@ -29,7 +30,7 @@ const (
 	// TypeLossProbe is a TypeProbe with no round or Status. It follows the records on their lane, so it shows whether any were lost.
 	TypeLossProbe
 	// TypeAcknowledge answers these three, whose Index is 1 if the writer receives nothing from its peers: Status, SyncedCount, ReceivedCount, and for a probe its Probe.
-	// Its Index identifies the replica, and is 0 from earlier releases.
+	// Its Index identifies the replica.
 	TypeAcknowledge
 
 	// TypeQuery asks a writer whether it can commit, and TypeQueryReply has StatusOK if so.
@@ -153,57 +154,54 @@ type Message struct {
 	Record         *media.Record
 }
 
+// visitFields defines the encoding of everything but Type and the record's payload.
+func (m *Message) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &m.Sender.Name)
+	codec.Uint(f, 2, &m.Sender.BootID)
+	codec.Bounded(f, 3, &m.Health, HealthFailed)
+	codec.Text(f, 4, &m.Key.Channel)
+	codec.Uint(f, 5, &m.Key.Timeline)
+	codec.Uint(f, 6, &m.Key.Generation)
+	codec.Bounded(f, 7, &m.Status, StatusFinal)
+	codec.Uint(f, 8, &m.TargetBootID)
+	codec.Uint(f, 9, &m.FirstIndex)
+	codec.Uint(f, 10, &m.Index)
+	codec.Uint(f, 11, &m.ReceivedCount)
+	codec.Uint(f, 12, &m.SyncedCount)
+	codec.Uint(f, 13, &m.CommittedCount)
+	f.Message(14, m.Probe.visitFields)
+	codec.Optional(f, 15, &m.Record, (*media.Record).VisitFields)
+	codec.PointerList(f, 16, &m.Headers, (*media.Header).VisitFields)
+	codec.Bounded(f, 17, &m.Capacity, math.MaxInt32)
+	codec.Bounded(f, 18, &m.Load.StoreCount, math.MaxInt32)
+	codec.Bounded(f, 19, &m.Load.WriterCount, math.MaxInt32)
+	codec.Text(f, 20, &m.WriterName)
+}
+
+func (p *Probe) visitFields(f *codec.Fields) {
+	codec.Uint(f, 1, &p.Round)
+	codec.Int(f, 2, &p.SentAt)
+	codec.Uint(f, 3, &p.SentCount)
+}
+
 // Marshal returns the body of the message as two slices, so that the payload is not copied. It omits Type.
 func (m *Message) Marshal() (fields, payload []byte) {
-	encoder := &codec.Encoder{Buffer: make([]byte, 0, 128)}
-	encoder.Text(m.Sender.Name)
-	encoder.Text(m.Key.Channel)
-	for _, value := range [...]uint64{
-		m.Sender.BootID, uint64(m.Health), uint64(m.Key.Timeline), m.Key.Generation,
-		uint64(m.Status), uint64(m.Capacity), m.TargetBootID, m.FirstIndex, m.Index,
-		m.ReceivedCount, m.SyncedCount, m.CommittedCount, m.Probe.Round, uint64(m.Probe.SentAt), m.Probe.SentCount,
-	} {
-		encoder.Uint(value)
-	}
-	switch m.Type {
-	case TypePong:
-		encoder.Uint(uint64(m.Load.StoreCount))
-		encoder.Uint(uint64(m.Load.WriterCount))
-	case TypeLocateReply:
-		encoder.Text(m.WriterName)
-	}
-	codec.EncodeList(encoder, m.Headers, func(encoder *codec.Encoder, header *media.Header) { header.Encode(encoder) })
 	if m.Record == nil {
-		return encoder.Buffer, nil
+		return codec.Marshal(make([]byte, 0, 128), m.visitFields), nil
 	}
-	m.Record.Encode(encoder)
-	return encoder.Buffer, m.Record.Payload
+	return codec.Marshal(make([]byte, 0, m.Record.EstimateEncodedSize()), m.visitFields), m.Record.Payload
 }
 
 // UnmarshalMessage decodes a body that Marshal wrote, and verifies the record's checksums. The payload aliases body.
 func UnmarshalMessage(messageType MessageType, body []byte) (*Message, error) {
-	decoder := codec.NewDecoder(body)
 	m := &Message{Type: messageType}
-	m.Sender.Name, m.Key.Channel = decoder.Text(), decoder.Text()
-	m.Sender.BootID, m.Health = decoder.Uint(), Health(decoder.Count(int(HealthFailed)))
-	m.Key.Timeline, m.Key.Generation = media.TimelineID(decoder.Uint()), decoder.Uint()
-	m.Status, m.Capacity = Status(decoder.Count(int(StatusFinal))), decoder.Count(math.MaxInt32)
-	m.TargetBootID, m.FirstIndex, m.Index = decoder.Uint(), decoder.Uint(), decoder.Uint()
-	m.ReceivedCount, m.SyncedCount, m.CommittedCount = decoder.Uint(), decoder.Uint(), decoder.Uint()
-	m.Probe = Probe{Round: decoder.Uint(), SentAt: time.Duration(decoder.Uint()), SentCount: decoder.Uint()}
-	switch m.Type {
-	case TypePong:
-		m.Load = Load{StoreCount: decoder.Count(math.MaxInt32), WriterCount: decoder.Count(math.MaxInt32)}
-	case TypeLocateReply:
-		m.WriterName = decoder.Text()
-	}
-	m.Headers = codec.DecodeList(decoder, func(decoder *codec.Decoder) *media.Header {
-		return new(media.DecodeHeader(decoder))
-	})
-	encodedRecord := decoder.Rest()
-	err := decoder.Err()
-	if needsRecord := m.Type == TypeAppend || m.Type == TypeCopy || m.Type == TypeFetchTailReply; err == nil && (needsRecord || len(encodedRecord) > 0) {
-		m.Record, err = media.UnmarshalRecord(encodedRecord)
+	payload, err := codec.Unmarshal(body, m.visitFields)
+	switch {
+	case err != nil:
+	case m.Record != nil:
+		err = m.Record.AttachPayload(payload, 0)
+	case m.Type == TypeAppend || m.Type == TypeCopy || m.Type == TypeFetchTailReply:
+		err = errors.New("the record is missing")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("log message of type %d: %w", messageType, err)

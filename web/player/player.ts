@@ -11,8 +11,6 @@ import type { State, Status } from "./status.js";
 export interface PlayerOptions {
   /** In bit/s, for a small screen or a data saver. */
   maxBitrate?: number;
-  /** @deprecated It is ignored, because the module loads no other file. */
-  coreURL?: string | URL;
 }
 
 const updateIntervalMs = 25;

@@ -1,7 +1,6 @@
 package fanout
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/media"
-	"vaselka/internal/transport/wire"
 )
 
 const upperRung media.RungSet = 1 << 1
@@ -67,13 +65,6 @@ func TestRelayWithoutMemoryRefusesAChannel(t *testing.T) {
 		s.requireEdgesCurrent()
 		assert.Empty(t, s.nodes[fullName].receivedRecordCount)
 	}
-}
-
-func TestChildOfAnEarlierReleaseGetsAllRungs(t *testing.T) {
-	body := bytes.Join((&message{messageType: typeFetch, channel: simulatedChannel}).encode(), nil)
-	decoded, err := decodeMessage(wire.Message{Type: typeFetch, Body: body[:len(body)-2]})
-	require.NoError(t, err)
-	assert.Equal(t, media.AllRungs, decoded.liveRungs&decoded.payload.rungs)
 }
 
 func TestEdgeDropsAPlayedPayloadOnce(t *testing.T) {

@@ -56,6 +56,8 @@ type message struct {
 	payload payloadID
 	// skipCount is set in typeRefused. It is the number of further relays that earlier refused edges will fill.
 	skipCount int
+	// omittedRungs is encode's result for the rungs that a record leaves out.
+	omittedRungs media.RungSet
 	// records is set in typeHeaders, and has one element in typeRecord and typePartialRecord.
 	records []*media.Record
 	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
@@ -90,113 +92,53 @@ func newRecordMessage(channel string, record *media.Record, rungs media.RungSet)
 	return sent
 }
 
+// visitFields defines the encoding of everything but messageType and a record's payload.
+func (m *message) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &m.channel)
+	codec.PointerList(f, 2, &m.records, (*media.Record).VisitFields)
+	codec.Uint(f, 3, &m.omittedRungs)
+	codec.Int(f, 4, &m.barrierStart)
+	f.TextList(5, &m.channels)
+	f.Message(6, m.confirmation.VisitFields)
+	f.Message(7, m.request.visitFields)
+	codec.Uint(f, 8, &m.liveRungs)
+	f.Message(9, m.payload.position.VisitFields)
+	codec.Uint(f, 10, &m.payload.rungs)
+	codec.Bounded(f, 11, &m.skipCount, math.MaxInt32)
+}
+
+func (r *subscriptionRequest) visitFields(f *codec.Fields) {
+	f.Message(1, r.knownStart.VisitFields)
+	f.Message(2, r.knownEnd.VisitFields)
+	f.Bool(3, &r.isFallback)
+	f.Bool(4, &r.isEdge)
+}
+
 // encode returns the slices of the message's body. A record's payload is not copied.
 func (m *message) encode() [][]byte {
-	encoder := &codec.Encoder{Buffer: make([]byte, 0, 64)}
-	encoder.Text(m.channel)
-	switch m.messageType {
-	case typeSubscribe:
-		m.request.knownStart.Encode(encoder)
-		m.request.knownEnd.Encode(encoder)
-		encoder.Bool(m.request.isFallback)
-		encoder.Bool(m.request.isEdge)
-		encoder.Buffer = append(encoder.Buffer, byte(m.liveRungs))
-	case typeFetch:
-		m.payload.position.Encode(encoder)
-		encoder.Buffer = append(encoder.Buffer, byte(m.liveRungs), byte(m.payload.rungs))
-	case typeRefused:
-		encoder.Uint(uint64(m.skipCount))
-	case typeHeaders:
-		codec.EncodeList(encoder, m.records, func(encoder *codec.Encoder, record *media.Record) { record.Encode(encoder) })
-	case typeRecord:
-		return [][]byte{encoder.Buffer, m.records[0].MarshalHeader(), m.records[0].Payload}
-	case typePartialRecord:
-		parts, omittedRungs := m.records[0].SelectPayload(m.payload.rungs)
-		encoder.Count(int(omittedRungs))
-		return append([][]byte{encoder.Buffer, m.records[0].MarshalHeader()}, parts...)
-	case typeBarrierRequest:
-		encoder.Int(int64(m.barrierStart))
-		codec.EncodeList(encoder, m.channels, (*codec.Encoder).Text)
-	case typeBarrierResult:
-		encoder.Int(int64(m.barrierStart))
-		encoder.Uint(uint64(m.confirmation.Status))
-		m.confirmation.Position.Encode(encoder)
-		encoder.Text(m.confirmation.Writer)
-		encoder.Uint(m.confirmation.ChannelID)
-		encoder.Uint(m.confirmation.ChannelFirstSequence)
-		media.Position{}.Encode(encoder) // Reserved.
-		encoder.Bool(m.confirmation.IsUnlisted)
-		encoder.Bool(m.confirmation.HasOnlyHistory)
-		encoder.Bool(m.confirmation.RequiresToken)
-		encoder.Bool(m.confirmation.IsDeleted)
+	if !m.isRecord() {
+		return [][]byte{codec.Marshal(make([]byte, 0, 96), m.visitFields)}
 	}
-	return [][]byte{encoder.Buffer}
+	sent, parts := *m, [][]byte{m.records[0].Payload}
+	if m.messageType == typePartialRecord {
+		parts, sent.omittedRungs = m.records[0].SelectPayload(m.payload.rungs)
+	}
+	return append([][]byte{codec.Marshal(make([]byte, 0, m.records[0].EstimateEncodedSize()), sent.visitFields)}, parts...)
 }
 
 // decodeMessage also verifies the checksums of a record's payload, which aliases the received body.
 func decodeMessage(received wire.Message) (message, error) {
-	decoder := codec.NewDecoder(received.Body)
-	decoded := message{messageType: received.Type, channel: decoder.Text()}
-	switch received.Type {
-	case typeUnsubscribe, typeFetchDone, typeWithdrawn:
-	case typeRefused:
-		decoded.skipCount = decoder.Count(math.MaxInt32)
-	case typeSubscribe:
-		decoded.request = subscriptionRequest{
-			knownStart: media.DecodePosition(decoder),
-			knownEnd:   media.DecodePosition(decoder),
-			isFallback: decoder.Bool(),
-			isEdge:     decoder.Bool(),
-		}
-		decodeRungSets(decoder, &decoded.liveRungs)
-	case typeFetch:
-		decoded.payload.position = media.DecodePosition(decoder)
-		decodeRungSets(decoder, &decoded.liveRungs, &decoded.payload.rungs)
-	case typeHeaders:
-		decoded.records = codec.DecodeList(decoder, func(decoder *codec.Decoder) *media.Record {
-			return &media.Record{Header: media.DecodeHeader(decoder)}
-		})
-	case typeRecord, typePartialRecord:
-		var omittedRungs media.RungSet
-		if received.Type == typePartialRecord {
-			omittedRungs = media.RungSet(decoder.Count(int(media.AllRungs)))
-		}
-		record, err := media.UnmarshalPartialRecord(decoder.Rest(), omittedRungs)
-		if err != nil {
-			return message{}, fmt.Errorf("channel %q: %w", decoded.channel, err)
-		}
-		decoded.records = []*media.Record{record}
-	case typeBarrierRequest:
-		decoded.barrierStart = time.Duration(decoder.Int())
-		decoded.channels = codec.DecodeList(decoder, (*codec.Decoder).Text)
-	case typeBarrierResult:
-		decoded.barrierStart = time.Duration(decoder.Int())
-		decoded.confirmation = partlog.Confirmation{
-			Status:   partlog.BarrierStatus(decoder.Count(int(partlog.BarrierAbsent))),
-			Position: media.DecodePosition(decoder),
-			Writer:   decoder.Text(),
-		}
-		if decoder.HasMore() {
-			decoded.confirmation.ChannelID, decoded.confirmation.ChannelFirstSequence = decoder.Uint(), decoder.Uint()
-		}
-		if decoder.HasMore() {
-			media.DecodePosition(decoder) // Reserved.
-		}
-		decoded.confirmation.IsUnlisted = decoder.HasMore() && decoder.Bool()
-		decoded.confirmation.HasOnlyHistory = decoder.HasMore() && decoder.Bool()
-		decoded.confirmation.RequiresToken, decoded.confirmation.IsDeleted = decoder.Bool(), decoder.Bool()
+	decoded := message{messageType: received.Type}
+	payload, err := codec.Unmarshal(received.Body, decoded.visitFields)
+	switch {
+	case err != nil || !decoded.isRecord():
+	case len(decoded.records) != 1:
+		err = fmt.Errorf("it has %d records, expected 1", len(decoded.records))
 	default:
-		decoder.Fail("unknown fan-out message type %d", received.Type)
+		err = decoded.records[0].AttachPayload(payload, decoded.omittedRungs)
 	}
-	return decoded, decoder.Err()
-}
-
-// decodeRungSets reads the end of a message. A child of an earlier release sends no sets, and needs all rungs.
-func decodeRungSets(decoder *codec.Decoder, sets ...*media.RungSet) {
-	data := decoder.Rest()
-	for index, set := range sets {
-		if *set = media.AllRungs; index < len(data) {
-			*set = media.RungSet(data[index])
-		}
+	if err != nil {
+		return message{}, fmt.Errorf("fan-out message of type %d for channel %q: %w", received.Type, decoded.channel, err)
 	}
+	return decoded, nil
 }

@@ -1,4 +1,7 @@
-// Package codec encodes and decodes the primitive fields of the binary formats that nodes send and store.
+// Package codec encodes and decodes the binary formats that nodes send and store.
+//
+// Fields has numbered fields, and is the choice for every new format. Encoder and Decoder have positional ones, for the
+// public native protocol and for data that earlier releases have stored.
 //
 // Integers are varints, and strings and byte slices have a varint length prefix. A Decoder records its first
 // failure and returns zero values from then on, so a caller reads every field and checks Err once.
@@ -8,6 +11,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -50,12 +55,14 @@ func (e *Encoder) Text(value string) {
 
 // Decoder reads the fields that an Encoder wrote. Byte slices that it returns alias its input.
 type Decoder struct {
-	remaining []byte
-	err       error
+	// data[offset:end] is unread. Advancing an integer needs no write barrier, as advancing a slice would.
+	data        []byte
+	offset, end int
+	err         error
 }
 
 // NewDecoder returns a Decoder positioned at the start of data.
-func NewDecoder(data []byte) *Decoder { return &Decoder{remaining: data} }
+func NewDecoder(data []byte) *Decoder { return &Decoder{data: data, end: len(data)} }
 
 // Err returns the first failure, or nil.
 func (d *Decoder) Err() error { return d.err }
@@ -65,30 +72,25 @@ func (d *Decoder) Fail(format string, arguments ...any) {
 	if d.err == nil {
 		d.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
 	}
-	d.remaining = nil
+	d.offset = d.end
 }
 
 // Uint reads an unsigned varint.
 func (d *Decoder) Uint() uint64 {
-	value, size := binary.Uvarint(d.remaining)
+	value, size := binary.Uvarint(d.peek())
 	if size <= 0 {
-		d.Fail("truncated or oversized unsigned integer")
+		d.Fail("truncated or oversized integer")
 		return 0
 	}
-	d.remaining = d.remaining[size:]
+	d.offset += size
 	return value
 }
 
 // Int reads a signed varint.
-func (d *Decoder) Int() int64 {
-	value, size := binary.Varint(d.remaining)
-	if size <= 0 {
-		d.Fail("truncated or oversized signed integer")
-		return 0
-	}
-	d.remaining = d.remaining[size:]
-	return value
-}
+func (d *Decoder) Int() int64 { return protowire.DecodeZigZag(d.Uint()) }
+
+// peek returns the remaining input.
+func (d *Decoder) peek() []byte { return d.data[d.offset:d.end] }
 
 // Count reads a non-negative int and fails if it exceeds limit.
 func (d *Decoder) Count(limit int) int {
@@ -102,19 +104,19 @@ func (d *Decoder) Count(limit int) int {
 
 // Length reads the length of a list whose elements occupy at least one byte each. Bounding it by the remaining
 // input keeps a malformed message from causing a large allocation.
-func (d *Decoder) Length() int { return d.Count(len(d.remaining)) }
+func (d *Decoder) Length() int { return d.Count(d.end - d.offset) }
 
 // Bool reads one byte.
 func (d *Decoder) Bool() bool { return d.Count(1) == 1 }
 
 // Raw reads size bytes that have no length prefix.
 func (d *Decoder) Raw(size int) []byte {
-	if size > len(d.remaining) {
-		d.Fail("field of %d bytes exceeds the remaining %d bytes", size, len(d.remaining))
+	if size > d.end-d.offset {
+		d.Fail("field of %d bytes exceeds the remaining %d bytes", size, d.end-d.offset)
 		return nil
 	}
-	value := d.remaining[:size:size]
-	d.remaining = d.remaining[size:]
+	value := d.peek()[:size:size]
+	d.offset += size
 	return value
 }
 
@@ -130,10 +132,10 @@ func (d *Decoder) Bytes() []byte {
 func (d *Decoder) Text() string { return string(d.Bytes()) }
 
 // HasMore reports whether input remains, such as a trailing field that older encoders omit.
-func (d *Decoder) HasMore() bool { return len(d.remaining) > 0 }
+func (d *Decoder) HasMore() bool { return d.offset < d.end }
 
 // Rest reads all remaining bytes.
-func (d *Decoder) Rest() []byte { return d.Raw(len(d.remaining)) }
+func (d *Decoder) Rest() []byte { return d.Raw(d.end - d.offset) }
 
 // EncodeList appends the length of items and then each item.
 func EncodeList[T any](encoder *Encoder, items []T, encodeItem func(*Encoder, T)) {

@@ -39,21 +39,20 @@ func (p *Packager) findCurrentOffsets() offsetRange {
 	return s.offsets.add(s.shift)
 }
 
-func (p *Packager) encodeClock(encoder *codec.Encoder) {
+// describeClock returns the recordedClock of the next record.
+func (p *Packager) describeClock() recordedClock {
 	offsets := p.findCurrentOffsets()
 	if readStep := p.config.Clocks.ReadStep; readStep != nil {
 		offsets = offsets.add(-readStep())
 	}
-	encoder.Text(p.config.Clocks.NodeName)
-	encoder.Bool(offsets.isKnown)
-	encoder.Int(offsets.lower.Milliseconds())
-	encoder.Int(offsets.upper.Milliseconds())
+	return recordedClock{p.config.Clocks.NodeName, offsets}
 }
 
-func decodeClock(decoder *codec.Decoder) recordedClock {
-	return recordedClock{decoder.Text(), offsetRange{
-		decoder.Bool(), time.Duration(decoder.Int()) * time.Millisecond, time.Duration(decoder.Int()) * time.Millisecond,
-	}}
+func (c *recordedClock) visitFields(f *codec.Fields) {
+	codec.Text(f, 1, &c.writerName)
+	f.Bool(2, &c.offsets.isKnown)
+	f.Duration(3, &c.offsets.lower, time.Millisecond)
+	f.Duration(4, &c.offsets.upper, time.Millisecond)
 }
 
 // findRecordedClock returns that of the record which precedes this Packager, in its timeline or in a lost one.

@@ -130,7 +130,7 @@ func (p *Packager) Progress() Progress {
 }
 
 // HasFormat reports whether the current session, which must exist, has the given format. It ignores media.Display, which
-// a writer or forwarder of an earlier release drops.
+// a stored state before version 3 may lack.
 func (p *Packager) HasFormat(format *media.Format) bool {
 	var current, other codec.Encoder
 	p.session.format.Encode(&current)

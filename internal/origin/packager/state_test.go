@@ -10,9 +10,17 @@ import (
 	"vaselka/internal/media"
 )
 
-// The file holds the last record that the first release wrote for the same 1.5 s of the simulator.
 func TestTakeoverFromStateVersion1LosesNothing(t *testing.T) {
-	encoded, err := os.ReadFile("testdata/record-version-1")
+	testTakeoverFromReleasedState(t, "testdata/record-version-1")
+}
+
+func TestTakeoverFromStateVersion2LosesNothing(t *testing.T) {
+	testTakeoverFromReleasedState(t, "testdata/record-version-2")
+}
+
+// The file holds the last record that a release wrote for the same 1.5 s of the simulator.
+func testTakeoverFromReleasedState(t *testing.T, path string) {
+	encoded, err := os.ReadFile(path)
 	require.NoError(t, err)
 	released, err := media.UnmarshalRecord(encoded)
 	require.NoError(t, err)

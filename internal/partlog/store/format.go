@@ -14,10 +14,10 @@ import (
 	"vaselka/internal/partlog"
 )
 
-// docs/storage.md describes the format.
+// docs/storage.md describes the format. Version 2 differs from 1 only in its record headers, which a reader of 1 would take for damage.
 const (
 	fileMagic     = "VSLKLOG"
-	formatVersion = 1
+	formatVersion = 2
 	fileHeader    = fileMagic + string(rune(formatVersion))
 	saltSize      = 4
 	// prefixSize covers an entry's checksum, remaining entry count, descriptor size and payload size.
@@ -48,7 +48,7 @@ func computeChecksumSeed(name string, header []byte) uint32 {
 // encodeEntryHead returns the bytes that precede the payload of the file's next entry. If remainingCount, the number of
 // entries that follow in the batch, is 0, it pads the descriptor so that the entry ends at a multiple of blockSize.
 func encodeEntryHead(file *logFile, entry partlog.Entry, remainingCount, blockSize int) []byte {
-	encoder := codec.Encoder{Buffer: make([]byte, prefixSize, 512)}
+	encoder := codec.Encoder{Buffer: make([]byte, prefixSize, entry.Record.EstimateEncodedSize())}
 	encoder.Text(entry.Key.Channel)
 	encoder.Uint(entry.Key.Generation)
 	encoder.Uint(entry.CommittedCount)

@@ -285,7 +285,7 @@ func TestFileOfALaterVersionIsRefused(t *testing.T) {
 	fileSystem := storetest.NewFileSystem()
 	file, err := fileSystem.Create(firstFileName)
 	require.NoError(t, err)
-	require.NoError(t, file.WriteSlices([][]byte{[]byte("VSLKLOG\x02 entries, another format")}, 0))
+	require.NoError(t, file.WriteSlices([][]byte{[]byte("VSLKLOG\x03 entries, another format")}, 0))
 	_, err = store.Open(fileSystem, 0)
 	require.ErrorIs(t, err, store.ErrUnknownVersion)
 }
