@@ -30,7 +30,6 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/CreateChannelRequest" } } } }
       responses:
         "201": { description: The stream key, content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
-        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/IssuedKey" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/channels/{name}:
     parameters: [{ $ref: "#/components/parameters/Name" }]
@@ -177,7 +176,6 @@ paths:
       requestBody: { required: true, content: { application/json: { schema: { $ref: "#/components/schemas/Backup" } } } }
       responses:
         "200": { description: The result, content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
-        "202": { description: "The same, with `pending`", content: { application/json: { schema: { $ref: "#/components/schemas/RestoreResult" } } } }
         default: { $ref: "#/components/responses/Error" }
   /v1/admin-tokens:
     get:
@@ -249,6 +247,7 @@ components:
       type: object
       properties:
         name: { type: string }
+        id: { type: string, description: "Differs between channels of one name. It is the `vaselka_channel` of a playback token." }
         created_at: { type: string, format: date-time }
         stream_keys:
           type: array
@@ -370,6 +369,7 @@ components:
       type: object
       properties:
         name: { type: string, description: The channel }
+        channel_id: { type: string, description: "The channel's `id`, in the response to its creation" }
         key_id: { type: string }
         stream_key: { type: string, description: "Only its hash is stored, so it cannot be shown again" }
         pending: { type: boolean, description: A broadcast may still be using a revoked key }
@@ -458,6 +458,7 @@ components:
               id: { type: string }
               created_at: { type: string, format: date-time }
               settings: { $ref: "#/components/schemas/Settings" }
+              enforces_tokens: { type: boolean, description: "Unless the channel is public, it needs tokens even at nodes without playback keys" }
               stream_keys:
                 type: array
                 items:
@@ -473,7 +474,7 @@ components:
         history_id: { type: string, description: "Identifies the etcd cluster, until a recovery" }
         node_roles:
           type: object
-          description: The role of each node that pending changes wait for, keyed by name. After a recovery they are down until they register.
+          description: The control nodes, keyed by name, for which revocations of admin tokens wait after a recovery. A restore ignores other roles.
           additionalProperties: { type: string, enum: [control, edge, router] }
         admin_tokens:
           type: object
@@ -503,7 +504,6 @@ components:
       properties:
         restored_count: { type: integer }
         existing_names: { type: array, items: { type: string }, description: Channels that existed and were not changed }
-        pending: { type: boolean, description: A router or edge without playback keys serves private channels without a token }
     Event:
       type: object
       properties:

@@ -51,6 +51,7 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [etcd election](etcd-election.md) | Why does a killed leader cost 50 ms? |
 | | [Zone loss](zone-loss.md) | Who must learn of a takeover, and what waits after many at once? |
 | | [Confirmed changes](confirmed-changes.md) | Why does nothing that was revoked, sold out or ended come back? |
+| | [Access fails closed](access-fails-closed.md) | Why does no node serve a private channel without a token, whatever its settings and its view of etcd? |
 | | [Ended window](ended-window.md) | How does an ended broadcast stay retrievable for its whole window? |
 | | [Deals](deals.md) | Where does a running deal live? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |

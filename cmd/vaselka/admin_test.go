@@ -51,12 +51,3 @@ func TestTokenFileWithSeveralLinesIsRefused(t *testing.T) {
 	require.NoError(t, os.WriteFile("token", []byte("Admin token\r\ntoken-from-the-file\r\n"), 0o600))
 	require.ErrorContains(t, runCommandLine(t, "channel list --admin-token-file token --admin-url http://127.0.0.1:1"), "token has several lines")
 }
-
-func TestPendingCreationNamesTheCommandThatConfirmsIt(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		writer.WriteHeader(http.StatusAccepted)
-		fmt.Fprint(writer, `{"pending": true}`)
-	}))
-	defer server.Close()
-	require.ErrorContains(t, runCommandLine(t, "channel create shop --admin-token token --admin-url "+server.URL), "channel set shop --public=false")
-}

@@ -100,7 +100,7 @@ func printChannels(output io.Writer, list admin.ChannelList) {
 }
 
 func printChannel(output io.Writer, channel admin.Channel) {
-	fmt.Fprintf(output, "Name\t%s\nHealth\t%s\nViewers\t%d\n", channel.Name, formatHealth(channel.Health), channel.ViewerCount)
+	fmt.Fprintf(output, "Name\t%s\nID\t%d\nHealth\t%s\nViewers\t%d\n", channel.Name, channel.ID, formatHealth(channel.Health), channel.ViewerCount)
 	fmt.Fprintf(output, "State\t%s\n", channel.State)
 	fmt.Fprintf(output, "Writer\t%s\nStores\t%s\n", cmp.Or(channel.Writer, "-"), cmp.Or(strings.Join(channel.Stores, ", "), "-"))
 	if channel.DealReach != nil {

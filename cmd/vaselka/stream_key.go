@@ -18,11 +18,7 @@ import (
 func newCreateCommand(options *adminOptions) *cobra.Command {
 	return buildIssuingCommand(options, "create NAME", "Create a channel and print its stream key",
 		func(ctx context.Context, client *admin.Client, name string) (admin.IssuedKey, error) {
-			key, err := client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name})
-			if admin.IsPending(err) {
-				err = pendingCreationError(name)
-			}
-			return key, err
+			return client.CreateChannel(ctx, admin.CreateChannelRequest{Name: name})
 		})
 }
 
@@ -78,12 +74,3 @@ func findSecureRouterURL(ctx context.Context, client *admin.Client) (string, err
 	}
 	return "", errors.New("--host-link: no router has a --tls-url, and browsers allow the camera only over HTTPS")
 }
-
-// pendingCreationError is admin.ErrPending for the named channel's creation, which cannot be repeated.
-type pendingCreationError string
-
-func (e pendingCreationError) Error() string {
-	return fmt.Sprintf(`pending: the channel exists, but an edge or router has no --playback-key-file; repeat "vaselka channel set %s --public=false" until it succeeds`, string(e))
-}
-
-func (pendingCreationError) Unwrap() error { return admin.ErrPending }

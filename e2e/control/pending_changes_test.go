@@ -37,8 +37,11 @@ func TestChannelIsPrivateOnEveryEdgeOnceThatIsConfirmed(t *testing.T) {
 	harness.WaitUntil(t, "a playlist without a token", func() bool { return fetchStatusCode() == http.StatusOK })
 
 	require.NoError(t, edge.Signal(syscall.SIGSTOP))
-	require.ErrorIs(t, setPublic(false), admin.ErrPending)
+	require.NoError(t, setPublic(false))
 	require.NoError(t, edge.Signal(syscall.SIGCONT))
-	harness.WaitUntil(t, "the confirmation", func() bool { return setPublic(false) == nil })
-	require.Equal(t, http.StatusForbidden, fetchStatusCode())
+	harness.WaitUntil(t, "the refusal", func() bool {
+		statusCode := fetchStatusCode()
+		require.Contains(t, []int{http.StatusForbidden, http.StatusServiceUnavailable}, statusCode)
+		return statusCode == http.StatusForbidden
+	})
 }

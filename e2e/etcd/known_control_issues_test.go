@@ -85,9 +85,3 @@ func TestKnownIssueControlNodesWithoutCPUTimeDelayATakeover(t *testing.T) {
 	}
 	harness.ExpectKnownIssue(t, "PROMISE-178", harness.DescribeViolation(takeoverCount == 0, "the channel had no writer 3s after the loss of %s", writer))
 }
-
-func TestKnownIssuePrivateIgnoresAnEdgeThatTheBackupLacks(t *testing.T) {
-	t.Parallel()
-	err := makePrivate(t, recoverWithAPausedEdge(t, false))
-	harness.ExpectKnownIssue(t, "SECURITY-179", harness.DescribeViolation(err == nil, "the change succeeded without the edge"))
-}

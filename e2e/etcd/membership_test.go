@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -81,36 +80,6 @@ func TestOriginsThatRunThroughARecoveryExitAndResumeTheShow(t *testing.T) {
 	harness.StartAndWaitUntilHealthy(t, origins...)
 	harness.WaitUntil(t, "a broadcast that etcd has", func() bool { return harness.ReadChannel(t, cluster, "shop").IsLive })
 	harness.WaitUntilPlaying(t, cluster, "shop")
-}
-
-// recoverWithAPausedEdge restores the public channel "shop" while the cluster's only edge is paused.
-func recoverWithAPausedEdge(t *testing.T, isEdgeInBackup bool) *launcher.Cluster {
-	counts := harness.BuildControlOnlyCounts(1)
-	counts[topology.RoleEdge] = 1
-	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: counts})
-	harness.RunChannelCommand(t, cluster, "create", "shop")
-	harness.RunChannelCommand(t, cluster, "set", "shop", "--public")
-	backup, err := cluster.Admin.Backup(t.Context())
-	require.NoError(t, err)
-	edge := cluster.ListNodes(topology.RoleEdge)[0]
-	if !isEdgeInBackup {
-		delete(backup.NodeRoles, edge.Name)
-	}
-	require.NoError(t, edge.Signal(syscall.SIGSTOP))
-	recoverOnOneControlNode(t, cluster)
-	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
-	require.NoError(t, err)
-	return cluster
-}
-
-func makePrivate(t *testing.T, cluster *launcher.Cluster) error {
-	_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
-	return err
-}
-
-func TestPrivateWaitsForAnEdgeThatMissedARecovery(t *testing.T) {
-	t.Parallel()
-	require.ErrorIs(t, makePrivate(t, recoverWithAPausedEdge(t, true)), admin.ErrPending)
 }
 
 func TestRestartedOriginRefusesAnEmptyEtcd(t *testing.T) {

@@ -98,18 +98,12 @@ func (a *API) restoreBackup(request *http.Request, backup admin.Backup) (admin.R
 	if err := a.restoreRoster(request.Context(), backup); err != nil {
 		return admin.RestoreResult{}, err
 	}
-	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)
-	result := admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}
 	for name, channel := range backup.Channels {
-		if err == nil && !channel.Settings.IsPublic && a.TokenKeys != nil {
-			if err = a.waitForRegistrations(request.Context()); err == nil {
-				err = a.checkPlaybackKeys(name)
-			}
-			result.IsPending = err != nil
-			break
-		}
+		channel.EnforcesTokens = channel.EnforcesTokens || a.TokenKeys != nil
+		backup.Channels[name] = channel
 	}
-	return result, err
+	existingNames, err := a.Channels.Restore(request.Context(), backup.Channels)
+	return admin.RestoreResult{RestoredCount: len(backup.Channels) - len(existingNames), ExistingNames: append([]string{}, existingNames...)}, err
 }
 
 // mergeToken returns a name's value after the restore of restored, from a backup of backupTime. Hashes need no order

@@ -2,7 +2,6 @@ package control
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -133,25 +131,6 @@ func TestTokensDoNotDependOnTheOrderOfRestores(t *testing.T) {
 	})
 }
 
-func TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain(t *testing.T) {
-	t.Parallel()
-	memnet.RunTest(t, func(t *testing.T) {
-		f := newFixture(t)
-		channel := metadata.Channel{ID: 1}
-		channel.Settings.IsPublic = true
-		_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{"shop": channel}})
-		require.NoError(t, err)
-		result := make(chan error, 1)
-		go func() {
-			_, err := f.client.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
-			result <- err
-		}()
-		time.Sleep(500 * time.Millisecond)
-		f.registerNode(t, "edge-1", topology.RoleEdge) // It never confirms the change.
-		require.ErrorIs(t, <-result, admin.ErrPending)
-	})
-}
-
 func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
@@ -162,6 +141,8 @@ func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
 		original.registerNode(t, "control-1", topology.RoleControl)
 		backup, err := original.client.Backup(t.Context())
 		require.NoError(t, err)
+		assert.Equal(t, map[string]topology.Role{"control-1": topology.RoleControl}, backup.NodeRoles)
+		backup.NodeRoles["control-2"], backup.NodeRoles["edge-1"] = topology.RoleControl, topology.RoleEdge // Earlier releases list edges.
 		restoreAndListNodes := func() (names []string) {
 			_, err := recovered.client.RestoreBackup(t.Context(), backup)
 			require.NoError(t, err)
@@ -172,9 +153,9 @@ func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
 			}
 			return names
 		}
-		assert.Equal(t, []string{"control-1", "edge-1"}, restoreAndListNodes())
+		assert.Equal(t, []string{"control-1", "control-2"}, restoreAndListNodes())
 		require.True(t, admin.IsPending(recovered.client.RevokeScopedToken(t.Context(), "read")))
-		require.NoError(t, recovered.client.RemoveNode(t.Context(), "edge-1"))
+		require.NoError(t, recovered.client.RemoveNode(t.Context(), "control-2"))
 		backup.Channels["deleted"] = metadata.Channel{ID: 7}
 		assert.Equal(t, []string{"control-1"}, restoreAndListNodes())
 
@@ -192,18 +173,5 @@ func TestEndAfterARestoreWaitsForHostsThatResume(t *testing.T) {
 		require.NoError(t, err)
 		waitUntil(t, func() bool { return f.client.EndBroadcast(t.Context(), "shop") == nil })
 		assert.True(t, f.Channels.GetClient().IsPopulated(), "the end has succeeded while hosts are told to retry")
-	})
-}
-
-func TestRestoreOfAPrivateChannelWaitsForEdgesThatRegisterAgain(t *testing.T) {
-	t.Parallel()
-	memnet.RunTest(t, func(t *testing.T) {
-		f := newFixture(t)
-		var err error
-		f.TokenKeys, err = token.ParseKeys(strings.Repeat("k", token.MinKeySize))
-		require.NoError(t, err)
-		result, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{"shop": {ID: 1}}})
-		require.Equal(t, 1, result.RestoredCount, err)
-		assert.True(t, result.IsPending || f.Channels.GetClient().IsPopulated(), "the restore has succeeded before edges could register")
 	})
 }

@@ -73,13 +73,10 @@ func (a *API) createChannel(request *http.Request, body admin.CreateChannelReque
 		return admin.IssuedKey{}, err
 	}
 	channel := metadata.Channel{ID: 1 + rand.Uint64N(math.MaxUint64), CreatedAt: key.CreatedAt, StreamKeys: []metadata.StreamKey{key}}
+	channel.EnforcesTokens, issued.ChannelID = a.TokenKeys != nil, channel.ID
 	isCreated, err := a.Channels.Create(request.Context(), body.Name, channel)
 	if err == nil && !isCreated {
 		err = newError(http.StatusConflict, "channel %q already exists", body.Name)
-	}
-	if err == nil {
-		err = a.checkPlaybackKeys(body.Name)
-		issued.IsPending = err != nil
 	}
 	return issued, err
 }

@@ -39,9 +39,9 @@ func (a *API) buildTrees(onlyName string) map[string][]admin.TreeNode {
 func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.Channel {
 	state := a.state(entry)
 	channel := admin.Channel{
-		Name: entry.Key, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{}, Settings: entry.Value.Settings,
+		Name: entry.Key, ID: entry.Value.ID, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{}, Settings: entry.Value.Settings,
 		IsLive: state.IsLive(), Writer: state.WriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
-		State: classifyBroadcast(state), RequiresToken: a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
+		State: classifyBroadcast(state), RequiresToken: entry.Value.RequiresToken() || a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
 		Health: a.diagnoseHealth(entry.Key, state, tree),
 	}
 	for _, key := range entry.Value.StreamKeys {

@@ -119,7 +119,7 @@ func listJSONFields(structType reflect.Type) map[string]reflect.Type {
 	for _, field := range reflect.VisibleFields(structType) {
 		switch name, option, _ := strings.Cut(field.Tag.Get("json"), ","); {
 		case field.Anonymous || name == "-":
-		case option == "string":
+		case slices.Contains(strings.Split(option, ","), "string"):
 			fields[name] = reflect.TypeFor[string]()
 		default:
 			fields[name] = field.Type

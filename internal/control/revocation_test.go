@@ -15,7 +15,6 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
-	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/origin"
 	"vaselka/internal/partlog"
@@ -80,32 +79,21 @@ func TestChangeIsPendingUntilEtcdHasIt(t *testing.T) {
 	}
 }
 
-func TestWithdrawnAccessIsPendingUntilEveryCacheHasIt(t *testing.T) {
+func TestRevokedAdminTokenIsPendingUntilEveryCacheHasIt(t *testing.T) {
 	t.Parallel()
-	for role, request := range map[topology.Role]struct {
-		pattern, body      string
-		repeatedStatusCode int
-	}{
-		topology.RoleControl: {"DELETE /v1/admin-tokens/read", "", http.StatusNotFound},
-		topology.RoleEdge:    {"PATCH /v1/channels/shop", `{"public":false}`, http.StatusOK},
-	} {
-		t.Run(string(role), func(t *testing.T) {
-			t.Parallel()
-			memnet.RunTest(t, func(t *testing.T) {
-				f := newFixture(t)
-				f.TokenKeys = new(token.Keys)
-				f.startBroadcast(t)
-				f.issueToken(t, admin.ScopeRead)
-				f.registerNode(t, "stale", role)
-				f.reports["stale"] = &status.Report{CacheRevision: f.Directory.Revision()}
-				response := f.sendRequest(request.pattern, "Bearer "+testToken, request.body)
-				require.Equal(t, http.StatusAccepted, response.Code)
-				require.Contains(t, response.Body.String(), `"pending":true`)
-				f.reports["stale"].CacheRevision = math.MaxInt64
-				require.Equal(t, request.repeatedStatusCode, f.sendRequest(request.pattern, "Bearer "+testToken, request.body).Code)
-			})
-		})
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		const pattern = "DELETE /v1/admin-tokens/read"
+		f := newFixture(t)
+		f.startBroadcast(t)
+		f.issueToken(t, admin.ScopeRead)
+		f.registerNode(t, "stale", topology.RoleControl)
+		f.reports["stale"] = &status.Report{CacheRevision: f.Directory.Revision()}
+		response := f.sendRequest(pattern, "Bearer "+testToken, "")
+		require.Equal(t, http.StatusAccepted, response.Code)
+		require.Contains(t, response.Body.String(), `"pending":true`)
+		f.reports["stale"].CacheRevision = math.MaxInt64
+		require.Equal(t, http.StatusNotFound, f.sendRequest(pattern, "Bearer "+testToken, "").Code)
+	})
 }
 
 func TestSequenceLimitSurvivesReclamationAndRestore(t *testing.T) {

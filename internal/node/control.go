@@ -64,6 +64,9 @@ func (r *controlRole) setUp(node *Node) error {
 	node.addCache(states)
 	node.addTask(channels.RepairCatalog)
 	node.addTask(channels.ReclaimTombstones)
+	if tokenKeys != nil {
+		node.addTokenEnforcement(channels)
+	}
 	node.addTask(func(ctx context.Context) { replication.ReclaimStates(ctx, states, partlog.StateRetention) })
 	scopedTokens := control.NewScopedTokens(node.etcd)
 	node.addCache(scopedTokens)

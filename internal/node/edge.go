@@ -49,7 +49,9 @@ func (r *edgeRole) setUp(node *Node) (err error) {
 	catalog := node.addCatalog(config.TokenKeys)
 	config.FindChannel = func(name string) edge.CatalogEntry {
 		entry, absentAt := catalog.FindEntry(name)
-		return edge.CatalogEntry{Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, ID: entry.Value.ID, AbsentAt: absentAt}
+		return edge.CatalogEntry{
+			Exists: entry.Exists(), IsPublic: entry.Value.IsPublic, RequiresToken: entry.Value.RequiresToken, ID: entry.Value.ID, AbsentAt: absentAt,
+		}
 	}
 	config.GetCatalogConfirmationTime, config.Suspensions = catalog.ConfirmationTime, suspension.NewDetector(suspension.ReadBootTime)
 	config.Watcher = node.addFanout(fanout.Config{})
@@ -75,7 +77,7 @@ func (f *playbackKeyFile) addFlag(flags *pflag.FlagSet) {
 // FillReport implements status.Source.
 func (f *playbackKeyFile) FillReport(report *status.Report) { report.LacksPlaybackKeys = f.path == "" }
 
-// load returns nil if playback needs no token.
+// load returns nil if the node has no keys.
 func (f *playbackKeyFile) load() (keys *token.Keys, err error) {
 	if f.path == "" {
 		return nil, nil

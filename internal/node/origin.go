@@ -62,7 +62,7 @@ func (r *originRole) setUp(node *Node) error {
 		}
 		return nil
 	})
-	tree := node.addFanout(fanout.Config{Source: logs, DirectEdgeLimit: r.directEdgeLimit})
+	tree := node.addFanout(fanout.Config{Source: accessSource{logs, channels.Cached}, DirectEdgeLimit: r.directEdgeLimit})
 	broadcasts := origin.New(origin.Config{
 		Self: node.self, Directory: node.directory, Channels: channels, Etcd: node.etcd, Replication: logs, PeerDialer: node.peerDialer,
 		MaxChannelBitrate: int(r.port.maxChannelMbps) * 1e6,

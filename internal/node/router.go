@@ -43,15 +43,17 @@ func (r *routerRole) setUp(node *Node) error {
 	addWatchPage(node.endpoints)
 	server, err := router.New(router.Config{
 		Endpoints: node.endpoints, WatchPathPrefix: web.WatchPathPrefix, WorkerCount: int(r.workerCount), Logger: node.logger,
+		Location: node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		IsBehindTLSProxy: node.config.isBehindTLSProxy(),
-		Location:         node.self.Location, Directory: node.directory, TokenKeys: tokenKeys, Registerer: node.registry,
 		FindReport: func(nodeName string) (status.Report, bool) {
-			if report := reports.Report(nodeName); report != nil {
+			// An edge without playback keys refuses private channels, so it ranks as one that has stopped reporting.
+			if report := reports.Report(nodeName); report != nil && (tokenKeys == nil || !report.LacksPlaybackKeys) {
 				return *report, true
 			}
 			return status.Report{}, false
 		},
 		HasChannel: catalog.HasChannel, GetEndTime: watchEndTimes(broadcasts, catalog).getEndTime, SteeringTTL: r.steeringTTL,
+		RequiresToken: func(channel string) bool { return catalog.Cached(channel).Value.RequiresToken }, GetCatalogConfirmationTime: catalog.ConfirmationTime,
 		CachedChannelID: func(channel string) uint64 { return catalog.Cached(channel).Value.ID },
 		CachedLadder:    func(channel string) media.Ladder { return broadcasts.Cached(channel).Value.Ladder },
 		FindLadder: func(ctx context.Context, channel string) (media.Ladder, error) {
@@ -62,7 +64,7 @@ func (r *routerRole) setUp(node *Node) error {
 		return err
 	}
 	node.httpServer = server
-	node.statusSources = append(node.statusSources, server, &r.playbackKeys)
+	node.statusSources = append(node.statusSources, server)
 	listIngestNodes := func() []topology.Node { return node.directory.ListNodes(topology.RoleIngest) }
 	ingestReports := status.NewThumbnailCollector(listIngestNodes, node.peerDialer, server.SetThumbnail)
 	node.addTask(ingestReports.Run)

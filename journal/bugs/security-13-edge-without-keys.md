@@ -22,3 +22,7 @@ One more field in status reports.
 ## Tests
 
 `TestPrivateIsPendingWhileAnEdgeLacksPlaybackKeys` in `e2e`.
+
+## The later fix
+
+The edge still served the channel. [Access fails closed](../access-fails-closed.md) makes it refuse, and removed the pending answers and that test.

@@ -20,3 +20,8 @@ first, but the answer names the node, and a wrong success is worse. In a restore
 **Tests.** `TestPrivateWaitsForAnEdgeThatMissedARecovery` in `e2e`, `TestChangesAfterARestoreWaitForTheNodesOfTheBackup`,
 `TestRestoreOfAPrivateChannelWaitsForEdgesThatRegisterAgain` and
 `TestPrivateAfterARestoreWaitsForEdgesThatRegisterAgain` in `internal/control`, `TestClientThatStartsAfterARestoreWaitsForRegistrations`, and the expected failure `SECURITY-179`.
+
+## The later fix
+
+The claim that the last case has no fix was wrong: the edge still needs the channel's writer. [Access fails closed](../access-fails-closed.md)
+replaced the list of edges and routers, and the tests above that concern privacy.

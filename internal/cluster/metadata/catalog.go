@@ -16,6 +16,8 @@ type CatalogEntry struct {
 	// ID is Channel.ID. It is 0 in the entry of an earlier release, until RepairCatalog has run.
 	ID       uint64 `json:"id,string,omitempty"`
 	IsPublic bool   `json:"public,omitempty"`
+	// RequiresToken is Channel.RequiresToken. Without it and IsPublic, only a node that has playback keys asks for a token.
+	RequiresToken bool `json:"requires_token,omitempty"`
 }
 
 // Catalog has one entry per channel name. It changes in the same transaction as Channels.
@@ -67,7 +69,7 @@ func (c Catalog) HasChannel(ctx context.Context, name string) (bool, error) {
 }
 
 func (c Channel) buildCatalogEntry() CatalogEntry {
-	return CatalogEntry{ID: c.ID, IsPublic: c.Settings.IsPublic}
+	return CatalogEntry{ID: c.ID, IsPublic: c.Settings.IsPublic, RequiresToken: c.RequiresToken()}
 }
 
 // Update is Table.Update, and also writes the channel's catalog entry.

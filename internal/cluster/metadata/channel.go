@@ -32,6 +32,8 @@ type Channel struct {
 	CreatedAt  time.Time       `json:"created_at"`
 	StreamKeys []StreamKey     `json:"stream_keys"`
 	Settings   ChannelSettings `json:"settings,omitzero"`
+	// EnforcesTokens is set by control nodes that have playback keys, and is never cleared.
+	EnforcesTokens bool `json:"enforces_tokens,omitempty"`
 }
 
 // StreamKey is the stored form of a secret that authorizes an encoder.

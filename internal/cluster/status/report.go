@@ -23,7 +23,7 @@ type Report struct {
 	CacheRevision int64 `json:"cache_revision,omitempty"`
 	// EtcdWitness is set by the roles whose report of a rollback counts.
 	EtcdWitness metadata.Witness `json:"etcd_witness,omitzero"`
-	// LacksPlaybackKeys is set by an edge or router that serves every channel without a token.
+	// LacksPlaybackKeys is set by an edge that cannot verify tokens, and so refuses private channels.
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`

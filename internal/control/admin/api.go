@@ -14,7 +14,9 @@ import (
 
 // Channel is the configuration and the current state of a channel.
 type Channel struct {
-	Name       string      `json:"name"`
+	Name string `json:"name"`
+	// ID distinguishes the channel from a deleted or later one of its name. A playback token can name it.
+	ID         uint64      `json:"id,string"`
 	CreatedAt  time.Time   `json:"created_at"`
 	StreamKeys []StreamKey `json:"stream_keys"`
 
@@ -117,6 +119,8 @@ type CreateKeyRequest struct {
 
 // IssuedKey is the only message that contains a stream key itself.
 type IssuedKey struct {
+	// ChannelID is Channel.ID. Only the creation of a channel sets it.
+	ChannelID   uint64 `json:"channel_id,string,omitempty"`
 	ChannelName string `json:"name"`
 	KeyID       string `json:"key_id"`
 	StreamKey   string `json:"stream_key"`
@@ -172,7 +176,7 @@ type Backup struct {
 	RevokedTokenHashes map[string][]string `json:"revoked_admin_token_hashes,omitempty"`
 	// HistoryID identifies the etcd cluster. A recovery changes it.
 	HistoryID string `json:"history_id,omitempty"`
-	// NodeRoles has, by name, the nodes that pending changes wait for. After a recovery they are down until they register.
+	// NodeRoles has, by name, the control nodes, for which revocations of admin tokens wait. After a recovery they are down until they register.
 	NodeRoles map[string]topology.Role `json:"node_roles,omitempty"`
 }
 
@@ -181,8 +185,6 @@ type RestoreResult struct {
 	RestoredCount int `json:"restored_count"`
 	// ExistingNames lists the channels that were left unchanged because they exist.
 	ExistingNames []string `json:"existing_names"`
-	// IsPending reports that a router or edge would serve a private channel of the backup without a token.
-	IsPending bool `json:"pending,omitempty"`
 }
 
 // Event is the body of a webhook.

@@ -8,24 +8,24 @@ import (
 	"time"
 
 	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/transport/httpserver"
 )
 
 // The catalog and the window reach an edge on separate paths, and either may be stale. A window is served only for the
-// channel that the catalog has under its name, and only while the request's grant holds.
+// channel that the catalog has under its name, and only while the request's grant holds. The window's barriers state
+// the channel's privacy too, and a token is needed if either source says so.
 
-const (
-	// deletionBound is the promised time after which no edge serves a deleted channel.
-	deletionBound = 2 * time.Second
-	// deletionGracePeriod lets the viewers of a deleted channel see its end.
-	deletionGracePeriod = 1500 * time.Millisecond
-)
+// deletionGracePeriod lets the viewers of a deleted channel see its end.
+const deletionGracePeriod = 1500 * time.Millisecond
 
 var revokedResponse = frontend.NewError(http.StatusForbidden, "the channel needs a playback token, which is missing or has expired")
 
 // CatalogEntry is what an edge knows of a channel name, apart from its media. The zero value means that it knows nothing.
 type CatalogEntry struct {
 	Exists, IsPublic bool
+	// RequiresToken applies also to an edge without playback keys.
+	RequiresToken bool
 	// ID is 0 if it is not known.
 	ID uint64
 	// AbsentAt is a recent time at which no channel had the name, or zero.
@@ -57,24 +57,29 @@ func (a *channelAccess) allowsWindow(channelID uint64) bool {
 	return !isOtherChannel(a.ID, channelID) && a.AbsentAt.IsZero() && (channelID == 0 || channelID != a.deletedID)
 }
 
-// isCatalogRecent reports that the catalog has every deletion that is older than deletionBound.
+// isCatalogRecent reports that the catalog has every change that is older than token.RevocationBound.
 func (e *Edge) isCatalogRecent(now time.Time) bool {
 	config := e.channels.config
-	return config.GetCatalogConfirmationTime == nil || config.isRecent(config.GetCatalogConfirmationTime(), now, deletionBound)
+	return config.GetCatalogConfirmationTime == nil || config.isRecent(config.GetCatalogConfirmationTime(), now, token.RevocationBound)
 }
 
-// mayHaveMissedDeletion reports that neither the channel's writer nor etcd has answered for deletionBound.
-func (e *Edge) mayHaveMissedDeletion(current *snapshot, now time.Time) bool {
-	return !e.channels.config.isRecent(current.ConfirmedAt, now, deletionBound) && !e.isCatalogRecent(now)
+// mayHaveMissedRevocation reports that neither the channel's writer nor etcd has stated the channel's existence and privacy
+// within token.RevocationBound. The writer of a deleted channel states neither.
+func (e *Edge) mayHaveMissedRevocation(current *snapshot, now time.Time) bool {
+	return (current.IsDeleted || !e.channels.config.isRecent(current.ConfirmedAt, now, token.RevocationBound)) && !e.isCatalogRecent(now)
 }
 
-// formatCacheKey separates the cached objects of channels that share a name. Unless the channel is known to exist, the
-// key changes every second, so that the edge decides on each object again.
-func (e *Edge) formatCacheKey(entry CatalogEntry, now time.Time) string {
-	if entry.ID != 0 && e.isCatalogRecent(now) {
+// formatCacheKey separates the cached objects of channels that share a name. Unless the catalog is recent and has the
+// channel, the key changes every second, and differs for viewers without a valid token. The edge then decides on each
+// object again, with the writer's barrier.
+func (e *Edge) formatCacheKey(entry CatalogEntry, hasValidToken bool, now time.Time) string {
+	switch {
+	case entry.ID != 0 && e.isCatalogRecent(now):
 		return strconv.FormatUint(entry.ID, 10)
+	case hasValidToken:
+		return fmt.Sprintf("%d-%d", entry.ID, now.Unix())
 	}
-	return fmt.Sprintf("%d-%d", entry.ID, now.Unix())
+	return fmt.Sprintf("%d-%d-public", entry.ID, now.Unix())
 }
 
 func isOtherChannel(id, otherID uint64) bool { return id != 0 && otherID != 0 && id != otherID }
@@ -84,6 +89,8 @@ type requestGrant struct {
 	channelID uint64
 	// tokenExpiry is zero without a valid token.
 	tokenExpiry time.Time
+	// hasUnverifiableToken reports a token at an edge without playback keys.
+	hasUnverifiableToken bool
 }
 
 // extendUntil postpones the token's expiry. A cache shares playlists and started segments among viewers, whom the expiry
@@ -95,26 +102,34 @@ func (g requestGrant) extendUntil(end time.Time) requestGrant {
 	return g
 }
 
-// checkGrant returns an error response if granted does not hold for the window of the channel with windowID.
-func (l *waitList) checkGrant(granted requestGrant, windowID uint64, now time.Time) *httpserver.Response {
+// requiresToken reports whether the catalog, the channel's writer or the edge's own settings ask for a token.
+func (l *waitList) requiresToken(current *snapshot) bool {
+	return l.access.RequiresToken || l.shard.edge.tokenKeys != nil && !l.access.IsPublic ||
+		current.RequiresToken && !isOtherChannel(l.access.ID, current.ChannelID)
+}
+
+// checkGrant returns an error response if granted does not hold for the window of current.
+func (l *waitList) checkGrant(granted requestGrant, current *snapshot, now time.Time) *httpserver.Response {
 	switch {
-	case l.shard.edge.tokenKeys == nil || l.access.IsPublic:
+	case !l.requiresToken(current):
 		return nil
-	case isOtherChannel(granted.channelID, cmp.Or(l.access.ID, windowID)):
+	case granted.hasUnverifiableToken:
+		return frontend.NoPlaybackKeysResponse
+	case isOtherChannel(granted.channelID, cmp.Or(l.access.ID, current.ChannelID)):
 		return unconfirmedResponse
 	case !now.After(granted.tokenExpiry):
 		return nil
-	case !l.access.Exists && l.access.AbsentAt.IsZero():
+	case !l.access.Exists && l.access.AbsentAt.IsZero() && !current.RequiresToken:
 		return unconfirmedResponse
 	}
 	return revokedResponse
 }
 
-func (w *waiter) checkGrant(windowID uint64, now time.Time) *httpserver.Response {
+func (w *waiter) checkGrant(current *snapshot, now time.Time) *httpserver.Response {
 	if w.isPlaylist() || w.isStreaming {
-		return w.list.checkGrant(w.grant.extendUntil(now), windowID, now)
+		return w.list.checkGrant(w.grant.extendUntil(now), current, now)
 	}
-	return w.list.checkGrant(w.grant, windowID, now)
+	return w.list.checkGrant(w.grant, current, now)
 }
 
 // grantedPlaylist checks the access again when the playlist is chosen, which a client can put off by not reading.
@@ -124,20 +139,29 @@ type grantedPlaylist struct {
 	grant requestGrant
 }
 
+// guardPlaylist allocates only for a request with a token. The others share one grantedPlaylist per playlist.
 func (w *waiter) guardPlaylist(playlist *newestPlaylist) httpserver.ResponseSource {
-	if w.list.shard.edge.tokenKeys == nil {
-		return playlist
+	list := w.list
+	if !w.grant.tokenExpiry.IsZero() || w.grant.hasUnverifiableToken {
+		return &grantedPlaylist{playlist, list, w.grant.extendUntil(w.arrival.Add(plainHold))}
 	}
-	return &grantedPlaylist{playlist, w.list, w.grant.extendUntil(w.arrival.Add(plainHold))}
+	for _, shared := range list.publicPlaylists {
+		if shared.newestPlaylist == playlist {
+			return shared
+		}
+	}
+	shared := &grantedPlaylist{newestPlaylist: playlist, list: list}
+	list.publicPlaylists = append(list.publicPlaylists, shared)
+	return shared
 }
 
 // Response implements httpserver.ResponseSource. It reads the catalog last, so that is no older than the playlist.
 func (p *grantedPlaylist) Response() *httpserver.Response {
 	response, now := p.newestPlaylist.Response(), time.Now()
 	p.list.access.update(p.list.shard.edge.findChannel(p.channel.name), now)
-	windowID := p.channel.snapshot.Load().ChannelID
-	if !p.list.access.allowsWindow(windowID) {
+	current := p.channel.snapshot.Load()
+	if !p.list.access.allowsWindow(current.ChannelID) || p.list.shard.edge.mayHaveMissedRevocation(current, now) {
 		return unconfirmedResponse
 	}
-	return cmp.Or(p.list.checkGrant(p.grant, windowID, now), response)
+	return cmp.Or(p.list.checkGrant(p.grant, current, now), response)
 }

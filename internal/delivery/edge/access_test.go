@@ -166,3 +166,59 @@ func TestUnsentPlaylistLosesAccess(t *testing.T) {
 		f.requireResponse(withToken, revokedResponse)
 	})
 }
+
+// privatePaths has one resource of each kind.
+var privatePaths = []string{
+	"/live/shoes/index.m3u8", playlistPath, playlistPath + "?_HLS_msn=100", listedPartPath, mediaPath + "106.m4s", mediaPath + "init-0000000000000001.mp4",
+}
+
+func TestEdgeWithoutKeysRefusesAPrivateChannel(t *testing.T) {
+	for source, entry := range map[string]CatalogEntry{
+		"catalog": {Exists: true, ID: 1, RequiresToken: true}, "barrier": {Exists: true, ID: 1, IsPublic: true}, "barrier alone": {},
+	} {
+		t.Run(source, func(t *testing.T) {
+			runFixture(t, Config{FindChannel: func(string) CatalogEntry { return entry }}, func(f *fixture) {
+				f.update(func(view *fanout.View) { view.ChannelID, view.RequiresToken = 1, !entry.RequiresToken })
+				for _, path := range privatePaths {
+					require.Equal(f, http.StatusForbidden, f.get(path).response().Status(), path)
+					f.requireResponse(f.get("/t/any"+path), frontend.NoPlaybackKeysResponse)
+				}
+				if entry.RequiresToken {
+					f.requireResponse(f.get("/t/any/live/shoes/authorize"), frontend.NoPlaybackKeysResponse)
+				}
+			})
+		})
+	}
+}
+
+func TestBarrierMakesAChannelPrivateAtAnEdgeWithAStaleCatalog(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, _ *CatalogEntry, prefix string) {
+		held, streaming, unsent := f.get(mediaPath+"107.2.m4s"), f.get(mediaPath+"107.m4s"), f.get(playlistPath+"?_HLS_msn=100")
+		f.update(func(view *fanout.View) { view.RequiresToken = true })
+		f.requireResponse(held, revokedResponse)
+		f.requireResponse(unsent, revokedResponse)
+		require.True(f, streaming.isAborted)
+		for _, path := range privatePaths {
+			f.requireResponse(f.get(path), revokedResponse)
+		}
+		f.requireBody(f.get(prefix+listedPartPath), http.StatusOK, formatParts("107.1"))
+	})
+}
+
+func TestBarrierOfADeletedChannelDoesNotReplaceTheCatalog(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, _ *CatalogEntry, _ string) {
+		f.update(func(view *fanout.View) { view.IsDeleted = true })
+		f.requireBody(f.get(listedPartPath), http.StatusOK, formatParts("107.1"))
+		f.edge.channels.config.GetCatalogConfirmationTime = func() time.Time { return time.Now().Add(-time.Minute) }
+		f.requireHeld(f.get(listedPartPath))
+	})
+}
+
+func TestCacheKeyOfAStaleCatalogSeparatesViewersWithoutATokenFromTheOthers(t *testing.T) {
+	runWithCatalog(t, func(f *fixture, _ *CatalogEntry, _ string) {
+		f.edge.channels.config.GetCatalogConfirmationTime = func() time.Time { return time.Now().Add(-time.Minute) }
+		for _, prefix := range []string{"", "/t/invalid"} {
+			require.Equal(f, buildAuthorization(fmt.Sprint("1-", time.Now().Unix(), "-public")), f.get(prefix+"/live/shoes/authorize").response())
+		}
+	})
+}

@@ -73,7 +73,7 @@ func TestBudgetsFollowMeasuredBitratesAndCeilingsNameDeclaredOnes(t *testing.T) 
 				require.Equal(t, http.StatusOK, f.get(mediaPath+"107.1.m4s").response().Status())
 			}
 			f.advanceConfirmed(reportInterval)
-			return f.get(playlistPath + "?_HLS_msn=0").source.(*newestPlaylist).ceilingKbps
+			return f.get(playlistPath + "?_HLS_msn=0").source.(*grantedPlaylist).ceilingKbps
 		}
 		require.Zero(t, join(10))
 		join(38)

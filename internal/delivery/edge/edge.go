@@ -67,7 +67,8 @@ type Config struct {
 	WorkerCount int
 	// MaxViewerCount is a fixed limit of admitted connections. By default the limit follows the measured load.
 	MaxViewerCount int
-	// TokenKeys, if set, makes every playback request require a token.
+	// TokenKeys, if set, makes every channel that is not public require a token. Without it, the edge refuses the channels
+	// for which the catalog or the writer requires one.
 	TokenKeys *token.Keys
 	Socket    httpserver.SocketOptions
 	// Endpoints serves the other paths, such as /healthz and /metrics.

@@ -8,6 +8,7 @@ import (
 
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/edge/admission"
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
 )
@@ -57,7 +58,7 @@ func classifyResponse(response *httpserver.Response) outcome {
 		return outcomeServed
 	case status == http.StatusNotFound:
 		return outcomeNotFound
-	case status != http.StatusServiceUnavailable:
+	case status != http.StatusServiceUnavailable, response == frontend.NoPlaybackKeysResponse:
 		return outcomeRejected
 	case response == notReadyResponse:
 		return outcomeNotReady

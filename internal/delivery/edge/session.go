@@ -9,6 +9,7 @@ import (
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/edge/admission"
 	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -146,7 +147,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 		}
 	}
 	pending.deadline = request.EarliestArrival.Add(pending.hold(s.shard.stalls.blockingHold()))
-	pending.grant = requestGrant{s.grant.channelID, s.grant.tokenExpiry}
+	pending.grant = requestGrant{s.grant.channelID, s.grant.tokenExpiry, s.shard.edge.tokenKeys == nil && target.Token != ""}
 	list.access.update(entry, now)
 	list.add(&pending, now)
 	return nil
@@ -178,6 +179,9 @@ func (s *session) recordMediaRequest(list *waitList, resource *hls.Resource, now
 // authorize returns an error response, or nil if the request may play the channel.
 func (s *session) authorize(tokenText, channelName string, entry CatalogEntry, now time.Time) *httpserver.Response {
 	keys := s.shard.edge.tokenKeys
+	if keys == nil && entry.RequiresToken {
+		return frontend.NewAuthorizationError(token.RefuseWithoutKeys(tokenText))
+	}
 	if keys == nil || tokenText == s.grant.token && channelName == s.grant.channel && now.Before(s.grant.expiry) && !s.grant.isRevokedBy(entry) {
 		return nil
 	}
@@ -200,7 +204,7 @@ func (s *session) describeAuthorization(entry CatalogEntry, now time.Time) *http
 	}
 	return httpserver.NewResponse(http.StatusNoContent, []httpserver.Field{
 		frontend.AllowOriginField, {Name: "Cache-Control", Value: fmt.Sprintf("max-age=%d", lifetime/time.Second)},
-		{Name: cacheKeyHeader, Value: s.shard.edge.formatCacheKey(entry, now)},
+		{Name: cacheKeyHeader, Value: s.shard.edge.formatCacheKey(entry, !s.grant.tokenExpiry.IsZero(), now)},
 	})
 }
 

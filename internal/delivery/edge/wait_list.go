@@ -21,6 +21,8 @@ type waitList struct {
 	opener  *session
 	waiters []waiter
 	access  channelAccess
+	// publicPlaylists holds the results of guardPlaylist for requests without a token, since the last evaluateAll.
+	publicPlaylists []*grantedPlaylist
 	// earliestDeadline is a lower bound for all waiters, so a tick costs one comparison per channel.
 	earliestDeadline time.Time
 	lastRequest      time.Time
@@ -73,6 +75,7 @@ func (l *waitList) evaluateAll(now time.Time) {
 	const prefetchDistance = 8
 	current := l.channel.snapshot.Load()
 	l.access.update(l.shard.edge.findChannel(l.channel.name), now)
+	l.publicPlaylists = nil
 	waiters := l.waiters
 	l.waiters = waiters[:0]
 	for index := range waiters {

@@ -68,14 +68,14 @@ func (w *waiter) hold(blockingHold time.Duration) time.Duration {
 func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outcome {
 	var result outcome
 	isUnlisted := current.IsUnlisted && w.isPlaylist()
-	switch refusal, access := w.checkGrant(current.ChannelID, now), &w.list.access; {
+	switch refusal, access := w.checkGrant(current, now), &w.list.access; {
 	case current.IsAbsent && w.list.shard.edge.mayBeRestored():
 		result = w.fail(awaitingRestoreResponse)
 	case (current.IsAbsent || isUnlisted) && current.isConfirmedAfter(w.arrival), access.AbsentAt.After(w.arrival):
 		result = w.fail(absentChannelResponse)
 	case refusal != nil:
 		result = w.fail(refusal)
-	case !access.allowsWindow(current.ChannelID) || w.list.shard.edge.mayHaveMissedDeletion(current, now):
+	case !access.allowsWindow(current.ChannelID) || w.list.shard.edge.mayHaveMissedRevocation(current, now):
 		result = outcomeHeld
 	case isUnlisted:
 		result = outcomeHeld

@@ -17,10 +17,11 @@ const ReasonHeader = "Vaselka-Reason"
 
 // The values of ReasonHeader in a 503. Only ReasonNotReady means that the node is healthy.
 const (
-	ReasonNotReady    = "not-ready"
-	ReasonUnconfirmed = "unconfirmed"
-	ReasonOverloaded  = "overloaded"
-	ReasonDraining    = "draining"
+	ReasonNotReady       = "not-ready"
+	ReasonUnconfirmed    = "unconfirmed"
+	ReasonOverloaded     = "overloaded"
+	ReasonDraining       = "draining"
+	ReasonNoPlaybackKeys = "no-playback-keys"
 )
 
 // The values of ReasonHeader in a 404 for a channel. Only a router tells them apart; an edge sends ReasonNotLive.

@@ -30,10 +30,8 @@ func (s *session) servePageWithPreconnect(stream httpserver.Stream, request *htt
 		return false
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.
-	if config.TokenKeys != nil {
-		if _, err := config.TokenKeys.Authorize(query.Get("token"), channel, request.LatestArrival); err != nil {
-			return false
-		}
+	if _, err := s.router.authorize(query.Get("token"), channel, request.LatestArrival); err != nil {
+		return false
 	}
 	key := edgeSetKey{channel, query.Get("location")}
 	s.assignment = assignment{key, s.router.selectEdges(key.channel, key.location), request.LatestArrival.Add(assignmentLifetime)}

@@ -39,6 +39,10 @@ type Config struct {
 	CachedLadder func(channel string) media.Ladder
 	// CachedChannelID returns the ID of the channel that is known to have a name, or 0.
 	CachedChannelID func(channel string) uint64
+	// RequiresToken reports whether the cached catalog requires a token for a channel, also at a router without TokenKeys.
+	RequiresToken func(channel string) bool
+	// GetCatalogConfirmationTime returns a time before which the cached catalog has every change, or zero before it is loaded.
+	GetCatalogConfirmationTime func() time.Time
 	// FindLadder returns a channel's rungs, or none if it is proven to have no playlist. An error is temporary.
 	FindLadder func(ctx context.Context, channel string) (media.Ladder, error)
 	// HasChannel reports false if the channel is proven not to exist. An error is temporary.

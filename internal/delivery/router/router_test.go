@@ -74,6 +74,7 @@ func (f *testFleet) buildConfig() Config {
 		FindLadder: func(_ context.Context, channel string) (media.Ladder, error) {
 			return map[string]media.Ladder{"starting": mediatest.Ladder}[channel], nil
 		},
+		RequiresToken: func(string) bool { return false }, GetCatalogConfirmationTime: time.Now,
 		WorkerCount: 1,
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/cmcd"
 	"vaselka/internal/delivery/frontend"
+	"vaselka/internal/delivery/token"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -81,14 +82,16 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	if target.Resource != hls.MultivariantName && target.Resource != thumbnailName && !isSteering {
 		return frontend.UnknownPathResponse
 	}
-	if config.TokenKeys == nil {
-		target.Token = "" // Only a verified token may be written into a playlist.
-	} else if granted, err := config.TokenKeys.Authorize(target.Token, target.Channel, request.LatestArrival); err != nil {
+	var err error
+	// Only a verified token may be written into a playlist.
+	if target.Token, err = s.router.authorize(target.Token, target.Channel, request.LatestArrival); err != nil {
 		return frontend.NewAuthorizationError(err)
-	} else {
-		target.Token = granted.VerifiedToken
 	}
 	if target.Resource == thumbnailName {
+		// A playlist only leads to edges, which check the access again. A thumbnail is the channel's content.
+		if target.Token == "" && !s.router.isCatalogRecent(request.LatestArrival) {
+			return frontend.NewAuthorizationError(token.ErrAccessUnknown)
+		}
 		return s.router.findThumbnail(target.Channel)
 	}
 	query, _ := url.ParseQuery(request.Query) // Malformed parameters are ignored, like unknown ones.

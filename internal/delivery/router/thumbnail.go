@@ -21,7 +21,6 @@ var (
 	noThumbnailResponse = frontend.NewError(http.StatusNotFound, "the channel has no thumbnail: it is not broadcasting, or not transcoded")
 )
 
-// thumbnailKey has a channelID of 0 for the thumbnail of an ingest node of an earlier release.
 type thumbnailKey struct {
 	channel   string
 	channelID uint64
@@ -35,10 +34,9 @@ func (r *Router) SetThumbnail(channel string, channelID uint64, image []byte) {
 }
 
 func (r *Router) findThumbnail(channel string) *httpserver.Response {
-	for _, channelID := range [...]uint64{r.config.CachedChannelID(channel), 0} {
-		if response, isFound := r.thumbnails.Load(thumbnailKey{channel, channelID}); isFound && len(r.config.CachedLadder(channel)) > 0 {
-			return response.(*httpserver.Response)
-		}
+	response, isFound := r.thumbnails.Load(thumbnailKey{channel, r.config.CachedChannelID(channel)})
+	if isFound && len(r.config.CachedLadder(channel)) > 0 {
+		return response.(*httpserver.Response)
 	}
 	return noThumbnailResponse
 }

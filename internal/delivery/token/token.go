@@ -1,8 +1,8 @@
 // Package token signs and verifies playback tokens.
 //
-// A token is a JSON Web Token, signed with HS256, whose "sub" is a channel name and whose "exp" is required. It
-// travels as the path prefix /t/{token}. Relative URIs inherit a path prefix, so every player passes it on, while
-// playlists stay identical for all viewers.
+// A token is a JSON Web Token, signed with HS256, whose "sub" is a channel name, whose "exp" is required, and whose
+// "vaselka_channel" is the channel's ID. It travels as the path prefix /t/{token}. Relative URIs inherit a path prefix,
+// so every player passes it on, while playlists stay identical for all viewers.
 package token
 
 import (
@@ -18,6 +18,9 @@ const (
 	pathPrefix = "/t/"
 	// MinKeySize is the least number of bytes in a key, which RFC 7518 sets for HS256.
 	MinKeySize = 32
+	// RevocationBound is the greatest age of the answer, from etcd or a channel's writer, on which a node serves media. So
+	// long after both have a deletion or a change to private, every node follows it or serves nothing.
+	RevocationBound = 2 * time.Second
 	// publicGrantLifetime bounds the time for which a channel still plays without a token after it is made private.
 	publicGrantLifetime = time.Second
 	// historyPrefixLength keeps URLs short, and leaves 40 random bits.
@@ -29,6 +32,17 @@ var ErrMissing = errors.New("playback token is missing: expected a path that sta
 
 // ErrAccessUnknown is returned in place of a refusal while the channel may be public. It is temporary.
 var ErrAccessUnknown = errors.New("this node does not know yet whether the channel is public")
+
+// ErrNoKeys is a fault of the node and not of the token, which another node may accept.
+var ErrNoKeys = errors.New("the channel needs a playback token, which this node cannot verify, because it has no --playback-key-file")
+
+// RefuseWithoutKeys returns the error of a node without Keys for a channel that requires a token.
+func RefuseWithoutKeys(token string) error {
+	if token == "" {
+		return ErrMissing
+	}
+	return ErrNoKeys
+}
 
 // Keys is a set of signing keys. The first one signs and all verify, which allows rotation.
 type Keys struct {
@@ -142,7 +156,7 @@ func (k *Keys) Verify(token, channel string, now time.Time) (Grant, error) {
 		switch id, isCurrent := k.FindChannelID(channel, claims.HistoryID, claims.Revision); {
 		case id == 0 || id == claims.ChannelID:
 		case isCurrent:
-			return Grant{}, fmt.Errorf("playback token is for a deleted channel of the name %q", channel)
+			return Grant{}, fmt.Errorf("playback token is for a deleted channel of the name %q: vaselka_channel is %d", channel, claims.ChannelID)
 		default:
 			return Grant{}, ErrAccessUnknown
 		}

@@ -99,3 +99,22 @@ func TestOnlyACacheThatHasReachedItsRevisionRefusesATokenForAnotherID(t *testing
 	_, err = keys.Verify(signed, "shoes", time.Now())
 	require.ErrorContains(t, err, "deleted channel")
 }
+
+func TestBackendTokenNamesTheChannelID(t *testing.T) {
+	secret := strings.Repeat("k", MinKeySize)
+	keys, err := ParseKeys(secret)
+	require.NoError(t, err)
+	keys.FindChannelID = func(string, string, int64) (uint64, bool) { return 18446744073709551615, true }
+	verify := func(channelID any) error {
+		claims := jwt.MapClaims{"sub": "shoes", "exp": time.Now().Add(time.Hour).Unix(), "vaselka_channel": channelID}
+		signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(secret))
+		require.NoError(t, err)
+		_, err = keys.Verify(signed, "shoes", time.Now())
+		return err
+	}
+	require.NoError(t, verify("18446744073709551615"))
+	require.ErrorContains(t, verify("7"), "is for a deleted channel")
+	for _, malformed := range []any{"", "shoes", 7} {
+		require.ErrorContains(t, verify(malformed), "playback token is invalid")
+	}
+}

@@ -69,6 +69,9 @@ func runCluster(ctx context.Context, config Config) error {
 			if err != nil {
 				return err
 			}
+			if _, err := cluster.IssueTokenIfRequired(ctx, name); err != nil {
+				return fmt.Errorf("channel %s is private: set VASELKA_PLAYBACK_KEY_FILE, or use another --data-dir: %w", name, err)
+			}
 			tasks.Go(func() {
 				if err := host.Run(ctx); err != nil {
 					fmt.Fprintln(config.Output, "A synthetic encoder has stopped:", err)

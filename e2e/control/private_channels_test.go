@@ -1,0 +1,162 @@
+//go:build e2e
+
+package control
+
+import (
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+const playbackKey = "0123456789abcdef0123456789abcdef"
+
+// startClusterWithKeys starts two edges and a router, and gives playbackKey to the nodes for which hasKeys is true.
+func startClusterWithKeys(t *testing.T, hasKeys func(nodeName string) bool) *launcher.Cluster {
+	keyPath := harness.WriteTemporaryFile(t, "playback-keys", playbackKey)
+	return harness.StartCluster(t, launcher.Config{
+		NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 3, topology.RoleRelay: 0},
+		ConfigureNode: func(node *launcher.NodeConfig) {
+			if hasKeys(node.Name) {
+				node.Environment = []string{"VASELKA_PLAYBACK_KEY_FILE=" + keyPath}
+			}
+		},
+	})
+}
+
+// signAsBackend returns the path prefix of a token in the form that the manual shows.
+func signAsBackend(t *testing.T, channelID string) string {
+	claims := jwt.MapClaims{"sub": "shop", "vaselka_channel": channelID, "exp": time.Now().Add(time.Hour).Unix()}
+	signed, err := jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString([]byte(playbackKey))
+	require.NoError(t, err)
+	return "/t/" + signed
+}
+
+// readChannelID returns the ID that "vaselka channel show" prints.
+func readChannelID(t *testing.T, cluster *launcher.Cluster) string {
+	fields := strings.Fields(harness.RunChannelCommand(t, cluster, "show", "shop"))
+	return fields[slices.Index(fields, "ID")+1]
+}
+
+// listResourcePaths returns the paths of both playlists, an init section, a segment and a part that baseURL serves.
+func listResourcePaths(t *testing.T, baseURL string) []string {
+	const directory = "/live/shop/"
+	harness.WaitForAnswer(t, baseURL+directory+"240p.m3u8", http.StatusOK, "")
+	harness.WaitUntil(t, "a complete segment", func() bool { return len(harness.FetchMediaPlaylist(t, baseURL+directory+"240p.m3u8").Segments) > 0 })
+	playlist := harness.FetchMediaPlaylist(t, baseURL+directory+"240p.m3u8")
+	segment := playlist.Segments[len(playlist.Segments)-1]
+	return []string{directory + "index.m3u8", directory + "240p.m3u8", directory + playlist.Map.URI, directory + segment.URI, directory + segment.Parts[0].URI}
+}
+
+func assertStatus(t *testing.T, url string, expected ...int) {
+	t.Helper()
+	statusCode, body := harness.FetchURL(t, url)
+	assert.Contains(t, expected, statusCode, "%s: %.200q", url, body)
+}
+
+func TestNodesWithoutKeysRefuseAChannelFromBeforeTheClusterHadKeys(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithKeys(t, func(nodeName string) bool { return nodeName == "edge-1" })
+	control, edge := cluster.FindNode("control-1"), cluster.FindNode("edge-2")
+	harness.StartHost(t, cluster, "shop")
+	paths := listResourcePaths(t, edge.URL)
+	prefix := signAsBackend(t, readChannelID(t, cluster))
+
+	control.Kill()
+	control.Environment = cluster.FindNode("edge-1").Environment
+	harness.StartAndWaitUntilHealthy(t, control)
+	for _, baseURL := range []string{edge.URL, cluster.PlaybackURL} {
+		harness.WaitForAnswer(t, baseURL+prefix+paths[0], http.StatusServiceUnavailable, "no-playback-keys")
+	}
+	for _, path := range paths {
+		assertStatus(t, edge.URL+path, http.StatusForbidden)
+	}
+	assertStatus(t, cluster.PlaybackURL+"/live/shop/thumbnail.jpg", http.StatusForbidden)
+	harness.WaitForAnswer(t, cluster.FindNode("edge-1").URL+prefix+paths[1], http.StatusOK, "")
+	assertStatus(t, cluster.FindNode("edge-1").URL+signAsBackend(t, "1")+paths[1], http.StatusForbidden)
+
+	harness.RunChannelCommand(t, cluster, "set", "shop", "--public")
+	harness.WaitForAnswer(t, edge.URL+paths[1], http.StatusOK, "")
+}
+
+// proxyEtcd restarts node with a proxy on its path to etcd, and returns the function that closes the proxy.
+func proxyEtcd(t *testing.T, cluster *launcher.Cluster, node *launcher.Node) (disconnect func()) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, disconnect := context.WithCancel(t.Context())
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	forward := func(destination, source net.Conn) {
+		context.AfterFunc(ctx, func() { _ = source.Close() })
+		_, _ = io.Copy(destination, source)
+		_ = destination.Close()
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", cluster.FindNode("control-1").Address("etcd")); err == nil {
+				go forward(server, client)
+				go forward(client, server)
+			}
+		}
+	}()
+	node.Kill()
+	node.Command[slices.IndexFunc(node.Command, func(argument string) bool { return strings.HasPrefix(argument, "--etcd=") })] = "--etcd=" + listener.Addr().String()
+	harness.StartAndWaitUntilHealthy(t, node)
+	return disconnect
+}
+
+func TestPrivateReachesAnEdgeThatIsCutOffFromEtcd(t *testing.T) {
+	t.Parallel()
+	for name, isRecovered := range map[string]bool{"same etcd": false, "after a recovery": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startClusterWithKeys(t, func(string) bool { return true })
+			edge := cluster.FindNode("edge-2")
+			disconnect := proxyEtcd(t, cluster, edge)
+			harness.StartHost(t, cluster, "shop")
+			harness.RunChannelCommand(t, cluster, "set", "shop", "--public")
+			harness.WaitForAnswer(t, edge.URL+"/live/shop/240p.m3u8", http.StatusOK, "")
+			disconnect()
+			if isRecovered {
+				recoverWithoutEdge(t, cluster, edge)
+			}
+			paths := listResourcePaths(t, edge.URL)
+
+			_, err := cluster.Admin.UpdateSettings(t.Context(), "shop", admin.SettingsPatch{IsPublic: new(false)})
+			require.NoError(t, err)
+			for _, path := range paths {
+				assertStatus(t, edge.URL+path, http.StatusForbidden, http.StatusServiceUnavailable)
+			}
+			harness.WaitForAnswer(t, edge.URL+paths[1], http.StatusForbidden, "")
+			harness.WaitForAnswer(t, edge.URL+signAsBackend(t, readChannelID(t, cluster))+paths[1], http.StatusOK, "")
+		})
+	}
+}
+
+// recoverWithoutEdge rebuilds the control node and the origins from a backup that does not name edge, which keeps running.
+func recoverWithoutEdge(t *testing.T, cluster *launcher.Cluster, edge *launcher.Node) {
+	backup, err := cluster.Admin.Backup(t.Context())
+	require.NoError(t, err)
+	delete(backup.NodeRoles, edge.Name)
+	nodes := append(cluster.ListNodes(topology.RoleControl), cluster.ListNodes(topology.RoleOrigin)...)
+	for _, node := range nodes {
+		node.Kill()
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	harness.StartAndWaitUntilHealthy(t, nodes...)
+	_, err = cluster.Admin.RestoreBackup(t.Context(), backup)
+	require.NoError(t, err)
+	harness.WaitUntil(t, "the show resumes", func() bool { return harness.ReadChannel(t, cluster, "shop").IsLive })
+}

@@ -1,0 +1,46 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"vaselka/internal/delivery/token"
+	"vaselka/internal/origin"
+	"vaselka/internal/transport/wait"
+)
+
+// revocationMargin covers the time from an edge's check to its write, and clocks whose rates differ slightly.
+const revocationMargin = 100 * time.Millisecond
+
+// confirmPrivacy returns nil once no node serves the channel's media without a token, which etcd already requires. A node
+// needs an answer from etcd or from the writer that is at most token.RevocationBound old, so no list of nodes is involved.
+// The only error says that the change is pending.
+func (a *API) confirmPrivacy(ctx context.Context, channelName string) error {
+	err := a.repeatUntilRecorded(ctx, channelName, func(ctx context.Context) (stateCondition, error) {
+		// An origin that has run through a recovery exits soon after the restore. The new etcd does not list it as a writer.
+		if err := a.Channels.WaitUntilSettled(ctx); err != nil {
+			return nil, err
+		}
+		// A later writer has the change from its start. That of an ended broadcast still serves the last parts.
+		entry, err := a.readState(ctx, channelName)
+		if err != nil || !entry.Value.HasWriter() {
+			return nil, err
+		}
+		writer, err := a.findWriter(entry.Value)
+		if err != nil {
+			return nil, err
+		}
+		if err := a.Writers.ApplyRevocations(ctx, writer, channelName); !errors.Is(err, origin.ErrNotLive) {
+			return nil, err
+		}
+		return nil, nil
+	})
+	if err == nil && !wait.Sleep(ctx, token.RevocationBound+revocationMargin) {
+		err = ctx.Err()
+	}
+	if err != nil {
+		return newPendingError("the change is recorded, but an edge that is cut off from etcd may not have it: %v", err)
+	}
+	return nil
+}
