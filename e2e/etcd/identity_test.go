@@ -79,60 +79,21 @@ func TestControlNodeWithoutAQuorumExitsOnSIGTERM(t *testing.T) {
 	}
 	lone := cluster.Nodes[0]
 	require.NoError(t, lone.Start())
+	waitForLogText(t, lone, "a quorum needs more control nodes")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	require.NoError(t, lone.Drain(ctx))
+
+	// Beside two members without data, etcd starts, and never becomes ready.
+	restartWithEmptyDisks(t, cluster.Nodes[1:]...)
+	require.NoError(t, lone.Start())
 	harness.WaitUntil(t, "the etcd member runs", func() bool {
 		metrics, _ := launcher.FetchBody(t.Context(), cluster.Admin.HTTPClient, lone.URL+"/metrics")
 		return strings.Contains(string(metrics), "\netcd_server_id{")
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	ctx, cancel = context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
 	require.NoError(t, lone.Drain(ctx))
-}
-
-// restartOnOldData lets control-1 and control-3 confirm the channel "confirmed", and then runs only control-2, which missed
-// it, and control-1 on a copy of its data from before. changeCopy runs before that start.
-func restartOnOldData(t *testing.T, changeCopy func(directory string)) *launcher.Cluster {
-	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)})
-	copied, lagging, current := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
-	copied.Kill()
-	lagging.Kill()
-	copyDirectory := copied.DataDirectory + ".copy"
-	harness.RunProgram(t, "cp", "-a", copied.DataDirectory, copyDirectory)
-	require.NoError(t, copied.Start())
-	require.NoError(t, copied.WaitUntilHealthy(t.Context()))
-	harness.RunChannelCommand(t, cluster, "create", "confirmed")
-	copied.Kill()
-	current.Kill()
-	require.NoError(t, os.RemoveAll(copied.DataDirectory))
-	require.NoError(t, os.Rename(copyDirectory, copied.DataDirectory))
-	changeCopy(copied.DataDirectory)
-	require.NoError(t, errors.Join(copied.Start(), lagging.Start()))
-	return cluster
-}
-
-func TestOldCopyOfAControlNodeDoesNotVote(t *testing.T) {
-	t.Parallel()
-	cluster := restartOnOldData(t, func(string) {})
-	waitForLogText(t, cluster.Nodes[0], "data is a copy, so it is waiting")
-	require.NoError(t, cluster.Nodes[2].Start())
-	assertChannelExists := func() {
-		for _, node := range cluster.Nodes {
-			require.NoError(t, node.WaitUntilHealthy(t.Context()))
-			_, err := admin.NewClient(cluster.AdminToken, node.URL).Channel(t.Context(), "confirmed")
-			require.NoError(t, err, node.Name)
-		}
-	}
-	assertChannelExists()
-
-	// The whole cluster moves to other disks.
-	for _, node := range cluster.Nodes {
-		node.Kill()
-	}
-	for _, node := range cluster.Nodes {
-		require.NoError(t, os.Rename(node.DataDirectory, node.DataDirectory+".moved"))
-		harness.RunProgram(t, "cp", "-a", node.DataDirectory+".moved", node.DataDirectory)
-		require.NoError(t, node.Start())
-	}
-	assertChannelExists()
 }
 
 func TestQuorumOfThePreviousEtcdIsRefused(t *testing.T) {
@@ -150,21 +111,6 @@ func TestQuorumOfThePreviousEtcdIsRefused(t *testing.T) {
 	for _, node := range cluster.Nodes[1:] {
 		waitForLogText(t, node, "other control nodes have been rebuilt")
 	}
-}
-
-func TestCopyThatIsRestoredInPlaceIsRecognized(t *testing.T) {
-	t.Parallel()
-	node := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)}).Nodes[1]
-	markerPath := filepath.Join(node.DataDirectory, "etcd", "member", "original")
-	copied := harness.ReadTextFile(t, markerPath)
-	harness.WaitUntil(t, "a newer marker", func() bool { return harness.ReadTextFile(t, markerPath) != copied })
-	node.Kill()
-	require.NoError(t, os.WriteFile(markerPath, []byte(copied), 0o600))
-	require.NoError(t, node.Start())
-	require.NoError(t, node.WaitUntilHealthy(t.Context()))
-	archives, err := filepath.Glob(filepath.Join(node.DataDirectory, "etcd", "member-copy-*"))
-	require.NoError(t, err)
-	assert.Len(t, archives, 1)
 }
 
 func TestEmptyControlNodeWithoutItsMemberListIsRefused(t *testing.T) {

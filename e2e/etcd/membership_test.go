@@ -52,9 +52,7 @@ func TestPreviousEtcdIsRefusedWhileTheRecoveredOneIsDown(t *testing.T) {
 	for _, node := range previous {
 		require.NoError(t, node.Start())
 	}
-	for _, node := range previous {
-		waitForRefusal(t, cluster, node, cluster.AdminToken)
-	}
+	requireWaiting(t, cluster, "so it is waiting", previous...)
 	harness.StartAndWaitUntilHealthy(t, recovered)
 	for _, node := range previous {
 		waitForLogText(t, node, "other control nodes have been rebuilt")
@@ -198,7 +196,6 @@ func writeLearnerData(t *testing.T, cluster *launcher.Cluster, node *launcher.No
 		<-server.Server.ReadyNotify()
 		server.Close()
 	}
-	markAsOriginal(t, node.DataDirectory)
 }
 
 func TestControlNodeThatRunsWithAFullEtcdIsNotRemoved(t *testing.T) {
@@ -234,4 +231,30 @@ func createWitnessedChannel(t *testing.T, cluster *launcher.Cluster, origin *lau
 	harness.RunChannelCommand(t, cluster, "create", "confirmed")
 	witnessPath := filepath.Join(origin.DataDirectory, "etcd-witness-origin")
 	harness.WaitUntil(t, "the origin has seen the channel", func() bool { return strings.Contains(harness.ReadTextFile(t, witnessPath), "populated") })
+}
+
+func TestOneOfTwoControlNodesIsRetired(t *testing.T) {
+	t.Parallel()
+	for _, isKilled := range []bool{false, true} {
+		cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(2)})
+		survivor, retired := cluster.Nodes[0], cluster.Nodes[1]
+		require.ErrorContains(t, cluster.Admin.RemoveNode(t.Context(), retired.Name), "still registered")
+		createChannel(t, cluster, "confirmed")
+		if isKilled {
+			retired.Kill()
+			harness.WaitUntil(t, "the removal", func() bool { return cluster.Admin.RemoveNode(t.Context(), retired.Name) == nil })
+		} else {
+			require.NoError(t, retired.Drain(t.Context()))
+			require.NoError(t, cluster.Admin.RemoveNode(t.Context(), retired.Name))
+		}
+		requireChannelAt(t, cluster, "confirmed", survivor)
+		createChannel(t, cluster, "later")
+		survivor.Kill()
+		startNodes(t, survivor)
+		requireChannelAt(t, cluster, "later", survivor)
+		startNodes(t, retired)
+		waitForLogText(t, retired, "the etcd member was removed from its cluster")
+		restartWithEmptyDisks(t, retired)
+		requireChannelAt(t, cluster, "later", retired)
+	}
 }

@@ -150,16 +150,12 @@ func addRevocations(stored admin.StoredToken, hashes ...string) admin.StoredToke
 // learns from it whether the revocation is still pending.
 func (a *API) revokeScopedToken(request *http.Request) error {
 	errUnknown, wasValid := newError(http.StatusNotFound, "admin token %.80q does not exist", request.PathValue("name")), false
-	witnessedWrite, err := metadata.BuildWitnessedWrite()
-	if err != nil {
-		return err
-	}
 	entry, err := a.ScopedTokens.Update(request.Context(), request.PathValue("name"), func(entry tokenEntry) (_ admin.StoredToken, err error) {
 		if wasValid = entry.Value.SHA256 != ""; !entry.Exists() {
 			err = errUnknown
 		}
 		return addRevocations(entry.Value, entry.Value.SHA256), err
-	}, witnessedWrite)
+	})
 	if err == nil {
 		err = a.waitForCaches(request.Context(), entry.Revision, topology.RoleControl)
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,10 +48,8 @@ type Config struct {
 	// GetReport returns a node's current status report, or nil.
 	GetReport      func(nodeName string) *status.Report
 	DefragmentEtcd func(context.Context) error
-	// RemoveEtcdMember is nil if etcd is external.
-	RemoveEtcdMember func(ctx context.Context, name string) (isFound bool, err error)
-	// GetRollbackError fails while etcd lacks confirmed changes.
-	GetRollbackError func() error
+	// EtcdMember is nil in tests that run etcd themselves.
+	EtcdMember EtcdMember
 	// TokenKeys is nil if playback needs no token.
 	TokenKeys *token.Keys
 	Logger    *slog.Logger
@@ -158,11 +157,6 @@ func NewAPI(config Config) *API {
 var errUnauthorized = newError(http.StatusUnauthorized, `the header "Authorization: Bearer <admin token>" is missing or wrong`)
 
 func (a *API) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if err := a.GetRollbackError(); err != nil { // The cached tokens may be revoked ones.
-		writer.Header().Set("Retry-After", "1")
-		writeError(writer, newError(http.StatusServiceUnavailable, "%v", err))
-		return
-	}
 	if !a.isServing.Load() {
 		writer.Header().Set("Retry-After", "1")
 		writeError(writer, errStarting)
@@ -205,20 +199,22 @@ func (a *API) authorizeAndHandle(request *http.Request, route route) (any, error
 	}
 	// A client takes a 404 to mean that a deletion or revocation is certain, which a restore would undo, and gives up a cue.
 	// After any other 404, it may create the cluster's first channel.
-	var populationErr error
+	var emptyClusterErr error
 	isRemoval := request.Method == http.MethodDelete || strings.HasSuffix(request.URL.Path, "/end")
 	if (isRemoval || strings.Contains(route.pattern, "/cues")) && request.PathValue("name") != "" && !strings.HasPrefix(request.URL.Path, "/v1/nodes/") {
-		populationErr = a.Channels.CheckPopulated(request.Context())
+		emptyClusterErr = a.Channels.CheckPopulated(request.Context())
 	}
 	result, err := route.handle(request, authorize)
-	if refusal, isRefusal := errors.AsType[*admin.Error](err); isRefusal && refusal.StatusCode == http.StatusNotFound && populationErr != nil && !errors.Is(err, errTokenIsRevoked) {
-		return nil, populationErr
+	if refusal, isRefusal := errors.AsType[*admin.Error](err); isRefusal && refusal.StatusCode == http.StatusNotFound && emptyClusterErr != nil && !errors.Is(err, errTokenIsRevoked) {
+		return nil, emptyClusterErr
 	}
 	return result, err
 }
 
 func (a *API) serveRoute(writer http.ResponseWriter, request *http.Request, route route) {
+	startedAt := time.Now()
 	result, err := a.authorizeAndHandle(request, route)
+	result, err = a.confirmOutcome(request, route, startedAt, result, err)
 	statusCode, loggedPath := route.statusCode, request.URL.Path
 	if _, hasNoBody := result.(noBody); admin.IsPending(err) && !hasNoBody {
 		statusCode = http.StatusAccepted

@@ -53,8 +53,7 @@ func newFixture(t *testing.T) *fixture {
 	f.API = NewAPI(Config{
 		AdminToken: testToken, ScopedTokens: NewScopedTokens(etcd), Directory: metadata.NewDirectory(etcd), Channels: metadata.NewChannels(etcd),
 		States: replication.NewStates(etcd), Roster: metadata.NewRoster(etcd), DefragmentEtcd: etcd.Defragment,
-		GetRollbackError: etcd.GetRollbackError,
-		Writers:          f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
+		Writers: f, UsedCueIDs: origin.NewUsedCueIDs(etcd), Logger: slog.New(slog.DiscardHandler),
 		GetReport: func(name string) *status.Report { return f.reports[name] },
 	})
 	f.StartServing()

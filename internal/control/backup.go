@@ -129,13 +129,9 @@ func (a *API) restoreToken(ctx context.Context, name string, stored admin.Stored
 	if err != nil || isCreated || reflect.DeepEqual(mergeToken(existing.Value, stored, backup.CreatedAt), addRevocations(existing.Value)) {
 		return err
 	}
-	witnessedWrite, err := metadata.BuildWitnessedWrite()
-	if err != nil {
-		return err
-	}
 	entry, err := a.ScopedTokens.Update(ctx, name, func(entry tokenEntry) (admin.StoredToken, error) {
 		return mergeToken(entry.Value, stored, backup.CreatedAt), nil
-	}, witnessedWrite)
+	})
 	if err == nil && entry.Value.SHA256 != existing.Value.SHA256 {
 		_ = a.waitForCaches(ctx, entry.Revision, topology.RoleControl) // A control node that is down must not fail a recovery.
 	}

@@ -63,6 +63,7 @@ func (a *API) ListRunningNodes(role topology.Role, isSelected func(topology.Node
 func (a *API) removeNode(request *http.Request) error {
 	ctx, name := request.Context(), request.PathValue("name")
 	errRegistered := newError(http.StatusConflict, "node %q is still registered; stop it, and wait for its lease to expire", name)
+	isMember := a.EtcdMember != nil && a.EtcdMember.RemoveOnlyPeer(ctx, name) // All that follows needs a quorum.
 	confirmation, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	if err := a.Directory.WaitUntilConfirmed(confirmation); err != nil {
@@ -76,17 +77,17 @@ func (a *API) removeNode(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if a.RemoveEtcdMember != nil {
-		isMember, err := a.RemoveEtcdMember(ctx, name)
+	if a.EtcdMember != nil && !isMember {
+		isMember, err = a.EtcdMember.RemoveNode(ctx, name)
 		if errors.Is(err, metadata.ErrMemberIsRunning) {
 			return newError(http.StatusConflict, "the etcd member of node %q is still running; stop it", name)
 		}
 		if err != nil {
 			return err
 		}
-		if isMember {
-			removedCount++
-		}
+	}
+	if isMember {
+		removedCount++
 	}
 	for _, entry := range roster {
 		if entry.Value.Name != name {

@@ -25,8 +25,6 @@ type commonConfig struct {
 	dataDirectory                 string
 	certificateDirectory          string
 	etcdAddresses                 []string
-	etcdAuthority                 string
-	etcdCertificate, etcdKey      string
 	peerListen, peerAddress       string
 	httpListen, url               string
 	httpsListen, tlsURL           string
@@ -76,9 +74,6 @@ func (c *commonConfig) addFlags(flags *pflag.FlagSet, role topology.Role) {
 	flags.StringVar(&c.dataDirectory, "data-dir", "", "`directory` of an origin's records or a control node's etcd data (default: vaselka-data/<name>)")
 	flags.StringVar(&c.certificateDirectory, "certificate-dir", "", "`directory` with ca.crt, "+string(role)+".crt and "+string(role)+".key, from \"vaselka certificate\" (required)")
 	flags.StringSliceVar(&c.etcdAddresses, "etcd", []string{formatDefaultAddress(topology.RoleControl, 2)}, "`host:port,...` of the etcd members")
-	flags.StringVar(&c.etcdAuthority, "etcd-ca", "", "CA `file` of an external etcd (default: the cluster's CA and node certificate)")
-	flags.StringVar(&c.etcdCertificate, "etcd-certificate", "", "client certificate `file` for an external etcd")
-	flags.StringVar(&c.etcdKey, "etcd-key", "", "private key `file` of --etcd-certificate")
 	flags.StringVar(&c.peerListen, "peer-listen", formatDefaultAddress(role, 1), "`host:port` of the mutual TLS listener for other nodes")
 	flags.StringVar(&c.peerAddress, "peer-address", "", "`host:port` at which other nodes reach --peer-listen (default: the same)")
 	flags.StringVar(&c.httpListen, "http-listen", formatDefaultAddress(role, 0), "`host:port` of the cleartext HTTP listener; empty disables it")
@@ -130,9 +125,6 @@ func (c *commonConfig) resolve(flags *pflag.FlagSet, role topology.Role) (err er
 	}
 	if c.certificateDirectory == "" {
 		problems = append(problems, errors.New(`--certificate-dir is required; "vaselka certificate" creates one`))
-	}
-	if (c.etcdAuthority == "") != (c.etcdCertificate == "") || (c.etcdAuthority == "") != (c.etcdKey == "") {
-		problems = append(problems, errors.New("--etcd-ca, --etcd-certificate and --etcd-key must be set together"))
 	}
 	if c.httpListen == "" && c.httpsListen == "" {
 		problems = append(problems, errors.New("--http-listen and --https-listen are both empty"))

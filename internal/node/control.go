@@ -26,7 +26,7 @@ type controlRole struct {
 	adminTokenPath    string
 	webhookURL        string
 	webhookSecretPath string
-	isEtcdExternal    bool
+	unverifiedNodes   []string
 	etcdListen        string
 	raftListen        string
 	etcdQuotaMiB      uint16
@@ -39,11 +39,11 @@ func (r *controlRole) addFlags(flags *pflag.FlagSet) {
 	r.playbackKeys.addFlag(flags)
 	flags.StringVar(&r.webhookURL, "webhook-url", "", "`URL` that receives a POST for each event of a broadcast or cue")
 	flags.StringVar(&r.webhookSecretPath, "webhook-secret-file", "", "`file` with the secret that signs webhooks")
-	flags.BoolVar(&r.isEtcdExternal, "external-etcd", false, "run no etcd member; --etcd names an existing cluster")
 	flags.StringVar(&r.etcdListen, "etcd-listen", formatDefaultAddress(topology.RoleControl, 2), "`host:port` of this etcd member's listener for nodes")
 	flags.StringVar(&r.raftListen, "raft-listen", formatDefaultAddress(topology.RoleControl, 3), "`host:port` of this etcd member's listener for other members")
 	flags.Uint16Var(&r.etcdQuotaMiB, "etcd-quota-mib", 2048, "`size` of this etcd member's database above which the cluster refuses writes")
 	flags.StringSliceVar(&r.etcdMembers, "etcd-members", nil, "`name=host:port,...` of every control node's Raft listener (default: this node alone)")
+	flags.StringSliceVar(&r.unverifiedNodes, "etcd-unverified-nodes", nil, "`name,...` of the origins and control nodes that etcd starts without, although only they may have seen some changes")
 }
 
 func (r *controlRole) setUp(node *Node) error {
@@ -58,7 +58,6 @@ func (r *controlRole) setUp(node *Node) error {
 	if err != nil {
 		return err
 	}
-	node.addWitness()
 	channels, states := metadata.NewChannels(node.etcd), replication.NewStates(node.etcd)
 	node.addCache(channels)
 	node.addCache(states)
@@ -82,13 +81,12 @@ func (r *controlRole) setUp(node *Node) error {
 		Writers: origin.Client{Dialer: node.peerDialer}, GetReport: reports.Report,
 		UsedCueIDs: usedCueIDs, CueLimits: []func(string) error{func(string) error { return etcdSpace.CheckSpace() }},
 		Roster: roster, DefragmentEtcd: node.etcd.Defragment,
-		GetRollbackError: node.etcd.GetRollbackError,
-		TokenKeys:        tokenKeys, Logger: node.logger, Registerer: node.registry,
+		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
 	node.addTask(api.TrackHosts)
 	node.addTask(api.ReclaimCueIDs)
 	node.statusSources = append(node.statusSources, api)
-	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded, func(ctx context.Context) error { return node.waitForWitnesses(ctx, reports) })
+	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.
 	node.onRegistered = func(ctx context.Context) error {
 		if err := scopedTokens.WaitUntilConfirmed(ctx); err != nil {
@@ -122,22 +120,15 @@ func (r *controlRole) setUpWebhooks(node *Node, api *control.API, etcdSpace *met
 }
 
 func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
-	if r.isEtcdExternal {
-		node.etcd.AcceptsEmptyHistory = true // A restore needs this node.
-		node.tasks = append(node.tasks, node.etcd.CheckVersion)
-		return nil
-	}
 	members, err := r.parseMembers(node.self.Name)
 	if err != nil {
 		return err
 	}
 	config := etcdserver.Config{
-		Name: node.self.Name, DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
+		Name: node.self.Name, Machine: node.self.Machine, UnverifiedNodes: config.TrimList(r.unverifiedNodes),
+		DataDirectory: filepath.Join(node.config.dataDirectory, "etcd"), Members: members,
 		ClientListen: r.etcdListen, RaftListen: r.raftListen, QuotaBytes: int64(r.etcdQuotaMiB) << 20,
 		Certificate: node.authorizer.Files, Interceptors: node.authorizer.NewEtcdInterceptors(api.ListRunningNodes), Logger: node.logger,
-	}
-	api.RemoveEtcdMember = func(ctx context.Context, name string) (bool, error) {
-		return etcdserver.RemoveStoppedMember(ctx, node.etcd, config.Certificate, name)
 	}
 	// The directory stays current for up to 3 s after a loss of the quorum, which must not fail every control node's health.
 	const maxLeaderlessCheckCount = 3
@@ -152,8 +143,13 @@ func (r *controlRole) setUpEtcd(node *Node, api *control.API) error {
 	node.isIsolated = func() bool { return leaderlessCheckCount.Load() > maxLeaderlessCheckCount }
 	// etcd registers its own metrics globally.
 	node.metrics = prometheus.Gatherers{node.registry, prometheus.GathererFunc(etcdserver.GatherMetrics)}
+	member, err := etcdserver.NewMember(config, node.etcd)
+	if err != nil {
+		return err
+	}
+	api.EtcdMember = member
 	joined := make(chan struct{})
-	node.tasks = append(node.tasks, func(ctx context.Context) error { return etcdserver.Run(ctx, config, node.etcd, joined) })
+	node.tasks = append(node.tasks, func(ctx context.Context) error { return member.Run(ctx, func() { close(joined) }) })
 	// The other members can fill this node's caches, but a rolling restart must not go on before this one votes.
 	node.loadSteps = append(node.loadSteps, func(ctx context.Context) error {
 		select {

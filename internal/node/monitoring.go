@@ -6,7 +6,6 @@ import (
 	"net/http/pprof"
 
 	"vaselka/internal/cluster/pki"
-	"vaselka/internal/cluster/topology"
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/transport/httpserver"
 
@@ -60,11 +59,10 @@ func newMux(endpoints httpserver.Endpoints) *http.ServeMux {
 }
 
 var (
-	drainingResponse   = frontend.NewError(http.StatusServiceUnavailable, "draining")
-	startingResponse   = frontend.NewError(http.StatusServiceUnavailable, "starting: waiting for etcd")
-	isolatedResponse   = frontend.NewError(http.StatusServiceUnavailable, "isolated: an ingest node reaches no origin, or an etcd member no leader")
-	rolledBackResponse = frontend.NewError(http.StatusServiceUnavailable, "rolled back: control nodes have started from old data")
-	healthyResponse    = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField}, []byte("ok\n"))
+	drainingResponse = frontend.NewError(http.StatusServiceUnavailable, "draining")
+	startingResponse = frontend.NewError(http.StatusServiceUnavailable, "starting: waiting for etcd")
+	isolatedResponse = frontend.NewError(http.StatusServiceUnavailable, "isolated: an ingest node reaches no origin, or an etcd member no leader")
+	healthyResponse  = httpserver.NewResponse(http.StatusOK, []httpserver.Field{frontend.NoStoreField, frontend.PlainTextField}, []byte("ok\n"))
 
 	privateMetricsResponse = frontend.NewError(http.StatusNotFound, "outside loopback, /metrics needs --metrics-listen or --allow-public-metrics")
 )
@@ -75,8 +73,6 @@ func (n *Node) serveHealth(_ *httpserver.Request, respond func(*httpserver.Respo
 	switch {
 	case n.isDraining.Load():
 		respond(drainingResponse)
-	case n.self.Role == topology.RoleControl && n.etcd.GetRollbackError() != nil:
-		respond(rolledBackResponse)
 	case !n.isReady.Load():
 		respond(startingResponse)
 	case n.isIsolated != nil && n.isIsolated():

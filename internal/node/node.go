@@ -19,7 +19,6 @@ import (
 
 	"vaselka/internal/cluster/access"
 	"vaselka/internal/cluster/metadata"
-	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/transport/httpserver"
@@ -160,14 +159,7 @@ func (n *Node) setUp(ctx context.Context) (err error) {
 }
 
 func (n *Node) connectToEtcd() (err error) {
-	config, tlsConfig := &n.config, n.authorizer.NewEtcdClientConfig()
-	if config.etcdAuthority != "" {
-		files := pki.Files{Authority: config.etcdAuthority, Certificate: config.etcdCertificate, Key: config.etcdKey}
-		if tlsConfig, err = pki.LoadMutualConfig(files); err != nil {
-			return fmt.Errorf("--etcd-certificate: %w", err)
-		}
-	}
-	if n.etcd, err = metadata.NewClient(config.etcdAddresses, tlsConfig, n.logger, grpc.WithContextDialer(n.network.Dial)); err != nil {
+	if n.etcd, err = metadata.NewClient(n.config.etcdAddresses, n.authorizer.NewEtcdClientConfig(), n.logger, grpc.WithContextDialer(n.network.Dial)); err != nil {
 		return fmt.Errorf("--etcd: %w", err)
 	}
 	n.self.BootID = n.etcd.BootID()

@@ -42,7 +42,6 @@ func TestBadSettingsAreRefusedAtStart(t *testing.T) {
 		{topology.RoleRelay, "--certificate-dir=/missing", "/missing/ca.crt"},
 		{topology.RoleRelay, "--name=a/b", `--name is "a/b"`},
 		{topology.RoleRelay, "--etcd=https://a:1", `--etcd has "https://a:1", expected host:port`},
-		{topology.RoleRelay, "--etcd-ca=ca.pem", "must be set together"},
 		{topology.RoleRelay, "--peer-listen=" + etcd.Address, "--peer-listen: listen tcp " + etcd.Address},
 		{topology.RoleRelay, "--peer-listen=", `--peer-listen is "", expected host:port`},
 		{topology.RoleRelay, "--log-format=xml", `--log-format is "xml"`},

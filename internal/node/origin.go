@@ -53,9 +53,9 @@ func (r *originRole) setUp(node *Node) error {
 	if err != nil {
 		return err
 	}
-	node.addWitness()
-	node.etcd.RefuseEmptyHistoryAfterRestart()
-	node.addTask(node.etcd.WitnessRevocations)
+	witness := metadata.NewWitness(node.etcd, node.self, node.config.dataDirectory)
+	node.addTask(witness.Run)
+	node.drainSteps = append(node.drainSteps, func(context.Context) { witness.StartDrain() })
 	node.tasks = append(node.tasks, func(ctx context.Context) error {
 		if node.etcd.WaitForHistoryChange(ctx) {
 			return errors.New("etcd has been rebuilt without this origin's logs, so the origin must be started again")

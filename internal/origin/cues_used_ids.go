@@ -48,8 +48,7 @@ func (b *broadcast) startLoadingUsedCueIDs() {
 	go func() {
 		for {
 			entries, err := table.List(context.Background())
-			// Control nodes of the third release deny the read, and write no such keys.
-			if err == nil || metadata.IsDeniedByControlNodes(err) {
+			if err == nil {
 				loaded <- entries
 				return
 			}

@@ -27,10 +27,9 @@ type Authorizer struct {
 	logger     *slog.Logger
 	logLimiter rate.Sometimes
 	// These apply to the requests to an embedded etcd member.
-	listRunning   metadata.RunningNodes
-	writeLimiter  writeLimiter
-	rollbackGuard metadata.RollbackGuard
-	denials       prometheus.Counter
+	listRunning  metadata.RunningNodes
+	writeLimiter writeLimiter
+	denials      prometheus.Counter
 }
 
 // NewAuthorizer loads the certificate of role from directory. registerer may be nil.

@@ -20,13 +20,12 @@ import (
 	"vaselka/internal/cluster/topology"
 )
 
-// NewEtcdClientConfig returns the TLS configuration for an etcd that has a certificate of the cluster's authority. An
-// external one has no role.
+// NewEtcdClientConfig returns the TLS configuration for the calls to etcd.
 func (a *Authorizer) NewEtcdClientConfig() *tls.Config {
 	config := a.tlsConfig.Clone()
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if role := pki.ParseRole(state.PeerCertificates[0]); role != "" && role != control {
-			return fmt.Errorf("the etcd member's certificate has the role %s, expected %s", role, control)
+		if role := pki.ParseRole(state.PeerCertificates[0]); role != control {
+			return fmt.Errorf("the etcd member's certificate has the role %q, expected %s", role, control)
 		}
 		return nil
 	}
@@ -68,11 +67,7 @@ func (a *Authorizer) authorizeEtcdRequest(ctx context.Context, request any, stor
 	certificate := client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0] // The listener requires one.
 	var storeError error
 	denial := a.authorizeCertificate(certificate, func(role topology.Role) (err error) {
-		// A false report stops etcd, which only these roles could corrupt anyway.
-		if role == control || role == origin {
-			a.rollbackGuard.CheckWitness(ctx, store)
-		}
-		if storeError = a.rollbackGuard.GetRefusal(); storeError == nil && role != control {
+		if role != control {
 			err = a.authorizeRole(ctx, role, request, store)
 		}
 		if errors.Is(err, metadata.ErrUnavailable) {

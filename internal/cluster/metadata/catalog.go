@@ -52,7 +52,7 @@ func (c Catalog) FindEntry(name string) (entry Entry[CatalogEntry], absentAt tim
 // FindID returns the cached ID of a channel, or 0, and whether the cache is current and has reached minRevision.
 // The revisions of another historyID, which a recovery has replaced, count as reached. historyID may be a prefix.
 func (c Catalog) FindID(name, historyID string, minRevision int64) (id uint64, isCurrent bool) {
-	isCurrent = c.IsCurrent() && (c.Revision() >= minRevision || !strings.HasPrefix(c.client.GetWitness().HistoryID, historyID))
+	isCurrent = c.IsCurrent() && (c.Revision() >= minRevision || !strings.HasPrefix(c.client.GetHistoryID(), historyID))
 	return c.Cached(name).Value.ID, isCurrent
 }
 

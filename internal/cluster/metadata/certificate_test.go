@@ -38,7 +38,7 @@ func TestCertificatesWithAByteOrderMarkAndCRLFWork(t *testing.T) {
 	server := pki.GetServerFiles(directory)
 	_, err := httpserver.WatchCertificate(t.Context(), server.Certificate, server.Key, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
-	etcd := metadatatest.StartEtcdWithCertificate(t, pki.GetRoleFiles(directory, topology.RoleControl))
+	etcd := metadatatest.StartConfiguredEtcd(t, metadatatest.WithCertificate(pki.GetRoleFiles(directory, topology.RoleControl)))
 	_, err = metadata.NewRoster(etcd.NewClient(t)).List(t.Context())
 	require.NoError(t, err)
 }

@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -45,33 +44,19 @@ var ErrUnavailable = errors.New("etcd is unavailable")
 // so one paused or partitioned member stalls a third of all requests. This one stays with the member that answered
 // last, and hedges. See journal/etcd-client.md.
 type Client struct {
-	// AcceptsEmptyHistory lets a client that has seen a populated etcd use a rebuilt one before that is populated. It must
-	// be set before any use.
-	AcceptsEmptyHistory bool
-
-	members        []*member
-	httpTransport  *http.Transport
+	members []*member
+	// addresses are those of members in their configured order, separated by spaces.
+	addresses      string
 	preferredIndex atomic.Int32
 	// smoothedLatency is a moving average of the duration of successful attempts, in nanoseconds.
 	smoothedLatency atomic.Int64
 	// isPopulated is the result of the newest probe.
-	isPopulated    atomic.Bool
-	lastEmptyTime  atomic.Pointer[time.Time]
-	secret         processSecret
-	recorder       witnessRecorder
-	firstHistoryID atomic.Pointer[string]
+	isPopulated   atomic.Bool
+	lastEmptyTime atomic.Pointer[time.Time]
+	secret        processSecret
+	history       historyTracker
 	// restoreTime is when a probe first found a restored etcd, or nil.
 	restoreTime atomic.Pointer[time.Time]
-	// historyChanged has a capacity of one.
-	historyChanged chan struct{}
-	// clusterID is that of the etcd which the newest successful probe has reached, or 0.
-	clusterID atomic.Uint64
-	// hasSeenPopulated reports that any probe has found a populated etcd.
-	hasSeenPopulated atomic.Bool
-	// hasProbeFailed is the outcome of the newest scheduled probe.
-	hasProbeFailed atomic.Bool
-	// rollback is nil unless the newest answer to a probe has shown one.
-	rollback atomic.Pointer[rollbackError]
 	// probePhase is a multiple of minProbeInterval on the wall clock, so that the periodic reads of many clients share rounds of
 	// Raft's read protocol. Clocks that disagree only lose that saving.
 	probePhase                      time.Duration
@@ -95,9 +80,8 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger, o
 		return nil, errors.New("the list of etcd addresses is empty")
 	}
 	client := &Client{secret: processSecret(GenerateSecret()), probePhase: rand.N(probeInterval).Truncate(minProbeInterval), logger: logger}
-	client.recorder.changed, client.historyChanged = make(chan struct{}, 1), make(chan struct{}, 1)
-	client.recorder.addresses = strings.Join(addresses, " ")
-	client.httpTransport = &http.Transport{TLSClientConfig: tlsConfig}
+	client.history.changed, client.history.replaced = make(chan struct{}, 1), make(chan struct{}, 1)
+	client.addresses = strings.Join(addresses, " ")
 	// In a random order, the clients of a lost member spread over all others.
 	for _, index := range rand.Perm(len(addresses)) {
 		address := addresses[index]
@@ -133,7 +117,6 @@ func NewClient(addresses []string, tlsConfig *tls.Config, logger *slog.Logger, o
 
 // Close closes the connections.
 func (c *Client) Close() {
-	c.httpTransport.CloseIdleConnections()
 	for _, member := range c.members {
 		member.connection.Close()
 	}
@@ -190,7 +173,8 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 				client.preferredIndex.Store(int32(result.memberIndex))
 				return result.response, client.members[result.memberIndex], nil
 			}
-			if failureCount++; status.Code(err) != codes.Unavailable && parseRollbackError(refusal) == nil {
+			failureCount++
+			if _, isRefused := errors.AsType[historyRefusal](refusal); !isRefused && status.Code(err) != codes.Unavailable {
 				refusal = err
 			}
 		case <-ctx.Done():
@@ -209,12 +193,12 @@ func callMembers[R any](ctx context.Context, client *Client, request func(contex
 //
 // If isRepeated, a response with a failed comparison does not prove that the transaction had no effect.
 func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverpb.TxnRequest) (response *etcdserverpb.TxnResponse, isRepeated bool, err error) {
-	if err := c.GetRollbackError(); err != nil {
+	if err := c.history.checkRefusal(); err != nil {
 		return nil, false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	results, knownRevision := make(chan attempt[*etcdserverpb.TxnResponse]), c.GetWitness().Revision
+	results, previous := make(chan attempt[*etcdserverpb.TxnResponse]), c.history.getNewest()
 	for memberIndex, failureCount, repeatCount := int(c.preferredIndex.Load()), 0, 0; ; {
 		startAttempt(ctx, c, memberIndex, func(ctx context.Context, member *member) (*etcdserverpb.TxnResponse, error) {
 			return member.Txn(ctx, transaction)
@@ -231,7 +215,7 @@ func (c *Client) commitTransaction(ctx context.Context, transaction *etcdserverp
 		case result := <-results:
 			if readTimer.Stop(); result.err == nil {
 				c.preferredIndex.Store(int32(result.memberIndex))
-				return result.response, failureCount+repeatCount > 0, c.checkResponse(ctx, result.response.Header, knownRevision)
+				return result.response, failureCount+repeatCount > 0, c.checkResponse(ctx, result.response.Header, previous)
 			}
 			if failureCount++; failureCount == len(c.members) {
 				return nil, false, fmt.Errorf("%w: %w", ErrUnavailable, result.err)
@@ -254,12 +238,12 @@ func (c *Client) recordLatency(latency time.Duration) {
 
 // readRange is a linearizable read.
 func (c *Client) readRange(ctx context.Context, request *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error) {
-	knownRevision := c.GetWitness().Revision
+	previous := c.history.getNewest()
 	response, _, err := callMembers(ctx, c, func(ctx context.Context, member *member) (*etcdserverpb.RangeResponse, error) {
 		return member.Range(ctx, request)
 	})
 	if err == nil {
-		err = c.checkResponse(ctx, response.Header, knownRevision)
+		err = c.checkResponse(ctx, response.Header, previous)
 	}
 	if err != nil {
 		return nil, err

@@ -12,6 +12,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/transport/memnet"
 )
 
 type sendFunc = func(context.Context) (*etcdserverpb.TxnResponse, error)
@@ -32,65 +33,62 @@ func withholdFirstTransaction(client *metadata.Client) <-chan sendFunc {
 }
 
 func TestWriteThatADeadLeaderLostIsRepeated(t *testing.T) {
-	t.Parallel()
-	client := metadatatest.StartEtcd(t).NewClient(t)
-	withholdFirstTransaction(client)
-	_, isSwapped, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(t.Context(), "a", 0, 1)
-	require.NoError(t, err)
-	assert.True(t, isSwapped)
+	memnet.RunTest(t, func(t *testing.T) {
+		client := metadatatest.StartEtcdInMemory(t).NewClient(t)
+		withholdFirstTransaction(client)
+		_, isSwapped, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(t.Context(), "a", 0, 1)
+		require.NoError(t, err)
+		assert.True(t, isSwapped)
+	})
 }
 
 func TestWriteIsNotRepeatedWhileNoMemberAnswers(t *testing.T) {
-	t.Parallel()
-	etcd := metadatatest.StartEtcd(t)
-	members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
-	client := newProxiedClient(t, etcd, members...)
-	var count atomic.Int32
-	client.SetTransactionHook(func(ctx context.Context, send sendFunc) (*etcdserverpb.TxnResponse, error) {
-		count.Add(1)
-		return send(ctx)
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
+		client := newProxiedClient(t, etcd, members...)
+		var count atomic.Int32
+		client.SetTransactionHook(func(ctx context.Context, send sendFunc) (*etcdserverpb.TxnResponse, error) {
+			count.Add(1)
+			return send(ctx)
+		})
+		for _, member := range members {
+			member.pause()
+			defer member.resume()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, _, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(ctx, "a", 0, 1)
+		require.ErrorIs(t, err, metadata.ErrUnavailable)
+		assert.EqualValues(t, 1, count.Load())
 	})
-	for _, member := range members {
-		member.pause()
-		defer member.resume()
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	_, _, err := metadata.NewTable[int](client, "numbers").CompareAndSwap(ctx, "a", 0, 1)
-	require.ErrorIs(t, err, metadata.ErrUnavailable)
-	assert.EqualValues(t, 1, count.Load())
 }
 
 func TestLateDuplicateOfACreationDoesNotUndoTheDeletion(t *testing.T) {
-	t.Parallel()
-	etcd := metadatatest.StartEtcd(t)
-	require.NoError(t, metadata.NewChannels(etcd.NewClient(t)).MarkPopulated(t.Context()))
-	client := etcd.NewClient(t)
-	withheld, channels := withholdFirstTransaction(client), metadata.NewChannels(client)
-	for id := range uint64(2) {
-		isCreated, err := channels.Create(t.Context(), "shop", metadata.Channel{ID: id + 1})
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		require.NoError(t, metadata.NewChannels(etcd.NewClient(t)).MarkPopulated(t.Context()))
+		client := etcd.NewClient(t)
+		withheld, channels := withholdFirstTransaction(client), metadata.NewChannels(client)
+		for id := range uint64(2) {
+			isCreated, err := channels.Create(t.Context(), "shop", metadata.Channel{ID: id + 1})
+			require.NoError(t, err)
+			require.True(t, isCreated)
+			isFound, err := channels.Delete(t.Context(), "shop")
+			require.NoError(t, err)
+			require.True(t, isFound)
+		}
+		_, err := (<-withheld)(t.Context())
 		require.NoError(t, err)
-		require.True(t, isCreated)
-		isFound, err := channels.Delete(t.Context(), "shop")
+		entry, err := channels.Get(t.Context(), "shop")
 		require.NoError(t, err)
-		require.True(t, isFound)
-	}
-	_, err := (<-withheld)(t.Context())
-	require.NoError(t, err)
-	entry, err := channels.Get(t.Context(), "shop")
-	require.NoError(t, err)
-	assert.False(t, entry.Exists())
-}
-
-func TestOldEtcdIsRefused(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, metadatatest.StartEtcd(t).NewClient(t).CheckVersion(t.Context()))
-	require.NoError(t, metadata.ValidateVersion("3.10.0"))
-	assert.EqualError(t, metadata.ValidateVersion("3.4.16"), `etcd has version "3.4.16", expected 3.6 or later`)
+		assert.False(t, entry.Exists())
+	})
 }
 
 func TestMemberUnderANewNameIsRefused(t *testing.T) {
-	t.Parallel()
-	_, err := metadatatest.StartEtcd(t).NewClient(t).ReplaceMember(t.Context(), "new", map[string]string{"new": "https://localhost:0"})
-	require.ErrorContains(t, err, "etcd has the member test, which --etcd-members lacks")
+	memnet.RunTest(t, func(t *testing.T) {
+		_, err := metadatatest.StartEtcdInMemory(t).NewClient(t).ReplaceMember(t.Context(), "new", map[string]string{"new": "https://localhost:0"})
+		require.ErrorContains(t, err, "etcd has the member test, which --etcd-members lacks")
+	})
 }

@@ -16,9 +16,6 @@ type hookedKVClient struct {
 }
 
 func (c hookedKVClient) Txn(ctx context.Context, request *etcdserverpb.TxnRequest, _ ...grpc.CallOption) (*etcdserverpb.TxnResponse, error) {
-	if len(request.Compare) == 0 { // A probe only reads.
-		return c.KVClient.Txn(ctx, request)
-	}
 	return c.hook(ctx, func(ctx context.Context) (*etcdserverpb.TxnResponse, error) { return c.KVClient.Txn(ctx, request) })
 }
 
@@ -29,6 +26,8 @@ func (c *Client) SetTransactionHook(hook TransactionHook) {
 	}
 }
 
-var ValidateVersion = validateVersion
-
-var ReadSpaceStatus = (*SpaceMonitor).readStatus
+// SendProbe compares etcd with what the client has seen.
+func SendProbe(ctx context.Context, client *Client) error {
+	_, err := client.sendProbe(ctx)
+	return err
+}

@@ -3,16 +3,12 @@ package metadata
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"path"
 	"slices"
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"vaselka/internal/cluster/topology"
@@ -74,11 +70,6 @@ func listWrittenKeys(request any) (keys [][]byte) {
 		}
 	}
 	return keys
-}
-
-// IsDeniedByControlNodes reports whether err is a refusal by the Permissions of an embedded etcd, and not by an external one.
-func IsDeniedByControlNodes(err error) bool {
-	return status.Code(err) == codes.PermissionDenied && !errors.Is(err, rpctypes.ErrGRPCPermissionDenied)
 }
 
 // Permissions names the tables that a role may read, and those that it may read and write.

@@ -3,12 +3,9 @@ package metadata
 import (
 	"context"
 	"errors"
-	"strings"
 	"sync"
 	"time"
 )
-
-const historyTableName, historyKey = "history", "id"
 
 // probe is a linearizable read of etcd's revision. A cache that reaches the revision was current at startedAt.
 // A watch on a paused or partitioned member stays open and silent, and a probe is what detects it.
@@ -22,52 +19,41 @@ type probe struct {
 	member *member
 }
 
-func (c *Client) sendProbe(ctx context.Context) (probe, error) { return c.runProbe(ctx, false) }
-
-// runProbe compares only the revision of the client's Witness if isBrief, which saves etcd up to two reads.
-func (c *Client) runProbe(ctx context.Context, isBrief bool) (probe, error) {
+func (c *Client) sendProbe(ctx context.Context) (probe, error) {
+	table := NewTable[string](c, historyTableName)
 	for {
-		startedAt := time.Now()
-		history, member, err := c.readHistory(ctx, isBrief)
-		if err != nil {
+		startedAt, previous := time.Now(), c.history.getNewest()
+		answer, answerer, err := callMembers(ctx, c, func(ctx context.Context, member *member) (answer observation, err error) {
+			response, err := member.Range(ctx, table.buildGetRequest(historyKey))
+			if err == nil {
+				answer, err = decodeObservation(response)
+			}
+			if err == nil {
+				err = previous.checkSuccessor(answer)
+			}
+			return answer, err
+		})
+		if refusal, isRefused := errors.AsType[historyRefusal](err); isRefused {
+			if refusal == errEmptyHistory {
+				c.recordHistorySuffix(emptyHistorySuffix)
+			}
+			if c.history.recordRefusal(previous, refusal) {
+				c.logger.Error("serving from the cache", "error", refusal)
+			}
+		}
+		switch {
+		case err != nil:
 			return probe{}, err
-		}
-		c.clusterID.Store(history.clusterID)
-		if history.entry.Exists() {
-			historyID, _, _ := strings.Cut(history.entry.Value, " ")
-			c.updatePopulation(history.entry.Value[len(historyID):])
-			c.recorder.enterHistory(historyID, history.revision, isPopulatedHistory(history.entry))
-			c.recorder.recordEpoch(historyID, history.epochs.getCurrentEpoch())
-			c.compareWithFirstHistory(historyID)
-			return probe{startedAt: startedAt, revision: history.revision, historyID: historyID, member: member}, nil
-		}
-		c.recorder.enterHistory("", 0, false)
-		if _, _, err := NewTable[string](c, historyTableName).CompareAndSwap(ctx, historyKey, 0, generateHistoryID()+emptyHistorySuffix); err != nil {
-			return probe{}, err
+		case !c.history.recordAnswer(previous, answer):
+		case answer.HistoryID != "":
+			c.recordHistorySuffix(answer.suffix)
+			return probe{startedAt: startedAt, revision: answer.Revision, historyID: answer.HistoryID, member: answerer}, nil
+		default:
+			if _, _, err := table.CompareAndSwap(ctx, historyKey, 0, generateHistoryID()+emptyHistorySuffix); err != nil {
+				return probe{}, err
+			}
 		}
 	}
-}
-
-// readHistory compares etcd with the client's Witness. After a rollback it also shows that to each member.
-func (c *Client) readHistory(ctx context.Context, isBrief bool) (historyState, *member, error) {
-	witness, previous := c.GetWitness(), c.rollback.Load()
-	witness.IsPopulated = witness.IsPopulated && !c.isFromOtherCluster(witness)
-	if previous != nil {
-		ctx = attachWitness(ctx, witness)
-	} else if isBrief {
-		witness.Write, witness.Deletion = witnessedChange{}, witnessedChange{}
-	}
-	history, member, err := witness.askMembers(ctx, c)
-	if errors.Is(err, errEmptyHistory) {
-		c.updatePopulation(emptyHistorySuffix)
-	}
-	// A probe that started before the rollback was found does not disprove it.
-	if rollback := parseRollbackError(err); rollback != nil || err == nil && previous != nil {
-		if c.rollback.Swap(rollback) == nil && rollback != nil {
-			c.logger.Error("etcd has been rolled back; serving from the cache", "error", *rollback)
-		}
-	}
-	return history, member, err
 }
 
 // scheduledProbe is a probe that starts after its creation. done is closed once the other fields are set.
@@ -99,8 +85,7 @@ func (c *Client) joinProbe(ctx context.Context, s *probeSchedule, delay time.Dur
 		s.mutex.Lock()
 		s.next, s.lastStart = nil, time.Now()
 		s.mutex.Unlock()
-		scheduled.result, scheduled.err = c.runProbe(context.WithoutCancel(ctx), s == &c.requestedProbes && !c.hasProbeFailed.Load())
-		c.hasProbeFailed.Store(scheduled.err != nil)
+		scheduled.result, scheduled.err = c.sendProbe(context.WithoutCancel(ctx))
 	})
 	s.next = scheduled
 	return scheduled

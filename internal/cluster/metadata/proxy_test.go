@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"context"
 	"io"
 	"log/slog"
 	"net"
@@ -8,16 +9,18 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/transport/memnet"
 )
 
-// proxy forwards TCP connections to etcd. While paused it keeps them open and silent, as a paused member does.
+// proxy forwards connections to etcd. While paused it keeps them open and silent, as a paused member does.
 type proxy struct {
 	listener net.Listener
-	// gate is held for writing while the proxy is paused.
-	gate sync.RWMutex
+	// gate is empty while the proxy is paused or writes. A mutex would keep the fake clock from advancing.
+	gate chan struct{}
 
 	mutex       sync.Mutex
 	target      string
@@ -25,9 +28,9 @@ type proxy struct {
 }
 
 func startProxy(t *testing.T, target string) *proxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	result := &proxy{listener: listener, target: target}
+	listener := memnet.Listen(t)
+	result := &proxy{listener: listener, target: target, gate: make(chan struct{}, 1)}
+	result.resume()
 	t.Cleanup(func() {
 		listener.Close()
 		result.setTarget("")
@@ -51,14 +54,14 @@ func (p *proxy) forward(client net.Conn) {
 		client.Close()
 		return
 	}
-	server, err := net.Dial("tcp", p.target)
+	server, err := memnet.Dial(context.Background(), p.target)
 	if err != nil {
 		client.Close()
 		return
 	}
 	p.connections = append(p.connections, client, server)
-	go func() { _, _ = io.Copy(gatedWriter{server, &p.gate}, client) }()
-	go func() { _, _ = io.Copy(gatedWriter{client, &p.gate}, server) }()
+	go func() { _, _ = io.Copy(gatedWriter{server, p.gate}, client) }()
+	go func() { _, _ = io.Copy(gatedWriter{client, p.gate}, server) }()
 }
 
 // setTarget closes all connections. With an empty target, new ones are closed too.
@@ -71,17 +74,17 @@ func (p *proxy) setTarget(target string) {
 	p.target, p.connections = target, nil
 }
 
-func (p *proxy) pause()  { p.gate.Lock() }
-func (p *proxy) resume() { p.gate.Unlock() }
+func (p *proxy) pause()  { <-p.gate }
+func (p *proxy) resume() { p.gate <- struct{}{} }
 
 type gatedWriter struct {
 	destination io.Writer
-	gate        *sync.RWMutex
+	gate        chan struct{}
 }
 
 func (w gatedWriter) Write(data []byte) (int, error) {
-	w.gate.RLock()
-	defer w.gate.RUnlock()
+	<-w.gate
+	defer func() { w.gate <- struct{}{} }()
 	return w.destination.Write(data)
 }
 
@@ -91,7 +94,7 @@ func newProxiedClient(t *testing.T, etcd *metadatatest.Etcd, proxies ...*proxy) 
 	for _, proxy := range proxies {
 		addresses = append(addresses, proxy.listener.Addr().String())
 	}
-	client, err := metadata.NewClient(addresses, etcd.TLSConfig, slog.New(slog.DiscardHandler))
+	client, err := metadata.NewClient(addresses, etcd.TLSConfig, slog.New(slog.DiscardHandler), grpc.WithContextDialer(memnet.Dial))
 	require.NoError(t, err)
 	t.Cleanup(client.Close)
 	return client

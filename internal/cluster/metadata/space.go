@@ -2,14 +2,11 @@ package metadata
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 )
 
 // maxUsedPercent is the share of etcd's quota from which the rest is kept for takeovers, new broadcasts and revocations.
@@ -20,8 +17,7 @@ type SpaceMonitor struct {
 	Client  *Client
 	reading atomic.Pointer[spaceReading]
 	// requestSecond is the Unix time of the last read that RequestRead started.
-	requestSecond   atomic.Int64
-	hasLoggedDenial atomic.Bool
+	requestSecond atomic.Int64
 }
 
 type spaceReading struct {
@@ -44,45 +40,20 @@ func (m *SpaceMonitor) RequestRead() {
 }
 
 func (m *SpaceMonitor) readStatus(ctx context.Context) {
-	status, err := m.Client.ReadMemberStatus(ctx)
-	isDenied := grpcstatus.Code(err) == codes.PermissionDenied // etcd 3.6 tells only root its status.
-	isDeniedByControlNodes := IsDeniedByControlNodes(err)
-	if isDenied {
-		status, err = m.Client.readSizeMetrics(ctx)
-	}
-	if err == nil {
+	if status, err := m.Client.ReadMemberStatus(ctx); err == nil {
 		m.reading.Store(&spaceReading{status, time.Now()})
-	} else if isDenied && !m.hasLoggedDenial.Swap(true) {
-		if isDeniedByControlNodes {
-			m.Client.logger.Warn("control nodes of an earlier release deny this role etcd's status, so cues can fill its quota until they are upgraded")
-			return
-		}
-		m.Client.logger.Error("etcd denies this user its status, and its client port has no /metrics, so cues can fill its quota; use etcd 3.7", "error", err)
 	}
 }
 
 // CheckSpace returns an error if writes that can be refused must be. Without a recent reading, it refuses nothing.
-func (m *SpaceMonitor) CheckSpace() error { return m.checkUsage(maxUsedPercent, nil) }
-
-// CheckSpareSpace is CheckSpace for keys that accumulate, which no compaction frees. They must leave room for the writes that
-// CheckSpace admits, and need an etcd that tells its size.
-func (m *SpaceMonitor) CheckSpareSpace() error {
-	const maxPercent = 50
-	if m.hasLoggedDenial.Load() {
-		return m.checkUsage(maxPercent, errors.New("etcd does not tell its size"))
-	}
-	return m.checkUsage(maxPercent, nil)
-}
-
-// checkUsage returns unknownErr if there is no recent reading.
-func (m *SpaceMonitor) checkUsage(maxPercent int64, unknownErr error) error {
+func (m *SpaceMonitor) CheckSpace() error {
 	reading := m.reading.Load()
 	if reading == nil || time.Since(reading.readAt) > stalenessLimit {
-		return unknownErr
+		return nil
 	}
 	status := reading.status
-	if quota := status.GetDbSizeQuota(); quota > 0 && status.DbSizeInUse > quota/100*maxPercent {
-		return fmt.Errorf("etcd uses %d of its %d bytes, limit %d%%", status.DbSizeInUse, quota, maxPercent)
+	if quota := status.GetDbSizeQuota(); quota > 0 && status.DbSizeInUse > quota/100*maxUsedPercent {
+		return fmt.Errorf("etcd uses %d of its %d bytes, limit %d%%", status.DbSizeInUse, quota, maxUsedPercent)
 	}
 	return nil
 }

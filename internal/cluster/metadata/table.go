@@ -70,6 +70,22 @@ func (t *Table[T]) Get(ctx context.Context, key string) (Entry[T], error) {
 	return t.decodeResponse(key, response)
 }
 
+// LocalStore is an etcd member in this process.
+type LocalStore interface {
+	Range(context.Context, *etcdserverpb.RangeRequest) (*etcdserverpb.RangeResponse, error)
+}
+
+// GetLocal is Get from what store has applied. It needs no quorum.
+func (t *Table[T]) GetLocal(ctx context.Context, store LocalStore, key string) (Entry[T], error) {
+	request := t.buildGetRequest(key)
+	request.Serializable = true
+	response, err := store.Range(ctx, request)
+	if err != nil {
+		return Entry[T]{}, err
+	}
+	return t.decodeResponse(key, response)
+}
+
 // List reads every key at one revision, in key order.
 func (t *Table[T]) List(ctx context.Context) ([]Entry[T], error) {
 	entries, _, err := t.ListAtRevision(ctx, 0)

@@ -13,6 +13,7 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/transport/memnet"
 )
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
@@ -34,135 +35,143 @@ func writeValue(t *testing.T, table *metadata.Table[int], key string, value int)
 }
 
 func TestCompareAndSwapRequiresTheCurrentRevision(t *testing.T) {
-	t.Parallel()
-	table := metadata.NewTable[int](metadatatest.StartEtcd(t).NewClient(t), "numbers")
-	first, isSwapped, err := table.CompareAndSwap(t.Context(), "a", 0, 1)
-	require.NoError(t, err)
-	require.True(t, isSwapped)
+	memnet.RunTest(t, func(t *testing.T) {
+		table := metadata.NewTable[int](metadatatest.StartEtcdInMemory(t).NewClient(t), "numbers")
+		first, isSwapped, err := table.CompareAndSwap(t.Context(), "a", 0, 1)
+		require.NoError(t, err)
+		require.True(t, isSwapped)
 
-	current, isSwapped, err := table.CompareAndSwap(t.Context(), "a", 0, 1)
-	require.NoError(t, err)
-	assert.False(t, isSwapped, "an equal value from another write is still a conflict")
-	assert.Equal(t, first, current)
+		current, isSwapped, err := table.CompareAndSwap(t.Context(), "a", 0, 1)
+		require.NoError(t, err)
+		assert.False(t, isSwapped, "an equal value from another write is still a conflict")
+		assert.Equal(t, first, current)
 
-	second := writeValue(t, table, "a", 2)
-	isAbsent, err := table.CompareAndDelete(t.Context(), "a", first.Revision)
-	require.NoError(t, err)
-	assert.False(t, isAbsent)
-	isAbsent, err = table.CompareAndDelete(t.Context(), "a", second.Revision)
-	require.NoError(t, err)
-	assert.True(t, isAbsent)
+		second := writeValue(t, table, "a", 2)
+		isAbsent, err := table.CompareAndDelete(t.Context(), "a", first.Revision)
+		require.NoError(t, err)
+		assert.False(t, isAbsent)
+		isAbsent, err = table.CompareAndDelete(t.Context(), "a", second.Revision)
+		require.NoError(t, err)
+		assert.True(t, isAbsent)
+	})
 }
 
 func TestConcurrentUpdatesAreNotLost(t *testing.T) {
-	t.Parallel()
-	table := metadata.NewTable[int](metadatatest.StartEtcd(t).NewClient(t), "numbers")
-	var tasks sync.WaitGroup
-	for range 16 {
-		tasks.Go(func() {
-			_, err := table.Update(t.Context(), "a", func(entry metadata.Entry[int]) (int, error) { return entry.Value + 1, nil })
-			assert.NoError(t, err)
-		})
-	}
-	tasks.Wait()
-	entry, err := table.Get(t.Context(), "a")
-	require.NoError(t, err)
-	assert.Equal(t, 16, entry.Value)
+	memnet.RunTest(t, func(t *testing.T) {
+		table := metadata.NewTable[int](metadatatest.StartEtcdInMemory(t).NewClient(t), "numbers")
+		var tasks sync.WaitGroup
+		for range 16 {
+			tasks.Go(func() {
+				_, err := table.Update(t.Context(), "a", func(entry metadata.Entry[int]) (int, error) { return entry.Value + 1, nil })
+				assert.NoError(t, err)
+			})
+		}
+		tasks.Wait()
+		entry, err := table.Get(t.Context(), "a")
+		require.NoError(t, err)
+		assert.Equal(t, 16, entry.Value)
+	})
 }
 
 func TestSubscriberSeesExistingEntriesAndThenChanges(t *testing.T) {
-	t.Parallel()
-	client := metadatatest.StartEtcd(t).NewClient(t)
-	first := writeValue(t, metadata.NewTable[int](client, "numbers"), "a", 1)
-	table := startTable(t, client)
-	changes := make(chan metadata.Change[int], 8)
-	table.Subscribe(func(change metadata.Change[int]) { changes <- change })
-	writeValue(t, metadata.NewTable[int](client, "numbers0"), "other", 9)
-	second := writeValue(t, table, "a", 2)
-	_, err := table.CompareAndDelete(t.Context(), "a", second.Revision)
-	require.NoError(t, err)
+	memnet.RunTest(t, func(t *testing.T) {
+		client := metadatatest.StartEtcdInMemory(t).NewClient(t)
+		first := writeValue(t, metadata.NewTable[int](client, "numbers"), "a", 1)
+		table := startTable(t, client)
+		changes := make(chan metadata.Change[int], 8)
+		table.Subscribe(func(change metadata.Change[int]) { changes <- change })
+		writeValue(t, metadata.NewTable[int](client, "numbers0"), "other", 9)
+		second := writeValue(t, table, "a", 2)
+		_, err := table.CompareAndDelete(t.Context(), "a", second.Revision)
+		require.NoError(t, err)
 
-	absent := metadata.Entry[int]{Key: "a"}
-	assert.Equal(t, metadata.Change[int]{Previous: absent, Current: first}, <-changes)
-	assert.Equal(t, metadata.Change[int]{Previous: first, Current: second}, <-changes)
-	assert.Equal(t, metadata.Change[int]{Previous: second, Current: absent}, <-changes)
+		absent := metadata.Entry[int]{Key: "a"}
+		assert.Equal(t, metadata.Change[int]{Previous: absent, Current: first}, <-changes)
+		assert.Equal(t, metadata.Change[int]{Previous: first, Current: second}, <-changes)
+		assert.Equal(t, metadata.Change[int]{Previous: second, Current: absent}, <-changes)
+	})
 }
 
 func TestQuietTableIsConfirmedWhileOtherTablesChange(t *testing.T) {
-	t.Parallel()
-	client := metadatatest.StartEtcd(t).NewClient(t)
-	table := startTable(t, client)
-	writeValue(t, metadata.NewTable[int](client, "other"), "a", 1)
-	writtenAt := time.Now()
-	waitUntil(t, "confirmation", func() bool { return table.ConfirmationTime().After(writtenAt) })
+	memnet.RunTest(t, func(t *testing.T) {
+		client := metadatatest.StartEtcdInMemory(t).NewClient(t)
+		table := startTable(t, client)
+		writeValue(t, metadata.NewTable[int](client, "other"), "a", 1)
+		writtenAt := time.Now()
+		waitUntil(t, "confirmation", func() bool { return table.ConfirmationTime().After(writtenAt) })
+	})
 }
 
 func TestWatchRecoversFromCompaction(t *testing.T) {
-	t.Parallel()
-	etcd := metadatatest.StartEtcd(t)
-	writer := metadata.NewTable[int](etcd.NewClient(t), "numbers")
-	deleted := writeValue(t, writer, "deleted", 1)
-	link := startProxy(t, etcd.Address)
-	table := startTable(t, newProxiedClient(t, etcd, link))
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		writer := metadata.NewTable[int](etcd.NewClient(t), "numbers")
+		deleted := writeValue(t, writer, "deleted", 1)
+		link := startProxy(t, etcd.Address)
+		table := startTable(t, newProxiedClient(t, etcd, link))
 
-	link.setTarget("")
-	_, err := writer.CompareAndDelete(t.Context(), "deleted", deleted.Revision)
-	require.NoError(t, err)
-	added := writeValue(t, writer, "added", 2)
-	_, err = etcd.Server.Server.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: added.Revision, Physical: true})
-	require.NoError(t, err)
-	waitUntil(t, "staleness", func() bool { return !table.IsCurrent() })
-	assert.Equal(t, []metadata.Entry[int]{deleted}, table.ListCached(), "the cache answers during the outage")
+		link.setTarget("")
+		_, err := writer.CompareAndDelete(t.Context(), "deleted", deleted.Revision)
+		require.NoError(t, err)
+		added := writeValue(t, writer, "added", 2)
+		_, err = etcd.Server.Server.Compact(t.Context(), &etcdserverpb.CompactionRequest{Revision: added.Revision, Physical: true})
+		require.NoError(t, err)
+		waitUntil(t, "staleness", func() bool { return !table.IsCurrent() })
+		assert.Equal(t, []metadata.Entry[int]{deleted}, table.ListCached(), "the cache answers during the outage")
 
-	link.setTarget(etcd.Address)
-	waitUntil(t, "recovery", table.IsCurrent)
-	assert.Equal(t, []metadata.Entry[int]{added}, table.ListCached())
+		link.setTarget(etcd.Address)
+		waitUntil(t, "recovery", table.IsCurrent)
+		assert.Equal(t, []metadata.Entry[int]{added}, table.ListCached())
+	})
 }
 
 func TestWatchAndWritesLeaveASilentMember(t *testing.T) {
-	t.Parallel()
-	etcd := metadatatest.StartEtcd(t)
-	members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
-	table := startTable(t, newProxiedClient(t, etcd, members...))
-	// The first member is random, so each is paused in turn.
-	for index, member := range members {
-		member.pause()
-		entry := writeValue(t, table, "a", index)
-		waitUntil(t, "the write in the cache", func() bool { return table.Cached("a") == entry })
-		member.resume()
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
+		table := startTable(t, newProxiedClient(t, etcd, members...))
+		// The first member is random, so each is paused in turn.
+		for index, member := range members {
+			member.pause()
+			entry := writeValue(t, table, "a", index)
+			waitUntil(t, "the write in the cache", func() bool { return table.Cached("a") == entry })
+			member.resume()
+		}
+	})
 }
 
 func TestWatchRecoversWhenEtcdIsReplaced(t *testing.T) {
-	t.Parallel()
-	original := metadatatest.StartEtcd(t)
-	link := startProxy(t, original.Address)
-	table := startTable(t, newProxiedClient(t, original, link))
-	// The replacement reaches a higher revision with other keys, so the revision alone does not reveal it.
-	replacement := metadatatest.StartEtcdWithCertificate(t, original.Certificate)
-	writer := metadata.NewTable[int](replacement.NewClient(t), "numbers")
-	expected := []metadata.Entry[int]{writeValue(t, writer, "a", 1), writeValue(t, writer, "b", 2), writeValue(t, writer, "c", 3)}
-	writeValue(t, table, "b", 7)
-	require.Equal(t, expected[2].Revision, writeValue(t, table, "c", 9).Revision, "one key has an equal revision in both")
-	old := writeValue(t, table, "old", 8)
-	waitUntil(t, "the old key", func() bool { return table.Cached("old") == old })
+	memnet.RunTest(t, func(t *testing.T) {
+		original := metadatatest.StartEtcdInMemory(t)
+		link := startProxy(t, original.Address)
+		table := startTable(t, newProxiedClient(t, original, link))
+		// The replacement reaches a higher revision with other keys, so the revision alone does not reveal it.
+		replacement := metadatatest.StartEtcdInMemory(t, metadatatest.WithCertificate(original.Certificate))
+		writer := metadata.NewTable[int](replacement.NewClient(t), "numbers")
+		expected := []metadata.Entry[int]{writeValue(t, writer, "a", 1), writeValue(t, writer, "b", 2), writeValue(t, writer, "c", 3)}
+		writeValue(t, table, "b", 7)
+		require.Equal(t, expected[2].Revision, writeValue(t, table, "c", 9).Revision, "one key has an equal revision in both")
+		old := writeValue(t, table, "old", 8)
+		waitUntil(t, "the old key", func() bool { return table.Cached("old") == old })
 
-	link.setTarget(replacement.Address)
-	waitUntil(t, "the new keys only", func() bool { return assert.ObjectsAreEqual(expected, table.ListCached()) })
+		link.setTarget(replacement.Address)
+		waitUntil(t, "the new keys only", func() bool { return assert.ObjectsAreEqual(expected, table.ListCached()) })
+	})
 }
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
-	t.Parallel()
-	etcd := metadatatest.StartEtcd(t)
-	_, err := etcd.Server.Server.Put(t.Context(), &etcdserverpb.PutRequest{
-		Key: []byte("/vaselka/v1/numbers/future"), Value: []byte(`{"version":2,"value":1}`),
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		_, err := etcd.Server.Server.Put(t.Context(), &etcdserverpb.PutRequest{
+			Key: []byte("/vaselka/v1/numbers/future"), Value: []byte(`{"version":2,"value":1}`),
+		})
+		require.NoError(t, err)
+		table := startTable(t, etcd.NewClient(t))
+		_, err = table.Get(t.Context(), "future")
+		assert.EqualError(t, err, "etcd key /vaselka/v1/numbers/future has format version 2, expected 1")
+		entry := writeValue(t, table, "a", 1)
+		waitUntil(t, "other keys", func() bool { return table.Cached("a") == entry })
 	})
-	require.NoError(t, err)
-	table := startTable(t, etcd.NewClient(t))
-	_, err = table.Get(t.Context(), "future")
-	assert.EqualError(t, err, "etcd key /vaselka/v1/numbers/future has format version 2, expected 1")
-	entry := writeValue(t, table, "a", 1)
-	waitUntil(t, "other keys", func() bool { return table.Cached("a") == entry })
 }
 
 func TestEtcdRequiresAClientCertificate(t *testing.T) {
@@ -177,15 +186,16 @@ func TestEtcdRequiresAClientCertificate(t *testing.T) {
 }
 
 func TestConfirmationCoversAWriteThatASilentMemberWithholds(t *testing.T) {
-	t.Parallel()
-	etcd := metadatatest.StartEtcd(t)
-	members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
-	table, writer := startTable(t, newProxiedClient(t, etcd, members...)), metadata.NewTable[int](etcd.NewClient(t), "numbers")
-	for index, member := range members {
-		member.pause()
-		entry := writeValue(t, writer, "a", index)
-		require.NoError(t, table.WaitUntilConfirmed(t.Context()))
-		require.Equal(t, entry, table.Cached("a"))
-		member.resume()
-	}
+	memnet.RunTest(t, func(t *testing.T) {
+		etcd := metadatatest.StartEtcdInMemory(t)
+		members := []*proxy{startProxy(t, etcd.Address), startProxy(t, etcd.Address)}
+		table, writer := startTable(t, newProxiedClient(t, etcd, members...)), metadata.NewTable[int](etcd.NewClient(t), "numbers")
+		for index, member := range members {
+			member.pause()
+			entry := writeValue(t, writer, "a", index)
+			require.NoError(t, table.WaitUntilConfirmed(t.Context()))
+			require.Equal(t, entry, table.Cached("a"))
+			member.resume()
+		}
+	})
 }

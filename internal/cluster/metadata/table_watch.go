@@ -47,9 +47,6 @@ func (t *tableTarget[T]) loadEntries(ctx context.Context, stream *watchStream) e
 	isListed := make(map[string]bool, len(response.Kvs))
 	for _, pair := range response.Kvs {
 		isListed[string(pair.Key)] = true
-		if !t.OmitsValues {
-			t.client.recorder.recordChange(stream.historyID, pair, false)
-		}
 		t.deliverWrite(pair, t.applyEntry)
 	}
 	for _, entry := range t.ListCached() {

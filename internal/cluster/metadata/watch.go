@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 const (
@@ -52,8 +51,6 @@ type watcher struct {
 	revision  int64
 	historyID string
 	loggedAt  time.Time
-	// compactedRevision is the oldest revision that etcd had when it last refused a watch.
-	compactedRevision int64
 }
 
 func (w *watcher) run(ctx context.Context) {
@@ -178,15 +175,11 @@ func (w *watcher) applyResponse(stream *watchStream, response *etcdserverpb.Watc
 		return stream.err
 	}
 	if response.CompactRevision != 0 {
-		w.compactedRevision = response.CompactRevision
 		return fmt.Errorf("%w: compacted at revision %d", errHistoryLost, response.CompactRevision)
 	}
 	stream.respondedAt, w.revision = time.Now(), max(w.revision, response.Header.Revision)
-	if err := w.client.GetRollbackError(); err != nil {
+	if err := w.client.history.checkRefusal(); err != nil {
 		return err
-	}
-	for _, event := range response.Events {
-		w.client.recorder.recordChange(w.historyID, event.Kv, event.Type == mvccpb.DELETE)
 	}
 	return w.target.applyResponse(response)
 }

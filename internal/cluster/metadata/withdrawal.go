@@ -21,12 +21,7 @@ func (c *Client) WithdrawIfEmpty(ctx context.Context) error {
 }
 
 // IsWithdrawn reports whether a member in this process has applied the write of WithdrawIfEmpty. It needs no quorum.
-func IsWithdrawn(ctx context.Context, store historyReader) bool {
-	table := NewTable[string](nil, historyTableName)
-	response, err := readLocalHistoryKey(ctx, store)
-	if err != nil {
-		return false
-	}
-	entry, err := table.decodeResponse(historyKey, response)
+func IsWithdrawn(ctx context.Context, store LocalStore) bool {
+	entry, err := NewTable[string](nil, historyTableName).GetLocal(ctx, store, historyKey)
 	return err == nil && strings.HasSuffix(entry.Value, withdrawnHistorySuffix)
 }

@@ -7,19 +7,21 @@ import (
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/metadata/metadatatest"
+	"vaselka/internal/transport/memnet"
 )
 
 func TestEtcdIsEitherWithdrawnOrPopulated(t *testing.T) {
-	t.Parallel()
-	for _, hasChannel := range []bool{false, true} {
-		etcd := metadatatest.StartEtcd(t)
-		channels := metadata.NewChannels(etcd.NewClient(t))
-		if hasChannel {
-			require.NoError(t, channels.MarkPopulated(t.Context()))
+	memnet.RunTest(t, func(t *testing.T) {
+		for _, hasChannel := range []bool{false, true} {
+			etcd := metadatatest.StartEtcdInMemory(t)
+			channels := metadata.NewChannels(etcd.NewClient(t))
+			if hasChannel {
+				require.NoError(t, channels.MarkPopulated(t.Context()))
+			}
+			require.NoError(t, etcd.NewClient(t).WithdrawIfEmpty(t.Context()))
+			require.Equal(t, !hasChannel, metadata.IsWithdrawn(t.Context(), etcd.Server.Server))
+			isCreated, _ := channels.Create(t.Context(), "shop", metadata.Channel{ID: 1})
+			require.Equal(t, hasChannel, isCreated)
 		}
-		require.NoError(t, etcd.NewClient(t).WithdrawIfEmpty(t.Context()))
-		require.Equal(t, !hasChannel, metadata.IsWithdrawn(t.Context(), etcd.Server.Server))
-		isCreated, _ := channels.Create(t.Context(), "shop", metadata.Channel{ID: 1})
-		require.Equal(t, hasChannel, isCreated)
-	}
+	})
 }

@@ -1,230 +1,136 @@
 package metadata
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
-	"time"
 
-	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
+	"vaselka/internal/cluster/metadata/witness"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/transport/wait"
 )
 
-// Raft cannot detect that a quorum has started from old disks, but a client that saw the lost writes can. Each client
-// therefore keeps a Witness, which its probes compare with etcd. See journal/bugs/loss-12-old-control-disk.md.
-
-const (
-	// witnessSaveInterval bounds the rate of file writes, and so the age of the file.
-	witnessSaveInterval = 100 * time.Millisecond
-	revocationKey       = "revocation"
-)
-
-// Witness is the newest state of one etcd history that a client has seen.
+// Witness is an origin's part of package witness. The origin calls the members, because their addresses are configured, and its
+// own is known only to an etcd that runs.
 type Witness struct {
-	HistoryID string `json:"history_id"`
-	Revision  int64  `json:"revision"`
-	// IsPopulated reports that the history has had a channel or a restore, so that no earlier one may replace it.
-	IsPopulated bool `json:"populated,omitempty"`
-	// Addresses are those of etcd's members in the client that last reached this history, separated by spaces.
-	Addresses string `json:"addresses,omitempty"`
-	// A rolled-back etcd soon reuses the lost revision numbers, but not for the same changes. Write is the newest write,
-	// and Deletion the newest deletion that no lease has caused.
-	Write    witnessedChange `json:"write,omitzero"`
-	Deletion witnessedChange `json:"deletion,omitzero"`
-	// Epoch is that of the newest probe. Unlike Write and Deletion, it can be compared after a compaction.
-	Epoch epoch `json:"epoch,omitzero"`
+	client *Client
+	node   witness.Node
+	path   string
+	// untilDrain ends when the origin starts to drain.
+	untilDrain context.Context
+	// StartDrain asks the members to select another witness.
+	StartDrain context.CancelFunc
+
+	// mutex is held while the file is written.
+	mutex  sync.Mutex
+	stored witnessFile
 }
 
-// witnessedChange is the state of one key at Revision.
-type witnessedChange struct {
-	Key        string `json:"key"`
-	Revision   int64  `json:"revision"`
-	IsDeletion bool   `json:"deletion,omitempty"`
-	// Checksum is that of the value, which includes a random write ID.
-	Checksum uint32 `json:"checksum,omitempty"`
+type witnessFile struct {
+	observation
+	// Addresses are those of etcd's members in the client that made the observation, separated by spaces.
+	Addresses string         `json:"addresses,omitempty"`
+	Record    witness.Record `json:"record,omitzero"`
 }
 
-// matches reports whether pairs, the result of reading the key, is that state.
-func (w witnessedChange) matches(pairs []*mvccpb.KeyValue) bool {
-	if len(pairs) == 0 || w.IsDeletion {
-		return len(pairs) == 0 && w.IsDeletion
-	}
-	return pairs[0].ModRevision == w.Revision && crc32.ChecksumIEEE(pairs[0].Value) == w.Checksum
+// GetWitnessPath returns the file of an origin's Witness.
+func GetWitnessPath(dataDirectory string) string {
+	return filepath.Join(dataDirectory, "etcd-witness-origin")
 }
 
-func (w Witness) listChanges() (changes []witnessedChange) {
-	if w.Write.Revision > 0 {
-		changes = append(changes, w.Write)
+// NewWitness lets client continue from the file in dataDirectory, so it must precede the first request. A witness whose file is
+// missing or damaged counts for no start until it has a new record.
+func NewWitness(client *Client, self topology.Node, dataDirectory string) *Witness {
+	w := &Witness{client: client, node: witness.Node{Name: self.Name, Zone: self.Zone, Machine: self.Machine}, path: GetWitnessPath(dataDirectory)}
+	w.untilDrain, w.StartDrain = context.WithCancel(context.Background())
+	if err := ReadChecksummedFile(w.path, &w.stored); err != nil && !errors.Is(err, os.ErrNotExist) {
+		client.logger.Warn("ignoring the record of etcd's newest state", "path", w.path, "error", err)
 	}
-	if w.Deletion.Revision > w.Write.Revision {
-		changes = append(changes, w.Deletion)
-	}
-	return changes
+	addresses := strings.Fields(w.stored.Addresses)
+	client.history.newest = w.stored.observation
+	client.history.newest.isMoved = len(addresses) > 0 && !slices.ContainsFunc(client.members, func(member *member) bool { return slices.Contains(addresses, member.address) })
+	return w
 }
 
-// witnessRecorder maintains the Witness of a client.
-type witnessRecorder struct {
-	mutex   sync.Mutex
-	witness Witness
-	// addresses is the client's own value of Witness.Addresses.
-	addresses string
-	// changed has a capacity of one.
-	changed chan struct{}
-}
-
-// GetWitness returns the newest state of etcd that the client has seen.
-func (c *Client) GetWitness() Witness {
-	c.recorder.mutex.Lock()
-	defer c.recorder.mutex.Unlock()
-	return c.recorder.witness
-}
-
-// enterHistory takes the result of a probe. A rebuilt etcd has another history, which owes nothing to the previous one.
-func (r *witnessRecorder) enterHistory(historyID string, revision int64, isPopulated bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if historyID != r.witness.HistoryID {
-		r.witness = Witness{HistoryID: historyID}
+// Run exchanges records with every member until ctx ends.
+func (w *Witness) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	for _, member := range w.client.members {
+		tasks.Go(func() {
+			for ctx.Err() == nil {
+				if w.exchangeRecords(ctx, member) != nil {
+					sleepWithJitter(ctx, retryDelay/2)
+				}
+			}
+		})
 	}
-	r.witness.Addresses = r.addresses
-	if isPopulated && !r.witness.IsPopulated {
-		r.witness.IsPopulated = true
-		signal(r.changed)
-	}
-	r.advanceRevision(revision)
-}
-
-func (r *witnessRecorder) recordEpoch(historyID string, current epoch) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if historyID == r.witness.HistoryID && current.Revision > r.witness.Epoch.Revision {
-		r.witness.Epoch = current
-		signal(r.changed)
-	}
-}
-
-func (r *witnessRecorder) recordChange(historyID string, pair *mvccpb.KeyValue, isDeletion bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if historyID != r.witness.HistoryID {
-		return
-	}
-	newest := &r.witness.Write
-	if isDeletion {
-		newest = &r.witness.Deletion
-	}
-	r.advanceRevision(pair.ModRevision)
-	// A lease can expire in both histories.
-	if pair.ModRevision > newest.Revision && (!isDeletion || !isInTables(pair.Key, nil, nodeTableName)) {
-		*newest = witnessedChange{Key: string(pair.Key), Revision: pair.ModRevision, IsDeletion: isDeletion, Checksum: crc32.ChecksumIEEE(pair.Value)}
-		signal(r.changed)
-	}
-}
-
-func (r *witnessRecorder) advanceRevision(revision int64) {
-	if revision > r.witness.Revision {
-		r.witness.Revision = revision
-		signal(r.changed)
-	}
-}
-
-// GetWitnessPath returns the file of a role's Witness. Roles can share a directory, but may not read the same keys.
-func GetWitnessPath(dataDirectory string, role topology.Role) string {
-	return filepath.Join(dataDirectory, "etcd-witness-"+string(role))
-}
-
-// LoadWitness continues from the file of SaveWitness. It must precede the client's first request. A missing or
-// damaged file is skipped: other nodes have witnesses too.
-func (c *Client) LoadWitness(path string) {
-	var witness Witness
-	data, err := os.ReadFile(path)
-	if err == nil {
-		witness, err = decodeWitnessFile(data)
-	}
-	if err == nil {
-		c.recorder.witness = witness
-	} else if !errors.Is(err, os.ErrNotExist) {
-		c.logger.Warn("ignoring the record of etcd's newest state", "path", path, "error", err)
-	}
-}
-
-// SaveWitness keeps the client's Witness in a file until ctx ends.
-func (c *Client) SaveWitness(ctx context.Context, path string) {
-	for isLast := false; !isLast; {
+	for {
 		select {
-		case <-c.recorder.changed:
+		case <-w.client.history.changed:
+			if err := w.storeRecord(witness.Record{}); err != nil {
+				w.client.logger.Warn("etcd's history was not recorded", "error", err)
+			}
 		case <-ctx.Done():
-			isLast = true
+			return
 		}
-		if witness := c.GetWitness(); witness.HistoryID != "" {
-			// After a failure the previous file is still true, and the disk's other users report its faults.
-			_ = replaceFile(path, witness.encodeFile(), (*os.File).Sync)
+	}
+}
+
+func (w *Witness) exchangeRecords(ctx context.Context, member *member) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	report := witness.Report{Node: w.node, FollowedClusterID: w.client.history.getNewest().clusterID, IsDraining: w.untilDrain.Err() != nil}
+	if !report.IsDraining {
+		defer context.AfterFunc(w.untilDrain, cancel)()
+	}
+	w.mutex.Lock()
+	report.Record = w.stored.Record
+	w.mutex.Unlock()
+	var response wrapperspb.BytesValue
+	var record witness.Record
+	request, err := json.Marshal(report)
+	if err == nil {
+		err = member.connection.Invoke(ctx, witness.ExchangeMethod, wrapperspb.Bytes(request), &response)
+	}
+	if err == nil {
+		err = json.Unmarshal(response.Value, &record)
+	}
+	if err != nil || record.ClusterID == 0 {
+		return err
+	}
+	// A witness whose disk fails stops reporting, so that another is selected.
+	for w.storeRecord(record) != nil {
+		if !sleepWithJitter(ctx, probeInterval) {
+			return ctx.Err()
 		}
-		wait.Sleep(ctx, witnessSaveInterval)
 	}
+	return nil
 }
 
-// replaceFile leaves the previous or the new content after a power loss, and the new one once it has returned.
-func replaceFile(path string, data []byte, syncFile func(*os.File) error) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+// storeRecord synchronizes the client's observation, and record if that is of the same cluster and newer than the stored one.
+func (w *Witness) storeRecord(record witness.Record) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	next := witnessFile{observation: w.client.history.getNewest(), Addresses: w.client.addresses}
+	if next.clusterID == w.stored.Record.ClusterID {
+		next.Record = w.stored.Record
+	}
+	if record.ClusterID != 0 {
+		if record.ClusterID != next.clusterID || next.Record.Includes(record) {
+			return nil
+		}
+		next.Record = record
+	}
+	if err := WriteChecksummedFile(w.path, next); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err := errors.Join(err, syncFile(file), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(syncFile(directory), directory.Close())
-}
-
-func (w Witness) encode() string {
-	data, _ := json.Marshal(w) // It has only strings, numbers and booleans.
-	return string(data)
-}
-
-// encodeFile adds a line with a checksum, because a damaged Witness would accuse a correct etcd.
-func (w Witness) encodeFile() []byte {
-	text := w.encode()
-	return fmt.Appendf(nil, "%s\n%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
-}
-
-func decodeWitnessFile(data []byte) (witness Witness, err error) {
-	text, _, _ := bytes.Cut(data, []byte("\n"))
-	if err = json.Unmarshal(text, &witness); err == nil && !bytes.Equal(data, witness.encodeFile()) {
-		err = errors.New("the checksum does not match")
-	}
-	return witness, err
-}
-
-// BuildWitnessedWrite returns a Clause that lets the nodes which run WitnessRevocations detect the loss of a
-// transaction whose other keys they may not read.
-func BuildWitnessedWrite() (Clause, error) {
-	return NewTable[string](nil, historyTableName).BuildPut(revocationKey, "")
-}
-
-// WitnessRevocations adds the writes of BuildWitnessedWrite to the client's Witness until ctx ends.
-func (c *Client) WitnessRevocations(ctx context.Context) {
-	NewTable[string](c, historyTableName).Run(ctx)
-}
-
-func (w witnessedChange) String() string {
-	return fmt.Sprintf("the change of %.200q at revision %d", w.Key, w.Revision)
+	w.stored = next
+	return nil
 }

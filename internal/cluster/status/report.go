@@ -2,8 +2,6 @@
 // of edges, and control nodes, for the admin API. Reports change with every viewer, so they never pass through etcd.
 package status
 
-import "vaselka/internal/cluster/metadata"
-
 // Report is a snapshot of one node. Ages are measured on the reporting node's monotonic clock.
 type Report struct {
 	// CPUCores is the process's CPU time per second since its previous report.
@@ -21,8 +19,6 @@ type Report struct {
 	BootID uint64 `json:"boot_id,string"`
 	// CacheRevision is an etcd revision up to which all of the node's caches reflect every write.
 	CacheRevision int64 `json:"cache_revision,omitempty"`
-	// EtcdWitness is set by the roles whose report of a rollback counts.
-	EtcdWitness metadata.Witness `json:"etcd_witness,omitzero"`
 	// LacksPlaybackKeys is set by an edge that cannot verify tokens, and so refuses private channels.
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.

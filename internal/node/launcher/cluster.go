@@ -114,7 +114,7 @@ func (c *Cluster) discardOrphanedWitnesses() (err error) {
 		return nil
 	}
 	for _, origin := range c.ListNodes(topology.RoleOrigin) {
-		err = errors.Join(err, os.RemoveAll(metadata.GetWitnessPath(origin.DataDirectory, origin.Role)))
+		err = errors.Join(err, os.RemoveAll(metadata.GetWitnessPath(origin.DataDirectory)))
 	}
 	return err
 }

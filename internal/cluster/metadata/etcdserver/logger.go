@@ -13,9 +13,9 @@ import (
 
 // newZapLogger forwards etcd's warnings and errors to logger, each message at most once in 10 s: etcd repeats some
 // for every heartbeat to an unreachable member.
-func newZapLogger(logger *slog.Logger, faults raftFaultHook) *zap.Logger {
+func newZapLogger(logger *slog.Logger) *zap.Logger {
 	core := slogCore{LevelEnabler: zapcore.WarnLevel, logger: logger.With("component", "etcd")}
-	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 1, 0), zap.WithPanicHook(faults))
+	return zap.New(zapcore.NewSamplerWithOptions(core, 10*time.Second, 1, 0))
 }
 
 type slogCore struct {

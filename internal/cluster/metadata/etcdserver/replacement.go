@@ -2,13 +2,10 @@ package etcdserver
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/url"
-
-	"go.etcd.io/etcd/server/v3/etcdserver"
 
 	"vaselka/internal/cluster/metadata"
 )
@@ -18,32 +15,31 @@ import (
 var errWithdrawn = errors.New("this node has founded an etcd cluster without channels, and the cluster that has a member at its address has returned; " +
 	"set --etcd and --etcd-members as on the other control nodes, and it joins them")
 
-// checkReplacement returns an error if this member must stop in favour of another cluster.
-func checkReplacement(ctx context.Context, server *etcdserver.EtcdServer, config Config, tlsConfig *tls.Config) error {
-	if metadata.IsWithdrawn(ctx, server) {
-		return errWithdrawn
-	}
-	other, isFound := surveyMembers(ctx, config.Members, tlsConfig).findOtherQuorum(server.Cluster().ID().String())
+// checkReplacement returns an error if the member of the cluster clusterID must stop in favour of another cluster.
+func (m *Member) checkReplacement(ctx context.Context, statuses peerStatuses, clusterID uint64, memberCount int, hasLeader bool) error {
+	other, isFound := statuses.findOtherQuorum(clusterID)
 	if !isFound {
 		return nil
 	}
 	// A smaller cluster has been founded without asking every member, perhaps because its settings were missing.
-	if other.memberCount < len(server.Cluster().Members()) {
-		isPopulated, err := withdrawUnlessPopulated(ctx, other, server.Leader() != 0, config, tlsConfig)
+	if len(other.Members) < memberCount {
+		isPopulated, err := m.withdrawUnlessPopulated(ctx, other, hasLeader)
 		if err != nil && ctx.Err() == nil {
-			config.Logger.Warn("a member of --etcd-members runs another etcd cluster, which cannot be read", "member", other.name, "error", err)
+			m.otherClusterLog.Do(func() {
+				m.config.Logger.Warn("a member of --etcd-members runs another etcd cluster, which cannot be read", "member", other.Name, "error", err)
+			})
 		}
 		if !isPopulated {
 			return nil
 		}
 	}
-	return fmt.Errorf("%s holds the etcd cluster %s, but other control nodes have been rebuilt as the cluster %s; if that one has the right data, delete this directory, and otherwise stop those nodes",
-		config.DataDirectory, server.Cluster().ID(), other.clusterID)
+	return fmt.Errorf("%s holds the etcd cluster %x, but other control nodes have been rebuilt as the cluster %x; if that one has the right data, delete this directory, and otherwise stop those nodes",
+		m.directory, clusterID, other.ClusterID)
 }
 
 // withdrawUnlessPopulated only reads unless hasQuorum, because a recovery must outlast the return of one previous member.
-func withdrawUnlessPopulated(ctx context.Context, other memberAnswer, hasQuorum bool, config Config, tlsConfig *tls.Config) (isPopulated bool, _ error) {
-	client, err := metadata.NewClient(listClientAddresses(other.clientURLs, config.Members[other.name]), tlsConfig, config.Logger)
+func (m *Member) withdrawUnlessPopulated(ctx context.Context, other peerStatus, hasQuorum bool) (isPopulated bool, _ error) {
+	client, err := metadata.NewClient(listClientAddresses(other.listClientURLs(), other.address), m.tlsConfig, m.config.Logger)
 	if err != nil {
 		return false, err
 	}
@@ -52,8 +48,8 @@ func withdrawUnlessPopulated(ctx context.Context, other memberAnswer, hasQuorum 
 	if err != nil {
 		return false, err
 	}
-	if clusterID := fmt.Sprintf("%x", status.Header.ClusterId); clusterID != other.clusterID {
-		return false, fmt.Errorf("%v serves the cluster %s, expected %s", other.clientURLs, clusterID, other.clusterID)
+	if status.Header.ClusterId != other.ClusterID {
+		return false, fmt.Errorf("%v serves the cluster %x, expected %x", other.listClientURLs(), status.Header.ClusterId, other.ClusterID)
 	}
 	if isPopulated, err = client.ReadIsPopulated(ctx); err == nil && !isPopulated && hasQuorum {
 		err = client.WithdrawIfEmpty(ctx)

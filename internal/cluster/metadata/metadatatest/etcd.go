@@ -33,19 +33,7 @@ type Etcd struct {
 // StartEtcd starts a member on a free loopback port and waits until it serves requests.
 func StartEtcd(t testing.TB) *Etcd {
 	t.Helper()
-	return StartEtcdWithQuota(t, 0)
-}
-
-// StartEtcdWithQuota is StartEtcd with a quota in bytes, where 0 is the default.
-func StartEtcdWithQuota(t testing.TB, quotaBytes int64) *Etcd {
-	t.Helper()
-	return StartConfiguredEtcd(t, WithQuota(quotaBytes))
-}
-
-// StartEtcdWithCertificate is StartEtcd for a member that the clients of another one trust.
-func StartEtcdWithCertificate(t testing.TB, certificate pki.Files) *Etcd {
-	t.Helper()
-	return StartConfiguredEtcd(t, func(config *etcdserver.Config) { config.Certificate = certificate })
+	return StartConfiguredEtcd(t, func(*etcdserver.Config) {})
 }
 
 // StartConfiguredEtcd is StartEtcd with the changes that configure makes.

@@ -17,11 +17,12 @@ import (
 	"google.golang.org/grpc"
 
 	"vaselka/internal/cluster/metadata/etcdserver"
+	"vaselka/internal/cluster/pki"
 	"vaselka/internal/transport/memnet"
 )
 
 // StartEtcdInMemory is StartConfiguredEtcd for a test within memnet.RunTest. It bypasses package embed, which opens sockets.
-// Of the configuration, it uses Certificate, QuotaBytes and Interceptors.
+// Of the configuration, it uses Name, Certificate, QuotaBytes and Interceptors.
 func StartEtcdInMemory(t testing.TB, changes ...func(*etcdserver.Config)) *Etcd {
 	t.Helper()
 	config, tlsConfig := buildConfig(t, changes...)
@@ -29,7 +30,7 @@ func StartEtcdInMemory(t testing.TB, changes ...func(*etcdserver.Config)) *Etcd 
 	urls := []url.URL{{Scheme: "https", Host: etcdserver.AnyLoopbackPort}}
 	server, err := etcdcore.NewServer(etcdconfig.ServerConfig{
 		Name: config.Name, DataDir: config.DataDirectory, QuotaBackendBytes: config.QuotaBytes, Logger: zap.NewNop(),
-		ClientURLs: urls, PeerURLs: urls, InitialPeerURLsMap: types.URLsMap{config.Name: urls}, NewCluster: true,
+		ClientURLs: urls, PeerURLs: urls, InitialPeerURLsMap: types.URLsMap{config.Name: urls}, InitialClusterToken: config.Name, NewCluster: true,
 		TickMs: 50, ElectionTicks: 10, InitialElectionTickAdvance: true, PreVote: true,
 		SnapshotCount: defaults.SnapshotCount, SnapshotCatchUpEntries: defaults.SnapshotCatchUpEntries,
 		MaxTxnOps: defaults.MaxTxnOps, MaxRequestBytes: defaults.MaxRequestBytes, MaxConcurrentStreams: defaults.MaxConcurrentStreams,
@@ -62,4 +63,9 @@ func delayRequest(ctx context.Context, request any, _ *grpc.UnaryServerInfo, han
 // WithQuota sets etcd's quota.
 func WithQuota(quotaBytes int64) func(*etcdserver.Config) {
 	return func(config *etcdserver.Config) { config.QuotaBytes = quotaBytes }
+}
+
+// WithCertificate makes the clients of another member trust this one.
+func WithCertificate(certificate pki.Files) func(*etcdserver.Config) {
+	return func(config *etcdserver.Config) { config.Certificate = certificate }
 }

@@ -40,6 +40,7 @@ func TestProbeFromBeforeTheFirstChannelIsNoSignOfAnotherCluster(t *testing.T) {
 		}
 		close(released)
 		require.NoError(t, <-result)
-		require.NoError(t, client.GetRollbackError())
+		_, err := channels.Get(t.Context(), "shop")
+		require.NoError(t, err)
 	})
 }

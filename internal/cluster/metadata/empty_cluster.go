@@ -18,8 +18,6 @@ const (
 	restoredHistorySuffix = " restored"
 	// hostReturnTime is how long after a restore a channel without a broadcast may be one whose host is reconnecting.
 	hostReturnTime = 3 * time.Second
-
-	errEmptyHistory rollbackError = "etcd is refused until it has a restore or a channel, because it is a new cluster, and this node has seen another's channels"
 )
 
 var errNotPopulated = errors.New("the cluster is new, and waits for its first channel or for a restore")
@@ -27,31 +25,15 @@ var errNotPopulated = errors.New("the cluster is new, and waits for its first ch
 // IsPopulated reports whether a probe has shown that etcd is populated. It does not block.
 func (c *Client) IsPopulated() bool { return c.isPopulated.Load() }
 
-func (c *Client) updatePopulation(historySuffix string) {
+func (c *Client) recordHistorySuffix(historySuffix string) {
 	if strings.HasSuffix(historySuffix, emptyHistorySuffix) {
 		c.lastEmptyTime.Store(new(time.Now()))
-	} else {
-		c.hasSeenPopulated.Store(true)
 	}
 	if historySuffix == restoredHistorySuffix {
 		c.restoreTime.CompareAndSwap(nil, new(time.Now()))
 	}
 	lastEmptyTime := c.lastEmptyTime.Load()
 	c.isPopulated.Store(historySuffix == "" || lastEmptyTime == nil || time.Since(*lastEmptyTime) > probeInterval+hostReturnTime)
-}
-
-// refuseEmptyHistory keeps a client from taking its channels for deleted when a control node has founded another etcd.
-func (c *Client) refuseEmptyHistory(history Entry[string]) error {
-	if c.AcceptsEmptyHistory || !c.hasSeenPopulated.Load() || isPopulatedHistory(history) {
-		return nil
-	}
-	return errEmptyHistory
-}
-
-// RefuseEmptyHistoryAfterRestart makes the client refuse an empty etcd if LoadWitness has loaded a populated one.
-// A control node must not call it, because the restore needs one.
-func (c *Client) RefuseEmptyHistoryAfterRestart() {
-	c.hasSeenPopulated.Store(c.GetWitness().IsPopulated)
 }
 
 func isPopulatedHistory(history Entry[string]) bool {
@@ -91,7 +73,7 @@ func (c *Client) ReadIsPopulated(ctx context.Context) (bool, error) {
 }
 
 // GetHistoryID returns the ID of the etcd cluster that answered the last probe, or "".
-func (c *Channels) GetHistoryID() string { return c.client.GetWitness().HistoryID }
+func (c *Channels) GetHistoryID() string { return c.client.GetHistoryID() }
 
 // MarkPopulated records that the channels which etcd lacks do not exist.
 func (c *Channels) MarkPopulated(ctx context.Context) error {

@@ -1,0 +1,112 @@
+//go:build e2e
+
+package etcd
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"vaselka/e2e/harness"
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/witness"
+	"vaselka/internal/cluster/topology"
+	"vaselka/internal/control/admin"
+	"vaselka/internal/node/launcher"
+)
+
+// waitForWitnesses returns the names of the witnesses once they are not being replaced, and isExpected accepts them.
+func waitForWitnesses(t *testing.T, cluster *launcher.Cluster, isExpected func(names []string) bool) (names []string) {
+	t.Helper()
+	table := metadata.NewTable[witness.Set](harness.NewEtcdClient(t, cluster, harness.LoadRoleCertificate(t, cluster, topology.RoleControl)), "witnesses")
+	harness.WaitUntil(t, "the expected witnesses", func() bool {
+		entry, err := table.Get(t.Context(), "set")
+		names = nil
+		for _, node := range entry.Value.Current {
+			names = append(names, node.Name)
+		}
+		return err == nil && len(entry.Value.Previous) == 0 && isExpected(names)
+	})
+	return names
+}
+
+func TestClusterRestartsUnattendedWithoutAZone(t *testing.T) {
+	t.Parallel()
+	cluster, controls, origins := startWithWitnesses(t, 3, nil)
+	killNodes(controls[2], origins[2])
+	createChannel(t, cluster, "confirmed")
+	survivors := slices.Concat(controls[:2], origins[:2])
+	killNodes(survivors...)
+	startNodes(t, survivors...)
+	requireChannelAt(t, cluster, "confirmed", controls[:2]...)
+	createChannel(t, cluster, "later")
+}
+
+func TestClusterRestartsUnattendedWithEmptyOrigins(t *testing.T) {
+	t.Parallel()
+	cluster, controls, origins := startWithWitnesses(t, 3, nil)
+	killNodes(cluster.Nodes...)
+	for _, origin := range origins {
+		require.NoError(t, os.RemoveAll(origin.DataDirectory))
+	}
+	startNodes(t, cluster.Nodes...)
+	requireChannelAt(t, cluster, "shop", controls...)
+	createChannel(t, cluster, "later")
+}
+
+func TestRestartedMembersLoseNoProposal(t *testing.T) {
+	t.Parallel()
+	cluster, controls, _ := startWithWitnesses(t, 3, nil)
+	for range 3 {
+		killNodes(controls...)
+		startNodes(t, controls...)
+		requireChannelAt(t, cluster, "shop", controls...)
+	}
+	for _, node := range controls {
+		assert.NotContains(t, readLog(t, node), "failed to publish local member")
+	}
+}
+
+func TestChangeIsPendingWithoutAQuorumOfWitnesses(t *testing.T) {
+	t.Parallel()
+	cluster, _, origins := startWithWitnesses(t, 3, nil)
+	killNodes(origins[:2]...)
+	key, err := cluster.Admin.CreateChannel(t.Context(), admin.CreateChannelRequest{Name: "pending"})
+	require.ErrorIs(t, err, admin.ErrPending)
+	assert.NotEmpty(t, key.StreamKey)
+	for range 2 { // The repetition finds no channel.
+		require.ErrorContains(t, cluster.Admin.DeleteChannel(t.Context(), "pending"), "etcd's witnesses origin-1, origin-2 have not stored it")
+	}
+	for _, origin := range origins[:2] {
+		harness.WaitUntil(t, "the removal of "+origin.Name, func() bool {
+			err := cluster.Admin.RemoveNode(t.Context(), origin.Name)
+			return err == nil || admin.IsPending(err)
+		})
+	}
+	createChannel(t, cluster, "confirmed")
+	waitForWitnesses(t, cluster, func(names []string) bool { return slices.Equal(names, []string{"origin-3"}) })
+}
+
+func TestSnapshotsFromBeforeANewSetOfWitnessesAreRefused(t *testing.T) {
+	t.Parallel()
+	cluster, controls, _ := startWithWitnesses(t, 6, nil)
+	takeSnapshots(t, controls...)
+	var replaced []*launcher.Node
+	for index, name := range waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 }) {
+		node := cluster.FindNode(name)
+		if replaced = append(replaced, node); index == 0 {
+			node.Kill()
+		} else {
+			require.NoError(t, node.Drain(t.Context()))
+		}
+		waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 && !slices.Contains(names, name) })
+	}
+	createChannel(t, cluster, "confirmed")
+	killNodes(cluster.Nodes...)
+	swapSnapshots(t, controls...)
+	startNodes(t, slices.Concat(controls, replaced)...)
+	requireWaiting(t, cluster, "has seen the Raft index", controls...)
+}

@@ -1,0 +1,120 @@
+package etcdserver
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/witness"
+	"vaselka/internal/transport/wait"
+)
+
+const (
+	witnessTableName, witnessSetKey = "witnesses", "set"
+	// monitorInterval bounds how long the witnesses lack a write for which nobody calls ConfirmChanges, such as a takeover's.
+	monitorInterval = 200 * time.Millisecond
+)
+
+func newWitnessTable(client *metadata.Client) *metadata.Table[witness.Set] {
+	return metadata.NewTable[witness.Set](client, witnessTableName)
+}
+
+// ConfirmChanges returns nil once no restored disk of a control node can undo the writes that had completed before the call.
+func (m *Member) ConfirmChanges(ctx context.Context) error {
+	record, err := m.readCurrentRecord(ctx)
+	if err != nil {
+		return err
+	}
+	for {
+		awaited, changed := m.witnesses.publishRecord(record)
+		if len(awaited) == 0 {
+			// A member with old data may have asked the witnesses just before they stored the record. No quorum has followed it if this succeeds.
+			_, err := m.readCurrentRecord(ctx)
+			return err
+		}
+		select {
+		case <-changed:
+		case <-time.After(monitorInterval): // The set may have changed.
+		case <-ctx.Done():
+			return fmt.Errorf(`etcd's witnesses %s have not stored it; start them, or run "vaselka node remove" for those that will not return`, strings.Join(awaited, ", "))
+		}
+	}
+}
+
+func (m *Member) readCurrentRecord(ctx context.Context) (record witness.Record, err error) {
+	err = m.useServer(ctx, func(ctx context.Context, running *runningMember) error {
+		// etcd fails the reads that wait when its leader changes.
+		err := running.LinearizableReadNotify(ctx)
+		for err != nil && wait.Sleep(ctx, retryDelay) {
+			err = running.LinearizableReadNotify(ctx)
+		}
+		if err == nil {
+			record, err = running.readLocalRecord(ctx)
+		}
+		return err
+	})
+	return record, err
+}
+
+// readLocalRecord needs no quorum. etcd updates the term after the index, so this order of reads gives no position beyond its log.
+func (r *runningMember) readLocalRecord(ctx context.Context) (witness.Record, error) {
+	term := r.Term()
+	record := witness.Record{ClusterID: uint64(r.Cluster().ID()), Position: witness.Position{Term: term, Index: r.AppliedIndex()}}
+	entry, err := newWitnessTable(nil).GetLocal(ctx, r, witnessSetKey)
+	record.Set = entry.Value
+	return record, err
+}
+
+// maintainWitnesses publishes the member's position until ctx ends. The leader also selects the witnesses.
+func (m *Member) maintainWitnesses(ctx context.Context, running *runningMember) {
+	table, startedAt := newWitnessTable(m.client), time.Now()
+	// firstRecord is the first with the current set. Its position is not before the set's entry, so each witness that has it knows the set.
+	var firstRecord witness.Record
+	var setRevision int64
+	for ; ctx.Err() == nil; wait.Sleep(ctx, monitorInterval) {
+		entry, err := table.GetLocal(ctx, running, witnessSetKey)
+		select {
+		case <-running.ApplyWaitCommit():
+		case <-ctx.Done():
+			return
+		}
+		record, recordErr := running.readLocalRecord(ctx)
+		if err != nil || recordErr != nil || !record.Set.Equal(entry.Value) {
+			continue
+		}
+		if entry.Revision != setRevision {
+			firstRecord, setRevision = record, entry.Revision
+			// After a failure the previous file still leads to the current set, and etcd reports a failing disk itself.
+			_ = metadata.WriteChecksummedFile(m.directory.getRecordPath(), record)
+		}
+		m.witnesses.publishRecord(record)
+		awaited, _ := m.witnesses.publishRecord(firstRecord)
+		available, hasHeardAll := m.witnesses.listAvailable()
+		if running.Leader() != running.MemberID() || len(awaited) > 0 || !hasHeardAll && time.Since(startedAt) < witnessTimeout {
+			continue
+		}
+		if next := record.Set.Plan(available); !next.Equal(record.Set) {
+			if _, isSwapped, _ := table.CompareAndSwap(ctx, witnessSetKey, entry.Revision, next); isSwapped && len(next.Previous) == 0 {
+				m.config.Logger.Info("etcd has new witnesses", "witnesses", next.Current)
+			}
+		}
+	}
+}
+
+// removeWitness reports whether the named node was one.
+func (m *Member) removeWitness(ctx context.Context, name string) (isFound bool, _ error) {
+	table := newWitnessTable(m.client)
+	for {
+		entry, err := table.Get(ctx, witnessSetKey)
+		next := entry.Value.Remove(name)
+		if err != nil || next.Equal(entry.Value) {
+			return isFound, err
+		}
+		isFound = true
+		if _, _, err := table.CompareAndSwap(ctx, witnessSetKey, entry.Revision, next); err != nil {
+			return true, err
+		}
+	}
+}

@@ -1,3 +1,0 @@
-package etcdserver
-
-var StartEpoch = startEpoch

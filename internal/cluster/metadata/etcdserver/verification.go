@@ -1,0 +1,133 @@
+package etcdserver
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"vaselka/internal/cluster/metadata"
+	"vaselka/internal/cluster/metadata/witness"
+)
+
+// Any data that a member finds on its disk may be a restored snapshot. It starts etcd only as witness.Evidence.DecideStart allows.
+
+// copyStallTimeout ends a copy whose source has stopped sending.
+const copyStallTimeout = 10 * time.Second
+
+// verifyData returns once the member's log contains every confirmed change.
+func (m *Member) verifyData(ctx context.Context) error {
+	reports, err := m.witnesses.serveWhileWaiting(m.config.ClientListen, m.tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer reports.Stop()
+	var record witness.Record
+	_ = metadata.ReadChecksummedFile(m.directory.getRecordPath(), &record) // Data from before the first witness has none.
+	for isVerified := false; ; {
+		data, err := m.directory.readStoredData()
+		if err != nil {
+			return err
+		}
+		m.setStoppedStatus(witness.MemberState{ClusterID: data.identity.GetClusterID(), LogEnd: data.getEnd(), Record: record}, "")
+		if isVerified {
+			return nil
+		}
+		if err := m.repeatWhileWaiting(ctx, "this etcd member's data may be old, so it is waiting", func() (err error) {
+			isVerified, err = m.tryVerification(ctx, data, &record)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+}
+
+// tryVerification returns the reason to wait, or whether the member may start. Otherwise it has replaced its data and record.
+func (m *Member) tryVerification(ctx context.Context, data storedData, record *witness.Record) (isVerified bool, _ error) {
+	evidence := witness.Evidence{Self: m.stoppedStatus.Load().MemberState, Waived: m.config.UnverifiedNodes}
+	addresses := map[string]string{}
+	for _, member := range data.members {
+		if !member.IsLearner {
+			name := m.findConfiguredName(member.Name, member.PeerURLs[0])
+			addresses[name], evidence.Voters = strings.TrimPrefix(member.PeerURLs[0], raftScheme), append(evidence.Voters, name)
+		}
+	}
+	if maps.Copy(addresses, m.config.Members); len(evidence.Voters) == 0 {
+		evidence.Voters = slices.Collect(maps.Keys(addresses))
+	}
+	slices.Sort(evidence.Voters)
+	delete(addresses, m.config.Name)
+	statuses := m.queryPeers(ctx, addresses, evidence.Self.ClusterID)
+	if err := m.checkReplacement(ctx, statuses, evidence.Self.ClusterID, len(evidence.Voters), false); err != nil {
+		return false, fatalError{err}
+	}
+	for _, status := range statuses {
+		if status.err == nil {
+			evidence.Peers = append(evidence.Peers, status.MemberState)
+		}
+	}
+	evidence.Reports = m.witnesses.listReports()
+	decision, err := evidence.DecideStart()
+	if err != nil {
+		return false, err
+	}
+	if len(statuses) == 1 && statuses[0].HasQuorum && statuses[0].ClusterID == evidence.Self.ClusterID && !statuses[0].hasMember(data.identity.GetNodeID()) {
+		return false, fatalError{m.describeRemoval(data.mayHaveVoted)}
+	}
+	if decision.NeedsNewTerm {
+		// Elections are rarer than seconds, so the clock gives a term above those which the silent nodes know.
+		term := max(data.state.GetTerm()+1, uint64(time.Now().Unix()))
+		return true, m.directory.appendState(data.raftLog, &raftpb.HardState{Term: &term, Commit: new(data.state.GetCommit())})
+	}
+	if decision.Source == "" {
+		return true, nil
+	}
+	source := statuses[slices.IndexFunc(statuses, func(status peerStatus) bool { return status.Name == decision.Source })]
+	if !source.hasMember(data.identity.GetNodeID()) {
+		return false, fmt.Errorf("%s has newer data, in which this node is no member", source.Name)
+	}
+	if err := m.copyData(ctx, source, data.raftLog); err != nil {
+		return false, fmt.Errorf("copy the data of %s: %w", source.Name, err)
+	}
+	m.config.Logger.Info("this etcd member has caught up from another", "source", source.Name, "previous_index", data.getEnd().Index, "index", source.LogEnd.Index)
+	*record = source.Record
+	if err := metadata.WriteChecksummedFile(m.directory.getRecordPath(), record); err != nil {
+		return false, fatalError{err}
+	}
+	return decision.IsFinal, nil
+}
+
+// findConfiguredName also names a member that has never run.
+func (m *Member) findConfiguredName(storedName, raftURL string) string {
+	for name, address := range m.config.Members {
+		if raftScheme+address == raftURL {
+			return name
+		}
+	}
+	return cmp.Or(storedName, strings.TrimPrefix(raftURL, raftScheme))
+}
+
+func (m *Member) copyData(ctx context.Context, source peerStatus, own raftLog) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(copyStallTimeout, func() { cancel(errors.New("the source has stopped sending")) })
+	defer stall.Stop()
+	return m.fetchFromPeer(ctx, source.address, copyPath, func(body io.Reader) error {
+		return m.directory.installCopy(bufio.NewReader(readerFunc(func(buffer []byte) (int, error) {
+			stall.Reset(copyStallTimeout)
+			return body.Read(buffer)
+		})), own, source.LogEnd)
+	})
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }

@@ -1,0 +1,175 @@
+package etcdserver
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"vaselka/internal/cluster/metadata/witness"
+	"vaselka/internal/cluster/pki"
+	"vaselka/internal/cluster/topology"
+)
+
+const (
+	// exchangeTimeout is how long a report waits for a record, and so the longest interval between an origin's reports.
+	exchangeTimeout = 3 * time.Second
+	// witnessTimeout is the silence after which a witness is replaced.
+	witnessTimeout = 2 * exchangeTimeout
+	maxReportSize  = 4 << 10
+	// maxReportCount bounds the memory that one certificate can take with invented names.
+	maxReportCount = 10_000
+)
+
+// witnessService is a member's end of witness.ExchangeMethod.
+type witnessService struct {
+	// readCurrentRecord is linearizable.
+	readCurrentRecord func(context.Context) (witness.Record, error)
+
+	mutex   sync.Mutex
+	reports map[string]receivedReport
+	// published is the newest record that this member has read.
+	published witness.Record
+	// Each of these is closed and replaced at the next change. Only the reports of witnesses count.
+	nextPublication, nextReport chan struct{}
+}
+
+type receivedReport struct {
+	witness.Report
+	receivedAt time.Time
+}
+
+func newWitnessService(readCurrentRecord func(context.Context) (witness.Record, error)) *witnessService {
+	return &witnessService{
+		readCurrentRecord: readCurrentRecord, reports: map[string]receivedReport{}, nextPublication: make(chan struct{}), nextReport: make(chan struct{}),
+	}
+}
+
+func (s *witnessService) register(server *grpc.Server) {
+	handle := func(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		client, _ := peer.FromContext(ctx)
+		if role := pki.ParseRole(client.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0]); role != topology.RoleOrigin {
+			return nil, status.Errorf(codes.PermissionDenied, "the role is %q, and only origins are witnesses", role)
+		}
+		var request wrapperspb.BytesValue
+		var report witness.Report
+		if decode(&request) != nil || len(request.Value) > maxReportSize || json.Unmarshal(request.Value, &report) != nil || !topology.IsValidLabel(report.Name) {
+			return nil, status.Errorf(codes.InvalidArgument, "expected a witness report of at most %d bytes with a valid name", maxReportSize)
+		}
+		response, err := json.Marshal(s.exchangeRecords(ctx, report))
+		return wrapperspb.Bytes(response), err
+	}
+	server.RegisterService(&grpc.ServiceDesc{ServiceName: witness.ServiceName, Methods: []grpc.MethodDesc{{MethodName: witness.MethodName, Handler: handle}}}, nil)
+}
+
+// serveWhileWaiting collects reports at the address of etcd's clients, until etcd takes it over.
+func (s *witnessService) serveWhileWaiting(address string, tlsConfig *tls.Config) (*grpc.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("listen for etcd's clients: %w", err)
+	}
+	server := grpc.NewServer(grpc.Creds(credentials.NewTLS(tlsConfig)), grpc.ConnectionTimeout(statusTimeout),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
+		grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
+			return status.Error(codes.Unavailable, "the etcd member is verifying its data")
+		}))
+	s.register(server)
+	go server.Serve(listener) //nolint:errcheck // It returns when the server is stopped.
+	return server, nil
+}
+
+// exchangeRecords returns a record that the origin must store, or the zero Record.
+func (s *witnessService) exchangeRecords(ctx context.Context, report witness.Report) witness.Record {
+	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
+	defer cancel()
+	s.recordReport(report)
+	for {
+		s.mutex.Lock()
+		published, next := s.published, s.nextPublication
+		s.mutex.Unlock()
+		var repetition <-chan time.Time
+		switch {
+		case published.ClusterID == 0:
+		case report.FollowedClusterID != published.ClusterID:
+			repetition = time.After(monitorInterval) // The origin may be about to follow it.
+		case !published.Set.Contains(report.Name) || report.Record.Includes(published):
+		case report.Record.ClusterID == published.ClusterID:
+			return published
+		default:
+			// The origin may have lost a newer record than the published one with its disk.
+			if current, err := s.readCurrentRecord(ctx); err == nil {
+				return current
+			}
+		}
+		select {
+		case <-next:
+		case <-repetition:
+			return witness.Record{}
+		case <-ctx.Done():
+			return witness.Record{}
+		}
+	}
+}
+
+func (s *witnessService) recordReport(report witness.Report) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if _, isKnown := s.reports[report.Name]; isKnown || len(s.reports) < maxReportCount {
+		s.reports[report.Name] = receivedReport{report, time.Now()}
+	}
+	if s.published.Set.Contains(report.Name) {
+		close(s.nextReport)
+		s.nextReport = make(chan struct{})
+	}
+}
+
+func (s *witnessService) listReports() (reports []witness.Report) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, received := range s.reports {
+		reports = append(reports, received.Report)
+	}
+	return reports
+}
+
+// listAvailable returns the origins that can be witnesses of the published record's cluster, and forgets the silent ones.
+// hasHeardAll is false if a current witness has sent no report.
+func (s *witnessService) listAvailable() (nodes []witness.Node, hasHeardAll bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for name, received := range s.reports {
+		if time.Since(received.receivedAt) > witnessTimeout {
+			delete(s.reports, name)
+		} else if received.FollowedClusterID == s.published.ClusterID && !received.IsDraining {
+			nodes = append(nodes, received.Node)
+		}
+	}
+	for _, node := range s.published.Set.Current {
+		if s.reports[node.Name].FollowedClusterID != s.published.ClusterID {
+			return nodes, false
+		}
+	}
+	return nodes, true
+}
+
+// publishRecord sends a record to the witnesses. It returns those that it awaits, and a channel that is closed when that may have changed.
+func (s *witnessService) publishRecord(record witness.Record) (awaited []string, changed <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.published.Includes(record) {
+		close(s.nextPublication)
+		s.published, s.nextPublication = record, make(chan struct{})
+	}
+	return s.published.Set.ListAwaited(func(name string) bool { return s.reports[name].Record.Includes(record) }), s.nextReport
+}
