@@ -84,7 +84,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 		dealReach = *withHealthyHost.EstimateDealReach()
 	}
 	sendGauge(dealReachDescription, dealReach)
-	sendGauge(stallShareDescription, float64(withHealthyHost.PlayerStallCount)/float64(max(withHealthyHost.PlayerReportCount, minReportCount)))
+	sendGauge(stallShareDescription, float64(countAlertingStalls(withHealthyHost))/float64(max(withHealthyHost.PlayerReportCount, minReportCount)))
 
 	viewerCount, capacity, nodeCounts := 0, 0, map[[2]string]float64{}
 	for _, node := range c.api.describeNodes().Nodes {
@@ -102,6 +102,16 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sendGauge(viewersDescription, float64(viewerCount))
 	sendGauge(capacityDescription, float64(capacity))
+}
+
+// countAlertingStalls counts each client address as one viewer, however many connections and edges it uses. Only more stalls
+// than minCrowdSize viewers can report are those of a crowd, which may share the address of a cache or a NAT.
+func countAlertingStalls(audience status.Audience) int {
+	const stallsPerViewer, minCrowdSize = 4, 25 // An edge accepts one stall per viewer in 2 s, and an Audience covers 8 s.
+	if audience.PlayerStallCount > stallsPerViewer*minCrowdSize {
+		return audience.PlayerStallCount
+	}
+	return min(audience.PlayerStallCount, stallsPerViewer*audience.CountStallSources())
 }
 
 // isUnderReplicated counts a store only while it reports, because its registration outlasts it by seconds.

@@ -74,3 +74,19 @@ func TestViewersOfALateHostRaiseNoAlert(t *testing.T) {
 		require.Equal(t, map[string]float64{"vaselka_cluster_deal_reach_ratio": 1, "vaselka_cluster_stall_report_ratio": 0}, readRatios())
 	})
 }
+
+func TestStallsOfOneAddressCountAsThoseOfOneViewer(t *testing.T) {
+	for _, test := range []struct{ addressCount, edgeCount, stallsPerEdge, expectedCount int }{
+		{1, 1, 12, 4}, {1, 10, 1, 4}, {1, 10, 10, 4}, {1, 1, 1, 1}, {3, 1, 4, 12}, {20, 2, 2, 80}, {1, 2, 60, 120},
+	} {
+		var total status.Audience
+		for range test.edgeCount {
+			var edge status.Audience
+			for index := range test.addressCount * test.stallsPerEdge {
+				edge.AddStall([]byte{10, 0, 0, byte(index % test.addressCount)})
+			}
+			total.Add(edge)
+		}
+		require.Equal(t, test.expectedCount, countAlertingStalls(total), "%+v", test)
+	}
+}

@@ -14,8 +14,10 @@ Each edge applies the limit by itself, so a client that plays on three edges at 
 
 **Test.** `TestStallReportsOfAnAddressAreLimitedByItsViewers`.
 
-**Still open.** `TestKnownIssueOneClientOnThreeEdgesRaisesTheStallPage` shows the remainder. Three connections to one edge have the same effect, because they equal three
-viewers [behind one address](security-10-budgets-of-one-client.md#one-address-fills-an-edge). These options were not built:
+**Second fix.** Three connections, or ten edges, still reached the threshold. Each report of an edge now has a mask of 32 bits, with one bit for the hash of each address that has stalled.
+Masks merge by OR, so the cluster knows a lower bound on the number of addresses without a list of them. The page's ratio counts four stalls for each, which is one viewer's limit. Above 100 stalls,
+which takes 25 stalling viewers, it counts all. The cost is that fewer than 25 stalling connections of one cache no longer raise this page; health and deal reach still show them.
+`TestStallsOfOneAddressCountAsThoseOfOneViewer` and `TestOneClientOnThreeEdgesRaisesNoStallPage` cover it. These options were not built:
 
 | Option | Why |
 |---|---|
@@ -23,4 +25,4 @@ viewers [behind one address](security-10-budgets-of-one-client.md#one-address-fi
 | Take the reports as at least 1,000 for each edge | It hides real stalls of a small audience on many edges, and three connections to one edge still page |
 | Share each address's limit among the edges | It stops a client that only reports, but that client can request the lowest rung's media too |
 
-A client with three connections sends the same bytes from the same address as three stalling viewers behind a NAT, so no rule can count them differently without an identity for each viewer.
+A client that plays on over 25 connections sends the same bytes from the same address as that many stalling viewers behind a NAT, so no rule can count them differently without an identity for each viewer.

@@ -30,7 +30,7 @@ func (c *Counter) Add(report Report, now time.Time) {
 	c.rotatePeriods(now)
 	c.periods[windowPeriodCount].PlayerReportCount++
 	if report.HasStalled {
-		c.periods[windowPeriodCount].PlayerStallCount++
+		c.periods[windowPeriodCount].AddStall(report.Source[:])
 	}
 	coveredTime := max(report.WatchedTime, report.UnstartedTime)
 	for index, remainingTime := windowPeriodCount, coveredTime; remainingTime > 0; index, remainingTime = index+1, remainingTime-periodDuration {
@@ -49,7 +49,7 @@ func (c *Counter) Summarize(now time.Time) status.Audience {
 	c.rotatePeriods(now)
 	// The current period's times extend into the future, so only its counts are included.
 	current, elapsedSeconds := c.periods[windowPeriodCount], (windowPeriodCount * periodDuration).Seconds()
-	audience := status.Audience{PlayerReportCount: current.PlayerReportCount, PlayerStallCount: current.PlayerStallCount}
+	audience := status.Audience{PlayerReportCount: current.PlayerReportCount, PlayerStallCount: current.PlayerStallCount, StallSourceMask: current.StallSourceMask}
 	for _, period := range c.periods[:windowPeriodCount] {
 		audience.Add(period)
 	}

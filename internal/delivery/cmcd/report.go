@@ -27,7 +27,9 @@ type Report struct {
 	BitrateKbps        int
 	ThroughputKbps     int
 	HasStalled         bool
-	IsStarting         bool
+	// Source identifies the client of a report that HasStalled. The caller of Parse sets it.
+	Source     [16]byte
+	IsStarting bool
 	// WatchedTime is the viewing time since the player's last report. OnTime is the part of it with a picture within
 	// the deadline of a deal, and UnstartedTime the part before the first picture.
 	WatchedTime, OnTime, UnstartedTime time.Duration

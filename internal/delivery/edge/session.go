@@ -136,7 +136,9 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 			s.meter.MeasureStartup(&report, now)
 		}
 		s.shard.edge.metrics.observePlayerReport(report)
-		report.HasStalled = report.HasStalled && s.viewer.AcceptStall(now.Sub(s.shard.edge.startTime))
+		if report.HasStalled = report.HasStalled && s.viewer.AcceptStall(now.Sub(s.shard.edge.startTime)); report.HasStalled {
+			report.Source = admission.IdentifySource(s.connection.ReadPeerAddress())
+		}
 		list.channel.playerReports.Add(report, now)
 	}
 	if resource.Kind == hls.ResourcePlaylist {

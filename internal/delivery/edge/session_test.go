@@ -149,7 +149,9 @@ func TestCMCDBecomesMetrics(t *testing.T) {
 	runFixture(t, Config{Registerer: registry}, func(f *fixture) {
 		f.get(mediaPath + "107.1.m4s?CMCD=" + url.QueryEscape(`bl=1200,br=1400,cid="a,bs,\"b",mtp=oops`))
 		f.get(mediaPath+"107.1.m4s", func(request *httpserver.Request) { request.CMCD = "bl=0,bs,su" })
-		require.Equal(t, status.Channel{Audience: status.Audience{PlayerReportCount: 2, PlayerStallCount: 1}}, f.report().Channels["shoes"])
+		expected := status.Audience{PlayerReportCount: 2}
+		expected.AddStall(make([]byte, 16))
+		require.Equal(t, status.Channel{Audience: expected}, f.report().Channels["shoes"])
 		require.InDelta(t, 1, testutil.ToFloat64(f.edge.metrics.playerStartups), 0)
 		f.advance(reportInterval)
 		require.InDelta(t, 2, testutil.ToFloat64(f.edge.metrics.requests.WithLabelValues("part", "served")), 0)

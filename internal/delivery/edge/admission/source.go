@@ -30,11 +30,16 @@ type sourceTable struct {
 	sources [sourceCount]source
 }
 
-func (t *sourceTable) findSource(address netip.Addr) *source {
+// IdentifySource returns the same bytes for all addresses of one client.
+func IdentifySource(address netip.Addr) [16]byte {
 	if address = address.Unmap(); address.Is6() {
 		address = netip.PrefixFrom(address, sourcePrefixLength).Masked().Addr()
 	}
-	return &t.sources[maphash.Comparable(t.seed, address.As16())%sourceCount]
+	return address.As16()
+}
+
+func (t *sourceTable) findSource(address netip.Addr) *source {
+	return &t.sources[maphash.Comparable(t.seed, IdentifySource(address))%sourceCount]
 }
 
 // AcceptStall reports whether a stall that the connection has reported counts. The limit belongs to its source, so
