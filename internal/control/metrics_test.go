@@ -77,7 +77,7 @@ func TestViewersOfALateHostRaiseNoAlert(t *testing.T) {
 
 func TestStallsOfOneAddressCountAsThoseOfOneViewer(t *testing.T) {
 	for _, test := range []struct{ addressCount, edgeCount, stallsPerEdge, expectedCount int }{
-		{1, 1, 12, 4}, {1, 10, 1, 4}, {1, 10, 10, 4}, {1, 1, 1, 1}, {3, 1, 4, 12}, {20, 2, 2, 80}, {1, 2, 60, 120},
+		{1, 1, 12, 4}, {1, 10, 1, 4}, {1, 10, 10, 4}, {1, 1, 1, 1}, {3, 1, 4, 12}, {8, 2, 2, 32}, {1, 2, 60, 120},
 	} {
 		var total status.Audience
 		for range test.edgeCount {
