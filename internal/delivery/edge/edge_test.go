@@ -19,14 +19,14 @@ import (
 )
 
 // startEdge serves a channel that ends with part 107.1, and whose confirmation outlasts the test.
-func startEdge(t *testing.T, createEdge func(Config) (*Edge, error), config Config) (baseURL string) {
+func startEdge(t *testing.T, config Config) (baseURL string) {
 	log := mediatest.NewLog(testTimeline, 100)
 	log.AppendParts(37)
 	setBitrates(log.Records, 300e3, 1400e3)
 	watcher := &fakeWatcher{callbacks: map[string]func(fanout.View){}, view: fanout.View{Window: slices.Clone(log.Records)}}
 	watcher.view.ConfirmedAt = time.Now().Add(time.Hour)
 	config.Watcher, config.WorkerCount = watcher, 2
-	edge, err := createEdge(config)
+	edge, err := newEdgeWithoutLoadDetection(config)
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -81,7 +81,7 @@ func fetch(t *testing.T, method, url string) (response http.Response, body strin
 func TestHeadersOnBothServers(t *testing.T) {
 	for _, server := range []string{httpserver.KindStandard, httpserver.KindEventLoop} {
 		t.Run(server, func(t *testing.T) {
-			baseURL := startEdge(t, newEdgeWithoutLoadDetection, Config{Server: server, Endpoints: httpserver.Endpoints{
+			baseURL := startEdge(t, Config{Server: server, Endpoints: httpserver.Endpoints{
 				"/healthz": func(_ *httpserver.Request, respond func(*httpserver.Response)) {
 					respond(httpserver.NewResponse(http.StatusOK, nil, []byte("ok")))
 				},
@@ -126,10 +126,15 @@ func TestHeadersOnBothServers(t *testing.T) {
 }
 
 func TestCeilingIsACMSDField(t *testing.T) {
-	baseURL := startEdge(t, New, Config{Name: "edge-1", MaxEgressMbps: 1, MaxViewerCount: 10})
-	require.Eventually(t, func() bool {
-		fetch(t, http.MethodGet, baseURL+mediaPath+"106.1.m4s")
-		response, _ := fetch(t, http.MethodGet, baseURL+playlistPath+"?_HLS_msn=106")
-		return response.Header.Get("CMSD-Dynamic") == `"edge-1";mb=850`
-	}, 20*time.Second, 10*time.Millisecond)
+	runFixture(t, Config{Name: "edge-1", MaxEgressMbps: 1, MaxViewerCount: 10}, func(f *fixture) {
+		setBitrates(f.log.Records, 300e3, 1400e3)
+		f.setWindow(f.log.Records)
+		for range 2 {
+			f.session = f.openSession()
+			f.get(mediaPath + "106.1.m4s")
+		}
+		f.advanceConfirmed(reportInterval)
+		fields := append(buildPlaylistFields(variantBlocking), httpserver.Field{Name: "CMSD-Dynamic", Value: `"edge-1";mb=850`})
+		require.Equal(f, httpserver.NewHead(http.StatusOK, fields), f.get(playlistPath+"?_HLS_msn=106").response().Head)
+	})
 }

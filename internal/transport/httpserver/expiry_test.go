@@ -81,15 +81,22 @@ func TestClientThatOpensAStreamWindowAfterTheHeadGetsItsResponse(t *testing.T) {
 }
 
 func TestStreamIsResetIfItsBodyExpiresInFlowControl(t *testing.T) {
-	for _, isLoop := range []bool{false, true} {
-		server := startServer(t, isLoop, Options{})
-		source := &expiringSource{expiry: time.Now().Add(50 * time.Millisecond)}
+	const lifetime = 50 * time.Millisecond
+	t.Run("standard", func(t *testing.T) {
+		runWithStandardServerInMemory(t, Options{}, func(t *testing.T, server *testServer) {
+			source := &expiringSource{expiry: time.Now().Add(lifetime)}
+			readUntil[*http2.RSTStreamFrame](server.respondWithWindow(source, 10))
+			require.WithinRange(t, time.Now(), source.expiry, source.expiry.Add(time.Millisecond))
+		})
+	})
+	t.Run("loop", func(t *testing.T) {
+		server := startServer(t, true, Options{})
+		source := &expiringSource{expiry: time.Now().Add(lifetime)}
 		client := server.respondWithWindow(source, 10)
-		if isLoop { // The event loop checks the expiry when it could write again.
-			readUntil[*http2.DataFrame](client)
-			time.Sleep(time.Until(source.expiry))
-			_ = client.WriteWindowUpdate(1, 1000)
-		}
+		// The event loop checks the expiry when it could write again.
+		readUntil[*http2.DataFrame](client)
+		time.Sleep(time.Until(source.expiry))
+		_ = client.WriteWindowUpdate(1, 1000)
 		readUntil[*http2.RSTStreamFrame](client)
-	}
+	})
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/transport/memnet"
 )
 
 const (
@@ -45,6 +47,7 @@ var getTLSConfigs = sync.OnceValues(func() (*tls.Config, *tls.Config) {
 type testServer struct {
 	Server
 	t            testing.TB
+	isInMemory   bool
 	address      string
 	tlsAddress   string
 	worker       Worker
@@ -62,10 +65,7 @@ func startServer(t testing.TB, isLoop bool, options Options) *testServer {
 
 func startServerWithExactOptions(t testing.TB, isLoop bool, options Options) *testServer {
 	s := &testServer{t: t, held: make(chan Stream, 1000)}
-	options.NewHandler = func(worker Worker) Handler {
-		s.worker = worker
-		return s
-	}
+	options.NewHandler = s.attachWorker
 	if isLoop {
 		var err error
 		s.Server, err = NewLoopServer(options)
@@ -76,6 +76,26 @@ func startServerWithExactOptions(t testing.TB, isLoop bool, options Options) *te
 	serverConfig, _ := getTLSConfigs()
 	s.address, s.tlsAddress = s.listen(nil), s.listen(serverConfig)
 	t.Cleanup(s.Close)
+	return s
+}
+
+// runWithStandardServerInMemory runs test in virtual time, with a server for cleartext clients of dial. The event loop cannot
+// run there, because it needs file descriptors and takes arrival times from the kernel.
+func runWithStandardServerInMemory(t *testing.T, options Options, test func(*testing.T, *testServer)) {
+	memnet.RunTest(t, func(t *testing.T) {
+		listener := memnet.Listen(t)
+		s := &testServer{t: t, isInMemory: true, address: listener.Addr().String(), held: make(chan Stream, 1000)}
+		options.NewHandler = s.attachWorker
+		server := NewStandardServer(options)
+		s.Server = server
+		t.Cleanup(server.Close)
+		go func() { _ = server.server.Serve(listener) }()
+		test(t, s)
+	})
+}
+
+func (s *testServer) attachWorker(worker Worker) Handler {
+	s.worker = worker
 	return s
 }
 
@@ -147,7 +167,13 @@ func (s *testServer) run(task func()) {
 }
 
 func (s *testServer) dial() net.Conn {
-	conn, err := net.Dial("tcp", s.address)
+	var conn net.Conn
+	var err error
+	if s.isInMemory {
+		conn, err = memnet.Dial(s.t.Context(), s.address)
+	} else {
+		conn, err = net.Dial("tcp", s.address)
+	}
 	require.NoError(s.t, err)
 	require.NoError(s.t, conn.SetDeadline(time.Now().Add(testTimeout)))
 	s.t.Cleanup(func() { conn.Close() })

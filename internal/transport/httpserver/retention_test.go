@@ -9,44 +9,44 @@ import (
 )
 
 func TestUnreadResponsesAreChargedForReleasedBuffers(t *testing.T) {
-	for name, isLoop := range map[string]bool{"standard": false, "loop": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			server := startServer(t, isLoop, Options{MaxRetainedSize: 1000 << 10})
-			requestSlice := func(buffer *SharedBuffer, isStreamed bool) (held Stream) {
-				client := server.dialFrames(http2.Setting{ID: http2.SettingInitialWindowSize})
-				client.writeRequest(1, "/hold")
-				client.readFrame()
-				held = <-server.held
-				server.run(func() {
-					if head := NewHead(http.StatusOK, testFields); isStreamed {
-						held.Begin(head.NewStreamedResponse())
-						held.Append(testData[:10_000], buffer)
-					} else {
-						held.Respond(head.NewSharedResponse([]*SharedBuffer{buffer}, testData[:10_000]).SelectRange("bytes=1-"), PriorityNormal)
-					}
-				})
-				if !isStreamed {
-					requireAborted(t, client)
-				}
-				return held
-			}
-			inUse, small, large := &SharedBuffer{Size: 5000 << 10}, &SharedBuffer{Size: 600 << 10}, &SharedBuffer{Size: 700 << 10}
-			small.Release()
-			large.Release()
-			kept := []Stream{requestSlice(inUse, true), requestSlice(small, true), requestSlice(small, true)}
-			aborted := requestSlice(large, true)
-			requestSlice(large, false)
-			server.waitUntil(func() (isCanceled bool) {
-				server.run(func() { isCanceled = aborted.IsCanceled() })
-				return isCanceled
-			})
-			for _, held := range kept {
-				var isCanceled bool
-				server.run(func() { isCanceled = held.IsCanceled() })
-				require.False(t, isCanceled)
+	options := Options{MaxRetainedSize: 1000 << 10}
+	t.Run("standard", func(t *testing.T) { runWithStandardServerInMemory(t, options, testUnreadResponsesAreCharged) })
+	t.Run("loop", func(t *testing.T) { testUnreadResponsesAreCharged(t, startServer(t, true, options)) })
+}
+
+func testUnreadResponsesAreCharged(t *testing.T, server *testServer) {
+	requestSlice := func(buffer *SharedBuffer, isStreamed bool) (held Stream) {
+		client := server.dialFrames(http2.Setting{ID: http2.SettingInitialWindowSize})
+		client.writeRequest(1, "/hold")
+		client.readFrame()
+		held = <-server.held
+		server.run(func() {
+			if head := NewHead(http.StatusOK, testFields); isStreamed {
+				held.Begin(head.NewStreamedResponse())
+				held.Append(testData[:10_000], buffer)
+			} else {
+				held.Respond(head.NewSharedResponse([]*SharedBuffer{buffer}, testData[:10_000]).SelectRange("bytes=1-"), PriorityNormal)
 			}
 		})
+		if !isStreamed {
+			requireAborted(t, client)
+		}
+		return held
+	}
+	inUse, small, large := &SharedBuffer{Size: 5000 << 10}, &SharedBuffer{Size: 600 << 10}, &SharedBuffer{Size: 700 << 10}
+	small.Release()
+	large.Release()
+	kept := []Stream{requestSlice(inUse, true), requestSlice(small, true), requestSlice(small, true)}
+	aborted := requestSlice(large, true)
+	requestSlice(large, false)
+	server.waitUntil(func() (isCanceled bool) {
+		server.run(func() { isCanceled = aborted.IsCanceled() })
+		return isCanceled
+	})
+	for _, held := range kept {
+		var isCanceled bool
+		server.run(func() { isCanceled = held.IsCanceled() })
+		require.False(t, isCanceled)
 	}
 }
 
