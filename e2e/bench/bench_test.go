@@ -17,6 +17,8 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestBenchOnItsOwnCluster(t *testing.T) {
 	scenarioPath := harness.WriteBenchScenario(t, `
 duration: 10s
@@ -36,6 +38,8 @@ audiences: [{viewers: 20, ramp: 1s, mean_swipe_interval: 20s}]`)
 	require.Positive(t, report.Roles["edge"].ReceivedBytes)
 }
 
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestBenchInShardsOnAnExistingCluster(t *testing.T) {
 	cluster := harness.StartCluster(t, launcher.Config{})
 	clusterPath, err := cluster.WriteDescription()
@@ -79,6 +83,8 @@ func TestPlayVerifiesAChannel(t *testing.T) {
 	require.Contains(t, harness.RunFailingVaselka(t, "play", cluster.PlaybackURL+"/live/other/index.m3u8", "--duration", "1s"), "status 404")
 }
 
+//ci:extended an edge that stalls refuses viewers
+//ci:cores 4
 func TestEdgeBenchmarkDrivesEveryServer(t *testing.T) {
 	if runtime.GOOS != "linux" || runtime.NumCPU() < 3 {
 		t.Skip("the edge benchmark needs Linux, and a core each for server, cluster and viewers")

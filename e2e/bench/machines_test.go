@@ -18,6 +18,9 @@ import (
 )
 
 // Each loopback address stands for a machine.
+//
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestBenchOnSeveralMachinesLosesAZone(t *testing.T) {
 	const machineCount = 4
 	scenarioPath := harness.WriteBenchScenario(t, `

@@ -35,6 +35,8 @@ links: [{name: venue, queue: 100ms, capacity: [{at: 0s, mbps: 15}]}]
 audiences: [{viewers: 10, ramp: 2s, link: venue}]
 `
 
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestPacketShaperAppliesRTTAndSharedCapacity(t *testing.T) {
 	result := harness.RunForReport(t, "bench", harness.WriteBenchScenario(t, packetScenario), "--workers", "1")
 	require.Zero(t, result.NeverStartedCount)

@@ -58,6 +58,8 @@ var configurations = []struct {
 	},
 }
 
+//ci:extended it measures in real time
+//ci:cores 4
 func TestHLSJSBaselineAgreesWithChromium(t *testing.T) {
 	if *traceDirectory == "" {
 		t.Skip("needs -traces, and six idle cores to decode 20 videos")

@@ -250,6 +250,8 @@ func TestTCPModelAgreesWithRecordedKernel(t *testing.T) {
 	}
 }
 
+//ci:extended it measures in real time
+//ci:cores 4
 func TestTCPModelAgreesWithKernel(t *testing.T) {
 	sets := loadSets(t)
 	for _, algorithm := range []shaper.CongestionControl{shaper.CongestionControlBBR, shaper.CongestionControlCUBIC} {

@@ -53,6 +53,8 @@ func startVarnishWithBackend(t *testing.T, backendAddress string) string {
 	return "http://127.0.0.1:" + string(match[1])
 }
 
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestPromisesHoldThroughVarnish(t *testing.T) {
 	cluster := harness.StartCluster(t, launcher.Config{})
 	harness.StartChannel(t, cluster, "shop")

@@ -25,5 +25,5 @@ func TestReadmeListsEachExpectedFailure(t *testing.T) {
 	}
 	testPaths, err := filepath.Glob("../*/*_test.go")
 	require.NoError(t, err)
-	assert.Equal(t, listIDs(`ExpectKnownIssue\(t, "([A-Z]+-\d+)"`, testPaths...), listIDs(`(?m)^\| ([A-Z]+-\d+) \|`, "../../README.md"))
+	assert.Equal(t, listIDs(`Known(?:Issue|Error)\(t, "([A-Z]+-\d+)"`, testPaths...), listIDs(`(?m)^\| ([A-Z]+-\d+) \|`, "../../README.md"))
 }

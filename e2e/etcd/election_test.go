@@ -16,6 +16,7 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+//ci:extended the detection must precede the election timeout
 func TestKilledEtcdLeaderIsReplacedWithoutATimeout(t *testing.T) {
 	controls := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3)}).ListNodes(topology.RoleControl)
 	waitForLeader := func() (index int) {

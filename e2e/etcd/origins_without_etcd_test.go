@@ -16,6 +16,7 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+//ci:extended it has a time target
 func TestEdgeFindsOriginsThatHaveLostEtcd(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 3, topology.RoleRelay: 0}})

@@ -56,11 +56,8 @@ func ignoreMissedTarget(err error) error {
 	return err
 }
 
-// TestPromisesHoldUnderFaults is one of each kind of fault. scenarios/faults has the whole suite, with time limits.
-func TestPromisesHoldUnderFaults(t *testing.T) {
-	harness.SkipUnlessRoot(t)
-	run := runFaultScenario(t, harness.ExecutablePath, `
-duration: 70s
+// eachFaultScenario has one of each kind of fault, and lacks a duration. scenarios/faults has the whole suite, with time limits.
+const eachFaultScenario = `
 channels: {count: 1}
 probes: 2
 audiences: [{viewers: 5, mean_swipe_interval: 10s}]
@@ -74,7 +71,35 @@ faults:
   - {action: restart_encoder}
   - {action: recreate_channel}
   - {action: power_loss, targets: [all]}
-`)
+`
+
+// TestSafetyHoldsUnderFaults judges every rule of P1 to P4 that holds on a machine of any speed, which is all but P3's 600 ms.
+//
+//ci:cores 4
+func TestSafetyHoldsUnderFaults(t *testing.T) {
+	harness.SkipUnlessRoot(t)
+	run := runFaultScenario(t, harness.ExecutablePath, "duration: 90s"+eachFaultScenario)
+	require.NotNil(t, run.Check, run.output)
+	assert.Len(t, run.Check.Faults, 9, run.output)
+	assert.Empty(t, run.Check.StoppedChannels, run.output)
+	for _, description := range run.Check.CountedViolations {
+		assert.Contains(t, description, "late answers at the edges", run.output)
+	}
+	delete(run.Check.Promises[checker.P3].ViolationCounts, "answered late")
+	for _, promise := range []checker.Promise{checker.P1, checker.P2, checker.P3, checker.P4} {
+		result := run.Check.Promises[promise]
+		assert.Empty(t, result.ViolationCounts, run.output)
+		assert.Empty(t, result.Unchecked, promise)
+		assert.Positive(t, result.CheckCount, promise)
+	}
+	t.Log(run.output)
+}
+
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
+func TestPromisesHoldUnderFaults(t *testing.T) {
+	harness.SkipUnlessRoot(t)
+	run := runFaultScenario(t, harness.ExecutablePath, "duration: 70s"+eachFaultScenario)
 	require.NoError(t, ignoreMissedTarget(run.exitErr), run.output)
 	assert.Len(t, run.Check.Faults, 9, run.output)
 	assert.Empty(t, run.Check.StoppedChannels, run.output)
@@ -87,6 +112,8 @@ faults:
 	assert.Contains(t, string(output), "holds")
 }
 
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestMissedTargetFailsBench(t *testing.T) {
 	t.Parallel()
 	// Nothing can be committed while one of only two origins is paused.
@@ -103,6 +130,9 @@ faults: [{action: pause, targets: [store], duration: 1s}]
 }
 
 // TestRecordedClusterPassesTheCheck uses the commands for a cluster that bench does not control.
+//
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestRecordedClusterPassesTheCheck(t *testing.T) {
 	config := launcher.Config{DataDirectory: t.TempDir()}
 	cluster := harness.StartCluster(t, config)

@@ -95,6 +95,9 @@ var injectedBugs = []injectedBug{{
 
 // TestCheckerReportsInjectedBugs shows that the checker can fail. If it cannot apply an edit, the code under it has
 // changed: write the same bug for the new code.
+//
+//ci:extended injected bugs
+//ci:cores 4
 func TestCheckerReportsInjectedBugs(t *testing.T) {
 	faultyExecutable := buildFaultyExecutable(t)
 	for _, bug := range injectedBugs {

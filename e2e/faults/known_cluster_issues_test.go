@@ -21,6 +21,7 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+//ci:cores 4
 func TestKnownIssueCPUShortageCausesTakeovers(t *testing.T) {
 	t.Parallel()
 	const channelCount = 12
@@ -56,6 +57,7 @@ func TestKnownIssueCPUShortageCausesTakeovers(t *testing.T) {
 	harness.ExpectKnownIssue(t, "HANG-16", harness.DescribeViolation(count > 0, "%d channels had %.0f takeovers, although no node failed", channelCount, count))
 }
 
+//ci:cores 4
 func TestKnownIssueRandomFaultsBreakAPromise(t *testing.T) {
 	harness.SkipUnlessRoot(t)
 	t.Parallel()
@@ -67,7 +69,7 @@ audiences: [{viewers: 40, ramp: 3s, mean_swipe_interval: 20s}]
 faults: [{action: random, duration: 35s}]
 `)
 	require.NotNil(t, run.Check, run.output)
-	harness.ExpectKnownIssue(t, "MEDIA-13", harness.DescribeViolation(run.exitErr != nil, "%s", run.output))
+	harness.WatchForKnownIssue(t, "MEDIA-13", harness.DescribeViolation(run.exitErr != nil, "%s", run.output))
 }
 
 func TestKnownIssueNewTimelineIsLateWithoutArbiters(t *testing.T) {

@@ -48,6 +48,7 @@ func TestKnownIssueEncoderThatWaitsForASilentOriginCountsAsAway(t *testing.T) {
 	harness.ExpectKnownIssue(t, "STATE-261", harness.DescribeViolation(isAway, "the channel is away, although its host never stopped"))
 }
 
+//ci:cores 4
 func TestKnownIssueDrainOfAWriterDelaysAPart(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1, topology.RoleOrigin: 4}})
@@ -65,7 +66,7 @@ func TestKnownIssueDrainOfAWriterDelaysAPart(t *testing.T) {
 		}
 	}
 	writer.Kill()
-	harness.ExpectKnownIssue(t, "PROMISE-264", harness.DescribeViolation(longestInterval > 400*time.Millisecond, "parts were %v apart, expected at most 400ms", longestInterval))
+	harness.WatchForKnownIssue(t, "PROMISE-264", harness.DescribeViolation(longestInterval > 400*time.Millisecond, "parts were %v apart, expected at most 400ms", longestInterval))
 }
 
 func TestKnownIssueSRTHostMissesARestartOfItsNode(t *testing.T) {

@@ -78,6 +78,8 @@ var logMutations = []struct {
 		"err = file.Sync()", "err = nil", "does not serve"},
 }
 
+//ci:extended injected bugs
+//ci:cores 4
 func TestSimulationDetectsRemovedRules(t *testing.T) {
 	violationPattern := regexp.MustCompile(`seed \d+ at \S+ violation: .{0,120}`)
 	for _, mutation := range logMutations {

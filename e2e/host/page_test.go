@@ -53,6 +53,7 @@ const unsupportedEndScript = `{
 	globalThis.fetch = async (url, options) => String(url).includes("end_broadcast") ? new Response("", {status: 405}) : fetchDirectly(url, options);
 }`
 
+//ci:cores 4
 func TestHostPage(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes(nil, nil))
@@ -61,7 +62,7 @@ func TestHostPage(t *testing.T) {
 		run  func(*testing.T, *harness.RecordedChannel)
 	}{
 		{"requests", testWHIPRequests}, {"controls", testHostControls}, {"refusals", testHostRefusals},
-		{"end", testHostEndsShowDuringFaults}, {"firefox", testHostInFirefox},
+		{"end", testHostEndsShowDuringFaults},
 	} {
 		t.Run(test.name, func(t *testing.T) { test.run(t, harness.RecordHostedChannel(t, cluster, test.name)) })
 	}
@@ -204,8 +205,11 @@ func testHostEndsShowDuringFaults(t *testing.T, current *harness.RecordedChannel
 	harness.WaitForText(t, page, "notice", "end the show again")
 }
 
-// The host's node also drains, so this test is the last on its cluster.
-func testHostInFirefox(t *testing.T, current *harness.RecordedChannel) {
+//ci:extended another browser
+//ci:cores 4
+func TestHostPageInFirefox(t *testing.T) {
+	t.Parallel()
+	current := harness.RecordHostedChannel(t, harness.StartCluster(t, harness.ConfigureIngestNodes(nil, nil)), "firefox")
 	page, err := browser.StartFirefox(t.Context(), `user_pref("media.navigator.streams.fake", true);`,
 		`user_pref("media.navigator.permission.disabled", true);`, `user_pref("media.peerconnection.ice.loopback", true);`,
 		`user_pref("media.peerconnection.ice.force_interface", "lo");`, `user_pref("permissions.default.camera", 1);`)

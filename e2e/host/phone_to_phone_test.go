@@ -46,6 +46,8 @@ func openPhoneViewer(t *testing.T, current *harness.RecordedChannel) *browser.Br
 	return page
 }
 
+//ci:extended dates must be accurate to 50 ms
+//ci:cores 4
 func TestPhoneToPhoneShowOutlivesFaults(t *testing.T) {
 	t.Parallel()
 	if !harness.EnterNetworkNamespace(t) {

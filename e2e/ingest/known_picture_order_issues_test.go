@@ -48,5 +48,5 @@ func TestKnownIssueHeldPictureIsTheNextKeyframe(t *testing.T) {
 func TestKnownIssueEarlyPictureOfAnUploadLosesTranscodedVideo(t *testing.T) {
 	t.Parallel()
 	current, _ := publishRecording(t, `:duration=30,select=lt(mod(n\,29)\,19) -f lavfi -i sine=duration=30 -c:a aac -c:v libx264 -b_strategy 0`, "mp4", false)
-	harness.ExpectKnownIssue(t, "MEDIA-232", harness.FindLoss(current.WaitForParts(t, 25)))
+	harness.ExpectKnownError(t, "MEDIA-232", harness.FindLoss(current.WaitForParts(t, 25)), "frames and discontinuity sequence 1")
 }

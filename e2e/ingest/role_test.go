@@ -24,6 +24,7 @@ import (
 
 var smallLadder = []media.RungTarget{{ShortSide: 72, Bitrate: 120_000}, {ShortSide: 144, Bitrate: 250_000}, {ShortSide: 720, Bitrate: 2_000_000}}
 
+//ci:cores 4
 func TestIngestRole(t *testing.T) {
 	t.Parallel()
 	// Their own locations keep the nodes that cannot transcode from using another.

@@ -10,6 +10,7 @@ import (
 	"vaselka/e2e/harness"
 )
 
+//ci:cores 4
 func TestTranscodedHostLosesNoFrameInClusterFaults(t *testing.T) {
 	t.Parallel()
 	if !harness.EnterNetworkNamespace(t) {

@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/control/admin"
 )
 
+//ci:cores 4
 func TestFullIngestNodeUsesAnotherAndOutlivesIt(t *testing.T) {
 	t.Parallel()
 	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=0.001"}, nil, nil, []string{"--location=elsewhere"}))

@@ -74,6 +74,8 @@ func findNewestSegment(t *testing.T, edge *launcher.Node, channel, rung string) 
 	return segment
 }
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestClaimsOfHostsAndClientsTakeNoCapacity(t *testing.T) {
 	cluster, edge := startSingleEdge(t, func(node *launcher.NodeConfig) { node.ExtraArguments = []string{"--max-egress-mbps=200"} })
 
@@ -126,6 +128,9 @@ func TestClaimsOfHostsAndClientsTakeNoCapacity(t *testing.T) {
 }
 
 // The test runs itself again to request the gaps. In this process, those 800 goroutines would delay the bystanders and their host.
+//
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestCostlyRequestsDoNotSlowOthers(t *testing.T) {
 	const urlsVariable = "E2E_GAP_URLS"
 	if gapURLs := strings.Fields(os.Getenv(urlsVariable)); len(gapURLs) > 0 {

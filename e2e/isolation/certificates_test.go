@@ -20,6 +20,8 @@ import (
 	"vaselka/internal/transport/wire"
 )
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationFromTheCertificatesOfPublicRoles(t *testing.T) {
 	cluster := startIsolation(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleIngest: 1}})
 	harness.AssertNoDenials(t, cluster.Cluster)

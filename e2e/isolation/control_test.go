@@ -29,6 +29,9 @@ import (
 )
 
 // TestIsolationInTheControlPlane covers the clients that can make etcd grow.
+//
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationInTheControlPlane(t *testing.T) {
 	cluster := startIsolation(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleControl: 1}})
 	t.Run("an edge rewrites its roster key", cluster.testRosterFlood)
@@ -113,6 +116,8 @@ func (i *isolation) testLargeCues(t *testing.T) {
 	require.True(t, size > 8<<10 && size <= 16<<10, "the cues have %d bytes", size)
 }
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationFromBroadcastsPastCapacity(t *testing.T) {
 	const admittedCount = 6 // Each of three origins starts half as many broadcasts as it may store.
 	cluster := startIsolation(t, launcher.Config{

@@ -85,6 +85,8 @@ func checkRecentSecond(t *testing.T, current *harness.RecordedChannel) {
 	require.True(t, slices.ContainsFunc(parts[0].Frames, isAudible))
 }
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestUnusualStreamsPlayBesideBystanders(t *testing.T) {
 	const passphrase = "correct-passphrase"
 	nodeArguments := [][]string{

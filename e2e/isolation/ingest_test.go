@@ -21,6 +21,8 @@ import (
 	"vaselka/internal/origin/native"
 )
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationAtIngestPorts(t *testing.T) {
 	config := harness.ConfigureIngestNodes(nil)
 	config.ConfigureNode = func(node *launcher.NodeConfig) { node.ExtraArguments = []string{"--log-level=debug"} }

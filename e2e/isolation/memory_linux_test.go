@@ -45,6 +45,8 @@ func createMemoryCgroup(t *testing.T, limit int) []string {
 	return []string{"sh", "-c", `echo $$ > "$0/cgroup.procs" && exec "$@"`, directory}
 }
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestEdgeBoundsTheMediaThatClientsMakeItReceiveAndKeep(t *testing.T) {
 	const memoryLimit, channelCount = 160 << 20, 12 // The channels' windows hold 245 MB.
 	commandPrefix := createMemoryCgroup(t, memoryLimit)

@@ -28,6 +28,8 @@ import (
 	"vaselka/web"
 )
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestPlaybackClientsCannotHarmOthers(t *testing.T) {
 	cluster := startIsolation(t, harness.PlaybackClusterConfig)
 	edge, router := cluster.ListNodes(topology.RoleEdge)[0], cluster.ListNodes(topology.RoleRouter)[0]

@@ -23,6 +23,8 @@ import (
 	"vaselka/internal/media"
 )
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationFromSRTAndTranscodedHosts(t *testing.T) {
 	cluster := startIsolation(t, harness.ConfigureIngestNodes([]string{"--max-channel-mbps=4", "--transcode-cores=0.1"}, []string{"--location=unlimited"}))
 	ingestNode := cluster.FindNode("ingest-1")

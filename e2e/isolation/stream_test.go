@@ -44,6 +44,8 @@ func publishSessions(ctx context.Context, t *testing.T, cluster *launcher.Cluste
 	return refusals
 }
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationFromHostsThatSendTooMuch(t *testing.T) {
 	cluster := startIsolation(t, launcher.Config{})
 	t.Run("500 Mbit/s after a small start", func(t *testing.T) {

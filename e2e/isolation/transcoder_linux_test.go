@@ -16,6 +16,8 @@ import (
 	"vaselka/e2e/harness"
 )
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestTranscodersAreConfinedAndReserveWhatTheyUse(t *testing.T) {
 	t.Parallel()
 	wrapperPath := filepath.Join(t.TempDir(), "ffmpeg")

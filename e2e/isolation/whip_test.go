@@ -21,6 +21,8 @@ import (
 	"vaselka/internal/lab/load/browser/hostpage"
 )
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestIsolationFromWHIPHosts(t *testing.T) {
 	cluster := startIsolation(t, harness.ConfigureIngestNodes([]string{"--max-channel-mbps=4"}))
 	bystander := harness.RecordHostedChannel(t, cluster.Cluster, "seller")

@@ -20,6 +20,8 @@ import (
 )
 
 // TestFirstBroadcastFromAReleaseArchive follows a new operator from the archive to a deal in the browser.
+//
+//ci:cores 8
 func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 	directory, name := t.TempDir(), "vaselka-"+runtime.GOOS+"-"+runtime.GOARCH
 	assert.Contains(t, harness.RunProgram(t, "../../deploy/release.sh", directory, runtime.GOOS+"/"+runtime.GOARCH), name+".tar.gz")
@@ -71,6 +73,8 @@ func TestFirstBroadcastFromAReleaseArchive(t *testing.T) {
 }
 
 // TestUpFromAClone fails if the build needs a file that is not committed.
+//
+//ci:cores 4
 func TestUpFromAClone(t *testing.T) {
 	checkout, workingDirectory := t.TempDir(), t.TempDir()
 	harness.RunProgram(t, "git", "clone", "--quiet", "../..", checkout)

@@ -41,10 +41,13 @@ func buildCommit(t *testing.T, commit string) string {
 	return executable
 }
 
+//ci:cores 4
 func TestDataOfFirstReleaseOpens(t *testing.T) { testReleasedDataOpens(t, firstReleaseCommit) }
 
+//ci:cores 4
 func TestDataOfSecondReleaseOpens(t *testing.T) { testReleasedDataOpens(t, secondReleaseCommit) }
 
+//ci:cores 4
 func TestDataOfThirdReleaseOpens(t *testing.T) { testReleasedDataOpens(t, thirdReleaseCommit) }
 
 // testReleasedDataOpens kills a released cluster during a broadcast. It starts the binary under test on those data

@@ -113,6 +113,9 @@ func waitForCue(t *testing.T, viewer *http.Client, machine *zoneMachine, channel
 }
 
 // TestDeploymentGuide follows docs/deployment.md, without systemd: install, go live, upgrade and lose a zone.
+//
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestDeploymentGuide(t *testing.T) {
 	addressPrefix := fmt.Sprintf("127.%d.", 1+mathrand.N(254))
 	addresses := []string{addressPrefix + "1.10", addressPrefix + "2.10", addressPrefix + "3.10"}

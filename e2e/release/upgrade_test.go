@@ -33,6 +33,8 @@ type rollingUpgrade struct {
 	faultCount int
 }
 
+//ci:extended the bystanders may not stall
+//ci:cores 4
 func TestRollingUpgrade(t *testing.T) {
 	t.Run("from the second release", func(t *testing.T) { testRollingUpgrade(t, secondReleaseCommit) })
 	t.Run("from the third release", func(t *testing.T) { testRollingUpgrade(t, thirdReleaseCommit) })

@@ -16,6 +16,7 @@ import (
 	"vaselka/internal/node/launcher"
 )
 
+//ci:extended it has a time target
 func TestHungDiskIsReportedAndItsWriterReplaced(t *testing.T) {
 	harness.SkipUnlessRoot(t)
 	t.Parallel()

@@ -28,7 +28,7 @@ func TestKnownIssueRestartedStoreDoesNotResumeAChannelWithoutEtcd(t *testing.T) 
 	store.Kill()
 	require.NoError(t, store.Start())
 	time.Sleep(8 * time.Second) // The writer's lease expires.
-	harness.ExpectKnownIssue(t, "HANG-9", harness.CheckPlaylistIsServed(t, cluster))
+	harness.ExpectKnownError(t, "HANG-9", harness.CheckPlaylistIsServed(t, cluster), "the playlist has status 503")
 }
 
 func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {

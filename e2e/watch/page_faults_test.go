@@ -138,20 +138,23 @@ var browserStarters = map[string]func(context.Context) (browser.Page, error){
 	"WebKit":  func(ctx context.Context) (browser.Page, error) { return browser.StartWebKit(ctx) },
 }
 
-func TestWatchPagePlaysThroughFaults(t *testing.T) {
-	t.Parallel()
-	for name, startBrowser := range browserStarters {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			page, err := startBrowser(t.Context())
-			require.NoError(t, err)
-			t.Cleanup(page.Close)
-			testPageFaults(t, startFaultyShow(t), page)
-		})
-	}
-}
+//ci:cores 4
+func TestWatchPagePlaysThroughFaults(t *testing.T) { testPageFaults(t, "Chromium") }
 
-func testPageFaults(t *testing.T, show *faultyShow, page browser.Page) {
+//ci:extended another browser
+//ci:cores 4
+func TestWatchPagePlaysThroughFaultsInFirefox(t *testing.T) { testPageFaults(t, "Firefox") }
+
+//ci:extended another browser
+//ci:cores 4
+func TestWatchPagePlaysThroughFaultsInWebKit(t *testing.T) { testPageFaults(t, "WebKit") }
+
+func testPageFaults(t *testing.T, browserName string) {
+	t.Parallel()
+	page, err := browserStarters[browserName](t.Context())
+	require.NoError(t, err)
+	t.Cleanup(page.Close)
+	show := startFaultyShow(t)
 	require.NoError(t, page.Navigate(t.Context(), show.cluster.PlaybackTLSURL+"/watch/shop"))
 	// Two cores cannot draw 1080p beside a cluster.
 	require.NoError(t, page.Evaluate(t.Context(), `playback.setMaxBitrate(1e6), video.style.width = video.style.height = "200px"`, nil))
@@ -213,6 +216,8 @@ traces: {steady: {min_mbps: 20, max_mbps: 20, min_rtt: 100ms, max_rtt: 100ms}}
 audiences: [{viewers: 1, client: browser}]
 `
 
+//ci:extended the verdict includes the 600 ms of P3
+//ci:cores 4
 func TestBenchCountsTheFramesThatABrowserPresents(t *testing.T) {
 	result := harness.RunForReport(t, "bench", harness.WriteBenchScenario(t, browserScenario))
 	assert.Zero(t, result.NeverStartedCount)

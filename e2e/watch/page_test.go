@@ -37,6 +37,7 @@ func setHostStopped(host *encoder.Host, isStopped bool) {
 	}
 }
 
+//ci:cores 4
 func TestWatchPageFollowsABroadcast(t *testing.T) {
 	t.Parallel()
 	keyPath := harness.WriteTemporaryFile(t, "playback.keys", rand.Text()+rand.Text())

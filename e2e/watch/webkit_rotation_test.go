@@ -11,6 +11,8 @@ import (
 	"vaselka/e2e/harness"
 )
 
+//ci:extended another browser
+//ci:cores 4
 func TestWebKitShowsRotatedVideoUpright(t *testing.T) {
 	t.Parallel()
 	cluster, path := harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=0"})), filepath.Join(t.TempDir(), "source.mp4")
