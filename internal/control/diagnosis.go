@@ -59,6 +59,8 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 	writer := tree[index].Writer
 	health := diagnoseIngest(tree, writer)
 	switch {
+	case writer.IsSuspended:
+		return newHealth(admin.HealthCluster, "%s lacks CPU time, and has suspended the channel in favour of those with more viewers", writerName)
 	case writer.CommitDelaySeconds > maxCommitDelaySeconds:
 		return newHealth(admin.HealthCluster, "commits on %s take %.1f s", writerName, writer.CommitDelaySeconds)
 	case evidence.missingRole != "":

@@ -48,7 +48,7 @@ func (r *originRole) setUp(node *Node) error {
 	logs, err := replication.New(replication.Config{
 		Self: node.self, Directory: node.directory, Dialer: node.peerDialer,
 		States: replication.NewStates(node.etcd), Broadcasts: broadcastTable, Channels: channels,
-		DataDirectory: node.config.dataDirectory, Capacity: r.storeCapacity, Logger: node.logger, Registerer: node.registry,
+		DataDirectory: node.config.dataDirectory, Capacity: r.storeCapacity, MeasuresQueueDelay: true, Logger: node.logger, Registerer: node.registry,
 	})
 	if err != nil {
 		return err

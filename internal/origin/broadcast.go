@@ -72,6 +72,7 @@ type broadcast struct {
 	releaseTime    time.Time
 	isEndCommitted bool
 	isUnlisted     bool
+	isSuspended    bool
 	// retention is the time from the commit of the end to that of the playlists, and from there to the release.
 	retention time.Duration
 }
@@ -156,6 +157,8 @@ func (b *broadcast) run() {
 			b.checkAuthorization()
 		case <-b.writer.Stalled():
 			b.handleStall(b.time())
+		case <-b.writer.SuspensionChanges():
+			b.handleSuspension(b.time())
 		case <-b.writer.Done():
 			b.refuseEncoder(native.GetRefusal(errBroadcastStopped))
 			b.logger.Info("broadcast stopped", "cause", b.writer.Err())
@@ -180,7 +183,7 @@ func (b *broadcast) call(function func() error) error {
 // commit: a writer that cannot commit disconnects its encoder, and the frames that it then lacks are not lost.
 func (b *broadcast) deadline() time.Time {
 	switch {
-	case len(b.uncommitted) > 0 || b.releaseTime.IsZero():
+	case len(b.uncommitted) > 0 || b.releaseTime.IsZero() || b.isSuspended:
 		return time.Time{}
 	case !b.packager.HasStarted() && b.session.conn == nil:
 		// An encoder that was refused as busy gets the time to retry. An origin of an earlier release would take the release for an end.

@@ -115,13 +115,16 @@ func (s *Service) FillReport(report *status.Report) {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	for name, broadcast := range s.broadcasts {
-		report.UpdateChannel(name, func(channel *status.Channel) { channel.Writer = broadcast.health.buildReport(now) })
+		report.UpdateChannel(name, func(channel *status.Channel) {
+			channel.Writer = broadcast.health.buildReport(now)
+			channel.Writer.IsSuspended = broadcast.writer.IsSuspended()
+		})
 	}
 }
 
 // ServeEncoder implements native.Handler.
 func (s *Service) ServeEncoder(ctx context.Context, encoder *native.EncoderConn) error {
-	err := s.routeEncoder(ctx, encoder)
+	err := s.routeEncoderWhenAdmitted(ctx, encoder)
 	if err != nil {
 		s.RecordRefusal(encoder.Hello.Channel, native.GetRefusal(err))
 	}

@@ -172,7 +172,7 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, errDisksFull)
 	case isWritable && w.isStalled():
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
-	case isWritable:
+	case isWritable && (!w.isSuspended || request.IsEndRequest):
 		request.done(w, nil)
 	case isEnded && isConfirmed && request.isTimedOutIn(c.state):
 		request.done(nil, ErrTimedOut)
@@ -180,7 +180,9 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, ErrEnded)
 	case c.node.readClock()-request.arrivedAt >= failureTimeout:
 		reason := ErrUnavailable
-		if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose()) {
+		if c.isWaitingForCPU() {
+			reason = ErrOverloaded
+		} else if c.node.areStatesFresh() && (!c.isLoaded || !c.canPropose() || c.takeover != nil && c.takeover.isQueued) {
 			reason = ErrPending
 		}
 		request.done(nil, fmt.Errorf("%w: the takeover of %q did not finish in %v", reason, c.name, failureTimeout))
@@ -230,7 +232,9 @@ func (n *Node) checkAdmission() error {
 	switch {
 	case !n.config.HasAdmissionControl:
 		return nil
-	case writerCount*copyCount < n.config.Capacity && !n.congestion.slowCommits.hasLasted(ProgressTimeout, n.readClock()):
+	case n.shedding.suspendedCount > 0 && slices.ContainsFunc(n.peers, func(p *peer) bool { return hasCapacity(p) && p.queueDelay == 0 }):
+		return fmt.Errorf("%w: origin %q lacks CPU time", ErrUnavailable, n.self.Name)
+	case writerCount*copyCount < n.config.Capacity && (n.GetQueueDelay() > 0 || !n.congestion.slowCommits.hasLasted(ProgressTimeout, n.readClock())):
 		return nil
 	case slices.ContainsFunc(n.peers, hasCapacity) || writerCount*copyCount < n.config.Capacity:
 		return fmt.Errorf("%w: origin %q is full or overloaded with %d broadcasts", ErrUnavailable, n.self.Name, writerCount)

@@ -18,7 +18,9 @@ type barrierState struct {
 	probedAt time.Duration
 	// confirmedAt is the start of the last round that a quorum confirmed.
 	confirmedAt time.Duration
-	barriers    []barrier
+	// idleAt is the last time at which a suspended writer has omitted a round. Silence before it says nothing about the members.
+	idleAt   time.Duration
+	barriers []barrier
 	// barrierAt is the arrival of the last barrier.
 	barrierAt time.Duration
 	referrals recurringCondition
@@ -45,7 +47,7 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 	case c.isLoaded && c.state.HasWriter() && c.state.WriterName() != n.self.Name:
 		c.watchState()
 		c.reportReferral()
-		reply(Confirmation{Status: BarrierMoved, Writer: c.state.WriterName()})
+		reply(Confirmation{Status: BarrierMoved, Writer: c.state.WriterName(), QueueDelay: n.GetQueueDelay()})
 	default:
 		c.watchState()
 		reply(Confirmation{Status: BarrierUnavailable})
@@ -54,8 +56,10 @@ func (n *Node) Confirm(channelName string, reply func(Confirmation)) {
 
 func (w *Writer) startBarrier(reply func(Confirmation)) {
 	w.barrierAt = w.node.readClock()
-	if w.lacksQuorumAndSuccessor() {
-		reply(Confirmation{Status: BarrierUnavailable, HasOnlyHistory: true, ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence})
+	if isSuspended := w.isSuspended && !w.isFrozen() && !w.isStalled(); isSuspended || w.lacksQuorumAndSuccessor() {
+		reply(Confirmation{
+			Status: BarrierUnavailable, HasOnlyHistory: true, IsSuspended: isSuspended, ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence,
+		})
 		return
 	}
 	if !w.canAnswerBarriers() && !w.hasOnlyHistory() || len(w.barriers) == maxBarrierCount {
@@ -83,12 +87,12 @@ func (w *Writer) hasOnlyHistory() bool {
 // lacksQuorumAndSuccessor reports whether the other stores have been lost for longer than a failover takes, and etcd has just
 // shown that there is no other writer.
 func (w *Writer) lacksQuorumAndSuccessor() bool {
-	return w.node.measureSilence(w.confirmedAt) > ProgressTimeout && w.node.readClock()-w.channel.confirmationTime() < failureTimeout
+	return w.measureQuorumSilence() > ProgressTimeout && w.node.readClock()-w.channel.confirmationTime() < failureTimeout
 }
 
 // buildConfirmation returns the result of a barrier whose round is confirmed.
 func (w *Writer) buildConfirmation() Confirmation {
-	result := Confirmation{ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence}
+	result := Confirmation{QueueDelay: w.getQueueDelay(), ChannelID: w.ChannelID, ChannelFirstSequence: w.ChannelFirstSequence}
 	if newest := w.findNewestServed(); newest != nil {
 		result.Status, result.Position, result.IsUnlisted = BarrierConfirmed, newest.Position, w.isNewestServedUnlisted()
 	} else {
@@ -107,8 +111,9 @@ func (w *Writer) isNewestServedUnlisted() bool {
 func (w *Writer) startRound() {
 	w.round++
 	w.probedAt = w.node.readClock()
+	status, viewerCount := w.probeStatus(), w.channel.roundViewerCount()
 	for _, f := range w.listProbedFollowers() {
-		w.sendToFollower(f, &Message{Type: TypeProbe, Status: w.probeStatus(), Probe: Probe{Round: w.round, SentAt: w.probedAt}})
+		w.sendToFollower(f, &Message{Type: TypeProbe, Status: status, ViewerCount: viewerCount, Probe: Probe{Round: w.round, SentAt: w.probedAt}})
 	}
 }
 
@@ -141,7 +146,9 @@ func (w *Writer) tickBarriers() {
 		expiredCount++
 	}
 	w.failBarriers(expiredCount)
-	if now-w.probedAt >= probeInterval {
+	if w.mayOmitRound() {
+		w.idleAt = now
+	} else if now-w.probedAt >= w.node.getRetryInterval() {
 		w.startRound()
 		w.renewLease()
 	}
@@ -150,7 +157,7 @@ func (w *Writer) tickBarriers() {
 // failBarriers answers the oldest count barriers as unavailable.
 func (w *Writer) failBarriers(count int) {
 	for _, pending := range w.barriers[:count] {
-		pending.reply(Confirmation{Status: BarrierUnavailable})
+		pending.reply(Confirmation{Status: BarrierUnavailable, QueueDelay: w.getQueueDelay()})
 	}
 	w.barriers = slices.Delete(w.barriers, 0, count)
 }

@@ -20,6 +20,7 @@ type channel struct {
 	seed     uint64
 	isActive bool
 	stateWatch
+	audience audience
 
 	state      State
 	revision   int64
@@ -58,6 +59,7 @@ func (c *channel) activate() {
 
 func (c *channel) receive(message *Message) {
 	c.watchState()
+	c.observeViewerCount(message.ViewerCount)
 	switch message.Type {
 	case TypeLocate:
 		c.handleLocate(message)

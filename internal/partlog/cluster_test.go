@@ -201,6 +201,7 @@ func (*testNode) ListEntries(Key) []Entry                                 { retu
 func (*testNode) OnWriterStarted(*Writer)                                 {}
 func (*testNode) OnHistoryLoaded(*Writer, []*media.Record)                {}
 func (n *testNode) OnWriterStalled(*Writer)                               { n.hasStalled = true }
+func (*testNode) OnWriterSuspended(*Writer, bool)                         {}
 func (*testNode) OnWriterStopped(*Writer, error)                          {}
 func (*testNode) OnGenerationOpened(string, State, Cause, TakeoverTiming) {}
 

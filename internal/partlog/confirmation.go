@@ -1,6 +1,8 @@
 package partlog
 
 import (
+	"time"
+
 	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 )
@@ -29,6 +31,11 @@ type Confirmation struct {
 	// HasOnlyHistory reports, with BarrierUnavailable, that the origin is still the writer but cannot confirm a Position. It
 	// serves the committed records that it has, which justify no playlist.
 	HasOnlyHistory bool
+	// IsSuspended reports, with HasOnlyHistory, that the writer takes no frames because it lacks CPU time.
+	IsSuspended bool
+	// QueueDelay is 0 unless the origin or a store of the channel lacks CPU time. The barrier may then be late, or
+	// unavailable, although no other node would do better.
+	QueueDelay time.Duration
 	// ChannelID and ChannelFirstSequence are those of the State, with BarrierConfirmed or HasOnlyHistory.
 	ChannelID, ChannelFirstSequence uint64
 	// RequiresToken and IsDeleted are what the writer's cache of channels says of ChannelID. The privacy of a deleted
@@ -50,4 +57,6 @@ func (c *Confirmation) VisitFields(f *codec.Fields) {
 	codec.Text(f, 7, &c.Writer)
 	f.Bool(8, &c.RequiresToken)
 	f.Bool(9, &c.IsDeleted)
+	f.Bool(10, &c.IsSuspended)
+	f.Duration(11, &c.QueueDelay, time.Millisecond)
 }

@@ -38,12 +38,12 @@ func (c *tailCopier) ensureCopies(t *takeover, sourceName string, start, end uin
 			continue
 		case tail.record == nil:
 			isFetched = false
-			if now-tail.fetchedAt >= pingInterval {
+			if now-tail.fetchedAt >= max(pingInterval, t.node.getRetryInterval()) {
 				tail.fetchedAt = now
 				t.node.send(sourceName, &Message{Type: TypeFetchTail, Key: t.key, Index: index})
 			}
 		case now >= tail.resendAt:
-			tail.resendAt = now + tail.timeouts.NextBackOff()
+			tail.resendAt = now + tail.timeouts.NextBackOff() + calculateAllowance(t.node.GetQueueDelay())
 			tail.sendCopies(t)
 		}
 		isComplete = false

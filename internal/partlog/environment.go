@@ -53,6 +53,8 @@ type Observer interface {
 	OnHistoryLoaded(writer *Writer, records []*media.Record)
 	// OnWriterStalled is called at each tick while the writer cannot commit.
 	OnWriterStalled(writer *Writer)
+	// OnWriterSuspended reports that the writer must take no frames for lack of CPU time, or that it may again.
+	OnWriterSuspended(writer *Writer, isSuspended bool)
 	OnWriterStopped(writer *Writer, reason error)
 	// OnGenerationOpened reports that a takeover made this node the writer, and how long its steps took.
 	OnGenerationOpened(channelName string, state State, cause Cause, timing TakeoverTiming)

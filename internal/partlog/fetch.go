@@ -13,6 +13,8 @@ const (
 	maxFetchSize = 1 << 20
 	// historyBytesPerSecond limits the payloads that nobody waits for to 320 Mbit/s. After a zone loss a node loads many windows at once.
 	historyBytesPerSecond = 40_000_000
+	// minPacedSize is the payload that costs as much CPU time as the rest of a fetch. It limits small ones to 1,000 a second.
+	minPacedSize = 40_000
 )
 
 // fetcher holds a node's requests for stored payloads, of all channels.
@@ -117,12 +119,12 @@ func (n *Node) fetchHistory() {
 	for n.fetchNextRecord(true) != nil {
 		continue
 	}
-	for !n.congestion.isBacklogged() && now >= f.pacedAt {
+	for !n.congestion.isBacklogged() && n.hasSpareCPU() && !n.shedding.hasQueuedTakeovers && now >= f.pacedAt {
 		record := n.fetchNextRecord(false)
 		if record == nil {
 			return
 		}
-		f.pacedAt = max(f.pacedAt, now-TickInterval) + time.Duration(record.header.PayloadSize())*time.Second/historyBytesPerSecond
+		f.pacedAt = max(f.pacedAt, now-TickInterval) + time.Duration(max(record.header.PayloadSize(), minPacedSize))*time.Second/historyBytesPerSecond
 	}
 }
 
@@ -153,7 +155,7 @@ func (n *Node) fetchNextRecord(isDemanded bool) (next *historyRecord) {
 	}
 	selected.requestCount++
 	next.requestedHolder, next.requestClass.isHolderSuspected = n.selectHolder(next)
-	next.requestClass.isDemanded, next.requestDeadline = isDemanded, n.readClock()+next.timeouts.NextBackOff()
+	next.requestClass.isDemanded, next.requestDeadline = isDemanded, n.readClock()+next.timeouts.NextBackOff()+calculateAllowance(n.GetQueueDelay())
 	n.fetcher.inFlight = append(n.fetcher.inFlight, next)
 	n.send(next.requestedHolder, &Message{Type: TypeFetch, Key: next.key, Index: next.header.Index})
 	return next
@@ -161,6 +163,11 @@ func (n *Node) fetchNextRecord(isDemanded bool) (next *historyRecord) {
 
 // selectRecord returns the loader's newest record that can be requested, or nil.
 func (n *Node) selectRecord(l *historyLoader, isDemanded bool) *historyRecord {
+	if isDemanded {
+		if l.mayHaveDemand = l.mayHaveDemand && slices.ContainsFunc(l.pending, func(r *historyRecord) bool { return r.isDemanded }); !l.mayHaveDemand {
+			return nil
+		}
+	}
 	for _, record := range l.pending {
 		if record.isDemanded != isDemanded || len(record.holders) == 0 || n.fetcher.isRequested(record) {
 			continue

@@ -69,7 +69,7 @@ func (w *Writer) sendRecords() {
 func (w *Writer) probeForLoss() {
 	now := w.node.readClock()
 	for _, f := range w.followers {
-		if !f.isLost && f.sentCount > f.syncedCount && now-max(f.progressAt, f.lossProbedAt) >= probeInterval {
+		if !f.isLost && f.sentCount > f.syncedCount && now-max(f.progressAt, f.lossProbedAt) >= w.node.getRetryInterval() {
 			f.lossProbedAt = now
 			w.sendToFollower(f, &Message{Type: TypeLossProbe, Probe: Probe{SentAt: now, SentCount: f.sentCount}})
 		}
@@ -79,7 +79,7 @@ func (w *Writer) probeForLoss() {
 func (w *Writer) sendToFollower(f *follower, message *Message) {
 	message.Key, message.TargetBootID = w.key, f.BootID
 	message.FirstIndex, message.CommittedCount = w.firstIndex, w.committedCount
-	if w.node.measureSilence(max(w.confirmedAt, w.node.answeredPingAt)) > suspicionTimeout {
+	if w.node.measureSilence(w.node.answeredPingAt) > suspicionTimeout && w.measureQuorumSilence() > suspicionTimeout {
 		message.Index = 1
 	}
 	w.node.send(f.Name, message)
@@ -147,7 +147,11 @@ func (w *Writer) trimQueue() {
 	w.queue, w.queueStart = slices.Delete(w.queue, 0, int(start-w.queueStart)), start
 }
 
-// measureSilence returns the age of the last probe that the member confirmed.
+// measureSilence returns the age of the last probe that the member confirmed, or 0 if it is only slow.
 func (w *Writer) measureSilence(f *follower) time.Duration {
-	return w.node.measureSilence(max(f.confirmed.SentAt, w.openedAt))
+	silence := w.node.measureSilence(max(f.confirmed.SentAt, w.openedAt, w.idleAt))
+	if silence > probeInterval && w.node.isSlowButAlive(w.node.peersByName[f.Name]) {
+		return 0
+	}
+	return silence
 }

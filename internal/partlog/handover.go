@@ -33,21 +33,21 @@ type writerEligibility struct {
 }
 
 func (n *Node) isEligibleWriter() bool {
-	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt, n.overload.observedAt) > HoldDownPeriod
+	return n.readClock()-max(n.isolation.lastAt, n.unreachableAt, n.overload.observedAt, n.saturation.busyAt) > HoldDownPeriod && n.shedding.suspendedCount == 0
 }
 
 // reportReferral tells the writer that a fan-out child has asked this node for it. A child does that once when it
 // subscribes, and repeatedly while its barriers through the writer fail or are late.
 func (c *channel) reportReferral() {
-	if now := c.node.readClock(); now-c.referredAt >= probeInterval {
+	if now := c.node.readClock(); now-c.referredAt >= c.node.getRetryInterval() {
 		c.referredAt = now
 		c.node.send(c.state.WriterName(), &Message{Type: TypeReferral, Key: c.state.key(c.name)})
 	}
 }
 
 func (w *Writer) handleReferral() {
-	// A writer without a record or a quorum passes no barrier, however well it is connected.
-	if w.lastCommitted == nil || w.probeStatus() != StatusOK {
+	// A writer without a record or a quorum passes no barrier, and one without CPU time passes them late, however well it is connected.
+	if w.lastCommitted == nil || w.probeStatus() != StatusOK || w.getQueueDelay() > 0 {
 		return
 	}
 	now := w.node.readClock()

@@ -16,7 +16,7 @@ type Health uint8
 const (
 	// HealthGood means that the node may receive any work.
 	HealthGood Health = iota
-	// HealthDegraded means that the disk is full, or was slow or failed recently. The node is chosen only if no other is left.
+	// HealthDegraded means that the disk is full, or was slow or failed recently, or that the node has suspended channels. It is chosen only if no other is left.
 	HealthDegraded
 	// HealthDraining means that the node is about to exit.
 	HealthDraining
@@ -43,7 +43,7 @@ func (n *Node) health() Health {
 		return HealthFailed
 	case n.isDraining:
 		return HealthDraining
-	case disk.isFull, now-max(disk.failedAt, disk.slowAt) < HoldDownPeriod,
+	case disk.isFull, n.shedding.suspendedCount > 0, now-max(disk.failedAt, disk.slowAt) < HoldDownPeriod,
 		disk.pendingCount > 0 && n.measureSilence(disk.progressAt) > slowWriteThreshold:
 		return HealthDegraded
 	default:

@@ -18,6 +18,8 @@ type historyLoader struct {
 	// pending holds the records whose payload Node.fetchHistory must request, newest first.
 	pending      []*historyRecord
 	requestCount int
+	// mayHaveDemand is false if no pending record is demanded, which saves a search.
+	mayHaveDemand bool
 }
 
 type generationHistory struct {

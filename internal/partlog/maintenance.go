@@ -23,7 +23,8 @@ func (w *Writer) assessMember(member Member) Health {
 // maintainWriters makes the urgent changes that the budget allows, and at most one other.
 func (n *Node) maintainWriters() {
 	now := n.readClock()
-	isMaintenanceDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh() && !n.isolation.hasLasted(0, now)
+	isMaintenanceDue := now-n.maintainedAt >= probeInterval && n.areStatesFresh() && !n.isolation.hasLasted(0, now) &&
+		n.saturation.delay < busyDelay && !n.shedding.hasQueuedTakeovers
 	if isMaintenanceDue {
 		n.maintainedAt = now
 	}
@@ -77,16 +78,19 @@ func (w *Writer) selectPriority() (level priority, isDue bool) {
 		return priorityUrgent, n.areStatesFresh()
 	case w.findSuccessor() != nil:
 		return priorityUrgent, true
+	case w.findRelievingSuccessor() != nil:
+		return priorityRepair, true
 	}
 	// A generation that starts between two records delays neither, and sends none again.
-	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && !n.isOverloaded() && !n.congestion.slowCommits.hasLasted(0, n.readClock()))
+	return level, isDue && (level == priorityRepair || w.uncommittedCount() == 0 && !n.isOverloaded() && n.GetQueueDelay() == 0 &&
+		!n.congestion.slowCommits.hasLasted(0, n.readClock()))
 }
 
 // changeMembers hands the channel over or changes its stores if either is an improvement, and reports whether one is.
 func (w *Writer) changeMembers(level priority) bool {
 	c := w.channel
 	if !c.state.IsClosing {
-		successor := w.findSuccessor()
+		successor := cmp.Or(w.findSuccessor(), w.findRelievingSuccessor())
 		if level == priorityOptional {
 			successor = w.findIdleSuccessor()
 		}

@@ -137,8 +137,12 @@ type Message struct {
 	Type   MessageType
 	Sender Member
 	Health Health
-	Key    Key
+	// QueueDelay is the sender's Node.GetQueueDelay.
+	QueueDelay time.Duration
+	Key        Key
 
+	// ViewerCount is the channel's audience, in TypeProbe and TypeWitnessReply.
+	ViewerCount    int
 	Status         Status
 	Capacity       int
 	Load           Load
@@ -176,6 +180,8 @@ func (m *Message) visitFields(f *codec.Fields) {
 	codec.Bounded(f, 18, &m.Load.StoreCount, math.MaxInt32)
 	codec.Bounded(f, 19, &m.Load.WriterCount, math.MaxInt32)
 	codec.Text(f, 20, &m.WriterName)
+	f.Duration(21, &m.QueueDelay, time.Millisecond)
+	codec.Bounded(f, 22, &m.ViewerCount, math.MaxInt32)
 }
 
 func (p *Probe) visitFields(f *codec.Fields) {

@@ -66,9 +66,12 @@ type Node struct {
 	resumedAt time.Duration
 	// pauseEndTimes is newest first.
 	pauseEndTimes [maxPauseCount]time.Duration
-	// commonDelay is twice the median of the peers' high round trips, or twice the longest delay of an overload.
+	// commonDelay is twice the median of the peers' high round trips, twice the longest delay of an overload, or what this
+	// node's own queues add to a round trip.
 	commonDelay time.Duration
 	overload    overload
+	saturation  saturation
+	shedding    shedding
 	tickedAt    time.Duration
 	pingedAt    time.Duration
 	// answeredPingAt is when the newest ping that any peer has answered was sent.
@@ -109,12 +112,14 @@ func (n *Node) Tick() {
 	if now-n.pingedAt >= pingInterval {
 		n.pingedAt = now
 		n.pingPeers()
+		n.adjustSuspensions()
 		n.adoptAbandonedChannels()
 		n.endUnusedWatches()
 		n.expirePeerClocks()
 	}
 	n.expireAbsenceChecks()
 	n.maintainWriters()
+	n.admitTakeovers()
 	for _, c := range n.activeChannels {
 		if c.writer != nil {
 			c.writer.tick()
@@ -214,7 +219,7 @@ func (n *Node) channel(name string) *channel {
 }
 
 func (n *Node) send(nodeName string, message *Message) {
-	message.Sender, message.Health = n.self, n.health()
+	message.Sender, message.Health, message.QueueDelay = n.self, n.health(), n.GetQueueDelay()
 	n.environment.Send(nodeName, message)
 }
 

@@ -22,6 +22,8 @@ type overload struct {
 	observedAt time.Duration
 	// longestDelay is the highest round trip of the present overload, or 0.
 	longestDelay time.Duration
+	// sharedDelay is the round trip that most peers have.
+	sharedDelay  time.Duration
 	recentDelays []delay
 }
 
@@ -81,12 +83,13 @@ func (n *Node) assessDelays() {
 	case !n.isOverloaded():
 		o.longestDelay = 0
 	}
-	sharedDelay := selectMedian(highRoundTrips)
+	o.sharedDelay = selectMedian(highRoundTrips)
 	if ineligibleCount > 0 { // If every peer is an eligible writer, the delays were this node's own.
-		sharedDelay = max(sharedDelay, o.longestDelay)
+		o.sharedDelay = max(o.sharedDelay, o.longestDelay)
 	}
-	n.commonDelay = min(2*sharedDelay, ProgressTimeout)
-	if selectMedian(latestRoundTrips) > delayLimit || n.stateConfirmedAt != 0 && !n.areStatesFresh() {
+	n.updateCommonDelay()
+	// Suspensions, and not a handover of every channel, relieve a node that lacks CPU time.
+	if selectMedian(latestRoundTrips) > delayLimit && n.GetQueueDelay() == 0 || n.stateConfirmedAt != 0 && !n.areStatesFresh() {
 		n.isolation.record(now)
 	}
 }

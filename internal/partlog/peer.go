@@ -34,6 +34,10 @@ type peer struct {
 	// roundTripSamples holds the highest round trip that ended in each of the last ping intervals, newest first.
 	roundTripSamples [roundTripSampleCount]time.Duration
 	sampledAt        time.Duration
+	// answeredUpTo is when the newest request that the peer has answered was sent, and progressAt when that answer arrived.
+	answeredUpTo, progressAt time.Duration
+	// queueDelay is the peer's Node.GetQueueDelay.
+	queueDelay       time.Duration
 	isEligibleWriter bool
 	isDiskFull       bool
 	health           Health
@@ -44,11 +48,11 @@ type peer struct {
 func (p *peer) member() Member { return Member{Name: p.Name, BootID: p.BootID} }
 
 func (n *Node) isResponsive(p *peer) bool {
-	return !p.isDisconnected && n.readClock()-p.answeredAt < failureTimeout+n.commonDelay
+	return !p.isDisconnected && n.readClock()-p.answeredAt < failureTimeout+n.commonDelay || n.isSlowButAlive(p)
 }
 
 func (n *Node) isSuspected(p *peer) bool {
-	return p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > suspicionTimeout
+	return p.isDisconnected || p.unansweredSince != 0 && n.measureSilence(p.unansweredSince) > suspicionTimeout && !n.isSlowButAlive(p)
 }
 
 // isNewlyPartitioned reports whether all monitored peers are suspected, and one has become silent within ProgressTimeout without
@@ -183,7 +187,10 @@ func (n *Node) observeSender(message *Message) {
 	if p == nil || p.BootID != message.Sender.BootID {
 		return
 	}
-	p.health = message.Health
+	p.health, p.queueDelay = message.Health, message.QueueDelay
+	if message.Type == TypePong || message.Type == TypeAcknowledge && message.Probe.Round != 0 {
+		p.observeAnswer(message.Probe.SentAt, n.readClock())
+	}
 	if message.Type == TypePong {
 		p.answeredAt, p.isDisconnected, p.capacity, p.load = n.readClock(), false, message.Capacity, message.Load
 		silentSince := min(cmp.Or(p.unansweredSince, message.Probe.SentAt), message.Probe.SentAt)

@@ -27,7 +27,7 @@ func (t *takeover) startQuery() {
 
 func (t *takeover) advanceQuery() {
 	now := t.node.readClock()
-	if t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue(); t.isWriterUnavailable || now-t.witnessesAskedAt < probeInterval {
+	if t.isWriterUnavailable = t.isWriterUnavailable || t.isQueryOverdue(); t.isWriterUnavailable || now-t.witnessesAskedAt < t.node.getRetryInterval() {
 		return
 	}
 	t.witnessesAskedAt = now
@@ -40,8 +40,12 @@ func (t *takeover) advanceQuery() {
 // usually overdue already, and the takeover starts as soon as a witness has answered.
 func (t *takeover) isQueryOverdue() bool {
 	n, askedAt := t.node, t.startedAt
+	p := n.peersByName[t.channel.state.WriterName()]
+	if n.isSlowButAlive(p) && p.queueDelay > 0 && p.answeredUpTo <= t.startedAt { // The query is still in its queues.
+		return false
+	}
 	// The first ping proves nothing: it goes unanswered if it arrives before this node's registration does.
-	if p := n.peersByName[t.channel.state.WriterName()]; p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
+	if p != nil && p.roundTrip != 0 && p.unansweredSince != 0 {
 		askedAt = min(askedAt, p.unansweredSince)
 	}
 	age := n.measureSilence(t.startedAt)
@@ -77,8 +81,12 @@ func (c *channel) handleQuery(request *Message) {
 }
 
 func (c *channel) handleWitnessQuery(request *Message) {
-	response := &Message{Type: TypeWitnessReply, Status: StatusRefused}
-	if r := c.replica; r != nil && !r.isSealed && c.node.readClock()-r.writerWorkedAt < witnessedAge+c.node.commonDelay {
+	response := &Message{Type: TypeWitnessReply, Status: StatusRefused, ViewerCount: c.roundViewerCount()}
+	maxAge := witnessedAge + c.node.commonDelay
+	if p := c.node.peersByName[c.state.WriterName()]; p != nil && !p.isDisconnected {
+		maxAge += calculateAllowance(p.queueDelay)
+	}
+	if r := c.replica; r != nil && !r.isSealed && c.node.readClock()-r.writerWorkedAt < maxAge {
 		response.Status = StatusOK
 	}
 	c.node.reply(request, response)
@@ -86,7 +94,7 @@ func (c *channel) handleWitnessQuery(request *Message) {
 
 // probeStatus tells the members whether to report, as witnesses, that the writer works.
 func (w *Writer) probeStatus() Status {
-	if w.node.readClock()-w.confirmedAt < witnessedAge+w.node.commonDelay && !w.isStalled() {
+	if (w.node.readClock()-max(w.confirmedAt, w.idleAt) < witnessedAge+w.node.commonDelay || w.isWaitingForCPU()) && !w.isStalled() {
 		return StatusOK
 	}
 	return StatusRefused

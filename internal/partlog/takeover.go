@@ -36,6 +36,9 @@ type takeover struct {
 
 	// isAdmitted reports that the takeover starts a broadcast, which counts towards the node's capacity.
 	isAdmitted bool
+	// slotAt is when the takeover got a slot, or 0. isQueued reports that it waits for one.
+	slotAt   time.Duration
+	isQueued bool
 
 	writerQuery
 	// reports has one entry per member, which is nil until it answers. It is empty until the intent has fixed the members.
@@ -117,6 +120,7 @@ func (t *takeover) advance() {
 	case c.writer == nil && !t.node.canBecomeWriter():
 		c.cancelTakeover(fmt.Errorf("%w: origin %q is draining or its disk has failed", ErrUnavailable, t.node.self.Name))
 	case c.state.IsClosing:
+		t.isQueued = false
 		t.endStep(&t.timing.Intent)
 		t.sealMembers()
 		t.closeGeneration()
@@ -124,7 +128,7 @@ func (t *takeover) advance() {
 		c.takeover = nil // Nothing is sealed, and the reason for the takeover may have passed.
 	case !c.state.HasWriter():
 		t.startBroadcast()
-	case c.canPropose() && t.placeMembers() != nil:
+	case c.canPropose() && t.takeSlot() && t.placeMembers() != nil:
 		// The intent shows that etcd is reachable. A seal without it would stop a channel that could have continued.
 		state := c.state
 		state.IsClosing = true
@@ -140,7 +144,9 @@ func (t *takeover) startBroadcast() {
 		}
 		t.isAdmitted = true
 	}
-	t.openGeneration(t.channel.state, true)
+	if t.takeSlot() {
+		t.openGeneration(t.channel.state, true)
+	}
 }
 
 func (t *takeover) sealMembers() {
@@ -155,7 +161,7 @@ func (t *takeover) sealMembers() {
 		t.addReport(0, c.finalReport)
 		return
 	}
-	isDue := now-t.sealSentAt >= probeInterval
+	isDue := now-t.sealSentAt >= t.node.getRetryInterval()
 	if isDue {
 		if t.sealSentAt != 0 { // Most takeovers need only one round of seals, and no connection to an arbiter.
 			t.revokeLease()
@@ -230,9 +236,12 @@ func (t *takeover) intersectsEveryQuorum(isSelected func(*report) bool) bool {
 // shouldAbandon reports whether the old writer is fenced, and no further report is worth waiting for.
 func (t *takeover) shouldAbandon() bool {
 	restartedCount := 0
-	for _, result := range t.reports {
+	for index, result := range t.reports {
 		if result != nil && result.status == StatusRestarted {
 			restartedCount++
+		}
+		if p := t.node.peersByName[t.channel.state.Members[index].Name]; result == nil && t.node.isSlowButAlive(p) {
+			return false // Its report is in a queue, and saves the timeline.
 		}
 	}
 	if t.firstReportAt == 0 {

@@ -75,6 +75,7 @@ type Writer struct {
 	queueStart        uint64
 	committedCount    uint64
 	isWaiting         bool
+	isSuspended       bool
 	newestStreamKeyID string
 	newestSource      media.Source
 	endReason         EndReason
@@ -118,6 +119,7 @@ func (c *channel) startWriter() {
 	c.activate()
 	c.node.congestion.writerCount++
 	c.node.observer.OnWriterStarted(c.writer)
+	c.writer.suspendIfOutranked()
 	c.writer.history = newHistoryLoader(c)
 	c.writer.tickHistory()
 }
@@ -154,6 +156,7 @@ func (w *Writer) Append(record *media.Record) {
 	w.events.setEvents(&record.Header, &w.channel.state, w.node.environment.WallTime)
 	w.queue = append(w.queue, queuedRecord{record, w.node.readClock()})
 	w.lastAppended = &record.Header
+	w.setSuspended(w.isSuspended && w.canBeSuspended())
 	w.updateCongestion()
 	w.sendRecords()
 	w.channel.advance()
@@ -237,6 +240,9 @@ func (w *Writer) isFrozen() bool {
 func (w *Writer) stop(reason error) {
 	w.freeze()
 	w.failBarriers(len(w.barriers))
+	if w.isSuspended {
+		w.node.shedding.suspendedCount--
+	}
 	w.channel.writer = nil
 	w.node.congestion.writerCount--
 	w.updateCongestion()
@@ -286,7 +292,7 @@ func (w *Writer) updateState() {
 // because a successor would need the same writes to etcd and the whole window besides. A node that commits slowly keeps
 // its encoders, because moving them adds to the load.
 func (w *Writer) isStalled() bool {
-	if silence := w.node.measureSilence(w.confirmedAt); silence > failureTimeout || silence > suspicionTimeout && !w.canReplaceStores() {
+	if silence := w.measureQuorumSilence(); silence > failureTimeout || silence > suspicionTimeout && !w.canReplaceStores() {
 		return true
 	}
 	return w.uncommittedCount() > 0 &&

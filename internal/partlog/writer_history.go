@@ -11,7 +11,7 @@ import (
 
 func (w *Writer) tickHistory() {
 	l, now := w.history, w.node.readClock()
-	if now-l.listedAt < pingInterval {
+	if now-l.listedAt < pingInterval+2*calculateAllowance(w.node.GetQueueDelay()) {
 		return
 	}
 	l.listedAt = now
@@ -85,7 +85,7 @@ func (n *Node) RequestPayload(channelName string, header *media.Header) {
 		l.pending = slices.Insert(l.pending, index, newHistoryRecord(header, Key{Channel: c.name, Timeline: header.Timeline, Generation: generation}))
 	}
 	record := l.pending[index]
-	record.isDemanded, record.abandonAt = true, n.readClock()+RecoveryPeriod
+	l.mayHaveDemand, record.isDemanded, record.abandonAt = true, true, n.readClock()+RecoveryPeriod
 	for _, name := range holders {
 		record.addHolder(name, name == n.self.Name)
 	}

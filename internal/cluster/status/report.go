@@ -58,6 +58,8 @@ type Channel struct {
 // Writer describes the input and the commits of a channel's writer.
 type Writer struct {
 	HasEncoder bool `json:"has_encoder"`
+	// IsSuspended reports that the writer takes no frames because it lacks CPU time.
+	IsSuspended bool `json:"suspended,omitempty"`
 	// FrameAgeSeconds is the time since the last frame arrived from the encoder.
 	FrameAgeSeconds float64 `json:"frame_age_seconds"`
 	// LongestFrameIntervalSeconds is the longest recent time between the arrivals of two frames.

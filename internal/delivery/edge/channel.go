@@ -66,6 +66,9 @@ func (c *channel) runSubscription(watcher Watcher) {
 
 // update runs with the fan-out node's lock held, so it leaves all rendering to the first shard that needs it.
 func (c *channel) update(view fanout.View) {
+	if view.ViewerCount != nil {
+		view.ViewerCount.Store(int64(c.viewers.count()))
+	}
 	c.snapshot.Store(newSnapshot(c, view, c.snapshot.Load()))
 	for _, list := range *c.waitLists.Load() {
 		list.scheduleEvaluation()

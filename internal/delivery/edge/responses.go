@@ -41,6 +41,7 @@ var (
 	notReadyResponse    = frontend.NewRetryLater(frontend.ReasonNotReady, "the requested part is not available yet")
 	noWindowResponse    = frontend.NewRetryLater(frontend.ReasonNotReady, "the HTTP/2 connection has no flow control window for the playlist")
 	unconfirmedResponse = frontend.NewRetryLater(frontend.ReasonUnconfirmed, "this edge cannot confirm that the channel is current")
+	suspendedResponse   = frontend.NewRetryLater(frontend.ReasonSuspended, "the channel is suspended until its origin has the CPU time for it")
 	overloadedResponse  = frontend.NewRetryLater(frontend.ReasonOverloaded, "this edge cannot take another channel now")
 	// refusedResponse keeps the connection, so that a retry costs no accept and no handshake. A cleartext HTTP/1.1 player
 	// has several connections, which would use up the file descriptors.

@@ -98,6 +98,8 @@ func (w *waiter) evaluate(current *snapshot, now time.Time, isStarved bool) outc
 		return outcomeCanceled
 	case !w.isExpired(now):
 		return outcomeHeld
+	case current.IsSuspended:
+		return w.fail(suspendedResponse)
 	case isStarved && current.isFresh(now):
 		return w.fail(starvedResponse)
 	case current.isFresh(now):

@@ -97,7 +97,8 @@ func (t *tree) sendBarriers(now time.Duration, channels []*channel, isPeriodicDu
 	}
 	for _, target := range batches.parents {
 		target.lastUsedAt = now
-		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, channels: batches.channels[target]})
+		names := batches.channels[target]
+		target.link.send(message{messageType: typeBarrierRequest, barrierStart: now, channels: names, viewerCounts: t.listViewerCounts(now, names)})
 	}
 }
 
@@ -111,9 +112,13 @@ func (c *channel) updateBarrierWaiters(now time.Duration) (hasNewWaiters bool) {
 
 func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *parent, result message) {
 	confirmation := result.confirmation
+	state.observeQueueDelay(now, sender, confirmation)
 	switch confirmation.Status {
 	case partlog.BarrierUnavailable:
 		if !confirmation.HasOnlyHistory {
+			if confirmation.QueueDelay > 0 && sender == state.route.parent { // The edges must not suspect their relay either.
+				state.answerBarrierWaiters(result.barrierStart, confirmation)
+			}
 			return
 		}
 	case partlog.BarrierMoved:
@@ -124,6 +129,10 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 	if result.barrierStart >= state.resultStart {
 		state.resultStart = result.barrierStart
 		state.isBroadcasting = confirmation.Status != partlog.BarrierAbsent
+		if state.isSuspended != confirmation.IsSuspended || confirmation.IsSuspended {
+			state.isSuspended = confirmation.IsSuspended
+			state.notifyWatchers()
+		}
 		state.id, state.firstSequence = confirmation.ChannelID, confirmation.ChannelFirstSequence
 		isAccessChanged := state.updateAccess(confirmation)
 		if confirmation.IsUnlisted {
@@ -143,7 +152,7 @@ func (t *tree) handleBarrierResult(now time.Duration, state *channel, sender *pa
 			state.notifyWatchers()
 		}
 	}
-	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, now}, result.barrierStart)
+	t.handlePassedBarrier(state, passedProbe{sender, confirmation.Writer, result.barrierStart, now})
 }
 
 // updateAccess applies what a barrier says of the channel's privacy. A writer that has only history may have been replaced,

@@ -131,6 +131,10 @@ func (n *Node) handleChildMessage(child link, received message) {
 	}
 	// The source is called without the lock, because it may hold its own while it calls Publish.
 	var reply func(string, partlog.Confirmation)
-	n.update(func(tree *tree, _ time.Duration) { reply = tree.startRootBarrier(child, received) })
+	var viewerCounts []int
+	n.update(func(tree *tree, now time.Duration) {
+		reply, viewerCounts = tree.startRootBarrier(child, received), tree.recordViewerCounts(now, child, received)
+	})
 	n.config.Source.Confirm(received.channels, reply)
+	n.config.Source.ObserveViewerCounts(received.channels, viewerCounts)
 }

@@ -63,8 +63,9 @@ type message struct {
 	// barrierStart is set in typeBarrierRequest and echoed in typeBarrierResult. It is a reading of the child's
 	// monotonic clock, so the child keeps no state per barrier.
 	barrierStart time.Duration
-	// channels is set in typeBarrierRequest.
-	channels []string
+	// channels is set in typeBarrierRequest, and viewerCounts is parallel to it.
+	channels     []string
+	viewerCounts []uint64
 	// confirmation is set in typeBarrierResult.
 	confirmation partlog.Confirmation
 }
@@ -105,6 +106,7 @@ func (m *message) visitFields(f *codec.Fields) {
 	f.Message(9, m.payload.position.VisitFields)
 	codec.Uint(f, 10, &m.payload.rungs)
 	codec.Bounded(f, 11, &m.skipCount, math.MaxInt32)
+	f.UintList(12, &m.viewerCounts)
 }
 
 func (r *subscriptionRequest) visitFields(f *codec.Fields) {

@@ -158,7 +158,7 @@ func (n *Node) Watch(name string, onChange func(View)) (cancel func()) {
 }
 
 func (n *Node) buildView(state *channel) View {
-	view := View{ChannelID: state.id, IsAbsent: state.isAbsent, requestRungs: func(rungs media.RungSet, start media.Position) {
+	view := View{ChannelID: state.id, IsAbsent: state.isAbsent, IsSuspended: state.isSuspended, ViewerCount: &state.audience.ownCount, requestRungs: func(rungs media.RungSet, start media.Position) {
 		n.update(func(tree *tree, now time.Duration) { tree.requestRungs(now, state, rungs, start) })
 	}}
 	view.FetchPayload = func(rungs media.RungSet, position media.Position) {

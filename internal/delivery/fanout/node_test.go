@@ -28,6 +28,8 @@ type fixedSource struct {
 
 func (s *fixedSource) RequestPayload(_ string, header *media.Header) { s.loadRecord(header.Index) }
 
+func (*fixedSource) ObserveViewerCounts([]string, []int) {}
+
 func (s *fixedSource) Confirm(channels []string, reply func(string, partlog.Confirmation)) {
 	for _, channel := range channels {
 		if channel == simulatedChannel {

@@ -15,6 +15,8 @@ const (
 	// maxStaleBackoff limits the doubling of staleAfter for an edge that changes parent repeatedly. The fault is then
 	// its own load or link, and each change costs more traffic.
 	maxStaleBackoff = 3
+	// queueDelayFactor is the number of queues in which a barrier waits.
+	queueDelayFactor = 10
 )
 
 // routeState is the state of a channel's choice of parent. A probe is a barrier sent to a node that is not the parent.
@@ -45,7 +47,9 @@ type route struct {
 	isFallback bool
 	// healthyAt is the start of the newest barrier that parent itself passed, and delivered the records for. A probe
 	// that passes elsewhere can confirm the window, but says nothing about parent.
-	healthyAt    time.Duration
+	healthyAt time.Duration
+	// excusedUntil is the time until which the writer's lack of CPU time explains that barriers are late.
+	excusedUntil time.Duration
 	staleBackoff int
 	// offeredWriter is the origin that, according to an edge's relay, has room for a direct subscription.
 	offeredWriter string
@@ -55,16 +59,16 @@ type route struct {
 
 // passedProbe is a node that passed a barrier. offeredWriter is the origin that accepts a direct subscription, if any.
 type passedProbe struct {
-	sender        *parent
-	offeredWriter string
-	passedAt      time.Duration
+	sender              *parent
+	offeredWriter       string
+	startedAt, passedAt time.Duration
 }
 
 func (r *route) state(now time.Duration) routeState {
 	switch isSuspect := now >= r.outageStart(); {
 	case r.parent == nil:
 		return routeSearching
-	case isSuspect && r.replacement != nil && r.replacement.sender.link != nil:
+	case isSuspect && r.replacement != nil && r.replacement.sender.link != nil && r.isSlowerThan(r.replacement):
 		return routeReplacing
 	case isSuspect:
 		return routeSuspect
@@ -79,7 +83,23 @@ func (r *route) outageStart() time.Duration {
 	if r.parent == nil {
 		return r.startedAt
 	}
-	return max(r.healthyAt+staleAfter, r.startedAt+staleAfter<<r.staleBackoff)
+	return max(r.healthyAt+staleAfter, r.startedAt+staleAfter<<r.staleBackoff, r.excusedUntil)
+}
+
+// isSlowerThan reports that the parent has not passed the barrier that another node has. If it has, the delay is this node's or the
+// writer's, and a second subscription would add to it.
+func (r *route) isSlowerThan(passed *passedProbe) bool { return r.healthyAt < passed.startedAt }
+
+// observeQueueDelay keeps a child with a parent that is slow only for lack of CPU time at the origins.
+func (c *channel) observeQueueDelay(now time.Duration, sender *parent, confirmation partlog.Confirmation) {
+	if confirmation.QueueDelay == 0 {
+		return
+	}
+	allowance := min(queueDelayFactor*confirmation.QueueDelay, maxProbeInterval)
+	c.search.minProbeInterval = allowance
+	if sender == c.route.parent && confirmation.Status != partlog.BarrierMoved {
+		c.route.excusedUntil = now + barrierInterval + allowance
+	}
 }
 
 func (r *route) hasParentWithRole(role topology.Role) bool {
@@ -112,11 +132,11 @@ func (t *tree) advanceRoute(now time.Duration, state *channel) []topology.Node {
 }
 
 // handlePassedBarrier decides whether the node that passed a barrier becomes the parent.
-func (t *tree) handlePassedBarrier(state *channel, passed passedProbe, barrierStart time.Duration) {
+func (t *tree) handlePassedBarrier(state *channel, passed passedProbe) {
 	route, isRelay := &state.route, passed.sender.isRelay()
 	isOfferAccepted := passed.sender.node.Name == passed.offeredWriter && route.offeredWriter == passed.offeredWriter
 	switch {
-	case barrierStart < route.startedAt:
+	case passed.startedAt < route.startedAt:
 		return
 	case passed.sender == route.parent:
 		if isRelay {
@@ -132,7 +152,7 @@ func (t *tree) handlePassedBarrier(state *channel, passed passedProbe, barrierSt
 	case routeRelocating:
 		isAdopted = isAdopted || isRelay && route.needsAnotherRelay()
 	case routeSuspect:
-		isAdopted = isAdopted || !route.parent.isRelay()
+		isAdopted = isAdopted || !route.parent.isRelay() && route.isSlowerThan(&passed)
 		route.replacement = &passed
 		t.setTimer(state, passed.passedAt+forwardingInterval)
 	case routeReplacing:

@@ -27,6 +27,8 @@ const (
 // search decides which nodes a channel probes, and when. It outlives the channel's routes.
 type search struct {
 	nextProbeAt, nextRelocationAt time.Duration
+	// minProbeInterval is the time in which the last origin that lacked CPU time can answer. A faster probe would only delay it.
+	minProbeInterval time.Duration
 	// A cursor counts the probes of one role.
 	relayCursor, originCursor int
 	// skippedRelayCount is how far refusals have moved the start of the channel's order of relays. It outlasts an
@@ -40,7 +42,7 @@ type search struct {
 
 // endOutage makes the next outage start with a probe. Once the parent is settled, that is of the first candidate.
 func (s *search) endOutage(isParentSettled bool) {
-	s.nextProbeAt = 0
+	s.nextProbeAt, s.minProbeInterval = 0, 0
 	if isParentSettled {
 		s.relayCursor, s.originCursor, s.refusalCount = 0, 0, 0
 	}
@@ -79,6 +81,7 @@ func (t *tree) selectOutageProbes(now time.Duration, state *channel) (targets []
 			interval = min(max(minRelayProbeInterval, outageDuration/2), maxProbeInterval)
 		}
 	}
+	interval = max(interval, search.minProbeInterval)
 	interval -= time.Duration(t.random.Int64N(int64(interval / 4)))
 	if len(targets) == 0 || outageDuration >= originFallbackDelay {
 		targets = append(targets, t.selectCandidate(now, state, topology.RoleOrigin, &search.originCursor)...)

@@ -55,6 +55,9 @@ type channel struct {
 	window   Window
 	listings listingHistory
 	isAbsent bool
+	// isSuspended is from the newest barrier that the writer answered.
+	isSuspended bool
+	audience    audience
 	// unlistedEnd is the newest position that a barrier has reported as unlisted, or zero.
 	unlistedEnd media.Position
 	// id and firstSequence are from the newest barrier that passed. Earlier records belong to a deleted channel.

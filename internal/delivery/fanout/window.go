@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/media"
@@ -21,6 +22,10 @@ type View struct {
 	IsUnlisted bool
 	// RequiresToken and IsDeleted are those of a partlog.Confirmation that is no older than ConfirmedAt.
 	RequiresToken, IsDeleted bool
+	// IsSuspended reports that the channel's writer takes no frames because it lacks CPU time.
+	IsSuspended bool
+	// ViewerCount is where an edge stores the channel's audience, by which writers rank their channels. It is nil in the zero View.
+	ViewerCount *atomic.Int64
 
 	requestRungs func(rungs media.RungSet, start media.Position)
 	// FetchPayload makes an edge fetch rungs of the one record at position. It is nil in the zero View.

@@ -20,6 +20,7 @@ const (
 	ReasonNotReady       = "not-ready"
 	ReasonUnconfirmed    = "unconfirmed"
 	ReasonOverloaded     = "overloaded"
+	ReasonSuspended      = "suspended"
 	ReasonDraining       = "draining"
 	ReasonNoPlaybackKeys = "no-playback-keys"
 )

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -43,6 +44,8 @@ type connector struct {
 	pendingCount int
 	// silentWriter is the address of the last connection's writer, if this node or a forwarder timed out on it.
 	silentWriter string
+	// hasWaited reports that an origin has held a hello for lack of CPU time since the last accepted connection.
+	hasWaited bool
 	// busySince is the time of the first of the consecutive attempts that ended with ReasonBusy.
 	busySince time.Time
 	// forwardedDurations grows with each move to the writer, so that an unusable direct path is tried rarely.
@@ -74,6 +77,10 @@ func (c *connector) run(ctx context.Context) error {
 		case (reason == ReasonEnded || reason == ReasonTimedOut) && c.publisher.isEndingBroadcast(): // The confirmation of the end was lost.
 			return ErrClosed
 		case reason == ReasonUnavailable:
+		case reason == ReasonSuspended:
+			// The writer holds the next hello. The delay spreads the handshakes of all the channels that it has suspended.
+			c.nextAddress.CompareAndSwap(nil, new(address))
+			wait.Sleep(ctx, rand.N(minSilenceTimeout))
 		case reason == ReasonPending:
 			// Another origin would start a competing takeover, and add to the load that makes this one slow.
 			if c.pendingCount++; c.pendingCount%maxPendingCount != 0 {
@@ -167,9 +174,10 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 		c.retry.recordSilence(c.retry.timeout)
 	}
 	replayAge := maxReplayAge
-	if acceptance.IsLossMarked || c.retry.isOverloaded() {
+	if acceptance.IsLossMarked || c.retry.isOverloaded() || c.hasWaited {
 		replayAge = maxReplayAgeAfterLoss
 	}
+	c.hasWaited = false
 	c.publisher.attachConnection(conn, address, acceptance, replayAge)
 	defer c.publisher.detachConnection()
 	if direct, isFound := c.findDirectAddress(acceptance.WriterAddress); isFound && direct != address && acceptance.isForwarded {
@@ -182,7 +190,11 @@ func (c *connector) runAcceptedConnection(ctx context.Context, conn *wire.Conn, 
 		c.silentWriter = acceptance.WriterAddress
 	}
 	c.retry.recordDisconnection(c.silentWriter != "")
-	if acceptance.isForwarded && !isTimeout(err) {
+	isWriterSlow := GetRefusal(err).Reason == ReasonSuspended || errors.Is(err, net.ErrClosed) && c.retry.announcedTimeout > minSilenceTimeout
+	if direct, isFound := c.findDirectAddress(acceptance.WriterAddress); isFound && isWriterSlow {
+		// The channel is suspended, or the backlog has overflowed. Another origin could only forward it, at twice the cost.
+		c.nextAddress.CompareAndSwap(nil, &direct)
+	} else if acceptance.isForwarded && !isTimeout(err) {
 		// The forwarder is alive and can take over, whereas the next address might be the failed writer's.
 		c.nextAddress.CompareAndSwap(nil, &address)
 	}
@@ -208,10 +220,10 @@ func (c *connector) dialSocket(ctx context.Context, address string) (net.Conn, e
 }
 
 func (c *connector) connect(ctx context.Context, address string) (*wire.Conn, error) {
-	dialContext, cancel := context.WithTimeout(ctx, c.retry.timeout)
+	dialContext, cancel := context.WithTimeout(ctx, c.retry.getTimeout())
 	defer cancel()
 	options := encoderOptions
-	options.SilenceTimeout = c.retry.timeout
+	options.SilenceTimeout = c.retry.getTimeout()
 	if c.config.ListOrigins != nil {
 		return c.config.PeerDialer.Dial(dialContext, address, adapterService, options)
 	}
@@ -288,11 +300,12 @@ func describeHandshakeError(address string, err error) error {
 
 func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	c.attempt++
+	c.retry.announcedTimeout = 0
 	config := c.config
 	hello := Hello{
 		Channel: config.Channel, StreamKey: config.StreamKey, SessionID: config.SessionID, Attempt: c.attempt,
 		Format: config.Format, Identity: c.publisher.GetIdentity(), IsEndRequest: config.isEndRequest,
-		HasDates: config.HasDates, silenceTimeout: c.retry.timeout,
+		HasDates: config.HasDates, silenceTimeout: c.retry.timeout, acceptsNotices: true,
 	}
 	if !config.OpenTime.IsZero() {
 		hello.ConnectionAge = time.Since(config.OpenTime)
@@ -301,7 +314,14 @@ func (c *connector) sendHello(conn *wire.Conn) (Acceptance, error) {
 	_ = conn.Send(typeHello, hello.marshal()) // Receive returns the failure.
 	timer := time.AfterFunc(acceptanceTimeout, conn.Close)
 	defer timer.Stop()
-	switch message, err := conn.Receive(); {
+	message, err := conn.Receive()
+	for ; err == nil && message.Type == typeNotice; message, err = conn.Receive() {
+		if err := c.handleNotice(conn, message.Body); err != nil {
+			return Acceptance{}, err
+		}
+		timer.Reset(acceptanceTimeout + c.retry.announcedTimeout)
+	}
+	switch {
 	case err != nil:
 		return Acceptance{}, fmt.Errorf("wait for acceptance: %w", err)
 	case message.Type == typeRefusal:
@@ -320,9 +340,11 @@ func (c *connector) handleMessage(conn *wire.Conn, message wire.Message) error {
 		if err == nil {
 			c.publisher.handleAcknowledgement(acknowledgement)
 			c.retry.recordAcknowledgement(conn.TakeLongestSilence())
-			conn.SetSilenceTimeout(c.retry.timeout)
+			conn.SetSilenceTimeout(c.retry.getTimeout())
 		}
 		return err
+	case typeNotice:
+		return c.handleNotice(conn, message.Body)
 	case typeRefusal:
 		return unmarshalRefusal(message.Body)
 	case typeFinished:

@@ -31,7 +31,8 @@ type EncoderConn struct {
 	// IsForwarded reports that another origin passed the connection on, so that it must not be forwarded again.
 	IsForwarded bool
 
-	conn *wire.Conn
+	conn    *wire.Conn
+	notices noticeSender
 }
 
 // MeasureConnectionAge returns an upper bound on the time since the host connected, or 0 if that is unknown. Unlike the hello's value,
@@ -90,6 +91,7 @@ func (c *EncoderConn) Receive() (Input, error) {
 
 // Accept answers the hello. This and the following methods leave a failure for Receive to report.
 func (c *EncoderConn) Accept(acceptance Acceptance) {
+	c.endPostponement()
 	acceptance.isForwarded = c.IsForwarded
 	_ = c.conn.Send(typeAcceptance, acceptance.marshal())
 }
@@ -103,7 +105,12 @@ func (c *EncoderConn) Acknowledge(acknowledgement Acknowledgement) {
 func (c *EncoderConn) ConfirmFinish() { c.sendLastMessage(typeFinished, nil) }
 
 // Refuse sends a refusal and closes the connection.
-func (c *EncoderConn) Refuse(refusal *Refusal) { c.sendLastMessage(typeRefusal, refusal.marshal()) }
+func (c *EncoderConn) Refuse(refusal *Refusal) {
+	if refusal.Reason == ReasonSuspended && !c.Hello.acceptsNotices { // An unknown reason is final.
+		refusal = &Refusal{Reason: ReasonPending, Message: refusal.Message}
+	}
+	c.sendLastMessage(typeRefusal, refusal.marshal())
+}
 
 func (c *EncoderConn) sendLastMessage(messageType wire.MessageType, body []byte) {
 	_ = c.conn.Send(messageType, body)
@@ -121,10 +128,10 @@ func (c *EncoderConn) Proxy(ctx context.Context, peerAddress string, dialer wire
 }
 
 func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service string, dialer wire.Dialer) error {
-	dialContext, cancel := context.WithTimeout(ctx, c.Hello.silenceTimeout)
-	defer cancel()
 	options := encoderOptions
-	options.SilenceTimeout = c.Hello.silenceTimeout
+	options.SilenceTimeout = c.getWriterTimeout()
+	dialContext, cancel := context.WithTimeout(ctx, options.SilenceTimeout)
+	defer cancel()
 	writer, err := dialer.Dial(dialContext, peerAddress, service, options)
 	if err != nil {
 		return fmt.Errorf("forward to the writer: %w", err)
@@ -142,7 +149,12 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 			return nil
 		})
 	}()
-	_ = writer.ReceiveAll(func(message wire.Message) error { return c.conn.Send(message.Type, message.Body) })
+	_ = writer.ReceiveAll(func(message wire.Message) error {
+		if message.Type == typeNotice {
+			return c.forwardNotice(writer, message.Body)
+		}
+		return c.conn.Send(message.Type, message.Body)
+	})
 	c.conn.FlushAndClose(lingerTimeout)
 	return nil
 }

@@ -34,6 +34,8 @@ const (
 	typeAcknowledgement
 	typeRefusal
 	typeFinished
+	// typeNotice may precede the acceptance, and any later message.
+	typeNotice
 )
 
 const (
@@ -77,6 +79,8 @@ type Hello struct {
 
 	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
 	silenceTimeout time.Duration
+	// acceptsNotices reports that the encoder knows typeNotice and ReasonSuspended.
+	acceptsNotices bool
 }
 
 // Acceptance is the writer's answer to a Hello.
@@ -125,7 +129,12 @@ func (h *Hello) marshal() []byte {
 	encoder.Bool(h.IsEndRequest)
 	encoder.Int(h.Date.UnixMilli())
 	h.Format.EncodeDisplays(&encoder)
-	return encoder.Buffer
+	return codec.Marshal(encoder.Buffer, h.visitExtension)
+}
+
+// visitExtension defines the fields that released encoders do not send.
+func (h *Hello) visitExtension(f *codec.Fields) {
+	f.Bool(1, &h.acceptsNotices)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {
@@ -146,6 +155,9 @@ func unmarshalHello(body []byte) (Hello, error) {
 		hello.Date = time.UnixMilli(decoder.Int()).UTC()
 	}
 	hello.Format.DecodeDisplays(decoder)
+	if decoder.HasMore() {
+		decoder.Message(hello.visitExtension)
+	}
 	hello.EncoderID = cmp.Or(hello.EncoderID, hello.SessionID)
 	if err := decoder.Err(); err != nil {
 		return Hello{}, err

@@ -12,10 +12,11 @@ type Reason string
 
 // The reasons for which an origin refuses or stops a session. A Publisher tries again after ReasonUnavailable, and
 // for a short time after ReasonBusy. ReasonPending means that the origin's takeover is slow but continues, so a
-// Publisher asks the same origin again. The others are final.
+// Publisher asks the same origin again, as it does after ReasonSuspended. The others are final.
 const (
 	ReasonUnavailable    Reason = "unavailable"
 	ReasonPending        Reason = "pending"
+	ReasonSuspended      Reason = "suspended"
 	ReasonBusy           Reason = "busy"
 	ReasonUnknownChannel Reason = "unknown_channel"
 	ReasonUnauthorized   Reason = "unauthorized"

@@ -24,6 +24,8 @@ const (
 type retryPolicy struct {
 	// timeout bounds a dial, a handshake and a silence. It is the RTO of RFC 6298, over silences in place of round trips.
 	timeout, smoothedSilence, silenceVariation time.Duration
+	// announcedTimeout is the least timeout that the last origin has asked for, because it lacks CPU time.
+	announcedTimeout time.Duration
 	// longestSilence is that of the sample in progress.
 	longestSilence time.Duration
 	recentSamples  [recentSampleCount]time.Duration
@@ -46,6 +48,8 @@ func newRetryPolicy() retryPolicy {
 		},
 	}
 }
+
+func (r *retryPolicy) getTimeout() time.Duration { return max(r.timeout, r.announcedTimeout) }
 
 // recordAcknowledgement records the longest time without a byte from the writer since its previous acknowledgement.
 func (r *retryPolicy) recordAcknowledgement(silence time.Duration) {

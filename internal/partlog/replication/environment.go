@@ -96,13 +96,14 @@ type observer struct {
 
 func (o observer) OnWriterStarted(log *partlog.Writer) {
 	writer := &Writer{
-		WriterInfo: log.WriterInfo,
-		service:    o.Service,
-		log:        log,
-		nextIndex:  log.FirstIndex(),
-		committed:  make(chan *media.Header, maxBacklog),
-		stalled:    make(chan struct{}),
-		done:       make(chan struct{}),
+		WriterInfo:        log.WriterInfo,
+		service:           o.Service,
+		log:               log,
+		nextIndex:         log.FirstIndex(),
+		committed:         make(chan *media.Header, maxBacklog),
+		stalled:           make(chan struct{}),
+		suspensionChanges: make(chan struct{}, 1),
+		done:              make(chan struct{}),
 	}
 	o.writers[log] = writer
 	o.onWriter(writer)
@@ -131,6 +132,15 @@ func (o observer) OnHistoryLoaded(log *partlog.Writer, records []*media.Record) 
 func (o observer) OnWriterStalled(log *partlog.Writer) {
 	select {
 	case o.writers[log].stalled <- struct{}{}:
+	default:
+	}
+}
+
+func (o observer) OnWriterSuspended(log *partlog.Writer, isSuspended bool) {
+	writer := o.writers[log]
+	writer.isSuspended.Store(isSuspended)
+	select {
+	case writer.suspensionChanges <- struct{}{}:
 	default:
 	}
 }

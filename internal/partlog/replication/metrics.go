@@ -6,17 +6,19 @@ import (
 )
 
 type metrics struct {
-	commitSeconds   prometheus.Histogram
-	syncSeconds     prometheus.Histogram
-	takeoverSeconds *prometheus.HistogramVec
-	writtenBytes    prometheus.Counter
-	stateWrites     prometheus.Counter
-	failedBarriers  prometheus.Counter
-	linkFailures    prometheus.Counter
-	diskErrors      *prometheus.CounterVec
-	overflows       *prometheus.CounterVec
-	storedChannels  prometheus.Gauge
-	writtenChannels prometheus.Gauge
+	commitSeconds     prometheus.Histogram
+	syncSeconds       prometheus.Histogram
+	takeoverSeconds   *prometheus.HistogramVec
+	writtenBytes      prometheus.Counter
+	stateWrites       prometheus.Counter
+	failedBarriers    prometheus.Counter
+	linkFailures      prometheus.Counter
+	diskErrors        *prometheus.CounterVec
+	overflows         *prometheus.CounterVec
+	storedChannels    prometheus.Gauge
+	writtenChannels   prometheus.Gauge
+	suspendedChannels prometheus.Gauge
+	queueSeconds      prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -52,6 +54,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}, []string{"queue"}),
 		storedChannels: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_log_stored_channels", Help: "Channels of which this node is a store.",
+		}),
+		suspendedChannels: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "vaselka_log_suspended_channels", Help: "Channels that this writer has suspended for lack of CPU time.",
+		}),
+		queueSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "vaselka_log_queue_seconds", Help: "Time for which a sampled task waited for a processor and for the log's loop.", Buckets: buckets,
 		}),
 		writtenChannels: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "vaselka_log_written_channels", Help: "Channels of which this node is the writer.",

@@ -28,7 +28,7 @@ import (
 const (
 	// DefaultCapacity is 150 MB/s of channels at 10.2 Mbit/s.
 	DefaultCapacity = 120
-	// maxTaskCount bounds the loop's queue. When it is full, connections stop reading and barriers are dropped.
+	// maxTaskCount bounds each of the loop's queues. When that of the tasks is full, connections stop reading.
 	maxTaskCount = 4096
 )
 
@@ -50,6 +50,8 @@ type Config struct {
 	Capacity   int
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
+	// MeasuresQueueDelay makes the service shed work when it lacks CPU time. It must be the only one in its process.
+	MeasuresQueueDelay bool
 	// ReadBootTime is the clock that includes suspensions. The default is suspension.ReadBootTime.
 	ReadBootTime func() time.Duration
 }
@@ -63,11 +65,14 @@ type Sink interface {
 
 // Service is an origin's share of every channel's log.
 type Service struct {
-	config        Config
-	clock         *clock
-	metrics       *metrics
-	disk          *disk
-	tasks         chan func()
+	config  Config
+	clock   *clock
+	metrics *metrics
+	disk    *disk
+	tasks   chan func()
+	// barriers is separate from tasks, so that no backlog of messages delays or drops a barrier.
+	barriers      chan func()
+	queueDelay    queueDelayWatchers
 	stopped       chan struct{}
 	watchedStates *metadata.Selection[partlog.State]
 
@@ -99,6 +104,7 @@ func New(config Config) (*Service, error) {
 		clock:            newClock(config.ReadBootTime),
 		metrics:          newMetrics(config.Registerer),
 		tasks:            make(chan func(), maxTaskCount),
+		barriers:         make(chan func(), maxTaskCount),
 		stopped:          make(chan struct{}),
 		stateChanges:     map[string]metadata.Entry[partlog.State]{},
 		broadcastChanges: map[string]bool{},
@@ -131,6 +137,9 @@ func (s *Service) Run(ctx context.Context, sink Sink, onWriter func(*Writer)) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { s.disk.run(ctx) })
 	tasks.Go(func() { s.watchedStates.Run(ctx) })
+	if s.config.MeasuresQueueDelay {
+		tasks.Go(func() { s.sampleQueueDelay(ctx) })
+	}
 	s.runLoop(ctx)
 	close(s.stopped)
 	for log := range s.writers {
@@ -161,6 +170,8 @@ func (s *Service) runLoop(ctx context.Context) {
 			return
 		case task := <-s.tasks:
 			task()
+		case task := <-s.barriers:
+			task()
 		case <-s.hasChanges:
 			s.observeChanges()
 		case <-ticker.C:
@@ -185,6 +196,7 @@ func (s *Service) tick() {
 	s.node.Tick()
 	s.disk.reportBlockedWrite()
 	s.metrics.setChannelCounts(s.node.CountChannels())
+	s.metrics.suspendedChannels.Set(float64(s.node.CountSuspendedChannels()))
 }
 
 // post runs task in the loop, unless the service has stopped. The loop itself must not call it.
@@ -248,8 +260,7 @@ func (s *Service) observeChanges() {
 // Confirm implements fanout.Source.
 func (s *Service) Confirm(channels []string, reply func(channel string, confirmation partlog.Confirmation)) {
 	channels = slices.Clone(channels)
-	select {
-	case s.tasks <- func() {
+	s.postBarrierTask(func() {
 		for _, name := range channels {
 			s.node.Confirm(name, func(confirmation partlog.Confirmation) {
 				if confirmation.Status == partlog.BarrierUnavailable {
@@ -258,7 +269,21 @@ func (s *Service) Confirm(channels []string, reply func(channel string, confirma
 				reply(name, confirmation)
 			})
 		}
-	}:
+	})
+}
+
+// ObserveViewerCounts implements fanout.Source.
+func (s *Service) ObserveViewerCounts(channels []string, counts []int) {
+	s.postBarrierTask(func() {
+		for index, name := range channels {
+			s.node.ObserveViewerCount(name, counts[index])
+		}
+	})
+}
+
+func (s *Service) postBarrierTask(task func()) {
+	select {
+	case s.barriers <- task:
 	default:
 		s.metrics.overflows.WithLabelValues("barriers").Inc()
 	}

@@ -24,13 +24,15 @@ type Writer struct {
 	log       *partlog.Writer
 	nextIndex uint64
 	// uncommittedCount is decremented after the send to committed, so the two never undercount the backlog.
-	uncommittedCount atomic.Int64
-	committed        chan *media.Header
-	stalled          chan struct{}
-	done             chan struct{}
-	err              error
-	newestLoaded     atomic.Pointer[media.Header]
-	unrecordedEvents atomic.Pointer[[]media.Event]
+	uncommittedCount  atomic.Int64
+	committed         chan *media.Header
+	stalled           chan struct{}
+	isSuspended       atomic.Bool
+	suspensionChanges chan struct{}
+	done              chan struct{}
+	err               error
+	newestLoaded      atomic.Pointer[media.Header]
+	unrecordedEvents  atomic.Pointer[[]media.Event]
 }
 
 // Append sets the record's Timeline, Index and Events and starts its replication, without waiting for it. The record is
@@ -68,6 +70,13 @@ func (w *Writer) ListUnrecordedEvents() []media.Event {
 // Stalled is signalled repeatedly while the writer cannot commit. The caller then disconnects its encoder, whose next
 // origin takes the channel over if it can. The writer keeps trying, and Acquire returns it again if it recovers.
 func (w *Writer) Stalled() <-chan struct{} { return w.stalled }
+
+// IsSuspended reports that the origin lacks the CPU time for this channel. The caller then disconnects its encoder and appends no
+// gap. Acquire waits until the suspension has ended.
+func (w *Writer) IsSuspended() bool { return w.isSuspended.Load() }
+
+// SuspensionChanges is signalled after each change of IsSuspended.
+func (w *Writer) SuspensionChanges() <-chan struct{} { return w.suspensionChanges }
 
 // Done is closed when the writer has stopped and the channel has been withdrawn from the fan-out tree.
 func (w *Writer) Done() <-chan struct{} { return w.done }

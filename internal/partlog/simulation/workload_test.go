@@ -15,11 +15,12 @@ var ladder = media.Ladder{{Name: "240p"}}
 // broadcast plays the origin of one writer. Every writer keeps appending, with or without an encoder, as the
 // packager's gap records do, so superseded writers compete with their successors.
 type broadcast struct {
-	process   *process
-	channel   *channel
-	writer    *partlog.Writer
-	last      *recordFacts
-	isStalled bool
+	process     *process
+	channel     *channel
+	writer      *partlog.Writer
+	last        *recordFacts
+	isStalled   bool
+	isSuspended bool
 	// served holds the records that the writer has passed to the fan-out tree with their payloads.
 	served map[*recordFacts]bool
 }
@@ -185,6 +186,10 @@ func (p *process) OnHistoryLoaded(writer *partlog.Writer, records []*media.Recor
 }
 
 func (p *process) OnWriterStalled(writer *partlog.Writer) { p.writers[writer].isStalled = true }
+
+func (p *process) OnWriterSuspended(writer *partlog.Writer, isSuspended bool) {
+	p.writers[writer].isSuspended = isSuspended
+}
 
 func (p *process) OnWriterStopped(writer *partlog.Writer, reason error) {
 	p.world.printEvent("%s stops writing %s: %v", p.identity.Name, writer.Channel, reason)

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -62,6 +63,8 @@ type Conn struct {
 	reader      *bufio.Reader
 	wakeWriter  chan struct{}
 	done        chan struct{}
+	// heartbeatInterval replaces that of options, unless it is 0.
+	heartbeatInterval atomic.Int64
 
 	mutex       sync.Mutex
 	queue       sendQueue
@@ -181,6 +184,11 @@ func (c *Conn) SetMaxMessageSize(size int) { c.options.MaxMessageSize = size }
 // SetSilenceTimeout changes a nonzero Options.SilenceTimeout. Only the goroutine that calls Receive may call it, and
 // only after a message has arrived.
 func (c *Conn) SetSilenceTimeout(timeout time.Duration) { c.transport.silenceTimeout = timeout }
+
+// SetHeartbeatInterval changes a nonzero Options.HeartbeatInterval, from the next write on. It is safe for concurrent use.
+func (c *Conn) SetHeartbeatInterval(interval time.Duration) {
+	c.heartbeatInterval.Store(int64(interval))
+}
 
 // TakeLongestSilence returns the longest wait for a byte since the previous call. It has the conditions of
 // SetSilenceTimeout.

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"net"
 	"time"
@@ -43,7 +44,7 @@ func (c *Conn) runWriter() {
 	var batch sendQueue
 	for {
 		if c.options.HeartbeatInterval > 0 {
-			heartbeatTimer.Reset(c.options.HeartbeatInterval)
+			heartbeatTimer.Reset(cmp.Or(time.Duration(c.heartbeatInterval.Load()), c.options.HeartbeatInterval))
 		}
 		select {
 		case <-c.done:

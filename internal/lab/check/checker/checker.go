@@ -208,6 +208,7 @@ func (c *checker) handleMedia(e *exchange) {
 	}
 	if e.kind == kindInit {
 		c.checkUnchanged(e, &e.channel.init(e.name).media)
+		c.checkInitSectionUse(e, e.name)
 		return
 	}
 	e.viewer.channelName = e.channelName

@@ -88,6 +88,7 @@ func (c *checker) addSegmentListing(e *exchange, segment *segmentState, listed *
 		// An init section's window starts again with each listing.
 		rendition := e.channel.init(init.name)
 		rendition.isListed, rendition.listInstant = true, e.endInstant()
+		c.checkInitSectionUse(e, init.name)
 	}
 	for index, part := range listed.Parts {
 		c.addPartListing(e, segment, m3u8.Position{Sequence: listed.Sequence, Part: index}, part)

@@ -80,6 +80,13 @@ func (c *checker) checkContent(e *exchange) {
 	}
 }
 
+// checkInitSectionUse requires that only gaps are listed with a placeholder, with which no frame of the encoder decodes.
+func (c *checker) checkInitSectionUse(e *exchange, name string) {
+	if section := e.channel.init(name); section.isListed && section.media != nil && section.media.IsPlaceholder {
+		c.reportExchange(ruleWrongContent, e, "media is listed with the placeholder init section %s", name)
+	}
+}
+
 // checkContinuity walks the parts of a segment, which follows all that were walked before.
 func (c *checker) checkContinuity(channel *channelState, segment *segmentState) {
 	if !segment.isListed {

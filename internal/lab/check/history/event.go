@@ -107,6 +107,8 @@ type Media struct {
 	HasTone bool `json:"tone,omitempty"`
 	// HasSilence reports that any audio frame is silence. A part has neither if its audio arrived late, and follows in the next.
 	HasSilence bool `json:"silence,omitempty"`
+	// IsPlaceholder reports an init section that the writer has generated for gaps, because it knew no encoder's format.
+	IsPlaceholder bool `json:"placeholder,omitempty"`
 	// Error is set if the bytes are not what an encoder produced.
 	Error string `json:"error,omitempty"`
 }

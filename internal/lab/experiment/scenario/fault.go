@@ -23,6 +23,7 @@ const (
 	ActionBacklog   Action = "backlog"
 	ActionDelay     Action = "delay"
 	ActionThrottle  Action = "throttle"
+	ActionLimitCPU  Action = "limit_cpu"
 	ActionRestore   Action = "restore"
 )
 
@@ -56,7 +57,7 @@ const (
 var (
 	nodeActions = []Action{
 		ActionKill, ActionPowerLoss, ActionPause, ActionPartition, ActionDrain, ActionFullDisk, ActionSlowDisk, ActionBacklog,
-		ActionDelay, ActionThrottle, ActionRestore,
+		ActionDelay, ActionThrottle, ActionLimitCPU, ActionRestore,
 	}
 	otherActions = []Action{
 		ActionStallUplink, ActionShapeUplink, ActionResetConnection, ActionRestartEncoder, ActionSecondEncoder, ActionStopRung,
@@ -85,7 +86,9 @@ const (
 	TargetControl Target = "control"
 	// TargetZone is every node in the writer's zone.
 	TargetZone Target = "zone"
-	TargetAll  Target = "all"
+	// TargetOrigins is every origin.
+	TargetOrigins Target = "origins"
+	TargetAll     Target = "all"
 )
 
 // Direction is the traffic that a partition drops, as seen from its targets.
@@ -128,6 +131,8 @@ type Fault struct {
 	Peers []topology.Role `yaml:"peers"`
 	// Delay is what ActionDelay adds to each packet.
 	Delay time.Duration `yaml:"delay"`
+	// CPUShare is the share of its recent CPU time that ActionLimitCPU leaves to each target.
+	CPUShare float64 `yaml:"cpu_share"`
 	// During is an action on the channel that starts with the fault.
 	During Action `yaml:"during"`
 	// Steps are those of ActionShapeUplink.
@@ -154,7 +159,7 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	}
 	for targetIndex, target := range fault.Targets {
 		requireOneOf(v, fmt.Sprintf("%stargets[%d]", path, targetIndex), target, TargetWriter, TargetStore,
-			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetAll)
+			TargetSuccessor, TargetIngest, TargetRelay, TargetEdge, TargetRouter, TargetControl, TargetZone, TargetOrigins, TargetAll)
 	}
 	isSet := func(key string, actions ...Action) bool {
 		_, isPresent := v.lines[path+key]
@@ -181,6 +186,9 @@ func (s *Scenario) validateFault(v *validator, index int) {
 	}
 	if isSet("delay", ActionDelay) || fault.Action == ActionDelay {
 		requireRange(v, path+"delay", fault.Delay, time.Millisecond, s.Duration)
+	}
+	if isSet("cpu_share", ActionLimitCPU) || fault.Action == ActionLimitCPU {
+		requireRange(v, path+"cpu_share", fault.CPUShare, 0.01, 1)
 	}
 	if fault.Action == ActionRestore {
 		v.require(slices.Equal(fault.Targets, []Target{TargetAll}), path+"targets", fault.Targets, "[all]")

@@ -17,7 +17,7 @@ import (
 func TestRandomLanesDrawEveryActionButTheScriptedOnes(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	drawn := map[scenario.Action]bool{
-		scenario.ActionDrain: true, scenario.ActionDelay: true, scenario.ActionThrottle: true,
+		scenario.ActionDrain: true, scenario.ActionDelay: true, scenario.ActionThrottle: true, scenario.ActionLimitCPU: true,
 		scenario.ActionRestore: true, scenario.ActionRotateKey: true, scenario.ActionPostCues: true, scenario.ActionShapeUplink: true,
 	}
 	for range 1000 {

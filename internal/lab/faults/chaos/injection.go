@@ -46,6 +46,7 @@ var actions = map[scenario.Action]func(*injection, context.Context) error{
 	scenario.ActionPartition:       (*injection).partitionNodes,
 	scenario.ActionBacklog:         (*injection).backlogNodes,
 	scenario.ActionDelay:           (*injection).delayNodes,
+	scenario.ActionLimitCPU:        (*injection).limitCPU,
 	scenario.ActionThrottle:        (*injection).throttleNodes,
 	scenario.ActionDrain:           (*injection).drainNodes,
 	scenario.ActionFullDisk:        (*injection).fillDisks,
@@ -161,6 +162,9 @@ func describeFault(fault scenario.Fault) string {
 	}
 	if len(fault.Peers) > 0 {
 		words = append(words, fmt.Sprint("from ", fault.Peers))
+	}
+	if fault.CPUShare != 0 {
+		words = append(words, fmt.Sprint("to ", fault.CPUShare))
 	}
 	if fault.Delay != 0 {
 		words = append(words, fmt.Sprint("by ", fault.Delay))

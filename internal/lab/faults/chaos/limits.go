@@ -36,7 +36,7 @@ func (j *injection) limits() history.Limits {
 		return history.Limits{PartInterval: hostReleaseTime + recoveryTime}
 	case slices.Equal(j.fault.Targets, []scenario.Target{scenario.TargetZone}) && j.scenario.Channels.RTMPCount+j.scenario.Channels.SRTCount == 0:
 		return history.Limits{PartInterval: recoveryTime, Recovery: recoveryTime, IsLossless: true}
-	case action == scenario.ActionThrottle:
+	case action == scenario.ActionThrottle, action == scenario.ActionLimitCPU:
 		return history.Limits{Recovery: overloadRecoveryTime}
 	case action == scenario.ActionDelay && len(j.fault.Peers) == 0 && originCount == 1 && hasIngestNodes:
 		return history.Limits{PartInterval: silencePartInterval, IsLossless: true}

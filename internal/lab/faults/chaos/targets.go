@@ -35,7 +35,7 @@ func (j *injection) reserveNodes(ctx context.Context) error {
 		if len(candidates) == 0 {
 			return fmt.Errorf("%w %q: channel %s has stores %v", errNoTarget, target, j.channel, channel.Stores)
 		}
-		if target != scenario.TargetZone && target != scenario.TargetAll {
+		if target != scenario.TargetZone && target != scenario.TargetOrigins && target != scenario.TargetAll {
 			candidates = candidates[j.random.IntN(len(candidates)):][:1]
 		}
 		if target == scenario.TargetSuccessor {
@@ -92,6 +92,8 @@ func (j *injection) listCandidates(target scenario.Target, channel admin.Channel
 		})
 	case scenario.TargetZone:
 		return j.filterNodes(func(node *launcher.Node) bool { return writer != nil && node.Zone == writer.Zone })
+	case scenario.TargetOrigins:
+		return j.Cluster.ListNodes(topology.RoleOrigin)
 	case scenario.TargetAll:
 		// An ingest node's drain lasts until its shows end.
 		return j.filterNodes(func(node *launcher.Node) bool {

@@ -6,6 +6,7 @@ import (
 
 	"vaselka/internal/lab/check/history"
 	"vaselka/internal/media"
+	"vaselka/internal/media/avc"
 )
 
 var ladder = GetLadder()
@@ -44,12 +45,16 @@ func isSuccessor(previous, frame FrameInfo) bool {
 		frame.DecodeTime == previous.DecodeTime+int64(previous.Duration)
 }
 
-// DescribeInitSection verifies that an init section holds the named rung's parameter sets, and returns its
-// description for a history.
+// DescribeInitSection verifies that an init section holds the named rung's parameter sets or those of its gaps, and
+// returns its description for a history.
 func DescribeInitSection(data []byte, rungName string) *history.Media {
 	description := &history.Media{Size: len(data), Checksum: media.Checksum(data)}
 	rungIndex := ladder.FindRung(rungName)
-	if rungIndex < 0 || !bytes.Contains(data, buildSPS(&rungs[rungIndex])) || !bytes.Contains(data, buildPPS()) {
+	if rungIndex >= 0 {
+		placeholder := avc.BuildPlaceholderFormat(ladder).Video[rungIndex]
+		description.IsPlaceholder = bytes.Contains(data, placeholder.SPS) && bytes.Contains(data, placeholder.PPS)
+	}
+	if rungIndex < 0 || !description.IsPlaceholder && (!bytes.Contains(data, buildSPS(&rungs[rungIndex])) || !bytes.Contains(data, buildPPS())) {
 		description.Error = fmt.Sprintf("init section lacks the SPS or PPS of rung %q", rungName)
 	}
 	return description

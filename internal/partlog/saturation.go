@@ -1,0 +1,168 @@
+package partlog
+
+import (
+	"slices"
+	"time"
+)
+
+// A node that lacks CPU time knows it from the time that work waits in its own queues, and tells its peers. Lateness that such
+// a delay explains is no evidence of a fault, as long as answers keep arriving. See journal/collapse.md.
+
+const (
+	// busyDelay is the queue delay from which a node has no spare CPU time.
+	busyDelay = 10 * time.Millisecond
+	// saturatedDelay is the queue delay from which barriers, which wait in about ten queues, begin to expire.
+	saturatedDelay = 40 * time.Millisecond
+	// delaySampleCount samples make one median, so that a pause or a burst of records does not count.
+	delaySampleCount = 7
+	// stallCount stalls show a lack of CPU time if they cover most of the time since the first. One pause or two do not.
+	stallCount = 3
+	// allowanceFactor is the number of queues in which a request and its answer wait.
+	allowanceFactor = 6
+)
+
+// saturation is a node's evidence that it lacks CPU time.
+type saturation struct {
+	samples [delaySampleCount]time.Duration
+	// stalls are the last periods in which the process did not run, newest first.
+	stalls [stallCount]delay
+	// delay is the time that work waits at this node: the median of samples, or what the stalls cause.
+	delay time.Duration
+	// peakDelays holds the highest delay of the current period and of the previous one, or 0 if that was below busyDelay.
+	peakDelays    [2]time.Duration
+	periodStartAt time.Duration
+	busyAt        time.Duration
+	// saturatedSince is when delay reached saturatedDelay, or 0 if it has been below busyDelay since.
+	saturatedSince time.Duration
+}
+
+// ObserveQueueDelay passes one sample: how late a timer has fired, and how long its task has then waited for a processor and for the
+// node. It must be called for a timer of TickInterval, or never.
+func (n *Node) ObserveQueueDelay(timerDelay, taskDelay time.Duration) {
+	now, s := n.readClock(), &n.saturation
+	copy(s.samples[1:], s.samples[:])
+	if s.samples[0] = taskDelay; timerDelay >= TickInterval {
+		copy(s.stalls[1:], s.stalls[:])
+		s.stalls[0] = delay{now - taskDelay - timerDelay, now - taskDelay}
+	}
+	sorted := s.samples
+	s.delay = max(selectMedian(sorted[:]), s.calculateStallDelay(now-taskDelay))
+	if now-s.periodStartAt >= ProgressTimeout {
+		s.peakDelays, s.periodStartAt = [2]time.Duration{0, s.peakDelays[0]}, now
+	}
+	switch {
+	case s.delay < busyDelay:
+		s.saturatedSince = 0
+	case s.delay >= saturatedDelay && s.saturatedSince == 0:
+		s.saturatedSince = now
+		fallthrough
+	default:
+		s.busyAt, s.peakDelays[0] = now, max(s.peakDelays[0], s.delay)
+	}
+	n.updateCommonDelay()
+}
+
+// calculateStallDelay returns the mean wait of input that arrives during a typical stall, or 0 if stalls are rare. A process that
+// exceeds a quota is stopped as a whole, so its queues are in the kernel.
+func (s *saturation) calculateStallDelay(now time.Duration) time.Duration {
+	var durations [stallCount]time.Duration
+	for index, stall := range s.stalls {
+		durations[index] = stall.end - stall.start
+	}
+	// The longest stall counts as a typical one, or it alone would cover the time.
+	typical, runTime := selectMedian(durations[:]), now-s.stalls[stallCount-1].start
+	for _, duration := range durations {
+		runTime -= duration
+	}
+	if runTime > stallCount*typical/2 {
+		return 0
+	}
+	return typical / 2
+}
+
+// GetQueueDelay returns the highest queue delay of the last seconds, or 0 if the node has had spare CPU time throughout. A node that
+// has suspended a channel has none.
+func (n *Node) GetQueueDelay() time.Duration {
+	delay := slices.Max(n.saturation.peakDelays[:])
+	if n.shedding.suspendedCount > 0 {
+		return max(delay, busyDelay)
+	}
+	return delay
+}
+
+// hasSpareCPU reports whether the node may do work that no viewer waits for.
+func (n *Node) hasSpareCPU() bool {
+	return n.readClock()-n.saturation.busyAt > pingInterval && n.shedding.suspendedCount == 0
+}
+
+func (n *Node) isSaturated() bool {
+	s := &n.saturation
+	return s.delay >= saturatedDelay && n.readClock()-s.saturatedSince >= failureTimeout
+}
+
+// calculateAllowance returns the time by which a node's queue delay makes an answer late.
+func calculateAllowance(queueDelay time.Duration) time.Duration {
+	return min(allowanceFactor*queueDelay, ProgressTimeout)
+}
+
+func (n *Node) updateCommonDelay() {
+	n.commonDelay = max(min(2*n.overload.sharedDelay, ProgressTimeout), calculateAllowance(n.GetQueueDelay()))
+}
+
+// getRetryInterval returns the period of probes and of other repeated requests. It grows with the node's queues, which they lengthen.
+func (n *Node) getRetryInterval() time.Duration {
+	return min(probeInterval+calculateAllowance(n.GetQueueDelay()), failureTimeout)
+}
+
+// observeAnswer records the answer to a request on LaneControl. That lane keeps its order, so the peer has handled or lost every
+// earlier request.
+func (p *peer) observeAnswer(sentAt, now time.Duration) {
+	if sentAt > p.answeredUpTo {
+		p.answeredUpTo, p.progressAt = sentAt, now
+	}
+}
+
+// isSlowButAlive reports that this node or the peer lacks CPU time, and that the peer keeps answering, however late.
+func (n *Node) isSlowButAlive(p *peer) bool {
+	if p == nil || p.isDisconnected || p.queueDelay == 0 && n.GetQueueDelay() == 0 {
+		return false
+	}
+	return n.measureSilence(p.progressAt) < suspicionTimeout+calculateAllowance(p.queueDelay)
+}
+
+// isWaitingForCPU reports that the writer would have a quorum if no node were slow. A successor would need the same nodes.
+func (w *Writer) isWaitingForCPU() bool {
+	if w.isFrozen() || w.channel.state.IsClosing {
+		return false
+	}
+	isAnyNodeBusy := false
+	hasQuorum := w.selectQuorumValue(func(f *follower) uint64 {
+		p := w.node.peersByName[f.Name]
+		isAnyNodeBusy = isAnyNodeBusy || w.node.isSlowButAlive(p)
+		if f.isLost || p != nil && w.measureSilence(f) > suspicionTimeout || p == nil && f.Name != w.node.self.Name {
+			return 0
+		}
+		return 1
+	}) == 1
+	return hasQuorum && isAnyNodeBusy
+}
+
+// measureQuorumSilence returns the part of the time since the last confirmed round that is evidence of a fault.
+func (w *Writer) measureQuorumSilence() time.Duration {
+	silence := w.node.measureSilence(max(w.confirmedAt, w.idleAt))
+	if silence > suspicionTimeout && w.isWaitingForCPU() {
+		return 0
+	}
+	return silence
+}
+
+// getQueueDelay returns the highest queue delay among the writer's members.
+func (w *Writer) getQueueDelay() time.Duration {
+	delay := w.node.GetQueueDelay()
+	for _, f := range w.followers {
+		if p := w.node.peersByName[f.Name]; p != nil && w.node.isSlowButAlive(p) {
+			delay = max(delay, p.queueDelay)
+		}
+	}
+	return delay
+}

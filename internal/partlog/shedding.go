@@ -1,0 +1,224 @@
+package partlog
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Work has an order: the channels that run, then takeovers by audience, then new broadcasts, then copies and optional changes. If the
+// first alone exceeds the CPU time, the node suspends the channels with the fewest viewers. A suspended writer keeps its
+// generation, but takes no frames, lists no gaps, and confirms no barrier. See journal/collapse.md.
+
+const (
+	// audienceHalfLife lets a channel keep its rank after an outage has driven its viewers away.
+	audienceHalfLife = time.Minute
+	// These bound the takeovers that a node runs at once, with and without spare CPU time.
+	maxTakeoverCount, maxBusyTakeoverCount = 16, 2
+	// sheddingInterval is the time in which the effect of a suspension shows.
+	sheddingInterval = 2 * pingInterval
+	// One step suspends a share of the running writers, or resumes a share of all.
+	minSuspendedShare, maxSuspendedShare = 0.125, 0.5
+	minResumedShare, maxResumedShare     = 0.01, 0.1
+	// minRunningCount channels cost too little to be the cause of an overload.
+	minRunningCount = 4
+	// suspendedProbeInterval is below adoptionDelay.
+	suspendedProbeInterval = failureTimeout
+)
+
+// ErrOverloaded is wrapped by the error of an Acquire that waits for CPU time. The caller should repeat it on the same node.
+var ErrOverloaded = fmt.Errorf("%w: the origin lacks CPU time", ErrUnavailable)
+
+// audience is a decaying maximum of a channel's number of viewers.
+type audience struct {
+	viewerCount float64
+	observedAt  time.Duration
+}
+
+func (c *channel) estimateViewerCount() float64 {
+	return c.audience.viewerCount * math.Exp2(-float64(c.node.tickedAt-c.audience.observedAt)/float64(audienceHalfLife))
+}
+
+func (c *channel) roundViewerCount() int { return int(min(c.estimateViewerCount()+0.5, math.MaxInt32)) }
+
+func (c *channel) observeViewerCount(count int) {
+	if count > 0 {
+		c.audience = audience{max(float64(count), c.estimateViewerCount()), c.node.tickedAt}
+	}
+}
+
+// ObserveViewerCount passes the number of viewers for whom the fan-out tree asks this node about a channel.
+func (n *Node) ObserveViewerCount(channelName string, count int) {
+	if c := n.channelsByName[channelName]; c != nil {
+		c.observeViewerCount(count)
+	}
+}
+
+// compareAudiences puts the larger audience first. The seed keeps the order of equal ones stable.
+func compareAudiences(a, b *channel) int {
+	return cmp.Or(cmp.Compare(b.estimateViewerCount(), a.estimateViewerCount()), cmp.Compare(a.seed, b.seed))
+}
+
+// shedding is the state of a node's admission of work.
+type shedding struct {
+	suspendedCount int
+	// suspendedAt is the time of the last suspension, and suspensionDelay the queue delay then.
+	suspendedAt, suspensionDelay time.Duration
+	// resumedShare grows while resumptions leave spare CPU time.
+	resumedShare float64
+	// takeoverCount is the number of takeovers that have a slot, and hasQueuedTakeovers reports that others wait for one.
+	takeoverCount      int
+	hasQueuedTakeovers bool
+}
+
+// takeSlot reports whether the takeover may write to etcd. Those of running channels have been paid for by the changeBudget.
+func (t *takeover) takeSlot() bool {
+	n, s := t.node, &t.node.shedding
+	if t.slotAt != 0 || t.channel.writer != nil || t.cause == CauseHandover {
+		return true
+	}
+	if t.isQueued = s.hasQueuedTakeovers || !t.hasFreeSlot(); t.isQueued {
+		s.hasQueuedTakeovers = true
+		return false
+	}
+	t.slotAt = n.readClock()
+	s.takeoverCount++
+	return true
+}
+
+func (t *takeover) hasFreeSlot() bool {
+	n := t.node
+	switch {
+	case !t.channel.state.HasWriter() && (n.shedding.suspendedCount > 0 || n.saturation.saturatedSince != 0):
+		return false
+	case n.saturation.delay >= busyDelay:
+		return n.shedding.takeoverCount < maxBusyTakeoverCount
+	}
+	return n.shedding.takeoverCount < maxTakeoverCount
+}
+
+// rankTakeover puts a broadcast whose encoder waits first, and a new one last.
+func rankTakeover(c *channel) int {
+	switch {
+	case !c.state.HasWriter():
+		return 2
+	case len(c.acquisitions) == 0:
+		return 1
+	}
+	return 0
+}
+
+// admitTakeovers gives the free slots to the queued takeovers. One that waits for etcd or for a lease takes no CPU time, so a
+// slot lasts only for the time of a slow takeover.
+func (n *Node) admitTakeovers() {
+	now, s := n.readClock(), &n.shedding
+	var queued []*channel
+	s.takeoverCount, s.hasQueuedTakeovers = 0, false
+	for _, c := range n.activeChannels {
+		if t := c.takeover; t != nil && t.isQueued {
+			queued = append(queued, c)
+		} else if t != nil && now-t.slotAt < barrierTimeout+n.commonDelay {
+			s.takeoverCount++
+		}
+	}
+	slices.SortFunc(queued, func(a, b *channel) int { return cmp.Or(rankTakeover(a)-rankTakeover(b), compareAudiences(a, b)) })
+	for _, c := range queued {
+		c.takeover.takeSlot()
+	}
+}
+
+// isWaitingForCPU reports that a request for the channel's writer is postponed on purpose.
+func (c *channel) isWaitingForCPU() bool {
+	return c.writer != nil && c.writer.isSuspended || c.takeover != nil && c.takeover.isQueued && c.node.GetQueueDelay() > 0
+}
+
+// adjustSuspensions runs once per pingInterval.
+func (n *Node) adjustSuspensions() {
+	now, s, delay := n.readClock(), &n.shedding, n.saturation.delay
+	if s.suspendedCount == 0 && !n.isSaturated() {
+		return
+	}
+	running, suspended := n.rankWriters()
+	switch {
+	case n.isSaturated():
+		// While the queues shrink quickly, the last step has been enough.
+		if now-s.suspendedAt >= sheddingInterval && (delay > s.suspensionDelay*2/3 || now-s.suspendedAt > ProgressTimeout) {
+			share := min(minSuspendedShare*float64(delay)/float64(saturatedDelay), maxSuspendedShare)
+			setSuspended(running[max(len(running)-calculateShare(share, len(running)), min(len(running), minRunningCount)):], true)
+			s.suspendedAt, s.suspensionDelay, s.resumedShare = now, delay, 0
+		}
+	case now-n.saturation.busyAt > pingInterval:
+		s.resumedShare = min(s.resumedShare+minResumedShare, maxResumedShare)
+		setSuspended(suspended[:min(calculateShare(s.resumedShare, len(running)+len(suspended)), len(suspended))], false)
+	default:
+		s.resumedShare = 0
+		// An exchange interrupts a broadcast, so it is worth only a large difference.
+		if last := len(running) - 1; last >= 0 && len(suspended) > 0 && suspended[0].estimateViewerCount() > 2*running[last].estimateViewerCount() {
+			setSuspended(running[last:], true)
+			setSuspended(suspended[:1], false)
+		}
+	}
+}
+
+func calculateShare(share float64, count int) int { return int(math.Ceil(share * float64(count))) }
+
+// rankWriters returns the channels that can be suspended, and those that are, by descending audience.
+func (n *Node) rankWriters() (running, suspended []*channel) {
+	for _, c := range n.activeChannels {
+		if w := c.writer; w != nil && w.isSuspended {
+			suspended = append(suspended, c)
+		} else if w != nil && w.canBeSuspended() {
+			running = append(running, c)
+		}
+	}
+	slices.SortFunc(running, compareAudiences)
+	slices.SortFunc(suspended, compareAudiences)
+	return running, suspended
+}
+
+func (w *Writer) canBeSuspended() bool { return w.lastCommitted != nil && !w.isEndAppended() }
+
+// suspendIfOutranked keeps a new writer from passing a suspended channel that has more viewers.
+func (w *Writer) suspendIfOutranked() {
+	if w.node.shedding.suspendedCount > 0 && w.canBeSuspended() {
+		_, suspended := w.node.rankWriters()
+		w.setSuspended(compareAudiences(suspended[0], w.channel) < 0)
+	}
+}
+
+func setSuspended(channels []*channel, isSuspended bool) {
+	for _, c := range channels {
+		c.writer.setSuspended(isSuspended)
+	}
+}
+
+func (w *Writer) setSuspended(isSuspended bool) {
+	if w.isSuspended == isSuspended {
+		return
+	}
+	if w.isSuspended = isSuspended; isSuspended {
+		w.node.shedding.suspendedCount++
+	} else {
+		w.node.shedding.suspendedCount--
+	}
+	w.node.observer.OnWriterSuspended(w, isSuspended)
+}
+
+// mayOmitRound reports whether a suspended writer can postpone its probes, because every member has answered the last ones.
+func (w *Writer) mayOmitRound() bool {
+	return w.isSuspended && w.node.readClock()-w.probedAt < suspendedProbeInterval &&
+		!slices.ContainsFunc(w.followers, func(f *follower) bool { return f.confirmed.Round < w.round })
+}
+
+// findRelievingSuccessor returns a member that has the CPU time to run a suspended channel, or nil.
+func (w *Writer) findRelievingSuccessor() *follower {
+	if !w.isSuspended {
+		return nil
+	}
+	return w.selectFollower(func(p *peer) bool { return p.health == HealthGood && p.isEligibleWriter })
+}
+
+// CountSuspendedChannels returns the number of this node's writers that take no frames for lack of CPU time.
+func (n *Node) CountSuspendedChannels() int { return n.shedding.suspendedCount }
