@@ -23,6 +23,7 @@ const (
 	firstReleaseCommit  = "310412d8a408fc771e996b1855b671952aae6250"
 	secondReleaseCommit = "bfba07e3eae61c5e00e5f18d75b935d28a1db2a8"
 	thirdReleaseCommit  = "87da2dd248791b26155d7e4e6e0043041935ded8"
+	fourthReleaseCommit = "219071b648cfa760a4db9a178cbf3b2b431351dd"
 )
 
 // buildCommit returns the path of the binary of an earlier commit, with that commit's dependencies. Call it before
@@ -49,6 +50,9 @@ func TestDataOfSecondReleaseOpens(t *testing.T) { testReleasedDataOpens(t, secon
 
 //ci:cores 4
 func TestDataOfThirdReleaseOpens(t *testing.T) { testReleasedDataOpens(t, thirdReleaseCommit) }
+
+//ci:cores 4
+func TestDataOfFourthReleaseOpens(t *testing.T) { testReleasedDataOpens(t, fourthReleaseCommit) }
 
 // testReleasedDataOpens kills a released cluster during a broadcast. It starts the binary under test on those data
 // directories, and then on empty ones with the release's backup.
