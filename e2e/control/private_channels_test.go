@@ -160,3 +160,20 @@ func recoverWithoutEdge(t *testing.T, cluster *launcher.Cluster, edge *launcher.
 	require.NoError(t, err)
 	harness.WaitUntil(t, "the show resumes", func() bool { return harness.ReadChannel(t, cluster, "shop").IsLive })
 }
+
+func TestRouterPrefersTheEdgesThatHavePlaybackKeys(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithKeys(t, func(nodeName string) bool { return nodeName != "edge-2" })
+	// The first edge in each channel's rendezvous order would otherwise be its primary.
+	for _, channel := range []string{"a", "b", "c", "d", "e", "f"} {
+		harness.StartHost(t, cluster, channel)
+		issued, err := cluster.Admin.CreateToken(t.Context(), channel, admin.TokenRequest{})
+		require.NoError(t, err)
+		url := cluster.PlaybackURL + "/t/" + issued.Token + "/live/" + channel + "/index.m3u8"
+		harness.WaitUntil(t, "edge-1 is the primary of "+channel, func() bool {
+			_, playlist := harness.FetchURL(t, url)
+			_, firstURI, _ := strings.Cut(playlist, "\nhttp://")
+			return strings.HasPrefix(firstURI, cluster.FindNode("edge-1").Address("http")+"/")
+		})
+	}
+}
