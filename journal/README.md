@@ -55,6 +55,8 @@ entry's figures belong to the commits that it names. [`docs/`](../docs) has the 
 | | [Ended window](ended-window.md) | How does an ended broadcast stay retrievable for its whole window? |
 | | [Deals](deals.md) | Where does a running deal live? |
 | | [Webhooks](webhooks.md) | How does an event survive the failure of its sender? |
+| | [Event outbox](event-outbox.md) | Who owns a broadcast's phase and its events? |
+| | [Named streams](named-streams.md) | Why does no playlist URL from a router show a lower number? |
 | Players | [Fetching](player-fetching.md) | What is requested, and when? |
 | | [Deal reach](player-deal-reach.md) | Where do missed frames come from? |
 | | [Crowds](player-crowd.md) | How do thousands of players share one link? |

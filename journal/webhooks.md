@@ -29,3 +29,5 @@ Comparing the newest state with the last recorded one loses whatever comes and g
 node was enough ([LOSS-6](bugs/loss-6-webhooks-lost-with-sender.md)). Events are now made by the writer, carried by the log
 until etcd has them ([LOSS-2](bugs/loss-2-sold-out-deal-returns.md)), read from etcd's history behind a cursor, and queued under
 keys of their own ([LOSS-7](bugs/loss-7-busy-channel-stops-webhooks.md), [HANG-7](bugs/hang-7-cue-updates-fill-etcd.md)).
+
+Reading the history was the next mistake. The [event outbox](event-outbox.md) has replaced it.

@@ -37,6 +37,8 @@ const (
 	faultCutOff
 	// faultUnknownChannel answers 404.
 	faultUnknownChannel
+	// faultEndedStream answers 410.
+	faultEndedStream
 	// faultDraining and faultStarved answer playlist requests with 503: all of them, or every third.
 	faultDraining
 	faultStarved
@@ -158,6 +160,8 @@ func (s *session) serve(request *heldRequest) bool {
 		return false
 	case fault == faultUnknownChannel || fault == faultNotLive:
 		s.refuse(request, http.StatusNotFound)
+	case fault == faultEndedStream:
+		s.refuse(request, http.StatusGone)
 	case request.Kind == player.RequestMultivariant && fault == faultOverloaded:
 		s.refuse(request, http.StatusServiceUnavailable)
 	case request.Kind == player.RequestMultivariant:

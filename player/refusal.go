@@ -8,6 +8,8 @@ import (
 const (
 	statusOK       = 200
 	statusNotFound = 404
+	// statusGone ends the stream that a playlist's URL names. The router has the next one's URL.
+	statusGone = 410
 	// statusReset stands for a response that ended without a status or with an invalid body.
 	statusReset       = 0
 	statusUnavailable = 503
@@ -64,11 +66,11 @@ func (s *session) handlePlaylistRefusal(now time.Duration, slot *connection, res
 	if slot.edgeIndex == s.failover.firstEdgeIndex {
 		s.recordEdgeFailure()
 	}
-	if response.status == statusNotFound {
-		s.failover.rotation = routerAttemptPeriod - 1 // The ladder may have changed.
+	if response.status == statusNotFound || response.status == statusGone {
+		s.failover.rotation = routerAttemptPeriod - 1 // The ladder or the stream may have changed.
 		s.failover.restartBackoff(&s.failover.hasSeenNotFound)
 	}
-	if response.reason == "not-live" {
+	if response.reason == "not-live" || response.status == statusGone {
 		s.failover.limitBackoff(now)
 	}
 	isRouter := slot.edgeIndex == routerIndex

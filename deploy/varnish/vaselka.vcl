@@ -56,6 +56,9 @@ sub keep_blocking_directives {
     if (req.url ~ "[?&]_HLS_skip=(YES|v2|PARTS|ALL)(&|$)") {
         set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](_HLS_skip=(YES|v2|PARTS|ALL))(&.*)?$", "\1");
     }
+    if (req.url ~ "[?&]stream=") {
+        set req.http.X-Query = req.http.X-Query + "&" + regsub(req.url, "^.*?[?&](stream=[^&]*).*$", "\1");
+    }
     set req.url = regsub(req.url, "\?.*$", "") + req.http.X-Query;
     unset req.http.X-Query;
 }

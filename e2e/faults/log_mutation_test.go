@@ -74,6 +74,12 @@ var logMutations = []struct {
 		"&& c.state.Predecessor != nil:", "&& false:", "no loss: a broadcast without a record"},
 	{"send a record before etcd has its ladder", "partlog/follower.go",
 		" || w.channel.state.isProvenEmpty()", "", "no loss|one name|fresh barriers"},
+	{"pass the discontinuity reserve", "partlog/discontinuity.go",
+		"count > f.syncedDiscontinuityCount+discontinuityReserve", "f == nil", "increasing discontinuities"},
+	{"lose the events of a takeover", "partlog/transition.go",
+		"slices.Concat(s.unqueuedEvents, events)", "slices.Concat(events)", "events: "},
+	{"add an event twice", "partlog/transition.go",
+		"s.EventPosition = events[len(events)-1].Position", "s.EventPosition = events[0].Position", "events: "},
 	{"skip the sync", "partlog/store/store.go",
 		"err = file.Sync()", "err = nil", "does not serve"},
 }

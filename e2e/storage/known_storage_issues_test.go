@@ -15,7 +15,6 @@ import (
 
 	"vaselka/e2e/harness"
 	"vaselka/internal/cluster/topology"
-	"vaselka/internal/control/admin"
 	"vaselka/internal/node/launcher"
 )
 
@@ -29,38 +28,6 @@ func TestKnownIssueRestartedStoreDoesNotResumeAChannelWithoutEtcd(t *testing.T) 
 	require.NoError(t, store.Start())
 	time.Sleep(8 * time.Second) // The writer's lease expires.
 	harness.ExpectKnownError(t, "HANG-9", harness.CheckPlaylistIsServed(t, cluster), "the playlist has status 503")
-}
-
-func TestKnownIssueRecoveryFromANewerBackupLowersTheNumbers(t *testing.T) {
-	t.Parallel()
-	var limits []uint64
-	for _, backupAge := range []time.Duration{48 * time.Hour, 24 * time.Hour} {
-		cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)})
-		_, err := cluster.Admin.RestoreBackup(t.Context(), admin.Backup{Version: 3, CreatedAt: time.Now().Add(-backupAge)})
-		require.NoError(t, err)
-		backup, err := cluster.Admin.Backup(t.Context())
-		require.NoError(t, err)
-		limits = append(limits, backup.SequenceLimit)
-	}
-	harness.ExpectKnownIssue(t, "MEDIA-5", harness.DescribeViolation(limits[1] < limits[0], "the two recoveries start at the sequence numbers %v", limits))
-}
-
-func TestKnownIssueRepeatedRecoveryDoesNotCoverALostTimeline(t *testing.T) {
-	t.Parallel()
-	const lostTimelineIncrement = 4800
-	original := admin.Backup{Version: 3, CreatedAt: time.Now().Add(-24 * time.Hour)}
-	var limits []uint64
-	for range 2 {
-		cluster := harness.StartCluster(t, launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)})
-		_, err := cluster.Admin.RestoreBackup(t.Context(), original)
-		require.NoError(t, err)
-		backup, err := cluster.Admin.Backup(t.Context())
-		require.NoError(t, err)
-		limits = append(limits, backup.DiscontinuityLimit)
-		original.CreatedAt = original.CreatedAt.Add(-time.Hour) // The backup is an hour older at the second recovery.
-	}
-	harness.ExpectKnownIssue(t, "MEDIA-5", harness.DescribeViolation(limits[1] <= limits[0]+lostTimelineIncrement,
-		"the two recoveries start at the discontinuity numbers %v", limits))
 }
 
 func TestKnownIssueLostRecordBlocksThePlaylistsOfANewEdge(t *testing.T) {

@@ -56,6 +56,10 @@ func (r *routerRole) setUp(node *Node) error {
 		RequiresToken: func(channel string) bool { return catalog.Cached(channel).Value.RequiresToken }, GetCatalogConfirmationTime: catalog.ConfirmationTime,
 		CachedChannelID: func(channel string) uint64 { return catalog.Cached(channel).Value.ID },
 		CachedLadder:    func(channel string) media.Ladder { return broadcasts.Cached(channel).Value.Ladder },
+		CachedStreamID: func(channel string) (media.StreamID, bool) {
+			entry := broadcasts.Cached(channel)
+			return entry.Value.StreamID, len(entry.Value.Ladder) > 0
+		},
 		FindLadder: func(ctx context.Context, channel string) (media.Ladder, error) {
 			return replication.FindLadder(ctx, broadcasts, channel)
 		},

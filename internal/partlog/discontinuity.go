@@ -4,34 +4,14 @@ import "vaselka/internal/media"
 
 // Discontinuity sequence numbers rise across timelines, and must also stay small: hls.js scans an array of that length for each playlist.
 const (
-	// maxInheritedDiscontinuityCount is the number above which the next broadcast starts at 0 again.
+	// maxInheritedDiscontinuityCount is the number above which the next broadcast starts at 0 again, in a new epoch.
 	maxInheritedDiscontinuityCount = 500_000
 	// restoredSequenceDivisor derives a number from the media sequence after a restore, which grows with the age of the backup.
 	restoredSequenceDivisor = 1000
+	// discontinuityReserve is how far a record's number may exceed one that etcd or every member has. The report of any one
+	// member therefore bounds the numbers of a lost timeline, and a writer needs no etcd to go on.
+	discontinuityReserve = 8
 )
-
-// InheritDiscontinuityCount returns the lowest number of a broadcast that follows one which reached count.
-func InheritDiscontinuityCount(count uint64) uint64 {
-	if count > maxInheritedDiscontinuityCount {
-		return 0
-	}
-	return count
-}
-
-// MergeDiscontinuityLimits returns the floor that covers another state's limit. Earlier releases used media sequence numbers, which
-// cannot be continued. They must not restart the floor of all other channels.
-func MergeDiscontinuityLimits(floor, limit uint64) uint64 {
-	if limit > 2*maxInheritedDiscontinuityCount {
-		return floor
-	}
-	return InheritDiscontinuityCount(max(floor, limit))
-}
-
-// EstimateDiscontinuityLimit returns the floor after a restore that has chosen sequenceLimit. The margin covers the timelines
-// that were lost since the backup.
-func EstimateDiscontinuityLimit(backupLimit, sequenceLimit uint64) uint64 {
-	return min(InheritDiscontinuityCount(backupLimit)+sequenceLimit/restoredSequenceDivisor, maxInheritedDiscontinuityCount)
-}
 
 // findDiscontinuityLimit returns a number that no record of the channel exceeds. A segment adds at most one discontinuity.
 func (s State) findDiscontinuityLimit() uint64 {
@@ -44,20 +24,57 @@ func (s State) findDiscontinuityLimit() uint64 {
 	return s.DiscontinuityLimit
 }
 
-// selectFirstDiscontinuityCount returns the FirstDiscontinuityCount of the next timeline, which starts at firstSequence.
-func (s State) selectFirstDiscontinuityCount(channelID, firstSequence uint64) uint64 {
-	count := s.findDiscontinuityLimit()
+// selectFirstDiscontinuityCount returns the FirstDiscontinuityCount of the next timeline, which starts at firstSequence, and
+// whether the numbers start again.
+func (s State) selectFirstDiscontinuityCount(channelID, firstSequence uint64) (count uint64, isRestarted bool) {
+	count = s.findDiscontinuityLimit()
 	// Players may still have the previous playlist, and those of a deleted channel may not have seen its end.
 	if s.HasWriter() || s.ChannelID != 0 && s.ChannelID != channelID {
 		count++
 	}
-	if !s.IsOpen() {
-		count = InheritDiscontinuityCount(count)
+	if isRestarted = !s.IsOpen() && count > maxInheritedDiscontinuityCount; isRestarted {
+		count = 0
 	} else if count > max(maxInheritedDiscontinuityCount, firstSequence/2) && count <= firstSequence {
-		return firstSequence // An earlier release has numbered the broadcast, and marks a loss in this way.
+		return firstSequence, false // An earlier release has numbered the broadcast, and marks a loss in this way.
 	}
 	if s.IsRestored || s.RestoredSequenceLimit != 0 {
 		count = max(count, firstSequence/restoredSequenceDivisor)
 	}
-	return media.CalculateFirstDiscontinuityCount(count, s.IsOpen())
+	return media.CalculateFirstDiscontinuityCount(count, s.IsOpen()), isRestarted
+}
+
+// canSendDiscontinuity reports whether discontinuityReserve allows a record with the given number.
+func (w *Writer) canSendDiscontinuity(count uint64) bool {
+	if count <= w.channel.state.KnownDiscontinuityCount+discontinuityReserve {
+		return true
+	}
+	for _, f := range w.listProbedFollowers() {
+		if count > f.syncedDiscontinuityCount+discontinuityReserve {
+			return false
+		}
+	}
+	return true
+}
+
+// recordSyncedDiscontinuity follows each rise of a follower's syncedCount.
+func (w *Writer) recordSyncedDiscontinuity(f *follower) {
+	if f.syncedCount > w.queueStart {
+		f.syncedDiscontinuityCount = w.queuedRecord(f.syncedCount - 1).DiscontinuityCount
+	}
+}
+
+// abandonGeneration is State.closeWithoutReports, with the DiscontinuityLimit that the surviving members prove.
+func (t *takeover) abandonGeneration() (closed State, needsTimeline bool) {
+	closed, needsTimeline = t.channel.state.recordCommit(t.storedEnd).closeWithoutReports()
+	for _, result := range t.reports {
+		if !needsTimeline || result == nil || result.status != StatusOK {
+			continue
+		}
+		count := closed.KnownDiscontinuityCount
+		if result.last != nil {
+			count = max(count, result.last.DiscontinuityCount)
+		}
+		closed.DiscontinuityLimit = min(closed.findDiscontinuityLimit(), count+discontinuityReserve)
+	}
+	return closed, needsTimeline
 }

@@ -20,6 +20,8 @@ type follower struct {
 	isRequired  bool
 	sentCount   uint64
 	syncedCount uint64
+	// syncedDiscontinuityCount is the discontinuity number of a record that the member has synced, or 0.
+	syncedDiscontinuityCount uint64
 	// confirmed is the latest probe that the member answered unsealed.
 	confirmed Probe
 	// firstReplicaID identifies a replica that answered before the member could have forgotten a seal, or is 0.
@@ -52,7 +54,7 @@ func (w *Writer) sendRecords() {
 	for _, f := range w.followers {
 		for !f.isLost && f.sentCount < w.appendedCount() && f.sentCount < f.syncedCount+w.window(f) {
 			record := w.queuedRecord(f.sentCount).Record
-			if record.Sequence > w.channel.state.SequenceLimit {
+			if record.Sequence > w.channel.state.SequenceLimit || !w.canSendDiscontinuity(record.DiscontinuityCount) {
 				break
 			}
 			if f.sentCount == f.syncedCount {
@@ -99,6 +101,7 @@ func (w *Writer) handleAcknowledgement(message *Message) {
 	now, probe := w.node.readClock(), message.Probe
 	if message.SyncedCount > f.syncedCount {
 		f.syncedCount, f.progressAt = message.SyncedCount, now
+		w.recordSyncedDiscontinuity(f)
 		w.node.congestion.recordProgress(f.Name, now)
 	}
 	if probe.Round > f.confirmed.Round {

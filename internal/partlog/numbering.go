@@ -1,7 +1,6 @@
 package partlog
 
 import (
-	"math"
 	"time"
 
 	"vaselka/internal/media"
@@ -21,6 +20,11 @@ var sequenceEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 // Numbering holds the media and discontinuity sequence numbers of a channel's timeline, and their bounds.
 type Numbering struct {
 	Timeline media.TimelineID `json:"timeline,string"`
+	// Epoch changes wherever a number may fall: in a recovery, and when the discontinuity numbers start again. With the
+	// channel's ID, it selects the media.StreamID of each new Timeline.
+	Epoch uint64 `json:"epoch,omitempty"`
+	// RestoredEpoch is that of the newest restore that has followed the creation of this state. A later channel of the name takes it.
+	RestoredEpoch uint64 `json:"restored_epoch,omitempty"`
 	// ChannelFirstSequence exceeds the media sequence numbers of all deleted channels of the name, unless it is 0.
 	ChannelFirstSequence uint64 `json:"channel_first_sequence,omitempty"`
 	// FirstSequence is the media sequence number at which the timeline starts.
@@ -35,17 +39,27 @@ type Numbering struct {
 	RestoredSequenceLimit uint64 `json:"restored_sequence_limit,omitempty"`
 	// DiscontinuityLimit is the highest discontinuity sequence number that is possible up to SequenceLimit. A timeline may lack it.
 	DiscontinuityLimit uint64 `json:"discontinuity_limit,omitempty"`
+	// KnownDiscontinuityCount is the number of a record of the timeline, from which discontinuityReserve counts.
+	KnownDiscontinuityCount uint64 `json:"known_discontinuity_count,omitempty"`
 }
 
-// startNumbering returns the numbers of the next timeline of the given channel, which are above all earlier ones.
-func (s State) startNumbering(channelID uint64, timeline media.TimelineID, wallTime time.Time) Numbering {
+// startNumbering returns the numbers of the next timeline of the given channel, which are above all earlier ones of its stream.
+func (s State) startNumbering(channelID uint64, random uint64, wallTime time.Time) Numbering {
 	highestSequence := s.SequenceLimit
 	if last := s.decodePreviousHeader(); isEnd(last) {
 		highestSequence = last.Sequence
 	}
-	next := Numbering{Timeline: timeline, ChannelFirstSequence: s.ChannelFirstSequence}
+	next := Numbering{Epoch: s.Epoch, RestoredEpoch: s.RestoredEpoch, ChannelFirstSequence: s.ChannelFirstSequence}
 	next.FirstSequence = max(highestSequence+1, s.RestoredSequenceLimit+1, countSecondsSinceEpoch(wallTime))
-	next.FirstDiscontinuityCount = s.selectFirstDiscontinuityCount(channelID, next.FirstSequence)
+	count, isRestarted := s.selectFirstDiscontinuityCount(channelID, next.FirstSequence)
+	next.FirstDiscontinuityCount, next.KnownDiscontinuityCount = count, count
+	if channelID != s.ChannelID {
+		next.Epoch = max(next.Epoch, s.RestoredEpoch)
+	}
+	if isRestarted {
+		next.Epoch++
+	}
+	next.Timeline = media.NewTimelineID(channelID+next.Epoch, random)
 	if channelID != s.ChannelID && !s.IsRestored { // A restored channel may continue the windows from before the restore.
 		next.ChannelFirstSequence = next.FirstSequence
 	}
@@ -57,7 +71,7 @@ func (s State) startNumbering(channelID uint64, timeline media.TimelineID, wallT
 // back, so that sequence numbers do not outrun the clock.
 func (n Numbering) releaseNumbers(last *media.Header) Numbering {
 	released := Numbering{
-		ChannelFirstSequence: n.ChannelFirstSequence, RestoredSequenceLimit: n.RestoredSequenceLimit,
+		Epoch: n.Epoch, RestoredEpoch: n.RestoredEpoch, ChannelFirstSequence: n.ChannelFirstSequence, RestoredSequenceLimit: n.RestoredSequenceLimit,
 		SequenceLimit: n.FirstSequence, DiscontinuityLimit: n.FirstDiscontinuityCount,
 	}
 	if last != nil {
@@ -68,18 +82,4 @@ func (n Numbering) releaseNumbers(last *media.Header) Numbering {
 
 func countSecondsSinceEpoch(wallTime time.Time) uint64 {
 	return uint64(max(wallTime.Sub(sequenceEpoch), 0) / time.Second)
-}
-
-// CanSequenceLimitFollow reports whether a cluster that had the limit earlier can have the limit later without a loss. The end of
-// a broadcast gives its reserve back.
-func CanSequenceLimitFollow(later, earlier uint64) bool { return later+sequenceReserve >= earlier }
-
-// EstimateSequenceLimit returns a bound on the sequence numbers of a cluster whose highest limit was backupLimit at
-// backupTime. The fixed margin covers 115 days of segments or 2,000 abandoned timelines, whatever the clocks say. The
-// second one grows with the backup's age, so that a repeated restore starts above what followed the previous one. It
-// grows as a square root, because some players need numbers below 2^31.
-func EstimateSequenceLimit(backupLimit uint64, backupTime, now time.Time) uint64 {
-	const fixedMargin, ageFactor = 10_000_000, 50_000
-	ageSeconds := max(now.Sub(backupTime).Seconds(), 0)
-	return max(backupLimit+uint64(ageSeconds), countSecondsSinceEpoch(now)) + fixedMargin + uint64(ageFactor*math.Sqrt(ageSeconds))
 }

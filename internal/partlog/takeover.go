@@ -186,7 +186,7 @@ func (t *takeover) closeGeneration() {
 	sourceIndex, committedCount, isDetermined := t.determineEnd()
 	if !isDetermined {
 		if t.shouldAbandon() {
-			t.openGeneration(c.state.recordCommit(t.storedEnd).closeWithoutReports())
+			t.openGeneration(t.abandonGeneration())
 		}
 		return
 	}

@@ -29,6 +29,7 @@ func (s State) recordCommit(committed *media.Header) State {
 	}
 	s.Predecessor = nil
 	s.DiscontinuityLimit = committed.DiscontinuityCount + s.SequenceLimit - committed.Sequence
+	s.KnownDiscontinuityCount = max(s.KnownDiscontinuityCount, committed.DiscontinuityCount)
 	events := media.SelectEventsAfter(committed.Events, s.EventPosition)
 	if len(events) > 0 {
 		s.EventPosition = events[len(events)-1].Position
@@ -82,10 +83,11 @@ func (s State) setMembers(members []Member) State {
 	return s
 }
 
-// startTimeline returns the state of an empty timeline. It continues the channel's open broadcast, or starts one.
-func (s State) startTimeline(channelID uint64, timeline media.TimelineID, wallTime time.Time) State {
+// startTimeline returns the state of an empty timeline. It continues the channel's open broadcast, or starts one. random
+// supplies the low bits of its ID.
+func (s State) startTimeline(channelID uint64, random media.TimelineID, wallTime time.Time) State {
 	next := s
-	next.ChannelID, next.Numbering, next.Predecessor = channelID, s.startNumbering(channelID, timeline, wallTime), s.buildPredecessor(channelID)
+	next.ChannelID, next.Numbering, next.Predecessor = channelID, s.startNumbering(channelID, uint64(random), wallTime), s.buildPredecessor(channelID)
 	next.FirstIndex, next.PreviousHeader = 0, nil
 	if channelID != s.ChannelID {
 		next.History, next.FormerStores, next.IncompleteStores = nil, nil, nil
@@ -109,6 +111,7 @@ func (s State) revertTimeline(reason EndReason) State {
 	ended := s.Predecessor
 	numbering := ended.Numbering
 	numbering.SequenceLimit, numbering.RestoredSequenceLimit = s.SequenceLimit, max(ended.RestoredSequenceLimit, s.RestoredSequenceLimit)
+	numbering.RestoredEpoch = s.RestoredEpoch
 	s.Numbering, s.FirstIndex, s.PreviousHeader, s.Predecessor = numbering, ended.FirstIndex, ended.PreviousHeader, nil
 	return s.changeBroadcast(predecessorReinstated{ended.Broadcast, reason}).openGeneration(s.Members, s.RequiredStore, s.Arbiters)
 }

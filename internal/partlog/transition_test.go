@@ -29,16 +29,16 @@ func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
 	require.Empty(t, state.decodePreviousHeader().InitSections)
 	require.Len(t, state.History, 7)
 	require.Equal(t, ClosedGeneration{
-		Timeline: 2, Generation: 50, EndIndex: 501, SegmentCount: 10, Holders: []string{"a", "b", "c"},
+		Timeline: state.Timeline, Generation: 50, EndIndex: 501, SegmentCount: 10, Holders: []string{"a", "b", "c"},
 	}, state.History[0])
 	require.Equal(t, state.retainHolders(), state.closeAt(last, nil), "an empty generation is not listed")
 }
 
 func TestRepeatedRestoreStartsAboveWhatFollowedThePreviousOne(t *testing.T) {
 	const age, interval = 24 * time.Hour, 10 * time.Minute
-	first := EstimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age))
-	require.Greater(t, EstimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), first+10*sequenceReserve)
-	require.Less(t, EstimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.AddDate(10, 0, 0)), uint64(1<<31))
+	first := estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age))
+	require.Greater(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.Add(age+interval)), first+10*sequenceReserve)
+	require.Less(t, estimateSequenceLimit(0, sequenceEpoch, sequenceEpoch.AddDate(10, 0, 0)), uint64(1<<31))
 }
 
 func TestDiscontinuityCountsRiseAndStaySmall(t *testing.T) {

@@ -1,6 +1,6 @@
 # LOSS-60: a compaction discards events before they are recorded
 
-Found by reading the code. **It remains open for an external etcd that is over half full.**
+Found by reading the code. **The [event outbox](../event-outbox.md) has closed it, and has replaced everything below.**
 
 ## How it showed
 

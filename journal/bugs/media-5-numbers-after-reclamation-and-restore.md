@@ -1,6 +1,6 @@
 # MEDIA-5: Sequence numbers fall after a reclaimed key or a restore
 
-**Found by** independent tests of the log and of the operator's tools.
+**Found by** independent tests of the log and of the operator's tools. [Named streams](../named-streams.md) have closed the cases that this entry leaves open.
 
 | Symptom | Cause | Fix |
 |---|---|---|

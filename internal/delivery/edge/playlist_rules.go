@@ -1,8 +1,10 @@
 package edge
 
 import (
+	"net/http"
 	"time"
 
+	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
 	"vaselka/internal/media/hls"
 	"vaselka/internal/transport/httpserver"
@@ -13,6 +15,9 @@ const (
 	advanceSegmentLimit = 2
 	advancePartLimit    = int(3 * time.Second / media.PartTarget)
 )
+
+// endedStreamResponse is no 404, which a cache would also give to the requests that it has coalesced with this one.
+var endedStreamResponse = frontend.NewError(http.StatusGone, "the stream that this URL names has ended: index.m3u8 on a router has the current URLs")
 
 // evaluatePlaylist holds the rules behind two promises. A playlist needs a recent barrier, so it is never stale. It
 // also must not be older than one that the client has seen at another edge: a blocking request says what that is,
@@ -26,10 +31,12 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 	isSatisfied := w.resource.Kind == hls.ResourceMultivariant || isBlocking && set.listsPosition(w.target)
 	// An ended playlist answers any directive, but the target may be in a later timeline that has not arrived yet.
 	isWaitingForPart := isBlocking && !isSatisfied && set.last.Kind != media.KindEnd
-	isFound := set.hasPlaylist(w.resource.Rung)
+	isFound := set.hasPlaylist(w.resource.Rung) && set.isInStream(w.streamID)
 	switch {
 	case (!isFound || !isSatisfied) && !current.isConfirmedAfter(w.arrival):
 		return outcomeHeld
+	case !set.isInStream(w.streamID):
+		return w.fail(endedStreamResponse)
 	case !isFound:
 		return w.fail(unknownRungResponse)
 	case isWaitingForPart && set.isTooFarAhead(w.target):
@@ -40,7 +47,7 @@ func (w *waiter) evaluatePlaylist(current *snapshot, now time.Time) outcome {
 		// ffmpeg and gohlslib fail on a first playlist that has only parts.
 		return outcomeHeld
 	}
-	key := playlistKey{rung: w.resource.Rung, variant: w.variant}
+	key := playlistKey{rung: w.resource.Rung, variant: w.variant, streamID: w.streamID}
 	if w.resource.Kind == hls.ResourcePlaylist {
 		key.ceilingKbps = current.selectCeilingKbps(w.list.shard.admission.FairBitrate(), w.rank)
 	}

@@ -30,6 +30,8 @@ type playlistKey struct {
 	// rung is empty for the multivariant playlist.
 	rung    string
 	variant playlistVariant
+	// streamID is the one that the request names, or 0.
+	streamID media.StreamID
 	// ceilingKbps is the highest bitrate that the viewer should play, or 0.
 	ceilingKbps int
 }
@@ -76,6 +78,11 @@ func (s *playlistSet) hasPlaylist(rung string) bool {
 	return rung == "" || s.last.Ladder.FindRung(rung) >= 0
 }
 
+// isInStream reports whether the playlists belong to the given stream, or that is 0.
+func (s *playlistSet) isInStream(id media.StreamID) bool {
+	return id == 0 || id == s.last.Timeline.GetStreamID()
+}
+
 // useSource returns the source for key, and creates it if necessary.
 func (s *playlistSet) useSource(key playlistKey) *playlistSource {
 	for {
@@ -99,7 +106,7 @@ func (p *newestPlaylist) Response() *httpserver.Response {
 	if current.playlists == nil || !current.isFresh(time.Now()) {
 		return unconfirmedResponse
 	}
-	if !current.playlists.hasPlaylist(p.rung) {
+	if !current.playlists.hasPlaylist(p.rung) || !current.playlists.isInStream(p.streamID) {
 		return notReadyResponse
 	}
 	source := current.playlists.useSource(p.playlistKey)
@@ -133,7 +140,7 @@ func (s *playlistSource) build() {
 }
 
 func (s *playlistSource) buildBody(variant playlistVariant) []byte {
-	other := s.set.useSource(playlistKey{rung: s.rung, variant: variant})
+	other := s.set.useSource(playlistKey{rung: s.rung, variant: variant, streamID: s.streamID})
 	other.once.Do(other.build)
 	return other.response.Body()[0]
 }
@@ -147,6 +154,9 @@ func (s *playlistSource) render() []byte {
 		buildPlaylist = hls.BuildCompactMediaPlaylist
 	}
 	playlist := buildPlaylist(s.set.records, s.rung)
+	for index := range playlist.RenditionReports { // Players compare these URIs with those of the multivariant playlist.
+		playlist.RenditionReports[index].URI += hls.FormatStreamQuery(s.streamID)
+	}
 	if s.variant&variantDelta != 0 {
 		return playlist.RenderDelta()
 	}

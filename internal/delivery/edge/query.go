@@ -7,6 +7,7 @@ import (
 
 	"vaselka/internal/delivery/frontend"
 	"vaselka/internal/media"
+	"vaselka/internal/media/hls"
 )
 
 // wholeSegment is the part number of a blocking request without _HLS_part.
@@ -23,6 +24,8 @@ type query struct {
 	// skipVariant holds the flags that _HLS_skip selects.
 	skipVariant playlistVariant
 	target      media.Position
+	// streamID is 0 unless the URL names a stream.
+	streamID media.StreamID
 	// escapedCMCD is still percent-encoded.
 	escapedCMCD string
 }
@@ -40,6 +43,10 @@ func parseQuery(text string) (query, error) {
 			var part uint64
 			part, err = parseDirective(name, value, 15, parsed.target.Part != wholeSegment)
 			parsed.target.Part = int(part)
+		case hls.StreamParameter:
+			var id uint64
+			id, err = parseDirective(name, value, 32, parsed.streamID != 0)
+			parsed.streamID = media.StreamID(id)
 		case frontend.SwipeParameter:
 			parsed.isSwipe = true
 		case shortIdleParameter:

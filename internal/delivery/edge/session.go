@@ -143,7 +143,7 @@ func (s *session) startPlaybackRequest(stream httpserver.Stream, request *httpse
 	}
 	if resource.Kind == hls.ResourcePlaylist {
 		s.recordPlaylistRequest(list.channel, viewerID(report.SessionHash), now)
-		pending.variant |= parsedQuery.skipVariant
+		pending.variant, pending.streamID = pending.variant|parsedQuery.skipVariant, parsedQuery.streamID
 		if parsedQuery.isBlocking {
 			pending.variant, pending.target = pending.variant|variantBlocking, parsedQuery.target
 		}

@@ -28,6 +28,8 @@ type waiter struct {
 	arrival  time.Time
 	deadline time.Time
 
+	// streamID is the one that a media playlist's URL names, or 0.
+	streamID media.StreamID
 	// target is the part that a blocking playlist request names.
 	target  media.Position
 	variant playlistVariant

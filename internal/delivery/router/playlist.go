@@ -20,6 +20,7 @@ var (
 	playlistFields = []httpserver.Field{
 		frontend.AllowOriginField, frontend.NoStoreField, frontend.VaryField, {Name: "Content-Type", Value: hls.ContentType},
 	}
+	endingResponse   = frontend.NewRetryLater(frontend.ReasonUnconfirmed, "the channel's broadcast is ending")
 	playlistHead     = httpserver.NewHead(http.StatusOK, playlistFields)
 	gzipPlaylistHead = httpserver.NewHead(http.StatusOK, append(playlistFields, frontend.GzipField))
 )
@@ -28,14 +29,19 @@ var (
 type playlistKey struct {
 	// ladder identifies an immutable ladder by its first element.
 	ladder                          *media.Rung
+	streamID                        media.StreamID
 	edgeNames, baseURLs             [pathwayCount]string
 	location                        string
 	isSwipe, acceptsGzip, isSteered bool
 }
 
 func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *httpserver.Response {
+	streamID, isListed := r.config.CachedStreamID(request.Channel)
+	if !isListed {
+		return endingResponse
+	}
 	if request.Resource == hls.SteeringName {
-		return r.buildSteeringManifest(request, ladder)
+		return r.buildSteeringManifest(request, ladder, streamID)
 	}
 	edges := request.assignedEdges
 	if len(edges) == 0 {
@@ -45,7 +51,7 @@ func (r *Router) buildPlaylist(request playlistRequest, ladder media.Ladder) *ht
 		return noEdgeResponse
 	}
 	key := playlistKey{
-		ladder: &ladder[0], location: request.query.Get("location"),
+		ladder: &ladder[0], streamID: streamID, location: request.query.Get("location"),
 		isSwipe: request.query.Has(frontend.SwipeParameter), acceptsGzip: request.acceptsGzip, isSteered: request.isSteered,
 	}
 	for index, edge := range edges {
@@ -77,13 +83,15 @@ func (r *Router) cachePlaylist(key playlistKey, response *httpserver.Response) {
 
 func (r *Router) renderPlaylist(key *playlistKey, ladder media.Ladder, edges []topology.Node) *httpserver.Response {
 	playlist := hls.BuildMultivariantPlaylist(ladder, key.baseURLs[:len(edges)]...)
+	query := hls.FormatStreamQuery(key.streamID)
 	if key.isSwipe {
-		for index := range playlist.Variants {
-			playlist.Variants[index].URI += "?" + frontend.SwipeParameter + "=1"
-		}
+		query = "?" + strings.TrimPrefix(strings.TrimPrefix(query, "?")+"&"+frontend.SwipeParameter+"=1", "&")
+	}
+	for index := range playlist.Variants {
+		playlist.Variants[index].URI += query
 	}
 	if r.config.SteeringTTL > 0 && key.isSteered {
-		addSteering(playlist, edges, key.location)
+		addSteering(playlist, edges, key.location, key.streamID)
 	}
 	if key.acceptsGzip {
 		return gzipPlaylistHead.NewResponse(frontend.Compress(playlist.Render()))

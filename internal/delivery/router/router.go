@@ -37,6 +37,8 @@ type Config struct {
 	FindReport func(nodeName string) (status.Report, bool)
 	// CachedLadder returns the rungs of a channel that is known to be broadcasting, and none otherwise.
 	CachedLadder func(channel string) media.Ladder
+	// CachedStreamID returns the stream of a channel that is known to have a broadcast, and false otherwise.
+	CachedStreamID func(channel string) (media.StreamID, bool)
 	// CachedChannelID returns the ID of the channel that is known to have a name, or 0.
 	CachedChannelID func(channel string) uint64
 	// RequiresToken reports whether the cached catalog requires a token for a channel, also at a router without TokenKeys.

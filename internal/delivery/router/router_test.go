@@ -68,9 +68,10 @@ func (f *testFleet) buildConfig() Config {
 			report, isFound := f.reports[name]
 			return report, isFound
 		},
-		HasChannel:   func(_ context.Context, channel string) (bool, error) { return channel != "mistyped", nil },
-		GetEndTime:   func(string) time.Time { return time.Time{} },
-		CachedLadder: func(channel string) media.Ladder { return map[string]media.Ladder{"deals": mediatest.Ladder}[channel] },
+		HasChannel:     func(_ context.Context, channel string) (bool, error) { return channel != "mistyped", nil },
+		GetEndTime:     func(string) time.Time { return time.Time{} },
+		CachedStreamID: func(string) (media.StreamID, bool) { return 0, true },
+		CachedLadder:   func(channel string) media.Ladder { return map[string]media.Ladder{"deals": mediatest.Ladder}[channel] },
 		FindLadder: func(_ context.Context, channel string) (media.Ladder, error) {
 			return map[string]media.Ladder{"starting": mediatest.Ladder}[channel], nil
 		},

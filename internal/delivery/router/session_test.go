@@ -114,3 +114,20 @@ func TestBrowsersAreSteeredOnlyOnRequest(t *testing.T) {
 	assert.True(t, shouldSteer(nil, "AppleCoreMedia/1.0.0"))
 	assert.False(t, shouldSteer(url.Values{"steering": {"0"}}, "AppleCoreMedia/1.0.0"))
 }
+
+func TestEveryPlaylistURLNamesItsStream(t *testing.T) {
+	fleet := newTestFleet(3)
+	fleet.edges[0].IsDraining = true
+	config := fleet.buildConfig()
+	config.SteeringTTL = time.Minute
+	config.CachedStreamID = func(channel string) (media.StreamID, bool) { return 9, channel == "deals" }
+	request := startRouter(t, config)
+	body := request("GET", "/live/deals/index.m3u8").body
+	assert.Equal(t, 4, strings.Count(body, ".m3u8?stream=9\n"))
+	assert.Regexp(t, `SERVER-URI="steering.json\?[^"]*&stream=9"`, body)
+	assert.Equal(t, 4, strings.Count(request("GET", "/live/deals/index.m3u8?swipe=1").body, ".m3u8?stream=9&swipe=1\n"))
+	manifest := request("GET", "/live/deals/steering.json?listed=edge-000&listed=edge-001&stream=8").body
+	assert.Contains(t, manifest, "480p.m3u8?stream=8", "a clone continues the stream that the player has")
+	assert.NotContains(t, manifest, "stream=9")
+	assert.Equal(t, http.StatusServiceUnavailable, request("GET", "/live/starting/index.m3u8").status)
+}

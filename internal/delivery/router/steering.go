@@ -42,17 +42,20 @@ func shouldSteer(query url.Values, userAgent string) bool {
 }
 
 // addSteering makes each edge of playlist a pathway.
-func addSteering(playlist *hls.MultivariantPlaylist, edges []topology.Node, location string) {
+func addSteering(playlist *hls.MultivariantPlaylist, edges []topology.Node, location string, streamID media.StreamID) {
 	for index := range playlist.Variants {
 		playlist.Variants[index].PathwayID = edges[index*len(edges)/len(playlist.Variants)].Name
 	}
-	playlist.SteeringURI = formatSteeringURI(listNames(edges), nil, location)
+	playlist.SteeringURI = formatSteeringURI(listNames(edges), nil, location, streamID)
 }
 
-func formatSteeringURI(listedNames, edgeNames []string, location string) string {
+func formatSteeringURI(listedNames, edgeNames []string, location string, streamID media.StreamID) string {
 	query := url.Values{listedParameter: listedNames, edgeParameter: edgeNames}
 	if location != "" {
 		query.Set("location", location)
+	}
+	if streamID != 0 {
+		query.Set(hls.StreamParameter, strconv.FormatUint(uint64(streamID), 10))
 	}
 	return hls.SteeringName + "?" + query.Encode()
 }
@@ -66,11 +69,15 @@ func listNames(edges []topology.Node) []string {
 }
 
 // buildSteeringManifest keeps the viewer on its current edge if that is usable, and replaces those that are not.
-func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Ladder) *httpserver.Response {
+func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Ladder, streamID media.StreamID) *httpserver.Response {
 	query, location := request.query, request.query.Get("location")
 	listedNames := query[listedParameter]
 	if len(listedNames) == 0 {
 		return frontend.NewError(http.StatusBadRequest, "the query lacks "+listedParameter+": use the SERVER-URI of index.m3u8")
+	}
+	// A player takes a clone for the same playlist on another edge, so it must name the stream of the multivariant playlist.
+	if listedID, err := strconv.ParseUint(query.Get(hls.StreamParameter), 10, 32); err == nil {
+		streamID = media.StreamID(listedID)
 	}
 	previousNames := listedNames
 	if query.Has(edgeParameter) {
@@ -86,7 +93,7 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 	}
 	manifest := hls.SteeringManifest{
 		Version: 1, TTLSeconds: int(math.Ceil(r.config.SteeringTTL.Seconds())), PathwayPriority: listNames(edges),
-		ReloadURI: formatSteeringURI(listedNames, listNames(edges), location),
+		ReloadURI: formatSteeringURI(listedNames, listNames(edges), location, streamID),
 	}
 	for _, edge := range edges {
 		if slices.Contains(listedNames, edge.Name) {
@@ -98,7 +105,7 @@ func (r *Router) buildSteeringManifest(request playlistRequest, ladder media.Lad
 			clone.URIReplacement.Host = baseURL.Hostname()
 		}
 		for _, variant := range hls.BuildMultivariantPlaylist(ladder, request.formatBaseURL(edge)).Variants {
-			clone.URIReplacement.VariantURIs[variant.Rung.Name] = variant.URI
+			clone.URIReplacement.VariantURIs[variant.Rung.Name] = variant.URI + hls.FormatStreamQuery(streamID)
 		}
 		manifest.PathwayClones = append(manifest.PathwayClones, clone)
 	}

@@ -13,6 +13,9 @@ const (
 	// MultivariantName is the name of a channel's multivariant playlist.
 	MultivariantName = "index" + playlistSuffix
 
+	// StreamParameter is the query parameter with which a media playlist's URL names its media.StreamID.
+	StreamParameter = "stream"
+
 	playlistSuffix = ".m3u8"
 	mediaSuffix    = ".m4s"
 	gapPrefix      = "gap-"
@@ -20,6 +23,14 @@ const (
 	initSuffix     = ".mp4"
 	hexIDLength    = 16
 )
+
+// FormatStreamQuery returns the query, with its question mark, that names a stream. It is empty for the ID 0.
+func FormatStreamQuery(id media.StreamID) string {
+	if id == 0 {
+		return ""
+	}
+	return "?" + StreamParameter + "=" + strconv.FormatUint(uint64(id), 10)
+}
 
 // ResourceKind is the type of a Resource.
 type ResourceKind uint8

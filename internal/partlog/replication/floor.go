@@ -2,29 +2,21 @@ package replication
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"vaselka/internal/partlog"
 )
-
-// The floor of the table of states has the highest sequence and generation numbers of every state that etcd no longer
-// holds. A channel name without a state starts from it, so numbers rise whatever the wall clocks say.
 
 func buildInitialState(floor partlog.State) partlog.State {
 	floor.Generation++
 	return floor
 }
 
-func mergeIntoFloor(floor, state partlog.State) partlog.State {
-	floor.SequenceLimit, floor.Generation = max(floor.SequenceLimit, state.SequenceLimit), max(floor.Generation, state.Generation)
-	floor.DiscontinuityLimit = partlog.MergeDiscontinuityLimits(floor.DiscontinuityLimit, state.DiscontinuityLimit)
-	return floor
-}
-
 // ReclaimStates deletes, until ctx ends, the states that have had no writer for retention. Only a test may pass less
 // than partlog.StateRetention.
 func ReclaimStates(ctx context.Context, states *States, retention time.Duration) {
-	states.RunReclaimer(ctx, retention, func(state partlog.State) bool { return !state.HasWriter() }, mergeIntoFloor)
+	states.RunReclaimer(ctx, retention, func(state partlog.State) bool { return !state.HasWriter() }, partlog.MergeIntoFloor)
 }
 
 // ReadSequenceLimit returns numbers that no channel's media and discontinuity sequence numbers exceed.
@@ -35,18 +27,18 @@ func ReadSequenceLimit(ctx context.Context, states *States) (limit, discontinuit
 	}
 	floor, err := states.ReadFloor(ctx)
 	for _, entry := range entries {
-		floor.Value = mergeIntoFloor(floor.Value, entry.Value)
+		floor.Value = partlog.MergeIntoFloor(floor.Value, entry.Value)
 	}
 	return floor.Value.SequenceLimit, floor.Value.DiscontinuityLimit, err
 }
 
-// RestoreSequenceLimit makes new timelines start above those of the cluster that had the given limits at backupTime.
+// RestoreSequenceLimit makes new timelines start above those of the cluster that had the given limits at backupTime, in new streams.
 func RestoreSequenceLimit(ctx context.Context, states *States, backupLimit, backupDiscontinuityLimit uint64, backupTime time.Time) error {
-	limit := partlog.EstimateSequenceLimit(backupLimit, backupTime, time.Now())
+	var restored partlog.State
 	err := states.RaiseFloor(ctx, func(floor partlog.State) partlog.State {
-		floor.SequenceLimit, floor.IsRestored = max(floor.SequenceLimit, limit), true
-		floor.DiscontinuityLimit = max(floor.DiscontinuityLimit, partlog.EstimateDiscontinuityLimit(backupDiscontinuityLimit, limit))
-		return floor
+		backup := partlog.Numbering{SequenceLimit: backupLimit, DiscontinuityLimit: backupDiscontinuityLimit}
+		restored = partlog.RestoreFloor(floor, backup, backupTime, time.Now(), rand.Uint32())
+		return restored
 	})
 	if err != nil {
 		return err
@@ -55,9 +47,7 @@ func RestoreSequenceLimit(ctx context.Context, states *States, backupLimit, back
 	entries, err := states.List(ctx)
 	for index := 0; index < len(entries) && err == nil; index++ {
 		_, err = modifyState(ctx, states, entries[index], func(state partlog.State) (partlog.State, bool) {
-			isChanged := state.RestoredSequenceLimit < limit
-			state.RestoredSequenceLimit = limit
-			return state, isChanged
+			return state.ApplyRestoredFloor(restored)
 		})
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ func NewStates(client *metadata.Client) *States {
 
 // Broadcast is what every router and origin knows about a channel whose log has a writer. A takeover does not change it.
 type Broadcast struct {
+	// StreamID is that of the state's timeline. It is 0 if an earlier release wrote the value.
+	StreamID media.StreamID `json:"stream,omitempty"`
 	// Ladder is empty until the broadcast has a record, and once it IsUnlisted.
 	Ladder media.Ladder `json:"ladder,omitempty"`
 	// IsUnlisted reports that the state has partlog.PhaseUnlisted.
@@ -61,17 +64,21 @@ func FindLadder(ctx context.Context, broadcasts *Broadcasts, channelName string)
 	return nil, err
 }
 
+func describeBroadcast(state partlog.State) Broadcast {
+	if state.Phase == partlog.PhaseUnlisted {
+		return Broadcast{IsUnlisted: true}
+	}
+	return Broadcast{StreamID: state.Timeline.GetStreamID(), Ladder: state.Ladder}
+}
+
 // buildBroadcastWrites returns the change of a channel's Broadcast, if any, that goes with a change of its state.
 func buildBroadcastWrites(broadcasts *Broadcasts, channelName string, previous, next partlog.State) ([]metadata.Clause, error) {
-	switch {
-	case !next.HasWriter():
+	if !next.HasWriter() {
 		return []metadata.Clause{broadcasts.BuildDeletion(channelName)}, nil
-	case previous.HasWriter() && (previous.Phase == partlog.PhaseUnlisted) == (next.Phase == partlog.PhaseUnlisted) && slices.Equal(previous.Ladder, next.Ladder):
-		return nil, nil
 	}
-	value := Broadcast{Ladder: next.Ladder}
-	if next.Phase == partlog.PhaseUnlisted {
-		value = Broadcast{IsUnlisted: true}
+	value := describeBroadcast(next)
+	if previous.HasWriter() && reflect.DeepEqual(describeBroadcast(previous), value) {
+		return nil, nil
 	}
 	write, err := broadcasts.BuildPut(channelName, value)
 	return []metadata.Clause{write}, err

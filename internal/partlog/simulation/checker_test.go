@@ -30,6 +30,7 @@ type channel struct {
 	// endedState is the last state of the ended timeline that the current one directly follows, or zero.
 	endedState partlog.State
 	outbox
+	hasDiscontinuities bool
 
 	isEncoderIdle    bool
 	isWorkloadPaused bool
@@ -61,6 +62,8 @@ type timeline struct {
 	committed []*recordFacts
 	// sequenceBound is the next timeline's first sequence number, or 0 if there is none yet.
 	sequenceBound uint64
+	// discontinuityBound is that timeline's first discontinuity number, and highestDiscontinuityCount that of a committed record.
+	discontinuityBound, highestDiscontinuityCount uint64
 }
 
 func newChannel(w *world, name string) *channel {
@@ -96,6 +99,7 @@ func (c *channel) markCommitted(record *recordFacts) {
 	w.require(log.sequenceBound == 0 || record.Sequence < log.sequenceBound,
 		"increasing positions: %v was committed, and the next timeline starts at %d", record.Position, log.sequenceBound)
 	w.require(record.Sequence <= c.state.SequenceLimit, "increasing positions: %v was committed above the limit", record.Position)
+	c.checkDiscontinuityCount(record, log)
 	log.committed = append(log.committed, record)
 	if log.sequenceBound == 0 && c.state.HasWriter() {
 		c.window = append(c.window, record)
@@ -209,9 +213,10 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 		"increasing positions: a timeline starts at %d, below a committed record", next.FirstSequence)
 	for _, log := range c.timelines {
 		if log.sequenceBound == 0 {
-			log.sequenceBound = next.FirstSequence
+			log.sequenceBound, log.discontinuityBound = next.FirstSequence, next.FirstDiscontinuityCount
 		}
 	}
+	c.checkFirstDiscontinuityCount(next)
 	if next.BroadcastID() != previous.BroadcastID() {
 		c.openSince = w.now
 	}

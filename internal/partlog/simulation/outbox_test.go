@@ -30,7 +30,7 @@ func newOutbox() outbox {
 // startEventWorkload gives some channels cues, and plays the control node that finds the outbox full for a while.
 func (c *channel) startEventWorkload() {
 	w := c.world
-	c.hasCues = w.contentRandom.Float64() < 0.3
+	c.hasCues, c.hasDiscontinuities = w.contentRandom.Float64() < 0.3, w.contentRandom.Float64() < 0.3
 	drawDelay := func() time.Duration { return time.Duration(w.contentRandom.Int64N(int64(3 * time.Second))) }
 	if !c.skipsSequences { // Only those channels have gaps.
 		return

@@ -145,6 +145,7 @@ func (b *broadcast) buildRecord() *recordFacts {
 		record.Parts = []media.RungPart{{Size: len(id), Checksum: media.Checksum(id)}}
 	}
 	c.setCues(record)
+	b.setDiscontinuityCount(record)
 	c.records = append(c.records, &recordFacts{Record: record, previous: b.last, createdAt: w.now})
 	return c.records[len(c.records)-1]
 }

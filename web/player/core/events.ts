@@ -17,6 +17,8 @@ export interface Refusal {
 }
 
 const statusNotFound = 404;
+/** It ends the stream that a playlist's URL names. The router has the next one's URL. */
+const statusGone = 410;
 const statusUnavailable = 503;
 const defaultRetryAfterSeconds = 1;
 const maxRetryAfterSeconds = 60;
@@ -60,10 +62,11 @@ export function handlePlaylistRefusal(session: Session, now: Duration, { connect
     return;
   }
   if (connection.edgeIndex === failover.firstEdgeIndex) recordEdgeFailure(session);
-  // The ladder may have changed.
-  if (refusal.status === statusNotFound) failover.rotation = routerAttemptPeriod - 1;
-  if (refusal.status === statusNotFound) restartBackoff(session, "not-found");
-  if (refusal.reason === "not-live") limitBackoff(session, now);
+  if (refusal.status === statusNotFound || refusal.status === statusGone) {
+    failover.rotation = routerAttemptPeriod - 1; // The ladder or the stream may have changed.
+    restartBackoff(session, "not-found");
+  }
+  if (refusal.reason === "not-live" || refusal.status === statusGone) limitBackoff(session, now);
   closeConnection(session, connection);
   scheduleRetry(session, now);
   if (connection.edgeIndex !== routerIndex) {

@@ -172,6 +172,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 	}
 	if e.Status != http.StatusOK {
 		c.checkStillEnded(e)
+		c.checkEndOfStream(e)
 		e.viewer.hasEnded = e.viewer.hasEnded || e.Status == http.StatusNotFound
 		return
 	}
@@ -195,6 +196,7 @@ func (c *checker) handlePlaylistResponse(e *exchange) {
 	e.viewer.hasEnded = e.viewer.hasEnded || playlist.IsEnded
 	if len(playlist.Segments) > 0 {
 		c.checkPlaylistOrder(e, playlist)
+		c.checkStreamOrder(e, playlist)
 		c.checkPlaylistFreshness(e, playlist)
 		e.viewer.newest.add(playlist.NewestPart(), e.endInstant())
 		e.channel.newest.add(playlist.NewestPart(), e.endInstant())

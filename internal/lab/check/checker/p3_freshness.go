@@ -64,9 +64,10 @@ func (c *checker) checkBlockingAnswer(e *exchange) {
 		}
 	default:
 		// Any other status is right only for a channel that is not live, or a part that is not imminent.
+		// checkEndOfStream judges the end of a stream.
 		seen := c.findNewestBefore(e.channel.newest, e.sendInstant())
 		isImminent := seen.time != 0 && e.position.Sequence <= seen.position.Sequence+1
-		if isImminent && e.SendTime.Sub(seen.time) < retrievalWindow && !c.faults.isDeleted(e.channelName, period{seen.time, e.EndTime}) {
+		if isImminent && !e.isEndOfStream() && e.SendTime.Sub(seen.time) < retrievalWindow && !c.faults.isDeleted(e.channelName, period{seen.time, e.EndTime}) {
 			c.reportExchange(ruleUnclearRefusal, e, "status %d %q, although %v was listed at %v", e.Status, e.Text, seen.position, seen.time)
 		}
 	}

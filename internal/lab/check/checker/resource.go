@@ -34,6 +34,8 @@ type resource struct {
 	// position is that of the media, or the one that a blocking request waits for.
 	position   m3u8.Position
 	isBlocking bool
+	// stream is the one that a playlist's URL names, or empty.
+	stream string
 	// hasPart reports that a blocking request has _HLS_part.
 	hasPart bool
 }
@@ -54,6 +56,7 @@ func parseResource(target string) (resource, bool) {
 	}
 	result := resource{kind: kindPlaylist, channelName: channelName, rung: rung}
 	values, _ := url.ParseQuery(query) // A request with a malformed directive is not a blocking request.
+	result.stream = values.Get("stream")
 	var err error
 	result.position.Sequence, err = strconv.ParseUint(values.Get("_HLS_msn"), 10, 64)
 	result.isBlocking = err == nil

@@ -86,7 +86,8 @@ func (s *segmentState) part(index int) *partState {
 }
 
 type channelState struct {
-	name string
+	streams map[string]streamState
+	name    string
 	// segments are sorted by sequence number. Those below firstRetainedSequence have been judged and removed.
 	segments              []*segmentState
 	firstRetainedSequence uint64
@@ -112,6 +113,7 @@ func (c *checker) channel(name string) *channelState {
 		c.channels[name] = &channelState{
 			name: name, inits: renditions{}, sentFrameCounts: map[uint64]int{},
 			continuity: continuityState{nextIndexes: map[uint64]int{}},
+			streams:    map[string]streamState{},
 			adminState: adminState{endedCues: map[string]instant{}},
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -150,7 +151,7 @@ func (c *client) reloadPlaylist(ctx context.Context, isBlocking bool) bool {
 	target := *c.variant
 	if isBlocking {
 		next := c.playlist.NextPart()
-		target.RawQuery = fmt.Sprintf("_HLS_msn=%d&_HLS_part=%d", next.Sequence, next.Part)
+		target.RawQuery = strings.TrimPrefix(fmt.Sprintf("%s&_HLS_msn=%d&_HLS_part=%d", target.RawQuery, next.Sequence, next.Part), "&")
 		// Alternating lets the checker compare delta updates with full playlists.
 		if c.playlist.CanSkip && next.Sequence%2 == 0 {
 			target.RawQuery += "&_HLS_skip=YES"

@@ -1,0 +1,50 @@
+package checker
+
+import (
+	"net/http"
+
+	"vaselka/internal/lab/check/m3u8"
+)
+
+// A playlist URL that names a stream never shows a lower number, however long ago its last broadcast ended. It may end only
+// when its channel is deleted or restored, or between two broadcasts.
+var (
+	ruleStreamBackwards = rule{P2, "numbers of a stream went backwards"}
+	ruleStreamEnded     = rule{P3, "stream ended without a cause"}
+)
+
+// streamState describes the newest segment that the playlists of a stream have listed.
+type streamState struct {
+	sequence, discontinuity uint64
+	isEnded                 bool
+	listInstant             instant
+}
+
+func (c *checker) checkStreamOrder(e *exchange, playlist *m3u8.Playlist) {
+	if e.stream == "" {
+		return
+	}
+	newest, seen := &playlist.Segments[len(playlist.Segments)-1], e.channel.streams[e.stream]
+	if newest.Sequence < seen.sequence {
+		// A playlist can be behind by less than its window, which checkPlaylistOrder judges.
+		if e.SendTime.Sub(seen.listInstant.time) > retrievalWindow {
+			c.reportExchange(ruleStreamBackwards, e, "newest segment is %d, but %d was listed at %v", newest.Sequence, seen.sequence, seen.listInstant.time)
+		}
+		return
+	}
+	if newest.Discontinuity < seen.discontinuity {
+		c.reportExchange(ruleStreamBackwards, e, "segment %d has discontinuity number %d, but segment %d had %d",
+			newest.Sequence, newest.Discontinuity, seen.sequence, seen.discontinuity)
+	}
+	e.channel.streams[e.stream] = streamState{newest.Sequence, newest.Discontinuity, playlist.IsEnded, e.endInstant()}
+}
+
+// isEndOfStream reports whether the answer to a playlist request says that its stream has ended.
+func (e *exchange) isEndOfStream() bool { return e.Status == http.StatusGone && e.stream != "" }
+
+func (c *checker) checkEndOfStream(e *exchange) {
+	seen := e.channel.streams[e.stream]
+	if e.isEndOfStream() && !seen.isEnded && !c.faults.isDeleted(e.channelName, period{seen.listInstant.time, e.EndTime}) {
+		c.reportExchange(ruleStreamEnded, e, "%q, although the stream was live at %v", e.Text, seen.listInstant.time)
+	}
+}

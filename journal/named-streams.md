@@ -1,0 +1,42 @@
+# Playlist URLs that name their stream
+
+## Problem
+
+[MEDIA-5](bugs/media-5-numbers-after-reclamation-and-restore.md) had four cases in which a playlist's numbers fell, and an argument that no margin can cover them: a recovery on
+empty disks knows only its backup and the clock, and hls.js needs discontinuity numbers to stay small. `scenarios/faults/new-timeline.yaml` showed one as four violations of P2.
+
+## The URL ends instead
+
+A router lists `{rung}.m3u8?stream=ID`. The ID is the channel's ID plus an epoch, modulo 2^20. A recovery adds a random amount to the floor's epoch, and a restart of the
+discontinuity numbers adds 1. Within an epoch the existing rules make both numbers rise, so a URL follows its channel into later broadcasts. An edge answers 410 for another stream.
+
+These options were compared on paper:
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where does an edge learn the stream? | From the high bits of the newest record's timeline. No message or header changes, and a record cannot be served under the wrong name. | The barrier's result: a successor serves its predecessor's end, which may be another stream's. |
+| Path or query? | Query. Released players already pass `swipe` on, and no proxy's path rule changes. Media paths name the stream through their timeline. | A path element, which rendition reports would inherit for free. Edges now render those for each form of the URL. |
+| What ends a URL? | 410 | 404: caches give it to all coalesced requests. `EXT-X-ENDLIST`: the playlist would need numbers, which the edge cannot know, and players would stop for good. 503: it never succeeds. |
+| One stream per broadcast? | No | Stock players would not follow a channel into its next show. |
+
+Costs: a stock player that could have outlasted a recovery must now reload `index.m3u8`. A timeline has 44 random bits instead of 64. Two recoveries choose the same stream once in a million.
+
+## A lost timeline adds 10, not 4,800
+
+Names alone would have needed a checker that compares discontinuity numbers only within a stream, and URLs without a name would have gained nothing. The scenario's fall had a cause of its own: without
+etcd, a writer could add one discontinuity per segment up to its sequence limit, so a takeover had to assume 4,800.
+
+| Option | Result |
+|---|---|
+| Reserve 16 in etcd | Tried earlier. Without etcd, a channel stopped at its encoder's 17th restart. |
+| Reserve 512, and a margin that grows with the logarithm of the backup's age | On paper it passes the scenario, whose backup is a minute old, and no repeated recovery from a backup of a day. |
+| Ask a restarted member for the numbers on its disk | An old copy of the disk would give a wrong bound. |
+| **Stay within 8 of a number that etcd or every member has** (chosen) | Any member that kept running bounds the lost timeline. No message and no write is added while all members keep up. |
+
+Without etcd the lease already needs every member. What is new is that a channel stops after 8 further discontinuities if it has no etcd and a member that answers but cannot sync.
+If every member has restarted, the bound is still 4,800, and the stream's name covers that case.
+
+## The checker
+
+All of its rules on numbers are unchanged, and still compare a channel's playlists across streams. A new one allows no fall under a named URL, even long after an end. A 410 is accepted only for a named
+stream, and only after its end, a deletion or a restore.

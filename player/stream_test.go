@@ -1,0 +1,30 @@
+package player_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"vaselka/player"
+)
+
+func TestEndedStreamSendsThePlayerToTheRouterAtOnce(t *testing.T) {
+	for _, hasConnectionPool := range []bool{false, true} {
+		for outage := 2 * time.Second; outage < 40*time.Second; outage += outage / 3 {
+			s := newConfiguredSession(t, player.Config{URL: routerURL, Seed: uint64(outage), HasConnectionPool: hasConnectionPool}, nil)
+			s.runFor(5 * time.Second)
+			for _, server := range []string{primary, backup, router} {
+				s.setFault(server, faultCutOff)
+			}
+			s.runFor(outage)
+			s.setFault(router, faultNone)
+			s.setFault(primary, faultEndedStream)
+			s.setFault(backup, faultEndedStream)
+			s.requests = nil
+			s.runFor(deadline)
+			assert.Positive(t, countRequests(s, func(r player.Request) bool { return r.Kind == player.RequestMultivariant }),
+				"outage %v, HasConnectionPool %v", outage, hasConnectionPool)
+		}
+	}
+}
