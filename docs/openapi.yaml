@@ -345,6 +345,14 @@ components:
           type: object
           properties:
             has_encoder: { type: boolean }
+            session:
+              type: object
+              description: "The connection of the newest host, as the log has recorded it. Absent if nothing is known."
+              properties:
+                node: { type: string, description: The node to which the host has connected }
+                boot_id: { type: string }
+                ingest_node: { type: boolean }
+                end_cause: { type: string, enum: [host_left, invalid_input, node_isolated, transcoder_failed] }
             frame_age_seconds: { type: number }
             longest_frame_interval_seconds: { type: number }
             ingest_bitrate: { type: integer, description: bit/s of all rungs }

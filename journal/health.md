@@ -45,3 +45,32 @@ The cause is still lost if all control nodes restart at once.
 For up to a second, such a node also listed every node as unreachable, because it answered before the first reports had arrived.
 A state `unknown` would have reached every client of the API. The node instead answers 503 until each node has reported or timed
 out, and the command-line client then tries the next control node.
+
+## The writer records why a session ended
+
+The control nodes' memory of the hosts' connections kept failing. A control node that was paused while a host returned and left blamed the cluster, and one that started after an isolation blamed
+the host (STATE-271). Each fix had added a flag and a time window to a guess from two nodes' reports.
+
+Now the node to which a host connects names itself in the hello, and reports why the connection ended. The writer puts both into each record, and its status report. `host_tracker.go` and the
+control nodes' exchange of stopped nodes are gone. A session without a recorded end is the cluster's fault if its process no longer reports, and is `unknown` otherwise.
+
+| Where the cause is kept | Result |
+|---|---|
+| The log state in etcd | Not built. A native encoder changes its node in every takeover, which would add writes to an overload. |
+| The ingest node's status report | Not built. It is lost when that node restarts, and says nothing about native encoders. |
+| **Each record's header** | Chosen: about 35 bytes a record, no write, and a successor has it. A writer that dies within 1.5 s of an end, before its next gap, loses the cause. |
+
+| How it reaches the writer | Result |
+|---|---|
+| In the finish message | Not enough: an isolated node has no connection, and that is the case that matters. |
+| **In a hello of its own, which is repeated for up to 3 minutes** | Chosen for ingest nodes. Like a request for an end, it can start no broadcast. A forwarder of a native encoder sends one message on its open connection instead, so a reconnection costs no extra handshake. |
+
+With every ingest node drained, nothing had failed, so the page showed no fault and blamed the host. A host that left through an ingest node cannot return while none is up, so that is now the cluster's
+fault, as it is without an edge.
+
+## Irregular frames
+
+Health took every long interval at the writer for the host's, also when the node's own ffmpeg had stalled (STATE-291). The host's node now measures the longest interval of its input and of its output,
+in one report and on one clock, and the first stage that has half of the writer's interval gets the blame. Comparing only the writer's report with the node's input was not built: the reports are up to 1.25 s apart,
+so the start of each stall of an uplink would have been the cluster's. That time is now `unknown`. A stopped camera made the transcoder look late, because its newest picture only aged; the transcoder's figures now count
+only while pictures arrive.

@@ -163,6 +163,6 @@ Attempts were serial, and each timeout doubled the next. A writer that recovered
 In virtual time, with one paused and two partitioned origins, the encoder reached the recovered origin after 3.2 s before, and within 0.6 s for each of 48 outages after
 (`TestSilentOriginsDoNotDelayTheReturnToARecoveredOne`). The cost is one more handshake for each attempt that times out; while all origins are silent, probes replace the attempts.
 
-The same symptom had a second cause, which showed in 3 of about 1,000 runs of a cluster in virtual time: the backoff of up to 450 ms followed every attempt, also a refused
+The same symptom had a second cause, which showed in 5 of at most 1,800 runs of a cluster in virtual time: the backoff of up to 450 ms followed every attempt, also a refused
 connection. With three stopped origins, a round took up to 1.8 s. An attempt that opens no connection is now followed by a delay only once per round
 (`TestStoppedOriginsDoNotDelayTheReturnToARecoveredOne`).

@@ -11,6 +11,13 @@ groups:
         annotations:
           summary: "{{ $value }} channels are impaired inside the cluster. The cluster page names the nodes."
 
+      - alert: VaselkaChannelsUnexplained
+        expr: quantile(0.5, vaselka_cluster_channels{health="unknown"}) > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} channels have a problem whose cause no node has recorded."
+
       - alert: VaselkaManyHostsImpaired
         expr: >-
           max(vaselka_cluster_channels{health="host"})

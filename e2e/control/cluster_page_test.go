@@ -120,7 +120,7 @@ func TestClusterPageBlamesFailedNodes(t *testing.T) {
 		require.NoError(t, cluster.FindNode(name).Start())
 	}
 	harness.EvaluateScript[bool](t, page, `confirm = () => true, document.querySelector("#failed-nodes [data-name=ingest-1]").click(), true`)
-	harness.WaitForScript(t, page, `failures.hidden && !nodes.innerText.includes("ingest-1")`)
+	harness.WaitForScript(t, page, `!document.querySelector("#failed-nodes .node") && !nodes.innerText.includes("ingest-1")`)
 }
 
 func TestClusterPageCountsAViewerWhoReachesNoEdge(t *testing.T) {
@@ -150,4 +150,22 @@ func TestClusterPageShowsThatItIsStaleWhileItIsUsed(t *testing.T) {
 	defer cluster.Nodes[0].Kill()
 	harness.EvaluateScript[bool](t, page, `setInterval(() => document.querySelector("tr[data-name=shop]").click(), 1000), true`)
 	harness.WaitForText(t, page, "connection", "data is old")
+}
+
+//ci:cores 4
+func TestClusterPageShowsThatEveryIngestNodeHasStopped(t *testing.T) {
+	t.Parallel()
+	cluster := harness.StartCluster(t, harness.ConfigureIngestNodes([]string{"--transcode-cores=0"}))
+	channel, ingest := harness.CreateIngestChannel(t, cluster, "shop"), cluster.FindNode("ingest-1")
+	host := harness.StartFFmpeg(t, harness.SmallHostArguments+" -f flv rtmp://"+ingest.IngestAddress+"/shop/"+channel.StreamKey)
+	page := openClusterPage(t, cluster, cluster.AdminToken)
+	harness.WaitForText(t, page, "detail", "Healthy")
+	assert.True(t, harness.EvaluateScript[bool](t, page, "failures.hidden"))
+
+	require.NoError(t, host.Command.Process.Kill())
+	harness.WaitForText(t, page, "channels", "Host away")
+	require.NoError(t, ingest.Drain(t.Context()))
+	harness.WaitForText(t, page, "failures", "No ingest node is up")
+	harness.WaitForText(t, page, "detail", "No ingest node is up, so the host cannot reconnect")
+	harness.CheckLayouts(t, page, "cluster-no-ingest")
 }

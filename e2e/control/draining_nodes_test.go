@@ -52,7 +52,7 @@ func TestNodeThatIsLostWhileItDrainsStaysListed(t *testing.T) {
 
 func TestIngestNodeThatOutlastsItsHostIsNotBlamed(t *testing.T) {
 	t.Parallel()
-	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleIngest: 1}})
+	cluster := harness.StartCluster(t, launcher.Config{NodeCounts: map[topology.Role]int{topology.RoleIngest: 2}})
 	ingest := cluster.FindNode("ingest-1")
 	key := strings.TrimSpace(harness.RunChannelCommand(t, cluster, "create", "shop"))
 	harness.RunChannelCommand(t, cluster, "set", "shop", "--pass-through")

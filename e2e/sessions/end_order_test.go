@@ -84,3 +84,14 @@ func TestPauseJustAfterAnEndDoesNotRefuseTheNextHost(t *testing.T) {
 	refusal := connectAfterEnd(t, func(*launcher.Cluster) {})
 	require.Empty(t, refusal)
 }
+
+func TestRestartedOriginsAcceptAHostOfAPausedNode(t *testing.T) {
+	t.Parallel()
+	refusal := connectAfterEnd(t, func(cluster *launcher.Cluster) {
+		for _, origin := range cluster.ListNodes(topology.RoleOrigin) {
+			origin.Kill()
+			require.NoError(t, origin.Start())
+		}
+	})
+	require.Empty(t, refusal)
+}

@@ -12,7 +12,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,10 +59,8 @@ type Config struct {
 // API is the http.Handler of /v1/.
 type API struct {
 	Config
-	mux *http.ServeMux
-	// hostConnections maps channel names to a hostConnection.
-	hostConnections sync.Map
-	isServing       atomic.Bool
+	mux       *http.ServeMux
+	isServing atomic.Bool
 }
 
 // noBody is the type of a request or response without a body.

@@ -11,6 +11,7 @@ import (
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
 )
 
@@ -165,13 +166,16 @@ func TestChangesAfterARestoreWaitForTheNodesOfTheBackup(t *testing.T) {
 	})
 }
 
-func TestEndAfterARestoreWaitsForHostsThatResume(t *testing.T) {
+func TestEndAfterARestoreIsRecordedWithoutABroadcast(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
 		f := newFixture(t)
 		_, err := f.client.RestoreBackup(t.Context(), admin.Backup{Version: backupVersion, Channels: map[string]metadata.Channel{"shop": {ID: 1}}})
 		require.NoError(t, err)
 		waitUntil(t, func() bool { return f.client.EndBroadcast(t.Context(), "shop") == nil })
-		assert.True(t, f.Channels.GetClient().IsPopulated(), "the end has succeeded while hosts are told to retry")
+		entry, err := f.States.Get(t.Context(), "shop")
+		require.NoError(t, err)
+		assert.Equal(t, partlog.EndRequested, entry.Value.EndReason)
+		assert.True(t, entry.Value.IsRestored, "the state does not start from the floor")
 	})
 }

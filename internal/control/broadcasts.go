@@ -56,11 +56,9 @@ func (a *API) endBroadcast(request *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if !a.States.Cached(channel.Key).Exists() { // After a restore, a connected host may be about to resume.
-		ctx, cancel := context.WithTimeout(request.Context(), confirmationTimeout)
-		defer cancel()
-		if err := a.Channels.WaitUntilSettled(ctx); err != nil {
-			return fmt.Errorf("hosts may not have resumed since the restore: %w", err)
+	if a.States.Cached(channel.Key).Value.Phase == partlog.PhaseNone { // After a restore, a connected host may be about to resume.
+		if err := replication.EndUnknownBroadcast(request.Context(), a.States, channel.Key); err != nil {
+			return fmt.Errorf("record the end: %w", err)
 		}
 	}
 	if err := a.repeatUntilRecorded(request.Context(), channel.Key, (&endCommand{API: a, channelName: channel.Key}).send); err != nil {

@@ -31,10 +31,7 @@ type channelEvidence struct {
 	tree  []admin.TreeNode
 	// missingRole is a role that viewers need, and of which no node is up.
 	missingRole topology.Role
-	// stoppedHostNode names the node whose stop disconnected the host.
-	stoppedHostNode string
-	// isHostNodeIsolated means that stoppedHostNode kept running, but reached no origin.
-	isHostNodeIsolated bool
+	hostNode    hostNodeEvidence
 }
 
 func newHealth(state admin.HealthState, format string, arguments ...any) admin.Health {
@@ -45,19 +42,28 @@ func isReceivingFrames(writer *status.Writer) bool {
 	return writer.HasEncoder && writer.FrameAgeSeconds <= maxFrameAgeSeconds
 }
 
+// findWriterReport returns nil if the named node does not report that it writes the channel.
+func findWriterReport(tree []admin.TreeNode, writerName string) *status.Writer {
+	for _, node := range tree {
+		if node.Name == writerName && node.Writer != nil {
+			return node.Writer
+		}
+	}
+	return nil
+}
+
 // diagnoseChannel attributes a problem to one stage. A fault also shows in every later stage, so the first one counts.
 func diagnoseChannel(evidence channelEvidence) admin.Health {
 	if !evidence.state.IsLive() {
 		return admin.Health{State: admin.HealthOffline}
 	}
 	tree, writerName := evidence.tree, evidence.state.WriterName()
-	index := slices.IndexFunc(tree, func(node admin.TreeNode) bool { return node.Name == writerName && node.Writer != nil })
-	if index < 0 {
+	writer := findWriterReport(tree, writerName)
+	if writer == nil {
 		return newHealth(admin.HealthCluster, "the writer %s is not reporting", writerName)
 	}
 	// Slow commits come before the host, because a writer that cannot commit disconnects its encoder.
-	writer := tree[index].Writer
-	health := diagnoseIngest(tree, writer)
+	health, sessionHealth := diagnoseIngest(tree, writer), diagnoseSession(evidence, writer)
 	switch {
 	case writer.IsSuspended:
 		return newHealth(admin.HealthCluster, "%s lacks CPU time, and has suspended the channel in favour of those with more viewers", writerName)
@@ -65,12 +71,8 @@ func diagnoseChannel(evidence channelEvidence) admin.Health {
 		return newHealth(admin.HealthCluster, "commits on %s take %.1f s", writerName, writer.CommitDelaySeconds)
 	case evidence.missingRole != "":
 		return newHealth(admin.HealthCluster, "no %s is up", evidence.missingRole)
-	case evidence.isHostNodeIsolated && !isReceivingFrames(writer):
-		return newHealth(admin.HealthCluster, "the host lost its connection when %s was cut off from the origins", evidence.stoppedHostNode)
-	case evidence.stoppedHostNode != "" && !isReceivingFrames(writer):
-		return newHealth(admin.HealthCluster, "the host lost its connection when %s stopped", evidence.stoppedHostNode)
-	case !writer.HasEncoder:
-		return newHealth(admin.HealthHost, "the encoder is not connected")
+	case sessionHealth.State != admin.HealthOK:
+		return sessionHealth
 	case max(writer.FrameAgeSeconds, writer.LongestFrameIntervalSeconds) > maxFrameAgeSeconds:
 		return diagnoseIrregularFrames(tree, writer, health)
 	}

@@ -42,7 +42,7 @@ func (a *API) describeChannel(entry channelEntry, tree []admin.TreeNode) admin.C
 		Name: entry.Key, ID: entry.Value.ID, CreatedAt: entry.Value.CreatedAt, StreamKeys: []admin.StreamKey{}, Settings: entry.Value.Settings,
 		IsLive: state.IsLive(), Writer: state.WriterName(), Stores: state.ListStoreNames(), Ladder: state.Ladder,
 		State: classifyBroadcast(state), RequiresToken: entry.Value.RequiresToken() || a.TokenKeys != nil && !entry.Value.Settings.IsPublic,
-		Health: a.diagnoseHealth(entry.Key, state, tree),
+		Health: a.diagnoseHealth(state, tree),
 	}
 	for _, key := range entry.Value.StreamKeys {
 		channel.StreamKeys = append(channel.StreamKeys, admin.StreamKey{ID: key.ID(), CreatedAt: key.CreatedAt})
@@ -63,15 +63,17 @@ func (a *API) attributeToDisk(health admin.Health, storeNames []string) admin.He
 		}
 	}
 	canCommit := len(storeNames)-len(faults) >= 2
-	if len(faults) > 0 && (health.State == admin.HealthCluster || health.State == admin.HealthHost && !canCommit) {
+	if len(faults) > 0 && (health.State == admin.HealthCluster || (health.State == admin.HealthHost || health.State == admin.HealthUnknown) && !canCommit) {
 		return faults[0]
 	}
 	return health
 }
 
-func (a *API) diagnoseHealth(name string, state partlog.State, tree []admin.TreeNode) admin.Health {
+func (a *API) diagnoseHealth(state partlog.State, tree []admin.TreeNode) admin.Health {
 	evidence := channelEvidence{state: state, tree: tree}
-	evidence.stoppedHostNode, evidence.isHostNodeIsolated = a.findStoppedHostNode(name)
+	if writer := findWriterReport(tree, state.WriterName()); writer != nil && !isReceivingFrames(writer) {
+		evidence.hostNode = a.describeHostNode(writer.Session)
+	}
 	for _, role := range []topology.Role{topology.RoleRouter, topology.RoleEdge} {
 		if state.IsLive() && !a.hasNodeUp(role) {
 			evidence.missingRole = role

@@ -2,7 +2,6 @@ package control
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -10,6 +9,7 @@ import (
 	"vaselka/internal/cluster/status"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
+	"vaselka/internal/media"
 	"vaselka/internal/partlog"
 	"vaselka/internal/transport/memnet"
 )
@@ -30,7 +30,8 @@ func TestDiagnoseChannelNamesTheFirstFaultyStage(t *testing.T) {
 		"one viewer stalls":          {healthy, status.Channel{Audience: status.Audience{PlayerReportCount: 5, PlayerStallCount: 2}}, admin.HealthOK},
 		"writer is silent":           {nil, stalling, admin.HealthCluster},
 		"slow commits drop the host": {&status.Writer{CommitDelaySeconds: 2}, stalling, admin.HealthCluster},
-		"encoder is gone":            {&status.Writer{}, stalling, admin.HealthHost},
+		"encoder is gone":            {&status.Writer{Session: media.HostSession{EndCause: media.SessionHostLeft}}, stalling, admin.HealthHost},
+		"nobody knows why":           {&status.Writer{}, stalling, admin.HealthUnknown},
 		"uplink is stalled":          {&status.Writer{HasEncoder: true, FrameAgeSeconds: 3}, stalling, admin.HealthHost},
 		"uplink is bursty":           {&status.Writer{HasEncoder: true, LongestFrameIntervalSeconds: 2}, stalling, admin.HealthHost},
 		"edge is stale":              {healthy, status.Channel{IsStale: true, Audience: stalling.Audience}, admin.HealthCluster},
@@ -69,47 +70,45 @@ func TestDescribeAudienceProblem(t *testing.T) {
 	}
 }
 
-func TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst(t *testing.T) {
+func TestMissingHostIsAttributedToTheRecordedCause(t *testing.T) {
 	t.Parallel()
 	memnet.RunTest(t, func(t *testing.T) {
-		f, now := newFixture(t), time.Now()
+		f := newFixture(t)
 		f.startBroadcast(t)
-		for _, role := range []topology.Role{topology.RoleIngest, topology.RoleEdge, topology.RoleRouter} {
-			f.registerNode(t, string(role), role)
-			f.reports[string(role)] = &status.Report{}
-		}
-		withHost := &status.Report{Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{}}}}
-		for _, step := range []struct {
-			description  string
-			ingestReport *status.Report
-			hasEncoder   bool
-			expected     admin.HealthState
-		}{
-			{"the host connects", withHost, true, admin.HealthOK},
-			{"the host leaves", &status.Report{}, false, admin.HealthHost},
-			{"its former node fails", nil, false, admin.HealthHost},
-			{"the host returns", withHost, true, admin.HealthOK},
-			{"its node fails", nil, false, admin.HealthCluster},
-			{"its node stays down", nil, false, admin.HealthCluster},
-			{"a native encoder connects to the writer", nil, true, admin.HealthOK},
-			{"that encoder leaves", nil, false, admin.HealthHost},
-			{"a node without the host is cut off", &status.Report{IsIsolated: true}, false, admin.HealthHost},
-			{"the host connects after the partition", withHost, true, admin.HealthOK},
-			{"its node is cut off from the origins", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
-			{"its node stays cut off", &status.Report{IsIsolated: true}, false, admin.HealthCluster},
-			{"the partition ends", &status.Report{}, false, admin.HealthCluster},
-			{"the host returns to that node", withHost, true, admin.HealthOK},
-			{"the host leaves that node", &status.Report{}, false, admin.HealthHost},
-			{"the host connects once more", withHost, true, admin.HealthOK},
-			{"the host moves to the writer", &status.Report{IsIsolated: true}, true, admin.HealthOK},
+		for name, role := range map[string]topology.Role{
+			"ingest-1": topology.RoleIngest, "ingest-2": topology.RoleIngest, "edge": topology.RoleEdge, "router": topology.RoleRouter,
 		} {
-			f.reports["ingest"] = step.ingestReport
-			f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{HasEncoder: step.hasEncoder}}}}
-			now = now.Add(2 * maxReportSkew)
-			f.updateHostConnections(now)
+			f.registerNode(t, name, role)
+			f.reports[name] = &status.Report{}
+		}
+		running, restarted := &status.Report{BootID: 1}, &status.Report{BootID: 2}
+		withHost := &status.Report{BootID: 1, Channels: map[string]status.Channel{"shop": {Ingest: &status.Ingest{}}}}
+		for _, test := range []struct {
+			cause               media.SessionEndCause
+			hostNode, otherNode *status.Report
+			state               admin.HealthState
+			reason              string
+		}{
+			{media.SessionHostLeft, running, running, admin.HealthHost, "the encoder is not connected"},
+			{media.SessionHostLeft, nil, running, admin.HealthHost, "the encoder is not connected"},
+			{media.SessionHostLeft, &status.Report{BootID: 1, IsIsolated: true}, running, admin.HealthHost, "the encoder is not connected"},
+			{media.SessionHostLeft, nil, nil, admin.HealthCluster, "no ingest node is up"},
+			{media.SessionInvalidInput, running, running, admin.HealthHost, "invalid input"},
+			{media.SessionNodeIsolated, restarted, running, admin.HealthCluster, "when ingest-1 was cut off"},
+			{media.SessionTranscoderFailed, running, running, admin.HealthCluster, "could not transcode"},
+			{"", nil, running, admin.HealthCluster, "when ingest-1 stopped"},
+			{"", restarted, running, admin.HealthCluster, "when ingest-1 stopped"},
+			{"", &status.Report{BootID: 1, IsIsolated: true}, running, admin.HealthCluster, "when ingest-1 was cut off"},
+			{"", withHost, running, admin.HealthCluster, "ingest-1, which has no connection to the writer"},
+			{"", running, running, admin.HealthUnknown, "no node has recorded why"},
+		} {
+			session := media.HostSession{NodeName: "ingest-1", BootID: 1, IsIngestNode: true, EndCause: test.cause}
+			f.reports["ingest-1"], f.reports["ingest-2"] = test.hostNode, test.otherNode
+			f.reports["origin-1"] = &status.Report{Channels: map[string]status.Channel{"shop": {Writer: &status.Writer{Session: session}}}}
 			channel, err := f.client.Channel(t.Context(), "shop")
 			require.NoError(t, err)
-			assert.Equal(t, step.expected, channel.Health.State, step.description)
+			assert.Equal(t, test.state, channel.Health.State, "%+v", test)
+			assert.Contains(t, channel.Health.Reason, test.reason)
 		}
 	})
 }

@@ -61,7 +61,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	trees := c.api.buildTrees("")
 	for _, entry := range c.api.Channels.ListCached() {
 		state := c.api.state(entry)
-		health := c.api.diagnoseHealth(entry.Key, state, trees[entry.Key]).State
+		health := c.api.diagnoseHealth(state, trees[entry.Key]).State
 		channelCounts[health]++
 		audience, _ := sumAudience(trees[entry.Key])
 		if total.Add(audience); health != admin.HealthHost {

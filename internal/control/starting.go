@@ -2,7 +2,6 @@ package control
 
 import (
 	"net/http"
-	"time"
 
 	"vaselka/internal/control/admin"
 )
@@ -12,7 +11,6 @@ var errStarting = &admin.Error{StatusCode: http.StatusServiceUnavailable, Messag
 // StartServing enables the API and the cluster's metrics. The caller has loaded the tables and the reports, without which
 // healthy nodes would appear as failed.
 func (a *API) StartServing() {
-	a.updateHostConnections(time.Now())
 	if a.Registerer != nil {
 		a.Registerer.MustRegister(clusterCollector{a})
 	}

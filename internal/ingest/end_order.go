@@ -16,25 +16,21 @@ func (s *Server) startEndSequenceRead(ctx context.Context, channel string, openT
 	result := make(chan uint64, 1)
 	go func() {
 		defer close(result)
-		sequence := s.readNextEndSequence(ctx, channel, 0)
-		if pause, isFound := s.pauses.findPause(openTime); isFound {
-			// Only the state from before the pause precedes the connection.
-			if sequence = 0; pause.revision != 0 {
-				sequence = s.readNextEndSequence(ctx, channel, pause.revision)
-			}
+		// An answer after a pause may include an end that followed the connection.
+		if sequence := s.readNextEndSequence(ctx, channel); !s.pauses.hasPausedSince(openTime) {
+			result <- sequence
 		}
-		result <- sequence
 	}()
 	return result
 }
 
 // readNextEndSequence returns 0 if no origin answers.
-func (s *Server) readNextEndSequence(ctx context.Context, channel string, revision int64) uint64 {
+func (s *Server) readNextEndSequence(ctx context.Context, channel string) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, endSequenceTimeout)
 	defer cancel()
 	origins := s.listOrigins(channel)
 	for _, node := range origins[:min(len(origins), probedOriginCount)] {
-		if sequence, err := (origin.Client{Dialer: s.PeerDialer}).ReadEndSequence(ctx, node, channel, revision); err == nil {
+		if sequence, err := (origin.Client{Dialer: s.PeerDialer}).ReadEndSequence(ctx, node, channel); err == nil {
 			return sequence + 1
 		}
 	}

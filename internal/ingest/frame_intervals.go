@@ -42,6 +42,6 @@ func (f *frameIntervals) fillReport(report *status.Ingest, pauses *pauseMonitor)
 	report.PictureAgeSeconds = f.input.MeasureAge(now).Seconds()
 	report.LongestInputIntervalSeconds, report.LongestOutputIntervalSeconds = longestInput.Seconds(), f.output.MeasureLongest(now).Seconds()
 	if pauses != nil && longestInput >= minPauseDuration {
-		_, report.WasSuspended = pauses.findPause(now.Add(-intervalWindow))
+		report.WasSuspended = pauses.hasPausedSince(now.Add(-intervalWindow))
 	}
 }

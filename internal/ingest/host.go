@@ -67,7 +67,9 @@ type host struct {
 }
 
 // publishHost publishes a host's stream until reading or publishing fails.
-func (s *Server) publishHost(ctx context.Context, h *host) error {
+func (s *Server) publishHost(ctx context.Context, h *host) (err error) {
+	h.identity.HostSession = s.describeHostSession()
+	defer func() { s.reportSessionEnd(ctx, h, err) }()
 	h.getSettings = func() metadata.ChannelSettings { return s.Channels.Cached(h.encoder.channel).Value.Settings }
 	h.startTime = time.Now()
 	h.openTime = cmp.Or(h.openTime, h.startTime)

@@ -33,7 +33,7 @@ func (h nativeHandler) ServeEncoder(ctx context.Context, encoder *native.Encoder
 	if refusal != nil {
 		return refusal
 	}
-	if hello.Channel = accepted.channel; s.Origin != nil {
+	if hello.Channel, hello.HostSession = accepted.channel, s.describeHostSession(); s.Origin != nil {
 		return s.Origin.ServeEncoder(ctx, encoder)
 	}
 	origins := s.listOrigins(hello.Channel)

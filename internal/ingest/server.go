@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vaselka/internal/cluster/topology"
@@ -32,8 +33,6 @@ type Config struct {
 	Self      topology.Node
 	Directory topology.Directory
 	Channels  Channels
-	// GetRevision, unless it is nil, returns an etcd revision that the node has reached.
-	GetRevision func() int64
 	// Origin serves native encoders. If it is nil, they are forwarded to an origin of the Directory.
 	Origin native.Handler
 	// RecordRefusal logs and counts a refusal that did not come from Origin.
@@ -65,6 +64,8 @@ type Server struct {
 	pauses    pauseMonitor
 	// hosts has a *host as the key for each stream that is being published.
 	hosts sync.Map
+	// endReportCount counts the calls of reportSessionEnd that have not reached the writer yet.
+	endReportCount atomic.Int64
 	// These map the ID of a WHIP session to its *whipSession, and afterwards to the *native.Refusal that ended it.
 	whipSessions, whipRefusals sync.Map
 	// drainContext ends when the node must take no more hosts.
@@ -94,7 +95,7 @@ func (s *Server) HostCount() int { return s.sockets.countAuthenticated() }
 // Serve accepts connections until ctx ends or the listener is closed. It then closes the listener and every
 // connection, and returns when they have been released.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	go s.pauses.run(ctx, s.GetRevision)
+	go s.pauses.run(ctx)
 	defer context.AfterFunc(s.drainContext, func() { _ = listener.Close() })()
 	wire.AcceptSockets(ctx, drainingListener{listener, ctx, s.drainContext, s.awaitsReportRequest}, s.Logger, func(ctx context.Context, socket net.Conn) {
 		defer socket.Close()

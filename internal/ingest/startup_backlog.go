@@ -40,7 +40,7 @@ func (h *host) readLiveFrames() ([]media.Frame, error) {
 	if err != nil || reader.pauses == nil || h.normalizer.HasStarted() {
 		return frames, err
 	}
-	if _, isFound := reader.pauses.findPause(reader.liveTime); !isFound {
+	if !reader.pauses.hasPausedSince(reader.liveTime) {
 		return frames, nil
 	}
 	var backlog pauseBacklog

@@ -41,6 +41,7 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	codec.List(f, 18, &h.Cues, (*Cue).VisitFields)
 	f.Date(19, &h.GapStartDate)
 	codec.List(f, 20, &h.Events, (*Event).visitFields)
+	f.Message(21, h.HostSession.VisitFields)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {

@@ -83,9 +83,7 @@ func (r *controlRole) setUp(node *Node) error {
 		Roster: roster, DefragmentEtcd: node.etcd.Defragment,
 		TokenKeys: tokenKeys, Logger: node.logger, Registerer: node.registry,
 	})
-	node.addTask(api.TrackHosts)
 	node.addTask(api.ReclaimCueIDs)
-	node.statusSources = append(node.statusSources, api)
 	node.loadSteps = append(node.loadSteps, reports.WaitUntilLoaded)
 	// A revocation waits only for registered nodes, so the cache must have every earlier one.
 	node.onRegistered = func(ctx context.Context) error {

@@ -24,7 +24,6 @@ import (
 	"vaselka/internal/node/config"
 	"vaselka/internal/origin"
 	"vaselka/internal/origin/packager"
-	"vaselka/internal/transport/wait"
 )
 
 // ingestDrainTimeout outlasts a show, because most encoders cannot move to another node without a gap.
@@ -94,8 +93,7 @@ func (r *ingestRole) setUp(node *Node) error {
 	node.localDrainSteps = append(node.localDrainSteps, func(ctx context.Context) {
 		server.StartDrain()
 		waitUntil(ctx, func() bool { return server.HostCount() == 0 && r.transcoders.IsIdle() })
-		// Control nodes learn from the next report that the last host left before this node did.
-		wait.Sleep(ctx, 3*status.ReportInterval)
+		server.WaitForSessionEndReports(ctx)
 	})
 	return r.setUpSRT(node, server)
 }
@@ -199,7 +197,6 @@ func (p *ingestPort) addServer(node *Node, config ingest.Config) (*ingest.Server
 	}
 	config.Self, config.Directory, config.PeerDialer = node.self, node.directory, node.peerDialer
 	config.IsTLSRequired, config.MaxChannelBitrate, config.Logger = p.requiresTLS(), int(p.maxChannelMbps)*1e6, node.logger
-	config.GetRevision = node.directory.Revision
 	server := ingest.NewServer(config)
 	node.statusSources = append(node.statusSources, server)
 	node.addTask(func(ctx context.Context) {

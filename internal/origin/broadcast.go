@@ -48,8 +48,9 @@ type broadcast struct {
 	authorizationChecks chan struct{}
 	health              health
 
-	packager *packager.Packager
-	session  encoderSession
+	packager    *packager.Packager
+	session     encoderSession
+	hostSession media.HostSession
 	// streamKeyID names the key of the broadcast's newest encoder.
 	streamKeyID string
 	// isKeyUnconfirmed reports that a new timeline has only etcd's streamKeyID, which a lost record may still correct.
@@ -113,7 +114,7 @@ func newBroadcast(service *Service, writer *replication.Writer) (*broadcast, err
 	}
 	b.health.lastFrameTime, b.isKeyUnconfirmed = now, resumed.IsEmpty() && resumed.HasStarted()
 	if resumed.IsEnded() {
-		b.isEndCommitted, b.isUnlisted, b.releaseTime = true, writer.WasUnlisted, now.Add(b.retention)
+		b.isEndCommitted, b.isUnlisted, b.releaseTime = true, writer.Phase == partlog.PhaseUnlisted, now.Add(b.retention)
 	} else if writer.Last != nil && writer.Last.Kind == media.KindPart {
 		// The predecessor's encoder is on its way here, and keeps its priority over a second one.
 		b.session.activityTime = now
@@ -126,6 +127,7 @@ func (b *broadcast) time() time.Time { return b.startTime.Add(time.Since(b.start
 func (b *broadcast) run() {
 	b.logger.Info("broadcast started", "is_takeover", b.writer.Last != nil)
 	b.startLoadingUsedCueIDs()
+	b.inheritHostSession()
 	if b.streamKeyID != b.writer.StreamKeyID {
 		b.writer.SetStreamKeyID(b.streamKeyID)
 	}
@@ -186,7 +188,7 @@ func (b *broadcast) deadline() time.Time {
 	case len(b.uncommitted) > 0 || b.releaseTime.IsZero() || b.isSuspended:
 		return time.Time{}
 	case !b.packager.HasStarted() && b.session.conn == nil:
-		// An encoder that was refused as busy gets the time to retry. An origin of an earlier release would take the release for an end.
+		// An encoder that was refused as busy gets the time to retry.
 		return b.startTime.Add(max(b.session.activityTime.Add(sessionTimeout).Sub(b.startTime), 0) + packager.LossTimeout)
 	case !b.packager.HasStarted() || b.packager.IsEnded():
 		return b.releaseTime
@@ -274,7 +276,8 @@ func (b *broadcast) appendRecords(readyTime time.Time) {
 		b.writer.SetSource(source)
 	}
 	for _, output := range b.packager.TakeOutputs() {
-		if len(b.uncommitted) == 0 {
+		b.inheritHostSession()
+		if output.Record.HostSession = b.hostSession; len(b.uncommitted) == 0 {
 			b.health.setOldestUncommittedTime(readyTime)
 		}
 		b.uncommitted = append(b.uncommitted, uncommittedRecord{Output: output, readyTime: readyTime})

@@ -161,7 +161,7 @@ func (s *Service) runCueRequest(body []byte) (CueAnswer, error) {
 }
 
 func (b *broadcast) getBroadcastID() media.TimelineID {
-	return cmp.Or(b.writer.FirstTimeline, b.writer.Timeline)
+	return b.writer.BroadcastID()
 }
 
 // confirmWriter runs a read barrier, which proves that no other writer has replaced this one.

@@ -17,19 +17,17 @@ const (
 // endSequenceQuery is the request and, with sequence, the reply.
 type endSequenceQuery struct {
 	channel  string
-	revision int64
 	sequence uint64
 }
 
 func (q *endSequenceQuery) visitFields(f *codec.Fields) {
 	codec.Text(f, 1, &q.channel)
-	codec.Int(f, 2, &q.revision)
-	codec.Uint(f, 3, &q.sequence)
+	codec.Uint(f, 2, &q.sequence)
 }
 
-// ReadEndSequence asks any origin for a channel's partlog.State.EndSequence at an etcd revision. Revision 0 is the present.
-func (c Client) ReadEndSequence(ctx context.Context, origin topology.Node, channel string, revision int64) (uint64, error) {
-	query := endSequenceQuery{channel: channel, revision: revision}
+// ReadEndSequence asks any origin for a channel's partlog.State.EndSequence.
+func (c Client) ReadEndSequence(ctx context.Context, origin topology.Node, channel string) (uint64, error) {
+	query := endSequenceQuery{channel: channel}
 	reply, err := c.exchangeMessages(ctx, origin, endSequenceService, commandOptions, wire.Message{Type: typeEndSequenceMessage, Body: codec.Marshal(nil, query.visitFields)})
 	if err != nil {
 		return 0, err
@@ -51,7 +49,7 @@ func (s *Service) serveEndSequence(conn *wire.Conn) {
 	if _, err := codec.Unmarshal(message.Body, query.visitFields); err != nil {
 		return
 	}
-	if query.sequence, err = s.config.Replication.ReadEndSequence(ctx, query.channel, query.revision); err == nil {
+	if query.sequence, err = s.config.Replication.ReadEndSequence(ctx, query.channel); err == nil {
 		_ = conn.Send(typeEndSequenceMessage, codec.Marshal(nil, query.visitFields)) // The client asks another origin after a failure.
 		_, _ = conn.Receive()                                                        // Closing first could reset the connection before the reply is read.
 	}

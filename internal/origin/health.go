@@ -22,6 +22,7 @@ type health struct {
 	intervals             status.IntervalMeter
 	lastCommitDelay       time.Duration
 	oldestUncommittedTime time.Time
+	hostSession           media.HostSession
 	gapCount              int
 	sourceDelay           time.Duration
 }
@@ -35,6 +36,12 @@ func (h *health) setHasEncoder(hasEncoder bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.hasEncoder = hasEncoder
+}
+
+func (h *health) setHostSession(session media.HostSession) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hostSession = session
 }
 
 // restartIntervals omits the time without an encoder, whose cause is recorded separately.
@@ -85,6 +92,7 @@ func (h *health) buildReport(now time.Time) *status.Writer {
 		commitDelay = max(commitDelay, now.Sub(h.oldestUncommittedTime))
 	}
 	report := &status.Writer{
+		Session:                     h.hostSession,
 		HasEncoder:                  h.hasEncoder,
 		FrameAgeSeconds:             frameAge.Seconds(),
 		LongestFrameIntervalSeconds: max(h.intervals.MeasureLongest(now), frameAge).Seconds(),

@@ -164,8 +164,10 @@ func testIdleTimeout(t *testing.T, channel *channel) {
 	require.Len(t, channel.listRecords(), 2+int(idleTimeout/time.Second)+1)
 
 	channel.identity.ContinuesBroadcast = true
+	channel.startHost(1).waitForRefusal(native.ReasonEnded)
+	channel.identity.BroadcastID = end.Timeline
 	channel.startHost(1).waitForRefusal(native.ReasonTimedOut)
-	channel.identity.ContinuesBroadcast = false
+	channel.identity = native.Identity{}
 	channel.startHost(1).publishInBackground()
 	channel.waitForRecord(func(record *media.Record) bool { return record.Timeline != end.Timeline })
 }

@@ -1,7 +1,6 @@
 package origin
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -47,6 +46,9 @@ type encoderInput struct {
 
 // serveEncoder runs on the connection's goroutine, and passes its input to the loop.
 func (b *broadcast) serveEncoder(conn *native.EncoderConn) error {
+	if conn.Hello.HostSession.EndCause != "" {
+		return b.serveSessionEnd(conn)
+	}
 	if err := b.call(func() error { return b.attachEncoder(conn) }); err != nil {
 		return err
 	}
@@ -91,11 +93,14 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 	b.packager.RecordAcceptance(hello.Date, now)
 	b.session.isFinishing, b.session.changesFormat, b.session.encoderID = false, false, hello.EncoderID
 	b.health.setHasEncoder(true)
+	hostSession := hello.HostSession
+	hostSession.EncoderID = hello.EncoderID
+	b.setHostSession(hostSession)
 
 	acceptance := native.Acceptance{
 		// The encoder may have missed the acceptance that started its session here, and must still not repeat its entries.
 		IsResumed:     isResumed && (hello.CommittedSequence == 0 || b.packager.Progress().NextEntry > 0),
-		BroadcastID:   cmp.Or(b.writer.FirstTimeline, b.writer.Timeline),
+		BroadcastID:   b.writer.BroadcastID(),
 		ResumeEntry:   b.session.nextEntry,
 		IsLossMarked:  b.packager.IsLossMarked(),
 		WriterAddress: native.SelectWriterAddress(b.service.config.Self),
@@ -152,6 +157,11 @@ func (b *broadcast) handleInput(input *encoderInput) {
 	case input.conn != b.session.conn:
 	case input.err != nil:
 		b.logger.Info("encoder disconnected", "error", input.err)
+		if _, isInvalid := errors.AsType[*native.Refusal](input.err); isInvalid {
+			b.recordSessionEnd(input.conn.Hello.EncoderID, media.SessionInvalidInput)
+		} else if errors.Is(input.err, native.ErrHostLeft) {
+			b.recordSessionEnd(input.conn.Hello.EncoderID, media.SessionHostLeft)
+		}
 		b.detachEncoder()
 	case b.packager.IsEmpty() && b.packager.IsSuperseded(input.conn.Hello.EncoderID, input.conn.Hello.CommittedSequence):
 		b.refuseEncoder(errReplaced) // The lost timeline's records were loaded after the admission.
@@ -160,6 +170,7 @@ func (b *broadcast) handleInput(input *encoderInput) {
 		b.finishSession(&input.Input)
 	default:
 		if err := b.addBatch(&input.Batch, input.arrivalTime); err != nil {
+			b.recordSessionEnd(input.conn.Hello.EncoderID, media.SessionInvalidInput)
 			b.refuseEncoder(native.NewRefusal(native.ReasonInvalidInput, "%v", err))
 		}
 		b.appendRecords(input.arrivalTime)
@@ -202,6 +213,10 @@ func (b *broadcast) finishSession(request *native.Input) {
 	b.session.isFinishing, b.session.changesFormat = true, request.ChangesFormat
 	if b.session.activityTime = now; !request.ChangesFormat {
 		b.session.activityTime = time.Time{}
+	}
+	// An adapter also finishes a session whose host stays, and reports the end of the host's connection separately.
+	if hello := &b.session.conn.Hello; !hello.HasDates && !request.ChangesFormat {
+		b.recordSessionEnd(hello.EncoderID, media.SessionHostLeft)
 	}
 	if request.EndsBroadcast {
 		b.endTimeline()

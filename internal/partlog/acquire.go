@@ -78,24 +78,12 @@ type AcquireRequest struct {
 // of no broadcast at all, and the encoders that have outlasted the loss may start theirs again.
 func (r AcquireRequest) isEndedIn(state State) bool {
 	isOpen := state.IsOpen() && state.ChannelID == r.ChannelID
-	if !isOpen && state.ChannelID == r.ChannelID && r.precedesEndOf(state) {
+	if !isOpen && r.precedesEndOf(state) {
 		return true
 	}
 	isSame := r.BroadcastID == 0 || r.BroadcastID == state.BroadcastID() || state.IsFirstBroadcast
 	isContinued := isOpen && isSame || r.IsWaiting && state.EndReason == EndCanceled
 	return r.ContinuesBroadcast && !isContinued && (r.IsEndRequest || state.mayFollowBroadcast())
-}
-
-// isTimedOutIn reports whether the idle timeout has ended the request's own broadcast. An earlier one may have been ended by an operator.
-func (r AcquireRequest) isTimedOutIn(state State) bool {
-	isSame := r.BroadcastID == 0 || state.BroadcastID() == 0 || state.IsFirstBroadcast || r.BroadcastID == state.BroadcastID()
-	return state.EndReason == EndTimedOut && isSame
-}
-
-// precedesEndOf reports whether the host connected before the newest end that state has.
-func (r AcquireRequest) precedesEndOf(state State) bool {
-	isRevoked := state.StreamKeyID != "" && !slices.Contains(r.StreamKeyIDs, state.StreamKeyID)
-	return r.NextEndSequence != 0 && !isRevoked && r.NextEndSequence <= state.EndSequence && (!r.MayFollowTimeout || state.EndReason != EndTimedOut)
 }
 
 type acquisition struct {
@@ -115,17 +103,9 @@ func (n *Node) Acquire(request AcquireRequest, done func(*Writer, error)) {
 	c.advance()
 }
 
-// findEndBefore returns State.EndSequence if that end is known to precede openedAt, and otherwise 0.
-func (c *channel) findEndBefore(openedAt time.Duration) uint64 {
-	if c.endObservedAt < openedAt {
-		return c.state.EndSequence
-	}
-	return 0
-}
-
 func (c *channel) answerAcquisitions() {
 	for index := range c.acquisitions {
-		if request := &c.acquisitions[index]; request.ConnectionAge > 0 {
+		if request := &c.acquisitions[index]; request.ConnectionAge > 0 && request.NextEndSequence <= c.state.EndSequence {
 			request.NextEndSequence = max(request.NextEndSequence, c.findEndBefore(request.arrivedAt-request.ConnectionAge)+1)
 		}
 	}
@@ -174,6 +154,8 @@ func (c *channel) tryToAnswer(request acquisition) (isAnswered bool) {
 		request.done(nil, fmt.Errorf("%w: the local writer of %q cannot commit", ErrUnavailable, c.name))
 	case isWritable && (!w.isSuspended || request.IsEndRequest):
 		request.done(w, nil)
+	case isEnded && c.awaitsEndClock(request.AcquireRequest):
+		request.done(nil, fmt.Errorf("%w: origin %q has not measured the clock of the last end", ErrUnavailable, c.node.self.Name))
 	case isEnded && isConfirmed && request.isTimedOutIn(c.state):
 		request.done(nil, ErrTimedOut)
 	case isEnded && isConfirmed:

@@ -82,7 +82,8 @@ func TestTimeoutIsReportedOnlyToSessionsOfItsBroadcast(t *testing.T) {
 	}
 	first.Release()
 	c.runFor(time.Second)
-	require.Equal(t, ErrTimedOut, acquire(first.Timeline+1), "the first broadcast may continue one from before a restore")
+	require.Equal(t, ErrTimedOut, acquire(first.Timeline))
+	require.Equal(t, ErrEnded, acquire(first.Timeline+1), "a broadcast from before a restore may have been ended")
 
 	require.NoError(t, c.node(0).acquire(buildRequest(0)))
 	second := commitEndAfterTimeout(t, c)
@@ -93,7 +94,7 @@ func TestTimeoutIsReportedOnlyToSessionsOfItsBroadcast(t *testing.T) {
 		}
 		require.Equal(t, ErrEnded, acquire(first.Timeline), "isReleased: %v", isReleased)
 		require.Equal(t, ErrTimedOut, acquire(second.Timeline), "isReleased: %v", isReleased)
-		require.Equal(t, ErrTimedOut, acquire(0), "isReleased: %v", isReleased)
+		require.Equal(t, ErrEnded, acquire(0), "isReleased: %v", isReleased)
 	}
 }
 

@@ -71,6 +71,9 @@ type Broadcast struct {
 	EndReason EndReason `json:"end_reason,omitempty"`
 	// EndSequence is the media sequence number of the newest end of any broadcast, or 0.
 	EndSequence uint64 `json:"end_sequence,omitempty"`
+	// EndTime is the time of that end on the wall clock of the origin EndClockName, or zero.
+	EndTime      time.Time `json:"end_time,omitzero"`
+	EndClockName string    `json:"end_clock,omitempty"`
 	// EndHeader is the encoded header of the end, so that the end outlasts the loss of the stores.
 	EndHeader []byte `json:"end_header,omitempty"`
 }
@@ -103,11 +106,14 @@ type (
 		source      media.Source
 		streamKeyID string
 	}
-	// recordCommitted gives the last committed record, and those of its events that the broadcast lacks.
+	// recordCommitted gives the last committed record, and those of its events that the broadcast lacks. writerName has appended them.
 	recordCommitted struct {
-		header *media.Header
-		events []media.Event
+		header     *media.Header
+		events     []media.Event
+		writerName string
 	}
+	// unknownBroadcastEnded is an operator's end in PhaseNone. sequence is below those of all later broadcasts.
+	unknownBroadcastEnded struct{ sequence uint64 }
 	// endExplained gives the reason for which the broadcast is over.
 	endExplained      struct{ reason EndReason }
 	playlistsUnlisted struct{}
@@ -122,6 +128,7 @@ type (
 func (broadcastOpened) isBroadcastChange()       {}
 func (inputDescribed) isBroadcastChange()        {}
 func (recordCommitted) isBroadcastChange()       {}
+func (unknownBroadcastEnded) isBroadcastChange() {}
 func (endExplained) isBroadcastChange()          {}
 func (playlistsUnlisted) isBroadcastChange()     {}
 func (writerReleased) isBroadcastChange()        {}
@@ -146,7 +153,8 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 	case broadcastOpened:
 		startTime := truncateEventTime(change.startTime)
 		leaveLive(startTime)
-		b = Broadcast{Phase: PhaseStarting, ID: change.id, StartTime: startTime, IsFirstBroadcast: change.isFirst, EndSequence: b.EndSequence}
+		b = b.retainNewestEnd()
+		b.Phase, b.ID, b.StartTime, b.IsFirstBroadcast = PhaseStarting, change.id, startTime, change.isFirst
 	case inputDescribed:
 		enterLive(change.ladder)
 		b.Ladder, b.Source, b.StreamKeyID = change.ladder, change.source, change.streamKeyID
@@ -162,10 +170,17 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 		}
 		b.IsHostAway, b.Cues, b.RecentCueIDs = change.header.Kind == media.KindGap, change.header.Cues, addCueIDs(b.RecentCueIDs, change.events)
 		if isEnd(change.header) {
+			if b.EndSequence != change.header.Sequence {
+				b.EndTime, b.EndClockName = endTime, change.writerName
+			}
 			b.EndHeader, b.EndSequence = encodeHeader(change.header), change.header.Sequence
 			if leaveLive(endTime); b.IsLive() {
 				b.Phase = PhaseEnded
 			}
+		}
+	case unknownBroadcastEnded:
+		if b.Phase == PhaseNone {
+			b = Broadcast{Phase: PhaseReleased, EndReason: EndRequested, EndSequence: change.sequence}
 		}
 	case endExplained:
 		if !b.IsOpen() {
@@ -177,7 +192,8 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 		}
 	case writerReleased:
 		leaveLive(time.Time{})
-		released := Broadcast{Phase: PhaseReleased, ID: b.ID, IsFirstBroadcast: b.IsFirstBroadcast, EndReason: b.EndReason, EndSequence: b.EndSequence}
+		released := b.retainNewestEnd()
+		released.Phase, released.ID, released.EndReason = PhaseReleased, b.ID, b.EndReason
 		if b.IsOpen() {
 			released.EndReason = change.reason
 		}
@@ -191,6 +207,11 @@ func (b Broadcast) applyChange(change broadcastChange) (Broadcast, []media.Event
 		b.EndReason = change.reason
 	}
 	return b, events
+}
+
+// retainNewestEnd returns the fields that outlast a broadcast.
+func (b Broadcast) retainNewestEnd() Broadcast {
+	return Broadcast{EndSequence: b.EndSequence, EndTime: b.EndTime, EndClockName: b.EndClockName}
 }
 
 // ApplyEvent returns the status after an event of any type.

@@ -27,7 +27,9 @@ func (s State) isProvenEmpty() bool { return s.Predecessor != nil && s.Phase == 
 
 // mayFollowBroadcast reports whether the channel can have had a broadcast since etcd was created. The first state of a
 // name has generation 1, unless it continues the numbers of deleted states.
-func (s State) mayFollowBroadcast() bool { return s.ChannelID != 0 || s.Generation > 1 }
+func (s State) mayFollowBroadcast() bool {
+	return s.ChannelID != 0 || s.Phase != PhaseNone || s.Generation > 1
+}
 
 // MarkRemoved returns the state with the named member marked as removed, and whether that changes it.
 func (s State) MarkRemoved(nodeName string) (State, bool) {

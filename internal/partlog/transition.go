@@ -34,7 +34,7 @@ func (s State) recordCommit(committed *media.Header) State {
 	if len(events) > 0 {
 		s.EventPosition = events[len(events)-1].Position
 	}
-	return s.changeBroadcast(recordCommitted{committed, events})
+	return s.changeBroadcast(recordCommitted{committed, events, s.WriterName()})
 }
 
 // changeBroadcast returns the state after a change of its Broadcast, with the events that the change causes.

@@ -36,9 +36,6 @@ type WriterInfo struct {
 	// Last is the last record that was committed before the writer started, or nil if the timeline is empty.
 	// It has no InitSections.
 	Last *media.Header
-	// WasUnlisted reports that the state had PhaseUnlisted when the writer started, and FirstTimeline is its Broadcast.ID.
-	WasUnlisted   bool
-	FirstTimeline media.TimelineID
 	// Broadcast is the state's when the writer started.
 	Broadcast
 	// ClockOffsets holds, by name, how far the wall clocks of origins were ahead of this node's, as far as it had measured them.
@@ -106,7 +103,6 @@ func (c *channel) startWriter() {
 			Channel: c.name, ChannelID: state.ChannelID, Timeline: state.Timeline, FirstSequence: state.FirstSequence, Last: last,
 			ChannelFirstSequence: state.ChannelFirstSequence, ClockOffsets: c.node.listClockOffsets(),
 			FirstDiscontinuityCount: state.FirstDiscontinuityCount, Broadcast: state.Broadcast,
-			WasUnlisted: state.Phase == PhaseUnlisted, FirstTimeline: state.BroadcastID(),
 		},
 		node: c.node, channel: c, newestStreamKeyID: state.StreamKeyID, newestSource: state.Source, isUnlisted: state.Phase == PhaseUnlisted,
 		queueStart: state.FirstIndex, committedCount: state.FirstIndex, lastCommitted: last, lastAppended: last,

@@ -26,7 +26,7 @@ broadcast was released without a record; the release now waits for its retry.
 miss an end. A paused node also refused a valid host, if its newest revision preceded the end (HANG-30). One rule replaces the repetition and covers both: each origin notes when it first observed the
 newest end, and compares that with the connection's age, on its own clock. A host may start a broadcast if either the read or the age shows that it connected after the end.
 
-**Still open** (HANG-30, `TestKnownIssueRestartedOriginsRefuseAHostOfAPausedNode`). If the read has failed and the origin has not watched the end, nothing orders the two events but two wall clocks. The host is then refused once.
+**HANG-30.** If the read had failed and the origin had not watched the end, the host was refused once. The state now has [the end's time](../end-order.md).
 That used to last for two minutes after the end. An unlisted state now proves that its end is at least 12 s old, and a released state keeps that mark, so a connection that is younger needs no witness from 17 s on
 (`TestRestartedOriginKnowsThatAnUnlistedEndPrecedesARecentConnection`).
 

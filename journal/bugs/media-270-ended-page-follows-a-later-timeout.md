@@ -13,3 +13,5 @@ still gets `timed_out`, and so does any session if an earlier release wrote the 
 **Cost.** A page whose own show timed out, and which stays offline throughout another show, now needs "Go live". It already did if it returned during that show.
 
 **Test.** `TestTimeoutIsReportedOnlyToSessionsOfItsBroadcast` in `internal/partlog`. On a running cluster, the page now stops with `ended`.
+
+**Second fix.** Those three exceptions are gone: [only the ID decides](../end-order.md).

@@ -16,7 +16,7 @@ the events before the fix, and none after it.
 **Tests.** `TestStallOfTheWriterIsNoAbsenceOfTheHost` calls the handler. `TestWriterWithoutStoresDisconnectsItsEncoderAndMarksNoLoss` runs a cluster on a fake clock,
 and fails if the loop ignores the signal or only disconnects the encoder.
 
-## Not fixed: STATE-261
+## STATE-261
 
 If one of those origins is paused or cut off, each attempt of the encoder at it doubles the encoder's timeout, up to 2.4 s. The writer can recover during such an attempt, and then waits for only 1.5 s.
 That happened in 2 of 8 outages of 1.7 to 6.6 s.
@@ -24,7 +24,7 @@ That happened in 2 of 8 outages of 1.7 to 6.6 s.
 A build that did not double the timeout if any origin had answered since the previous one had the events in 0 of 8. It was not kept. By its code, an encoder that alternates between a near origin that refuses it and
 a working one with a round trip of over 300 ms would never connect, which is worse. A longer wait at the writer would exceed the 3 s in which playlists must move again. A fix needs concurrent attempts.
 
-`TestKnownIssueEncoderThatWaitsForASilentOriginCountsAsAway` shows it.
-
-A gap also occurs without a silent origin, for a cause that is not known. In a cluster on a fake clock, all three other origins were stopped, and restarted with empty disks 1.5 s after
+A gap also occurs without a silent origin, because the backoff followed each refused connection. In a cluster on a fake clock, all three other origins were stopped, and restarted with empty disks 1.5 s after
 the writer had disconnected its encoder. In 6 of 1,331 runs, the log then had a gap instead of the frames that the encoder wrote on reconnecting. The cluster test above therefore ends before the restart.
+
+[Both are fixed](../ingest-failover.md#silent-origins-leave-the-rotation).

@@ -11,9 +11,9 @@ also without a host. In the same case health is now `host` in 3 of 150 samples, 
 
 The first version blamed the host again once the partition had ended, as an independent test of the fix found. A control node now remembers the isolation until the host returns.
 
-**Open.** A control node that starts after the partition has ended does not learn of it. One that is paused while the host returns and leaves keeps blaming the cluster, as it already did after a node's
-stop (`TestKnownIssuePausedControlNodeMissesTheReturnOfAHost`). A fix needs the writer to record why its last session ended, which was not tried.
+**Second fix.** A control node that started after the partition did not learn of it, and one that was paused while the host returned and left kept blaming the cluster.
+The [writer now records](../health.md#the-writer-records-why-a-session-ended) why its last session ended, and control nodes remember nothing.
 
 **Cost.** None.
 
-**Tests.** `TestMissingHostIsAttributedToItsNodeOnlyIfThatStoppedFirst` in `internal/control`, `TestReportShowsIsolation` in `internal/ingest`, and `deploy/prometheus/alerts_test.yaml`.
+**Tests.** `TestMissingHostIsAttributedToTheRecordedCause` in `internal/control`, `TestPausedControlNodeKnowsThatAReturnedHostHasLeft` and `TestRestartedControlNodesKnowOfAnIsolationThatHasEnded` in `e2e/sessions`, `TestReportShowsIsolation` in `internal/ingest`, and `deploy/prometheus/alerts_test.yaml`.

@@ -13,3 +13,5 @@ Before the restore, cue requests got 404, and now get 503 (`TestClusterThatAwait
 **Cost.** That wait, which also applies in the first 3 s of a control node of a restored cluster.
 
 **Test.** `TestEndAfterARestoreWaitsForHostsThatResume` in `internal/control`.
+
+**Second fix.** The wait failed if the origins needed longer. The end is now [recorded in a log state](../end-order.md), and that test is `TestEndAfterARestoreIsRecordedWithoutABroadcast`.

@@ -113,7 +113,7 @@ function signIn(pastedText) {
 /** @param {string} message */
 function signOut(message) {
   sessionStorage.removeItem("token");
-  for (const id of ["summary", "failed-nodes", "channels", "detail", "nodes"]) updateChildren(id, []);
+  for (const id of ["summary", "missing-roles", "failed-nodes", "channels", "detail", "nodes"]) updateChildren(id, []);
   setText("login-error", message);
   pollCluster();
 }

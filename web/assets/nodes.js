@@ -7,6 +7,20 @@ import { createElement, formatCount, getElement, updateChildren } from "./dom.js
 /** The class name and the label of each state. */
 const stateBadges = { up: ["ok", "Up"], draining: ["host", "Draining"], unreachable: ["cluster", "Unreachable"], down: ["cluster", "Down"] };
 
+/** What stops while no node of a role is up. A node that has drained leaves the list, so that alone would show no fault. */
+const roleConsequences = {
+  ingest: "hosts can publish only to an origin, without transcoding, SRT or the host page",
+  origin: "no channel can be live",
+  edge: "no viewer can play",
+  router: "no viewer can join",
+};
+
+/** @param {ClusterNode[]} nodes */
+function describeMissingRoles(nodes) {
+  return Object.entries(roleConsequences).filter(([role]) => !nodes.some((node) => node.role === role && node.state === "up"))
+    .map(([role, consequence]) => `No ${role} node is up, so ${consequence}.`);
+}
+
 /** @param {ClusterNode} node */
 export function hasFailed(node) {
   return node.state === "down" || node.state === "unreachable";
@@ -40,7 +54,9 @@ function createFailedNodeTile(node) {
 
 /** @param {ClusterNode[]} nodes */
 export function renderNodes(nodes) {
-  getElement("failures").hidden = !nodes.some(hasFailed);
+  const missingRoles = describeMissingRoles(nodes);
+  getElement("failures").hidden = !nodes.some(hasFailed) && missingRoles.length === 0;
+  updateChildren("missing-roles", missingRoles.map((text) => createElement("p", "", text)));
   updateChildren("failed-nodes", nodes.filter(hasFailed).map(createFailedNodeTile));
   updateChildren("nodes", [...new Set(nodes.map((node) => node.role))].map((role) => createElement("div", "role",
     createElement("h3", "", role), createElement("div", "tiles", ...nodes.filter((node) => node.role === role).map(createNodeTile)))));

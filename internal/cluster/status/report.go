@@ -2,6 +2,8 @@
 // of edges, and control nodes, for the admin API. Reports change with every viewer, so they never pass through etcd.
 package status
 
+import "vaselka/internal/media"
+
 // Report is a snapshot of one node. Ages are measured on the reporting node's monotonic clock.
 type Report struct {
 	// CPUCores is the process's CPU time per second since its previous report.
@@ -23,20 +25,12 @@ type Report struct {
 	LacksPlaybackKeys bool `json:"lacks_playback_keys,omitempty"`
 	// Channels has an entry, keyed by name, for each channel that the node writes, relays or serves.
 	Channels map[string]Channel `json:"channels,omitempty"`
-	// StoppedHostNodes is set by control nodes. It holds, by channel name, the process whose stop disconnected the host.
-	StoppedHostNodes map[string]Process `json:"stopped_host_nodes,omitempty"`
 	// Thumbnails holds the new JPEG images of a ThumbnailService, keyed by channel name.
 	Thumbnails map[string][]byte `json:"thumbnails,omitempty"`
 	// ThumbnailChannelIDs has the same keys, and the ID of the channel that each image shows.
 	ThumbnailChannelIDs map[string]uint64 `json:"thumbnail_channel_ids,omitempty"`
 	// AudienceTokens maps the token of each WHIP host to its channel, in the reports of a ThumbnailService.
 	AudienceTokens map[string]string `json:"audience_tokens,omitempty"`
-}
-
-// Process identifies one run of a node.
-type Process struct {
-	NodeName string `json:"node_name"`
-	BootID   uint64 `json:"boot_id"`
 }
 
 // Channel describes one channel on one node. Each component sets the fields that it knows.
@@ -59,7 +53,8 @@ type Channel struct {
 type Writer struct {
 	HasEncoder bool `json:"has_encoder"`
 	// IsSuspended reports that the writer takes no frames because it lacks CPU time.
-	IsSuspended bool `json:"suspended,omitempty"`
+	IsSuspended bool              `json:"suspended,omitempty"`
+	Session     media.HostSession `json:"session,omitzero"`
 	// FrameAgeSeconds is the time since the last frame arrived from the encoder.
 	FrameAgeSeconds float64 `json:"frame_age_seconds"`
 	// LongestFrameIntervalSeconds is the longest recent time between the arrivals of two frames.

@@ -30,6 +30,8 @@ type EncoderConn struct {
 	Hello Hello
 	// IsForwarded reports that another origin passed the connection on, so that it must not be forwarded again.
 	IsForwarded bool
+	// isPublic reports that the other end is the host, and not a node.
+	isPublic bool
 
 	conn    *wire.Conn
 	notices noticeSender
@@ -75,8 +77,12 @@ func (c *EncoderConn) Receive() (Input, error) {
 	c.conn.SetMaxMessageSize(maxMessageSize)
 	message, err := c.conn.Receive()
 	switch {
+	case c.hasHostLeft(err):
+		return Input{}, fmt.Errorf("%w: %w", ErrHostLeft, err)
 	case err != nil:
 		return Input{}, err
+	case message.Type == typeHostLeft:
+		return Input{}, ErrHostLeft
 	case message.Type == typeFinish:
 		return Input{IsFinish: true, EndsBroadcast: string(message.Body) == finishBroadcast, ChangesFormat: string(message.Body) == finishFormat}, nil
 	case message.Type != typeBatch:
@@ -142,12 +148,15 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 	hello.ConnectionAge = c.MeasureConnectionAge()
 	_ = writer.Send(typeHello, hello.marshal()) // ReceiveAll returns the failure.
 	go func() {
-		defer writer.Close()
+		defer writer.FlushAndClose(lingerTimeout)
 		c.conn.SetMaxMessageSize(maxMessageSize)
-		_ = c.conn.ReceiveAll(func(message wire.Message) error {
+		err := c.conn.ReceiveAll(func(message wire.Message) error {
 			_ = writer.Send(message.Type, message.Body) // Reading continues, so that a last message is not lost.
 			return nil
 		})
+		if c.hasHostLeft(err) {
+			_ = writer.Send(typeHostLeft) // The cause then stays unknown.
+		}
 	}()
 	_ = writer.ReceiveAll(func(message wire.Message) error {
 		if message.Type == typeNotice {

@@ -19,6 +19,8 @@ type Identity struct {
 	// NextEndSequence is one more than the channel's partlog.State.EndSequence when the host connected. The encoder starts
 	// no broadcast after an end from that number on.
 	NextEndSequence uint64
+	// HostSession is set by the node to which the host has connected, and is ignored on a public port.
+	HostSession media.HostSession
 }
 
 // encode omits ContinuesBroadcast, which has an earlier position in a hello.

@@ -74,7 +74,8 @@ type Hello struct {
 	ConnectionAge time.Duration
 	// Date is the present on the clock of the frames' dates, or zero. It is ignored on a public port.
 	Date time.Time
-	// IsEndRequest asks the writer to end the broadcast instead of starting the session.
+	// IsEndRequest asks the writer to end the broadcast instead of starting the session. With a HostSession.EndCause, it
+	// only asks it to record that.
 	IsEndRequest bool
 
 	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
@@ -135,6 +136,7 @@ func (h *Hello) marshal() []byte {
 // visitExtension defines the fields that released encoders do not send.
 func (h *Hello) visitExtension(f *codec.Fields) {
 	f.Bool(1, &h.acceptsNotices)
+	f.Message(2, h.HostSession.VisitFields)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"vaselka/internal/media"
 	"vaselka/internal/transport/wire"
 )
 
@@ -37,7 +38,7 @@ func ServeStream(handler Handler, stream net.Conn) {
 	if string(received) == preface {
 		serveSession(handler, conn, "")
 	} else {
-		refuseAndLinger(&EncoderConn{conn: conn}, NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface))
+		(&EncoderConn{conn: conn}).RefuseAndLinger(NewRefusal(ReasonInvalidInput, "connection starts with %q, expected %q", received, preface))
 	}
 }
 
@@ -52,21 +53,21 @@ func serveSession(handler Handler, conn *wire.Conn, service string) {
 		case <-ctx.Done():
 		}
 	}()
-	encoder := &EncoderConn{conn: conn, IsForwarded: service == forwardService}
+	encoder := &EncoderConn{conn: conn, IsForwarded: service == forwardService, isPublic: service == ""}
 	err := encoder.receiveHello()
 	if err == nil {
-		if service == "" {
-			encoder.Hello.HasDates, encoder.Hello.Date = false, time.Time{}
+		if encoder.isPublic {
+			encoder.Hello.HasDates, encoder.Hello.Date, encoder.Hello.HostSession = false, time.Time{}, media.HostSession{}
 		}
 		err = handler.ServeEncoder(ctx, encoder)
 	}
 	if err != nil {
-		refuseAndLinger(encoder, GetRefusal(err))
+		encoder.RefuseAndLinger(GetRefusal(err))
 	}
 }
 
-// refuseAndLinger discards input until the encoder has closed the connection, or lingerTimeout has passed.
-func refuseAndLinger(encoder *EncoderConn, refusal *Refusal) {
-	encoder.Refuse(refusal)
-	_ = encoder.conn.ReceiveAll(func(wire.Message) error { return nil })
+// RefuseAndLinger discards input until the encoder has closed the connection, or lingerTimeout has passed.
+func (c *EncoderConn) RefuseAndLinger(refusal *Refusal) {
+	c.Refuse(refusal)
+	_ = c.conn.ReceiveAll(func(wire.Message) error { return nil })
 }

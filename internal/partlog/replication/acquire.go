@@ -61,8 +61,8 @@ func (s *Service) requestWriter(ctx context.Context, request partlog.AcquireRequ
 	return result.writer, result.err
 }
 
-// ReadEndSequence returns a channel's partlog.State.EndSequence at an etcd revision. Revision 0 is the present.
-func (s *Service) ReadEndSequence(ctx context.Context, channel string, revision int64) (uint64, error) {
-	entry, err := s.config.States.GetAtRevision(ctx, channel, revision)
+// ReadEndSequence returns a channel's partlog.State.EndSequence.
+func (s *Service) ReadEndSequence(ctx context.Context, channel string) (uint64, error) {
+	entry, err := s.config.States.Get(ctx, channel)
 	return entry.Value.EndSequence, err
 }
