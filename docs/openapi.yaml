@@ -345,6 +345,7 @@ components:
           type: object
           properties:
             has_encoder: { type: boolean }
+            suspended: { type: boolean, description: The writer takes no frames because it lacks CPU time }
             session:
               type: object
               description: "The connection of the newest host, as the log has recorded it. Absent if nothing is known."

@@ -14,10 +14,11 @@ import (
 )
 
 // waitForSession waits until the channel's writer, whichever node that is, reports a session.
-func (c *channel) waitForSession(hostNode *node, cause media.SessionEndCause) (session media.HostSession) {
+func (c *channel) waitForSession(hostNode *node, cause media.SessionEndCause) {
 	c.t.Helper()
 	waitUntil(c.t, func() bool {
 		var report status.Report
+		var session media.HostSession
 		for _, n := range c.cluster.nodes {
 			if n.Name == c.readState().WriterName() {
 				n.service.FillReport(&report)
@@ -28,7 +29,6 @@ func (c *channel) waitForSession(hostNode *node, cause media.SessionEndCause) (s
 		}
 		return session.NodeName == hostNode.Name && session.BootID == hostNode.BootID && session.EndCause == cause
 	})
-	return session
 }
 
 func TestWriterRecordsWhyASessionEnded(t *testing.T) {
