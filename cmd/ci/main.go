@@ -57,7 +57,7 @@ func runSuite(patterns []string) error {
 	if err != nil {
 		return err
 	}
-	if selected.Checks, err = suite.SelectJobs(selected.Checks, patterns); err != nil {
+	if selected, err = selected.Select(patterns); err != nil {
 		return err
 	}
 	if *isListing {

@@ -32,7 +32,7 @@ const (
 )
 
 // unitCoreCounts has the packages whose tests can use more than defaultCoreCount.
-var unitCoreCounts = map[string]int{simulationPackage: 8}
+var unitCoreCounts = map[string]int{simulationPackage: 4}
 
 // Config locates the repository and the outputs. Its paths are absolute.
 type Config struct {
@@ -77,8 +77,9 @@ func (c Config) ListGate() (Suite, error) {
 		},
 	}
 	for _, listed := range packages {
-		coreCount := cmp.Or(unitCoreCounts[listed.getPath()], defaultCoreCount)
-		suite.Checks = append(suite.Checks, c.newGoTestJob("race/"+listed.getPath(), coreCount, fixedSeed, "-race", "-vet=off", listed.ImportPath))
+		if listed.getPath() != simulationPackage {
+			suite.Checks = append(suite.Checks, c.newRaceJob(listed.getPath()))
+		}
 	}
 	for _, test := range tests {
 		if !test.isExtended {
@@ -108,7 +109,8 @@ func (c Config) ListExtended() (Suite, error) {
 			c.newScriptJob("prepare/programs", 0, ".ci/install programs && .ci/install browsers"),
 			c.newScriptJob("prepare/ffmpeg", 0, `.ci/install ffmpeg "$1"`, ffmpegDirectory),
 		),
-		Checks: slices.Concat(seedJobs, scenarioJobs),
+		// Each run of the simulation has one goroutine, and the race detector slows it tenfold. The gate runs it in unit/all.
+		Checks: slices.Concat(seedJobs, scenarioJobs, []jobs.Job{c.newRaceJob(simulationPackage)}),
 	}
 	for _, test := range tests {
 		job := c.newEndToEndJob(test)
@@ -187,6 +189,10 @@ func (c Config) newGoTestJob(name string, coreCount int, seedVariable string, ar
 	}
 }
 
+func (c Config) newRaceJob(packagePath string) jobs.Job {
+	return c.newGoTestJob("race/"+packagePath, cmp.Or(unitCoreCounts[packagePath], defaultCoreCount), fixedSeed, "-race", "-vet=off", "./"+packagePath)
+}
+
 func (c Config) newEndToEndJob(test endToEndTest) jobs.Job {
 	return jobs.Job{
 		Name: test.area + "/" + test.name, Directory: filepath.Join(c.Root, "e2e", test.area),
@@ -196,25 +202,4 @@ func (c Config) newEndToEndJob(test endToEndTest) jobs.Job {
 		},
 		Environment: []string{"E2E_EXECUTABLE=" + filepath.Join(c.BinaryDirectory, "vaselka")},
 	}
-}
-
-// SelectJobs returns the jobs whose name, or a directory above it, matches one of the shell patterns. Without patterns it returns all.
-func SelectJobs(all []jobs.Job, patterns []string) (selected []jobs.Job, err error) {
-	for _, pattern := range patterns {
-		if !slices.ContainsFunc(all, func(job jobs.Job) bool { return matchName(pattern, job.Name) }) {
-			return nil, fmt.Errorf("pattern %q matches no job, expected an area or a name that -list prints", pattern)
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(all), func(job jobs.Job) bool {
-		return len(patterns) > 0 && !slices.ContainsFunc(patterns, func(pattern string) bool { return matchName(pattern, job.Name) })
-	}), nil
-}
-
-func matchName(pattern, name string) bool {
-	for ; name != "."; name = path.Dir(name) {
-		if isMatch, _ := path.Match(pattern, name); isMatch { // A malformed pattern matches nothing.
-			return true
-		}
-	}
-	return false
 }

@@ -63,12 +63,21 @@ func TestPatternsSelectAreasAndNames(t *testing.T) {
 		"*/TestKnownIssue*": {"etcd/TestKnownIssueB"},
 		"web race/internal": {"race/internal/etcd", "web"},
 	} {
-		selected, err := SelectJobs(all, strings.Fields(patterns))
+		selected, err := Suite{Checks: all}.Select(strings.Fields(patterns))
 		require.NoError(t, err)
-		assert.Equal(t, expected, listNames(selected), patterns)
+		assert.Equal(t, expected, listNames(selected.Checks), patterns)
 	}
-	_, err := SelectJobs(all, []string{"web", "etc"})
+	_, err := Suite{Checks: all}.Select([]string{"web", "etc"})
 	assert.ErrorContains(t, err, `pattern "etc" matches no job`)
+}
+
+func TestSelectionKeepsOnlyThePreparationsThatItNeeds(t *testing.T) {
+	selected, err := Suite{
+		Preparations: []jobs.Job{{Name: "prepare/binaries"}, {Name: "prepare/programs"}, {Name: "prepare/race"}},
+		Checks:       []jobs.Job{{Name: "etcd/TestA"}, {Name: "race/player"}},
+	}.Select([]string{"etcd"})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"prepare/binaries", "prepare/programs"}, listNames(selected.Preparations))
 }
 
 func TestOnlyCompletedJobsChangeTheRecordedDurations(t *testing.T) {
