@@ -42,6 +42,7 @@ func (h *Header) VisitFields(f *codec.Fields) {
 	f.Date(19, &h.GapStartDate)
 	codec.List(f, 20, &h.Events, (*Event).visitFields)
 	f.Message(21, h.HostSession.VisitFields)
+	f.Bool(22, &h.IsHeldByCluster)
 	f.Unknown(&h.unknownFields)
 	if f.IsDecoding() {
 		if err := h.checkPartCount(); err != nil {

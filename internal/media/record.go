@@ -102,6 +102,8 @@ type Header struct {
 	GapStartDate time.Time
 	// Events holds those of this and earlier records that etcd was not known to have, in order. The log sets it.
 	Events []Event
+	// IsHeldByCluster reports that the part was captured before the end of an outage, so that its SourceDelay is not the host's.
+	IsHeldByCluster bool
 	// HostSession is that of the newest host when the record was appended.
 	HostSession HostSession
 	// ResumeState is the packager's own encoding of the encoder session and the next frame that it expects.

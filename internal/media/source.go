@@ -1,10 +1,22 @@
 package media
 
+import "time"
+
 // Source names the encoder of a broadcast's newest part. Its zero value means that this is unknown.
 type Source struct {
 	EncoderID uint64 `json:"encoder_id,string"`
 	// FirstSequence is the media sequence number at which the encoder replaced the previous one.
 	FirstSequence uint64 `json:"first_sequence"`
+	// Clock is set only in the log state, for a successor that finds no record. Each record has a newer one.
+	Clock DateClock `json:"clock,omitzero"`
+}
+
+// DateClock bounds how far the clock of a broadcast's dates is ahead of the wall clock of the origin WriterName. Its zero
+// value means that this is unknown.
+type DateClock struct {
+	WriterName string        `json:"writer"`
+	MinOffset  time.Duration `json:"min_offset_nanoseconds"`
+	MaxOffset  time.Duration `json:"max_offset_nanoseconds"`
 }
 
 // Supersedes reports whether the source has replaced an encoder whose newest part has committedSequence, or 0 if it has none.

@@ -51,6 +51,8 @@ type broadcast struct {
 	packager    *packager.Packager
 	session     encoderSession
 	hostSession media.HostSession
+	// clusterDelayEndTime is the last time at which the cluster may have held the encoder's frames back.
+	clusterDelayEndTime time.Time
 	// streamKeyID names the key of the broadcast's newest encoder.
 	streamKeyID string
 	// isKeyUnconfirmed reports that a new timeline has only etcd's streamKeyID, which a lost record may still correct.
@@ -212,7 +214,7 @@ func (b *broadcast) handleTimer() {
 		b.refuseEncoder(b.newIdleRefusal())
 		b.releaseWriter()
 	case now.Sub(deadline) > maxClusterDelay && !b.packager.IsLossMarked():
-		b.packager.RestartLossTimeout(now)
+		b.recordClusterDelay(now)
 	default:
 		b.packager.Tick(now)
 		if b.packager.IsEnded() {
@@ -232,8 +234,24 @@ func (b *broadcast) handleStall(now time.Time) {
 	b.refuseEncoder(native.NewRefusal(native.ReasonUnavailable, "the channel's writer cannot commit"))
 	if !b.packager.IsLossMarked() {
 		b.health.restartIntervals(now)
+	}
+	b.recordClusterDelay(now)
+}
+
+// recordClusterDelay is called when the cluster has held the encoder's frames back until now. That makes the host neither away nor late.
+func (b *broadcast) recordClusterDelay(now time.Time) {
+	if b.clusterDelayEndTime = now; !b.packager.IsLossMarked() {
 		b.packager.RestartLossTimeout(now)
 	}
+}
+
+// hasOverdueWork reports whether a commit or the loss timer is late, as when the process has been paused.
+func (b *broadcast) hasOverdueWork(now time.Time) bool {
+	dueTime := b.deadline()
+	if len(b.uncommitted) > 0 {
+		dueTime = b.uncommitted[0].readyTime
+	}
+	return !dueTime.IsZero() && now.Sub(dueTime) > maxClusterDelay
 }
 
 // newIdleRefusal is final. An encoder that reconnected would replace the ended playlist with an empty timeline.
@@ -271,12 +289,16 @@ func (b *broadcast) endTimeline() {
 
 // appendRecords takes the packager's new records, and appends as many as the writer accepts.
 func (b *broadcast) appendRecords(readyTime time.Time) {
-	if source := b.packager.GetSource(); source != b.source {
+	if source := b.packager.GetSource(); source.EncoderID != b.source.EncoderID || source.FirstSequence != b.source.FirstSequence {
+		if b.packager.Progress().SessionID != 0 {
+			source.Clock = b.packager.DescribeDateClock()
+		}
 		b.source = source
 		b.writer.SetSource(source)
 	}
 	for _, output := range b.packager.TakeOutputs() {
 		b.inheritHostSession()
+		output.Record.IsHeldByCluster = readyTime.Add(-output.Record.SourceDelay).Before(b.clusterDelayEndTime)
 		if output.Record.HostSession = b.hostSession; len(b.uncommitted) == 0 {
 			b.health.setOldestUncommittedTime(readyTime)
 		}
@@ -301,8 +323,8 @@ func (b *broadcast) handleCommit(header *media.Header) {
 		oldestUncommittedTime = b.uncommitted[0].readyTime
 	}
 	b.health.recordCommit(header, delay, oldestUncommittedTime)
-	if delay > maxClusterDelay && !b.packager.IsLossMarked() {
-		b.packager.RestartLossTimeout(now)
+	if delay > maxClusterDelay {
+		b.recordClusterDelay(now)
 	}
 	if header.Kind == media.KindEnd {
 		b.isEndCommitted, b.releaseTime = true, now.Add(b.retention)

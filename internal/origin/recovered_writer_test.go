@@ -39,3 +39,19 @@ func TestRunningHostHasNoGapAfterItsWriterRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestFramesThatWaitedAtAPausedWriterDoNotMakeTheHostLate(t *testing.T) {
+	t.Parallel()
+	memnet.RunTest(t, func(t *testing.T) {
+		cluster := startCluster(t)
+		channel := cluster.createChannel(t)
+		channel.startHost(0).publishInBackground()
+		waitUntil(t, func() bool { return len(channel.listRecords()) >= 5 })
+		require.NoError(t, cluster.nodes[0].service.PauseBroadcast(channel.name, 4*time.Second))
+		time.Sleep(5 * time.Second)
+		channel.waitForRecord(func(record *media.Record) bool { return record.SourceDelay > media.MaxTimelySourceDelay })
+		for _, record := range channel.listRecords() {
+			require.Empty(t, record.Events, "record %v", record.Position)
+		}
+	})
+}

@@ -90,7 +90,7 @@ func (b *broadcast) attachEncoder(conn *native.EncoderConn) error {
 	b.session.conn, b.session.attempt = conn, hello.Attempt
 	b.recordStreamKey(hello.StreamKey)
 	b.packager.SetEncoder(hello.EncoderID, b.streamKeyID)
-	b.packager.RecordAcceptance(hello.Date, now)
+	b.packager.RecordAcceptance(hello.Date, conn.MeasureHelloDelay(), now)
 	b.session.isFinishing, b.session.changesFormat, b.session.encoderID = false, false, hello.EncoderID
 	b.health.setHasEncoder(true)
 	hostSession := hello.HostSession
@@ -178,6 +178,9 @@ func (b *broadcast) handleInput(input *encoderInput) {
 }
 
 func (b *broadcast) addBatch(batch *native.Batch, now time.Time) error {
+	if b.hasOverdueWork(now) {
+		b.clusterDelayEndTime = now
+	}
 	entry, size := batch.FirstEntry, 0
 	for index := range batch.Frames {
 		size += len(batch.Frames[index].Data)

@@ -68,7 +68,7 @@ func (t *eventTracker) takeHostChanges(header *media.Header) (events []media.Eve
 	// The thresholds have hysteresis, because each event is a write to etcd and a webhook.
 	switch delay := header.SourceDelay; {
 	case header.Kind != media.KindPart:
-	case delay > max(media.MaxTimelySourceDelay, 2*t.lateSourceDelay):
+	case !header.IsHeldByCluster && delay > max(media.MaxTimelySourceDelay, 2*t.lateSourceDelay):
 		t.lateSourceDelay, events = delay, append(events, media.Event{Type: media.EventHostLate, SourceDelay: delay})
 	case t.lateSourceDelay > 0 && delay < media.MaxTimelySourceDelay-2*media.PartTarget:
 		t.lateSourceDelay, events = 0, append(events, media.Event{Type: media.EventHostOnTime})

@@ -12,7 +12,11 @@ It continues the gaps on the sum, and [shifts a new session](media-14-dates-with
 
 **Rejected.** The age of the last record at a store needs no wall clock. But a record that waited in a paused store's socket looks young, and the dates of a cluster with right clocks would then be shifted for good.
 
-**Limit.** A successor that never exchanged a pong with the record's writer, or has no record of a lost timeline, takes their clocks to agree.
+**Without a record.** The log state has the same description, from the encoder's first part, so a new timeline continues the dates also after the loss of all stores. It is written with the change of the encoder, which
+is a write anyway. Before, such a successor with a skew of 90 s dated its gaps 90 s off.
+
+**Limit.** A successor that never exchanged a pong with the earlier writer takes their clocks to agree. It has then received nothing that depends on that clock except dates, and a skew of 90 s gives it the same
+input as an outage that was 90 s longer.
 
 **Cost.** About 12 bytes per record and 5 per pong, which earlier releases ignore.
 

@@ -93,7 +93,8 @@ func (c *connector) run(ctx context.Context) error {
 			return err
 		}
 		if c.retry.failureCount == 0 {
-			c.config.Logger.Info("ingest connection failed", "address", address, "attempt", c.attempt, "error", err)
+			c.config.Logger.Info("ingest connection failed", "address", address, "attempt", c.attempt,
+				"timeout", c.retry.timeout, "announced_timeout", c.retry.announcedTimeout, "error", err)
 		}
 		// The backoff relieves origins that answer. One that is down must not postpone the attempt at the next.
 		delay := c.retry.recordFailure()

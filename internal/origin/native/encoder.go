@@ -37,13 +37,21 @@ type EncoderConn struct {
 	notices noticeSender
 }
 
-// MeasureConnectionAge returns an upper bound on the time since the host connected, or 0 if that is unknown. Unlike the hello's value,
-// it includes the hello's transit from another node.
-func (c *EncoderConn) MeasureConnectionAge() time.Duration {
-	if c.Hello.ConnectionAge == 0 || c.conn.AcceptTime.IsZero() {
-		return c.Hello.ConnectionAge
+// MeasureHelloDelay returns an upper bound on the time since the host's node sent the hello. A node builds it after the handshake, and
+// thus after the next one has accepted the socket.
+func (c *EncoderConn) MeasureHelloDelay() time.Duration {
+	if c.conn.AcceptTime.IsZero() {
+		return 0
 	}
-	return c.Hello.ConnectionAge + time.Since(c.conn.AcceptTime)
+	return c.Hello.forwardingDelay + time.Since(c.conn.AcceptTime)
+}
+
+// MeasureConnectionAge returns an upper bound on the time since the host connected, or 0 if that is unknown.
+func (c *EncoderConn) MeasureConnectionAge() time.Duration {
+	if c.Hello.ConnectionAge == 0 {
+		return 0
+	}
+	return c.Hello.ConnectionAge + c.MeasureHelloDelay()
 }
 
 // Input is a batch, or the encoder's request to finish.
@@ -145,7 +153,7 @@ func (c *EncoderConn) copyMessages(ctx context.Context, peerAddress, service str
 	defer writer.Close()
 	defer context.AfterFunc(ctx, writer.Close)()
 	hello := c.Hello
-	hello.ConnectionAge = c.MeasureConnectionAge()
+	hello.forwardingDelay = c.MeasureHelloDelay()
 	_ = writer.Send(typeHello, hello.marshal()) // ReceiveAll returns the failure.
 	go func() {
 		defer writer.FlushAndClose(lingerTimeout)

@@ -78,6 +78,8 @@ type Hello struct {
 	// only asks it to record that.
 	IsEndRequest bool
 
+	// forwardingDelay is the longest time that the hello can have spent at its forwarders.
+	forwardingDelay time.Duration
 	// silenceTimeout is the encoder's, which a forwarder applies to the writer.
 	silenceTimeout time.Duration
 	// acceptsNotices reports that the encoder knows typeNotice and ReasonSuspended.
@@ -137,6 +139,7 @@ func (h *Hello) marshal() []byte {
 func (h *Hello) visitExtension(f *codec.Fields) {
 	f.Bool(1, &h.acceptsNotices)
 	f.Message(2, h.HostSession.VisitFields)
+	f.Duration(3, &h.forwardingDelay, time.Microsecond)
 }
 
 func unmarshalHello(body []byte) (Hello, error) {

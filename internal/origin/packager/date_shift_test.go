@@ -41,7 +41,7 @@ func (h *movingHost) startSession(ingestSkew time.Duration) {
 // publish connects, and sends batches of one second, in which each frame is a part.
 func (h *movingHost) publish(helloDelay time.Duration, batchCount int, checkPart func()) {
 	const frameCount = 5
-	h.packager.RecordAcceptance(h.now.Add(h.ingestSkew-helloDelay-h.transitDelay), h.now.Add(h.writerSkew))
+	h.packager.RecordAcceptance(h.now.Add(h.ingestSkew-helloDelay-h.transitDelay), helloDelay+3*h.transitDelay, h.now.Add(h.writerSkew))
 	h.now = h.now.Add(2 * h.transitDelay)
 	for range batchCount {
 		frames := make([]media.Frame, frameCount)
@@ -113,5 +113,21 @@ func TestDatesDoNotRepeatIfTheWriterAndTheIngestNodeChangeTogether(t *testing.T)
 			require.True(t, host.last.CaptureDate.After(previousDate))
 			require.True(t, skew != 0 || host.dateError == 0)
 		})
+	}
+}
+
+func TestHelloThatWaitedAtAPausedWriterIsNotTakenForClockSkew(t *testing.T) {
+	for _, isTakeover := range []bool{false, true} {
+		host := &movingHost{t: t, now: epoch}
+		host.takeOver(0)
+		host.startSession(0)
+		host.publish(0, 3, func() {})
+		if host.now = host.now.Add(8 * time.Second); isTakeover {
+			host.takeOver(0)
+		}
+		host.publish(8*time.Second, 0, nil) // The ingest node has closed that connection long ago.
+		require.Equal(t, host.now, host.packager.ConvertToDate(host.now), "a cue would start early")
+		host.startSession(0)
+		host.publish(0, 3, func() { require.Zero(t, host.dateError, "isTakeover=%v", isTakeover) })
 	}
 }

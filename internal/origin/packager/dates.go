@@ -14,9 +14,6 @@ const maxDateOverlap = 900 * time.Millisecond
 // clock skew, so that a cue never starts on a frame from before its request. It also bounds a native encoder's declared delay.
 const maxTransitDelay = 10 * time.Second
 
-// maxHelloDelay is the time for which an ingest node waits for an acceptance.
-const maxHelloDelay = 2 * time.Second
-
 // frameDates holds what a session knows about the dates of its frames.
 type frameDates struct {
 	// hasDates reports that an ingest node has dated the frames. A native encoder's are dated here, by clock.
@@ -34,16 +31,16 @@ type frameDates struct {
 }
 
 // RecordAcceptance is called for each connection of the current session. helloDate is when an ingest node sent its hello,
-// on the clock of its dates, or zero.
-func (p *Packager) RecordAcceptance(helloDate, now time.Time) {
+// on the clock of its dates, or zero. maxHelloDelay bounds the time since then, which may include a pause of this node.
+func (p *Packager) RecordAcceptance(helloDate time.Time, maxHelloDelay time.Duration, now time.Time) {
 	s := p.session
 	s.acceptanceTime, s.firstBatchTime = now, time.Time{}
 	if s.settlingTime = (time.Time{}); helloDate.IsZero() {
 		return
 	}
-	offset := helloDate.Sub(now)
-	if p.updateShift(offsetRange{true, offset, offset + maxHelloDelay}); s.captureTime.IsZero() && (offset > 0 || offset < -maxHelloDelay || s.shift != 0) {
-		s.dateOffset = offset + s.shift
+	offsets := offsetRange{true, 0, maxHelloDelay}.add(helloDate.Sub(now))
+	if p.updateShift(offsets); s.captureTime.IsZero() && (offsets.selectSmallest() != 0 || s.shift != 0) {
+		s.dateOffset = offsets.selectSmallest() + s.shift
 	}
 }
 

@@ -101,7 +101,7 @@ func TestWriterWhoseClockIsAheadUsesTheDatesOfTheIngestNode(t *testing.T) {
 	for _, skew := range []time.Duration{1500 * time.Millisecond, 8 * time.Second, time.Hour} {
 		s := newSimulator(t, getDefaultSettings())
 		s.clockOffset = -skew
-		s.packager.RecordAcceptance(s.now.Add(-skew), s.now)
+		s.packager.RecordAcceptance(s.now.Add(-skew), 10*time.Millisecond, s.now)
 		require.WithinDuration(t, s.now.Add(-skew), s.packager.ConvertToDate(s.now), 2*time.Second)
 		s.packager.SetSourceDelay(media.SourceDelay{Duration: uplinkDelay}, true)
 		s.runFor(5 * time.Second)

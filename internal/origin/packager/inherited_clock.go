@@ -3,6 +3,7 @@ package packager
 import (
 	"time"
 
+	"vaselka/internal/media"
 	"vaselka/internal/media/codec"
 )
 
@@ -48,6 +49,15 @@ func (p *Packager) describeClock() recordedClock {
 	return recordedClock{p.config.Clocks.NodeName, offsets}
 }
 
+// DescribeDateClock returns the Clock for a Source that has just changed.
+func (p *Packager) DescribeDateClock() media.DateClock {
+	clock := p.describeClock()
+	if !clock.offsets.isKnown {
+		return media.DateClock{}
+	}
+	return media.DateClock{WriterName: clock.writerName, MinOffset: clock.offsets.lower, MaxOffset: clock.offsets.upper}
+}
+
 func (c *recordedClock) visitFields(f *codec.Fields) {
 	codec.Text(f, 1, &c.writerName)
 	f.Bool(2, &c.offsets.isKnown)
@@ -59,6 +69,8 @@ func (c *recordedClock) visitFields(f *codec.Fields) {
 func (p *Packager) findRecordedClock() recordedClock {
 	if lost := p.loadLostState(); lost != nil {
 		p.recordedClock = lost.recordedClock
+	} else if clock := p.config.InheritedSource.Clock; p.recordedClock.writerName == "" && clock.WriterName != "" {
+		p.recordedClock = recordedClock{clock.WriterName, offsetRange{true, clock.MinOffset, clock.MaxOffset}}
 	}
 	return p.recordedClock
 }

@@ -14,7 +14,7 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 	const skew, outage, tolerance = 90 * time.Second, 20 * time.Second, 50 * time.Millisecond
 	for name, test := range map[string]struct {
 		firstSkew, step, successorSkew, nextIngestSkew time.Duration
-		losesTimeline                                  bool
+		losesTimeline, losesRecords                    bool
 	}{
 		"origins ahead of the ingest node": {firstSkew: skew, successorSkew: skew},
 		"successor ahead":                  {successorSkew: skew},
@@ -22,6 +22,7 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 		"first writer corrected":           {firstSkew: skew, step: -skew},
 		"both new nodes ahead":             {successorSkew: skew, nextIngestSkew: skew},
 		"new timeline ahead":               {successorSkew: skew, nextIngestSkew: skew, losesTimeline: true},
+		"all stores lost":                  {firstSkew: -skew, successorSkew: skew, nextIngestSkew: skew, losesTimeline: true, losesRecords: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			host := &movingHost{t: t, now: epoch, transitDelay: 2 * time.Millisecond}
@@ -40,6 +41,9 @@ func TestSuccessorContinuesTheDatesWhateverTheClocksRead(t *testing.T) {
 			config := packager.Config{Last: last, Clocks: packager.WriterClocks{Offsets: offsets}}
 			if test.losesTimeline {
 				config.Last, config.InheritedLadder, config.FindLostRecord = nil, last.Ladder, func() *media.Header { return last }
+			}
+			if test.losesRecords {
+				config.FindLostRecord, config.InheritedSource.Clock = nil, host.packager.DescribeDateClock()
 			}
 			startWriter(config, test.successorSkew)
 			host.now = host.now.Add(packager.LossTimeout)
