@@ -65,6 +65,15 @@ func swapSnapshots(t *testing.T, nodes ...*launcher.Node) {
 	}
 }
 
+// advanceTerms gives etcd later terms than its snapshots will reach by themselves.
+func advanceTerms(t *testing.T, controls []*launcher.Node) {
+	for range 4 {
+		killNodes(controls...)
+		startNodes(t, controls...)
+		waitUntilHealthy(t, controls...)
+	}
+}
+
 // createChannel repeats the request through an election.
 func createChannel(t *testing.T, cluster *launcher.Cluster, name string) {
 	t.Helper()
@@ -236,10 +245,7 @@ func TestOverrideStartsWithoutTheNodesThatItNames(t *testing.T) {
 	t.Parallel()
 	cluster, controls, origins := startWithWitnesses(t, 3, nil)
 	takeSnapshots(t, controls[:2]...)
-	for range 3 { // The third member gets later terms than the others will reach by themselves.
-		killNodes(controls...)
-		harness.StartAndWaitUntilHealthy(t, controls...)
-	}
+	advanceTerms(t, controls)
 	createChannel(t, cluster, "lost")
 	killNodes(cluster.Nodes...)
 	swapSnapshots(t, controls[:2]...)

@@ -5,7 +5,10 @@ package etcd
 import (
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -109,4 +112,74 @@ func TestSnapshotsFromBeforeANewSetOfWitnessesAreRefused(t *testing.T) {
 	swapSnapshots(t, controls...)
 	startNodes(t, slices.Concat(controls, replaced)...)
 	requireWaiting(t, cluster, "has seen the Raft index", controls...)
+}
+
+func TestLocalClusterRestartsWithFewerOrigins(t *testing.T) {
+	t.Parallel()
+	config := launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1), DataDirectory: t.TempDir()}
+	config.NodeCounts[topology.RoleOrigin] = 3
+	cluster := harness.StartCluster(t, config)
+	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
+	createChannel(t, cluster, "shop")
+	cluster.Stop()
+	config.NodeCounts[topology.RoleOrigin] = 1
+	_, err := harness.StartCluster(t, config).Admin.CreateKey(t.Context(), "shop", admin.CreateKeyRequest{})
+	require.NoError(t, err)
+}
+
+// The data of an earlier release names no witnesses either.
+func TestSnapshotsFromBeforeTheFirstWitnessAreRefused(t *testing.T) {
+	t.Parallel()
+	config := launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(3), DataDirectory: t.TempDir()}
+	cluster := harness.StartCluster(t, config)
+	createChannel(t, cluster, "shop")
+	takeSnapshots(t, cluster.Nodes...)
+	cluster.Stop()
+	config.NodeCounts[topology.RoleOrigin] = 3
+	cluster = harness.StartCluster(t, config)
+	controls, origins := cluster.ListNodes(topology.RoleControl), cluster.ListNodes(topology.RoleOrigin)
+	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
+	advanceTerms(t, controls)
+	createChannel(t, cluster, "confirmed")
+	swapSnapshots(t, controls...)
+	startNodes(t, controls...)
+	requireWaiting(t, cluster, "has seen the Raft index", controls...)
+
+	// Nothing shows their age while no origin runs. They stop when one does.
+	killNodes(slices.Concat(origins, controls)...)
+	startNodes(t, controls...)
+	waitUntilHealthy(t, controls...)
+	startNodes(t, origins...)
+	harness.WaitUntil(t, "the end of a member", func() bool {
+		return strings.Contains(readLog(t, controls[0])+readLog(t, controls[1])+readLog(t, controls[2]), "has seen the Raft position")
+	})
+}
+
+func TestOriginsThatAlreadyFollowEtcdBecomeWitnesses(t *testing.T) {
+	t.Parallel()
+	config := launcher.Config{NodeCounts: harness.BuildControlOnlyCounts(1)}
+	config.NodeCounts[topology.RoleOrigin] = 3
+	cluster := harness.StartCluster(t, config)
+	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
+	// A control node that restarts without a set hears only from origins that already follow its cluster.
+	control, origins := cluster.Nodes[0], cluster.ListNodes(topology.RoleOrigin)
+	table := metadata.NewTable[witness.Set](harness.NewEtcdClient(t, cluster, harness.LoadRoleCertificate(t, cluster, topology.RoleControl)), "witnesses")
+	signalOrigins := func(signal syscall.Signal) {
+		for _, origin := range origins {
+			require.NoError(t, origin.Signal(signal))
+		}
+	}
+	signalOrigins(syscall.SIGSTOP)
+	harness.WaitUntil(t, "the set stays deleted", func() bool {
+		entry, err := table.Get(t.Context(), "set")
+		require.NoError(t, err)
+		_, err = table.CompareAndDelete(t.Context(), "set", entry.Revision)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		return !entry.Exists()
+	})
+	control.Kill()
+	signalOrigins(syscall.SIGCONT)
+	startNodes(t, control)
+	waitForWitnesses(t, cluster, func(names []string) bool { return len(names) == 3 })
 }

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/pki"
 	"vaselka/internal/cluster/topology"
 	"vaselka/internal/control/admin"
@@ -103,22 +102,6 @@ func (c *Cluster) prepare(config Config) (err error) {
 	return nil
 }
 
-// discardOrphanedWitnesses lets origins start if the data of every control node has been deleted. They would wait for a
-// restore or a channel, which the caller can add only after Start.
-func (c *Cluster) discardOrphanedWitnesses() (err error) {
-	mayHaveData := func(control *Node) bool {
-		_, err := os.Stat(filepath.Join(control.DataDirectory, "etcd", "member"))
-		return !errors.Is(err, os.ErrNotExist)
-	}
-	if c.sharedControls != nil || slices.ContainsFunc(c.ListNodes(topology.RoleControl), mayHaveData) {
-		return nil
-	}
-	for _, origin := range c.ListNodes(topology.RoleOrigin) {
-		err = errors.Join(err, os.RemoveAll(metadata.GetWitnessPath(origin.DataDirectory)))
-	}
-	return err
-}
-
 func (c *Cluster) newAdminClient() *admin.Client {
 	client := admin.NewClient(c.AdminToken)
 	for _, control := range c.listControlNodes() {
@@ -158,6 +141,9 @@ func (c *Cluster) buildArguments(node *Node) []string {
 	}
 	if node.Role == topology.RoleControl {
 		arguments = append(arguments, "--etcd-members="+strings.Join(etcdMembers, ","), "--admin-token-file="+c.directory.tokenPath())
+		if retired := c.listRetiredOrigins(); len(retired) > 0 {
+			arguments = append(arguments, "--etcd-unverified-nodes="+strings.Join(retired, ","))
+		}
 	}
 	return arguments
 }
@@ -170,11 +156,14 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 			return err
 		}
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	for _, node := range c.Nodes {
-		group.Go(func() error { return node.WaitUntilHealthy(ctx) })
+		group.Go(func() error { return node.WaitUntilHealthy(groupContext) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.removeRetiredOrigins(ctx)
 }
 
 // ListNodes returns the nodes of one role.

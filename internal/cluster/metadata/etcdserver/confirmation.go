@@ -2,6 +2,7 @@ package etcdserver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -50,12 +51,40 @@ func (m *Member) readCurrentRecord(ctx context.Context) (record witness.Record, 
 		for err != nil && wait.Sleep(ctx, retryDelay) {
 			err = running.LinearizableReadNotify(ctx)
 		}
-		if err == nil {
-			record, err = running.readLocalRecord(ctx)
+		if err != nil {
+			return fmt.Errorf("this node's etcd member has no quorum: %w", err)
+		}
+		committedIndex := running.CommittedIndex()
+		select {
+		case <-running.ApplyWait(committedIndex):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if record, err = running.readLocalRecord(ctx); err == nil && record.Position.Index < committedIndex {
+			err = errors.New("this node's etcd member has applied no entry since a snapshot, so its position is unknown")
 		}
 		return err
 	})
 	return record, err
+}
+
+// checkReports fails if an origin has seen more than the quorum has committed. That needs a start which no witness could verify,
+// as from data that is older than the first of them while all origins were down.
+func (m *Member) checkReports(ctx context.Context, running *runningMember) error {
+	reports := m.witnesses.listReports()
+	if running.Leader() == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	current, err := m.readCurrentRecord(ctx)
+	for _, report := range reports {
+		if err == nil && report.Record.ClusterID == current.ClusterID && !current.Includes(report.Record) {
+			return fmt.Errorf(`%s has seen the Raft position %+v, and etcd is at %+v; see "Old data of control nodes" in docs/deployment.md`,
+				report.Name, report.Record.Position, current.Position)
+		}
+	}
+	return nil
 }
 
 // readLocalRecord needs no quorum. etcd updates the term after the index, so this order of reads gives no position beyond its log.

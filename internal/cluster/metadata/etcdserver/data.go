@@ -174,7 +174,7 @@ func (d dataDirectory) installCopy(input *bufio.Reader, own raftLog, minEnd witn
 	log.identity, log.state.Term, log.state.Vote = own.identity, new(max(own.state.GetTerm(), log.state.GetTerm())), new(own.identity.GetNodeID())
 	partial := dataDirectory(d.getPath("partial"))
 	defer os.RemoveAll(string(partial))
-	if err := partial.createData(log, input); err != nil {
+	if err := cmp.Or(os.RemoveAll(d.getPath("member-replaced")), partial.createData(log, input)); err != nil {
 		return err
 	}
 	if err := os.Rename(partial.getPath("member"), d.getPath("member-next")); err != nil {
@@ -214,7 +214,7 @@ func (d dataDirectory) completeInstallation() error {
 		return nil
 	}
 	if fileutil.Exist(d.getPath("member")) {
-		if err := cmp.Or(os.RemoveAll(d.getPath("member-replaced")), os.Rename(d.getPath("member"), d.getPath("member-replaced"))); err != nil {
+		if err := os.Rename(d.getPath("member"), d.getPath("member-replaced")); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package etcdserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -206,7 +207,7 @@ func (m *Member) monitorCluster(ctx context.Context, running *runningMember, joi
 		if err != nil || !wait.Sleep(ctx, clusterCheckDelay) {
 			return err
 		}
-		if err := join.checkJoin(ctx); err != nil {
+		if err := cmp.Or(join.checkJoin(ctx), m.checkReports(ctx, running)); err != nil {
 			return err
 		}
 		m.config.OnLeaderCheck(running.Leader() != 0)

@@ -20,8 +20,12 @@ import (
 
 // Any data that a member finds on its disk may be a restored snapshot. It starts etcd only as witness.Evidence.DecideStart allows.
 
-// copyStallTimeout ends a copy whose source has stopped sending.
-const copyStallTimeout = 10 * time.Second
+const (
+	// copyStallTimeout ends a copy whose source has stopped sending.
+	copyStallTimeout = 10 * time.Second
+	// reportDelay covers the longest delay between an origin's attempts to reach a member.
+	reportDelay = time.Second
+)
 
 // verifyData returns once the member's log contains every confirmed change.
 func (m *Member) verifyData(ctx context.Context) error {
@@ -30,6 +34,7 @@ func (m *Member) verifyData(ctx context.Context) error {
 		return err
 	}
 	defer reports.Stop()
+	startedAt := time.Now()
 	var record witness.Record
 	_ = metadata.ReadChecksummedFile(m.directory.getRecordPath(), &record) // Data from before the first witness has none.
 	for isVerified := false; ; {
@@ -42,7 +47,7 @@ func (m *Member) verifyData(ctx context.Context) error {
 			return nil
 		}
 		if err := m.repeatWhileWaiting(ctx, "this etcd member's data may be old, so it is waiting", func() (err error) {
-			isVerified, err = m.tryVerification(ctx, data, &record)
+			isVerified, err = m.tryVerification(ctx, data, &record, time.Since(startedAt) > reportDelay)
 			return err
 		}); err != nil {
 			return err
@@ -51,8 +56,8 @@ func (m *Member) verifyData(ctx context.Context) error {
 }
 
 // tryVerification returns the reason to wait, or whether the member may start. Otherwise it has replaced its data and record.
-func (m *Member) tryVerification(ctx context.Context, data storedData, record *witness.Record) (isVerified bool, _ error) {
-	evidence := witness.Evidence{Self: m.stoppedStatus.Load().MemberState, Waived: m.config.UnverifiedNodes}
+func (m *Member) tryVerification(ctx context.Context, data storedData, record *witness.Record, hasAwaitedReports bool) (isVerified bool, _ error) {
+	evidence := witness.Evidence{Self: m.stoppedStatus.Load().MemberState, HasAwaitedReports: hasAwaitedReports, Waived: m.config.UnverifiedNodes}
 	addresses := map[string]string{}
 	for _, member := range data.members {
 		if !member.IsLearner {
@@ -69,15 +74,18 @@ func (m *Member) tryVerification(ctx context.Context, data storedData, record *w
 	if err := m.checkReplacement(ctx, statuses, evidence.Self.ClusterID, len(evidence.Voters), false); err != nil {
 		return false, fatalError{err}
 	}
+	var queryErrors []error
 	for _, status := range statuses {
 		if status.err == nil {
 			evidence.Peers = append(evidence.Peers, status.MemberState)
+		} else {
+			queryErrors = append(queryErrors, fmt.Errorf("%s: %w", status.Name, status.err))
 		}
 	}
 	evidence.Reports = m.witnesses.listReports()
 	decision, err := evidence.DecideStart()
 	if err != nil {
-		return false, err
+		return false, errors.Join(append(queryErrors, err)...)
 	}
 	if len(statuses) == 1 && statuses[0].HasQuorum && statuses[0].ClusterID == evidence.Self.ClusterID && !statuses[0].hasMember(data.identity.GetNodeID()) {
 		return false, fatalError{m.describeRemoval(data.mayHaveVoted)}

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -31,6 +32,8 @@ type Evidence struct {
 	// Peers has the other control nodes that answer.
 	Peers   []MemberState
 	Reports []Report
+	// HasAwaitedReports reports that each origin which runs and can reach the member has had time to do so.
+	HasAwaitedReports bool
 	// Waived names the nodes that an operator allows to be silent.
 	Waived []string
 }
@@ -73,7 +76,10 @@ func (e Evidence) DecideStart() (Decision, error) {
 		return name == e.Self.Name || slices.ContainsFunc(e.Peers, func(peer MemberState) bool { return peer.Name == name })
 	})
 	if 2*len(silentVoters) >= len(e.Voters) && len(silentVoters) > 0 {
-		return Decision{}, fmt.Errorf("a quorum needs more control nodes, and %s do not answer", strings.Join(silentVoters, ", "))
+		return Decision{}, fmt.Errorf("a quorum needs more control nodes, and none of %s answers", strings.Join(silentVoters, ", "))
+	}
+	if len(record.Set.Current) == 0 && !e.HasAwaitedReports {
+		return Decision{}, errors.New("the data names no witnesses, and origins may have become ones since")
 	}
 	unverified := e.listUnverified(record.Set.Current, silentVoters)
 	if slices.ContainsFunc(unverified, func(name string) bool { return !slices.Contains(e.Waived, name) }) {
