@@ -113,10 +113,11 @@ func (m *Member) maintainWitnesses(ctx context.Context, running *runningMember) 
 		if err != nil || recordErr != nil || !record.Set.Equal(entry.Value) {
 			continue
 		}
-		if entry.Revision != setRevision {
-			firstRecord, setRevision = record, entry.Revision
-			// After a failure the previous file still leads to the current set, and etcd reports a failing disk itself.
-			_ = metadata.WriteChecksummedFile(m.directory.getRecordPath(), record)
+		if firstRecord.ClusterID == 0 || entry.Revision != setRevision {
+			if firstRecord, setRevision = record, entry.Revision; entry.Exists() {
+				// After a failure the previous file still leads to the current set, and etcd reports a failing disk itself.
+				_ = metadata.WriteChecksummedFile(m.directory.getRecordPath(), record)
+			}
 		}
 		m.witnesses.publishRecord(record)
 		awaited, _ := m.witnesses.publishRecord(firstRecord)
