@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
 	"os"
 	"strings"
 	"sync"
@@ -83,9 +84,13 @@ func AssertPlaysForNewViewer(t *testing.T, cluster *launcher.Cluster, channel st
 	statusCode, body := FetchURL(t, cluster.PlaybackURL+"/live/"+channel+"/index.m3u8")
 	require.Equal(t, http.StatusOK, statusCode, body)
 	lines := strings.Fields(body)
-	url := lines[len(lines)-1]
-	before := FetchMediaPlaylist(t, url)
-	after := FetchMediaPlaylist(t, fmt.Sprintf("%s?_HLS_msn=%d&_HLS_part=%d", url, before.MediaSequence+len(before.Segments), len(before.Parts)))
+	playlistURL, err := url.Parse(lines[len(lines)-1])
+	require.NoError(t, err)
+	before, query := FetchMediaPlaylist(t, playlistURL.String()), playlistURL.Query()
+	query.Set("_HLS_msn", fmt.Sprint(before.MediaSequence+len(before.Segments)))
+	query.Set("_HLS_part", fmt.Sprint(len(before.Parts)))
+	playlistURL.RawQuery = query.Encode()
+	after := FetchMediaPlaylist(t, playlistURL.String())
 	require.NotEqual(t, before.PreloadHint, after.PreloadHint)
 	require.False(t, after.Segments[len(after.Segments)-1].Gap)
 }
