@@ -103,10 +103,10 @@ linters:
             - "**/internal/cluster/topology/*.go"
             - "**/internal/partlog/*.go"
             - "**/internal/origin/packager/*.go"
-            - "**/internal/ingest/{normalizer,muxer,whip/receiver}/*.go"
+            - "**/internal/ingest/{classifier,muxer,whip/receiver}/*.go"
             - "!$test"
           list-mode: lax
-          allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$, vaselka/internal/ingest/normalizer]
+          allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$, vaselka/internal/ingest/classifier]
           deny:
             - {pkg: vaselka, desc: a pure package imports only pure packages}
             - {pkg: net$, desc: a pure package has no I/O}

@@ -3,18 +3,14 @@
 package ingest
 
 import (
-	"bytes"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"vaselka/e2e/harness"
-	"vaselka/internal/ingest/muxer"
-	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
 	"vaselka/internal/media/fmp4"
 )
@@ -26,34 +22,16 @@ func listPictureChecksums(t *testing.T, movie []byte) []string {
 	return pictureChecksumPattern.FindAllString(string(harness.PipeThroughFFmpeg(t, arguments, movie)), -1)
 }
 
-// normalizeMovie passes the video of a fragmented MP4 stream through a normalizer and a muxer, without its durations as RTMP would.
-func normalizeMovie(t *testing.T, movie []byte, isTranscoded bool) (normalized []byte) {
-	reader, err := fmp4.NewReader(bytes.NewReader(movie))
+// passMovieThrough returns the video of a fragmented MP4 stream as the muxer outputs it, if it arrives as RTMP would.
+func passMovieThrough(t *testing.T, movie []byte) (passed []byte, repairCause string) {
+	format, frames, repairCause := multiplexMovie(t, movie, func(frame media.Frame) int64 { return frame.DecodeTime })
+	initSection, err := fmp4.BuildInitSection(&format.Video[0], nil)
 	require.NoError(t, err)
-	input, n, startTime := new(normalizer.Normalizer), new(muxer.Muxer), time.Now()
-	for frames, err := reader.ReadFrames(); err == nil; frames, err = reader.ReadFrames() {
-		for _, frame := range frames {
-			frame.Duration = 0
-			now := startTime.Add(media.TicksToDuration(frame.DecodeTime))
-			dated, err := input.Add(new(reader.Format()), []media.Frame{frame}, 0, now)
-			require.NoError(t, err)
-			format := reader.Format()
-			if isTranscoded {
-				format.KeyframeInterval = time.Second
-			}
-			require.NoError(t, n.Add(format, dated, now))
-		}
+	pieces := [][]byte{initSection}
+	for index := range frames {
+		pieces, _ = (&fmp4.Fragment{Video: frames[index : index+1]}).AppendSlices(pieces)
 	}
-	require.NoError(t, n.Flush())
-	outputs := n.TakeOutputs()
-	initSection, err := fmp4.BuildInitSection(&outputs[0].Format.Video[0], nil)
-	require.NoError(t, err)
-	var fragment fmp4.Fragment
-	for _, output := range outputs[1:] {
-		fragment.Video = append(fragment.Video, output.Frames...)
-	}
-	pieces, _ := fragment.AppendSlices([][]byte{initSection})
-	return slices.Concat(pieces...)
+	return slices.Concat(pieces...), repairCause
 }
 
 // A decoder must accept the skip pictures, and output the encoder's pictures unchanged and in order between them.
@@ -73,28 +51,29 @@ func TestSkipPicturesChangeNoOtherPicture(t *testing.T) {
 	} {
 		t.Run(options, func(t *testing.T) {
 			movie := harness.PipeThroughFFmpeg(t, source+options+" -f mp4 -movflags empty_moov+frag_keyframe -", nil)
-			normalized := normalizeMovie(t, movie, strings.Contains(options, "-refs 1"))
-			expected, actual := listPictureChecksums(t, movie), listPictureChecksums(t, normalized)
+			passed, repairCause := passMovieThrough(t, movie)
+			require.Empty(t, repairCause)
+			expected, actual := listPictureChecksums(t, movie), listPictureChecksums(t, passed)
 			require.Greater(t, len(actual), len(expected)*11/10)
 			require.Equal(t, expected, slices.Compact(actual))
-			require.Equal(t, len(actual), harness.CountPrimaryPictures(t, normalized))
-			if strings.Contains(options, "-refs 1") {
-				require.Regexp(t, `Slice Header\n.*\n.*nal_ref_idc +00`, harness.TraceHeaders(t, normalizeMovie(t, movie, false)), "a host's own pictures are renumbered")
-				// Order counts follow from frame numbers here, and so are distinct if every picture is a reference.
-				require.NotRegexp(t, `Slice Header\n.*\n.*nal_ref_idc +00`, harness.TraceHeaders(t, normalized))
-			}
+			require.Equal(t, len(actual), harness.CountPrimaryPictures(t, passed))
 		})
 	}
 }
 
-// Each run of equal decoded pictures must be the encoder's next one.
+// Each run of equal decoded pictures must be a later one of the encoder's. None is missing, unless a group lasts too long.
 func TestHeldPicturesKeepTheOrderOfBFrames(t *testing.T) {
 	t.Parallel()
-	for _, selection := range []string{`not(mod(n\,15)) -g 4`, `not(mod(n\,8)) -g 9`, `lt(mod(n\,25)\,12) -g 13`} {
+	for _, selection := range []string{`not(mod(n\,30)) -g 4`, `not(mod(n\,15)) -g 4`, `not(mod(n\,8)) -g 9`, `lt(mod(n\,25)\,12) -g 13`} {
 		for _, options := range []string{"-bf 2 -b-pyramid none", "-bf 3", "-preset veryfast -b-pyramid strict", "-bf 6 -coder cavlc -slices 2", "-bf 3 -b-pyramid none -flags +ildct -weightp 0"} {
 			movie := harness.PipeThroughFFmpeg(t, `-f lavfi -i testsrc2=size=160x96:rate=30:duration=12 -fps_mode vfr -vf select=lt(n\,50)+`+selection+
 				" -c:v libx264 -threads 1 -b_strategy 0 -sc_threshold 0 "+options+" -f mp4 -movflags empty_moov+frag_keyframe -", nil)
-			require.Equal(t, listPictureChecksums(t, movie), slices.Compact(listPictureChecksums(t, normalizeMovie(t, movie, false))), "%s %s", selection, options)
+			passed, repairCause := passMovieThrough(t, movie)
+			expected, actual := listPictureChecksums(t, movie), slices.Compact(listPictureChecksums(t, passed))
+			if repairCause != "" && strings.HasPrefix(selection, "not") {
+				expected = slices.DeleteFunc(expected, func(checksum string) bool { return !slices.Contains(actual, checksum) })
+			}
+			require.Equal(t, expected, actual, "%s %s: %s", selection, options, repairCause)
 		}
 	}
 }
@@ -104,6 +83,7 @@ func TestHeldPicturesCopyNoRemovedReference(t *testing.T) {
 	for _, options := range []string{"-preset veryfast", "-preset veryfast -b-pyramid strict", "-refs 6 -weightp 2"} {
 		movie := harness.PipeThroughFFmpeg(t, `-f lavfi -i testsrc2=size=160x96:rate=30:duration=20 -fps_mode vfr -vf fade=in:0:300,select=lt(sin(t*4+t*t/9)\,0.5)*gt(n\,20)`+
 			" -c:v libx264 -threads 1 -b_strategy 0 -sc_threshold 0 -g 30 "+options+" -f mp4 -movflags empty_moov+default_base_moof -frag_duration 200000 -", nil)
-		require.Subset(t, listPictureChecksums(t, normalizeMovie(t, movie, false)), listPictureChecksums(t, harness.PipeThroughFFmpeg(t, "-v error -i - -c copy -f h264 -", movie)), options)
+		passed, _ := passMovieThrough(t, movie)
+		require.Equal(t, listPictureChecksums(t, harness.PipeThroughFFmpeg(t, "-v error -i - -c copy -f h264 -", movie)), slices.Compact(listPictureChecksums(t, passed)), options)
 	}
 }

@@ -183,7 +183,7 @@ func (s *whipSession) ReadFrames() ([]media.Frame, error) {
 	return frames, err
 }
 
-// getSendTime attributes a long delay of the first keyframe to the uplink. The normalizer would otherwise distrust its
+// getSendTime attributes a long delay of the first keyframe to the uplink. The classifier would otherwise distrust its
 // measured capture time, and date it too late.
 func (s *whipSession) getSendTime() time.Time {
 	if s.captureTime.IsZero() {

@@ -32,9 +32,7 @@ func TestFirstWHIPKeyframeKeepsItsCaptureTimeHoweverLateItArrives(t *testing.T) 
 				getSendTime: (&whipSession{captureTime: captureTime}).getSendTime,
 				getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
 			}
-			frames, err := h.readSource()
-			require.NoError(t, err)
-			require.WithinDuration(t, captureTime, frames[0].CaptureTime, time.Millisecond)
+			require.WithinDuration(t, captureTime, readPicture(t, h).CaptureTime, time.Millisecond)
 		})
 	}
 }

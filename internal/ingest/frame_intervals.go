@@ -18,9 +18,9 @@ type frameIntervals struct {
 	input, output status.IntervalMeter
 }
 
-// recordInput takes the normalized frames of one read.
+// recordInput takes the classified frames of one read.
 func (f *frameIntervals) recordInput(frames []media.Frame) {
-	if slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.Track != media.AudioTrack }) {
+	if slices.ContainsFunc(frames, func(frame media.Frame) bool { return frame.Track != media.AudioTrack && !frame.IsPause }) {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.input.RecordEvent(time.Now(), intervalWindow)

@@ -6,15 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"vaselka/internal/cluster/metadata"
 	"vaselka/internal/cluster/status"
-	"vaselka/internal/ingest/normalizer"
-	"vaselka/internal/ingest/rtmp"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
@@ -24,10 +21,13 @@ import (
 // is asked to reconnect, which discards the backlog.
 const reconnectDelay = 3 * time.Second
 
+// repairReportDuration is how long health reports video that pass-through has dropped.
+const repairReportDuration = 30 * time.Second
+
 // errEndOfBroadcast is returned by a source whose host has ended the show, and will not reconnect.
 var errEndOfBroadcast = fmt.Errorf("the host ended the broadcast: %w", io.EOF)
 
-// host is the stream of one authenticated connection. As a frameSource it returns that stream, normalized.
+// host is the stream of one authenticated connection. As a frameSource it returns that stream, classified.
 type host struct {
 	encoder   credentials
 	protocol  string
@@ -49,6 +49,7 @@ type host struct {
 	// openTime is when the host connected, if that may be long before publishHost.
 	openTime time.Time
 	backlog  backlogReader
+	input    hostInput
 	// nextEndSequence is the result of startEndSequenceRead.
 	nextEndSequence <-chan uint64
 	// identity is that of the connection's next session.
@@ -56,7 +57,7 @@ type host struct {
 
 	mutex      sync.Mutex
 	meter      meter
-	normalizer normalizer.Normalizer
+	classifier classifier.Classifier
 	intervals  frameIntervals
 	// lateSince is when frames began to exceed reconnectDelay, or zero.
 	lateSince time.Time
@@ -64,6 +65,9 @@ type host struct {
 	encodesLive bool
 	// report holds the fields that describe the transcoder.
 	report status.Ingest
+	// repairCause is the newest reason for which pass-through has dropped video, at repairTime.
+	repairCause string
+	repairTime  time.Time
 }
 
 // publishHost publishes a host's stream until reading or publishing fails.
@@ -80,7 +84,9 @@ func (s *Server) publishHost(ctx context.Context, h *host) (err error) {
 	}
 	s.hosts.Store(h, nil)
 	defer s.hosts.Delete(h)
+	defer h.stopReading()
 	_, requiresTranscoding := h.source.(keyframeRequester)
+	h.classifier.IsRealTime = h.protocol == "whip"
 	if s.Transcoders != nil && (requiresTranscoding || !h.getSettings().IsPassThrough) {
 		err := s.publishTranscoded(ctx, h)
 		if _, isDeclined := errors.AsType[transcodingError](err); !isDeclined {
@@ -96,7 +102,7 @@ func (s *Server) publishHost(ctx context.Context, h *host) (err error) {
 	return s.publishSource(ctx, h.encoder, h)
 }
 
-func (h *host) Format() media.Format { return h.source.Format() }
+func (h *host) Format() media.Format { return h.input.format }
 
 func (h *host) getHost() *host { return h }
 
@@ -110,36 +116,9 @@ func (h *host) ReadFrames() (frames []media.Frame, err error) {
 	return frames, err
 }
 
-// readSource returns the normalized frames of one read.
-func (h *host) readSource() ([]media.Frame, error) {
-	frames, err := h.readLiveFrames()
-	if err != nil {
-		return nil, err
-	}
-	arrivalTime := time.Now()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if conn, isRTMP := h.source.(*rtmp.Conn); isRTMP {
-		h.encodesLive = strings.HasPrefix(conn.EncoderName(), "obs-output")
-	}
-	isKeyframe := func(frame media.Frame) bool { return frame.Track != media.AudioTrack && frame.IsKeyframe }
-	if h.getSendTime != nil && !h.normalizer.HasStarted() && slices.ContainsFunc(frames, isKeyframe) {
-		// On an uplink that is slow from the start, no frame arrives without delay, not even the first.
-		arrivalTime = h.getSendTime()
-	}
-	arrivalTime = cmp.Or(h.backlog.dueTime, arrivalTime)
-	// Adding monotonic time keeps a step of the wall clock out of the dates.
-	now := h.startTime.Add(arrivalTime.Sub(h.startTime))
-	h.meter.addFrames(frames, now)
-	frames, err = h.normalizer.Add(new(h.source.Format()), frames, h.calculateDeclaredDelay(), now)
-	h.intervals.recordInput(frames)
-	h.requestReconnectIfLate(now)
-	return frames, err
-}
-
 func (h *host) requestReconnectIfLate(now time.Time) {
 	switch {
-	case h.normalizer.QueueDelay() <= reconnectDelay:
+	case h.classifier.QueueDelay() <= reconnectDelay:
 		h.lateSince = time.Time{}
 	case h.lateSince.IsZero():
 		h.lateSince = now
@@ -161,7 +140,13 @@ func (h *host) calculateDeclaredDelay() time.Duration {
 func (h *host) isSourceDelayMeasured() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.normalizer.SelectSourceDelay(0).IsMeasured
+	return h.classifier.SelectSourceDelay().IsMeasured
+}
+
+func (h *host) recordRepairCause(cause string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.repairCause, h.repairTime = cause, time.Now()
 }
 
 func (h *host) recordPassThrough(cause error) {
@@ -176,15 +161,19 @@ func (h *host) recordPassThrough(cause error) {
 func (h *host) buildReport() *status.Ingest {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	report, sourceDelay := h.report, h.normalizer.SelectSourceDelay(h.calculateDeclaredDelay())
+	h.classifier.DeclaredDelay = h.calculateDeclaredDelay()
+	report, sourceDelay := h.report, h.classifier.SelectSourceDelay()
 	report.Protocol, report.HasReordering = h.protocol, h.meter.hasReordering
 	report.KeyframeIntervalSeconds, report.LookaheadSeconds = h.meter.keyframeInterval().Seconds(), h.meter.lookahead().Seconds()
-	report.FrameAgeSeconds = min(time.Since(h.normalizer.ArrivalTime()), time.Since(h.startTime)).Seconds()
-	if count, lossTime := h.normalizer.CountLosses(); count > 0 {
+	report.FrameAgeSeconds = min(time.Since(h.classifier.ArrivalTime()), time.Since(h.startTime)).Seconds()
+	if count, lossTime := h.classifier.CountLosses(); count > 0 {
 		report.LossCount, report.LossAgeSeconds = count, time.Since(lossTime).Seconds()
 	}
-	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.normalizer.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
+	report.UplinkDelaySeconds, report.SRTLatencySeconds = h.classifier.QueueDelay().Seconds(), h.retransmissionWait.Seconds()
 	report.SourceDelaySeconds, report.IsSourceDelayMeasured = sourceDelay.Duration.Seconds()+report.TranscoderDelaySeconds, sourceDelay.IsMeasured
+	if time.Since(h.repairTime) < repairReportDuration {
+		report.RepairProblem = h.repairCause + ", which a stream that passes through cannot repair; have it transcoded"
+	}
 	h.intervals.fillReport(&report, h.backlog.pauses)
 	return &report
 }

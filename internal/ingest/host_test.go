@@ -23,7 +23,18 @@ func (s *pacedSource) Format() media.Format { return media.Format{Video: make([]
 func (s *pacedSource) ReadFrames() ([]media.Frame, error) {
 	<-time.After(s.intervals[s.frameCount] * time.Second)
 	s.frameCount++
-	return []media.Frame{{DecodeTime: int64(s.frameCount) * media.Timescale, IsKeyframe: true, Data: []byte("\x00\x00\x00\x02\x65\x88")}}, nil
+	return []media.Frame{{DecodeTime: int64(s.frameCount) * media.Timescale, Duration: 3000, IsKeyframe: true, Data: []byte("\x00\x00\x00\x02\x65\x88")}}, nil
+}
+
+// readPicture skips pauses, and the reads without frames.
+func readPicture(t *testing.T, h *host) media.Frame {
+	for {
+		frames, err := h.readSource()
+		require.NoError(t, err)
+		if len(frames) > 0 && !frames[0].IsPause {
+			return frames[0]
+		}
+	}
 }
 
 func TestTransferOfTheFirstKeyframeCountsAsQueueing(t *testing.T) {
@@ -34,9 +45,7 @@ func TestTransferOfTheFirstKeyframeCountsAsQueueing(t *testing.T) {
 			getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
 		}
 		for index := range time.Duration(3) {
-			frames, err := h.readSource()
-			require.NoError(t, err)
-			require.WithinDuration(t, startTime.Add(index*time.Second-media.AssumedSourceDelay), frames[0].CaptureTime, 10*time.Millisecond)
+			require.WithinDuration(t, startTime.Add(index*time.Second-media.AssumedSourceDelay), readPicture(t, h).CaptureTime, 10*time.Millisecond)
 		}
 	})
 }
@@ -50,8 +59,7 @@ func TestOnlyAHostWhoStaysLateIsAskedToReconnect(t *testing.T) {
 				getSettings: func() metadata.ChannelSettings { return metadata.ChannelSettings{} },
 			}
 			for range intervals {
-				_, err := h.readSource()
-				require.NoError(t, err)
+				readPicture(t, h)
 			}
 			synctest.Wait()
 			require.EqualValues(t, expectedCount, requestCount.Load())

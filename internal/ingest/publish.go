@@ -14,14 +14,14 @@ import (
 	"vaselka/internal/origin/native"
 )
 
-// frameSource is the demultiplexer of an adapter's protocol. normalizer.Normalizer.Add says what it may return.
+// frameSource is the demultiplexer of an adapter's protocol. classifier.Classifier.Add says what it may return.
 type frameSource interface {
 	ReadFrames() ([]media.Frame, error)
 	// Format describes the frames read so far. Its tracks are in any order, and have no names.
 	Format() media.Format
 }
 
-// hostSource is the normalized stream of a host, before or after transcoding.
+// hostSource is the classified stream of a host, before or after transcoding.
 type hostSource interface {
 	frameSource
 	getHost() *host
@@ -30,7 +30,6 @@ type hostSource interface {
 // publishSource publishes source until reading or publishing fails. Each of its formats is one session.
 func (s *Server) publishSource(ctx context.Context, encoder credentials, source hostSource) error {
 	stream := &publishedStream{host: source.getHost(), checkIsolation: s.CheckIsolation, config: s.buildPublisherConfig(encoder)}
-	stream.muxer.HasIndependentAudio = stream.host.protocol == "whip"
 	return stream.run(ctx, source)
 }
 
@@ -87,8 +86,8 @@ func (p *publishedStream) copyFrames(ctx context.Context, source hostSource) err
 	}
 }
 
-// startTicks lets the muxer hold a still picture while the source is silent. It also releases a silent source
-// whose session is over, such as the dead connection of a host who has reconnected.
+// startTicks drives the muxer's timeouts. It also releases a silent source whose session is over, such as the dead
+// connection of a host who has reconnected.
 func (p *publishedStream) startTicks(ctx context.Context) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
@@ -127,6 +126,9 @@ func (p *publishedStream) publishResult(ctx context.Context, operation func(now 
 	defer p.mutex.Unlock()
 	if p.err == nil {
 		p.err = operation(time.Now())
+	}
+	if cause := p.muxer.TakeRepairCause(); cause != "" {
+		p.host.recordRepairCause(cause)
 	}
 	for _, output := range p.muxer.TakeOutputs() {
 		if p.err == nil && output.Format != nil {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 	"vaselka/internal/origin/native"
 )
@@ -37,7 +37,7 @@ func (h *host) readLiveFrames() ([]media.Frame, error) {
 		return reader.takePendingRead(), nil
 	}
 	frames, err := h.source.ReadFrames()
-	if err != nil || reader.pauses == nil || h.normalizer.HasStarted() {
+	if err != nil || reader.pauses == nil || h.classifier.HasStarted() {
 		return frames, err
 	}
 	if !reader.pauses.hasPausedSince(reader.liveTime) {
@@ -69,17 +69,17 @@ type pauseBacklog struct {
 	keyframeTime int64
 	// A track's origin time is its arrival time less its decode time, as of its last gain. gainTime is that of either track.
 	videoOriginTime, audioOriginTime, gainTime time.Time
-	// audioTime is the newest audio timestamp, and audioDuration the sum of its steps without jumps.
+	// audioTime is the newest audio timestamp, and audioDuration the sum of its steps without jumps and pauses.
 	audioTime, audioDuration int64
+	// videoTime and videoDuration describe the first video track in the same way.
+	videoTime, videoDuration int64
 }
 
 type backlogRead struct {
-	frames             []media.Frame
-	hasAudio, hasVideo bool
-	// firstVideoTime and lastVideoTime are the decode times of its first and last picture, if hasVideo.
-	firstVideoTime, lastVideoTime int64
-	// audioDuration is that of the backlog up to the end of this read.
-	audioDuration int64
+	frames   []media.Frame
+	hasAudio bool
+	// audioDuration and videoDuration are those of the backlog up to the end of this read.
+	audioDuration, videoDuration int64
 	// dueTime is zero, or the latest time at which the read would have arrived without a backlog.
 	dueTime time.Time
 }
@@ -97,24 +97,16 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 	for _, frame := range frames {
 		frame.Data = slices.Clone(frame.Data) // The slice would keep a whole read alive.
 		read.frames, b.size = append(read.frames, frame), b.size+max(len(frame.Data), frameOverhead)
-		if frame.Track != media.AudioTrack {
-			if !read.hasVideo {
-				read.firstVideoTime = frame.DecodeTime
-			}
-			read.hasVideo, read.lastVideoTime = true, frame.DecodeTime
-		}
 		switch frame.Track {
 		case 0:
 			b.recordGain(&b.videoOriginTime, frame.DecodeTime, now)
+			b.videoTime, b.videoDuration = frame.DecodeTime, b.videoDuration+measureStep(b.videoTime, frame.DecodeTime)
 		case media.AudioTrack:
 			b.recordGain(&b.audioOriginTime, frame.DecodeTime, now)
-			if step := frame.DecodeTime - b.audioTime; step >= -normalizer.MaxJitter && step <= normalizer.MaxJitter {
-				b.audioDuration += step
-			}
-			b.audioTime, read.hasAudio = frame.DecodeTime, true
+			b.audioTime, b.audioDuration, read.hasAudio = frame.DecodeTime, b.audioDuration+measureStep(b.audioTime, frame.DecodeTime), true
 		}
 	}
-	if read.audioDuration = b.audioDuration; len(frames) > 0 {
+	if read.audioDuration, read.videoDuration = b.audioDuration, b.videoDuration; len(frames) > 0 {
 		b.reads = append(b.reads, read)
 	}
 	if b.gainTime.IsZero() {
@@ -123,30 +115,33 @@ func (b *pauseBacklog) addFrames(frames []media.Frame, now time.Time) (isDrained
 	return now.Sub(b.gainTime) >= backlogQuietPeriod
 }
 
+// measureStep returns 0 for a jump or a pause.
+func measureStep(previousTime, nextTime int64) int64 {
+	if step := nextTime - previousTime; step >= -classifier.MaxJitter && step <= classifier.MaxJitter {
+		return step
+	}
+	return 0
+}
+
 func (b *pauseBacklog) recordGain(trackOriginTime *time.Time, decodeTime int64, now time.Time) {
 	if originTime := now.Add(-media.TicksToDuration(decodeTime)); trackOriginTime.IsZero() || trackOriginTime.Sub(originTime) > minBacklogGain {
 		*trackOriginTime, b.gainTime = originTime, now
 	}
 }
 
-// listReads returns the backlog as one read, unless its video pauses. The normalizer would take a pause in which no time
+// listReads returns the backlog as one read, unless its video pauses. The classifier would take a pause in which no time
 // passes for a jump of the timestamps, so the reads then stay separate, and the audio that followed each gives its dueTime.
 func (b *pauseBacklog) listReads(now time.Time) []backlogRead {
 	var age int64
-	hasVideoPause, nextPictureTime, nextDecodeTime := false, b.audioDuration, b.audioTime
 	for index, read := range slices.Backward(b.reads) {
 		if read.hasAudio {
 			// Audio may arrive in bursts. Later pictures correct a date that is too recent at once, but not one that is too old.
-			age = max(age, b.audioDuration-read.audioDuration-normalizer.MaxJitter)
-		}
-		if read.hasVideo {
-			// A burst of audio is no pause if the video's timestamps continue.
-			hasVideoPause = hasVideoPause || min(nextPictureTime-read.audioDuration, nextDecodeTime-read.lastVideoTime) > minVideoPause
-			nextPictureTime, nextDecodeTime = read.audioDuration, read.firstVideoTime
+			age = max(age, b.audioDuration-read.audioDuration-classifier.MaxJitter)
 		}
 		b.reads[index].dueTime = now.Add(-media.TicksToDuration(age))
 	}
-	if hasVideoPause {
+	// Only the tracks' durations show every pause, because the video's timestamps may stand still in it. Bursts of audio cancel out.
+	if len(b.reads) > 0 && b.audioDuration-b.reads[0].audioDuration-(b.videoDuration-b.reads[0].videoDuration) > minVideoPause {
 		return b.reads
 	}
 	var frames []media.Frame

@@ -113,7 +113,7 @@ func TestVideoPauseInABacklogKeepsTheTimesOfBothTracks(t *testing.T) {
 			time.Sleep(nodePause)
 			var shifts, audioTimes, dateErrors []time.Duration
 			for frames, err := h.readSource(); err == nil; frames, err = h.readSource() {
-				for _, frame := range frames {
+				for _, frame := range slices.DeleteFunc(frames, func(frame media.Frame) bool { return frame.IsPause }) {
 					elapsed := time.Duration(binary.BigEndian.Uint64(frame.Data[len(frame.Data)-8:]))
 					if shifts = append(shifts, media.TicksToDuration(frame.DecodeTime)-elapsed); frame.Track == media.AudioTrack {
 						audioTimes = append(audioTimes, elapsed)

@@ -81,7 +81,7 @@ func (t *transcodedSource) start() error {
 		for _, frame := range frames {
 			t.unread, size = append(t.unread, frame), size+max(len(frame.Data), frameOverhead)
 		}
-		declared := t.source.Format()
+		declared := t.host.Format()
 		if len(declared.Video) > 1 {
 			return errOwnLadder
 		}
@@ -106,7 +106,7 @@ func (t *transcodedSource) copyInput() {
 			t.transcoder.CloseInput()
 			return
 		}
-		if isRunning, _ := t.transcoder.Write(t.source.Format(), frames); !isRunning {
+		if isRunning, _ := t.transcoder.Write(t.host.Format(), frames); !isRunning {
 			return
 		}
 	}

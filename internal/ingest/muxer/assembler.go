@@ -11,9 +11,6 @@ import (
 	"vaselka/internal/media/bitstream"
 )
 
-// maxPrefixSize bounds the NAL units that wait for a slice.
-const maxPrefixSize = 64 << 10
-
 // picture is a frame with the header of its first slice.
 type picture struct {
 	media.Frame
@@ -22,12 +19,12 @@ type picture struct {
 	display media.Display
 }
 
-// assembler turns the messages of one video track into access units. It treats declared parameter sets as if they had
+// assembler reads the headers of one video track. It treats declared parameter sets as if they had
 // been sent in band, so the format of a keyframe is always the one that its slices refer to.
 type assembler struct {
 	declared media.VideoTrack
 	sets     avc.ParameterSets
-	// prefix holds NAL units that arrived without a slice, such as SEI in a message of its own.
+	// prefix holds the parameter sets that were declared since the newest picture.
 	prefix []byte
 	// activeSPS is that of the newest IDR picture, or nil.
 	activeSPS []byte
@@ -44,18 +41,12 @@ func (a *assembler) declare(declared *media.VideoTrack) {
 	}
 	a.firstError = cmp.Or(a.firstError, a.sets.Add(declared.SPS), a.sets.Add(declared.PPS))
 	if a.activeSPS != nil {
-		a.addPrefix(declared.SPS, declared.PPS)
+		a.prefix = avc.AppendUnits(nil, declared.SPS, declared.PPS)
 	}
 }
 
-func (a *assembler) addPrefix(units ...[]byte) {
-	if a.prefix = avc.AppendUnits(a.prefix, units...); len(a.prefix) > maxPrefixSize {
-		a.prefix = nil
-	}
-}
-
-// assemble returns the message as a picture, if it has a slice that a decoder can use.
-func (a *assembler) assemble(frame media.Frame) (_ picture, isComplete bool) {
+// assemble returns a frame with its header, if a decoder that has started at an IDR picture can use it.
+func (a *assembler) assemble(frame media.Frame) (_ picture, isDecodable bool) {
 	units := avc.SplitUnits(frame.Data, avc.LengthSize)
 	var slice avc.Slice
 	var sliceError error
@@ -74,17 +65,16 @@ func (a *assembler) assemble(frame media.Frame) (_ picture, isComplete bool) {
 		}
 	}
 	if !hasSlice {
-		a.addPrefix(units...)
 		return picture{}, false
 	}
-	if frame.IsKeyframe = slice.IsIDR && slice.StartsPicture; frame.IsKeyframe {
+	if frame.IsKeyframe = slice.IsIDR; frame.IsKeyframe {
 		a.activeSPS, a.hasRecoveryPoint = slice.SPS.Unit, false
 	}
 	if sliceError != nil || !bytes.Equal(slice.SPS.Unit, a.activeSPS) {
 		return picture{}, false
 	}
-	if a.prefix != nil || !isWellFormed(frame.Data) {
-		frame.Data, a.prefix = avc.AppendUnits(a.prefix, units...), nil
+	if a.prefix != nil {
+		frame.Data, a.prefix = append(a.prefix, frame.Data...), nil
 	}
 	assembled := picture{Frame: frame, slice: slice}
 	if frame.IsKeyframe {
@@ -102,13 +92,4 @@ func describeDisplay(display media.Display, keyframe *picture) media.Display {
 		display.PixelAspectRatio = 0
 	}
 	return display
-}
-
-// isWellFormed reports whether data is valid in a media.Frame as it is, so that it needs no copy.
-func isWellFormed(data []byte) bool {
-	isValid := true
-	for isValid && len(data) > 0 {
-		_, data, isValid = media.CutNALUnit(data)
-	}
-	return isValid
 }

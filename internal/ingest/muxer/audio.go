@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"math"
 
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 	"vaselka/internal/media/aac"
 )
@@ -24,8 +24,6 @@ type audioTrack struct {
 	format     *aac.Format
 	hasStarted bool
 	queue      queue
-	// receivedDuration is that of all frames so far, whatever their timestamps.
-	receivedDuration int64
 
 	// The next frame follows frameCount frames after startTime.
 	startTime  int64
@@ -65,7 +63,6 @@ func (t *audioTrack) addFrame(frame media.Frame) {
 		t.hasStarted, t.startTime, t.previousTime = true, frame.DecodeTime, frame.DecodeTime
 	}
 	duration := t.format.CalculateDuration(1)
-	t.receivedDuration += duration
 	step := frame.DecodeTime - t.previousTime
 	if t.steadyCount++; max(step-duration, duration-step) > steadyTolerance {
 		t.steadyCount = 0
@@ -86,7 +83,7 @@ func (t *audioTrack) addFrame(frame media.Frame) {
 // filterDrift returns the part of a timestamp's distance from the counted time that jitter cannot explain.
 func (t *audioTrack) filterDrift(drift int64) int64 {
 	isSteady := t.steadyCount >= driftFrameCount || t.steadyCount >= maxSteadyCount && !t.hasJitter
-	if max(drift, -drift) > normalizer.MaxJitter || isSteady && max(drift, -drift) >= t.format.CalculateDuration(2) {
+	if max(drift, -drift) > classifier.MaxJitter || isSteady && max(drift, -drift) >= t.format.CalculateDuration(2) {
 		t.driftCount = 0
 		return drift
 	}

@@ -43,7 +43,8 @@ func TestPauseOfALadderLeavesNoRungWithGaps(t *testing.T) {
 	}{
 		{bFrameEncoder{bFrameCounts: []int{0, 8}, hasPyramid: true}, frameDuration},
 		{bFrameEncoder{bFrameCounts: []int{2, 3, 1}, hasPyramid: true, isLive: true, lookaheadCount: 40}, frameDuration},
-		{bFrameEncoder{bFrameCounts: []int{3, 3}, hasPyramid: true}, second / 5},
+		{bFrameEncoder{bFrameCounts: []int{3, 3}, hasPyramid: true}, second / 10},
+		{bFrameEncoder{bFrameCounts: []int{0, 0}}, second / 2},
 	} {
 		runAtEachPicture(t, fmt.Sprint(test), func(t *testing.T, start float64) {
 			messages := editMessages(buildMessages(len(test.encoder.bFrameCounts), 9*second),

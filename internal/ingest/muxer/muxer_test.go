@@ -106,7 +106,7 @@ func TestIrregularStreamsLoseNothing(t *testing.T) {
 		{name: "video pauses for 12 s", edits: []edit{applyToVideo(applyBetween(2.5, 14.5, removeMessage))}, rungCount: 2},
 		{name: "video and its clock pause", edits: []edit{applyToVideo(applyBetween(2.5, 8.5, removeMessage)), applyToVideo(applyFrom(8.5, shiftTimestamp(-6*second)))},
 			maxTimeError: 800 * millisecond},
-		{name: "one picture", edits: []edit{applyToVideo(applyBetween(0.01, 19.9, removeMessage))}},
+		{name: "one picture", edits: []edit{applyToVideo(applyBetween(0.01, 14.9, removeMessage))}},
 		{name: "1 frame/s", edits: []edit{keepOneFramePer(second)}},
 		{name: "a frame every 3 s without audio", edits: []edit{keepOneFramePer(3 * second), removeAudio}},
 		{name: "audio pauses", edits: []edit{applyToAudio(applyBetween(3, 8, removeMessage))}, discontinuityCount: 1},

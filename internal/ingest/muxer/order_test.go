@@ -8,15 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 )
 
-// checkPictureOrder requires each track's stored pictures to be presented in the order of their capture, and a discontinuity
-// between an omitted picture and the track's next keyframe. It returns the number of pictures that are not stored.
-func checkPictureOrder(t *testing.T, messages []message) (_ *pipeline, omittedCount int) {
-	p, err := runPipeline(t, messages)
-	require.NoError(t, err)
-	require.Zero(t, p.countGaps())
+// checkMarks requires each track's stored pictures to be presented in the order of their capture, and a discontinuity or a gap of
+// the track exactly where any are missing. It returns the number of pictures that are not stored.
+func (p *pipeline) checkMarks(messages []message) (omittedCount int) {
 	stored, previous, hasOmission := p.readStoredFrames(), map[int]storedFrame{}, map[int]bool{}
 	messages = editMessages(slices.Clone(messages), applyToAudio(removeMessage))
 	slices.SortFunc(messages, func(a, b message) int { return cmp.Compare(a.captureTime, b.captureTime) })
@@ -27,13 +25,25 @@ func checkPictureOrder(t *testing.T, messages []message) (_ *pipeline, omittedCo
 			continue
 		}
 		if last, isFound := previous[m.Track]; isFound && last.record.DiscontinuityCount == frame.record.DiscontinuityCount {
-			require.False(t, hasOmission[m.Track] && m.IsKeyframe, "pictures are missing before %s", readIdentity(m.Data))
-			require.Greater(t, frame.DecodeTime+int64(frame.CompositionOffset), last.DecodeTime+int64(last.CompositionOffset), readIdentity(m.Data))
-		} else {
-			hasOmission[m.Track] = false
+			require.False(p.t, hasOmission[m.Track] && !p.hasGapBetween(last, frame), "pictures are missing before %s", readIdentity(m.Data))
+			require.Greater(p.t, frame.DecodeTime+int64(frame.CompositionOffset), last.DecodeTime+int64(last.CompositionOffset), readIdentity(m.Data))
 		}
-		previous[m.Track] = frame
+		previous[m.Track], hasOmission[m.Track] = frame, false
 	}
+	return omittedCount
+}
+
+func (p *pipeline) hasGapBetween(first, last storedFrame) bool {
+	startIndex, endIndex := slices.Index(p.records, first.record), slices.Index(p.records, last.record)
+	return slices.ContainsFunc(p.records[min(startIndex, endIndex):endIndex], func(record *media.Record) bool { return record.Parts[last.Track].Size == 0 })
+}
+
+// checkPictureOrder is checkMarks for a stream that has no gap, and a discontinuity only if it loses pictures.
+func checkPictureOrder(t *testing.T, messages []message) (_ *pipeline, omittedCount int) {
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Zero(t, p.countGaps())
+	omittedCount = p.checkMarks(messages)
 	require.Equal(t, omittedCount > 0, p.lastRecord().DiscontinuityCount > 0)
 	return p, omittedCount
 }
@@ -50,22 +60,59 @@ func buildPause(encoder bFrameEncoder, start, duration float64) []message {
 	return encoder.encodeMessages(editMessages(messages, applyToVideo(applyBetween(start, start+duration, removeMessage))))
 }
 
-func TestLateBFramesKeepTheirOrderOrAreMarkedAsLost(t *testing.T) {
+var pausingEncoders = []bFrameEncoder{
+	{bFrameCounts: []int{3}, hasPyramid: true},
+	{bFrameCounts: []int{3}, isLive: true},
+	{bFrameCounts: []int{3}, isLive: true, hasPyramid: true, lookaheadCount: 40},
+	{bFrameCounts: []int{0}, isLive: true, lookaheadCount: 40},
+	{bFrameCounts: []int{8}, isLive: true},
+	{bFrameCounts: []int{0, 2}, isLive: true},
+}
+
+func TestShortStillLosesNothingAndLooksNoFresher(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		encoder         bFrameEncoder
-		maxOmittedCount int
-	}{
-		{bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, 0},
-		{bFrameEncoder{bFrameCounts: []int{3}, isLive: true}, 3},
-		{bFrameEncoder{bFrameCounts: []int{3}, isLive: true, hasPyramid: true}, 28},
-		{bFrameEncoder{bFrameCounts: []int{16}, isLive: true}, 16},
-		{bFrameEncoder{bFrameCounts: []int{0, 2}, isLive: true}, 2},
-	} {
-		runAtEachPicture(t, fmt.Sprint(test.encoder), func(t *testing.T, start float64) {
-			_, omittedCount := checkPictureOrder(t, buildPause(test.encoder, start, 1.5))
-			require.LessOrEqual(t, omittedCount, test.maxOmittedCount)
-		})
+	for _, encoder := range pausingEncoders {
+		for _, duration := range []float64{0.3, 0.8} {
+			runAtEachPicture(t, fmt.Sprint(encoder, duration), func(t *testing.T, start float64) {
+				messages := buildPause(encoder, start, duration)
+				p, omittedCount := checkPictureOrder(t, messages)
+				require.Zero(t, omittedCount)
+				require.Empty(t, p.repairCause)
+				// The clock takes a little of a queue for drift. Long groups leave no time to wait without a provisional pause.
+				p.checkNoPictureLooksFresher(messages, map[bool]int64{false: 10 * millisecond, true: classifier.MaxOverlap}[encoder.bFrameCounts[0] == 8])
+			})
+		}
+	}
+}
+
+// checkNoPictureLooksFresher compares the errors of the dates with that of the first picture.
+func (p *pipeline) checkNoPictureLooksFresher(messages []message, tolerance int64) {
+	stored := p.readStoredFrames()
+	dateOffset := stored[fmt.Sprint(0, 0)].captureTime()
+	for _, m := range messages {
+		if frame, isStored := stored[readIdentity(m.Data)]; isStored && m.isVideo() {
+			require.LessOrEqual(p.t, frame.captureTime(), m.captureTime+dateOffset+tolerance, "date of picture %s", readIdentity(m.Data))
+		}
+	}
+}
+
+func TestLongStillWithBFramesIsMarkedExactlyAndNamesItsCause(t *testing.T) {
+	t.Parallel()
+	for _, encoder := range pausingEncoders {
+		for _, duration := range []float64{1.5, 2.5, 11.5} {
+			runAtEachPicture(t, fmt.Sprint(encoder, duration), func(t *testing.T, start float64) {
+				messages := buildPause(encoder, start, duration)
+				p, err := runPipeline(t, messages)
+				require.NoError(t, err)
+				require.Equal(t, p.checkMarks(messages) > 0, p.repairCause != "", p.repairCause)
+				p.checkNoPictureLooksFresher(messages, classifier.MaxOverlap)
+				stored := p.readStoredFrames()
+				for _, m := range messages {
+					// The next keyframe is at most 1 s away.
+					require.True(t, !m.isVideo() || !m.isBetween(start+duration+1.1, 1000) || stored[readIdentity(m.Data)].record != nil, readIdentity(m.Data))
+				}
+			})
+		}
 	}
 }
 
@@ -76,23 +123,6 @@ func TestStallWithinAGroupOfBFramesLosesNothing(t *testing.T) {
 		_, omittedCount := checkPictureOrder(t, bFrameEncoder{bFrameCounts: []int{0, 8}, isLive: true}.encodeMessages(messages))
 		require.Zero(t, omittedCount)
 	})
-}
-
-func TestPicturesThatAreDecodedBeforeAPauseAndPresentedAfterItKeepTheirTimes(t *testing.T) {
-	t.Parallel()
-	for lookaheadCount, duration := range map[int]float64{0: 11.5, 40: 2.5} {
-		runAtEachPicture(t, fmt.Sprint(lookaheadCount), func(t *testing.T, start float64) {
-			messages := buildPause(bFrameEncoder{bFrameCounts: []int{3}, isLive: true, lookaheadCount: lookaheadCount}, start, duration)
-			p, _ := checkPictureOrder(t, messages)
-			stored := p.readStoredFrames()
-			dateOffset := stored[fmt.Sprint(0, 0)].captureTime()
-			for _, m := range messages {
-				if frame, isStored := stored[readIdentity(m.Data)]; isStored && m.isVideo() && m.isBetween(start+duration, start+duration+0.5) {
-					require.InDelta(t, m.captureTime+dateOffset, frame.captureTime(), 300*millisecond, readIdentity(m.Data))
-				}
-			}
-		})
-	}
 }
 
 func TestEveryRungResumesAfterAPause(t *testing.T) {
@@ -161,7 +191,7 @@ const groupStartTime = 4*second + 3*frameDuration
 
 func TestDelayAfterTheFirstPictureOfAGroupLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, delay := range []int64{second / 2, 3 * second} {
+	for _, delay := range []int64{second / 2, second} {
 		messages := bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}.encodeMessages(buildMessages(1, 10*second))
 		_, omittedCount := checkPictureOrder(t, editMessages(messages, applyToVideo(func(m *message) {
 			if m.DecodeTime > groupStartTime {
@@ -190,30 +220,34 @@ func TestPictureWhoseBFramesAreAllLostDoesNotPrecedeTheMark(t *testing.T) {
 	}
 }
 
-// checkDatesFrom requires the pictures that were captured in the 5 s from startSecond to be dated within P4's bound.
-func checkDatesFrom(t *testing.T, messages []message, startSecond float64) {
-	p, omittedCount := checkPictureOrder(t, messages)
-	require.Zero(t, omittedCount)
-	stored := p.readStoredFrames()
-	dateOffset := stored[fmt.Sprint(0, 2*second)].captureTime() - 2*second
+// checkClassifiedDates requires every picture from startSecond on to be on time, and dated within P4's bound.
+func checkClassifiedDates(t *testing.T, messages []message, startSecond float64) {
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	pictures := p.checkClassifiedPictures(messages)
+	getDate := func(frame media.Frame) int64 {
+		return media.DurationToTicks(frame.CaptureTime.Sub(epoch)) + int64(frame.CompositionOffset)
+	}
+	dateOffset := getDate(pictures[fmt.Sprint(0, 2*second)]) - 2*second
 	for _, m := range messages {
-		if identity := readIdentity(m.Data); m.isVideo() && m.isBetween(startSecond, startSecond+5) {
-			require.InDelta(t, m.captureTime+dateOffset, stored[identity].captureTime(), second/2, identity)
+		if frame := pictures[readIdentity(m.Data)]; m.isVideo() && m.isBetween(startSecond, startSecond+5) {
+			require.False(t, frame.IsLate, readIdentity(m.Data))
+			require.InDelta(t, m.captureTime+dateOffset, getDate(frame), second/2, readIdentity(m.Data))
 		}
 	}
 }
 
-func TestPauseIsNotOutputAgainWhileLatePicturesCatchUp(t *testing.T) {
+func TestPauseAtALowFrameRateIsCountedOnce(t *testing.T) {
 	t.Parallel()
 	messages := editMessages(buildMessages(1, 22*second), keepOneFramePer(second/2), applyToVideo(applyBetween(3.3, 15.3, removeMessage)))
-	checkDatesFrom(t, bFrameEncoder{bFrameCounts: []int{2}, isLive: true}.encodeMessages(messages), 15.3)
+	checkClassifiedDates(t, bFrameEncoder{bFrameCounts: []int{2}, isLive: true}.encodeMessages(messages), 15.3)
 }
 
 func TestStepOfAnEncodersClockAtALowFrameRateKeepsDates(t *testing.T) {
 	t.Parallel()
 	addStep := func(time int64) int64 { return time + 5*second*min(max(time-4*second, 0), 1) }
 	messages := bFrameEncoder{bFrameCounts: []int{2}, isLive: true}.encodeMessages(editMessages(buildMessages(1, 11*second), keepOneFramePer(second/2)))
-	checkDatesFrom(t, editMessages(messages, func(m *message) {
+	checkClassifiedDates(t, editMessages(messages, func(m *message) {
 		m.DecodeTime = addStep(m.DecodeTime)
 		m.CompositionOffset = int32(addStep(m.captureTime) - m.DecodeTime)
 	}), 2)
@@ -234,25 +268,37 @@ func TestEarlyFirstPictureOfAFragmentLosesNothing(t *testing.T) {
 	})
 }
 
-func TestPauseOfARecordingWithholdsNoPicture(t *testing.T) {
+func TestLossAnywhereInAGroupLeavesNoHoleBeforeItsMark(t *testing.T) {
 	t.Parallel()
-	runAtEachPicture(t, "0.6 s", func(t *testing.T, start float64) {
-		start += 0.1
-		p, _ := checkPictureOrder(t, buildPause(bFrameEncoder{bFrameCounts: []int{3}, hasPyramid: true}, start, 0.6))
-		for _, frame := range p.pictures {
-			elapsed := frame.DecodeTime - int64(start*second)
-			require.False(t, readIdentity(frame.Data) != "" && elapsed > 150*millisecond && elapsed < 550*millisecond, readIdentity(frame.Data))
+	for _, bFrameCounts := range [][]int{{3}, {2, 3}, {0, 7}} {
+		for name, apply := range map[string]func(start float64) edit{
+			"disconnection": func(start float64) edit { return applyIfArrivingBetween(start, 1000, removeMessage) },
+			"loss":          func(start float64) edit { return applyToVideo(applyIfArrivingBetween(start, start+0.1, reportLoss)) },
+			"stall": func(start float64) edit {
+				return applyIfArrivingBetween(start, start+3, func(m *message) { m.arrivalTime = int64((start+3)*second) + m.arrivalTime/1000 })
+			},
+		} {
+			runAtEachPicture(t, fmt.Sprint(bFrameCounts, name), func(t *testing.T, start float64) {
+				sent := bFrameEncoder{bFrameCounts: bFrameCounts, hasPyramid: true}.encodeMessages(buildMessages(len(bFrameCounts), 9*second))
+				p, err := runPipeline(t, editMessages(slices.Clone(sent), apply(start)))
+				require.NoError(t, err)
+				require.NotZero(t, p.checkMarks(sent))
+			})
 		}
-	})
+	}
 }
 
-func TestPictureBeforeADelayedKeyframeIsVisible(t *testing.T) {
-	t.Parallel()
-	messages := editMessages(buildMessages(1, 9*second), keepOneFramePer(second/3))
-	p, _ := checkPictureOrder(t, bFrameEncoder{bFrameCounts: []int{3}}.encodeMessages(messages))
-	getTime := func(frame media.Frame) int64 { return frame.DecodeTime + int64(frame.CompositionOffset) }
-	slices.SortFunc(p.pictures, func(a, b media.Frame) int { return cmp.Compare(getTime(a), getTime(b)) })
-	index := slices.IndexFunc(p.pictures, func(frame media.Frame) bool { return readIdentity(frame.Data) == fmt.Sprint(0, 6*second-second/3) })
-	keyframeIndex := index + slices.IndexFunc(p.pictures[index:], func(frame media.Frame) bool { return frame.IsKeyframe })
-	require.GreaterOrEqual(t, p.pictures[keyframeIndex].DecodeTime-getTime(p.pictures[index]), int64(100*millisecond))
+func applyIfArrivingBetween(start, end float64, apply edit) edit {
+	return applyIf(func(m *message) bool {
+		return m.arrivalTime >= int64(start*second) && m.arrivalTime < int64(end*second)
+	}, apply)
+}
+
+func TestStillThatNobodyCanJoinBecomesAGapWithACause(t *testing.T) {
+	messages := editMessages(buildMessages(1, 30*second), applyToVideo(applyBetween(2.5, 25, removeMessage)))
+	p, err := runPipeline(t, messages)
+	require.NoError(t, err)
+	require.Zero(t, p.checkMarks(messages))
+	require.InDelta(t, 7, p.countGaps(), 1)
+	require.Contains(t, p.repairCause, "viewers can join only at a keyframe")
 }

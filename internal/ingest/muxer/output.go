@@ -5,15 +5,19 @@ import (
 	"math"
 	"slices"
 
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 	"vaselka/internal/media/aac"
 	"vaselka/internal/media/avc"
 )
 
-// maxRungSkew is how far a rung may be behind the others, beyond the duration of their batches, before they stop
-// waiting for it.
-const maxRungSkew = 300 * millisecond
+const (
+	// maxRungSkew is how far the packager lets a rung fall behind the others. A frame waits that long for the other rungs,
+	// beyond the duration of their batches.
+	maxRungSkew = 300 * millisecond
+	// A track's batchDuration shrinks by one frame in batchDecayDivisor reads.
+	batchDecayDivisor = 16
+)
 
 // queuedFrame is a frame with its format. A skip picture has none.
 type queuedFrame struct {
@@ -22,16 +26,18 @@ type queuedFrame struct {
 	pps         *avc.PPS
 	display     media.Display
 	audioFormat *aac.Format
-	// followsOmission reports that the muxer has omitted a picture of the track since the previous frame.
-	followsOmission bool
+	// queueTime is the Muxer's time at which the frame was queued.
+	queueTime int64
 }
 
 type queue struct {
 	frames []queuedFrame
 	size   int
+	now    int64
 }
 
 func (q *queue) push(frame queuedFrame) {
+	frame.queueTime = q.now
 	q.frames, q.size = append(q.frames, frame), q.size+len(frame.Data)
 }
 
@@ -62,7 +68,10 @@ func (m *Muxer) releaseFrames(isFinal bool) error {
 	}
 	for {
 		rungIndex, decodeTime := m.findNextRung()
-		if rungIndex < 0 || (!isFinal && m.isRungAwaited(decodeTime)) {
+		if rungIndex < 0 {
+			break
+		} else if awaitedTime, isAwaited := m.findAwaitedRung(decodeTime, m.session.rungs[rungIndex].track.queue.peek().queueTime); isAwaited && !isFinal {
+			m.completeGroups(awaitedTime + maxRungSkew)
 			break
 		}
 		if !m.isFormatChanged(decodeTime) {
@@ -71,8 +80,8 @@ func (m *Muxer) releaseFrames(isFinal bool) error {
 			return err
 		}
 	}
-	// Audio has no use beside video that cannot be held.
-	for first := m.audio.queue.peek(); first != nil && first.DecodeTime < m.audio.nextTime()-maxHoldDuration; first = m.audio.queue.peek() {
+	// Audio has no use beside lost video.
+	for first := m.audio.queue.peek(); first != nil && first.DecodeTime < m.audio.nextTime()-maxFillDuration; first = m.audio.queue.peek() {
 		m.audio.queue.pop()
 	}
 	return nil
@@ -89,21 +98,30 @@ func (m *Muxer) findNextRung() (rungIndex int, decodeTime int64) {
 	return rungIndex, decodeTime
 }
 
-// isRungAwaited reports whether a rung that is still delivering lacks its frame for decodeTime.
-func (m *Muxer) isRungAwaited(decodeTime int64) bool {
-	var stalledTime int64 = math.MinInt64
-	for _, rung := range m.session.rungs {
-		stalledTime = max(stalledTime, rung.track.endTime-int64(rung.decodeShift)-rung.track.batchDuration-rung.track.measureRecentFill(m.now)-maxRungSkew)
-	}
+// findAwaitedRung returns the end of a rung that lacks its frame for decodeTime, unless the others have already left it behind.
+func (m *Muxer) findAwaitedRung(decodeTime, queueTime int64) (endTime int64, isFound bool) {
 	for _, track := range m.video {
 		endTime := track.endTime - int64(cmp.Or(m.session.findRung(track), &rung{}).decodeShift)
-		// A rung whose pictures have arrived is behind only because it reorders them.
-		isDelivering := endTime >= stalledTime || endTime >= stalledTime-maxRungSkew && track.isSynchronized()
-		if track.hasPicture && !track.isUndeclared && isDelivering && endTime <= decodeTime {
-			return true
+		// A rung that has delivered its pictures is behind only until their group or their duration is known.
+		maxWait := maxRungSkew + track.batchDuration
+		if track.receivedTime > track.endTime {
+			maxWait += maxGroupDuration / 2
+		}
+		if track.hasPicture && !track.isUndeclared && endTime <= decodeTime && m.releasedTime-endTime <= maxRungSkew && m.now-queueTime <= maxWait {
+			return endTime, true
 		}
 	}
-	return false
+	return 0, false
+}
+
+// completeGroups releases the rest of each reorder group that has begun, so that a stall does not cut it.
+func (m *Muxer) completeGroups(maxEndTime int64) {
+	for index := range m.session.rungs {
+		rung := &m.session.rungs[index]
+		for first := rung.track.queue.peek(); rung.isInGroup && first.DecodeTime+int64(first.Duration)-int64(rung.decodeShift) <= maxEndTime; first = rung.track.queue.peek() {
+			m.releaseVideo(index)
+		}
+	}
 }
 
 // isFormatChanged reports whether a session must start at decodeTime. Players start a format only at a keyframe, so a
@@ -119,9 +137,9 @@ func (m *Muxer) isFormatChanged(decodeTime int64) bool {
 	}
 	for _, track := range m.video {
 		for m.session.findRung(track) == nil && track.queue.peek() != nil {
-			if first := track.queue.peek(); !first.IsKeyframe || first.DecodeTime < decodeTime-normalizer.MaxJitter {
+			if first := track.queue.peek(); !first.IsKeyframe || first.DecodeTime < decodeTime-classifier.MaxJitter {
 				track.queue.pop()
-			} else if hasKeyframe && first.DecodeTime <= decodeTime+normalizer.MaxJitter {
+			} else if hasKeyframe && first.DecodeTime <= decodeTime+classifier.MaxJitter {
 				return true
 			} else {
 				break
@@ -134,20 +152,11 @@ func (m *Muxer) isFormatChanged(decodeTime int64) bool {
 // releaseVideo outputs a rung's next frame, after the audio that starts before that frame ends.
 func (m *Muxer) releaseVideo(rungIndex int) {
 	rung := &m.session.rungs[rungIndex]
-	queued := rung.track.queue.pop()
-	frame := queued.Frame
-	if queued.followsOmission {
-		// All rungs share their discontinuities.
-		for _, track := range m.video {
-			track.isMarkDue = true
-		}
-	}
-	if frame.IsKeyframe && rung.track.isMarkDue {
-		frame.FollowsLoss, rung.track.isMarkDue = true, false
-	}
+	frame := rung.track.queue.pop().Frame
 	frame.Track = rungIndex
 	frame.DecodeTime -= int64(rung.decodeShift)
 	frame.CompositionOffset += rung.decodeShift
+	m.releasedTime, rung.isInGroup = max(m.releasedTime, frame.DecodeTime), frame.ContinuesGroup
 	frame.CaptureTime = m.originDate.Add(media.TicksToDuration(frame.DecodeTime))
 
 	if count := len(m.outputs); count == 0 || m.outputs[count-1].Format != nil {

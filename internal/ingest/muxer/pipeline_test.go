@@ -10,8 +10,8 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/stretchr/testify/require"
 
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/ingest/muxer"
-	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/lab/load/encoder"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
@@ -83,16 +83,19 @@ func buildMessages(rungCount int, duration int64) (messages []message) {
 	return messages
 }
 
-// pipeline is a normalizer and a packager in virtual time.
+// pipeline is a classifier, a muxer and a packager in virtual time.
 type pipeline struct {
 	t          require.TestingT
 	now        time.Time
-	normalizer normalizer.Normalizer
+	classifier classifier.Classifier
 	muxer      muxer.Muxer
 	packager   *packager.Packager
 	formats    []media.Format
 	nextEntry  uint64
 	records    []*media.Record
+	// classified holds the classifier's output.
+	classified  []media.Frame
+	repairCause string
 	// pictures holds the muxer's output for the first rung.
 	pictures []media.Frame
 	// skipPictureCount is set by readStoredFrames.
@@ -113,26 +116,40 @@ func runPipeline(t require.TestingT, messages []message) (*pipeline, error) {
 			frames = append(frames, messages[0].Frame)
 		}
 		arrivalTime := epoch.Add(media.TicksToDuration(first.arrivalTime))
-		for ; tickTime.Before(arrivalTime); tickTime = tickTime.Add(muxer.TickInterval) {
+		for ; tickTime.Before(arrivalTime); tickTime = tickTime.Add(classifier.TickInterval) {
 			p.now = tickTime
-			require.NoError(t, p.muxer.Tick(p.now))
+			p.classifier.Tick(p.now)
+			if err := cmp.Or(p.multiplexOutputs(), p.muxer.Tick(p.now)); err != nil {
+				return nil, err
+			}
 			p.packageOutputs()
 			p.packager.Tick(p.now)
 		}
 		p.now = arrivalTime
-		frames, err := p.normalizer.Add(first.format, frames, 0, p.now)
-		if err := cmp.Or(err, p.muxer.Add(*first.format, frames, p.now)); err != nil {
+		if err := cmp.Or(p.classifier.Add(first.format, frames, p.now), p.multiplexOutputs()); err != nil {
 			return nil, err
 		}
 		p.packageOutputs()
 	}
-	err := p.muxer.Flush()
+	p.classifier.Flush()
+	err := cmp.Or(p.multiplexOutputs(), p.muxer.Flush())
 	p.packageOutputs()
 	p.packager.Flush(p.now)
 	for _, output := range p.packager.TakeOutputs() {
 		p.records = append(p.records, output.Record)
 	}
 	return p, err
+}
+
+func (p *pipeline) multiplexOutputs() error {
+	for _, output := range p.classifier.TakeOutputs() {
+		p.classified = append(p.classified, output.Frames...)
+		if err := p.muxer.Add(output.Format, output.Frames, p.now); err != nil {
+			return err
+		}
+	}
+	p.repairCause = cmp.Or(p.repairCause, p.muxer.TakeRepairCause())
+	return nil
 }
 
 func (p *pipeline) packageOutputs() {

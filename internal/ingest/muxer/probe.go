@@ -12,6 +12,8 @@ const (
 	// A probe lasts from a keyframe to the next, within these limits of media time.
 	minProbeDuration = 900 * millisecond
 	maxProbeDuration = 2500 * millisecond
+	// backlogTimeout is the time without a step of the dates after which a backlog has arrived.
+	backlogTimeout = 200 * millisecond
 )
 
 // probe holds what streams do not reliably declare. Later sessions reuse it, so a change of format delays nothing.
@@ -31,7 +33,7 @@ func (p *probe) recordOriginDate(originDate time.Time, now int64) {
 	if p.originDate.IsZero() {
 		p.originDate = originDate
 	} else if p.originDate.Sub(originDate) > TickInterval {
-		p.originDate, p.backlogEnd = originDate, now+holdDelay
+		p.originDate, p.backlogEnd = originDate, now+backlogTimeout
 	}
 }
 

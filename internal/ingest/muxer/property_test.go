@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/ingest/muxer"
-	"vaselka/internal/ingest/normalizer"
 	"vaselka/internal/media"
 )
 
@@ -51,15 +51,20 @@ func FuzzPicture(f *testing.F) {
 	messages := editMessages(buildMessages(1, 3*second), keepOneFramePer(second), applyToAudio(removeMessage))
 	f.Add(messages[0].format.Video[0].SPS, messages[0].format.Video[0].PPS, messages[0].Data)
 	f.Fuzz(func(t *testing.T, sps, pps, data []byte) {
-		var first normalizer.Normalizer
+		var first classifier.Classifier
 		var second muxer.Muxer
 		var format *media.Format
 		for _, m := range messages {
 			m.Data = data
 			declared := media.Format{Video: []media.VideoTrack{{SPS: sps, PPS: pps}}}
 			now := epoch.Add(media.TicksToDuration(m.arrivalTime))
-			if frames, err := first.Add(&declared, []media.Frame{m.Frame}, 0, now); err != nil || second.Add(declared, frames, now) != nil {
+			if first.Add(&declared, []media.Frame{m.Frame}, now) != nil {
 				return
+			}
+			for _, output := range first.TakeOutputs() {
+				if second.Add(output.Format, output.Frames, now) != nil {
+					return
+				}
 			}
 			for _, output := range second.TakeOutputs() {
 				format = cmp.Or(output.Format, format)

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 	"vaselka/internal/media/aac"
 	"vaselka/internal/media/avc"
@@ -28,11 +28,13 @@ type rung struct {
 	pps     *avc.PPS
 	display media.Display
 	bitrate int
-	// reorderDelay is the composition offset of the first keyframe, which is not 0 with B-frames.
+	// reorderDelay is that of the track, which is not 0 with B-frames.
 	reorderDelay int32
 	// decodeShift moves decode times earlier, and keeps presentation times. It gives all rungs the same reordering
 	// delay, so that their keyframes have equal decode times although only some have B-frames.
 	decodeShift int32
+	// isInGroup reports that the newest frame that was output does not end its reorder group.
+	isInGroup bool
 }
 
 // findRung returns the track's rung, or nil.
@@ -53,7 +55,7 @@ func (r *rung) changesFormat(keyframe *queuedFrame) bool {
 // findAudioFormat returns the format of the audio that accompanies a keyframe with the given time.
 func (m *Muxer) findAudioFormat(keyframeTime int64) *aac.Format {
 	for index := range m.audio.queue.frames {
-		if frame := &m.audio.queue.frames[index]; frame.DecodeTime >= keyframeTime+normalizer.MaxJitter {
+		if frame := &m.audio.queue.frames[index]; frame.DecodeTime >= keyframeTime+classifier.MaxJitter {
 			return frame.audioFormat
 		}
 	}
@@ -67,7 +69,7 @@ func (m *Muxer) startSession(startTime int64) error {
 	for index, track := range m.video {
 		added := *cmp.Or(previous.findRung(track), &rung{track: track})
 		if first := track.queue.peek(); first != nil && first.IsKeyframe && (added.sps == nil || added.changesFormat(first)) {
-			added.sps, added.pps, added.display, added.reorderDelay = first.sps, first.pps, first.display, first.CompositionOffset
+			added.sps, added.pps, added.display, added.reorderDelay = first.sps, first.pps, first.display, int32(track.reorderDelay)
 		}
 		if added.sps != nil && !m.hasEnded(track) {
 			added.bitrate = max(track.assembler.declared.Rung.Bitrate, m.probe.videoBitrates[index]) + m.probe.audioBitrate
@@ -92,7 +94,6 @@ func (m *Muxer) startSession(startTime int64) error {
 		return err
 	}
 	m.session, m.outputs = next, append(m.outputs, Output{Format: format})
-	m.linkRungs()
 	return nil
 }
 

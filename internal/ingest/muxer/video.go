@@ -2,279 +2,237 @@ package muxer
 
 import (
 	"cmp"
-	"math"
+	"fmt"
 	"slices"
 	"time"
 
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/media"
 	"vaselka/internal/media/avc"
 )
 
 const (
-	// TickInterval is the interval at which Tick is called, and the duration of a skip picture.
-	TickInterval = media.PartTarget / 2
-	skipDuration = int64(TickInterval/time.Millisecond) * millisecond
-	// A frame fits in a part, and is longer than the tolerance within which the packager aligns rungs.
-	maxFrameDuration = 2 * skipDuration
-	minFrameDuration = 3 * millisecond
-	// holdDelay is how overdue a frame is when skip pictures start.
-	holdDelay = 200 * millisecond
-	// A silence of up to maxStallDuration may be an uplink stall, which must lose nothing. It is held only for maxFrameDuration,
-	// which completes a part and so postpones the packager's first gap. Pictures may be maxHoldOverlap late without a mark.
-	maxStallDuration = 1400 * millisecond
-	maxHoldOverlap   = 300 * millisecond
-	// maxHoldDuration bounds the skip pictures that one event inserts. A longer interval is a loss.
-	maxHoldDuration = 10_000 * millisecond
-	// A composition offset above maxReorderDuration spans a pause. H.264 reorders at most maxReorderCount pictures.
-	maxReorderDuration = 1000 * millisecond
-	maxReorderCount    = 16
-	// maxJumpLead is the number of pictures by which a jump of presentation times precedes that of decode times, with a pyramid of B-frames.
-	maxJumpLead = 2
-	// maxStopDuration is how long other tracks continue without one before that leaves the session.
-	maxStopDuration = 4000 * millisecond
-	// catchUpSpeed is the rate at which frames play whose time has already been output.
-	catchUpSpeed = 4
+	// skipDuration is that of a skip picture. Their boundaries are multiples of it in presentation time, and so equal on all rungs.
+	skipDuration = int64(media.PartTarget/time.Millisecond) / 2 * millisecond
+	// A frame fits in a part.
+	maxFrameDuration, minFrameDuration = 2 * skipDuration, classifier.MinPictureInterval
+	// maxFillDuration bounds the skip pictures between two frames. A longer interval is a loss.
+	maxFillDuration = 10_000 * millisecond
+	// maxStillDuration bounds a pause. Its keyframe has left the playlist by then, so nobody can join it.
+	maxStillDuration = 15_000 * millisecond
+	// maxGroupDuration keeps the wait for a reorder group within the packager's loss timeout.
+	maxGroupDuration = 1300 * millisecond
+	// maxReorderDelay bounds the time by which decode times precede presentation times.
+	maxReorderDelay = 600 * millisecond
+	// WebKit starts no video with B-frames whose pictures are over maxReorderedInterval apart.
+	maxReorderedInterval = 170 * millisecond
+
+	unrepeatableCause = "the video pauses at a picture that cannot be repeated"
 )
 
-// videoTrack makes the frames of one track contiguous. Its times are on the timeline, unless they are arrival times.
+// videoTrack makes the frames of one track contiguous. It gives the pictures of each reorder group consecutive decode times, and
+// adds skip pictures only between groups.
 type videoTrack struct {
 	assembler assembler
-	history   avc.History
-	order     presentationOrder
+	skips     avc.SkipPictureBuilder
 	queue     queue
 
+	// waiting holds the pictures whose group is incomplete or is not yet due.
+	waiting []picture
 	// pending is the newest picture while its duration is unknown. Its Data is nil otherwise.
 	pending picture
-	// groupStart is the newest picture, with its original times, if all B-frames that are presented before it are outstanding.
-	// It is withheld in a pause, and pending otherwise.
-	groupStart *orderedPicture
-	// repeatable holds the pictures since the newest reference. repeatCount counts their repetitions.
-	repeatable  []picture
-	repeatCount int
-	// isOnlyRung reports that a session has started, and has no other track whose keyframes must have the same decode times.
-	isOnlyRung bool
-	// hasOmission reports an omitted picture that no other has followed yet, and lacksReference an omitted reference since the newest keyframe.
-	hasOmission, lacksReference bool
-	// isMarkDue reports that the next keyframe that is output must mark an omission in any track.
-	isMarkDue bool
-	// endTime is where the newest queued frame ends.
-	endTime    int64
+	// endTime is where the newest queued frame ends. presentationTime is the highest one so far, and pictureTime that of the host's pictures.
+	endTime, presentationTime, pictureTime int64
+	// reorderDelay is how far decode times precede presentation times. minOffset is the host's lowest composition offset, or 0.
+	reorderDelay, minOffset int64
+	// interval is the shortest one between the pictures of the newest group and their predecessors.
+	interval   int64
 	hasPicture bool
-	// isHolding reports that the newest queued frame is a skip picture.
-	isHolding bool
+	// isLost reports a loss that no picture has followed yet, and isPaused that the newest queued frame is a skip picture.
+	isLost, isPaused bool
 	// maxStep bounds the next decode interval of a pause. WebKit takes an interval of over twice the longest one so far for a
 	// discontinuity, and then drops every frame up to a keyframe.
 	maxStep int64
-	// deferred holds the pictures from one that is decoded before a pause and presented after it.
-	deferred []picture
+	// repairCause says why the track needs a transcoder, until the Muxer takes it.
+	repairCause string
+
+	// hasOtherRungs reports a rung of a ladder, whose keyframes need the same decode times on all rungs.
+	hasOtherRungs bool
 	// isUndeclared reports that the stream's format no longer has the track. motionDuration is the Muxer's at the newest picture.
 	isUndeclared   bool
 	motionDuration int64
-	// isLost reports a loss that no picture has followed yet.
-	isLost bool
-	// Times from catchUpSource on are compressed so that they start at catchUpTarget.
-	catchUpSource, catchUpTarget int64
-	// otherRungs is empty unless the track is a rung of a host's own ladder. decodeShift is that of its rung.
-	otherRungs  []*videoTrack
-	decodeShift int64
-	timings     []pictureTiming
+	// batchDuration is that of the most pictures that have recently arrived together.
+	batchDuration int64
 
-	// These describe the newest picture: its time, the interval before it, its arrival time, the audio received by then,
-	// and the duration of the batch that it ended.
-	latestTime, interval, arrivalTime, audioDuration, batchDuration int64
-	// fillDuration is how far endTime advanced at once for the pictures that ended a pause or a loss, at the arrival time fillArrivalTime.
-	fillDuration, fillArrivalTime int64
-	// audioWait is the longest time since the newest picture in which no audio arrived.
-	audioWait int64
-	// sparseTime is the end of the newest interval that exceeded maxFrameDuration. For sparseInterval of it, no audio arrived either.
-	sparseInterval, sparseTime int64
-
-	// receivedTime is the time of the newest picture, decodable or not. Before the first keyframe, keyframeTime is that of
+	// receivedTime is the decode time of the newest frame, decodable or not. Before the first keyframe, keyframeTime is that of
 	// the first picture.
 	receivedTime, keyframeTime int64
 	hasReceived                bool
-
-	presentationTime     int64
-	minCompositionOffset int32
-	hasReordering        bool
 }
 
-// recordFrame notes a frame before it is assembled. After a loss, the assembler waits for an IDR picture.
-func (t *videoTrack) recordFrame(frame *media.Frame) {
-	if frame.CaptureTime.IsZero() {
-		return
-	}
+func (p *picture) getPresentationTime() int64 { return p.DecodeTime + int64(p.CompositionOffset) }
+
+// addFrame takes a picture or a pause.
+func (t *videoTrack) addFrame(frame media.Frame) {
 	if t.receivedTime = frame.DecodeTime; !t.hasReceived {
 		t.hasReceived, t.keyframeTime = true, frame.DecodeTime
 	}
-	t.removeJump(frame)
-	if frame.FollowsLoss && t.hasPicture {
-		t.withholdGroupStart()
-		t.completePicture(t.interval)
-		t.isLost, t.assembler.activeSPS, t.deferred = true, nil, nil
+	if frame.IsPause {
+		t.queueGroups(false)
+		t.addPause(frame.DecodeTime + int64(frame.CompositionOffset) - t.reorderDelay)
+		return
+	}
+	if frame.FollowsLoss {
+		t.queueGroups(true)
+		t.recordLoss("")
+	}
+	if frame.IsLate {
+		t.recordLoss("pictures arrive after a pause has taken their time, as they do from an encoder with a lookahead")
+	} else if added, isDecodable := t.assembler.assemble(frame); isDecodable {
+		t.waiting = append(t.waiting, added)
+		t.queueGroups(false)
 	}
 }
 
-// takeDuePictures returns the pictures to add, now that another has arrived. A recording with B-frames sends the first
-// pictures after a pause before that pause. Browsers stall on them, so they wait as they would in a live encoder.
-//
-// A live encoder sends the last pictures before a pause after it. They wait too if the picture was held beyond
-// confirmedTime. The uplink had stalled instead if they are more than an encoder keeps, or if no pause follows them.
-func (t *videoTrack) takeDuePictures(arrived picture, confirmedTime int64) []picture {
-	arrived.Data = slices.Clip(arrived.Data) // appendSlices must not write into the input.
-	pictures := append(t.deferred, arrived)  //nolint:gocritic // The result replaces t.deferred, or empties it.
-	first := &pictures[0]
-	// At a low frame rate, waiting causes gaps unless audio lets the picture be held.
-	mayAwaitJump := len(pictures) <= maxJumpLead && t.audioWait < maxStallDuration
-	isEarly := first.DecodeTime+int64(first.CompositionOffset)-arrived.DecodeTime > maxReorderDuration &&
-		t.hasPicture && (first.DecodeTime-t.latestTime <= maxFrameDuration || mayAwaitJump && t.isPresentedAfterJump(first))
-	isEarly = isEarly || t.hasPicture && slices.ContainsFunc(pictures, func(p picture) bool {
-		return p.DecodeTime+int64(p.CompositionOffset)-max(arrived.DecodeTime, t.endTime) > maxHoldDuration
-	})
-	measureOverlap := func(late *picture) int64 {
-		return t.endTime - max(late.DecodeTime+int64(late.CompositionOffset), confirmedTime)
-	}
-	startsLate := t.isHolding && measureOverlap(first) > maxHoldOverlap
-	isLate := startsLate && measureOverlap(&arrived) > holdDelay
-	if t.deferred = nil; (isEarly || isLate) && len(pictures) <= maxReorderCount {
-		t.deferred, pictures = pictures, nil
-	} else if isLate || startsLate && !endsWithPause(pictures) {
-		return t.revokeHold(pictures)
-	}
-	return pictures
+// recordLoss drops pictures up to an IDR picture. repairCause is empty unless a transcoder could have avoided the loss.
+func (t *videoTrack) recordLoss(repairCause string) {
+	t.completePicture(t.interval)
+	t.repairCause = cmp.Or(repairCause, t.repairCause)
+	t.isLost, t.assembler.activeSPS, t.waiting = t.hasPicture, nil, nil
 }
 
-// endsWithPause reports whether the last of two or more pictures is presented after the others by more than they last together.
-func endsWithPause(pictures []picture) bool {
-	getTime := func(index int) int64 { return pictures[index].DecodeTime + int64(pictures[index].CompositionOffset) }
-	last := len(pictures) - 1
-	return getTime(last)-getTime(last-1) > max(getTime(last-1)-getTime(0), maxFrameDuration)
-}
-
-// revokeHold marks a loss where skip pictures took the time of the given pictures, and returns those from a keyframe on.
-// They keep their own times, and so their dates.
-func (t *videoTrack) revokeHold(pictures []picture) []picture {
-	t.isLost, t.isHolding, t.endTime = true, false, pictures[0].DecodeTime
-	if index := slices.IndexFunc(pictures, func(p picture) bool { return p.IsKeyframe }); index >= 0 {
-		return pictures[index:]
-	}
-	t.assembler.activeSPS = nil
-	return nil
-}
-
-func (t *videoTrack) addPicture(added picture, now int64) {
-	if !t.hasPicture {
-		t.hasPicture, t.endTime, t.latestTime, t.keyframeTime = true, added.DecodeTime, added.DecodeTime, added.DecodeTime
-	}
-	if offset := int64(added.CompositionOffset); max(offset-max(t.endTime-added.DecodeTime, 0), -offset) > maxHoldDuration {
-		// The timestamps jumped between this picture's decode time and its presentation.
-		added.CompositionOffset = 0
-	}
-	t.recordPicture(&added.Frame, now)
-	withheld := t.takeWithheldPicture(&added)
-	if t.isLost {
-		t.order.pictures, t.hasOmission = nil, false
-	}
-	orderCount := t.order.unwrapCount(&added.slice)
-	if excess := int64(added.Duration) - t.interval; excess > 0 && excess < maxHoldDuration && t.order.isTooEarly(orderCount, added.DecodeTime+int64(added.CompositionOffset)) {
-		// ffmpeg's MP4 muxer moves a fragment's first picture to the start of a pause before it, and adds the pause to its duration.
-		added.CompositionOffset += int32(excess)
-	}
-	if added.IsKeyframe && t.isOnlyRung && t.history.HasBSlices() {
-		t.delayKeyframe(&added)
-	}
-
-	earliestTime := t.endTime
-	if t.pending.Data != nil {
-		earliestTime += minFrameDuration
-	}
-	if added.CompositionOffset > maxReorderDuration {
-		// The picture is presented after a pause, so only its decode time has been output.
-		shift := min(max(earliestTime-added.DecodeTime, 0), int64(added.CompositionOffset))
-		added.DecodeTime, added.CompositionOffset = added.DecodeTime+shift, added.CompositionOffset-int32(shift)
-	}
-	// A late picture can follow a pause that skip pictures have already filled. Compressing that would output it again.
-	if lead := t.compressTime(added.DecodeTime) - earliestTime; added.DecodeTime >= earliestTime || lead < 0 || lead > maxFrameDuration {
-		t.catchUpSource, t.catchUpTarget = added.DecodeTime, max(added.DecodeTime, earliestTime)
-	}
-	if sharedTime, isFound := t.findSharedTime(added.DecodeTime, t.compressTime(added.DecodeTime)); isFound && sharedTime != t.compressTime(added.DecodeTime) {
-		t.catchUpSource, t.catchUpTarget = added.DecodeTime, sharedTime
-	}
-	if withheld != nil {
-		t.restorePicture(withheld)
-		earliestTime += minFrameDuration
-	}
-	startTime := max(t.compressTime(added.DecodeTime), earliestTime)
-	presentationTime := t.compressTime(added.DecodeTime + int64(added.CompositionOffset))
-	endTime := t.compressTime(added.DecodeTime + int64(added.Duration))
-	minOffset := t.calculateMinOffset(orderCount)
-	if minOffset > int64(t.minCompositionOffset) || startTime > t.compressTime(added.DecodeTime) {
-		presentationTime = max(presentationTime, startTime+minOffset)
-	}
-	if _, isInOrder := t.order.findTime(orderCount, presentationTime); !isInOrder {
-		// A B-frame whose timestamps are too late gets the earliest ones, if those still precede the picture that follows it.
-		if _, isInOrder := t.order.findTime(orderCount, earliestTime+minOffset); isInOrder {
-			startTime, presentationTime, added.Duration = earliestTime, earliestTime+minOffset, 0
+// queueGroups queues the complete groups that are due. A recording sends the first pictures after a pause before that pause, and
+// they are due when its decode times have passed it.
+func (t *videoTrack) queueGroups(isFinal bool) {
+	for len(t.waiting) > 0 {
+		length := 1
+		for length < len(t.waiting) && t.waiting[length-1].ContinuesGroup && t.waiting[length].getPresentationTime() < t.waiting[0].getPresentationTime() {
+			length++
+		}
+		group, times := t.waiting[:length], make([]int64, length)
+		for index := range group {
+			times[index] = group[index].getPresentationTime()
+		}
+		slices.Sort(times)
+		isComplete := length < len(t.waiting) || !group[length-1].ContinuesGroup
+		switch duration := times[length-1] - times[0]; {
+		case duration > maxGroupDuration:
+			t.dropGroup(length, fmt.Sprintf("a group of B-frames lasts %v, limit %v", formatTicks(duration), formatTicks(maxGroupDuration)))
+		case !isComplete, !isFinal && t.hasPicture && !t.isLost && times[0]-t.reorderDelay > t.receivedTime+maxFrameDuration:
+			return
+		case t.hasPicture && !t.isLost && times[0] < t.presentationTime-classifier.MaxOverlap:
+			t.dropGroup(length, "the video pauses within a group of B-frames")
+		default:
+			if t.fillInterval(&group[0], times[0]) {
+				t.queueGroup(group, times)
+				t.waiting = slices.Delete(t.waiting, 0, length)
+			} else {
+				t.dropGroup(0, unrepeatableCause)
+			}
 		}
 	}
+}
 
-	t.recordTiming(added.DecodeTime, max(startTime, added.DecodeTime))
+// dropGroup keeps only the waiting pictures from the next IDR picture on.
+func (t *videoTrack) dropGroup(length int, repairCause string) {
+	remaining, activeSPS := t.waiting[length:], t.assembler.activeSPS
+	t.recordLoss(repairCause)
+	if index := slices.IndexFunc(remaining, func(next picture) bool { return next.IsKeyframe }); index >= 0 {
+		t.waiting, t.assembler.activeSPS = remaining[index:], activeSPS
+	}
+}
+
+// fillInterval continues the track up to the group that starts with first. It reports false if a skip picture cannot be built.
+func (t *videoTrack) fillInterval(first *picture, presentationTime int64) bool {
+	if !t.hasPicture || first.IsKeyframe && !t.skips.HasSPS(first.slice.SPS) {
+		t.reorderDelay = min(max(presentationTime-first.DecodeTime, 0), maxReorderDelay)
+	}
+	startTime := presentationTime - t.reorderDelay
+	if !t.hasPicture {
+		t.endTime, t.presentationTime, t.pictureTime, t.interval = startTime, presentationTime-1, presentationTime, cmp.Or(t.reorderDelay/2, skipDuration)
+	}
 	t.completePicture(startTime - t.endTime)
-	// A declared duration that was slightly short moves this decode time instead of adding a skip picture.
-	if t.isHolding || t.isLost || startTime-t.endTime >= skipDuration {
-		t.fillDuration, t.fillArrivalTime = t.measureRecentFill(now)+startTime-t.endTime, now
-		t.holdPicture(startTime)
-		t.endTime = startTime
+	// A short interval after a frame that is already queued moves the next decode time instead of adding a skip picture.
+	if remaining := startTime - t.endTime; t.isLost || remaining > maxFillDuration {
+		t.endTime = max(startTime, t.endTime)
+	} else if t.isPaused || remaining >= skipDuration || t.hasOtherRungs && first.IsKeyframe {
+		return t.queueSkipPictures(startTime)
 	}
-	frameInterval := t.compressTime(added.DecodeTime+t.interval) - t.compressTime(added.DecodeTime)
-	startsGroup := t.history.HasBSlices() && !added.IsKeyframe && t.order.isGroupStart(presentedPicture{orderCount: orderCount, presentationTime: presentationTime}, frameInterval)
-	// A recording sends a picture from after a pause before it. Its B-frames are not late, and withholding it stalls WebKit.
-	startsGroup = startsGroup && presentationTime-startTime <= (t.order.countMissingBefore(orderCount)+maxJumpLead)*frameInterval+maxFrameDuration
-	if t.setPending(added, orderCount, presentationTime); startsGroup && t.pending.Data != nil {
-		t.groupStart = &orderedPicture{added, orderCount}
+	return true
+}
+
+// queueGroup takes a group in decode order, and its sorted presentation times.
+func (t *videoTrack) queueGroup(group []picture, times []int64) {
+	if t.arrangeGroup(group, times); group[0].IsKeyframe {
+		t.keyframeTime = t.endTime
 	}
-	// A longer declared duration may span a jump, so only the next timestamp confirms it.
-	if added.Duration > 0 && endTime-t.endTime <= maxFrameDuration {
-		t.completePicture(endTime - t.endTime)
+	group[0].FollowsLoss, t.hasPicture, t.isLost, t.isPaused = t.isLost, true, false, false
+	decodeTimes := t.calculateDecodeTimes(group, times)
+	for index, next := range group {
+		presentationTime := next.getPresentationTime()
+		if len(group) == 1 {
+			presentationTime = max(presentationTime, t.endTime+t.minOffset, t.presentationTime+1)
+		}
+		t.skips.AddPicture(next.slice, next.Data, presentationTime > t.presentationTime)
+		t.presentationTime = max(t.presentationTime, presentationTime)
+		next.DecodeTime, next.CompositionOffset, next.ContinuesGroup = t.endTime, int32(presentationTime-t.endTime), index < len(group)-1
+		switch t.pending = next; {
+		case next.ContinuesGroup:
+			t.completePicture(min(decodeTimes[index+1]-t.endTime, maxFrameDuration))
+		case t.reorderDelay > 0 || len(group) > 1:
+			// Waiting for the next group would delay this one, and a stall would then leave it incomplete.
+			t.completePicture(min(times[index]-t.reorderDelay+t.interval-t.endTime, maxFrameDuration))
+		case next.Duration > 0 && int64(next.Duration) <= maxFrameDuration:
+			// A longer declared duration may span a jump, so only the next timestamp confirms it.
+			t.completePicture(times[0] + int64(next.Duration) - t.endTime)
+		}
+	}
+	t.pictureTime = t.presentationTime
+}
+
+// arrangeGroup moves the pauses within a group to its end, where a skip picture can show the last picture. The pictures after such a
+// pause are presented early, and so look older.
+func (t *videoTrack) arrangeGroup(group []picture, times []int64) {
+	hostTimes, interval := slices.Clone(times), int64(maxFrameDuration)
+	for index, previousTime := range slices.Concat([]int64{t.pictureTime}, times[:len(times)-1]) {
+		if times[index] > previousTime {
+			interval = min(interval, times[index]-previousTime)
+		}
+	}
+	if len(group) > 1 || interval < maxFrameDuration {
+		t.interval = interval
+	}
+	if len(group) > 2 && interval > maxReorderedInterval {
+		t.repairCause = "the video has B-frames at under 6 frames/s"
+	}
+	if len(group) > 1 {
+		times[0] = max(times[0], t.presentationTime+1)
+	}
+	for index := 1; index < len(times); index++ {
+		if hostTimes[index]-hostTimes[index-1] > maxFrameDuration {
+			times[index] = times[index-1] + interval
+		} else {
+			times[index] = max(min(times[index], times[index-1]+hostTimes[index]-hostTimes[index-1]), times[index-1]+minFrameDuration)
+		}
+	}
+	for index := range group {
+		next := &group[index]
+		t.minOffset = max(min(t.minOffset, int64(next.CompositionOffset)), -maxReorderDelay)
+		rank, _ := slices.BinarySearch(hostTimes, next.getPresentationTime())
+		next.CompositionOffset = int32(times[rank] - next.DecodeTime)
 	}
 }
 
-// measureRecentFill returns the part of endTime that is no lead over other rungs, whose pictures for the same time are about to arrive.
-func (t *videoTrack) measureRecentFill(now int64) int64 {
-	if now-t.fillArrivalTime > maxRungSkew {
-		return 0
+// calculateDecodeTimes spaces a group's decode times as its presentation times are, and earlier where a picture would be decoded too late.
+func (t *videoTrack) calculateDecodeTimes(group []picture, times []int64) []int64 {
+	decodeTimes := make([]int64, len(group))
+	for index := range slices.Backward(group) {
+		decodeTimes[index] = min(times[index]-t.reorderDelay, group[index].getPresentationTime()-t.minOffset)
+		if index+1 < len(group) {
+			decodeTimes[index] = min(decodeTimes[index], decodeTimes[index+1]-minFrameDuration)
+		}
 	}
-	return t.fillDuration
-}
-
-func (t *videoTrack) recordPicture(frame *media.Frame, now int64) {
-	t.interval, t.latestTime, t.arrivalTime = max(frame.DecodeTime-t.latestTime, minFrameDuration), frame.DecodeTime, now
-	if interval := max(t.interval, int64(frame.Duration)); interval > maxFrameDuration && !t.isLost {
-		t.sparseInterval, t.sparseTime = min(interval, t.audioWait, maxHoldDuration), frame.DecodeTime
-	}
-	t.audioWait = 0
-	presentationTime := frame.DecodeTime + int64(frame.CompositionOffset)
-	if frame.IsKeyframe {
-		t.keyframeTime = frame.DecodeTime
-	} else if presentationTime < t.presentationTime && t.interval > minFrameDuration {
-		t.hasReordering = true
-	}
-	t.presentationTime, t.minCompositionOffset = presentationTime, min(t.minCompositionOffset, frame.CompositionOffset)
-}
-
-// compressTime is increasing, so it keeps the order of decode times and of presentation times.
-func (t *videoTrack) compressTime(frameTime int64) int64 {
-	elapsed := frameTime - t.catchUpSource
-	return max(frameTime, t.catchUpTarget+min(elapsed, elapsed/catchUpSpeed))
-}
-
-// appendSlices adds further slices of the pending picture, which arrived as a message of their own.
-func (t *videoTrack) appendSlices(data []byte) {
-	if count := len(t.deferred); count > 0 {
-		t.deferred[count-1].Data = append(t.deferred[count-1].Data, data...)
-	} else if t.pending.Data != nil {
-		t.pending.Data = append(t.pending.Data, data...)
-	}
+	return decodeTimes
 }
 
 // completePicture queues the pending picture, if there is one.
@@ -283,113 +241,61 @@ func (t *videoTrack) completePicture(duration int64) {
 		return
 	}
 	if duration > maxFrameDuration {
-		duration = t.selectHoldStep()
+		duration = t.measureSkipStep()
 	}
 	t.pending.Duration = uint32(max(duration, minFrameDuration))
-	t.maxStep, t.pending.Data = 2*int64(t.pending.Duration), t.history.RenumberPicture(t.pending.Data)
-	t.queueFrame(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
-	t.recordRepeatable(&t.pending)
-	t.endTime, t.pending, t.groupStart = t.endTime+int64(t.pending.Duration), picture{}, nil
+	t.queue.push(queuedFrame{Frame: t.pending.Frame, sps: t.pending.slice.SPS, pps: t.pending.slice.PPS, display: t.pending.display})
+	t.endTime, t.maxStep, t.pending = t.endTime+int64(t.pending.Duration), 2*int64(t.pending.Duration), picture{}
 }
 
-func (t *videoTrack) queueFrame(frame queuedFrame) {
-	frame.followsOmission, t.hasOmission = t.hasOmission, false
-	t.queue.push(frame)
+// measureSkipStep returns the duration up to the next boundary of skip pictures that is not too near, or a part of it.
+func (t *videoTrack) measureSkipStep() int64 {
+	step := skipDuration - measureGridOffset(t.endTime+t.reorderDelay+minFrameDuration) + minFrameDuration
+	if limit := max(cmp.Or(t.maxStep, step), 2*minFrameDuration); step > limit {
+		return min(limit, step-minFrameDuration)
+	}
+	return step
 }
 
-func (t *videoTrack) selectHoldStep() int64 {
-	return min(cmp.Or(t.maxStep, skipDuration), skipDuration)
-}
-
-// holdPicture queues skip pictures up to endTime, unless the pictures of that time were lost.
-func (t *videoTrack) holdPicture(endTime int64) {
-	if t.isLost || endTime-t.endTime > maxHoldDuration {
+// addPause queues skip pictures up to the boundary that is nearest to decodeTime.
+func (t *videoTrack) addPause(decodeTime int64) {
+	decodeTime += skipDuration/2 - measureGridOffset(decodeTime+t.reorderDelay+skipDuration/2)
+	if !t.hasPicture || t.isLost || decodeTime-t.endTime < minFrameDuration {
 		return
 	}
-	for t.endTime < endTime {
-		frame := media.Frame{DecodeTime: t.endTime, Duration: uint32(t.selectHoldStep()), CompositionOffset: t.minCompositionOffset}
-		if t.hasReordering {
-			frame.CompositionOffset += millisecond // A picture that is already decoded may be presented at this very time.
-		}
-		remaining := endTime - t.endTime
-		if len(t.otherRungs) > 0 {
-			// A skip picture that spans a whole part of another rung would leave its own rung's part empty.
-			remaining = (remaining-minFrameDuration)%skipDuration + minFrameDuration
-		}
-		if remaining < max(min(t.maxStep, maxFrameDuration), int64(frame.Duration)+minFrameDuration) {
-			frame.Duration = uint32(remaining)
-		}
-		if frame.Data = t.buildHeldPicture(frame.DecodeTime + int64(frame.CompositionOffset)); frame.Data == nil {
-			return
-		}
-		t.queueFrame(queuedFrame{Frame: frame})
-		t.maxStep = max(t.maxStep, 2*int64(frame.Duration))
-		t.endTime, t.isHolding = t.endTime+int64(frame.Duration), true
+	if duration := decodeTime + t.reorderDelay - t.pictureTime; duration > maxStillDuration {
+		t.recordLoss(fmt.Sprintf("the video has paused for over %v, and viewers can join only at a keyframe", formatTicks(maxStillDuration)))
+		return
+	}
+	t.completePicture(min(t.measureSkipStep(), decodeTime-t.endTime))
+	if !t.queueSkipPictures(decodeTime) {
+		t.recordLoss(unrepeatableCause)
 	}
 }
 
-// holdPictures continues video that has paused. A pause differs from a stalled uplink, which must become a gap, in that
-// audio continues, or in that a recent pause was as silent.
-func (m *Muxer) holdPictures() {
-	// A burst's pictures may follow its audio, and skip pictures would take the time of their B-frames.
-	awaitsBurst := m.now-m.audioBurstTime < skipDuration && slices.ContainsFunc(m.video, func(track *videoTrack) bool { return track.history.HasBSlices() })
-	for _, track := range m.video {
-		if !track.hasPicture || awaitsBurst && !track.isHolding {
-			continue
+// queueSkipPictures reports false if it cannot build one.
+func (t *videoTrack) queueSkipPictures(endTime int64) bool {
+	for endTime-t.endTime >= minFrameDuration {
+		duration := t.measureSkipStep()
+		if endTime-t.endTime < duration+minFrameDuration {
+			duration = endTime - t.endTime
 		}
-		rungs := track.listSynchronizedRungs()
-		var startTime, endTime int64 = math.MinInt64, math.MaxInt64
-		for _, held := range rungs {
-			startTime, endTime = max(startTime, held.endTime-held.decodeShift), min(endTime, m.calculateHoldEnd(held)-held.decodeShift)
+		t.presentationTime = max(t.endTime+t.reorderDelay, t.presentationTime+1)
+		frame := media.Frame{DecodeTime: t.endTime, Duration: uint32(duration), CompositionOffset: int32(t.presentationTime - t.endTime)}
+		if frame.Data = t.skips.BuildPicture(&t.assembler.sets); frame.Data == nil {
+			return false
 		}
-		if endTime-startTime < skipDuration {
-			continue
-		}
-		for _, held := range rungs {
-			held.withholdGroupStart()
-			held.completePicture(held.selectHoldStep())
-			startTime = max(startTime, held.endTime-held.decodeShift)
-		}
-		for _, held := range rungs {
-			held.holdPicture(endTime - (endTime-startTime)%skipDuration + held.decodeShift)
-		}
+		t.queue.push(queuedFrame{Frame: frame})
+		t.endTime, t.maxStep, t.isPaused = t.endTime+duration, max(t.maxStep, 2*duration), true
 	}
+	return true
 }
 
-// calculateHoldEnd returns the time up to which the track is known to have paused.
-func (m *Muxer) calculateHoldEnd(track *videoTrack) int64 {
-	var pauseDuration int64
-	if !m.isStopped(track) {
-		pauseDuration = m.measurePause(track)
-	}
-	elapsed, delay := m.now-track.arrivalTime, holdDelay+track.batchDuration
-	if track.latestTime-track.sparseTime < maxHoldDuration && (!m.HasIndependentAudio || !m.audio.hasStarted) {
-		if elapsed-pauseDuration > maxStallDuration {
-			pauseDuration += track.sparseInterval
-		} else {
-			pauseDuration = min(pauseDuration+track.sparseInterval, max(pauseDuration, delay+maxFrameDuration))
-		}
-	}
-	return track.compressTime(track.latestTime) + min(pauseDuration, elapsed) - delay
+// measureGridOffset returns the time since the previous boundary of skip pictures.
+func measureGridOffset(presentationTime int64) int64 {
+	return (presentationTime%skipDuration + skipDuration) % skipDuration
 }
 
-// measurePause returns the duration of the audio that has arrived since the track's newest picture. The transcoder may output
-// the audio of a host's batch after all of its pictures, so only the audio beyond them counts.
-func (m *Muxer) measurePause(track *videoTrack) int64 {
-	duration := m.audio.receivedDuration - track.audioDuration
-	if m.isTranscoded() && m.audio.hasStarted {
-		return max(min(duration, m.audio.nextTime()-track.latestTime), 0)
-	}
-	return duration
-}
-
-// isStopped reports whether other rungs continue without the track. It is then not held, because its gaps make players
-// change to a rung that moves.
-func (m *Muxer) isStopped(track *videoTrack) bool {
-	return m.videoTime-track.compressTime(track.latestTime) > maxFrameDuration && !track.isSynchronized()
-}
-
-// hasEnded reports whether a new session must omit the track, so that the packager gives its rung the nearest other one.
-func (m *Muxer) hasEnded(track *videoTrack) bool {
-	return track.queue.peek() == nil && (track.isUndeclared || m.motionDuration-track.motionDuration > maxStopDuration)
+func formatTicks(ticks int64) time.Duration {
+	return media.TicksToDuration(ticks).Round(time.Millisecond)
 }

@@ -66,7 +66,7 @@ func (p *Parser) parseADTS(data []byte) parsedFrame {
 	}
 	objectType, sampleRateIndex, channelConfig := readField(16, 2)+1, readField(18, 4), readField(23, 3)
 	encoded := binary.BigEndian.AppendUint16(nil, uint16(objectType<<11|sampleRateIndex<<7|channelConfig<<3))
-	sampleRate := 1 // The normalizer refuses an invalid configuration by name.
+	sampleRate := 1 // The classifier refuses an invalid configuration by name.
 	if format, err := aac.ParseFormat(encoded); err == nil {
 		sampleRate = format.SampleRate
 	}

@@ -84,22 +84,16 @@ type Slice struct {
 	removedDistances []int
 }
 
-// MeasureOrderDistance returns the slice's picture order count less that of reference, the newest reference picture before it
-// (section 8.2.1.1). The result is 0 unless pic_order_cnt_type is 0.
-func (s *Slice) MeasureOrderDistance(reference *Slice) int {
-	modulus := 1 << s.SPS.orderCountBitCount()
-	distance := (s.orderCount - reference.orderCount) & (modulus - 1)
-	if distance > modulus/2 {
-		return distance - modulus
-	}
-	return distance
+// GetOrderCount returns pic_order_cnt_lsb and its size. It requires pic_order_cnt_type 0.
+func (s *Slice) GetOrderCount() (lowBits, bitCount int) {
+	return s.orderCount, s.SPS.orderCountBitCount()
 }
+
+// IsField reports whether the slice's picture is one field of a frame.
+func (s *Slice) IsField() bool { return s.isField }
 
 // IsReference reports whether other pictures may refer to the slice's.
 func (s *Slice) IsReference() bool { return s.isReference }
-
-// IsBSlice reports whether the slice may refer to a picture that is presented after it.
-func (s *Slice) IsBSlice() bool { return s.isBSlice }
 
 // ParseSlice reads the header of a coded slice.
 func (p *ParameterSets) ParseSlice(unit []byte) (Slice, error) {

@@ -79,6 +79,11 @@ func ClassifyUnit(codec media.VideoCodec, unit []byte) UnitKind {
 
 func readHEVCUnitType(unit []byte) h265.NALUType { return h265.NALUType(unit[0] >> 1 & 0x3f) }
 
+// StartsPicture reports whether a NAL unit, which is not empty, is the first slice of a picture.
+func StartsPicture(codec media.VideoCodec, unit []byte) bool {
+	return ClassifyUnit(codec, unit) >= UnitSlice && startsPicture(codec, unit)
+}
+
 // startsPicture reads the first bit of a slice header, which in both codecs is set only in a picture's first slice.
 func startsPicture(codec media.VideoCodec, slice []byte) bool {
 	headerSize := 1

@@ -114,5 +114,6 @@ func (s *session) findAnchor(acceptsLateKeyframe bool) {
 	}
 	s.hasStarted, s.isAtAnchor, s.hasRecentAudio, s.hasUnmarkedAudioLoss = true, true, false, false
 	s.cutTime, s.audioStartTime = keyframe.DecodeTime, keyframe.DecodeTime
+	s.dropGroupTails()
 	s.admitRungs()
 }

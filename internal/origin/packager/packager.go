@@ -237,10 +237,19 @@ func (p *Packager) Flush(now time.Time) {
 	p.session.audio.markAbsent()
 }
 
+// flushVideo ends with the rest of each reorder group that a part has begun. The rungs that have none list a gap for it.
 func (p *Packager) flushVideo(now time.Time) {
-	for p.packagePart(now, true) {
+	s := p.session
+	for range len(s.rungs) + 1 {
+		for p.packagePart(now, true) {
+		}
+		s.dropQueuedVideo()
+		for index := range s.rungs {
+			s.rungs[index].restoreGroupTail()
+		}
 	}
-	p.session.dropQueuedVideo()
+	s.dropQueuedVideo()
+	s.dropGroupTails()
 }
 
 // End flushes and ends the timeline. It does nothing if the broadcast has not started.
@@ -280,6 +289,7 @@ func (p *Packager) emitRecord(record *media.Record, progress Progress) {
 	// The caller sets Timeline and Index while the packager still reads its header, so the packager keeps a copy.
 	header := record.Header
 	p.last, p.unlistedDuration = &header, 0
+	s.dropGroupTails()
 	progress.SessionID, progress.NextEntry, progress.RecentCues = s.id, s.nextEntryNumber(), p.recentCues
 	progress.StreamKeyID, progress.DroppedFrameCount = s.streamKeyID, p.countDroppedFrames()
 	p.outputs = append(p.outputs, Output{Record: record, Progress: progress})

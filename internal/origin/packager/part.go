@@ -97,7 +97,9 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 		}
 		if rung.isPresent {
 			video[index] = rung.frames[:count]
-		} else if count > 0 {
+			continue
+		}
+		if video[index] = rung.groupTail; count > 0 {
 			rung.markAbsent()
 		}
 	}
@@ -115,8 +117,9 @@ func (p *Packager) buildPayload(header media.Header, timeOffset int64, cut cut) 
 		}
 	}
 	for index := range s.rungs {
-		s.packagedVideoCount += len(video[index])
-		s.rungs[index].dropFrames(len(video[index]))
+		if s.packagedVideoCount += len(video[index]); s.rungs[index].isPresent {
+			s.rungs[index].takeFrames(len(video[index]))
+		}
 	}
 	// Join allocates without clearing the memory first, which make would.
 	record.Payload = bytes.Join(p.payloadSlices, nil)

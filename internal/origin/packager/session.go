@@ -182,6 +182,12 @@ func (s *session) admitRungs() (isComplete bool) {
 	return isComplete
 }
 
+func (s *session) dropGroupTails() {
+	for index := range s.rungs {
+		s.rungs[index].groupTail = nil
+	}
+}
+
 func (s *session) dropQueuedVideo() {
 	for index := range s.rungs {
 		s.rungs[index].markAbsent()

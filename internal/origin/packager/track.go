@@ -28,6 +28,11 @@ type track struct {
 	// isPresent reports that a rung continues the previous part, so that the next part waits for it. The queue of
 	// any other rung is empty or starts with a keyframe.
 	isPresent bool
+	// presentationTime is the highest one of the rung's frames in parts.
+	presentationTime int64
+	// groupTail holds the B-frames that were queued when the rung became absent, and that are presented before a frame in a
+	// part. The next part takes them, so that no picture is missing before the rung's mark.
+	groupTail []media.Frame
 }
 
 // addVideo queues a frame if it can be decoded. A loss mark, or a timestamp that is not the expected one, makes the rung absent.
@@ -72,8 +77,33 @@ func (t *track) dropFrames(count int) {
 }
 
 func (t *track) markAbsent() {
+	if t.isPresent {
+		count := 0
+		for count < len(t.frames) && getPresentationTime(&t.frames[count]) < t.presentationTime {
+			count++
+		}
+		t.groupTail = slices.Clone(t.frames[:count])
+	}
 	t.isPresent = false
 	t.dropFrames(len(t.frames))
+}
+
+// restoreGroupTail makes an absent rung present for the frames of its groupTail, if it has any.
+func (t *track) restoreGroupTail() {
+	for _, frame := range t.groupTail {
+		t.pushFrame(t.nextEntry, frame)
+	}
+	t.isPresent, t.groupTail = len(t.groupTail) > 0, nil
+}
+
+// takeFrames removes the frames of a part, which are the first count of a present rung.
+func (t *track) takeFrames(count int) {
+	for index := range count {
+		if frame := &t.frames[index]; frame.IsKeyframe || getPresentationTime(frame) > t.presentationTime {
+			t.presentationTime = getPresentationTime(frame)
+		}
+	}
+	t.dropFrames(count)
 }
 
 func (t *track) isTooLong() bool {
@@ -113,5 +143,9 @@ func (t *track) nextEntryNumber(sessionNextEntry uint64) uint64 {
 }
 
 func getEndTime(frame *media.Frame) int64 { return frame.DecodeTime + int64(frame.Duration) }
+
+func getPresentationTime(frame *media.Frame) int64 {
+	return frame.DecodeTime + int64(frame.CompositionOffset)
+}
 
 func abs(value int64) int64 { return max(value, -value) }

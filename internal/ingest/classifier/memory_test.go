@@ -1,4 +1,4 @@
-package normalizer
+package classifier
 
 import (
 	"testing"
@@ -17,23 +17,25 @@ var (
 func TestFramesDoNotKeepTheirMessageAlive(t *testing.T) {
 	const keyframe, audio = "\x00\x00\x00\x02\x65\x88", "audio"
 	message := []byte(keyframe + audio)
-	frames, err := new(Normalizer).Add(&testFormat,
-		[]media.Frame{{Data: message[:len(keyframe)]}, {Track: media.AudioTrack, Data: message[len(keyframe):]}}, 0, testStartTime)
-	require.NoError(t, err)
+	var subject Classifier
+	require.NoError(t, subject.Add(&testFormat,
+		[]media.Frame{{Data: message[:len(keyframe)]}, {Track: media.AudioTrack, Data: message[len(keyframe):]}}, testStartTime))
 	clear(message)
+	subject.Flush()
+	frames := subject.TakeOutputs()[0].Frames
 	require.Equal(t, []string{keyframe, audio}, []string{string(frames[0].Data), string(frames[1].Data)})
 }
 
 func TestPaddedAudioConfigurationIsRefused(t *testing.T) {
-	_, err := new(Normalizer).Add(&media.Format{AudioConfig: append([]byte{0x11, 0x90}, make([]byte, 1000)...)}, nil, 0, testStartTime)
+	err := new(Classifier).Add(&media.Format{AudioConfig: append([]byte{0x11, 0x90}, make([]byte, 1000)...)}, nil, testStartTime)
 	require.ErrorContains(t, err, "AAC configuration has 1002 bytes")
 }
 
 func TestFloodOfEmptyFramesIsRefused(t *testing.T) {
-	var subject Normalizer
+	var subject Classifier
 	frames := make([]media.Frame, 8000)
 	for index := range 7 {
-		_, err := subject.Add(&testFormat, frames, 0, testStartTime)
+		err := subject.Add(&testFormat, frames, testStartTime)
 		require.Equal(t, index == 6, err != nil, "read %d: %v", index, err)
 	}
 }
