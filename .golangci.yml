@@ -103,7 +103,7 @@ linters:
             - "**/internal/cluster/topology/*.go"
             - "**/internal/partlog/*.go"
             - "**/internal/origin/packager/*.go"
-            - "**/internal/ingest/{classifier,muxer,whip/receiver}/*.go"
+            - "**/internal/ingest/{classifier,muxer,transcoder/pacer,whip/receiver}/*.go"
             - "!$test"
           list-mode: lax
           allow: [vaselka/internal/media, vaselka/internal/cluster/topology, vaselka/internal/partlog$, vaselka/internal/ingest/classifier]

@@ -62,7 +62,8 @@ func testTranscoding(t *testing.T, cluster *launcher.Cluster) {
 		_, body := harness.FetchURL(t, current.PlaybackURL+"144p.m3u8")
 		playlist, err := hls.ParseMediaPlaylist([]byte(body))
 		require.NoError(t, err)
-		assert.Greater(t, playlist.SourceDelay, 1500*time.Millisecond, "the setting plus the transcoder's delay")
+		// The setting applies to decode times, and a complete group of B-frames is presented two frames after its last one.
+		assert.Greater(t, playlist.SourceDelay, 1500*time.Millisecond-2*time.Second/30, "the setting plus the transcoder's delay")
 		assert.False(t, playlist.IsSourceDelayMeasured)
 		_, input := current.FetchHealth(t)
 		assert.True(t, input.IsTranscoded)

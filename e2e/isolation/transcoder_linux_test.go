@@ -41,10 +41,12 @@ func checkConfinement(t *testing.T, current *harness.RecordedChannel) {
 	}
 	checkEveryFrame(t, current)
 	children := harness.ListChildProcesses(t, current.Cluster.FindNode("ingest-1"))
-	require.Len(t, children, 1)
-	limits, err := children[0].Limits()
-	require.NoError(t, err)
-	assert.Less(t, limits.DataSize, uint64(math.MaxInt32))
+	require.Len(t, children, 3, "the decoder, the encoder and the audio encoder")
+	for _, child := range children {
+		limits, err := child.Limits()
+		require.NoError(t, err)
+		assert.Less(t, limits.DataSize, uint64(math.MaxInt32))
+	}
 }
 
 // checkSpareCapacity adds a host of 0.18 cores, who does not fit beside the estimate of 0.5 cores for the wide picture.

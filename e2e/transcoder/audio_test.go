@@ -3,11 +3,15 @@
 package transcoder_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"vaselka/internal/media"
 )
 
 func TestAudioFormatsKeepTheirTone(t *testing.T) {
@@ -21,7 +25,7 @@ func TestAudioFormatsKeepTheirTone(t *testing.T) {
 		stream := runFFmpeg(t, nil, source+options)
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
 			var packets mpeg4audio.ADTSPackets
-			for _, output := range transcode(t, executable, demultiplex(t, stream), 1).audio {
+			for _, output := range transcode(t, executable, demultiplex(t, stream)).audio {
 				var config mpeg4audio.AudioSpecificConfig
 				require.NoError(t, config.Unmarshal(output.Format.AudioConfig))
 				packets = append(packets, &mpeg4audio.ADTSPacket{Type: config.Type, SampleRate: config.SampleRate, ChannelConfig: config.ChannelConfig, AU: output.Frames[0].Data})
@@ -37,6 +41,32 @@ func TestAudioFormatsKeepTheirTone(t *testing.T) {
 				}
 			}
 			assert.InDelta(t, 1000, periodCount, 30)
+		})
+	}
+}
+
+// The packager marks the silence that it inserts into a hole, so the transcoder must not fill one.
+func TestMissingAndUndecodableAudioStayHoles(t *testing.T) {
+	t.Parallel()
+	const holeStart, holeEnd, audioFrameDuration = media.Timescale, 3 * media.Timescale / 2, 1920
+	isInHole := func(frame inputFrame) bool {
+		return frame.Track == media.AudioTrack && frame.DecodeTime >= holeStart && frame.DecodeTime < holeEnd
+	}
+	damaged := addTone(t, encodeCounter(t, 30, 3, x264Options), 3)
+	missing := slices.DeleteFunc(slices.Clone(damaged), isInHole)
+	for index := range damaged {
+		if isInHole(damaged[index]) {
+			damaged[index].Data = bytes.Repeat([]byte{0x5a}, 100)
+		}
+	}
+	for name, input := range map[string][]inputFrame{"missing": missing, "undecodable": damaged} {
+		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
+			audio, longestInterval := transcode(t, executable, input).audio, int64(0)
+			for index, output := range audio[1:] {
+				longestInterval = max(longestInterval, output.Frames[0].DecodeTime-audio[index].Frames[0].DecodeTime)
+			}
+			assert.InDelta(t, holeEnd-holeStart+audioFrameDuration, longestInterval, 2*audioFrameDuration)
+			assert.InDelta(t, (3*media.Timescale-holeEnd+holeStart)/audioFrameDuration, len(audio), 3)
 		})
 	}
 }

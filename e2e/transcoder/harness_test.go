@@ -5,6 +5,9 @@ package transcoder_test
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -18,7 +21,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"vaselka/internal/ingest/normalizer"
+	"vaselka/e2e/harness"
+	"vaselka/internal/ingest/classifier"
 	"vaselka/internal/ingest/srt"
 	"vaselka/internal/ingest/transcoder"
 	"vaselka/internal/media"
@@ -26,10 +30,12 @@ import (
 )
 
 const (
-	x264Options = " -c:v libx264 -preset ultrafast -tune zerolatency -threads 1"
-	mp4Options  = " -f mp4 -movflags empty_moov+default_base_moof+delay_moov -frag_duration 100000"
-	// maxHeldCount is the number of pictures that ffmpeg may need before it outputs the first of them.
-	maxHeldCount = 5
+	x264Options   = " -c:v libx264 -preset ultrafast -tune zerolatency -threads 1"
+	mp4Options    = " -f mp4 -movflags empty_moov+default_base_moof+delay_moov -frag_duration 100000"
+	x265Options   = " -c:v libx265 -preset ultrafast -x265-params log-level=0:pools=1:frame-threads=1:scenecut=0:qp=10"
+	frameDuration = media.Timescale / 30
+	// maxHeldDuration is the video that the transcoder may need before it outputs the start of it.
+	maxHeldDuration = 5 * frameDuration
 )
 
 var ladder = []media.RungTarget{{ShortSide: 72, Bitrate: 300_000}, {ShortSide: 144, Bitrate: 900_000}}
@@ -89,51 +95,166 @@ func demultiplex(t *testing.T, stream []byte) (input []inputFrame) {
 	return input
 }
 
+// encodeCounter returns the pictures of harness.FormatCounterInput, of which the first is presented at time 0.
+func encodeCounter(t *testing.T, frameRate, seconds float64, options string) (input []inputFrame) {
+	const fileHeaderSize, frameHeaderSize = 32, 12
+	if arguments := harness.FormatCounterInput(frameRate, seconds) + options + " -fps_mode passthrough -threads 1"; !strings.Contains(options, "libvpx") {
+		input = demultiplex(t, runFFmpeg(t, nil, arguments+" -f mpegts"))
+	} else {
+		for frames := runFFmpeg(t, nil, arguments+" -f ivf")[fileHeaderSize:]; len(frames) > 0; {
+			end := frameHeaderSize + binary.LittleEndian.Uint32(frames)
+			frame := media.Frame{DecodeTime: frameDuration * int64(binary.LittleEndian.Uint32(frames[4:])), Data: frames[frameHeaderSize:end]}
+			input, frames = append(input, inputFrame{frame, media.Format{Video: []media.VideoTrack{{Codec: media.VideoVP8}}}}), frames[end:]
+		}
+	}
+	origin := input[0].DecodeTime + int64(input[0].CompositionOffset)
+	for index := range input {
+		input[index].DecodeTime -= origin
+	}
+	return input
+}
+
+// addTone interleaves video with AAC from time 0.
+func addTone(t *testing.T, video []inputFrame, seconds float64) []inputFrame {
+	audio := demultiplex(t, runFFmpeg(t, nil, fmt.Sprint("-f lavfi -i sine=sample_rate=48000:duration=", seconds, " -c:a aac -muxdelay 0 -f mpegts")))
+	input, format := slices.Concat(video, audio), audio[0].format
+	format.Video = video[0].format.Video
+	for index := range input {
+		input[index].format = format
+	}
+	slices.SortStableFunc(input, func(a, b inputFrame) int { return cmp.Compare(a.DecodeTime, b.DecodeTime) })
+	return input
+}
+
+// classify gives each frame to a classifier at its decode time.
+func classify(t *testing.T, input []inputFrame) []classifier.Output {
+	var stream classifier.Classifier
+	now := time.Unix(1e9, 0)
+	for _, frame := range input {
+		for arrivalTime := time.Unix(1e9, 0).Add(media.TicksToDuration(frame.DecodeTime - input[0].DecodeTime)); now.Before(arrivalTime); {
+			if now = now.Add(min(arrivalTime.Sub(now), 50*time.Millisecond)); now.Before(arrivalTime) {
+				stream.Tick(now)
+			}
+		}
+		require.NoError(t, stream.Add(&frame.format, []media.Frame{frame.Frame}, now))
+	}
+	stream.Flush()
+	return stream.TakeOutputs()
+}
+
 type result struct {
 	pictures, audio []transcoder.Output
 	thumbnail       []byte
+	// maxStatus has the highest shares that the transcoder has reported.
+	maxStatus    transcoder.Status
+	restartCount int
 }
 
-// transcode writes each picture as soon as at most maxHeldCount earlier ones lack their output. It thus fails if ffmpeg drops
-// pictures or holds more, however fast the machine is. Of every frameRateDivisor pictures, one must be output.
-func transcode(t *testing.T, executable string, input []inputFrame, frameRateDivisor int) (outputs result) {
+// listPictures returns those of the lowest rung.
+func (r *result) listPictures() (pictures []media.Frame) {
+	for _, output := range r.pictures {
+		pictures = append(pictures, output.Frames[0])
+	}
+	return pictures
+}
+
+func (r *result) decodeCounter(t *testing.T) []int {
+	return harness.DecodeCounter(t, r.pictures[0].Format.Video[0], r.listPictures())
+}
+
+type transcodingOptions struct {
+	executable string
+	isConfined bool
+	startTime  int64
+	// maxOmittedDuration is the video that may have no output.
+	maxOmittedDuration int64
+	// beforeWrite, if it is set, gets the duration of the video so far.
+	beforeWrite func(subject *transcoder.Transcoder, duration int64)
+}
+
+// transcodeWithOptions writes each input as soon as at most maxHeldDuration of the earlier ones lack their output. It thus fails
+// if ffmpeg drops pictures or holds more, however fast the machine is.
+func transcodeWithOptions(t *testing.T, options transcodingOptions, input []inputFrame) (outputs result) {
 	var thumbnail atomic.Value
+	var restartCount atomic.Int32
 	pool := &transcoder.Pool{
-		Executable: executable, Encoder: transcoder.DefaultEncoder, CapacityCores: 4, IsConfined: true, OnRestart: func() { t.Error("ffmpeg failed") },
+		Executable: options.executable, Encoder: transcoder.DefaultEncoder, CapacityCores: 4, IsConfined: options.isConfined, OnRestart: func() { restartCount.Add(1) },
 	}
 	subject := transcoder.New(transcoder.Config{
-		Pool: pool, Channel: "shop", Ladder: ladder, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), OnThumbnail: func(image []byte) { thumbnail.Store(image) },
+		Pool: pool, Channel: "shop", Ladder: ladder, StartTime: options.startTime, Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		OnThumbnail: func(image []byte) { thumbnail.Store(image) },
 	})
 	defer subject.Close()
-	defer time.AfterFunc(3*time.Minute, subject.Close).Stop()
+	defer time.AfterFunc(time.Minute, subject.Close).Stop()
+	var inputDuration, outputDuration, decodeTime int64
 	readOutput := func() error {
 		output, err := subject.Read()
 		if output.Delay > 0 {
-			outputs.pictures = append(outputs.pictures, output)
+			outputs.pictures, outputDuration = append(outputs.pictures, output), outputDuration+int64(output.Frames[0].Duration)
 		} else if err == nil {
 			outputs.audio = append(outputs.audio, output)
 		}
+		current := subject.GetStatus()
+		outputs.maxStatus.DroppedShare = max(outputs.maxStatus.DroppedShare, current.DroppedShare)
+		outputs.maxStatus.UndecodableShare = max(outputs.maxStatus.UndecodableShare, current.UndecodableShare)
 		return err
 	}
-	var stream normalizer.Normalizer
-	pictureCount, startTime := 0, time.Now()
-	for _, frame := range input {
-		frames, err := stream.Add(&frame.format, []media.Frame{frame.Frame}, 0, startTime.Add(media.TicksToDuration(frame.DecodeTime)))
-		require.NoError(t, err)
-		_, err = subject.Write(frame.format, frames)
-		require.NoError(t, err)
-		if frame.Track != media.AudioTrack {
-			pictureCount++
+	for _, classified := range classify(t, input) {
+		if options.beforeWrite != nil {
+			options.beforeWrite(subject, inputDuration)
 		}
-		for len(outputs.pictures) <= pictureCount/frameRateDivisor-maxHeldCount {
-			require.NoError(t, readOutput(), "%d pictures were written, and %d output", pictureCount, len(outputs.pictures))
+		_, err := subject.Write(classified.Format, classified.Frames)
+		require.NoError(t, err)
+		for _, frame := range classified.Frames {
+			if frame.Track != 0 {
+				continue
+			} else if !frame.FollowsLoss {
+				inputDuration += frame.DecodeTime - decodeTime
+			}
+			decodeTime = frame.DecodeTime
+		}
+		for outputDuration < inputDuration-options.startTime-options.maxOmittedDuration-maxHeldDuration {
+			require.NoError(t, readOutput(), "%d ticks were written, and %d output", inputDuration, outputDuration)
 		}
 	}
 	for subject.CloseInput(); readOutput() == nil; {
-		require.LessOrEqual(t, len(outputs.pictures), pictureCount)
+		require.Less(t, outputDuration, inputDuration+2*media.Timescale)
 	}
-	require.GreaterOrEqual(t, len(outputs.pictures), pictureCount/frameRateDivisor)
-	require.False(t, slices.ContainsFunc(outputs.pictures, func(output transcoder.Output) bool { return output.Frames[0].FollowsLoss || output.DroppedShare > 0 }))
 	outputs.thumbnail, _ = thumbnail.Load().([]byte)
+	outputs.restartCount = int(restartCount.Load())
 	return outputs
+}
+
+// transcode requires an output without a loss or a restart.
+func transcode(t *testing.T, executable string, input []inputFrame) result {
+	outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, isConfined: true}, input)
+	requireContinuity(t, outputs)
+	require.Zero(t, outputs.restartCount)
+	return outputs
+}
+
+func requireContinuity(t *testing.T, outputs result) {
+	pictures := outputs.listPictures()
+	for index, picture := range pictures[1:] {
+		require.False(t, picture.FollowsLoss, "frame %d", index+1)
+		require.Equal(t, pictures[index].DecodeTime+int64(pictures[index].Duration), picture.DecodeTime)
+	}
+	require.Zero(t, outputs.maxStatus)
+}
+
+// requireKeyframeEachSecond also requires that no other frame of any rung is one.
+func requireKeyframeEachSecond(t *testing.T, outputs result) {
+	for index, output := range outputs.pictures {
+		for _, frame := range output.Frames {
+			require.Equal(t, (frame.DecodeTime-outputs.pictures[0].Frames[0].DecodeTime)%media.Timescale == 0, frame.IsKeyframe, "frame %d", index)
+		}
+	}
+}
+
+// listIndexes returns the numbers from start up to end.
+func listIndexes(start, end int) (indexes []int) {
+	for index := start; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
 }

@@ -3,10 +3,10 @@
 package transcoder_test
 
 import (
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
@@ -43,41 +43,108 @@ func enableLongTermReferences(t *testing.T, unit []byte) []byte {
 	return nil
 }
 
-func TestShortPauseOfH265OutputsTheHostsLastPicture(t *testing.T) {
+// requirePictureOfEachFrame requires that each frame shows the newest of the counter's pictures for which isPresent is true.
+func requirePictureOfEachFrame(t *testing.T, outputs result, pictureCount int, isPresent func(index int) bool) {
+	expected := listIndexes(0, pictureCount)
+	for index := range expected {
+		if !isPresent(index) {
+			expected[index] = expected[index-1]
+		}
+	}
+	actual := outputs.decodeCounter(t)
+	require.Equal(t, expected, actual[:min(len(actual), pictureCount)])
+	requireKeyframeEachSecond(t, outputs)
+}
+
+const longGroupOptions = " -c:v libx264 -qp 10 -x264-params open-gop=1:b-adapt=0:bframes=8:scenecut=0:keyint=40"
+
+var codecOptions = map[string]string{
+	"H.264": x264Options + " -qp 10", "H.264 with B-frames": " -c:v libx264 -b_strategy 0 -sc_threshold 0 -qp 10 -g 600",
+	"H.265": x265Options + ":bframes=0:ref=3", "H.265 with B-frames": x265Options + ":b-adapt=0:bframes=3:keyint=600",
+	"VP8": " -c:v libvpx -deadline realtime -b:v 1M -qmax 4 -error-resilient 1",
+}
+
+// The first pause is short, and the second lasts 5 s, over 300 pictures after the keyframe. The video ends just after that.
+func TestPausesHoldTheHostsLastPictureAtOnce(t *testing.T) {
 	t.Parallel()
-	const lastIndex, resumeIndex, stillDelay = 8, 120, 1200 * time.Millisecond
-	audio := demultiplex(t, runFFmpeg(t, nil, "-f lavfi -i sine=duration=3.5 -c:a aac -muxdelay 0 -f mpegts"))
-	longTerm := encodeCounter(t, 1, x265Options+":qp=10:bframes=0:open-gop=0:repeat-headers=1 -force_key_frames expr:1 -forced-idr 1")
+	const pictureCount = 513
+	isPresent := func(index int) bool { return (index < 42 || index > 60) && (index < 360 || index > 509) }
+	for name, options := range codecOptions {
+		input := addTone(t, encodeCounter(t, 30, pictureCount/30., `,select='not(between(n,42,60)+between(n,360,509))'`+options), pictureCount/30.)
+		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
+			requirePictureOfEachFrame(t, transcode(t, executable, input), pictureCount, isPresent)
+		})
+	}
+}
+
+// Nothing follows the last picture that could push it out of a decoder, and the transcoder gets at most maxHeldDuration of the pause before it outputs it.
+func TestStoppedVideoHoldsTheHostsLastPictureAtOnce(t *testing.T) {
+	t.Parallel()
+	const videoCount, frameCount = 30, 120
+	longTerm := encodeCounter(t, 30, 1, x265Options+":bframes=0:open-gop=0:repeat-headers=1 -force_key_frames expr:1 -forced-idr 1")
 	for index := range longTerm {
 		var data []byte
 		for _, unit := range avc.SplitUnits(longTerm[index].Data, avc.LengthSize) {
 			data = avc.AppendUnits(data, enableLongTermReferences(t, unit))
 		}
-		require.NotEqual(t, longTerm[index].Data, data)
 		longTerm[index].Data = data
 	}
-	for name, input := range map[string][]inputFrame{"B-frames": encodeCounter(t, 1, x265Options+":qp=10:b-adapt=0:bframes=3"), "long-term references": longTerm} {
-		format := audio[0].format
-		format.Video = input[0].format.Video
+	videos := map[string][]inputFrame{"H.265 with long-term references": longTerm, "H.264 with 8 B-frames": encodeCounter(t, 30, 1, longGroupOptions)}
+	for name, options := range codecOptions {
+		videos[name] = encodeCounter(t, 30, 1, options)
+	}
+	for name, video := range videos {
+		input := addTone(t, video, frameCount/30.+0.2)
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
-			stream := startCounterStream(t, executable)
-			for index, frame := range slices.Concat(input[:lastIndex+1], audio) {
-				if stream.writeFrame(inputFrame{frame.Frame, format}, 0); index == 2*lastIndex {
-					time.Sleep(stillDelay) // A pause must last for this long on the wall clock too.
-				}
-			}
-			for len(stream.pictures) <= lastIndex {
-				require.True(t, stream.readPicture(30*time.Second), "%d of %d pictures were output", len(stream.pictures), lastIndex+1)
-			}
-			for _, frame := range input[lastIndex+1:][:2*lastIndex] {
-				frame.DecodeTime += (resumeIndex - lastIndex - 1) * 3000
-				stream.writeFrame(inputFrame{frame.Frame, format}, 0)
-			}
-			for stream.getPictureIndex(stream.pictures[len(stream.pictures)-1]) < resumeIndex+lastIndex/2 {
-				require.True(t, stream.readPicture(30*time.Second), "the video does not resume")
-			}
-			require.False(t, slices.ContainsFunc(stream.pictures, func(picture media.Frame) bool { return picture.FollowsLoss }))
-			stream.checkPictures(stream.pictures, func(index int64) int64 { return min(index, lastIndex) + max(index-resumeIndex+1, 0) })
+			requirePictureOfEachFrame(t, transcode(t, executable, input), frameCount, func(index int) bool { return index < videoCount })
 		})
 	}
+}
+
+func TestVariableFrameRateLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	const pictureCount = 149
+	isPresent := func(index int) bool { return index*index%7 < 3 && index%29 < 19 }
+	for name, options := range codecOptions {
+		input := encodeCounter(t, 30, pictureCount/30., `,select='lt(mod(n*n,7),3)*lt(mod(n,29),19)'`+options)
+		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
+			requirePictureOfEachFrame(t, transcode(t, executable, input), pictureCount, isPresent)
+		})
+	}
+}
+
+func TestFrameRatesBecomeConstantWithAKeyframeEachSecond(t *testing.T) {
+	t.Parallel()
+	for _, frameRate := range []float64{1, 12.5, 24, 25, 29.97, 30.3, 50, 60} {
+		input := encodeCounter(t, frameRate, max(5, 9/frameRate), codecOptions["H.264 with B-frames"])
+		runWithEachFFmpeg(t, fmt.Sprint(frameRate), func(t *testing.T, executable string) {
+			// The host's B-frames arrive up to two of its intervals after their time.
+			outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, maxOmittedDuration: int64(2 * media.Timescale / frameRate)}, input)
+			requireContinuity(t, outputs)
+			requireKeyframeEachSecond(t, outputs)
+			pictures, indexes := outputs.listPictures(), outputs.decodeCounter(t)
+			for position, index := range indexes {
+				seconds := media.TicksToDuration(pictures[position].DecodeTime - pictures[0].DecodeTime).Seconds()
+				require.InDelta(t, seconds-max(1/frameRate-1./30, 0)/2, float64(index)/frameRate, max(1/frameRate/2, 0.04)+0.01, "frame %d", position)
+			}
+			require.True(t, slices.IsSorted(indexes))
+			require.Equal(t, len(input)-1, indexes[len(indexes)-1])
+			if frameRate <= 30 {
+				require.Equal(t, listIndexes(0, len(input)), slices.Compact(indexes))
+			}
+		})
+	}
+}
+
+func TestStartInAPauseOutputsOnlyTheHeldPicture(t *testing.T) {
+	t.Parallel()
+	const startTime = 3 * media.Timescale
+	input := addTone(t, encodeCounter(t, 30, 1, codecOptions["H.264 with B-frames"]), 5)
+	runWithEachFFmpeg(t, "H.264", func(t *testing.T, executable string) {
+		outputs := transcodeWithOptions(t, transcodingOptions{executable: executable, startTime: startTime}, input)
+		requireContinuity(t, outputs)
+		require.Equal(t, []int{29}, slices.Compact(outputs.decodeCounter(t)))
+		require.InDelta(t, startTime, outputs.pictures[0].Frames[0].DecodeTime, 2*frameDuration)
+		require.InDelta(t, startTime, outputs.audio[0].Frames[0].DecodeTime, 3*frameDuration)
+	})
 }

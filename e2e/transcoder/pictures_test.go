@@ -67,7 +67,7 @@ func TestRungsAndThumbnailLookLikeTheSource(t *testing.T) {
 			require.NoError(t, err)
 		}
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
-			outputs := transcode(t, executable, demultiplex(t, stream), 1)
+			outputs := transcode(t, executable, demultiplex(t, stream))
 			thumbnail, err := jpeg.Decode(bytes.NewReader(outputs.thumbnail))
 			require.NoError(t, err)
 			require.Len(t, outputs.pictures[0].Frames, len(ladder))
@@ -92,7 +92,7 @@ func TestColorsSurviveAChangeOfTheirDescription(t *testing.T) {
 			input = append(input, demultiplex(t, runFFmpeg(t, nil, scene+options+filters+x264Options))...)
 		}
 		runWithEachFFmpeg(t, name, func(t *testing.T, executable string) {
-			outputs := transcode(t, executable, input, 1)
+			outputs := transcode(t, executable, input)
 			outputs.pictures = outputs.pictures[15:]
 			assert.InDeltaSlice(t, sampleQuadrants(reference), sampleQuadrants(decodeLastPicture(t, outputs, 1)), 7)
 		})
@@ -122,7 +122,7 @@ func TestFrameRateHoldsWhileAudioStops(t *testing.T) {
 	for _, divisor := range []int{1, 2} {
 		stream := runFFmpeg(t, nil, fmt.Sprint("-f lavfi -i sine=duration=1 -f lavfi -i testsrc2=size=256x144:duration=6:rate=", 30*divisor, x264Options, " -c:a aac -f mpegts"))
 		runWithEachFFmpeg(t, fmt.Sprint(30*divisor), func(t *testing.T, executable string) {
-			assert.InDelta(t, 180, len(transcode(t, executable, demultiplex(t, stream), divisor).pictures), 8)
+			assert.InDelta(t, 180, len(transcode(t, executable, demultiplex(t, stream)).pictures), 1)
 		})
 	}
 }
@@ -148,12 +148,27 @@ func TestLadderFollowsASourceThatAdapts(t *testing.T) {
 	}
 	runWithEachFFmpeg(t, "VP8 and Opus", func(t *testing.T, executable string) {
 		var topSizes []string
-		outputs := transcode(t, executable, input, 1)
+		outputs := transcode(t, executable, input)
 		for _, output := range outputs.pictures {
 			top, _ := bitstream.ParsePictureFormat(media.VideoH264, output.Format.Video[len(output.Frames)-1].SPS)
 			topSizes = append(topSizes, fmt.Sprint(top.Width, "x", top.Height))
 		}
 		assert.Equal(t, []string{"128x72", "256x144", "128x72", "72x128"}, slices.Compact(topSizes))
 		assert.InDelta(t, 5*48000/1024, len(outputs.audio), 6)
+	})
+}
+
+func TestUntaggedHighDefinitionSourceKeepsItsColors(t *testing.T) {
+	t.Parallel()
+	reference, err := png.Decode(bytes.NewReader(runFFmpeg(t, nil, scene+" -frames 1 -f apng")))
+	require.NoError(t, err)
+	stream := runFFmpeg(t, nil, scene+" -frames 8 -vf scale=1280:720:out_color_matrix=bt709,format=yuv420p,setparams=colorspace=unknown"+x264Options+mp4Options)
+	runWithEachFFmpeg(t, "720p", func(t *testing.T, executable string) {
+		outputs := transcode(t, executable, demultiplex(t, stream))
+		thumbnail, err := jpeg.Decode(bytes.NewReader(outputs.thumbnail))
+		require.NoError(t, err)
+		for _, picture := range []image.Image{thumbnail, decodeLastPicture(t, outputs, 0)} {
+			assert.InDeltaSlice(t, sampleQuadrants(reference), sampleQuadrants(picture), 7, "%T", picture)
+		}
 	})
 }

@@ -109,6 +109,7 @@ func (t *transcodedSource) copyInput() {
 		if isRunning, _ := t.transcoder.Write(t.host.Format(), frames); !isRunning {
 			return
 		}
+		t.updateReport(false)
 	}
 }
 
@@ -116,17 +117,26 @@ func (t *transcodedSource) Format() media.Format { return t.format }
 
 func (t *transcodedSource) ReadFrames() ([]media.Frame, error) {
 	output, err := t.transcoder.Read()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if errors.Is(err, io.EOF) {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
 		return nil, cmp.Or(t.inputError, err)
 	} else if err != nil {
 		return nil, transcodingError{err}
 	}
 	if t.format = output.Format; output.Delay > 0 {
 		t.observeDelay(output.Delay.Seconds())
-		t.report.IsTranscoded, t.report.TranscoderDelaySeconds = true, output.OwnDelay.Seconds()
-		t.report.TranscoderNode, t.report.TranscoderDroppedShare, t.report.Problem = output.PeerName, output.DroppedShare, output.Problem
+		t.updateReport(true)
 	}
 	return output.Frames, nil
+}
+
+// updateReport follows each input too, because a transcoder that fails has no output.
+func (t *transcodedSource) updateReport(hasOutput bool) {
+	current := t.transcoder.GetStatus()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.report.IsTranscoded, t.report.TranscoderNode, t.report.Problem = t.report.IsTranscoded || hasOutput, current.PeerName, current.Problem
+	t.report.TranscoderDelaySeconds, t.report.TranscoderDroppedShare = current.Delay.Seconds(), current.DroppedShare
+	t.report.UndecodableShare = current.UndecodableShare
 }

@@ -80,9 +80,6 @@ type Frame struct {
 	IsPause bool
 	// IsLate reports a picture whose time a pause has already covered. It may be decoded, but not presented.
 	IsLate bool
-	// ShiftChange is what a normalizer adds to the track's times from this frame on, in ticks. It is positive if the video stayed behind
-	// its audio, and negative if the timestamps jumped ahead. It omits jumps back, and is never encoded.
-	ShiftChange int32
 	// CaptureTime is the wall-clock time of DecodeTime. A demultiplexer or native encoder sets it from the encoder's clock,
 	// which may be wrong, or leaves it zero. The first node that receives a video frame replaces it with the frame's date.
 	CaptureTime time.Time

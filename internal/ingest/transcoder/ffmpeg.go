@@ -3,11 +3,13 @@ package transcoder
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,65 +19,111 @@ import (
 	"vaselka/internal/transport/wait"
 )
 
-// runner runs a job's ffmpeg, on this node or another. It calls writeInput once and handleOutput for each packet, all
-// concurrently. It returns when ffmpeg has exited and its output is handled; the end of ctx kills ffmpeg.
-type runner func(ctx context.Context, writeInput func(context.Context, io.Writer), handleOutput func(packet)) error
+// progressTimeout is the time without reading, or without the output that is due, after which ffmpeg is taken to hang.
+const progressTimeout = 2 * time.Second
 
-func (p *Pool) newLocalRunner(work *job, reserved *reservation) (runner, error) {
-	return func(ctx context.Context, writeInput func(context.Context, io.Writer), handleOutput func(packet)) error {
-		return p.runFFmpeg(ctx, work, reserved, writeInput, handleOutput)
-	}, p.reserve(reserved, work.estimateCores())
+// processGroup holds the ffmpeg processes of one pipeline. The first failure ends them all.
+type processGroup struct {
+	pool *Pool
+	// The cause of ctx is the first failure.
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	tasks sync.WaitGroup
+	// processIDs holds a key for each running process.
+	processIDs sync.Map
 }
 
-func (p *Pool) runFFmpeg(ctx context.Context, work *job, reserved *reservation, writeInput func(context.Context, io.Writer), handleOutput func(packet)) error {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var diagnostics lastLine
-	command := exec.CommandContext(ctx, p.Executable, work.buildArguments(p.Encoder)...)
+// process is one run of ffmpeg. Its exit fails its group, unless its input was closed first.
+type process struct {
+	name  string
+	group *processGroup
+	input *os.File
+	// outputs are the descriptors from firstOutputDescriptor on. Each has one stream, so that no muxer delays a frame to interleave it.
+	outputs       []*os.File
+	isInputClosed atomic.Bool
+	// stop kills the process, and closes its pipes.
+	stop context.CancelFunc
+}
+
+// firstOutputDescriptor follows the standard streams.
+const firstOutputDescriptor = 3
+
+func (g *processGroup) startProcess(name, arguments string, outputCount int, memoryLimit uint64) (_ *process, err error) {
+	ctx, stop := context.WithCancel(g.ctx)
+	started, diagnostics := &process{name: name, group: g, stop: stop}, new(lastLine)
+	command := exec.CommandContext(ctx, g.pool.Executable, strings.Fields(arguments)...)
 	// Its own process group keeps it running while the node drains after Ctrl-C. The node's exit closes its input.
-	command.Stderr, command.SysProcAttr = &diagnostics, &syscall.SysProcAttr{Setpgid: true}
-	for pipe := range firstRungPipe + len(work.Rungs) {
-		reader, writer, err := os.Pipe()
+	command.Stderr, command.SysProcAttr = diagnostics, &syscall.SysProcAttr{Setpgid: true}
+	for index := range 1 + outputCount {
+		ownEnd, childEnd, err := os.Pipe()
 		if err != nil {
-			return err
+			return nil, err
+		} else if index == 0 {
+			ownEnd, childEnd = childEnd, ownEnd
 		}
-		defer writer.Close()
-		command.ExtraFiles = append(command.ExtraFiles, writer)
-		tasks.Go(func() {
-			defer reader.Close()
-			readPipe(pipe, reader, handleOutput)
-		})
+		defer childEnd.Close()
+		context.AfterFunc(ctx, func() { _ = ownEnd.Close() })
+		if index == 0 {
+			started.input, command.Stdin = ownEnd, childEnd
+		} else {
+			started.outputs, command.ExtraFiles = append(started.outputs, ownEnd), append(command.ExtraFiles, childEnd)
+		}
 	}
-	stdin, err := command.StdinPipe()
-	if err == nil && p.IsConfined {
-		err = sandbox.Start(command, work.calculateMemoryLimit())
-	} else if err == nil {
+	if g.pool.IsConfined {
+		err = sandbox.Start(command, memoryLimit)
+	} else {
 		err = command.Start()
 	}
 	if err != nil {
-		return fmt.Errorf("ffmpeg: %w", err)
+		return nil, fmt.Errorf("ffmpeg: %w", err)
 	}
-	tasks.Go(func() { p.measureUsage(ctx, command.Process.Pid, reserved) })
-	tasks.Go(func() {
-		defer stdin.Close()
-		writeInput(ctx, stdin)
+	g.processIDs.Store(command.Process.Pid, nil)
+	g.tasks.Go(func() {
+		defer g.processIDs.Delete(command.Process.Pid)
+		if _ = command.Wait(); !started.isInputClosed.Load() {
+			g.fail(fmt.Errorf("ffmpeg: %v of the %s: %s", command.ProcessState, name, *diagnostics))
+		}
 	})
-	if err := command.Wait(); err != nil {
-		return fmt.Errorf("ffmpeg: %w: %s", err, diagnostics)
+	return started, nil
+}
+
+func (p *process) closeInput() {
+	p.isInputClosed.Store(true)
+	_ = p.input.Close() // A second call fails harmlessly.
+}
+
+// write returns an error if the process does not take all chunks within progressTimeout.
+func (p *process) write(chunks ...[]byte) error {
+	_ = p.input.SetWriteDeadline(time.Now().Add(progressTimeout)) // Write reports a closed file.
+	for _, chunk := range chunks {
+		if _, err := p.input.Write(chunk); err != nil {
+			return p.explainError(err)
+		}
 	}
 	return nil
 }
 
+// explainError turns the failure of a pipe into that of the process. A broken pipe precedes the exit status, which says more.
+func (p *process) explainError(err error) error {
+	if !errors.Is(err, os.ErrDeadlineExceeded) && !wait.Sleep(p.group.ctx, progressTimeout) {
+		return context.Cause(p.group.ctx)
+	}
+	return fmt.Errorf("ffmpeg: the %s has made no progress for %v", p.name, progressTimeout)
+}
+
 // measureUsage leaves the reservation at its estimate on a system without /proc.
-func (p *Pool) measureUsage(ctx context.Context, processID int, reserved *reservation) {
-	process, err := procfs.NewProc(processID)
-	for previous, sampleTime := (procfs.ProcStat{}), time.Now(); err == nil && wait.Sleep(ctx, time.Second); {
-		var current procfs.ProcStat
-		if current, err = process.Stat(); err == nil {
-			p.recordUsage(reserved, (current.CPUTime()-previous.CPUTime())/time.Since(sampleTime).Seconds())
-			previous, sampleTime = current, time.Now()
+func (g *processGroup) measureUsage(reserved *reservation) {
+	for previous, sampleTime := (map[int]float64{}), time.Now(); wait.Sleep(g.ctx, time.Second); sampleTime = time.Now() {
+		current, seconds := map[int]float64{}, 0.0
+		for key := range g.processIDs.Range {
+			if running, err := procfs.NewProc(key.(int)); err == nil {
+				if status, err := running.Stat(); err == nil {
+					current[running.PID], seconds = status.CPUTime(), seconds+status.CPUTime()-previous[running.PID]
+				}
+			}
+		}
+		if previous = current; len(current) > 0 {
+			g.pool.recordUsage(reserved, seconds/time.Since(sampleTime).Seconds())
 		}
 	}
 }

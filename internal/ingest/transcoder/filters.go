@@ -9,12 +9,11 @@ import (
 )
 
 const (
-	// minFrameInterval is in milliseconds, and lies between the intervals of 50 and of 30 frames/s.
-	minFrameInterval = 24
 	// The thumbnail has the size of the highest rung up to thumbnailShortSide.
 	thumbnailShortSide       = 360
 	thumbnailIntervalSeconds = 4
-	unspecifiedMatrix        = 2
+	// These are codes of ITU-T H.273.
+	bt709Color, unspecifiedColor = 1, 2
 
 	// toneCurve turns linear light into an SDR signal. It keeps everything up to half of HDR's reference white, which is
 	// 203 cd/m² (ITU-R BT.2408), and compresses what is brighter.
@@ -35,18 +34,22 @@ var gamutConversions = map[uint8]string{
 
 var rotationFilters = map[int]string{1: ",transpose=cclock", 2: ",hflip,vflip", 3: ",transpose=clock"}
 
-// buildLadderGraph scales each rung from the next higher one, which costs less than from the source.
-func (j *job) buildLadderGraph() string {
-	// This passes the pictures without decodeOnlyFlag, if their times increase. Variable 0 is the recent share of short
-	// intervals: a source of 50 or 60 frames/s is halved, and a slower one with jitter loses nothing.
-	graph := fmt.Sprintf("[0:v]select='st(0,0.9*ld(0)+0.1*lt(pts-prev_pts,%d));"+
-		"not(mod(pts,2))*not(lte(pts,prev_selected_pts))*not(gt(ld(0),0.7)*lt(pts-prev_selected_pts,%[1]d))',", minFrameInterval)
+// buildDecoderGraph passes the pictures without decodeOnlyFlag, with the size of the highest rung.
+func (j *job) buildDecoderGraph() string {
+	graph := "[0:v]select='not(mod(pts,2))',"
 	if j.Source.IsInterlaced {
-		graph += "yadif=deint=interlaced,"
+		graph += "kerndeint," // yadif would hold each picture until the next.
 	}
-	graph += j.buildConversion(j.topRung().pictureSize)
-	for index, output := range slices.Backward(j.Rungs[:len(j.Rungs)-1]) {
-		graph += fmt.Sprintf(",split[rung%d][lower%[1]d];[lower%[1]d]scale=%d:%d:flags=area,setsar=1", index+1, output.Width, output.Height)
+	return graph + j.buildConversion(j.topRung().pictureSize) + ",split[samples][corner];[corner]crop=2:2:0:0[times]"
+}
+
+// buildLadderGraph scales each rung from the next higher one, which costs less than from the source.
+func buildLadderGraph(rungs []rung) string {
+	graph := "[0:v]"
+	for index, output := range slices.Backward(rungs) {
+		if graph += fmt.Sprintf("scale=%d:%d:flags=area,setsar=1", output.Width, output.Height); index > 0 {
+			graph += fmt.Sprintf(",split[rung%d][lower%[1]d];[lower%[1]d]", index)
+		}
 	}
 	return graph + "[rung0]"
 }
@@ -60,8 +63,8 @@ func (j *job) buildThumbnailGraph() string {
 		}
 	}
 	// JPEG always has the matrix of BT.601.
-	return fmt.Sprintf("select='not(mod(pts,2))*not(lt(t-prev_selected_t,%d))',%s,scale,format=rgb24,scale=out_range=full:out_color_matrix=bt601,format=yuvj420p",
-		thumbnailIntervalSeconds, j.buildConversion(size))
+	return fmt.Sprintf("select='not(lt(t-prev_selected_t,%d))',scale=%d:%d:flags=area,setsar=1,format=yuv420p,scale,format=rgb24,scale=out_range=full:out_color_matrix=bt601,format=yuvj420p",
+		thumbnailIntervalSeconds, size.Width, size.Height)
 }
 
 // buildConversion returns the filters that make a picture of the source upright, 8-bit SDR of the given size.
@@ -73,20 +76,26 @@ func (j *job) buildConversion(size pictureSize) string {
 	if j.Source.needsColorConversion() {
 		filters += j.Source.buildColorConversion()
 	} else {
-		filters = j.Source.buildDefaultMatrix() + filters + ":out_range=limited,format=yuv420p"
+		filters += ":out_range=limited,format=yuv420p"
 	}
 	return filters + rotationFilters[j.Source.QuarterTurnCount] + ",setsar=1"
 }
 
-// buildDefaultMatrix declares the matrix that players assume for a source of its size, if it declares none. They would
-// assume another one for a smaller rung.
-func (f *sourceFormat) buildDefaultMatrix() string {
+// describeOutputColors returns the description of the decoder's pictures. A source without a matrix gets the one that players
+// assume for its size, because they would assume another for a smaller rung.
+func (f *sourceFormat) describeOutputColors() bitstream.ColorDescription {
 	const minHighDefinitionHeight = 720
-	isUnspecified := f.Matrix == unspecifiedMatrix || f.Matrix == 0 && f.Primaries == 0
-	if !isUnspecified || f.Height < minHighDefinitionHeight {
-		return ""
+	if f.needsColorConversion() {
+		return bitstream.ColorDescription{Primaries: bt709Color, Transfer: bt709Color, Matrix: bt709Color}
 	}
-	return "setparams=colorspace=bt709,"
+	// A matrix of 0 is RGB, which the decoder converts with the default matrix, or else undeclared.
+	colors := bitstream.ColorDescription{
+		Primaries: cmp.Or(f.Primaries, unspecifiedColor), Transfer: cmp.Or(f.Transfer, unspecifiedColor), Matrix: cmp.Or(f.Matrix, unspecifiedColor),
+	}
+	if (f.Matrix == unspecifiedColor || f.Matrix == 0 && f.Primaries == 0) && f.Height >= minHighDefinitionHeight {
+		colors.Matrix = bt709Color
+	}
+	return colors
 }
 
 // buildColorConversion continues a scale filter, and ends in BT.709. Lookup tables take the place of zscale and tonemap,
@@ -96,7 +105,7 @@ func (f *sourceFormat) buildColorConversion() string {
 	if f.isHDR() {
 		toLinear, fromLinear = linearLightExpressions[f.Transfer], toneCurve
 	}
-	if f.Matrix == unspecifiedMatrix {
+	if f.Matrix == unspecifiedColor {
 		matrix = "bt2020"
 	}
 	gamut := cmp.Or(gamutConversions[f.Primaries], gamutConversions[bitstream.PrimariesBT2020])

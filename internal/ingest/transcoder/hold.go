@@ -2,7 +2,6 @@ package transcoder
 
 import (
 	"context"
-	"io"
 	"slices"
 
 	"vaselka/internal/media/bitstream"
@@ -30,7 +29,7 @@ func HoldCapacity(ctx context.Context, config Config, width, height int) (releas
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	// If that node fails, the stream's placement tries the others.
-	go func() { _ = placed.run(ctx, func(ctx context.Context, _ io.Writer) { <-ctx.Done() }, func(packet) {}) }()
+	go func() { _ = placed.run(ctx, nil, func(*result) {}) }()
 	return cancel, nil
 }
 
@@ -52,14 +51,14 @@ func (p *Pool) holdJob(work *job) (release func(), _ error) {
 	}, nil
 }
 
-// serveHold holds capacity for another node, until that closes conn. Only this acceptance has a body.
+// serveHold holds capacity for another node, until that closes conn.
 func (p *Pool) serveHold(conn *wire.Conn, work *job) error {
 	release, err := p.holdJob(work)
 	if err != nil {
 		return err
 	}
 	defer release()
-	_ = conn.Send(messageAcceptance, []byte("held")) // Receive reports a failure.
+	_ = conn.Send(messageAcceptance) // Receive reports a failure.
 	_, err = conn.Receive()
 	return err
 }

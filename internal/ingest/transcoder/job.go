@@ -1,6 +1,7 @@
 package transcoder
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -32,6 +33,9 @@ type sourceFormat struct {
 	bitstream.PictureFormat
 	// QuarterTurnCount is the counterclockwise rotation that makes a picture upright.
 	QuarterTurnCount int
+	Codec            media.VideoCodec
+	// ForbidsReordering is that of an H.264 SPS. See avcEndOfSequence.
+	ForbidsReordering bool
 }
 
 func (f *sourceFormat) codedSize() pictureSize { return pictureSize{f.Width, f.Height} }
@@ -61,24 +65,29 @@ func (f *sourceFormat) validate() error {
 	return nil
 }
 
-// job describes one run of ffmpeg. Its fields are exported because it is sent to other nodes as JSON.
+// job describes one pipeline. Its fields are exported because it is sent to other nodes as JSON.
 type job struct {
 	Channel string
 	// Source describes the largest pictures of the input.
 	Source sourceFormat
-	Rungs  []rung
-	// IsSparse is that of the inputFormat.
-	IsSparse, HasAudio bool
-	// IsHold asks only for the job's capacity. A node of an earlier release starts an ffmpeg, which gets no input.
+	// Rungs are encoded from the start. Decoded pictures have the size of the last one.
+	Rungs []rung
+	// IsHold asks only for the job's capacity.
 	IsHold bool
 }
 
 func (j *job) validate() error {
-	isInvalid := func(output rung) bool { return output.shortSide() < 1 || output.VideoBitrate < 1 }
-	if len(j.Rungs) == 0 || len(j.Rungs) > media.MaxRungCount || slices.ContainsFunc(j.Rungs, isInvalid) {
-		return fmt.Errorf("the ladder is %v, expected 1 to %d rungs with a size and a bitrate", j.Rungs, media.MaxRungCount)
+	return cmp.Or(j.Source.validate(), validateRungs(j.Rungs, j.Source.displaySize()))
+}
+
+func validateRungs(rungs []rung, maxSize pictureSize) error {
+	isInvalid := func(output rung) bool {
+		return output.shortSide() < 1 || (output.Width|output.Height)%2 != 0 || output.Width > maxSize.Width || output.Height > maxSize.Height || output.VideoBitrate < 1
 	}
-	return j.Source.validate()
+	if len(rungs) == 0 || len(rungs) > media.MaxRungCount || slices.ContainsFunc(rungs, isInvalid) {
+		return fmt.Errorf("the ladder is %v, expected 1 to %d rungs with a bitrate and even sides of up to %v", rungs, media.MaxRungCount, maxSize)
+	}
+	return nil
 }
 
 // accepts reports whether pictures differ from the job's source only in that they are smaller.
@@ -86,26 +95,26 @@ func (j *job) accepts(pictures *sourceFormat) bool {
 	stretch := pictures.displaySize().aspectRatio()/j.Source.displaySize().aspectRatio() - 1
 	return math.Abs(stretch) <= shapeTolerance && pictures.codedSize().megapixels() <= j.Source.codedSize().megapixels() &&
 		pictures.QuarterTurnCount == j.Source.QuarterTurnCount && pictures.IsInterlaced == j.Source.IsInterlaced &&
-		pictures.ColorDescription == j.Source.ColorDescription
+		pictures.ColorDescription == j.Source.ColorDescription && pictures.Codec == j.Source.Codec && pictures.ForbidsReordering == j.Source.ForbidsReordering
 }
 
 func (j *job) topRung() rung { return j.Rungs[len(j.Rungs)-1] }
 
-func (j *job) sumOutputMegapixels() (sum float64) {
-	for _, output := range j.Rungs {
+func sumMegapixels(rungs []rung) (sum float64) {
+	for _, output := range rungs {
 		sum += output.megapixels()
 	}
 	return sum
 }
 
 func (j *job) estimateCores() float64 {
-	cores := decodeCoresPerMegapixel*j.Source.codedSize().megapixels() + encodeCoresPerMegapixel*j.sumOutputMegapixels()
+	cores := decodeCoresPerMegapixel*j.Source.codedSize().megapixels() + encodeCoresPerMegapixel*sumMegapixels(j.Rungs)
 	if j.Source.needsColorConversion() {
 		cores += toneMappingCoresPerMegapixel * j.topRung().megapixels()
 	}
 	return cores
 }
 
-func (j *job) calculateMemoryLimit() uint64 {
-	return baseMemorySize + uint64(memorySizePerMegapixel*(j.Source.codedSize().megapixels()+j.sumOutputMegapixels()))
+func calculateMemoryLimit(input pictureSize, outputs []rung) uint64 {
+	return baseMemorySize + uint64(memorySizePerMegapixel*(input.megapixels()+sumMegapixels(outputs)))
 }

@@ -6,27 +6,27 @@ import (
 	"vaselka/internal/media"
 )
 
-// loadMeter tells a transcoder that is slower than real time from one that works off a burst of its host. It has no clock.
-type loadMeter struct {
-	outputTime time.Time
-	// lag is the part of the newest picture's delay that accrued while pictures were output slower than real time.
-	lag time.Duration
-	// droppedShare is the recent share of the video's duration that was dropped because of lag.
-	droppedShare float64
+// shareMeter measures the share of about the last two seconds' frames that have some property.
+type shareMeter struct{ share float64 }
+
+func (m *shareMeter) addSample(hasProperty bool) {
+	const weight = 1. / 60
+	if m.share *= 1 - weight; hasProperty {
+		m.share += weight
+	}
 }
 
-// recordPicture takes an output picture's delay, its interval to the previous one, and the part of that interval whose
-// pictures were omitted. It returns the delay without the wait behind a burst.
-func (m *loadMeter) recordPicture(delay, interval, omittedDuration time.Duration, now time.Time) time.Duration {
-	const averagingDuration, burstTolerance = 2 * time.Second, 500 * time.Millisecond
-	if !m.outputTime.IsZero() {
-		lag := m.lag + now.Sub(m.outputTime) - interval
-		if lag < -burstTolerance {
-			omittedDuration = 0
-		}
-		m.lag = min(max(lag, 0), delay)
-		m.droppedShare += (omittedDuration.Seconds()/interval.Seconds() - m.droppedShare) * min(interval.Seconds()/averagingDuration.Seconds(), 1)
-	}
-	m.outputTime = now
-	return min(delay, m.lag+media.PartTarget)
+// loadMeter tells a pipeline that is slower than real time from one that works off a burst of its host, or waits for its
+// frames. It has no clock.
+type loadMeter struct {
+	outputTime time.Time
+	// lag is the part of the newest frame's delay that accrued while frames were output slower than real time.
+	lag     time.Duration
+	delay   time.Duration
+	dropped shareMeter
+}
+
+// calculateLag returns the lag of a frame that is output now, and that the pipeline has owed since dueTime.
+func (m *loadMeter) calculateLag(dueTime time.Time, duration int64, now time.Time) time.Duration {
+	return max(min(m.lag+now.Sub(m.outputTime)-media.TicksToDuration(duration), now.Sub(dueTime)), 0)
 }

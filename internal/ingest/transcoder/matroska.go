@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"vaselka/internal/ingest/transcoder/pacer"
 	"vaselka/internal/media"
+	"vaselka/internal/media/bitstream"
 )
 
 // Matroska (RFC 9559) is ffmpeg's input, because it carries every codec, and its demuxer returns a frame without
@@ -27,6 +29,12 @@ const (
 	idVideo           = "\xe0"
 	idPixelWidth      = "\xb0"
 	idPixelHeight     = "\xba"
+	idColourSpace     = "\x2e\xb5\x24"
+	idColour          = "\x55\xb0"
+	idMatrix          = "\x55\xb1"
+	idRange           = "\x55\xb9"
+	idTransfer        = "\x55\xba"
+	idPrimaries       = "\x55\xbb"
 	idAudio           = "\xe1"
 	idSampleRate      = "\xb5"
 	idChannelCount    = "\x9f"
@@ -35,10 +43,12 @@ const (
 	idSimpleBlock     = "\xa3"
 
 	unknownSize = "\xff"
-	// Each track's number is its TrackType value.
-	videoTrackNumber, audioTrackNumber = 1, 2
+	// Each stream has one track.
+	trackNumber                    = 1
+	videoTrackType, audioTrackType = 1, 2
+	ticksPerMillisecond            = media.Timescale / 1000
 	// nominalFrameDuration is what encoders divide their bitrate by.
-	nominalFrameDuration = time.Second / 30
+	nominalFrameDuration = time.Second / pacer.DefaultFrameRate
 )
 
 var (
@@ -51,55 +61,64 @@ var (
 )
 
 func buildElement(id string, children ...[]byte) []byte {
+	return buildElementStart(id, 0, children...)
+}
+
+// buildElementStart returns an element without its last remainingSize bytes.
+func buildElementStart(id string, remainingSize int, children ...[]byte) []byte {
 	const eightByteSizeMarker = 1 << 56
 	body := slices.Concat(children...)
-	return append(binary.BigEndian.AppendUint64([]byte(id), eightByteSizeMarker|uint64(len(body))), body...)
+	return append(binary.BigEndian.AppendUint64([]byte(id), eightByteSizeMarker|uint64(len(body)+remainingSize)), body...)
 }
 
 func buildNumber(id string, value uint64) []byte {
 	return buildElement(id, binary.BigEndian.AppendUint64(nil, value))
 }
 
-func buildTrack(number uint64, codec string, children ...[]byte) []byte {
+func buildTrack(trackType uint64, codec string, children ...[]byte) []byte {
 	return buildElement(idTrackEntry,
-		buildNumber(idTrackNumber, number), buildNumber(idTrackType, number), buildElement(idCodec, []byte(codec)), slices.Concat(children...))
+		buildNumber(idTrackNumber, trackNumber), buildNumber(idTrackType, trackType), buildElement(idCodec, []byte(codec)), slices.Concat(children...))
 }
 
-func buildAudioTrack(audio audioFormat) []byte {
-	codecID, config := audioCodecIDs[audio.codec], []byte(audio.config)
-	if wave, isWave := waveFormats[audio.codec]; isWave {
+func buildAudioTrack(audio *audioFormat) []byte {
+	codecID, config := audioCodecIDs[audio.Codec], audio.Config
+	if wave, isWave := waveFormats[audio.Codec]; isWave {
 		// ffmpeg needs neither the byte rate nor the block size. Encoding an array cannot fail.
-		fields := [...]uint16{wave[0], uint16(audio.channelCount), uint16(audio.sampleRate), uint16(audio.sampleRate >> 16), 0, 0, 0, wave[1], 0}
+		fields := [...]uint16{wave[0], uint16(audio.ChannelCount), uint16(audio.SampleRate), uint16(audio.SampleRate >> 16), 0, 0, 0, wave[1], 0}
 		codecID = "A_MS/ACM"
 		config, _ = binary.Append(nil, binary.LittleEndian, fields)
 	}
-	return buildTrack(audioTrackNumber, codecID, buildElement(idCodecPrivate, config), buildElement(idAudio,
-		buildNumber(idSampleRate, math.Float64bits(float64(audio.sampleRate))), buildNumber(idChannelCount, uint64(max(audio.channelCount, 1)))))
+	return buildTrack(audioTrackType, codecID, buildElement(idCodecPrivate, config), buildElement(idAudio,
+		buildNumber(idSampleRate, math.Float64bits(float64(audio.SampleRate))), buildNumber(idChannelCount, uint64(max(audio.ChannelCount, 1)))))
 }
 
-// buildStreamHeader declares a picture size of 16x16, which the first SPS replaces.
-func buildStreamHeader(format inputFormat) []byte {
-	frameDuration := nominalFrameDuration
-	if format.isSparse {
-		frameDuration = sparseInterval * time.Millisecond
-	}
-	tracks := buildTrack(videoTrackNumber, videoCodecIDs[format.videoCodec], buildNumber(idDefaultDuration, uint64(frameDuration)),
-		buildElement(idVideo, buildNumber(idPixelWidth, 16), buildNumber(idPixelHeight, 16)))
-	if audio := format.audio; audio != (audioFormat{}) {
-		tracks = append(tracks, buildAudioTrack(audio)...)
-	}
+func buildVideoTrack(codecID string, size pictureSize, children ...[]byte) []byte {
+	return buildTrack(videoTrackType, codecID, buildNumber(idDefaultDuration, uint64(nominalFrameDuration)),
+		buildElement(idVideo, buildNumber(idPixelWidth, uint64(size.Width)), buildNumber(idPixelHeight, uint64(size.Height)), slices.Concat(children...)))
+}
+
+// buildCodedVideoTrack declares a picture size that the first keyframe replaces.
+func buildCodedVideoTrack(codec media.VideoCodec) []byte {
+	return buildVideoTrack(videoCodecIDs[codec], pictureSize{minShortSide, minShortSide})
+}
+
+func buildRawVideoTrack(size pictureSize, colors bitstream.ColorDescription) []byte {
+	const limitedRange = 1
+	return buildVideoTrack("V_UNCOMPRESSED", size, buildElement(idColourSpace, []byte("I420")), buildElement(idColour, buildNumber(idRange, limitedRange),
+		buildNumber(idMatrix, uint64(colors.Matrix)), buildNumber(idTransfer, uint64(colors.Transfer)), buildNumber(idPrimaries, uint64(colors.Primaries))))
+}
+
+func buildStreamHeader(track []byte) []byte {
 	return slices.Concat(buildElement(idHeader, buildElement(idDocumentType, []byte("matroska"))), []byte(idSegment+unknownSize),
-		buildElement(idInformation, buildNumber(idTimestampScale, uint64(time.Millisecond))), buildElement(idTracks, tracks))
+		buildElement(idInformation, buildNumber(idTimestampScale, uint64(time.Millisecond))), buildElement(idTracks, track))
 }
 
-func buildCluster(frame *inputFrame) []byte {
+// buildBlockHeader returns a cluster with one frame, without that frame's dataSize bytes. packetTime is in milliseconds.
+func buildBlockHeader(packetTime int64, isKeyframe bool, dataSize int) []byte {
 	const oneByteMarker, keyframeFlag = 0x80, 0x80
-	header := []byte{oneByteMarker | videoTrackNumber, 0, 0, 0}
-	if frame.isAudio {
-		header[0] = oneByteMarker | audioTrackNumber
-	}
-	if frame.isAudio || frame.isKeyframe {
+	header := []byte{oneByteMarker | trackNumber, 0, 0, 0}
+	if isKeyframe {
 		header[3] = keyframeFlag
 	}
-	return buildElement(idCluster, buildNumber(idTimestamp, uint64(frame.time)), buildElement(idSimpleBlock, header, frame.data))
+	return buildElementStart(idCluster, dataSize, buildNumber(idTimestamp, uint64(packetTime)), buildElementStart(idSimpleBlock, dataSize, header))
 }

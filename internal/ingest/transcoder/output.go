@@ -2,156 +2,147 @@ package transcoder
 
 import (
 	"slices"
-	"sync"
 	"time"
 
 	"vaselka/internal/media"
-	"vaselka/internal/media/fmp4"
+	"vaselka/internal/media/bitstream"
 )
 
-// Output is one picture of every rung, or one audio frame. In a pause of the video, a keyframe of every rung may follow that frame.
+// Output is one frame of every rung, or one audio frame. Audio precedes the video frame in which it starts, unless it is late.
 type Output struct {
 	// Format has no rung names. It has a keyframe interval once it has all tracks.
 	Format media.Format
 	Frames []media.Frame
-	// Delay is the time since the picture's input was written. It is 0 for audio.
+	// Delay is the time since the frame's picture, and every picture before it, was written. It is 0 for audio.
 	Delay time.Duration
-	// OwnDelay is Delay without the wait behind pictures that the host sent in a burst.
-	OwnDelay time.Duration
-	// DroppedShare is the recent share of the video's duration that was dropped because ffmpeg was slower than real time.
+}
+
+// Status says what limits a Transcoder. Only UndecodableShare is the host's fault, and video that the host does not send is in no field.
+type Status struct {
+	// Delay is that of the newest frame or of an overdue one, without the wait for or behind frames that the host sent in a burst.
+	Delay time.Duration
+	// DroppedShare is the recent share of the frames that ffmpeg was too slow for, or failed to encode.
 	DroppedShare float64
+	// UndecodableShare is the recent share of the host's pictures that a working decoder could not decode.
+	UndecodableShare float64
 	// PeerName names the node that runs ffmpeg, unless that is this one. Problem says why rungs are missing, if any are.
 	PeerName, Problem string
 }
 
-// collector joins the pipes of one ffmpeg process into Outputs.
-type collector struct {
-	process *process
-
-	mutex  sync.Mutex
-	format media.Format
-	// queues holds each rung's pictures until all rungs have one, so that a crash ends them at the same picture.
-	queues [][]packet
-	// needsKeyframe reports that the newest picture was discarded, so that one which refers to it cannot be decoded.
-	needsKeyframe bool
-}
-
-func newCollector(source *process) *collector {
-	count := len(source.Rungs)
-	format := media.Format{Video: make([]media.VideoTrack, count)}
-	return &collector{process: source, format: format, queues: make([][]packet, count)}
-}
-
-func (c *collector) addPacket(received packet) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	switch c.process.recordOutput(); received.pipe {
-	case thumbnailPipe:
-		c.process.transcoder.config.OnThumbnail(received.data)
-	case audioPipe:
-		c.addAudio(received)
-	default:
-		c.addVideo(received.pipe-firstRungPipe, received)
-	}
-}
-
-func (c *collector) addAudio(received packet) {
-	if received.isConfiguration {
-		c.format.AudioConfig = received.data
-		return
-	}
-	t := c.process.transcoder
-	c.emit(func(input *history, _ *Output) {
-		// The next process encodes the last audio again, which this one would pad with silence.
-		if c.process.endTime > 0 || input.format.audio != c.process.format.audio {
-			return
-		}
-		if sourceTime, isNew := input.resolveAudio(unwrapTime(received.time, input.audioDuration/ticksPerMillisecond)); isNew {
-			frames := append([]media.Frame{{Track: media.AudioTrack, DecodeTime: sourceTime, Data: received.data}}, input.takeStill(sourceTime)...)
-			t.pendingAudio = append(t.pendingAudio[max(len(t.pendingAudio)-maxHistoryFrameCount, 0):], frames)
-		}
-	})
-	c.releaseAudio()
-}
-
-// releaseAudio emits the pending audio whose pictures have been output, or all of it once the video has paused.
-func (c *collector) releaseAudio() {
-	t := c.process.transcoder
-	for isReleased := true; isReleased; {
-		isReleased = false
-		c.emit(func(input *history, output *Output) {
-			pending := t.pendingAudio
-			if len(pending) > 0 && (!input.hasOvertakenVideo(pending[0][0].DecodeTime) || !input.hasOvertakenVideo(pending[len(pending)-1][0].DecodeTime)) {
-				output.Frames, t.pendingAudio, isReleased = pending[0], pending[1:], true
-			}
-		})
-	}
-}
-
-func (c *collector) addVideo(rungIndex int, received packet) {
-	if received.isConfiguration {
-		configuration, _ := fmp4.ParseAVCConfiguration(received.data) // Without one, the parameter sets are in band.
-		configuration.Rung.Bitrate = c.process.Rungs[rungIndex].VideoBitrate + audioBitrate
-		c.format.Video = slices.Clone(c.format.Video)
-		c.format.Video[rungIndex] = configuration.VideoTrack
-		return
-	}
-	c.queues[rungIndex] = append(c.queues[rungIndex], received)
-	if slices.ContainsFunc(c.queues, func(queue []packet) bool { return len(queue) == 0 }) {
-		return
-	}
-	frames := make([]media.Frame, len(c.queues))
-	for index, queue := range c.queues {
-		frames[index], c.queues[index] = media.Frame{Track: index, Data: queue[0].data}, queue[1:]
-	}
-	c.emit(func(input *history, output *Output) {
-		c.resolvePicture(input, unwrapTime(received.time, input.decodeTime/ticksPerMillisecond), frames, output)
-	})
-	c.releaseAudio()
-}
-
-func (c *collector) resolvePicture(input *history, outputTime int64, frames []media.Frame, output *Output) {
-	previousTime, load, now := input.videoOutputTime, &c.process.transcoder.load, time.Now()
-	source, followsLoss := input.resolveVideo(outputTime)
-	if source == nil {
-		input.resolveFiller(outputTime, frames)
-		c.needsKeyframe = true
-		return
-	}
-	if areKeyframes(frames) {
-		input.keyframeSourceTime, c.needsKeyframe = source.sourceTime, false
-	}
-	for index := range frames {
-		frames[index].DecodeTime, frames[index].CaptureTime, frames[index].FollowsLoss = source.sourceTime, source.captureTime, followsLoss || c.needsKeyframe
-	}
-	output.Frames, output.Delay, c.needsKeyframe = frames, now.Sub(source.arrivalTime), false
-	output.OwnDelay = load.recordPicture(output.Delay,
-		time.Duration(source.time-previousTime)*time.Millisecond, time.Duration(input.omittedDuration)*time.Millisecond, now)
-	output.DroppedShare = load.droppedShare
-}
-
-// emit sends the Output that fill completes, unless it has no frames or its process is obsolete.
-func (c *collector) emit(fill func(*history, *Output)) {
-	t, output := c.process.transcoder, Output{Format: c.format, PeerName: c.process.peerName, Problem: c.process.problem}
-	if c.format.AudioConfig != nil || c.process.format.audio == (audioFormat{}) {
-		output.Format.KeyframeInterval = time.Second
-	}
+// GetStatus may be called once transcoding has started.
+func (t *Transcoder) GetStatus() Status {
 	t.mutex.Lock()
-	if c.process.ctx.Err() == nil {
-		fill(&t.history, &output)
+	defer t.mutex.Unlock()
+	return Status{
+		Delay: max(min(t.load.delay, t.load.lag+media.PartTarget), t.measureLag(0, time.Now())), DroppedShare: t.load.dropped.share,
+		UndecodableShare: max(t.video.undecodable.share, t.rejected.share), PeerName: t.run.peerName, Problem: t.run.problem,
 	}
-	if output.Delay > 0 {
-		t.failureCount = 0
-		select {
-		case c.process.pictureOutputs <- struct{}{}:
-		default:
-		}
+}
+
+// measureLag returns the lag of a frame of the given duration that is output now. The caller holds the mutex.
+func (t *Transcoder) measureLag(duration int64, now time.Time) time.Duration {
+	if due := t.findDueFrame(); due != nil {
+		return t.load.calculateLag(due.planTime, duration, now)
 	}
+	return 0
+}
+
+// handleResult turns a result of the current pipeline into outputs, and waits until they have been read.
+func (t *Transcoder) handleResult(received *result) {
+	if received.Kind == resultThumbnail {
+		t.config.OnThumbnail(slices.Concat(received.payloads...))
+		return
+	}
+	t.outputMutex.Lock()
+	defer t.outputMutex.Unlock()
+	t.mutex.Lock()
+	outputs := t.resolveResult(received, time.Now())
 	t.mutex.Unlock()
-	if len(output.Frames) > 0 {
+	for _, output := range outputs {
 		select {
 		case t.outputs <- output:
 		case <-t.ctx.Done():
 		}
 	}
+}
+
+func (t *Transcoder) resolveResult(received *result, now time.Time) []Output {
+	switch received.Kind {
+	case resultAudioConfig:
+		if t.audioConfig = slices.Concat(received.payloads...); t.format.AudioConfig == nil {
+			t.format.AudioConfig = t.audioConfig
+		}
+		return nil
+	case resultAudio:
+		// The next pipeline encodes the last audio again, which this one would pad with silence.
+		if t.run.needsNextJob {
+			return nil
+		} else if decodeTime, isNew := t.audio.resolveOutput(received.Index); isNew {
+			frames := []media.Frame{{Track: media.AudioTrack, DecodeTime: decodeTime, Data: slices.Concat(received.payloads...)}}
+			t.pendingAudio = append(t.pendingAudio[max(len(t.pendingAudio)-maxAudioFrameCount, 0):], Output{Format: media.Format{AudioConfig: t.audioConfig}, Frames: frames})
+		}
+		return t.releaseAudio()
+	default:
+		return t.resolveFrame(received, now)
+	}
+}
+
+func (t *Transcoder) resolveFrame(received *result, now time.Time) []Output {
+	position, isFound := t.video.findFrame(received.Index)
+	if received.Tracks != nil {
+		t.format.Video = received.Tracks
+	}
+	if !isFound || received.Kind == resultEncoded && len(received.payloads) != len(t.format.Video) {
+		return nil
+	}
+	frame := t.video.frames[position]
+	lag := t.measureLag(frame.duration, now)
+	t.run.resultIndex, t.run.passedPictureID = max(t.run.resultIndex, frame.index), max(t.run.passedPictureID, frame.picture.id)
+	t.rejected.addSample(received.Kind == resultUndecodable)
+	// A pipeline that keeps up with real time skips only a burst of the host.
+	t.load.dropped.addSample(received.Kind == resultOmitted || received.Kind == resultSkipped && t.load.lag > media.PartTarget)
+	if received.Kind != resultEncoded {
+		t.video.frames = slices.Delete(t.video.frames, position, position+1)
+		return nil
+	}
+	t.video.frames = slices.Delete(t.video.frames, 0, position+1)
+	t.video.discardPicturesBefore(frame.picture.keyframeID)
+	t.load.lag, t.load.delay, t.load.outputTime = lag, max(now.Sub(frame.availableTime), 1), now
+
+	followsLoss := t.keyframes.HasStarted && (frame.followsLoss || frame.index != t.nextOutputIndex)
+	if followsLoss || !t.keyframes.HasStarted {
+		t.audioStartTime = frame.startTime
+	}
+	t.keyframes, t.nextOutputIndex, t.failureCount = received.Keyframes, frame.index+1, 0
+	outputs, frames := t.releaseAudio(), make([]media.Frame, len(received.payloads))
+	for index, data := range received.payloads {
+		if len(frame.captions) > 0 {
+			data = bitstream.InsertCaptions(data, frame.captions)
+		}
+		frames[index] = media.Frame{
+			Track: index, DecodeTime: frame.startTime, Duration: uint32(frame.duration), CaptureTime: frame.captureTime, FollowsLoss: followsLoss,
+			IsKeyframe: bitstream.InspectFrame(media.VideoH264, data).IsRandomAccess, Data: data,
+		}
+	}
+	return append(outputs, Output{Format: t.describeFormat(), Frames: frames, Delay: t.load.delay})
+}
+
+// releaseAudio returns the audio that starts before the end of the output video, without that beside lost video.
+func (t *Transcoder) releaseAudio() (outputs []Output) {
+	for t.keyframes.HasStarted && len(t.pendingAudio) > 0 && t.pendingAudio[0].Frames[0].DecodeTime < t.keyframes.EndTime {
+		next := t.pendingAudio[0]
+		t.pendingAudio, t.format.AudioConfig = t.pendingAudio[1:], next.Format.AudioConfig
+		if next.Format = t.describeFormat(); next.Frames[0].DecodeTime >= t.audioStartTime-audioTolerance*ticksPerMillisecond {
+			outputs = append(outputs, next)
+		}
+	}
+	return outputs
+}
+
+func (t *Transcoder) describeFormat() media.Format {
+	format := t.format
+	if format.AudioConfig != nil || t.audio.format == nil {
+		format.KeyframeInterval = time.Second
+	}
+	return format
 }

@@ -9,24 +9,15 @@ import (
 	"vaselka/internal/media"
 )
 
-// packet is a thumbnail, or the content of an FLV tag with H.264 or AAC.
+// packet is the content of an FLV tag with H.264 or AAC.
 type packet struct {
-	pipe            int
 	time            int64
 	isConfiguration bool
 	data            []byte
 }
 
-// readPipe calls handle for each packet of one of ffmpeg's outputs, until reading fails.
-func readPipe(pipe int, output io.Reader, handle func(packet)) {
-	if pipe == thumbnailPipe {
-		readThumbnails(output, handle)
-	} else {
-		readTags(pipe, output, handle)
-	}
-}
-
-func readTags(pipe int, output io.Reader, handle func(packet)) {
+// readTags calls handle for each packet of an output of ffmpeg, until reading fails.
+func readTags(output io.Reader, handle func(packet)) {
 	const fileHeaderSize, tagHeaderSize, tagTrailerSize = 13, 11, 4
 	const configurationType, frameType = 0, 1
 	// payloadOffsets is keyed by the tag types of audio and video.
@@ -44,7 +35,7 @@ func readTags(pipe int, output io.Reader, handle func(packet)) {
 		}
 		if offset, isMedia := payloadOffsets[header[0]]; isMedia && size > offset && body[1] <= frameType {
 			timestamp := int64(header[7])<<24 | int64(binary.BigEndian.Uint32(header[4:])>>8)
-			handle(packet{pipe: pipe, time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]})
+			handle(packet{time: timestamp, isConfiguration: body[1] == configurationType, data: body[offset:size]})
 		}
 	}
 }
@@ -55,14 +46,14 @@ func unwrapTime(packetTime, expectedTime int64) int64 {
 }
 
 // readThumbnails reads the format of ffmpeg's mpjpeg muxer.
-func readThumbnails(output io.Reader, handle func(packet)) {
+func readThumbnails(output io.Reader, handle func(image []byte)) {
 	for parts := multipart.NewReader(output, "ffmpeg"); ; {
 		part, err := parts.NextPart()
 		if err != nil {
 			return
 		}
 		if image, err := io.ReadAll(io.LimitReader(part, media.MaxFrameSize)); err == nil {
-			handle(packet{pipe: thumbnailPipe, data: image})
+			handle(image)
 		}
 	}
 }

@@ -5,47 +5,37 @@ import (
 	"slices"
 )
 
-// recovery finds the pictures after a loss that refer to lost ones although a keyframe precedes them: the leading pictures
-// of an open GOP, and those of an intra refresh that is not complete.
-type recovery struct {
-	// remainingCount is the number of reference pictures until the decoder has recovered.
+// maxRecoveryPointCount covers the intra refreshes that can overlap.
+const maxRecoveryPointCount = 16
+
+// recoveryPoint is a keyframe. The leading pictures of an open GOP, and those of an intra refresh that is not complete,
+// follow it and still refer to pictures before it.
+type recoveryPoint struct {
+	id int64
+	// remainingCount is the number of reference pictures until a decoder that starts here has recovered.
 	remainingCount int
-	// intactTime is the time of the first intact picture, or math.MaxInt64 until that arrives.
+	// intactTime is the presentation time of that decoder's first intact picture, or math.MaxInt64 until that arrives.
 	intactTime int64
 }
 
-func (r *recovery) isPending() bool { return r.intactTime == math.MaxInt64 }
+// recoveryPoints holds the newest keyframes since the last loss, in decode order.
+type recoveryPoints []recoveryPoint
 
-// isDamaged takes each picture in decode order. recoveryCount is that of a keyframe's recovery point, or 0.
-func (r *recovery) isDamaged(picture *inputFrame, followsLoss bool, recoveryCount int) bool {
-	if followsLoss || picture.isKeyframe && r.isPending() && recoveryCount < r.remainingCount {
-		r.remainingCount, r.intactTime = recoveryCount, math.MaxInt64
+// addPicture takes each picture in decode order, and sets its keyframeID. It returns false if no keyframe gives it intact.
+func (r *recoveryPoints) addPicture(added *picture) (isIntact bool) {
+	if added.isKeyframe {
+		*r = append(slices.Delete(*r, 0, max(len(*r)-maxRecoveryPointCount+1, 0)), recoveryPoint{added.id, added.recoveryCount, math.MaxInt64})
 	}
-	if r.isPending() && r.remainingCount == 0 {
-		r.intactTime = picture.time
-	} else if r.isPending() && isReference(picture.data) {
-		r.remainingCount--
-	}
-	return picture.time < r.intactTime
-}
-
-// discardIncompleteGroup is called at a loss. It keeps the pictures that are presented after lost B-frames from being output,
-// because they would precede the loss's mark. It returns the decode time that the picture presented last has without reordering.
-func (h *history) discardIncompleteGroup() (endTime int64) {
-	times := make([]int64, len(h.recentPictures))
-	for index := range times {
-		times[index] = h.recentPictures[index].time * ticksPerMillisecond
-	}
-	slices.Sort(times)
-	for index := 1; index < len(times); index++ {
-		if times[index] < h.decodeTime-h.decodeInterval/2 || times[index]-times[index-1] <= h.decodeInterval*3/2 {
-			continue
+	for index := range *r {
+		point := &(*r)[index]
+		if point.intactTime == math.MaxInt64 && point.remainingCount == 0 {
+			point.intactTime = added.presentationTime
+		} else if point.remainingCount > 0 && added.isReference {
+			point.remainingCount--
 		}
-		for position := range h.frames {
-			frame := &h.frames[position]
-			frame.isDamaged = frame.isDamaged || !frame.isAudio && frame.time*ticksPerMillisecond >= times[index]
+		if point.intactTime <= added.presentationTime {
+			added.keyframeID, isIntact = point.id, true
 		}
-		break
 	}
-	return max(h.decodeTime, slices.Max(append(times, 0))-h.reorderDelay)
+	return isIntact
 }

@@ -3,45 +3,50 @@ package transcoder
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 	"sync"
 	"time"
 
-	"vaselka/internal/media/codec"
+	"vaselka/internal/media"
 	"vaselka/internal/transport/wire"
 )
 
-// serviceName is the peer service that runs one job's ffmpeg for a node without spare CPU.
+// serviceName is the peer service that runs one job's pipeline for a node without spare CPU.
 const serviceName = "transcode"
 
 const (
-	// The client sends a job as JSON, then the bytes of ffmpeg's input, and then its end.
+	// The client sends a job as JSON, then commands, and then their end.
 	messageJob wire.MessageType = iota + 1
-	messageInput
-	messageInputEnd
-	// The server sends an acceptance and the output packets. Its last message is an exit, with an error's text or none.
+	messageCommand
+	messageCommandsEnd
+	// The server sends an acceptance and results. Its last message is an exit, with an error's text or none.
 	messageAcceptance
-	messageOutput
+	messageResult
 	messageExit
+	// messageUndecodable is the exit with errUndecodable.
+	messageUndecodable
 )
 
 var connOptions = wire.Options{
-	MaxMessageSize: maxHistorySize, MaxQueuedBytes: 2 * maxHistorySize, HeartbeatInterval: 100 * time.Millisecond, SilenceTimeout: 700 * time.Millisecond,
+	MaxMessageSize: maxReplaySize, MaxQueuedBytes: 2 * maxReplaySize, HeartbeatInterval: 100 * time.Millisecond, SilenceTimeout: 700 * time.Millisecond,
 }
 
 // RegisterService lets other nodes use the pool's spare capacity, until isDraining returns true.
 func (p *Pool) RegisterService(server *wire.Server, isDraining func() bool) {
 	server.Handle(serviceName, connOptions, func(conn *wire.Conn) {
-		var text string
+		exitType, text := messageExit, ""
 		if isDraining() {
 			text = "the node is draining"
-		} else if err := p.serveJob(conn); err != nil {
+		} else if err := p.serveJob(conn); errors.Is(err, errUndecodable) {
+			exitType = messageUndecodable
+		} else if err != nil {
 			text = err.Error()
 		}
-		_ = conn.Send(messageExit, []byte(text)) // The connection is closed next.
+		_ = conn.Send(exitType, []byte(text)) // The connection is closed next.
 	})
 }
 
@@ -68,17 +73,50 @@ func (p *Pool) serveJob(conn *wire.Conn) error {
 	}()
 	// A failure to send or receive closes the connection, which kills ffmpeg.
 	_ = conn.Send(messageAcceptance)
-	return run(ctx, func(ctx context.Context, stdin io.Writer) {
-		for message, err := conn.Receive(); err == nil && message.Type == messageInput && ctx.Err() == nil; message, err = conn.Receive() {
-			_, _ = stdin.Write(message.Body) // The exit status reports a failure.
+	commands := make(chan *command)
+	go receiveCommands(ctx, conn, commands)
+	return run(ctx, commands, func(output *result) { _ = sendMessage(conn, messageResult, output, output.payloads...) })
+}
+
+func receiveCommands(ctx context.Context, conn *wire.Conn, commands chan<- *command) {
+	defer close(commands)
+	for message, err := conn.Receive(); err == nil && message.Type == messageCommand; message, err = conn.Receive() {
+		next := new(command)
+		payloads, err := decodeMessage(message.Body, next)
+		if err != nil {
+			conn.Close()
+			return
 		}
-	}, func(output packet) {
-		var header codec.Encoder
-		header.Count(output.pipe)
-		header.Int(output.time)
-		header.Bool(output.isConfiguration)
-		_ = conn.Send(messageOutput, header.Buffer, output.data)
-	})
+		next.data = slices.Concat(payloads...)
+		select {
+		case commands <- next:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// sendMessage sends header as JSON, and then the payloads. Each follows its size.
+func sendMessage(conn *wire.Conn, messageType wire.MessageType, header any, payloads ...[]byte) error {
+	text, err := json.Marshal(header)
+	var chunks [][]byte
+	for _, chunk := range append([][]byte{text}, payloads...) {
+		chunks = append(chunks, binary.AppendUvarint(nil, uint64(len(chunk))), chunk)
+	}
+	return cmp.Or(err, conn.Send(messageType, chunks...))
+}
+
+func decodeMessage(body []byte, header any) (payloads [][]byte, _ error) {
+	for len(body) > 0 && len(payloads) <= media.MaxRungCount {
+		size, prefixSize := binary.Uvarint(body)
+		if prefixSize <= 0 || size > uint64(len(body)-prefixSize) {
+			break
+		}
+		payloads, body = append(payloads, body[prefixSize:][:size:size]), body[prefixSize:][size:]
+	}
+	if len(payloads) == 0 || len(body) > 0 {
+		return nil, fmt.Errorf("a message of the service %q is malformed after %d payloads", serviceName, len(payloads))
+	}
+	return payloads[1:], json.Unmarshal(payloads[0], header)
 }
 
 // newRemoteRunner reserves capacity on the node at address, until its runner has returned.
@@ -94,44 +132,53 @@ func (p *Pool) newRemoteRunner(ctx context.Context, work *job, address string) (
 	if response, err := conn.Receive(); err != nil || response.Type != messageAcceptance {
 		conn.Close()
 		return nil, cmp.Or(err, fmt.Errorf("%.300s", response.Body))
-	} else if work.IsHold && len(response.Body) == 0 {
-		conn.Close() // A node of an earlier release would count the hold among the channel's transcoders.
 	}
-	return remoteProcess{conn, len(work.Rungs)}.run, nil
+	return remotePipeline{conn}.run, nil
 }
 
-// remoteProcess is an accepted job. As an io.Writer it is ffmpeg's input, and keeps the written bytes.
-type remoteProcess struct {
-	conn      *wire.Conn
-	rungCount int
-}
+// remotePipeline is an accepted job.
+type remotePipeline struct{ conn *wire.Conn }
 
-func (r remoteProcess) Write(data []byte) (int, error) {
-	return len(data), r.conn.Send(messageInput, data)
-}
-
-func (r remoteProcess) run(ctx context.Context, writeInput func(context.Context, io.Writer), handleOutput func(packet)) error {
-	var input sync.WaitGroup
-	defer input.Wait()
+func (r remotePipeline) run(ctx context.Context, commands <-chan *command, handleResult func(*result)) error {
+	var sender sync.WaitGroup
+	defer sender.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, r.conn.Close)
-	input.Go(func() {
-		writeInput(ctx, r)
-		_ = r.conn.Send(messageInputEnd) // Receive reports a failure.
-	})
+	sender.Go(func() { r.sendCommands(ctx, commands) })
 	for {
 		switch message, err := r.conn.Receive(); {
 		case err != nil:
 			// The error is not wrapped, because io.EOF would mean the end of the stream.
 			return errors.New("the node that runs ffmpeg failed: " + err.Error())
-		case message.Type == messageOutput:
-			fields := codec.NewDecoder(message.Body)
-			handleOutput(packet{pipe: fields.Count(firstRungPipe + r.rungCount - 1), time: fields.Int(), isConfiguration: fields.Bool(), data: fields.Rest()})
+		case message.Type == messageResult:
+			output := new(result)
+			if output.payloads, err = decodeMessage(message.Body, output); err != nil {
+				return err
+			}
+			handleResult(output)
+		case message.Type == messageUndecodable:
+			return errUndecodable
 		case len(message.Body) > 0:
 			return fmt.Errorf("%.300s", message.Body)
 		default:
 			return nil
+		}
+	}
+}
+
+// sendCommands leaves a failure to Receive.
+func (r remotePipeline) sendCommands(ctx context.Context, commands <-chan *command) {
+	for {
+		select {
+		case next, isOpen := <-commands:
+			if !isOpen {
+				_ = r.conn.Send(messageCommandsEnd)
+				return
+			}
+			_ = sendMessage(r.conn, messageCommand, next, next.data)
+		case <-ctx.Done():
+			return
 		}
 	}
 }

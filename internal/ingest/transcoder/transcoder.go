@@ -1,5 +1,8 @@
-// Package transcoder turns a host's single rendition into a ladder, with an ffmpeg process on this node or another. A
-// process that exits, hangs or no longer fits the stream is replaced, and the next one continues its output.
+// Package transcoder turns a host's single rendition into a ladder.
+//
+// A pacer assigns one of the host's pictures to each frame of a constant rate. A pipeline, on this node or another, decodes the
+// pictures, holds them, and encodes those frames. A pipeline that fails or no longer fits the stream is replaced, and the next
+// one continues its output.
 package transcoder
 
 import (
@@ -9,45 +12,52 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"vaselka/internal/ingest/transcoder/pacer"
 	"vaselka/internal/media"
 	"vaselka/internal/transport/wait"
 )
 
 const (
-	// maxFailureCount is the number of consecutive processes that may fail without a picture.
+	// maxFailureCount is the number of consecutive pipelines that may fail without a picture.
 	maxFailureCount = 3
-	// A transcoder may start maxStartCount processes at once, and startRate per second after that.
+	// A transcoder may start maxStartCount pipelines at once, and startRate per second after that.
 	maxStartCount = 20
 	startRate     = 0.25
-	// maxReplayCount is the number of pictures that a new process decodes again, if the host can send a keyframe instead.
+	// maxReplayCount is the number of pictures that a new pipeline decodes again, if the host can send a keyframe instead.
 	maxReplayCount = 90
-	// After another node's process has failed, capacity is sought every placementInterval: for passThroughDelay, or for
+	// After another node's pipeline has failed, capacity is sought every placementInterval: for passThroughDelay, or for
 	// placementTimeout if the alternative is to refuse the host.
 	placementInterval = 200 * time.Millisecond
 	passThroughDelay  = 3 * time.Second
 	placementTimeout  = 30 * time.Second
-	// refitDelay is the milliseconds for which a ladder outlasts its source's size, which spares an adapting source discontinuities.
-	refitDelay = 60_000
+	// refitDelay is the time in ticks for which a ladder outlasts its source's size, which spares an adapting source discontinuities.
+	refitDelay = 60 * media.Timescale
+	// maxHeldFrameCount is the number of frames that an encoder's threads may hold until further ones arrive.
+	maxHeldFrameCount = maxThreadCount
+	// maxBacklogAge is the wait of a frame at which the decoder is taken to be slower than real time.
+	maxBacklogAge = 4 * progressTimeout
+	// closeTimeout bounds the output of a closed input.
+	closeTimeout = 2 * progressTimeout
 )
 
 var (
 	errFormatChanged = errors.New("the input's format changed")
-	errBehind        = errors.New("ffmpeg outputs no pictures, or cannot decode in real time")
+	errBehind        = errors.New("ffmpeg cannot decode in real time")
 )
 
 // formatError reports a source that no node transcodes.
 type formatError struct{ error }
 
-// IsCausedByFormat reports whether transcoding has failed with err because of the format of the host's stream, or its changes.
+// IsCausedByFormat reports whether transcoding has failed with err because of the host's stream: its format, its changes, or its data.
 func IsCausedByFormat(err error) bool {
 	_, isUnsupported := errors.AsType[formatError](err)
-	return isUnsupported || errors.Is(err, errFormatChanged)
+	return isUnsupported || errors.Is(err, errFormatChanged) || errors.Is(err, errUndecodable)
 }
 
 // Config describes one Transcoder.
@@ -56,6 +66,8 @@ type Config struct {
 	Channel string
 	// Ladder is DefaultLadder if it is empty.
 	Ladder []media.RungTarget
+	// StartTime, unless it is 0, is the decode time before which the stream is only decoded.
+	StartTime int64
 	// RequestKeyframe is nil unless the host sends keyframes on request. It must not block.
 	RequestKeyframe func()
 	// OnThumbnail receives a JPEG image every few seconds.
@@ -72,21 +84,29 @@ type Transcoder struct {
 	outputs     chan Output
 	task        sync.WaitGroup
 	reservation reservation
-	// canPassThrough is set before the first process starts.
+	// canPassThrough is set before the first pipeline starts.
 	canPassThrough bool
+	// outputMutex keeps the outputs of concurrent results in order. It is locked before mutex.
+	outputMutex sync.Mutex
 
-	mutex     sync.Mutex
-	history   history
-	lookahead lookaheadQueue
-	load      loadMeter
-	// pendingAudio holds the frames of the audio Outputs that wait for their pictures.
-	pendingAudio  [][]media.Frame
+	mutex         sync.Mutex
+	video         videoPlan
+	audio         audioPlan
+	encodedLadder []media.RungTarget
 	isInputClosed bool
 	failureCount  int
-	// silenceTimer calls handleSilence while no frame arrives.
-	silenceTimer *time.Timer
-	// process is nil until the first keyframe.
-	process *process
+	// run is nil until the first keyframe.
+	run *run
+
+	// These describe the output. audioConfig is that of the newest encoded audio, and pendingAudio waits for its video.
+	format                          media.Format
+	keyframes                       pacer.KeyframeSchedule
+	nextOutputIndex, audioStartTime int64
+	audioConfig                     []byte
+	pendingAudio                    []Output
+	load                            loadMeter
+	// rejected measures the frames whose pictures the decoder did not output.
+	rejected shareMeter
 }
 
 // New returns a Transcoder that starts ffmpeg at its first keyframe.
@@ -94,111 +114,82 @@ func New(config Config) *Transcoder {
 	if len(config.Ladder) == 0 {
 		config.Ladder = DefaultLadder
 	}
-	t := &Transcoder{config: config, outputs: make(chan Output), reservation: reservation{channel: config.Channel}}
+	t := &Transcoder{config: config, outputs: make(chan Output), reservation: reservation{channel: config.Channel}, video: videoPlan{startTime: config.StartTime}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
-	t.silenceTimer = time.AfterFunc(math.MaxInt64, t.handleSilence)
-	context.AfterFunc(t.ctx, func() { t.silenceTimer.Stop() })
 	return t
 }
 
-// Write queues the audio and the first video track, and never waits for ffmpeg. It reports whether transcoding has started.
+// Write takes the classifier's audio and first video track, and never waits for ffmpeg. It reports whether transcoding has started.
 // An error means that the stream cannot be transcoded.
 func (t *Transcoder) Write(declared media.Format, frames []media.Frame) (isStarted bool, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if err := cmp.Or(context.Cause(t.ctx), t.history.declare(&declared)); err != nil {
+	if err := cmp.Or(context.Cause(t.ctx), t.audio.declare(&declared)); err != nil {
 		t.cancel(err)
 		return false, err
 	}
-	t.history.recordBatch(frames)
-	for _, frame := range frames {
-		t.addFrames(t.lookahead.takeDueFrames(declaredFrame{Frame: frame, declared: declared}, time.Now()))
+	now := time.Now()
+	for index := range frames {
+		if frame := &frames[index]; frame.Track == media.AudioTrack {
+			t.audio.addFrame(frame)
+		} else if frame.Track == 0 {
+			t.video.addFrame(&declared.Video[0], frame, now)
+		}
 	}
-	if t.process == nil && t.history.hasKeyframe {
+	if t.run == nil && t.video.hasStarted {
 		t.canPassThrough = declared.CheckCodecs() == nil && t.config.RequestKeyframe == nil
 		placed, err := t.config.Pool.placeJob(t.ctx, t.planJob(), &t.reservation, !t.canPassThrough)
 		if err != nil {
 			return false, err
 		}
-		first := t.startProcess(placed, t.history.format)
-		t.task.Go(func() { t.superviseProcesses(first) })
+		first := t.startRun(placed, now)
+		t.task.Go(func() { t.superviseRuns(first) })
 	}
-	return t.process != nil, nil
+	t.sendCommands(now)
+	return t.run != nil, nil
 }
 
-// addFrames passes frames to the history and the process. The caller holds the mutex.
-func (t *Transcoder) addFrames(frames []declaredFrame) {
-	for index := range frames {
-		if frame := t.history.add(&frames[index].declared, &frames[index].Frame, time.Now()); frame != nil && t.process != nil {
-			t.process.addFrame(frame)
-			t.silenceTimer.Reset(flushDelay)
-		}
-	}
-}
-
-// handleSilence takes the place of the audio that would make ffmpeg output the last pictures before a pause.
-func (t *Transcoder) handleSilence() {
+// SetEncodedLadder replaces the encoder at the next keyframe, while the decoder keeps running. No rung is larger than those of
+// Config.Ladder, which an empty ladder restores.
+func (t *Transcoder) SetEncodedLadder(ladder []media.RungTarget) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.ctx.Err() != nil || t.process.isInputClosed {
-		return
-	}
-	t.addFrames(t.lookahead.takeExpiredFrames(time.Now()))
-	filler, isFinal := t.history.buildSilenceFiller(time.Now())
-	if t.process.queueFiller(filler); !isFinal || len(t.lookahead.frames) > 0 {
-		t.silenceTimer.Reset(nominalFrameDuration)
-	}
+	t.encodedLadder = slices.Clone(ladder)
+	t.sendCommands(time.Now())
 }
 
-// planJob returns the job for the newest pictures. The caller holds the mutex.
+// planJob returns the job for the next frame. The caller holds the mutex.
 func (t *Transcoder) planJob() job {
-	source := t.history.pictures.source
-	if p := t.process; p != nil && p.accepts(&source) && t.history.decodeTime/ticksPerMillisecond-t.history.sourceChangeTime < refitDelay {
-		source = p.Source
+	source := t.video.source
+	if len(t.video.frames) > 0 {
+		source = t.video.frames[0].picture.source
 	}
-	return job{
-		Channel: t.config.Channel, Source: source, Rungs: fitLadder(t.config.Ladder, source.displaySize()),
-		IsSparse: t.history.format.isSparse, HasAudio: t.history.format.audio != audioFormat{},
+	if t.run != nil && t.run.accepts(source) && t.video.decodeTime-t.video.sourceChangeTime < refitDelay {
+		source = &t.run.Source
 	}
+	return job{Channel: t.config.Channel, Source: *source, Rungs: fitLadder(t.config.Ladder, source.displaySize())}
 }
 
-// startProcess returns a process whose input holds the history. The caller holds the mutex.
-func (t *Transcoder) startProcess(placed *placement, format inputFormat) *process {
-	t.history.trim()
-	t.history.pause = pause{}
-	if count := t.history.countPictures(); t.config.RequestKeyframe != nil && (count == 0 || count > maxReplayCount) {
-		t.history.discardPictures()
-		t.config.RequestKeyframe()
-	} else if count == 0 && !t.history.incomplete.isKeyframe {
-		t.history.discardPictures()
-	}
-	t.process = &process{
-		placement: placed, format: format, transcoder: t, input: make(chan *inputFrame, 2*maxHistoryFrameCount), pictureOutputs: make(chan struct{}, 1),
-	}
-	t.process.ctx, t.process.stop = context.WithCancelCause(t.ctx)
-	t.process.startTime = t.history.decodeTime / ticksPerMillisecond
-	for _, frame := range t.history.frames {
-		t.process.queueFrame(&frame)
-	}
-	if t.isInputClosed {
-		t.process.closeInput()
-	}
-	return t.process
+// startRun replaces the current run. The caller holds the mutex, and then calls sendCommands.
+func (t *Transcoder) startRun(placed *placement, now time.Time) *run {
+	t.run = &run{placement: placed, commands: make(chan *command, 2*maxQueuedCommandCount), startTime: t.video.decodeTime, rungs: placed.Rungs, resultIndex: -1}
+	t.run.ctx, t.run.stop = context.WithCancelCause(t.ctx)
+	t.load.outputTime = cmp.Or(t.load.outputTime, now)
+	return t.run
 }
 
-// superviseProcesses runs one process after another, until the output ends.
-func (t *Transcoder) superviseProcesses(current *process) {
+// superviseRuns runs one pipeline after another, until the output ends.
+func (t *Transcoder) superviseRuns(current *run) {
 	defer t.config.Pool.release(&t.reservation)
-	for starts, startsAfterLoss := rate.NewLimiter(startRate, maxStartCount), rate.NewLimiter(startRate, maxStartCount); ; {
-		cause := current.execute()
+	for starts := rate.NewLimiter(startRate, maxStartCount); ; {
+		cause := current.execute(t.handleResult)
 		t.mutex.Lock()
-		endsAtLoss := current.endsAtLoss
-		err := t.handleExit(cause, endsAtLoss || starts.Allow())
-		next, format := t.planJob(), t.history.format
-		t.mutex.Unlock()
-		if endsAtLoss && err == nil {
-			err = startsAfterLoss.Wait(t.ctx) // A lossy uplink delays transcoding, and does not end it.
+		err := t.handleExit(cause, starts.Allow())
+		if err == nil {
+			t.prepareReplay(cause, time.Now())
 		}
+		next := t.planJob()
+		t.mutex.Unlock()
 		var placed *placement
 		if err == nil {
 			placed, err = t.placeNextJob(next, current.peerName != "")
@@ -208,12 +199,13 @@ func (t *Transcoder) superviseProcesses(current *process) {
 			return
 		}
 		t.mutex.Lock()
-		current = t.startProcess(placed, format)
+		current = t.startRun(placed, time.Now())
+		t.sendCommands(time.Now())
 		t.mutex.Unlock()
 	}
 }
 
-// placeNextJob outlasts a short partition from the node that ran the previous process.
+// placeNextJob outlasts a short partition from the node that ran the previous pipeline.
 func (t *Transcoder) placeNextJob(next job, wasRemote bool) (*placement, error) {
 	deadline := time.Now().Add(passThroughDelay)
 	if !t.canPassThrough {
@@ -227,22 +219,41 @@ func (t *Transcoder) placeNextJob(next job, wasRemote bool) (*placement, error) 
 	}
 }
 
-// handleExit returns the error of Read, or nil if another process follows. cause is nil if the process ended with its input.
+// handleExit returns the error of Read, or nil if another pipeline follows. cause is nil if the pipeline ended with its commands.
 func (t *Transcoder) handleExit(cause error, mayStart bool) error {
 	switch t.failureCount++; {
-	case t.ctx.Err() != nil || t.isInputClosed && t.process.endTime == 0:
+	case t.ctx.Err() != nil || t.isInputClosed && !t.run.needsNextJob:
 		return io.EOF
 	case t.failureCount > maxFailureCount:
-		return cmp.Or(cause, errBehind)
+		return cmp.Or(cause, errFormatChanged)
 	case !mayStart:
 		return fmt.Errorf("ffmpeg was restarted too often: %w", cmp.Or(cause, errFormatChanged))
-	case cause == nil:
-		t.history.skipTo(t.process.endTime)
-	case !errors.Is(cause, errFormatChanged):
-		t.config.Pool.OnRestart()
+	case cause != nil:
+		if !errors.Is(cause, errUndecodable) {
+			t.config.Pool.OnRestart()
+		}
 		t.config.Logger.Warn("restarting the transcoder", "channel", t.config.Channel, "error", cause)
 	}
 	return nil
+}
+
+// prepareReplay discards what the next pipeline cannot or need not decode. Its first frame then follows a loss.
+func (t *Transcoder) prepareReplay(cause error, now time.Time) {
+	video, meter, count := &t.video, &t.load.dropped, t.video.countStaleFrames(now)
+	if position, _ := video.findFrame(t.run.resultIndex + 1); errors.Is(cause, errUndecodable) && position < len(video.frames) {
+		meter = &t.rejected
+		video.discardPicturesBefore(video.frames[position].picture.keyframeID + 1)
+	}
+	for range count {
+		meter.addSample(true)
+	}
+	video.frames = slices.Delete(video.frames, 0, count)
+	newestKeyframeID := video.getNewestKeyframeID()
+	if t.config.RequestKeyframe != nil && (newestKeyframeID < video.firstPictureID || video.getNextPictureID()-newestKeyframeID > maxReplayCount) {
+		video.discardPicturesBefore(video.getNextPictureID())
+		t.config.RequestKeyframe()
+	}
+	video.frames = slices.DeleteFunc(video.frames, func(frame plannedFrame) bool { return frame.picture.keyframeID < video.firstPictureID })
 }
 
 // Read returns the next output. The error is io.EOF after the last output of a closed input, and
@@ -260,10 +271,10 @@ func (t *Transcoder) Read() (Output, error) {
 func (t *Transcoder) CloseInput() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.addFrames(t.lookahead.takeFrames())
 	t.isInputClosed = true
-	t.process.closeInput()
-	time.AfterFunc(progressTimeout, func() { t.cancel(io.EOF) })
+	t.video.finish(t.audio.endTime, time.Now())
+	t.sendCommands(time.Now())
+	time.AfterFunc(closeTimeout, func() { t.cancel(io.EOF) })
 }
 
 // Close kills ffmpeg, and returns once its capacity is free.

@@ -82,6 +82,8 @@ type Slice struct {
 	orderCount int
 	// removedDistances is the result of readRemovals.
 	removedDistances []int
+	// resetsFrameNumber reports that the picture counts as frame 0 once it is decoded.
+	resetsFrameNumber bool
 }
 
 // GetOrderCount returns pic_order_cnt_lsb and its size. It requires pic_order_cnt_type 0.

@@ -50,6 +50,7 @@ func (r *bitReader) readRemovals(slice *Slice, sliceType int) (distances []int) 
 		return nil
 	}
 	for operation := r.readUnsigned(); operation != 0 && !r.hasFailed; operation = r.readUnsigned() {
+		slice.resetsFrameNumber = slice.resetsFrameNumber || operation == removeAll
 		if operation == removeShortTerm || operation == makeLongTerm {
 			distances = append(distances, r.readUnsigned()+1)
 		}

@@ -1,0 +1,167 @@
+package transcoder
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"vaselka/internal/media"
+)
+
+// The decoder writes each held picture as 4:2:0 samples, and a line of ffmpeg's framecrc format with its time.
+const (
+	samplesOutput = iota
+	timesOutput
+	decoderOutputCount
+)
+
+const (
+	// ffmpeg sees a picture at its ID times timeStep, in milliseconds. decodeOnlyFlag is set in the time of one that it is not to output.
+	timeStep, decodeOnlyFlag = 4, 1
+	// avcEndOfSequence, as a packet of its own, makes ffmpeg output the H.264 picture that it holds for reordering, and keeps all
+	// references. ffmpeg drops pictures if only some take this path, so "strict" makes it hold all unless the SPS forbids reordering.
+	avcEndOfSequence = "\x0a"
+	// maxHeldPictureCount exceeds the largest reordering of H.264 and H.265.
+	maxHeldPictureCount = 20
+	// exitTimeout is the time in which a decoder that has processed its input exits once that is closed.
+	exitTimeout = 500 * time.Millisecond
+)
+
+var errUndecodable = errors.New("ffmpeg cannot decode the host's video")
+
+// decoder outputs each picture as soon as it is written, in decode order, and holds the decoded ones. One goroutine calls
+// writePictures, and another the other methods.
+type decoder struct {
+	*process
+	codec       media.VideoCodec
+	pictureSize int
+	times       *bufio.Scanner
+	// writtenID is that of the newest picture that the process has taken, and outputID that of its newest output.
+	writtenID atomic.Int64
+	outputID  int64
+	// presentationTimes has a key for each picture that is or will be held.
+	presentationTimes map[int64]int64
+	held              map[int64][]byte
+	freeBuffers       [][]byte
+}
+
+func startDecoder(group *processGroup, work *job) (*decoder, error) {
+	started, err := group.startProcess("decoder", work.buildDecoderArguments(), decoderOutputCount, calculateMemoryLimit(work.Source.codedSize(), work.Rungs[len(work.Rungs)-1:]))
+	if err != nil {
+		return nil, err
+	}
+	size := work.topRung().pictureSize
+	d := &decoder{
+		process: started, codec: work.Source.Codec, pictureSize: size.Width * size.Height * 3 / 2, times: bufio.NewScanner(started.outputs[timesOutput]),
+		outputID: -1, presentationTimes: map[int64]int64{}, held: map[int64][]byte{},
+	}
+	d.writtenID.Store(-1)
+	return d, nil
+}
+
+// writePictures has no timeout, because the process waits while its output does. readPicture reports every failure.
+func (d *decoder) writePictures(commands <-chan *command) {
+	_, _ = d.input.Write(buildStreamHeader(buildCodedVideoTrack(d.codec)))
+	for next := range commands {
+		packetTime := next.Picture.ID * timeStep
+		if !next.Picture.IsHeld {
+			packetTime |= decodeOnlyFlag
+		}
+		data := append(buildBlockHeader(packetTime, next.Picture.IsKeyframe, len(next.data)), next.data...)
+		if d.codec == media.VideoH264 {
+			data = append(append(data, buildBlockHeader(packetTime|timeStep/2|decodeOnlyFlag, false, len(startCode+avcEndOfSequence))...), startCode+avcEndOfSequence...)
+		}
+		if _, err := d.input.Write(data); err == nil {
+			d.writtenID.Store(next.Picture.ID)
+		}
+	}
+}
+
+func (d *decoder) expectPicture(expected *pictureCommand) {
+	d.presentationTimes[expected.ID] = expected.PresentationTime
+}
+
+// getPicture returns the samples of a picture, which are valid until the next call, and releases those that are presented before it.
+// It returns nil if the process has output a later picture instead.
+func (d *decoder) getPicture(id int64) ([]byte, error) {
+	maps.DeleteFunc(d.presentationTimes, func(otherID, presentationTime int64) bool {
+		isPassed := presentationTime < d.presentationTimes[id]
+		if isPassed {
+			d.releasePicture(otherID)
+		}
+		return isPassed
+	})
+	for d.outputID < id {
+		if err := d.readPicture(id); err != nil {
+			return nil, err
+		}
+	}
+	return d.held[id], nil
+}
+
+func (d *decoder) releasePicture(id int64) {
+	if samples := d.held[id]; samples != nil {
+		d.freeBuffers = append(d.freeBuffers, samples)
+		delete(d.held, id)
+	}
+}
+
+// readPicture reads the next output. The process makes progress while it takes the pictures before awaitedID.
+func (d *decoder) readPicture(awaitedID int64) error {
+	if len(d.held) == maxHeldPictureCount {
+		d.releasePicture(slices.Min(slices.Collect(maps.Keys(d.held))))
+	}
+	if len(d.freeBuffers) == 0 {
+		d.freeBuffers = append(d.freeBuffers, make([]byte, d.pictureSize))
+	}
+	samples := d.freeBuffers[len(d.freeBuffers)-1]
+	for size := 0; size < len(samples); {
+		writtenID := min(d.writtenID.Load(), awaitedID-1)
+		_ = d.outputs[samplesOutput].SetReadDeadline(time.Now().Add(progressTimeout)) // The read reports a closed file.
+		readSize, err := io.ReadFull(d.outputs[samplesOutput], samples[size:])
+		if size += readSize; errors.Is(err, os.ErrDeadlineExceeded) && min(d.writtenID.Load(), awaitedID-1) == writtenID {
+			return d.explainTimeout(err)
+		} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return d.explainError(err)
+		}
+	}
+	id, err := d.readPictureID()
+	if _, isExpected := d.presentationTimes[id]; err == nil && isExpected && id > d.outputID {
+		d.held[id], d.freeBuffers = samples, d.freeBuffers[:len(d.freeBuffers)-1]
+	}
+	d.outputID = max(d.outputID, id)
+	return err
+}
+
+func (d *decoder) readPictureID() (int64, error) {
+	const presentationTimeField = 2
+	_ = d.outputs[timesOutput].SetReadDeadline(time.Now().Add(progressTimeout)) // Scan reports a closed file.
+	for d.times.Scan() {
+		if fields := strings.Split(d.times.Text(), ","); len(fields) > presentationTimeField && !strings.HasPrefix(fields[0], "#") {
+			packetTime, err := strconv.ParseInt(strings.TrimSpace(fields[presentationTimeField]), 10, 64)
+			if err != nil {
+				return 0, fmt.Errorf("ffmpeg: the time of a decoded picture: %w", err)
+			}
+			return packetTime / timeStep, nil
+		}
+	}
+	return 0, d.explainError(d.times.Err())
+}
+
+// explainTimeout tells a process that hangs from one that has rejected its pictures, which ends without output once its input does.
+func (d *decoder) explainTimeout(timeout error) error {
+	d.closeInput()
+	_ = d.outputs[samplesOutput].SetReadDeadline(time.Now().Add(exitTimeout)) // The read reports a closed file.
+	if _, err := d.outputs[samplesOutput].Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+		return errUndecodable
+	}
+	return d.explainError(timeout)
+}

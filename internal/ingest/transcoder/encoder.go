@@ -1,0 +1,157 @@
+package transcoder
+
+import (
+	"io"
+	"os"
+	"time"
+
+	"vaselka/internal/ingest/transcoder/pacer"
+	"vaselka/internal/media"
+	"vaselka/internal/media/bitstream"
+	"vaselka/internal/media/fmp4"
+)
+
+// The outputs of an encoder.
+const (
+	thumbnailOutput = iota
+	firstRungOutput
+)
+
+// maxPendingFrameCount bounds the frames in an encoder. Further ones wait outside it, where they can still be skipped.
+const maxPendingFrameCount = 16
+
+// encoder encodes decoded pictures on a set of rungs. It can start and end at any frame, while the decoder keeps running.
+type encoder struct {
+	*process
+	rungs []rung
+	// pending holds the frames whose output is due, in order. isCollected is closed after the result of the last one.
+	pending     chan pendingFrame
+	isCollected chan struct{}
+	// hasEnded is closed after the last thumbnail.
+	hasEnded chan struct{}
+	// duration is that of all frames so far, in ticks.
+	duration int64
+}
+
+type pendingFrame struct {
+	index, packetTime int64
+	keyframes         pacer.KeyframeSchedule
+}
+
+// rungReader reads the output of one rung.
+type rungReader struct {
+	packets chan packet
+	track   media.VideoTrack
+	// next is a picture that no frame has taken yet, or has no data.
+	next packet
+}
+
+func startEncoder(group *processGroup, work *job, rungs []rung, handleResult func(*result)) (*encoder, error) {
+	size := work.topRung().pictureSize
+	started, err := group.startProcess("encoder", work.buildEncoderArguments(group.pool.Encoder, rungs), firstRungOutput+len(rungs), calculateMemoryLimit(size, rungs))
+	if err != nil {
+		return nil, err
+	}
+	e := &encoder{process: started, rungs: rungs, pending: make(chan pendingFrame, maxPendingFrameCount), isCollected: make(chan struct{}), hasEnded: make(chan struct{})}
+	group.tasks.Go(func() {
+		defer close(e.hasEnded)
+		readThumbnails(e.outputs[thumbnailOutput], func(image []byte) { handleResult(&result{Kind: resultThumbnail, payloads: [][]byte{image}}) })
+	})
+	readers := make([]rungReader, len(rungs))
+	for index := range readers {
+		packets := make(chan packet, 2*maxPendingFrameCount)
+		readers[index].packets = packets
+		group.tasks.Go(func() {
+			defer close(packets)
+			readTags(e.outputs[firstRungOutput+index], func(received packet) {
+				select {
+				case packets <- received:
+				case <-e.isCollected:
+				}
+			})
+		})
+	}
+	group.tasks.Go(func() { e.collectResults(readers, handleResult) })
+	return e, e.write(buildStreamHeader(buildRawVideoTrack(size, work.Source.describeOutputColors())))
+}
+
+func (e *encoder) encodeFrame(frame *frameCommand, samples []byte, keyframes *pacer.KeyframeSchedule) error {
+	packetTime := e.duration / ticksPerMillisecond &^ 1
+	if !keyframes.AddFrame(frame.StartTime, frame.Duration, frame.FollowsLoss, e.duration == 0) {
+		packetTime |= 1
+	}
+	e.duration += frame.Duration
+	select {
+	case e.pending <- pendingFrame{frame.Index, packetTime, *keyframes}:
+		return e.write(buildBlockHeader(packetTime, true, len(samples)), samples)
+	case <-e.isCollected:
+		return e.explainError(io.EOF)
+	case <-time.After(progressTimeout):
+		return e.explainError(os.ErrDeadlineExceeded)
+	}
+}
+
+// finish returns once the remaining frames have their results.
+func (e *encoder) finish() error {
+	e.closeInput()
+	close(e.pending)
+	defer time.AfterFunc(progressTimeout, func() { e.group.fail(e.explainError(os.ErrDeadlineExceeded)) }).Stop()
+	<-e.isCollected
+	<-e.hasEnded
+	e.stop()
+	return e.group.ctx.Err()
+}
+
+// collectResults joins the rungs, so that a failure ends them all at the same frame.
+func (e *encoder) collectResults(readers []rungReader, handleResult func(*result)) {
+	defer close(e.isCollected)
+	for hasTracks, needsKeyframe := false, true; ; {
+		var frame pendingFrame
+		isOpen := false
+		select {
+		case frame, isOpen = <-e.pending:
+		case <-e.group.ctx.Done():
+		}
+		if !isOpen {
+			return
+		}
+		encoded, isUsable := &result{Kind: resultEncoded, Index: frame.index, Keyframes: frame.keyframes}, true
+		for index := range readers {
+			data, hasEnded := readers[index].takePicture(frame.packetTime)
+			if hasEnded {
+				return
+			}
+			encoded.payloads = append(encoded.payloads, data)
+			isUsable = isUsable && data != nil && (!needsKeyframe || bitstream.InspectFrame(media.VideoH264, data).IsRandomAccess)
+		}
+		if needsKeyframe = !isUsable; needsKeyframe {
+			handleResult(&result{Kind: resultOmitted, Index: frame.index})
+			continue
+		}
+		for index := 0; index < len(readers) && !hasTracks; index++ {
+			readers[index].track.Rung.Bitrate = e.rungs[index].VideoBitrate + audioBitrate
+			encoded.Tracks = append(encoded.Tracks, readers[index].track)
+		}
+		hasTracks = true
+		handleResult(encoded)
+	}
+}
+
+// takePicture returns nil if the rung has a later picture in place of the one with packetTime.
+func (r *rungReader) takePicture(packetTime int64) (data []byte, hasEnded bool) {
+	for r.next.data == nil || unwrapTime(r.next.time, packetTime) < packetTime {
+		switch received, isOpen := <-r.packets; {
+		case !isOpen:
+			return nil, true
+		case received.isConfiguration:
+			configuration, _ := fmp4.ParseAVCConfiguration(received.data) // Without one, the parameter sets are in band.
+			r.track = configuration.VideoTrack
+		default:
+			r.next = received
+		}
+	}
+	if unwrapTime(r.next.time, packetTime) == packetTime {
+		data, r.next = r.next.data, packet{}
+	}
+	return data, false
+}
