@@ -26,6 +26,9 @@ These options were compared on paper:
 A takeover's two writes are unchanged unless it finds unrecorded events, and the state no longer carries its newest events. A record has all the changes of its 200 ms, so 20 updates
 a second would be five keys a second. A second consumer needs a position of its own in each channel's keys; the deletion would then wait for both.
 
+The migration makes the decoding of a state slower: 43 to 54 µs against 33 to 37 µs for a live state of 1.4 kB, in three runs each on a shared machine.
+That is one more scan of the JSON. In `new-timeline.yaml`, the median takeover was within 10 ms in two runs, and within 20 ms in one of the previous release.
+
 ## The bound
 
 Cues are refused from 10,000 batches per channel or 200,000 per cluster. Starts, ends and changes of a host's status cannot be refused, and the last kind is

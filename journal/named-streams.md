@@ -36,6 +36,21 @@ etcd, a writer could add one discontinuity per segment up to its sequence limit,
 Without etcd the lease already needs every member. What is new is that a channel stops after 8 further discontinuities if it has no etcd and a member that answers but cannot sync.
 If every member has restarted, the bound is still 4,800, and the stream's name covers that case.
 
+## Results
+
+`new-timeline.yaml`, unchanged, on three cores of a shared machine. The numbers are the highest before the second recovery, and the first after it.
+
+| Build | Violations | Discontinuity numbers | Longest interval at a viewer in a recovery |
+|---|---|---|--:|
+| The previous release | 2 of P2 | 52,284, then 42,732 | 3.0 s |
+| Streams and the reserve | None | 42,708, then 42,742 | 46 s |
+| With 410 in the players, two runs | None | 42,710, then 42,740; 42,698, then 42,726 | 3.5 s; 3.2 s |
+
+The wrong guess was that players needed no change, because every fourth attempt of a failover asks the router. They back off between attempts, so a recovery cost some of them 14 s more, and others missed the 17 s between the two recoveries altogether. A 410 now
+sends them to the router at once. Released players keep that delay, which a 404 would have avoided, at the price of a way to poison caches that lack `stream` in their key.
+
+Not solved, and known only from reading the code: a player core that stays open through a recovery whose media sequence numbers are lower gets the new URL, but waits for its old position until it is restarted. It did so before too. The browser `Player` restarts its core if it sees the router's 404 in between.
+
 ## The checker
 
 All of its rules on numbers are unchanged, and still compare a channel's playlists across streams. A new one allows no fall under a named URL, even long after an end. A 410 is accepted only for a named

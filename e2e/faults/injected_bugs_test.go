@@ -59,7 +59,7 @@ var injectedBugs = []injectedBug{{
 }, {
 	name: "renumber",
 	edits: []sourceEdit{{"internal/partlog/transition.go", "next.FirstIndex, next.PreviousHeader = 0, nil",
-		"if BUG { next.FirstSequence, next.ChannelFirstSequence, next.History = 1000, 0, nil }; next.FirstIndex, next.PreviousHeader = 0, nil"}},
+		"if BUG { next.FirstSequence, next.ChannelFirstSequence, next.ClosedGenerations = 1000, 0, nil }; next.FirstIndex, next.PreviousHeader = 0, nil"}},
 	fault:   "{action: kill, targets: [writer, store, relay, edge]}",
 	promise: checker.P2, rule: "playlist went backwards",
 }, {

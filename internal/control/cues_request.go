@@ -123,7 +123,7 @@ func (e *cueExchange) send(ctx context.Context) (_ stateCondition, err error) {
 		return nil, nil
 	}
 	return func(entry stateEntry) bool {
-		return entry.Value.Timeline == answer.Timeline && !entry.Value.GetEventPosition().IsBefore(answer.EventPosition)
+		return entry.Value.Timeline == answer.Timeline && !entry.Value.EventPosition.IsBefore(answer.EventPosition)
 	}, nil
 }
 

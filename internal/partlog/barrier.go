@@ -81,7 +81,7 @@ func (w *Writer) canAnswerBarriers() bool {
 
 // hasOnlyHistory reports whether full disks may delay the first commit of a timeline that follows a lost one indefinitely.
 func (w *Writer) hasOnlyHistory() bool {
-	return w.findNewestServed() == nil && len(w.channel.state.History) > 0 && w.node.areDisksFull()
+	return w.findNewestServed() == nil && len(w.channel.state.ClosedGenerations) > 0 && w.node.areDisksFull()
 }
 
 // lacksQuorumAndSuccessor reports whether the other stores have been lost for longer than a failover takes, and etcd has just

@@ -50,8 +50,8 @@ func newHistoryRecord(header *media.Header, key Key) *historyRecord {
 }
 
 func newHistoryLoader(c *channel) *historyLoader {
-	l := &historyLoader{channel: c, endSequence: c.state.findHistoryEnd(), startedAt: c.node.readClock()}
-	for index, closed := range c.state.History {
+	l := &historyLoader{channel: c, endSequence: c.state.findClosedSequenceEnd(), startedAt: c.node.readClock()}
+	for index, closed := range c.state.ClosedGenerations {
 		l.generations = append(l.generations, &generationHistory{
 			ClosedGeneration: closed, key: closed.buildKey(c.name), unlistedHolders: c.state.listHolders(index + 1),
 		})

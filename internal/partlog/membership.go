@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// historySegmentCount is how many segments Membership.History covers. A playlist and its retention are 60 of the shortest, 0.5 s.
-	historySegmentCount = 64
-	// maxHistoryLength is above the number of records in a window, and an empty generation is not listed.
-	maxHistoryLength = 100
+	// closedSegmentCount is how many segments Membership.ClosedGenerations covers. A playlist and its retention are 60 of the shortest, 0.5 s.
+	closedSegmentCount = 64
+	// maxClosedGenerationCount is above the number of records in a window, and an empty generation is not listed.
+	maxClosedGenerationCount = 100
 )
 
 // Membership says which nodes store a channel's records.
@@ -33,11 +33,11 @@ type Membership struct {
 	PreviousHeader []byte `json:"previous_header,omitempty"`
 	// IsClosing is the takeover intent. No store is sealed before it is set, and only a new generation clears it.
 	IsClosing bool `json:"closing,omitempty"`
-	// History lists the earlier generations that may hold records of the window, newest first.
-	History []ClosedGeneration `json:"history,omitempty"`
-	// FormerStores names the nodes that have been members since the newest generation of History, and no longer are.
+	// ClosedGenerations lists the earlier generations that may hold records of the window, newest first.
+	ClosedGenerations []ClosedGeneration `json:"history,omitempty"`
+	// FormerStores names the nodes that have been members since the newest generation of ClosedGenerations, and no longer are.
 	FormerStores []string `json:"former_stores,omitempty"`
-	// IncompleteStores names the members that may lack retained records of History. repair.go has the rules.
+	// IncompleteStores names the members that may lack retained records of ClosedGenerations. repair.go has the rules.
 	IncompleteStores []string `json:"incomplete_stores,omitempty"`
 }
 
@@ -99,7 +99,7 @@ func (m Membership) findMember(nodeName string) int {
 
 // locateRecord returns the generation that committed a record, and the names of the nodes that may hold it.
 func (m Membership) locateRecord(header *media.Header) (generation uint64, holders []string) {
-	for index, closed := range slices.Backward(m.History) {
+	for index, closed := range slices.Backward(m.ClosedGenerations) {
 		if closed.Timeline == header.Timeline && (closed.IsAbandoned || header.Index < closed.EndIndex) {
 			return closed.Generation, m.listHolders(index + 1)
 		}
@@ -111,27 +111,27 @@ func (m Membership) locateRecord(header *media.Header) (generation uint64, holde
 // have copied the generations before its own.
 func (m Membership) listHolders(closedCount int) []string {
 	names := mergeNames(m.ListStoreNames(), m.FormerStores)
-	for _, closed := range m.History[:closedCount] {
+	for _, closed := range m.ClosedGenerations[:closedCount] {
 		names = mergeNames(names, closed.Holders)
 	}
 	return names
 }
 
-// extendHistory returns History with the open generation added, and without the generations beyond the window.
-func (m Membership) extendHistory(closed ClosedGeneration, copyHolders []string) []ClosedGeneration {
+// addClosedGeneration returns ClosedGenerations with the open generation added, and without the generations beyond the window.
+func (m Membership) addClosedGeneration(closed ClosedGeneration, copyHolders []string) []ClosedGeneration {
 	closed.Generation = m.Generation
 	closed.Holders = append(m.listHolders(0), copyHolders...)
 	slices.Sort(closed.Holders)
 	closed.Holders = slices.Compact(closed.Holders)
 
-	history, segmentCount := []ClosedGeneration{closed}, closed.SegmentCount
-	for _, older := range m.History {
-		if segmentCount >= historySegmentCount || len(history) == maxHistoryLength {
+	generations, segmentCount := []ClosedGeneration{closed}, closed.SegmentCount
+	for _, older := range m.ClosedGenerations {
+		if segmentCount >= closedSegmentCount || len(generations) == maxClosedGenerationCount {
 			break
 		}
-		history, segmentCount = append(history, older), segmentCount+older.SegmentCount
+		generations, segmentCount = append(generations, older), segmentCount+older.SegmentCount
 	}
-	return history
+	return generations
 }
 
 // decodePreviousHeader returns the header of the record before FirstIndex, or nil if there is none.

@@ -22,9 +22,6 @@ type Outbox struct {
 	unqueuedEvents []media.Event
 }
 
-// GetEventPosition returns the position up to which etcd has the events of the log.
-func (o Outbox) GetEventPosition() media.Position { return o.EventPosition }
-
 // hasUnrecordedEvents reports whether a write would add events. committed is the last committed record, or nil.
 func (s State) hasUnrecordedEvents(committed *media.Header) bool {
 	return len(s.listUnreportedHostEvents()) > 0 || committed != nil && len(media.SelectEventsAfter(committed.Events, s.EventPosition)) > 0

@@ -43,7 +43,7 @@ func (r *windowRepair) tick() {
 	r.listedAt = now
 	r.isComplete = r.isComplete || r.updatePending()
 	if !r.isComplete {
-		for _, name := range removeName(c.state.listHolders(len(c.state.History)), n.self.Name) {
+		for _, name := range removeName(c.state.listHolders(len(c.state.ClosedGenerations)), n.self.Name) {
 			n.send(name, &Message{Type: TypePlaylistQuery, Key: c.state.key(c.name)})
 		}
 		return
@@ -93,7 +93,7 @@ func (r *windowRepair) updatePending() (isComplete bool) {
 	return isListed && len(r.pending) == 0 && len(r.writing) == 0
 }
 
-// findFirstIndex returns the index of the first record of generations[index], or 0 if State.History does not show it.
+// findFirstIndex returns the index of the first record of generations[index], or 0 if State.ClosedGenerations does not show it.
 func (r *windowRepair) findFirstIndex(index int) uint64 {
 	if index+1 < len(r.generations) && r.generations[index+1].Timeline == r.generations[index].Timeline {
 		return r.generations[index+1].EndIndex
@@ -132,7 +132,7 @@ func (n *Node) canStoreCopies() bool {
 	return n.copyWriteSize < maxFetchSize && n.health() != HealthFailed
 }
 
-// expireIncompleteStores empties State.IncompleteStores when nothing is left to copy. A member of an earlier release never
+// expireIncompleteStores empties State.IncompleteStores when nothing is left to copy. A member whose disk is full never
 // removes its own name.
 func (w *Writer) expireIncompleteStores() {
 	c := w.channel
@@ -174,7 +174,7 @@ func (t *takeover) hasSynced(member Member, endIndex uint64) bool {
 func (c *channel) isNeededForRepair() bool {
 	n := c.node
 	hasRecords := func(closed ClosedGeneration) bool { return len(n.environment.ListEntries(closed.buildKey(c.name))) > 0 }
-	if !slices.Contains(c.state.listHolders(len(c.state.History)), n.self.Name) {
+	if !slices.Contains(c.state.listHolders(len(c.state.ClosedGenerations)), n.self.Name) {
 		return false
 	}
 	if c.watchState(); !c.isLoaded {
@@ -190,5 +190,5 @@ func (c *channel) isNeededForRepair() bool {
 			completeCount++
 		}
 	}
-	return completeCount < copyCount && isRepairing && slices.ContainsFunc(c.state.History, hasRecords)
+	return completeCount < copyCount && isRepairing && slices.ContainsFunc(c.state.ClosedGenerations, hasRecords)
 }

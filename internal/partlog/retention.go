@@ -98,11 +98,11 @@ func (n *Node) FindEndIndex(key Key) (endIndex uint64, isClosed bool) {
 	if c == nil || key.Timeline != c.state.Timeline || key.Generation >= c.state.Generation {
 		return 0, false
 	}
-	for _, closed := range c.state.History {
+	for _, closed := range c.state.ClosedGenerations {
 		if closed.Generation == key.Generation {
 			return closed.EndIndex, !closed.IsAbandoned
 		} else if closed.Generation < key.Generation {
-			return 0, true // History omits empty generations.
+			return 0, true // ClosedGenerations omits empty generations.
 		}
 	}
 	return 0, c.state.FirstIndex == 0

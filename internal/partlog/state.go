@@ -42,8 +42,8 @@ func (s State) MarkRemoved(nodeName string) (State, bool) {
 	return s, true
 }
 
-// findHistoryEnd returns a sequence number above those of all records in History.
-func (s State) findHistoryEnd() uint64 {
+// findClosedSequenceEnd returns a sequence number above those of all records in ClosedGenerations.
+func (s State) findClosedSequenceEnd() uint64 {
 	if previous := s.decodePreviousHeader(); previous != nil {
 		return previous.Sequence + 1
 	}

@@ -262,7 +262,7 @@ func (t *takeover) openGeneration(closed State, needsTimeline bool) {
 	if members == nil {
 		return
 	}
-	if len(closed.History) > 0 {
+	if len(closed.ClosedGenerations) > 0 {
 		closed.IncompleteStores = t.listIncompleteStores(closed, members, needsTimeline)
 	}
 	channelID := closed.ChannelID

@@ -17,7 +17,7 @@ func (s State) closeAt(last *media.Header, copyHolders []string) State {
 	if previous := s.decodePreviousHeader(); previous != nil {
 		closed.SegmentCount = last.Sequence - previous.Sequence
 	}
-	s.History, s.FormerStores = s.extendHistory(closed, copyHolders), nil
+	s.ClosedGenerations, s.FormerStores = s.addClosedGeneration(closed, copyHolders), nil
 	s.FirstIndex, s.PreviousHeader = closed.EndIndex, encodeHeader(last)
 	return s.recordCommit(last)
 }
@@ -66,11 +66,11 @@ func (s State) closeWithoutReports() (closed State, needsTimeline bool) {
 	if s.isProvenEmpty() {
 		return s.retainHolders(), false
 	}
-	s.History, s.FormerStores = s.extendHistory(ClosedGeneration{Timeline: s.Timeline, IsAbandoned: true}, nil), nil
+	s.ClosedGenerations, s.FormerStores = s.addClosedGeneration(ClosedGeneration{Timeline: s.Timeline, IsAbandoned: true}, nil), nil
 	return s, true
 }
 
-// retainHolders returns the state with the members in FormerStores. It precedes a setMembers that adds nothing to History.
+// retainHolders returns the state with the members in FormerStores. It precedes a setMembers that adds nothing to ClosedGenerations.
 func (s State) retainHolders() State {
 	s.FormerStores = s.listHolders(0)
 	return s
@@ -90,7 +90,7 @@ func (s State) startTimeline(channelID uint64, random media.TimelineID, wallTime
 	next.ChannelID, next.Numbering, next.Predecessor = channelID, s.startNumbering(channelID, uint64(random), wallTime), s.buildPredecessor(channelID)
 	next.FirstIndex, next.PreviousHeader = 0, nil
 	if channelID != s.ChannelID {
-		next.History, next.FormerStores, next.IncompleteStores = nil, nil, nil
+		next.ClosedGenerations, next.FormerStores, next.IncompleteStores = nil, nil, nil
 	} else if s.IsOpen() {
 		return next
 	}

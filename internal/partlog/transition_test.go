@@ -17,7 +17,7 @@ func TestTimelineStartsAboveTheLimitAndTheClock(t *testing.T) {
 	require.EqualValues(t, 1, State{}.startTimeline(1, 2, time.Unix(0, 0)).FirstSequence)
 }
 
-func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
+func TestClosedGenerationsCoverTheWindowAndStayBounded(t *testing.T) {
 	members := []Member{{Name: "a"}, {Name: "b"}}
 	state := State{}.startTimeline(1, 2, sequenceEpoch).openGeneration(members, "", nil)
 	last := &media.Header{Kind: media.KindGap, Position: media.Position{Sequence: state.FirstSequence}}
@@ -27,10 +27,10 @@ func TestHistoryCoversTheWindowAndStaysBounded(t *testing.T) {
 		state = state.closeAt(last, []string{"c", "a"}).openGeneration(members, "", nil)
 	}
 	require.Empty(t, state.decodePreviousHeader().InitSections)
-	require.Len(t, state.History, 7)
+	require.Len(t, state.ClosedGenerations, 7)
 	require.Equal(t, ClosedGeneration{
 		Timeline: state.Timeline, Generation: 50, EndIndex: 501, SegmentCount: 10, Holders: []string{"a", "b", "c"},
-	}, state.History[0])
+	}, state.ClosedGenerations[0])
 	require.Equal(t, state.retainHolders(), state.closeAt(last, nil), "an empty generation is not listed")
 }
 

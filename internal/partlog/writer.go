@@ -124,7 +124,7 @@ func (c *channel) startWriter() {
 func (w *Writer) openGeneration() {
 	state := w.channel.state
 	w.key, w.firstIndex, w.openedAt, w.closingAt = state.key(w.Channel), state.FirstIndex, w.node.readClock(), 0
-	w.historyEndSequence = state.findHistoryEnd()
+	w.historyEndSequence = state.findClosedSequenceEnd()
 	// No takeover of a generation can precede its proposal.
 	if c := w.channel; c.proposedGeneration == state.Generation {
 		w.leaseStart = max(w.leaseStart, c.proposedAt)

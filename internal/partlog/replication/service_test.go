@@ -210,7 +210,7 @@ func TestOnlyTheCurrentChannelReplacesALog(t *testing.T) {
 		second, err := c.origins[1].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID + 1})
 		require.NoError(t, err)
 		require.NotEqual(t, first.Timeline, second.Timeline)
-		require.Empty(t, c.readState(channel).History)
+		require.Empty(t, c.readState(channel).ClosedGenerations)
 
 		<-first.Done()
 		_, err = c.origins[0].Acquire(t.Context(), partlog.AcquireRequest{Channel: channel, ChannelID: channelID})

@@ -234,7 +234,7 @@ func (c *channel) checkNewTimeline(next partlog.State) {
 	case next.ChannelID != previous.ChannelID:
 		w.outcomes["recreated channel"]++
 		c.window = nil
-	case len(next.History) > 0 && next.History[0].IsAbandoned && next.History[0].Generation == previous.Generation:
+	case len(next.ClosedGenerations) > 0 && next.ClosedGenerations[0].IsAbandoned && next.ClosedGenerations[0].Generation == previous.Generation:
 		w.outcomes["abandoned timeline"]++
 		if p := w.findHost(previous.WriterName()).process; p != nil && p.bootID == previous.Members[0].BootID {
 			w.outcomes["abandoned timeline whose writer still runs"]++

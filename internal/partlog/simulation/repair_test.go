@@ -22,7 +22,7 @@ func (w *world) runUntilTrue(timeout time.Duration, description string, isReache
 // hasRecord reports whether the host runs, and has the committed record in a generation that the state locates.
 func (h *host) hasRecord(c *channel, record *recordFacts) bool {
 	key := partlog.Key{Channel: c.name, Timeline: record.Timeline, Generation: c.state.Generation}
-	for _, closed := range c.state.History {
+	for _, closed := range c.state.ClosedGenerations {
 		if closed.Timeline == record.Timeline && (closed.IsAbandoned || record.Index < closed.EndIndex) {
 			key.Generation = closed.Generation
 		}
